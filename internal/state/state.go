@@ -1,0 +1,111 @@
+// Package state defines the storage requests that a node emits. A driver
+// performs them, on Pebble in a server and in memory in the simulator.
+package state
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// SlotWidth is the span of cluster time that one slot covers.
+const SlotWidth = 2 * time.Millisecond
+
+// Slot numbers the intervals of cluster time: slot s ends at s*SlotWidth after
+// the Unix epoch. Slot 0 is empty and applied in every new cluster.
+type Slot uint64
+
+// GetEndedSlot returns the highest slot that has ended at clusterTime.
+func GetEndedSlot(clusterTime time.Duration) Slot { return Slot(max(clusterTime, 0) / SlotWidth) }
+
+// GetEndTime returns the cluster time at which the slot ends.
+func (s Slot) GetEndTime() time.Duration { return time.Duration(s) * SlotWidth }
+
+// Space is an independent key space of the store.
+type Space uint8
+
+const (
+	// DataSpace holds the users' keys.
+	DataSpace Space = iota
+	// ResultSpace holds the stored results of write requests. A key begins with
+	// the 16 bytes of a txn.RequestID, so keys sort by creation time. Each key is
+	// written once, and nearly every read is of an absent key.
+	ResultSpace
+)
+
+// Entry is the state of one key. Version 0 means absent.
+type Entry struct {
+	Space   Space
+	Key     string
+	Value   []byte
+	Version uint64
+}
+
+// RangeRead reads the DataSpace keys with Prefix that are greater than After.
+type RangeRead struct {
+	Prefix, After string
+	// The driver appends rows in key order until it has MaxRows of them or their
+	// keys and values total at least MaxBytes, and sets More if a key remains.
+	MaxRows, MaxBytes int
+	Rows              []txn.Row
+	More              bool
+}
+
+// ReadBatch is a set of reads. The driver fills in Value and Version of each
+// entry and the rows of each range, in memory that it never reuses. Reads must
+// reflect every WriteBatch reported as applied before the batch was emitted and
+// may reflect later ones. Batches may complete in any order.
+type ReadBatch struct {
+	ID      uint64
+	Entries []Entry
+	Ranges  []RangeRead
+}
+
+// SlotRecord is the opaque record of one non-empty slot: its attempts with all
+// their reports. Peers catch up from it and other groups pull reports from it.
+type SlotRecord struct {
+	Slot Slot
+	Data []byte
+}
+
+// WriteBatch advances the store atomically to the state as of AppliedSlot.
+// At most one is outstanding. It need not be durable when reported as applied,
+// but after a crash the store must hold exactly the entries, the records and
+// the AppliedSlot of some prefix of the batches.
+type WriteBatch struct {
+	AppliedSlot Slot
+	Entries     []Entry      // Distinct keys; Version 0 deletes.
+	Records     []SlotRecord // Ascending, above the previous AppliedSlot.
+	// ResultsExpireBefore permits the deletion of ResultSpace keys that sort
+	// before it. Checksums must ignore those keys.
+	ResultsExpireBefore string
+	// RecordsNeededAfter permits the deletion of the records up to this slot.
+	// The store keeps more, within its budget, for cheap catch-up.
+	RecordsNeededAfter Slot
+	// Sync asks the store to make this batch durable soon.
+	Sync bool
+	// Cut is set if AppliedSlot was passed to Node.RequestCut.
+	Cut bool
+}
+
+// RecordRead reads the slot records in (After, Through]. Through never exceeds
+// the AppliedSlot of the last batch reported as applied.
+type RecordRead struct {
+	ID             uint64
+	After, Through Slot
+	MaxBytes       int
+	// The driver sets Compacted if a record above After may have been deleted.
+	// Otherwise it appends Records in order until they total at least MaxBytes,
+	// and if it stops early lowers Through to the slot of the last one.
+	Compacted bool
+	Records   []SlotRecord
+}
+
+// LogWrite is one chunk of the vote log, to be appended atomically and synced.
+// At most one is outstanding. A chunk may be deleted once MaxSlot is at most the
+// store's durable slot, provided that all earlier chunks are deleted too and
+// that a later chunk is durable.
+type LogWrite struct {
+	Data    []byte
+	MaxSlot Slot
+}

@@ -1,0 +1,93 @@
+package txn
+
+import "time"
+
+// Failure is the reason why a request did not apply.
+type Failure uint8
+
+// The failure reasons. For FailureCondition, Result.FailedIndex is an index of
+// Request.Conditions; for the others, of Request.Operations.
+const (
+	FailureNone         Failure = iota
+	FailureCondition            // A condition is false, or tests a non-integer as an integer.
+	FailureNotInteger           // Add on a value that is not an integer.
+	FailureOverflow             // Add overflows int64 or MaxValueBytes.
+	FailureSourceAbsent         // Move from an absent key.
+	FailureTargetExists         // Move to an existing key.
+	FailureReadTooLarge         // The request reads more than MaxReadBytes; FailedIndex is 0.
+)
+
+// Row is a key with its value and version.
+type Row struct {
+	Key     string
+	Value   []byte
+	Version uint64
+}
+
+// KeyVersion is the version of a key before and after a request. Version 0
+// means absent. The versions of one key increase with every write.
+type KeyVersion struct {
+	Key           string
+	Before, After uint64
+}
+
+// OperationResult is the output of one operation.
+type OperationResult struct {
+	Found   bool   // Get: the key exists.
+	Value   []byte // Get.
+	Integer int64  // Add: the sum.
+	Rows    []Row  // Scan, in key order.
+	More    bool   // Scan: further keys with the prefix exist.
+}
+
+// Result is the final outcome of a request.
+type Result struct {
+	Failure     Failure
+	FailedIndex int
+	// Versions has one element for each distinct key that a condition or a
+	// non-scan operation names, in order of first use, also after a failure.
+	Versions []KeyVersion
+	// Operations has one element per operation, or none after a failure.
+	Operations []OperationResult
+}
+
+// IsCommitted reports whether the operations were applied.
+func (r *Result) IsCommitted() bool { return r.Failure == FailureNone }
+
+// ErrorCode classifies a call that ended without a Result.
+type ErrorCode uint8
+
+// The error codes.
+const (
+	CodeInvalid     ErrorCode = iota + 1 // No effect: the request is malformed or exceeds a limit.
+	CodeOverloaded                       // No effect: retry after Error.RetryAfter.
+	CodeUnavailable                      // No effect: retry, preferably on another node.
+	CodeIDReused                         // No effect: a different request has used this ID.
+	CodeUnknown                          // The request may commit: retry with the same ID.
+	CodeExpired                          // An earlier call may have committed, and the ID is too old to find out.
+)
+
+// Error is the outcome of a call that has no Result.
+type Error struct {
+	Code       ErrorCode
+	Message    string
+	RetryAfter time.Duration
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// IsOutcomeUnknown reports whether the request may have been or may yet be applied.
+func (e *Error) IsOutcomeUnknown() bool { return e.Code == CodeUnknown || e.Code == CodeExpired }
+
+// Trace breaks down the latency of the attempt that produced a Result, as
+// measured by its coordinator and by the replica that sent the result.
+type Trace struct {
+	Headroom       time.Duration // From stamping to the end of the attempt's slot.
+	Fsync          time.Duration // The replica's latest log sync, part of VoteWait.
+	VoteWait       time.Duration // From the end of the slot until it and all earlier slots were decided.
+	ExecutionQueue time.Duration // From then until the replica's own report.
+	ReportWait     time.Duration // From then until the last report of another group.
+	FastPath       bool          // The slot was decided by a fast quorum of first-phase votes.
+	Remote         bool          // The result came from another region.
+	AttemptCount   int           // Attempts that this coordinator stamped for the call.
+}
