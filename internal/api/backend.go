@@ -1,0 +1,36 @@
+// Package api serves the public gRPC and HTTP interfaces over a Backend.
+package api
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// Backend is the node behind a Service. Its methods are safe for concurrent use
+// and never block.
+type Backend interface {
+	// Submit starts all calls and returns nil, or starts none and returns the
+	// reason, normally CodeOverloaded or CodeUnavailable. It does not retain the
+	// slice. The Backend passes the Reply of each started call to Complete once.
+	Submit(calls []txn.Call) *txn.Error
+	// GetClusterTime returns the cluster time as the duration since the Unix epoch.
+	GetClusterTime() time.Duration
+	// GetIdentity returns the names of this node and of its standby.
+	GetIdentity() Identity
+}
+
+// Identity tells a client where to send its hedges.
+type Identity struct {
+	Name           string
+	StandbyName    string // Equal to Name if the region has no other node.
+	StandbyAddress string // The standby's client address.
+}
+
+// completer is the type of Call.Token in the calls of a Service.
+type completer interface{ complete(reply txn.Reply) }
+
+// Complete delivers the reply to a call that a Service submitted. It never
+// blocks, and encoding happens on another goroutine, so reply.Result and
+// reply.Err must not be modified afterwards.
+func Complete(reply txn.Reply) { reply.Token.(completer).complete(reply) }
