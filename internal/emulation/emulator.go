@@ -1,0 +1,67 @@
+package emulation
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// Emulator applies Settings to one node. It implements transport.Emulator and is
+// safe for concurrent use.
+type Emulator struct {
+	layout    topology.Layout
+	self      topology.NodeID
+	clock     *Clock
+	scheduler *scheduler
+	settings  atomic.Pointer[Settings]
+	linkCount atomic.Uint64
+}
+
+// New returns the Emulator of node self. The caller must Close it.
+func New(layout topology.Layout, self topology.NodeID, settings Settings) (*Emulator, error) {
+	emulator := &Emulator{layout: layout, self: self, clock: NewClock(ClockError{})}
+	err := emulator.Update(settings)
+	if err != nil {
+		return nil, err
+	}
+	if emulator.scheduler, err = startScheduler(); err != nil {
+		return nil, err
+	}
+	return emulator, nil
+}
+
+// Update replaces the settings. Frames in flight keep their arrival time.
+func (e *Emulator) Update(settings Settings) error {
+	if err := settings.Validate(); err != nil {
+		return err
+	}
+	var clockError ClockError
+	if int(e.self) < len(settings.Clocks) {
+		clockError = settings.Clocks[e.self]
+	}
+	e.clock.SetError(clockError)
+	e.settings.Store(new(settings.Clone()))
+	return nil
+}
+
+// GetClock returns the node's clock, which follows every Update.
+func (e *Emulator) GetClock() *Clock { return e.clock }
+
+// IsPartitioned reports whether either direction between this node and peer is dropped.
+func (e *Emulator) IsPartitioned(peer topology.NodeID) bool {
+	network := &e.settings.Load().Network
+	local, remote := e.layout.GetRegion(e.self), e.layout.GetRegion(peer)
+	return network.isPartitioned(local, remote) || network.isPartitioned(remote, local)
+}
+
+// OpenLink models the receiving end of one TCP connection from a peer. The
+// result takes the connection's frames in order, each with its hrtimer.Now at
+// the sender, and calls deliver at the frame's arrival time, or never if a
+// partition drops it. All deliver calls of an Emulator run on one goroutine.
+func (e *Emulator) OpenLink(from topology.NodeID) func(sentAt time.Duration, byteCount int, deliver func()) {
+	return e.newLink(from).scheduleFrame
+}
+
+// Close discards the frames in flight and waits for a running deliver call.
+func (e *Emulator) Close() { e.scheduler.close() }

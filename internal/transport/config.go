@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"crypto/tls"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// MaxIdentityBytes bounds the cluster identity in a handshake.
+const MaxIdentityBytes = 4096
+
+// Config holds the parameters of a Transport. Its functions are called
+// concurrently.
+type Config struct {
+	Layout topology.Layout
+	Self   topology.NodeID
+	// Listener accepts the peers' TCP connections. The Transport closes it.
+	Listener net.Listener
+	// Addresses holds the host:port of every node, indexed by NodeID.
+	Addresses []string
+
+	// HandleFrame receives each frame, in memory that it may keep. While it blocks,
+	// the connection is not read; it must return for Close to return.
+	HandleFrame func(from topology.NodeID, data []byte)
+	// HandleStream, if set, serves a stream that a peer opened with OpenStream.
+	// The stream is closed when it returns.
+	HandleStream func(from topology.NodeID, stream net.Conn)
+
+	// GetIdentity returns the opaque identity of this node's cluster, or nil while
+	// the node has none.
+	GetIdentity func() []byte
+	// CheckIdentity runs on both ends of every handshake with the identity of the
+	// other end, which may be empty. A connection is established only if both
+	// return nil. The dialing end's check runs even if the accepting end rejected
+	// it, so a node without an identity can learn one through Probe.
+	CheckIdentity func(from topology.NodeID, identity []byte) error
+
+	// Credentials, if set, enables mutual TLS.
+	Credentials Credentials
+	// Emulator, if set, delays and drops incoming frames.
+	Emulator Emulator
+	// Redundancy tunes the response to packet loss. The zero value is the default.
+	Redundancy Redundancy
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Credentials supplies the TLS configurations of peer connections.
+type Credentials interface {
+	// GetPeerServerConfig returns the configuration for an accepted connection.
+	GetPeerServerConfig() *tls.Config
+	// GetPeerClientConfig returns the configuration for a dialed connection.
+	GetPeerClientConfig() *tls.Config
+	// VerifyPeer returns an error unless the certificate in state belongs to node.
+	VerifyPeer(state tls.ConnectionState, layout topology.Layout, node topology.NodeID) error
+}
+
+// Emulator stands between the sockets and Config.HandleFrame in a test cluster.
+type Emulator interface {
+	// OpenLink is called once per connection. The result is called in order with
+	// each frame's send time (hrtimer.Now) and size on the wire. It calls deliver
+	// at most once, from any goroutine.
+	OpenLink(from topology.NodeID) func(sentAt time.Duration, byteCount int, deliver func())
+	// IsPartitioned reports whether streams to and from peer must fail.
+	IsPartitioned(peer topology.NodeID) bool
+}
+
+// Redundancy sets how inter-region frames are sent to a peer that observes
+// packet loss. journal/packet-loss.md compares the values.
+type Redundancy struct {
+	// CopyCount is the number of connections that carry each frame. Default 2.
+	CopyCount int
+	// MaxConnectionCount bounds the rotating connections per peer. Default 64.
+	MaxConnectionCount int
+}
+
+// Stats holds cumulative counters of a Transport, and its current state.
+type Stats struct {
+	SentFrames, SentBytes         uint64 // Passed to a connection, copies included.
+	ReceivedFrames, ReceivedBytes uint64 // Copies included.
+	DroppedFrames                 uint64 // Not sent: disconnected, queue full or expired.
+	DuplicateFrames               uint64 // Redundant copies that were discarded.
+	CorruptFrames                 uint64
+	FailedHandshakes              uint64
+	LossStalls                    uint64 // Delays with the signature of a TCP retransmission.
+	ConnectionCount               int    // Open sockets, in both directions.
+	RequestsRedundancy            bool   // This node asks its peers for redundant copies.
+}
