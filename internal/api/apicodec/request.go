@@ -1,0 +1,204 @@
+package apicodec
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+	"unicode/utf8"
+
+	"github.com/google/uuid"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	conditionTag = 2<<3 | bytesField
+	operationTag = 3<<3 | bytesField
+)
+
+var errKeyEncoding = errors.New("key is not valid UTF-8")
+
+// ParseRequestID parses a version 7 UUID.
+func ParseRequestID(text string) (txn.RequestID, error) {
+	id, err := uuid.Parse(text)
+	if err != nil || id.Version() != 7 {
+		return txn.RequestID{}, fmt.Errorf("request_id %.40q is not a version 7 UUID", text)
+	}
+	return txn.RequestID(id), nil
+}
+
+// appendRequestID appends field 1 of a CommitRequest or CommitResponse.
+func appendRequestID(data []byte, id txn.RequestID) []byte {
+	data = append(data, 1<<3|bytesField, 36)
+	for _, part := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
+		data = append(hex.AppendEncode(data, part), '-')
+	}
+	return hex.AppendEncode(data, id[10:])
+}
+
+// AppendRequest appends the fields of a CommitRequest other than its ID and
+// timeout. The request must have passed Validate.
+func AppendRequest(data []byte, request *txn.Request) []byte {
+	for i := range request.Conditions {
+		data = appendCondition(data, &request.Conditions[i])
+	}
+	for i := range request.Operations {
+		data = appendOperation(data, &request.Operations[i])
+	}
+	return data
+}
+
+func appendCondition(data []byte, condition *txn.Condition) []byte {
+	data, offset := beginMessage(data, 2)
+	data = appendString(data, 1, condition.Key)
+	switch condition.Kind {
+	case txn.Exists, txn.Absent:
+		data = appendVarint(data, 2, protowire.EncodeBool(condition.Kind == txn.Exists))
+	case txn.ValueEquals:
+		data = protowire.AppendBytes(append(data, valueBytesTag), condition.Value)
+	case txn.VersionEquals:
+		data = appendVarint(data, 5, condition.Version)
+	case txn.IntegerAtLeast:
+		data = appendVarint(data, 6, protowire.EncodeZigZag(condition.Integer))
+	case txn.IntegerAtMost:
+		data = appendVarint(data, 7, protowire.EncodeZigZag(condition.Integer))
+	}
+	return endMessage(data, offset)
+}
+
+// The field numbers of Operation.kind equal the values of txn.OperationKind.
+func appendOperation(data []byte, operation *txn.Operation) []byte {
+	data, outerOffset := beginMessage(data, 3)
+	data, innerOffset := beginMessage(data, byte(operation.Kind))
+	data = appendString(data, 1, operation.Key)
+	switch operation.Kind {
+	case txn.Scan:
+		data = appendNonzero(appendString(data, 2, operation.Target), 6, uint64(operation.Limit))
+	case txn.Put:
+		data = protowire.AppendBytes(append(data, valueBytesTag), operation.Value)
+	case txn.Add:
+		data = appendNonzero(data, 5, protowire.EncodeZigZag(operation.Delta))
+	case txn.Move:
+		data = appendString(data, 2, operation.Target)
+	}
+	return endMessage(endMessage(data, innerOffset), outerOffset)
+}
+
+// DecodeRequest fills request from a copy of an encoded CommitRequest and
+// returns its timeout. The ID stays zero if the message has none. An unknown
+// field is an error, because ignoring it could change what the request means.
+func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration, err error) {
+	conditionCount, operationCount := countFields(message, conditionTag, operationTag)
+	if conditionCount > txn.MaxConditionCount || operationCount > txn.MaxOperationCount {
+		return 0, fmt.Errorf("request has %d conditions and %d operations, the limits are %d and %d",
+			conditionCount, operationCount, txn.MaxConditionCount, txn.MaxOperationCount)
+	}
+	request.Conditions = make([]txn.Condition, 0, conditionCount)
+	request.Operations = make([]txn.Operation, 0, operationCount)
+	r := fieldReader{data: bytes.Clone(message)}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | bytesField:
+			if len(r.bytes) > 0 {
+				request.ID, r.err = ParseRequestID(r.getString())
+			}
+		case conditionTag:
+			index := len(request.Conditions)
+			request.Conditions = request.Conditions[:index+1]
+			if err := decodeCondition(r.bytes, &request.Conditions[index]); err != nil {
+				return 0, fmt.Errorf("condition %d: %w", index, err)
+			}
+		case operationTag:
+			index := len(request.Operations)
+			request.Operations = request.Operations[:index+1]
+			if err := decodeOperation(r.bytes, &request.Operations[index]); err != nil {
+				return 0, fmt.Errorf("operation %d: %w", index, err)
+			}
+		case 4<<3 | varintField:
+			timeout = time.Duration(uint32(r.varint)) * time.Millisecond
+		default:
+			r.rejectField()
+		}
+	}
+	return timeout, r.err
+}
+
+func (r *fieldReader) rejectField() { r.err = fmt.Errorf("field number %d is unknown", r.number) }
+
+func (r *fieldReader) getKey() string {
+	if !utf8.Valid(r.bytes) {
+		r.err = errKeyEncoding
+	}
+	return r.getString()
+}
+
+func decodeCondition(message []byte, condition *txn.Condition) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		key := condition.Key
+		switch r.tag {
+		case 1<<3 | bytesField:
+			condition.Key = r.getKey()
+		case 2<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.Exists}
+			if r.varint == 0 {
+				condition.Kind = txn.Absent
+			}
+		case valueTextTag, valueBytesTag:
+			*condition = txn.Condition{Key: key, Kind: txn.ValueEquals, Value: r.bytes}
+		case 5<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.VersionEquals, Version: r.varint}
+		case 6<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.IntegerAtLeast, Integer: r.getSigned()}
+		case 7<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.IntegerAtMost, Integer: r.getSigned()}
+		default:
+			r.rejectField()
+		}
+	}
+	if r.err == nil && condition.Kind == 0 {
+		return errors.New("expected one of exists, value, value_bytes, version, at_least and at_most")
+	}
+	return r.err
+}
+
+func decodeOperation(message []byte, operation *txn.Operation) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		if kind := txn.OperationKind(r.tag >> 3); r.tag&7 == bytesField && kind <= txn.Move {
+			*operation = txn.Operation{Kind: kind}
+			r.err = decodeArguments(r.bytes, operation)
+		} else {
+			r.rejectField()
+		}
+	}
+	if r.err == nil && operation.Kind == 0 {
+		return errors.New("expected one of get, scan, put, delete, add and move")
+	}
+	return r.err
+}
+
+func decodeArguments(message []byte, operation *txn.Operation) error {
+	r := fieldReader{data: message}
+	for kind := operation.Kind; r.readField(); {
+		switch {
+		case r.tag == 1<<3|bytesField:
+			operation.Key = r.getKey()
+		case r.tag == 2<<3|bytesField && (kind == txn.Scan || kind == txn.Move):
+			operation.Target = r.getKey()
+		case (r.tag == valueTextTag || r.tag == valueBytesTag) && kind == txn.Put:
+			operation.Value = r.bytes
+		case r.tag == 5<<3|varintField && kind == txn.Add:
+			operation.Delta = r.getSigned()
+		case r.tag == 6<<3|varintField && kind == txn.Scan:
+			operation.Limit = int(min(r.varint, math.MaxInt32))
+		default:
+			r.rejectField()
+		}
+	}
+	return r.err
+}

@@ -1,0 +1,228 @@
+package apicodec
+
+import (
+	"bytes"
+	"math"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
+)
+
+// CodePermissionDenied extends the txn error codes, whose values equal those of
+// Error.Code, with the one that only the API layer produces.
+const CodePermissionDenied = txn.ErrorCode(pb.Error_PERMISSION_DENIED)
+
+const (
+	versionTag = 4<<3 | bytesField
+	resultTag  = 5<<3 | bytesField
+	rowTag     = 5<<3 | bytesField
+)
+
+// AppendResponse appends the fields of a CommitResponse.
+func AppendResponse(data []byte, id txn.RequestID, result *txn.Result, trace *txn.Trace) []byte {
+	data = appendRequestID(data, id)
+	data = appendVarint(data, 2, protowire.EncodeBool(result.IsCommitted()))
+	var offset int
+	if !result.IsCommitted() {
+		// The values of Failure.Reason equal those of txn.Failure.
+		data, offset = beginMessage(data, 3)
+		data = appendVarint(data, 1, uint64(result.Failure))
+		data = endMessage(appendVarint(data, 2, uint64(result.FailedIndex)), offset)
+	}
+	for _, version := range result.Versions {
+		data, offset = beginMessage(data, 4)
+		data = appendString(data, 1, version.Key)
+		data = appendNonzero(data, 2, version.Before)
+		data = endMessage(appendNonzero(data, 3, version.After), offset)
+	}
+	for i := range result.Operations {
+		data = appendOperationResult(data, &result.Operations[i])
+	}
+	return appendTrace(data, trace)
+}
+
+func appendOperationResult(data []byte, result *txn.OperationResult) []byte {
+	data, offset := beginMessage(data, 5)
+	if result.Found {
+		data = appendValue(appendFlag(data, 1, true), result.Value)
+	}
+	data = appendNonzero(data, 2, protowire.EncodeZigZag(result.Integer))
+	for _, row := range result.Rows {
+		var rowOffset int
+		data, rowOffset = beginMessage(data, 5)
+		data = appendNonzero(appendString(data, 1, row.Key), 2, row.Version)
+		data = endMessage(appendValue(data, row.Value), rowOffset)
+	}
+	return endMessage(appendFlag(data, 6, result.More), offset)
+}
+
+// getDurations returns the durations of trace, indexed by field number minus 1.
+func getDurations(trace *txn.Trace) [5]*time.Duration {
+	return [...]*time.Duration{&trace.Headroom, &trace.Fsync, &trace.VoteWait, &trace.ExecutionQueue, &trace.ReportWait}
+}
+
+func appendTrace(data []byte, trace *txn.Trace) []byte {
+	data, offset := beginMessage(data, 6)
+	for i, duration := range getDurations(trace) {
+		data = appendNonzero(data, byte(i+1), uint64(max(math.MinInt32, min(duration.Microseconds(), math.MaxInt32))))
+	}
+	data = appendFlag(appendFlag(data, 6, trace.FastPath), 7, trace.Remote)
+	return endMessage(appendNonzero(data, 8, uint64(trace.AttemptCount)), offset)
+}
+
+// DecodeResponse fills result and trace from a copy of an encoded CommitResponse.
+func DecodeResponse(message []byte, result *txn.Result, trace *txn.Trace) error {
+	versionCount, operationCount := countFields(message, versionTag, resultTag)
+	result.Versions = make([]txn.KeyVersion, 0, versionCount)
+	result.Operations = make([]txn.OperationResult, 0, operationCount)
+	isCommitted := false
+	r := fieldReader{data: bytes.Clone(message)}
+	for r.readField() {
+		switch r.tag {
+		case 2<<3 | varintField:
+			isCommitted = r.varint != 0
+		case 3<<3 | bytesField:
+			r.err = decodeFailure(r.bytes, result)
+		case versionTag:
+			result.Versions = append(result.Versions, txn.KeyVersion{})
+			r.err = decodeKeyVersion(r.bytes, &result.Versions[len(result.Versions)-1])
+		case resultTag:
+			result.Operations = append(result.Operations, txn.OperationResult{})
+			r.err = decodeOperationResult(r.bytes, &result.Operations[len(result.Operations)-1])
+		case 6<<3 | bytesField:
+			r.err = decodeTrace(r.bytes, trace)
+		}
+	}
+	if isCommitted != result.IsCommitted() {
+		return ErrMalformed
+	}
+	return r.err
+}
+
+func decodeFailure(message []byte, result *txn.Result) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | varintField:
+			result.Failure = txn.Failure(r.varint)
+		case 2<<3 | varintField:
+			result.FailedIndex = int(r.varint)
+		}
+	}
+	return r.err
+}
+
+func decodeKeyVersion(message []byte, version *txn.KeyVersion) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | bytesField:
+			version.Key = r.getString()
+		case 2<<3 | varintField:
+			version.Before = r.varint
+		case 3<<3 | varintField:
+			version.After = r.varint
+		}
+	}
+	return r.err
+}
+
+func decodeOperationResult(message []byte, result *txn.OperationResult) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | varintField:
+			result.Found = r.varint != 0
+		case 2<<3 | varintField:
+			result.Integer = r.getSigned()
+		case valueTextTag, valueBytesTag:
+			result.Value = r.bytes
+		case rowTag:
+			if result.Rows == nil {
+				rowCount, _ := countFields(message, rowTag, 0)
+				result.Rows = make([]txn.Row, 0, rowCount)
+			}
+			result.Rows = append(result.Rows, txn.Row{})
+			r.err = decodeRow(r.bytes, &result.Rows[len(result.Rows)-1])
+		case 6<<3 | varintField:
+			result.More = r.varint != 0
+		}
+	}
+	return r.err
+}
+
+func decodeRow(message []byte, row *txn.Row) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | bytesField:
+			row.Key = r.getString()
+		case 2<<3 | varintField:
+			row.Version = r.varint
+		case valueTextTag, valueBytesTag:
+			row.Value = r.bytes
+		}
+	}
+	return r.err
+}
+
+func decodeTrace(message []byte, trace *txn.Trace) error {
+	r := fieldReader{data: message}
+	for durations := getDurations(trace); r.readField(); {
+		switch {
+		case r.tag&7 != varintField || r.tag == 0:
+		case int(r.number) <= len(durations):
+			*durations[r.number-1] = time.Duration(int32(r.varint)) * time.Microsecond
+		case r.number == 6:
+			trace.FastPath = r.varint != 0
+		case r.number == 7:
+			trace.Remote = r.varint != 0
+		case r.number == 8:
+			trace.AttemptCount = int(r.varint)
+		}
+	}
+	return r.err
+}
+
+// AppendError appends the fields of an Error other than its request ID.
+func AppendError(data []byte, err *txn.Error) []byte {
+	outcome := pb.Error_NOT_COMMITTED
+	if err.IsOutcomeUnknown() {
+		outcome = pb.Error_UNKNOWN
+	}
+	data = appendVarint(appendVarint(data, 1, uint64(err.Code)), 2, uint64(outcome))
+	data = appendString(data, 3, strings.ToValidUTF8(err.Message, "?"))
+	return appendNonzero(data, 4, toMilliseconds(err.RetryAfter))
+}
+
+// toMilliseconds rounds duration up to a value of a uint32 field.
+func toMilliseconds(duration time.Duration) uint64 {
+	return uint64((min(max(duration, 0), math.MaxUint32*time.Millisecond) + time.Millisecond - 1) / time.Millisecond)
+}
+
+// DecodeError returns an encoded Error. Unless the message states that the call
+// had no effect, the result's IsOutcomeUnknown is true whatever its code was.
+func DecodeError(message []byte) (*txn.Error, error) {
+	decoded, hasNoEffect := new(txn.Error), false
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | varintField:
+			decoded.Code = txn.ErrorCode(r.varint)
+		case 2<<3 | varintField:
+			hasNoEffect = r.varint == uint64(pb.Error_NOT_COMMITTED)
+		case 3<<3 | bytesField:
+			decoded.Message = string(r.bytes)
+		case 4<<3 | varintField:
+			decoded.RetryAfter = time.Duration(uint32(r.varint)) * time.Millisecond
+		}
+	}
+	if !hasNoEffect && !decoded.IsOutcomeUnknown() {
+		decoded.Code = txn.CodeUnknown
+	}
+	return decoded, r.err
+}

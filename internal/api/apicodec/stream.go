@@ -1,0 +1,190 @@
+package apicodec
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/types/known/emptypb"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// Parameters of a stream that both ends use.
+const (
+	// HeartbeatInterval is the longest that a server stays silent on a stream
+	// that has calls outstanding.
+	HeartbeatInterval = 3 * time.Millisecond
+	// BatchBytes is the size after which a sender starts another message.
+	BatchBytes = 128 << 10
+	// WindowBytes is the HTTP/2 flow-control window. A fixed window turns off
+	// gRPC's bandwidth probes, which would double the system calls per message.
+	WindowBytes = 4 << 20
+)
+
+// Stream is either end of a gRPC stream.
+type Stream interface {
+	SendMsg(message any) error
+	RecvMsg(message any) error
+}
+
+// SendMessage sends an encoded message, as the unknown fields of an empty one so
+// that the standard gRPC codec carries it. The codec copies message.
+func SendMessage(stream Stream, message []byte) error {
+	var carrier emptypb.Empty
+	carrier.ProtoReflect().SetUnknown(message)
+	return stream.SendMsg(&carrier)
+}
+
+// ReceiveMessage returns the next message without decoding it.
+func ReceiveMessage(stream Stream) ([]byte, error) {
+	var carrier emptypb.Empty
+	err := stream.RecvMsg(&carrier)
+	return carrier.ProtoReflect().GetUnknown(), err
+}
+
+// Call is an element of CommitStreamRequest.calls.
+type Call struct {
+	Tag     uint64
+	Hedge   bool
+	Request []byte // Fields of a CommitRequest.
+}
+
+// AppendCall appends call to a CommitStreamRequest and adds id and timeout to
+// its request.
+func AppendCall(data []byte, call Call, id txn.RequestID, timeout time.Duration) []byte {
+	data, callOffset := beginMessage(data, 1)
+	data = appendFlag(appendNonzero(data, 1, call.Tag), 2, call.Hedge)
+	data, requestOffset := beginMessage(data, 3)
+	data = append(appendRequestID(data, id), call.Request...)
+	data = appendNonzero(data, 4, toMilliseconds(timeout))
+	return endMessage(endMessage(data, requestOffset), callOffset)
+}
+
+// AppendPing sets CommitStreamRequest.ping.
+func AppendPing(data []byte) []byte { return appendFlag(data, 2, true) }
+
+// VisitCalls passes each call of a CommitStreamRequest to visit, until that
+// returns an error, and returns the message's ping field.
+func VisitCalls(message []byte, visit func(Call) error) (ping bool, err error) {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | bytesField:
+			var call Call
+			if r.err = decodeCall(r.bytes, &call); r.err == nil {
+				r.err = visit(call)
+			}
+		case 2<<3 | varintField:
+			ping = r.varint != 0
+		}
+	}
+	return ping, r.err
+}
+
+func decodeCall(message []byte, call *Call) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | varintField:
+			call.Tag = r.varint
+		case 2<<3 | varintField:
+			call.Hedge = r.varint != 0
+		case 3<<3 | bytesField:
+			call.Request = r.bytes
+		}
+	}
+	return r.err
+}
+
+// Node is the message of that name.
+type Node struct{ Name, StandbyName, StandbyAddress string }
+
+// Header holds the fields of a CommitStreamResponse other than its replies.
+type Header struct {
+	ClusterTime time.Duration
+	Pong        bool
+	Node        *Node
+}
+
+// AppendHeader appends header to a CommitStreamResponse.
+func AppendHeader(data []byte, header Header) []byte {
+	data = appendFlag(appendNonzero(data, 2, uint64(header.ClusterTime.Microseconds())), 3, header.Pong)
+	if header.Node == nil {
+		return data
+	}
+	data, offset := beginMessage(data, 4)
+	data = appendString(appendString(data, 1, header.Node.Name), 2, header.Node.StandbyName)
+	return endMessage(appendString(data, 3, header.Node.StandbyAddress), offset)
+}
+
+// AppendReply appends reply to a CommitStreamResponse.
+func AppendReply(data []byte, tag uint64, id txn.RequestID, reply *txn.Reply) []byte {
+	data, replyOffset := beginMessage(data, 1)
+	data = appendNonzero(data, 1, tag)
+	var offset int
+	if reply.Err != nil {
+		data, offset = beginMessage(data, 3)
+		data = AppendError(data, reply.Err)
+	} else {
+		data, offset = beginMessage(data, 2)
+		data = AppendResponse(data, id, reply.Result, &reply.Trace)
+	}
+	return endMessage(endMessage(data, offset), replyOffset)
+}
+
+// Reply is an element of CommitStreamResponse.replies.
+type Reply struct {
+	Tag     uint64
+	IsError bool
+	Outcome []byte // An encoded Error or CommitResponse.
+}
+
+// VisitReplies passes each reply of a CommitStreamResponse to visit, until that
+// returns an error, and returns the message's other fields.
+func VisitReplies(message []byte, visit func(Reply) error) (header Header, err error) {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | bytesField:
+			var reply Reply
+			if r.err = decodeReply(r.bytes, &reply); r.err == nil {
+				r.err = visit(reply)
+			}
+		case 2<<3 | varintField:
+			header.ClusterTime = time.Duration(r.varint) * time.Microsecond
+		case 3<<3 | varintField:
+			header.Pong = r.varint != 0
+		case 4<<3 | bytesField:
+			header.Node = new(Node)
+			r.err = decodeNode(r.bytes, header.Node)
+		}
+	}
+	return header, r.err
+}
+
+func decodeReply(message []byte, reply *Reply) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | varintField:
+			reply.Tag = r.varint
+		case 2<<3 | bytesField, 3<<3 | bytesField:
+			reply.Outcome, reply.IsError = r.bytes, r.number == 3
+		}
+	}
+	return r.err
+}
+
+func decodeNode(message []byte, node *Node) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | bytesField:
+			node.Name = string(r.bytes)
+		case 2<<3 | bytesField:
+			node.StandbyName = string(r.bytes)
+		case 3<<3 | bytesField:
+			node.StandbyAddress = string(r.bytes)
+		}
+	}
+	return r.err
+}
