@@ -1,0 +1,188 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// request is a txn.Request with one ID, and all calls that carried it.
+type request struct {
+	txn.Request
+	isAudit bool
+	// reusesID marks a different request under the ID of a finished one.
+	reusesID bool
+
+	calls  []*call     // Those that reached a node.
+	result *txn.Result // The first that any call returned.
+	stored bool        // A replica has stored a result for the ID.
+
+	invokeTime time.Duration // Of the first call.
+}
+
+// call is one submission of a request.
+type call struct {
+	request *request
+	hedge   bool
+	timeout time.Duration
+	onReply func()
+
+	process   *process // The receiver, once it has passed the call to its Node.
+	reply     *txn.Reply
+	replyTime time.Duration
+}
+
+// newRequest gives content an ID whose creation time is that of a client of h.
+func (c *cluster) newRequest(content txn.Request, h *host) *request {
+	creationTime := startTime + c.now
+	if c.profile.WildClockRegion < 0 && h.process != nil {
+		creationTime = h.process.node.GetStatus().ClusterTime
+	}
+	content.ID = txn.NewRequestID(time.Unix(0, int64(creationTime)), c.Uint64(), c.Uint64())
+	return &request{Request: content}
+}
+
+// sendCall submits sent to h. It is lost if h is down.
+func (c *cluster) sendCall(h *host, sent *call) *call {
+	receiver := h.process
+	if h.zombie != nil && c.drawBool(0.5) {
+		receiver = h.zombie
+	}
+	if receiver != nil {
+		receiver.submitCall(sent)
+	}
+	return sent
+}
+
+// runClients starts random requests in an open loop until endTime.
+func (c *cluster) runClients(endTime time.Duration) {
+	delay := c.drawExponential(c.profile.RequestInterval)
+	if c.now+delay < endTime {
+		c.schedule(delay, func() {
+			c.startRandomRequest(drawElement(c.scheduler, 0, 0, 0, 2))
+			c.runClients(endTime)
+		})
+	}
+}
+
+// startRandomRequest starts a request and, as soon as it has a result, a chain
+// of successorCount more, whose order is therefore fixed by real time.
+func (c *cluster) startRandomRequest(successorCount int) {
+	content, isAudit := c.workload.drawRequest()
+	h := drawElement(c.scheduler, c.hosts...)
+	started := c.newRequest(content, h)
+	started.isAudit = isAudit
+	client := &client{cluster: c, request: started, retryCount: drawElement(c.scheduler, 0, 1, 3, 6), successorCount: successorCount}
+	client.startCall(h)
+	if !content.IsReadOnly() && c.drawBool(0.1) {
+		c.countEvent("concurrent_duplicate")
+		c.schedule(c.drawLogUniform(10*microsecond, 200*millisecond), func() { client.startCall(drawElement(c.scheduler, c.hosts...)) })
+	}
+}
+
+// client carries one request through hedges and retries.
+type client struct {
+	*cluster
+	request        *request
+	retryCount     int
+	successorCount int
+	finished       bool
+}
+
+func (c *client) startCall(h *host) {
+	timeout := drawElement(c.scheduler, 0, 0, time.Second, c.drawLogUniform(5*millisecond, time.Second))
+	primary := &call{request: c.request, timeout: timeout}
+	abandoned := false
+	abandon := func() {
+		if !abandoned {
+			abandoned = true
+			c.retry()
+		}
+	}
+	replyIsLost := c.drawBool(0.1)
+	primary.onReply = func() {
+		switch {
+		case replyIsLost:
+		case primary.reply.Result != nil:
+			c.finish()
+		default:
+			abandon()
+		}
+	}
+	c.sendCall(h, primary)
+	c.schedule(c.drawUniform(200*millisecond, 1500*millisecond), abandon)
+	if c.drawBool(0.3) {
+		c.schedule(c.drawLogUniform(millisecond, 300*millisecond), func() {
+			if primary.reply == nil && !abandoned && primary.request.result == nil {
+				c.startHedge(h, primary)
+			}
+		})
+	}
+}
+
+func (c *client) startHedge(h *host, primary *call) {
+	c.countEvent("hedge")
+	hedge := &call{request: primary.request, hedge: true, timeout: primary.timeout}
+	hedge.onReply = func() {
+		if hedge.reply.Result != nil {
+			c.finish()
+		}
+	}
+	c.sendCall(c.hosts[c.layout.GetStandby(h.id)], hedge)
+}
+
+// retry calls a random node: with the same ID for a write, a new one for a read.
+func (c *client) retry() {
+	if c.finished || c.retryCount == 0 {
+		return
+	}
+	c.retryCount--
+	c.schedule(c.drawLogUniform(millisecond, 300*millisecond), func() {
+		h := drawElement(c.scheduler, c.hosts...)
+		if previous := c.request; previous.IsReadOnly() {
+			c.request = c.newRequest(previous.Request, h)
+			c.request.isAudit = previous.isAudit
+		}
+		c.countEvent("retry")
+		c.startCall(h)
+	})
+}
+
+func (c *client) finish() {
+	if c.finished {
+		return
+	}
+	c.finished = true
+	if c.successorCount > 0 {
+		c.startRandomRequest(c.successorCount - 1)
+	}
+	if c.request.IsReadOnly() || !c.drawBool(0.1) {
+		return
+	}
+	// A late copy of the call, possibly after the window, or a misuse of its ID.
+	late := c.request
+	if c.drawBool(0.3) {
+		late = &request{Request: c.request.Request, reusesID: true}
+		late.Operations = append(slices.Clone(late.Operations), txn.Operation{Kind: txn.Put, Key: c.workload.drawKey(), Value: []byte("reused")})
+	}
+	c.schedule(c.drawUniform(0, 3*time.Second), func() { c.sendCall(drawElement(c.scheduler, c.hosts...), &call{request: late}) })
+}
+
+// commitWithRetries sends content to h until a call returns a result, which it
+// returns, or until timeout, when it returns nil. It keeps the ID unless that
+// expires and renewsID is set.
+func (c *cluster) commitWithRetries(content txn.Request, h *host, timeout time.Duration, renewsID bool) *txn.Result {
+	deadline := c.now + timeout
+	for sent := c.newRequest(content, h); c.now < deadline; c.runFor(50 * millisecond) {
+		current := c.sendCall(h, &call{request: sent, timeout: 2 * time.Second})
+		c.runUntil(3*time.Second, func() bool { return current.reply != nil })
+		switch {
+		case sent.result != nil:
+			return sent.result
+		case sent.IsReadOnly(), sent.hasNoEffect(), renewsID && current.reply != nil && current.reply.Err.Code == txn.CodeExpired:
+			sent = c.newRequest(content, h)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,307 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// faultKind is one kind of fault. inject reports whether it was possible on h.
+type faultKind struct {
+	name   string
+	inject func(injector *faultInjector, h *host) bool
+}
+
+var faultKinds = []faultKind{
+	{"crash", (*faultInjector).injectCrash},
+	{"region_crash", (*faultInjector).injectRegionCrash},
+	{"rolling_restart", (*faultInjector).injectRollingRestart},
+	{"power_loss", (*faultInjector).injectPowerLoss},
+	{"broadcast_crash", (*faultInjector).injectBroadcastCrash},
+	{"empty_disk", (*faultInjector).injectEmptyDisk},
+	{"old_disk", (*faultInjector).injectOldDisk},
+	{"zombie", (*faultInjector).injectZombie},
+	{"pause", (*faultInjector).injectPause},
+	{"disk_stall", (*faultInjector).injectDiskStall},
+	{"isolation", (*faultInjector).injectIsolation},
+	{"region_partition", (*faultInjector).injectRegionPartition},
+	{"partial_partition", (*faultInjector).injectPartialPartition},
+	{"group_partition", (*faultInjector).injectGroupPartition},
+	{"slow_links", (*faultInjector).injectSlowLinks},
+	{"clock_drift", (*faultInjector).injectClockDrift},
+	{"clock_step", (*faultInjector).injectClockStep},
+	{"wild_clock", (*faultInjector).injectWildClock},
+	{"drain", (*faultInjector).injectDrain},
+	{"cut", (*faultInjector).injectCut},
+}
+
+// faultInjector injects the faults of a profile at random times. Nothing that
+// it scheduled happens after stop.
+type faultInjector struct {
+	*cluster
+	stopped bool
+}
+
+func startFaults(c *cluster) *faultInjector {
+	injector := &faultInjector{cluster: c}
+	c.network.frameFaults = c.profile.FrameFaults
+	for _, h := range c.hosts {
+		h.backups = []*disk{h.disk.cloneDurable()}
+	}
+	injector.scheduleNextFault()
+	return injector
+}
+
+// stop ends every fault but crashes and wrong wall clocks.
+func (f *faultInjector) stop() {
+	f.stopped = true
+	f.network.frameFaults, f.network.linkFaults, f.recorder.onResult = frameFaults{}, nil, nil
+	for _, h := range f.hosts {
+		f.stopZombie(h)
+		h.disk.stalledUntil = 0
+		h.clock.setDrift(f.now, 0)
+		if p := h.process; p != nil {
+			p.crashOnBroadcast = nil
+			p.addInput(func() { p.node.SetDraining(false) })
+		}
+	}
+}
+
+func (f *faultInjector) scheduleUnlessStopped(delay time.Duration, action func()) {
+	f.schedule(delay, func() {
+		if !f.stopped {
+			action()
+		}
+	})
+}
+
+func (f *faultInjector) scheduleNextFault() {
+	f.scheduleUnlessStopped(f.drawExponential(f.profile.FaultInterval), func() {
+		h, name := drawElement(f.scheduler, f.hosts...), drawElement(f.scheduler, f.profile.FaultKinds...)
+		kind := faultKinds[slices.IndexFunc(faultKinds, func(kind faultKind) bool { return kind.name == name })]
+		f.logf("fault %s on node %d", name, h.id)
+		if kind.inject(f, h) {
+			f.countEvent(name)
+		}
+		if copied := drawElement(f.scheduler, f.hosts...); slices.Contains(f.profile.FaultKinds, "old_disk") {
+			copied.backups = append(copied.backups, copied.disk.cloneDurable())
+		}
+		f.scheduleNextFault()
+	})
+}
+
+func (f *faultInjector) drawFaultDuration() time.Duration {
+	return f.drawLogUniform(10*millisecond, f.profile.FaultDuration)
+}
+
+func (f *faultInjector) crashFor(h *host, duration time.Duration) {
+	f.crashHost(h, 0.3)
+	f.scheduleUnlessStopped(duration, func() { f.restartHost(h) })
+}
+
+// runNowOrAfterResult runs action at once or just after the next
+// acknowledgement, when a lost write is most likely to be one that it needed.
+func (f *faultInjector) runNowOrAfterResult(action func()) {
+	if f.drawBool(0.3) {
+		action()
+	} else {
+		f.recorder.onResult = func() { f.scheduleUnlessStopped(0, action) }
+	}
+}
+
+func (f *faultInjector) injectCrash(h *host) bool {
+	f.crashFor(h, f.drawFaultDuration())
+	return true
+}
+
+func (f *faultInjector) injectRegionCrash(h *host) bool {
+	duration := f.drawFaultDuration()
+	for group := range f.layout.GroupCount {
+		f.crashFor(f.hosts[f.layout.GetNode(f.layout.GetRegion(h.id), group)], duration)
+	}
+	return true
+}
+
+func (f *faultInjector) injectRollingRestart(h *host) bool {
+	interval := f.drawFaultDuration() / 4
+	for i, replica := range f.getReplicas(f.layout.GetGroup(h.id)) {
+		f.scheduleUnlessStopped(time.Duration(i)*interval, func() { f.crashFor(replica, interval/2) })
+	}
+	return true
+}
+
+func (f *faultInjector) injectPowerLoss(*host) bool {
+	f.runNowOrAfterResult(func() {
+		for _, h := range f.hosts {
+			f.crashFor(h, f.drawFaultDuration()/4)
+		}
+	})
+	return true
+}
+
+func (f *faultInjector) injectBroadcastCrash(h *host) bool {
+	p := h.process
+	if p == nil {
+		return false
+	}
+	p.crashOnBroadcast = func() {
+		if h.process == p {
+			f.countEvent("partial_broadcast")
+			f.crashFor(h, f.drawFaultDuration())
+		}
+	}
+	return true
+}
+
+func (f *faultInjector) injectEmptyDisk(h *host) bool { return f.loseWrites(h, newDisk(), emptyDisk) }
+
+func (f *faultInjector) injectOldDisk(h *host) bool {
+	return f.loseWrites(h, drawElement(f.scheduler, h.backups...).cloneDurable(), oldDisk)
+}
+
+func (f *faultInjector) loseWrites(h *host, replacement *disk, loss writeLoss) bool {
+	f.runNowOrAfterResult(func() {
+		if f.canLoseWrites(h, loss) {
+			f.replaceDisk(h, replacement, loss)
+			f.crashFor(h, f.drawFaultDuration()/4)
+		}
+	})
+	return f.canLoseWrites(h, loss)
+}
+
+// injectZombie replaces the machine of h while its process keeps running. Each
+// of the two lacks the writes of the other, as an old disk does.
+func (f *faultInjector) injectZombie(h *host) bool {
+	if h.process == nil || h.zombie != nil || !f.canLoseWrites(h, oldDisk) {
+		return false
+	}
+	clock := *h.clock
+	h.zombie, h.zombieShare = h.process, drawElement(f.scheduler, 0, 0.1, 0.5, 0.9)
+	h.process, h.disk, h.clock, h.loss = nil, newDisk(), &clock, oldDisk
+	f.restartHost(h)
+	f.scheduleUnlessStopped(f.drawFaultDuration(), func() { f.stopZombie(h) })
+	return true
+}
+
+func (f *faultInjector) stopZombie(h *host) {
+	if h.zombie == nil {
+		return
+	}
+	f.logf("the zombie of node %d stops", h.id)
+	h.lostThrough = max(h.lostThrough, h.zombie.disk.visible.appliedSlot)
+	for _, chunk := range h.zombie.disk.log {
+		h.lostThrough = max(h.lostThrough, chunk.MaxSlot)
+	}
+	f.stopProcess(h.zombie)
+	h.zombie = nil
+}
+
+func (f *faultInjector) injectPause(h *host) bool {
+	if h.process != nil {
+		h.process.pausedUntil = max(h.process.pausedUntil, f.now+f.drawFaultDuration())
+	}
+	return h.process != nil
+}
+
+func (f *faultInjector) injectDiskStall(h *host) bool {
+	h.disk.stalledUntil = max(h.disk.stalledUntil, f.now+f.drawFaultDuration())
+	return true
+}
+
+// cutBetween blocks the frames that leave the nodes for which isInside holds,
+// those that enter them, or both.
+func (f *faultInjector) cutBetween(isInside func(topology.NodeID) bool) bool {
+	direction := drawElement(f.scheduler, "outbound", "inbound", "both", "both")
+	duration := f.drawFaultDuration()
+	f.logf("direction %s for %v", direction, duration)
+	f.schedule(duration, f.network.blockLinks(func(from, to topology.NodeID) bool {
+		leaves := isInside(from)
+		return leaves != isInside(to) && (direction == "both" || leaves == (direction == "outbound"))
+	}))
+	return true
+}
+
+func (f *faultInjector) injectIsolation(h *host) bool {
+	return f.cutBetween(func(id topology.NodeID) bool { return id == h.id })
+}
+
+func (f *faultInjector) injectRegionPartition(h *host) bool {
+	first, second := f.layout.GetRegion(h.id), f.IntN(f.layout.RegionCount)
+	return f.cutBetween(func(id topology.NodeID) bool {
+		region := f.layout.GetRegion(id)
+		return region == first || region == second
+	})
+}
+
+func (f *faultInjector) injectGroupPartition(h *host) bool {
+	return f.cutBetween(func(id topology.NodeID) bool { return f.layout.GetGroup(id) == f.layout.GetGroup(h.id) })
+}
+
+// drawLinks returns a predicate that matches a random set of directed links.
+func (f *faultInjector) drawLinks() func(from, to topology.NodeID) bool {
+	nodeCount, share := len(f.hosts), drawElement(f.scheduler, 0.1, 0.3, 0.5)
+	selected := make([]bool, nodeCount*nodeCount)
+	for i := range selected {
+		selected[i] = f.drawBool(share)
+	}
+	return func(from, to topology.NodeID) bool { return selected[int(from)*nodeCount+int(to)] }
+}
+
+func (f *faultInjector) injectPartialPartition(*host) bool {
+	f.schedule(f.drawFaultDuration(), f.network.blockLinks(f.drawLinks()))
+	return true
+}
+
+func (f *faultInjector) injectSlowLinks(*host) bool {
+	f.schedule(f.drawFaultDuration(), f.network.addLinkFault(f.drawLogUniform(5*millisecond, 500*millisecond), f.drawLinks()))
+	return true
+}
+
+func (f *faultInjector) injectClockDrift(h *host) bool {
+	h.clock.setDrift(f.now, drawElement(f.scheduler, -0.1, -0.01, -0.001, 0.001, 0.01, 0.1))
+	return true
+}
+
+func (f *faultInjector) injectClockStep(h *host) bool {
+	h.clock.setWallError(f.now, f.drawUniform(-300*millisecond, 300*millisecond))
+	return true
+}
+
+func (f *faultInjector) injectWildClock(h *host) bool {
+	if region := f.profile.WildClockRegion; region >= 0 {
+		h = f.hosts[f.layout.GetNode(region, f.layout.GetGroup(h.id))]
+	}
+	wallError := f.drawLogUniform(2*time.Second, 24*time.Hour) * drawElement[time.Duration](f.scheduler, -1, 1)
+	f.logf("node %d has wall clock error %v", h.id, wallError)
+	h.clock.setWallError(f.now, wallError)
+	if f.drawBool(0.5) {
+		f.crashFor(h, f.drawFaultDuration()/4)
+	}
+	if f.drawBool(0.5) {
+		f.scheduleUnlessStopped(f.drawFaultDuration(), func() { f.correctClock(h) })
+	}
+	return true
+}
+
+func (f *faultInjector) injectDrain(h *host) bool {
+	p := h.process
+	if p == nil {
+		return false
+	}
+	p.addInput(func() { p.node.SetDraining(true) })
+	f.schedule(f.drawFaultDuration(), func() { p.addInput(func() { p.node.SetDraining(false) }) })
+	return true
+}
+
+// injectCut requests a batch boundary from every node, as a backup does.
+func (f *faultInjector) injectCut(h *host) bool {
+	slot := f.ledgers[f.layout.GetGroup(h.id)].appliedSlot + state.Slot(1+f.IntN(200))
+	for _, other := range f.hosts {
+		if other.process != nil {
+			other.process.requestCut(slot)
+		}
+	}
+	return true
+}

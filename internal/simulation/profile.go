@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/node"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// profile holds the parameters of one run. A seed enables only some fault
+// kinds, because a few kinds at a high rate reach states that a uniform mix of
+// all of them does not.
+type profile struct {
+	Layout        topology.Layout
+	RequestWindow time.Duration
+
+	Delays     [topology.MaxRegionCount][topology.MaxRegionCount]time.Duration // One way, by region.
+	Jitter     float64                                                         // Mean extra delay, relative.
+	FlushDelay time.Duration                                                   // Longest wait of an input for Flush.
+	ClockError time.Duration                                                   // Largest initial wall clock error.
+
+	// Mean latencies of the disk.
+	FsyncLatency, ReadLatency, WriteLatency, DurabilityLag, SnapshotLatency time.Duration
+
+	TruncatesLog        bool
+	CompactionRate      float64 // Share of batches that delete all that they permit.
+	UnrequestedSyncRate float64 // Share of batches that become durable without Sync.
+
+	FaultDuration time.Duration
+	FaultInterval time.Duration // Mean time between faults.
+	FaultKinds    []string
+	FrameFaults   frameFaults
+	// WildClockRegion is the only region whose clocks become hours wrong, or -1
+	// for all. With -1 the cluster time may be arbitrary, so clients take the
+	// creation time of a request from their coordinator.
+	WildClockRegion int
+
+	RequestInterval time.Duration // Mean time between requests.
+	TradeShare      float64
+	AccountCount    int
+	PartitionCount  int
+}
+
+const (
+	microsecond = time.Microsecond
+	millisecond = time.Millisecond
+)
+
+// newCalmProfile returns a fault-free profile with round trips of 70 to 190 ms.
+func newCalmProfile(regionCount, groupCount int) profile {
+	p := profile{
+		Layout:        topology.Layout{RegionCount: regionCount, GroupCount: groupCount, ShardCount: topology.DefaultShardCount},
+		RequestWindow: node.DefaultRequestWindow,
+		Jitter:        0.005, FlushDelay: 200 * microsecond,
+		FsyncLatency: millisecond, ReadLatency: 100 * microsecond, WriteLatency: millisecond,
+		DurabilityLag: 20 * millisecond, SnapshotLatency: 200 * millisecond,
+		TruncatesLog: true, CompactionRate: 1, UnrequestedSyncRate: 0.1,
+		RequestInterval: 20 * millisecond, TradeShare: 0.5, AccountCount: 4, PartitionCount: 4,
+	}
+	for from := range regionCount {
+		for to := range regionCount {
+			p.Delays[from][to] = time.Duration(15+20*max(from-to, to-from)) * millisecond
+		}
+		p.Delays[from][from] = 150 * microsecond
+	}
+	return p
+}
+
+func drawProfile(s *scheduler) profile {
+	// The cost of a run grows with the node count, so large clusters are rarer.
+	p := newCalmProfile(drawElement(s, 1, 3, 3, 3, 5, 5, 5, 5, 5), drawElement(s, 1, 1, 1, 2, 2, 2, 2, 3, 3, 4))
+	p.RequestWindow = drawElement(s, node.DefaultRequestWindow, node.DefaultRequestWindow, 2*time.Second)
+
+	farthestDelay := s.drawLogUniform(4*millisecond, 100*millisecond)
+	for from := range p.Layout.RegionCount {
+		for to := range from {
+			p.Delays[from][to] = s.drawUniform(farthestDelay/8, farthestDelay)
+			p.Delays[to][from] = s.drawUniform(p.Delays[from][to]*3/4, p.Delays[from][to]*5/4)
+		}
+		p.Delays[from][from] = s.drawLogUniform(50*microsecond, 2*millisecond)
+	}
+	p.Jitter = drawElement(s, 0, 0.01, 0.1, 0.5)
+	p.FlushDelay = s.drawLogUniform(2*millisecond, 20*millisecond)
+	if p.Layout.NodeCount() <= 5 && s.drawBool(0.2) {
+		p.FlushDelay = 100 * microsecond
+	}
+	p.ClockError = drawElement(s, 0, 5*millisecond, 50*millisecond, 200*millisecond)
+
+	p.FsyncLatency = s.drawLogUniform(200*microsecond, 40*millisecond)
+	p.ReadLatency = s.drawLogUniform(50*microsecond, 30*millisecond)
+	p.WriteLatency = s.drawLogUniform(200*microsecond, 50*millisecond)
+	p.DurabilityLag = s.drawLogUniform(millisecond, 300*millisecond)
+	p.SnapshotLatency = s.drawLogUniform(10*millisecond, 300*millisecond)
+	p.TruncatesLog = s.drawBool(0.8)
+	p.CompactionRate = drawElement(s, 0, 0.1, 1, 1)
+	p.UnrequestedSyncRate = drawElement(s, 0, 0.1, 1, 1)
+
+	p.FaultDuration = s.drawLogUniform(500*millisecond, 4*time.Second)
+	p.FaultInterval = p.FaultDuration / time.Duration(3+s.IntN(25))
+	enabledShare := drawElement(s, 0.15, 0.4, 0.8)
+	for len(p.FaultKinds) == 0 {
+		for _, kind := range faultKinds {
+			if s.drawBool(enabledShare) {
+				p.FaultKinds = append(p.FaultKinds, kind.name)
+			}
+		}
+	}
+	p.FrameFaults = frameFaults{
+		Loss:      drawElement(s, 0, 0, 0.002, 0.03, 0.25),
+		Duplicate: drawElement(s, 0, 0, 0.005, 0.1),
+		LongDelay: drawElement(s, 0, 0, 0.005, 0.1),
+	}
+	p.WildClockRegion = s.IntN(p.Layout.RegionCount)
+	if p.Layout.RegionCount == 1 || s.drawBool(0.2) {
+		p.WildClockRegion = -1
+	}
+
+	p.RequestInterval = p.FaultDuration / time.Duration(30+s.IntN(200))
+	p.TradeShare = drawElement(s, 0, 0.3, 0.8)
+	p.AccountCount, p.PartitionCount = 2+s.IntN(5), 1+s.IntN(6)
+	return p
+}
