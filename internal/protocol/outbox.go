@@ -1,0 +1,129 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+// frameSplitBytes is the size at which a frame accepts no further message.
+const frameSplitBytes = 1 << 20
+
+// Frame is an encoded wire.Frame. The network may lose, delay, reorder or
+// duplicate it. Data is never modified again.
+type Frame struct {
+	To   topology.NodeID
+	Data []byte
+	Bulk bool // Catch-up data, which should not delay other frames.
+}
+
+// Outbox batches outgoing messages into one frame per peer.
+type Outbox struct {
+	context *Context
+	buffers []*peerBuffer // By NodeID; nil until first used.
+	pending []*peerBuffer
+	frames  []Frame
+	local   []wire.Message
+	// flushedSlot is the ended slot at the last flush.
+	flushedSlot state.Slot
+}
+
+type peerBuffer struct {
+	peer            topology.NodeID
+	encoder         wire.Encoder
+	pending, urgent bool
+}
+
+func (o *Outbox) init(c *Context) {
+	o.context, o.buffers = c, make([]*peerBuffer, c.Layout.NodeCount())
+}
+
+// Send queues message for the end of the current flush.
+func (o *Outbox) Send(to topology.NodeID, message wire.Message) { o.add(to, message, true) }
+
+// SendBatched queues message for the next frame to that peer, which leaves no
+// later than the end of the current slot.
+func (o *Outbox) SendBatched(to topology.NodeID, message wire.Message) { o.add(to, message, false) }
+
+// SendToGroupPeers calls Send for each other replica of this node's group.
+func (o *Outbox) SendToGroupPeers(message wire.Message) {
+	for region := range o.context.Layout.RegionCount {
+		if region != o.context.Region {
+			o.Send(o.context.GetGroupPeer(region), message)
+		}
+	}
+}
+
+// SendBulk sends message in a frame of its own, apart from other traffic.
+func (o *Outbox) SendBulk(to topology.NodeID, message wire.Message) {
+	var encoder wire.Encoder
+	encoder.Append(message)
+	o.frames = append(o.frames, Frame{To: to, Data: encoder.Finish(0), Bulk: true})
+}
+
+func (o *Outbox) add(to topology.NodeID, message wire.Message, urgent bool) {
+	if to == o.context.Self {
+		o.local = append(o.local, message)
+		return
+	}
+	buffer := o.buffers[to]
+	if buffer == nil {
+		buffer = &peerBuffer{peer: to}
+		o.buffers[to] = buffer
+	}
+	if !buffer.pending {
+		buffer.pending = true
+		o.pending = append(o.pending, buffer)
+	}
+	buffer.urgent = buffer.urgent || urgent
+	buffer.encoder.Append(message)
+	if buffer.encoder.GetSize() >= frameSplitBytes {
+		o.finishFrame(buffer)
+	}
+}
+
+func (o *Outbox) finishFrame(buffer *peerBuffer) {
+	if buffer.encoder.GetSize() == 0 {
+		return
+	}
+	var sendTime time.Duration
+	if o.context.Synchronized {
+		sendTime = o.context.ClusterTime
+	}
+	o.frames = append(o.frames, Frame{To: buffer.peer, Data: buffer.encoder.Finish(sendTime)})
+}
+
+// DrainLocal passes each message that the node sent to itself to handle,
+// including those sent meanwhile, and reports whether there was any.
+func (o *Outbox) DrainLocal(handle func(wire.Message)) bool {
+	count := 0
+	for ; count < len(o.local); count++ {
+		handle(o.local[count])
+	}
+	clear(o.local)
+	o.local = o.local[:0]
+	return count > 0
+}
+
+// Flush returns the frames that are due. They are valid until the next send.
+func (o *Outbox) Flush() []Frame {
+	slotEnded := o.context.GetEndedSlot() != o.flushedSlot
+	o.flushedSlot = o.context.GetEndedSlot()
+	remaining := o.pending[:0]
+	for _, buffer := range o.pending {
+		if buffer.urgent || slotEnded {
+			o.finishFrame(buffer)
+			buffer.pending, buffer.urgent = false, false
+		} else {
+			remaining = append(remaining, buffer)
+		}
+	}
+	if o.pending = remaining; len(remaining) > 0 {
+		o.context.WakeAtSlotEnd(0)
+	}
+	frames := o.frames
+	o.frames = o.frames[:0]
+	return frames
+}

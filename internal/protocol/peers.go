@@ -1,0 +1,85 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+const (
+	// GroupHeartbeatInterval is the period of heartbeats within a group.
+	GroupHeartbeatInterval = 100 * time.Millisecond
+	// missedHeartbeatLimit is the number of periods after which a peer is silent.
+	missedHeartbeatLimit = 3
+	// maxHealthyLag is how much further than usual a replica may trail cluster time.
+	maxHealthyLag = 400 * time.Millisecond
+)
+
+// Peer is what a node has last heard from another.
+type Peer struct {
+	HeardAt  time.Duration // The last frame of any kind; valid if Heard.
+	Heard    bool
+	Progress wire.Progress
+	// Lag is how far Progress.Delivered trailed cluster time when it arrived.
+	Lag time.Duration
+}
+
+// Peers is a node's view of the other nodes.
+type Peers struct {
+	context *Context
+	Nodes   []Peer             // By NodeID.
+	Groups  []wire.GroupStatus // By group.
+	// RoundTrips holds the round trip to each region, 0 if unknown.
+	RoundTrips [topology.MaxRegionCount]time.Duration
+	// Headroom is the time that an attempt needs to reach every replica.
+	Headroom time.Duration
+}
+
+func (p *Peers) init(c *Context) {
+	p.context, p.Nodes, p.Groups = c, make([]Peer, c.Layout.NodeCount()), make([]wire.GroupStatus, c.Layout.GroupCount)
+}
+
+// GetHeartbeatInterval returns the period of heartbeats to and from peer.
+// Outside the group it grows with the cluster, which keeps the rate per node
+// at about 200 per second.
+func (p *Peers) GetHeartbeatInterval(peer topology.NodeID) time.Duration {
+	if p.context.Layout.GetGroup(peer) == p.context.Group {
+		return GroupHeartbeatInterval
+	}
+	return min(max(GroupHeartbeatInterval, time.Duration(p.context.Layout.GroupCount)*5*time.Millisecond), time.Second)
+}
+
+// IsSilentFor reports whether no frame of peer arrived during the last duration.
+func (p *Peers) IsSilentFor(peer topology.NodeID, duration time.Duration) bool {
+	node := &p.Nodes[peer]
+	return peer != p.context.Self && (!node.Heard || p.context.Now-node.HeardAt >= duration)
+}
+
+// IsResponsive reports whether the heartbeats of peer are arriving.
+func (p *Peers) IsResponsive(peer topology.NodeID) bool {
+	return !p.IsSilentFor(peer, missedHeartbeatLimit*p.GetHeartbeatInterval(peer))
+}
+
+// IsHealthy reports whether peer is responsive and not catching up.
+func (p *Peers) IsHealthy(peer topology.NodeID) bool {
+	return p.IsResponsive(peer) && p.Nodes[peer].Lag < maxHealthyLag+2*p.GetMaxRoundTrip()
+}
+
+// GetMaxRoundTrip returns the round trip to the farthest region.
+func (p *Peers) GetMaxRoundTrip() time.Duration { return slices.Max(p.RoundTrips[:]) }
+
+// AppendNearestRegions appends the other regions in which this node's group
+// peer is responsive, nearest first.
+func (p *Peers) AppendNearestRegions(regions []int) []int {
+	start := len(regions)
+	for region := range p.context.Layout.RegionCount {
+		if region != p.context.Region && p.IsResponsive(p.context.GetGroupPeer(region)) {
+			regions = append(regions, region)
+		}
+	}
+	slices.SortStableFunc(regions[start:], func(a, b int) int { return cmp.Compare(p.RoundTrips[a], p.RoundTrips[b]) })
+	return regions
+}

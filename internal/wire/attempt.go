@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"github.com/forestamp/forestamp/internal/codec"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// AttemptID identifies an attempt within its slot and orders it there. It is
+// the coordinator's NodeID followed by a sequence number, and is never 0.
+type AttemptID uint64
+
+// SequenceBits is the width of the sequence number in an AttemptID.
+const SequenceBits = 52
+
+// NewAttemptID returns the ID for a sequence number in [1, 2^SequenceBits).
+func NewAttemptID(coordinator topology.NodeID, sequence uint64) AttemptID {
+	return AttemptID(uint64(coordinator)<<SequenceBits | sequence)
+}
+
+// GetCoordinator returns the node that stamped the attempt.
+func (id AttemptID) GetCoordinator() topology.NodeID { return topology.NodeID(id >> SequenceBits) }
+
+// Ref identifies an attempt. The zero Ref names none.
+type Ref struct {
+	Slot state.Slot
+	ID   AttemptID
+}
+
+func (r *Ref) code(c *coder) {
+	c.codeSlot(&r.Slot)
+	codec.Fixed64(&c.Coder, &r.ID)
+	c.Require(int(r.ID.GetCoordinator()) < c.layout.NodeCount(), "coordinator is out of range")
+}
+
+// Attempt is one stamping of a request, sent to every replica of every
+// participant group.
+type Attempt struct {
+	Ref
+	// ResultRegions has bit r set if the home group's replica in region r sends
+	// the Result without being asked.
+	ResultRegions uint8
+	Plan          txn.Plan
+}
+
+func (*Attempt) getKind() messageKind { return kindAttempt }
+
+func (m *Attempt) code(c *coder) {
+	m.Ref.code(c)
+	c.Require(m.ID != 0, "attempt ID is 0")
+	codec.Uvarint(&c.Coder, &m.ResultRegions)
+	body := m.Plan.Body
+	codec.Bytes(&c.Coder, &body)
+	if c.IsDecoding() {
+		if err := m.Plan.Decode(body, c.layout); err != nil {
+			c.Fail(err)
+		}
+	}
+}
+
+// GetMemorySize estimates the bytes that a replica needs to hold the attempt.
+func (m *Attempt) GetMemorySize() int { return len(m.Plan.Body) + 256*(len(m.Plan.Keys)+2) }

@@ -1,0 +1,150 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/codec"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// Generation is the vector of a group's incarnations, indexed by region.
+// Quorums count ballots of one generation only.
+type Generation [topology.MaxRegionCount]uint64
+
+// Compare orders generations lexicographically.
+func (g Generation) Compare(other Generation) int { return slices.Compare(g[:], other[:]) }
+
+// Merge returns the element-wise maximum.
+func (g Generation) Merge(other Generation) Generation {
+	for i := range g {
+		g[i] = max(g[i], other[i])
+	}
+	return g
+}
+
+func (g *Generation) code(c *coder) {
+	for i := range g {
+		codec.Uvarint(&c.Coder, &g[i])
+	}
+}
+
+// BallotKind distinguishes the three statements about a slot.
+type BallotKind uint8
+
+// The ballot kinds.
+const (
+	Vote     BallotKind = iota // IDs are YES, all others NO.
+	Confirm                    // IDs are IN, Unsure are UNSURE, all others OUT.
+	Decision                   // IDs are in the slot, all others are not.
+)
+
+// Ballot is one replica's statement about the slots First to Last. It lists IDs
+// only if First equals Last. A Decision has no Replica or Phase.
+type Ballot struct {
+	Kind        BallotKind
+	Replica     int
+	Phase       int
+	First, Last state.Slot
+	IDs, Unsure []AttemptID
+}
+
+func (b *Ballot) code(c *coder) {
+	codec.Uvarint(&c.Coder, &b.Kind)
+	if b.Kind != Decision {
+		codec.Uvarint(&c.Coder, &b.Replica)
+		codec.Uvarint(&c.Coder, &b.Phase)
+		c.Require(b.Kind < Decision && b.Replica < c.layout.RegionCount && b.Phase > 0, "ballot kind, replica or phase is out of range")
+	}
+	c.codeSlot(&b.First)
+	span := b.Last - b.First
+	c.codeSlot(&span)
+	if c.IsDecoding() {
+		b.Last = b.First + span
+	}
+	if span == 0 {
+		codec.SortedSet(&c.Coder, &b.IDs)
+		if b.Kind == Confirm {
+			codec.SortedSet(&c.Coder, &b.Unsure)
+		}
+	}
+}
+
+// Consensus carries ballots of one generation between the replicas of a group.
+// With no ballots, it only announces the generation.
+type Consensus struct {
+	Generation Generation
+	Ballots    []Ballot
+}
+
+func (*Consensus) getKind() messageKind { return kindConsensus }
+
+func (m *Consensus) code(c *coder) {
+	m.Generation.code(c)
+	codec.Length(&c.Coder, &m.Ballots)
+	for i := range m.Ballots {
+		m.Ballots[i].code(c)
+	}
+}
+
+// LogHeader begins every chunk of the vote log.
+type LogHeader struct {
+	Generation Generation
+	// Complete is set once the disk has held everything that the replica ever
+	// confirmed; a disk without it counts as empty in recovery.
+	Complete bool
+}
+
+func (*LogHeader) getKind() messageKind { return kindLogHeader }
+
+func (m *LogHeader) code(c *coder) {
+	m.Generation.code(c)
+	codec.Bool(&c.Coder, &m.Complete)
+}
+
+// State is a replica's promise to cast no ballot below Generation, with its last
+// vote and confirm, or the decision, for every slot above Floor.
+type State struct {
+	Generation Generation
+	Trusted    bool // The process knows that its log lost no write.
+	Complete   bool // See LogHeader.
+	NeedsReply bool // The sender does not vote yet.
+	// The sender has decided all slots up to Decided, and omits those up to Floor.
+	Floor, Decided state.Slot
+	History        []Consensus
+}
+
+func (*State) getKind() messageKind { return kindState }
+
+func (m *State) code(c *coder) {
+	m.Generation.code(c)
+	codec.Bool(&c.Coder, &m.Trusted)
+	codec.Bool(&c.Coder, &m.Complete)
+	codec.Bool(&c.Coder, &m.NeedsReply)
+	c.codeSlot(&m.Floor)
+	c.codeSlot(&m.Decided)
+	codec.Length(&c.Coder, &m.History)
+	for i := range m.History {
+		m.History[i].code(c)
+	}
+}
+
+// ResendRequest asks a peer for the ballots that it holds for slots above After.
+type ResendRequest struct{ After state.Slot }
+
+func (*ResendRequest) getKind() messageKind { return kindResendRequest }
+
+func (m *ResendRequest) code(c *coder) { c.codeSlot(&m.After) }
+
+// BodyRequest asks a peer for attempts of one slot.
+type BodyRequest struct {
+	Slot state.Slot
+	IDs  []AttemptID
+}
+
+func (*BodyRequest) getKind() messageKind { return kindBodyRequest }
+
+func (m *BodyRequest) code(c *coder) {
+	c.codeSlot(&m.Slot)
+	codec.SortedSet(&c.Coder, &m.IDs)
+}
