@@ -55,7 +55,7 @@ type Credentials interface {
 	// GetPeerClientConfig returns the configuration for a dialed connection.
 	GetPeerClientConfig() *tls.Config
 	// VerifyPeer returns an error unless the certificate in state belongs to node.
-	VerifyPeer(state tls.ConnectionState, layout topology.Layout, node topology.NodeID) error
+	VerifyPeer(state tls.ConnectionState, node topology.NodeID) error
 }
 
 // Emulator stands between the sockets and Config.HandleFrame in a test cluster.

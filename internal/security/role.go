@@ -1,0 +1,87 @@
+// Package security issues and loads the certificates that authenticate nodes
+// and clients, and builds TLS configurations from them.
+//
+// One certificate authority signs everything. A certificate's common name is the
+// name of its holder and its organizational unit is "node" or a client role.
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Role is a client's level of access. Each role includes the lower ones, and
+// the zero Role allows nothing.
+type Role int
+
+// The roles, in increasing order of access.
+const (
+	RoleReadOnly Role = iota + 1
+	RoleReadWrite
+	RoleAdmin
+)
+
+// nodeUnit is the organizational unit of node certificates.
+const nodeUnit = "node"
+
+var roleNames = []string{"none", "read-only", "read-write", "admin"}
+
+// ErrNoCertificate means that a connection has no verified peer certificate.
+var ErrNoCertificate = errors.New("the connection has no verified certificate")
+
+// ParseRole is the inverse of Role.String for the three valid roles.
+func ParseRole(name string) (Role, error) {
+	if role := Role(slices.Index(roleNames, name)); role.isValid() {
+		return role, nil
+	}
+	return 0, fmt.Errorf("role is %q, expected read-only, read-write or admin", name)
+}
+
+// String returns the name that certificates and the command line use.
+func (r Role) String() string {
+	if !r.isValid() {
+		return roleNames[0]
+	}
+	return roleNames[r]
+}
+
+// Allows reports whether r includes the access of required.
+func (r Role) Allows(required Role) bool { return r.isValid() && r >= required }
+
+func (r Role) isValid() bool { return r >= RoleReadOnly && r <= RoleAdmin }
+
+// GetRole returns the role of the client of a connection, or ErrNoCertificate,
+// also if state is nil. A node certificate has RoleAdmin.
+func GetRole(state *tls.ConnectionState) (Role, error) {
+	certificate, err := getVerifiedCertificate(state)
+	if err != nil {
+		return 0, err
+	}
+	unit := getUnit(certificate)
+	if unit == nodeUnit {
+		return RoleAdmin, nil
+	}
+	role, err := ParseRole(unit)
+	if err != nil {
+		return 0, fmt.Errorf("certificate of %q: %w", certificate.Subject.CommonName, err)
+	}
+	return role, nil
+}
+
+func getVerifiedCertificate(state *tls.ConnectionState) (*x509.Certificate, error) {
+	if state == nil || len(state.VerifiedChains) == 0 {
+		return nil, ErrNoCertificate
+	}
+	return state.VerifiedChains[0][0], nil
+}
+
+// getUnit returns the only organizational unit of certificate, or "".
+func getUnit(certificate *x509.Certificate) string {
+	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
+		return units[0]
+	}
+	return ""
+}

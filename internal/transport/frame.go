@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"time"
+)
+
+// A frame is a header followed by its payload. The header is, in little endian:
+//
+//	payload length (4) | flags (1) | sequence (4) | send time (8) | payload CRC-32C (4) | header CRC-32C (4)
+//
+// The header has its own checksum so that a corrupt length causes no allocation.
+const headerBytes = 25
+
+const (
+	// flagHasCopies marks a frame that is sent on several connections.
+	flagHasCopies = 1 << iota
+	// flagRequestsRedundancy asks the receiver to send copies of its own frames.
+	flagRequestsRedundancy
+)
+
+var (
+	errCorruptFrame = errors.New("corrupt frame")
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+type frame struct {
+	flags    uint8
+	sequence uint32        // Equal in all copies; meaningful with flagHasCopies.
+	sentAt   time.Duration // hrtimer.Now at the sender.
+	checksum uint32
+	payload  []byte
+}
+
+func newFrame(payload []byte) frame {
+	return frame{payload: payload, checksum: computeChecksum(payload)}
+}
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+
+func (f *frame) getWireBytes() int { return headerBytes + len(f.payload) }
+
+func (f *frame) encodeHeader(header *[headerBytes]byte) {
+	binary.LittleEndian.PutUint32(header[0:], uint32(len(f.payload)))
+	header[4] = f.flags
+	binary.LittleEndian.PutUint32(header[5:], f.sequence)
+	binary.LittleEndian.PutUint64(header[9:], uint64(f.sentAt))
+	binary.LittleEndian.PutUint32(header[17:], f.checksum)
+	binary.LittleEndian.PutUint32(header[21:], computeChecksum(header[:21]))
+}
+
+// frameReader decodes frames. It reads no byte past the frame that it returns.
+type frameReader struct {
+	source          io.Reader
+	maxPayloadBytes uint32
+	header          [headerBytes]byte
+}
+
+// readFrame returns the next frame, with a newly allocated payload.
+func (r *frameReader) readFrame() (frame, error) {
+	header := r.header[:]
+	if _, err := io.ReadFull(r.source, header); err != nil {
+		return frame{}, err
+	}
+	if computeChecksum(header[:21]) != binary.LittleEndian.Uint32(header[21:]) {
+		return frame{}, fmt.Errorf("%w: header checksum mismatch", errCorruptFrame)
+	}
+	length := binary.LittleEndian.Uint32(header)
+	if length > r.maxPayloadBytes {
+		return frame{}, fmt.Errorf("%w: length is %d, expected at most %d", errCorruptFrame, length, r.maxPayloadBytes)
+	}
+	decoded := frame{
+		flags:    header[4],
+		sequence: binary.LittleEndian.Uint32(header[5:]),
+		sentAt:   time.Duration(binary.LittleEndian.Uint64(header[9:])),
+		checksum: binary.LittleEndian.Uint32(header[17:]),
+		payload:  make([]byte, length),
+	}
+	if _, err := io.ReadFull(r.source, decoded.payload); err != nil {
+		return frame{}, err
+	}
+	if computeChecksum(decoded.payload) != decoded.checksum {
+		return frame{}, fmt.Errorf("%w: payload checksum mismatch", errCorruptFrame)
+	}
+	return decoded, nil
+}

@@ -1,0 +1,32 @@
+package transport
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// remoteSendBufferBytes exceeds the bandwidth-delay product of 30 MB/s and 190 ms.
+const remoteSendBufferBytes = 8 << 20
+
+func setSocketOptions(fd uintptr, progressTimeout time.Duration, isRemote bool) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(progressTimeout.Milliseconds()))
+	if isRemote {
+		// This needs CAP_NET_ADMIN; without it, autotuning continues up to
+		// net.ipv4.tcp_wmem. SO_SNDBUF would end autotuning and be capped by
+		// net.core.wmem_max, which is commonly far smaller.
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, remoteSendBufferBytes)
+	}
+}
+
+// writeWithoutBlocking returns the number of bytes written, 0 on any error. The
+// call cannot block, so it is raw: the runtime need not hand off the processor.
+func writeWithoutBlocking(fd uintptr, data []byte) int {
+	byteCount, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd,
+		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(byteCount)
+}

@@ -1,0 +1,11 @@
+//go:build !linux
+
+package transport
+
+import "time"
+
+// setSocketOptions does nothing: the write deadline detects a dead connection.
+func setSocketOptions(uintptr, time.Duration, bool) {}
+
+// writeWithoutBlocking leaves every write to the writer goroutine.
+func writeWithoutBlocking(uintptr, []byte) int { return 0 }
