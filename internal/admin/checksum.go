@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/state"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+// cutLead is the time that a request for a cut has to reach every node.
+const cutLead = 2 * time.Second
+
+// ChooseCutSlot returns a slot that no node will have executed when a request
+// reaches it, given statuses that were just received. Nil elements are ignored.
+func ChooseCutSlot(statuses ...*adminv1.NodeStatus) state.Slot {
+	var times []int64
+	for _, nodeStatus := range statuses {
+		if nodeStatus.GetClusterId() != "" {
+			times = append(times, nodeStatus.ClusterTimeNs)
+		}
+	}
+	if len(times) == 0 {
+		return 0
+	}
+	slices.Sort(times)
+	return state.GetEndedSlot(time.Duration(times[len(times)/2]) + cutLead)
+}
+
+// ChecksumReport holds the checksums of all replicas at one slot.
+type ChecksumReport struct {
+	Slot     state.Slot        `json:"slot"`
+	Replicas []ReplicaChecksum `json:"replicas"`
+}
+
+// ReplicaChecksum is the checksum of one replica's state.
+type ReplicaChecksum struct {
+	Node     string `json:"node"`
+	Group    uint32 `json:"group"`
+	Checksum string `json:"checksum"`
+}
+
+// ComputeChecksums returns the checksum of every node at one future slot.
+func (c *ClusterClient) ComputeChecksums(ctx context.Context) (*ChecksumReport, error) {
+	statuses, err := c.GetStatuses(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report := &ChecksumReport{Slot: ChooseCutSlot(statuses...), Replicas: make([]ReplicaChecksum, len(c.members))}
+	err = c.callNodes(func(index int, client *Client) error {
+		response, err := client.ComputeChecksum(ctx, &adminv1.ComputeChecksumRequest{Slot: uint64(report.Slot)})
+		member := c.members[index]
+		report.Replicas[index] = ReplicaChecksum{member.Name, member.Group, fmt.Sprintf("%016x", response.GetChecksum())}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}
+
+// Compare returns an error that lists the replicas of each group whose checksums differ.
+func (r *ChecksumReport) Compare() error {
+	first, differs := map[uint32]string{}, map[uint32]bool{}
+	for _, replica := range r.Replicas {
+		if checksum, ok := first[replica.Group]; !ok {
+			first[replica.Group] = replica.Checksum
+		} else if checksum != replica.Checksum {
+			differs[replica.Group] = true
+		}
+	}
+	if len(differs) == 0 {
+		return nil
+	}
+	var lines []string
+	for _, replica := range r.Replicas {
+		if differs[replica.Group] {
+			lines = append(lines, fmt.Sprintf("group %d, node %s: %s", replica.Group, replica.Node, replica.Checksum))
+		}
+	}
+	return fmt.Errorf("replicas have different checksums at slot %d:\n%s", r.Slot, strings.Join(lines, "\n"))
+}
