@@ -1,30 +1,227 @@
 // Package client is the Go client of Forestamp.
+//
+//	c, err := client.New(client.Options{Endpoints: []string{"127.0.0.1:7400"}})
+//	...
+//	result, err := c.Commit(ctx, client.NewTxn().
+//		IfAtLeast("{alice}/balance", 30).
+//		Add("{alice}/balance", -30).
+//		Add("{bob}/balance", 30).
+//		Move("{bob}/item/7", "{alice}/item/7"))
+//
+// A Client batches concurrent transactions on one stream per node, retries with
+// the same request ID, and hedges when a node pauses. A transaction applies at
+// most once, and an *Error tells whether it may have applied.
 package client
 
 import (
 	"context"
 	"errors"
+	"sync"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/api/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// Client is safe for concurrent use.
-type Client struct{}
+// ErrClosed is the cause of the errors of a Client that is closed.
+var ErrClosed = errors.New("client is closed")
+
+// Client is safe for concurrent use. Use one per process and region.
+//
+// One mutex guards all routing state, and is held only for bookkeeping:
+// encoding, decoding, I/O and callbacks happen outside it. Each endpoint has a
+// receiving and a sending goroutine, and one monitor goroutine replaces
+// per-request timers.
+type Client struct {
+	options       Options
+	origin        time.Time // The zero of getTime.
+	ctx           context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	monitorSignal chan struct{}
+
+	mutex         sync.Mutex
+	endpoints     []*endpoint
+	currentIndex  int           // Of the endpoint that collects the current batch.
+	lastFlushAt   time.Duration // Of a batch on any endpoint.
+	inFlightCount int
+	retries       retryHeap
+	unrouted      []attempt // Wait for a connection, oldest first.
+	finished      []*call   // Their callbacks run when the mutex is released.
+	retryBudget   budget
+	hedgeBudget   budget
+	isMonitorIdle bool
+	isClosed      bool
+	// connectionChanged is closed and replaced when a connection opens or fails.
+	connectionChanged chan struct{}
+}
 
 // New returns a Client that connects in the background.
 func New(options Options) (*Client, error) {
-	return nil, errors.Join(options.applyDefaults(), errors.ErrUnsupported)
+	c, err := newDisconnectedClient(options)
+	if err != nil {
+		return nil, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, e := range c.endpoints {
+		c.goroutines.Go(func() { c.maintainConnection(e) })
+	}
+	c.goroutines.Go(c.runMonitor)
+	return c, nil
 }
 
-// WaitUntilConnected returns when an endpoint is connected, or with an error when all have failed.
-func (c *Client) WaitUntilConnected(ctx context.Context) error { return errors.ErrUnsupported }
+func newDisconnectedClient(options Options) (*Client, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	c := &Client{
+		options:           options,
+		origin:            options.Clock(),
+		monitorSignal:     make(chan struct{}, 1),
+		retryBudget:       newBudget(retryTokensPerRequest, maxRetryTokens),
+		hedgeBudget:       newBudget(hedgeTokensPerRequest, maxHedgeTokens),
+		connectionChanged: make(chan struct{}),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for _, address := range options.Endpoints {
+		c.endpoints = append(c.endpoints, newEndpoint(address))
+	}
+	return c, nil
+}
+
+// WaitUntilConnected returns when an endpoint is connected, or with the error of
+// each when all have failed. Calling it is optional: a transaction waits for a
+// connection by itself.
+func (c *Client) WaitUntilConnected(ctx context.Context) error {
+	for {
+		c.mutex.Lock()
+		changed := c.connectionChanged
+		isConnected, err := c.getConnectionState()
+		c.mutex.Unlock()
+		if isConnected || err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.ctx.Done():
+			return ErrClosed
+		}
+	}
+}
+
+// getConnectionState returns an error only if every endpoint has failed.
+func (c *Client) getConnectionState() (isConnected bool, err error) {
+	var failures []error
+	for _, e := range c.endpoints {
+		if e.isConnected {
+			return true, nil
+		}
+		if e.connectionErr != nil {
+			failures = append(failures, e.connectionErr)
+		}
+	}
+	if len(failures) < len(c.endpoints) {
+		return false, nil
+	}
+	return false, errors.Join(failures...)
+}
 
 // Commit runs the transaction and returns its Result or an *Error.
 func (c *Client) Commit(ctx context.Context, transaction *Txn) (*Result, error) {
-	return nil, errors.ErrUnsupported
+	done := make(chan struct{})
+	call := newCall(transaction, func(*Result, error) { close(done) })
+	if err := ctx.Err(); err != nil {
+		return nil, call.newError(&txn.Error{Code: CodeUnknown, Message: err.Error()}, err)
+	}
+	c.startCall(call, transaction)
+	select {
+	case <-done:
+	case <-ctx.Done():
+		c.mutex.Lock()
+		c.failCall(call, &txn.Error{Code: CodeUnknown, Message: ctx.Err().Error()}, ctx.Err())
+		c.unlockAndNotify()
+		<-done
+	}
+	return call.result, call.err
 }
 
-// CommitAsync starts the transaction without blocking; transaction may be reused on return.
-// callback runs exactly once, with a Result or an *Error, and must not block.
-func (c *Client) CommitAsync(transaction *Txn, callback func(*Result, error)) {}
+// CommitAsync starts the transaction without blocking; transaction and its
+// values may be reused on return. callback runs exactly once, with a Result or
+// an *Error, possibly before CommitAsync returns and concurrently with other
+// callbacks. It delays other results while it runs, so it must not block. It may
+// call CommitAsync, but not Close.
+func (c *Client) CommitAsync(transaction *Txn, callback func(*Result, error)) {
+	c.startCall(newCall(transaction, callback), transaction)
+}
 
-// Close ends all unfinished requests with an error and closes the connections.
-func (c *Client) Close() {}
+func (c *Client) startCall(call *call, transaction *Txn) {
+	request := txn.Request{Conditions: transaction.Conditions, Operations: transaction.Operations}
+	if err := request.Validate(); err != nil {
+		call.err = call.newError(err, nil)
+		call.callback(nil, call.err)
+		return
+	}
+	call.body = apicodec.AppendRequest(make([]byte, 0, apicodec.EstimateRequestBytes(&request)), &request)
+	call.submittedAt = c.getTime()
+
+	c.mutex.Lock()
+	defer c.unlockAndNotify()
+	c.inFlightCount++
+	switch {
+	case c.isClosed:
+		c.failCall(call, errClosed, ErrClosed)
+	case c.inFlightCount > c.options.MaxInFlight:
+		c.failCall(call, errTooManyInFlight, nil)
+	default:
+		c.retryBudget.addRequest()
+		c.hedgeBudget.addRequest()
+		c.startAttempt(call, call.submittedAt)
+		c.wakeMonitor()
+	}
+}
+
+// Close ends all unfinished transactions with an error and closes the connections.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.isClosed = true
+	for _, call := range c.retries {
+		c.failCall(call, errClosed, ErrClosed)
+	}
+	c.failAttempts(c.unrouted)
+	for _, e := range c.endpoints {
+		c.failAttempts(e.attempts)
+	}
+	c.unlockAndNotify()
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+func (c *Client) failAttempts(attempts []attempt) {
+	for _, attempt := range attempts {
+		if attempt.call != nil {
+			c.failCall(attempt.call, errClosed, ErrClosed)
+		}
+	}
+}
+
+func (c *Client) getTime() time.Duration { return c.options.Clock().Sub(c.origin) }
+
+// unlockAndNotify releases the mutex and runs the callbacks of the finished calls.
+func (c *Client) unlockAndNotify() {
+	finished := c.finished
+	c.finished = nil
+	c.mutex.Unlock()
+	for _, call := range finished {
+		call.callback(call.result, call.err)
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

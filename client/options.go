@@ -38,7 +38,7 @@ type Options struct {
 	// and redirections from an unavailable node do not count.
 	MaxAttempts int
 	// MinBackoff and MaxBackoff bound the uniformly random delay before a retry.
-	// A longer retry-after from the server takes precedence.
+	// A longer retry-after from the server shifts that range up.
 	MinBackoff, MaxBackoff time.Duration
 	// MaxInFlight bounds the unfinished requests. Further ones fail at once with
 	// CodeOverloaded.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -63,6 +64,8 @@ const (
 	CodeIDReused    = txn.CodeIDReused    // A different transaction has used Txn.ID.
 	CodeUnknown     = txn.CodeUnknown     // Timeout, cancellation or broken connection.
 	CodeExpired     = txn.CodeExpired     // The ID is older than the cluster's request window.
+
+	CodePermissionDenied = apicodec.CodePermissionDenied // The certificate's role is read-only.
 )
 
 // Every *Error matches exactly one of these in errors.Is.

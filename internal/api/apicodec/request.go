@@ -40,6 +40,20 @@ func appendRequestID(data []byte, id txn.RequestID) []byte {
 	return hex.AppendEncode(data, id[10:])
 }
 
+// EstimateRequestBytes returns a capacity that normally suffices for AppendRequest.
+func EstimateRequestBytes(request *txn.Request) int {
+	const elementOverheadBytes = 16
+	byteCount := elementOverheadBytes * (len(request.Conditions) + len(request.Operations))
+	for i := range request.Conditions {
+		byteCount += len(request.Conditions[i].Key) + len(request.Conditions[i].Value)
+	}
+	for i := range request.Operations {
+		operation := &request.Operations[i]
+		byteCount += len(operation.Key) + len(operation.Target) + len(operation.Value)
+	}
+	return byteCount
+}
+
 // AppendRequest appends the fields of a CommitRequest other than its ID and
 // timeout. The request must have passed Validate.
 func AppendRequest(data []byte, request *txn.Request) []byte {

@@ -1,0 +1,179 @@
+package client
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// Retries add at most a tenth to a sustained load, after a burst of maxRetryTokens.
+	retryTokensPerRequest = 0.1
+	maxRetryTokens        = 2000
+	// maxRedirectCount bounds how often a request moves on from an unavailable
+	// node without a backoff, an attempt or a retry token.
+	maxRedirectCount = 2
+	// unavailablePenalty is how long other nodes are preferred to one that was unavailable.
+	unavailablePenalty = 250 * time.Millisecond
+	// maxParallelCount bounds the nodes on which one request is outstanding.
+	maxParallelCount = 3
+)
+
+var (
+	errClosed          = &txn.Error{Code: CodeUnavailable, Message: ErrClosed.Error()}
+	errTooManyInFlight = &txn.Error{Code: CodeOverloaded, Message: "client has MaxInFlight unfinished transactions"}
+)
+
+// call is one transaction, from its submission to its callback. At any time it
+// is outstanding on endpoints, in Client.unrouted, in Client.retries or finished.
+type call struct {
+	body        []byte // The encoded conditions and operations.
+	callback    func(*Result, error)
+	submittedAt time.Duration
+	isReadOnly  bool
+
+	Delivery
+	// outstanding holds the endpoints that have the request and have not replied.
+	outstanding  [maxParallelCount]*endpoint
+	lastEndpoint *endpoint // Where the latest attempt failed.
+	// hasUnknownAttempt is set for good once any send of this ID has ended without
+	// a statement that it had no effect.
+	hasUnknownAttempt bool
+	redirectCount     int
+	retryAt           time.Duration
+
+	isFinished bool
+	result     *Result
+	err        error
+}
+
+func newCall(transaction *Txn, callback func(*Result, error)) *call {
+	request := txn.Request{Operations: transaction.Operations}
+	call := &call{callback: callback, isReadOnly: request.IsReadOnly()}
+	if !call.isReadOnly && transaction.ID != (RequestID{}) {
+		// The sends of an earlier commit with this ID may have had an effect.
+		call.RequestID, call.hasUnknownAttempt = transaction.ID, true
+	}
+	return call
+}
+
+func (c *call) isOutstanding() bool { return c.outstanding != [maxParallelCount]*endpoint{} }
+
+func (c *call) newError(failure *txn.Error, cause error) *Error {
+	return &Error{
+		Code:           failure.Code,
+		Message:        failure.Message,
+		OutcomeUnknown: !c.isReadOnly && (c.hasUnknownAttempt || c.isOutstanding()),
+		RetryAfter:     failure.RetryAfter,
+		Delivery:       c.Delivery,
+		cause:          cause,
+	}
+}
+
+// startAttempt sends call to the best endpoint, or makes it wait for one.
+func (c *Client) startAttempt(call *call, now time.Duration) {
+	e := c.selectEndpoint(call, now)
+	if e == nil {
+		c.unrouted = append(c.unrouted, attempt{call: call, deadline: now + c.options.AttemptTimeout})
+		return
+	}
+	c.enqueueCall(e, call, false, now)
+	// A lone request leaves at once. In a steady flow the monitor flushes one batch per tick.
+	if now-c.lastFlushAt >= 2*tickInterval || len(e.unsent) >= maxBatchCount {
+		c.flushEndpoint(e, now)
+	}
+}
+
+// endAttempt handles the end of call on e without a result. When no other
+// endpoint has it, the call is retried or fails.
+func (c *Client) endAttempt(e *endpoint, call *call, failure *txn.Error, now time.Duration) {
+	call.outstanding[slices.Index(call.outstanding[:], e)] = nil
+	call.hasUnknownAttempt = call.hasUnknownAttempt || failure.IsOutcomeUnknown()
+	call.lastEndpoint = e
+	if failure.Code == CodeUnavailable {
+		e.penalizedUntil = now + unavailablePenalty
+	}
+	if call.isFinished || call.isOutstanding() {
+		return
+	}
+	if failure.Code == CodeUnavailable && call.redirectCount < maxRedirectCount {
+		if target := c.selectEndpoint(call, now); target != nil && target != e {
+			call.redirectCount++
+			call.RetryCount++
+			c.enqueueCall(target, call, false, now)
+			return
+		}
+	}
+	c.scheduleRetry(call, failure, now)
+}
+
+func (c *Client) scheduleRetry(call *call, failure *txn.Error, now time.Duration) {
+	isRetryable := failure.Code == CodeOverloaded || failure.Code == CodeUnavailable || failure.Code == CodeUnknown
+	attemptCount := 1 + call.RetryCount - call.redirectCount
+	if !isRetryable || attemptCount >= c.options.MaxAttempts || !c.retryBudget.takeToken() {
+		c.failCall(call, failure, nil)
+		return
+	}
+	jitter := rand.N(c.options.MaxBackoff - c.options.MinBackoff + 1)
+	call.retryAt = now + max(c.options.MinBackoff, failure.RetryAfter) + jitter
+	heap.Push(&c.retries, call)
+}
+
+// completeCall ends call with result, unless it has already ended.
+func (c *Client) completeCall(call *call, result *Result) {
+	if !call.isFinished {
+		result.Delivery = call.Delivery
+		call.result = result
+		c.finishCall(call)
+	}
+}
+
+// failCall ends call with an error, unless it has already ended.
+func (c *Client) failCall(call *call, failure *txn.Error, cause error) {
+	if !call.isFinished {
+		call.err = call.newError(failure, cause)
+		c.finishCall(call)
+	}
+}
+
+func (c *Client) finishCall(call *call) {
+	call.isFinished, call.body = true, nil
+	c.inFlightCount--
+	c.finished = append(c.finished, call)
+}
+
+// retryHeap orders calls by retryAt.
+type retryHeap []*call
+
+func (h retryHeap) Len() int           { return len(h) }
+func (h retryHeap) Less(i, j int) bool { return h[i].retryAt < h[j].retryAt }
+func (h retryHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *retryHeap) Push(element any)  { *h = append(*h, element.(*call)) }
+
+func (h *retryHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	call := (*h)[lastIndex]
+	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	return call
+}
+
+// budget is a token bucket that requests fill, so that the extra sends that it
+// pays for stay a fraction of the load.
+type budget struct{ tokens, tokensPerRequest, maxTokens float64 }
+
+func newBudget(tokensPerRequest, maxTokens float64) budget {
+	return budget{tokens: maxTokens, tokensPerRequest: tokensPerRequest, maxTokens: maxTokens}
+}
+
+func (b *budget) addRequest() { b.tokens = min(b.tokens+b.tokensPerRequest, b.maxTokens) }
+
+func (b *budget) takeToken() bool {
+	if b.tokens < 1 {
+		return false
+	}
+	b.tokens--
+	return true
+}

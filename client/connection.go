@@ -1,0 +1,214 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/forestamp/forestamp/internal/api/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
+)
+
+// reconnectDelay is the mean delay between attempts to connect to a node.
+const reconnectDelay = 100 * time.Millisecond
+
+var errConnectionTimeout = fmt.Errorf("no message within %v", connectionTimeout)
+
+// receivedReply is a decoded reply. Exactly one of result and err is set.
+type receivedReply struct {
+	tag    uint64
+	result *Result
+	err    *txn.Error
+}
+
+// maintainConnection keeps a stream open to e until the Client is closed.
+func (c *Client) maintainConnection(e *endpoint) {
+	for {
+		err := c.runConnection(e)
+		c.mutex.Lock()
+		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
+		c.unlockAndNotify()
+		select {
+		case <-time.After(reconnectDelay/2 + rand.N(reconnectDelay)):
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// runConnection opens one stream and returns why it ended. Each stream has its
+// own gRPC channel, so that a connection whose peer has vanished is replaced.
+func (c *Client) runConnection(e *endpoint) error {
+	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions()...)
+	if err != nil {
+		return err
+	}
+	var sender sync.WaitGroup
+	ctx, disconnect := context.WithCancelCause(c.ctx)
+	defer func() {
+		disconnect(nil)
+		sender.Wait()
+		_ = channel.Close() // Fails only if already closed.
+	}()
+
+	timeout := time.AfterFunc(connectionTimeout, func() { disconnect(errConnectionTimeout) })
+	stream, header, err := openStream(ctx, channel)
+	timeout.Stop()
+	if err == nil {
+		c.mutex.Lock()
+		c.recordConnection(e, header, disconnect, c.getTime())
+		c.unlockAndNotify()
+		sender.Go(func() { c.runSender(ctx, e, stream) })
+		err = c.runReceiver(e, stream)
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+func (c *Client) getDialOptions() []grpc.DialOption {
+	transport := insecure.NewCredentials()
+	if c.options.TLS != nil {
+		transport = credentials.NewTLS(c.options.TLS)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithNoProxy(),
+		grpc.WithDisableRetry(),
+		grpc.WithStaticStreamWindowSize(apicodec.WindowBytes),
+		grpc.WithStaticConnWindowSize(apicodec.WindowBytes),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+	}
+	if c.options.Dialer != nil {
+		options = append(options, grpc.WithContextDialer(c.options.Dialer))
+	}
+	return options
+}
+
+func openStream(ctx context.Context, channel *grpc.ClientConn) (apicodec.Stream, apicodec.Header, error) {
+	stream, err := pb.NewForestampClient(channel).CommitStream(ctx)
+	if err != nil {
+		return nil, apicodec.Header{}, err
+	}
+	message, err := apicodec.ReceiveMessage(stream)
+	if err != nil {
+		return nil, apicodec.Header{}, err
+	}
+	header, err := apicodec.VisitReplies(message, func(apicodec.Reply) error { return nil })
+	if err == nil && header.Node == nil {
+		err = errors.New("first message of the stream has no node field")
+	}
+	return stream, header, err
+}
+
+func (c *Client) recordConnection(e *endpoint, header apicodec.Header, disconnect context.CancelCauseFunc, now time.Duration) {
+	e.connectionErr = nil
+	e.connectionState = connectionState{isConnected: true, disconnect: disconnect, node: *header.Node}
+	c.handleMessage(e, header, nil, now)
+	e.sendPing(now)
+	c.discoverStandby(e)
+	c.announceConnectionChange()
+}
+
+func (c *Client) recordDisconnection(e *endpoint, err error, now time.Duration) {
+	e.isConnected, e.connectionErr = false, err
+	// The attempts of a crashed coordinator still run, and its standby gets their results.
+	if !c.options.DisableHedging {
+		c.hedgeAttempts(e, now)
+	}
+	c.endAttempts(e, math.MaxInt64, err.Error(), now)
+	e.connectionState = connectionState{}
+	c.announceConnectionChange()
+}
+
+func (c *Client) announceConnectionChange() {
+	close(c.connectionChanged)
+	c.connectionChanged = make(chan struct{})
+}
+
+// runSender sends the flushed batches of e. If that fails, the receiver learns why.
+func (c *Client) runSender(ctx context.Context, e *endpoint, stream apicodec.Stream) {
+	var (
+		batch  []outgoingCall
+		buffer []byte
+	)
+	for {
+		select {
+		case <-e.senderSignal:
+		case <-ctx.Done():
+			return
+		}
+		c.mutex.Lock()
+		batch, e.unsent = e.unsent, batch[:0]
+		if e.isPingUnsent {
+			buffer, e.isPingUnsent = apicodec.AppendPing(buffer), false
+		}
+		c.mutex.Unlock()
+
+		for index := 0; index < len(batch) || len(buffer) > 0; buffer = buffer[:0] {
+			for ; index < len(batch) && len(buffer) < apicodec.BatchBytes; index++ {
+				buffer = apicodec.AppendCall(buffer, batch[index].Call, batch[index].id, c.options.AttemptTimeout)
+			}
+			if apicodec.SendMessage(stream, buffer) != nil {
+				return
+			}
+		}
+		clear(batch)
+	}
+}
+
+func (c *Client) runReceiver(e *endpoint, stream apicodec.Stream) error {
+	defer e.isReceiving.Store(false)
+	var replies []receivedReply
+	addReply := func(encoded apicodec.Reply) (err error) {
+		reply := receivedReply{tag: encoded.Tag}
+		if encoded.IsError {
+			reply.err, err = apicodec.DecodeError(encoded.Outcome)
+		} else {
+			reply.result = new(Result)
+			err = apicodec.DecodeResponse(encoded.Outcome, &reply.result.Result, &reply.result.Trace)
+		}
+		replies = append(replies, reply)
+		return err
+	}
+	for {
+		message, err := apicodec.ReceiveMessage(stream)
+		if err != nil {
+			return err
+		}
+		e.isReceiving.Store(true)
+		header, err := apicodec.VisitReplies(message, addReply)
+		if err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		c.handleMessage(e, header, replies, c.getTime())
+		c.unlockAndNotify()
+		e.isReceiving.Store(false)
+		clear(replies)
+		replies = replies[:0]
+	}
+}
+
+func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []receivedReply, now time.Duration) {
+	e.recordMessage(header.Pong, now)
+	e.clockOffset = header.ClusterTime - now
+	for _, reply := range replies {
+		switch call := e.takeAttempt(reply.tag); {
+		case call == nil: // The attempt has timed out.
+		case reply.err != nil:
+			c.endAttempt(e, call, reply.err, now)
+		default:
+			c.completeCall(call, reply.result)
+		}
+	}
+}

@@ -1,0 +1,300 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/forestamp/forestamp/internal/api/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
+)
+
+// Bounds on the memory of one stream.
+const (
+	// The stream is not read while its outstanding calls exceed either of these.
+	maxStreamCallCount    = 1 << 15
+	maxStreamRequestBytes = 64 << 20
+	// A result that arrives while this much awaits sending becomes errReplyDropped.
+	maxStreamResultBytes = 64 << 20
+	// maxSubmitCount bounds the calls of one Backend.Submit.
+	maxSubmitCount = 256
+)
+
+var errReplyDropped = &txn.Error{
+	Code:    txn.CodeUnknown,
+	Message: "result dropped because the caller has not received the earlier results of its stream",
+}
+
+// stream is the server end of a CommitStream. One goroutine receives and submits
+// calls, the Backend appends replies, and the RPC's goroutine sends them. A call
+// is outstanding until gRPC has accepted its reply, so a client that does not
+// read eventually stops the receiver, and HTTP/2 flow control stops that client.
+type stream struct {
+	service  *Service
+	rpc      pb.Forestamp_CommitStreamServer
+	canWrite bool
+
+	senderSignal   chan struct{}
+	receiverSignal chan struct{}
+
+	// The receiver's batch of decoded calls, of which refusals are not submitted.
+	batch      []txn.Call
+	refusals   []txn.Reply
+	batchBytes int
+
+	mutex        sync.Mutex
+	replies      []txn.Reply
+	callCount    int
+	requestBytes int
+	resultBytes  int
+	isPongDue    bool
+	receiveErr   error // Why the receiver has ended.
+}
+
+// streamCall is the Token of a call on a stream.
+type streamCall struct {
+	stream       *stream
+	tag          uint64
+	requestBytes int
+	resultBytes  int
+	request      txn.Request
+}
+
+func (c *streamCall) complete(reply txn.Reply) {
+	s, resultBytes := c.stream, getResultBytes(reply.Result)
+	s.mutex.Lock()
+	if reply.Result != nil && s.resultBytes >= maxStreamResultBytes {
+		reply.Result, reply.Err = nil, errReplyDropped
+	} else {
+		c.resultBytes = resultBytes
+		s.resultBytes += resultBytes
+	}
+	s.replies = append(s.replies, reply)
+	isFirst := len(s.replies) == 1
+	s.mutex.Unlock()
+	if isFirst {
+		sendSignal(s.senderSignal)
+	}
+}
+
+// getResultBytes estimates the memory of the data that a request has read.
+func getResultBytes(result *txn.Result) int {
+	const rowOverheadBytes = 48
+	if result == nil {
+		return 0
+	}
+	byteCount := 0
+	for i := range result.Operations {
+		operation := &result.Operations[i]
+		byteCount += len(operation.Value)
+		for _, row := range operation.Rows {
+			byteCount += len(row.Key) + len(row.Value) + rowOverheadBytes
+		}
+	}
+	return byteCount
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// CommitStream implements the RPC.
+func (s *Service) CommitStream(rpc pb.Forestamp_CommitStreamServer) error {
+	canWrite, err := authorizeCaller(rpc.Context())
+	if err != nil {
+		return err
+	}
+	node := apicodec.Node(s.backend.GetIdentity())
+	header := apicodec.Header{ClusterTime: s.backend.GetClusterTime(), Node: &node}
+	if err := apicodec.SendMessage(rpc, apicodec.AppendHeader(nil, header)); err != nil {
+		return err
+	}
+	stream := &stream{
+		service: s, rpc: rpc, canWrite: canWrite,
+		senderSignal: make(chan struct{}, 1), receiverSignal: make(chan struct{}, 1),
+	}
+	go stream.runReceiver()
+	return stream.runSender()
+}
+
+func (s *stream) runReceiver() {
+	var err error
+	for err == nil {
+		err = s.receiveBatch()
+	}
+	if errors.Is(err, apicodec.ErrMalformed) {
+		err = status.Error(codes.InvalidArgument, err.Error())
+	}
+	s.mutex.Lock()
+	s.receiveErr = err
+	s.mutex.Unlock()
+	sendSignal(s.senderSignal)
+}
+
+func (s *stream) receiveBatch() error {
+	message, err := apicodec.ReceiveMessage(s.rpc)
+	if err != nil {
+		return err
+	}
+	ping, err := apicodec.VisitCalls(message, s.addCall)
+	if err != nil {
+		return err
+	}
+	return s.submitBatch(ping)
+}
+
+func (s *stream) addCall(encoded apicodec.Call) error {
+	token := &streamCall{stream: s, tag: encoded.Tag, requestBytes: len(encoded.Request)}
+	call := txn.Call{Token: token, Request: &token.request, Hedge: encoded.Hedge}
+	if err := s.service.prepareCall(encoded.Request, s.canWrite, &call); err != nil {
+		token.request = txn.Request{}
+		s.refusals = append(s.refusals, txn.Reply{Token: token, Err: err})
+	} else {
+		s.batch = append(s.batch, call)
+		// Short operations occupy many times their encoded size.
+		const elementBytes = 88
+		token.requestBytes += elementBytes * (len(token.request.Conditions) + len(token.request.Operations))
+	}
+	s.batchBytes += token.requestBytes
+	if len(s.batch)+len(s.refusals) < maxSubmitCount {
+		return nil
+	}
+	return s.submitBatch(false)
+}
+
+// submitBatch makes the decoded calls outstanding and waits until the stream is
+// within its bounds.
+func (s *stream) submitBatch(ping bool) error {
+	s.mutex.Lock()
+	isSenderDue := s.callCount == 0 || ping // An idle sender has no heartbeat timer.
+	s.callCount += len(s.batch) + len(s.refusals)
+	s.requestBytes += s.batchBytes
+	s.isPongDue = s.isPongDue || ping
+	s.mutex.Unlock()
+
+	if len(s.batch) > 0 {
+		if err := s.service.submitCalls(s.batch); err != nil {
+			for _, call := range s.batch {
+				s.refusals = append(s.refusals, txn.Reply{Token: call.Token, Err: err})
+			}
+		}
+	}
+	s.mutex.Lock()
+	s.replies = append(s.replies, s.refusals...)
+	s.mutex.Unlock()
+	if isSenderDue || len(s.refusals) > 0 {
+		sendSignal(s.senderSignal)
+	}
+	clear(s.batch)
+	clear(s.refusals)
+	s.batch, s.refusals, s.batchBytes = s.batch[:0], s.refusals[:0], 0
+
+	for s.isFull() {
+		select {
+		case <-s.receiverSignal:
+		case <-s.rpc.Context().Done():
+			return s.rpc.Context().Err()
+		}
+	}
+	return nil
+}
+
+func (s *stream) isFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.callCount >= maxStreamCallCount || s.requestBytes >= maxStreamRequestBytes || s.resultBytes >= maxStreamResultBytes
+}
+
+// runSender sends replies and heartbeats until the stream fails, or until no
+// call is outstanding after the client or the Service has closed it.
+func (s *stream) runSender() error {
+	heartbeat := time.NewTimer(time.Hour)
+	defer heartbeat.Stop()
+	var (
+		replies    []txn.Reply
+		buffer     []byte
+		closed     = s.service.closed
+		heartbeatC <-chan time.Time // Nil while no call is outstanding.
+	)
+	for {
+		isHeartbeatDue := false
+		select {
+		case <-s.senderSignal:
+		case <-heartbeatC:
+			isHeartbeatDue = true
+		case <-closed:
+			closed = nil
+		case <-s.rpc.Context().Done():
+			return s.rpc.Context().Err()
+		}
+		s.mutex.Lock()
+		replies, s.replies = s.replies, replies[:0]
+		pong := s.isPongDue
+		s.isPongDue = false
+		s.mutex.Unlock()
+
+		if len(replies) > 0 || pong || isHeartbeatDue {
+			var err error
+			if buffer, err = s.sendReplies(buffer, replies, pong); err != nil {
+				return err
+			}
+			heartbeatC = nil
+		}
+		isIdle, receiveErr := s.releaseCalls(replies)
+		switch {
+		case !isIdle && heartbeatC == nil:
+			heartbeat.Reset(apicodec.HeartbeatInterval)
+			heartbeatC = heartbeat.C
+		case !isIdle:
+		case errors.Is(receiveErr, io.EOF):
+			return nil
+		case receiveErr != nil:
+			return receiveErr
+		case closed == nil:
+			return status.Error(codes.Unavailable, errClosed.Message)
+		default:
+			buffer = nil // An idle stream does not keep the buffer of a large reply.
+		}
+	}
+}
+
+// sendReplies sends at least one message and returns buffer for reuse.
+func (s *stream) sendReplies(buffer []byte, replies []txn.Reply, pong bool) ([]byte, error) {
+	header := apicodec.Header{ClusterTime: s.service.backend.GetClusterTime(), Pong: pong}
+	for index := 0; ; header.Pong = false {
+		buffer = apicodec.AppendHeader(buffer[:0], header)
+		for ; index < len(replies) && len(buffer) < apicodec.BatchBytes; index++ {
+			call := replies[index].Token.(*streamCall)
+			buffer = apicodec.AppendReply(buffer, call.tag, call.request.ID, &replies[index])
+		}
+		if err := apicodec.SendMessage(s.rpc, buffer); err != nil || index == len(replies) {
+			return buffer, err
+		}
+	}
+}
+
+// releaseCalls ends the calls whose replies were sent.
+func (s *stream) releaseCalls(replies []txn.Reply) (isIdle bool, receiveErr error) {
+	requestBytes, resultBytes := 0, 0
+	for i := range replies {
+		call := replies[i].Token.(*streamCall)
+		requestBytes += call.requestBytes
+		resultBytes += call.resultBytes
+	}
+	clear(replies)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.callCount -= len(replies)
+	s.requestBytes -= requestBytes
+	s.resultBytes -= resultBytes
+	sendSignal(s.receiverSignal)
+	return s.callCount == 0, s.receiveErr
+}
