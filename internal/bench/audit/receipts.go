@@ -1,0 +1,107 @@
+package audit
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/bench/bulk"
+	"github.com/forestamp/forestamp/internal/bench/load"
+	"github.com/forestamp/forestamp/internal/bench/workload"
+)
+
+// Auditor reads the final state of one run.
+type Auditor struct {
+	Session  *bulk.Session
+	Dataset  *workload.Dataset
+	Findings *Findings
+}
+
+// CheckReceipts verifies that the committed trades among samples have all their
+// receipts, and that the trades without effect have none.
+func (a *Auditor) CheckReceipts(ctx context.Context, samples iter.Seq[*load.Sample]) error {
+	selectTrades := func(committed bool) iter.Seq[*workload.Trade] {
+		return func(yield func(*workload.Trade) bool) {
+			for sample := range samples {
+				known := sample.Kind == load.Trade && sample.Outcome != load.Unknown && sample.Outcome != load.NotSent
+				if known && (sample.Outcome == load.Committed) == committed && !yield(&sample.Trade) {
+					return
+				}
+			}
+		}
+	}
+	err := a.countReceipts(ctx, selectTrades(true), func(trade *workload.Trade, count uint8) {
+		if count != trade.ReceiptCount {
+			a.Findings.AddViolation(CommitsPresent, "committed trade %+v has %d receipts", *trade, count)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return a.countReceipts(ctx, selectTrades(false), func(trade *workload.Trade, count uint8) {
+		if count != 0 {
+			a.Findings.AddViolation(AppliedOnce, "trade %+v was reported as not committed but has %d receipts", *trade, count)
+		}
+	})
+}
+
+// countReceipts calls visit, concurrently, with the number of stored receipts
+// of each trade that writes any.
+func (a *Auditor) countReceipts(ctx context.Context, trades iter.Seq[*workload.Trade], visit func(trade *workload.Trade, count uint8)) error {
+	group, ctx := bulk.NewGroup(ctx)
+	var batch []*workload.Trade
+	keyCount := 0
+	sendBatch := func() {
+		full := batch
+		batch, keyCount = nil, 0
+		group.Go(func() error { return a.countBatchReceipts(ctx, full, visit) })
+	}
+	for trade := range trades {
+		if trade.ReceiptCount == 0 {
+			continue
+		}
+		batch = append(batch, trade)
+		if keyCount += int(trade.ReceiptCount); keyCount+workload.MaxReceiptCount > bulk.MaxBatchOperationCount {
+			if ctx.Err() != nil {
+				return cmp.Or(group.Wait(), context.Cause(ctx))
+			}
+			sendBatch()
+		}
+	}
+	if len(batch) > 0 {
+		sendBatch()
+	}
+	return group.Wait()
+}
+
+func (a *Auditor) countBatchReceipts(ctx context.Context, trades []*workload.Trade, visit func(*workload.Trade, uint8)) error {
+	var keys []string
+	for _, trade := range trades {
+		keys = a.Dataset.AppendReceiptKeys(keys, trade)
+	}
+	transaction := client.NewTxn()
+	for _, key := range keys {
+		transaction.Get(key)
+	}
+	result, err := a.Session.Commit(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	position := 0
+	for _, trade := range trades {
+		var count uint8
+		for index := range int(trade.ReceiptCount) {
+			if receipt := &result.Operations[position]; receipt.Found {
+				count++
+				if !bytes.Equal(receipt.Value, a.Dataset.GetReceiptValue(trade, index)) {
+					a.Findings.AddViolation(CommitsPresent, "receipt %q has the wrong value %.40q", keys[position], receipt.Value)
+				}
+			}
+			position++
+		}
+		visit(trade, count)
+	}
+	return nil
+}

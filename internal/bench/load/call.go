@@ -1,0 +1,128 @@
+package load
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/bench/workload"
+	"github.com/forestamp/forestamp/internal/history"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const noRegion = -1
+
+// call is a request in flight. Calls are pooled with their slices and callback.
+type call struct {
+	stream   *stream
+	sample   *Sample
+	request  txn.Request
+	sentAt   time.Duration
+	callback func(*client.Result, error)
+	// readRegion is the region that reads the keys after a commit, or noRegion.
+	readRegion int
+}
+
+func newCall() *call {
+	c := &call{}
+	c.callback = c.handleOutcome
+	return c
+}
+
+// startCall returns a call with an empty request.
+func (s *stream) startCall(sample *Sample) *call {
+	c := s.generator.calls.Get().(*call)
+	c.stream, c.sample, c.readRegion = s, sample, noRegion
+	c.request = txn.Request{Conditions: c.request.Conditions[:0], Operations: c.request.Operations[:0]}
+	return c
+}
+
+func (s *stream) addSample(kind Kind, region int, scheduled time.Duration, hotSet int) *Sample {
+	sample := s.samples.allocateSample()
+	sample.Kind, sample.Region, sample.Scheduled, sample.HotSet = kind, uint8(region), scheduled, int8(hotSet)
+	return sample
+}
+
+func (s *stream) sendTrade(arrival workload.Arrival) {
+	g := s.generator
+	sample := s.addSample(Trade, s.region, arrival.Time, arrival.HotSet)
+	if !s.chooser.DrawTrade(arrival, &sample.Trade) {
+		sample.Outcome, sample.Lateness = NotSent, toMicroseconds(g.getTime()-arrival.Time)
+		s.failedCount.Add(1)
+		return
+	}
+	sample.Trade.ID = s.nextID
+	s.nextID++
+	c := s.startCall(sample)
+	if s.random.Float64() < g.Dataset.Scenario.Load.ReadAfterCommitFraction {
+		c.readRegion = s.region
+		if len(s.peers) > 0 {
+			c.readRegion = s.peers[s.random.IntN(len(s.peers))]
+		}
+	}
+	g.Dataset.BuildTrade(&sample.Trade, &c.request)
+	c.submit()
+}
+
+func (s *stream) sendRead(arrival workload.Arrival) {
+	c := s.startCall(s.addSample(Read, s.region, arrival.Time, arrival.HotSet))
+	s.readKeys = s.chooser.AppendReadKeys(s.readKeys[:0], arrival)
+	for _, key := range s.readKeys {
+		(*client.Txn)(&c.request).Get(s.generator.Dataset.GetKey(key))
+	}
+	c.submit()
+}
+
+// sendReadAfterCommit reads the keys of the trade that was acknowledged at now.
+func (c *call) sendReadAfterCommit(now time.Duration) {
+	kind := Read
+	if c.stream.generator.Fractions[c.readRegion] == 0 {
+		kind = RemoteRead
+	}
+	read := c.stream.startCall(c.stream.addSample(kind, c.readRegion, now, int(c.sample.HotSet)))
+	for i := range c.request.Operations {
+		operation := &c.request.Operations[i]
+		(*client.Txn)(&read.request).Get(operation.Key)
+		if operation.Kind == txn.Move {
+			(*client.Txn)(&read.request).Get(operation.Target)
+		}
+	}
+	read.submit()
+}
+
+func (c *call) submit() {
+	g := c.stream.generator
+	g.inFlight.Add(1)
+	c.sentAt = g.getTime()
+	c.sample.Lateness = toMicroseconds(c.sentAt - c.sample.Scheduled)
+	g.Committers[c.sample.Region].CommitAsync((*client.Txn)(&c.request), c.callback)
+}
+
+func (c *call) handleOutcome(result *client.Result, err error) {
+	g, sample := c.stream.generator, c.sample
+	now := g.getTime()
+	sample.Latency = toMicroseconds(now - sample.Scheduled)
+	delivery := sample.setOutcome(result, err)
+	if sample.Kind == Trade {
+		c.request.ID = delivery.RequestID
+		if sample.Outcome == Committed && c.readRegion != noRegion {
+			c.sendReadAfterCommit(now)
+		}
+		if sample.Outcome != Unknown {
+			g.inventory.ReleaseItem(&sample.Trade, sample.Outcome == Committed)
+		}
+		if sample.Outcome.IsFinal() {
+			c.stream.completedCount.Add(1)
+		} else {
+			c.stream.failedCount.Add(1)
+		}
+	}
+	record := history.Call{Request: &c.request, Start: g.start + c.sentAt, End: g.start + now}
+	if sample.Outcome.IsFinal() {
+		record.Result = &result.Result
+	} else {
+		record.NotCommitted = sample.Outcome != Unknown
+	}
+	g.Timeline.Recorder.Record(record)
+	g.calls.Put(c)
+	g.inFlight.Done()
+}
