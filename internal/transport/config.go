@@ -10,7 +10,7 @@ import (
 )
 
 // MaxIdentityBytes bounds the cluster identity in a handshake.
-const MaxIdentityBytes = 4096
+const MaxIdentityBytes = 64 << 10
 
 // Config holds the parameters of a Transport. Its functions are called
 // concurrently.

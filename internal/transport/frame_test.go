@@ -1,0 +1,71 @@
+package transport
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func encodeFrame(f frame) []byte {
+	var header [headerBytes]byte
+	f.encodeHeader(&header)
+	return append(header[:], f.payload...)
+}
+
+func decodeFrame(encoded []byte) (frame, error) {
+	reader := frameReader{source: bytes.NewReader(encoded), maxPayloadBytes: 1000}
+	return reader.readFrame()
+}
+
+func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
+	expected := newFrame([]byte("payload"))
+	expected.flags, expected.sequence, expected.sentAt = flagHasCopies, 1<<31, 1<<60
+	encoded := encodeFrame(expected)
+	decoded, err := decodeFrame(encoded)
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded)
+	for bitIndex := range 8 * len(encoded) {
+		corrupted := slices.Clone(encoded)
+		corrupted[bitIndex/8] ^= 1 << (bitIndex % 8)
+		_, err := decodeFrame(corrupted)
+		require.ErrorIs(t, err, errCorruptFrame)
+		_, err = decodeFrame(encoded[:bitIndex/8])
+		require.Error(t, err)
+	}
+	_, err = decodeFrame(encodeFrame(newFrame(make([]byte, 1001))))
+	require.ErrorContains(t, err, "length is 1001")
+}
+
+func TestHelloOfAnotherVersionIsRejected(t *testing.T) {
+	encoded := hello{}.encode()
+	encoded[len(helloMagic)] = 2
+	_, err := readHello(bytes.NewReader(encoded))
+	require.ErrorContains(t, err, "format version is 2, expected 1")
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(encodeFrame(newFrame(nil)))
+	f.Add(encodeFrame(newFrame([]byte("payload"))))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if decoded, err := decodeFrame(input); err == nil {
+			require.Equal(t, input[:decoded.getWireBytes()], encodeFrame(decoded))
+		}
+	})
+}
+
+func FuzzReadHello(f *testing.F) {
+	preamble := hello{}.encode()[:len(helloMagic)+2]
+	valid := hello{kind: kindBulk, from: 1, to: 2, identity: testIdentity}.encode()
+	f.Add(valid)
+	f.Add(valid[len(preamble)+headerBytes:])
+	f.Fuzz(func(t *testing.T, input []byte) {
+		_, _ = readHello(bytes.NewReader(input))
+		// Valid checksums let the input reach the payload decoder.
+		encoded := slices.Concat(preamble, encodeFrame(newFrame(input)))
+		if decoded, err := readHello(bytes.NewReader(encoded)); err == nil {
+			require.Equal(t, encoded, decoded.encode())
+		}
+	})
+}
