@@ -29,6 +29,12 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newCertCommand(),
+		newGetCommand(),
+		newPutCommand(),
+		newDeleteCommand(),
+		newScanCommand(),
+		newTxnCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -5,12 +5,8 @@ import (
 	"fmt"
 	"io"
 	"mime"
-	"net"
 	"net/http"
-	"net/netip"
-	"net/url"
 	"strconv"
-	"strings"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -82,26 +78,8 @@ func readCommitRequest(w http.ResponseWriter, r *http.Request) (*pb.CommitReques
 	return request, protojson.Unmarshal(body, request)
 }
 
-// checkOrigin refuses what a web page could make its visitor's browser send:
-// a cross-origin request, and a request to a plaintext loopback listener under
-// a host name that the page's author has pointed at it (DNS rebinding).
-func checkOrigin(r *http.Request) error {
-	if err := new(http.CrossOriginProtection).Check(r); err != nil {
-		return err
-	}
-	local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	if r.TLS != nil || local == nil || !local.IP.IsLoopback() {
-		return nil
-	}
-	host := (&url.URL{Host: r.Host}).Hostname()
-	if _, err := netip.ParseAddr(host); err != nil && !strings.EqualFold(host, "localhost") {
-		return fmt.Errorf("header Host is %.100q, expected localhost or an IP address on a loopback connection without TLS", r.Host)
-	}
-	return nil
-}
-
 func writeRefusal(w http.ResponseWriter, code txn.ErrorCode, err error) {
-	writeFailure(w, newErrorMessage(&txn.Error{Code: code, Message: err.Error()}, txn.RequestID{}))
+	writeFailure(w, apicodec.NewErrorMessage(&txn.Error{Code: code, Message: err.Error()}, txn.RequestID{}))
 }
 
 func writeFailure(w http.ResponseWriter, failure *pb.Error) {
@@ -126,5 +104,3 @@ func writeMessage(w http.ResponseWriter, statusCode int, message proto.Message) 
 	w.WriteHeader(statusCode)
 	_, _ = w.Write(body) // The caller has gone if this fails.
 }
-
-func authorizeHTTPCaller(r *http.Request) (canWrite bool, err error) { return true, checkOrigin(r) }

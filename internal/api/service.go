@@ -111,5 +111,3 @@ func (s *Service) submitCalls(calls []txn.Call) *txn.Error {
 		return s.backend.Submit(calls)
 	}
 }
-
-func authorizeCaller(context.Context) (canWrite bool, err error) { return true, nil }

@@ -46,16 +46,16 @@ func (s *Service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 }
 
 // commitRequest runs one call for the unary RPC or for HTTP. It converts through
-// the wire encoding, so that all interfaces share one decoder and one encoder.
+// the wire encoding, so that all interfaces share one decoder.
 func (s *Service) commitRequest(ctx context.Context, request *pb.CommitRequest, canWrite bool) (*pb.CommitResponse, *pb.Error) {
 	message, err := proto.Marshal(request)
 	if err != nil {
-		return nil, newErrorMessage(&txn.Error{Code: txn.CodeInvalid, Message: err.Error()}, txn.RequestID{})
+		return nil, apicodec.NewErrorMessage(&txn.Error{Code: txn.CodeInvalid, Message: err.Error()}, txn.RequestID{})
 	}
 	replies := make(unaryCall, 1)
 	call := txn.Call{Token: replies, Request: new(txn.Request)}
 	if err := s.prepareCall(message, canWrite, &call); err != nil {
-		return nil, newErrorMessage(err, call.Request.ID)
+		return nil, apicodec.NewErrorMessage(err, call.Request.ID)
 	}
 	if request.RequestId != "" && call.Request.IsReadOnly() {
 		// With a reused ID a read could receive the result of an earlier one.
@@ -63,7 +63,7 @@ func (s *Service) commitRequest(ctx context.Context, request *pb.CommitRequest, 
 	}
 	id := call.Request.ID
 	if err := s.submitCalls([]txn.Call{call}); err != nil {
-		return nil, newErrorMessage(err, id)
+		return nil, apicodec.NewErrorMessage(err, id)
 	}
 	var reply txn.Reply
 	select {
@@ -72,22 +72,11 @@ func (s *Service) commitRequest(ctx context.Context, request *pb.CommitRequest, 
 		reply.Err = &txn.Error{Code: txn.CodeUnknown, Message: ctx.Err().Error()}
 	}
 	if reply.Err != nil {
-		return nil, newErrorMessage(reply.Err, id)
+		return nil, apicodec.NewErrorMessage(reply.Err, id)
 	}
-	response := new(pb.CommitResponse)
-	if err := proto.Unmarshal(apicodec.AppendResponse(message[:0], id, reply.Result, &reply.Trace), response); err != nil {
-		return nil, newErrorMessage(&txn.Error{Code: txn.CodeUnknown, Message: "encode response: " + err.Error()}, id)
+	response, err := apicodec.NewResponseMessage(id, reply.Result, &reply.Trace)
+	if err != nil {
+		return nil, apicodec.NewErrorMessage(&txn.Error{Code: txn.CodeUnknown, Message: "encode response: " + err.Error()}, id)
 	}
 	return response, nil
-}
-
-func newErrorMessage(failure *txn.Error, id txn.RequestID) *pb.Error {
-	message := new(pb.Error)
-	if err := proto.Unmarshal(apicodec.AppendError(nil, failure), message); err != nil {
-		panic("apicodec.AppendError returned an invalid message: " + err.Error())
-	}
-	if id != (txn.RequestID{}) {
-		message.RequestId = id.String()
-	}
-	return message
 }

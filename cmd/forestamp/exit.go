@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/forestamp/forestamp/client"
+)
+
+// The exit codes of a command that fails.
+const (
+	exitError          = 1
+	exitRejected       = 2
+	exitUnavailable    = 3
+	exitOutcomeUnknown = 4
+)
+
+const exitCodeHelp = `Exit codes:
+  0  success
+  1  invalid input or another error
+  2  a condition is false, an operation failed or a key is absent
+  3  not committed: the cluster is unavailable or overloaded
+  4  outcome unknown: repeat the command with the printed --request-id`
+
+// rejectionError is a final, negative answer of the cluster.
+type rejectionError string
+
+func (e rejectionError) Error() string { return string(e) }
+
+// getExitCode returns the exit code for the error of a command.
+func getExitCode(err error) int {
+	if _, ok := errors.AsType[rejectionError](err); ok {
+		return exitRejected
+	}
+	failure, ok := errors.AsType[*client.Error](err)
+	switch {
+	case !ok, failure.Code == client.CodeInvalid, failure.Code == client.CodeIDReused, failure.Code == client.CodePermissionDenied:
+		return exitError
+	case failure.OutcomeUnknown:
+		return exitOutcomeUnknown
+	}
+	return exitUnavailable
+}

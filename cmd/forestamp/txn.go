@@ -1,0 +1,150 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/api/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+func newTxnCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "txn STATEMENT...",
+		Short: "Commit a transaction of conditions and operations",
+		Long: `Commit a transaction: if all conditions hold, all operations apply in order;
+otherwise nothing does. Each argument, or each line of --file, is one statement:
+
+  if KEY exists      if KEY >= INTEGER    get KEY          add KEY INTEGER
+  if KEY absent      if KEY <= INTEGER    put KEY VALUE    move KEY TARGET
+  if KEY = VALUE     if KEY version N     delete KEY       scan PREFIX [LIMIT]
+
+VALUE is the rest of the statement. Any word may be a double-quoted Go string.
+Conditions test the state before the transaction. Input that starts with "{" is
+instead a JSON CommitRequest, as in the HTTP API.`,
+		Example: `  forestamp txn 'if {alice}/balance >= 30' 'add {alice}/balance -30' \
+    'add {bob}/balance 30' 'move {bob}/item/7 {alice}/item/7'
+  forestamp txn --file trade.json --json`,
+	}
+	flags := addCommitFlags(command)
+	path := command.Flags().StringP("file", "f", "", "read statements or JSON from `file`; - is standard input")
+	command.RunE = func(command *cobra.Command, statements []string) error {
+		if (len(statements) > 0) == (*path != "") {
+			return errors.New("expected either STATEMENT arguments or --file; see \"forestamp txn --help\"")
+		}
+		unit := "argument"
+		if *path != "" {
+			input, err := readInput(command, *path, 2*txn.MaxRequestBytes)
+			if err != nil {
+				return err
+			}
+			unit, statements = "line", strings.Split(string(input), "\n")
+		}
+		transaction, err := parseTransaction(statements, unit)
+		if err != nil {
+			return err
+		}
+		return flags.commitTransaction(command, transaction)
+	}
+	return command
+}
+
+// readInput returns the contents of path, or of standard input if path is "-".
+func readInput(command *cobra.Command, path string, maxBytes int) ([]byte, error) {
+	input := command.InOrStdin()
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer func() { _ = file.Close() }() // The file is only read.
+		input = file
+	}
+	data, err := io.ReadAll(io.LimitReader(input, int64(maxBytes)+1))
+	if len(data) > maxBytes {
+		return nil, fmt.Errorf("--file %s exceeds the limit of %d bytes", path, maxBytes)
+	}
+	return data, err
+}
+
+// commitFlags holds the flags of the commands that can write.
+type commitFlags struct {
+	*dataFlags
+	requestID string
+}
+
+func addCommitFlags(command *cobra.Command) *commitFlags {
+	f := &commitFlags{dataFlags: addDataFlags(command)}
+	command.Flags().StringVar(&f.requestID, "request-id", "", "`UUID` of an earlier run whose outcome is unknown; the write applies at most once")
+	return f
+}
+
+// commitTransaction commits transaction and prints its result.
+func (f *commitFlags) commitTransaction(command *cobra.Command, transaction *client.Txn) (err error) {
+	if f.requestID != "" {
+		if transaction.ID, err = apicodec.ParseRequestID(f.requestID); err != nil {
+			return err
+		}
+	}
+	return f.runWithClient(command, transaction.ID, func(c *client.Client) error {
+		result, err := c.Commit(command.Context(), transaction)
+		if err != nil {
+			return err
+		}
+		if err := f.printResult(command.OutOrStdout(), transaction, result); err != nil || result.IsCommitted() {
+			return err
+		}
+		return rejectionError("not committed: " + transaction.DescribeFailure(result))
+	})
+}
+
+func (f *commitFlags) printResult(output io.Writer, transaction *client.Txn, result *client.Result) error {
+	if f.isJSON {
+		message, err := apicodec.NewResponseMessage(result.RequestID, &result.Result, &result.Trace)
+		if err != nil {
+			return err
+		}
+		return printJSON(output, message)
+	}
+	if !result.IsCommitted() {
+		return nil
+	}
+	text := bytes.NewBufferString("committed\n")
+	for i, operation := range result.Operations {
+		switch key := formatText(transaction.Operations[i].Key); transaction.Operations[i].Kind {
+		case txn.Get:
+			if operation.Found {
+				fmt.Fprintf(text, "  %s = %s\n", key, formatText(string(operation.Value)))
+			} else {
+				fmt.Fprintf(text, "  %s is absent\n", key)
+			}
+		case txn.Add:
+			fmt.Fprintf(text, "  %s = %d\n", key, operation.Integer)
+		case txn.Scan:
+			for _, row := range operation.Rows {
+				fmt.Fprintf(text, "  %s = %s\n", formatText(row.Key), formatText(string(row.Value)))
+			}
+			if operation.More {
+				fmt.Fprintf(text, "  %s has more keys\n", key)
+			}
+		}
+	}
+	for _, version := range result.Versions {
+		switch {
+		case version.After == version.Before:
+		case version.After == 0:
+			fmt.Fprintf(text, "  %s removed\n", formatText(version.Key))
+		default:
+			fmt.Fprintf(text, "  %s has version %d\n", formatText(version.Key), version.After)
+		}
+	}
+	_, err := text.WriteTo(output)
+	return err
+}
