@@ -35,6 +35,7 @@ func newRootCommand() *cobra.Command {
 		newDeleteCommand(),
 		newScanCommand(),
 		newTxnCommand(),
+		newCheckCommand(),
 		newVersionCommand(),
 	)
 	return root

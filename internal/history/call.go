@@ -42,6 +42,10 @@ type Options struct {
 	// AllowInitialData accepts keys that existed before the history. By default
 	// the store must start empty.
 	AllowInitialData bool
+	// AllowMissingCalls accepts writes by clients whose calls are not in the
+	// history, and therefore initial data too. A version or an absence then needs
+	// no explanation, so a lost or partial write may go undetected.
+	AllowMissingCalls bool
 	// BufferBytes bounds the key accesses held in memory at once; a larger history
 	// is read in several passes. 0 selects DefaultBufferBytes.
 	BufferBytes int64

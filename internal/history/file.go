@@ -80,16 +80,40 @@ func writeFile(output io.Writer, source Source, blocks <-chan block) error {
 // CheckFiles checks the union of history files, each binary or JSON Lines. The
 // error describes unreadable or malformed input; a violation is in the Report.
 func CheckFiles(paths []string, options Options) (*Report, error) {
+	inputs := make([]Input, len(paths))
+	for i, path := range paths {
+		inputs[i].Path = path
+	}
+	return CheckInputs(inputs, options)
+}
+
+// Input is a history file with a correction that was determined after recording.
+type Input struct {
+	Path string
+	// ExtraUncertainty is added to the clock uncertainty of the file's sources.
+	ExtraUncertainty time.Duration
+}
+
+// CheckInputs is CheckFiles with a correction for each file.
+func CheckInputs(inputs []Input, options Options) (*Report, error) {
 	var blocks []block
-	for _, path := range paths {
-		file, err := os.Open(path)
+	for _, input := range inputs {
+		if input.ExtraUncertainty < 0 {
+			return nil, fmt.Errorf("%s: the extra clock uncertainty is %v, expected 0 or more", input.Path, input.ExtraUncertainty)
+		}
+		file, err := os.Open(input.Path)
 		if err != nil {
 			return nil, err
 		}
 		defer file.Close() //nolint:errcheck // The file is read-only.
 		fileBlocks, err := indexFile(file)
 		if err != nil {
-			return nil, fmt.Errorf("%s: %w", path, err)
+			return nil, fmt.Errorf("%s: %w", input.Path, err)
+		}
+		for i, b := range fileBlocks {
+			if i == 0 || b.source != fileBlocks[i-1].source {
+				b.source.ClockUncertainty += input.ExtraUncertainty
+			}
 		}
 		blocks = append(blocks, fileBlocks...)
 	}
