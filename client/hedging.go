@@ -21,7 +21,8 @@ const (
 // heartbeats while it has calls, so silence means that it is paused or
 // unreachable, or else that this process does not run or receive. Two rules
 // exclude the latter: time in which the monitor missed its ticks is not counted,
-// and another node must be heard during the second half of the silence.
+// and another node must be heard during the second half of the silence, at least
+// one tick before the decision.
 type liveness struct {
 	lastHeardAt time.Duration
 	// isAwaited is set while the node has calls that were flushed.
@@ -29,6 +30,7 @@ type liveness struct {
 	silence             time.Duration
 	unacknowledgedBytes int           // Of the requests since lastHeardAt.
 	suspectedAt         time.Duration // When silence reached half the threshold, or 0.
+	isOtherHeard        bool          // Since suspectedAt.
 	isSilent            bool
 	// nextHedgeTag is the lowest tag that has not been considered for a hedge.
 	nextHedgeTag uint64
@@ -49,7 +51,9 @@ func (l *liveness) recordMessage(hasPong bool, now time.Duration) {
 	}
 }
 
-func (l *liveness) resetSilence() { l.silence, l.unacknowledgedBytes, l.suspectedAt = 0, 0, 0 }
+func (l *liveness) resetSilence() {
+	l.silence, l.unacknowledgedBytes, l.suspectedAt, l.isOtherHeard = 0, 0, 0, false
+}
 
 // getRoundTrip returns the lowest recent sample, which a pause does not raise.
 func (l *liveness) getRoundTrip() time.Duration {
@@ -90,8 +94,10 @@ func (c *Client) detectSilence(e *endpoint, elapsed, now time.Duration) {
 				other.sendPing(now)
 			}
 		}
-	case e.silence >= threshold:
-		e.isSilent = slices.ContainsFunc(c.endpoints, func(other *endpoint) bool { return other.lastHeardAt > e.suspectedAt })
+	case !e.isOtherHeard:
+		e.isOtherHeard = slices.ContainsFunc(c.endpoints, func(other *endpoint) bool { return other.lastHeardAt >= e.suspectedAt })
+	default:
+		e.isSilent = e.silence >= threshold
 	}
 }
 

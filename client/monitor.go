@@ -29,8 +29,7 @@ func (c *Client) runMonitor() {
 	for {
 		c.mutex.Lock()
 		now := c.getTime()
-		// A late tick means that this process was not running, which says nothing about the nodes.
-		c.runTick(min(now-lastTickAt, 2*tickInterval), now)
+		c.runTick(now-lastTickAt, now)
 		lastTickAt = now
 		c.isMonitorIdle = c.inFlightCount == 0
 		if c.isMonitorIdle {
@@ -57,8 +56,10 @@ func (c *Client) wakeMonitor() {
 	}
 }
 
-// runTick advances to now; elapsed is the time observed since the last tick.
+// runTick advances to now; elapsed is the time since the last tick.
 func (c *Client) runTick(elapsed, now time.Duration) {
+	// A late tick means that this process was not running, which says nothing about the nodes.
+	elapsed = min(elapsed, 2*tickInterval)
 	for _, e := range c.endpoints {
 		if e.isConnected {
 			c.checkEndpoint(e, elapsed, now)

@@ -1,0 +1,8 @@
+package api
+
+// The bounds that the external tests check.
+const (
+	MaxStreamCallCount   = maxStreamCallCount
+	MaxStreamResultBytes = maxStreamResultBytes
+	MaxSubmitCount       = maxSubmitCount
+)
