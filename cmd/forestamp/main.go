@@ -17,7 +17,7 @@ func main() {
 	context.AfterFunc(ctx, stop)
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "forestamp:", err)
-		os.Exit(1)
+		os.Exit(getExitCode(err))
 	}
 }
 
@@ -29,6 +29,13 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newDevCommand(),
+		newServerCommand(),
+		newLocalNodeCommand(),
+		newInitCommand(),
+		newStatusCommand(),
+		newDrainCommand(),
+		newChecksumCommand(),
 		newCertCommand(),
 		newGetCommand(),
 		newPutCommand(),

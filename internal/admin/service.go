@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -39,6 +40,9 @@ type Service struct {
 
 // NewService returns the Service of backend.
 func NewService(backend Backend) *Service { return &Service{backend: backend} }
+
+// Register adds the Service to server.
+func (s *Service) Register(server *grpc.Server) { adminv1.RegisterAdminServer(server, s) }
 
 // PrepareInit implements adminv1.AdminServer.
 func (s *Service) PrepareInit(_ context.Context, request *adminv1.PrepareInitRequest) (*adminv1.PrepareInitResponse, error) {

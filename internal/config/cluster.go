@@ -4,7 +4,6 @@ package config
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -18,13 +17,17 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// DefaultClientAddress is the endpoint that commands use unless told otherwise.
-const DefaultClientAddress = "127.0.0.1:7400"
-
 // Cluster is the content of a cluster file.
 type Cluster struct {
 	// Regions lists the region names in index order. Fixed at init.
 	Regions []string `toml:"regions"`
+	Settings
+	// Nodes is indexed by topology.NodeID after Load or Parse.
+	Nodes []Node `toml:"node"`
+}
+
+// Settings holds the optional fields of a cluster file.
+type Settings struct {
 	// ShardCount is fixed at init.
 	ShardCount int `toml:"shard_count"`
 	// RequestWindowSeconds is node.Config.RequestWindow. Fixed at init.
@@ -39,8 +42,6 @@ type Cluster struct {
 	// TLSDirectory holds the files of `forestamp cert`. Empty disables TLS. Load
 	// resolves a relative path against the directory of the cluster file.
 	TLSDirectory string `toml:"tls_directory,omitempty"`
-	// Nodes is indexed by topology.NodeID after Load or Parse.
-	Nodes []Node `toml:"node"`
 }
 
 // Node describes one server process. Each address is a host:port on which the
@@ -56,13 +57,13 @@ type Node struct {
 
 // NewCluster returns a Cluster with the default settings and no regions or nodes.
 func NewCluster() *Cluster {
-	return &Cluster{
+	return &Cluster{Settings: Settings{
 		ShardCount:           topology.DefaultShardCount,
 		RequestWindowSeconds: int(node.DefaultRequestWindow.Seconds()),
 		MemoryBudgetMiB:      1024,
-		RecordRetentionMiB:   1024,
+		RecordRetentionMiB:   512,
 		SnapshotRateMiB:      64,
-	}
+	}}
 }
 
 // Load reads and validates the cluster file at path.
@@ -118,6 +119,15 @@ func (c *Cluster) FindNode(name string) (topology.NodeID, error) {
 	return topology.NodeID(index), nil
 }
 
+// ListNodeNames returns the node names, indexed by topology.NodeID.
+func (c *Cluster) ListNodeNames() []string {
+	names := make([]string, len(c.Nodes))
+	for id, n := range c.Nodes {
+		names[id] = n.Name
+	}
+	return names
+}
+
 // RequireLoopback returns an error that names the first address of the cluster
 // that is not a loopback address.
 func (c *Cluster) RequireLoopback() error {
@@ -125,7 +135,7 @@ func (c *Cluster) RequireLoopback() error {
 		for _, address := range n.listAddresses() {
 			host, _, _ := net.SplitHostPort(address.value)
 			if ip, err := netip.ParseAddr(host); host != "localhost" && (err != nil || !ip.IsLoopback()) {
-				return errors.New(address.field + " " + address.value + " of node " + n.Name + " is not a loopback address")
+				return fmt.Errorf("%s %s of node %s is not a loopback address", address.field, address.value, n.Name)
 			}
 		}
 	}

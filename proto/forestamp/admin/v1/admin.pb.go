@@ -838,7 +838,7 @@ func (x *NodeStatus) GetCounters() map[string]uint64 {
 	return nil
 }
 
-// Latency describes the results that a coordinator returned in the last 10 to 15 seconds.
+// Latency describes the results that a coordinator returned in the last 10 seconds.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ResultsPerS   float64                `protobuf:"fixed64,1,opt,name=results_per_s,json=resultsPerS,proto3" json:"results_per_s,omitempty"`

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/forestamp/forestamp/internal/admin"
+	"github.com/forestamp/forestamp/internal/topology"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+// clusterStatusTimeout exceeds the time for which a node waits for its peers' status.
+const clusterStatusTimeout = 6 * time.Second
+
+// callAdmin runs call with a connection to the admin service at endpoint.
+func (f *connectFlags) callAdmin(endpoint string, call func(*admin.Client) error) error {
+	tlsConfig, err := f.loadTLSConfig()
+	if err != nil {
+		return err
+	}
+	client, err := admin.Dial(endpoint, tlsConfig)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	if err := call(client); err != nil {
+		return fmt.Errorf("endpoint %s: %s", endpoint, status.Convert(err).Message())
+	}
+	return nil
+}
+
+// getClusterStatus returns the status from the first endpoint that answers.
+func (f *connectFlags) getClusterStatus(ctx context.Context) (cluster *adminv1.ClusterStatus, err error) {
+	var failures []error
+	for _, endpoint := range f.endpoints {
+		err := f.callAdmin(endpoint, func(client *admin.Client) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
+			defer cancel()
+			cluster, err = client.GetClusterStatus(ctx, &adminv1.GetClusterStatusRequest{})
+			return err
+		})
+		if err == nil {
+			return cluster, nil
+		}
+		failures = append(failures, err)
+	}
+	return nil, errors.Join(append(failures, errors.New(`check --endpoint and the TLS flags, or start a local cluster with "forestamp dev"`))...)
+}
+
+// dialMembers returns a client of the admin services of members.
+func (f *connectFlags) dialMembers(members []*adminv1.Member) (*admin.ClusterClient, error) {
+	tlsConfig, err := f.loadTLSConfig()
+	if err != nil {
+		return nil, err
+	}
+	return admin.DialCluster(members, tlsConfig)
+}
+
+func describeLayout(layout topology.Layout) string {
+	formatCount := func(count int, noun string) string {
+		if count != 1 {
+			noun += "s"
+		}
+		return fmt.Sprint(count, " ", noun)
+	}
+	return formatCount(layout.RegionCount, "region") + ", " + formatCount(layout.GroupCount, "group") + ", " + formatCount(layout.ShardCount, "shard")
+}

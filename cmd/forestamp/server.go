@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forestamp/forestamp/internal/localcluster"
+	"github.com/forestamp/forestamp/internal/server"
+)
+
+const defaultClusterFile = "cluster.toml"
+
+func newServerCommand() *cobra.Command {
+	var options server.Options
+	var level slog.Level
+	var levelName string
+	command := &cobra.Command{
+		Use:   "server --node NAME --data-dir DIRECTORY",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster, logging JSON to standard error.
+
+A node with an empty data directory waits for "forestamp init" or, if the cluster
+exists, rebuilds from its peers. SIGTERM drains and stops the node. SIGHUP reloads
+the addresses of its peers from the cluster file.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := level.UnmarshalText([]byte(levelName)); err != nil {
+				return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
+			}
+			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			return server.RunProcess(command.Context(), options)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.ClusterFile, "config", defaultClusterFile, "cluster `file`")
+	flags.StringVar(&options.NodeName, "node", "", "`name` of this node in the cluster file")
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "data `directory`, created if necessary")
+	flags.BoolVar(&options.Insecure, "insecure", false, "allow addresses other than loopback without TLS or authentication")
+	flags.StringVar(&levelName, "log-level", "info", "lowest `level` to log: debug, info, warn or error")
+	for _, name := range []string{"node", "data-dir"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+// newLocalNodeCommand returns the only command that can inject faults.
+func newLocalNodeCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    localcluster.ChildCommand,
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE:   func(command *cobra.Command, _ []string) error { return localcluster.RunChild(command.Context()) },
+	}
+}

@@ -1,0 +1,86 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/forestamp/forestamp/internal/config"
+)
+
+// statusCollector exports the state of the Node, the storage and the transport
+// at each scrape. It never waits for the event loop or the disk.
+type statusCollector struct{ server *Server }
+
+// Describe sends nothing, which registers the collector as unchecked.
+func (statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c statusCollector) Collect(output chan<- prometheus.Metric) {
+	s, writer := c.server, metricWriter(output)
+	self := s.cluster.Load().Nodes[s.self]
+	writer.writeGauge("node_info", "Identity of this node.", 1, prometheus.Labels{
+		"node": self.Name, "region": self.Region, "cluster_id": s.getClusterID(), "version": config.GetVersion()})
+	if s.credentials != nil {
+		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(s.credentials.GetExpiry().Unix()), nil)
+	}
+	c.collectNode(writer)
+
+	disk := s.storageMetrics.Load()
+	writer.writeFlag("disk_full", "A write is waiting for free space.", disk.DiskFull, nil)
+	for kind, byteCount := range map[string]int64{"log": disk.LogBytes, "records": disk.RecordBytes, "state": disk.StateBytes} {
+		writer.writeGauge("disk_usage_bytes", "Size of the data directory.", float64(byteCount), prometheus.Labels{"kind": kind})
+	}
+	writer.writeGauge("compaction_debt_bytes", "Estimated compaction work outstanding.", float64(disk.CompactionDebtBytes), nil)
+	writer.writeCounter("disk_written_bytes_total", "Bytes written to all files.", uint64(disk.WrittenBytes), nil)
+
+	network := s.transport.GetStats()
+	writer.writeGauge("peer_connections", "Open peer sockets.", float64(network.ConnectionCount), nil)
+	writer.writeCounter("peer_sent_bytes_total", "Bytes sent to peers.", network.SentBytes, nil)
+	writer.writeCounter("peer_sent_frames_total", "Frames sent to peers.", network.SentFrames, nil)
+	writer.writeCounter("peer_received_bytes_total", "Bytes received from peers.", network.ReceivedBytes, nil)
+	writer.writeCounter("peer_unsent_frames_total", "Frames dropped because the peer was disconnected or slow.", network.DroppedFrames, nil)
+	writer.writeCounter("peer_failed_handshakes_total", "Peer handshakes that failed.", network.FailedHandshakes, nil)
+}
+
+func (c statusCollector) collectNode(writer metricWriter) {
+	s := c.server
+	status := s.published.Load()
+	writer.writeFlag("ready", "The node admits requests.", status.Ready && !s.draining.Load(), nil)
+	writer.writeFlag("voting", "The replica votes.", status.Voting, nil)
+	writer.writeFlag("rebuilding", "The replica has not durably applied every slot from before its start.", status.Rebuilding, nil)
+	writer.writeFlag("clock_synchronized", "Cluster time follows a majority of reference clocks.", status.Synchronized, nil)
+	writer.writeGauge("clock_offset_seconds", "Cluster time minus the wall clock.", status.ClockOffset.Seconds(), nil)
+	writer.writeGauge("headroom_seconds", "Distance of a new timestamp from cluster time.", status.Headroom.Seconds(), nil)
+	writer.writeGauge("decision_lag_seconds", "Cluster time since the end of the last decided slot.", status.getDecisionLag().Seconds(), nil)
+	writer.writeGauge("execution_lag_seconds", "Age of the oldest decided slot that is not executed.", status.ExecutionLag.Seconds(), nil)
+	writer.writeGauge("in_flight_calls", "Calls that this coordinator has not answered.", float64(status.InFlightCount), nil)
+	longestQueue := 0
+	for _, hot := range status.HotPartitions {
+		longestQueue = max(longestQueue, hot.QueueLength)
+	}
+	writer.writeGauge("hot_partition_queue_length", "Longest execution queue of a partition. The status names the partition.", float64(longestQueue), nil)
+	for _, peer := range status.Peers {
+		labels := prometheus.Labels{"peer": s.getName(peer.Node)}
+		writer.writeFlag("link_responsive", "The peer's heartbeats arrive.", peer.Responsive, labels)
+		writer.writeGauge("link_round_trip_seconds", "Round trip to the peer.", peer.RoundTrip.Seconds(), labels)
+	}
+	for name, count := range status.Counters {
+		writer.writeCounter("protocol_events_total", "Occurrences of each protocol event.", count, prometheus.Labels{"event": name})
+	}
+}
+
+type metricWriter chan<- prometheus.Metric
+
+func (w metricWriter) writeGauge(name, help string, value float64, labels prometheus.Labels) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), prometheus.GaugeValue, value)
+}
+
+func (w metricWriter) writeCounter(name, help string, value uint64, labels prometheus.Labels) {
+	w <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), prometheus.CounterValue, float64(value))
+}
+
+func (w metricWriter) writeFlag(name, help string, isSet bool, labels prometheus.Labels) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	w.writeGauge(name, help, value, labels)
+}

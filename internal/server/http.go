@@ -1,0 +1,79 @@
+package server
+
+import (
+	"embed"
+	"fmt"
+	"io/fs"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"github.com/forestamp/forestamp/internal/admin"
+	"github.com/forestamp/forestamp/internal/api"
+	"github.com/forestamp/forestamp/internal/security"
+)
+
+//go:embed page
+var pageFiles embed.FS
+
+// newHTTPHandler routes the HTTP address. With TLS, the health checks need no
+// client certificate, and apiHandler checks roles itself.
+func (s *Server) newHTTPHandler(apiHandler http.Handler) http.Handler {
+	page, err := fs.Sub(pageFiles, "page")
+	if err != nil {
+		panic(err)
+	}
+	monitoring := http.NewServeMux()
+	monitoring.Handle("GET /", http.FileServerFS(page))
+	monitoring.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
+	monitoring.HandleFunc("GET /status.json", s.serveClusterStatus)
+
+	mux := http.NewServeMux()
+	mux.Handle("/v1/", apiHandler)
+	mux.HandleFunc("GET /healthz", s.serveLiveness)
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		if err := api.CheckOrigin(request); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		if _, err := security.GetRole(request.TLS); err != nil && s.credentials != nil {
+			http.Error(writer, "a client certificate is required: "+err.Error(), http.StatusUnauthorized)
+			return
+		}
+		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
+		monitoring.ServeHTTP(writer, request)
+	})
+	return mux
+}
+
+// serveLiveness fails only if the event loop is stuck, which a restart corrects.
+func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
+	status := s.published.Load()
+	if age := s.clock.GetMonotonic() - status.publishedAt; status.running && age > maxStatusAge {
+		http.Error(writer, fmt.Sprintf("the event loop has not run for %v", age), http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintln(writer, "ok")
+}
+
+// serveReadiness succeeds if the node admits requests. The body is its state.
+func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
+	status := s.GetNodeStatus()
+	if !status.Ready {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+	}
+	_, _ = fmt.Fprintln(writer, admin.GetState(status))
+}
+
+func (s *Server) serveClusterStatus(writer http.ResponseWriter, _ *http.Request) {
+	document, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(s.GetClusterStatus())
+	if err != nil {
+		http.Error(writer, err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Cache-Control", "no-store")
+	_, _ = writer.Write(document)
+}

@@ -1,0 +1,200 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forestamp/forestamp/internal/admin"
+	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/topology"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+const (
+	probeInterval = 200 * time.Millisecond
+	probeTimeout  = 2 * time.Second
+)
+
+var errPeerUninitialized = errors.New("the peer has no cluster identity yet")
+
+// membership is the node's knowledge of its cluster. An empty log is complete
+// only for the process that init itself found empty, and the nonce identifies
+// that process: any later one may have lost votes together with its disk.
+type membership struct {
+	nonce    uint64
+	mutex    sync.Mutex // Serializes adoption.
+	identity atomic.Pointer[encodedIdentity]
+	known    chan struct{} // Closed when identity is set.
+}
+
+type encodedIdentity struct {
+	*adminv1.Identity
+	data []byte
+}
+
+// loadIdentity reads the stored identity, if any, and checks it against the cluster file.
+func (s *Server) loadIdentity() error {
+	s.membership.nonce, s.membership.known = rand.Uint64(), make(chan struct{})
+	data, err := s.storage.ReadIdentity()
+	if err != nil {
+		return s.describeStorageError(err)
+	}
+	if data == nil {
+		return s.requireEmptyStorage()
+	}
+	stored := &adminv1.StoredIdentity{}
+	if err := proto.Unmarshal(data, stored); err != nil {
+		return s.describeStorageError(fmt.Errorf("decode cluster identity: %w", err))
+	}
+	if err := checkStoredIdentity(stored, s.cluster.Load(), s.self); err != nil {
+		return fmt.Errorf("data directory %s: %w", s.options.DataDirectory, err)
+	}
+	return s.publishIdentity(stored.Identity)
+}
+
+// requireEmptyStorage keeps data of unknown origin out of any cluster.
+func (s *Server) requireEmptyStorage() error {
+	chunks, err := s.storage.Log.ReadChunks()
+	if err == nil && (len(chunks) > 0 || s.storage.Store.GetAppliedSlot() > 0) {
+		err = errors.New("it holds data but no cluster identity")
+	}
+	if err != nil {
+		return s.describeStorageError(err)
+	}
+	return nil
+}
+
+func checkStoredIdentity(stored *adminv1.StoredIdentity, cluster *config.Cluster, self topology.NodeID) error {
+	if err := admin.CheckIdentity(stored.GetIdentity(), cluster); err != nil {
+		return err
+	}
+	n := cluster.Nodes[self]
+	if stored.NodeName != n.Name {
+		return fmt.Errorf("expected node %q, but this process is node %q", stored.NodeName, n.Name)
+	}
+	if stored.NodeId != uint32(self) {
+		layout, id := cluster.GetLayout(), topology.NodeID(stored.NodeId)
+		return fmt.Errorf("expected node %s in region %s and group %d, but its cluster file has region %s and group %d",
+			n.Name, cluster.Regions[layout.GetRegion(id)], layout.GetGroup(id), n.Region, n.Group)
+	}
+	return nil
+}
+
+func (s *Server) bindIdentity(identity *adminv1.Identity) *adminv1.StoredIdentity {
+	return &adminv1.StoredIdentity{Identity: identity, NodeName: s.getName(s.self), NodeId: uint32(s.self)}
+}
+
+func (s *Server) publishIdentity(identity *adminv1.Identity) error {
+	data, err := proto.Marshal(identity)
+	if err != nil {
+		return err
+	}
+	s.membership.identity.Store(&encodedIdentity{identity, data})
+	close(s.membership.known)
+	return nil
+}
+
+// getClusterID returns the cluster ID, or "" if the node has none.
+func (s *Server) getClusterID() string {
+	if identity := s.membership.identity.Load(); identity != nil {
+		return identity.ClusterId
+	}
+	return ""
+}
+
+func (s *Server) getEncodedIdentity() []byte {
+	if identity := s.membership.identity.Load(); identity != nil {
+		return identity.data
+	}
+	return nil
+}
+
+// PrepareInit implements admin.Backend.
+func (s *Server) PrepareInit(proposal *adminv1.StoredIdentity) (uint64, error) {
+	if id := s.getClusterID(); id != "" {
+		return 0, fmt.Errorf("already belongs to cluster %s", id)
+	}
+	if err := checkStoredIdentity(proposal, s.cluster.Load(), s.self); err != nil {
+		return 0, err
+	}
+	return s.membership.nonce, nil
+}
+
+// AdoptIdentity implements admin.Backend.
+func (s *Server) AdoptIdentity(identity *adminv1.Identity) error {
+	s.membership.mutex.Lock()
+	defer s.membership.mutex.Unlock()
+	if id := s.getClusterID(); id != "" {
+		if identity.GetClusterId() != id {
+			return fmt.Errorf("cluster ID %q differs from %s, the cluster of node %s", identity.GetClusterId(), id, s.getName(s.self))
+		}
+		return nil
+	}
+	if err := admin.CheckIdentity(identity, s.cluster.Load()); err != nil {
+		return err
+	}
+	data, err := proto.Marshal(s.bindIdentity(identity))
+	if err != nil {
+		return err
+	}
+	if err := s.storage.WriteIdentity(data); err != nil {
+		s.fail(s.describeStorageError(err))
+		return err
+	}
+	s.logger.Info("joined cluster", "cluster_id", identity.ClusterId)
+	return s.publishIdentity(identity)
+}
+
+// checkPeerIdentity accepts the handshake of a peer of the same cluster. A node
+// without an identity adopts the peer's.
+func (s *Server) checkPeerIdentity(peer topology.NodeID, data []byte) error {
+	if len(data) == 0 {
+		return errPeerUninitialized
+	}
+	if bytes.Equal(data, s.getEncodedIdentity()) {
+		return nil
+	}
+	identity := &adminv1.Identity{}
+	err := proto.Unmarshal(data, identity)
+	if err == nil {
+		err = s.AdoptIdentity(identity)
+	}
+	if err != nil {
+		s.warnAboutPeer(peer, "refused a peer of another cluster", err)
+	}
+	return err
+}
+
+// waitForIdentity asks the peers in turn, this node's group first, until the
+// node has an identity from them or from init. It returns whether the log is
+// trusted, which means that this process took part in init.
+func (s *Server) waitForIdentity(ctx context.Context) (trusted bool, err error) {
+	if s.getClusterID() == "" {
+		s.logger.Info("data directory is empty; waiting for `forestamp init` or for a peer that knows the cluster")
+	}
+	peer := s.layout.GetNode(0, s.layout.GetGroup(s.self))
+	for {
+		select {
+		case <-s.membership.known:
+			return s.membership.identity.Load().Nonces[s.self] == s.membership.nonce, nil
+		case <-ctx.Done():
+			return false, ctx.Err()
+		case <-time.After(probeInterval):
+		}
+		if peer != s.self {
+			probeContext, cancel := context.WithTimeout(ctx, probeTimeout)
+			// The handshake always fails, since this end has no identity to offer.
+			_ = s.transport.Probe(probeContext, peer)
+			cancel()
+		}
+		peer = (peer + 1) % topology.NodeID(s.layout.NodeCount())
+	}
+}

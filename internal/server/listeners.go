@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	"github.com/forestamp/forestamp/internal/admin"
+	"github.com/forestamp/forestamp/internal/api"
+	"github.com/forestamp/forestamp/internal/config"
+)
+
+// disconnectTimeout bounds how long a stopping server waits for clients to take their replies.
+const disconnectTimeout = 2 * time.Second
+
+// listeners serves the client address (gRPC) and the HTTP address.
+type listeners struct {
+	service    *api.Service
+	grpcServer *grpc.Server
+	httpServer *http.Server
+}
+
+func startListeners(s *Server, self config.Node) (*listeners, error) {
+	grpcListener, err := net.Listen("tcp", self.ClientAddress)
+	if err != nil {
+		return nil, fmt.Errorf("client_address: %w", err)
+	}
+	httpListener, err := net.Listen("tcp", self.HTTPAddress)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("http_address: %w", err), grpcListener.Close())
+	}
+	options := api.GetServerOptions()
+	if s.credentials != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.GetServerConfig())))
+		options = append(options, admin.GetAuthorizationOptions()...)
+		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
+	}
+	l := &listeners{service: api.NewService(s), grpcServer: grpc.NewServer(options...)}
+	admin.NewService(s).Register(l.grpcServer)
+	l.service.Register(l.grpcServer)
+	l.httpServer = &http.Server{
+		Handler:           s.newHTTPHandler(l.service.NewHTTPHandler()),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	// Serve returns early only after a failure; once s.ctx has ended, fail does nothing.
+	go func() { s.fail(fmt.Errorf("serve client_address: %w", l.grpcServer.Serve(grpcListener))) }()
+	go func() { s.fail(fmt.Errorf("serve http_address: %w", l.httpServer.Serve(httpListener))) }()
+	return l, nil
+}
+
+// stopServing delivers the outstanding replies and closes all connections.
+func (l *listeners) stopServing() {
+	ctx, cancel := context.WithTimeout(context.Background(), disconnectTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, l.grpcServer.Stop)
+	l.service.Close()
+	l.grpcServer.GracefulStop()
+	if l.httpServer.Shutdown(ctx) != nil {
+		_ = l.httpServer.Close() // Shutdown has closed the listener, the only source of an error.
+	}
+}

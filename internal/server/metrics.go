@@ -1,0 +1,93 @@
+package server
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const metricPrefix = "forestamp_"
+
+var errorCodeLabels = map[txn.ErrorCode]string{
+	txn.CodeInvalid: "invalid", txn.CodeOverloaded: "overloaded", txn.CodeUnavailable: "unavailable",
+	txn.CodeIDReused: "id_reused", txn.CodeUnknown: "unknown", txn.CodeExpired: "expired",
+}
+
+// metrics holds what the server itself measures. statusCollector exports the rest.
+type metrics struct {
+	registry      *prometheus.Registry
+	recentLatency *latencyWindow
+
+	requestSeconds, logSyncSeconds, iterationSeconds prometheus.Histogram
+
+	committedResults, failedResults, fastPathResults, restampedResults prometheus.Counter
+	errorCounts                                                        map[txn.ErrorCode]prometheus.Counter
+	droppedFrames, malformedFrames, installedSnapshots                 prometheus.Counter
+}
+
+func newMetrics(s *Server) *metrics {
+	m := &metrics{registry: prometheus.NewRegistry(), recentLatency: newLatencyWindow(), errorCounts: map[txn.ErrorCode]prometheus.Counter{}}
+	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
+	factory := promauto.With(m.registry)
+	newHistogram := func(name, help string, buckets []float64) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: metricPrefix + name, Help: help, Buckets: buckets})
+	}
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+	}
+	newCounters := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, []string{label})
+	}
+	m.requestSeconds = newHistogram("request_duration_seconds", "Time from a call's arrival at this coordinator to its result.", listLatencyBuckets())
+	m.logSyncSeconds = newHistogram("log_sync_duration_seconds", "Time to append and sync one chunk of the vote log.", prometheus.ExponentialBuckets(125e-6, 2, 16))
+	m.iterationSeconds = newHistogram("loop_iteration_duration_seconds", "Duration of one event loop iteration. The rate of the sum is the loop's utilization.", prometheus.ExponentialBuckets(125e-6, 2, 12))
+
+	results := newCounters("results_total", "Calls that ended with a result.", "outcome")
+	m.committedResults, m.failedResults = results.WithLabelValues("committed"), results.WithLabelValues("condition_failed")
+	m.fastPathResults = newCounter("fast_path_results_total", "Results whose slot was decided by a fast quorum.")
+	m.restampedResults = newCounter("restamped_results_total", "Results that needed more than one timestamp.")
+	errorCounts := newCounters("call_errors_total", "Calls that ended without a result. Refusals have code overloaded or unavailable.", "code")
+	for code, label := range errorCodeLabels {
+		m.errorCounts[code] = errorCounts.WithLabelValues(label)
+	}
+	discarded := newCounters("discarded_frames_total", "Received frames that did not reach the protocol.", "reason")
+	m.droppedFrames, m.malformedFrames = discarded.WithLabelValues("not_queued"), discarded.WithLabelValues("malformed")
+	m.installedSnapshots = newCounter("installed_snapshots_total", "Snapshots that replaced this replica's store.")
+	return m
+}
+
+// listLatencyBuckets returns bounds from 2 ms to 16 s that are 9% apart, which
+// is then the largest error of any quantile, p99.99 included.
+func listLatencyBuckets() []float64 {
+	bounds := prometheus.ExponentialBuckets(0.002, math.Exp2(1.0/8), 13*8+1)
+	for index, bound := range bounds {
+		bounds[index] = math.Round(bound*1e5) / 1e5
+	}
+	return bounds
+}
+
+// recordReply runs on the event loop.
+func (m *metrics) recordReply(reply *txn.Reply, latency time.Duration) {
+	if reply.Err != nil {
+		m.errorCounts[reply.Err.Code].Inc()
+		return
+	}
+	m.requestSeconds.Observe(latency.Seconds())
+	m.recentLatency.recordLatency(latency)
+	if reply.Result.IsCommitted() {
+		m.committedResults.Inc()
+	} else {
+		m.failedResults.Inc()
+	}
+	if reply.Trace.FastPath {
+		m.fastPathResults.Inc()
+	}
+	if reply.Trace.AttemptCount > 1 {
+		m.restampedResults.Inc()
+	}
+}

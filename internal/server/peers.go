@@ -1,0 +1,81 @@
+package server
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+// streamKind is the first byte that the dialing end writes to a peer stream.
+type streamKind byte
+
+const (
+	snapshotStream streamKind = 1
+	statusStream   streamKind = 2
+)
+
+// handleFrame decodes a frame on a transport goroutine and queues it for the loop.
+func (s *Server) handleFrame(from topology.NodeID, data []byte) {
+	receivedAt := s.clock.GetMonotonic()
+	frame, err := wire.DecodeFrame(data, s.layout)
+	if err != nil {
+		s.metrics.malformedFrames.Inc()
+		s.warnAboutPeer(from, "discarded a malformed frame", err)
+		return
+	}
+	if r := s.replica.Load(); r == nil || !r.inbox.pushFrame(receivedFrame{from, frame, receivedAt}, len(data)) {
+		s.metrics.droppedFrames.Inc()
+	}
+}
+
+func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
+	var kind [1]byte
+	if _, err := io.ReadFull(stream, kind[:]); err != nil {
+		return
+	}
+	var err error
+	switch streamKind(kind[0]) {
+	case snapshotStream:
+		s.logger.Info("serving snapshot", "peer", s.getName(from))
+		err = s.storage.Store.ServeSnapshot(s.ctx, stream)
+	case statusStream:
+		_, err = protodelim.MarshalTo(stream, s.getMemberStatus())
+	default:
+		err = fmt.Errorf("unknown stream kind %d", kind[0])
+	}
+	if err != nil && s.ctx.Err() == nil {
+		s.warnAboutPeer(from, "peer stream failed", err)
+	}
+}
+
+// useStream passes a new stream to use, and closes it afterwards or when ctx ends.
+func (s *Server) useStream(ctx context.Context, to topology.NodeID, kind streamKind, use func(net.Conn) error) error {
+	stream, err := s.transport.OpenStream(ctx, to)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = stream.Close() })
+	if _, err := stream.Write([]byte{byte(kind)}); err != nil {
+		return err
+	}
+	return use(stream)
+}
+
+// peerWarningInterval limits the log records about one peer.
+const peerWarningInterval = 10 * time.Second
+
+func (s *Server) warnAboutPeer(peer topology.NodeID, message string, err error) {
+	now, next := s.clock.GetMonotonic(), s.nextPeerWarningAt[peer].Load()
+	if int64(now) >= next && s.nextPeerWarningAt[peer].CompareAndSwap(next, int64(now+peerWarningInterval)) {
+		s.logger.Warn(message, "peer", s.getName(peer), "error", err)
+	}
+}

@@ -1,0 +1,36 @@
+package server
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// RunProcess runs a Server as the only work of this process: it also configures
+// the garbage collector and reloads the cluster file on SIGHUP.
+func RunProcess(ctx context.Context, options Options) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	s, err := Open(options)
+	if err != nil {
+		return err
+	}
+	configureGC(s.cluster.Load().MemoryBudgetMiB)
+	if options.OnOpen != nil {
+		options.OnOpen(s)
+	}
+	go func() {
+		for range hangups {
+			if err := s.ReloadClusterFile(); err != nil {
+				s.logger.Error("cluster file not reloaded", "error", err)
+			} else {
+				s.logger.Info("cluster file reloaded")
+			}
+		}
+	}()
+	if err = s.Run(ctx); err != nil {
+		s.logger.Error("server failed", "error", err)
+	}
+	return err
+}

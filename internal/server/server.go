@@ -1,0 +1,315 @@
+// Package server runs one node as a process: it connects the node.Node state
+// machine to storage, the peer transport, the client API and monitoring.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/forestamp/forestamp/internal/api"
+	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/emulation"
+	"github.com/forestamp/forestamp/internal/node"
+	"github.com/forestamp/forestamp/internal/security"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/storage"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/transport"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// drainTimeout bounds how long a stopping server waits for its calls in flight.
+const drainTimeout = 10 * time.Second
+
+// Options holds the parameters of a Server.
+type Options struct {
+	ClusterFile   string
+	NodeName      string
+	DataDirectory string
+	// Insecure permits addresses other than loopback without TLS.
+	Insecure bool
+	Logger   *slog.Logger
+	// OnOpen, if set, receives the Server from RunProcess.
+	OnOpen func(*Server)
+
+	// FS and Emulator inject faults into a node of a local cluster. Both are nil
+	// in production, and either requires a cluster on loopback.
+	FS       vfs.FS
+	Emulator *emulation.Emulator
+}
+
+// Server is one running node. It implements api.Backend and admin.Backend.
+type Server struct {
+	options Options
+	logger  *slog.Logger
+	layout  topology.Layout
+	self    topology.NodeID
+	cluster atomic.Pointer[config.Cluster] // Replaced by ReloadClusterFile.
+	clock   *emulation.Clock
+
+	ctx        context.Context // Ends when the replica must stop.
+	fail       context.CancelCauseFunc
+	background sync.WaitGroup
+
+	credentials *security.NodeCredentials // Nil without TLS.
+	storage     *storage.Storage
+	transport   *transport.Transport
+	listeners   *listeners
+	metrics     *metrics
+	membership  membership
+
+	replica           atomic.Pointer[replica] // Nil until the node has an identity.
+	published         atomic.Pointer[publishedStatus]
+	storageMetrics    atomic.Pointer[storage.Metrics]
+	clusterStatus     clusterStatusCache
+	durableSlot       atomic.Uint64
+	draining          atomic.Bool
+	receivingSnapshot atomic.Bool
+	nextPeerWarningAt []atomic.Int64 // By NodeID, in monotonic time.
+}
+
+// Open recovers the data directory and listens on the node's addresses. The
+// caller must then call Run.
+func Open(options Options) (_ *Server, err error) {
+	s := &Server{options: options, logger: options.Logger.With("node", options.NodeName), clock: emulation.NewClock(emulation.ClockError{})}
+	if options.Emulator != nil {
+		s.clock = options.Emulator.GetClock()
+	}
+	cluster, self, err := loadClusterFile(options)
+	if err != nil {
+		return nil, err
+	}
+	s.cluster.Store(cluster)
+	s.layout, s.self = cluster.GetLayout(), self
+	s.nextPeerWarningAt = make([]atomic.Int64, len(cluster.Nodes))
+	s.published.Store(&publishedStatus{})
+	s.storageMetrics.Store(&storage.Metrics{})
+	s.metrics = newMetrics(s)
+	if cluster.TLSDirectory != "" {
+		if s.credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
+			return nil, fmt.Errorf("tls_directory: %w", err)
+		}
+	}
+	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	defer func() {
+		if err != nil {
+			s.fail(nil)
+			err = errors.Join(err, s.closeResources())
+		}
+	}()
+	if err := s.openStorage(cluster); err != nil {
+		return nil, err
+	}
+	if err := s.loadIdentity(); err != nil {
+		return nil, err
+	}
+	if err := s.openTransport(cluster); err != nil {
+		return nil, err
+	}
+	if s.listeners, err = startListeners(s, cluster.Nodes[self]); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// loadClusterFile reads the cluster file and refuses addresses that need TLS.
+func loadClusterFile(options Options) (*config.Cluster, topology.NodeID, error) {
+	cluster, err := config.Load(options.ClusterFile)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := cluster.RequireLoopback(); err != nil {
+		if options.FS != nil || options.Emulator != nil {
+			return nil, 0, fmt.Errorf("fault injection needs a cluster on loopback: %w", err)
+		}
+		if cluster.TLSDirectory == "" && !options.Insecure {
+			return nil, 0, fmt.Errorf("%w: set tls_directory in the cluster file (see `forestamp cert`), "+
+				"or pass --insecure to give everyone who reaches the node full access", err)
+		}
+	}
+	self, err := cluster.FindNode(options.NodeName)
+	return cluster, self, err
+}
+
+func (s *Server) openStorage(cluster *config.Cluster) (err error) {
+	storageBytes, _ := splitMemoryBudget(cluster.MemoryBudgetMiB)
+	s.storage, err = storage.Open(s.options.DataDirectory, storage.Options{
+		FS:                     s.options.FS,
+		MemoryBytes:            storageBytes,
+		RecordBytes:            int64(cluster.RecordRetentionMiB) << 20,
+		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
+		Logger:                 s.logger,
+		OnDurable:              func(slot state.Slot) { s.durableSlot.Store(uint64(slot)) },
+	})
+	if err != nil {
+		return s.describeStorageError(err)
+	}
+	return nil
+}
+
+func (s *Server) openTransport(cluster *config.Cluster) error {
+	listener, err := net.Listen("tcp", cluster.Nodes[s.self].PeerAddress)
+	if err != nil {
+		return fmt.Errorf("peer_address: %w", err)
+	}
+	settings := transport.Config{
+		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger,
+		HandleFrame: s.handleFrame, HandleStream: s.handleStream,
+		GetIdentity: s.getEncodedIdentity, CheckIdentity: s.checkPeerIdentity,
+	}
+	for _, n := range cluster.Nodes {
+		settings.Addresses = append(settings.Addresses, n.PeerAddress)
+	}
+	if s.credentials != nil {
+		settings.Credentials = s.credentials
+	}
+	if s.options.Emulator != nil {
+		settings.Emulator = s.options.Emulator
+	}
+	if s.transport, err = transport.New(settings); err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	return nil
+}
+
+// Run serves until ctx ends, then drains and stops. After an error the process
+// must exit: nothing is closed, because the disk may no longer answer.
+func (s *Server) Run(ctx context.Context) error {
+	n := s.cluster.Load().Nodes[s.self]
+	s.logger.Info("server started", "version", config.GetVersion(), "region", n.Region, "group", n.Group, "tls", s.credentials != nil,
+		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress)
+	s.background.Go(s.monitorHealth)
+	s.background.Go(func() {
+		if trusted, err := s.waitForIdentity(s.ctx); err == nil {
+			s.fail(s.runReplicas(s.ctx, trusted))
+		}
+	})
+	select {
+	case <-s.storage.Failed():
+		return s.describeStorageError(s.storage.Err())
+	case <-s.ctx.Done():
+		return context.Cause(s.ctx)
+	case <-ctx.Done():
+	}
+	drainContext, cancel := context.WithTimeout(s.ctx, drainTimeout)
+	defer cancel()
+	if err := s.Drain(drainContext); err != nil {
+		s.logger.Warn("stopping with calls in flight", "in_flight_count", s.published.Load().InFlightCount)
+	}
+	if s.fail(nil); context.Cause(s.ctx) != context.Canceled {
+		return context.Cause(s.ctx)
+	}
+	if err := s.closeResources(); err != nil {
+		return err
+	}
+	s.logger.Info("server stopped")
+	return nil
+}
+
+// closeResources releases what Open acquired. s.ctx must have ended.
+func (s *Server) closeResources() (err error) {
+	if s.listeners != nil {
+		s.listeners.stopServing()
+	}
+	s.background.Wait()
+	if s.transport != nil {
+		err = s.transport.Close()
+	}
+	if s.storage != nil {
+		err = errors.Join(err, s.storage.Close())
+	}
+	return err
+}
+
+// ReloadClusterFile applies the peers' addresses from the cluster file. It
+// changes nothing if the file is invalid or changes anything else.
+func (s *Server) ReloadClusterFile() error {
+	updated, _, err := loadClusterFile(s.options)
+	if err != nil {
+		return err
+	}
+	current := s.cluster.Load()
+	if !slices.Equal(updated.Regions, current.Regions) || !slices.Equal(updated.ListNodeNames(), current.ListNodeNames()) {
+		return errors.New("the regions, names or groups of the nodes differ from those of the running cluster")
+	}
+	if updated.Settings != current.Settings || updated.Nodes[s.self] != current.Nodes[s.self] {
+		return errors.New("a change of a setting or of this node's own addresses needs a restart")
+	}
+	s.cluster.Store(updated)
+	for id, n := range updated.Nodes {
+		if n.PeerAddress != current.Nodes[id].PeerAddress {
+			s.transport.SetAddress(topology.NodeID(id), n.PeerAddress)
+			s.logger.Info("peer address changed", "peer", n.Name, "peer_address", n.PeerAddress)
+		}
+	}
+	return nil
+}
+
+// Submit implements api.Backend.
+func (s *Server) Submit(calls []txn.Call) *txn.Error {
+	err := errNotRunning
+	if r := s.replica.Load(); r != nil {
+		err = r.inbox.pushCalls(calls)
+	}
+	if err != nil {
+		s.metrics.errorCounts[err.Code].Add(float64(len(calls)))
+	}
+	return err
+}
+
+// GetClusterTime implements api.Backend.
+func (s *Server) GetClusterTime() time.Duration {
+	if status := s.published.Load(); status.ClusterTime != 0 {
+		return status.ClusterTime + s.clock.GetMonotonic() - status.publishedAt
+	}
+	return s.clock.GetWall()
+}
+
+// GetIdentity implements api.Backend.
+func (s *Server) GetIdentity() api.Identity {
+	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]
+	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress}
+}
+
+// Drain implements admin.Backend.
+func (s *Server) Drain(ctx context.Context) error {
+	if !s.draining.Swap(true) {
+		s.logger.Info("draining")
+	}
+	for status := s.published.Load(); status.running && (!status.draining || status.InFlightCount > 0); status = s.published.Load() {
+		if !s.draining.Load() {
+			return errors.New("the drain was canceled")
+		}
+		if !sleepContext(ctx, statusInterval/4) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// CancelDrain implements admin.Backend.
+func (s *Server) CancelDrain() {
+	if s.draining.Swap(false) {
+		s.logger.Info("drain canceled")
+	}
+}
+
+func (s *Server) getName(id topology.NodeID) string { return s.cluster.Load().Nodes[id].Name }
+
+func (s *Server) readClocks() node.Time {
+	return node.Time{Monotonic: s.clock.GetMonotonic(), Wall: s.clock.GetWall()}
+}
+
+func (s *Server) describeStorageError(err error) error {
+	return fmt.Errorf("data directory %s: %w. Correct the cause and restart. If the data is damaged, move the directory "+
+		"away and restart: the node rebuilds from its peers, provided that they are healthy", s.options.DataDirectory, err)
+}

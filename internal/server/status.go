@@ -1,0 +1,184 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"net"
+	"strconv"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"github.com/forestamp/forestamp/internal/admin"
+	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/node"
+	"github.com/forestamp/forestamp/internal/topology"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+const (
+	// maxStatusAge is the age of a publishedStatus at which the loop counts as stuck.
+	maxStatusAge = 10 * time.Second
+	// memberStatusTimeout covers a TLS handshake and one exchange with the farthest region.
+	memberStatusTimeout = 2 * time.Second
+	// clusterStatusLifetime bounds the rate at which a node queries all its peers.
+	clusterStatusLifetime = 500 * time.Millisecond
+	monitorInterval       = time.Second
+)
+
+// publishedStatus is the immutable copy of the loop's state that other goroutines read.
+type publishedStatus struct {
+	node.Status
+	publishedAt time.Duration // Monotonic.
+	running     bool          // An event loop is running.
+	draining    bool          // The Node has been told to drain.
+	latency     *adminv1.Latency
+}
+
+func (r *replica) publishStatus(now time.Duration) {
+	status := &publishedStatus{
+		Status: r.node.GetStatus(), publishedAt: now, running: true, draining: r.draining,
+		latency: r.server.metrics.recentLatency.getSummary(now),
+	}
+	for name, count := range r.baseCounters {
+		status.Counters[name] += count
+	}
+	r.server.published.Store(status)
+}
+
+// publishStopped marks the last published status as that of a discarded Node.
+func (s *Server) publishStopped() {
+	status := *s.published.Load()
+	status.running, status.Ready, status.Voting, status.InFlightCount = false, false, false, 0
+	s.published.Store(&status)
+}
+
+func convertToMilliseconds(duration time.Duration) float64 {
+	return float64(duration.Microseconds()) / 1000
+}
+
+// getDecisionLag returns the cluster time since the end of the last decided slot.
+func (p *publishedStatus) getDecisionLag() time.Duration {
+	if p.DecidedSlot == 0 {
+		return 0
+	}
+	return max(p.ClusterTime-p.DecidedSlot.GetEndTime(), 0)
+}
+
+// GetNodeStatus implements admin.Backend.
+func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
+	published, draining := s.published.Load(), s.draining.Load()
+	status := &adminv1.NodeStatus{
+		Name:              s.options.NodeName,
+		Version:           config.GetVersion(),
+		ClusterId:         s.getClusterID(),
+		Ready:             published.Ready && !draining,
+		Voting:            published.Voting,
+		Rebuilding:        published.Rebuilding,
+		Draining:          draining,
+		ReceivingSnapshot: s.receivingSnapshot.Load(),
+		DiskFull:          s.storageMetrics.Load().DiskFull,
+		ClockSynchronized: published.Synchronized,
+		ClusterTimeNs:     int64(s.GetClusterTime()),
+		ClockOffsetMs:     convertToMilliseconds(published.ClockOffset),
+		DecidedSlot:       uint64(published.DecidedSlot),
+		AppliedSlot:       uint64(published.AppliedSlot),
+		DurableSlot:       uint64(published.DurableSlot),
+		DecisionLagMs:     convertToMilliseconds(published.getDecisionLag()),
+		ExecutionLagMs:    convertToMilliseconds(published.ExecutionLag),
+		HeadroomMs:        convertToMilliseconds(published.Headroom),
+		InFlightCount:     uint32(published.InFlightCount),
+		Latency:           published.latency,
+		Counters:          published.Counters,
+	}
+	for _, peer := range published.Peers {
+		status.Links = append(status.Links, &adminv1.Link{
+			Peer: s.getName(peer.Node), Responsive: peer.Responsive, RoundTripMs: convertToMilliseconds(peer.RoundTrip)})
+	}
+	for _, hot := range published.HotPartitions {
+		status.HotPartitions = append(status.HotPartitions, &adminv1.HotPartition{
+			Partition: strconv.Quote(hot.Partition), QueueLength: uint32(hot.QueueLength)})
+	}
+	return status
+}
+
+// getMemberStatus returns this node's part of a ClusterStatus.
+func (s *Server) getMemberStatus() *adminv1.NodeStatus {
+	status := s.GetNodeStatus()
+	status.Counters = nil
+	return status
+}
+
+type clusterStatusCache struct {
+	mutex     sync.Mutex
+	status    *adminv1.ClusterStatus
+	expiresAt time.Time
+}
+
+// GetClusterStatus implements admin.Backend. The result must not be modified.
+func (s *Server) GetClusterStatus() *adminv1.ClusterStatus {
+	cache := &s.clusterStatus
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Now().After(cache.expiresAt) {
+		cache.status = s.collectClusterStatus()
+		cache.expiresAt = time.Now().Add(clusterStatusLifetime)
+	}
+	return cache.status
+}
+
+func (s *Server) collectClusterStatus() *adminv1.ClusterStatus {
+	cluster := s.cluster.Load()
+	status := &adminv1.ClusterStatus{
+		ClusterId: s.getClusterID(), Reporter: s.options.NodeName, Members: admin.ListMembers(cluster),
+		Regions: cluster.Regions, GroupCount: uint32(s.layout.GroupCount), ShardCount: uint32(cluster.ShardCount),
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, memberStatusTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	for id, member := range status.Members {
+		if topology.NodeID(id) == s.self {
+			continue
+		}
+		group.Go(func() {
+			received := &adminv1.NodeStatus{}
+			switch err := s.useStream(ctx, topology.NodeID(id), statusStream, func(stream net.Conn) error {
+				return protodelim.UnmarshalFrom(bufio.NewReader(stream), received)
+			}); {
+			case err == nil:
+				member.Status = received
+			case ctx.Err() != nil:
+				member.Error = "no answer within " + memberStatusTimeout.String()
+			default:
+				member.Error = err.Error()
+			}
+		})
+	}
+	group.Wait()
+	status.Members[s.self].Status = s.getMemberStatus()
+	admin.DiagnoseCluster(status)
+	return status
+}
+
+// monitorHealth samples the storage metrics, which may block, and logs each
+// change of the node's state and of its links.
+func (s *Server) monitorHealth() {
+	var previousState string
+	silentPeers := map[string]bool{}
+	for sleepContext(s.ctx, monitorInterval) {
+		status := s.GetNodeStatus()
+		if state := admin.GetState(status); state != previousState {
+			previousState = state
+			s.logger.Info("state changed", "state", state, "decided_slot", status.DecidedSlot, "durable_slot", status.DurableSlot)
+		}
+		for _, link := range status.Links {
+			if silentPeers[link.Peer] == link.Responsive {
+				silentPeers[link.Peer] = !link.Responsive
+				s.logger.Info("link changed", "peer", link.Peer, "responsive", link.Responsive)
+			}
+		}
+		sample := s.storage.GetMetrics()
+		s.storageMetrics.Store(&sample)
+	}
+}
