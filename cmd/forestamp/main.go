@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newDeleteCommand(),
 		newScanCommand(),
 		newTxnCommand(),
+		newBenchCommand(),
 		newCheckCommand(),
 		newVersionCommand(),
 	)

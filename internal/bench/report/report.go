@@ -22,6 +22,8 @@ type Measurements struct {
 	Findings audit.Findings
 	// CheckedCallCount is the number of calls in the checked histories.
 	CheckedCallCount int
+	// PartialCheckCount is the sum of history.Report.PartialCheckCount.
+	PartialCheckCount int
 	// ServerCPUTime and GeneratorCPUTime cover time 0 to the end of the load.
 	// ServerCPUTime and ServerPeakRSSBytes are 0 if they are not measured.
 	ServerCPUTime, GeneratorCPUTime time.Duration
@@ -38,11 +40,12 @@ type Report struct {
 	Duration      float64 `json:"duration_s"`
 	RepeatCount   int     `json:"repeat_count"`
 
-	OK               bool                  `json:"ok"`
-	InvariantsOK     bool                  `json:"invariants_ok"`
-	Invariants       []audit.Invariant     `json:"invariants"`
-	CheckedCallCount int                   `json:"checked_call_count"`
-	Checks           []summary.CheckResult `json:"checks"`
+	OK                bool                  `json:"ok"`
+	InvariantsOK      bool                  `json:"invariants_ok"`
+	Invariants        []audit.Invariant     `json:"invariants"`
+	CheckedCallCount  int                   `json:"checked_call_count"`
+	PartialCheckCount int                   `json:"partial_check_count"`
+	Checks            []summary.CheckResult `json:"checks"`
 
 	CompletedPerSecond   float64  `json:"completed_per_s"`
 	ServerCPUPerTrade    *float64 `json:"server_cpu_us_per_trade"`
@@ -141,7 +144,7 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	r := &Report{
 		FormatVersion: FormatVersion, Scenario: description.Name, Seed: description.Seed,
 		Duration: float64(description.Duration), RepeatCount: description.RepeatCount,
-		Invariants: measurements.Findings.GetInvariants(), CheckedCallCount: measurements.CheckedCallCount,
+		Invariants: measurements.Findings.GetInvariants(), CheckedCallCount: measurements.CheckedCallCount, PartialCheckCount: measurements.PartialCheckCount,
 		Checks: s.EvaluateChecks(description), ServerCounters: measurements.ServerCounters,
 		LostRegions: slices.Compact(slices.Sorted(slices.Values(s.LostRegions))), Events: []Event{}, summary: s,
 	}

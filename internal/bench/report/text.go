@@ -10,11 +10,11 @@ import (
 	"github.com/forestamp/forestamp/internal/bench/summary"
 )
 
-// table is a titled table, of which the first row is the header. Text and HTML
-// reports show the same tables.
+// table is a titled table. Text and HTML reports show the same tables.
 type table struct {
-	Title string
-	Rows  [][]string
+	Title     string
+	Rows      [][]string
+	HasHeader bool
 }
 
 func (t *table) addRow(cells ...any) {
@@ -26,7 +26,7 @@ func (t *table) addRow(cells ...any) {
 }
 
 func newTable(title string, header ...any) *table {
-	t := &table{Title: title}
+	t := &table{Title: title, HasHeader: true}
 	t.addRow(header...)
 	return t
 }
@@ -121,7 +121,7 @@ func (r *Report) getEpisodeTable() *table {
 }
 
 func (r *Report) getInvariantTable() *table {
-	t := &table{Title: fmt.Sprintf("Invariants (%d calls in the history)", r.CheckedCallCount)}
+	t := &table{Title: fmt.Sprintf("Invariants (%d calls in the history; %d observations admit only a partial check)", r.CheckedCallCount, r.PartialCheckCount)}
 	for _, invariant := range r.Invariants {
 		verdict, text := formatVerdict(invariant.OK), invariant.Name
 		if !invariant.OK {
