@@ -1,24 +1,27 @@
 // Package storage implements the requests of package state on a data directory.
+// docs/storage-format.md describes the files.
 package storage
 
 import (
-	"context"
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // Defaults of Options.
 const (
 	DefaultMemoryBytes            = 320 << 20
 	MinMemoryBytes                = 16 << 20
-	DefaultRecordBytes            = 512 << 20
+	DefaultRecordBytes            = 256 << 20
 	DefaultSnapshotBytesPerSecond = 64 << 20
 	DefaultFlushInterval          = 4 * time.Second
 )
@@ -41,27 +44,89 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+const identityFileName = "IDENTITY"
+
 // Storage is a locked data directory. While the disk is full, writes block and
 // are retried. Any other I/O error, and corruption, is fatal: see Failed.
 type Storage struct {
 	Log   *Log
 	Store *Store
+
+	disk      *guardedFS
+	directory string
+	lock      io.Closer
+	closeOnce sync.Once
+	closeErr  error
 }
 
 // Open locks the directory, creating it if necessary, and recovers its contents.
-func Open(directory string, options Options) (*Storage, error) { return nil, errors.ErrUnsupported }
+func Open(directory string, options Options) (*Storage, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	disk := newGuardedFS(options.FS, options.Logger)
+	if err := disk.createDirectory(directory); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", directory, err)
+	}
+	lock, err := disk.Lock(disk.PathJoin(directory, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s, which another server may be using: %w", directory, err)
+	}
+	s := &Storage{disk: disk, directory: directory, lock: lock}
+	err = disk.runUntilFailed(func() (err error) {
+		if s.Log, err = openLog(disk, disk.PathJoin(directory, "log")); err != nil {
+			return err
+		}
+		if s.Store, err = openStore(disk, directory, options); err != nil {
+			return errors.Join(err, s.Log.close())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", directory, err), lock.Close())
+	}
+	return s, nil
+}
+
+func (o *Options) applyDefaults() error {
+	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	o.RecordBytes = cmp.Or(o.RecordBytes, DefaultRecordBytes)
+	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
+	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
+	o.Logger = cmp.Or(o.Logger, slog.Default())
+	if o.OnDurable == nil {
+		o.OnDurable = func(state.Slot) {}
+	}
+	if o.MemoryBytes < MinMemoryBytes {
+		return fmt.Errorf("storage memory budget is %d bytes, the minimum is %d", o.MemoryBytes, MinMemoryBytes)
+	}
+	if o.RecordBytes < 0 || o.SnapshotBytesPerSecond < 0 || o.FlushInterval < 0 {
+		return fmt.Errorf("record budget %d, snapshot rate %d and flush interval %v must not be negative",
+			o.RecordBytes, o.SnapshotBytesPerSecond, o.FlushInterval)
+	}
+	return nil
+}
 
 // ReadIdentity returns the bytes last passed to WriteIdentity, or nil if there are none.
-func (s *Storage) ReadIdentity() ([]byte, error) { return nil, nil }
+func (s *Storage) ReadIdentity() ([]byte, error) {
+	identity, err := s.disk.readFrameFile(s.disk.PathJoin(s.directory, identityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return identity, err
+}
 
 // WriteIdentity replaces the identity atomically and durably.
-func (s *Storage) WriteIdentity(identity []byte) error { return nil }
+func (s *Storage) WriteIdentity(identity []byte) error {
+	return s.disk.writeFrameFile(s.disk.PathJoin(s.directory, identityFileName), identity)
+}
 
 // Failed returns a channel that is closed after a fatal error. The process must then exit with Err.
-func (s *Storage) Failed() <-chan struct{} { return nil }
+func (s *Storage) Failed() <-chan struct{} { return s.disk.failed }
 
 // Err returns the fatal error, or nil.
-func (s *Storage) Err() error { return nil }
+func (s *Storage) Err() error { return s.disk.getFailure() }
 
 // Metrics describes a Storage.
 type Metrics struct {
@@ -74,68 +139,32 @@ type Metrics struct {
 }
 
 // GetMetrics returns the current metrics. It may block on the disk.
-func (s *Storage) GetMetrics() Metrics { return Metrics{} }
-
-// Close makes the applied batches durable and releases the directory.
-func (s *Storage) Close() error { return nil }
-
-// Log is the vote log.
-type Log struct{}
-
-// ReadChunks returns the data of the retained chunks in order, for node.Disk.
-func (l *Log) ReadChunks() ([][]byte, error) { return nil, nil }
-
-// Append writes one chunk and returns when it is durable.
-func (l *Log) Append(write *state.LogWrite) error { return nil }
-
-// Truncate permits the deletion of chunks up to durableSlot. It never blocks and may be called from any goroutine.
-func (l *Log) Truncate(durableSlot state.Slot) {}
-
-// Store holds the entries and slot records. Its methods are safe for concurrent use.
-type Store struct{}
-
-// GetAppliedSlot returns the slot of the last batch. After Open and InstallSnapshot it is durable.
-func (s *Store) GetAppliedSlot() state.Slot { return 0 }
-
-// GetDurableSlot returns a slot that the store would recover to at least.
-func (s *Store) GetDurableSlot() state.Slot { return 0 }
-
-// Read fills in batch.
-func (s *Store) Read(batch *state.ReadBatch) error { return nil }
-
-// Apply makes batch visible. If batch.Cut is set it returns a View as of the batch, which the caller must close; otherwise nil.
-func (s *Store) Apply(batch *state.WriteBatch) (*View, error) { return nil, nil }
-
-// Flush returns when every applied batch is durable.
-func (s *Store) Flush() error { return nil }
-
-// ReadRecords fills in read.
-func (s *Store) ReadRecords(read *state.RecordRead) error { return nil }
-
-// ServeSnapshot answers one ReceiveSnapshot on the other end of stream. To interrupt a blocked transfer, close the stream.
-func (s *Store) ServeSnapshot(ctx context.Context, stream io.ReadWriter) error { return nil }
-
-// ReceiveSnapshot copies a peer's store beside this one and returns the copy's applied slot.
-// After an error, a call with a stream to the same peer resumes the transfer.
-func (s *Store) ReceiveSnapshot(ctx context.Context, stream io.ReadWriter) (state.Slot, error) {
-	return 0, nil
+func (s *Storage) GetMetrics() Metrics {
+	metrics := Metrics{
+		DiskFull:       s.disk.blockedWriterCount.Load() > 0,
+		WrittenBytes:   s.disk.writtenBytes.Load(),
+		LogBytes:       s.Log.pool.totalBytes.Load(),
+		ReadCount:      s.Store.readCount.Load(),
+		StateReadCount: s.Store.stateReadCount.Load(),
+	}
+	// A closed or failed store has no sizes to add.
+	_ = s.Store.useEngine(func(e *engine) error {
+		database := e.database.Metrics()
+		metrics.StateBytes = int64(database.DiskSpaceUsage())
+		metrics.CompactionDebtBytes = int64(database.Compact.EstimatedDebt)
+		metrics.UnflushedBytes = e.rows.unflushedBytes.Load()
+		metrics.RecordBytes = e.records.getTotalBytes()
+		return nil
+	})
+	return metrics
 }
 
-// InstallSnapshot atomically replaces the store with the received copy if that is ahead, and reports
-// whether it was. Either way the applied slot is durable afterwards. No Apply may be outstanding.
-func (s *Store) InstallSnapshot() (bool, error) { return false, nil }
-
-// View is the immutable state as of one slot.
-type View struct{}
-
-// GetSlot returns the slot of the view.
-func (v *View) GetSlot() state.Slot { return 0 }
-
-// ComputeChecksum returns a hash of the entries, equal on all replicas of a group at the same slot.
-func (v *View) ComputeChecksum(ctx context.Context) (uint64, error) { return 0, nil }
-
-// VisitRows calls visit with successive batches of the DataSpace rows in key order.
-func (v *View) VisitRows(ctx context.Context, visit func([]txn.Row) error) error { return nil }
-
-// Close releases the view.
-func (v *View) Close() {}
+// Close makes the applied batches durable and releases the directory.
+func (s *Storage) Close() error {
+	s.closeOnce.Do(func() {
+		close(s.disk.closing)
+		err := s.disk.runUntilFailed(func() error { return errors.Join(s.Store.close(), s.Log.close()) })
+		s.closeErr = errors.Join(err, s.lock.Close())
+	})
+	return s.closeErr
+}

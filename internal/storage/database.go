@@ -1,0 +1,142 @@
+package storage
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// The first byte of a Pebble key.
+const (
+	metadataPrefix = 1
+	dataPrefix     = 2
+	resultPrefix   = 3
+)
+
+const databaseDirectoryName = "state"
+
+var metadataKey = []byte{metadataPrefix}
+
+func getSpacePrefix(space state.Space) byte { return dataPrefix + byte(space) }
+
+func appendDatabaseKey(buffer []byte, space state.Space, key string) []byte {
+	return append(append(buffer, getSpacePrefix(space)), key...)
+}
+
+// decodeValue splits a Pebble value into the entry's version and value.
+func decodeValue(stored []byte) (version uint64, value []byte, err error) {
+	version, length := binary.Uvarint(stored)
+	if length <= 0 || version == 0 {
+		return 0, nil, fmt.Errorf("stored value of %d bytes has no version", len(stored))
+	}
+	return version, stored[length:], nil
+}
+
+// metadata is stored in Pebble, atomically with the entries that it describes.
+type metadata struct {
+	Version             int            `json:"version"`
+	AppliedSlot         state.Slot     `json:"applied_slot"`
+	ResultsExpireBefore []byte         `json:"results_expire_before"`
+	RecordsNeededAfter  state.Slot     `json:"records_needed_after"`
+	CompactedSlot       state.Slot     `json:"compacted_slot"`
+	RecordExtents       []recordExtent `json:"record_extents"`
+}
+
+func readMetadata(database *pebble.DB) (metadata, error) {
+	stored := metadata{Version: formatVersion}
+	value, closer, err := database.Get(metadataKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return stored, nil
+	}
+	if err == nil {
+		err = errors.Join(json.Unmarshal(value, &stored), closer.Close())
+	}
+	if err == nil && stored.Version != formatVersion {
+		err = fmt.Errorf("format version is %d, expected %d", stored.Version, formatVersion)
+	}
+	if err != nil {
+		return stored, fmt.Errorf("read store metadata: %w", err)
+	}
+	return stored, nil
+}
+
+// memoryBudget divides Options.MemoryBytes. The remainder covers a filter that
+// is being rebuilt and the buffers of flushes and compactions.
+type memoryBudget struct {
+	rowBytes, blockCacheBytes int
+	filterBytes               [spaceCount]int
+}
+
+func newMemoryBudget(totalBytes int64) memoryBudget {
+	percent := int(totalBytes / 100)
+	return memoryBudget{
+		rowBytes: 50 * percent, blockCacheBytes: 30 * percent,
+		filterBytes: [spaceCount]int{state.DataSpace: 7 * percent, state.ResultSpace: 3 * percent},
+	}
+}
+
+func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
+	options := &pebble.Options{
+		FS:                 disk,
+		Logger:             databaseLogger{disk},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		CacheSize:          int64(budget.blockCacheBytes),
+		// All writes arrive as ingested tables.
+		DisableWAL:   true,
+		MemTableSize: 256 << 10,
+		BytesPerSync: writebackBytes,
+		// Few levels and rare, wide compactions keep write amplification low.
+		L0CompactionThreshold:      12,
+		L0StopWritesThreshold:      1000,
+		LBaseMaxBytes:              1 << 30,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+		MaxManifestFileSize:        4 << 20,
+		MaxOpenFiles:               8192,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) {
+					_ = disk.recordFailure(fmt.Errorf("compaction: %w", err))
+				}
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				_ = disk.recordFailure(fmt.Errorf("file %s is corrupt: %w", info.Path, info.Details))
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	for level := 1; level < len(options.TargetFileSizes); level++ {
+		options.TargetFileSizes[level] = 32 << 20
+	}
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.ReadSamplingMultiplier = -1
+	// Tables end with their key space, so results are never rewritten along with data.
+	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
+		if len(startKey) == 0 || startKey[0] >= resultPrefix {
+			return pebble.SpanPolicy{}, nil, nil
+		}
+		return pebble.SpanPolicy{}, []byte{startKey[0] + 1}, nil
+	}
+	options.EnsureDefaults()
+	return options
+}
+
+type databaseLogger struct{ disk *guardedFS }
+
+func (l databaseLogger) Infof(string, ...any) {}
+
+func (l databaseLogger) Errorf(format string, arguments ...any) {
+	l.disk.logger.Error("state database error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return. The process exits through Storage.Failed.
+func (l databaseLogger) Fatalf(format string, arguments ...any) {
+	_ = l.disk.recordFailure(fmt.Errorf("state database: %s", fmt.Sprintf(format, arguments...)))
+	select {}
+}

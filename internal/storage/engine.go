@@ -1,0 +1,195 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// maxFilteredBytesPerKey estimates from a space's size on disk that its keys cannot fit the filter.
+const maxFilteredBytesPerKey = 256
+
+// engine is one open store directory. Apply writes to the row cache and the
+// record files. The flusher periodically seals both, syncs the records, and
+// ingests the rows and the metadata into Pebble in one atomic step. The vote log
+// covers everything later, so Pebble needs no write-ahead log.
+type engine struct {
+	disk            *guardedFS
+	directory       string
+	options         Options
+	database        *pebble.DB
+	databaseOptions *pebble.Options
+	rows            *rowCache
+	records         *recordStore
+
+	appliedSlot, durableSlot atomic.Uint64
+
+	// applyMutex makes every seal fall between two batches.
+	applyMutex sync.Mutex
+	applied    metadata    // Without the fields that sealRecords sets.
+	sealedJobs []*flushJob // Not yet started.
+	lastJob    *flushJob
+	modified   bool // A batch was applied after the last seal.
+
+	// flushMutex is held during a flush, and guards the fields below it.
+	flushMutex           sync.Mutex
+	durable              metadata
+	resultsDeletedBefore []byte
+	references           []rowReference
+	exports              []*snapshotExport
+
+	viewMutex sync.Mutex
+	views     map[*View]struct{}
+
+	flushRequested chan struct{}
+	stopping       chan struct{}
+	workers        sync.WaitGroup
+}
+
+func openEngine(disk *guardedFS, directory string, options Options) (*engine, error) {
+	budget := newMemoryBudget(options.MemoryBytes)
+	e := &engine{
+		disk: disk, directory: directory, options: options, databaseOptions: newDatabaseOptions(disk, budget),
+		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), stopping: make(chan struct{}),
+	}
+	if err := disk.RemoveAll(e.getScratchPath()); err != nil {
+		return nil, err
+	}
+	err := disk.createDirectory(e.getScratchPath())
+	if err != nil {
+		return nil, err
+	}
+	if e.database, err = pebble.Open(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
+		return nil, fmt.Errorf("open state database: %w", err)
+	}
+	if e.durable, err = readMetadata(e.database); err == nil {
+		e.records, err = openRecordStore(disk, disk.PathJoin(directory, recordDirectoryName), options.RecordBytes, &e.durable)
+	}
+	if err != nil {
+		return nil, errors.Join(err, e.database.Close())
+	}
+	e.applied = e.durable
+	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
+	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
+	e.rows = newRowCache(budget)
+	for space := range e.rows.filters {
+		e.startFilterScan(state.Space(space), e.rows.filters[space].startBuild())
+	}
+	e.workers.Go(e.runFlusher)
+	return e, nil
+}
+
+// getScratchPath returns a path in the directory of files that no restart needs.
+func (e *engine) getScratchPath(elements ...string) string {
+	return e.disk.PathJoin(append([]string{e.directory, "scratch"}, elements...)...)
+}
+
+func validateBatch(batch *state.WriteBatch, appliedSlot state.Slot) error {
+	if batch.AppliedSlot < appliedSlot {
+		return fmt.Errorf("write batch has slot %d, below the applied slot %d", batch.AppliedSlot, appliedSlot)
+	}
+	for _, record := range batch.Records {
+		if record.Slot <= appliedSlot || record.Slot > batch.AppliedSlot {
+			return fmt.Errorf("record has slot %d, expected %d to %d", record.Slot, appliedSlot+1, batch.AppliedSlot)
+		}
+		appliedSlot = record.Slot
+	}
+	for i := range batch.Entries {
+		if length := len(batch.Entries[i].Key); length > math.MaxUint16 {
+			return fmt.Errorf("entry %d has a key of %d bytes, the limit is %d", i, length, math.MaxUint16)
+		}
+	}
+	return nil
+}
+
+func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
+	if e.rows.unflushedBytes.Load() >= 2*e.rows.getFlushBytes() {
+		if err := e.flush(); err != nil {
+			return err
+		}
+	}
+	e.applyMutex.Lock()
+	defer e.applyMutex.Unlock()
+	if err := validateBatch(batch, e.applied.AppliedSlot); err != nil {
+		return err
+	}
+	if err := e.records.appendRecords(batch.Records); err != nil {
+		return err
+	}
+	e.rows.writeEntries(batch.Entries)
+	e.modified = true
+	e.applied.AppliedSlot = batch.AppliedSlot
+	e.applied.RecordsNeededAfter = max(e.applied.RecordsNeededAfter, batch.RecordsNeededAfter)
+	if batch.ResultsExpireBefore > string(e.applied.ResultsExpireBefore) {
+		e.applied.ResultsExpireBefore = []byte(batch.ResultsExpireBefore)
+	}
+	e.appliedSlot.Store(uint64(batch.AppliedSlot))
+	if view != nil {
+		view.job = e.sealJob()
+		view.job.view = view
+	}
+	if view != nil || batch.Sync || e.rows.unflushedBytes.Load() >= e.rows.getFlushBytes() {
+		notify(e.flushRequested)
+	}
+	return nil
+}
+
+// startFilterScan adds the keys in Pebble to filter in the background, so restart time does not depend on it.
+func (e *engine) startFilterScan(space state.Space, filter *bloomFilter) {
+	e.workers.Go(func() {
+		complete, err := e.scanKeys(space, filter)
+		e.rows.mutex.Lock()
+		defer e.rows.mutex.Unlock()
+		e.rows.filters[space].finishBuild(e.disk.recordFailure(err) == nil && complete)
+	})
+}
+
+func (e *engine) scanKeys(space state.Space, filter *bloomFilter) (complete bool, err error) {
+	// A filter that starts fuller than this would be rebuilt too often.
+	maxKeyCount := e.rows.filters[space].getCapacity() * 3 / 4
+	bounds := &pebble.IterOptions{LowerBound: []byte{getSpacePrefix(space)}, UpperBound: []byte{getSpacePrefix(space) + 1}}
+	diskBytes, err := e.database.EstimateDiskUsage(bounds.LowerBound, bounds.UpperBound)
+	if err != nil || diskBytes > uint64(maxKeyCount)*maxFilteredBytesPerKey {
+		return false, err
+	}
+	iterator, err := e.database.NewIter(bounds)
+	if err != nil {
+		return false, err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		filter.addKey(maphash.Bytes(hashSeed, iterator.Key()[1:]))
+		if filter.keyCount.Load() > maxKeyCount || e.isStopping() {
+			return false, iterator.Close()
+		}
+	}
+	return true, iterator.Close()
+}
+
+func (e *engine) isStopping() bool {
+	select {
+	case <-e.stopping:
+		return true
+	default:
+		return false
+	}
+}
+
+// close makes the applied batches durable and releases all resources. No other method may be running.
+func (e *engine) close() error {
+	err := e.flush()
+	close(e.stopping)
+	e.workers.Wait()
+	for view := range e.views {
+		err = cmp.Or(err, view.snapshot.Close())
+	}
+	e.rows.releaseMemory()
+	return cmp.Or(err, e.database.Close(), e.records.close())
+}

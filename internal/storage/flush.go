@@ -1,0 +1,249 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// minFlushGap bounds the rate of small tables when many batches set Sync.
+	minFlushGap = 50 * time.Millisecond
+	// resultDeletionStep is the advance of the expiry time that causes a range deletion.
+	resultDeletionStep = 30 * time.Second
+	// maxSublevelCount is the depth of level 0 at which flushes wait for compactions.
+	maxSublevelCount = 40
+	// maxIngestedTableBytes splits a flush, to bound the files that a snapshot transfer resumes at.
+	maxIngestedTableBytes = 64 << 20
+)
+
+// flushJob makes the batches between two seals durable.
+type flushJob struct {
+	metadata     metadata
+	ranges       []rowRange
+	recordSync   recordSync
+	filterBuilds [spaceCount]*bloomFilter
+	view         *View
+	done         chan struct{} // Closed on success; a failure is fatal.
+}
+
+// sealJob queues the flush of the batches since the last seal. The caller holds applyMutex.
+func (e *engine) sealJob() *flushJob {
+	job := &flushJob{metadata: e.applied, done: make(chan struct{})}
+	job.recordSync = e.records.sealRecords(&job.metadata)
+	job.ranges, job.filterBuilds = e.rows.sealRows()
+	e.sealedJobs, e.lastJob, e.modified = append(e.sealedJobs, job), job, false
+	return job
+}
+
+// flush returns when every applied batch is durable.
+func (e *engine) flush() error {
+	e.applyMutex.Lock()
+	if e.modified {
+		e.sealJob()
+	}
+	job := e.lastJob
+	e.applyMutex.Unlock()
+	if job == nil {
+		return nil
+	}
+	notify(e.flushRequested)
+	return e.waitForJob(context.Background(), job)
+}
+
+func (e *engine) waitForJob(ctx context.Context, job *flushJob) error {
+	select {
+	case <-job.done:
+		return nil
+	case <-e.disk.failed:
+		return e.disk.failure
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (e *engine) runFlusher() {
+	for {
+		// The jitter keeps servers that share a disk from flushing together.
+		interval := e.options.FlushInterval*3/4 + rand.N(e.options.FlushInterval/2+1)
+		select {
+		case <-e.stopping:
+			return
+		case <-e.flushRequested:
+		case <-time.After(interval):
+		}
+		started := time.Now()
+		e.applyMutex.Lock()
+		if e.modified && len(e.sealedJobs) == 0 {
+			e.sealJob()
+		} else if e.modified {
+			notify(e.flushRequested)
+		}
+		jobs := e.sealedJobs
+		e.sealedJobs = nil
+		e.applyMutex.Unlock()
+		for _, job := range jobs {
+			if err := e.runJob(job); err != nil {
+				_ = e.disk.recordFailure(fmt.Errorf("flush the store at slot %d: %w", job.metadata.AppliedSlot, err))
+				return
+			}
+		}
+		select {
+		case <-e.stopping:
+		case <-time.After(min(minFlushGap, e.options.FlushInterval) - time.Since(started)):
+		}
+	}
+}
+
+func (e *engine) runJob(job *flushJob) error {
+	for e.database.Metrics().Levels[0].Sublevels >= maxSublevelCount && e.disk.getFailure() == nil {
+		time.Sleep(minFlushGap)
+	}
+	e.flushMutex.Lock()
+	defer e.flushMutex.Unlock()
+	if err := e.records.syncRecords(job.recordSync); err != nil {
+		return err
+	}
+	tables := tableSetWriter{engine: e}
+	if err := errors.Join(e.writeTables(job, &tables), tables.finishTable()); err != nil {
+		return err
+	}
+	if err := e.database.Ingest(context.Background(), tables.paths); err != nil {
+		return err
+	}
+	e.rows.markFlushed(job.ranges)
+	e.durable = job.metadata
+	if slot := job.metadata.AppliedSlot; e.durableSlot.Swap(uint64(slot)) < uint64(slot) {
+		e.options.OnDurable(slot)
+	}
+	for space, filter := range job.filterBuilds {
+		if filter != nil {
+			e.startFilterScan(state.Space(space), filter)
+		}
+	}
+	if job.view != nil {
+		job.view.pinState()
+	}
+	job.ranges = nil
+	pinnedAfter, err := e.expireExports()
+	if err == nil {
+		err = e.records.deleteOverBudget(min(job.metadata.RecordsNeededAfter, job.metadata.AppliedSlot, pinnedAfter))
+	}
+	if err == nil {
+		close(job.done)
+	}
+	return err
+}
+
+// writeTables writes separate tables for the metadata, the data, the deletion of
+// expired results and the new results, because each compacts differently.
+func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
+	value, err := json.Marshal(job.metadata)
+	if err != nil {
+		return err
+	}
+	if err := tables.writeKey(metadataKey, value); err != nil {
+		return err
+	}
+	expiredEnd := appendDatabaseKey(nil, state.ResultSpace, string(job.metadata.ResultsExpireBefore))
+	if getKeyTime(job.metadata.ResultsExpireBefore)-getKeyTime(e.resultsDeletedBefore) >= resultDeletionStep {
+		if err := tables.writeRangeDeletion([]byte{resultPrefix}, expiredEnd); err != nil {
+			return err
+		}
+		e.resultsDeletedBefore = job.metadata.ResultsExpireBefore
+	}
+	references, sources := e.references[:0], make([]*rowTable, len(job.ranges))
+	for index, sealed := range job.ranges {
+		sources[index] = sealed.table
+		for offset := sealed.start; offset < sealed.end; offset += sealed.table.getRow(offset).getSize() {
+			r := sealed.table.getRow(offset)
+			if r.isDirty() && (r[rowSpaceOffset] != resultPrefix || bytes.Compare(r.getDatabaseKey(), expiredEnd) >= 0) {
+				references = append(references, newRowReference(r, index, offset))
+			}
+		}
+	}
+	e.references = references
+	for r := range sortNewestRows(references, sources) {
+		value = value[:0]
+		if r.getVersion() != 0 {
+			value = append(binary.AppendUvarint(value, r.getVersion()), r.getValue()...)
+		}
+		if err := tables.writeKey(r.getDatabaseKey(), value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getKeyTime returns the creation time of the request ID with which a ResultSpace key begins.
+func getKeyTime(key []byte) time.Duration {
+	var id txn.RequestID
+	copy(id[:], key)
+	return id.GetCreationTime()
+}
+
+// tableSetWriter writes ascending keys to tables, none of which spans two key prefixes.
+type tableSetWriter struct {
+	engine     *engine
+	paths      []string
+	writer     *sstable.Writer
+	prefix     byte
+	tableBytes int
+}
+
+// writeKey writes a deletion if value is empty.
+func (w *tableSetWriter) writeKey(key, value []byte) error {
+	if w.writer == nil || w.prefix != key[0] || w.tableBytes >= maxIngestedTableBytes {
+		if err := w.startTable(key[0]); err != nil {
+			return err
+		}
+	}
+	w.tableBytes += len(key) + len(value)
+	if len(value) == 0 {
+		return w.writer.Delete(key)
+	}
+	return w.writer.Set(key, value)
+}
+
+func (w *tableSetWriter) writeRangeDeletion(start, end []byte) error {
+	if err := w.startTable(start[0]); err != nil {
+		return err
+	}
+	return errors.Join(w.writer.DeleteRange(start, end), w.finishTable())
+}
+
+func (w *tableSetWriter) startTable(prefix byte) error {
+	if err := w.finishTable(); err != nil {
+		return err
+	}
+	e := w.engine
+	path := e.getScratchPath(fmt.Sprintf("%d.sst", len(w.paths)))
+	file, err := e.disk.createBulkFile(path)
+	if err != nil {
+		return err
+	}
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat()))
+	w.paths, w.prefix, w.tableBytes = append(w.paths, path), prefix, 0
+	return nil
+}
+
+// finishTable syncs and closes the current table, if there is one.
+func (w *tableSetWriter) finishTable() error {
+	if w.writer == nil {
+		return nil
+	}
+	writer := w.writer
+	w.writer = nil
+	return writer.Close()
+}

@@ -1,0 +1,198 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const diskFullRetryInterval = 100 * time.Millisecond
+
+// guardedFS applies one error policy to all files, Pebble's included. A write
+// that finds the disk full waits for space, so a full disk behaves as a stalled
+// one. Any other failed write, and every failed sync, is fatal: the kernel may
+// have dropped the dirty pages, so a second sync would report false success.
+// After a fatal error nothing more is written.
+type guardedFS struct {
+	vfs.FS
+	logger  *slog.Logger
+	closing chan struct{} // Closed to end the waits for space.
+
+	failOnce sync.Once
+	failed   chan struct{}
+	failure  error
+
+	blockedWriterCount, writtenBytes atomic.Int64
+}
+
+func newGuardedFS(base vfs.FS, logger *slog.Logger) *guardedFS {
+	return &guardedFS{FS: base, logger: logger, closing: make(chan struct{}), failed: make(chan struct{})}
+}
+
+// recordFailure makes err fatal and returns the first fatal error. It returns nil if err is nil.
+func (g *guardedFS) recordFailure(err error) error {
+	if err == nil {
+		return nil
+	}
+	g.failOnce.Do(func() {
+		g.failure = err
+		close(g.failed)
+	})
+	return g.failure
+}
+
+func (g *guardedFS) getFailure() error {
+	select {
+	case <-g.failed:
+		return g.failure
+	default:
+		return nil
+	}
+}
+
+// runUntilFailed abandons operation at a fatal error, after which a call into Pebble may never return.
+func (g *guardedFS) runUntilFailed(operation func() error) error {
+	result := make(chan error, 1)
+	go func() { result <- operation() }()
+	select {
+	case err := <-result:
+		return err
+	case <-g.failed:
+		return g.failure
+	}
+}
+
+func (g *guardedFS) retryWhileFull(path string, operation func() error) error {
+	if err := g.getFailure(); err != nil {
+		return err
+	}
+	err := operation()
+	if !isDiskFull(err) {
+		return err
+	}
+	if g.blockedWriterCount.Add(1) == 1 {
+		g.logger.Error("disk is full; writes are blocked until space is freed", "path", path, "error", err)
+	}
+	defer g.blockedWriterCount.Add(-1)
+	for ; isDiskFull(err); err = operation() {
+		select {
+		case <-time.After(diskFullRetryInterval):
+		case <-g.failed:
+			return g.failure
+		case <-g.closing:
+			return g.recordFailure(fmt.Errorf("write %s: %w", path, err))
+		}
+	}
+	return err
+}
+
+func isDiskFull(err error) bool {
+	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
+}
+
+func (g *guardedFS) openGuarded(path string, open func() (vfs.File, error)) (vfs.File, error) {
+	file := &guardedFile{disk: g, path: path}
+	err := g.retryWhileFull(path, func() (err error) {
+		file.File, err = open()
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble creates a manifest and then the marker that names it without a
+	// directory sync between them, so a power loss could leave only the marker.
+	if strings.HasPrefix(g.PathBase(path), "marker.manifest.") {
+		if err := g.syncDirectory(g.PathDir(path)); err != nil {
+			return nil, err
+		}
+	}
+	return g.openGuarded(path, func() (vfs.File, error) { return g.FS.Create(path, category) })
+}
+
+func (g *guardedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return g.openGuarded(path, func() (vfs.File, error) { return g.FS.OpenReadWrite(path, category, options...) })
+}
+
+func (g *guardedFS) OpenDir(path string) (vfs.File, error) {
+	return g.openGuarded(path, func() (vfs.File, error) { return g.FS.OpenDir(path) })
+}
+
+func (g *guardedFS) Link(oldPath, newPath string) error {
+	return g.retryWhileFull(newPath, func() error { return g.FS.Link(oldPath, newPath) })
+}
+
+func (g *guardedFS) Rename(oldPath, newPath string) error {
+	return g.retryWhileFull(newPath, func() error { return g.FS.Rename(oldPath, newPath) })
+}
+
+func (g *guardedFS) MkdirAll(path string, mode os.FileMode) error {
+	return g.retryWhileFull(path, func() error { return g.FS.MkdirAll(path, mode) })
+}
+
+func (g *guardedFS) Remove(path string) error {
+	return g.retryWhileFull(path, func() error { return g.FS.Remove(path) })
+}
+
+func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
+
+type guardedFile struct {
+	vfs.File
+	disk *guardedFS
+	path string
+}
+
+func (f *guardedFile) Write(data []byte) (int, error) {
+	return f.writeAll(func(done int) (int, error) { return f.File.Write(data[done:]) })
+}
+
+func (f *guardedFile) WriteAt(data []byte, offset int64) (int, error) {
+	return f.writeAll(func(done int) (int, error) { return f.File.WriteAt(data[done:], offset+int64(done)) })
+}
+
+func (f *guardedFile) writeAll(writeRemainder func(done int) (int, error)) (int, error) {
+	done := 0
+	err := f.disk.retryWhileFull(f.path, func() error {
+		count, err := writeRemainder(done)
+		done += count
+		return err
+	})
+	f.disk.writtenBytes.Add(int64(done))
+	if err != nil {
+		return done, f.disk.recordFailure(fmt.Errorf("write %s: %w", f.path, err))
+	}
+	return done, nil
+}
+
+func (f *guardedFile) Sync() error { return f.syncOnce(f.File.Sync) }
+
+func (f *guardedFile) SyncData() error { return f.syncOnce(f.File.SyncData) }
+
+func (f *guardedFile) SyncTo(length int64) (fullSync bool, err error) {
+	err = f.syncOnce(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, err
+}
+
+func (f *guardedFile) syncOnce(sync func() error) error {
+	if err := f.disk.getFailure(); err != nil {
+		return err
+	}
+	if err := sync(); err != nil {
+		return f.disk.recordFailure(fmt.Errorf("fsync %s: %w", f.path, err))
+	}
+	return nil
+}

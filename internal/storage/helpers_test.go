@@ -1,0 +1,237 @@
+package storage
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const testDirectory = "/data"
+
+func newTestOptions(fileSystem vfs.FS) Options {
+	return Options{FS: fileSystem, MemoryBytes: MinMemoryBytes, FlushInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func openTestStorage(t testing.TB, options Options) *Storage {
+	t.Helper()
+	storage, err := Open(testDirectory, options)
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = storage.Close() })
+	return storage
+}
+
+func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }
+
+func generateBytes(random *rand.Rand, length int) []byte {
+	data := make([]byte, length+8)
+	for i := 0; i < length; i += 8 {
+		byteOrder.PutUint64(data[i:], random.Uint64())
+	}
+	return data[:length]
+}
+
+func getResultKey(second int, suffix uint64) string {
+	id := txn.NewRequestID(time.Unix(int64(second), 0), 0, suffix<<2)
+	return string(id[:])
+}
+
+func applyBatch(t testing.TB, store *Store, batch *state.WriteBatch) {
+	t.Helper()
+	view, err := store.Apply(batch)
+	require.NoError(t, err)
+	require.Nil(t, view)
+}
+
+// cutStore returns a view at the applied slot.
+func cutStore(t testing.TB, store *Store) *View {
+	t.Helper()
+	view, err := store.Apply(&state.WriteBatch{AppliedSlot: store.GetAppliedSlot(), Cut: true})
+	require.NoError(t, err)
+	return view
+}
+
+func readViewRows(t testing.TB, view *View) (all []txn.Row) {
+	t.Helper()
+	require.NoError(t, view.VisitRows(t.Context(), func(rows []txn.Row) error {
+		all = append(all, rows...)
+		return nil
+	}))
+	return all
+}
+
+func generateKey(random *rand.Rand) string {
+	if random.IntN(8) == 0 {
+		return fmt.Sprintf("plain/%d", random.IntN(50))
+	}
+	return fmt.Sprintf("account/with/long/prefix/{%d}/%s", random.IntN(10), []string{"a", "a\xff", "b"}[random.IntN(3)]+fmt.Sprint(random.IntN(20)))
+}
+
+// generateBatch returns the batch for slot 10*index, with values of up to maxValueBytes.
+func generateBatch(random *rand.Rand, index, maxValueBytes int) *state.WriteBatch {
+	batch := &state.WriteBatch{
+		AppliedSlot: state.Slot(10 * index), RecordsNeededAfter: state.Slot(10 * max(index-3, 0)),
+		ResultsExpireBefore: getResultKey(10*max(index-4, 0), 0),
+	}
+	used := map[string]bool{}
+	for range random.IntN(40) {
+		entry := state.Entry{Key: generateKey(random)}
+		if random.IntN(4) > 0 {
+			entry.Version, entry.Value = uint64(index), generateBytes(random, 1+random.IntN(maxValueBytes))
+		}
+		if !used[entry.Key] {
+			used[entry.Key], batch.Entries = true, append(batch.Entries, entry)
+		}
+	}
+	batch.Entries = append(batch.Entries, state.Entry{Space: state.ResultSpace, Key: getResultKey(10*index, 1), Value: []byte("result"), Version: 1})
+	for slot := batch.AppliedSlot - 9; slot <= batch.AppliedSlot; slot++ {
+		if random.IntN(2) == 0 {
+			batch.Records = append(batch.Records, state.SlotRecord{Slot: slot, Data: generateBytes(random, 1+random.IntN(20_000))})
+		}
+	}
+	return batch
+}
+
+// model is the reference implementation of a store.
+type model struct {
+	last    state.WriteBatch
+	rows    map[string]txn.Row
+	results map[string]state.Entry
+	records []state.SlotRecord
+}
+
+func newModel(batches ...*state.WriteBatch) *model {
+	m := &model{rows: map[string]txn.Row{}, results: map[string]state.Entry{}}
+	for _, batch := range batches {
+		m.applyBatch(batch)
+	}
+	return m
+}
+
+func (m *model) applyBatch(batch *state.WriteBatch) {
+	m.last, m.records = *batch, append(m.records, batch.Records...)
+	for _, entry := range batch.Entries {
+		switch {
+		case entry.Space == state.ResultSpace:
+			m.results[entry.Key] = entry
+		case entry.Version == 0:
+			delete(m.rows, entry.Key)
+		default:
+			m.rows[entry.Key] = txn.Row{Key: entry.Key, Value: entry.Value, Version: entry.Version}
+		}
+	}
+	maps.DeleteFunc(m.results, func(key string, _ state.Entry) bool { return key < batch.ResultsExpireBefore })
+}
+
+func (m *model) getSortedRows() []txn.Row {
+	return slices.SortedFunc(maps.Values(m.rows), func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
+}
+
+func (m *model) readRange(read state.RangeRead) state.RangeRead {
+	byteCount := 0
+	for _, r := range m.getSortedRows() {
+		if !strings.HasPrefix(r.Key, read.Prefix) || r.Key <= read.After {
+			continue
+		}
+		if read.More = len(read.Rows) >= read.MaxRows || byteCount >= read.MaxBytes; read.More {
+			break
+		}
+		read.Rows, byteCount = append(read.Rows, r), byteCount+len(r.Key)+len(r.Value)
+	}
+	return read
+}
+
+func (m *model) readRecords(read state.RecordRead) state.RecordRead {
+	byteCount := 0
+	for _, record := range m.records {
+		if record.Slot > read.After && record.Slot <= read.Through {
+			read.Records = append(read.Records, record)
+			if byteCount += len(record.Data); byteCount >= read.MaxBytes {
+				read.Through = record.Slot
+			}
+		}
+	}
+	return read
+}
+
+// requireRecords accepts Compacted only where the model permits a deletion, and reports whether it was set.
+func (m *model) requireRecords(t testing.TB, store *Store, request state.RecordRead) bool {
+	t.Helper()
+	read := request
+	require.NoError(t, store.ReadRecords(&read))
+	if read.Compacted {
+		require.Less(t, request.After, m.last.RecordsNeededAfter)
+	} else {
+		require.Equal(t, m.readRecords(request), read)
+	}
+	return read.Compacted
+}
+
+// requireEqual compares the slot, the rows, the unexpired results and the records.
+func (m *model) requireEqual(t testing.TB, store *Store) {
+	t.Helper()
+	require.Equal(t, m.last.AppliedSlot, store.GetAppliedSlot())
+	all := state.RangeRead{MaxRows: 1 << 30, MaxBytes: 1 << 30}
+	batch := state.ReadBatch{Ranges: []state.RangeRead{all}}
+	expected := slices.Collect(maps.Values(m.results))
+	for _, r := range m.rows {
+		expected = append(expected, state.Entry{Key: r.Key, Value: r.Value, Version: r.Version})
+	}
+	for _, entry := range expected {
+		batch.Entries = append(batch.Entries, state.Entry{Space: entry.Space, Key: entry.Key})
+	}
+	require.NoError(t, store.Read(&batch))
+	require.Equal(t, expected, batch.Entries)
+	require.Equal(t, m.readRange(all), batch.Ranges[0])
+	for after := state.Slot(0); m.requireRecords(t, store, state.RecordRead{After: after, Through: m.last.AppliedSlot, MaxBytes: 1 << 30}); {
+		after++
+	}
+}
+
+// transferSnapshot runs one transfer, with the receiver's end of the stream passed through wrap.
+func transferSnapshot(t testing.TB, source, target *Store, wrap func(net.Conn) net.Conn) (state.Slot, error) {
+	sourceEnd, targetEnd := net.Pipe()
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		_ = source.ServeSnapshot(t.Context(), sourceEnd) // The receiver observes any failure.
+		_ = sourceEnd.Close()
+	}()
+	if wrap != nil {
+		targetEnd = wrap(targetEnd)
+	}
+	slot, err := target.ReceiveSnapshot(t.Context(), targetEnd)
+	require.NoError(t, targetEnd.Close())
+	<-served
+	return slot, err
+}
+
+func listPaths(t testing.TB, fileSystem vfs.FS, directory, suffix string) (paths []string) {
+	t.Helper()
+	names, err := fileSystem.List(directory)
+	require.NoError(t, err)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasSuffix(name, suffix) {
+			paths = append(paths, fileSystem.PathJoin(directory, name))
+		}
+	}
+	return paths
+}
+
+func flipBit(t testing.TB, fileSystem *vfs.MemFS, path string, offset int64) {
+	t.Helper()
+	data, err := fileSystem.UnsafeGetFileDataBuffer(path)
+	require.NoError(t, err)
+	data[offset] ^= 0x10
+}

@@ -1,0 +1,230 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	saltBytes          = 4
+	segmentHeaderBytes = frameHeaderBytes + saltBytes
+
+	// A new segment has half the size of all others, within these bounds.
+	minLogSegmentBytes = 256 << 10
+	maxLogSegmentBytes = 8 << 20
+	// spareSegmentCount free segments are always kept. Further ones are deleted
+	// after freeSegmentTimeout without use.
+	spareSegmentCount  = 2
+	freeSegmentTimeout = 30 * time.Second
+	// preallocationStepBytes is small because the kernel sizes page cache folios
+	// by the write that creates them, and a later sync handles a whole folio.
+	preallocationStepBytes = 16 << 10
+)
+
+type logSegment struct {
+	path       string
+	file       vfs.File
+	salt       uint32
+	size       int64
+	releasedAt time.Time
+}
+
+func (s *logSegment) writeDurably(frame []byte, offset int64) error {
+	if _, err := s.file.WriteAt(frame, offset); err != nil {
+		return err
+	}
+	return s.file.SyncData()
+}
+
+// segmentPool owns the log's files, and creates and deletes them in the background.
+type segmentPool struct {
+	disk       *guardedFS
+	directory  string
+	totalBytes atomic.Int64
+	acquired   chan struct{}
+	stopping   chan struct{}
+	worker     sync.WaitGroup
+
+	mutex    sync.Mutex
+	segments []*logSegment
+	free     []*logSegment // A stack, so that the surplus stays unused.
+}
+
+func openSegmentPool(disk *guardedFS, directory string) (*segmentPool, error) {
+	p := &segmentPool{disk: disk, directory: directory, acquired: make(chan struct{}, 1), stopping: make(chan struct{})}
+	if err := p.openFiles(); err != nil {
+		return nil, errors.Join(err, p.closeFiles())
+	}
+	return p, nil
+}
+
+func (p *segmentPool) openFiles() error {
+	if err := p.disk.createDirectory(p.directory); err != nil {
+		return err
+	}
+	names, err := p.disk.List(p.directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		switch path := p.disk.PathJoin(p.directory, name); {
+		case strings.HasSuffix(name, ".log"):
+			_, err = p.openSegment(path, 0)
+		case strings.HasSuffix(name, temporarySuffix):
+			err = p.disk.Remove(path)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(p.segments) == 0 {
+		_, err = p.createSegment()
+		return err
+	}
+	// The previous process may have exited between a rename and its sync.
+	return p.disk.syncDirectory(p.directory)
+}
+
+func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error) {
+	info, err := p.disk.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := p.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	segment := &logSegment{path: path, file: file, salt: salt, size: info.Size()}
+	p.totalBytes.Add(segment.size)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.segments = append(p.segments, segment)
+	return segment, nil
+}
+
+func (p *segmentPool) createSegment() (*logSegment, error) {
+	path, salt := p.disk.PathJoin(p.directory, fmt.Sprintf("%016x.log", rand.Uint64())), rand.Uint32()
+	size := min(max(p.totalBytes.Load()/2, minLogSegmentBytes), maxLogSegmentBytes)
+	err := p.disk.replaceFile(path, func(writer io.Writer) error {
+		block := make([]byte, preallocationStepBytes)
+		copy(block, encodeFrame(byteOrder.AppendUint32(nil, salt)))
+		for range size / preallocationStepBytes {
+			if _, err := writer.Write(block); err != nil {
+				return err
+			}
+			clear(block)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return p.openSegment(path, salt)
+}
+
+// start frees the segments that hold none of the retained chunks and starts the worker.
+func (p *segmentPool) start(retained []chunkLocation) {
+	inUse := map[*logSegment]bool{}
+	for i := range retained {
+		inUse[retained[i].segment] = true
+	}
+	for _, segment := range p.segments {
+		if !inUse[segment] {
+			p.releaseSegment(segment)
+		}
+	}
+	p.worker.Go(func() {
+		for p.disk.recordFailure(p.adjustFreeSegments()) == nil {
+			select {
+			case <-p.acquired:
+			case <-time.After(freeSegmentTimeout):
+			case <-p.stopping:
+				return
+			}
+		}
+	})
+}
+
+func (p *segmentPool) adjustFreeSegments() error {
+	for {
+		p.mutex.Lock()
+		freeCount := len(p.free)
+		var surplus *logSegment
+		if freeCount > spareSegmentCount && time.Since(p.free[0].releasedAt) >= freeSegmentTimeout {
+			surplus, p.free = p.free[0], p.free[1:]
+			p.segments = slices.DeleteFunc(p.segments, func(s *logSegment) bool { return s == surplus })
+		}
+		p.mutex.Unlock()
+		switch {
+		case surplus != nil:
+			p.totalBytes.Add(-surplus.size)
+			if err := errors.Join(surplus.file.Close(), p.disk.Remove(surplus.path)); err != nil {
+				return err
+			}
+		case freeCount < spareSegmentCount:
+			segment, err := p.createSegment()
+			if err != nil {
+				return err
+			}
+			p.releaseSegment(segment)
+		default:
+			return nil
+		}
+	}
+}
+
+// acquireSegment returns a free segment, or nil if there is none.
+func (p *segmentPool) acquireSegment() *logSegment {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.free) == 0 {
+		return nil
+	}
+	segment := p.free[len(p.free)-1]
+	p.free = p.free[:len(p.free)-1]
+	notify(p.acquired)
+	return segment
+}
+
+func (p *segmentPool) releaseSegment(segment *logSegment) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	segment.releasedAt = time.Now()
+	p.free = append(p.free, segment)
+}
+
+func (p *segmentPool) recordGrowth(segment *logSegment, end int64) {
+	if end > segment.size {
+		p.totalBytes.Add(end - segment.size)
+		segment.size = end
+	}
+}
+
+func (p *segmentPool) stop() {
+	close(p.stopping)
+	p.worker.Wait()
+}
+
+func (p *segmentPool) closeFiles() (err error) {
+	for _, segment := range p.segments {
+		err = errors.Join(err, segment.file.Close())
+	}
+	return err
+}
+
+// notify leaves one signal in a channel of capacity 1.
+func notify(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}

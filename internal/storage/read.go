@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// readEntries fills in entries and returns how many of them it read from Pebble.
+func (e *engine) readEntries(entries []state.Entry) (int, error) {
+	missed, rotationCount := e.rows.readEntries(entries)
+	if len(missed) == 0 {
+		return 0, nil
+	}
+	// One iterator over sorted keys opens each table once.
+	slices.SortFunc(missed, func(a, b *state.Entry) int {
+		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Key, b.Key))
+	})
+	iterator, err := e.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return 0, err
+	}
+	var key []byte
+	for _, entry := range missed {
+		key = appendDatabaseKey(key[:0], entry.Space, entry.Key)
+		if iterator.SeekPrefixGE(key) {
+			entry.Version, entry.Value, err = readIteratorValue(iterator)
+		} else {
+			err = iterator.Error()
+		}
+		if err != nil {
+			break
+		}
+	}
+	if err := cmp.Or(err, iterator.Close()); err != nil {
+		return 0, err
+	}
+	e.rows.admitEntries(missed, rotationCount)
+	return len(missed), nil
+}
+
+// readIteratorValue returns the version and a copy of the value at the iterator's position.
+func readIteratorValue(iterator *pebble.Iterator) (uint64, []byte, error) {
+	stored, err := iterator.ValueAndErr()
+	if err != nil {
+		return 0, nil, err
+	}
+	version, value, err := decodeValue(stored)
+	return version, bytes.Clone(value), err
+}
+
+// readRange merges the unflushed rows with Pebble's.
+func (e *engine) readRange(read *state.RangeRead) (err error) {
+	unflushed, iterator, err := e.startRangeRead(read)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	read.More = false
+	byteCount := 0
+	for valid := iterator.First(); valid || len(unflushed) > 0; {
+		var next txn.Row
+		if len(unflushed) > 0 && (!valid || unflushed[0].Key <= string(iterator.Key()[1:])) {
+			next, unflushed = unflushed[0], unflushed[1:]
+		} else if next.Version, next.Value, err = readIteratorValue(iterator); err != nil {
+			return err
+		} else {
+			next.Key = string(iterator.Key()[1:])
+		}
+		if valid && next.Key == string(iterator.Key()[1:]) {
+			valid = iterator.Next()
+		}
+		if next.Version == 0 {
+			continue
+		}
+		if read.More = isRangeFull(read, len(read.Rows), byteCount); read.More {
+			break
+		}
+		read.Rows = append(read.Rows, next)
+		byteCount += len(next.Key) + len(next.Value)
+	}
+	return nil
+}
+
+func isRangeFull(read *state.RangeRead, rowCount, byteCount int) bool {
+	return rowCount >= read.MaxRows || byteCount >= read.MaxBytes
+}
+
+// startRangeRead copies the unflushed rows that can affect the result and opens
+// an iterator. Both happen under one lock, so they describe the same batch.
+func (e *engine) startRangeRead(read *state.RangeRead) ([]txn.Row, *pebble.Iterator, error) {
+	e.rows.mutex.RLock()
+	defer e.rows.mutex.RUnlock()
+	var unflushed []txn.Row
+	rowCount, byteCount := 0, 0
+	for _, r := range e.rows.collectUnflushed(read) {
+		unflushed = append(unflushed, txn.Row{Key: string(r.getKey()), Value: bytes.Clone(r.getValue()), Version: r.getVersion()})
+		if r.getVersion() == 0 {
+			continue
+		}
+		if isRangeFull(read, rowCount, byteCount) {
+			break
+		}
+		rowCount, byteCount = rowCount+1, byteCount+len(r.getKey())+len(r.getValue())
+	}
+	lower := appendDatabaseKey(nil, state.DataSpace, max(read.Prefix, read.After+"\x00"))
+	upper := getPrefixEnd(appendDatabaseKey(nil, state.DataSpace, read.Prefix))
+	if bytes.Compare(lower, upper) > 0 {
+		lower = upper
+	}
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	return unflushed, iterator, err
+}
+
+// getPrefixEnd turns a Pebble key prefix into the least key above all keys that have it.
+func getPrefixEnd(prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
+	}
+	prefix[len(prefix)-1]++
+	return prefix
+}

@@ -1,0 +1,119 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/time/rate"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+const storeDirectoryName = "store"
+
+// Store holds the entries and slot records. Its methods are safe for concurrent use.
+type Store struct {
+	disk      *guardedFS
+	directory string // The data directory.
+	options   Options
+
+	readCount, stateReadCount atomic.Int64
+	snapshotLimiter           *rate.Limiter
+	receiveMutex              sync.Mutex // Guards the incoming directory.
+
+	// mutex is held exclusively to close or replace the engine.
+	mutex  sync.RWMutex
+	engine atomic.Pointer[engine]
+	closed bool
+}
+
+func openStore(disk *guardedFS, directory string, options Options) (*Store, error) {
+	s := &Store{
+		disk: disk, directory: directory, options: options,
+		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
+	}
+	return s, s.openEngine()
+}
+
+func (s *Store) openEngine() error {
+	if err := s.finishInstallation(); err != nil {
+		return err
+	}
+	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, storeDirectoryName), s.options)
+	if err != nil {
+		return err
+	}
+	s.engine.Store(e)
+	s.closed = false
+	return nil
+}
+
+// useEngine keeps the engine open while operation runs.
+func (s *Store) useEngine(operation func(*engine) error) error {
+	if err := s.disk.getFailure(); err != nil {
+		return err
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.closed {
+		return errClosed
+	}
+	return operation(s.engine.Load())
+}
+
+// GetAppliedSlot returns the slot of the last batch. After Open and InstallSnapshot it is durable.
+func (s *Store) GetAppliedSlot() state.Slot { return state.Slot(s.engine.Load().appliedSlot.Load()) }
+
+// GetDurableSlot returns a slot that the store would recover to at least.
+func (s *Store) GetDurableSlot() state.Slot { return state.Slot(s.engine.Load().durableSlot.Load()) }
+
+// Read fills in batch.
+func (s *Store) Read(batch *state.ReadBatch) error {
+	return s.useEngine(func(e *engine) error {
+		missCount, err := e.readEntries(batch.Entries)
+		s.readCount.Add(int64(len(batch.Entries)))
+		s.stateReadCount.Add(int64(missCount))
+		for i := 0; i < len(batch.Ranges) && err == nil; i++ {
+			err = e.readRange(&batch.Ranges[i])
+		}
+		return s.disk.recordFailure(err)
+	})
+}
+
+// Apply makes batch visible and retains none of its memory. If batch.Cut is set
+// it returns a View as of the batch, which the caller must close; otherwise nil.
+func (s *Store) Apply(batch *state.WriteBatch) (*View, error) {
+	var view *View
+	err := s.useEngine(func(e *engine) error {
+		if batch.Cut {
+			view = &View{store: s, engine: e}
+		}
+		return s.disk.recordFailure(e.applyBatch(batch, view))
+	})
+	if err != nil {
+		return nil, err
+	}
+	return view, nil
+}
+
+// Flush returns when every applied batch is durable.
+func (s *Store) Flush() error { return s.useEngine((*engine).flush) }
+
+// ReadRecords fills in read.
+func (s *Store) ReadRecords(read *state.RecordRead) error {
+	return s.useEngine(func(e *engine) error { return s.disk.recordFailure(e.records.readRecords(read)) })
+}
+
+func (s *Store) close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closeEngine()
+}
+
+func (s *Store) closeEngine() error {
+	if s.closed {
+		return nil
+	}
+	s.closed = true
+	return s.engine.Load().close()
+}

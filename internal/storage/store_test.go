@@ -1,0 +1,258 @@
+package storage
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// TestStoreMatchesModel uses values large enough to rotate and evict the row
+// tables, and a record budget small enough to delete and reuse segments.
+func TestStoreMatchesModel(t *testing.T) {
+	for seed, maxValueBytes := range []int{20, 300, 20_000} {
+		t.Run(fmt.Sprint(maxValueBytes), func(t *testing.T) {
+			t.Parallel()
+			random, expected := newRandom(uint64(seed)), newModel()
+			options := newTestOptions(vfs.NewMem())
+			options.RecordBytes, options.FlushInterval = 1<<20, 20*time.Millisecond
+			storage := openTestStorage(t, options)
+			compactedCount := 0
+			for index := 1; index <= 400; index++ {
+				batch := generateBatch(random, index, maxValueBytes)
+				if index%97 == 0 {
+					batch.Entries = append(batch.Entries, state.Entry{Key: "oversized", Value: generateBytes(random, 2<<20), Version: uint64(index)})
+				}
+				applyBatch(t, storage.Store, batch)
+				expected.applyBatch(batch)
+
+				key := generateKey(random)
+				scan := state.RangeRead{Prefix: key[:random.IntN(len(key)+1)], MaxRows: 1 + random.IntN(30), MaxBytes: 1 + random.IntN(20*maxValueBytes)}
+				if random.IntN(2) == 0 {
+					scan.Prefix = key[:min(strings.Index(key, "}")+1+random.IntN(4), len(key))]
+				}
+				scan.After = []string{"", key, generateKey(random)}[random.IntN(3)]
+				read := state.ReadBatch{Ranges: []state.RangeRead{scan}}
+				for range 30 {
+					read.Entries = append(read.Entries, state.Entry{Key: generateKey(random)})
+				}
+				require.NoError(t, storage.Store.Read(&read))
+				require.Equal(t, expected.readRange(scan), read.Ranges[0])
+				for _, entry := range read.Entries {
+					require.Equal(t, expected.rows[entry.Key].Version, entry.Version)
+					require.Equal(t, expected.rows[entry.Key].Value, entry.Value)
+				}
+				after := batch.AppliedSlot - state.Slot(random.IntN(min(10*index, 400)+1))
+				through := min(after+state.Slot(random.IntN(50)), batch.AppliedSlot)
+				if expected.requireRecords(t, storage.Store, state.RecordRead{After: after, Through: through, MaxBytes: random.IntN(200_000)}) {
+					compactedCount++
+				}
+				if index%130 == 0 {
+					require.NoError(t, storage.Close())
+					storage = openTestStorage(t, options)
+					expected.requireEqual(t, storage.Store)
+				}
+			}
+			require.Positive(t, compactedCount)
+			require.NoError(t, storage.Store.Flush())
+			require.LessOrEqual(t, storage.GetMetrics().RecordBytes, options.RecordBytes)
+		})
+	}
+}
+
+// TestConcurrentReadsAreNeverStale races cache admission, eviction and flushes with writes.
+func TestConcurrentReadsAreNeverStale(t *testing.T) {
+	const keyCount, batchCount = 4000, 1500
+	options := newTestOptions(vfs.NewMem())
+	options.FlushInterval = 5 * time.Millisecond
+	storage := openTestStorage(t, options)
+	var versions [keyCount]atomic.Uint64
+	var readers sync.WaitGroup
+	for seed := range uint64(3) {
+		readers.Go(func() {
+			for random := newRandom(seed); storage.Store.GetAppliedSlot() < batchCount; {
+				index := random.IntN(keyCount)
+				minimum := versions[index].Load()
+				read := state.ReadBatch{Entries: []state.Entry{{Key: fmt.Sprint(index)}}}
+				if err := storage.Store.Read(&read); err != nil || read.Entries[0].Version < minimum {
+					t.Errorf("key %d has version %d, expected at least %d; error %v", index, read.Entries[0].Version, minimum, err)
+					return
+				}
+			}
+		})
+	}
+	random := newRandom(9)
+	value := generateBytes(random, 4000)
+	for slot := uint64(1); slot <= batchCount; slot++ {
+		batch := &state.WriteBatch{AppliedSlot: state.Slot(slot)}
+		first := random.IntN(keyCount - 10)
+		for index := first; index < first+10; index++ {
+			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint(index), Value: value, Version: slot})
+		}
+		applyBatch(t, storage.Store, batch)
+		for index := first; index < first+10; index++ {
+			versions[index].Store(slot)
+		}
+	}
+	readers.Wait()
+	require.Positive(t, storage.GetMetrics().StateReadCount)
+}
+
+// TestFilterSurvivesRebuilds writes several times the filter's capacity, of which little stays unexpired.
+func TestFilterSurvivesRebuilds(t *testing.T) {
+	storage := openTestStorage(t, newTestOptions(vfs.NewMem()))
+	rows := storage.Store.engine.Load().rows
+	waitForFilters(t, storage.Store)
+	rows.mutex.Lock()
+	rows.filters[state.ResultSpace].size = 4096
+	rows.filters[state.ResultSpace].startBuild()
+	rows.filters[state.ResultSpace].finishBuild(true)
+	rows.mutex.Unlock()
+	expected := newModel()
+	for index := 1; index <= 40; index++ {
+		batch := &state.WriteBatch{AppliedSlot: state.Slot(index), ResultsExpireBefore: getResultKey(60*(index-1), 0), Sync: true}
+		for suffix := range uint64(1000) {
+			batch.Entries = append(batch.Entries, state.Entry{Space: state.ResultSpace, Key: getResultKey(60*index, suffix), Value: []byte("r"), Version: 1})
+		}
+		applyBatch(t, storage.Store, batch)
+		expected.applyBatch(batch)
+		expected.requireEqual(t, storage.Store)
+		require.NoError(t, storage.Store.Flush())
+	}
+	waitForFilters(t, storage.Store)
+	absent := state.ReadBatch{}
+	for suffix := range uint64(1000) {
+		absent.Entries = append(absent.Entries, state.Entry{Space: state.ResultSpace, Key: getResultKey(1<<20, suffix)})
+	}
+	before := storage.GetMetrics().StateReadCount
+	require.NoError(t, storage.Store.Read(&absent))
+	require.Less(t, storage.GetMetrics().StateReadCount-before, int64(300))
+}
+
+func waitForFilters(t testing.TB, store *Store) {
+	rows := store.engine.Load().rows
+	require.Eventually(t, func() bool {
+		rows.mutex.RLock()
+		defer rows.mutex.RUnlock()
+		return rows.filters[state.DataSpace].next == nil && rows.filters[state.ResultSpace].next == nil
+	}, time.Minute, time.Millisecond)
+}
+
+func TestExpiredResultsAreDeleted(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	storage := openTestStorage(t, options)
+	expired := state.Entry{Space: state.ResultSpace, Key: getResultKey(100, 0), Value: []byte("a"), Version: 1}
+	retained := state.Entry{Space: state.ResultSpace, Key: getResultKey(200, 0), Value: []byte("b"), Version: 1}
+	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{expired, retained}})
+	require.NoError(t, storage.Store.Flush())
+	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 2, ResultsExpireBefore: retained.Key})
+	require.NoError(t, storage.Close())
+	read := state.ReadBatch{Entries: []state.Entry{expired, retained}}
+	require.NoError(t, openTestStorage(t, options).Store.Read(&read))
+	require.Equal(t, []state.Entry{{Space: state.ResultSpace, Key: expired.Key}, retained}, read.Entries)
+}
+
+func TestDurableSlotIsReported(t *testing.T) {
+	for _, useSync := range []bool{false, true} {
+		durable := make(chan state.Slot, 1)
+		options := newTestOptions(vfs.NewMem())
+		options.OnDurable = func(slot state.Slot) { durable <- slot }
+		if !useSync {
+			options.FlushInterval = time.Millisecond
+		}
+		store := openTestStorage(t, options).Store
+		applyBatch(t, store, &state.WriteBatch{AppliedSlot: 7, Sync: useSync})
+		require.Equal(t, state.Slot(7), <-durable)
+		require.Equal(t, state.Slot(7), store.GetDurableSlot())
+	}
+}
+
+func TestViewIgnoresLaterBatches(t *testing.T) {
+	random, expected := newRandom(1), newModel()
+	storage := openTestStorage(t, newTestOptions(vfs.NewMem()))
+	var view *View
+	for index := 1; index <= 40; index++ {
+		batch := generateBatch(random, index, 30_000)
+		applyBatch(t, storage.Store, batch)
+		if view == nil {
+			expected.applyBatch(batch)
+		}
+		if index == 20 {
+			view = cutStore(t, storage.Store)
+		}
+	}
+	require.NoError(t, storage.Store.Flush())
+	require.Equal(t, state.Slot(200), view.GetSlot())
+	require.Equal(t, expected.getSortedRows(), readViewRows(t, view))
+
+	require.NoError(t, storage.Close())
+	_, err := view.ComputeChecksum(t.Context())
+	require.ErrorIs(t, err, errClosed)
+	view.Close()
+}
+
+func TestChecksumDependsOnlyOnEntries(t *testing.T) {
+	computeChecksum := func(flushPeriod int, alter func(*state.WriteBatch)) uint64 {
+		random := newRandom(1)
+		store := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+		for index := 1; index <= 12; index++ {
+			batch := generateBatch(random, index, 100)
+			if index == 12 {
+				batch.Entries = append([]state.Entry{{Key: "key", Value: []byte("value"), Version: 1}}, batch.Entries...)
+				alter(batch)
+			}
+			applyBatch(t, store, batch)
+			if index%flushPeriod == 0 {
+				require.NoError(t, store.Flush())
+			}
+		}
+		view := cutStore(t, store)
+		defer view.Close()
+		checksum, err := view.ComputeChecksum(t.Context())
+		require.NoError(t, err)
+		return checksum
+	}
+	expected := computeChecksum(100, func(*state.WriteBatch) {})
+	require.Equal(t, expected, computeChecksum(1, func(*state.WriteBatch) {}))
+	require.NotEqual(t, expected, computeChecksum(100, func(b *state.WriteBatch) { b.Entries[0].Value[0]++ }))
+	require.NotEqual(t, expected, computeChecksum(100, func(b *state.WriteBatch) { b.Entries[0].Version++ }))
+	require.NotEqual(t, expected, computeChecksum(100, func(b *state.WriteBatch) { b.Entries[len(b.Entries)-1].Value[0]++ }))
+}
+
+func TestDirectoryIsLocked(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	storage := openTestStorage(t, options)
+	_, err := Open(testDirectory, options)
+	require.ErrorContains(t, err, "another server")
+	require.NoError(t, storage.Close())
+	openTestStorage(t, options)
+}
+
+func TestIdentityIsDurableAndChecksummed(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	storage := openTestStorage(t, newTestOptions(fileSystem))
+	identity, err := storage.ReadIdentity()
+	require.NoError(t, err)
+	require.Nil(t, identity)
+	require.NoError(t, storage.WriteIdentity([]byte("cluster")))
+
+	fileSystem = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	storage = openTestStorage(t, newTestOptions(fileSystem))
+	identity, err = storage.ReadIdentity()
+	require.NoError(t, err)
+	require.Equal(t, "cluster", string(identity))
+
+	flipBit(t, fileSystem, "/data/IDENTITY", frameHeaderBytes)
+	_, err = storage.ReadIdentity()
+	require.ErrorContains(t, err, "/data/IDENTITY is corrupt")
+	flipBit(t, fileSystem, "/data/IDENTITY", int64(len(frameMagic)))
+	_, err = storage.ReadIdentity()
+	require.ErrorContains(t, err, "format version 17, expected 1")
+}
