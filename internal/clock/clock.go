@@ -46,6 +46,7 @@ type Clock struct {
 	links  map[topology.NodeID]*link
 
 	now, startedAt time.Duration
+	wall           time.Duration
 	baseOffset     time.Duration
 	floorOffset    time.Duration // Lower bound on baseOffset, from decided slots.
 	clusterOffset  time.Duration
@@ -70,7 +71,7 @@ func New(layout topology.Layout, self topology.NodeID, boot uint64, monotonic, w
 // Advance moves to a new reading of the local clocks.
 func (c *Clock) Advance(monotonic, wall time.Duration) {
 	elapsed := monotonic - c.now
-	c.now = monotonic
+	c.now, c.wall = monotonic, wall
 	c.floorOffset -= elapsed / floorDecayDivisor
 	c.baseOffset = approach(c.baseOffset, max(wall-monotonic, c.floorOffset), elapsed/baseSlewDivisor, baseStepError)
 	if monotonic-c.targetAt >= targetInterval {
@@ -129,6 +130,9 @@ func (c *Clock) getMedianOffset(group int) (time.Duration, bool) {
 
 // GetClusterTime returns the cluster time at the last Advance.
 func (c *Clock) GetClusterTime() time.Duration { return c.now + c.clusterOffset }
+
+// GetWallOffset returns cluster time minus the wall clock.
+func (c *Clock) GetWallOffset() time.Duration { return c.GetClusterTime() - c.wall }
 
 // IsSynchronized reports whether cluster time has ever followed a majority.
 func (c *Clock) IsSynchronized() bool { return c.synchronized }

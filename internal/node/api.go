@@ -3,6 +3,8 @@ package node
 import (
 	"time"
 
+	"github.com/forestamp/forestamp/internal/execution"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -38,13 +40,8 @@ type Time struct {
 	Wall      time.Duration // Since the Unix epoch; may step.
 }
 
-// OutgoingFrame is an encoded wire.Frame. The network may lose, delay, reorder
-// or duplicate it. The Node never modifies Data again.
-type OutgoingFrame struct {
-	To   topology.NodeID
-	Data []byte
-	Bulk bool // Catch-up data, which should not delay other frames.
-}
+// OutgoingFrame is an encoded wire.Frame with its destination.
+type OutgoingFrame = protocol.Frame
 
 // Output lists what the driver must do after Flush. It is valid until the next
 // call on the Node; the objects that its elements point to stay valid.
@@ -98,7 +95,4 @@ type PeerStatus struct {
 }
 
 // HotPartition is a partition with a long execution queue.
-type HotPartition struct {
-	Partition   string
-	QueueLength int // Maximum during the last second or two.
-}
+type HotPartition = execution.HotPartition

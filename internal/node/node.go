@@ -4,52 +4,251 @@
 package node
 
 import (
-	"errors"
+	"math/rand/v2"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/clock"
+	"github.com/forestamp/forestamp/internal/coordinator"
+	"github.com/forestamp/forestamp/internal/execution"
+	"github.com/forestamp/forestamp/internal/ordering"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 	"github.com/forestamp/forestamp/internal/wire"
 )
 
+const (
+	// After a flush that is pauseThreshold late, the node closes no slot for
+	// pauseGrace, in which its sockets deliver the attempts that were on time.
+	pauseThreshold = 20 * time.Millisecond
+	pauseGrace     = 4 * time.Millisecond
+)
+
 // Node is one replica and coordinator. It is not safe for concurrent use.
-type Node struct{ output Output }
+// Inputs are queued and take effect in Flush, which supplies their time.
+type Node struct {
+	context     *protocol.Context
+	clock       *clock.Clock
+	replica     *ordering.Replica
+	executor    *execution.Executor
+	coordinator *coordinator.Coordinator
+	monitor     monitor
+
+	frames     []receivedFrame
+	calls      []txn.Call
+	logWritten bool
+
+	closeAfter    time.Duration
+	requestedSync state.Slot
+	output        Output
+}
+
+type receivedFrame struct {
+	from       topology.NodeID
+	frame      *wire.Frame
+	receivedAt time.Duration
+}
 
 // New returns a Node that resumes from disk, or an error if the log is invalid.
-func New(config Config, disk Disk, now Time) (*Node, error) { return nil, errors.ErrUnsupported }
+func New(config Config, disk Disk, now Time) (*Node, error) {
+	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
+	context := protocol.NewContext(config.Layout, config.Self, config.RequestWindow, now.Monotonic)
+	replica, err := ordering.NewReplica(context, random, disk.LogChunks, disk.AppliedSlot, config.Trusted)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		context: context, replica: replica,
+		clock:       clock.New(config.Layout, config.Self, random.Uint64()|1, now.Monotonic, now.Wall, replica.GetDecidedSlot().GetEndTime()),
+		executor:    execution.NewExecutor(context, disk.AppliedSlot),
+		coordinator: coordinator.New(context, random),
+		output:      Output{WakeAt: now.Monotonic},
+	}
+	context.ClusterTime = n.clock.GetClusterTime()
+	n.initMonitor()
+	return n, nil
+}
 
 // Receive handles a frame that arrived from a peer at monotonic time receivedAt.
 // The driver delivers every frame that has arrived before it calls Flush.
-func (n *Node) Receive(from topology.NodeID, frame *wire.Frame, receivedAt time.Duration) {}
+func (n *Node) Receive(from topology.NodeID, frame *wire.Frame, receivedAt time.Duration) {
+	n.frames = append(n.frames, receivedFrame{from, frame, receivedAt})
+}
 
 // Submit starts a call. Exactly one Reply follows in a later Output.
-func (n *Node) Submit(call txn.Call) {}
+func (n *Node) Submit(call txn.Call) { n.calls = append(n.calls, call) }
 
 // CompleteLogWrite reports that Output.Log is durable.
-func (n *Node) CompleteLogWrite() {}
+func (n *Node) CompleteLogWrite() { n.logWritten = true }
 
 // CompleteWrite reports that Output.Write is visible to reads.
-func (n *Node) CompleteWrite() {}
+func (n *Node) CompleteWrite() { n.executor.CompleteWrite() }
 
 // CompleteRead returns a filled element of Output.Reads.
-func (n *Node) CompleteRead(batch *state.ReadBatch) {}
+func (n *Node) CompleteRead(batch *state.ReadBatch) { n.executor.CompleteRead(batch) }
 
 // CompleteRecordRead returns a filled element of Output.RecordReads.
-func (n *Node) CompleteRecordRead(read *state.RecordRead) {}
+func (n *Node) CompleteRecordRead(read *state.RecordRead) { n.executor.CompleteRecordRead(read) }
 
 // SetDurableSlot reports that the store would recover to at least slot.
-func (n *Node) SetDurableSlot(slot state.Slot) {}
+func (n *Node) SetDurableSlot(slot state.Slot) { n.executor.SetDurableSlot(slot) }
 
 // RequestCut makes a later WriteBatch end exactly at slot, with Cut set. It
 // returns false if execution has already passed slot.
-func (n *Node) RequestCut(slot state.Slot) bool { return false }
+func (n *Node) RequestCut(slot state.Slot) bool { return n.executor.RequestCut(slot) }
 
 // SetDraining makes the coordinator refuse new calls with CodeUnavailable.
-func (n *Node) SetDraining(draining bool) {}
+func (n *Node) SetDraining(draining bool) { n.coordinator.SetDraining(draining) }
 
 // Flush advances time, processes the inputs and returns the resulting work.
-func (n *Node) Flush(now Time) *Output { return &n.output }
+func (n *Node) Flush(now Time) *Output {
+	n.advanceTime(now)
+	n.processInputs()
+	n.execute()
+	n.pollMonitor()
+	replies := n.coordinator.Flush()
+	if n.context.Outbox.DrainLocal(n.handleLocal) {
+		n.context.WakeAt(now.Monotonic) // They may have produced replies or ready tasks.
+	}
+	n.trackRebuild()
+	mayClose := now.Monotonic >= n.closeAfter
+	if !mayClose {
+		n.context.WakeAt(n.closeAfter)
+	}
+	log := n.replica.Flush(mayClose)
+	storage := n.executor.Flush()
+	n.output = Output{Replies: replies, Log: log, Write: storage.Write, Reads: storage.Reads, RecordReads: storage.RecordReads}
+	for _, region := range storage.SnapshotRegions {
+		n.output.SnapshotSources = append(n.output.SnapshotSources, n.context.GetGroupPeer(region))
+	}
+	n.output.Frames = n.context.Outbox.Flush()
+	n.output.WakeAt = n.context.TakeWakeTime()
+	return &n.output
+}
+
+func (n *Node) advanceTime(now Time) {
+	if now.Monotonic-n.output.WakeAt > pauseThreshold && len(n.frames) == 0 {
+		n.closeAfter = now.Monotonic + pauseGrace
+	}
+	n.clock.Advance(now.Monotonic, now.Wall)
+	n.context.Now, n.context.ClusterTime, n.context.Synchronized = now.Monotonic, n.clock.GetClusterTime(), n.clock.IsSynchronized()
+}
+
+func (n *Node) processInputs() {
+	if n.logWritten {
+		n.logWritten = false
+		n.replica.CompleteLogWrite()
+		n.executor.SyncDuration = n.replica.GetSyncDuration()
+	}
+	for _, received := range n.frames {
+		peer := &n.context.Peers.Nodes[received.from]
+		peer.HeardAt, peer.Heard = n.context.Now, true
+		for _, message := range received.frame.Messages {
+			if heartbeat, ok := message.(*wire.Heartbeat); ok {
+				n.handleHeartbeat(received.from, heartbeat, received.receivedAt)
+			} else {
+				n.handleMessage(received.from, message)
+			}
+		}
+		n.clock.AddFrame(received.from, received.frame.SendTime, received.receivedAt)
+	}
+	clear(n.frames)
+	n.frames = n.frames[:0]
+	for _, call := range n.calls {
+		n.coordinator.Submit(call)
+	}
+	clear(n.calls)
+	n.calls = n.calls[:0]
+}
+
+// execute runs decided slots until nothing is left that needs no other node.
+func (n *Node) execute() {
+	for n.executor.HasCapacity() {
+		delivery, ok := n.replica.Deliver()
+		if !ok {
+			break
+		}
+		n.executor.Deliver(delivery.Slot, delivery.Attempts, delivery.FastPath)
+	}
+	for n.executor.Run(); n.context.Outbox.DrainLocal(n.handleLocal); {
+		n.executor.Run()
+	}
+	n.replica.Release(n.executor.GetProgress().Applied)
+}
+
+// trackRebuild makes the store sync the slots from before this start, and tells
+// the replica when it has.
+func (n *Node) trackRebuild() {
+	if slot, ok := n.replica.GetRebuildSlot(); ok {
+		if slot != n.requestedSync {
+			n.requestedSync = slot
+			n.executor.RequestSync(slot)
+		}
+		n.replica.SetDurableSlot(n.executor.GetProgress().Durable)
+	}
+}
+
+func (n *Node) handleLocal(message wire.Message) { n.handleMessage(n.context.Self, message) }
+
+func (n *Node) handleMessage(from topology.NodeID, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Attempt:
+		if message.Plan.GetParticipant(n.context.Group) < 0 {
+			return
+		}
+		if n.replica.HandleAttempt(message) {
+			n.executor.Prefetch(message)
+		} else {
+			n.executor.HandleLateAttempt(message)
+		}
+	case *wire.Report:
+		n.executor.HandleReport(message)
+	case *wire.Pull:
+		n.executor.HandlePull(from, message)
+	case *wire.Result:
+		n.coordinator.HandleResult(from, message)
+	default:
+		if n.context.Layout.GetGroup(from) == n.context.Group {
+			n.handleGroupMessage(from, message)
+		}
+	}
+}
+
+func (n *Node) handleGroupMessage(from topology.NodeID, message wire.Message) {
+	region := n.context.Layout.GetRegion(from)
+	switch message := message.(type) {
+	case *wire.Consensus:
+		n.replica.HandleConsensus(region, message)
+	case *wire.State:
+		n.replica.HandleState(region, message)
+	case *wire.ResendRequest:
+		n.replica.HandleResendRequest(from, message)
+	case *wire.BodyRequest:
+		n.replica.HandleBodyRequest(from, message)
+	case *wire.RecordRequest:
+		n.executor.HandleRecordRequest(from, message)
+	case *wire.Records:
+		n.executor.HandleRecords(region, message)
+		n.replica.Skip(n.executor.GetProgress().Delivered)
+	}
+}
 
 // GetStatus describes the Node as of the last Flush.
-func (n *Node) GetStatus() Status { return Status{} }
+func (n *Node) GetStatus() Status {
+	context, progress := n.context, n.executor.GetProgress()
+	status := Status{
+		ClusterTime: context.ClusterTime, ClockOffset: n.clock.GetWallOffset(), Synchronized: context.Synchronized,
+		Trusted: !n.replica.IsRebuilding(), Voting: n.replica.IsVoting(), Rebuilding: n.replica.IsRebuilding(),
+		DecidedSlot: n.replica.GetDecidedSlot(), AppliedSlot: progress.Applied, DurableSlot: progress.Durable,
+		ExecutionLag: n.executor.GetLag(), Headroom: context.Peers.Headroom, InFlightCount: n.coordinator.GetCallCount(),
+		HotPartitions: n.executor.GetHotPartitions(), Counters: context.Counters.GetByName(),
+	}
+	status.Ready = status.Voting && n.coordinator.IsAdmitting() && !context.Peers.Groups[context.Group].Blocked &&
+		context.ClusterTime-progress.Executed.GetEndTime() < n.getBlockedLag()
+	for _, peer := range n.monitor.targets {
+		roundTrip, _ := n.clock.GetRoundTrip(peer)
+		status.Peers = append(status.Peers, PeerStatus{Node: peer, Responsive: context.Peers.IsResponsive(peer), RoundTrip: roundTrip})
+	}
+	return status
+}

@@ -80,14 +80,14 @@ type ReportInput struct {
 const digestBytes = 8
 
 // NewStoredResult returns the record that makes later attempts duplicates.
-func NewStoredResult(plan *Plan, encodedResult []byte) []byte {
+func NewStoredResult(digest uint64, encodedResult []byte) []byte {
 	stored := make([]byte, 0, digestBytes+len(encodedResult))
-	return append(binary.LittleEndian.AppendUint64(stored, plan.GetDigest()), encodedResult...)
+	return append(binary.LittleEndian.AppendUint64(stored, digest), encodedResult...)
 }
 
 // BuildReport returns the report of an attempt that has not expired.
 func BuildReport(plan *Plan, input *ReportInput) Report {
-	if input.StoredResult != nil {
+	if len(input.StoredResult) > 0 {
 		if binary.LittleEndian.Uint64(input.StoredResult) != plan.GetDigest() {
 			return Report{byte(VerdictIDReused)}
 		}

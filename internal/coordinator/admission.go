@@ -1,0 +1,135 @@
+package coordinator
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// The window is in units of getCost, 1 for a small request.
+const (
+	minWindow  = 256
+	baseWindow = 2048
+	maxWindow  = 65536
+
+	// congestionMargin is added to the latency at which a call counts as slow.
+	congestionMargin = 40 * time.Millisecond
+	// minSampleCount is the number of answers needed to declare congestion.
+	minSampleCount = 32
+
+	retryCostPerSecond = 500
+	retryBurstCost     = 2048
+
+	overloadRetryAfter    = 50 * time.Millisecond
+	unavailableRetryAfter = 200 * time.Millisecond
+)
+
+// The refusals are shared, because an overloaded node makes many.
+var (
+	errOverloaded = &txn.Error{Code: txn.CodeOverloaded, Message: "the cluster is overloaded; the call had no effect", RetryAfter: overloadRetryAfter}
+	errDraining   = &txn.Error{Code: txn.CodeUnavailable, Message: "the node is draining; the call had no effect"}
+	errStarting   = &txn.Error{Code: txn.CodeUnavailable, Message: "the node has not synchronized its clock; the call had no effect", RetryAfter: unavailableRetryAfter}
+)
+
+// admission limits the cost of the calls in flight. A fixed window is
+// self-clocking: beyond capacity, a call is admitted only when another ends. The
+// window shrinks while nearly all answers are slow, which no single paused or
+// failed node causes, and otherwise grows to twice its use.
+type admission struct {
+	window, inFlight, peakInFlight int
+
+	slowLatency            time.Duration
+	sampleCount, slowCount int
+	adjustedAt             time.Duration
+
+	retryBudget protocol.TokenBucket
+}
+
+func getCost(plan *txn.Plan) int { return 1 + len(plan.Body)/4096 + len(plan.Keys)/16 }
+
+func (a *admission) add(cost int) {
+	a.inFlight += cost
+	a.peakInFlight = max(a.peakInFlight, a.inFlight)
+}
+
+func (a *admission) observeLatency(latency time.Duration) {
+	if a.sampleCount++; latency > a.slowLatency {
+		a.slowCount++
+	}
+}
+
+// allowRetry budgets new attempts for calls that may only be slow.
+func (a *admission) allowRetry(now time.Duration, cost int) bool {
+	return a.retryBudget.Take(now, cost, retryCostPerSecond, retryBurstCost)
+}
+
+// adjust updates the window about once per commit latency.
+func (a *admission) adjust(context *protocol.Context) {
+	peers := &context.Peers
+	if context.Now-a.adjustedAt < a.slowLatency/2 {
+		return
+	}
+	if a.sampleCount >= minSampleCount && a.slowCount*4 > a.sampleCount*3 {
+		a.window = max(minWindow, min(a.window, a.peakInFlight)*7/8)
+	} else {
+		a.window = min(maxWindow, a.window+a.window/8, max(baseWindow, 2*a.peakInFlight))
+	}
+	// Without a fast quorum of replicas, a decision takes a second hop.
+	a.slowLatency = peers.Headroom + peers.GetMaxRoundTrip() + congestionMargin
+	if len(peers.AppendNearestRegions(nil)) < context.Layout.RegionCount-1 {
+		a.slowLatency += peers.GetMaxRoundTrip()
+	}
+	a.adjustedAt, a.peakInFlight, a.sampleCount, a.slowCount = context.Now, a.inFlight, 0, 0
+}
+
+// checkRequest returns the reason to refuse a call that needs no plan.
+func (c *Coordinator) checkRequest(submitted *txn.Call) *txn.Error {
+	window := c.admission.window
+	if submitted.Hedge { // It replaces a call in a paused node's window.
+		window *= 2
+	}
+	switch {
+	case c.draining:
+		c.context.Counters[protocol.CallsRefusedUnavailable]++
+		return errDraining
+	case !c.context.Synchronized:
+		c.context.Counters[protocol.CallsRefusedUnavailable]++
+		return errStarting
+	case c.admission.inFlight >= window:
+		c.context.Counters[protocol.CallsRefusedOverloaded]++
+		return errOverloaded
+	case submitted.Request.IsReadOnly():
+		return nil
+	}
+	id := submitted.Request.ID
+	if age := c.context.ClusterTime - id.GetCreationTime(); age > c.context.RequestWindow {
+		return c.newExpiredError(id)
+	} else if -age > c.context.RequestWindow {
+		return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", id, -age, c.context.RequestWindow)}
+	}
+	return nil
+}
+
+// checkGroups refuses a request for a group that cannot execute it, because it
+// would hold partitions in the other groups meanwhile.
+func (c *Coordinator) checkGroups(plan *txn.Plan) *txn.Error {
+	for _, group := range plan.Groups {
+		if c.context.Peers.Groups[group].Blocked {
+			c.context.Counters[protocol.CallsRefusedUnavailable]++
+			return &txn.Error{
+				Code: txn.CodeUnavailable, RetryAfter: unavailableRetryAfter,
+				Message: fmt.Sprintf("replica group %d has no reachable quorum or is backlogged; the call had no effect", group),
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Coordinator) newExpiredError(id txn.RequestID) *txn.Error {
+	return &txn.Error{
+		Code:    txn.CodeExpired,
+		Message: fmt.Sprintf("request ID %v is older than the request window of %v; whether an earlier call with it committed is unknown", id, c.context.RequestWindow),
+	}
+}

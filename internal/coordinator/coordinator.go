@@ -1,0 +1,291 @@
+// Package coordinator admits calls, stamps their attempts with a future slot and
+// turns the replicas' results into replies.
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+const (
+	defaultTimeout = 10 * time.Second
+	maxTimeout     = time.Minute
+	pollInterval   = 5 * time.Millisecond
+
+	// maxAttemptCount bounds the attempts of one call.
+	maxAttemptCount = 6
+	// restampMargin is added to the headroom of the second attempt, and doubles.
+	restampMargin = 8 * time.Millisecond
+	// A result is pulled from every region pullMargin after it was expected. After
+	// lostAttemptTimeout more, which doubles, the request is stamped again.
+	pullMargin         = 20 * time.Millisecond
+	lostAttemptTimeout = 500 * time.Millisecond
+
+	// nodesPerStampSlot sets the stamping period in a large cluster, in which one
+	// frame per slot to every node would cost more than the attempts in them.
+	nodesPerStampSlot = 20
+	maxStampSlots     = 4
+)
+
+// call is an admitted txn.Call.
+type call struct {
+	token any
+	plan  txn.Plan
+	hedge bool
+	cost  int
+	done  bool
+
+	submittedAt, deadline time.Duration
+	// attempts holds the attempts that may still take effect; attemptCount also
+	// counts the excluded ones.
+	attempts     []wire.Ref
+	attemptCount int
+	queued       bool // It waits to be stamped.
+	stampedAt    time.Duration
+	headroom     time.Duration
+	pulled       bool
+
+	attemptBuffer [1]wire.Ref
+}
+
+// Coordinator is the coordinating state machine of one node. It has no durable
+// state: stored results make a repeated request harmless.
+type Coordinator struct {
+	context  *protocol.Context
+	sequence uint64
+	draining bool
+
+	calls       []*call // In order of admission, including some that are done.
+	callCount   int
+	byAttempt   map[wire.AttemptID]*call
+	unstamped   []*call
+	stampedSlot state.Slot // The ended slot at the last stamping.
+
+	admission admission
+	standby   standby
+	pollTimer protocol.Timer
+	replies   []txn.Reply
+}
+
+// New returns a coordinator with no calls.
+func New(context *protocol.Context, random *rand.Rand) *Coordinator {
+	return &Coordinator{
+		context: context, byAttempt: map[wire.AttemptID]*call{},
+		// A random start keeps the IDs of successive processes apart.
+		sequence:  random.Uint64N(1 << (wire.SequenceBits - 1)),
+		admission: admission{window: baseWindow},
+		standby:   standby{hedges: map[requestKey]*call{}},
+	}
+}
+
+// SetDraining makes the coordinator refuse new calls.
+func (c *Coordinator) SetDraining(draining bool) { c.draining = draining }
+
+// IsAdmitting reports whether the coordinator stamps new calls.
+func (c *Coordinator) IsAdmitting() bool { return !c.draining && c.context.Synchronized }
+
+// GetCallCount returns the number of unanswered calls.
+func (c *Coordinator) GetCallCount() int { return c.callCount }
+
+// Submit admits or refuses a call.
+func (c *Coordinator) Submit(submitted txn.Call) {
+	if err := c.checkRequest(&submitted); err != nil {
+		c.replies = append(c.replies, txn.Reply{Token: submitted.Token, Err: err})
+		return
+	}
+	now := c.context.Now
+	admitted := &call{token: submitted.Token, hedge: submitted.Hedge, submittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout)}
+	admitted.plan.Build(submitted.Request, c.context.Layout)
+	if err := c.checkGroups(&admitted.plan); err != nil {
+		c.replies = append(c.replies, txn.Reply{Token: submitted.Token, Err: err})
+		return
+	}
+	c.context.Counters[protocol.CallsAdmitted]++
+	admitted.attempts, admitted.cost = admitted.attemptBuffer[:0], getCost(&admitted.plan)
+	c.admission.add(admitted.cost)
+	c.calls = append(c.calls, admitted)
+	c.callCount++
+	c.enqueue(admitted)
+	if admitted.hedge {
+		c.addHedge(admitted)
+	}
+}
+
+func (c *Coordinator) enqueue(pending *call) {
+	if !pending.queued {
+		pending.queued = true
+		c.unstamped = append(c.unstamped, pending)
+	}
+}
+
+// Flush stamps the queued calls, handles overdue ones and returns the replies,
+// which are valid until the next call. The frames must leave right after it.
+func (c *Coordinator) Flush() []txn.Reply {
+	if c.callCount > 0 && c.pollTimer.Fire(c.context, pollInterval) {
+		c.pollCalls()
+	}
+	if c.callCount == 0 {
+		clear(c.calls)
+		c.calls = c.calls[:0]
+	}
+	c.admission.adjust(c.context)
+	c.standby.expire(c.context.Now)
+	if len(c.unstamped) > 0 {
+		period := state.Slot(min(1+c.context.Layout.NodeCount()/nodesPerStampSlot, maxStampSlots))
+		if ended := c.context.GetEndedSlot(); ended-c.stampedSlot >= period { // Also if the clock stepped back.
+			c.stampedSlot = ended
+			c.stampCalls()
+		} else {
+			c.context.WakeAtSlotEnd(c.stampedSlot + period)
+		}
+	}
+	replies := c.replies
+	c.replies = c.replies[:0]
+	return replies
+}
+
+func (c *Coordinator) stampCalls() {
+	layout, peers := c.context.Layout, &c.context.Peers
+	resultRegions := uint8(1) << c.context.Region
+	var regionBuffer [topology.MaxRegionCount]int
+	if nearest := peers.AppendNearestRegions(regionBuffer[:0]); len(nearest) > 0 {
+		resultRegions |= 1 << nearest[0]
+	}
+	for _, pending := range c.unstamped {
+		if pending.queued = false; pending.done {
+			continue
+		}
+		headroom := peers.Headroom + time.Duration(1<<pending.attemptCount>>1)*restampMargin
+		c.sequence++
+		attempt := &wire.Attempt{
+			Ref:           wire.Ref{Slot: state.GetEndedSlot(c.context.ClusterTime+headroom) + 1, ID: wire.NewAttemptID(c.context.Self, c.sequence)},
+			ResultRegions: resultRegions, Plan: pending.plan,
+		}
+		for _, group := range pending.plan.Groups {
+			if !peers.IsHealthy(c.context.GetLocalReplica(group)) {
+				attempt.ResultRegions = 1<<layout.RegionCount - 1
+			}
+		}
+		for _, group := range pending.plan.Groups {
+			for region := range layout.RegionCount {
+				c.context.Outbox.Send(layout.GetNode(region, group), attempt)
+			}
+		}
+		c.context.Counters[protocol.AttemptsStamped]++
+		if pending.attemptCount++; pending.attemptCount > 1 {
+			c.context.Counters[protocol.AttemptsRestamped]++
+		}
+		pending.attempts, c.byAttempt[attempt.ID] = append(pending.attempts, attempt.Ref), pending
+		pending.stampedAt, pending.headroom, pending.pulled = c.context.Now, attempt.Slot.GetEndTime()-c.context.ClusterTime, false
+	}
+	clear(c.unstamped)
+	c.unstamped = c.unstamped[:0]
+}
+
+// pollCalls pulls overdue results, stamps lost attempts again and ends calls at
+// their deadlines.
+func (c *Coordinator) pollCalls() {
+	now, roundTrip := c.context.Now, c.context.Peers.GetMaxRoundTrip()
+	c.calls = slices.DeleteFunc(c.calls, func(pending *call) bool { return pending.done })
+	for _, pending := range c.calls {
+		overdue := now - pending.stampedAt - pending.headroom - roundTrip*3/4 - pullMargin
+		switch {
+		case now >= pending.deadline:
+			c.context.Counters[protocol.CallsTimedOut]++
+			c.fail(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
+		case pending.queued || overdue < 0:
+		case !pending.pulled:
+			pending.pulled = true
+			c.pullResult(pending)
+		case overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) && pending.attemptCount < maxAttemptCount:
+			if c.admission.allowRetry(c.context.Now, pending.cost) && c.checkGroups(&pending.plan) == nil {
+				c.enqueue(pending)
+			}
+		}
+	}
+}
+
+func (c *Coordinator) pullResult(pending *call) {
+	c.context.Counters[protocol.ResultPulls]++
+	last := pending.attempts[len(pending.attempts)-1]
+	pull := &wire.Pull{Slot: last.Slot, IDs: []wire.AttemptID{last.ID}, Results: true}
+	for region := range c.context.Layout.RegionCount {
+		c.context.Outbox.SendBatched(c.context.Layout.GetNode(region, pending.plan.Groups[0]), pull)
+	}
+}
+
+// HandleResult accepts a replica's result. All copies of it are equal.
+func (c *Coordinator) HandleResult(from topology.NodeID, result *wire.Result) {
+	remote := c.context.Layout.GetRegion(from) != c.context.Region
+	if result.ID.GetCoordinator() != c.context.Self {
+		c.handleStandbyResult(result)
+		return
+	}
+	pending := c.byAttempt[result.ID]
+	if pending == nil || !slices.Contains(pending.attempts, result.Ref) {
+		return
+	}
+	switch result.Verdict {
+	case txn.VerdictExcluded:
+		delete(c.byAttempt, result.ID)
+		pending.attempts = slices.DeleteFunc(pending.attempts, func(ref wire.Ref) bool { return ref == result.Ref })
+		if len(pending.attempts) > 0 {
+			return
+		}
+		if pending.attemptCount < maxAttemptCount {
+			c.enqueue(pending)
+		} else {
+			c.fail(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
+		}
+	case txn.VerdictIDReused:
+		c.finish(pending, txn.Reply{Err: &txn.Error{Code: txn.CodeIDReused, Message: fmt.Sprintf("request ID %v belongs to a different request", pending.plan.ID)}})
+	case txn.VerdictExpired:
+		c.finish(pending, txn.Reply{Err: c.newExpiredError(pending.plan.ID)})
+	default:
+		c.answer(pending, result, remote)
+	}
+}
+
+func (c *Coordinator) answer(pending *call, result *wire.Result, remote bool) {
+	decoded, err := txn.DecodeResult(&pending.plan, result.Data)
+	if err != nil {
+		panic(fmt.Sprintf("result of attempt %v does not match request %v: %v", result.Ref, pending.plan.ID, err))
+	}
+	trace := result.Trace
+	trace.Headroom, trace.Remote, trace.AttemptCount = cmp.Or(pending.headroom, c.context.Peers.Headroom), remote, pending.attemptCount
+	c.context.Counters[protocol.CallsAnswered]++
+	c.admission.observeLatency(c.context.Now - pending.submittedAt)
+	c.finish(pending, txn.Reply{Result: decoded, Trace: trace})
+}
+
+// fail ends a call without a result. It had no effect only if it is a read or
+// every attempt was reported excluded.
+func (c *Coordinator) fail(pending *call, cause string) {
+	err := &txn.Error{Code: txn.CodeUnavailable, Message: cause + "; the call had no effect"}
+	if len(pending.attempts) > 0 && !pending.plan.ReadOnly {
+		err = &txn.Error{Code: txn.CodeUnknown, Message: fmt.Sprintf("%s; the outcome is unknown, retry with request ID %v", cause, pending.plan.ID)}
+	}
+	c.finish(pending, txn.Reply{Err: err})
+}
+
+func (c *Coordinator) finish(pending *call, reply txn.Reply) {
+	for _, ref := range pending.attempts {
+		delete(c.byAttempt, ref.ID)
+	}
+	if pending.hedge {
+		c.standby.removeHedge(pending)
+	}
+	reply.Token, pending.token, pending.done = pending.token, nil, true
+	c.replies = append(c.replies, reply)
+	c.admission.inFlight -= pending.cost
+	c.callCount--
+}

@@ -1,0 +1,293 @@
+// Package execution runs the decided attempts of one replica in slot order per
+// partition, exchanges reports with the other groups, and emits the store's writes.
+package execution
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+const (
+	// versionIndexBits is the width of a write's index within its slot, in a
+	// version. Ordering's memory limit keeps a slot far below that many attempts.
+	versionIndexBits = 20
+	// maxBacklogSize bounds the memory of delivered slots that are not applied.
+	maxBacklogSize = 192 << 20
+	// maxHeldSize bounds the memory of reports and pulls for undelivered slots.
+	maxHeldSize = 48 << 20
+)
+
+// Executor is the execution state machine of one node.
+//
+// A task emits its report only when it heads the queues of all its partitions,
+// that is, when every earlier conflicting attempt, reads included, has all its
+// reports. When a client gets a result, all transitive predecessors of its
+// attempt have therefore been submitted, and a request that starts later cannot
+// be one of them. This makes slot order strictly serializable whatever the clocks.
+//
+// Slots pass the marks retained <= applied <= collected <= executed <= delivered.
+type Executor struct {
+	context *protocol.Context
+	overlay overlay
+	slots   slotList
+
+	// Every attempt of a slot in (retained, delivered] has a task, except for
+	// reads that a peer's record omitted.
+	retained, executed, delivered state.Slot
+	executedAt                    time.Duration // When executed last advanced.
+	heldSize, backlogSize         int
+
+	ready    []*task
+	freeWork []*work
+
+	evaluation txn.Evaluation
+	keyStates  []txn.KeyState
+	report     wire.Report // Scratch; never sent to this node itself.
+
+	writer  writer
+	records recordServer
+	catchUp catchUp
+	hot     hotPartitions
+
+	pullTimer protocol.Timer
+	// SyncDuration is the replica's latest log sync time, for traces.
+	SyncDuration time.Duration
+}
+
+// NewExecutor returns an executor whose store has durably applied the slot applied.
+func NewExecutor(context *protocol.Context, applied state.Slot) *Executor {
+	return &Executor{
+		context:  context,
+		overlay:  overlay{partitions: map[string]*partition{}, outstanding: map[uint64]*pendingRead{}},
+		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
+		writer:  writer{collected: applied, applied: applied, durable: applied, batchNumber: 1},
+		records: recordServer{outstanding: map[uint64]recordQuery{}},
+	}
+}
+
+// GetProgress returns the replica's position.
+func (e *Executor) GetProgress() wire.Progress {
+	return wire.Progress{
+		Delivered: e.delivered, Executed: e.executed, Applied: e.writer.applied, Durable: e.writer.durable,
+		Backlogged: e.backlogSize > maxBacklogSize*3/4,
+	}
+}
+
+// GetLag returns how long the oldest unresolved slot has been delivered.
+func (e *Executor) GetLag() time.Duration {
+	if slots := e.slots.getRange(e.executed, e.delivered); len(slots) > 0 {
+		return e.context.Now - slots[0].deliveredAt
+	}
+	return 0
+}
+
+// HasCapacity reports whether another slot may be delivered. The oldest
+// unresolved slot of the cluster never waits for a later one, so a full
+// backlog cannot deadlock with another group's.
+func (e *Executor) HasCapacity() bool { return e.backlogSize < maxBacklogSize }
+
+// Prefetch loads the keys of an attempt whose slot is not delivered.
+func (e *Executor) Prefetch(attempt *wire.Attempt) {
+	if t := e.slots.getOrCreate(attempt.Slot).getOrCreateTask(attempt.ID); t.work == nil {
+		e.attach(t, attempt)
+	}
+}
+
+// Deliver queues the decided attempts of slot, in ascending order of ID. Every
+// slot between the previous delivery and this one is empty.
+func (e *Executor) Deliver(slot state.Slot, attempts []*wire.Attempt, fastPath bool) {
+	e.deliver(slot, attempts, fastPath, false)
+}
+
+func (e *Executor) deliver(slot state.Slot, attempts []*wire.Attempt, fastPath, fromRecord bool) {
+	for _, attempt := range attempts {
+		e.Prefetch(attempt)
+	}
+	for _, s := range e.slots.getRange(e.delivered, slot) {
+		e.heldSize -= s.size
+		s.size, s.fromRecord, s.fastPath = 0, fromRecord, fastPath
+		s.deliveredAt, s.voteWait = e.context.Now, e.context.ClusterTime-slot.GetEndTime()
+		count, writeCount := 0, uint64(0)
+		for _, t := range s.tasks {
+			if s.slot != slot || count == len(attempts) || t.ID != attempts[count].ID {
+				e.exclude(t)
+				continue
+			}
+			s.ids[count], s.tasks[count] = t.ID, t
+			count++
+			// Records omit reads, so only writes may advance the index.
+			if !t.attempt.Plan.ReadOnly {
+				t.writeVersion = uint64(slot)<<versionIndexBits | writeCount
+				writeCount++
+			}
+			e.enqueue(t)
+		}
+		clear(s.tasks[count:])
+		s.ids, s.tasks = s.ids[:count], s.tasks[:count]
+	}
+	e.delivered = slot
+}
+
+func (e *Executor) addBacklog(s *slotState, size int) {
+	s.size += size
+	e.backlogSize += size
+}
+
+func (e *Executor) enqueue(t *task) {
+	t.stage = stageQueued
+	t.slot.unresolvedCount++
+	t.slot.missingCount += t.missingCount
+	e.addBacklog(t.slot, t.attempt.GetMemorySize())
+	for i := range t.links {
+		if link := &t.links[i]; !link.partition.push(link) {
+			t.waitCount++
+			e.hot.observe(link.partition)
+		}
+	}
+	for i := range t.keys {
+		key := &t.keys[i]
+		key.previousUser, key.entry.lastUser = key.entry.lastUser, t
+		if !key.entry.loaded {
+			key.entry.waiters = append(key.entry.waiters, t)
+			t.waitCount++
+		}
+	}
+	if t.waitCount == 0 {
+		e.ready = append(e.ready, t)
+	}
+}
+
+func (e *Executor) release(t *task) {
+	if t.waitCount--; t.waitCount == 0 {
+		e.ready = append(e.ready, t)
+	}
+}
+
+// CompleteRead accepts the result of a ReadBatch.
+func (e *Executor) CompleteRead(batch *state.ReadBatch) {
+	read := e.overlay.outstanding[batch.ID]
+	delete(e.overlay.outstanding, batch.ID)
+	for i, loaded := range read.entries {
+		loaded.KeyState, loaded.loaded = txn.KeyState{Value: batch.Entries[i].Value, Version: batch.Entries[i].Version}, true
+		for _, t := range loaded.waiters {
+			e.release(t)
+		}
+		loaded.waiters = nil
+		e.overlay.unpinEntry(loaded)
+	}
+	for i, s := range read.scans {
+		e.continueScan(s, &batch.Ranges[i])
+	}
+}
+
+// Run advances every task that can advance.
+func (e *Executor) Run() {
+	for i := 0; i < len(e.ready); i++ {
+		t := e.ready[i]
+		if t.stage == stageQueued {
+			if e.startNextScan(t) {
+				continue
+			}
+			e.emitReport(t)
+		}
+		if t.missingCount == 0 {
+			e.resolve(t)
+		}
+	}
+	clear(e.ready)
+	e.ready = e.ready[:0]
+	executed := e.delivered
+	for _, s := range e.slots.getRange(e.executed, e.delivered) {
+		if s.unresolvedCount > 0 {
+			executed = s.slot - 1
+			break
+		}
+	}
+	if executed > e.executed {
+		e.executed, e.executedAt = executed, e.context.Now
+	}
+}
+
+func (e *Executor) buildReport(t *task) txn.Report {
+	if isExpired(t.attempt, e.context.RequestWindow) {
+		return txn.ExpiredReport
+	}
+	input := txn.ReportInput{Participant: t.participant, WriteVersion: t.writeVersion, Keys: e.keyStates[:0], Scans: t.scans}
+	for _, key := range t.getDataKeys() {
+		input.Keys = append(input.Keys, key.entry.KeyState)
+	}
+	if t.storesResult {
+		input.StoredResult = t.keys[len(t.keys)-1].entry.Value
+	}
+	e.keyStates = input.Keys
+	return txn.BuildReport(&t.attempt.Plan, &input)
+}
+
+var verdictCounters = [...]protocol.Counter{
+	txn.VerdictEvaluated: protocol.AttemptsEvaluated,
+	txn.VerdictExcluded:  protocol.AttemptsExcluded,
+	txn.VerdictDuplicate: protocol.AttemptsDuplicate,
+	txn.VerdictIDReused:  protocol.AttemptsIDReused,
+	txn.VerdictExpired:   protocol.AttemptsExpired,
+}
+
+// resolve evaluates a task that has all reports and releases its queues.
+func (e *Executor) resolve(t *task) {
+	plan := &t.attempt.Plan
+	verdict := e.evaluation.Run(plan, t.reports)
+	e.context.Counters[verdictCounters[verdict]]++
+	local := 0
+	for i := range plan.Keys {
+		if int(plan.Keys[i].Participant) == t.participant {
+			if e.evaluation.Written[i] {
+				t.keys[local].write(e.evaluation.After[i])
+			}
+			local++
+		}
+	}
+	t.stage = stageResolved
+	if t.participant == 0 {
+		e.emitResult(t, verdict)
+		if t.storesResult && verdict == txn.VerdictEvaluated {
+			t.keys[local].write(txn.KeyState{Value: txn.NewStoredResult(t.result.Digest, t.result.Data), Version: 1})
+		}
+	}
+	for i := range t.keys {
+		if key := &t.keys[i]; key.entry.lastUser == t {
+			key.entry.lastUser = nil
+		}
+	}
+	for i := range t.links {
+		if head := t.links[i].partition.pop(); head != nil {
+			e.release(head.task)
+		}
+	}
+	t.slot.unresolvedCount--
+}
+
+func (k *localKey) write(after txn.KeyState) {
+	k.entry.KeyState, k.after, k.written = after, after, true
+}
+
+// Output is the storage work that a flush produced.
+type Output struct {
+	Write           *state.WriteBatch
+	Reads           []*state.ReadBatch
+	RecordReads     []*state.RecordRead
+	SnapshotRegions []int // Of the peers to copy a snapshot from, if one is needed.
+}
+
+// Flush sends overdue pulls and returns the storage work. The slices are valid
+// until the next call on the Executor.
+func (e *Executor) Flush() Output {
+	e.pullReports()
+	e.hot.rotate(e.context.Now)
+	e.overlay.emitRead()
+	output := Output{Write: e.emitWrite(), Reads: e.overlay.output, RecordReads: e.records.output, SnapshotRegions: e.pollCatchUp()}
+	e.overlay.output, e.records.output = e.overlay.output[:0], e.records.output[:0]
+	return output
+}

@@ -1,0 +1,209 @@
+package execution
+
+import (
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// entryMapThreshold is the entry count above which a partition indexes them.
+const entryMapThreshold = 8
+
+type entryKey struct {
+	space state.Space
+	key   string
+}
+
+// entry is the current state of a key that an attempt uses or that the store
+// has not applied yet. A key without an entry is current in the store, so a read
+// issued when the entry is created is never stale, whenever it completes.
+type entry struct {
+	entryKey
+	txn.KeyState
+	partition *partition
+	index     int // In partition.entries.
+	pinCount  int
+	loaded    bool
+	waiters   []*task // Queued tasks that wait for the load.
+	lastUser  *task   // The last queued, unresolved task that uses the key.
+
+	// The entry is element batchIndex of the write batch batchNumber.
+	batchNumber uint64
+	batchIndex  int
+}
+
+// partition is the unit of conflict: a queue of tasks with the keys that they use.
+type partition struct {
+	name     string
+	pinCount int // Entries and tasks.
+	// head and tail delimit the queue, which is linked through queueLink.
+	head, tail  *queueLink
+	queueLength int
+
+	entries     []*entry
+	byKey       map[entryKey]*entry
+	entryBuffer [4]*entry
+}
+
+// queueLink is the position of a task in the queue of one partition.
+type queueLink struct {
+	partition      *partition
+	task           *task
+	previous, next *queueLink
+}
+
+// overlay holds the partitions in use and batches the reads that load them.
+type overlay struct {
+	partitions map[string]*partition
+
+	// Unpinned objects are reused, because a node creates 100,000 a second.
+	freePartitions []*partition
+	freeEntries    []*entry
+
+	nextRead    *pendingRead
+	readCount   uint64
+	outstanding map[uint64]*pendingRead
+	output      []*state.ReadBatch
+}
+
+// pendingRead is a ReadBatch with the receivers of its results.
+type pendingRead struct {
+	batch   state.ReadBatch
+	entries []*entry // Pinned until the read completes.
+	scans   []*scan
+}
+
+const (
+	// maxReadBatchEntries splits large prefetches so that they run in parallel.
+	maxReadBatchEntries = 256
+	maxFreeObjects      = 1 << 15
+)
+
+func takeFree[T any](free *[]*T) *T {
+	if len(*free) == 0 {
+		return new(T)
+	}
+	object := (*free)[len(*free)-1]
+	*free = (*free)[:len(*free)-1]
+	return object
+}
+
+func putFree[T any](free *[]*T, object *T) {
+	var zero T
+	if *object = zero; len(*free) < maxFreeObjects {
+		*free = append(*free, object)
+	}
+}
+
+func (o *overlay) pinPartition(name string) *partition {
+	p := o.partitions[name]
+	if p == nil {
+		p = takeFree(&o.freePartitions)
+		p.name, p.entries = name, p.entryBuffer[:0]
+		o.partitions[name] = p
+	}
+	p.pinCount++
+	return p
+}
+
+func (o *overlay) unpinPartition(p *partition) {
+	if p.pinCount--; p.pinCount == 0 {
+		delete(o.partitions, p.name)
+		putFree(&o.freePartitions, p)
+	}
+}
+
+func (p *partition) findEntry(key entryKey) *entry {
+	if p.byKey != nil {
+		return p.byKey[key]
+	}
+	for _, e := range p.entries {
+		if e.entryKey == key {
+			return e
+		}
+	}
+	return nil
+}
+
+// pinEntry returns the entry of key, and starts to load it if it is new.
+func (o *overlay) pinEntry(p *partition, key entryKey) *entry {
+	e := p.findEntry(key)
+	if e == nil {
+		e = takeFree(&o.freeEntries)
+		e.entryKey, e.partition, e.index, e.pinCount = key, p, len(p.entries), 1
+		p.entries = append(p.entries, e)
+		p.pinCount++
+		if p.byKey != nil {
+			p.byKey[key] = e
+		} else if len(p.entries) > entryMapThreshold {
+			p.byKey = make(map[entryKey]*entry, 4*entryMapThreshold)
+			for _, other := range p.entries {
+				p.byKey[other.entryKey] = other
+			}
+		}
+		read := o.getNextRead()
+		read.entries = append(read.entries, e)
+	}
+	e.pinCount++
+	return e
+}
+
+func (o *overlay) unpinEntry(e *entry) {
+	if e.pinCount--; e.pinCount > 0 {
+		return
+	}
+	p := e.partition
+	last := len(p.entries) - 1
+	p.entries[e.index], p.entries[last].index = p.entries[last], e.index
+	p.entries[last], p.entries = nil, p.entries[:last]
+	if p.byKey != nil {
+		delete(p.byKey, e.entryKey)
+	}
+	o.unpinPartition(p)
+	putFree(&o.freeEntries, e)
+}
+
+func (o *overlay) getNextRead() *pendingRead {
+	if o.nextRead != nil && len(o.nextRead.entries) >= maxReadBatchEntries {
+		o.emitRead()
+	}
+	if o.nextRead == nil {
+		o.nextRead = &pendingRead{entries: make([]*entry, 0, 64)}
+	}
+	return o.nextRead
+}
+
+func (o *overlay) emitRead() {
+	read := o.nextRead
+	if read == nil {
+		return
+	}
+	o.readCount++
+	read.batch.ID, read.batch.Entries = o.readCount, make([]state.Entry, len(read.entries))
+	for i, e := range read.entries {
+		read.batch.Entries[i] = state.Entry{Space: e.space, Key: e.key}
+	}
+	o.nextRead, o.outstanding[o.readCount], o.output = nil, read, append(o.output, &read.batch)
+}
+
+// push appends link to the queue and reports whether it is the head.
+func (p *partition) push(link *queueLink) bool {
+	if link.previous = p.tail; p.tail == nil {
+		p.head = link
+	} else {
+		p.tail.next = link
+	}
+	p.tail = link
+	p.queueLength++
+	return p.head == link
+}
+
+// pop removes the head of the queue and returns the new head, if any.
+func (p *partition) pop() *queueLink {
+	p.head.next, p.head = nil, p.head.next
+	if p.queueLength--; p.head == nil {
+		p.tail = nil
+	} else {
+		p.head.previous = nil
+	}
+	return p.head
+}

@@ -1,0 +1,96 @@
+package execution
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// scan merges rows of the store with the overlay. It starts when its task heads
+// the partition's queue, so the range cannot change, and its result does not
+// depend on which writes the store has applied.
+type scan struct {
+	task   *task
+	prefix string
+	limit  int
+	// overlayRows holds the overlay's keys in the range that are not merged yet,
+	// in order and with deletions as version 0.
+	overlayRows []txn.Row
+	result      txn.ScanResult
+	size        int
+}
+
+// startNextScan starts the task's next local scan, and reports whether there is one.
+func (e *Executor) startNextScan(t *task) bool {
+	plan, finishedCount, size := &t.attempt.Plan, len(t.scans), 0
+	for i := range t.scans {
+		size += t.scans[i].GetSize()
+	}
+	for i := 0; i < len(plan.Scans) && size <= txn.MaxReadBytes; i++ {
+		if int(plan.Scans[i].Participant) != t.participant {
+			continue
+		}
+		if finishedCount--; finishedCount >= 0 {
+			continue
+		}
+		operation := &plan.Operations[plan.Scans[i].Operation]
+		s := &scan{task: t, prefix: operation.Key, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
+		for _, candidate := range e.overlay.partitions[topology.GetPartition(s.prefix)].entries {
+			if candidate.loaded && candidate.space == state.DataSpace && candidate.key > operation.Target && strings.HasPrefix(candidate.key, s.prefix) {
+				s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
+			}
+		}
+		slices.SortFunc(s.overlayRows, func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
+		e.readRange(s, operation.Target)
+		return true
+	}
+	return false
+}
+
+func (e *Executor) readRange(s *scan, after string) {
+	read := e.overlay.getNextRead()
+	read.scans = append(read.scans, s)
+	read.batch.Ranges = append(read.batch.Ranges, state.RangeRead{
+		Prefix: s.prefix, After: after, MaxRows: s.limit - len(s.result.Rows) + 1, MaxBytes: 2 * txn.MaxScanBytes,
+	})
+}
+
+// continueScan merges the rows of a completed range read.
+func (e *Executor) continueScan(s *scan, read *state.RangeRead) {
+	for _, row := range read.Rows {
+		for len(s.overlayRows) > 0 && s.overlayRows[0].Key <= row.Key {
+			if s.overlayRows[0].Key == row.Key {
+				row.Version = 0
+			}
+			s.addRow(s.overlayRows[0])
+			s.overlayRows = s.overlayRows[1:]
+		}
+		s.addRow(row)
+	}
+	if read.More && !s.result.More {
+		e.context.Counters[protocol.ScanContinuations]++
+		e.readRange(s, read.Rows[len(read.Rows)-1].Key)
+		return
+	}
+	for _, row := range s.overlayRows {
+		s.addRow(row)
+	}
+	s.task.scans = append(s.task.scans, s.result)
+	e.ready = append(e.ready, s.task)
+}
+
+func (s *scan) addRow(row txn.Row) {
+	switch {
+	case row.Version == 0:
+	case len(s.result.Rows) == s.limit || s.size >= txn.MaxScanBytes:
+		s.result.More = true
+	default:
+		s.result.Rows = append(s.result.Rows, row)
+		s.size += len(row.Key) + len(row.Value)
+	}
+}
