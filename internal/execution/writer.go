@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -144,7 +143,7 @@ func (e *Executor) emitWrite() *state.WriteBatch {
 	const timestampBytes = 6
 	oldest := txn.NewRequestID(time.Unix(0, int64(max(0, batch.AppliedSlot.GetEndTime()-e.context.RequestWindow))), 0, 0)
 	batch.ResultsExpireBefore = string(oldest[:timestampBytes])
-	batch.RecordsNeededAfter = math.MaxInt64
+	batch.RecordsNeededAfter = batch.AppliedSlot
 	for _, group := range e.context.Peers.Groups {
 		batch.RecordsNeededAfter = min(batch.RecordsNeededAfter, group.MajorityDurable)
 	}
