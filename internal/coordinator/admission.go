@@ -115,16 +115,25 @@ func (c *Coordinator) checkRequest(submitted *txn.Call) *txn.Error {
 // checkGroups refuses a request for a group that cannot execute it, because it
 // would hold partitions in the other groups meanwhile.
 func (c *Coordinator) checkGroups(plan *txn.Plan) *txn.Error {
+	group := c.findBlockedGroup(plan)
+	if group < 0 {
+		return nil
+	}
+	c.context.Counters[protocol.CallsRefusedUnavailable]++
+	return &txn.Error{
+		Code: txn.CodeUnavailable, RetryAfter: unavailableRetryAfter,
+		Message: fmt.Sprintf("replica group %d has no reachable quorum or is backlogged; the call had no effect", group),
+	}
+}
+
+// findBlockedGroup returns a participant group of plan that is blocked, or -1.
+func (c *Coordinator) findBlockedGroup(plan *txn.Plan) int {
 	for _, group := range plan.Groups {
 		if c.context.Peers.Groups[group].Blocked {
-			c.context.Counters[protocol.CallsRefusedUnavailable]++
-			return &txn.Error{
-				Code: txn.CodeUnavailable, RetryAfter: unavailableRetryAfter,
-				Message: fmt.Sprintf("replica group %d has no reachable quorum or is backlogged; the call had no effect", group),
-			}
+			return group
 		}
 	}
-	return nil
+	return -1
 }
 
 func (c *Coordinator) newExpiredError(id txn.RequestID) *txn.Error {

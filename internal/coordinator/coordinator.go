@@ -127,9 +127,9 @@ func (c *Coordinator) enqueue(pending *call) {
 	}
 }
 
-// Flush stamps the queued calls, handles overdue ones and returns the replies,
-// which are valid until the next call. The frames must leave right after it.
-func (c *Coordinator) Flush() []txn.Reply {
+// Flush stamps the queued calls and handles overdue ones. The frames must leave
+// right after it.
+func (c *Coordinator) Flush() {
 	if c.callCount > 0 && c.pollTimer.Fire(c.context, pollInterval) {
 		c.pollCalls()
 	}
@@ -148,6 +148,10 @@ func (c *Coordinator) Flush() []txn.Reply {
 			c.context.WakeAtSlotEnd(c.stampedSlot + period)
 		}
 	}
+}
+
+// TakeReplies returns the new replies, which are valid until the next call.
+func (c *Coordinator) TakeReplies() []txn.Reply {
 	replies := c.replies
 	c.replies = c.replies[:0]
 	return replies
@@ -207,7 +211,7 @@ func (c *Coordinator) pollCalls() {
 			pending.pulled = true
 			c.pullResult(pending)
 		case overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) && pending.attemptCount < maxAttemptCount:
-			if c.admission.allowRetry(c.context.Now, pending.cost) && c.checkGroups(&pending.plan) == nil {
+			if c.findBlockedGroup(&pending.plan) < 0 && c.admission.allowRetry(c.context.Now, pending.cost) {
 				c.enqueue(pending)
 			}
 		}

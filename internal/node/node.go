@@ -107,9 +107,9 @@ func (n *Node) Flush(now Time) *Output {
 	n.processInputs()
 	n.execute()
 	n.pollMonitor()
-	replies := n.coordinator.Flush()
+	n.coordinator.Flush()
 	if n.context.Outbox.DrainLocal(n.handleLocal) {
-		n.context.WakeAt(now.Monotonic) // They may have produced replies or ready tasks.
+		n.context.WakeAt(now.Monotonic) // They may have produced new attempts or ready tasks.
 	}
 	n.trackRebuild()
 	mayClose := now.Monotonic >= n.closeAfter
@@ -118,7 +118,7 @@ func (n *Node) Flush(now Time) *Output {
 	}
 	log := n.replica.Flush(mayClose)
 	storage := n.executor.Flush()
-	n.output = Output{Replies: replies, Log: log, Write: storage.Write, Reads: storage.Reads, RecordReads: storage.RecordReads}
+	n.output = Output{Replies: n.coordinator.TakeReplies(), Log: log, Write: storage.Write, Reads: storage.Reads, RecordReads: storage.RecordReads}
 	for _, region := range storage.SnapshotRegions {
 		n.output.SnapshotSources = append(n.output.SnapshotSources, n.context.GetGroupPeer(region))
 	}
