@@ -86,7 +86,7 @@ func (c *Client) getDialOptions() []grpc.DialOption {
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(apicodec.WindowBytes),
 		grpc.WithStaticConnWindowSize(apicodec.WindowBytes),
-		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apicodec.Codec), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	}
 	if c.options.Dialer != nil {
 		options = append(options, grpc.WithContextDialer(c.options.Dialer))
@@ -94,16 +94,16 @@ func (c *Client) getDialOptions() []grpc.DialOption {
 	return options
 }
 
-func openStream(ctx context.Context, channel *grpc.ClientConn) (apicodec.Stream, apicodec.Header, error) {
+func openStream(ctx context.Context, channel *grpc.ClientConn) (grpc.ClientStream, apicodec.Header, error) {
 	stream, err := pb.NewForestampClient(channel).CommitStream(ctx)
 	if err != nil {
 		return nil, apicodec.Header{}, err
 	}
-	message, err := apicodec.ReceiveMessage(stream)
-	if err != nil {
+	var message apicodec.Message
+	if err := stream.RecvMsg(&message); err != nil {
 		return nil, apicodec.Header{}, err
 	}
-	header, err := apicodec.VisitReplies(message, func(apicodec.Reply) error { return nil })
+	header, err := apicodec.VisitReplies(message.Data, func(apicodec.Reply) error { return nil })
 	if err == nil && header.Node == nil {
 		err = errors.New("first message of the stream has no node field")
 	}
@@ -136,10 +136,10 @@ func (c *Client) announceConnectionChange() {
 }
 
 // runSender sends the flushed batches of e. If that fails, the receiver learns why.
-func (c *Client) runSender(ctx context.Context, e *endpoint, stream apicodec.Stream) {
+func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientStream) {
 	var (
-		batch  []outgoingCall
-		buffer []byte
+		batch   []outgoingCall
+		message apicodec.Message
 	)
 	for {
 		select {
@@ -150,15 +150,15 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream apicodec.Str
 		c.mutex.Lock()
 		batch, e.unsent = e.unsent, batch[:0]
 		if e.isPingUnsent {
-			buffer, e.isPingUnsent = apicodec.AppendPing(buffer), false
+			message.Data, e.isPingUnsent = apicodec.AppendPing(message.Data), false
 		}
 		c.mutex.Unlock()
 
-		for index := 0; index < len(batch) || len(buffer) > 0; buffer = buffer[:0] {
-			for ; index < len(batch) && len(buffer) < apicodec.BatchBytes; index++ {
-				buffer = apicodec.AppendCall(buffer, batch[index].Call, batch[index].id, c.options.AttemptTimeout)
+		for index := 0; index < len(batch) || len(message.Data) > 0; message.Reset() {
+			for ; index < len(batch) && len(message.Data) < apicodec.BatchBytes; index++ {
+				message.Data = apicodec.AppendCall(message.Data, batch[index].Call, batch[index].id, c.options.AttemptTimeout)
 			}
-			if apicodec.SendMessage(stream, buffer) != nil {
+			if stream.SendMsg(&message) != nil {
 				return
 			}
 		}
@@ -166,7 +166,7 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream apicodec.Str
 	}
 }
 
-func (c *Client) runReceiver(e *endpoint, stream apicodec.Stream) error {
+func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 	defer e.isReceiving.Store(false)
 	var replies []receivedReply
 	addReply := func(encoded apicodec.Reply) (err error) {
@@ -180,13 +180,12 @@ func (c *Client) runReceiver(e *endpoint, stream apicodec.Stream) error {
 		replies = append(replies, reply)
 		return err
 	}
-	for {
-		message, err := apicodec.ReceiveMessage(stream)
-		if err != nil {
+	for message := new(apicodec.Message); ; message.Reset() {
+		if err := stream.RecvMsg(message); err != nil {
 			return err
 		}
 		e.isReceiving.Store(true)
-		header, err := apicodec.VisitReplies(message, addReply)
+		header, err := apicodec.VisitReplies(message.Data, addReply)
 		if err != nil {
 			return err
 		}

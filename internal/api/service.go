@@ -45,6 +45,7 @@ func NewService(backend Backend) *Service {
 // GetServerOptions returns the options that a grpc.Server needs for a Service.
 func GetServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
+		grpc.ForceServerCodecV2(apicodec.Codec),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.MaxConcurrentStreams(maxRPCCount),
 		grpc.StaticStreamWindowSize(apicodec.WindowBytes),

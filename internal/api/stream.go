@@ -42,6 +42,8 @@ type stream struct {
 	senderSignal   chan struct{}
 	receiverSignal chan struct{}
 
+	input, output apicodec.Message // Of the receiver and of the sender.
+
 	// The receiver's batch of decoded calls, of which refusals are not submitted.
 	batch      []txn.Call
 	refusals   []txn.Reply
@@ -114,7 +116,7 @@ func (s *Service) CommitStream(rpc pb.Forestamp_CommitStreamServer) error {
 	}
 	node := apicodec.Node(s.backend.GetIdentity())
 	header := apicodec.Header{ClusterTime: s.backend.GetClusterTime(), Node: &node}
-	if err := apicodec.SendMessage(rpc, apicodec.AppendHeader(nil, header)); err != nil {
+	if err := rpc.SendMsg(&apicodec.Message{Data: apicodec.AppendHeader(nil, header)}); err != nil {
 		return err
 	}
 	stream := &stream{
@@ -140,11 +142,11 @@ func (s *stream) runReceiver() {
 }
 
 func (s *stream) receiveBatch() error {
-	message, err := apicodec.ReceiveMessage(s.rpc)
-	if err != nil {
+	defer s.input.Reset()
+	if err := s.rpc.RecvMsg(&s.input); err != nil {
 		return err
 	}
-	ping, err := apicodec.VisitCalls(message, s.addCall)
+	ping, err := apicodec.VisitCalls(s.input.Data, s.addCall)
 	if err != nil {
 		return err
 	}
@@ -220,7 +222,6 @@ func (s *stream) runSender() error {
 	defer heartbeat.Stop()
 	var (
 		replies    []txn.Reply
-		buffer     []byte
 		closed     = s.service.closed
 		heartbeatC <-chan time.Time // Nil while no call is outstanding.
 	)
@@ -242,8 +243,7 @@ func (s *stream) runSender() error {
 		s.mutex.Unlock()
 
 		if len(replies) > 0 || pong || isHeartbeatDue {
-			var err error
-			if buffer, err = s.sendReplies(buffer, replies, pong); err != nil {
+			if err := s.sendReplies(replies, pong); err != nil {
 				return err
 			}
 			heartbeatC = nil
@@ -260,23 +260,22 @@ func (s *stream) runSender() error {
 			return receiveErr
 		case closed == nil:
 			return status.Error(codes.Unavailable, errClosed.Message)
-		default:
-			buffer = nil // An idle stream does not keep the buffer of a large reply.
 		}
 	}
 }
 
-// sendReplies sends at least one message and returns buffer for reuse.
-func (s *stream) sendReplies(buffer []byte, replies []txn.Reply, pong bool) ([]byte, error) {
+// sendReplies sends at least one message.
+func (s *stream) sendReplies(replies []txn.Reply, pong bool) error {
+	defer s.output.Reset()
 	header := apicodec.Header{ClusterTime: s.service.backend.GetClusterTime(), Pong: pong}
 	for index := 0; ; header.Pong = false {
-		buffer = apicodec.AppendHeader(buffer[:0], header)
-		for ; index < len(replies) && len(buffer) < apicodec.BatchBytes; index++ {
+		s.output.Data = apicodec.AppendHeader(s.output.Data[:0], header)
+		for ; index < len(replies) && len(s.output.Data) < apicodec.BatchBytes; index++ {
 			call := replies[index].Token.(*streamCall)
-			buffer = apicodec.AppendReply(buffer, call.tag, call.request.ID, &replies[index])
+			s.output.Data = apicodec.AppendReply(s.output.Data, call.tag, call.request.ID, &replies[index])
 		}
-		if err := apicodec.SendMessage(s.rpc, buffer); err != nil || index == len(replies) {
-			return buffer, err
+		if err := s.rpc.SendMsg(&s.output); err != nil || index == len(replies) {
+			return err
 		}
 	}
 }

@@ -3,8 +3,6 @@ package apicodec
 import (
 	"time"
 
-	"google.golang.org/protobuf/types/known/emptypb"
-
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -19,27 +17,6 @@ const (
 	// gRPC's bandwidth probes, which would double the system calls per message.
 	WindowBytes = 4 << 20
 )
-
-// Stream is either end of a gRPC stream.
-type Stream interface {
-	SendMsg(message any) error
-	RecvMsg(message any) error
-}
-
-// SendMessage sends an encoded message, as the unknown fields of an empty one so
-// that the standard gRPC codec carries it. The codec copies message.
-func SendMessage(stream Stream, message []byte) error {
-	var carrier emptypb.Empty
-	carrier.ProtoReflect().SetUnknown(message)
-	return stream.SendMsg(&carrier)
-}
-
-// ReceiveMessage returns the next message without decoding it.
-func ReceiveMessage(stream Stream) ([]byte, error) {
-	var carrier emptypb.Empty
-	err := stream.RecvMsg(&carrier)
-	return carrier.ProtoReflect().GetUnknown(), err
-}
 
 // Call is an element of CommitStreamRequest.calls.
 type Call struct {

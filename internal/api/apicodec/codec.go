@@ -1,0 +1,45 @@
+package apicodec
+
+import (
+	"slices"
+
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// maxRetainedBytes is the capacity above which an idle Message releases its buffer.
+const maxRetainedBytes = 2 << 20
+
+// Message is an encoded protobuf message in a reusable buffer. A gRPC stream
+// that uses Codec sends and receives it without parsing it.
+type Message struct{ Data []byte }
+
+// Reset empties the message, and releases the buffer of a large one.
+func (m *Message) Reset() {
+	if m.Data = m.Data[:0]; cap(m.Data) > maxRetainedBytes {
+		m.Data = nil
+	}
+}
+
+// Codec is the standard protobuf codec of gRPC, extended to *Message.
+var Codec encoding.CodecV2 = codec{encoding.GetCodecV2(proto.Name)}
+
+type codec struct{ encoding.CodecV2 }
+
+func (c codec) Marshal(value any) (mem.BufferSlice, error) {
+	if message, ok := value.(*Message); ok {
+		return mem.BufferSlice{mem.Copy(message.Data, mem.DefaultBufferPool())}, nil
+	}
+	return c.CodecV2.Marshal(value)
+}
+
+func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
+	message, ok := value.(*Message)
+	if !ok {
+		return c.CodecV2.Unmarshal(data, value)
+	}
+	message.Data = slices.Grow(message.Data[:0], data.Len())[:data.Len()]
+	data.CopyTo(message.Data)
+	return nil
+}
