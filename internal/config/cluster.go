@@ -14,6 +14,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/forestamp/forestamp/internal/node"
+	"github.com/forestamp/forestamp/internal/storage"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -61,8 +62,8 @@ func NewCluster() *Cluster {
 		ShardCount:           topology.DefaultShardCount,
 		RequestWindowSeconds: int(node.DefaultRequestWindow.Seconds()),
 		MemoryBudgetMiB:      1024,
-		RecordRetentionMiB:   512,
-		SnapshotRateMiB:      64,
+		RecordRetentionMiB:   storage.DefaultRecordBytes >> 20,
+		SnapshotRateMiB:      storage.DefaultSnapshotBytesPerSecond >> 20,
 	}}
 }
 

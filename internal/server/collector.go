@@ -1,6 +1,8 @@
 package server
 
 import (
+	"strconv"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/forestamp/forestamp/internal/config"
@@ -17,7 +19,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	s, writer := c.server, metricWriter(output)
 	self := s.cluster.Load().Nodes[s.self]
 	writer.writeGauge("node_info", "Identity of this node.", 1, prometheus.Labels{
-		"node": self.Name, "region": self.Region, "cluster_id": s.getClusterID(), "version": config.GetVersion()})
+		"node": self.Name, "group": strconv.Itoa(self.Group), "cluster_id": s.getClusterID(), "version": config.GetVersion()})
 	if s.credentials != nil {
 		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(s.credentials.GetExpiry().Unix()), nil)
 	}

@@ -64,7 +64,7 @@ func (s *Server) loadIdentity() error {
 func (s *Server) requireEmptyStorage() error {
 	chunks, err := s.storage.Log.ReadChunks()
 	if err == nil && (len(chunks) > 0 || s.storage.Store.GetAppliedSlot() > 0) {
-		err = errors.New("it holds data but no cluster identity")
+		err = errors.New("the data directory holds data but no cluster identity")
 	}
 	if err != nil {
 		return s.describeStorageError(err)

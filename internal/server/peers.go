@@ -21,6 +21,26 @@ const (
 	statusStream   streamKind = 2
 )
 
+// streamIdleTimeout ends a stream whose other end is paused or has a stalled disk.
+const streamIdleTimeout = 30 * time.Second
+
+// idleTimeoutStream fails a read or write that makes no progress for streamIdleTimeout.
+type idleTimeoutStream struct{ net.Conn }
+
+func (s idleTimeoutStream) Read(buffer []byte) (int, error) {
+	if err := s.SetReadDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return s.Conn.Read(buffer)
+}
+
+func (s idleTimeoutStream) Write(data []byte) (int, error) {
+	if err := s.SetWriteDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
+		return 0, err
+	}
+	return s.Conn.Write(data)
+}
+
 // handleFrame decodes a frame on a transport goroutine and queues it for the loop.
 func (s *Server) handleFrame(from topology.NodeID, data []byte) {
 	receivedAt := s.clock.GetMonotonic()
@@ -36,6 +56,7 @@ func (s *Server) handleFrame(from topology.NodeID, data []byte) {
 }
 
 func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
+	stream = idleTimeoutStream{stream}
 	var kind [1]byte
 	if _, err := io.ReadFull(stream, kind[:]); err != nil {
 		return
@@ -67,7 +88,7 @@ func (s *Server) useStream(ctx context.Context, to topology.NodeID, kind streamK
 	if _, err := stream.Write([]byte{byte(kind)}); err != nil {
 		return err
 	}
-	return use(stream)
+	return use(idleTimeoutStream{stream})
 }
 
 // peerWarningInterval limits the log records about one peer.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,32 +79,22 @@ type Server struct {
 // Open recovers the data directory and listens on the node's addresses. The
 // caller must then call Run.
 func Open(options Options) (_ *Server, err error) {
-	s := &Server{options: options, logger: options.Logger.With("node", options.NodeName), clock: emulation.NewClock(emulation.ClockError{})}
-	if options.Emulator != nil {
-		s.clock = options.Emulator.GetClock()
-	}
 	cluster, self, err := loadClusterFile(options)
 	if err != nil {
 		return nil, err
 	}
-	s.cluster.Store(cluster)
-	s.layout, s.self = cluster.GetLayout(), self
-	s.nextPeerWarningAt = make([]atomic.Int64, len(cluster.Nodes))
-	s.published.Store(&publishedStatus{})
-	s.storageMetrics.Store(&storage.Metrics{})
-	s.metrics = newMetrics(s)
-	if cluster.TLSDirectory != "" {
-		if s.credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
-			return nil, fmt.Errorf("tls_directory: %w", err)
-		}
-	}
-	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s := newServer(options, cluster, self)
 	defer func() {
 		if err != nil {
 			s.fail(nil)
 			err = errors.Join(err, s.closeResources())
 		}
 	}()
+	if cluster.TLSDirectory != "" {
+		if s.credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
+			return nil, fmt.Errorf("tls_directory: %w", err)
+		}
+	}
 	if err := s.openStorage(cluster); err != nil {
 		return nil, err
 	}
@@ -121,23 +110,20 @@ func Open(options Options) (_ *Server, err error) {
 	return s, nil
 }
 
-// loadClusterFile reads the cluster file and refuses addresses that need TLS.
-func loadClusterFile(options Options) (*config.Cluster, topology.NodeID, error) {
-	cluster, err := config.Load(options.ClusterFile)
-	if err != nil {
-		return nil, 0, err
+func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *Server {
+	s := &Server{
+		options: options, logger: options.Logger.With("node", options.NodeName), layout: cluster.GetLayout(), self: self,
+		clock: emulation.NewClock(emulation.ClockError{}), nextPeerWarningAt: make([]atomic.Int64, len(cluster.Nodes)),
 	}
-	if err := cluster.RequireLoopback(); err != nil {
-		if options.FS != nil || options.Emulator != nil {
-			return nil, 0, fmt.Errorf("fault injection needs a cluster on loopback: %w", err)
-		}
-		if cluster.TLSDirectory == "" && !options.Insecure {
-			return nil, 0, fmt.Errorf("%w: set tls_directory in the cluster file (see `forestamp cert`), "+
-				"or pass --insecure to give everyone who reaches the node full access", err)
-		}
+	if options.Emulator != nil {
+		s.clock = options.Emulator.GetClock()
 	}
-	self, err := cluster.FindNode(options.NodeName)
-	return cluster, self, err
+	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.cluster.Store(cluster)
+	s.published.Store(&publishedStatus{})
+	s.storageMetrics.Store(&storage.Metrics{})
+	s.metrics = newMetrics(s)
+	return s
 }
 
 func (s *Server) openStorage(cluster *config.Cluster) (err error) {
@@ -230,30 +216,6 @@ func (s *Server) closeResources() (err error) {
 	return err
 }
 
-// ReloadClusterFile applies the peers' addresses from the cluster file. It
-// changes nothing if the file is invalid or changes anything else.
-func (s *Server) ReloadClusterFile() error {
-	updated, _, err := loadClusterFile(s.options)
-	if err != nil {
-		return err
-	}
-	current := s.cluster.Load()
-	if !slices.Equal(updated.Regions, current.Regions) || !slices.Equal(updated.ListNodeNames(), current.ListNodeNames()) {
-		return errors.New("the regions, names or groups of the nodes differ from those of the running cluster")
-	}
-	if updated.Settings != current.Settings || updated.Nodes[s.self] != current.Nodes[s.self] {
-		return errors.New("a change of a setting or of this node's own addresses needs a restart")
-	}
-	s.cluster.Store(updated)
-	for id, n := range updated.Nodes {
-		if n.PeerAddress != current.Nodes[id].PeerAddress {
-			s.transport.SetAddress(topology.NodeID(id), n.PeerAddress)
-			s.logger.Info("peer address changed", "peer", n.Name, "peer_address", n.PeerAddress)
-		}
-	}
-	return nil
-}
-
 // Submit implements api.Backend.
 func (s *Server) Submit(calls []txn.Call) *txn.Error {
 	err := errNotRunning
@@ -310,6 +272,6 @@ func (s *Server) readClocks() node.Time {
 }
 
 func (s *Server) describeStorageError(err error) error {
-	return fmt.Errorf("data directory %s: %w. Correct the cause and restart. If the data is damaged, move the directory "+
-		"away and restart: the node rebuilds from its peers, provided that they are healthy", s.options.DataDirectory, err)
+	return fmt.Errorf("storage failure: %w. Correct the cause and restart. If the data is damaged, move %s away and "+
+		"restart: the node rebuilds from its peers, provided that they are healthy", err, s.options.DataDirectory)
 }

@@ -2,7 +2,9 @@ package server
 
 import (
 	"context"
+	"errors"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -10,7 +12,8 @@ import (
 )
 
 const (
-	// A failed transfer resumes only from the same peer, so that peer is retried first.
+	// A failed transfer resumes only from the same peer, so that peer is retried
+	// first, unless it has stalled.
 	snapshotAttemptsPerSource = 3
 	snapshotRetryDelay        = 500 * time.Millisecond
 )
@@ -61,6 +64,9 @@ func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 				s.logger.Warn("snapshot transfer failed", "peer", s.getName(source), "error", err)
 				if !sleepContext(s.ctx, snapshotRetryDelay) {
 					return
+				}
+				if errors.Is(err, os.ErrDeadlineExceeded) {
+					break
 				}
 			}
 		}

@@ -1,0 +1,86 @@
+# Example Prometheus rules. They expect the scrape job "forestamp", with a
+# "region" label on each target; see prometheus.yml.
+groups:
+  - name: forestamp
+    rules:
+      - alert: ForestampNodeDown
+        expr: up{job="forestamp"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: ForestampGroupAtQuorumLimit
+        # The literal 3 is the majority of five regions.
+        expr: sum by (group) (forestamp_voting * on (instance) group_left (group) forestamp_node_info) <= 3
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} has {{ $value }} voting replicas and stops below 3."
+      - alert: ForestampTailLatencyHigh
+        expr: |
+          histogram_quantile(0.9999, sum by (region, le) (rate(forestamp_request_duration_seconds_bucket[5m])))
+            > 2.5 * max by (region) (min_over_time(forestamp_link_round_trip_seconds[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "p99.99 in {{ $labels.region }} is {{ $value | humanizeDuration }}, over 2.5 round trips."
+      - alert: ForestampCallsFailing
+        expr: |
+          sum by (region) (rate(forestamp_call_errors_total{code=~"overloaded|unavailable|unknown"}[5m]))
+            > 0.001 * sum by (region) (rate(forestamp_results_total[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 0.1% of the calls in {{ $labels.region }} are refused or end without a known outcome."
+      - alert: ForestampDiskFull
+        expr: forestamp_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} waits for free disk space and does not vote."
+      - alert: ForestampReplicaRebuilding
+        expr: forestamp_rebuilding == 1
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is still rebuilding. Do not restart or replace other replicas of its group."
+      - alert: ForestampReplicaLagging
+        expr: forestamp_decision_lag_seconds + forestamp_execution_lag_seconds > 2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind."
+      - alert: ForestampLinkBroken
+        expr: forestamp_link_responsive == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not hear {{ $labels.peer }}."
+      - alert: ForestampRestampsFrequent
+        expr: rate(forestamp_restamped_results_total[10m]) > 0.001 * sum without (outcome) (rate(forestamp_results_total[10m]))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 0.1% of the requests of {{ $labels.instance }} miss their timestamp. Check its links and CPU."
+      - alert: ForestampLogSyncSlow
+        expr: histogram_quantile(0.99, rate(forestamp_log_sync_duration_seconds_bucket[5m])) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "p99 of the log sync on {{ $labels.instance }} is {{ $value | humanizeDuration }}."
+      - alert: ForestampEventLoopSaturated
+        expr: rate(forestamp_loop_iteration_duration_seconds_sum[5m]) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The event loop of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy."
+      - alert: ForestampClockOffsetLarge
+        expr: abs(forestamp_clock_offset_seconds) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time."
+      - alert: ForestampCertificateExpiring
+        expr: forestamp_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."

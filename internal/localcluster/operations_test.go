@@ -1,0 +1,72 @@
+package localcluster_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/localcluster"
+)
+
+func TestFiveRegionsCommitTransfersAcrossGroups(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{RegionCount: 5, GroupCount: 2})
+	load := startLoad(t, cluster, 128)
+	load.finishLoad()
+	load.requireNoErrors()
+}
+
+func TestRollingRestartFailsNoRequest(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 2, TLS: true})
+	load := startLoad(t, cluster, 128)
+	for _, node := range cluster.GetNodes() {
+		require.NoError(t, node.Stop())
+		load.waitForProgress()
+		require.NoError(t, node.Restart())
+		require.NoError(t, cluster.WaitUntilReady(newTimeoutContext(t)))
+	}
+	load.finishLoad()
+	load.requireNoErrors()
+}
+
+// The replacement has an empty disk and new addresses, and its peers have
+// deleted their oldest slot records, so it needs a snapshot.
+func TestReplacementMachineRebuildsFromSnapshot(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{
+		RegionCount: 3, GroupCount: 2, Configure: func(file *config.Cluster) { file.RecordRetentionMiB = 1 },
+	})
+	load := startLoad(t, cluster, 16<<10)
+	waitUntil(t, "deletion of slot records", func() bool {
+		return getMetric(t, cluster, 0, `forestamp_disk_usage_bytes{kind="records"}`) > 0 &&
+			getMetric(t, cluster, 0, `forestamp_results_total{outcome="committed"}`) > 300
+	})
+	require.NoError(t, cluster.GetNode(2).Destroy())
+	load.waitForProgress()
+	require.NoError(t, cluster.ChangeAddresses(2))
+	require.NoError(t, cluster.GetNode(2).Restart())
+	require.NoError(t, cluster.WaitUntilReady(newTimeoutContext(t)))
+	require.Positive(t, getMetric(t, cluster, 2, "forestamp_installed_snapshots_total"))
+
+	// Group 0 now has a majority only with the replacement.
+	require.NoError(t, cluster.GetNode(0).Stop())
+	load.waitForProgress()
+	require.NoError(t, cluster.GetNode(0).Restart())
+	load.finishLoad()
+	load.requireNoErrors()
+}
+
+func TestNodeKeepsItsDataAtNewAddresses(t *testing.T) {
+	cluster := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
+	load := startLoad(t, cluster, 128)
+	require.NoError(t, cluster.GetNode(4).Stop())
+	require.NoError(t, cluster.ChangeAddresses(4))
+	require.NoError(t, cluster.GetNode(4).Restart())
+	require.NoError(t, cluster.WaitUntilReady(newTimeoutContext(t)))
+	waitUntil(t, "links to the new address", func() bool { return len(getClusterStatus(t, cluster, 0).Problems) == 0 })
+	load.finishLoad()
+	load.requireNoErrors()
+	log, err := os.ReadFile(cluster.GetNode(0).GetLogFile())
+	require.NoError(t, err)
+	require.Contains(t, string(log), `"peer_address":"`+cluster.GetConfig().Nodes[4].PeerAddress)
+}

@@ -1,0 +1,53 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// loadClusterFile reads the cluster file and refuses addresses that need TLS.
+func loadClusterFile(options Options) (*config.Cluster, topology.NodeID, error) {
+	cluster, err := config.Load(options.ClusterFile)
+	if err != nil {
+		return nil, 0, err
+	}
+	if err := cluster.RequireLoopback(); err != nil {
+		if options.FS != nil || options.Emulator != nil {
+			return nil, 0, fmt.Errorf("fault injection needs a cluster on loopback: %w", err)
+		}
+		if cluster.TLSDirectory == "" && !options.Insecure {
+			return nil, 0, fmt.Errorf("%w: set tls_directory in the cluster file (see `forestamp cert`), "+
+				"or pass --insecure to give everyone who reaches the node full access", err)
+		}
+	}
+	self, err := cluster.FindNode(options.NodeName)
+	return cluster, self, err
+}
+
+// ReloadClusterFile applies the peers' addresses from the cluster file. It
+// changes nothing if the file is invalid or changes anything else.
+func (s *Server) ReloadClusterFile() error {
+	updated, _, err := loadClusterFile(s.options)
+	if err != nil {
+		return err
+	}
+	current := s.cluster.Load()
+	if !slices.Equal(updated.Regions, current.Regions) || !slices.Equal(updated.ListNodeNames(), current.ListNodeNames()) {
+		return errors.New("the regions, names or groups of the nodes differ from those of the running cluster")
+	}
+	if updated.Settings != current.Settings || updated.Nodes[s.self] != current.Nodes[s.self] {
+		return errors.New("a change of a setting or of this node's own addresses needs a restart")
+	}
+	s.cluster.Store(updated)
+	for id, n := range updated.Nodes {
+		if n.PeerAddress != current.Nodes[id].PeerAddress {
+			s.transport.SetAddress(topology.NodeID(id), n.PeerAddress)
+			s.logger.Info("peer address changed", "peer", n.Name, "peer_address", n.PeerAddress)
+		}
+	}
+	return nil
+}
