@@ -49,7 +49,7 @@ func (c *cluster) sendCall(h *host, sent *call) *call {
 	if h.zombie != nil && c.drawBool(0.5) {
 		receiver = h.zombie
 	}
-	if receiver != nil {
+	if receiver != nil && !c.clientsStopped {
 		receiver.submitCall(sent)
 	}
 	return sent

@@ -25,6 +25,8 @@ type cluster struct {
 	recorder *recorder
 	workload *workload
 
+	clientsStopped bool // No further call is sent.
+
 	counters  map[string]uint64 // Of the simulator and of the stopped processes.
 	traceHash uint64
 }

@@ -79,16 +79,18 @@ func (p *process) receiveFrame(from topology.NodeID, data []byte) {
 			arrival = p.clock.getMonotonic(p.now)
 		}
 		if p.options.LogFrames {
-			p.logf("frame %d>%d %+v", from, p.id, *frame)
+			for _, message := range frame.Messages {
+				p.logf("frame %d>%d %T%+v", from, p.id, message, message)
+			}
 		}
 		p.node.Receive(from, frame, arrival)
 	})
 }
 
 func (p *process) submitCall(submitted *call) {
+	p.openCallCount++
 	p.addInput(func() {
 		submitted.process, p.submitted = p, true
-		p.openCallCount++
 		p.recorder.recordSubmission(submitted)
 		p.node.Submit(txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, Timeout: submitted.timeout})
 	})

@@ -61,13 +61,17 @@ func (s *scheduler) popEvent() event {
 	return first
 }
 
+func (s *scheduler) runNextEvent() {
+	next := s.popEvent()
+	s.now = next.time
+	next.action()
+}
+
 // runFor executes the events of the next duration of true time.
 func (s *scheduler) runFor(duration time.Duration) {
 	end := s.now + duration
 	for len(s.heap) > 0 && s.heap[0].time <= end {
-		next := s.popEvent()
-		s.now = next.time
-		next.action()
+		s.runNextEvent()
 	}
 	s.now = end
 }

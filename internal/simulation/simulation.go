@@ -166,6 +166,7 @@ func (c *cluster) heal() {
 func (c *cluster) checkRecovery() {
 	c.waitUntilReady()
 	c.requireCommit("after healing", drawElement(c.scheduler, c.hosts...))
+	c.clientsStopped = true
 	c.requireProgress("a reply to every call", func() bool {
 		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.process.openCallCount > 0 })
 	})
