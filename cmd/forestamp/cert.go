@@ -102,7 +102,7 @@ func newCertNodeCommand() *cobra.Command {
 	}
 	flags.registerForIssue(command)
 	command.Flag("directory").Usage += "; tls_directory of the cluster file replaces the default"
-	command.Flags().StringVar(&configPath, "config", "cluster.toml", "cluster file")
+	command.Flags().StringVar(&configPath, "config", defaultClusterFile, "cluster `file`")
 	command.Flags().StringSliceVar(&extraHosts, "host", nil, "further DNS name or IP address at which clients reach the nodes")
 	return command
 }

@@ -48,6 +48,22 @@ func (e *Emulator) Update(settings Settings) error {
 // GetClock returns the node's clock, which follows every Update.
 func (e *Emulator) GetClock() *Clock { return e.clock }
 
+// GetMinRemoteDelay returns the least one-way delay from another region, or 0
+// if there is no other region.
+func (e *Emulator) GetMinRemoteDelay() time.Duration {
+	if e.layout.RegionCount == 1 {
+		return 0
+	}
+	network, local := &e.settings.Load().Network, e.layout.GetRegion(e.self)
+	minDelay := noDeadline
+	for remote := range e.layout.RegionCount {
+		if remote != local {
+			minDelay = min(minDelay, network.GetDelay(remote, local))
+		}
+	}
+	return minDelay
+}
+
 // IsPartitioned reports whether either direction between this node and peer is dropped.
 func (e *Emulator) IsPartitioned(peer topology.NodeID) bool {
 	network := &e.settings.Load().Network

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/forestamp/forestamp/internal/hrtimer"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -16,14 +15,11 @@ const (
 	packetBytes = 1500
 	// recoveryRoundTrips is how long a loss burst blocks its connection.
 	recoveryRoundTrips = 1.25
-	// Inter-region arrival times are rounded up to a multiple of
-	// arrivalGranularity, so that one wake-up delivers several frames.
-	arrivalGranularity = 250 * time.Microsecond
-	// A reader that is less than readerLagThreshold behind its sender sleeps for
-	// a quarter of the one-way delay, at most maxReaderSleep, so that one read
-	// returns several frames. Their arrival times are unaffected.
-	readerLagThreshold = time.Millisecond
-	maxReaderSleep     = 10 * time.Millisecond
+	// On links with a delay of at least minBatchedDelay, arrival times are rounded
+	// up to a multiple of batchInterval, so that one wake-up delivers several
+	// frames. The transport reads real links of that length at the same interval.
+	minBatchedDelay = 10 * time.Millisecond
+	batchInterval   = time.Millisecond
 )
 
 // link is the state of one connection. Only the connection's reader uses it.
@@ -50,22 +46,23 @@ func (l *link) scheduleFrame(sentAt time.Duration, byteCount int, deliver func()
 		return
 	}
 	l.emulator.scheduler.schedule(l.computeArrival(settings, sentAt, byteCount), byteCount, deliver)
-	sleep := min(settings.Network.GetDelay(l.source, l.destination)/4, maxReaderSleep)
-	if sleep > 2*readerLagThreshold && hrtimer.Now()-sentAt < readerLagThreshold {
-		time.Sleep(sleep)
-	}
 }
 
 // computeArrival returns the host time at which the connection's next frame arrives.
 func (l *link) computeArrival(settings *Settings, sentAt time.Duration, byteCount int) time.Duration {
 	network := &settings.Network
-	arrival := sentAt + network.GetDelay(l.source, l.destination)
+	delay := network.GetDelay(l.source, l.destination)
+	arrival := sentAt + delay
 	if l.source != l.destination {
 		arrival += l.drawJitter(settings, sentAt)
 		if l.drawLoss(network, byteCount) {
 			arrival += time.Duration(recoveryRoundTrips * float64(network.RTT[l.source][l.destination]))
 		}
-		arrival = (arrival + arrivalGranularity - 1).Truncate(arrivalGranularity)
+		if delay >= minBatchedDelay {
+			// The phase differs by node, or all processes would wake at once.
+			phase := batchInterval * time.Duration(l.emulator.self) / time.Duration(l.emulator.layout.NodeCount())
+			arrival = (arrival - phase + batchInterval - 1).Truncate(batchInterval) + phase
+		}
 	}
 	l.lastArrival = max(l.lastArrival, arrival)
 	return l.lastArrival

@@ -5,6 +5,7 @@ import (
 	"os"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,7 +15,6 @@ import (
 type Alarm struct {
 	file       *os.File
 	descriptor syscall.RawConn
-	expiries   [8]byte
 }
 
 // NewAlarm returns an Alarm that is not armed. The caller must Close it.
@@ -36,9 +36,14 @@ func (a *Alarm) Reset(delay time.Duration) {
 }
 
 // Wait blocks until the next expiry. It returns false after Close.
-func (a *Alarm) Wait() bool {
-	_, err := a.file.Read(a.expiries[:])
-	return err == nil
+func (a *Alarm) Wait() bool { return a.descriptor.Read(consumeExpiry) == nil }
+
+// consumeExpiry uses a raw system call: an ordinary one would wake the runtime's
+// monitor thread, which costs more than the rest of an expiry.
+func consumeExpiry(fd uintptr) bool {
+	var expiryCount uint64
+	_, _, errno := unix.RawSyscall(unix.SYS_READ, fd, uintptr(unsafe.Pointer(&expiryCount)), unsafe.Sizeof(expiryCount))
+	return errno == 0
 }
 
 // Close releases the Alarm and interrupts Wait.

@@ -22,8 +22,8 @@ type Config struct {
 	// Addresses holds the host:port of every node, indexed by NodeID.
 	Addresses []string
 
-	// HandleFrame receives each frame, in memory that it may keep. While it blocks,
-	// the connection is not read; it must return for Close to return.
+	// HandleFrame receives each frame, in memory that it may keep. Connections
+	// share goroutines, so while it blocks, other peers' frames and Close wait too.
 	HandleFrame func(from topology.NodeID, data []byte)
 	// HandleStream, if set, serves a stream that a peer opened with OpenStream.
 	// The stream is closed when it returns.
@@ -64,6 +64,8 @@ type Emulator interface {
 	// each frame's send time (hrtimer.Now) and size on the wire. It calls deliver
 	// at most once, from any goroutine.
 	OpenLink(from topology.NodeID) func(sentAt time.Duration, byteCount int, deliver func())
+	// GetMinRemoteDelay returns the least delay of a frame from another region.
+	GetMinRemoteDelay() time.Duration
 	// IsPartitioned reports whether streams to and from peer must fail.
 	IsPartitioned(peer topology.NodeID) bool
 }

@@ -53,38 +53,52 @@ func (f *frame) encodeHeader(header *[headerBytes]byte) {
 	binary.LittleEndian.PutUint32(header[21:], computeChecksum(header[:21]))
 }
 
-// frameReader decodes frames. It reads no byte past the frame that it returns.
+// frameReader decodes frames. It reads no byte past the frame that it returns,
+// and can continue after an error of its source.
 type frameReader struct {
 	source          io.Reader
 	maxPayloadBytes uint32
-	header          [headerBytes]byte
+
+	header                    [headerBytes]byte
+	payload                   []byte // Nil until the header is complete.
+	headerCount, payloadCount int    // Bytes of the current frame that are read.
 }
 
 // readFrame returns the next frame, with a newly allocated payload.
 func (r *frameReader) readFrame() (frame, error) {
 	header := r.header[:]
-	if _, err := io.ReadFull(r.source, header); err != nil {
+	if r.payload == nil {
+		if err := r.fillBuffer(header, &r.headerCount); err != nil {
+			return frame{}, err
+		}
+		if computeChecksum(header[:21]) != binary.LittleEndian.Uint32(header[21:]) {
+			return frame{}, fmt.Errorf("%w: header checksum mismatch", errCorruptFrame)
+		}
+		length := binary.LittleEndian.Uint32(header)
+		if length > r.maxPayloadBytes {
+			return frame{}, fmt.Errorf("%w: length is %d, expected at most %d", errCorruptFrame, length, r.maxPayloadBytes)
+		}
+		r.payload = make([]byte, length)
+	}
+	if err := r.fillBuffer(r.payload, &r.payloadCount); err != nil {
 		return frame{}, err
-	}
-	if computeChecksum(header[:21]) != binary.LittleEndian.Uint32(header[21:]) {
-		return frame{}, fmt.Errorf("%w: header checksum mismatch", errCorruptFrame)
-	}
-	length := binary.LittleEndian.Uint32(header)
-	if length > r.maxPayloadBytes {
-		return frame{}, fmt.Errorf("%w: length is %d, expected at most %d", errCorruptFrame, length, r.maxPayloadBytes)
 	}
 	decoded := frame{
 		flags:    header[4],
 		sequence: binary.LittleEndian.Uint32(header[5:]),
 		sentAt:   time.Duration(binary.LittleEndian.Uint64(header[9:])),
 		checksum: binary.LittleEndian.Uint32(header[17:]),
-		payload:  make([]byte, length),
+		payload:  r.payload,
 	}
-	if _, err := io.ReadFull(r.source, decoded.payload); err != nil {
-		return frame{}, err
-	}
+	r.payload, r.headerCount, r.payloadCount = nil, 0, 0
 	if computeChecksum(decoded.payload) != decoded.checksum {
 		return frame{}, fmt.Errorf("%w: payload checksum mismatch", errCorruptFrame)
 	}
 	return decoded, nil
+}
+
+func (r *frameReader) fillBuffer(buffer []byte, filledCount *int) error {
+	byteCount, err := io.ReadFull(r.source, buffer[*filledCount:])
+	*filledCount += byteCount
+	return err
 }

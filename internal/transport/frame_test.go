@@ -38,6 +38,21 @@ func TestEveryBitFlipAndTruncationIsDetected(t *testing.T) {
 	require.ErrorContains(t, err, "length is 1001")
 }
 
+func TestReaderResumesAtEveryOffset(t *testing.T) {
+	expected := newFrame([]byte("payload"))
+	encoded, source := encodeFrame(expected), new(bytes.Buffer)
+	reader := frameReader{source: source, maxPayloadBytes: 1000}
+	for offset := range encoded {
+		source.Write(encoded[:offset])
+		_, err := reader.readFrame()
+		require.Error(t, err)
+		source.Write(encoded[offset:])
+		decoded, err := reader.readFrame()
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded)
+	}
+}
+
 func TestHelloOfAnotherVersionIsRejected(t *testing.T) {
 	encoded := hello{}.encode()
 	encoded[len(helloMagic)] = 2

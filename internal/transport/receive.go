@@ -48,31 +48,49 @@ func (t *Transport) serveConnection(socket *socket, from *peer, kind connectionK
 	socket.configure(kind, false, from.isRemote)
 	switch {
 	case kind == kindFrames || kind == kindBulk:
-		if err := t.receiveFrames(socket, from, kind); errors.Is(err, errCorruptFrame) {
-			t.counters.corruptFrames.Add(1)
-			t.logWarning("peer connection closed", socket, err)
+		// A poller would delay other connections while it reads a large bulk frame.
+		if r := t.newReceiver(socket, from, kind); kind == kindBulk || !t.pollers.addReceiver(r) {
+			_ = r.receiveFrames()
 		}
 	case kind == kindStream && t.config.HandleStream != nil:
 		t.config.HandleStream(from.id, t.newStream(socket, from.id))
 	}
 }
 
-// receiveFrames returns the error that ended the connection.
-func (t *Transport) receiveFrames(socket *socket, from *peer, kind connectionKind) error {
-	reader := frameReader{source: bufio.NewReaderSize(socket.stream, readBufferBytes), maxPayloadBytes: wire.MaxFrameBytes}
-	var schedule func(time.Duration, int, func())
+// receiver is the receiving end of a connection that carries frames.
+type receiver struct {
+	socket   *socket
+	from     *peer
+	kind     connectionKind
+	reader   frameReader
+	schedule func(sentAt time.Duration, byteCount int, deliver func()) // Nil without an Emulator.
+}
+
+func (t *Transport) newReceiver(socket *socket, from *peer, kind connectionKind) *receiver {
+	source := bufio.NewReaderSize(socket.stream, readBufferBytes)
+	r := &receiver{socket: socket, from: from, kind: kind, reader: frameReader{source: source, maxPayloadBytes: wire.MaxFrameBytes}}
 	if t.config.Emulator != nil {
-		schedule = t.config.Emulator.OpenLink(from.id)
+		r.schedule = t.config.Emulator.OpenLink(from.id)
 	}
+	return r
+}
+
+// receiveFrames delivers frames until a read fails, and returns that error.
+func (r *receiver) receiveFrames() error {
+	t := r.from.transport
 	for {
-		f, err := reader.readFrame()
-		if err != nil {
+		f, err := r.reader.readFrame()
+		switch {
+		case errors.Is(err, errCorruptFrame):
+			t.counters.corruptFrames.Add(1)
+			t.logWarning("peer connection closed", r.socket, err)
 			return err
-		}
-		if schedule == nil {
-			t.deliverFrame(from, kind, f)
-		} else {
-			schedule(f.sentAt, f.getWireBytes(), func() { t.deliverFrame(from, kind, f) })
+		case err != nil:
+			return err
+		case r.schedule == nil:
+			t.deliverFrame(r.from, r.kind, f)
+		default:
+			r.schedule(f.sentAt, f.getWireBytes(), func() { t.deliverFrame(r.from, r.kind, f) })
 		}
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"syscall"
@@ -28,6 +29,8 @@ type socket struct {
 	net.Conn
 	// stream is the socket itself, or a tls.Conn that wraps it.
 	stream net.Conn
+	// source serves Read: Conn, until a poller takes over the descriptor.
+	source io.Reader
 	// close is idempotent and also runs when the Transport closes.
 	close func()
 
@@ -39,7 +42,7 @@ type socket struct {
 }
 
 func (t *Transport) newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
+	s := &socket{Conn: conn, source: conn}
 	s.stream, s.writeDescriptor = s, s.writePending
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		s.descriptor, _ = tcp.SyscallConn()
@@ -75,6 +78,8 @@ func (s *socket) configure(kind connectionKind, isDialer, isRemote bool) {
 		_ = s.descriptor.Control(func(fd uintptr) { setSocketOptions(fd, s.progressTimeout, isRemote) })
 	}
 }
+
+func (s *socket) Read(buffer []byte) (int, error) { return s.source.Read(buffer) }
 
 func (s *socket) Write(data []byte) (int, error) {
 	if s.pending != nil {

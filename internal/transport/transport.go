@@ -28,6 +28,7 @@ const warningInterval = 5 * time.Second
 type Transport struct {
 	config       Config
 	peers        []*peer // Indexed by NodeID.
+	pollers      pollers
 	lossDetector lossDetector
 	counters     counters
 	nextWarning  atomic.Int64
@@ -70,6 +71,10 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
+	if err := t.pollers.start(t); err != nil {
+		t.cancel()
+		return nil, err
+	}
 	t.goroutines.Go(t.acceptConnections)
 	return t, nil
 }

@@ -26,7 +26,15 @@ func runWithAndWithoutTLS(t *testing.T, test func(*testing.T, *testCluster)) {
 }
 
 func TestFramesArriveIntactAndInOrder(t *testing.T) {
+	t.Run("short link", func(t *testing.T) { testFrameSizes(t, 0) })
+	t.Run("long link", func(t *testing.T) { testFrameSizes(t, 30*time.Millisecond) })
+}
+
+func testFrameSizes(t *testing.T, rtt time.Duration) {
 	runWithAndWithoutTLS(t, func(t *testing.T, cluster *testCluster) {
+		if rtt > 0 {
+			cluster.addEmulators(newUniformSettings(rtt, 0))
+		}
 		transports := cluster.startNodes()
 		random := rand.NewChaCha8([32]byte{1})
 		// The first pass is queued during the dial; later ones mix inline and queued writes.
