@@ -116,7 +116,7 @@ func (n *Node) Flush(now Time) *Output {
 	if !mayClose {
 		n.context.WakeAt(n.closeAfter)
 	}
-	log := n.replica.Flush(mayClose)
+	log := n.replica.Flush(mayClose && n.context.Peers.IsClockConfirmed())
 	storage := n.executor.Flush()
 	n.output = Output{Replies: n.coordinator.TakeReplies(), Log: log, Write: storage.Write, Reads: storage.Reads, RecordReads: storage.RecordReads}
 	for _, region := range storage.SnapshotRegions {
@@ -144,6 +144,9 @@ func (n *Node) processInputs() {
 	for _, received := range n.frames {
 		peer := &n.context.Peers.Nodes[received.from]
 		peer.HeardAt, peer.Heard = n.context.Now, true
+		if received.frame.SendTime != 0 {
+			peer.ClockOffset = received.frame.SendTime - received.receivedAt
+		}
 		for _, message := range received.frame.Messages {
 			if heartbeat, ok := message.(*wire.Heartbeat); ok {
 				n.handleHeartbeat(received.from, heartbeat, received.receivedAt)

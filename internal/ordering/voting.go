@@ -42,6 +42,11 @@ func (r *Replica) castBallots(mayClose bool) {
 		r.context.Counters[protocol.SlotsClosedByMajority]++
 		r.closeSlots(r.closed, majorityClosed)
 	}
+	// A peer is this far ahead only if a majority of clocks was, for a moment. It
+	// would vote NO until that time, so the group and its clocks follow it.
+	if highest := peerClosed[len(peerClosed)-1]; r.context.Synchronized && highest.GetEndTime() > r.context.ClusterTime+2*protocol.MaxClockLead {
+		r.closeSlots(r.closed, highest)
+	}
 }
 
 // scheduleBallots requests a wake-up for the next time that castBallots has work.

@@ -12,6 +12,9 @@ import (
 const (
 	// GroupHeartbeatInterval is the period of heartbeats within a group.
 	GroupHeartbeatInterval = 100 * time.Millisecond
+	// MaxClockLead bounds how far ahead of a majority of its group a replica
+	// closes slots. A closed slot stays closed when the clock is corrected.
+	MaxClockLead = 2 * time.Second
 	// missedHeartbeatLimit is the number of periods after which a peer is silent.
 	missedHeartbeatLimit = 3
 	// maxHealthyLag is how much further than usual a replica may trail cluster time.
@@ -25,6 +28,9 @@ type Peer struct {
 	Progress wire.Progress
 	// Lag is how far Progress.Delivered trailed cluster time when it arrived.
 	Lag time.Duration
+	// ClockOffset is the peer's cluster time minus the local monotonic time, as
+	// of its last synchronized frame, or 0.
+	ClockOffset time.Duration
 }
 
 // Peers is a node's view of the other nodes.
@@ -66,6 +72,18 @@ func (p *Peers) IsResponsive(peer topology.NodeID) bool {
 // IsHealthy reports whether peer is responsive and not catching up.
 func (p *Peers) IsHealthy(peer topology.NodeID) bool {
 	return p.IsResponsive(peer) && p.Nodes[peer].Lag < maxHealthyLag+2*p.GetMaxRoundTrip()
+}
+
+// IsClockConfirmed reports whether this node's cluster time is at most
+// MaxClockLead ahead of that of a majority of its group.
+func (p *Peers) IsClockConfirmed() bool {
+	c, count := p.context, 1
+	for region := range c.Layout.RegionCount {
+		if region != c.Region && c.ClusterTime <= c.Now+p.Nodes[c.GetGroupPeer(region)].ClockOffset+MaxClockLead {
+			count++
+		}
+	}
+	return count > c.Layout.RegionCount/2
 }
 
 // GetMaxRoundTrip returns the round trip to the farthest region.
