@@ -111,9 +111,8 @@ func (c *Client) endAttempt(e *endpoint, call *call, failure *txn.Error, now tim
 }
 
 func (c *Client) scheduleRetry(call *call, failure *txn.Error, now time.Duration) {
-	isRetryable := failure.Code == CodeOverloaded || failure.Code == CodeUnavailable || failure.Code == CodeUnknown
 	attemptCount := 1 + call.RetryCount - call.redirectCount
-	if !isRetryable || attemptCount >= c.options.MaxAttempts || !c.retryBudget.takeToken() {
+	if !isRetryableCode(failure.Code) || attemptCount >= c.options.MaxAttempts || !c.retryBudget.takeToken() {
 		c.failCall(call, failure, nil)
 		return
 	}

@@ -11,8 +11,12 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// maxBatchCount is the size at which a batch is sent before the next tick.
-const maxBatchCount = 256
+const (
+	// maxBatchCount is the size at which a batch is sent before the next tick.
+	maxBatchCount = 256
+	// maxIDSkew is the distance from the cluster time at which an ID is replaced.
+	maxIDSkew = 10 * time.Second
+)
 
 // attempt is one send of a call. Its call is nil once it has ended.
 type attempt struct {
@@ -97,8 +101,12 @@ func (c *Client) selectEndpoint(call *call, now time.Duration) *endpoint {
 
 // enqueueCall makes call outstanding on e. It is sent at the next flush.
 func (c *Client) enqueueCall(e *endpoint, call *call, isHedge bool, now time.Duration) {
-	if call.RequestID == (RequestID{}) {
-		call.RequestID = txn.NewRequestID(time.Unix(0, int64(now+e.clockOffset)), rand.Uint64(), rand.Uint64())
+	// A node that has just started may report a wrong cluster time and refuse the
+	// call. Replacing the ID is safe as long as no send of it can have an effect.
+	clusterTime := now + e.clockOffset
+	if !call.hasUnknownAttempt && !call.isOutstanding() &&
+		(call.RequestID == RequestID{} || (clusterTime-call.RequestID.GetCreationTime()).Abs() > maxIDSkew) {
+		call.RequestID = txn.NewRequestID(time.Unix(0, int64(clusterTime)), rand.Uint64(), rand.Uint64())
 	}
 	call.outstanding[slices.Index(call.outstanding[:], nil)] = e
 	tag := e.firstTag + uint64(len(e.attempts))

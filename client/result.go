@@ -106,5 +106,13 @@ func (e *Error) Is(target error) bool {
 	return target == ErrNotCommitted
 }
 
+// IsRetryable reports whether another commit of the transaction could succeed.
+// If the outcome is unknown, that commit must have the same request ID.
+func (e *Error) IsRetryable() bool { return isRetryableCode(e.Code) && e.cause != ErrClosed }
+
+func isRetryableCode(code ErrorCode) bool {
+	return code == CodeOverloaded || code == CodeUnavailable || code == CodeUnknown
+}
+
 // Unwrap returns the context's error or ErrClosed, if that ended the request.
 func (e *Error) Unwrap() error { return e.cause }

@@ -289,6 +289,19 @@ func TestUnavailableNodeIsLeftAtOnceAndAvoided(t *testing.T) {
 	require.Equal(t, 1, o.result.RetryCount)
 }
 
+func TestIDFromAWrongClusterTimeIsReplacedOnlyIfItHadNoEffect(t *testing.T) {
+	for code, isReplaced := range map[ErrorCode]bool{CodeUnavailable: true, CodeUnknown: false} {
+		region := newScriptedRegion(t, 2, Options{})
+		region.endpoints[0].clockOffset -= 5 * time.Hour
+		region.submitWrite()
+		first := region.answerCall(0, &txn.Error{Code: code})
+		region.advanceTime(DefaultMaxBackoff + tickInterval)
+		second := region.answerCall(1, nil)
+		require.Equal(t, isReplaced, second.id != first.id)
+		require.Equal(t, isReplaced, second.id.GetCreationTime() >= testClusterTime)
+	}
+}
+
 func TestOutcomeOfAFailedTransaction(t *testing.T) {
 	retriedID := txn.NewRequestID(time.Unix(1, 0), 2, 3)
 	for _, test := range []struct {

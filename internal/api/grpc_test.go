@@ -141,6 +141,24 @@ func TestStreamAnswersEachCallOfABatch(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
+func TestSheddingEndsWithTheOverloadAndExemptsHedges(t *testing.T) {
+	backend := &apitest.Backend{Handle: apitest.CommitCall}
+	client, _ := startClient(t, backend)
+	stream := openStream(t, client)
+	batch := &pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newRead("a")}, {Tag: 1, Hedge: true, Request: newRead("a")}}}
+	backend.Refusal.Store(&txn.Error{Code: txn.CodeOverloaded})
+	require.NoError(t, stream.Send(batch))
+	receiveReplies(t, stream, 2)
+
+	backend.Refusal.Store(nil)
+	for isShedding := true; isShedding; {
+		require.NoError(t, stream.Send(batch))
+		replies := receiveReplies(t, stream, 2)
+		require.True(t, replies[1].GetResponse().GetCommitted())
+		isShedding = replies[0].GetError() != nil
+	}
+}
+
 func TestStreamSendsHeartbeatsOnlyWhileCallsAreOutstanding(t *testing.T) {
 	calls := make(chan txn.Call, 1)
 	client, _ := startClient(t, &apitest.Backend{Handle: func(call txn.Call) { calls <- call }})

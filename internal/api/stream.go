@@ -2,8 +2,8 @@ package api
 
 import (
 	"errors"
-	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -24,6 +24,10 @@ const (
 	// maxSubmitCount bounds the calls of one Backend.Submit.
 	maxSubmitCount = 256
 )
+
+// sheddingDuration is how long after a CodeOverloaded from the Backend a stream
+// repeats that refusal without decoding its calls. Hedges are exempt.
+const sheddingDuration = 5 * time.Millisecond
 
 var errReplyDropped = &txn.Error{
 	Code:    txn.CodeUnknown,
@@ -48,6 +52,11 @@ type stream struct {
 	batch      []txn.Call
 	refusals   []txn.Reply
 	batchBytes int
+	// overloadErr, if set, is the refusal of the current message's calls.
+	overloadErr *txn.Error
+
+	// latestOverload is written by the sender and read by the receiver.
+	latestOverload atomic.Pointer[overload]
 
 	mutex        sync.Mutex
 	replies      []txn.Reply
@@ -58,12 +67,19 @@ type stream struct {
 	receiveErr   error // Why the receiver has ended.
 }
 
+// overload is a refusal of the Backend.
+type overload struct {
+	err  *txn.Error
+	time time.Time
+}
+
 // streamCall is the Token of a call on a stream.
 type streamCall struct {
 	stream       *stream
 	tag          uint64
 	requestBytes int
 	resultBytes  int
+	isShed       bool
 	request      txn.Request
 }
 
@@ -146,6 +162,10 @@ func (s *stream) receiveBatch() error {
 	if err := s.rpc.RecvMsg(&s.input); err != nil {
 		return err
 	}
+	s.overloadErr = nil
+	if latest := s.latestOverload.Load(); latest != nil && time.Since(latest.time) < sheddingDuration {
+		s.overloadErr = latest.err
+	}
 	ping, err := apicodec.VisitCalls(s.input.Data, s.addCall)
 	if err != nil {
 		return err
@@ -156,7 +176,10 @@ func (s *stream) receiveBatch() error {
 func (s *stream) addCall(encoded apicodec.Call) error {
 	token := &streamCall{stream: s, tag: encoded.Tag, requestBytes: len(encoded.Request)}
 	call := txn.Call{Token: token, Request: &token.request, Hedge: encoded.Hedge}
-	if err := s.service.prepareCall(encoded.Request, s.canWrite, &call); err != nil {
+	if s.overloadErr != nil && !call.Hedge {
+		token.isShed = true
+		s.refusals = append(s.refusals, txn.Reply{Token: token, Err: s.overloadErr})
+	} else if err := s.service.prepareCall(encoded.Request, s.canWrite, &call); err != nil {
 		token.request = txn.Request{}
 		s.refusals = append(s.refusals, txn.Reply{Token: token, Err: err})
 	} else {
@@ -213,87 +236,4 @@ func (s *stream) isFull() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.callCount >= maxStreamCallCount || s.requestBytes >= maxStreamRequestBytes || s.resultBytes >= maxStreamResultBytes
-}
-
-// runSender sends replies and heartbeats until the stream fails, or until no
-// call is outstanding after the client or the Service has closed it.
-func (s *stream) runSender() error {
-	heartbeat := time.NewTimer(time.Hour)
-	defer heartbeat.Stop()
-	var (
-		replies    []txn.Reply
-		closed     = s.service.closed
-		heartbeatC <-chan time.Time // Nil while no call is outstanding.
-	)
-	for {
-		isHeartbeatDue := false
-		select {
-		case <-s.senderSignal:
-		case <-heartbeatC:
-			isHeartbeatDue = true
-		case <-closed:
-			closed = nil
-		case <-s.rpc.Context().Done():
-			return s.rpc.Context().Err()
-		}
-		s.mutex.Lock()
-		replies, s.replies = s.replies, replies[:0]
-		pong := s.isPongDue
-		s.isPongDue = false
-		s.mutex.Unlock()
-
-		if len(replies) > 0 || pong || isHeartbeatDue {
-			if err := s.sendReplies(replies, pong); err != nil {
-				return err
-			}
-			heartbeatC = nil
-		}
-		isIdle, receiveErr := s.releaseCalls(replies)
-		switch {
-		case !isIdle && heartbeatC == nil:
-			heartbeat.Reset(apicodec.HeartbeatInterval)
-			heartbeatC = heartbeat.C
-		case !isIdle:
-		case errors.Is(receiveErr, io.EOF):
-			return nil
-		case receiveErr != nil:
-			return receiveErr
-		case closed == nil:
-			return status.Error(codes.Unavailable, errClosed.Message)
-		}
-	}
-}
-
-// sendReplies sends at least one message.
-func (s *stream) sendReplies(replies []txn.Reply, pong bool) error {
-	defer s.output.Reset()
-	header := apicodec.Header{ClusterTime: s.service.backend.GetClusterTime(), Pong: pong}
-	for index := 0; ; header.Pong = false {
-		s.output.Data = apicodec.AppendHeader(s.output.Data[:0], header)
-		for ; index < len(replies) && len(s.output.Data) < apicodec.BatchBytes; index++ {
-			call := replies[index].Token.(*streamCall)
-			s.output.Data = apicodec.AppendReply(s.output.Data, call.tag, call.request.ID, &replies[index])
-		}
-		if err := s.rpc.SendMsg(&s.output); err != nil || index == len(replies) {
-			return err
-		}
-	}
-}
-
-// releaseCalls ends the calls whose replies were sent.
-func (s *stream) releaseCalls(replies []txn.Reply) (isIdle bool, receiveErr error) {
-	requestBytes, resultBytes := 0, 0
-	for i := range replies {
-		call := replies[i].Token.(*streamCall)
-		requestBytes += call.requestBytes
-		resultBytes += call.resultBytes
-	}
-	clear(replies)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.callCount -= len(replies)
-	s.requestBytes -= requestBytes
-	s.resultBytes -= resultBytes
-	sendSignal(s.receiverSignal)
-	return s.callCount == 0, s.receiveErr
 }

@@ -1,0 +1,162 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/api/apicodec"
+	"github.com/forestamp/forestamp/internal/localcluster"
+	"github.com/forestamp/forestamp/internal/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
+)
+
+// prepareFunc encodes a transaction for one interface and returns the function that commits it.
+type prepareFunc func(b *testing.B, transaction *client.Txn) func(context.Context) error
+
+func newRequestMessage(b *testing.B, transaction *client.Txn) *pb.CommitRequest {
+	message := new(pb.CommitRequest)
+	encoded := apicodec.AppendRequest(nil, &txn.Request{Conditions: transaction.Conditions, Operations: transaction.Operations})
+	require.NoError(b, proto.Unmarshal(encoded, message))
+	return message
+}
+
+func checkCommitted(isCommitted bool, err error) error {
+	if err == nil && !isCommitted {
+		return fmt.Errorf("transaction did not commit")
+	}
+	return err
+}
+
+func useStream(c *client.Client) prepareFunc {
+	return func(_ *testing.B, transaction *client.Txn) func(context.Context) error {
+		return func(ctx context.Context) error {
+			result, err := c.Commit(ctx, transaction)
+			return checkCommitted(err == nil && result.IsCommitted(), err)
+		}
+	}
+}
+
+func useUnary(channel *grpc.ClientConn) prepareFunc {
+	return func(b *testing.B, transaction *client.Txn) func(context.Context) error {
+		request := newRequestMessage(b, transaction)
+		return func(ctx context.Context) error {
+			response, err := pb.NewForestampClient(channel).Commit(ctx, request)
+			return checkCommitted(response.GetCommitted(), err)
+		}
+	}
+}
+
+func useHTTP(address string) prepareFunc {
+	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024}}
+	return func(b *testing.B, transaction *client.Txn) func(context.Context) error {
+		body, err := protojson.Marshal(newRequestMessage(b, transaction))
+		require.NoError(b, err)
+		return func(context.Context) error {
+			response, err := httpClient.Post("http://"+address+"/v1/commit", "application/json", bytes.NewReader(body))
+			if err != nil {
+				return err
+			}
+			defer func() { _ = response.Body.Close() }()
+			text, err := io.ReadAll(response.Body)
+			if err == nil && response.StatusCode != http.StatusOK {
+				return fmt.Errorf("status %s: %s", response.Status, text)
+			}
+			return checkCommitted(!bytes.Contains(text[:min(len(text), 100)], []byte(`"failure"`)), err)
+		}
+	}
+}
+
+// BenchmarkInterfaces times each kind of request through each interface of a
+// one-node cluster. With one worker, ns/op is the latency; with many, it is the
+// inverse of the throughput. server-µs/op is the CPU time of the whole node.
+func BenchmarkInterfaces(b *testing.B) {
+	cluster := localclustertest.Start(b, localcluster.Options{RegionCount: 1, GroupCount: 1})
+	node := cluster.GetConfig().Nodes[0]
+	c := connectClient(b, client.Options{Endpoints: []string{node.ClientAddress}, AttemptTimeout: time.Minute})
+	channel, err := grpc.NewClient(node.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(b, err)
+	defer func() { require.NoError(b, channel.Close()) }()
+
+	const smallWorkerCount, largeWorkerCount = 256, 8
+	smallValue, largeValue := bytes.Repeat([]byte("v"), 64), bytes.Repeat([]byte("v"), txn.MaxValueBytes)
+	getKey := func(worker int, name string) string { return fmt.Sprintf("{account%d}/%s", worker, name) }
+	for worker := range smallWorkerCount {
+		itemCount, load := 10, client.NewTxn().Put(getKey(worker, "small"), smallValue)
+		if worker < largeWorkerCount {
+			itemCount = 1000
+			load.Put(getKey(worker, "large"), largeValue)
+		}
+		for item := range itemCount {
+			load.Put(getKey(worker, fmt.Sprint("item/", item)), smallValue)
+		}
+		require.NoError(b, useStream(c)(b, load)(b.Context()))
+	}
+
+	for _, workload := range []struct {
+		name           string
+		maxWorkerCount int
+		build          func(worker int, transaction *client.Txn)
+	}{
+		{"get-64B", smallWorkerCount, func(i int, t *client.Txn) { t.Get(getKey(i, "small")) }},
+		{"put-64B", smallWorkerCount, func(i int, t *client.Txn) { t.Put(getKey(i, "small"), smallValue) }},
+		{"transfer", smallWorkerCount, func(i int, t *client.Txn) {
+			t.IfExists(getKey(i, "small")).Add(getKey(i, "balance"), -1).Add(getKey(-i-1, "balance"), 1).Put(getKey(i, "receipt"), smallValue)
+		}},
+		{"scan-10", smallWorkerCount, func(i int, t *client.Txn) { t.Scan(getKey(i, "item/"), "", 10) }},
+		{"scan-1000", largeWorkerCount, func(i int, t *client.Txn) { t.Scan(getKey(i, "item/"), "", 1000) }},
+		{"get-1MiB", largeWorkerCount, func(i int, t *client.Txn) { t.Get(getKey(i, "large")) }},
+		{"put-1MiB", largeWorkerCount, func(i int, t *client.Txn) { t.Put(getKey(i, "large"), largeValue) }},
+	} {
+		for _, transport := range []struct {
+			name    string
+			prepare prepareFunc
+		}{{"stream", useStream(c)}, {"unary", useUnary(channel)}, {"http", useHTTP(node.HTTPAddress)}} {
+			for _, workerCount := range []int{1, workload.maxWorkerCount} {
+				b.Run(fmt.Sprintf("%s/%s/workers=%d", workload.name, transport.name, workerCount), func(b *testing.B) {
+					commits := make([]func(context.Context) error, workerCount)
+					for worker := range commits {
+						transaction := client.NewTxn()
+						workload.build(worker, transaction)
+						commits[worker] = transport.prepare(b, transaction)
+					}
+					runWorkers(b, cluster.GetNode(0), commits)
+				})
+			}
+		}
+	}
+}
+
+// runWorkers makes b.N calls, with one goroutine per element of commits.
+func runWorkers(b *testing.B, node *localcluster.Node, commits []func(context.Context) error) {
+	var (
+		group        errgroup.Group
+		startedCount atomic.Int64
+	)
+	initialCPUTime := node.GetUsage().CPUTime
+	b.ResetTimer()
+	for _, commit := range commits {
+		group.Go(func() (err error) {
+			for err == nil && startedCount.Add(1) <= int64(b.N) {
+				err = commit(b.Context())
+			}
+			return err
+		})
+	}
+	require.NoError(b, group.Wait())
+	b.ReportMetric(float64((node.GetUsage().CPUTime-initialCPUTime).Microseconds())/float64(b.N), "server-µs/op")
+}

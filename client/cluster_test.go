@@ -1,0 +1,180 @@
+package client_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/localcluster"
+	"github.com/forestamp/forestamp/internal/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+func TestOperationsOnACluster(t *testing.T) {
+	cluster := localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 2, TLS: true})
+	c := connectClient(t, client.Options{
+		Endpoints:      cluster.GetEndpoints(0),
+		TLS:            cluster.GetClientTLSConfig(),
+		Clock:          func() time.Time { return time.Now().Add(-1000 * time.Hour) },
+		AttemptTimeout: 20 * time.Second,
+	})
+
+	t.Run("put, get and delete", func(t *testing.T) {
+		key := strings.Repeat("k", txn.MaxKeyBytes)
+		for _, value := range [][]byte{{}, []byte("text"), bytes.Repeat([]byte{0xff}, txn.MaxValueBytes)} {
+			version, err := c.Put(t.Context(), key, value)
+			require.NoError(t, err)
+			row, err := c.Get(t.Context(), key)
+			require.NoError(t, err)
+			require.Equal(t, version, row.Version)
+			require.True(t, bytes.Equal(value, row.Value))
+		}
+		for _, expected := range []bool{true, false} {
+			existed, err := c.Delete(t.Context(), key)
+			require.NoError(t, err)
+			require.Equal(t, expected, existed)
+		}
+		row, err := c.Get(t.Context(), key)
+		require.NoError(t, err)
+		require.Zero(t, row.Version)
+	})
+
+	t.Run("size limits", func(t *testing.T) {
+		var keys []string
+		for i := range 9 {
+			keys = append(keys, fmt.Sprint("large", i))
+			_, err := c.Put(t.Context(), keys[i], make([]byte, txn.MaxValueBytes))
+			require.NoError(t, err)
+		}
+		_, err := c.GetMany(t.Context(), keys[:7]...)
+		require.NoError(t, err)
+		_, err = c.GetMany(t.Context(), keys...)
+		require.ErrorContains(t, err, "exceed the limit")
+
+		largest := client.NewTxn()
+		for i := range txn.MaxOperationCount {
+			largest.Put(fmt.Sprintf("%04d", i), make([]byte, txn.MaxRequestBytes/txn.MaxOperationCount-4))
+		}
+		result, err := c.Commit(t.Context(), largest)
+		require.NoError(t, err)
+		require.Len(t, result.Versions, txn.MaxOperationCount)
+		_, err = c.Commit(t.Context(), largest.IfAbsent("k"))
+		require.ErrorIs(t, err, client.ErrNotCommitted)
+	})
+
+	t.Run("scan pages", func(t *testing.T) {
+		transaction := client.NewTxn().Put("{s}/other", nil)
+		var expected []string
+		for i := range 25 {
+			expected = append(expected, fmt.Sprintf("{s}/item/%02d", i))
+			transaction.Put(expected[i], make([]byte, 100<<10))
+		}
+		_, err := c.Commit(t.Context(), transaction)
+		require.NoError(t, err)
+		for _, pageSize := range []int{0, 1, 4} { // The default page ends at its size limit.
+			var keys []string
+			for row, err := range c.Scan(t.Context(), "{s}/item/", expected[0], pageSize) {
+				require.NoError(t, err)
+				keys = append(keys, row.Key)
+			}
+			require.Equal(t, expected[1:], keys)
+		}
+	})
+
+	t.Run("repeated request ID", func(t *testing.T) {
+		transaction := client.NewTxn().Add("once", 5)
+		first, err := c.Commit(t.Context(), transaction)
+		require.NoError(t, err)
+		transaction.ID = first.RequestID
+		second, err := c.Commit(t.Context(), transaction)
+		require.NoError(t, err)
+		require.Equal(t, first.Result, second.Result)
+
+		_, err = c.Commit(t.Context(), transaction.Add("once", 1))
+		require.Equal(t, client.CodeIDReused, err.(*client.Error).Code)
+		transaction.ID = txn.NewRequestID(time.Now().Add(-time.Hour), 1, 2)
+		_, err = c.Commit(t.Context(), transaction)
+		require.Equal(t, client.CodeExpired, err.(*client.Error).Code)
+	})
+
+	t.Run("concurrent updates", func(t *testing.T) {
+		const updateCount = 10
+		var group errgroup.Group
+		for range updateCount {
+			group.Go(func() error {
+				_, err := c.Update(t.Context(), []string{"text"}, func(rows []client.Row, transaction *client.Txn) error {
+					transaction.Put("text", append(rows[0].Value, 'x'))
+					return nil
+				})
+				return err
+			})
+		}
+		require.NoError(t, group.Wait())
+		row, err := c.Get(t.Context(), "text")
+		require.NoError(t, err)
+		require.Equal(t, strings.Repeat("x", updateCount), string(row.Value))
+
+		result, err := c.Update(t.Context(), []string{"text"}, func(_ []client.Row, transaction *client.Txn) error {
+			transaction.IfAbsent("text")
+			return nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, 1, result.FailedIndex, "the caller's false condition is not retried")
+		_, err = c.Update(t.Context(), []string{"text"}, func([]client.Row, *client.Txn) error { return errors.ErrUnsupported })
+		require.ErrorIs(t, err, errors.ErrUnsupported)
+	})
+}
+
+// TestIncrementsApplyOnceThroughFaults keeps its coordinator paused, or crashed,
+// until every increment sent before and during the fault has a result.
+func TestIncrementsApplyOnceThroughFaults(t *testing.T) {
+	options := localcluster.Options{RegionCount: 3, GroupCount: 2}
+	options.Emulation.Network.SetRTT(0, 1, 40*time.Millisecond)
+	options.Emulation.Network.SetRTT(0, 2, 40*time.Millisecond)
+	cluster := localclustertest.Start(t, options)
+	c := connectClient(t, client.Options{Endpoints: cluster.GetEndpoints(0), AttemptTimeout: 20 * time.Second})
+	node := cluster.GetNode(0)
+
+	const incrementCount = 200
+	for index, fault := range []struct{ inject, revert func() error }{{node.Pause, node.Resume}, {node.Crash, node.Restart}} {
+		keys := []string{fmt.Sprint("a", index), fmt.Sprint("b", index), fmt.Sprint("c", index)}
+		var (
+			pending                  sync.WaitGroup
+			hedgedCount, failedCount atomic.Int32
+		)
+		pending.Add(incrementCount)
+		for i := range incrementCount {
+			c.CommitAsync(client.NewTxn().Add(keys[0], 1).Add(keys[1], 1).Add(keys[2], 1), func(result *client.Result, err error) {
+				if err != nil {
+					failedCount.Add(1)
+				} else if result.HedgeDelay > 0 {
+					hedgedCount.Add(1)
+				}
+				pending.Done()
+			})
+			if time.Sleep(time.Millisecond); i == incrementCount/2 {
+				require.NoError(t, fault.inject())
+			}
+		}
+		pending.Wait()
+		require.NoError(t, fault.revert())
+		require.NoError(t, cluster.WaitUntilReady(t.Context()))
+		require.Zero(t, failedCount.Load())
+		require.Positive(t, hedgedCount.Load())
+		rows, err := c.GetMany(t.Context(), keys...)
+		require.NoError(t, err)
+		for _, row := range rows {
+			require.Equal(t, strconv.Itoa(incrementCount), string(row.Value))
+		}
+	}
+}

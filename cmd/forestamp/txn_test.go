@@ -1,0 +1,135 @@
+package main
+
+import (
+	"encoding/json"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/api/apitest"
+	"github.com/forestamp/forestamp/internal/localcluster"
+	"github.com/forestamp/forestamp/internal/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+func TestParseTransaction(t *testing.T) {
+	transaction, err := parseTransaction(strings.Split(`# A comment.
+		if a exists
+		if b absent
+		if c = two  words
+		if d >= -1
+		if e <= 2
+		if "f g" version 3
+
+		get h
+		put i "\x00 "
+		put j {"x": 1}
+		delete k
+		add l -5
+		move m n
+		scan {o}/ 7`, "\n"), "line")
+	require.NoError(t, err)
+	require.Equal(t, client.NewTxn().
+		IfExists("a").IfAbsent("b").IfValue("c", []byte("two  words")).IfAtLeast("d", -1).IfAtMost("e", 2).IfVersion("f g", 3).
+		Get("h").Put("i", []byte("\x00 ")).Put("j", []byte(`{"x": 1}`)).Delete("k").Add("l", -5).Move("m", "n").Scan("{o}/", "", 7),
+		transaction)
+
+	for statement, expected := range map[string]string{
+		"set a 1":         `verb is "set"`,
+		"put a":           "expected VALUE",
+		"add a 1.5":       `INTEGER is "1.5"`,
+		"if a > 1":        `test is ">"`,
+		"if a version -1": `version is "-1"`,
+		"get a b":         `unexpected "b"`,
+		`put a "open`:     "not a valid quoted string",
+	} {
+		_, err := parseTransaction([]string{"get a", statement}, "argument")
+		require.ErrorContains(t, err, "argument 2")
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+// runDataCommand returns the command's output, followed by its error, and its exit code.
+func runDataCommand(t *testing.T, input string, arguments ...string) (output string, exitCode int) {
+	var text strings.Builder
+	command := newRootCommand()
+	command.SetArgs(arguments)
+	command.SetIn(strings.NewReader(input))
+	command.SetOut(&text)
+	if err := command.ExecuteContext(t.Context()); err != nil {
+		return text.String() + err.Error(), getExitCode(err)
+	}
+	return text.String(), 0
+}
+
+func TestDataCommands(t *testing.T) {
+	cluster := localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 2})
+	t.Setenv("FORESTAMP_ENDPOINT", strings.Join(cluster.GetEndpoints(0), ","))
+	trade := []string{"txn", "if {a}/balance >= 60", "add {a}/balance -60", "add {b}/balance 60", "move {b}/item/7 {a}/item/7"}
+	for _, step := range []struct {
+		input            string
+		arguments        []string
+		expectedPattern  string
+		expectedExitCode int
+	}{
+		{"", []string{"put", "{a}/balance", "100"}, `^committed\n  \{a}/balance has version \d+\n$`, 0},
+		{"\x1b[2J\xff", []string{"put", "{b}/item/7", "--file", "-", "--if-version", "0"}, `^committed`, 0},
+		{"", []string{"put", "{b}/item/7", "x", "--if-version", "0"}, `^not committed: condition 0 is false`, exitRejected},
+		{"", trade, `\{a}/balance = 40\n  \{b}/balance = 60\n(?s:.*)\{b}/item/7 removed`, 0},
+		{"", trade, `^not committed: condition 0 is false: "\{a}/balance" is an integer of at least 60$`, exitRejected},
+		{"", append(trade, "--json"), `"committed":false,"failure":\{"reason":"CONDITION_FALSE","index":0}`, exitRejected},
+		{"", []string{"get", "{a}/balance"}, `^40\n$`, 0},
+		{"", []string{"get", "{a}/balance", "--raw"}, `^40$`, 0},
+		{"", []string{"get", "{a}/item/7"}, `^"\\x1b\[2J\\xff"\n$`, 0},
+		{"", []string{"get", "{a}/item/7", "none", "--json"}, `^\{"key":"\{a}/item/7","valueBytes":"G1sySv8=","version":"\d+"}\n\{"key":"none"}\n`, exitRejected},
+		{"", []string{"scan", "{a}/", "--limit", "1"}, `^\{a}/balance\t40\n$`, 0},
+		{"", []string{"delete", "{a}/item/7"}, `removed`, 0},
+		{"", []string{"scan", "{a}/", "--start-after", "{a}/balance"}, `^$`, 0},
+		{"", []string{"scan", "a", "--json"}, `^\{"code":"INVALID","outcome":"NOT_COMMITTED","message":".*hash tag`, exitError},
+		{`{"operations": [{"get": {"key": "{b}/balance"}}]}`, []string{"txn", "-f", "-"}, `\{b}/balance = 60\n$`, 0},
+		{"{\n\"operation\": []}", []string{"txn", "-f", "-"}, `line 2.*unknown field`, exitError},
+		{"", []string{"get", "a", "--tls-ca", "ca.crt"}, `needs all of`, exitError},
+	} {
+		output, exitCode := runDataCommand(t, step.input, step.arguments...)
+		require.Regexp(t, step.expectedPattern, output, "%q", step.arguments)
+		require.Equal(t, step.expectedExitCode, exitCode, "%q", step.arguments)
+	}
+
+	first, _ := runDataCommand(t, "", "txn", "add counter 1", "--json")
+	var response struct{ RequestID string }
+	require.NoError(t, json.Unmarshal([]byte(first), &response))
+	second, _ := runDataCommand(t, "", "txn", "add counter 1", "--request-id", response.RequestID)
+	require.Contains(t, second, "counter = 1\n")
+}
+
+// closingListener closes each connection that it accepts.
+type closingListener struct{ net.Listener }
+
+func (l closingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		err = conn.Close()
+	}
+	return conn, err
+}
+
+func TestExitCodeTellsTheOutcome(t *testing.T) {
+	const id = "015d3ef7-9800-7abc-8123-456789abcdef"
+	unresponsive := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: func(txn.Call) {}}).Address
+	unreachable := apitest.StartServer(t, closingListener{apitest.Listen(t)}, new(apitest.Backend)).Address
+	for _, test := range []struct {
+		arguments        []string
+		expectedExitCode int
+	}{
+		{[]string{"delete", "a", "-e", unresponsive}, exitOutcomeUnknown},
+		{[]string{"get", "a", "-e", unresponsive}, exitUnavailable},
+		{[]string{"delete", "a", "-e", unreachable}, exitUnavailable},
+		{[]string{"delete", "a", "-e", unreachable, "--request-id", id}, exitOutcomeUnknown},
+	} {
+		output, exitCode := runDataCommand(t, "", append(test.arguments, "--timeout", "5ms")...)
+		require.Equal(t, test.expectedExitCode, exitCode, "%q: %s", test.arguments, output)
+	}
+}
