@@ -41,7 +41,7 @@ func newRunCommand() *cobra.Command {
 			return fmt.Errorf("--workers is %d, expected at least 1", *workerCount)
 		}
 		// The live heap is a few megabytes, so the default would collect constantly.
-		debug.SetGCPercent(2000)
+		debug.SetGCPercent(800)
 		startTime, counters := time.Now(), map[string]uint64{}
 		runCount, failureCount, simulatedTime := 0, 0, time.Duration(0)
 		simulation.RunRange(*firstSeed, *seedCount, *workerCount, func(report simulation.Report) bool {

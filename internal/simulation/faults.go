@@ -6,6 +6,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // faultKind is one kind of fault. inject reports whether it was possible on h.
@@ -34,6 +35,7 @@ var faultKinds = []faultKind{
 	{"clock_step", (*faultInjector).injectClockStep},
 	{"wild_clock", (*faultInjector).injectWildClock},
 	{"drain", (*faultInjector).injectDrain},
+	{"overload", (*faultInjector).injectOverload},
 	{"cut", (*faultInjector).injectCut},
 }
 
@@ -292,6 +294,19 @@ func (f *faultInjector) injectDrain(h *host) bool {
 	}
 	p.addInput(func() { p.node.SetDraining(true) })
 	f.schedule(f.drawFaultDuration(), func() { p.addInput(func() { p.node.SetDraining(false) }) })
+	return true
+}
+
+// injectOverload fills the admission window of h with the largest requests. It
+// is costly, so it rarely happens.
+func (f *faultInjector) injectOverload(h *host) bool {
+	if !f.drawBool(0.03) {
+		return false
+	}
+	large := txn.Condition{Kind: txn.ValueEquals, Key: f.workload.drawKey(), Value: make([]byte, txn.MaxValueBytes)}
+	for range 10 {
+		f.sendCall(h, &call{request: f.newRequest(txn.Request{Conditions: []txn.Condition{large}}, h), timeout: 200 * millisecond})
+	}
 	return true
 }
 

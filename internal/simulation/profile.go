@@ -68,7 +68,7 @@ func newCalmProfile(regionCount, groupCount int) profile {
 
 func drawProfile(s *scheduler) profile {
 	// The cost of a run grows with the node count, so large clusters are rarer.
-	p := newCalmProfile(drawElement(s, 1, 3, 3, 3, 5, 5, 5, 5, 5), drawElement(s, 1, 1, 1, 2, 2, 2, 2, 3, 3, 4))
+	p := newCalmProfile(drawElement(s, 1, 3, 3, 3, 5, 5, 5, 5, 5), drawElement(s, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 4))
 	p.RequestWindow = drawElement(s, node.DefaultRequestWindow, node.DefaultRequestWindow, 2*time.Second)
 
 	farthestDelay := s.drawLogUniform(4*millisecond, 100*millisecond)
@@ -80,7 +80,7 @@ func drawProfile(s *scheduler) profile {
 		p.Delays[from][from] = s.drawLogUniform(50*microsecond, 2*millisecond)
 	}
 	p.Jitter = drawElement(s, 0, 0.01, 0.1, 0.5)
-	p.FlushDelay = s.drawLogUniform(2*millisecond, 20*millisecond)
+	p.FlushDelay = s.drawLogUniform(3*millisecond, 25*millisecond)
 	if p.Layout.NodeCount() <= 5 && s.drawBool(0.2) {
 		p.FlushDelay = 100 * microsecond
 	}
@@ -115,7 +115,7 @@ func drawProfile(s *scheduler) profile {
 		p.WildClockRegion = -1
 	}
 
-	p.RequestInterval = p.FaultDuration / time.Duration(30+s.IntN(200))
+	p.RequestInterval = p.FaultDuration / time.Duration(15+s.IntN(120))
 	p.TradeShare = drawElement(s, 0, 0.3, 0.8)
 	p.AccountCount, p.PartitionCount = 2+s.IntN(5), 1+s.IntN(6)
 	return p

@@ -1,8 +1,9 @@
 package simulation
 
 import (
-	"reflect"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/forestamp/forestamp/internal/history"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -30,8 +31,19 @@ func (r *recorder) recordSubmission(submitted *call) {
 	}
 	sent.calls = append(sent.calls, submitted)
 	if r.options.Log != nil {
-		r.logf("call %v on node %d, hedge %v: %+v %+v", sent.ID, submitted.process.id, submitted.hedge, sent.Conditions, sent.Operations)
+		r.logf("call %v on node %d, hedge %v:%s", sent.ID, submitted.process.id, submitted.hedge, formatRequest(&sent.Request))
 	}
+}
+
+func formatRequest(content *txn.Request) string {
+	var text strings.Builder
+	for _, c := range content.Conditions {
+		fmt.Fprintf(&text, " if(kind %d, %s, %.24q, version %d, integer %d)", c.Kind, c.Key, c.Value, c.Version, c.Integer)
+	}
+	for _, o := range content.Operations {
+		fmt.Fprintf(&text, " do(kind %d, %s, %q, %.24q, delta %d, limit %d)", o.Kind, o.Key, o.Target, o.Value, o.Delta, o.Limit)
+	}
+	return text.String()
 }
 
 func (r *recorder) recordReply(answered *call) {
@@ -50,7 +62,7 @@ func (r *recorder) recordReply(answered *call) {
 	if sent.isAudit {
 		r.workload.checkAudit(result)
 	}
-	if !sent.IsReadOnly() && sent.result != nil && !reflect.DeepEqual(sent.result.Versions, result.Versions) {
+	if !sent.IsReadOnly() && sent.result != nil && !slices.Equal(sent.result.Versions, result.Versions) {
 		r.failf("applied twice: request %v has the results %+v and %+v", sent.ID, *sent.result, *result)
 	}
 	if sent.result == nil {

@@ -110,7 +110,33 @@ func (c *cluster) runQuorumPhase() {
 		}
 	}
 	c.network.blockLinks(func(from, to topology.NodeID) bool { return !isMember[from] || !isMember[to] })
+	for _, h := range members {
+		if h.process.node.GetStatus().Trusted {
+			c.watchIncarnation(h, getBumpCount(h), isMember)
+		}
+	}
 	c.requireCommit("with a quorum", drawElement(c.scheduler, members...))
+}
+
+func getBumpCount(h *host) uint64 { return h.process.node.GetStatus().Counters["incarnation_bumps"] }
+
+// watchIncarnation connects the whole group of h if h learns of a higher
+// incarnation of itself, from a delayed frame of an earlier process. It then
+// starts again, and a restarted replica is no part of a trusted majority.
+func (c *cluster) watchIncarnation(h *host, bumpCount uint64, isMember []bool) {
+	c.schedule(time.Second, func() {
+		switch {
+		case len(c.network.linkFaults) == 0: // The phase has ended.
+		case getBumpCount(h) <= bumpCount:
+			c.watchIncarnation(h, bumpCount, isMember)
+		default:
+			c.countEvent("quorum_widened")
+			for _, replica := range c.getReplicas(c.layout.GetGroup(h.id)) {
+				isMember[replica.id] = true
+				c.restartHost(replica)
+			}
+		}
+	})
 }
 
 // drawQuorum returns a majority of trusted replicas; failing that, one more
