@@ -30,10 +30,22 @@ type crashRecorder struct {
 	images  []crashImage
 }
 
+// serializedLinkFS keeps MemFS.Link, which read-locks twice, from deadlocking with CrashClone.
+type serializedLinkFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (f serializedLinkFS) Link(oldPath, newPath string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Link(oldPath, newPath)
+}
+
 func newCrashRecorder() *crashRecorder {
 	base, random := vfs.NewCrashableMem(), newRandom(1)
 	r := &crashRecorder{enabled: true}
-	r.FS = errorfs.Wrap(base, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	r.FS = errorfs.Wrap(serializedLinkFS{base, &r.mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if r.enabled && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {

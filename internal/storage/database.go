@@ -76,23 +76,24 @@ type memoryBudget struct {
 func newMemoryBudget(totalBytes int64) memoryBudget {
 	percent := int(totalBytes / 100)
 	return memoryBudget{
-		rowBytes: 50 * percent, blockCacheBytes: 30 * percent,
+		rowBytes: 65 * percent, blockCacheBytes: 15 * percent,
 		filterBytes: [spaceCount]int{state.DataSpace: 7 * percent, state.ResultSpace: 3 * percent},
 	}
 }
 
 func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 disk,
-		Logger:             databaseLogger{disk},
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:     disk,
+		Logger: databaseLogger{disk},
+		// The last format with row-oriented blocks, which are faster to write and to seek in.
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		CacheSize:          int64(budget.blockCacheBytes),
 		// All writes arrive as ingested tables.
 		DisableWAL:   true,
 		MemTableSize: 256 << 10,
 		BytesPerSync: writebackBytes,
 		// Few levels and rare, wide compactions keep write amplification low.
-		L0CompactionThreshold:      12,
+		L0CompactionThreshold:      24,
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              1 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },

@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,9 +14,21 @@ import (
 const (
 	// writebackBytes is the step in which bulk writers start writeback, so that a
 	// sync of the vote log never queues behind a long burst.
-	writebackBytes  = 512 << 10
-	temporarySuffix = ".tmp"
+	writebackBytes   = 512 << 10
+	temporarySuffix  = ".tmp"
+	tableBufferBytes = 256 << 10
 )
+
+// bufferedFile merges the 4 KiB writes in which Pebble writes a table.
+type bufferedFile struct {
+	vfs.File
+	writer *bufio.Writer
+}
+
+func (f *bufferedFile) Write(data []byte) (int, error) { return f.writer.Write(data) }
+func (f *bufferedFile) Sync() error                    { return cmp.Or(f.writer.Flush(), f.File.Sync()) }
+func (f *bufferedFile) SyncData() error                { return cmp.Or(f.writer.Flush(), f.File.SyncData()) }
+func (f *bufferedFile) Close() error                   { return cmp.Or(f.writer.Flush(), f.File.Close()) }
 
 func (g *guardedFS) syncDirectory(path string) error {
 	directory, err := g.OpenDir(path)

@@ -23,7 +23,7 @@ const (
 	// resultDeletionStep is the advance of the expiry time that causes a range deletion.
 	resultDeletionStep = 30 * time.Second
 	// maxSublevelCount is the depth of level 0 at which flushes wait for compactions.
-	maxSublevelCount = 40
+	maxSublevelCount = 48
 	// maxIngestedTableBytes splits a flush, to bound the files that a snapshot transfer resumes at.
 	maxIngestedTableBytes = 64 << 20
 )

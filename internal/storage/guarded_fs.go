@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -118,7 +119,11 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 			return nil, err
 		}
 	}
-	return g.openGuarded(path, func() (vfs.File, error) { return g.FS.Create(path, category) })
+	file, err := g.openGuarded(path, func() (vfs.File, error) { return g.FS.Create(path, category) })
+	if err == nil && strings.HasSuffix(path, ".sst") {
+		return &bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}, nil
+	}
+	return file, err
 }
 
 func (g *guardedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {

@@ -51,6 +51,13 @@ func (f *keyFilter) mayContain(hash uint64) bool {
 	return f.current == nil || f.current.mayContain(hash)
 }
 
+func (f *keyFilter) prefetchKey(hash uint64) {
+	if f.current != nil {
+		word, _ := f.current.locateBits(hash)
+		prefetchWord(word)
+	}
+}
+
 func (f *keyFilter) addKey(hash uint64) {
 	if f.current != nil {
 		f.current.addKey(hash)

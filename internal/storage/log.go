@@ -91,6 +91,9 @@ func (l *Log) Append(write *state.LogWrite) error {
 	if l.closed {
 		return errClosed
 	}
+	if err := l.disk.getFailure(); err != nil {
+		return err
+	}
 	deletedCount, durableSlot := 0, state.Slot(l.durableSlot.Load())
 	for durableSlot > 0 && deletedCount < len(l.chunks) && l.chunks[deletedCount].maxSlot <= durableSlot {
 		deletedCount++

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,7 +13,12 @@ import (
 const (
 	rowTableCount      = 8
 	maxTableArenaBytes = 1 << 30
-	spaceCount         = int(state.ResultSpace) + 1
+	// prefetchCount keys have their cache misses overlapped.
+	prefetchCount = 64
+	// One in admissionPeriod rows read from Pebble is cached. That soon admits a key
+	// that is read often, and wastes little space on one that is about to be rewritten.
+	admissionPeriod = 4
+	spaceCount      = int(state.ResultSpace) + 1
 )
 
 // rowCache is both the write buffer and the read cache: a queue of tables, of
@@ -89,15 +95,31 @@ func (c *rowCache) writeEntries(entries []state.Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	addedBytes := 0
-	for i := range entries {
-		entry := &entries[i]
-		hash := hashKey(entry.Key)
-		if entry.Version != 0 {
-			c.filters[entry.Space].addKey(hash)
+	var hashes [prefetchCount]uint64
+	for group := range slices.Chunk(entries, prefetchCount) {
+		c.prefetchFilters(group, &hashes)
+		for _, hash := range hashes[:len(group)] {
+			c.getNewestTable().prefetchIndex(hash)
 		}
-		addedBytes += c.putRow(entry, hash, true)
+		for i := range group {
+			entry := &group[i]
+			if entry.Version != 0 {
+				c.filters[entry.Space].addKey(hashes[i])
+			}
+			addedBytes += c.putRow(entry, hashes[i], true)
+		}
 	}
 	c.unflushedBytes.Add(int64(addedBytes))
+}
+
+// prefetchFilters sets the hashes of the entries' keys and loads their filter words.
+func (c *rowCache) prefetchFilters(entries []state.Entry, hashes *[prefetchCount]uint64) {
+	for i := range entries {
+		hashes[i] = hashKey(entries[i].Key)
+	}
+	for i := range entries {
+		c.filters[entries[i].Space].prefetchKey(hashes[i])
+	}
 }
 
 // readEntries fills in the entries that the cache can answer. It returns the
@@ -105,11 +127,25 @@ func (c *rowCache) writeEntries(entries []state.Entry) {
 func (c *rowCache) readEntries(entries []state.Entry) (missed []*state.Entry, rotationCount uint64) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	for i := range entries {
-		entry := &entries[i]
-		entry.Value, entry.Version = nil, 0
-		if hash := hashKey(entry.Key); c.filters[entry.Space].mayContain(hash) && !c.readEntry(entry, hash) {
-			missed = append(missed, entry)
+	var hashes [prefetchCount]uint64
+	for group := range slices.Chunk(entries, prefetchCount) {
+		c.prefetchFilters(group, &hashes)
+		candidates := make([]int, 0, prefetchCount)
+		for i := range group {
+			group[i].Value, group[i].Version = nil, 0
+			if c.filters[group[i].Space].mayContain(hashes[i]) {
+				candidates = append(candidates, i)
+			}
+		}
+		for _, table := range c.tables {
+			for _, i := range candidates {
+				table.prefetchIndex(hashes[i])
+			}
+		}
+		for _, i := range candidates {
+			if !c.readEntry(&group[i], hashes[i]) {
+				missed = append(missed, &group[i])
+			}
 		}
 	}
 	return missed, c.rotationCount
@@ -136,7 +172,7 @@ func (c *rowCache) admitEntries(entries []*state.Entry, rotationCount uint64) {
 		if c.rotationCount != rotationCount {
 			return
 		}
-		if entry.Version == 0 || getRowSize(entry) > c.arenaBytes/16 {
+		if entry.Version == 0 || getRowSize(entry) > c.arenaBytes/16 || rand.IntN(admissionPeriod) != 0 {
 			continue
 		}
 		hash := hashKey(entry.Key)

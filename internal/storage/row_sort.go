@@ -41,6 +41,11 @@ func sortNewestRows(references []rowReference, tables []*rowTable) iter.Seq[row]
 	})
 	return func(yield func(row) bool) {
 		for i, reference := range references {
+			if i%prefetchCount == 0 {
+				for _, next := range references[i:min(i+prefetchCount, len(references))] {
+					tables[next.location>>32].prefetchRow(int(uint32(next.location)))
+				}
+			}
 			if (i == 0 || compareKeys(references[i-1], reference) != 0) && !yield(getRow(reference)) {
 				return
 			}

@@ -104,6 +104,15 @@ func (t *rowTable) removeAllRows() {
 
 func (t *rowTable) getRow(offset int) row { return t.arena[offset:] }
 
+func (t *rowTable) prefetchIndex(hash uint64) { prefetchWord(&t.index[reduceHash(hash, len(t.index))]) }
+
+// prefetchRow loads the cache lines of a typical row. Rows are aligned to 8 bytes.
+func (t *rowTable) prefetchRow(offset int) {
+	for end := min(offset+192, len(t.arena)-7); offset < end; offset += 64 {
+		prefetchWord(&mappedMemory(t.arena[offset:]).getWords(1)[0])
+	}
+}
+
 // findRow returns the key's position in the index, and the offset of its row or 0.
 func (t *rowTable) findRow(entry *state.Entry, hash uint64) (position, offset int) {
 	for position = reduceHash(hash, len(t.index)); ; position++ {
