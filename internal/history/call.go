@@ -86,10 +86,9 @@ const (
 	KindVersion ViolationKind = "version_conflict"
 	// KindValue is a value or a condition outcome that contradicts the version read.
 	KindValue ViolationKind = "wrong_value"
-	// KindUnexplained is a version or an absence that no call can have caused.
+	// KindUnexplained is a version or an absence that no call can have caused, or
+	// only a call with an unknown outcome that is not visible on its other keys.
 	KindUnexplained ViolationKind = "unexplained_state"
-	// KindPartial is a request that is visible on only some of its keys.
-	KindPartial ViolationKind = "partial_write"
 	// KindCycle is a cycle of data dependencies and real-time order.
 	KindCycle ViolationKind = "cycle"
 )

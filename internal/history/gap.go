@@ -86,15 +86,22 @@ func (t *timeline) collectGaps() error {
 	return nil
 }
 
-func (c *checker) newRemovalViolation(key keyReference, g *gap) error {
+func (c *checker) newRemovalViolation(key keyReference, g *gap, excluded ...uint32) error {
 	message := fmt.Sprintf("a call found the key absent after version %d, which no committed call and no call with an unknown outcome can have removed", g.previousVersion)
-	return c.newKeyViolation(KindUnexplained, key, message, g.removalWitness)
+	return c.newGapViolation(key, message, g.removalWitness, excluded)
 }
 
-func (c *checker) newWriteViolation(key keyReference, g *gap) error {
+func (c *checker) newWriteViolation(key keyReference, g *gap, excluded ...uint32) error {
 	message := fmt.Sprintf("a call read version %d, which no committed call and no call with an unknown outcome can have written", g.nextVersion)
 	if g.nextValue.known&knownNumber != 0 {
 		message += fmt.Sprintf("; its value is %v", g.nextValue)
 	}
-	return c.newKeyViolation(KindUnexplained, key, message, g.writeWitness)
+	return c.newGapViolation(key, message, g.writeWitness, excluded)
+}
+
+func (c *checker) newGapViolation(key keyReference, message string, witness uint32, excluded []uint32) error {
+	if len(excluded) > 0 {
+		message += "; the other calls started in time, but their effects or their other keys rule them out"
+	}
+	return c.newKeyViolation(KindUnexplained, key, message, append([]uint32{witness}, excluded...)...)
 }

@@ -95,8 +95,8 @@ func (a *attribution) locateWrites(key *uncertainKey) error {
 			continue
 		}
 		if call.earliest > call.latest {
-			const message = "the first call has an unknown outcome and the second observed its effect, but the versions of this key leave no room for it by then"
-			return a.checker.newKeyViolation(KindPartial, key.key, message, write.call, call.witness)
+			const message = "the first call has an unknown outcome and the second observed its effect, but the versions of this key exclude it until then"
+			return a.checker.newKeyViolation(KindUnexplained, key.key, message, write.call, call.witness)
 		}
 		a.edges = append(a.edges, edge{key.gaps[first].entryNode, write.call}, edge{write.call, key.gaps[last].exitNode})
 	}
@@ -131,7 +131,7 @@ func (a *attribution) fillGaps(key *uncertainKey) error {
 		}
 		writes, earliestTimes = writes[expiredCount:], earliestTimes[expiredCount:]
 		if len(candidates) <= maxCandidateCount {
-			if err := a.fillGap(key.key, g, candidates); err != nil {
+			if err := a.fillGap(key, g, candidates); err != nil {
 				return err
 			}
 		}
@@ -139,21 +139,34 @@ func (a *attribution) fillGaps(key *uncertainKey) error {
 	return nil
 }
 
-func (a *attribution) fillGap(key keyReference, g *gap, candidates []unknownWrite) error {
+func (a *attribution) fillGap(key *uncertainKey, g *gap, candidates []unknownWrite) error {
 	if g.removalWitness != noNode {
 		deadline := min(g.close, a.checker.ends[g.removalWitness])
 		canRemove := func(write unknownWrite) bool { return write.effect.isRemoval() && write.state.earliest <= deadline }
 		if !a.attributeNode(g.absenceNode, candidates, canRemove, g.open, deadline, g.removalWitness) {
-			return a.checker.newRemovalViolation(key, g)
+			return a.checker.newRemovalViolation(key.key, g, a.listRecentCalls(key, deadline)...)
 		}
 	}
 	if g.writeWitness == noNode {
 		return nil
 	}
 	if !a.attributeNode(g.exitNode, candidates, g.canEndWith, g.open, g.close, g.writeWitness) {
-		return a.checker.newWriteViolation(key, g)
+		return a.checker.newWriteViolation(key.key, g, a.listRecentCalls(key, g.close)...)
 	}
-	return a.checkSum(key, g, candidates)
+	return a.checkSum(key.key, g, candidates)
+}
+
+// listRecentCalls returns, for a message, the unknown writers of a key that
+// started last before deadline.
+func (a *attribution) listRecentCalls(key *uncertainKey, deadline int64) (calls []uint32) {
+	starts := a.checker.starts
+	for _, write := range key.writes {
+		if starts[write.call] <= deadline {
+			calls = append(calls, write.call)
+		}
+	}
+	slices.SortFunc(calls, func(x, y uint32) int { return cmp.Compare(starts[y], starts[x]) })
+	return calls[:min(len(calls), maxCandidateCount)]
 }
 
 // attributeNode reports whether any candidate is suitable. If only one is, it
