@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -27,6 +28,8 @@ const (
 	// namespaceLength is the number of random base-32 characters that keep the
 	// keys of a run apart from all other data in the cluster.
 	namespaceLength = 6
+	// checkGCPercent keeps the heap close to the live data of a large history check.
+	checkGCPercent = 20
 )
 
 // collector is generator 0.
@@ -174,6 +177,7 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) error {
 		return err
 	}
 	c.Progress.Printf("checking the history")
+	defer debug.SetGCPercent(debug.SetGCPercent(checkGCPercent))
 	result, err := history.CheckInputs(inputs, history.Options{AllowMissingCalls: len(inputs) < c.Share.Count})
 	bench.AddHistoryResult(c.measurements, result, err)
 	return nil

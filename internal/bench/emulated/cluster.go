@@ -48,6 +48,7 @@ type cluster struct {
 	seed        uint64
 	processes   *localcluster.Cluster
 	connections *bench.Connections
+	admin       *admin.ClusterClient
 	injector    *injector
 	// destroyed is indexed by node and set for those that a permanent event destroys.
 	destroyed []bool
@@ -79,7 +80,11 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 	if c.processes, err = localcluster.Start(ctx, options); err != nil {
 		return nil, err
 	}
+	if c.admin, err = admin.DialCluster(admin.ListMembers(c.processes.GetConfig()), c.processes.GetClientTLSConfig()); err != nil {
+		return nil, errors.Join(err, c.processes.Close())
+	}
 	if c.connections, err = c.connectClients(ctx); err != nil {
+		c.admin.Close()
 		return nil, errors.Join(err, c.processes.Close())
 	}
 	c.injector = newInjector(c.processes, environment)
@@ -132,7 +137,8 @@ func (c *cluster) GetCommitters() (measured, bulk []load.Committer) {
 	return c.connections.Measured, append(bulk, c.connections.Bulk...)
 }
 
-func (c *cluster) PrepareLoad(context.Context) error {
+func (c *cluster) PrepareLoad(ctx context.Context) error {
+	c.getCounters(ctx) // Opens the admin connections, whose handshakes must not fall on time 0.
 	if c.Scenario.Cluster.MemoryLimitMiB > 0 {
 		if err := c.processes.EvictPageCache(); err != nil {
 			return err
@@ -178,5 +184,6 @@ func (c *cluster) compareChecksums(ctx context.Context) error {
 func (c *cluster) Close() error {
 	c.stopWatching()
 	c.connections.Close()
+	c.admin.Close()
 	return c.processes.Close()
 }

@@ -25,6 +25,7 @@ type faultyNode struct {
 	*localcluster.Node
 	mutex                             sync.Mutex
 	pauseCount, stallCount, killCount int
+	wasKilled                         bool
 	copies                            map[*scenario.Occurrence]string
 }
 
@@ -85,6 +86,7 @@ func (n *faultyNode) startFault(occurrence *scenario.Occurrence) error {
 		return n.SetDiskStalled(true)
 	}
 	n.killCount++
+	n.wasKilled = true
 	switch occurrence.Event.Kind {
 	case scenario.EventDestroy:
 		return n.Destroy()

@@ -10,12 +10,14 @@ import (
 	"runtime/pprof"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/internal/bench"
 	"github.com/forestamp/forestamp/internal/bench/events"
 	"github.com/forestamp/forestamp/internal/bench/load"
 	"github.com/forestamp/forestamp/internal/bench/report"
+	"github.com/forestamp/forestamp/internal/bench/scenario"
 	"github.com/forestamp/forestamp/internal/localcluster"
 )
 
@@ -23,7 +25,8 @@ const (
 	// maxProfiledNodeCount is the number of servers that write profiles.
 	maxProfiledNodeCount = 3
 	// profileLead keeps the cost of starting the profilers out of the measured load.
-	profileLead = time.Second
+	profileLead   = time.Second
+	statusTimeout = 2 * time.Second
 )
 
 func (c *cluster) Supervise(ctx context.Context, start time.Time, loadEnded <-chan struct{}, measurements *report.Measurements) error {
@@ -32,26 +35,42 @@ func (c *cluster) Supervise(ctx context.Context, start time.Time, loadEnded <-ch
 	if c.ProfileDirectory != "" {
 		group.Go(func() error { return c.writeProfiles(ctx, start, loadEnded) })
 	}
-	var initialCounters map[string]uint64
-	group.Go(func() (err error) {
+	var initialCounters []map[string]uint64
+	group.Go(func() error {
 		if err := load.SleepUntil(ctx, start); err != nil {
 			return err
 		}
-		initialCPUTime := c.getUsage().CPUTime
-		if initialCounters, err = c.processes.GetCounters(ctx); err != nil {
-			return err
-		}
+		initialCPUTime, initialHostTime := c.getUsage().CPUTime, getHostCPUTime()
+		initialCounters = c.getCounters(ctx)
 		_ = load.SleepUntil(ctx, start.Add(c.Scenario.Duration.ToDuration())) // An aborted run reports its usage so far.
 		measurements.ServerCPUTime += c.getUsage().CPUTime - initialCPUTime
+		measurements.HostCPUTime += getHostCPUTime() - initialHostTime
 		return nil
 	})
 	err := group.Wait()
 	measurements.ServerPeakRSSBytes = max(measurements.ServerPeakRSSBytes, c.getUsage().PeakRSSBytes)
-	counters, countersErr := c.processes.GetCounters(context.WithoutCancel(ctx))
-	for name, count := range counters {
-		measurements.ServerCounters[name] += count - min(count, initialCounters[name]) // A restart resets a process's counters.
+	for node, counters := range c.getCounters(ctx) {
+		for name, count := range counters {
+			// The counters of a restarted process begin at 0, and its predecessor's are lost.
+			if node < len(initialCounters) && !c.injector.nodes[node].wasKilled {
+				count -= initialCounters[node][name]
+			}
+			measurements.ServerCounters[name] += count
+		}
 	}
-	return errors.Join(err, countersErr)
+	return err
+}
+
+// getCounters returns the counters of each node, or nil for one that does not answer.
+func (c *cluster) getCounters(ctx context.Context) []map[string]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	statuses, _ := c.admin.GetStatuses(ctx) // Events stop some nodes.
+	counters := make([]map[string]uint64, len(statuses))
+	for node, status := range statuses {
+		counters[node] = status.GetCounters()
+	}
+	return counters
 }
 
 // getUsage returns the CPU time of all servers and the peak RSS of the largest.
@@ -62,6 +81,17 @@ func (c *cluster) getUsage() (total localcluster.Usage) {
 		total.PeakRSSBytes = max(total.PeakRSSBytes, usage.PeakRSSBytes)
 	}
 	return total
+}
+
+// getHostCPUTime returns the busy time of all cores since boot, or 0 on a system without /proc.
+func getHostCPUTime() time.Duration {
+	files, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := files.Stat() // It is zero after an error.
+	cpu := stat.CPUTotal
+	return scenario.Seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal).ToDuration()
 }
 
 // writeProfiles profiles this process and servers of different regions and groups during the load.

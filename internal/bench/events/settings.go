@@ -30,7 +30,7 @@ func (e *Environment) GetInitialSettings(seed uint64) emulation.Settings {
 	settings := emulation.Settings{Seed: seed, Network: e.GetNetwork()}
 	for node := range topology.NodeID(layout.NodeCount()) {
 		offset := e.scenario.Clock.Offset[layout.GetRegion(node)][layout.GetGroup(node)].ToDuration()
-		settings.Clocks = append(settings.Clocks, emulation.ClockError{Offset: offset - time.Duration(e.getDrift(node)*1e-6*float64(scenario.WarmUp))})
+		settings.Clocks = append(settings.Clocks, emulation.ClockError{Offset: offset - time.Duration(e.getDrift(node)*float64(scenario.WarmUp)/1e6)})
 	}
 	return settings
 }

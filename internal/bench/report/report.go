@@ -4,6 +4,7 @@ package report
 import (
 	"encoding/json"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type Measurements struct {
 	// ServerCPUTime and ServerPeakRSSBytes are 0 if they are not measured.
 	ServerCPUTime, GeneratorCPUTime time.Duration
 	ServerPeakRSSBytes              int64
+	// HostCPUTime is the busy time of all cores in the same period, or 0 if it is not measured.
+	HostCPUTime time.Duration
 	// ServerCounters holds the increase of each counter during the load.
 	ServerCounters map[string]uint64
 }
@@ -55,6 +58,7 @@ type Report struct {
 	RestampedFraction    float64  `json:"restamped_fraction"`
 	RemoteResultFraction float64  `json:"remote_result_fraction"`
 	GeneratorLateness    Lateness `json:"generator_lateness"`
+	Host                 *Host    `json:"host,omitempty"`
 
 	Regions     []Region   `json:"regions"`
 	LostRegions []int      `json:"lost_regions,omitempty"`
@@ -116,6 +120,14 @@ type Lateness struct {
 	Max   float64 `json:"max_ms"`
 }
 
+// Host describes the mean CPU use of a host that runs the servers and the
+// generator. A high OtherCores shows that the run did not have it to itself.
+type Host struct {
+	CoreCount  int     `json:"core_count"`
+	BusyCores  float64 `json:"busy_cores"`
+	OtherCores float64 `json:"other_cores"`
+}
+
 // Event is one occurrence of a scenario event. End is the end of the run if it is permanent.
 type Event struct {
 	Label string  `json:"label"`
@@ -174,12 +186,17 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 }
 
 func (r *Report) setRates(trades *summary.Tally, measurements *Measurements) {
-	r.CompletedPerSecond = float64(trades.GetCompletedCount()) / r.Duration / float64(r.RepeatCount)
+	seconds := r.Duration * float64(r.RepeatCount)
+	r.CompletedPerSecond = float64(trades.GetCompletedCount()) / seconds
 	divisor := float64(max(trades.GetCompletedCount(), 1))
 	r.FastPathFraction = float64(trades.FastPathCount) / divisor
 	r.RestampedFraction = float64(trades.RestampedCount) / divisor
 	r.RemoteResultFraction = float64(trades.RemoteCount) / divisor
 	r.GeneratorCPUPerTrade = float64(measurements.GeneratorCPUTime.Microseconds()) / divisor
+	if measurements.HostCPUTime > 0 {
+		other := max(measurements.HostCPUTime-measurements.ServerCPUTime-measurements.GeneratorCPUTime, 0)
+		r.Host = &Host{runtime.NumCPU(), measurements.HostCPUTime.Seconds() / seconds, other.Seconds() / seconds}
+	}
 	if measurements.ServerPeakRSSBytes > 0 {
 		r.ServerCPUPerTrade = new(float64(measurements.ServerCPUTime.Microseconds()) / divisor)
 		r.ServerPeakRSSMiB = new(float64(measurements.ServerPeakRSSBytes) / (1 << 20))

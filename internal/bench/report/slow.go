@@ -11,10 +11,9 @@ import (
 const (
 	maxListedTradeCount = 500
 	maxEpisodeCount     = 10
-	// episodeGap is the longest time between two slow trades of one episode.
-	episodeGap = 150 * time.Millisecond
-	// eventMargin is how many seconds before an event a trade can be scheduled
-	// and still be delayed by it, and how long after it.
+	// episodeRadius is the time on either side of a peak that belongs to its episode.
+	episodeRadius = 600 * time.Millisecond
+	// eventMargin is the number of seconds after its end in which an event still explains a peak.
 	eventMargin = 0.5
 )
 
@@ -25,14 +24,15 @@ type BreakdownRow struct {
 	summary.Breakdown
 }
 
-// Episode is a run of trades, among the slowest 0.1%, scheduled close together.
+// Episode describes a peak of the ratio: the trades near it, among those that
+// the summary keeps, that are closer to the peak than to their region's median.
 type Episode struct {
 	Start    float64 `json:"start_s"`
 	End      float64 `json:"end_s"`
 	Count    int64   `json:"count"`
 	MaxRatio float64 `json:"max_ratio"`
 	Regions  []int   `json:"regions"`
-	// Event is the label of the latest event near the episode, if any.
+	// Event is the label of the latest event that overlaps the slowest trade, if any.
 	Event string `json:"event,omitempty"`
 	// Slowest is the breakdown of the episode's slowest trade.
 	Slowest summary.Breakdown `json:"slowest"`
@@ -79,35 +79,34 @@ func (r *Report) addSlowTrades(completedCount int64) {
 			HotSet: int(trade.HotSet), BuyerGroup: trade.BuyerGroup, SellerGroup: trade.SellerGroup,
 		})
 	}
-	r.SlowEpisodes = r.findEpisodes(slices.Clone(slowest[:min(int64(len(slowest)), (completedCount+999)/1000)]))
+	r.SlowEpisodes = r.findEpisodes(slices.Clone(slowest))
 }
 
-// findEpisodes returns, in order of time, the episodes with the highest ratios. It reorders trades.
+// findEpisodes returns, in order of time, the episodes with the highest ratios.
+// It overwrites trades, which are in descending order of ratio.
 func (r *Report) findEpisodes(trades []summary.SlowTrade) []Episode {
-	slices.SortFunc(trades, func(a, b summary.SlowTrade) int { return cmp.Compare(a.Scheduled, b.Scheduled) })
 	var episodes []Episode
-	for i := range trades {
-		trade := &trades[i]
-		if i == 0 || trade.Scheduled-trades[i-1].Scheduled > episodeGap {
-			episodes = append(episodes, Episode{Start: trade.Scheduled.Seconds()})
-		}
-		episode := &episodes[len(episodes)-1]
-		episode.End = trade.Scheduled.Seconds()
-		episode.Count++
-		if index, found := slices.BinarySearch(episode.Regions, int(trade.Region)); !found {
-			episode.Regions = slices.Insert(episode.Regions, index, int(trade.Region))
-		}
-		if trade.Ratio > episode.MaxRatio {
-			episode.MaxRatio, episode.Slowest, episode.Event = trade.Ratio, summary.GetBreakdown(&trade.Sample), ""
-			for _, event := range r.Events {
-				if event.Start-eventMargin <= episode.End && episode.End <= event.End+eventMargin {
-					episode.Event = event.Label
-				}
+	for len(trades) > 0 && len(episodes) < maxEpisodeCount {
+		peak := trades[0]
+		peakTime := peak.Scheduled.Seconds()
+		episode := Episode{Start: peakTime, End: peakTime, MaxRatio: peak.Ratio, Slowest: summary.GetBreakdown(&peak.Sample)}
+		trades = slices.DeleteFunc(trades, func(trade summary.SlowTrade) bool {
+			isNear := (trade.Scheduled - peak.Scheduled).Abs() <= episodeRadius
+			if median := min(float64(r.Regions[trade.Region].P50Ratio), peak.Ratio); isNear && trade.Ratio >= (median+peak.Ratio)/2 {
+				episode.Start, episode.End = min(episode.Start, trade.Scheduled.Seconds()), max(episode.End, trade.Scheduled.Seconds())
+				episode.Count++
+				episode.Regions = append(episode.Regions, int(trade.Region))
+			}
+			return isNear
+		})
+		episode.Regions = slices.Compact(slices.Sorted(slices.Values(episode.Regions)))
+		for _, event := range r.Events {
+			if event.Start <= peakTime+episode.Slowest.Total/1000 && peakTime <= event.End+eventMargin {
+				episode.Event = event.Label
 			}
 		}
+		episodes = append(episodes, episode)
 	}
-	slices.SortFunc(episodes, func(a, b Episode) int { return cmp.Compare(b.MaxRatio, a.MaxRatio) })
-	episodes = episodes[:min(len(episodes), maxEpisodeCount)]
 	slices.SortFunc(episodes, func(a, b Episode) int { return cmp.Compare(a.Start, b.Start) })
 	return episodes
 }

@@ -69,6 +69,9 @@ func (r *Report) getTotalTable() *table {
 	lateness := r.GeneratorLateness
 	t.addRow("generator", fmt.Sprintf("%.0f us of CPU per trade; late by p50 %.2f, p99 %.2f, p99.99 %.2f, max %.2f ms (not subtracted)",
 		r.GeneratorCPUPerTrade, lateness.P50, lateness.P99, lateness.P9999, lateness.Max))
+	if r.Host != nil {
+		t.addRow("host", fmt.Sprintf("%.1f of %d cores busy, %.1f of them outside the servers and the generator", r.Host.BusyCores, r.Host.CoreCount, r.Host.OtherCores))
+	}
 	if len(r.LostRegions) > 0 {
 		t.addRow("missing", fmt.Sprintf("the samples of load machines in regions %v", r.LostRegions))
 	}
@@ -111,7 +114,7 @@ func (r *Report) getBreakdownTable() *table {
 
 func (r *Report) getEpisodeTable() *table {
 	header := append([]any{"scheduled s", "count", "regions", "max ratio"}, breakdownHeader...)
-	t := newTable("Worst episodes of the slowest 0.1%, each with the breakdown of its slowest trade", append(header, "event")...)
+	t := newTable("Highest peaks, each with the breakdown of its slowest trade", append(header, "event")...)
 	for _, episode := range r.SlowEpisodes {
 		regions := strings.ReplaceAll(strings.Trim(fmt.Sprint(episode.Regions), "[]"), " ", ",")
 		cells := []any{fmt.Sprintf("%.2f-%.2f", episode.Start, episode.End), episode.Count, regions, summary.Number(episode.MaxRatio)}
