@@ -51,6 +51,7 @@ type Executor struct {
 	writer  writer
 	records recordServer
 	catchUp catchUp
+	sharing sharing
 	hot     hotPartitions
 
 	pullTimer protocol.Timer
@@ -65,6 +66,7 @@ func NewExecutor(context *protocol.Context, applied state.Slot) *Executor {
 		overlay:  overlay{partitions: map[string]*partition{}, outstanding: map[uint64]*pendingRead{}},
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
 		writer:  writer{collected: applied, applied: applied, durable: applied, batchNumber: 1},
+		sharing: sharing{epoch: 1},
 		records: recordServer{outstanding: map[uint64]recordQuery{}},
 	}
 }
@@ -158,6 +160,9 @@ func (e *Executor) enqueue(t *task) {
 	}
 	if t.waitCount == 0 {
 		e.ready = append(e.ready, t)
+	} else {
+		e.sharing.blocked = append(e.sharing.blocked, t)
+		e.sharing.hasNew = true
 	}
 }
 
@@ -212,10 +217,14 @@ func (e *Executor) Run() {
 	}
 }
 
-func (e *Executor) buildReport(t *task) txn.Report {
-	if isExpired(t.attempt, e.context.RequestWindow) {
+func buildReport(attempt *wire.Attempt, window time.Duration, input *txn.ReportInput) txn.Report {
+	if isExpired(attempt, window) {
 		return txn.ExpiredReport
 	}
+	return txn.BuildReport(&attempt.Plan, input)
+}
+
+func (e *Executor) buildOwnReport(t *task) txn.Report {
 	input := txn.ReportInput{Participant: t.participant, WriteVersion: t.writeVersion, Keys: e.keyStates[:0], Scans: t.scans}
 	for _, key := range t.getDataKeys() {
 		input.Keys = append(input.Keys, key.entry.KeyState)
@@ -224,7 +233,7 @@ func (e *Executor) buildReport(t *task) txn.Report {
 		input.StoredResult = t.keys[len(t.keys)-1].entry.Value
 	}
 	e.keyStates = input.Keys
-	return txn.BuildReport(&t.attempt.Plan, &input)
+	return buildReport(t.attempt, e.context.RequestWindow, &input)
 }
 
 var verdictCounters = [...]protocol.Counter{

@@ -49,7 +49,7 @@ func (e *Executor) sendResult(to topology.NodeID, result *wire.Result) {
 
 // emitReport sends a task's report to the other participants in this region.
 func (e *Executor) emitReport(t *task) {
-	t.ownReport, t.scans = e.buildReport(t), nil
+	t.ownReport, t.scans = e.buildOwnReport(t), nil
 	t.stage, t.reports[t.participant], t.reportedAt = stageReported, t.ownReport, e.context.Now
 	e.addBacklog(t.slot, len(t.ownReport))
 	if !t.slot.fromRecord {
@@ -166,7 +166,9 @@ func (e *Executor) HandleReport(report *wire.Report) {
 	switch {
 	case t == nil:
 	case t.work != nil:
-		e.addReport(t, report.Group, report.Data)
+		if e.addReport(t, report.Group, report.Data) && report.Route != wire.RouteDerived && e.sharing.isShared(t) {
+			e.forwardReport(t, report.Group, report.Data)
+		}
 	case t.stage == stageHeld:
 		t.earlyReports = append(t.earlyReports, report)
 	}

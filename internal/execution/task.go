@@ -70,6 +70,9 @@ type work struct {
 	reports      []txn.Report // By participant.
 	missingCount int          // Of other groups' reports.
 	reportedAt   time.Duration
+	// The sharing epoch in which the evaluator was told of it, and the last pass
+	// that found it impossible to describe.
+	sharedEpoch, unsharablePass uint64
 
 	keyBuffer    [4]localKey
 	linkBuffer   [2]queueLink

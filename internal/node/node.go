@@ -32,6 +32,7 @@ type Node struct {
 	clock       *clock.Clock
 	replica     *ordering.Replica
 	executor    *execution.Executor
+	evaluator   *execution.Evaluator
 	coordinator *coordinator.Coordinator
 	monitor     monitor
 
@@ -62,6 +63,7 @@ func New(config Config, disk Disk, now Time) (*Node, error) {
 		context: context, replica: replica,
 		clock:       clock.New(config.Layout, config.Self, random.Uint64()|1, now.Monotonic, now.Wall, replica.GetDecidedSlot().GetEndTime()),
 		executor:    execution.NewExecutor(context, disk.AppliedSlot),
+		evaluator:   execution.NewEvaluator(context),
 		coordinator: coordinator.New(context, random),
 		output:      Output{WakeAt: now.Monotonic},
 	}
@@ -174,8 +176,10 @@ func (n *Node) execute() {
 		}
 		n.executor.Deliver(delivery.Slot, delivery.Attempts, delivery.FastPath)
 	}
-	for n.executor.Run(); n.context.Outbox.DrainLocal(n.handleLocal); {
+	for progressed := true; progressed; progressed = n.context.Outbox.DrainLocal(n.handleLocal) {
 		n.executor.Run()
+		n.executor.ShareBlockedTasks()
+		n.evaluator.Run()
 	}
 	n.replica.Release(n.executor.GetProgress().Applied)
 }
@@ -206,7 +210,13 @@ func (n *Node) handleMessage(from topology.NodeID, message wire.Message) {
 			n.executor.HandleLateAttempt(message)
 		}
 	case *wire.Report:
-		n.executor.HandleReport(message)
+		if message.Route == wire.RouteEvaluator {
+			n.evaluator.HandleReport(message)
+		} else {
+			n.executor.HandleReport(message)
+		}
+	case *wire.Dependency:
+		n.evaluator.HandleDependency(n.context.Layout.GetGroup(from), message)
 	case *wire.Pull:
 		n.executor.HandlePull(from, message)
 	case *wire.Result:

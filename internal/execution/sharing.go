@@ -1,0 +1,161 @@
+package execution
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+const (
+	// A blocked task is shared at once if it is behind a shared task or behind two
+	// tasks, and otherwise when it has been blocked for shareDelay.
+	shareDelay = 3 * time.Millisecond
+	// If a shared task is still blocked after reshareInterval, a message may be
+	// lost, so everything is shared again.
+	reshareInterval = 200 * time.Millisecond
+	// maxSharedBytes bounds the request and the values that one task shares.
+	maxSharedBytes = 32 << 10
+	// maxTasksPerPass bounds the work of one pass over a long backlog.
+	maxTasksPerPass = 2048
+)
+
+// sharing describes blocked tasks to the regional Evaluator. It is only an
+// accelerator: the replica carries on regardless and uses the first copy of
+// each report.
+type sharing struct {
+	blocked []*task // Queued behind others and not shared, in execution order.
+	shared  []*task // Shared in this epoch and perhaps still queued, in about that order.
+	hasNew  bool
+
+	evaluator topology.NodeID
+	// epoch changes whenever the evaluator may have forgotten what was shared.
+	epoch, pass uint64
+	epochStart  time.Duration
+	timer       protocol.Timer
+}
+
+func (s *sharing) isShared(t *task) bool { return t.sharedEpoch == s.epoch }
+
+// chooseEvaluator returns the healthy node of this region with the highest
+// group, which is not a reference clock if there is a choice.
+func (e *Executor) chooseEvaluator() topology.NodeID {
+	for group := e.context.Layout.GroupCount - 1; group > e.context.Group; group-- {
+		if node := e.context.GetLocalReplica(group); e.context.Peers.IsHealthy(node) {
+			return node
+		}
+	}
+	return e.context.Self
+}
+
+// ShareBlockedTasks tells the evaluator of the tasks that wait for others.
+func (e *Executor) ShareBlockedTasks() {
+	s, now := &e.sharing, e.context.Now
+	if e.context.Layout.GroupCount == 1 {
+		s.blocked = s.blocked[:0]
+	}
+	for len(s.shared) > 0 && s.shared[0].stage != stageQueued {
+		s.shared[0], s.shared = nil, s.shared[1:]
+	}
+	if len(s.blocked)+len(s.shared) == 0 || !s.timer.Fire(e.context, shareDelay) && !s.hasNew {
+		return
+	}
+	stalled := len(s.shared) > 0 && now-max(s.shared[0].slot.deliveredAt, s.epochStart) >= reshareInterval
+	if evaluator := e.chooseEvaluator(); evaluator != s.evaluator || stalled {
+		s.evaluator, s.epochStart, s.blocked, s.shared = evaluator, now, append(s.shared, s.blocked...), nil
+		s.epoch++
+	}
+	s.hasNew = false
+	s.pass++
+	remaining := s.blocked[:0]
+	for i, t := range s.blocked {
+		if i == maxTasksPerPass {
+			remaining = append(remaining, s.blocked[i:]...)
+			break
+		}
+		if t.stage == stageQueued && !s.isShared(t) && (!e.isWorthSharing(t) || !e.shareTask(t)) {
+			remaining = append(remaining, t)
+		}
+	}
+	clear(s.blocked[len(remaining):])
+	s.blocked = remaining
+}
+
+func (e *Executor) isWorthSharing(t *task) bool {
+	for i := range t.links {
+		if ahead := t.links[i].previous; ahead != nil && (ahead.previous != nil || e.sharing.isShared(ahead.task)) {
+			return true
+		}
+	}
+	return e.context.Now-t.slot.deliveredAt >= shareDelay
+}
+
+// shareTask shares t and the tasks ahead of it, and reports whether it could.
+func (e *Executor) shareTask(t *task) bool {
+	s := &e.sharing
+	if s.isShared(t) {
+		return true
+	}
+	if t.unsharablePass == s.pass {
+		return false
+	}
+	t.unsharablePass = s.pass
+	dependency := describeTask(t)
+	if dependency == nil {
+		return false
+	}
+	for i := range t.links {
+		if ahead := t.links[i].previous; ahead != nil {
+			if !e.shareTask(ahead.task) {
+				return false
+			}
+			dependency.Predecessors = append(dependency.Predecessors, ahead.task.Ref)
+		}
+	}
+	e.context.Counters[protocol.AttemptsShared]++
+	t.sharedEpoch, s.shared = s.epoch, append(s.shared, t)
+	e.context.Outbox.Send(s.evaluator, dependency)
+	for participant, report := range t.reports {
+		if report != nil && participant != t.participant {
+			e.forwardReport(t, t.attempt.Plan.Groups[participant], report)
+		}
+	}
+	return true
+}
+
+// describeTask returns the sources of the task's report, or nil if the evaluator
+// cannot derive it: the task scans, is large, awaits the store, or follows an
+// unresolved attempt of the same request.
+func describeTask(t *task) *wire.Dependency {
+	size := len(t.attempt.Plan.Body)
+	if len(t.attempt.Plan.Scans) > 0 || size > maxSharedBytes {
+		return nil
+	}
+	keys := t.getDataKeys()
+	dependency := &wire.Dependency{Attempt: t.attempt, WriteVersion: t.writeVersion, Reported: t.stage == stageReported, Keys: make([]wire.KeySource, len(keys))}
+	for i := range t.keys {
+		key := &t.keys[i]
+		unresolved := key.previousUser != nil && key.previousUser.stage != stageResolved
+		switch {
+		case !key.entry.loaded || unresolved && i == len(keys):
+			return nil
+		case i == len(keys):
+			dependency.StoredResult = key.entry.Value
+		case unresolved:
+			dependency.Keys[i].Writer = key.previousUser.Ref
+			continue
+		default:
+			dependency.Keys[i].State = key.entry.KeyState
+		}
+		if size += len(key.entry.Value); size > maxSharedBytes {
+			return nil
+		}
+	}
+	return dependency
+}
+
+func (e *Executor) forwardReport(t *task, group int, data txn.Report) {
+	e.context.Outbox.Send(e.sharing.evaluator, &wire.Report{Ref: t.Ref, Group: group, Route: wire.RouteEvaluator, Data: data})
+}
