@@ -31,10 +31,25 @@ var errWouldBlock = os.ErrDeadlineExceeded
 type pollers struct{ immediate, batched *poller }
 
 func (p *pollers) start(t *Transport) (err error) {
-	if p.immediate, err = startPoller(t, false); err == nil {
-		p.batched, err = startPoller(t, true)
+	if p.immediate, err = startPoller(t, false); err != nil {
+		return err
 	}
+	growDescriptorTable(p.immediate.set.inner, 256+2*len(t.peers)*(t.config.Redundancy.MaxConnectionCount+1))
+	p.batched, err = startPoller(t, true)
 	return err
+}
+
+// growDescriptorTable makes the kernel enlarge the process's descriptor table
+// now. Each enlargement waits for an RCU grace period, and under load it would
+// stall the threads that open descriptors for tens of milliseconds.
+func growDescriptorTable(fd, descriptorCount int) {
+	var limit unix.Rlimit
+	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
+		return
+	}
+	if duplicate, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, int(min(uint64(descriptorCount), limit.Cur-1))); err == nil {
+		_ = unix.Close(duplicate)
+	}
 }
 
 // addReceiver reports whether a poller has duplicated the descriptor of r and

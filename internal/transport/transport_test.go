@@ -142,16 +142,23 @@ func TestSilentPeerIsRedialed(t *testing.T) {
 	require.Positive(t, sender.GetStats().FailedHandshakes)
 }
 
+// acceptWithoutReading completes the handshake of sender on behalf of node 1.
+func (c *testCluster) acceptWithoutReading(sender *Transport) net.Conn {
+	sender.Send(1, nil, false)
+	conn, err := c.configs[1].Listener.Accept()
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { _ = conn.Close() })
+	_, err = conn.Write(hello{kind: kindFrames, from: 1, identity: testIdentity}.encode())
+	require.NoError(c.t, err)
+	waitUntil(c.t, func() bool { return sender.GetStats().SentFrames > 0 })
+	return conn
+}
+
 func TestConnectionWithoutProgressIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 3, 1)
 	sender := cluster.startNode(0)
-	sender.Send(1, nil, false)
-	stalled, err := cluster.configs[1].Listener.Accept()
-	require.NoError(t, err)
-	defer func() { require.NoError(t, stalled.Close()) }()
-	_, err = stalled.Write(hello{kind: kindFrames, from: 1, identity: testIdentity}.encode())
-	require.NoError(t, err)
+	cluster.acceptWithoutReading(sender)
 	receiver, data := cluster.startNode(1), make([]byte, 20_000)
 	waitUntil(t, func() bool {
 		sender.Send(1, data, false)
