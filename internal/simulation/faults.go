@@ -30,8 +30,10 @@ var faultKinds = []faultKind{
 	{"region_partition", (*faultInjector).injectRegionPartition},
 	{"partial_partition", (*faultInjector).injectPartialPartition},
 	{"group_partition", (*faultInjector).injectGroupPartition},
+	{rotationKind, (*faultInjector).injectMajorityRotation},
 	{"slow_links", (*faultInjector).injectSlowLinks},
 	{"clock_drift", (*faultInjector).injectClockDrift},
+	{"group_clock_rate", (*faultInjector).injectGroupClockRate},
 	{"clock_step", (*faultInjector).injectClockStep},
 	{"wild_clock", (*faultInjector).injectWildClock},
 	{"drain", (*faultInjector).injectDrain},
@@ -43,7 +45,7 @@ var faultKinds = []faultKind{
 // it scheduled happens after stop.
 type faultInjector struct {
 	*cluster
-	stopped bool
+	stopped, isRotating bool
 }
 
 func startFaults(c *cluster) *faultInjector {
@@ -109,7 +111,7 @@ func (f *faultInjector) runNowOrAfterResult(action func()) {
 	if f.drawBool(0.3) {
 		action()
 	} else {
-		f.recorder.onResult = func() { f.scheduleUnlessStopped(0, action) }
+		f.recorder.onResult = append(f.recorder.onResult, func() { f.scheduleUnlessStopped(0, action) })
 	}
 }
 
@@ -263,6 +265,17 @@ func (f *faultInjector) injectSlowLinks(*host) bool {
 
 func (f *faultInjector) injectClockDrift(h *host) bool {
 	h.clock.setDrift(f.now, drawElement(f.scheduler, -0.1, -0.01, -0.001, 0.001, 0.01, 0.1))
+	return true
+}
+
+// injectGroupClockRate changes the rate of a group's oscillators by more than
+// cluster time can follow, so that groups disagree by more than a commit takes.
+func (f *faultInjector) injectGroupClockRate(h *host) bool {
+	drift, duration := drawElement(f.scheduler, -0.9, -0.5, 1), f.drawUniform(100*millisecond, time.Second)
+	for _, replica := range f.getReplicas(f.layout.GetGroup(h.id)) {
+		replica.clock.setDrift(f.now, drift)
+		f.scheduleUnlessStopped(duration, func() { replica.clock.setDrift(f.now, 0) })
+	}
 	return true
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/node"
@@ -37,8 +38,11 @@ type profile struct {
 
 	RequestInterval time.Duration // Mean time between requests.
 	TradeShare      float64
-	AccountCount    int
-	PartitionCount  int
+	// UsesRegisters limits the other requests to writes of one key and reads of
+	// many, the mix in which a timestamp inversion becomes visible.
+	UsesRegisters  bool
+	AccountCount   int
+	PartitionCount int
 }
 
 const (
@@ -96,14 +100,17 @@ func drawProfile(s *scheduler) profile {
 	p.UnrequestedSyncRate = drawElement(s, 0, 0.1, 1, 1)
 
 	p.FaultDuration = s.drawLogUniform(500*millisecond, 4*time.Second)
-	p.FaultInterval = p.FaultDuration / time.Duration(3+s.IntN(25))
-	enabledShare := drawElement(s, 0.15, 0.4, 0.8)
+	enabledShare := drawElement(s, 0.07, 0.15, 0.3, 0.7)
 	for len(p.FaultKinds) == 0 {
 		for _, kind := range faultKinds {
 			if s.drawBool(enabledShare) {
 				p.FaultKinds = append(p.FaultKinds, kind.name)
 			}
 		}
+	}
+	p.FaultInterval = p.FaultDuration / time.Duration(3+s.IntN(25))
+	if slices.Contains(p.FaultKinds, rotationKind) && s.drawBool(0.5) {
+		p.FaultDuration, p.FaultInterval = p.FaultDuration+4*time.Second, 2*p.FaultInterval
 	}
 	p.FrameFaults = frameFaults{
 		Loss:      drawElement(s, 0, 0, 0.002, 0.03, 0.25),
@@ -117,6 +124,7 @@ func drawProfile(s *scheduler) profile {
 
 	p.RequestInterval = p.FaultDuration / time.Duration(15+s.IntN(120))
 	p.TradeShare = drawElement(s, 0, 0.3, 0.8)
+	p.UsesRegisters = s.drawBool(0.3)
 	p.AccountCount, p.PartitionCount = 2+s.IntN(5), 1+s.IntN(6)
 	return p
 }

@@ -15,8 +15,8 @@ type recorder struct {
 	*cluster
 	requests []*request
 	byID     map[txn.RequestID]*request
-	// onResult, if set, is called once, at the next result of a write.
-	onResult func()
+	// Each of onResult is called once, at the next result of a write.
+	onResult []func()
 }
 
 func newRecorder(c *cluster) *recorder {
@@ -69,9 +69,11 @@ func (r *recorder) recordReply(answered *call) {
 		sent.result = result
 		r.workload.observeResult(&sent.Request, result)
 	}
-	if action := r.onResult; action != nil && !sent.IsReadOnly() {
+	if !sent.IsReadOnly() {
+		for _, action := range r.onResult {
+			action()
+		}
 		r.onResult = nil
-		action()
 	}
 }
 

@@ -123,6 +123,9 @@ func (w *workload) drawRequest() (request txn.Request, isAudit bool) {
 		}
 		return w.drawTrade(), false
 	}
+	if w.profile.UsesRegisters {
+		return w.drawRegisterRequest(), false
+	}
 	for readOnly := w.drawBool(0.35); request.Validate() != nil; {
 		request = txn.Request{}
 		for range drawElement(w.scheduler, 0, 0, 0, 1, 1, 2) {
@@ -133,6 +136,16 @@ func (w *workload) drawRequest() (request txn.Request, isAudit bool) {
 		}
 	}
 	return request, false
+}
+
+func (w *workload) drawRegisterRequest() (request txn.Request) {
+	if w.drawBool(0.7) {
+		return txn.Request{Operations: []txn.Operation{{Kind: txn.Put, Key: getPartitionPrefix(w.IntN(w.profile.PartitionCount)) + "0", Value: w.drawValue()}}}
+	}
+	for _, partition := range w.Perm(w.profile.PartitionCount) {
+		request.Operations = append(request.Operations, txn.Operation{Kind: txn.Get, Key: getPartitionPrefix(partition) + "0"})
+	}
+	return request
 }
 
 func (w *workload) drawKey() string {

@@ -1,0 +1,61 @@
+package simulation
+
+import (
+	"testing"
+
+	"github.com/forestamp/forestamp/internal/mutation"
+)
+
+// safetyFailure matches the failures that prove a wrong answer or a lost write,
+// as opposed to a stall or a broken contract with the driver.
+const safetyFailure = `not strictly serializable|lost commit|replicas diverge|applied twice|an audit reads|has two decisions`
+
+var plantedBugs = []struct {
+	name            string
+	edits           []mutation.Edit
+	expectedFailure string
+}{
+	{"vote counts before fsync", []mutation.Edit{{
+		File: "internal/ordering/log.go",
+		Old:  "\treturn write\n",
+		New: `r.context.Outbox.SendToGroupPeers(&wire.Consensus{Generation: header.Generation, Ballots: log.ballots})
+			for i := range log.ballots { r.countBallot(&log.ballots[i]) }
+			return write`,
+	}}, safetyFailure},
+	{"report precedes the resolution of an earlier read", []mutation.Edit{{
+		File: "internal/execution/executor.go",
+		Old:  "e.emitReport(t)\n",
+		New: `e.emitReport(t)
+			for i := 0; i < len(t.links) && t.attempt.Plan.ReadOnly; i++ {
+				if next := t.links[i].partition.pop(); next != nil { e.release(next.task) }
+			}
+			`,
+	}, {
+		File: "internal/execution/executor.go",
+		Old:  "if head := t.links[i].partition.pop();",
+		New:  "if t.attempt.Plan.ReadOnly { break }\nif head := t.links[i].partition.pop();",
+	}}, `not strictly serializable: .*cycle`},
+	{"old disk is trusted", []mutation.Edit{{
+		File: "internal/ordering/recovery.go",
+		Old:  "if message.Trusted {",
+		New:  "if message.Trusted || message.Complete {",
+	}}, safetyFailure},
+	{"duplicate check is skipped", []mutation.Edit{{
+		File: "internal/txn/report.go",
+		Old:  "if len(input.StoredResult) > 0 {",
+		New:  "if false {",
+	}}, `applied twice`},
+}
+
+func TestFixedSeedsDetectPlantedBugs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the simulator for each bug")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Log(mutation.RequireDetection(t, mutation.Mutation{
+				Edits: bug.edits, Package: "./internal/simulation", Run: "^TestFixedSeeds$", ExpectedFailure: bug.expectedFailure,
+			}))
+		})
+	}
+}
