@@ -185,7 +185,7 @@ func (r *Replica) HandleState(region int, message *wire.State) {
 		for i := range message.History {
 			r.importHistory(&message.History[i])
 		}
-		recovery.states[region] = &wire.State{Trusted: message.Trusted, Complete: message.Complete}
+		recovery.states[region] = &wire.State{Trusted: message.Trusted, Complete: message.Complete, NeedsReply: message.NeedsReply}
 		recovery.adoptionTimer = protocol.Timer{}
 	}
 }
@@ -215,7 +215,7 @@ func (r *Replica) adoptVotes() {
 	if !r.isPromiseDurable() || !recovery.adoptionTimer.Fire(r.context, adoptionRetryInterval) {
 		return
 	}
-	recovery.states[r.context.Region] = &wire.State{Trusted: recovery.trusted, Complete: r.log.durable.Complete}
+	recovery.states[r.context.Region] = &wire.State{Trusted: recovery.trusted, Complete: r.log.durable.Complete, NeedsReply: true}
 	for members := uint(1)<<r.quorums.total - 1; members > 0; members-- {
 		trusted, ok := r.checkQuorum(members)
 		if !ok || !r.castAdoptedVotes(members) {
@@ -245,6 +245,9 @@ func (r *Replica) checkQuorum(members uint) (trusted, ok bool) {
 		}
 		if message == nil {
 			return false, false
+		}
+		if !message.NeedsReply { // The peer's votes already follow from such a quorum.
+			trustedCount = r.quorums.total
 		}
 		if message.Trusted {
 			trustedCount++
