@@ -13,8 +13,9 @@ import (
 const (
 	// retryMargin is added to the round trip before a request is repeated.
 	retryMargin = 50 * time.Millisecond
-	// maxResendInstances bounds the answer to a ResendRequest.
+	// The answer to a ResendRequest ends at either bound; the second is 256 KiB.
 	maxResendInstances = 1024
+	maxResendIDs       = 32 << 10
 	// maxBroadcastBodyRequest is the largest number of attempts that is requested
 	// from all peers at once; more go to one peer at a time.
 	maxBroadcastBodyRequest = 8
@@ -55,13 +56,19 @@ func (r *Replica) HandleResendRequest(peer topology.NodeID, request *wire.Resend
 	}
 	instances := r.timeline.getAfter(request.After)
 	message := &wire.Consensus{Generation: r.recovery.generation}
+	idCount := 0
 	for _, in := range instances[:min(len(instances), maxResendInstances)] {
+		if idCount >= maxResendIDs {
+			break
+		}
 		if in.decided {
+			idCount += len(in.decision)
 			message.Ballots = appendBallot(message.Ballots, in.getDecisionBallot())
 		}
 		for i := range in.phases {
 			for _, ballot := range slices.Concat(in.phases[i].votes[:], in.phases[i].confirms[:]) {
 				if ballot != nil {
+					idCount += len(ballot.IDs) + len(ballot.Unsure)
 					message.Ballots = append(message.Ballots, in.restrict(ballot))
 				}
 			}
