@@ -127,8 +127,14 @@ func (r *Replica) enterGeneration(generation wire.Generation) {
 // intact, would stay out of the generations below the current one.
 func (r *Replica) isPromiseDurable() bool { return r.log.durable.Generation == r.recovery.generation }
 
+// isIncarnationDurable reports whether peers may learn the own incarnation. One
+// that a crash erased could outrank the next and, arriving late, restart it.
+func (r *Replica) isIncarnationDurable() bool {
+	return r.log.durable.Generation[r.context.Region] == r.recovery.generation[r.context.Region]
+}
+
 func (r *Replica) pollRecovery() {
-	if r.recovery.announceTimer.Fire(r.context, protocol.GroupHeartbeatInterval) {
+	if r.isIncarnationDurable() && r.recovery.announceTimer.Fire(r.context, protocol.GroupHeartbeatInterval) {
 		r.context.Outbox.SendToGroupPeers(&wire.Consensus{Generation: r.recovery.generation})
 	}
 	if !r.recovery.voting && r.isPromiseDurable() && r.recovery.stateTimer.Fire(r.context, stateInterval) {

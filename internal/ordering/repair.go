@@ -51,7 +51,7 @@ func (r *Replica) requestResend() {
 // HandleResendRequest sends the decisions and ballots that peer lacks. A peer
 // below the floor needs slot records first.
 func (r *Replica) HandleResendRequest(peer topology.NodeID, request *wire.ResendRequest) {
-	if request.After < r.timeline.floor {
+	if request.After < r.timeline.floor || !r.isIncarnationDurable() {
 		return
 	}
 	instances := r.timeline.getAfter(request.After)

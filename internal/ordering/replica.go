@@ -231,7 +231,7 @@ func (r *Replica) Release(applied state.Slot) {
 // by the clock only if mayClose is set.
 func (r *Replica) Flush(mayClose bool) *state.LogWrite {
 	if len(r.newDecisions) > 0 {
-		message := &wire.Consensus{Generation: r.recovery.generation, Ballots: r.newDecisions}
+		message := &wire.Consensus{Ballots: r.newDecisions} // Decisions hold in every generation.
 		for region := range r.quorums.total {
 			if region != r.context.Region {
 				r.context.Outbox.SendBatched(r.context.GetGroupPeer(region), message)
