@@ -90,8 +90,10 @@ func (r *Replica) HandleAttempt(attempt *wire.Attempt) bool {
 	if attempt.Slot <= r.delivered {
 		return false
 	}
-	overLimit := r.bodies.undeliveredSize > maxUndeliveredSize ||
-		r.context.Synchronized && attempt.Slot.GetEndTime() > r.context.ClusterTime+maxAttemptLead
+	overLimit := r.bodies.undeliveredSize > maxUndeliveredSize || attempt.Slot.GetEndTime() > r.context.ClusterTime+maxAttemptLead
+	if !r.context.Synchronized { // The lead is unknown, so these may be held for hours.
+		overLimit = r.bodies.undeliveredSize > maxUndeliveredSize/8
+	}
 	if overLimit {
 		sets := r.bodies.getRange(attempt.Slot-1, attempt.Slot)
 		if len(sets) == 0 || !containsID(sets[0].missing, attempt.ID) {
