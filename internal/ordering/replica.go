@@ -160,12 +160,18 @@ func (r *Replica) countBallot(ballot *wire.Ballot) {
 }
 
 func (r *Replica) learnDecision(ballot *wire.Ballot) {
+	for _, in := range r.timeline.getAfter(ballot.First - 1) {
+		if in.first > ballot.Last {
+			break
+		}
+		if in.decided && !slices.Equal(in.decision, ballot.IDs) {
+			panic(fmt.Sprintf("slot %d has two decisions: %v and %v", max(in.first, ballot.First), in.decision, ballot.IDs))
+		}
+	}
 	for _, in := range r.coverUndecided(ballot) {
 		if !in.decided {
 			r.decide(in, ballot.IDs)
 			r.context.Counters[protocol.SlotsDecidedByPeer]++
-		} else if !slices.Equal(in.decision, ballot.IDs) {
-			panic(fmt.Sprintf("slot %d has two decisions: %v and %v", in.first, in.decision, ballot.IDs))
 		}
 	}
 	r.advanceDecided()
