@@ -28,8 +28,10 @@ const (
 	testTimeout      = 90 * time.Second
 )
 
-// startCluster starts a cluster with a round trip of 20 ms between regions.
+// startCluster starts a cluster with a round trip of 20 ms between regions. The
+// test then mostly waits, so it runs in parallel with the others.
 func startCluster(t *testing.T, options localcluster.Options) *localcluster.Cluster {
+	t.Parallel()
 	for first := range options.RegionCount {
 		for second := range first {
 			options.Emulation.Network.SetRTT(first, second, 20*time.Millisecond)
@@ -46,7 +48,9 @@ func newTimeoutContext(t *testing.T) context.Context {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	require.Eventually(t, condition, testTimeout, 10*time.Millisecond, description)
+	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout while waiting for %s", description)
+	}
 }
 
 func connectClient(t *testing.T, cluster *localcluster.Cluster, region int) *client.Client {
@@ -97,12 +101,16 @@ func startLoad(t *testing.T, cluster *localcluster.Cluster, receiptBytes int) *t
 
 func (l *transferLoad) runWorker(c *client.Client, region, worker int) {
 	random := rand.New(rand.NewPCG(uint64(region), uint64(worker)))
+	receipt := make([]byte, l.receiptBytes)
+	for index := range receipt {
+		receipt[index] = byte(random.Uint32()) // Incompressible.
+	}
 	for sequence := 0; !l.stopping.Load(); sequence++ {
 		buyer, price := random.IntN(accountCount), 1+random.Int64N(initialBalance)
 		seller := (buyer + 1 + random.IntN(accountCount-1)) % accountCount
 		_, err := l.commitRecorded(c, client.NewTxn().
 			IfAtLeast(formatAccount(buyer), price).Add(formatAccount(buyer), -price).Add(formatAccount(seller), price).
-			Put(fmt.Sprintf("receipt/%d/%d/%d", region, worker, sequence), make([]byte, l.receiptBytes)))
+			Put(fmt.Sprintf("receipt/%d/%d/%d", region, worker, sequence), receipt))
 		if err == nil {
 			l.resultCounts[region].Add(1)
 		} else {

@@ -2,12 +2,14 @@ package localcluster_test
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/config"
 	"github.com/forestamp/forestamp/internal/localcluster"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 func TestFiveRegionsCommitTransfersAcrossGroups(t *testing.T) {
@@ -37,10 +39,18 @@ func TestReplacementMachineRebuildsFromSnapshot(t *testing.T) {
 		RegionCount: 3, GroupCount: 2, Configure: func(file *config.Cluster) { file.RecordRetentionMiB = 1 },
 	})
 	load := startLoad(t, cluster, 16<<10)
-	waitUntil(t, "deletion of slot records", func() bool {
-		return getMetric(t, cluster, 0, `forestamp_disk_usage_bytes{kind="records"}`) > 0 &&
-			getMetric(t, cluster, 0, `forestamp_results_total{outcome="committed"}`) > 300
+	waitUntil(t, "records over the budget", func() bool {
+		return getMetric(t, cluster, 0, `forestamp_disk_usage_bytes{kind="records"}`) > 2<<20
 	})
+	// The first flush tells every node that the records are not needed; the second deletes them.
+	for range 2 {
+		slot := getClusterStatus(t, cluster, 0).Members[0].Status.GetDecidedSlot()
+		waitUntil(t, "a flush on every node", func() bool {
+			return !slices.ContainsFunc(getClusterStatus(t, cluster, 0).Members, func(member *adminv1.Member) bool {
+				return member.Status.GetDurableSlot() <= slot
+			})
+		})
+	}
 	require.NoError(t, cluster.GetNode(2).Destroy())
 	load.waitForProgress()
 	require.NoError(t, cluster.ChangeAddresses(2))
