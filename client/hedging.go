@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -10,6 +11,14 @@ const (
 	minSilence = 8 * time.Millisecond
 	// transferTimePerByte, 100 MB/s, allows for a request that is still in transit.
 	transferTimePerByte = 10 * time.Nanosecond
+
+	// A silence that ends within maxShortSilence makes its hedges useless. A node
+	// short of CPU has many, and their hedges would add to the load. So each raises
+	// that node's threshold by marginStep, and the margin halves every marginHalfLife.
+	maxShortSilence = 50 * time.Millisecond
+	marginStep      = 4 * time.Millisecond
+	maxMargin       = 24 * time.Millisecond
+	marginHalfLife  = 3 * time.Second
 
 	// One of three nodes that pauses every 2 s needs hedges for 3% of the requests.
 	// The burst covers the outstanding requests of several very busy nodes.
@@ -32,6 +41,8 @@ type liveness struct {
 	suspectedAt         time.Duration // When silence reached half the threshold, or 0.
 	isOtherHeard        bool          // Since suspectedAt.
 	isSilent            bool
+	margin              time.Duration // As of marginAt.
+	marginAt            time.Duration
 	// nextHedgeTag is the lowest tag that has not been considered for a hedge.
 	nextHedgeTag uint64
 
@@ -42,6 +53,9 @@ type liveness struct {
 }
 
 func (l *liveness) recordMessage(hasPong bool, now time.Duration) {
+	if l.isSilent && now-l.suspectedAt < maxShortSilence {
+		l.margin, l.marginAt = min(l.getMargin(now)+marginStep, maxMargin), now
+	}
 	l.lastHeardAt, l.isSilent = now, false
 	l.resetSilence()
 	if hasPong && l.isPongAwaited {
@@ -63,8 +77,12 @@ func (l *liveness) getRoundTrip() time.Duration {
 	return slices.Min(l.roundTrips[:min(l.roundTripCount, len(l.roundTrips))])
 }
 
-func (l *liveness) getSilenceThreshold() time.Duration {
-	return minSilence + l.getRoundTrip() + time.Duration(l.unacknowledgedBytes)*transferTimePerByte
+func (l *liveness) getMargin(now time.Duration) time.Duration {
+	return time.Duration(float64(l.margin) * math.Exp2(-float64(now-l.marginAt)/float64(marginHalfLife)))
+}
+
+func (l *liveness) getSilenceThreshold(now time.Duration) time.Duration {
+	return minSilence + l.getRoundTrip() + l.getMargin(now) + time.Duration(l.unacknowledgedBytes)*transferTimePerByte
 }
 
 func (e *endpoint) sendPing(now time.Duration) {
@@ -84,7 +102,7 @@ func (c *Client) detectSilence(e *endpoint, elapsed, now time.Duration) {
 		return
 	}
 	e.silence += elapsed
-	threshold := e.getSilenceThreshold()
+	threshold := e.getSilenceThreshold(now)
 	switch {
 	case e.silence < threshold/2:
 	case e.suspectedAt == 0:

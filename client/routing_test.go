@@ -199,6 +199,31 @@ func TestNoHedgeWithoutEvidenceAgainstTheNode(t *testing.T) {
 	}
 }
 
+func TestShortSilencesRaiseTheThresholdForAWhile(t *testing.T) {
+	region := newScriptedRegion(t, 2, Options{})
+	isHedgedWithin := func(pause time.Duration) bool {
+		region.currentIndex, region.nodes[0].isPaused = 0, true
+		o := region.submitWrite()
+		region.advanceTime(pause)
+		region.nodes[0].isPaused = false
+		for region.findBusyNode() >= 0 {
+			region.answerCall(region.findBusyNode(), nil)
+		}
+		region.advanceTime(100 * time.Millisecond)
+		return o.result.HedgeDelay > 0
+	}
+	hedgedCount := 0
+	for range 10 {
+		if isHedgedWithin(15 * time.Millisecond) {
+			hedgedCount++
+		}
+	}
+	require.Equal(t, 2, hedgedCount)
+	require.True(t, isHedgedWithin(300*time.Millisecond))
+	region.advanceTime(15 * time.Second)
+	require.True(t, isHedgedWithin(11*time.Millisecond))
+}
+
 func TestHedgeBudgetCoversRepeatedPauses(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
 	region.hedgeBudget.tokens = 0
