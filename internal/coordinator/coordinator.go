@@ -211,11 +211,21 @@ func (c *Coordinator) pollCalls() {
 			pending.pulled = true
 			c.pullResult(pending)
 		case overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) && pending.attemptCount < maxAttemptCount:
-			if c.findBlockedGroup(&pending.plan) < 0 && c.admission.allowRetry(c.context.Now, pending.cost) {
+			if c.isExecuting(pending) { // Another attempt would only lengthen the same queues.
+				pending.stampedAt, pending.pulled = now, false
+			} else if c.findBlockedGroup(&pending.plan) < 0 && c.admission.allowRetry(c.context.Now, pending.cost) {
 				c.enqueue(pending)
 			}
 		}
 	}
+}
+
+// isExecuting reports whether the last attempt's slot is decided and waits for
+// execution at the local replica of the home group.
+func (c *Coordinator) isExecuting(pending *call) bool {
+	local, slot := c.context.GetLocalReplica(pending.plan.Groups[0]), pending.attempts[len(pending.attempts)-1].Slot
+	progress := c.context.Peers.Nodes[local].Progress
+	return c.context.Peers.IsResponsive(local) && progress.Executed < slot && slot <= progress.Delivered
 }
 
 func (c *Coordinator) pullResult(pending *call) {

@@ -56,6 +56,7 @@ func (n *Node) pollMonitor() {
 	otherDue := n.monitor.otherTimer.Fire(context, context.Peers.GetHeartbeatInterval(context.Layout.GetStandby(context.Self)))
 	if groupDue {
 		n.clock.RaiseFloor(n.replica.GetDecidedSlot().GetEndTime())
+		context.Peers.Nodes[context.Self].Progress = n.executor.GetProgress()
 		n.updateDelays()
 		n.updateGroups()
 	}
