@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,22 +31,28 @@ type crashRecorder struct {
 	images  []crashImage
 }
 
-// serializedLinkFS keeps MemFS.Link, which read-locks twice, from deadlocking with CrashClone.
-type serializedLinkFS struct {
+// serializedFS keeps the MemFS methods that read-lock twice from deadlocking with CrashClone.
+type serializedFS struct {
 	vfs.FS
 	mutex *sync.Mutex
 }
 
-func (f serializedLinkFS) Link(oldPath, newPath string) error {
+func (f serializedFS) Link(oldPath, newPath string) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.FS.Link(oldPath, newPath)
 }
 
+func (f serializedFS) Lock(path string) (io.Closer, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.FS.Lock(path)
+}
+
 func newCrashRecorder() *crashRecorder {
 	base, random := vfs.NewCrashableMem(), newRandom(1)
 	r := &crashRecorder{enabled: true}
-	r.FS = errorfs.Wrap(serializedLinkFS{base, &r.mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	r.FS = errorfs.Wrap(serializedFS{base, &r.mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		if r.enabled && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {

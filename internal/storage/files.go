@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -29,6 +30,21 @@ func (f *bufferedFile) Write(data []byte) (int, error) { return f.writer.Write(d
 func (f *bufferedFile) Sync() error                    { return cmp.Or(f.writer.Flush(), f.File.Sync()) }
 func (f *bufferedFile) SyncData() error                { return cmp.Or(f.writer.Flush(), f.File.SyncData()) }
 func (f *bufferedFile) Close() error                   { return cmp.Or(f.writer.Flush(), f.File.Close()) }
+
+// newCommandFS returns the operating system's file system, failing at once on a full disk.
+func newCommandFS() *guardedFS {
+	disk := newGuardedFS(vfs.Default, slog.New(slog.DiscardHandler))
+	close(disk.closing)
+	return disk
+}
+
+// CreateDirectory durably creates path and its missing ancestors.
+func CreateDirectory(path string) error { return newCommandFS().createDirectory(path) }
+
+// ReplaceFile atomically and durably sets the contents of path to the output of write.
+func ReplaceFile(path string, write func(io.Writer) error) error {
+	return newCommandFS().replaceFile(path, write)
+}
 
 func (g *guardedFS) syncDirectory(path string) error {
 	directory, err := g.OpenDir(path)
@@ -87,6 +103,7 @@ func (g *guardedFS) replaceFile(path string, write func(io.Writer) error) error 
 		err = file.Sync()
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
+		_ = g.FS.Remove(path + temporarySuffix) // A leftover only wastes space.
 		return err
 	}
 	return g.renameDurably(path+temporarySuffix, path)

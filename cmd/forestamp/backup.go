@@ -1,0 +1,111 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forestamp/forestamp/internal/backup"
+)
+
+func newBackupCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Copy all keys as of one slot, without stopping transactions",
+		Long: `Copy all keys as of one slot to a new or empty directory, without stopping
+transactions. The backup holds every transaction acknowledged before the command
+started, and no part of any that it does not hold. It is read from one ready replica
+of each group, preferably in the region of --endpoint.`,
+		Args: cobra.ExactArgs(1),
+	}
+	connect := addConnectFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		var cluster backup.Cluster
+		if cluster.Status, err = connect.getInitializedStatus(command.Context()); err != nil {
+			return err
+		}
+		if cluster.TLS, err = connect.loadTLSConfig(); err != nil {
+			return err
+		}
+		bar := newByteProgress(command, "copying", -1)
+		manifest, err := cluster.Create(command.Context(), arguments[0], bar)
+		_ = bar.Finish() // It only erases the bar.
+		if err != nil {
+			return err
+		}
+		return printManifest(command, "Wrote", manifest)
+	}
+	return command
+}
+
+func printManifest(command *cobra.Command, verb string, manifest *backup.Manifest) error {
+	rowCount, byteCount := manifest.GetTotals()
+	_, err := fmt.Fprintf(command.OutOrStdout(), "%s a backup of %d keys (%.1f MiB) as of %s, slot %d.\n",
+		verb, rowCount, float64(byteCount)/(1<<20), manifest.ClusterTime.Format(time.RFC3339), manifest.Slot)
+	return err
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Verify a backup and load it into a new, empty cluster",
+		Long: `Verify a backup's checksums and load it into a new, empty cluster, which may have any
+number of regions and groups. Keep clients away from the cluster until the command
+succeeds. After an interruption, the same command resumes it.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addLoadFlags(command, "DIRECTORY.checkpoint")
+	isVerifyOnly := command.Flags().Bool("verify-only", false, "verify the checksums and exit; needs no cluster")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		directory, err := filepath.Abs(arguments[0])
+		if err != nil {
+			return err
+		}
+		manifest, err := backup.ReadManifest(directory)
+		if err != nil {
+			return err
+		}
+		_, byteCount := manifest.GetTotals()
+		bar := newByteProgress(command, "verifying", byteCount)
+		err = manifest.Verify(directory, bar)
+		_ = bar.Finish() // It only erases the bar.
+		if err != nil {
+			return err
+		}
+		if err := printManifest(command, "Verified", manifest); err != nil || *isVerifyOnly {
+			return err
+		}
+		flags.setDefaultCheckpoint(directory)
+		return restoreBackup(command, flags, directory, manifest)
+	}
+	return command
+}
+
+func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, manifest *backup.Manifest) error {
+	status, checkpoint, err := flags.openCheckpoint(command)
+	if err != nil {
+		return err
+	}
+	if status.ClusterId == manifest.ClusterID {
+		return fmt.Errorf(`cluster %s is the source of this backup; restore needs a new cluster from "forestamp init"`, status.ClusterId)
+	}
+	if !checkpoint.IsResumed {
+		tlsConfig, err := flags.loadTLSConfig()
+		if err != nil {
+			return err
+		}
+		if err := (backup.Cluster{Status: status, TLS: tlsConfig}).CheckEmpty(command.Context()); err != nil {
+			return err
+		}
+	}
+	_, byteCount := manifest.GetTotals()
+	bar := newByteProgress(command, "restoring", byteCount)
+	reader, err := manifest.OpenReader(directory, bar)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return flags.loadRecords(command, status, reader, checkpoint, bar)
+}

@@ -1,0 +1,184 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+var testLayout = topology.Layout{RegionCount: 1, GroupCount: 3, ShardCount: 30}
+
+// mockCluster applies transactions after random delays, so they overtake one another.
+type mockCluster struct {
+	mutex      sync.Mutex
+	random     *rand.Rand
+	values     map[string]string
+	writeCount int
+	getError   func(*client.Txn) error
+}
+
+func newMockCluster() *mockCluster {
+	return &mockCluster{random: rand.New(rand.NewPCG(1, 1)), values: map[string]string{}, getError: func(*client.Txn) error { return nil }}
+}
+
+func (m *mockCluster) Commit(_ context.Context, transaction *client.Txn) (*client.Result, error) {
+	m.mutex.Lock()
+	delay := time.Duration(m.random.IntN(500)) * time.Millisecond
+	m.mutex.Unlock()
+	time.Sleep(delay)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if err := (&txn.Request{Operations: transaction.Operations}).Validate(); err != nil {
+		return nil, err
+	}
+	if err := m.getError(transaction); err != nil {
+		return nil, err
+	}
+	for _, operation := range transaction.Operations {
+		m.values[operation.Key] = string(operation.Value)
+		m.writeCount++
+	}
+	return &client.Result{}, nil
+}
+
+func (m *mockCluster) loadLines(t *testing.T, lines []string, checkpointPath string) (int64, error) {
+	checkpoint, err := OpenCheckpoint(checkpointPath, "cluster")
+	require.NoError(t, err)
+	return Load(t.Context(), NewJSONLines(strings.NewReader(strings.Join(lines, "\n"))), checkpoint, Options{Client: m, Layout: testLayout})
+}
+
+// generateLines repeats one key in 500, at a distance that spans batches.
+func generateLines(count int) (lines []string, expected map[string]string) {
+	expected = map[string]string{}
+	for index := range count {
+		key := fmt.Sprint("key", index)
+		if index%500 == 0 {
+			key = fmt.Sprint("repeated", index/500%7)
+		}
+		expected[key] = fmt.Sprint(index)
+		lines = append(lines, fmt.Sprintf(`{"key": %q, "value": "%d"}`, key, index))
+	}
+	return lines, expected
+}
+
+func TestLaterRecordPrevails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newMockCluster()
+		lines, expected := generateLines(60_000)
+		for index := range 9 {
+			key, value := fmt.Sprint("{tag}", index), strings.Repeat("v", txn.MaxValueBytes)
+			lines, expected[key] = append(lines, fmt.Sprintf(`{"key": %q, "value": %q}`, key, value)), value
+		}
+		count, err := cluster.loadLines(t, lines, "")
+		require.NoError(t, err)
+		require.EqualValues(t, len(lines), count)
+		require.Equal(t, expected, cluster.values)
+	})
+}
+
+func TestLoadResumesAfterBadLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, path := newMockCluster(), filepath.Join(t.TempDir(), "checkpoint")
+		lines, expected := generateLines(10_000)
+		correct := lines[7000]
+		lines[7000] = `{"key": "a"`
+		count, err := cluster.loadLines(t, lines, path)
+		require.ErrorContains(t, err, "line 7001: ")
+		require.EqualValues(t, 7000, count)
+		lines[7000] = correct
+
+		_, err = OpenCheckpoint(path, "other")
+		require.ErrorContains(t, err, `is for cluster "cluster"`)
+		for _, changed := range [][]string{lines[1:], lines[:10]} {
+			_, err = cluster.loadLines(t, changed, path)
+			require.ErrorContains(t, err, "the first 7000 records differ")
+		}
+
+		_, err = cluster.loadLines(t, lines, path)
+		require.NoError(t, err)
+		require.Equal(t, expected, cluster.values)
+		require.Equal(t, len(lines), cluster.writeCount)
+		require.NoFileExists(t, path)
+	})
+}
+
+func TestLoadResumesAfterOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, path := newMockCluster(), filepath.Join(t.TempDir(), "checkpoint")
+		lines, expected := generateLines(40_000)
+		requestIDs := map[*client.Txn]client.RequestID{}
+		cluster.getError = func(transaction *client.Txn) error {
+			if cluster.writeCount < 20_000 || testLayout.GetKeyGroup(transaction.Operations[0].Key) != 1 {
+				return nil
+			}
+			if transaction.ID != requestIDs[transaction] {
+				t.Errorf("retry has request ID %v, expected %v", transaction.ID, requestIDs[transaction])
+			}
+			requestIDs[transaction] = client.RequestID{1}
+			return &client.Error{Code: client.CodeUnknown, OutcomeUnknown: true, Delivery: client.Delivery{RequestID: client.RequestID{1}}}
+		}
+		count, err := cluster.loadLines(t, lines, path)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.Positive(t, count)
+
+		cluster.getError = func(*client.Txn) error { return nil }
+		_, err = cluster.loadLines(t, lines, path)
+		require.NoError(t, err)
+		require.Equal(t, expected, cluster.values)
+	})
+}
+
+func readAllRecords(text string) (records []Record, err error) {
+	for source := NewJSONLines(strings.NewReader(text)); ; {
+		record, err := source.ReadRecord()
+		if err == io.EOF {
+			return records, nil
+		} else if err != nil {
+			return nil, err
+		}
+		records = append(records, record)
+	}
+}
+
+func TestJSONLinesAcceptsEditorVariants(t *testing.T) {
+	const text = `{"key": "é", "value": "a\nb"}` + "\n" + `{"valueBytes": "/wA=", "key": "b", "version": "7"}` + "\n" + `{"key": "c", "value": ""}`
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	require.NoError(t, err)
+	for _, variant := range []string{text, "\ufeff" + text + "\n", strings.ReplaceAll(text, "\n", " \r\n\r\n\t"), utf16} {
+		records, err := readAllRecords(variant)
+		require.NoError(t, err)
+		require.Equal(t, []Record{{"é", []byte("a\nb")}, {"b", []byte{0xff, 0}}, {"c", []byte{}}}, records)
+	}
+}
+
+func TestJSONLinesNamesBadLine(t *testing.T) {
+	for line, expected := range map[string]string{
+		`{"key": "a", "vlaue": "b"}`:                    `line 3: unknown field "vlaue"`,
+		`{"key": "a", "value": 1}`:                      "line 3: invalid value for string field value: 1",
+		`{"key": "a", "value": null}`:                   `line 3: "value" is missing`,
+		`{"value": "b"}`:                                `line 3: "key" is missing`,
+		`{"key": "a", "key": "b", "value": ""}`:         "line 3: duplicate field",
+		`{"key": "a", "value": "", "valueBytes": "YQ"}`: "line 3: error parsing",
+		"{\"key\": \"\xe9\", \"value\": \"\"}":          "line 3: invalid UTF-8",
+		`[`:                                             "line 3: unexpected token [",
+		`{"key": "a", "value": "` + strings.Repeat("v", txn.MaxValueBytes+1) + `"}`: "line 3: value has 1048577 bytes",
+		strings.Repeat("v", maxLineBytes+1):                                         "line 3 is longer",
+	} {
+		_, err := readAllRecords("\ufeff" + `{"key": "a", "value": "b"}` + "\n\n" + line)
+		require.ErrorContains(t, err, expected)
+	}
+}
