@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -28,6 +29,8 @@ func (s *Server) newHTTPHandler(apiHandler http.Handler) http.Handler {
 	monitoring.Handle("GET /", http.FileServerFS(page))
 	monitoring.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
 	monitoring.HandleFunc("GET /status.json", s.serveClusterStatus)
+	monitoring.HandleFunc("GET /debug/pprof/", pprof.Index)
+	monitoring.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", apiHandler)
