@@ -49,7 +49,7 @@ func (c *cluster) Supervise(ctx context.Context, start time.Time, loadEnded <-ch
 	})
 	err := group.Wait()
 	measurements.ServerPeakRSSBytes = max(measurements.ServerPeakRSSBytes, c.getUsage().PeakRSSBytes)
-	for node, counters := range c.getCounters(ctx) {
+	for node, counters := range c.getCounters(context.WithoutCancel(ctx)) { // The group has canceled ctx.
 		for name, count := range counters {
 			// The counters of a restarted process begin at 0, and its predecessor's are lost.
 			if node < len(initialCounters) && !c.injector.nodes[node].wasKilled {
