@@ -61,8 +61,20 @@ func (c *cluster) runClients(endTime time.Duration) {
 	if c.now+delay < endTime {
 		c.schedule(delay, func() {
 			c.startRandomRequest(drawElement(c.scheduler, 0, 0, 0, 2))
+			if c.drawBool(c.profile.TradeShare / 50) {
+				c.startTradeBurst()
+			}
 			c.runClients(endTime)
 		})
+	}
+}
+
+// startTradeBurst starts trades that queue behind one another across groups.
+func (c *cluster) startTradeBurst() {
+	c.countEvent("trade_burst")
+	for range 5 + c.IntN(30) {
+		h := drawElement(c.scheduler, c.hosts...)
+		c.sendCall(h, &call{request: c.newRequest(c.workload.drawTrade(), h)})
 	}
 }
 

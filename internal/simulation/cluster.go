@@ -22,6 +22,7 @@ type cluster struct {
 	network  *network
 	hosts    []*host
 	ledgers  []*ledger
+	reports  *reportLedger
 	recorder *recorder
 	workload *workload
 
@@ -65,6 +66,7 @@ type violation string
 func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 	c := &cluster{scheduler: s, options: options, profile: runProfile, layout: runProfile.Layout, counters: map[string]uint64{}}
 	c.network = &network{cluster: c}
+	c.reports = newReportLedger()
 	c.recorder = newRecorder(c)
 	c.workload = newWorkload(c)
 	for range c.layout.GroupCount {

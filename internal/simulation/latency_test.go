@@ -73,6 +73,17 @@ func TestBlockedRegionPairs(t *testing.T) {
 	})
 }
 
+func TestRestartWhileOnlyOneRegionReachesTheOthers(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(5, 1), func(s *script) {
+		s.network.blockLinks(func(from, to topology.NodeID) bool { return from != 0 && to != 0 })
+		s.crashHost(s.hosts[4], 0)
+		s.restartHost(s.hosts[4])
+		s.runFor(2 * time.Second)
+		s.requireCommit("in a star", s.hosts[0])
+	})
+}
+
 func TestMinorityRequestEndsAtItsDeadline(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(5, 2), func(s *script) {

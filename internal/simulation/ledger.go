@@ -7,6 +7,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
+	"github.com/forestamp/forestamp/internal/wire"
 )
 
 // ledger is what the replicas of one group have applied. The first replica to
@@ -65,6 +66,42 @@ func (l *ledger) checkRecordSlots(p *process, previousSlot state.Slot, batch *st
 	if expected := l.recordSlots[countThrough(previousSlot):countThrough(batch.AppliedSlot)]; !slices.Equal(slots, expected) {
 		p.failf("replicas diverge: node %d has records of slots %v in (%d, %d], expected %v",
 			p.id, slots, previousSlot, batch.AppliedSlot, expected)
+	}
+}
+
+// reportLedger verifies that all copies of a report are equal, whether a
+// replica, a slot record or the evaluator produced them.
+type reportLedger struct {
+	reports map[reportKey]txn.Report
+	isWrite map[wire.Ref]bool
+}
+
+type reportKey struct {
+	wire.Ref
+	group int
+}
+
+func newReportLedger() *reportLedger {
+	return &reportLedger{reports: map[reportKey]txn.Report{}, isWrite: map[wire.Ref]bool{}}
+}
+
+func (l *reportLedger) checkFrame(receiver *process, frame *wire.Frame) {
+	for _, message := range frame.Messages {
+		switch message := message.(type) {
+		case *wire.Attempt:
+			l.isWrite[message.Ref] = !message.Plan.ReadOnly
+		case *wire.Report:
+			// Slot records omit reads, which therefore become "excluded" later.
+			if message.Data.GetVerdict() == txn.VerdictExcluded && !l.isWrite[message.Ref] {
+				continue
+			}
+			key := reportKey{message.Ref, message.Group}
+			if expected, ok := l.reports[key]; ok && !bytes.Equal(expected, message.Data) {
+				receiver.failf("replicas diverge: node %d receives report %x for %+v by route %d, expected %x",
+					receiver.id, message.Data, key, message.Route, expected)
+			}
+			l.reports[key] = message.Data
+		}
 	}
 }
 

@@ -83,6 +83,7 @@ func (p *process) receiveFrame(from topology.NodeID, data []byte) {
 				p.logf("frame %d>%d %T%+v", from, p.id, message, message)
 			}
 		}
+		p.reports.checkFrame(p, frame)
 		p.node.Receive(from, frame, arrival)
 	})
 }
