@@ -82,7 +82,7 @@ func (c *Client) startAttempt(call *call, now time.Duration) {
 	}
 	c.enqueueCall(e, call, false, now)
 	// A lone request leaves at once. In a steady flow the monitor flushes one batch per tick.
-	if now-c.lastFlushAt >= 2*tickInterval || len(e.unsent) >= maxBatchCount {
+	if c.inFlightCount == 1 || now-c.lastFlushAt >= 2*tickInterval || len(e.unsent) >= maxBatchCount {
 		c.flushEndpoint(e, now)
 	}
 }
@@ -96,7 +96,7 @@ func (c *Client) endAttempt(e *endpoint, call *call, failure *txn.Error, now tim
 	if failure.Code == CodeUnavailable {
 		e.penalizedUntil = now + unavailablePenalty
 	}
-	if call.isFinished || call.isOutstanding() {
+	if call.isFinished || slices.ContainsFunc(call.outstanding[:], func(other *endpoint) bool { return other != nil && !other.isSilent }) {
 		return
 	}
 	if failure.Code == CodeUnavailable && call.redirectCount < maxRedirectCount {
@@ -107,7 +107,9 @@ func (c *Client) endAttempt(e *endpoint, call *call, failure *txn.Error, now tim
 			return
 		}
 	}
-	c.scheduleRetry(call, failure, now)
+	if !call.isOutstanding() {
+		c.scheduleRetry(call, failure, now)
+	}
 }
 
 func (c *Client) scheduleRetry(call *call, failure *txn.Error, now time.Duration) {

@@ -119,7 +119,9 @@ func (c *Client) enqueueCall(e *endpoint, call *call, isHedge bool, now time.Dur
 // flushEndpoint sends the batch of e and moves on to the next endpoint.
 func (c *Client) flushEndpoint(e *endpoint, now time.Duration) {
 	sendSignal(e.senderSignal)
-	e.isAwaited = true
+	if !e.isAwaited {
+		e.isAwaited, e.awaitedAt = true, now
+	}
 	c.lastFlushAt = now
 	if c.endpoints[c.currentIndex] == e {
 		c.currentIndex = (c.currentIndex + 1) % len(c.endpoints)

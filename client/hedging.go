@@ -36,6 +36,7 @@ type liveness struct {
 	lastHeardAt time.Duration
 	// isAwaited is set while the node has calls that were flushed.
 	isAwaited           bool
+	awaitedAt           time.Duration // When isAwaited was set.
 	silence             time.Duration
 	unacknowledgedBytes int           // Of the requests since lastHeardAt.
 	suspectedAt         time.Duration // When silence reached half the threshold, or 0.
@@ -101,7 +102,7 @@ func (c *Client) detectSilence(e *endpoint, elapsed, now time.Duration) {
 	if e.isSilent || !e.isAwaited || e.isReceiving.Load() {
 		return
 	}
-	e.silence += elapsed
+	e.silence += min(elapsed, now-max(e.lastHeardAt, e.awaitedAt))
 	threshold := e.getSilenceThreshold(now)
 	switch {
 	case e.silence < threshold/2:

@@ -10,7 +10,8 @@ import (
 
 const (
 	// tickInterval is the resolution of batching, timeouts and silence detection.
-	tickInterval     = time.Millisecond
+	// Each message costs several thread wake-ups at both ends; see journal/interfaces.md.
+	tickInterval     = 2 * time.Millisecond
 	idleTickInterval = time.Second
 
 	// Pings measure the round trip, find dead connections and, on an idle stream,

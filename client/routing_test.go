@@ -85,9 +85,10 @@ func (r *scriptedRegion) sendMessage(index int, replies ...receivedReply) {
 
 // advanceTime runs ticks, between which each running node sends the heartbeats and pongs that it owes.
 func (r *scriptedRegion) advanceTime(duration time.Duration) {
-	for range duration / tickInterval {
-		r.now += tickInterval
-		r.runLocked(func() { r.runTick(tickInterval, r.now) })
+	for range duration / time.Millisecond {
+		if r.now += time.Millisecond; r.now%tickInterval == 0 {
+			r.runLocked(func() { r.runTick(tickInterval, r.now) })
+		}
 		for i, e := range r.endpoints {
 			isHeartbeatDue := len(r.nodes[i].calls) > 0 && r.now-e.lastHeardAt >= apicodec.HeartbeatInterval
 			if e.isConnected && !r.nodes[i].isPaused && (e.isPongAwaited || isHeartbeatDue) {
@@ -169,6 +170,16 @@ func TestHedgeMovesOnFromAPausedStandby(t *testing.T) {
 	require.NotNil(t, o.result)
 }
 
+func TestHedgeMovesOnFromADrainingStandby(t *testing.T) {
+	region := newScriptedRegion(t, 3, Options{})
+	region.nodes[0].isPaused = true
+	region.submitWrite()
+	region.advanceTime(10 * time.Millisecond)
+	region.answerCall(1, &txn.Error{Code: CodeUnavailable})
+	region.advanceTime(tickInterval)
+	require.Equal(t, []int{1, 0, 1}, region.getCallCounts())
+}
+
 func TestNoHedgeWithoutEvidenceAgainstTheNode(t *testing.T) {
 	for name, prepare := range map[string]func(*scriptedRegion){
 		"node sends heartbeats": func(*scriptedRegion) {},
@@ -227,32 +238,32 @@ func TestShortSilencesRaiseTheThresholdForAWhile(t *testing.T) {
 func TestHedgeBudgetCoversRepeatedPauses(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
 	region.hedgeBudget.tokens = 0
-	const latency, requestsPerTick = 170, 5
+	const latency, requestsPerStep = 170, 5
 	var outcomes []*outcome
 	sentAt := map[RequestID]int{}
-	for tick := range 8000 {
+	for step := range 8000 {
 		for i := range region.nodes {
-			region.nodes[i].isPaused = tick%2000 >= 1500 && tick%2000 < 1800 && i == tick/2000%3
+			region.nodes[i].isPaused = step%2000 >= 1500 && step%2000 < 1800 && i == step/2000%3
 		}
-		for range requestsPerTick {
+		for range requestsPerStep {
 			outcomes = append(outcomes, region.submitWrite())
 		}
-		region.advanceTime(tickInterval)
+		region.advanceTime(time.Millisecond)
 		for i := range region.nodes {
 			node := &region.nodes[i]
 			for _, call := range node.calls {
 				if _, ok := sentAt[call.id]; !ok {
-					sentAt[call.id] = tick
+					sentAt[call.id] = step
 				}
 			}
 			slices.SortStableFunc(node.calls, func(a, b outgoingCall) int { return sentAt[a.id] - sentAt[b.id] })
-			for !node.isPaused && len(node.calls) > 0 && tick-sentAt[node.calls[0].id] >= latency {
+			for !node.isPaused && len(node.calls) > 0 && step-sentAt[node.calls[0].id] >= latency {
 				region.answerCall(i, nil)
 			}
 		}
-		if dueTick := tick - latency - 12; dueTick >= 0 {
-			for _, o := range outcomes[dueTick*requestsPerTick:][:requestsPerTick] {
-				require.NotNil(t, o.result, "a request of tick %d waited for the paused node", dueTick)
+		if dueStep := step - latency - 13; dueStep >= 0 {
+			for _, o := range outcomes[dueStep*requestsPerStep:][:requestsPerStep] {
+				require.NotNil(t, o.result, "a request of step %d waited for the paused node", dueStep)
 			}
 		}
 	}

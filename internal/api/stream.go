@@ -25,6 +25,12 @@ const (
 	maxSubmitCount = 256
 )
 
+// minReplyInterval paces the messages of a busy stream, each of which costs
+// several thread wake-ups at both ends. A reply that comes sooner after the
+// previous ones leaves with a later reply or with the next heartbeat. It is just
+// under a slot, so that the replies of consecutive slots never wait.
+const minReplyInterval = 1800 * time.Microsecond
+
 // sheddingDuration is how long after a CodeOverloaded from the Backend a stream
 // repeats that refusal without decoding its calls. Hedges are exempt.
 const sheddingDuration = 5 * time.Millisecond
@@ -64,7 +70,10 @@ type stream struct {
 	requestBytes int
 	resultBytes  int
 	isPongDue    bool
-	receiveErr   error // Why the receiver has ended.
+	// isSenderSignaled is set once the sender has been told of replies.
+	isSenderSignaled bool
+	repliesTakenAt   time.Time
+	receiveErr       error // Why the receiver has ended.
 }
 
 // overload is a refusal of the Backend.
@@ -93,9 +102,11 @@ func (c *streamCall) complete(reply txn.Reply) {
 		s.resultBytes += resultBytes
 	}
 	s.replies = append(s.replies, reply)
-	isFirst := len(s.replies) == 1
+	isDue := !s.isSenderSignaled &&
+		(len(s.replies) == s.callCount || s.resultBytes >= apicodec.BatchBytes || time.Since(s.repliesTakenAt) >= minReplyInterval)
+	s.isSenderSignaled = s.isSenderSignaled || isDue
 	s.mutex.Unlock()
-	if isFirst {
+	if isDue {
 		sendSignal(s.senderSignal)
 	}
 }

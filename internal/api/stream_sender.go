@@ -36,7 +36,10 @@ func (s *stream) runSender() error {
 		s.mutex.Lock()
 		replies, s.replies = s.replies, replies[:0]
 		pong := s.isPongDue
-		s.isPongDue = false
+		s.isPongDue, s.isSenderSignaled = false, false
+		if len(replies) > 0 {
+			s.repliesTakenAt = time.Now()
+		}
 		s.mutex.Unlock()
 
 		if len(replies) > 0 || pong || isHeartbeatDue {
