@@ -135,7 +135,7 @@ func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.Cluster
 	case recordCount == 0:
 		return err
 	case f.checkpointPath == "":
-		return fmt.Errorf("%w\nthe first %d records are written", err, recordCount)
+		return fmt.Errorf("%w (%d records are written)", err, recordCount)
 	}
-	return fmt.Errorf("%w\nthe first %d records are written; the same command resumes after them", err, recordCount)
+	return fmt.Errorf("%w (%d records are written; the same command resumes after them)", err, recordCount)
 }

@@ -65,7 +65,7 @@ func (c *Checkpoint) skipRecords(ctx context.Context, source Source) error {
 		record, err := source.ReadRecord()
 		if err == io.EOF {
 			break
-		} else if err = errors.Join(err, ctx.Err()); err != nil {
+		} else if err = errors.Join(err, context.Cause(ctx)); err != nil {
 			return err
 		}
 		position.addRecord(record)

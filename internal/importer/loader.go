@@ -100,7 +100,7 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 		var record Record
 		if record, sourceErr = source.ReadRecord(); sourceErr == nil {
 			l.addRecord(ctx, record)
-			sourceErr = ctx.Err()
+			sourceErr = context.Cause(ctx)
 		}
 	}
 	l.sendOpenBatches(ctx)
