@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -64,7 +63,6 @@ func TestOperatorRunsProductionServers(t *testing.T) {
 	requireBinaryOutput(t, 0, `r2n0 +r2 +0 +healthy(?s:.*)All nodes and links are healthy`, "status", endpoint, "--wait=1m")
 	requireBinaryOutput(t, 0, "The replicas of every group are equal at slot", "checksum", endpoint)
 	requireBinaryOutput(t, 0, "Node r1n0 is drained", "drain", endpoint, "r1n0")
-	time.Sleep(time.Second) // The reporter caches the cluster's status for half of that.
 	requireBinaryOutput(t, 1, `"problems":\["node r1n0 is draining"\]`, "status", endpoint, "--json")
 	requireBinaryOutput(t, 0, "Node r1n0 admits requests", "drain", endpoint, "r1n0", "--cancel")
 	requireBinaryOutput(t, 0, "value", "get", "--endpoint", cluster.GetEndpoints(1)[0], "key")

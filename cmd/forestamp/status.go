@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strconv"
 	"text/tabwriter"
@@ -28,8 +29,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the state of every node and link, as seen from one endpoint.
 The exit code is 0 only if all of them are healthy.
 
-LAG is the age of the last executed slot; one round trip is normal. The latency
-columns cover the results that the node returned in the last 10 seconds.`,
+LAG is the age of the last executed slot; up to one round trip is normal. The
+latency columns cover the results that the node returned in the last 10 seconds.`,
 		Args: cobra.NoArgs,
 	}
 	connect := addConnectFlags(command)
@@ -71,7 +72,7 @@ func printClusterStatus(output io.Writer, cluster *adminv1.ClusterStatus) error 
 			text.WriteString("-\t-\t-\t-\t-\n")
 			continue
 		}
-		fmt.Fprintf(&text, "%s\t%+.1f ms\t%.0f\t%s\t%s\n", formatMilliseconds(status.DecisionLagMs+status.ExecutionLagMs), status.ClockOffsetMs,
+		fmt.Fprintf(&text, "%s\t%d ms\t%.0f\t%s\t%s\n", formatMilliseconds(status.DecisionLagMs+status.ExecutionLagMs), int64(math.Round(status.ClockOffsetMs)),
 			status.Latency.GetResultsPerS(), formatMilliseconds(status.Latency.GetP50Ms()), formatMilliseconds(status.Latency.GetP9999Ms()))
 		hotPartitions = append(hotPartitions, status.HotPartitions...)
 	}

@@ -26,8 +26,12 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// drainTimeout bounds how long a stopping server waits for its calls in flight.
-const drainTimeout = 10 * time.Second
+// A stopping server waits drainTimeout for its calls in flight, and then
+// closeTimeout for its disk.
+const (
+	drainTimeout = 10 * time.Second
+	closeTimeout = 30 * time.Second
+)
 
 // Options holds the parameters of a Server.
 type Options struct {
@@ -194,11 +198,15 @@ func (s *Server) Run(ctx context.Context) error {
 	if s.fail(nil); context.Cause(s.ctx) != context.Canceled {
 		return context.Cause(s.ctx)
 	}
-	if err := s.closeResources(); err != nil {
+	closed := make(chan error, 1)
+	go func() { closed <- s.closeResources() }()
+	select {
+	case err := <-closed:
+		s.logger.Info("server stopped")
 		return err
+	case <-time.After(closeTimeout):
+		return fmt.Errorf("storage did not close within %v, so the disk is full or stalled; the next start recovers from the log", closeTimeout)
 	}
-	s.logger.Info("server stopped")
-	return nil
 }
 
 // closeResources releases what Open acquired. s.ctx must have ended.

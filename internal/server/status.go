@@ -22,8 +22,8 @@ const (
 	maxStatusAge = 10 * time.Second
 	// memberStatusTimeout covers a TLS handshake and one exchange with the farthest region.
 	memberStatusTimeout = 2 * time.Second
-	// clusterStatusLifetime bounds the rate at which a node queries all its peers.
-	clusterStatusLifetime = 500 * time.Millisecond
+	// clusterStatusInterval bounds the rate at which a node queries all its peers.
+	clusterStatusInterval = 250 * time.Millisecond
 	monitorInterval       = time.Second
 )
 
@@ -110,20 +110,23 @@ func (s *Server) getMemberStatus() *adminv1.NodeStatus {
 	return status
 }
 
+// clusterStatusCache lets concurrent callers share one query of all peers.
 type clusterStatusCache struct {
 	mutex     sync.Mutex
 	status    *adminv1.ClusterStatus
-	expiresAt time.Time
+	startedAt time.Time
 }
 
-// GetClusterStatus implements admin.Backend. The result must not be modified.
+// GetClusterStatus implements admin.Backend. The result must not be modified. It
+// is never older than the call, since a rolling restart proceeds on it.
 func (s *Server) GetClusterStatus() *adminv1.ClusterStatus {
-	cache := &s.clusterStatus
+	calledAt, cache := time.Now(), &s.clusterStatus
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if time.Now().After(cache.expiresAt) {
+	if !cache.startedAt.After(calledAt) {
+		time.Sleep(clusterStatusInterval - time.Since(cache.startedAt))
+		cache.startedAt = time.Now()
 		cache.status = s.collectClusterStatus()
-		cache.expiresAt = time.Now().Add(clusterStatusLifetime)
 	}
 	return cache.status
 }

@@ -631,7 +631,7 @@ type NodeStatus struct {
 	DecidedSlot   uint64  `protobuf:"varint,13,opt,name=decided_slot,json=decidedSlot,proto3" json:"decided_slot,omitempty"`
 	AppliedSlot   uint64  `protobuf:"varint,14,opt,name=applied_slot,json=appliedSlot,proto3" json:"applied_slot,omitempty"`
 	DurableSlot   uint64  `protobuf:"varint,15,opt,name=durable_slot,json=durableSlot,proto3" json:"durable_slot,omitempty"`
-	// Cluster time since the end of decided_slot, about one round trip when healthy.
+	// Cluster time since the end of decided_slot, under one round trip when healthy.
 	DecisionLagMs float64 `protobuf:"fixed64,16,opt,name=decision_lag_ms,json=decisionLagMs,proto3" json:"decision_lag_ms,omitempty"`
 	// Age of the oldest decided slot that is not executed.
 	ExecutionLagMs float64 `protobuf:"fixed64,17,opt,name=execution_lag_ms,json=executionLagMs,proto3" json:"execution_lag_ms,omitempty"`
