@@ -6,8 +6,6 @@ package bench
 import (
 	"context"
 	"fmt"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"syscall"
 	"time"
@@ -20,15 +18,6 @@ import (
 	"github.com/forestamp/forestamp/internal/bench/summary"
 	"github.com/forestamp/forestamp/internal/bench/workload"
 	"github.com/forestamp/forestamp/internal/history"
-)
-
-// loadGCPercent is the garbage collector's target during the load. The live
-// heap is mostly samples, which cost nothing to mark, so a larger heap buys
-// fewer stop-the-world pauses. loadGCHeadroomBytes bounds the growth instead
-// where the samples alone fill much of the memory.
-const (
-	loadGCPercent       = 800
-	loadGCHeadroomBytes = 2 << 30
 )
 
 // Driver performs the part of one run that falls to one process. Its methods
@@ -63,17 +52,14 @@ func (d *Driver) LoadData(ctx context.Context) error {
 		return fmt.Errorf("load data: %w", err)
 	}
 	d.generator = load.NewGenerator(d.Config)
-	runtime.GC()
+	growHeap(d.generator.GetPeakRate())
 	return nil
 }
 
 // GenerateLoad runs the warm-up and the load, whose time 0 is start, and waits
 // for the outcome of every request.
 func (d *Driver) GenerateLoad(ctx context.Context, start time.Time) {
-	var memory runtime.MemStats
-	runtime.ReadMemStats(&memory)
-	defer debug.SetGCPercent(debug.SetGCPercent(int(min(loadGCPercent, max(100*loadGCHeadroomBytes/memory.HeapAlloc, 10)))))
-
+	defer tuneRuntime(d.generator.GetPeakRate())()
 	duration := d.Dataset.Scenario.Duration.ToDuration()
 	d.Progress.Printf("warming up for %v, then measuring for %v from Unix time %.3f", scenario.WarmUp, duration, float64(start.UnixMicro())/1e6)
 	observing, stopObserving := context.WithCancel(ctx)

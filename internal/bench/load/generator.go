@@ -64,6 +64,7 @@ type Generator struct {
 	inventory *workload.Inventory
 	streams   []*stream
 	start     time.Duration // Time 0 of the scenario on the timeline.
+	peakRate  float64
 	calls     sync.Pool
 	inFlight  sync.WaitGroup
 }
@@ -89,6 +90,7 @@ func NewGenerator(config Config) *Generator {
 	g.calls.New = func() any { return newCall() }
 	for region, fraction := range config.Fractions {
 		count, peakRate := workload.NewArrivals(config.Dataset, region, fraction, 0).GetExpectedLoad()
+		g.peakRate += peakRate
 		count *= 1 + config.Dataset.Scenario.Load.ReadAfterCommitFraction
 		streamCount := min(int(math.Ceil(peakRate/maxStreamRate)), maxStreamsPerRegion)
 		for index := range streamCount {
@@ -122,6 +124,9 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 	running.Wait()
 	g.inFlight.Wait()
 }
+
+// GetPeakRate returns the sum of the regions' highest rates of requests per second.
+func (g *Generator) GetPeakRate() float64 { return g.peakRate }
 
 // GetProgress returns the number of trades with a final result and the number
 // that ended without one. It may be called during Run.

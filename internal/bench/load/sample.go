@@ -114,7 +114,11 @@ type sampleStore struct {
 }
 
 func newSampleStore(expectedCount float64) *sampleStore {
-	return &sampleStore{chunks: [][]Sample{make([]Sample, 0, int(expectedCount+6*math.Sqrt(expectedCount)))}}
+	samples := make([]Sample, int(expectedCount+6*math.Sqrt(expectedCount)))
+	for i := range samples {
+		samples[i].HotSet = workload.NoHotSet // The write takes the page faults before the load.
+	}
+	return &sampleStore{chunks: [][]Sample{samples[:0]}}
 }
 
 func (s *sampleStore) allocateSample() *Sample {
