@@ -36,7 +36,7 @@ type call struct {
 // newRequest gives content an ID whose creation time is that of a client of h.
 func (c *cluster) newRequest(content txn.Request, h *host) *request {
 	creationTime := startTime + c.now
-	if c.profile.WildClockRegion < 0 && h.process != nil {
+	if c.profile.UsesClusterTime && h.process != nil {
 		creationTime = h.process.node.GetStatus().ClusterTime
 	}
 	content.ID = txn.NewRequestID(time.Unix(0, int64(creationTime)), c.Uint64(), c.Uint64())

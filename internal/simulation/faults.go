@@ -67,7 +67,7 @@ func (f *faultInjector) stop() {
 		h.disk.stalledUntil = 0
 		h.clock.setDrift(f.now, 0)
 		if p := h.process; p != nil {
-			p.crashOnBroadcast = nil
+			p.crashOnBroadcast, p.pausedUntil = nil, 0
 			p.addInput(func() { p.node.SetDraining(false) })
 		}
 	}

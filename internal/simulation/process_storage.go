@@ -12,7 +12,8 @@ import (
 // scheduleDiskOperation runs operation after a random latency with the given
 // mean, once the disk is not stalled, unless the process has stopped.
 func (p *process) scheduleDiskOperation(meanLatency time.Duration, operation func()) {
-	p.schedule(max(p.disk.stalledUntil-p.now, 0)+p.drawExponential(meanLatency), func() {
+	const pollInterval = 100 * millisecond // A stall may end early.
+	p.schedule(min(max(p.disk.stalledUntil-p.now, 0), pollInterval)+p.drawExponential(meanLatency), func() {
 		switch {
 		case p.stopped:
 		case p.now < p.disk.stalledUntil:

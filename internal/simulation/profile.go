@@ -32,9 +32,12 @@ type profile struct {
 	FaultKinds    []string
 	FrameFaults   frameFaults
 	// WildClockRegion is the only region whose clocks become hours wrong, or -1
-	// for all. With -1 the cluster time may be arbitrary, so clients take the
-	// creation time of a request from their coordinator.
+	// for all.
 	WildClockRegion int
+	// UsesClusterTime makes clients take a request's creation time from their
+	// coordinator, as the Go client does. Without it they use the correct time,
+	// which the cluster must keep while only a minority of clocks is wrong.
+	UsesClusterTime bool
 
 	RequestInterval time.Duration // Mean time between requests.
 	TradeShare      float64
@@ -100,6 +103,9 @@ func drawProfile(s *scheduler) profile {
 	p.UnrequestedSyncRate = drawElement(s, 0, 0.1, 1, 1)
 
 	p.FaultDuration = s.drawLogUniform(500*millisecond, 4*time.Second)
+	if s.drawBool(0.01) { // Long enough for every timeout and retention period.
+		p.FaultDuration = s.drawLogUniform(10*time.Second, 100*time.Second)
+	}
 	enabledShare := drawElement(s, 0.07, 0.15, 0.3, 0.7)
 	for len(p.FaultKinds) == 0 {
 		for _, kind := range faultKinds {
@@ -121,6 +127,8 @@ func drawProfile(s *scheduler) profile {
 	if p.Layout.RegionCount == 1 || s.drawBool(0.2) {
 		p.WildClockRegion = -1
 	}
+
+	p.UsesClusterTime = p.WildClockRegion < 0 || slices.Contains(p.FaultKinds, "clock_drift") || slices.Contains(p.FaultKinds, "group_clock_rate")
 
 	p.RequestInterval = p.FaultDuration / time.Duration(15+s.IntN(120))
 	p.TradeShare = drawElement(s, 0, 0.3, 0.8)
