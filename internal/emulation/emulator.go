@@ -48,21 +48,12 @@ func (e *Emulator) Update(settings Settings) error {
 // GetClock returns the node's clock, which follows every Update.
 func (e *Emulator) GetClock() *Clock { return e.clock }
 
-// GetMinRemoteDelay returns the least one-way delay from another region, or 0
-// if there is no other region.
-func (e *Emulator) GetMinRemoteDelay() time.Duration {
-	if e.layout.RegionCount == 1 {
-		return 0
-	}
-	network, local := &e.settings.Load().Network, e.layout.GetRegion(e.self)
-	minDelay := noDeadline
-	for remote := range e.layout.RegionCount {
-		if remote != local {
-			minDelay = min(minDelay, network.GetDelay(remote, local))
-		}
-	}
-	return minDelay
-}
+// SetManualDelivery selects whether frames wait for DeliverDueFrames instead of
+// being delivered by a timer.
+func (e *Emulator) SetManualDelivery(isManual bool) { e.scheduler.setManual(isManual) }
+
+// DeliverDueFrames delivers the frames whose arrival time has passed.
+func (e *Emulator) DeliverDueFrames() { e.scheduler.deliverDue() }
 
 // IsPartitioned reports whether either direction between this node and peer is dropped.
 func (e *Emulator) IsPartitioned(peer topology.NodeID) bool {
@@ -74,10 +65,10 @@ func (e *Emulator) IsPartitioned(peer topology.NodeID) bool {
 // OpenLink models the receiving end of one TCP connection from a peer. The
 // result takes the connection's frames in order, each with its hrtimer.Now at
 // the sender, and calls deliver at the frame's arrival time, or never if a
-// partition drops it. All deliver calls of an Emulator run on one goroutine.
+// partition drops it. The deliver calls of an Emulator run one at a time.
 func (e *Emulator) OpenLink(from topology.NodeID) func(sentAt time.Duration, byteCount int, deliver func()) {
 	return e.newLink(from).scheduleFrame
 }
 
-// Close discards the frames in flight and waits for a running deliver call.
+// Close discards the frames in flight.
 func (e *Emulator) Close() { e.scheduler.close() }

@@ -15,11 +15,6 @@ const (
 	packetBytes = 1500
 	// recoveryRoundTrips is how long a loss burst blocks its connection.
 	recoveryRoundTrips = 1.25
-	// On links with a delay of at least minBatchedDelay, arrival times are rounded
-	// up to a multiple of batchInterval, so that one wake-up delivers several
-	// frames. The transport reads real links of that length at the same interval.
-	minBatchedDelay = 10 * time.Millisecond
-	batchInterval   = time.Millisecond
 )
 
 // link is the state of one connection. Only the connection's reader uses it.
@@ -51,17 +46,11 @@ func (l *link) scheduleFrame(sentAt time.Duration, byteCount int, deliver func()
 // computeArrival returns the host time at which the connection's next frame arrives.
 func (l *link) computeArrival(settings *Settings, sentAt time.Duration, byteCount int) time.Duration {
 	network := &settings.Network
-	delay := network.GetDelay(l.source, l.destination)
-	arrival := sentAt + delay
+	arrival := sentAt + network.GetDelay(l.source, l.destination)
 	if l.source != l.destination {
 		arrival += l.drawJitter(settings, sentAt)
 		if l.drawLoss(network, byteCount) {
 			arrival += time.Duration(recoveryRoundTrips * float64(network.RTT[l.source][l.destination]))
-		}
-		if delay >= minBatchedDelay {
-			// The phase differs by node, or all processes would wake at once.
-			phase := batchInterval * time.Duration(l.emulator.self) / time.Duration(l.emulator.layout.NodeCount())
-			arrival = (arrival - phase + batchInterval - 1).Truncate(batchInterval) + phase
 		}
 	}
 	l.lastArrival = max(l.lastArrival, arrival)

@@ -39,12 +39,11 @@ func TestBaseDelay(t *testing.T) {
 		return newTestEmulator(t, to, settings).newLink(from).computeArrival(&settings, time.Hour, 100) - time.Hour
 	}
 	require.Equal(t, 25*time.Millisecond, getDelay(1, 0))
-	require.Equal(t, 75*time.Millisecond, getDelay(0, 1).Truncate(batchInterval))
-	require.Equal(t, 25*time.Millisecond, newTestEmulator(t, 0, settings).GetMinRemoteDelay())
+	require.Equal(t, 75*time.Millisecond, getDelay(0, 1))
 
 	settings.Network.SetUniformLossRate(1)
 	settings.Network.Jitter = Jitter{Distribution: Uniform, Max: time.Second, Resample: time.Second}
-	require.Equal(t, 250*time.Microsecond, getDelay(3, 0), "a local link has no jitter, loss or rounding")
+	require.Equal(t, 250*time.Microsecond, getDelay(3, 0), "a local link has no jitter or loss")
 }
 
 func TestJitterMatchesItsQuantiles(t *testing.T) {
@@ -175,7 +174,7 @@ func TestInvalidSettingsNameTheFieldAndChangeNothing(t *testing.T) {
 		var settings Settings
 		modify(&settings)
 		require.ErrorContains(t, emulator.Update(settings), field)
-		require.Equal(t, testRTT/2, emulator.GetMinRemoteDelay())
+		require.Equal(t, testRTT/2, emulator.settings.Load().Network.GetDelay(1, 0))
 	}
 }
 

@@ -41,10 +41,12 @@ func (h *deliveryHeap) Pop() any {
 	return last
 }
 
-// scheduler runs callbacks at given host times, on one goroutine and one alarm.
+// scheduler runs callbacks at given host times, with one alarm for all.
 type scheduler struct {
 	alarm   *hrtimer.Alarm
 	stopped chan struct{}
+	// deliveryMutex keeps deliveries in order when two goroutines make them.
+	deliveryMutex sync.Mutex
 
 	mutex       sync.Mutex
 	queue       deliveryHeap
@@ -53,6 +55,7 @@ type scheduler struct {
 	// deadline is when the goroutine next inspects queue: in the past while it is
 	// delivering, and noDeadline while the alarm is not armed.
 	deadline time.Duration
+	isManual bool // The alarm is not armed again.
 	isClosed bool
 }
 
@@ -65,12 +68,25 @@ func startScheduler() (*scheduler, error) {
 	go func() {
 		defer close(s.stopped)
 		for alarm.Wait() {
-			for next := s.popDueDelivery(); next != nil; next = s.popDueDelivery() {
-				next.deliver()
-			}
+			s.deliverDue()
 		}
 	}()
 	return s, nil
+}
+
+func (s *scheduler) deliverDue() {
+	s.deliveryMutex.Lock()
+	defer s.deliveryMutex.Unlock()
+	for next := s.popDueDelivery(); next != nil; next = s.popDueDelivery() {
+		next.deliver()
+	}
+}
+
+func (s *scheduler) setManual(isManual bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isManual = isManual
+	s.setDeadline(0)
 }
 
 func (s *scheduler) schedule(arrival time.Duration, byteCount int, deliver func()) {
@@ -108,8 +124,9 @@ func (s *scheduler) popDueDelivery() *delivery {
 }
 
 func (s *scheduler) setDeadline(deadline time.Duration) {
-	s.deadline = deadline
-	s.alarm.Reset(deadline - hrtimer.Now())
+	if s.deadline = deadline; !s.isManual {
+		s.alarm.Reset(deadline - hrtimer.Now())
+	}
 }
 
 func (s *scheduler) close() {

@@ -50,7 +50,7 @@ type inputs struct {
 	events     []event
 }
 
-func (i *inputs) isEmpty() bool { return len(i.frames)+len(i.calls)+len(i.events) == 0 }
+func (i *inputs) countInputs() int { return len(i.frames) + len(i.calls) + len(i.events) }
 
 // reset empties the batch and keeps its capacity.
 func (i *inputs) reset() {

@@ -41,7 +41,7 @@ func (s idleTimeoutStream) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-// handleFrame decodes a frame on a transport goroutine and queues it for the loop.
+// handleFrame decodes a frame and queues it for the loop, which may be its caller.
 func (s *Server) handleFrame(from topology.NodeID, data []byte) {
 	receivedAt := s.clock.GetMonotonic()
 	frame, err := wire.DecodeFrame(data, s.layout)

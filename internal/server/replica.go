@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/api"
-	"github.com/forestamp/forestamp/internal/hrtimer"
 	"github.com/forestamp/forestamp/internal/node"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -19,9 +18,7 @@ const (
 	readWorkerCount = 32
 	// recordWorkerCount workers serve peers' catch-up apart from those reads.
 	recordWorkerCount = 2
-	// maxDrainRounds bounds how long a steady stream of inputs postpones Flush.
-	maxDrainRounds = 3
-	statusInterval = 100 * time.Millisecond
+	statusInterval    = 100 * time.Millisecond
 )
 
 var errDiscarded = &txn.Error{Code: txn.CodeUnknown,
@@ -112,44 +109,29 @@ func (r *replica) requestStop() {
 
 // runLoop runs the Node until ctx ends or requestStop is called.
 func (r *replica) runLoop(ctx context.Context) error {
-	alarm, err := hrtimer.NewAlarm()
+	pacer, err := newPacer(r.server.clock, r.inbox.ready, r.server.transport.SetManualPolling)
 	if err != nil {
 		return err
 	}
-	defer alarm.Close()
+	defer pacer.close()
 	defer context.AfterFunc(ctx, r.requestStop)()
-	var armed atomic.Bool
-	go func() {
-		for alarm.Wait() {
-			armed.Store(false)
-			r.inbox.wakeLoop()
-		}
-	}()
-	var deadline time.Duration
 	for !r.stopping.Load() {
-		// Arming costs a system call, and most iterations leave the deadline unchanged.
-		if wakeAt := r.runIteration(); !armed.Swap(true) || wakeAt != deadline {
-			deadline = wakeAt
-			alarm.Reset(r.server.clock.GetSleepDuration(wakeAt))
-		}
-		<-r.inbox.ready
+		start := r.server.clock.GetMonotonic()
+		wakeAt, inputCount := r.runIteration(start)
+		pacer.waitForIteration(start, wakeAt, inputCount)
 	}
 	return nil
 }
 
-// runIteration passes all pending inputs to the Node, starts its output and
-// returns the monotonic time of the next iteration.
-func (r *replica) runIteration() time.Duration {
+// runIteration passes all pending inputs to the Node and starts its output. It
+// returns the monotonic time by which it must run again, and the number of inputs.
+func (r *replica) runIteration(start time.Duration) (wakeAt time.Duration, inputCount int) {
 	s := r.server
-	start := s.clock.GetMonotonic()
-	// Flush closes slots, so it must follow the frames that arrived meanwhile.
-	for range maxDrainRounds {
-		r.inbox.swapInputs(&r.batch)
-		if r.batch.isEmpty() {
-			break
-		}
-		r.deliverInputs(start)
-	}
+	// Flush closes slots, so it must follow every frame that has arrived.
+	s.transport.Poll()
+	r.inbox.swapInputs(&r.batch)
+	inputCount = r.batch.countInputs()
+	r.deliverInputs(start)
 	if slot := min(state.Slot(s.durableSlot.Load()), r.appliedSlot); slot > r.durableSlot {
 		r.durableSlot = slot
 		r.node.SetDurableSlot(slot)
@@ -162,13 +144,13 @@ func (r *replica) runIteration() time.Duration {
 	now := s.readClocks()
 	output := r.node.Flush(now)
 	r.dispatchOutput(output, now.Monotonic)
-	wakeAt := output.WakeAt
+	wakeAt = output.WakeAt
 	if now.Monotonic >= r.nextStatusAt {
 		r.nextStatusAt = now.Monotonic + statusInterval
 		r.publishStatus(now.Monotonic)
 	}
 	s.metrics.iterationSeconds.Observe((s.clock.GetMonotonic() - start).Seconds())
-	return min(wakeAt, r.nextStatusAt)
+	return min(wakeAt, r.nextStatusAt), inputCount
 }
 
 func (r *replica) deliverInputs(now time.Duration) {

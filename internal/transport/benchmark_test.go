@@ -65,6 +65,9 @@ func runMesh(b *testing.B, options meshOptions) {
 		}
 	}
 	transports := cluster.startNodes()
+	for _, transport := range transports {
+		transport.SetManualPolling(true)
+	}
 	alarm, err := hrtimer.NewAlarm()
 	require.NoError(b, err)
 	defer alarm.Close()
@@ -74,6 +77,7 @@ func runMesh(b *testing.B, options meshOptions) {
 		alarm.Reset(nextTick - hrtimer.Now())
 		alarm.Wait()
 		for from, transport := range transports {
+			transport.Poll()
 			data := make([]byte, options.frameBytes)
 			if isMeasured {
 				binary.LittleEndian.PutUint64(data, uint64(hrtimer.Now()))

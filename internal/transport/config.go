@@ -64,8 +64,10 @@ type Emulator interface {
 	// each frame's send time (hrtimer.Now) and size on the wire. It calls deliver
 	// at most once, from any goroutine.
 	OpenLink(from topology.NodeID) func(sentAt time.Duration, byteCount int, deliver func())
-	// GetMinRemoteDelay returns the least delay of a frame from another region.
-	GetMinRemoteDelay() time.Duration
+	// SetManualDelivery selects whether deliver is called only by DeliverDueFrames.
+	SetManualDelivery(isManual bool)
+	// DeliverDueFrames makes the deliver calls that are due.
+	DeliverDueFrames()
 	// IsPartitioned reports whether streams to and from peer must fail.
 	IsPartitioned(peer topology.NodeID) bool
 }

@@ -40,14 +40,14 @@ func (s *epollSet) addDescriptor(fd int) error {
 func (s *epollSet) removeDescriptor(fd int) { _ = unix.EpollCtl(s.inner, unix.EPOLL_CTL_DEL, fd, nil) }
 
 // listReady returns the readable descriptors, valid until the next call.
-func (s *epollSet) listReady() []unix.EpollEvent { return s.pollEvents(uintptr(s.inner)) }
+func (s *epollSet) listReady() []unix.EpollEvent { return pollEvents(uintptr(s.inner), s.events[:]) }
 
-func (s *epollSet) pollEvents(fd uintptr) []unix.EpollEvent {
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&s.events)), uintptr(len(s.events)), 0, 0, 0)
+func pollEvents(fd uintptr, events []unix.EpollEvent) []unix.EpollEvent {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, fd, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return nil
 	}
-	return s.events[:count]
+	return events[:count]
 }
 
 // waitUntilReady blocks until a descriptor is readable. It fails after interrupt.
@@ -58,7 +58,7 @@ func (s *epollSet) waitUntilReady() error {
 	}
 	return outer.Read(func(fd uintptr) bool {
 		_ = unix.EpollCtl(int(fd), unix.EPOLL_CTL_MOD, s.inner, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
-		return len(s.pollEvents(fd)) > 0
+		return len(pollEvents(fd, make([]unix.EpollEvent, 1))) > 0
 	})
 }
 

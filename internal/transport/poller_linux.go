@@ -6,37 +6,45 @@ import (
 	"io"
 	"os"
 	"sync"
-	"time"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forestamp/forestamp/internal/hrtimer"
 )
 
 const (
-	// Links with a round trip of at least minBatchedRoundTrip are read at most
-	// once per batchInterval. journal/transport.md has the gain and the cost.
-	minBatchedRoundTrip = 20 * time.Millisecond
-	batchInterval       = time.Millisecond
 	// maxTurnBytes is how much is read from one connection before the next.
 	maxTurnBytes = 256 << 10
+	// maxPollRounds bounds the turns of a connection in one pollSockets call.
+	maxPollRounds = 8
 )
 
 // errWouldBlock is a temporary net.Error, so a tls.Conn stays usable after it.
 var errWouldBlock = os.ErrDeadlineExceeded
 
-// pollers reads all frame connections on two goroutines, because waking a thread
-// costs several times more than sending and receiving a frame.
-type pollers struct{ immediate, batched *poller }
+// poller reads all frame connections, on its own goroutine or on the caller of
+// Transport.Poll, because waking a thread costs several times more than sending
+// and receiving a frame. journal/wakeups.md has the figures.
+type poller struct {
+	transport *Transport
+	set       *epollSet
+	isManual  atomic.Bool
+	resumed   chan struct{} // Signals a change of isManual.
 
-func (p *pollers) start(t *Transport) (err error) {
-	if p.immediate, err = startPoller(t, false); err != nil {
-		return err
+	mutex   sync.Mutex            // Held while sockets are read.
+	sockets map[int]*polledSocket // By descriptor; nil after the goroutine exits.
+}
+
+func startPoller(t *Transport) (*poller, error) {
+	set, err := newEpollSet()
+	if err != nil {
+		return nil, err
 	}
-	growDescriptorTable(p.immediate.set.inner, 256+2*len(t.peers)*(t.config.Redundancy.MaxConnectionCount+1))
-	p.batched, err = startPoller(t, true)
-	return err
+	growDescriptorTable(set.inner, 256+2*len(t.peers)*(t.config.Redundancy.MaxConnectionCount+1))
+	p := &poller{transport: t, set: set, resumed: make(chan struct{}, 1), sockets: map[int]*polledSocket{}}
+	context.AfterFunc(t.ctx, set.interrupt)
+	t.goroutines.Go(p.pollInBackground)
+	return p, nil
 }
 
 // growDescriptorTable makes the kernel enlarge the process's descriptor table
@@ -52,114 +60,67 @@ func growDescriptorTable(fd, descriptorCount int) {
 	}
 }
 
-// addReceiver reports whether a poller has duplicated the descriptor of r and
+// addReceiver reports whether the poller has duplicated the descriptor of r and
 // reads it from now on. The caller must still close r.socket.
-func (p *pollers) addReceiver(r *receiver) (isAdded bool) {
-	if r.socket.descriptor == nil {
+func (p *poller) addReceiver(r *receiver) bool {
+	fd := -1
+	if r.socket.descriptor != nil {
+		_ = r.socket.descriptor.Control(func(original uintptr) { fd, _ = unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0) })
+	}
+	if fd < 0 {
 		return false
 	}
-	_ = r.socket.descriptor.Control(func(fd uintptr) {
-		selected := p.immediate
-		if r.from.isRemote && getKernelRoundTrip(fd)+2*r.from.transport.getEmulatedDelay() >= minBatchedRoundTrip {
-			selected = p.batched
-		}
-		isAdded = selected.addReceiver(r, fd) == nil
-	})
-	return isAdded
-}
-
-func getKernelRoundTrip(fd uintptr) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(min(info.Rtt, info.Min_rtt)) * time.Microsecond
-}
-
-func (t *Transport) getEmulatedDelay() time.Duration {
-	if t.config.Emulator == nil {
-		return 0
-	}
-	return t.config.Emulator.GetMinRemoteDelay()
-}
-
-type poller struct {
-	transport *Transport
-	isBatched bool
-	set       *epollSet
-	alarm     *hrtimer.Alarm
-
-	mutex   sync.Mutex
-	sockets map[int]*polledSocket // By descriptor; nil after the goroutine exits.
-}
-
-func startPoller(t *Transport, isBatched bool) (*poller, error) {
-	set, err := newEpollSet()
-	if err != nil {
-		return nil, err
-	}
-	alarm, err := hrtimer.NewAlarm()
-	if err != nil {
-		set.close()
-		return nil, err
-	}
-	p := &poller{transport: t, isBatched: isBatched, set: set, alarm: alarm, sockets: map[int]*polledSocket{}}
-	context.AfterFunc(t.ctx, set.interrupt)
-	t.goroutines.Go(p.pollSockets)
-	return p, nil
-}
-
-func (p *poller) addReceiver(r *receiver, original uintptr) error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.sockets == nil {
-		return os.ErrClosed
-	}
-	fd, err := unix.FcntlInt(original, unix.F_DUPFD_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	if err := p.set.addDescriptor(fd); err != nil {
-		return errors.Join(err, unix.Close(fd))
+	if p.sockets == nil || p.set.addDescriptor(fd) != nil {
+		_ = unix.Close(fd)
+		return false
 	}
 	p.sockets[fd] = &polledSocket{fd: fd, receiver: r}
 	r.socket.source = p.sockets[fd]
 	p.transport.counters.connectionCount.Add(1)
-	return nil
+	return true
 }
 
-func (p *poller) pollSockets() {
+func (p *poller) setManual(isManual bool) {
+	p.isManual.Store(isManual)
+	select {
+	case p.resumed <- struct{}{}:
+	default:
+	}
+}
+
+func (p *poller) pollInBackground() {
 	defer p.close()
-	for p.transport.ctx.Err() == nil {
-		startedAt, events := hrtimer.Now(), p.set.listReady()
-		if len(events) == 0 && p.set.waitUntilReady() != nil {
+	for p.set.waitUntilReady() == nil {
+		if !p.isManual.Load() {
+			p.pollSockets()
+			continue
+		}
+		select {
+		case <-p.resumed:
+		case <-p.transport.ctx.Done():
 			return
 		}
-		isDrained := len(events) > 0 && len(events) < len(p.set.events)
-		for _, event := range events {
-			isDrained = p.readSocket(int(event.Fd)) && isDrained
-		}
-		if p.isBatched && isDrained {
-			// An emulated frame is in the socket long before it is due.
-			interval := max(batchInterval, min(p.transport.getEmulatedDelay()/8, 5*batchInterval))
-			p.alarm.Reset(startedAt + interval - hrtimer.Now())
-			p.alarm.Wait()
-		}
 	}
 }
 
-// readSocket gives a readable socket one turn and reports whether that drained it.
-func (p *poller) readSocket(fd int) bool {
+// pollSockets reads the sockets until they are drained, and never waits for data.
+func (p *poller) pollSockets() {
 	p.mutex.Lock()
-	socket := p.sockets[fd]
-	p.mutex.Unlock()
-	socket.remainingBytes, socket.isDrained = maxTurnBytes, false
-	if err := socket.receiver.receiveFrames(); !errors.Is(err, errWouldBlock) {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.closeSocket(fd)
+	defer p.mutex.Unlock()
+	for round, isDrained := 0, p.sockets == nil; !isDrained && round < maxPollRounds; round++ {
+		events := p.set.listReady()
+		isDrained = len(events) < len(p.set.events)
+		for _, event := range events {
+			socket := p.sockets[int(event.Fd)]
+			socket.remainingBytes, socket.isDrained = maxTurnBytes, false
+			if err := socket.receiver.receiveFrames(); !errors.Is(err, errWouldBlock) {
+				p.closeSocket(socket.fd)
+			}
+			isDrained = isDrained && socket.isDrained
+		}
 	}
-	return socket.isDrained
 }
 
 func (p *poller) closeSocket(fd int) {
@@ -177,7 +138,6 @@ func (p *poller) close() {
 	}
 	p.sockets = nil
 	p.set.close()
-	p.alarm.Close()
 }
 
 // polledSocket reads a non-blocking descriptor, in turns.

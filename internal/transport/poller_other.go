@@ -2,9 +2,13 @@
 
 package transport
 
-// pollers accepts no connection, so each is read by its own goroutine.
-type pollers struct{}
+// poller accepts no connection, so each is read by its own goroutine.
+type poller struct{}
 
-func (*pollers) start(*Transport) error { return nil }
+func startPoller(*Transport) (*poller, error) { return &poller{}, nil }
 
-func (*pollers) addReceiver(*receiver) bool { return false }
+func (*poller) addReceiver(*receiver) bool { return false }
+
+func (*poller) setManual(bool) {}
+
+func (*poller) pollSockets() {}

@@ -48,8 +48,8 @@ func (t *Transport) serveConnection(socket *socket, from *peer, kind connectionK
 	socket.configure(kind, false, from.isRemote)
 	switch {
 	case kind == kindFrames || kind == kindBulk:
-		// A poller would delay other connections while it reads a large bulk frame.
-		if r := t.newReceiver(socket, from, kind); kind == kindBulk || !t.pollers.addReceiver(r) {
+		// The poller would delay other connections while it reads a large bulk frame.
+		if r := t.newReceiver(socket, from, kind); kind == kindBulk || !t.poller.addReceiver(r) {
 			_ = r.receiveFrames()
 		}
 	case kind == kindStream && t.config.HandleStream != nil:

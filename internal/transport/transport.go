@@ -28,7 +28,7 @@ const warningInterval = 5 * time.Second
 type Transport struct {
 	config       Config
 	peers        []*peer // Indexed by NodeID.
-	pollers      pollers
+	poller       *poller
 	lossDetector lossDetector
 	counters     counters
 	nextWarning  atomic.Int64
@@ -71,7 +71,8 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
-	if err := t.pollers.start(t); err != nil {
+	var err error
+	if t.poller, err = startPoller(t); err != nil {
 		t.cancel()
 		return nil, err
 	}
@@ -89,6 +90,25 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 		return
 	}
 	t.peers[to].send(newFrame(data), bulk)
+}
+
+// SetManualPolling selects whether the caller undertakes to call Poll at short
+// intervals. While it does, an arriving frame wakes no thread. Bulk frames, and
+// all frames on other systems than Linux, may still be delivered in the background.
+func (t *Transport) SetManualPolling(isManual bool) {
+	t.poller.setManual(isManual)
+	if t.config.Emulator != nil {
+		t.config.Emulator.SetManualDelivery(isManual)
+	}
+}
+
+// Poll passes the frames that have arrived to Config.HandleFrame, on the calling
+// goroutine. It does not wait for any.
+func (t *Transport) Poll() {
+	t.poller.pollSockets()
+	if t.config.Emulator != nil {
+		t.config.Emulator.DeliverDueFrames()
+	}
 }
 
 // SetAddress changes the address of a peer and closes the frame connections to

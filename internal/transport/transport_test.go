@@ -26,15 +26,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(*testing.T, *testCluster)) {
 }
 
 func TestFramesArriveIntactAndInOrder(t *testing.T) {
-	t.Run("short link", func(t *testing.T) { testFrameSizes(t, 0) })
-	t.Run("long link", func(t *testing.T) { testFrameSizes(t, 30*time.Millisecond) })
-}
-
-func testFrameSizes(t *testing.T, rtt time.Duration) {
 	runWithAndWithoutTLS(t, func(t *testing.T, cluster *testCluster) {
-		if rtt > 0 {
-			cluster.addEmulators(newUniformSettings(rtt, 0))
-		}
 		transports := cluster.startNodes()
 		random := rand.NewChaCha8([32]byte{1})
 		// The first pass is queued during the dial; later ones mix inline and queued writes.
@@ -54,6 +46,24 @@ func testFrameSizes(t *testing.T, rtt time.Duration) {
 		}
 		require.Equal(t, 2, transports[0].GetStats().ConnectionCount)
 		require.Zero(t, transports[2].GetStats().ConnectionCount)
+	})
+}
+
+func TestNoFrameIsLostWhenPollingChanges(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, cluster *testCluster) {
+		cluster.addEmulators(newUniformSettings(4*time.Millisecond, 0))
+		transports := cluster.startNodes()
+		for index := range byte(20) {
+			transports[0].Send(1, []byte{index}, false)
+			transports[1].SetManualPolling(index%2 == 1)
+			waitUntil(t, func() bool {
+				if index%2 == 1 {
+					transports[1].Poll()
+				}
+				return len(cluster.frames[1]) > 0
+			})
+			require.Equal(t, []byte{index}, cluster.receiveFrame(1).data)
+		}
 	})
 }
 
