@@ -7,13 +7,9 @@ import (
 	"strings"
 	"unicode"
 
-	"google.golang.org/protobuf/encoding/protojson"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
-	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
 // parseTransaction parses statements, skipping empty ones and those that start
@@ -36,20 +32,15 @@ func parseTransaction(statements []string, unit string) (*client.Txn, error) {
 }
 
 func parseJSONTransaction(text []byte) (*client.Txn, error) {
-	var message pb.CommitRequest
-	if err := protojson.Unmarshal(text, &message); err != nil {
-		return nil, fmt.Errorf("parse JSON: %w", err)
-	}
-	if message.TimeoutMs != 0 {
-		return nil, errors.New("field timeoutMs is set; use --timeout instead")
-	}
-	encoded, err := proto.Marshal(&message)
+	encoded, err := apicodec.ConvertJSONRequest(text)
 	if err != nil {
 		return nil, err
 	}
 	var request txn.Request
-	if _, err := apicodec.DecodeRequest(encoded, &request); err != nil {
+	if timeout, err := apicodec.DecodeRequest(encoded, &request); err != nil {
 		return nil, err
+	} else if timeout != 0 {
+		return nil, errors.New("field timeoutMs is set; use --timeout instead")
 	}
 	return &client.Txn{ID: request.ID, Conditions: request.Conditions, Operations: request.Operations}, nil
 }

@@ -37,7 +37,7 @@ func (s *Service) NewHTTPHandler() http.Handler {
 
 func (s *Service) serveNode(w http.ResponseWriter, r *http.Request) {
 	if _, err := authorizeHTTPCaller(r); err != nil {
-		writeRefusal(w, apicodec.CodePermissionDenied, err)
+		writeError(w, apicodec.CodePermissionDenied, err)
 		return
 	}
 	writeMessage(w, http.StatusOK, s.describeNode())
@@ -46,22 +46,29 @@ func (s *Service) serveNode(w http.ResponseWriter, r *http.Request) {
 func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 	canWrite, err := authorizeHTTPCaller(r)
 	if err != nil {
-		writeRefusal(w, apicodec.CodePermissionDenied, err)
+		writeError(w, apicodec.CodePermissionDenied, err)
 		return
 	}
 	request, err := readCommitRequest(w, r)
 	if err != nil {
-		writeRefusal(w, txn.CodeInvalid, err)
+		writeError(w, txn.CodeInvalid, err)
 		return
 	}
-	if response, failure := s.commitRequest(r.Context(), request, canWrite); failure != nil {
+	encoded, failure := s.commitRequest(r.Context(), request, canWrite)
+	if failure != nil {
 		writeFailure(w, failure)
-	} else {
-		writeMessage(w, http.StatusOK, response)
+		return
 	}
+	response := new(pb.CommitResponse)
+	if err := proto.Unmarshal(encoded, response); err != nil {
+		writeError(w, txn.CodeUnknown, fmt.Errorf("encode response: %w", err))
+		return
+	}
+	writeMessage(w, http.StatusOK, response)
 }
 
-func readCommitRequest(w http.ResponseWriter, r *http.Request) (*pb.CommitRequest, error) {
+// readCommitRequest returns the body in the protobuf encoding.
+func readCommitRequest(w http.ResponseWriter, r *http.Request) ([]byte, error) {
 	// A page of another origin cannot send this type without a CORS preflight,
 	// which the handler never grants.
 	contentType := r.Header.Get("Content-Type")
@@ -74,11 +81,10 @@ func readCommitRequest(w http.ResponseWriter, r *http.Request) (*pb.CommitReques
 	} else if err != nil {
 		return nil, fmt.Errorf("read body: %w", err)
 	}
-	request := new(pb.CommitRequest)
-	return request, protojson.Unmarshal(body, request)
+	return apicodec.ConvertJSONRequest(body)
 }
 
-func writeRefusal(w http.ResponseWriter, code txn.ErrorCode, err error) {
+func writeError(w http.ResponseWriter, code txn.ErrorCode, err error) {
 	writeFailure(w, apicodec.NewErrorMessage(&txn.Error{Code: code, Message: err.Error()}, txn.RequestID{}))
 }
 

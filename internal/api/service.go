@@ -19,6 +19,9 @@ const (
 	maxMessageBytes = 2 * txn.MaxRequestBytes
 	// maxRPCCount bounds the concurrent RPCs of one connection.
 	maxRPCCount = 4096
+	// rpcWorkerCount goroutines keep their grown stacks from one RPC to the next.
+	// Further concurrent RPCs get new goroutines.
+	rpcWorkerCount = 256
 	// maxTimeout bounds how long one call can hold the node's resources.
 	maxTimeout = time.Minute
 )
@@ -48,6 +51,7 @@ func GetServerOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(apicodec.Codec),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.MaxConcurrentStreams(maxRPCCount),
+		grpc.NumStreamWorkers(rpcWorkerCount),
 		grpc.StaticStreamWindowSize(apicodec.WindowBytes),
 		grpc.StaticConnWindowSize(apicodec.WindowBytes),
 	}
@@ -55,7 +59,7 @@ func GetServerOptions() []grpc.ServerOption {
 
 // Register adds the Service and gRPC reflection to server.
 func (s *Service) Register(server *grpc.Server) {
-	pb.RegisterForestampServer(server, s)
+	server.RegisterService(s.getServiceDescription(), s)
 	reflection.Register(server)
 }
 

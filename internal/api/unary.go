@@ -2,10 +2,11 @@ package api
 
 import (
 	"context"
+	"slices"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/forestamp/forestamp/internal/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -28,15 +29,34 @@ type unaryCall chan txn.Reply
 
 func (c unaryCall) complete(reply txn.Reply) { c <- reply }
 
-// Commit implements the RPC.
-func (s *Service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+// getServiceDescription returns the generated description with a handler of
+// Commit that, like the stream, bypasses the generated messages.
+func (s *Service) getServiceDescription() *grpc.ServiceDesc {
+	description := pb.Forestamp_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Commit" })
+	info := &grpc.UnaryServerInfo{Server: s, FullMethod: pb.Forestamp_Commit_FullMethodName}
+	description.Methods[index].Handler = func(_ any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		request := new(apicodec.Message)
+		if err := decode(request); err != nil {
+			return nil, err
+		}
+		if interceptor != nil {
+			return interceptor(ctx, request, info, s.handleCommit)
+		}
+		return s.handleCommit(ctx, request)
+	}
+	return &description
+}
+
+func (s *Service) handleCommit(ctx context.Context, request any) (any, error) {
 	canWrite, err := authorizeCaller(ctx)
 	if err != nil {
 		return nil, err
 	}
-	response, failure := s.commitRequest(ctx, request, canWrite)
+	response, failure := s.commitRequest(ctx, request.(*apicodec.Message).Data, canWrite)
 	if failure == nil {
-		return response, nil
+		return &apicodec.Message{Data: response}, nil
 	}
 	failureStatus, err := status.New(statusCodes[failure.Code], failure.Message).WithDetails(failure)
 	if err != nil {
@@ -45,20 +65,16 @@ func (s *Service) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.Co
 	return nil, failureStatus.Err()
 }
 
-// commitRequest runs one call for the unary RPC or for HTTP. It converts through
-// the wire encoding, so that all interfaces share one decoder.
-func (s *Service) commitRequest(ctx context.Context, request *pb.CommitRequest, canWrite bool) (*pb.CommitResponse, *pb.Error) {
-	message, err := proto.Marshal(request)
-	if err != nil {
-		return nil, apicodec.NewErrorMessage(&txn.Error{Code: txn.CodeInvalid, Message: err.Error()}, txn.RequestID{})
-	}
+// commitRequest runs an encoded CommitRequest for the unary RPC or for HTTP, and
+// returns an encoded CommitResponse or an error.
+func (s *Service) commitRequest(ctx context.Context, request []byte, canWrite bool) ([]byte, *pb.Error) {
 	replies := make(unaryCall, 1)
 	call := txn.Call{Token: replies, Request: new(txn.Request)}
-	if err := s.prepareCall(message, canWrite, &call); err != nil {
+	if err := s.prepareCall(request, canWrite, &call); err != nil {
 		return nil, apicodec.NewErrorMessage(err, call.Request.ID)
 	}
-	if request.RequestId != "" && call.Request.IsReadOnly() {
-		// With a reused ID a read could receive the result of an earlier one.
+	if call.Request.IsReadOnly() {
+		// A hedged read on a stream must never match the ID of an earlier read.
 		call.Request.ID = s.newRequestID()
 	}
 	id := call.Request.ID
@@ -74,9 +90,7 @@ func (s *Service) commitRequest(ctx context.Context, request *pb.CommitRequest, 
 	if reply.Err != nil {
 		return nil, apicodec.NewErrorMessage(reply.Err, id)
 	}
-	response, err := apicodec.NewResponseMessage(id, reply.Result, &reply.Trace)
-	if err != nil {
-		return nil, apicodec.NewErrorMessage(&txn.Error{Code: txn.CodeUnknown, Message: "encode response: " + err.Error()}, id)
-	}
-	return response, nil
+	const fixedResponseBytes = 256
+	buffer := make([]byte, 0, fixedResponseBytes+getResultBytes(reply.Result))
+	return apicodec.AppendResponse(buffer, id, reply.Result, &reply.Trace), nil
 }

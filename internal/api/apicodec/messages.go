@@ -1,11 +1,23 @@
 package apicodec
 
 import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
+
+// ConvertJSONRequest returns the protobuf encoding of a CommitRequest in JSON.
+func ConvertJSONRequest(text []byte) ([]byte, error) {
+	message := new(pb.CommitRequest)
+	if err := protojson.Unmarshal(text, message); err != nil {
+		return nil, fmt.Errorf("parse JSON: %w", err)
+	}
+	return proto.Marshal(message)
+}
 
 // NewResponseMessage returns the generated message for a result. It converts
 // through the wire encoding, so that all interfaces share one encoder.
