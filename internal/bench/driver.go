@@ -113,6 +113,7 @@ func (d *Driver) GetContribution(ctx context.Context) *Contribution {
 	tasks.Go(func() { contribution.Summary = summary.Summarize(d.Dataset, samples) })
 	tasks.Go(func() { contribution.Ledger = audit.NewLedger(d.Dataset, samples) })
 	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: &findings}
+	tasks.Go(func() { auditor.CheckReadsAfterCommits(samples) })
 	if err := auditor.CheckReceipts(ctx, samples); err != nil {
 		contribution.ReceiptError = err.Error()
 	}

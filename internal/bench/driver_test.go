@@ -166,3 +166,10 @@ func TestAuditDetectsPlantedFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestReadAfterLostCommitIsReportedWithoutTheHistory(t *testing.T) {
+	result := runOnMemoryStore(t, &memoryStore{keys: map[string]txn.KeyState{}, fault: func(s *memoryStore, request *txn.Request) (*client.Result, error) {
+		return s.executeRequest(request, func(string) bool { return false })
+	}})
+	require.Contains(t, result.Invariants[0].Examples[0], "missed trade")
+}

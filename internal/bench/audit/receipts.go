@@ -19,6 +19,15 @@ type Auditor struct {
 	Findings *Findings
 }
 
+// CheckReadsAfterCommits verifies that each read that followed a commit saw it.
+func (a *Auditor) CheckReadsAfterCommits(samples iter.Seq[*load.Sample]) {
+	for sample := range samples {
+		if sample.IsStale {
+			a.Findings.AddViolation(Serializable, "a read in region %d missed trade %+v, which had been acknowledged", sample.Region, sample.Trade)
+		}
+	}
+}
+
 // CheckReceipts verifies that the committed trades among samples have all their
 // receipts, and that the trades without effect have none.
 func (a *Auditor) CheckReceipts(ctx context.Context, samples iter.Seq[*load.Sample]) error {

@@ -20,6 +20,9 @@ type call struct {
 	callback func(*client.Result, error)
 	// readRegion is the region that reads the keys after a commit, or noRegion.
 	readRegion int
+	// minVersions holds, for a read after a commit, the version that the commit
+	// gave to each key, or 0 for a key that may be absent.
+	minVersions []uint64
 }
 
 func newCall() *call {
@@ -31,7 +34,7 @@ func newCall() *call {
 // startCall returns a call with an empty request.
 func (s *stream) startCall(sample *Sample) *call {
 	c := s.generator.calls.Get().(*call)
-	c.stream, c.sample, c.readRegion = s, sample, noRegion
+	c.stream, c.sample, c.readRegion, c.minVersions = s, sample, noRegion, c.minVersions[:0]
 	c.request = txn.Request{Conditions: c.request.Conditions[:0], Operations: c.request.Operations[:0]}
 	return c
 }
@@ -73,18 +76,20 @@ func (s *stream) sendRead(arrival workload.Arrival) {
 }
 
 // sendReadAfterCommit reads the keys of the trade that was acknowledged at now.
-func (c *call) sendReadAfterCommit(now time.Duration) {
+func (c *call) sendReadAfterCommit(now time.Duration, versions []txn.KeyVersion) {
 	kind := Read
 	if c.stream.generator.Fractions[c.readRegion] == 0 {
 		kind = RemoteRead
 	}
 	read := c.stream.startCall(c.stream.addSample(kind, c.readRegion, now, int(c.sample.HotSet)))
-	for i := range c.request.Operations {
-		operation := &c.request.Operations[i]
-		(*client.Txn)(&read.request).Get(operation.Key)
-		if operation.Kind == txn.Move {
-			(*client.Txn)(&read.request).Get(operation.Target)
+	read.sample.Trade = c.sample.Trade
+	target := c.stream.generator.Dataset.GetItemKey(c.sample.Trade.Buyer, c.sample.Trade.Item)
+	for _, version := range versions {
+		if version.Key == target { // The buyer may sell the item before the read.
+			version.After = 0
 		}
+		(*client.Txn)(&read.request).Get(version.Key)
+		read.minVersions = append(read.minVersions, version.After)
 	}
 	read.submit()
 }
@@ -105,7 +110,7 @@ func (c *call) handleOutcome(result *client.Result, err error) {
 	if sample.Kind == Trade {
 		c.request.ID = delivery.RequestID
 		if sample.Outcome == Committed && c.readRegion != noRegion {
-			c.sendReadAfterCommit(now)
+			c.sendReadAfterCommit(now, result.Versions)
 		}
 		if sample.Outcome != Unknown {
 			g.inventory.ReleaseItem(&sample.Trade, sample.Outcome == Committed)
@@ -119,6 +124,9 @@ func (c *call) handleOutcome(result *client.Result, err error) {
 	record := history.Call{Request: &c.request, Start: g.start + c.sentAt, End: g.start + now}
 	if sample.Outcome.IsFinal() {
 		record.Result = &result.Result
+		for i, minVersion := range c.minVersions {
+			sample.IsStale = sample.IsStale || result.Versions[i].Before < minVersion
+		}
 	} else {
 		record.NotCommitted = sample.Outcome != Unknown
 	}

@@ -57,7 +57,7 @@ func (m Microseconds) ToDuration() time.Duration { return time.Duration(m) * tim
 type Sample struct {
 	// Scheduled is the scheduled arrival; it is negative during the warm-up.
 	Scheduled time.Duration
-	// Trade is valid if Kind is Trade and Outcome is not NotSent.
+	// Trade is valid if Kind is Trade and Outcome is not NotSent, and in a read after a commit.
 	Trade workload.Trade
 	// Latency runs from Scheduled to the outcome. It includes Lateness, the
 	// time from Scheduled until the generator submitted the request.
@@ -74,6 +74,9 @@ type Sample struct {
 	HotSet     int8 // An index of Scenario.HotSets, or workload.NoHotSet.
 	Kind       Kind
 	Outcome    Outcome
+	// IsStale is set if a read after a commit missed it. The history check finds
+	// that too, unless clock uncertainty has widened the two calls until they overlap.
+	IsStale bool
 }
 
 // setOutcome stores what the client returned.
