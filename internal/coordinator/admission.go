@@ -42,9 +42,10 @@ type admission struct {
 
 	slowLatency            time.Duration
 	sampleCount, slowCount int
+	finishedCost           int
 	adjustedAt             time.Duration
 
-	retryBudget protocol.TokenBucket
+	retryBudget, pullBudget protocol.TokenBucket
 }
 
 func getCost(plan *txn.Plan) int { return 1 + len(plan.Body)/4096 + len(plan.Keys)/16 }
@@ -54,7 +55,8 @@ func (a *admission) add(cost int) {
 	a.peakInFlight = max(a.peakInFlight, a.inFlight)
 }
 
-func (a *admission) observeLatency(latency time.Duration) {
+func (a *admission) observeLatency(latency time.Duration, cost int) {
+	a.finishedCost += cost
 	if a.sampleCount++; latency > a.slowLatency {
 		a.slowCount++
 	}
@@ -65,15 +67,24 @@ func (a *admission) allowRetry(now time.Duration, cost int) bool {
 	return a.retryBudget.Take(now, cost, retryCostPerSecond, retryBurstCost)
 }
 
+// allowPull budgets pulls of results, each of which makes five replicas answer.
+func (a *admission) allowPull(now time.Duration, cost int) bool {
+	return a.pullBudget.Take(now, cost, retryCostPerSecond, retryBurstCost)
+}
+
 // adjust updates the window about once per commit latency.
 func (a *admission) adjust(context *protocol.Context) {
 	peers := &context.Peers
 	if context.Now-a.adjustedAt < a.slowLatency/2 {
 		return
 	}
-	if a.sampleCount >= minSampleCount && a.slowCount*4 > a.sampleCount*3 {
-		a.window = max(minWindow, min(a.window, a.peakInFlight)*7/8)
-	} else {
+	switch {
+	case a.sampleCount >= minSampleCount && a.slowCount*4 > a.sampleCount*3:
+		// By Little's law, this window makes calls fast at the observed rate.
+		sustainable := int(float64(a.finishedCost) * float64(a.slowLatency) / float64(context.Now-a.adjustedAt))
+		used := min(a.window, a.peakInFlight)
+		a.window = max(minWindow, used/2, min(sustainable, used)*7/8)
+	case a.sampleCount >= minSampleCount || a.inFlight < a.window || a.sampleCount > a.slowCount:
 		a.window = min(maxWindow, a.window+a.window/8, max(baseWindow, 2*a.peakInFlight))
 	}
 	// Without a fast quorum of replicas, a decision takes a second hop.
@@ -81,7 +92,7 @@ func (a *admission) adjust(context *protocol.Context) {
 	if len(peers.AppendNearestRegions(nil)) < context.Layout.RegionCount-1 {
 		a.slowLatency += peers.GetMaxRoundTrip()
 	}
-	a.adjustedAt, a.peakInFlight, a.sampleCount, a.slowCount = context.Now, a.inFlight, 0, 0
+	a.adjustedAt, a.peakInFlight, a.sampleCount, a.slowCount, a.finishedCost = context.Now, a.inFlight, 0, 0, 0
 }
 
 // checkRequest returns the reason to refuse a call that needs no plan.

@@ -208,8 +208,9 @@ func (c *Coordinator) pollCalls() {
 			c.fail(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
 		case pending.queued || overdue < 0:
 		case !pending.pulled:
-			pending.pulled = true
-			c.pullResult(pending)
+			if pending.pulled = true; c.admission.allowPull(now, pending.cost) {
+				c.pullResult(pending)
+			}
 		case overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) && pending.attemptCount < maxAttemptCount:
 			if c.isExecuting(pending) { // Another attempt would only lengthen the same queues.
 				pending.stampedAt, pending.pulled = now, false
@@ -277,7 +278,7 @@ func (c *Coordinator) answer(pending *call, result *wire.Result, remote bool) {
 	trace := result.Trace
 	trace.Headroom, trace.Remote, trace.AttemptCount = cmp.Or(pending.headroom, c.context.Peers.Headroom), remote, pending.attemptCount
 	c.context.Counters[protocol.CallsAnswered]++
-	c.admission.observeLatency(c.context.Now - pending.submittedAt)
+	c.admission.observeLatency(c.context.Now-pending.submittedAt, pending.cost)
 	c.finish(pending, txn.Reply{Result: decoded, Trace: trace})
 }
 

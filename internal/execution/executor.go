@@ -3,6 +3,7 @@
 package execution
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -19,6 +20,8 @@ const (
 	maxBacklogSize = 192 << 20
 	// maxHeldSize bounds the memory of reports and pulls for undelivered slots.
 	maxHeldSize = 48 << 20
+	// maxRunCount keeps a long queue that becomes ready from delaying votes.
+	maxRunCount = 1024
 )
 
 // Executor is the execution state machine of one node.
@@ -66,7 +69,7 @@ func NewExecutor(context *protocol.Context, applied state.Slot) *Executor {
 		overlay:  overlay{partitions: map[string]*partition{}, outstanding: map[uint64]*pendingRead{}},
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
 		writer:  writer{collected: applied, applied: applied, durable: applied, batchNumber: 1},
-		sharing: sharing{epoch: 1},
+		sharing: sharing{epoch: 1, reportedSlots: make([]state.Slot, context.Layout.GroupCount)},
 		records: recordServer{outstanding: map[uint64]recordQuery{}},
 	}
 }
@@ -92,9 +95,11 @@ func (e *Executor) GetLag() time.Duration {
 // backlog cannot deadlock with another group's.
 func (e *Executor) HasCapacity() bool { return e.backlogSize < maxBacklogSize }
 
-// Prefetch loads the keys of an attempt whose slot is not delivered.
+// Prefetch loads the keys of an attempt that ordering holds or held.
 func (e *Executor) Prefetch(attempt *wire.Attempt) {
-	if t := e.slots.getOrCreate(attempt.Slot).getOrCreateTask(attempt.ID); t.work == nil {
+	if attempt.Slot <= e.delivered {
+		e.HandleLateAttempt(attempt)
+	} else if t := e.slots.getOrCreate(attempt.Slot).getOrCreateTask(attempt.ID); t.work == nil {
 		e.attach(t, attempt)
 	}
 }
@@ -162,7 +167,6 @@ func (e *Executor) enqueue(t *task) {
 		e.ready = append(e.ready, t)
 	} else {
 		e.sharing.blocked = append(e.sharing.blocked, t)
-		e.sharing.hasNew = true
 	}
 }
 
@@ -189,10 +193,11 @@ func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 	}
 }
 
-// Run advances every task that can advance.
+// Run advances the tasks that can advance, up to maxRunCount.
 func (e *Executor) Run() {
-	for i := 0; i < len(e.ready); i++ {
-		t := e.ready[i]
+	count := 0
+	for ; count < min(len(e.ready), maxRunCount); count++ {
+		t := e.ready[count]
 		if t.stage == stageQueued {
 			if e.startNextScan(t) {
 				continue
@@ -203,8 +208,9 @@ func (e *Executor) Run() {
 			e.resolve(t)
 		}
 	}
-	clear(e.ready)
-	e.ready = e.ready[:0]
+	if e.ready = slices.Delete(e.ready, 0, count); len(e.ready) > 0 {
+		e.context.WakeAt(e.context.Now)
+	}
 	executed := e.delivered
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.unresolvedCount > 0 {

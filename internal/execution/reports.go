@@ -157,6 +157,9 @@ func (e *Executor) holdTask(ref wire.Ref, size int) *task {
 
 // HandleReport accepts another group's report. All copies of it are equal.
 func (e *Executor) HandleReport(report *wire.Report) {
+	if report.Route == wire.RouteDirect {
+		e.sharing.reportedSlots[report.Group] = max(e.sharing.reportedSlots[report.Group], report.Slot)
+	}
 	var t *task
 	if report.Slot > e.delivered {
 		t = e.holdTask(report.Ref, len(report.Data))
@@ -225,7 +228,7 @@ func (e *Executor) HandlePull(from topology.NodeID, pull *wire.Pull) {
 // whole slots, queued tasks included, so that a chain of dependent attempts
 // costs one round trip and not one each.
 func (e *Executor) pullReports() {
-	if e.executed == e.delivered || !e.pullTimer.Fire(e.context, pullPollInterval) {
+	if e.executed == e.delivered || e.context.Saturated || !e.pullTimer.Fire(e.context, pullPollInterval) {
 		return
 	}
 	slots := e.slots.getRange(e.executed, e.delivered)

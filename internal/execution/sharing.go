@@ -1,18 +1,22 @@
 package execution
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 	"github.com/forestamp/forestamp/internal/wire"
 )
 
 const (
-	// A blocked task is shared at once if it is behind a shared task or behind two
-	// tasks, and otherwise when it has been blocked for shareDelay.
-	shareDelay = 3 * time.Millisecond
+	// sharePollInterval is the period at which blocked tasks are examined.
+	sharePollInterval = 2 * time.Millisecond
+	// minChainedCount is the number of tasks that must be blocked both here and in
+	// another group before any is shared. Fewer cost less than the sharing does.
+	minChainedCount = 4
 	// If a shared task is still blocked after reshareInterval, a message may be
 	// lost, so everything is shared again.
 	reshareInterval = 200 * time.Millisecond
@@ -28,7 +32,8 @@ const (
 type sharing struct {
 	blocked []*task // Queued behind others and not shared, in execution order.
 	shared  []*task // Shared in this epoch and perhaps still queued, in about that order.
-	hasNew  bool
+	// reportedSlots holds, by group, the highest slot of its reports so far.
+	reportedSlots []state.Slot
 
 	evaluator topology.NodeID
 	// epoch changes whenever the evaluator may have forgotten what was shared.
@@ -59,7 +64,7 @@ func (e *Executor) ShareBlockedTasks() {
 	for len(s.shared) > 0 && s.shared[0].stage != stageQueued {
 		s.shared[0], s.shared = nil, s.shared[1:]
 	}
-	if len(s.blocked)+len(s.shared) == 0 || !s.timer.Fire(e.context, shareDelay) && !s.hasNew {
+	if len(s.blocked)+len(s.shared) == 0 || !s.timer.Fire(e.context, sharePollInterval) {
 		return
 	}
 	stalled := len(s.shared) > 0 && now-max(s.shared[0].slot.deliveredAt, s.epochStart) >= reshareInterval
@@ -67,29 +72,34 @@ func (e *Executor) ShareBlockedTasks() {
 		s.evaluator, s.epochStart, s.blocked, s.shared = evaluator, now, append(s.shared, s.blocked...), nil
 		s.epoch++
 	}
-	s.hasNew = false
-	s.pass++
-	remaining := s.blocked[:0]
-	for i, t := range s.blocked {
-		if i == maxTasksPerPass {
-			remaining = append(remaining, s.blocked[i:]...)
-			break
-		}
-		if t.stage == stageQueued && !s.isShared(t) && (!e.isWorthSharing(t) || !e.shareTask(t)) {
-			remaining = append(remaining, t)
+	s.blocked = slices.DeleteFunc(s.blocked, func(t *task) bool { return t.stage != stageQueued || s.isShared(t) })
+	candidates, chainedCount := s.blocked[:min(len(s.blocked), maxTasksPerPass)], len(s.shared)
+	for _, t := range candidates {
+		if s.isBlockedElsewhere(t) {
+			chainedCount++
 		}
 	}
-	clear(s.blocked[len(remaining):])
-	s.blocked = remaining
+	if chainedCount < minChainedCount || e.context.Saturated {
+		return
+	}
+	s.pass++
+	for _, t := range candidates {
+		if s.isBlockedElsewhere(t) {
+			e.shareTask(t)
+		}
+	}
 }
 
-func (e *Executor) isWorthSharing(t *task) bool {
-	for i := range t.links {
-		if ahead := t.links[i].previous; ahead != nil && (ahead.previous != nil || e.sharing.isShared(ahead.task)) {
+// isBlockedElsewhere reports whether a group has reported for the task's slot but
+// not for the task. Each such task costs a network hop in series; a queue on one
+// hot account, whose counterparties are free, costs none and is not shared.
+func (s *sharing) isBlockedElsewhere(t *task) bool {
+	for participant, group := range t.attempt.Plan.Groups {
+		if participant != t.participant && t.reports[participant] == nil && s.reportedSlots[group] >= t.Slot {
 			return true
 		}
 	}
-	return e.context.Now-t.slot.deliveredAt >= shareDelay
+	return false
 }
 
 // shareTask shares t and the tasks ahead of it, and reports whether it could.

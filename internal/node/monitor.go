@@ -82,7 +82,7 @@ func (n *Node) handleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbeat, 
 	n.clock.AddSample(from, heartbeat.Clock, receivedAt)
 	n.clock.RaiseFloor(heartbeat.Progress.Delivered.GetEndTime())
 	peer := &context.Peers.Nodes[from]
-	peer.Progress, peer.Lag = heartbeat.Progress, context.ClusterTime-heartbeat.Progress.Delivered.GetEndTime()
+	peer.Progress, peer.Lag = heartbeat.Progress, n.executor.GetProgress().Delivered.GetEndTime()-heartbeat.Progress.Delivered.GetEndTime()
 	group, region := context.Layout.GetGroup(from), context.Layout.GetRegion(from)
 	switch {
 	case group == context.Group && len(heartbeat.Groups) == context.Layout.GroupCount:
@@ -136,23 +136,24 @@ func (n *Node) updateGroups() {
 	context, peers := n.context, &n.context.Peers
 	majority, own := context.Layout.RegionCount/2+1, n.executor.GetProgress()
 	durable := []state.Slot{own.Durable}
-	decided, backloggedCount := n.replica.GetDecidedSlot(), 0
+	delivered, backloggedCount := own.Delivered, 0
 	if own.Backlogged {
 		backloggedCount++
 	}
 	regions := peers.AppendNearestRegions(nil)
 	for _, region := range regions {
 		progress := peers.Nodes[context.GetGroupPeer(region)].Progress
-		durable, decided = append(durable, progress.Durable), max(decided, progress.Delivered)
+		durable, delivered = append(durable, progress.Durable), max(delivered, progress.Delivered)
 		if progress.Backlogged {
 			backloggedCount++
 		}
 	}
 	status := &peers.Groups[context.Group]
+	peers.Nodes[context.Self].Lag = delivered.GetEndTime() - own.Delivered.GetEndTime()
 	if slices.Sort(durable); len(durable) >= majority {
 		status.MajorityDurable = max(status.MajorityDurable, durable[len(durable)-majority])
 	}
-	status.Blocked = backloggedCount >= majority || context.ClusterTime-decided.GetEndTime() > n.getBlockedLag()
+	status.Blocked = backloggedCount >= majority || context.ClusterTime-max(delivered, n.replica.GetDecidedSlot()).GetEndTime() > n.getBlockedLag()
 	for group := range peers.Groups {
 		status := &peers.Groups[group]
 		reportCount, blockedCount := 0, 0

@@ -23,6 +23,8 @@ const (
 	// pauseGrace, in which its sockets deliver the attempts that were on time.
 	pauseThreshold = 20 * time.Millisecond
 	pauseGrace     = 4 * time.Millisecond
+	// saturationDelay is how long execution work must remain for Context.Saturated.
+	saturationDelay = 50 * time.Millisecond
 )
 
 // Node is one replica and coordinator. It is not safe for concurrent use.
@@ -39,6 +41,10 @@ type Node struct {
 	frames     []receivedFrame
 	calls      []txn.Call
 	logWritten bool
+
+	deferred      []deferredMessage // From deferredStart on.
+	deferredStart int
+	unsaturatedAt time.Duration // The last flush that left no execution work.
 
 	closeAfter    time.Duration
 	requestedSync state.Slot
@@ -61,11 +67,12 @@ func New(config Config, disk Disk, now Time) (*Node, error) {
 	}
 	n := &Node{
 		context: context, replica: replica,
-		clock:       clock.New(config.Layout, config.Self, random.Uint64()|1, now.Monotonic, now.Wall, replica.GetDecidedSlot().GetEndTime()),
-		executor:    execution.NewExecutor(context, disk.AppliedSlot),
-		evaluator:   execution.NewEvaluator(context),
-		coordinator: coordinator.New(context, random),
-		output:      Output{WakeAt: now.Monotonic},
+		clock:         clock.New(config.Layout, config.Self, random.Uint64()|1, now.Monotonic, now.Wall, replica.GetDecidedSlot().GetEndTime()),
+		executor:      execution.NewExecutor(context, disk.AppliedSlot),
+		evaluator:     execution.NewEvaluator(context),
+		coordinator:   coordinator.New(context, random),
+		unsaturatedAt: now.Monotonic,
+		output:        Output{WakeAt: now.Monotonic},
 	}
 	context.ClusterTime = n.clock.GetClusterTime()
 	n.initMonitor()
@@ -110,8 +117,9 @@ func (n *Node) Flush(now Time) *Output {
 	n.execute()
 	n.pollMonitor()
 	n.coordinator.Flush()
+	// These are attempts and pulls, which can wait for the next flush.
 	if n.context.Outbox.DrainLocal(n.handleLocal) {
-		n.context.WakeAt(now.Monotonic) // They may have produced new attempts or ready tasks.
+		n.context.WakeAtSlotEnd(0)
 	}
 	n.trackRebuild()
 	mayClose := now.Monotonic >= n.closeAfter
@@ -167,23 +175,6 @@ func (n *Node) processInputs() {
 	n.calls = n.calls[:0]
 }
 
-// execute runs decided slots until nothing is left that needs no other node.
-func (n *Node) execute() {
-	for n.executor.HasCapacity() {
-		delivery, ok := n.replica.Deliver()
-		if !ok {
-			break
-		}
-		n.executor.Deliver(delivery.Slot, delivery.Attempts, delivery.FastPath)
-	}
-	for progressed := true; progressed; progressed = n.context.Outbox.DrainLocal(n.handleLocal) {
-		n.executor.Run()
-		n.executor.ShareBlockedTasks()
-		n.evaluator.Run()
-	}
-	n.replica.Release(n.executor.GetProgress().Applied)
-}
-
 // trackRebuild makes the store sync the slots from before this start, and tells
 // the replica when it has.
 func (n *Node) trackRebuild() {
@@ -205,20 +196,12 @@ func (n *Node) handleMessage(from topology.NodeID, message wire.Message) {
 			return
 		}
 		if n.replica.HandleAttempt(message) {
-			n.executor.Prefetch(message)
+			n.deferMessage(from, message)
 		} else {
 			n.executor.HandleLateAttempt(message)
 		}
-	case *wire.Report:
-		if message.Route == wire.RouteEvaluator {
-			n.evaluator.HandleReport(message)
-		} else {
-			n.executor.HandleReport(message)
-		}
-	case *wire.Dependency:
-		n.evaluator.HandleDependency(n.context.Layout.GetGroup(from), message)
-	case *wire.Pull:
-		n.executor.HandlePull(from, message)
+	case *wire.Report, *wire.Dependency, *wire.Pull:
+		n.deferMessage(from, message)
 	case *wire.Result:
 		n.coordinator.HandleResult(from, message)
 	default:

@@ -20,6 +20,9 @@ type Context struct {
 	Now          time.Duration // Monotonic.
 	ClusterTime  time.Duration
 	Synchronized bool
+	// Saturated is set while the node receives work faster than it executes it.
+	// Optional work, which would add to the load, waits until it clears.
+	Saturated bool
 
 	Peers    Peers
 	Outbox   Outbox

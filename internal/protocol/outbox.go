@@ -9,7 +9,7 @@ import (
 )
 
 // frameSplitBytes is the size at which a frame accepts no further message.
-const frameSplitBytes = 1 << 20
+const frameSplitBytes = 256 << 10
 
 // Frame is an encoded wire.Frame. The network may lose, delay, reorder or
 // duplicate it. Data is never modified again.

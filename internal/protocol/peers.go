@@ -17,7 +17,7 @@ const (
 	MaxClockLead = 2 * time.Second
 	// missedHeartbeatLimit is the number of periods after which a peer is silent.
 	missedHeartbeatLimit = 3
-	// maxHealthyLag is how much further than usual a replica may trail cluster time.
+	// maxHealthyLag is how far a replica may trail before others stand in for it.
 	maxHealthyLag = 400 * time.Millisecond
 )
 
@@ -26,7 +26,8 @@ type Peer struct {
 	HeardAt  time.Duration // The last frame of any kind; valid if Heard.
 	Heard    bool
 	Progress wire.Progress
-	// Lag is how far Progress.Delivered trailed cluster time when it arrived.
+	// Lag is how far Progress.Delivered trailed that of this node when it arrived;
+	// for this node, that of its group peers. Overload of all nodes adds no lag.
 	Lag time.Duration
 	// ClockOffset is the peer's cluster time minus the local monotonic time, as
 	// of its last synchronized frame, or 0.
@@ -71,7 +72,7 @@ func (p *Peers) IsResponsive(peer topology.NodeID) bool {
 
 // IsHealthy reports whether peer is responsive and not catching up.
 func (p *Peers) IsHealthy(peer topology.NodeID) bool {
-	return p.IsResponsive(peer) && p.Nodes[peer].Lag < maxHealthyLag+2*p.GetMaxRoundTrip()
+	return p.IsResponsive(peer) && p.Nodes[peer].Lag < maxHealthyLag
 }
 
 // IsClockConfirmed reports whether this node's cluster time is at most

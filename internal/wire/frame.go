@@ -4,6 +4,7 @@ package wire
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
@@ -85,6 +86,10 @@ func (e *Encoder) Append(message Message) {
 	if len(e.coder.Data) == 0 {
 		e.coder.Data = append(e.coder.Data, make([]byte, frameHeaderBytes)...)
 	}
+	// append grows a large buffer by a quarter, which copies a frame five times.
+	if size := len(e.coder.Data); cap(e.coder.Data)-size < size/4 {
+		e.coder.Data = slices.Grow(e.coder.Data, size)
+	}
 	e.coder.Data = append(e.coder.Data, byte(message.getKind()))
 	message.code(&e.coder)
 }
@@ -94,7 +99,7 @@ func (e *Encoder) GetSize() int { return len(e.coder.Data) }
 
 // Finish returns the frame, which must have a message, and starts a new one.
 func (e *Encoder) Finish(sendTime time.Duration) []byte {
-	const maxRetainedBytes = 256 << 10
+	const maxRetainedBytes = 1 << 20
 	data := e.coder.Data
 	header := codec.NewEncoder(append(data[:0], FormatVersion))
 	codec.Fixed64(&header, &sendTime)
