@@ -69,23 +69,28 @@ func TestPowerLossAfterAcknowledgement(t *testing.T) {
 	for _, test := range []struct{ regionCount, downCount int }{{1, 0}, {3, 0}, {3, 1}, {5, 0}, {5, 2}} {
 		t.Run(fmt.Sprintf("%d regions, %d down", test.regionCount, test.downCount), func(t *testing.T) {
 			slowProfile := newScriptProfile(test.regionCount, 2)
-			slowProfile.FsyncLatency, slowProfile.DurabilityLag = 100*millisecond, time.Second
+			slowProfile.FsyncLatency, slowProfile.DurabilityLag = 200*millisecond, 500*millisecond
 			runScript(t, slowProfile, func(s *script) {
-				for _, h := range s.hosts {
-					if s.layout.GetRegion(h.id) >= test.regionCount-test.downCount {
+				usedFastPath := false
+				for commitCount := 1; commitCount <= 10; commitCount++ {
+					for _, h := range s.hosts {
+						if s.layout.GetRegion(h.id) >= test.regionCount-test.downCount {
+							s.crashHost(h, 0)
+						}
+					}
+					increment := s.newIncrement()
+					for deadline := s.now + progressTimeout; increment.result == nil; {
+						require.Less(t, s.now, deadline, "the increment has no result")
+						usedFastPath = s.waitForReply(s.sendCall(s.hosts[0], &call{request: increment})).Trace.FastPath || usedFastPath
+					}
+					for _, h := range s.hosts {
 						s.crashHost(h, 0)
 					}
+					s.heal()
+					s.waitUntilReady()
+					require.Equal(t, commitCount, s.readCounter(s.hosts[len(s.hosts)-1]))
 				}
-				s.runFor(time.Second)
-				reply := s.commit(s.hosts[0], s.newIncrement())
-				if test.downCount > 0 {
-					require.False(t, reply.Trace.FastPath)
-				}
-				for _, h := range s.hosts {
-					s.crashHost(h, 0)
-				}
-				s.heal()
-				require.Equal(t, 1, s.readCounter(s.hosts[len(s.hosts)-1]))
+				require.Equal(t, test.downCount == 0, usedFastPath)
 			})
 		})
 	}

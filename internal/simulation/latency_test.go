@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // maxLatency is 2.5 of the longest round trips of newCalmProfile. It is
@@ -54,6 +55,22 @@ func TestBlockedFsyncKeepsLatencyOfPeers(t *testing.T) {
 		const stallDuration = 20 * time.Second
 		s.hosts[0].disk.stalledUntil = s.now + stallDuration
 		require.Less(t, s.measureMaxLatency(s.hosts[1:], 50*millisecond, stallDuration), maxLatency)
+	})
+}
+
+// The test reads the heap size of the process, so it is not parallel.
+func TestBlockedFsyncKeepsMemoryBounded(t *testing.T) {
+	const writeCount, maxHeapBytes = 800, 500 << 20
+	largeProfile := newScriptProfile(3, 1)
+	largeProfile.UnrequestedSyncRate = 1
+	runScript(t, largeProfile, func(s *script) {
+		s.hosts[2].disk.stalledUntil = s.now + time.Hour
+		put := txn.Request{Operations: []txn.Operation{{Kind: txn.Put, Key: "large", Value: make([]byte, txn.MaxValueBytes)}}}
+		for range writeCount {
+			s.commit(s.hosts[0], s.newRequest(put, s.hosts[0]))
+		}
+		require.Less(t, getHeapBytes(), uint64(maxHeapBytes))
+		s.hosts[2].disk.stalledUntil = 0
 	})
 }
 

@@ -26,15 +26,15 @@ var plantedBugs = []struct {
 		File: "internal/execution/executor.go",
 		Old:  "e.emitReport(t)\n",
 		New: `e.emitReport(t)
-			for i := 0; i < len(t.links) && t.attempt.Plan.ReadOnly; i++ {
+			for i := 0; i < len(t.links) && t.plan.ReadOnly; i++ {
 				if next := t.links[i].partition.pop(); next != nil { e.release(next.task) }
 			}
 			`,
 	}, {
 		File: "internal/execution/executor.go",
 		Old:  "if head := t.links[i].partition.pop();",
-		New:  "if t.attempt.Plan.ReadOnly { break }\nif head := t.links[i].partition.pop();",
-	}}, `not strictly serializable: .*cycle`},
+		New:  "if t.plan.ReadOnly { break }\nif head := t.links[i].partition.pop();",
+	}}, `not strictly serializable: cycle`},
 	{"old disk is trusted", []mutation.Edit{{
 		File: "internal/ordering/recovery.go",
 		Old:  "if message.Trusted {",
@@ -47,7 +47,9 @@ var plantedBugs = []struct {
 	}}, `applied twice`},
 }
 
-func TestFixedSeedsDetectPlantedBugs(t *testing.T) {
+// Any change of the protocol gives the seeds new courses, so the search may go
+// beyond the fixed set. The rarest bug fails about one seed in 200.
+func TestSeedsDetectPlantedBugs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("recompiles the simulator for each bug")
 	}
@@ -55,6 +57,7 @@ func TestFixedSeedsDetectPlantedBugs(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Log(mutation.RequireDetection(t, mutation.Mutation{
 				Edits: bug.edits, Package: "./internal/simulation", Run: "^TestFixedSeeds$", ExpectedFailure: bug.expectedFailure,
+				Arguments: []string{"-seeds", "4000", "-stop-at", bug.expectedFailure},
 			}))
 		})
 	}

@@ -2,35 +2,41 @@ package simulation
 
 import (
 	"bytes"
+	"flag"
+	"regexp"
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// fixedSeedCount is the size of the seed set that every test run covers.
-const fixedSeedCount = 300
+var (
+	seedCount      = flag.Uint64("seeds", 600, "number of seeds that TestFixedSeeds runs")
+	failurePattern = flag.String("stop-at", "", "regular expression for the failure at which TestFixedSeeds stops")
+)
 
 func TestFixedSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	counters := map[string]uint64{}
 	for _, kind := range faultKinds {
 		counters["simulator_"+kind.name] = 0
 	}
 	for _, name := range []string{
 		"partial_broadcast", "snapshot_installed", "quorum_trusted", "quorum_intact", "quorum_all",
-		"retry", "hedge", "concurrent_duplicate", "result", "no_effect", "unknown", "expired", "id_reused",
+		"retry", "hedge", "concurrent_duplicate", "trade_burst", "result", "no_effect", "unknown", "expired", "id_reused",
 	} {
 		counters["simulator_"+name] = 0
 	}
-	RunRange(1, fixedSeedCount, runtime.GOMAXPROCS(0), func(report Report) bool {
+	RunRange(1, *seedCount, runtime.GOMAXPROCS(0), func(report Report) bool {
 		if report.Err != nil {
 			t.Error(report.Err)
 		}
 		for name, count := range report.Counters {
 			counters[name] += count
 		}
-		return report.Err == nil
+		return report.Err == nil || !regexp.MustCompile(*failurePattern).MatchString(report.Err.Error())
 	})
 	if t.Failed() {
 		return
