@@ -58,6 +58,10 @@ func Uvarint[T ~int | ~int64 | ~uint8 | ~uint64](c *Coder, value *T) {
 		c.Data = binary.AppendUvarint(c.Data, uint64(*value))
 		return
 	}
+	if len(c.Data) > 0 && c.Data[0] < 0x80 {
+		*value, c.Data = T(c.Data[0]), c.Data[1:]
+		return
+	}
 	decoded, size := binary.Uvarint(c.Data)
 	if size <= 0 || T(decoded) < 0 || uint64(T(decoded)) != decoded {
 		c.Fail(errors.New("varint is truncated or out of range"))
@@ -127,18 +131,23 @@ func String(c *Coder, value *string) {
 }
 
 // Length codes the length of a slice whose elements take at least one byte
-// each, and allocates the slice when decoding. The caller codes the elements.
+// each, and when decoding makes it that many zero elements, reusing its memory
+// if possible. The caller codes the elements.
 func Length[T any](c *Coder, slice *[]T) {
 	length := len(*slice)
 	Uvarint(c, &length)
 	if !c.decoding {
 		return
 	}
-	*slice = nil
-	if length > len(c.Data) {
+	switch {
+	case length > len(c.Data):
 		c.Fail(ErrTruncated)
-	} else if length > 0 {
+		*slice = nil
+	case length > cap(*slice):
 		*slice = make([]T, length)
+	default:
+		*slice = (*slice)[:length]
+		clear(*slice)
 	}
 }
 

@@ -170,10 +170,8 @@ func (c *Coordinator) stampCalls() {
 		}
 		headroom := peers.Headroom + time.Duration(1<<pending.attemptCount>>1)*restampMargin
 		c.sequence++
-		attempt := &wire.Attempt{
-			Ref:           wire.Ref{Slot: state.GetEndedSlot(c.context.ClusterTime+headroom) + 1, ID: wire.NewAttemptID(c.context.Self, c.sequence)},
-			ResultRegions: resultRegions, Plan: pending.plan,
-		}
+		ref := wire.Ref{Slot: state.GetEndedSlot(c.context.ClusterTime+headroom) + 1, ID: wire.NewAttemptID(c.context.Self, c.sequence)}
+		attempt := wire.NewAttempt(ref, resultRegions, &pending.plan)
 		for _, group := range pending.plan.Groups {
 			if !peers.IsHealthy(c.context.GetLocalReplica(group)) {
 				attempt.ResultRegions = 1<<layout.RegionCount - 1

@@ -128,7 +128,7 @@ func (e *Executor) supplySlots(after, slot state.Slot, entries []wire.RecordEntr
 	for _, s := range e.slots.getRange(after, slot) {
 		for _, t := range s.tasks {
 			entry := findRecordEntry(entries, t.ID)
-			for participant, group := range t.attempt.Plan.Groups {
+			for participant, group := range t.plan.Groups {
 				if s.slot != slot || entry == nil {
 					e.addReport(t, group, txn.ExcludedReport)
 				} else if entry.Reports != nil {

@@ -34,7 +34,8 @@ type Evaluator struct {
 
 // mirroredAttempt is what the evaluator knows of one attempt.
 type mirroredAttempt struct {
-	attempt      *wire.Attempt
+	wire.Ref
+	plan         txn.Plan
 	reports      []txn.Report // By participant.
 	missingCount int
 	tasks        []*mirroredTask // By participant; nil where none was shared.
@@ -73,7 +74,7 @@ func (v *Evaluator) findAttempt(ref wire.Ref) *mirroredAttempt {
 
 func (v *Evaluator) findTask(ref wire.Ref, group int) *mirroredTask {
 	if found := v.findAttempt(ref); found != nil {
-		if participant := found.attempt.Plan.GetParticipant(group); participant >= 0 {
+		if participant := found.plan.GetParticipant(group); participant >= 0 {
 			return found.tasks[participant]
 		}
 	}
@@ -83,8 +84,14 @@ func (v *Evaluator) findTask(ref wire.Ref, group int) *mirroredTask {
 // HandleDependency registers a task of group. It drops one whose predecessors
 // it does not know; the replica then shares them all again.
 func (v *Evaluator) HandleDependency(group int, dependency *wire.Dependency) {
-	plan := &dependency.Attempt.Plan
-	t := &mirroredTask{participant: plan.GetParticipant(group), dependency: dependency, writers: make([]*mirroredTask, len(dependency.Keys))}
+	a := v.findAttempt(dependency.Attempt.Ref)
+	if a == nil {
+		a = &mirroredAttempt{Ref: dependency.Attempt.Ref}
+		decodePlan(&a.plan, dependency.Attempt, v.context.Layout)
+		a.missingCount = len(a.plan.Groups)
+		a.reports, a.tasks = make([]txn.Report, a.missingCount), make([]*mirroredTask, a.missingCount)
+	}
+	t := &mirroredTask{attempt: a, participant: a.plan.GetParticipant(group), dependency: dependency, writers: make([]*mirroredTask, len(dependency.Keys))}
 	if t.participant < 0 {
 		return
 	}
@@ -108,11 +115,7 @@ func (v *Evaluator) HandleDependency(group int, dependency *wire.Dependency) {
 			t.waitCount++
 		}
 	}
-	if t.attempt = v.findAttempt(dependency.Attempt.Ref); t.attempt == nil {
-		count := len(plan.Groups)
-		t.attempt = &mirroredAttempt{attempt: dependency.Attempt, reports: make([]txn.Report, count), missingCount: count, tasks: make([]*mirroredTask, count)}
-	}
-	t.attempt.tasks[t.participant], v.current[dependency.Attempt.Ref] = t, t.attempt
+	a.tasks[t.participant], v.current[a.Ref] = t, a
 	v.currentSize += dependency.Attempt.GetMemorySize()
 	if t.waitCount == 0 {
 		v.ready = append(v.ready, t)
@@ -122,7 +125,7 @@ func (v *Evaluator) HandleDependency(group int, dependency *wire.Dependency) {
 // HandleReport accepts a report that a replica forwarded.
 func (v *Evaluator) HandleReport(report *wire.Report) {
 	if found := v.findAttempt(report.Ref); found != nil {
-		if participant := found.attempt.Plan.GetParticipant(report.Group); participant >= 0 {
+		if participant := found.plan.GetParticipant(report.Group); participant >= 0 {
 			v.addReport(found, participant, report.Data)
 		}
 	}
@@ -136,7 +139,7 @@ func (v *Evaluator) addReport(a *mirroredAttempt, participant int, data txn.Repo
 	if a.missingCount--; a.missingCount > 0 {
 		return
 	}
-	v.evaluation.Run(&a.attempt.Plan, a.reports)
+	v.evaluation.Run(&a.plan, a.reports)
 	a.written = append(a.written, v.evaluation.Written...)
 	a.after = append(a.after, v.evaluation.After...)
 	for _, t := range a.tasks {
@@ -172,10 +175,10 @@ func (v *Evaluator) Run() {
 }
 
 func (v *Evaluator) derive(t *mirroredTask) {
-	attempt, dependency := t.attempt.attempt, t.dependency
+	attempt, dependency := t.attempt, t.dependency
 	t.before = make([]txn.KeyState, 0, len(dependency.Keys))
-	for i := range attempt.Plan.Keys {
-		if use, local := &attempt.Plan.Keys[i], len(t.before); int(use.Participant) != t.participant {
+	for i := range attempt.plan.Keys {
+		if use, local := &attempt.plan.Keys[i], len(t.before); int(use.Participant) != t.participant {
 			continue
 		} else if writer := t.writers[local]; writer != nil {
 			t.before = append(t.before, writer.getStateAfter(use.Key))
@@ -185,7 +188,7 @@ func (v *Evaluator) derive(t *mirroredTask) {
 	}
 	t.derived, t.writers, t.dependency = true, nil, nil
 	if t.attempt.reports[t.participant] == nil {
-		data := buildReport(attempt, v.context.RequestWindow, &txn.ReportInput{
+		data := buildReport(&attempt.plan, attempt.Slot, v.context.RequestWindow, &txn.ReportInput{
 			Participant: t.participant, WriteVersion: dependency.WriteVersion, Keys: t.before, StoredResult: dependency.StoredResult,
 		})
 		if !dependency.Reported {
@@ -196,10 +199,10 @@ func (v *Evaluator) derive(t *mirroredTask) {
 	v.releaseSuccessors(t)
 }
 
-func (v *Evaluator) sendReport(attempt *wire.Attempt, participant int, data txn.Report) {
+func (v *Evaluator) sendReport(attempt *mirroredAttempt, participant int, data txn.Report) {
 	v.context.Counters[protocol.ReportsDerived]++
-	report := &wire.Report{Ref: attempt.Ref, Group: attempt.Plan.Groups[participant], Route: wire.RouteDerived, Data: data}
-	for _, group := range attempt.Plan.Groups {
+	report := &wire.Report{Ref: attempt.Ref, Group: attempt.plan.Groups[participant], Route: wire.RouteDerived, Data: data}
+	for _, group := range attempt.plan.Groups {
 		if group != report.Group {
 			v.context.Outbox.Send(v.context.GetLocalReplica(group), report)
 		}
@@ -209,7 +212,7 @@ func (v *Evaluator) sendReport(attempt *wire.Attempt, participant int, data txn.
 // getStateAfter returns the state of one of a finished task's keys after it.
 func (t *mirroredTask) getStateAfter(key string) txn.KeyState {
 	local := 0
-	for i, use := range t.attempt.attempt.Plan.Keys {
+	for i, use := range t.attempt.plan.Keys {
 		switch {
 		case int(use.Participant) != t.participant:
 		case use.Key != key:

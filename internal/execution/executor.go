@@ -38,14 +38,14 @@ type Executor struct {
 	overlay overlay
 	slots   slotList
 
-	// Every attempt of a slot in (retained, delivered] has a task, except for
+	// Every attempt of a slot in (retained, delivered] is listed there, except for
 	// reads that a peer's record omitted.
 	retained, executed, delivered state.Slot
 	executedAt                    time.Duration // When executed last advanced.
 	heldSize, backlogSize         int
 
-	ready    []*task
-	freeWork []*work
+	ready     []*task
+	freeTasks []*task
 
 	evaluation txn.Evaluation
 	keyStates  []txn.KeyState
@@ -95,15 +95,6 @@ func (e *Executor) GetLag() time.Duration {
 // backlog cannot deadlock with another group's.
 func (e *Executor) HasCapacity() bool { return e.backlogSize < maxBacklogSize }
 
-// Prefetch loads the keys of an attempt that ordering holds or held.
-func (e *Executor) Prefetch(attempt *wire.Attempt) {
-	if attempt.Slot <= e.delivered {
-		e.HandleLateAttempt(attempt)
-	} else if t := e.slots.getOrCreate(attempt.Slot).getOrCreateTask(attempt.ID); t.work == nil {
-		e.attach(t, attempt)
-	}
-}
-
 // Deliver queues the decided attempts of slot, in ascending order of ID. Every
 // slot between the previous delivery and this one is empty.
 func (e *Executor) Deliver(slot state.Slot, attempts []*wire.Attempt, fastPath bool) {
@@ -111,32 +102,37 @@ func (e *Executor) Deliver(slot state.Slot, attempts []*wire.Attempt, fastPath b
 }
 
 func (e *Executor) deliver(slot state.Slot, attempts []*wire.Attempt, fastPath, fromRecord bool) {
-	for _, attempt := range attempts {
-		e.Prefetch(attempt)
+	if len(attempts) > 0 {
+		s := e.slots.getOrCreate(slot)
+		s.fromRecord, s.fastPath, s.voteWait = fromRecord, fastPath, e.context.ClusterTime-slot.GetEndTime()
+		s.ids, s.answers, s.tasks = make([]wire.AttemptID, len(attempts)), make([]answer, len(attempts)), make([]*task, len(attempts))
 	}
-	for _, s := range e.slots.getRange(e.delivered, slot) {
+	slots := e.slots.getRange(e.delivered, slot)
+	for _, s := range slots {
 		e.heldSize -= s.size
-		s.size, s.fromRecord, s.fastPath = 0, fromRecord, fastPath
-		s.deliveredAt, s.voteWait = e.context.Now, e.context.ClusterTime-slot.GetEndTime()
-		count, writeCount := 0, uint64(0)
-		for _, t := range s.tasks {
-			if s.slot != slot || count == len(attempts) || t.ID != attempts[count].ID {
-				e.exclude(t)
-				continue
-			}
-			s.ids[count], s.tasks[count] = t.ID, t
-			count++
-			// Records omit reads, so only writes may advance the index.
-			if !t.attempt.Plan.ReadOnly {
-				t.writeVersion = uint64(slot)<<versionIndexBits | writeCount
-				writeCount++
-			}
-			e.enqueue(t)
+		s.size, s.deliveredAt = 0, e.context.Now
+	}
+	writeVersion := uint64(slot) << versionIndexBits
+	for i, attempt := range attempts {
+		s, t := slots[len(slots)-1], e.newTask(attempt)
+		s.ids[i], s.tasks[i], t.slot, t.answer = t.ID, t, s, &s.answers[i]
+		// Records omit reads, so only writes may advance the version.
+		if !t.plan.ReadOnly {
+			t.writeVersion = writeVersion
+			writeVersion++
 		}
-		clear(s.tasks[count:])
-		s.ids, s.tasks = s.ids[:count], s.tasks[:count]
+		e.enqueue(t)
 	}
 	e.delivered = slot
+	for _, s := range slots {
+		for _, report := range s.earlyReports {
+			e.HandleReport(report)
+		}
+		for _, early := range s.earlyPulls {
+			e.HandlePull(early.from, early.pull)
+		}
+		s.earlyReports, s.earlyPulls = nil, nil
+	}
 }
 
 func (e *Executor) addBacklog(s *slotState, size int) {
@@ -145,7 +141,6 @@ func (e *Executor) addBacklog(s *slotState, size int) {
 }
 
 func (e *Executor) enqueue(t *task) {
-	t.stage = stageQueued
 	t.slot.unresolvedCount++
 	t.slot.missingCount += t.missingCount
 	e.addBacklog(t.slot, t.attempt.GetMemorySize())
@@ -155,18 +150,24 @@ func (e *Executor) enqueue(t *task) {
 			e.hot.observe(link.partition)
 		}
 	}
+	if t.waitCount > 0 && t.missingCount > 0 {
+		e.sharing.blocked = append(e.sharing.blocked, t.getHandle())
+	}
 	for i := range t.keys {
-		key := &t.keys[i]
-		key.previousUser, key.entry.lastUser = key.entry.lastUser, t
-		if !key.entry.loaded {
-			key.entry.waiters = append(key.entry.waiters, t)
-			t.waitCount++
+		used := t.keys[i].entry
+		t.keys[i].previousUser, used.lastUser = used.lastUser, t.getHandle()
+		switch {
+		case used.loaded:
+			continue
+		case used.firstWaiter == nil:
+			used.firstWaiter = t
+		default:
+			used.waiters = append(used.waiters, t)
 		}
+		t.waitCount++
 	}
 	if t.waitCount == 0 {
 		e.ready = append(e.ready, t)
-	} else {
-		e.sharing.blocked = append(e.sharing.blocked, t)
 	}
 }
 
@@ -176,21 +177,21 @@ func (e *Executor) release(t *task) {
 	}
 }
 
-// CompleteRead accepts the result of a ReadBatch.
+// CompleteRead accepts the result of a ReadBatch, which it then reuses.
 func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 	read := e.overlay.outstanding[batch.ID]
-	delete(e.overlay.outstanding, batch.ID)
 	for i, loaded := range read.entries {
 		loaded.KeyState, loaded.loaded = txn.KeyState{Value: batch.Entries[i].Value, Version: batch.Entries[i].Version}, true
+		e.release(loaded.firstWaiter)
 		for _, t := range loaded.waiters {
 			e.release(t)
 		}
-		loaded.waiters = nil
-		e.overlay.unpinEntry(loaded)
+		loaded.firstWaiter, loaded.waiters = nil, nil
 	}
 	for i, s := range read.scans {
 		e.continueScan(s, &batch.Ranges[i])
 	}
+	e.overlay.releaseRead(read)
 }
 
 // Run advances the tasks that can advance, up to maxRunCount.
@@ -223,11 +224,11 @@ func (e *Executor) Run() {
 	}
 }
 
-func buildReport(attempt *wire.Attempt, window time.Duration, input *txn.ReportInput) txn.Report {
-	if isExpired(attempt, window) {
+func buildReport(plan *txn.Plan, slot state.Slot, window time.Duration, input *txn.ReportInput) txn.Report {
+	if isExpired(plan, slot, window) {
 		return txn.ExpiredReport
 	}
-	return txn.BuildReport(&attempt.Plan, input)
+	return txn.BuildReport(plan, input)
 }
 
 func (e *Executor) buildOwnReport(t *task) txn.Report {
@@ -239,7 +240,7 @@ func (e *Executor) buildOwnReport(t *task) txn.Report {
 		input.StoredResult = t.keys[len(t.keys)-1].entry.Value
 	}
 	e.keyStates = input.Keys
-	return buildReport(t.attempt, e.context.RequestWindow, &input)
+	return buildReport(t.plan, t.Slot, e.context.RequestWindow, &input)
 }
 
 var verdictCounters = [...]protocol.Counter{
@@ -252,7 +253,7 @@ var verdictCounters = [...]protocol.Counter{
 
 // resolve evaluates a task that has all reports and releases its queues.
 func (e *Executor) resolve(t *task) {
-	plan := &t.attempt.Plan
+	plan := t.plan
 	verdict := e.evaluation.Run(plan, t.reports)
 	e.context.Counters[verdictCounters[verdict]]++
 	local := 0
@@ -268,12 +269,7 @@ func (e *Executor) resolve(t *task) {
 	if t.participant == 0 {
 		e.emitResult(t, verdict)
 		if t.storesResult && verdict == txn.VerdictEvaluated {
-			t.keys[local].write(txn.KeyState{Value: txn.NewStoredResult(t.result.Digest, t.result.Data), Version: 1})
-		}
-	}
-	for i := range t.keys {
-		if key := &t.keys[i]; key.entry.lastUser == t {
-			key.entry.lastUser = nil
+			t.keys[local].write(txn.KeyState{Value: txn.NewStoredResult(t.answer.result.Digest, t.answer.result.Data), Version: 1})
 		}
 	}
 	for i := range t.links {

@@ -3,6 +3,7 @@ package execution
 import (
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
+	"github.com/forestamp/forestamp/internal/wire"
 )
 
 // entryMapThreshold is the entry count above which a partition indexes them.
@@ -23,8 +24,10 @@ type entry struct {
 	index     int // In partition.entries.
 	pinCount  int
 	loaded    bool
-	waiters   []*task // Queued tasks that wait for the load.
-	lastUser  *task   // The last queued, unresolved task that uses the key.
+	// The tasks that wait for the load; nearly always there is only one.
+	firstWaiter *task
+	waiters     []*task
+	lastUser    taskHandle // The last task that uses the key.
 
 	// The entry is element batchIndex of the write batch batchNumber.
 	batchNumber uint64
@@ -33,8 +36,9 @@ type entry struct {
 
 // partition is the unit of conflict: a queue of tasks with the keys that they use.
 type partition struct {
-	name     string
-	pinCount int // Entries and tasks.
+	name       string
+	pinCount   int      // Entries and tasks.
+	lastLinked wire.Ref // The last task that pinned it.
 	// head and tail delimit the queue, which is linked through queueLink.
 	head, tail  *queueLink
 	queueLength int
@@ -58,6 +62,7 @@ type overlay struct {
 	// Unpinned objects are reused, because a node creates 100,000 a second.
 	freePartitions []*partition
 	freeEntries    []*entry
+	freeReads      []*pendingRead
 
 	nextRead    *pendingRead
 	readCount   uint64
@@ -68,14 +73,14 @@ type overlay struct {
 // pendingRead is a ReadBatch with the receivers of its results.
 type pendingRead struct {
 	batch   state.ReadBatch
-	entries []*entry // Pinned until the read completes.
+	entries []*entry // Pinned by the tasks that wait for them.
 	scans   []*scan
 }
 
 const (
-	// maxReadBatchEntries splits large prefetches so that they run in parallel.
+	// maxReadBatchEntries splits large loads so that they run in parallel.
 	maxReadBatchEntries = 256
-	maxFreeObjects      = 1 << 15
+	maxFreeObjects      = 1 << 14
 )
 
 func takeFree[T any](free *[]*T) *T {
@@ -94,14 +99,14 @@ func putFree[T any](free *[]*T, object *T) {
 	}
 }
 
-func (o *overlay) pinPartition(name string) *partition {
+// getOrCreatePartition returns a partition that the caller must pin.
+func (o *overlay) getOrCreatePartition(name string) *partition {
 	p := o.partitions[name]
 	if p == nil {
 		p = takeFree(&o.freePartitions)
 		p.name, p.entries = name, p.entryBuffer[:0]
 		o.partitions[name] = p
 	}
-	p.pinCount++
 	return p
 }
 
@@ -129,7 +134,7 @@ func (o *overlay) pinEntry(p *partition, key entryKey) *entry {
 	e := p.findEntry(key)
 	if e == nil {
 		e = takeFree(&o.freeEntries)
-		e.entryKey, e.partition, e.index, e.pinCount = key, p, len(p.entries), 1
+		e.entryKey, e.partition, e.index = key, p, len(p.entries)
 		p.entries = append(p.entries, e)
 		p.pinCount++
 		if p.byKey != nil {
@@ -167,7 +172,7 @@ func (o *overlay) getNextRead() *pendingRead {
 		o.emitRead()
 	}
 	if o.nextRead == nil {
-		o.nextRead = &pendingRead{entries: make([]*entry, 0, 64)}
+		o.nextRead = takeFree(&o.freeReads)
 	}
 	return o.nextRead
 }
@@ -178,11 +183,22 @@ func (o *overlay) emitRead() {
 		return
 	}
 	o.readCount++
-	read.batch.ID, read.batch.Entries = o.readCount, make([]state.Entry, len(read.entries))
-	for i, e := range read.entries {
-		read.batch.Entries[i] = state.Entry{Space: e.space, Key: e.key}
+	read.batch.ID = o.readCount
+	for _, e := range read.entries {
+		read.batch.Entries = append(read.batch.Entries, state.Entry{Space: e.space, Key: e.key})
 	}
 	o.nextRead, o.outstanding[o.readCount], o.output = nil, read, append(o.output, &read.batch)
+}
+
+// releaseRead makes the memory of a completed read available for another.
+func (o *overlay) releaseRead(read *pendingRead) {
+	const maxFreeReads = 64
+	delete(o.outstanding, read.batch.ID)
+	if len(o.freeReads) < maxFreeReads {
+		clear(read.batch.Entries)
+		*read = pendingRead{batch: state.ReadBatch{Entries: read.batch.Entries[:0]}, entries: read.entries[:0]}
+		o.freeReads = append(o.freeReads, read)
+	}
 }
 
 // push appends link to the queue and reports whether it is the head.

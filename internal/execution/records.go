@@ -80,10 +80,12 @@ func (e *Executor) answerPull(query recordQuery, read *state.RecordRead) {
 			panic(fmt.Sprintf("record of slot %d is malformed: %v", query.pull.Slot, err))
 		}
 	}
+	var plan txn.Plan
 	for _, id := range query.pull.IDs {
 		report := txn.ExcludedReport
 		if entry := findRecordEntry(entries, id); entry != nil && entry.Reports != nil {
-			report = entry.Reports[entry.Attempt.Plan.GetParticipant(e.context.Group)]
+			decodePlan(&plan, entry.Attempt, e.context.Layout)
+			report = entry.Reports[plan.GetParticipant(e.context.Group)]
 		}
 		e.sendReport(query.peer, wire.Ref{Slot: query.pull.Slot, ID: id}, report)
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// heldTaskSize estimates the memory of a task without its attempt.
-	heldTaskSize = 256
+	// heldMessageSize estimates the memory of an early message without its data.
+	heldMessageSize = 256
 	// maxStandbyResultBytes is the largest result that the standby gets a copy of.
 	maxStandbyResultBytes = 64 << 10
 
@@ -49,41 +49,41 @@ func (e *Executor) sendResult(to topology.NodeID, result *wire.Result) {
 
 // emitReport sends a task's report to the other participants in this region.
 func (e *Executor) emitReport(t *task) {
-	t.ownReport, t.scans = e.buildOwnReport(t), nil
-	t.stage, t.reports[t.participant], t.reportedAt = stageReported, t.ownReport, e.context.Now
-	e.addBacklog(t.slot, len(t.ownReport))
+	t.answer.report, t.scans = e.buildOwnReport(t), nil
+	t.stage, t.reports[t.participant], t.reportedAt = stageReported, t.answer.report, e.context.Now
+	e.addBacklog(t.slot, len(t.answer.report))
 	if !t.slot.fromRecord {
-		e.broadcastReport(t.attempt, t.ownReport)
+		e.broadcastReport(t.Ref, t.plan, t.answer.report)
 	}
 	for _, s := range t.subscribers {
 		if !s.results {
-			e.sendReport(s.node, t.Ref, t.ownReport)
+			e.sendReport(s.node, t.Ref, t.answer.report)
 		}
 	}
 }
 
-func (e *Executor) broadcastReport(attempt *wire.Attempt, data txn.Report) {
-	for _, group := range attempt.Plan.Groups {
-		e.sendReport(e.context.GetLocalReplica(group), attempt.Ref, data)
+func (e *Executor) broadcastReport(ref wire.Ref, plan *txn.Plan, data txn.Report) {
+	for _, group := range plan.Groups {
+		e.sendReport(e.context.GetLocalReplica(group), ref, data)
 	}
 }
 
 // emitResult builds the result of a task of the home group, after evaluation.
 func (e *Executor) emitResult(t *task, verdict txn.Verdict) {
-	t.result = &wire.Result{Ref: t.Ref, Verdict: verdict}
-	if t.result.HasData() {
-		t.result.RequestID, t.result.Digest, t.result.Data = t.attempt.Plan.ID, t.attempt.Plan.GetDigest(), e.evaluation.EncodeResult()
-		t.result.Trace = txn.Trace{
+	t.answer.result = &wire.Result{Ref: t.Ref, Verdict: verdict}
+	if t.answer.result.HasData() {
+		t.answer.result.RequestID, t.answer.result.Digest, t.answer.result.Data = t.plan.ID, t.plan.GetDigest(), e.evaluation.EncodeResult()
+		t.answer.result.Trace = txn.Trace{
 			FastPath: t.slot.fastPath, Fsync: e.SyncDuration, VoteWait: t.slot.voteWait,
 			ExecutionQueue: t.reportedAt - t.slot.deliveredAt, ReportWait: e.context.Now - t.reportedAt,
 		}
 	}
 	if !t.slot.fromRecord {
-		e.pushResult(t.attempt, t.result)
+		e.pushResult(t.attempt, t.answer.result)
 	}
 	for _, s := range t.subscribers {
 		if s.results {
-			e.sendResult(s.node, t.result)
+			e.sendResult(s.node, t.answer.result)
 		}
 	}
 }
@@ -102,27 +102,6 @@ func (e *Executor) pushResult(attempt *wire.Attempt, result *wire.Result) {
 	}
 }
 
-// exclude tells everyone who waits for a held task that its slot lacks it.
-func (e *Executor) exclude(t *task) {
-	if t.work != nil {
-		if !t.slot.fromRecord {
-			e.announceExclusion(t.attempt)
-		}
-		e.detach(t)
-	}
-	for _, report := range t.earlyReports {
-		e.sendReport(e.context.GetLocalReplica(report.Group), t.Ref, txn.ExcludedReport)
-	}
-	for _, s := range t.subscribers {
-		e.answerExcluded(t.Ref, s)
-	}
-}
-
-func (e *Executor) announceExclusion(attempt *wire.Attempt) {
-	e.broadcastReport(attempt, txn.ExcludedReport)
-	e.pushResult(attempt, &wire.Result{Ref: attempt.Ref, Verdict: txn.VerdictExcluded})
-}
-
 func (e *Executor) answerExcluded(ref wire.Ref, s subscriber) {
 	if s.results {
 		e.sendResult(s.node, &wire.Result{Ref: ref, Verdict: txn.VerdictExcluded})
@@ -131,28 +110,32 @@ func (e *Executor) answerExcluded(ref wire.Ref, s subscriber) {
 	}
 }
 
-// isRetained reports whether slot is delivered and its tasks are in memory, so
-// that an attempt without a task is excluded.
+// isRetained reports whether slot is delivered and its attempts are listed in
+// memory, so that any other is excluded.
 func (e *Executor) isRetained(slot state.Slot) bool { return slot > e.retained && slot <= e.delivered }
 
-// HandleLateAttempt announces the exclusion of an attempt that arrived after its
-// slot was delivered without it.
+// HandleLateAttempt announces the exclusion of an attempt whose slot was
+// delivered without it.
 func (e *Executor) HandleLateAttempt(attempt *wire.Attempt) {
-	if e.isRetained(attempt.Slot) && e.slots.findTask(attempt.Ref) == nil {
-		e.announceExclusion(attempt)
+	if s, _ := e.slots.findAttempt(attempt.Ref); s != nil || !e.isRetained(attempt.Slot) {
+		return
 	}
+	var plan txn.Plan
+	decodePlan(&plan, attempt, e.context.Layout)
+	e.broadcastReport(attempt.Ref, &plan, txn.ExcludedReport)
+	e.pushResult(attempt, &wire.Result{Ref: attempt.Ref, Verdict: txn.VerdictExcluded})
 }
 
-// holdTask returns the task of an undelivered slot and charges size to it, or
-// nil if the memory for such tasks is exhausted; the message is then pulled again.
-func (e *Executor) holdTask(ref wire.Ref, size int) *task {
+// holdSlot returns an undelivered slot and charges size to it, or nil if the
+// memory for early messages is exhausted; the message is then pulled again.
+func (e *Executor) holdSlot(slot state.Slot, size int) *slotState {
 	if e.heldSize > maxHeldSize {
 		return nil
 	}
-	s := e.slots.getOrCreate(ref.Slot)
-	s.size += heldTaskSize + size
-	e.heldSize += heldTaskSize + size
-	return s.getOrCreateTask(ref.ID)
+	s := e.slots.getOrCreate(slot)
+	s.size += heldMessageSize + size
+	e.heldSize += heldMessageSize + size
+	return s
 }
 
 // HandleReport accepts another group's report. All copies of it are equal.
@@ -160,35 +143,34 @@ func (e *Executor) HandleReport(report *wire.Report) {
 	if report.Route == wire.RouteDirect {
 		e.sharing.reportedSlots[report.Group] = max(e.sharing.reportedSlots[report.Group], report.Slot)
 	}
-	var t *task
 	if report.Slot > e.delivered {
-		t = e.holdTask(report.Ref, len(report.Data))
-	} else if t = e.slots.findTask(report.Ref); t == nil && e.isRetained(report.Slot) && report.Data.GetVerdict() != txn.VerdictExcluded {
-		e.sendReport(e.context.GetLocalReplica(report.Group), report.Ref, txn.ExcludedReport)
+		if s := e.holdSlot(report.Slot, len(report.Data)); s != nil {
+			s.earlyReports = append(s.earlyReports, report)
+		}
+		return
 	}
-	switch {
-	case t == nil:
-	case t.work != nil:
-		if e.addReport(t, report.Group, report.Data) && report.Route != wire.RouteDerived && e.sharing.isShared(t) {
+	switch s, index := e.slots.findAttempt(report.Ref); {
+	case s == nil:
+		if e.isRetained(report.Slot) && report.Data.GetVerdict() != txn.VerdictExcluded {
+			e.sendReport(e.context.GetLocalReplica(report.Group), report.Ref, txn.ExcludedReport)
+		}
+	case s.tasks != nil:
+		if t := s.tasks[index]; e.addReport(t, report.Group, report.Data) && report.Route != wire.RouteDerived && e.sharing.isShared(t) {
 			e.forwardReport(t, report.Group, report.Data)
 		}
-	case t.stage == stageHeld:
-		t.earlyReports = append(t.earlyReports, report)
 	}
 }
 
 // addReport stores a report and returns whether it was missing.
 func (e *Executor) addReport(t *task, group int, data txn.Report) bool {
-	participant := t.attempt.Plan.GetParticipant(group)
+	participant := t.plan.GetParticipant(group)
 	if participant < 0 || participant == t.participant || t.reports[participant] != nil {
 		return false
 	}
 	t.reports[participant] = data
 	t.missingCount--
-	if t.stage != stageHeld {
-		t.slot.missingCount--
-		e.addBacklog(t.slot, len(data))
-	}
+	t.slot.missingCount--
+	e.addBacklog(t.slot, len(data))
 	if t.stage == stageReported && t.missingCount == 0 {
 		e.ready = append(e.ready, t)
 	}
@@ -203,23 +185,24 @@ func (e *Executor) HandlePull(from topology.NodeID, pull *wire.Pull) {
 		}
 		return
 	}
-	s := subscriber{node: from, results: pull.Results}
+	if pull.Slot > e.delivered {
+		if s := e.holdSlot(pull.Slot, 8*len(pull.IDs)); s != nil {
+			s.earlyPulls = append(s.earlyPulls, earlyPull{from, pull})
+		}
+		return
+	}
+	requester := subscriber{node: from, results: pull.Results}
 	for _, id := range pull.IDs {
 		ref := wire.Ref{Slot: pull.Slot, ID: id}
-		var t *task
-		if pull.Slot > e.delivered {
-			t = e.holdTask(ref, 0)
-		} else if t = e.slots.findTask(ref); t == nil {
-			e.answerExcluded(ref, s)
-		}
-		switch {
-		case t == nil:
-		case pull.Results && t.result != nil:
-			e.sendResult(from, t.result)
-		case !pull.Results && t.ownReport != nil:
-			e.sendReport(from, ref, t.ownReport)
-		case !slices.Contains(t.subscribers, s):
-			t.subscribers = append(t.subscribers, s)
+		switch s, index := e.slots.findAttempt(ref); {
+		case s == nil:
+			e.answerExcluded(ref, requester)
+		case pull.Results && s.answers[index].result != nil:
+			e.sendResult(from, s.answers[index].result)
+		case !pull.Results && s.answers[index].report != nil:
+			e.sendReport(from, ref, s.answers[index].report)
+		case s.tasks != nil && !slices.Contains(s.tasks[index].subscribers, requester):
+			s.tasks[index].subscribers = append(s.tasks[index].subscribers, requester)
 		}
 	}
 }
@@ -236,16 +219,15 @@ func (e *Executor) pullReports() {
 		if s.missingCount == 0 || e.context.Now < s.nextPullAt {
 			continue
 		}
-		s.nextPullAt = e.context.Now + max(pullPollInterval, (e.context.Now-s.deliveredAt)/8)
+		s.nextPullAt = e.context.Now + min(max(pullPollInterval, (e.context.Now-s.deliveredAt)/8), slowPullDelay)
 		var groups []int
 		for _, t := range s.tasks {
 			for participant, report := range t.reports {
-				if group := t.attempt.Plan.Groups[participant]; report == nil && group != e.context.Group && !slices.Contains(groups, group) {
+				if group := t.plan.Groups[participant]; report == nil && group != e.context.Group && !slices.Contains(groups, group) {
 					groups = append(groups, group)
 				}
 			}
 		}
-		s.nextPullAt = min(s.nextPullAt, e.context.Now+slowPullDelay)
 		for _, group := range groups {
 			if e.isOverdue(s, group) {
 				e.pullGroup(s, group)
@@ -271,7 +253,7 @@ func (e *Executor) pullGroup(s *slotState, group int) {
 	}
 	pull := &wire.Pull{Slot: s.slot}
 	for _, t := range s.tasks {
-		if participant := t.attempt.Plan.GetParticipant(group); participant >= 0 && t.reports[participant] == nil {
+		if participant := t.plan.GetParticipant(group); participant >= 0 && t.reports[participant] == nil {
 			pull.IDs = append(pull.IDs, t.ID)
 		}
 	}

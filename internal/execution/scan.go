@@ -28,10 +28,10 @@ type scan struct {
 // startNextScan starts the task's next local scan, and reports whether there is one.
 func (e *Executor) startNextScan(t *task) bool {
 	// The report of a duplicate or expired attempt holds no rows.
-	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || isExpired(t.attempt, e.context.RequestWindow) {
+	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || isExpired(t.plan, t.Slot, e.context.RequestWindow) {
 		return false
 	}
-	plan, finishedCount, size := &t.attempt.Plan, len(t.scans), 0
+	plan, finishedCount, size := t.plan, len(t.scans), 0
 	for i := range t.scans {
 		size += t.scans[i].GetSize()
 	}

@@ -23,15 +23,15 @@ const (
 	// maxSharedBytes bounds the request and the values that one task shares.
 	maxSharedBytes = 32 << 10
 	// maxTasksPerPass bounds the work of one pass over a long backlog.
-	maxTasksPerPass = 2048
+	maxTasksPerPass = 512
 )
 
 // sharing describes blocked tasks to the regional Evaluator. It is only an
 // accelerator: the replica carries on regardless and uses the first copy of
 // each report.
 type sharing struct {
-	blocked []*task // Queued behind others and not shared, in execution order.
-	shared  []*task // Shared in this epoch and perhaps still queued, in about that order.
+	blocked []taskHandle // Queued behind others and not shared, in execution order.
+	shared  []taskHandle // Shared in this epoch and perhaps still queued, in about that order.
 	// reportedSlots holds, by group, the highest slot of its reports so far.
 	reportedSlots []state.Slot
 
@@ -58,34 +58,37 @@ func (e *Executor) chooseEvaluator() topology.NodeID {
 // ShareBlockedTasks tells the evaluator of the tasks that wait for others.
 func (e *Executor) ShareBlockedTasks() {
 	s, now := &e.sharing, e.context.Now
-	if e.context.Layout.GroupCount == 1 {
-		s.blocked = s.blocked[:0]
+	for len(s.shared) > 0 && !s.shared[0].isBefore(stageReported) {
+		s.shared = s.shared[1:]
 	}
-	for len(s.shared) > 0 && s.shared[0].stage != stageQueued {
-		s.shared[0], s.shared = nil, s.shared[1:]
+	for len(s.blocked) > 0 && !s.blocked[0].isBefore(stageReported) {
+		s.blocked = s.blocked[1:]
 	}
-	if len(s.blocked)+len(s.shared) == 0 || !s.timer.Fire(e.context, sharePollInterval) {
+	if len(s.blocked)+len(s.shared) == 0 || e.context.Saturated || !s.timer.Fire(e.context, sharePollInterval) {
 		return
 	}
-	stalled := len(s.shared) > 0 && now-max(s.shared[0].slot.deliveredAt, s.epochStart) >= reshareInterval
+	stalled := len(s.shared) > 0 && now-max(s.shared[0].task.slot.deliveredAt, s.epochStart) >= reshareInterval
 	if evaluator := e.chooseEvaluator(); evaluator != s.evaluator || stalled {
 		s.evaluator, s.epochStart, s.blocked, s.shared = evaluator, now, append(s.shared, s.blocked...), nil
 		s.epoch++
 	}
-	s.blocked = slices.DeleteFunc(s.blocked, func(t *task) bool { return t.stage != stageQueued || s.isShared(t) })
-	candidates, chainedCount := s.blocked[:min(len(s.blocked), maxTasksPerPass)], len(s.shared)
-	for _, t := range candidates {
-		if s.isBlockedElsewhere(t) {
+	examined := s.blocked[:min(len(s.blocked), maxTasksPerPass)]
+	candidates := slices.DeleteFunc(examined, func(h taskHandle) bool { return !h.isBefore(stageReported) || s.isShared(h.task) })
+	s.blocked = s.blocked[len(examined)-len(candidates):]
+	candidates = s.blocked[:copy(s.blocked, candidates)]
+	chainedCount := len(s.shared)
+	for _, h := range candidates {
+		if s.isBlockedElsewhere(h.task) {
 			chainedCount++
 		}
 	}
-	if chainedCount < minChainedCount || e.context.Saturated {
+	if chainedCount < minChainedCount {
 		return
 	}
 	s.pass++
-	for _, t := range candidates {
-		if s.isBlockedElsewhere(t) {
-			e.shareTask(t)
+	for _, h := range candidates {
+		if s.isBlockedElsewhere(h.task) {
+			e.shareTask(h.task)
 		}
 	}
 }
@@ -94,7 +97,7 @@ func (e *Executor) ShareBlockedTasks() {
 // not for the task. Each such task costs a network hop in series; a queue on one
 // hot account, whose counterparties are free, costs none and is not shared.
 func (s *sharing) isBlockedElsewhere(t *task) bool {
-	for participant, group := range t.attempt.Plan.Groups {
+	for participant, group := range t.plan.Groups {
 		if participant != t.participant && t.reports[participant] == nil && s.reportedSlots[group] >= t.Slot {
 			return true
 		}
@@ -125,11 +128,11 @@ func (e *Executor) shareTask(t *task) bool {
 		}
 	}
 	e.context.Counters[protocol.AttemptsShared]++
-	t.sharedEpoch, s.shared = s.epoch, append(s.shared, t)
+	t.sharedEpoch, s.shared = s.epoch, append(s.shared, t.getHandle())
 	e.context.Outbox.Send(s.evaluator, dependency)
 	for participant, report := range t.reports {
 		if report != nil && participant != t.participant {
-			e.forwardReport(t, t.attempt.Plan.Groups[participant], report)
+			e.forwardReport(t, t.plan.Groups[participant], report)
 		}
 	}
 	return true
@@ -139,22 +142,22 @@ func (e *Executor) shareTask(t *task) bool {
 // cannot derive it: the task scans, is large, awaits the store, or follows an
 // unresolved attempt of the same request.
 func describeTask(t *task) *wire.Dependency {
-	size := len(t.attempt.Plan.Body)
-	if len(t.attempt.Plan.Scans) > 0 || size > maxSharedBytes {
+	size := len(t.plan.Body)
+	if len(t.plan.Scans) > 0 || size > maxSharedBytes {
 		return nil
 	}
 	keys := t.getDataKeys()
 	dependency := &wire.Dependency{Attempt: t.attempt, WriteVersion: t.writeVersion, Reported: t.stage == stageReported, Keys: make([]wire.KeySource, len(keys))}
 	for i := range t.keys {
 		key := &t.keys[i]
-		unresolved := key.previousUser != nil && key.previousUser.stage != stageResolved
+		unresolved := key.previousUser.isBefore(stageResolved)
 		switch {
 		case !key.entry.loaded || unresolved && i == len(keys):
 			return nil
 		case i == len(keys):
 			dependency.StoredResult = key.entry.Value
 		case unresolved:
-			dependency.Keys[i].Writer = key.previousUser.Ref
+			dependency.Keys[i].Writer = key.previousUser.ref
 			continue
 		default:
 			dependency.Keys[i].State = key.entry.KeyState

@@ -6,14 +6,34 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 	"github.com/forestamp/forestamp/internal/wire"
 )
 
-// slotState holds the tasks of one slot.
+// answer is what a pull for one attempt needs, after its task is released.
+type answer struct {
+	report txn.Report
+	result *wire.Result // In the home group only.
+}
+
+// earlyPull is a pull for a slot that is not delivered.
+type earlyPull struct {
+	from topology.NodeID
+	pull *wire.Pull
+}
+
+// slotState holds the attempts of a delivered slot, or the messages that wait
+// for its delivery.
 type slotState struct {
-	slot  state.Slot
-	ids   []wire.AttemptID // Ascending.
-	tasks []*task          // Parallel to ids.
+	slot    state.Slot
+	ids     []wire.AttemptID // Ascending.
+	answers []answer         // Parallel to ids.
+	tasks   []*task          // Parallel to ids; nil once the slot is collected.
+
+	earlyReports []*wire.Report
+	earlyPulls   []earlyPull
+
 	// size estimates the memory that counts against Executor.heldSize before
 	// delivery and against Executor.backlogSize after it.
 	size int
@@ -35,22 +55,7 @@ type groupPull struct {
 	pulledAt time.Duration
 }
 
-func (s *slotState) findTask(id wire.AttemptID) *task {
-	if index, found := slices.BinarySearch(s.ids, id); found {
-		return s.tasks[index]
-	}
-	return nil
-}
-
-func (s *slotState) getOrCreateTask(id wire.AttemptID) *task {
-	index, found := slices.BinarySearch(s.ids, id)
-	if !found {
-		s.ids, s.tasks = slices.Insert(s.ids, index, id), slices.Insert(s.tasks, index, &task{Ref: wire.Ref{Slot: s.slot, ID: id}, slot: s})
-	}
-	return s.tasks[index]
-}
-
-// slotList holds the slots that have tasks, in ascending order.
+// slotList holds the slots that have attempts or early messages, in ascending order.
 type slotList struct {
 	slots   []*slotState
 	lastHit *slotState // Consecutive messages usually name the same slot.
@@ -76,23 +81,21 @@ func (l *slotList) find(slot state.Slot) *slotState {
 	return l.lastHit
 }
 
-func (l *slotList) findTask(ref wire.Ref) *task {
+// findAttempt returns the slot and the index of a delivered attempt, or nil.
+func (l *slotList) findAttempt(ref wire.Ref) (*slotState, int) {
 	if s := l.find(ref.Slot); s != nil {
-		return s.findTask(ref.ID)
+		if index, found := slices.BinarySearch(s.ids, ref.ID); found {
+			return s, index
+		}
 	}
-	return nil
+	return nil, 0
 }
 
 func (l *slotList) getOrCreate(slot state.Slot) *slotState {
 	s := l.find(slot)
 	if s == nil {
 		s = &slotState{slot: slot}
-		index := l.findIndexAfter(slot)
-		if index > 0 { // Neighboring slots hold similar numbers of attempts.
-			capacity := min(len(l.slots[index-1].ids), 1024)
-			s.ids, s.tasks = make([]wire.AttemptID, 0, capacity), make([]*task, 0, capacity)
-		}
-		l.slots = slices.Insert(l.slots, index, s)
+		l.slots = slices.Insert(l.slots, l.findIndexAfter(slot), s)
 	}
 	return s
 }

@@ -2,6 +2,7 @@ package execution
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,12 +14,17 @@ import (
 	"github.com/forestamp/forestamp/internal/wire"
 )
 
+const (
+	// A released task is reused unless its buffers grew past maxReusedKeyCount.
+	maxFreeTasks      = 4096
+	maxReusedKeyCount = 32
+)
+
 // stage is the progress of a task.
 type stage uint8
 
 const (
-	stageHeld     stage = iota // Its slot is not delivered.
-	stageQueued                // It waits for earlier tasks or for the store.
+	stageQueued   stage = iota // It waits for earlier tasks or for the store.
 	stageReported              // It heads all its queues and waits for other groups.
 	stageResolved              // It has all reports and has left its queues.
 )
@@ -27,7 +33,7 @@ const (
 type localKey struct {
 	entry *entry
 	// previousUser is the entry's lastUser from before this task was queued.
-	previousUser *task
+	previousUser taskHandle
 	// after is the state that the task wrote, if written. The entry itself may
 	// have moved on by the time that the task's slot is applied.
 	after   txn.KeyState
@@ -40,108 +46,129 @@ type subscriber struct {
 	results bool
 }
 
-// task is the execution state of one attempt in one group. A report or a pull
-// may create it before the attempt itself arrives.
+// task is the execution state of one attempt in one group, from the delivery of
+// its slot until the slot's writes are collected. That is a few milliseconds, so
+// reused tasks stay in the processor's cache; an attempt that waits for its slot
+// is only its encoded bytes.
 type task struct {
 	wire.Ref
-	stage stage
-	slot  *slotState
-	*work // Nil before the attempt arrives and after its slot is applied.
+	attempt *wire.Attempt
+	slot    *slotState
+	answer  *answer
 
-	earlyReports []*wire.Report // Those that arrived before the attempt.
-	subscribers  []subscriber
-	ownReport    txn.Report
-	result       *wire.Result // In the home group, once resolved.
-}
-
-// work is the part of a task that needs the attempt.
-type work struct {
-	attempt      *wire.Attempt
+	stage        stage
+	storesResult bool
 	participant  int
 	writeVersion uint64
-	// keys holds the local elements of Plan.Keys, followed, if storesResult, by
-	// the key of the stored result.
-	keys         []localKey
-	storesResult bool
-	links        []queueLink // One per distinct local partition.
-	scans        []txn.ScanResult
-
-	waitCount    int          // Queues that it does not head, and pending loads.
-	reports      []txn.Report // By participant.
-	missingCount int          // Of other groups' reports.
+	waitCount    int // Queues that it does not head, and pending loads.
+	missingCount int // Of other groups' reports.
 	reportedAt   time.Duration
 	// The sharing epoch in which the evaluator was told of it, and the last pass
 	// that found it impossible to describe.
 	sharedEpoch, unsharablePass uint64
 
-	keyBuffer    [4]localKey
-	linkBuffer   [2]queueLink
-	reportBuffer [4]txn.Report
+	// keys holds the local elements of plan.Keys, followed, if storesResult, by
+	// the key of the stored result.
+	keys        []localKey
+	links       []queueLink  // One per distinct local partition.
+	reports     []txn.Report // By participant.
+	scans       []txn.ScanResult
+	subscribers []subscriber
+	plan        *txn.Plan
 }
 
-// attach gives a held task its attempt and prefetches the local keys.
-func (e *Executor) attach(t *task, attempt *wire.Attempt) {
-	plan := &attempt.Plan
-	w := takeFree(&e.freeWork)
-	t.work, w.attempt, w.participant, w.missingCount = w, attempt, plan.GetParticipant(e.context.Group), len(plan.Groups)-1
-	w.keys, w.links = w.keyBuffer[:0], w.linkBuffer[:0]
-	w.reports = slices.Grow(w.reportBuffer[:0], len(plan.Groups))[:len(plan.Groups)]
+// taskHandle refers to a task that may since have been released and reused.
+type taskHandle struct {
+	task *task
+	ref  wire.Ref
+}
+
+func (t *task) getHandle() taskHandle { return taskHandle{t, t.Ref} }
+
+// isBefore reports whether the task still exists and has not reached limit.
+func (h taskHandle) isBefore(limit stage) bool {
+	return h.task != nil && h.task.Ref == h.ref && h.task.stage < limit
+}
+
+// decodePlan parses an attempt, which was validated when its frame was decoded.
+func decodePlan(plan *txn.Plan, attempt *wire.Attempt, layout topology.Layout) {
+	if err := plan.Decode(attempt.Body, layout); err != nil {
+		panic(fmt.Sprintf("attempt %v is malformed: %v", attempt.Ref, err))
+	}
+}
+
+// newTask returns the task of attempt, and starts to load its local keys.
+func (e *Executor) newTask(attempt *wire.Attempt) *task {
+	t := takeFree(&e.freeTasks)
+	if t.plan == nil {
+		t.plan = new(txn.Plan)
+	}
+	plan := t.plan
+	decodePlan(plan, attempt, e.context.Layout)
+	t.Ref, t.attempt, t.participant, t.missingCount = attempt.Ref, attempt, plan.GetParticipant(e.context.Group), len(plan.Groups)-1
+	if t.participant < 0 {
+		panic(fmt.Sprintf("attempt %v has no key in group %d", attempt.Ref, e.context.Group))
+	}
+	t.reports = slices.Grow(t.reports, len(plan.Groups))[:len(plan.Groups)]
 	for i := range plan.Keys {
-		if use := &plan.Keys[i]; int(use.Participant) == w.participant {
-			w.keys = append(w.keys, localKey{entry: e.overlay.pinEntry(e.linkPartition(t, use.Key), entryKey{state.DataSpace, use.Key})})
+		if use := &plan.Keys[i]; int(use.Participant) == t.participant {
+			t.keys = append(t.keys, localKey{entry: e.overlay.pinEntry(e.linkPartition(t, use.Key), entryKey{state.DataSpace, use.Key})})
 		}
 	}
 	for i := range plan.Scans {
-		if use := &plan.Scans[i]; int(use.Participant) == w.participant {
+		if use := &plan.Scans[i]; int(use.Participant) == t.participant {
 			e.linkPartition(t, use.Key)
 		}
 	}
-	if w.storesResult = w.participant == 0 && !plan.ReadOnly; w.storesResult {
+	if t.storesResult = t.participant == 0 && !plan.ReadOnly; t.storesResult {
 		home := e.linkPartition(t, plan.GetHomeKey())
 		var key [24]byte
 		binary.BigEndian.PutUint64(key[copy(key[:], plan.ID[:]):], xxhash.Sum64String(home.name))
-		w.keys = append(w.keys, localKey{entry: e.overlay.pinEntry(home, entryKey{state.ResultSpace, string(key[:])})})
+		t.keys = append(t.keys, localKey{entry: e.overlay.pinEntry(home, entryKey{state.ResultSpace, string(key[:])})})
 	}
-	for _, report := range t.earlyReports {
-		e.addReport(t, report.Group, report.Data)
-	}
-	t.earlyReports = nil
+	return t
 }
 
 // linkPartition returns the partition of key, pinned once per task.
 func (e *Executor) linkPartition(t *task, key string) *partition {
-	p := e.overlay.pinPartition(topology.GetPartition(key))
-	for i := 0; p.pinCount > 1 && i < len(t.links); i++ {
-		if t.links[i].partition == p {
-			p.pinCount--
-			return p
-		}
+	p := e.overlay.getOrCreatePartition(topology.GetPartition(key))
+	if p.lastLinked != t.Ref {
+		p.lastLinked = t.Ref
+		p.pinCount++
+		t.links = append(t.links, queueLink{partition: p, task: t})
 	}
-	t.links = append(t.links, queueLink{partition: p, task: t})
 	return p
 }
 
-// detach releases what attach pinned.
-func (e *Executor) detach(t *task) {
+// releaseTask unpins what newTask pinned.
+func (e *Executor) releaseTask(t *task) {
 	for i := range t.keys {
 		e.overlay.unpinEntry(t.keys[i].entry)
 	}
 	for i := range t.links {
 		e.overlay.unpinPartition(t.links[i].partition)
 	}
-	putFree(&e.freeWork, t.work)
-	t.work = nil
-}
-
-// getDataKeys returns the local elements of Plan.Keys.
-func (w *work) getDataKeys() []localKey {
-	if w.storesResult {
-		return w.keys[:len(w.keys)-1]
+	if len(e.freeTasks) >= maxFreeTasks || len(t.plan.Conditions)+len(t.plan.Operations) > maxReusedKeyCount {
+		*t = task{}
+		return
 	}
-	return w.keys
+	clear(t.keys)
+	clear(t.links)
+	clear(t.reports)
+	t.plan.Reset()
+	*t = task{keys: t.keys[:0], links: t.links[:0], reports: t.reports[:0], plan: t.plan}
+	e.freeTasks = append(e.freeTasks, t)
 }
 
-// isExpired reports whether attempt is a write past its request's window.
-func isExpired(attempt *wire.Attempt, window time.Duration) bool {
-	return !attempt.Plan.ReadOnly && attempt.Slot.GetEndTime() > attempt.Plan.ID.GetCreationTime()+window
+// getDataKeys returns the local elements of plan.Keys.
+func (t *task) getDataKeys() []localKey {
+	if t.storesResult {
+		return t.keys[:len(t.keys)-1]
+	}
+	return t.keys
+}
+
+// isExpired reports whether plan, stamped with slot, is a write past its window.
+func isExpired(plan *txn.Plan, slot state.Slot, window time.Duration) bool {
+	return !plan.ReadOnly && slot.GetEndTime() > plan.ID.GetCreationTime()+window
 }

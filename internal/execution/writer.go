@@ -12,11 +12,11 @@ import (
 const (
 	// writeInterval is the period over which writes to one key are coalesced. An
 	// idle store only advances its applied slot, every idleWriteInterval.
-	writeInterval     = 50 * time.Millisecond
+	writeInterval     = 16 * time.Millisecond
 	idleWriteInterval = time.Second
 	// maxBatchSize ends a batch early, by the measure of Executor.backlogSize.
 	maxBatchSize = 16 << 20
-	// taskRetention keeps applied tasks for pulls, which otherwise read the disk.
+	// taskRetention keeps the answers of applied slots for pulls, which otherwise read the disk.
 	taskRetention = state.Slot(500 * time.Millisecond / state.SlotWidth)
 )
 
@@ -93,8 +93,11 @@ func (e *Executor) collectSlot(s *slotState) {
 	w, next := &e.writer, e.writer.next
 	entries := w.recordEntries[:0]
 	for _, t := range s.tasks {
-		if !t.attempt.Plan.ReadOnly {
-			entries = append(entries, wire.RecordEntry{Attempt: t.attempt, Reports: t.reports})
+		if !t.plan.ReadOnly {
+			entries = append(entries, wire.RecordEntry{Attempt: t.attempt})
+			if len(t.reports) > 1 {
+				entries[len(entries)-1].Reports = t.reports
+			}
 		}
 		for i := range t.keys {
 			key := &t.keys[i]
@@ -117,8 +120,9 @@ func (e *Executor) collectSlot(s *slotState) {
 	clear(entries)
 	w.recordEntries = entries
 	for _, t := range s.tasks {
-		e.detach(t)
+		e.releaseTask(t)
 	}
+	s.tasks = nil
 	next.size += s.size
 }
 

@@ -94,7 +94,7 @@ func (n *Node) CompleteLogWrite() { n.logWritten = true }
 // CompleteWrite reports that Output.Write is visible to reads.
 func (n *Node) CompleteWrite() { n.executor.CompleteWrite() }
 
-// CompleteRead returns a filled element of Output.Reads.
+// CompleteRead returns a filled element of Output.Reads, which the Node reuses.
 func (n *Node) CompleteRead(batch *state.ReadBatch) { n.executor.CompleteRead(batch) }
 
 // CompleteRecordRead returns a filled element of Output.RecordReads.
@@ -192,12 +192,7 @@ func (n *Node) handleLocal(message wire.Message) { n.handleMessage(n.context.Sel
 func (n *Node) handleMessage(from topology.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Attempt:
-		if message.Plan.GetParticipant(n.context.Group) < 0 {
-			return
-		}
-		if n.replica.HandleAttempt(message) {
-			n.deferMessage(from, message)
-		} else {
+		if !n.replica.HandleAttempt(message) {
 			n.executor.HandleLateAttempt(message)
 		}
 	case *wire.Report, *wire.Dependency, *wire.Pull:

@@ -24,8 +24,6 @@ type deferredMessage struct {
 // getWork returns the cost of a message, in units of one report or one key.
 func getWork(message wire.Message) int {
 	switch message := message.(type) {
-	case *wire.Attempt:
-		return 1 + len(message.Plan.Keys)/2
 	case *wire.Dependency:
 		return 1 + len(message.Keys)
 	case *wire.Pull:
@@ -55,7 +53,10 @@ func (n *Node) execute() {
 		}
 		n.executor.Deliver(delivery.Slot, delivery.Attempts, delivery.FastPath)
 		for _, attempt := range delivery.Attempts {
-			deliveryWork += 2 * getWork(attempt)
+			deliveryWork += int(attempt.StepCount)
+		}
+		for _, attempt := range delivery.Excluded {
+			n.executor.HandleLateAttempt(attempt)
 		}
 	}
 	messageWork := 0
@@ -86,8 +87,6 @@ func (n *Node) execute() {
 
 func (n *Node) handleExecutionMessage(from topology.NodeID, message wire.Message) {
 	switch message := message.(type) {
-	case *wire.Attempt:
-		n.executor.Prefetch(message)
 	case *wire.Report:
 		if message.Route == wire.RouteEvaluator {
 			n.evaluator.HandleReport(message)

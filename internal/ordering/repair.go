@@ -84,7 +84,7 @@ func (r *Replica) pushBodies(vote *wire.Ballot) {
 	for _, set := range r.bodies.getRange(max(vote.First, oldest+1)-1, vote.Last) {
 		for _, id := range subtractIDs(set.ids, vote.IDs) {
 			attempt := set.find(id).attempt
-			if !r.repair.pushBudget.Take(r.context.Now, len(attempt.Plan.Body), pushBytesPerSecond, pushBurstBytes) {
+			if !r.repair.pushBudget.Take(r.context.Now, len(attempt.Body), pushBytesPerSecond, pushBurstBytes) {
 				return
 			}
 			r.context.Counters[protocol.BodiesPushed]++

@@ -58,6 +58,7 @@ type Replica struct {
 type Delivery struct {
 	Slot     state.Slot
 	Attempts []*wire.Attempt // Ascending by ID.
+	Excluded []*wire.Attempt // Held for these slots, but not in them.
 	FastPath bool
 }
 
@@ -159,14 +160,22 @@ func (r *Replica) countBallot(ballot *wire.Ballot) {
 	r.advanceDecided()
 }
 
-func (r *Replica) learnDecision(ballot *wire.Ballot) {
+// checkDecision returns an error if ballot is a decision that contradicts a retained one.
+func (r *Replica) checkDecision(ballot *wire.Ballot) error {
 	for _, in := range r.timeline.getAfter(ballot.First - 1) {
-		if in.first > ballot.Last {
+		if ballot.Kind != wire.Decision || in.first > ballot.Last {
 			break
 		}
 		if in.decided && !slices.Equal(in.decision, ballot.IDs) {
-			panic(fmt.Sprintf("slot %d has two decisions: %v and %v", max(in.first, ballot.First), in.decision, ballot.IDs))
+			return fmt.Errorf("slot %d has two decisions: %v and %v", max(in.first, ballot.First), in.decision, ballot.IDs)
 		}
+	}
+	return nil
+}
+
+func (r *Replica) learnDecision(ballot *wire.Ballot) {
+	if err := r.checkDecision(ballot); err != nil {
+		panic(err)
 	}
 	for _, in := range r.coverUndecided(ballot) {
 		if !in.decided {
@@ -204,11 +213,14 @@ func (r *Replica) Deliver() (Delivery, bool) {
 		return Delivery{}, false
 	}
 	delivery := Delivery{Slot: in.last, FastPath: in.fastPath}
-	if len(in.decision) > 0 {
-		set := r.bodies.getOrCreateSet(in.last)
-		delivery.Attempts = make([]*wire.Attempt, len(in.decision))
-		for i, id := range in.decision {
-			delivery.Attempts[i] = set.find(id).attempt
+	delivery.Attempts = make([]*wire.Attempt, 0, len(in.decision))
+	for _, set := range r.bodies.getRange(r.delivered, in.last) {
+		for i, id := range set.ids {
+			if count := len(delivery.Attempts); count < len(in.decision) && in.decision[count] == id {
+				delivery.Attempts = append(delivery.Attempts, set.bodies[i].attempt)
+			} else {
+				delivery.Excluded = append(delivery.Excluded, set.bodies[i].attempt)
+			}
 		}
 	}
 	r.bodies.markDelivered(r.delivered, in.last)

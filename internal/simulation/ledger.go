@@ -89,7 +89,9 @@ func (l *reportLedger) checkFrame(receiver *process, frame *wire.Frame) {
 	for _, message := range frame.Messages {
 		switch message := message.(type) {
 		case *wire.Attempt:
-			l.isWrite[message.Ref] = !message.Plan.ReadOnly
+			var request txn.Request
+			_ = txn.DecodeRequest(&request, message.Body) // DecodeFrame has validated it.
+			l.isWrite[message.Ref] = !request.IsReadOnly()
 		case *wire.Report:
 			// Slot records omit reads, which therefore become "excluded" later.
 			if message.Data.GetVerdict() == txn.VerdictExcluded && !l.isWrite[message.Ref] {

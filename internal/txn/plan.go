@@ -23,7 +23,7 @@ type KeyUse struct {
 }
 
 // Plan is a valid request with its encoding and the placement of its keys.
-// It is immutable.
+// It must not be copied.
 type Plan struct {
 	Request
 	Body  []byte
@@ -58,19 +58,36 @@ func (p *Plan) Build(request *Request, layout topology.Layout) {
 	p.placeKeys(layout)
 }
 
-// Decode initializes the plan from body, which it aliases.
-func (p *Plan) Decode(body []byte, layout topology.Layout) error {
+// DecodeRequest parses and validates Plan.Body into request, whose slices it
+// reuses and which then aliases body.
+func DecodeRequest(request *Request, body []byte) error {
 	decoder := codec.NewDecoder(body)
-	p.code(&decoder)
+	request.code(&decoder)
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	if err := p.Validate(); err != nil {
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	return nil
+}
+
+// Decode initializes the plan from body, which it aliases, reusing its memory.
+func (p *Plan) Decode(body []byte, layout topology.Layout) error {
+	if err := DecodeRequest(&p.Request, body); err != nil {
 		return err
 	}
 	p.Body = body
 	p.placeKeys(layout)
 	return nil
+}
+
+// Reset drops the references of a decoded plan to its body.
+func (p *Plan) Reset() {
+	clear(p.Conditions)
+	clear(p.Operations)
+	clear(p.Keys)
+	p.Body, p.Scans = nil, nil
 }
 
 // GetDigest returns a hash that tells different requests with one ID apart.
@@ -90,7 +107,7 @@ func (p *Plan) GetParticipant(group int) int { return slices.Index(p.Groups, gro
 func (p *Plan) placeKeys(layout topology.Layout) {
 	p.ReadOnly = p.IsReadOnly()
 	p.Groups, p.keyIndexes = p.groupBuffer[:0], p.indexBuffer[:0]
-	p.Keys = make([]KeyUse, 0, len(p.Operations)+1)
+	p.Keys, p.Scans = slices.Grow(p.Keys[:0], len(p.Operations)+1), nil
 	var indexByKey map[string]int
 	if count := len(p.Conditions) + len(p.Operations); count > linearSearchLimit {
 		indexByKey = make(map[string]int, count)

@@ -41,7 +41,18 @@ type Attempt struct {
 	// ResultRegions has bit r set if the home group's replica in region r sends
 	// the Result without being asked.
 	ResultRegions uint8
-	Plan          txn.Plan
+	// StepCount is the number of conditions and operations, a measure of its cost.
+	StepCount uint16
+	Body      []byte // A valid txn.Plan.Body.
+}
+
+// NewAttempt returns the attempt ref of plan.
+func NewAttempt(ref Ref, resultRegions uint8, plan *txn.Plan) *Attempt {
+	return &Attempt{Ref: ref, ResultRegions: resultRegions, StepCount: countSteps(&plan.Request), Body: plan.Body}
+}
+
+func countSteps(request *txn.Request) uint16 {
+	return uint16(len(request.Conditions) + len(request.Operations))
 }
 
 func (*Attempt) getKind() messageKind { return kindAttempt }
@@ -50,14 +61,15 @@ func (m *Attempt) code(c *coder) {
 	m.Ref.code(c)
 	c.Require(m.ID != 0, "attempt ID is 0")
 	codec.Uvarint(&c.Coder, &m.ResultRegions)
-	body := m.Plan.Body
-	codec.Bytes(&c.Coder, &body)
+	codec.Bytes(&c.Coder, &m.Body)
 	if c.IsDecoding() {
-		if err := m.Plan.Decode(body, c.layout); err != nil {
+		// A body that a replica cannot execute must never get a vote.
+		if err := txn.DecodeRequest(&c.request, m.Body); err != nil {
 			c.Fail(err)
 		}
+		m.StepCount = countSteps(&c.request)
 	}
 }
 
-// GetMemorySize estimates the bytes that a replica needs to hold the attempt.
-func (m *Attempt) GetMemorySize() int { return len(m.Plan.Body) + 256*(len(m.Plan.Keys)+2) }
+// GetMemorySize estimates the bytes that a replica needs to execute the attempt.
+func (m *Attempt) GetMemorySize() int { return len(m.Body) + 160*(int(m.StepCount)+2) }

@@ -5,11 +5,13 @@ package wire
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
@@ -41,7 +43,12 @@ type Message interface {
 type coder struct {
 	codec.Coder
 	layout topology.Layout
+	// request is scratch space for validation.
+	request txn.Request
 }
+
+// decoders keeps the scratch space of decoders between frames.
+var decoders = sync.Pool{New: func() any { return new(coder) }}
 
 type messageKind uint8
 
@@ -118,6 +125,7 @@ func DecodeFrame(data []byte, layout topology.Layout) (*Frame, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer decoders.Put(c)
 	frame := &Frame{Messages: make([]Message, 0, min(len(data)/128+2, 256))}
 	codec.Fixed64(&c.Coder, &frame.SendTime)
 	for len(c.Data) > 0 {
@@ -136,6 +144,7 @@ func DecodeFrame(data []byte, layout topology.Layout) (*Frame, error) {
 	return frame, nil
 }
 
+// newDecoder returns a decoder for the caller to put back into decoders.
 func newDecoder(data []byte, layout topology.Layout) (*coder, error) {
 	if len(data) == 0 {
 		return nil, codec.ErrTruncated
@@ -143,7 +152,9 @@ func newDecoder(data []byte, layout topology.Layout) (*coder, error) {
 	if data[0] != FormatVersion {
 		return nil, fmt.Errorf("format version is %d, expected %d", data[0], FormatVersion)
 	}
-	return &coder{Coder: codec.NewDecoder(data[1:]), layout: layout}, nil
+	c := decoders.Get().(*coder)
+	c.Coder, c.layout = codec.NewDecoder(data[1:]), layout
+	return c, nil
 }
 
 func (c *coder) codeSlot(slot *state.Slot) {

@@ -20,14 +20,8 @@ func (e *RecordEntry) code(c *coder) {
 		e.Attempt = new(Attempt)
 	}
 	e.Attempt.code(c)
-	participantCount := len(e.Attempt.Plan.Groups)
-	if participantCount < 2 {
-		return
-	}
-	if c.IsDecoding() {
-		e.Reports = make([]txn.Report, participantCount)
-	}
-	for i := range participantCount {
+	codec.Length(&c.Coder, &e.Reports)
+	for i := range e.Reports {
 		codec.Bytes(&c.Coder, (*[]byte)(&e.Reports[i]))
 		c.Require(len(e.Reports[i]) > 0, "report is empty")
 	}
@@ -37,7 +31,7 @@ func (e *RecordEntry) code(c *coder) {
 func EncodeRecord(entries []RecordEntry) []byte {
 	size := 8
 	for i := range entries {
-		size += len(entries[i].Attempt.Plan.Body) + 20
+		size += len(entries[i].Attempt.Body) + 20
 		for _, report := range entries[i].Reports {
 			size += len(report) + 4
 		}
@@ -53,6 +47,7 @@ func DecodeRecord(data []byte, layout topology.Layout) ([]RecordEntry, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer decoders.Put(c)
 	var entries []RecordEntry
 	codeEntries(c, &entries)
 	return entries, c.Finish()
