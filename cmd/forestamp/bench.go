@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,6 +34,7 @@ type benchFlags struct {
 	generator, clusterFile          string
 	region                          int
 	collectorAddress, listenAddress string
+	historyDuration                 time.Duration
 }
 
 func newBenchCommand() *cobra.Command {
@@ -67,6 +69,7 @@ stay in the cluster. docs/benchmarks.md describes both modes and the file format
 	flags.StringVar(&f.clusterFile, "config", "", "cluster `file` from which to take the endpoints of all regions")
 	flags.StringVar(&f.listenAddress, "listen", defaultCollectorAddress, "`address` at which generator 0 accepts the others, without authentication")
 	flags.StringVar(&f.collectorAddress, "collector", defaultCollectorAddress, "`address` of generator 0")
+	flags.DurationVar(&f.historyDuration, "history-duration", 0, "with --generator 0/N: record only this `duration` of the load, to bound disk and memory (0: all)")
 	f.connectFlags = addConnectFlags(command)
 	command.MarkFlagsMutuallyExclusive("generator", "tls")
 	command.MarkFlagsMutuallyExclusive("generator", "profile-directory")
@@ -90,7 +93,7 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 		}
 		result, err = f.driveExistingCluster(command.Context(), description, progress)
 	} else {
-		for _, name := range []string{"region", "config", "listen", "collector", "endpoint", "tls-ca", "tls-cert", "tls-key"} {
+		for _, name := range []string{"region", "config", "listen", "collector", "history-duration", "endpoint", "tls-ca", "tls-cert", "tls-key"} {
 			if command.Flags().Changed(name) {
 				return fmt.Errorf("--%s applies only to an existing cluster; add --generator 0/1 to drive one", name)
 			}
@@ -121,14 +124,18 @@ func (f *benchFlags) prepareOutputs() error {
 	return nil
 }
 
-func (f *benchFlags) writeReport(output io.Writer, result *report.Report) error {
-	err := result.WriteText(output)
+func (f *benchFlags) saveReport(result *report.Report) (err error) {
 	if f.jsonPath != "" {
-		err = errors.Join(err, bench.WriteFile(f.jsonPath, result.WriteJSON))
+		err = bench.WriteFile(f.jsonPath, result.WriteJSON)
 	}
 	if f.htmlPath != "" {
 		err = errors.Join(err, bench.WriteFile(f.htmlPath, result.WriteHTML))
 	}
+	return err
+}
+
+func (f *benchFlags) writeReport(output io.Writer, result *report.Report) error {
+	err := errors.Join(result.WriteText(output), f.saveReport(result))
 	switch {
 	case !result.InvariantsOK:
 		return errors.Join(err, errors.New("an invariant is violated"))
@@ -145,9 +152,13 @@ func (f *benchFlags) driveExistingCluster(ctx context.Context, description *scen
 	if err != nil || share.Index < 0 || share.Index >= share.Count || share.Count > distributed.MaxGeneratorCount {
 		return nil, fmt.Errorf("--generator is %q, expected INDEX/COUNT with 0 <= INDEX < COUNT <= %d", f.generator, distributed.MaxGeneratorCount)
 	}
+	if f.historyDuration < 0 {
+		return nil, fmt.Errorf("--history-duration is %v, expected 0 or more", f.historyDuration)
+	}
 	options := distributed.Options{
 		Share: share, Region: f.region, Directory: f.dataDirectory, Progress: progress, CollectorAddress: f.collectorAddress,
-		Layout: description.GetLayout(), HistoryPath: f.historyPath, LostTimeout: distributed.DefaultLostTimeout,
+		Layout: description.GetLayout(), HistoryPath: f.historyPath, HistoryDuration: f.historyDuration, LostTimeout: distributed.DefaultLostTimeout,
+		SaveReport: func(preliminary *report.Report) { _ = f.saveReport(preliminary) }, // The final report repeats any error.
 	}
 	if err := f.setEndpoints(&options); err != nil {
 		return nil, err

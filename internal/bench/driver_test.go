@@ -91,7 +91,7 @@ func runOnMemoryStore(t *testing.T, store *memoryStore) *report.Report {
 	description, err := scenario.ReadFile("testdata/small.toml")
 	require.NoError(t, err)
 	description.Client.Timeout = 1
-	timeline := load.Timeline{Origin: time.Now(), Recorder: history.NewRecorder(history.Source{})}
+	timeline := &load.Timeline{Origin: time.Now(), Recorder: history.NewRecorder(history.Source{})}
 	committers := []load.Committer{store, store, store}
 	driver := &Driver{
 		Config: load.Config{

@@ -52,7 +52,7 @@ func RunLocal(ctx context.Context, description *scenario.Scenario, options Local
 	measurements := &report.Measurements{Summary: summary.New(description), ServerCounters: map[string]uint64{}}
 	for repetition := range description.RepeatCount {
 		seed := description.Seed + uint64(repetition)
-		timeline := load.Timeline{Origin: time.Now(), Recorder: history.NewRecorder(history.Source{Name: "bench"})}
+		timeline := &load.Timeline{Origin: time.Now(), Recorder: history.NewRecorder(history.Source{Name: "bench"})}
 		if err := runOnce(ctx, description, seed, timeline, options, measurements); err != nil {
 			return nil, err
 		}
@@ -85,7 +85,7 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	return errors.Join(write(file), file.Close())
 }
 
-func runOnce(parent context.Context, description *scenario.Scenario, seed uint64, timeline load.Timeline, options LocalOptions, measurements *report.Measurements) (err error) {
+func runOnce(parent context.Context, description *scenario.Scenario, seed uint64, timeline *load.Timeline, options LocalOptions, measurements *report.Measurements) (err error) {
 	ctx, abort := context.WithCancelCause(parent)
 	defer abort(nil)
 	options.Progress.Printf("starting the cluster for seed %d", seed)
@@ -135,7 +135,7 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 	} else {
 		measurements.Findings.SetLimitation(audit.EqualReplicas, "not checked, because the run was aborted")
 	}
-	return parent.Err()
+	return context.Cause(parent)
 }
 
 // StartDelay is the time that a process gets to start its generator before the warm-up.

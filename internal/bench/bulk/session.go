@@ -33,12 +33,12 @@ const (
 type Session struct {
 	committers []load.Committer
 	current    atomic.Int64 // Modulo len(committers), the one in use.
-	timeline   load.Timeline
+	timeline   *load.Timeline
 }
 
 // NewSession returns a session that uses the first committer, and the next one
 // whenever that is unavailable.
-func NewSession(committers []load.Committer, timeline load.Timeline) *Session {
+func NewSession(committers []load.Committer, timeline *load.Timeline) *Session {
 	return &Session{committers: committers, timeline: timeline}
 }
 
@@ -57,7 +57,7 @@ func (s *Session) CommitAndRecord(ctx context.Context, transaction *client.Txn) 
 	if err == nil {
 		call.Result = &result.Result
 	}
-	s.timeline.Recorder.Record(call)
+	s.timeline.RecordCall(call)
 	return result, err
 }
 

@@ -3,7 +3,6 @@ package distributed
 import (
 	"context"
 	"crypto/rand"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -108,7 +107,10 @@ func (c *collector) agreeOnPlan(ctx context.Context) (*plan, error) {
 	if err := c.waitForPeers(ctx, func(*peer) bool { return true }); err != nil {
 		return nil, err
 	}
-	agreed := &plan{Namespace: strings.ToLower(rand.Text()[:namespaceLength]) + ".", Layout: c.Layout, GeneratorCounts: make([]int, len(c.Clients))}
+	agreed := &plan{
+		Namespace: strings.ToLower(rand.Text()[:namespaceLength]) + ".", Layout: c.Layout,
+		GeneratorCounts: make([]int, len(c.Clients)), HistoryDuration: c.HistoryDuration,
+	}
 	c.updateRoster(func(r *roster) {
 		for index := range r.peers {
 			agreed.GeneratorCounts[r.peers[index].Region]++
@@ -150,12 +152,11 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) error {
 	if err := c.waitForPeers(ctx, func(other *peer) bool { return other.Loaded }); err != nil {
 		return err
 	}
-	start := time.Now().Add(startDelay + scenario.WarmUp)
-	c.updateRoster(func(r *roster) { r.start = start.Sub(origin) })
-	driver.GenerateLoad(ctx, start)
+	start := time.Since(origin) + startDelay + scenario.WarmUp
+	c.updateRoster(func(r *roster) { r.start = start })
+	generateLoad(ctx, driver, agreed, start)
 	loadEnd := time.Now()
 	contributions := []*bench.Contribution{driver.GetContribution(ctx)}
-	inputs := []history.Input{{Path: getHistoryPath(directory, 0)}}
 
 	others, err := c.waitForDeliveries(ctx, loadEnd)
 	if err != nil {
@@ -165,22 +166,47 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) error {
 		if other.isLost {
 			c.Progress.Printf("generator %d of region %d is lost", other.Index, other.Region)
 			c.measurements.Summary.LostRegions = append(c.measurements.Summary.LostRegions, other.Region)
-			c.measurements.Findings.SetLimitation(audit.Serializable, "only necessary conditions checked, because the history of a lost generator is missing")
 			contributions = append(contributions, nil)
 		} else {
 			contributions = append(contributions, other.delivery.Contribution)
-			inputs = append(inputs, history.Input{Path: getHistoryPath(directory, other.Index), ExtraUncertainty: other.delivery.ClockUncertainty})
 		}
 	}
 	driver.Conclude(ctx, contributions, c.measurements)
-	if err := errors.Join(context.Cause(ctx), closeHistory()); err != nil {
-		return err
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	if err := closeHistory(); err != nil {
+		bench.AddHistoryResult(c.measurements, nil, err)
+	} else {
+		c.checkHistory(directory, others)
+	}
+	return nil
+}
+
+func (c *collector) checkHistory(directory string, others []peer) {
+	if c.SaveReport != nil {
+		preliminary := report.New(c.scenario, c.measurements)
+		preliminary.AddViolation(audit.Serializable, "the history check has not finished")
+		c.SaveReport(preliminary)
+	}
+	findings, inputs := &c.measurements.Findings, []history.Input{{Path: getHistoryPath(directory, 0)}}
+	if c.HistoryDuration != 0 {
+		findings.SetLimitation(audit.Serializable, "checked only for the first %v of the load", c.HistoryDuration)
+	}
+	for _, other := range others {
+		switch {
+		case other.isLost:
+			findings.SetLimitation(audit.Serializable, "only necessary conditions checked, because the history of a lost generator is missing")
+		case other.delivery.HistoryError != "":
+			findings.AddViolation(audit.Serializable, "the history of generator %d could not be checked: %s", other.Index, other.delivery.HistoryError)
+		default:
+			inputs = append(inputs, history.Input{Path: getHistoryPath(directory, other.Index), ExtraUncertainty: other.delivery.ClockUncertainty})
+		}
 	}
 	c.Progress.Printf("checking the history")
 	defer debug.SetGCPercent(debug.SetGCPercent(checkGCPercent))
 	result, err := history.CheckInputs(inputs, history.Options{AllowMissingCalls: len(inputs) < c.Share.Count})
 	bench.AddHistoryResult(c.measurements, result, err)
-	return nil
 }
 
 // waitForDeliveries returns the other generators once each has delivered its results or is lost.

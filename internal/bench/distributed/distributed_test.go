@@ -28,7 +28,7 @@ func (w lineWatcher) Write(data []byte) (int, error) {
 
 // runGenerators runs four generators, two of them in region 0. If isLastLost,
 // the generator of region 2 stops in the middle of the load.
-func runGenerators(t *testing.T, cluster *localcluster.Cluster, isLastLost bool) *report.Report {
+func runGenerators(t *testing.T, cluster *localcluster.Cluster, isLastLost bool, historyDuration time.Duration) *report.Report {
 	description, err := scenario.ReadFile("../testdata/small.toml")
 	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -38,6 +38,7 @@ func runGenerators(t *testing.T, cluster *localcluster.Cluster, isLastLost bool)
 		options := Options{
 			Share: workload.Share{Index: index, Count: len(regions)}, Region: regions[index], Progress: bench.NewProgress(t.Output()),
 			CollectorAddress: listener.Addr().String(), Listener: listener, Layout: cluster.GetLayout(), LostTimeout: DefaultLostTimeout,
+			HistoryDuration: historyDuration, SaveReport: func(preliminary *report.Report) { require.False(t, preliminary.InvariantsOK) },
 		}
 		for region := range cluster.GetLayout().RegionCount {
 			options.Clients = append(options.Clients, client.Options{Endpoints: cluster.GetEndpoints(region)})
@@ -72,19 +73,25 @@ func runGenerators(t *testing.T, cluster *localcluster.Cluster, isLastLost bool)
 	return result
 }
 
-// Both runs use one cluster at once, so their keys must not collide.
+// All runs use one cluster at once, so their keys must not collide.
 func TestGeneratorsProduceOneReport(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	t.Run("all deliver", func(t *testing.T) {
 		t.Parallel()
-		result := runGenerators(t, cluster, false)
+		result := runGenerators(t, cluster, false, 0)
 		require.True(t, result.OK)
 		require.InEpsilon(t, 400, result.Regions[0].Count, 0.2)
 		require.InEpsilon(t, 200, result.Regions[2].Count, 0.3)
 	})
+	t.Run("history is limited", func(t *testing.T) {
+		t.Parallel()
+		result := runGenerators(t, cluster, false, time.Second)
+		require.True(t, result.OK)
+		require.Less(t, result.CheckedCallCount, 2100, "the whole history has about 2,370 calls")
+	})
 	t.Run("one is lost", func(t *testing.T) {
 		t.Parallel()
-		result := runGenerators(t, cluster, true)
+		result := runGenerators(t, cluster, true, 0)
 		require.True(t, result.InvariantsOK)
 		require.NotEmpty(t, result.Invariants[0].Limitation)
 		require.Equal(t, []int{2}, result.LostRegions)

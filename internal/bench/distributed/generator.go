@@ -14,6 +14,7 @@ import (
 	"github.com/forestamp/forestamp/internal/bench"
 	"github.com/forestamp/forestamp/internal/bench/bulk"
 	"github.com/forestamp/forestamp/internal/bench/load"
+	"github.com/forestamp/forestamp/internal/bench/report"
 	"github.com/forestamp/forestamp/internal/bench/scenario"
 	"github.com/forestamp/forestamp/internal/bench/workload"
 	"github.com/forestamp/forestamp/internal/history"
@@ -46,6 +47,11 @@ type Options struct {
 	Layout topology.Layout
 	// HistoryPath, if not empty, is a directory that receives the histories; see bench.GetRunPath.
 	HistoryPath string
+	// HistoryDuration, if not 0, limits the history to this much of the load.
+	HistoryDuration time.Duration
+	// SaveReport, if set, receives the report before each history check, which may
+	// run out of memory. That report fails, since its history is unchecked.
+	SaveReport func(*report.Report)
 	// LostTimeout is how long a generator may be silent before it is considered
 	// lost, counted from the end of the load if that has started.
 	LostTimeout time.Duration
@@ -81,6 +87,14 @@ func (g *generator) close() {
 	}
 }
 
+// generateLoad runs the load whose time 0 is start on the driver's timeline.
+func generateLoad(ctx context.Context, driver *bench.Driver, agreed *plan, start time.Duration) {
+	if agreed.HistoryDuration != 0 {
+		driver.Timeline.Cutoff = start + agreed.HistoryDuration
+	}
+	driver.GenerateLoad(ctx, driver.Timeline.Origin.Add(start))
+}
+
 func getHistoryPath(directory string, index int) string {
 	return filepath.Join(directory, fmt.Sprintf("generator-%d.history", index))
 }
@@ -93,7 +107,7 @@ func (g *generator) newDriver(agreed *plan, repetition int, origin time.Time, di
 		return nil, nil, err
 	}
 	recorder := history.NewStreamRecorder(history.Source{Name: fmt.Sprint("generator ", g.Share.Index)}, file)
-	timeline := load.Timeline{Origin: origin, Recorder: recorder}
+	timeline := &load.Timeline{Origin: origin, Recorder: recorder}
 	fractions := make([]float64, len(g.Clients))
 	fractions[g.Region] = 1 / float64(agreed.GeneratorCounts[g.Region])
 	var unmeasured []load.Committer

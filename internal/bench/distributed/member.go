@@ -3,7 +3,6 @@ package distributed
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -129,28 +128,30 @@ func (m *member) runRepetition(ctx context.Context) error {
 	if reply, err = m.waitForReply(ctx, func() bool { m.state.Loaded = true; return m.reply.Start != 0 }); err != nil {
 		return err
 	}
-	driver.GenerateLoad(ctx, origin.Add(reply.Start))
+	generateLoad(ctx, driver, reply.Plan, reply.Start)
 	m.mutex.Lock()
 	result := delivery{ClockUncertainty: getUncertainty(m.exchanges, origin, time.Now())}
 	m.mutex.Unlock()
 	result.Contribution = driver.GetContribution(ctx)
-	if err := errors.Join(context.Cause(ctx), closeHistory()); err != nil {
-		return err
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
 	}
-	return m.deliverResults(ctx, &result)
+	m.Progress.Printf("sending the history, whose times are within %v of the collector's", result.ClockUncertainty.Round(time.Microsecond))
+	if err = closeHistory(); err == nil {
+		err = m.sendHistory(ctx)
+	}
+	if err != nil { // A full disk must not cost the measurements too.
+		result.HistoryError = err.Error()
+	}
+	return retryCall(ctx, joinTimeout, func() error { return post(ctx, m.httpClient, m.getURL(pathContribution), encodeMessage(&result), nil) })
 }
 
-func (m *member) deliverResults(ctx context.Context, result *delivery) error {
-	m.Progress.Printf("sending the history, whose times are within %v of the collector's", result.ClockUncertainty.Round(time.Microsecond))
-	err := retryCall(ctx, joinTimeout, func() error {
+func (m *member) sendHistory(ctx context.Context) error {
+	return retryCall(ctx, joinTimeout, func() error {
 		file, err := os.Open(getHistoryPath(m.Directory, m.Share.Index))
 		if err != nil {
 			return err
 		}
 		return post(ctx, m.httpClient, m.getURL(pathHistory), file, nil) // The HTTP client closes file.
 	})
-	if err != nil {
-		return err
-	}
-	return retryCall(ctx, joinTimeout, func() error { return post(ctx, m.httpClient, m.getURL(pathContribution), encodeMessage(result), nil) })
 }

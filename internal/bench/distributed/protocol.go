@@ -71,6 +71,7 @@ type plan struct {
 	Layout    topology.Layout
 	// GeneratorCounts is indexed by region.
 	GeneratorCounts []int
+	HistoryDuration time.Duration
 }
 
 // delivery is the result of one generator.
@@ -78,6 +79,8 @@ type delivery struct {
 	Contribution *bench.Contribution
 	// ClockUncertainty bounds the error of the generator's timeline during the whole run.
 	ClockUncertainty time.Duration
+	// HistoryError describes why the history was not delivered, if so.
+	HistoryError string
 }
 
 func getScenarioDigest(description *scenario.Scenario) [sha256.Size]byte {

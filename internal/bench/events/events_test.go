@@ -2,6 +2,7 @@ package events
 
 import (
 	"fmt"
+	"maps"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -61,6 +62,12 @@ func (r *recordingInjector) addStep(occurrence *scenario.Occurrence, step string
 	return nil
 }
 
+func (r *recordingInjector) getSteps() map[string]string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return maps.Clone(r.steps)
+}
+
 func (r *recordingInjector) PrepareEvent(o *scenario.Occurrence) error {
 	return r.addStep(o, "prepare")
 }
@@ -81,10 +88,10 @@ func TestRunRevertsAllButPermanentDestroy(t *testing.T) {
 		go func() { result <- Run(t.Context(), description, time.Now(), loadEnded, injector) }()
 		time.Sleep(2 * time.Second)
 		synctest.Wait()
-		require.Equal(t, map[string]string{"pause": "start;revert;", "rollback": "prepare;", "crash": "start;", "destroy": "start;"}, injector.steps)
+		require.Equal(t, map[string]string{"pause": "start;revert;", "rollback": "prepare;", "crash": "start;", "destroy": "start;"}, injector.getSteps())
 		time.Sleep(2 * time.Second)
 		close(loadEnded)
 		require.NoError(t, <-result)
-		require.Equal(t, map[string]string{"pause": "start;revert;", "rollback": "prepare;start;revert;", "crash": "start;revert;", "destroy": "start;"}, injector.steps)
+		require.Equal(t, map[string]string{"pause": "start;revert;", "rollback": "prepare;start;revert;", "crash": "start;revert;", "destroy": "start;"}, injector.getSteps())
 	})
 }

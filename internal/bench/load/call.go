@@ -130,7 +130,7 @@ func (c *call) handleOutcome(result *client.Result, err error) {
 	} else {
 		record.NotCommitted = sample.Outcome != Unknown
 	}
-	g.Timeline.Recorder.Record(record)
+	g.Timeline.RecordCall(record)
 	g.calls.Put(c)
 	g.inFlight.Done()
 }

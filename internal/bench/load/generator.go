@@ -12,7 +12,6 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/bench/workload"
-	"github.com/forestamp/forestamp/internal/history"
 )
 
 const (
@@ -30,17 +29,6 @@ type Committer interface {
 	CommitAsync(transaction *client.Txn, callback func(*client.Result, error))
 }
 
-// Timeline relates the clock of a load machine to a run.
-type Timeline struct {
-	// Origin is time 0 of the history, which precedes data loading.
-	Origin time.Time
-	// Recorder receives every call.
-	Recorder *history.Recorder
-}
-
-// GetTime returns the current time of the history.
-func (t Timeline) GetTime() time.Duration { return time.Since(t.Origin) }
-
 // Config holds the parameters of a Generator.
 type Config struct {
 	Dataset *workload.Dataset
@@ -50,7 +38,7 @@ type Config struct {
 	// Committers is indexed by region. It may have nil for a region whose
 	// fraction is 0; otherwise that region serves reads after commits.
 	Committers []Committer
-	Timeline   Timeline
+	Timeline   *Timeline
 }
 
 // Generator produces the load of one process.
@@ -162,15 +150,5 @@ func (s *stream) run(ctx context.Context) {
 		} else {
 			s.sendTrade(arrival)
 		}
-	}
-}
-
-// SleepUntil returns nil at deadline, or the cause of ctx if that ends first.
-func SleepUntil(ctx context.Context, deadline time.Time) error {
-	select {
-	case <-time.After(time.Until(deadline)):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }

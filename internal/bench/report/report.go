@@ -203,6 +203,14 @@ func (r *Report) setRates(trades *summary.Tally, measurements *Measurements) {
 	}
 }
 
+// AddViolation fails the report's invariant called name, and so the report.
+func (r *Report) AddViolation(name, message string) {
+	var findings audit.Findings
+	findings.Merge(r.Invariants...)
+	findings.AddViolation(name, "%s", message)
+	r.Invariants, r.InvariantsOK, r.OK = findings.GetInvariants(), false, false
+}
+
 // WriteJSON writes the report as JSON.
 func (r *Report) WriteJSON(output io.Writer) error {
 	encoder := json.NewEncoder(output)

@@ -130,7 +130,7 @@ func (r *Report) getInvariantTable() *table {
 		if !invariant.OK {
 			text += fmt.Sprintf(": %d violations", invariant.ViolationCount)
 		} else if invariant.Limitation != "" {
-			verdict, text = "n/a", text+": "+invariant.Limitation
+			verdict, text = "note", text+": "+invariant.Limitation
 		}
 		t.addRow(verdict, text)
 		for _, example := range invariant.Examples {
