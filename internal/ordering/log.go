@@ -108,7 +108,12 @@ func (r *Replica) replayChunk(chunk []byte) error {
 				r.bodies.add(r.bodies.getOrCreateSet(message.Slot), message, true)
 			}
 		case *wire.Consensus:
-			r.importHistory(message)
+			for i := range message.Ballots {
+				if err := r.checkDecision(&message.Ballots[i]); err != nil {
+					return err
+				}
+				r.importHistory(&wire.Consensus{Generation: message.Generation, Ballots: message.Ballots[i : i+1]})
+			}
 		default:
 			return fmt.Errorf("unexpected record of type %T", message)
 		}
