@@ -85,7 +85,7 @@ func (run *randomRun) runSchedule() {
 		run.decideSlot(pickOne(run.random, 0, 1, 3, 12))
 		for _, attempt := range run.slots[len(run.slots)-1].attempts {
 			for _, r := range run.replicas {
-				if attempt.Plan.GetParticipant(r.context.Group) >= 0 {
+				if attempt.plan.GetParticipant(r.context.Group) >= 0 {
 					run.sendMessage(protocoltest.Envelope{To: r.context.Self, Message: attempt.Attempt})
 				}
 			}
@@ -111,7 +111,7 @@ func (run *randomRun) runSchedule() {
 		}
 	}
 	for _, attempt := range run.attempts {
-		require.True(run.t, attempt.answered || !attempt.isIncluded(attempt.Plan.Groups[0]), "attempt %v has no result", attempt.Ref)
+		require.True(run.t, attempt.answered || !attempt.isIncluded(attempt.plan.Groups[0]), "attempt %v has no result", attempt.Ref)
 	}
 	for _, r := range run.replicas {
 		for name, count := range r.context.Counters.GetByName() {
@@ -215,8 +215,8 @@ func (run *randomRun) receiveMessages(r *replica) {
 // isForgottenRead reports whether verdict is the exclusion of a read that some
 // other participant has applied. Slot records omit reads, so that is legal.
 func (run *randomRun) isForgottenRead(attempt *decidedAttempt, verdict txn.Verdict) bool {
-	return verdict == txn.VerdictExcluded && attempt.Plan.ReadOnly && slices.ContainsFunc(run.replicas, func(r *replica) bool {
-		return r.appliedSlot >= attempt.Slot && attempt.Plan.GetParticipant(r.context.Group) >= 0
+	return verdict == txn.VerdictExcluded && attempt.plan.ReadOnly && slices.ContainsFunc(run.replicas, func(r *replica) bool {
+		return r.appliedSlot >= attempt.Slot && attempt.plan.GetParticipant(r.context.Group) >= 0
 	})
 }
 
@@ -227,11 +227,11 @@ func (run *randomRun) checkResult(message *wire.Result) {
 	if run.isForgottenRead(attempt, message.Verdict) || message.Verdict == txn.VerdictExcluded && len(attempt.excludingGroups) > 0 {
 		return
 	}
-	require.Equal(run.t, attempt.verdict, message.Verdict, "attempt %v: %+v", attempt.Ref, attempt.Plan.Request)
+	require.Equal(run.t, attempt.verdict, message.Verdict, "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
 	if message.HasData() {
-		result, err := txn.DecodeResult(&attempt.Plan, message.Data)
+		result, err := txn.DecodeResult(attempt.plan, message.Data)
 		require.NoError(run.t, err)
-		require.NoError(run.t, run.model.matchResult(attempt.result, result), "attempt %v: %+v", attempt.Ref, attempt.Plan.Request)
+		require.NoError(run.t, run.model.matchResult(attempt.result, result), "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
 		run.eventCounts[fmt.Sprint("failure ", result.Failure)]++
 	}
 }
@@ -251,7 +251,7 @@ func (run *randomRun) checkReport(message *wire.Report) {
 	run.reports[key] = message.Data
 	require.Equal(run.t, attempt.isIncluded(message.Group), message.Data.GetVerdict() != txn.VerdictExcluded, "attempt %v", attempt.Ref)
 	for _, predecessor := range attempt.predecessors[message.Group] {
-		for _, group := range predecessor.Plan.Groups {
+		for _, group := range predecessor.plan.Groups {
 			require.GreaterOrEqual(run.t, run.deliveredSlots[group], predecessor.Slot, "the report for %v precedes the resolution of %v", attempt.Ref, predecessor.Ref)
 		}
 	}

@@ -64,11 +64,7 @@ func (r *replica) runOnce(t *testing.T) []protocoltest.Envelope {
 func (r *replica) handleMessage(envelope protocoltest.Envelope) {
 	switch message := envelope.Message.(type) {
 	case *wire.Attempt:
-		if message.Slot > r.GetProgress().Delivered {
-			r.Prefetch(message)
-		} else {
-			r.HandleLateAttempt(message)
-		}
+		r.HandleLateAttempt(message)
 	case *wire.Report:
 		if message.Route == wire.RouteEvaluator {
 			r.evaluator.HandleReport(message)

@@ -21,6 +21,7 @@ const requestWindow = 2 * time.Second
 // decidedAttempt is an attempt with its fate according to the model.
 type decidedAttempt struct {
 	*wire.Attempt
+	plan            *txn.Plan
 	excludingGroups []int
 	verdict         txn.Verdict
 	result          *txn.Result
@@ -30,7 +31,7 @@ type decidedAttempt struct {
 }
 
 func (a *decidedAttempt) isIncluded(group int) bool {
-	return a.Plan.GetParticipant(group) >= 0 && !slices.Contains(a.excludingGroups, group)
+	return a.plan.GetParticipant(group) >= 0 && !slices.Contains(a.excludingGroups, group)
 }
 
 type decidedSlot struct {
@@ -151,7 +152,8 @@ func (w *workload) decideSlot(attemptCount int) {
 func (w *workload) decideAttempt(ref wire.Ref) *decidedAttempt {
 	request := w.generateRequest(ref.Slot.GetEndTime() - pickOne(w.random, 0, 0, 0, requestWindow-state.SlotWidth, requestWindow))
 	attempt := &decidedAttempt{Attempt: protocoltest.NewAttempt(w.layout, ref, request), predecessors: map[int][]*decidedAttempt{}}
-	for _, group := range attempt.Plan.Groups {
+	attempt.plan = protocoltest.DecodePlan(w.layout, attempt.Attempt)
+	for _, group := range attempt.plan.Groups {
 		if w.random.IntN(20) == 0 {
 			attempt.excludingGroups = append(attempt.excludingGroups, group)
 		}

@@ -112,7 +112,7 @@ func TestValuesOutsideTheLayoutAreRejected(t *testing.T) {
 		&wire.Report{Ref: ref, Group: layout.GroupCount, Data: txn.ExcludedReport},
 		&wire.Report{Ref: ref}, &wire.Report{Ref: ref, Data: txn.Report{99}},
 		&wire.Result{Ref: wire.Ref{ID: wire.NewAttemptID(6, 1)}}, &wire.Result{Verdict: 99},
-		&wire.Attempt{Ref: ref}, &wire.Attempt{Plan: newAttempt(0).Plan},
+		&wire.Attempt{Ref: ref}, &wire.Attempt{Body: newAttempt(0).Body},
 		&wire.Pull{Slot: 1 << 62}, &wire.Pull{IDs: []wire.AttemptID{2, 1}},
 		&wire.Heartbeat{}, &wire.Records{Records: []state.SlotRecord{{Slot: 1, Data: []byte{wire.FormatVersion, 1}}}},
 		newBallot(wire.Ballot{Phase: 1, Replica: layout.RegionCount}), newBallot(wire.Ballot{Phase: 0}),

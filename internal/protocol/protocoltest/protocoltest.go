@@ -82,7 +82,16 @@ func NewRequestID(created time.Duration, sequence uint64) txn.RequestID {
 
 // NewAttempt returns an attempt whose result every region sends.
 func NewAttempt(layout topology.Layout, ref wire.Ref, request *txn.Request) *wire.Attempt {
-	attempt := &wire.Attempt{Ref: ref, ResultRegions: 1<<layout.RegionCount - 1}
-	attempt.Plan.Build(request, layout)
-	return attempt
+	var plan txn.Plan
+	plan.Build(request, layout)
+	return wire.NewAttempt(ref, 1<<layout.RegionCount-1, &plan)
+}
+
+// DecodePlan returns the plan of a valid attempt.
+func DecodePlan(layout topology.Layout, attempt *wire.Attempt) *txn.Plan {
+	plan := new(txn.Plan)
+	if err := plan.Decode(attempt.Body, layout); err != nil {
+		panic(fmt.Sprintf("attempt %v is malformed: %v", attempt.Ref, err))
+	}
+	return plan
 }
