@@ -137,9 +137,9 @@ func (f *commitFlags) printResult(output io.Writer, transaction *client.Txn, res
 		}
 	}
 	for _, version := range result.Versions {
-		switch {
-		case version.After == version.Before:
-		case version.After == 0:
+		switch version.After {
+		case version.Before:
+		case 0:
 			fmt.Fprintf(text, "  %s removed\n", formatText(version.Key))
 		default:
 			fmt.Fprintf(text, "  %s has version %d\n", formatText(version.Key), version.After)

@@ -27,7 +27,7 @@ import (
 
 const (
 	modelAttemptID     wire.AttemptID = 7
-	maxModelPhaseCount                = 5
+	maxModelPhaseCount int            = 5
 )
 
 // symbol is what a ballot says about the attempt.
