@@ -30,7 +30,9 @@ func configureGC(budgetMiB int) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if _, runtimeBytes := splitMemoryBudget(budgetMiB); os.Getenv("GOMEMLIMIT") == "" {
+	_, runtimeBytes := splitMemoryBudget(budgetMiB)
+	adviseHugeHeap(runtimeBytes)
+	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(runtimeBytes)
 	}
 }
