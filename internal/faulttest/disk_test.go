@@ -105,7 +105,9 @@ func TestReplicaCatchesUpFromSnapshotAfterRecordsAreDeleted(t *testing.T) {
 	const writtenBytes = 24 << 20
 	load.overwriteValues(writtenBytes)
 	for peer := range topology.NodeID(2) {
-		load.waitUntil("the deletion of records", func() bool { return load.getMetric(peer, `forestamp_disk_usage_bytes{kind="records"}`) < writtenBytes/2 })
+		load.waitUntil("the deletion of records", func() bool {
+			return load.getMetric(peer, `forestamp_disk_usage_bytes{kind="records"}`) < writtenBytes/2
+		})
 	}
 	load.applyToNodes((*localcluster.Node).Restart, 2)
 	load.waitUntilReady()
