@@ -112,6 +112,10 @@ func TestRolesGuardAdminCallsAndMonitoring(t *testing.T) {
 		statusCode, _ := getURL(t, anonymousTLS, file.Nodes[0].HTTPAddress, path)
 		require.Equal(t, expected, statusCode, path)
 	}
+	for path, expected := range map[string]int{"/": 200, "/status.js": 200, "/metrics": 200, "/debug/pprof/": 403} {
+		statusCode, _ := getURL(t, gameTLS, file.Nodes[0].HTTPAddress, path)
+		require.Equal(t, expected, statusCode, path)
+	}
 
 	_, err = dialAdmin(cluster.GetClientTLSConfig()).Drain(ctx, &adminv1.DrainRequest{})
 	require.NoError(t, err)

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/pprof"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -41,8 +42,13 @@ func (s *Server) newHTTPHandler(apiHandler http.Handler) http.Handler {
 			http.Error(writer, err.Error(), http.StatusForbidden)
 			return
 		}
-		if _, err := security.GetRole(request.TLS); err != nil && s.credentials != nil {
+		switch role, err := security.GetRole(request.TLS); {
+		case s.credentials == nil:
+		case err != nil:
 			http.Error(writer, "a client certificate is required: "+err.Error(), http.StatusUnauthorized)
+			return
+		case strings.HasPrefix(request.URL.Path, "/debug/") && !role.Allows(security.RoleAdmin):
+			http.Error(writer, fmt.Sprintf("the client certificate has role %s, and profiles need role %s", role, security.RoleAdmin), http.StatusForbidden)
 			return
 		}
 		writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:")
