@@ -160,9 +160,7 @@ func (c *checker) checkKeys(pass, passCount, bucketCount int) error {
 		outputs[bucket].edges = slices.Clone(t.edges)
 		return err
 	})
-	for _, w := range c.workers {
-		w.timeline = timeline{} // It points into the accesses.
-	}
+	c.workers = nil // Their buffers point into the accesses, and a hot key makes them large.
 	for i := range outputs {
 		c.report.KeyCount += outputs[i].keyCount
 	}

@@ -90,6 +90,13 @@ type bucketedItems[T any] struct {
 	offsets []uint32 // Bucket i is items[offsets[i]:offsets[i+1]].
 }
 
+func (b *bucketedItems[T]) getItems(bucket int) []T {
+	if len(b.items) == 0 {
+		return nil
+	}
+	return b.items[b.offsets[bucket]:b.offsets[bucket+1]]
+}
+
 // shuffler groups items by hash in two parallel steps: each block distributes
 // its items to buckets, then each bucket is grouped in a small hash table.
 type shuffler[T any] struct {
@@ -127,17 +134,20 @@ func (s *shuffler[T]) takeItems(bucketCount int) bucketedItems[T] {
 // visitGroups visits each set of items of a bucket that have the same hash. A
 // group is in the order of the history.
 func (s *shuffler[T]) visitGroups(blocks []bucketedItems[T], bucket int, getItemHash func(*T) uint64, visit func(group []*T) error) error {
-	items := s.gathered[:0]
-	for _, b := range blocks {
-		if len(b.items) == 0 {
-			continue
-		}
-		for i := b.offsets[bucket]; i < b.offsets[bucket+1]; i++ {
-			items = append(items, &b.items[i])
+	itemCount := 0
+	for i := range blocks {
+		itemCount += len(blocks[i].getItems(bucket))
+	}
+	items := slices.Grow(s.gathered[:0], itemCount)
+	for i := range blocks {
+		blockItems := blocks[i].getItems(bucket)
+		for j := range blockItems {
+			items = append(items, &blockItems[j])
 		}
 	}
-	// Stale pointers would keep the items of an earlier pass alive.
-	defer func() { clear(items); clear(s.group[:cap(s.group)]) }()
+	s.group = slices.Grow(s.group[:0], itemCount)
+	// Stale pointers would keep the items alive.
+	defer func() { clear(items); clear(s.group[:itemCount]) }()
 	size := 2 << bits.Len(uint(len(items)))
 	s.gathered, s.table, s.links = items, resetSlice(s.table, size), resetSlice(s.links, len(items))
 	// table and links hold an index plus 1, of a group's first and next item.

@@ -95,7 +95,10 @@ func (t *timeline) checkKey(accesses []*access) error {
 
 func (t *timeline) classifyAccesses(accesses []*access) {
 	t.key = accesses[0].keyReference
-	t.events, t.absenceReads, t.unknownWrites = t.events[:0], t.checker.appendScanAbsences(t.absenceReads[:0], accesses), t.unknownWrites[:0]
+	// A hot key has tens of millions of accesses, and growing by steps would
+	// leave several times their size as garbage.
+	t.events, t.versions = slices.Grow(t.events[:0], 2*len(accesses)), slices.Grow(t.versions[:0], len(accesses))
+	t.absenceReads, t.unknownWrites = t.checker.appendScanAbsences(t.absenceReads[:0], accesses), t.unknownWrites[:0]
 	t.hasUnknownRemoval, t.hasUnknownCreator = t.checker.options.AllowMissingCalls, false
 	for _, a := range accesses {
 		switch {
@@ -116,7 +119,6 @@ func (t *timeline) classifyAccesses(accesses []*access) {
 
 func (t *timeline) orderVersions() error {
 	slices.SortFunc(t.events, func(a, b event) int { return cmp.Compare(a.version, b.version) })
-	t.versions = t.versions[:0]
 	for first, end := 0, 0; first < len(t.events); first = end {
 		v := version{number: t.events[first].version}
 		for ; end < len(t.events) && t.events[end].version == v.number; end++ {

@@ -25,10 +25,9 @@ import (
 // A replica keeps casting ballots after the ID is decided, as it does while
 // another ID keeps the slot open.
 
-const (
-	modelAttemptID     wire.AttemptID = 7
-	maxModelPhaseCount int            = 5
-)
+const modelAttemptID wire.AttemptID = 7
+
+const maxModelPhaseCount = 5
 
 // symbol is what a ballot says about the attempt.
 type symbol uint8
