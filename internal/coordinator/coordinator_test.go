@@ -92,12 +92,12 @@ func (h *harness) takeReply() (reply txn.Reply) {
 	return reply
 }
 
-func (h *harness) requireError(expected txn.ErrorCode) *txn.Error {
+func (h *harness) requireError(expected txn.ErrorCode) txn.Reply {
 	h.t.Helper()
 	reply := h.takeReply()
 	require.NotNil(h.t, reply.Err)
 	require.Equal(h.t, expected, reply.Err.Code, reply.Err.Message)
-	return reply.Err
+	return reply
 }
 
 // newResult returns the result of attempt on an empty store.
@@ -217,7 +217,7 @@ func TestVerdictWithoutResultIsAnError(t *testing.T) {
 	for verdict, expected := range map[txn.Verdict]txn.ErrorCode{txn.VerdictIDReused: txn.CodeIDReused, txn.VerdictExpired: txn.CodeExpired} {
 		h.Submit(txn.Call{Request: h.newRequest(txn.Add)})
 		h.sendVerdict(h.takeAttempt(), verdict)
-		require.Equal(t, expected == txn.CodeExpired, h.requireError(expected).IsOutcomeUnknown())
+		require.Equal(t, expected == txn.CodeExpired, h.requireError(expected).Err.IsOutcomeUnknown())
 	}
 }
 
@@ -251,7 +251,7 @@ func (h *harness) fillWindow() (attempts []*wire.Attempt) {
 		h.Submit(txn.Call{Request: h.newRequest(txn.Add)})
 		h.replies = append(h.replies, h.TakeReplies()...)
 	}
-	require.Positive(h.t, h.requireError(txn.CodeOverloaded).RetryAfter)
+	require.Positive(h.t, h.requireError(txn.CodeOverloaded).Err.RetryAfter)
 	h.runUntil("the attempts", func() bool { return len(h.attempts) == h.GetCallCount() })
 	attempts, h.attempts, h.sent = h.attempts, nil, nil
 	return attempts
