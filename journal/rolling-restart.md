@@ -21,7 +21,7 @@ three-key transactions per second. Other jobs kept the load average between 30 a
 The first guess was the drain, because it redirects clients. Separating the two phases showed that the stop is cheap and the
 start is not. The slowest requests had been refused three or four times. A restarted replica saw only its own old slots until
 the first remote heartbeat, concluded that its group had no quorum, and told the coordinators of its region. They all refused
-the group's requests, and the clients backed off for 200 ms. A replica now withholds that verdict for its first 800 ms.
+the group's requests, and the clients backed off for 200 ms. The change is that a replica withholds that verdict for its first 800 ms.
 
 The slowest requests that remain wait for a report or a vote for about a round trip, just after the start. Their cause was not isolated.
 
