@@ -119,6 +119,18 @@ func TestOlderSnapshotIsNotInstalled(t *testing.T) {
 	newModel(batches...).requireEqual(t, target.Store)
 }
 
+func TestOvertakenCopyIsRemovedAtStart(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	source, _ := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 2, 100)
+	target, _ := openLoadedStorage(t, options, 3, 100)
+	_, err := transferSnapshot(t, source.Store, target.Store, nil)
+	require.NoError(t, err)
+	require.NoError(t, target.Close())
+	require.Len(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName), 1)
+	openTestStorage(t, options)
+	require.Empty(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName))
+}
+
 func TestManifestRejectsPathsOutsideTheStore(t *testing.T) {
 	for _, file := range []snapshotFile{{"state", "../IDENTITY", 1}, {"..", "IDENTITY", 1}, {"state", "..", 1}, {"state", "a", -1}} {
 		require.Error(t, (&snapshotManifest{Files: []snapshotFile{file}}).validate())

@@ -32,7 +32,14 @@ func openStore(disk *guardedFS, directory string, options Options) (*Store, erro
 		disk: disk, directory: directory, options: options,
 		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
 	}
-	return s, s.openEngine()
+	if err := s.openEngine(); err != nil {
+		return nil, err
+	}
+	// A copy that the store has since overtaken can never be installed.
+	if staged, err := s.readIncomingManifest(); err == nil && staged.AppliedSlot <= s.GetAppliedSlot() {
+		return s, disk.recordFailure(s.removeIncoming())
+	}
+	return s, nil
 }
 
 func (s *Store) openEngine() error {
