@@ -18,8 +18,8 @@ import (
 const (
 	// maxScanCount is the number of accounts that one request scans.
 	maxScanCount = 200
-	// rowOverheadBytes bounds the size of a row without its padding.
-	rowOverheadBytes = 64
+	// keyBytes is an estimate of the size of a key.
+	keyBytes = 32
 )
 
 // finalState is the content of all accounts.
@@ -112,32 +112,27 @@ func (a *Auditor) readState(ctx context.Context, ledger *Ledger) (*finalState, e
 		balances: make([]int64, accountCount), found: make([]bool, accountCount),
 		owners: slices.Repeat([]int32{int32(workload.NoAccount)}, len(a.Dataset.InitialOwners)),
 	}
-	// The expected row counts only size the batches; the scans read whatever exists.
-	rowCounts := make([]int, accountCount)
+	// The expected sizes only shape the batches; the scans read whatever exists.
+	rowCounts, byteCounts := make([]int, accountCount), make([]int, accountCount)
 	for item, owner := range a.Dataset.InitialOwners {
 		if expected := int(owner ^ ledger.OwnerChanges[item]); expected < accountCount {
 			rowCounts[expected]++
+			byteCounts[expected] += len(a.Dataset.GetItemValue(workload.Item(item))) + keyBytes
 		}
 	}
-	data := &a.Dataset.Scenario.Data
-	rowBytes := data.AccountValueBytes
-	for _, size := range data.ItemValueBytes {
-		rowBytes = max(rowBytes, int(size[0]))
-	}
-	maxRowCount := min(max(txn.MaxScanBytes/(rowBytes+rowOverheadBytes), 1), txn.MaxScanRows)
-
 	group, ctx := bulk.NewGroup(ctx)
 	var batch []scan
-	batchRowCount := 0
+	batchBytes := 0
 	for account, rowCount := range rowCounts {
-		limit := min(rowCount+2, maxRowCount) // The balance, and a spare row that shows the end.
-		batch = append(batch, scan{account: workload.Account(account), limit: limit})
-		if batchRowCount += limit; len(batch) == maxScanCount || batchRowCount >= maxRowCount || account == accountCount-1 {
+		// The limit includes the balance, and a spare row that shows the end.
+		batch = append(batch, scan{account: workload.Account(account), limit: min(rowCount+2, txn.MaxScanRows)})
+		batchBytes += byteCounts[account] + a.Dataset.Scenario.Data.AccountValueBytes + keyBytes
+		if len(batch) == maxScanCount || batchBytes >= txn.MaxScanBytes || account == accountCount-1 {
 			if ctx.Err() != nil {
 				return nil, cmp.Or(group.Wait(), context.Cause(ctx))
 			}
 			scans := batch
-			batch, batchRowCount = nil, 0
+			batch, batchBytes = nil, 0
 			group.Go(func() error { return a.readAccounts(ctx, scans, state) })
 		}
 	}
@@ -161,7 +156,7 @@ func (a *Auditor) readAccounts(ctx context.Context, scans []scan, state *finalSt
 				a.addRow(state, page.account, transaction.Operations[i].Key, row)
 			}
 			if result.Operations[i].More && len(rows) > 0 {
-				page.startAfter = rows[len(rows)-1].Key
+				page.startAfter, page.limit = rows[len(rows)-1].Key, min(2*page.limit, txn.MaxScanRows)
 				unfinished = append(unfinished, page)
 			}
 		}
