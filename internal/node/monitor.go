@@ -35,12 +35,14 @@ type monitor struct {
 	isTarget   []bool // By NodeID.
 	groupTimer protocol.Timer
 	otherTimer protocol.Timer
+	startedAt  time.Duration
 	// relayed holds the last Heartbeat.Groups of the group peer in each region.
 	relayed [topology.MaxRegionCount][]wire.GroupStatus
 }
 
 func (n *Node) initMonitor() {
 	layout := n.context.Layout
+	n.monitor.startedAt = n.context.Now
 	n.monitor.isTarget = make([]bool, layout.NodeCount())
 	for node := range topology.NodeID(layout.NodeCount()) {
 		group := layout.GetGroup(node)
@@ -152,6 +154,11 @@ func (n *Node) updateGroups() {
 	peers.Nodes[context.Self].Lag = delivered.GetEndTime() - own.Delivered.GetEndTime()
 	if slices.Sort(durable); len(durable) >= majority {
 		status.MajorityDurable = max(status.MajorityDurable, durable[len(durable)-majority])
+	}
+	// A restarted replica is behind, which says nothing about its group until it
+	// has had time to hear a peer. Its region would refuse that group's requests.
+	if status.Blocked && context.Now-n.monitor.startedAt < blockedLag && backloggedCount < majority {
+		status.Blocked = false
 	}
 	status.Blocked = backloggedCount >= majority || context.ClusterTime-max(delivered, n.replica.GetDecidedSlot()).GetEndTime() > n.getBlockedLag()
 	for group := range peers.Groups {
