@@ -3,8 +3,10 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -28,7 +30,7 @@ type meshOptions struct {
 }
 
 // BenchmarkMesh compares the responses to packet loss. One iteration is one
-// millisecond, so run it with a count such as -benchtime=15000x.
+// second, so run it with a count such as -benchtime=20x.
 func BenchmarkMesh(b *testing.B) {
 	b.Run("direct", func(b *testing.B) { runMesh(b, meshOptions{frameBytes: 1000}) })
 	b.Run("direct-tls", func(b *testing.B) { runMesh(b, meshOptions{frameBytes: 1000, useTLS: true}) })
@@ -44,7 +46,7 @@ func BenchmarkMesh(b *testing.B) {
 }
 
 func runMesh(b *testing.B, options meshOptions) {
-	const nodeCount, warmUpTicks, lateThreshold = 5, 5000, 20 * time.Millisecond
+	const nodeCount, warmUpDuration, lateThreshold = 5, 5 * time.Second, 20 * time.Millisecond
 	cluster := newTestCluster(b, nodeCount, 1)
 	var settings emulation.Settings
 	if options.isEmulated {
@@ -65,40 +67,43 @@ func runMesh(b *testing.B, options meshOptions) {
 		}
 	}
 	transports := cluster.startNodes()
-	for _, transport := range transports {
+	var isMeasured atomic.Bool
+	var sentCount atomic.Int64
+	ctx, stop := context.WithCancel(b.Context())
+	var nodes sync.WaitGroup
+	for from, transport := range transports {
+		alarm, err := hrtimer.NewAlarm()
+		require.NoError(b, err)
+		context.AfterFunc(ctx, alarm.Close)
 		transport.SetManualPolling(true)
-	}
-	alarm, err := hrtimer.NewAlarm()
-	require.NoError(b, err)
-	defer alarm.Close()
-	nextTick := hrtimer.Now()
-	runTick := func(isMeasured bool) {
-		nextTick += time.Millisecond
-		alarm.Reset(nextTick - hrtimer.Now())
-		alarm.Wait()
-		for from, transport := range transports {
-			transport.Poll()
-			data := make([]byte, options.frameBytes)
-			if isMeasured {
-				binary.LittleEndian.PutUint64(data, uint64(hrtimer.Now()))
+		alarm.Reset(0)
+		nodes.Go(func() {
+			for alarm.Wait() {
+				alarm.Reset(time.Millisecond - hrtimer.Now()%time.Millisecond)
+				transport.Poll()
+				data := make([]byte, options.frameBytes)
+				if isMeasured.Load() {
+					binary.LittleEndian.PutUint64(data, uint64(hrtimer.Now()))
+					sentCount.Add(nodeCount - 1)
+				}
+				for offset := 1; offset < nodeCount; offset++ {
+					transport.Send(topology.NodeID((from+offset)%nodeCount), data, false)
+				}
 			}
-			for offset := 1; offset < nodeCount; offset++ {
-				transport.Send(topology.NodeID((from+offset)%nodeCount), data, false)
-			}
-		}
+		})
 	}
-	for range warmUpTicks {
-		runTick(false)
-	}
+	time.Sleep(warmUpDuration)
 	initialCPU, initialStats := getCPUTime(b), transports[0].GetStats()
+	isMeasured.Store(true)
 	for b.Loop() {
-		runTick(true)
+		time.Sleep(time.Second)
 	}
+	isMeasured.Store(false)
 	cpuTime, stats := getCPUTime(b)-initialCPU, transports[0].GetStats()
-	for range 200 {
-		runTick(false)
-	}
-	frameCount := float64(b.N * nodeCount * (nodeCount - 1))
+	time.Sleep(time.Second)
+	stop()
+	nodes.Wait()
+	frameCount := float64(sentCount.Load())
 	b.ReportMetric(1e4*(1-float64(timelyCount.Load())/frameCount), "late/10k")
 	b.ReportMetric(float64(cpuTime.Microseconds())/frameCount, "cpu-µs/frame")
 	b.ReportMetric(float64(stats.SentBytes-initialStats.SentBytes)*nodeCount/frameCount, "bytes/frame")
