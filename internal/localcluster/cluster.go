@@ -240,10 +240,14 @@ func (c *Cluster) callNodes(call func(*Node) error) error {
 	return errors.Join(failures...)
 }
 
+// availableCoreCount is read at start, because a load generator in this process
+// lowers GOMAXPROCS later. Unlike runtime.NumCPU, it respects a container's limit.
+var availableCoreCount = runtime.GOMAXPROCS(0)
+
 // listChildEnvironment returns the environment of a process. Unless GOMAXPROCS
 // is set, a process gets about twice its share of the cores: with all of them,
 // the idle threads of every process would spin and collect garbage everywhere.
 func (c *Cluster) listChildEnvironment() []string {
-	processorCount := min(max(2*runtime.GOMAXPROCS(0)/len(c.nodes), 2), runtime.GOMAXPROCS(0))
+	processorCount := min(max(2*availableCoreCount/len(c.nodes), 2), availableCoreCount)
 	return append([]string{fmt.Sprintf("GOMAXPROCS=%d", processorCount)}, os.Environ()...)
 }
