@@ -2,10 +2,12 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/txn"
+	"github.com/forestamp/forestamp/internal/wire"
 )
 
 // The window is in units of getCost, 1 for a small request.
@@ -16,6 +18,10 @@ const (
 
 	// congestionMargin is added to the latency at which a call counts as slow.
 	congestionMargin = 40 * time.Millisecond
+	// That latency is unsaturatedFactor times higher unless a group was short of
+	// CPU within saturationMemory.
+	unsaturatedFactor = 2
+	saturationMemory  = 2 * time.Second
 	// minSampleCount is the number of answers needed to declare congestion.
 	minSampleCount = 32
 
@@ -43,6 +49,7 @@ type admission struct {
 	slowLatency            time.Duration
 	sampleCount, slowCount int
 	finishedCost           int
+	saturatedUntil         time.Duration
 	adjustedAt             time.Duration
 
 	retryBudget, pullBudget protocol.TokenBucket
@@ -72,10 +79,10 @@ func (a *admission) allowPull(now time.Duration, cost int) bool {
 	return a.pullBudget.Take(now, cost, retryCostPerSecond, retryBurstCost)
 }
 
-// adjust updates the window about once per commit latency.
+// adjust updates the window about twice per commit latency.
 func (a *admission) adjust(context *protocol.Context) {
 	peers := &context.Peers
-	if context.Now-a.adjustedAt < a.slowLatency/2 {
+	if context.Now-a.adjustedAt < peers.Headroom+congestionMargin {
 		return
 	}
 	switch {
@@ -87,10 +94,12 @@ func (a *admission) adjust(context *protocol.Context) {
 	case a.sampleCount >= minSampleCount || a.inFlight < a.window || a.sampleCount > a.slowCount:
 		a.window = min(maxWindow, a.window+a.window/8, max(baseWindow, 2*a.peakInFlight))
 	}
-	// Without a fast quorum of replicas, a decision takes a second hop.
+	// Faults also slow calls down, but a smaller window would not speed them up.
 	a.slowLatency = peers.Headroom + peers.GetMaxRoundTrip() + congestionMargin
-	if len(peers.AppendNearestRegions(nil)) < context.Layout.RegionCount-1 {
-		a.slowLatency += peers.GetMaxRoundTrip()
+	if context.Saturated || slices.ContainsFunc(peers.Groups, func(group wire.GroupStatus) bool { return group.Saturated }) {
+		a.saturatedUntil = context.Now + saturationMemory
+	} else if context.Now >= a.saturatedUntil {
+		a.slowLatency *= unsaturatedFactor
 	}
 	a.adjustedAt, a.peakInFlight, a.sampleCount, a.slowCount, a.finishedCost = context.Now, a.inFlight, 0, 0, 0
 }

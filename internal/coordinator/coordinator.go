@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 	"github.com/forestamp/forestamp/internal/wire"
@@ -23,17 +22,10 @@ const (
 
 	// maxAttemptCount bounds the attempts of one call.
 	maxAttemptCount = 6
-	// restampMargin is added to the headroom of the second attempt, and doubles.
-	restampMargin = 8 * time.Millisecond
 	// A result is pulled from every region pullMargin after it was expected. After
 	// lostAttemptTimeout more, which doubles, the request is stamped again.
 	pullMargin         = 20 * time.Millisecond
 	lostAttemptTimeout = 500 * time.Millisecond
-
-	// nodesPerStampSlot sets the stamping period in a large cluster, in which one
-	// frame per slot to every node would cost more than the attempts in them.
-	nodesPerStampSlot = 20
-	maxStampSlots     = 4
 )
 
 // call is an admitted txn.Call.
@@ -61,15 +53,13 @@ type call struct {
 // state: stored results make a repeated request harmless.
 type Coordinator struct {
 	context  *protocol.Context
-	sequence uint64
 	draining bool
 
-	calls       []*call // In order of admission, including some that are done.
-	callCount   int
-	byAttempt   map[wire.AttemptID]*call
-	unstamped   []*call
-	stampedSlot state.Slot // The ended slot at the last stamping.
+	calls     []*call // In order of admission, including some that are done.
+	callCount int
+	byAttempt map[wire.AttemptID]*call
 
+	stamper   stamper
 	admission admission
 	standby   standby
 	pollTimer protocol.Timer
@@ -81,7 +71,7 @@ func New(context *protocol.Context, random *rand.Rand) *Coordinator {
 	return &Coordinator{
 		context: context, byAttempt: map[wire.AttemptID]*call{},
 		// A random start keeps the IDs of successive processes apart.
-		sequence:  random.Uint64N(1 << (wire.SequenceBits - 1)),
+		stamper:   stamper{sequence: random.Uint64N(1 << (wire.SequenceBits - 1)), windowStart: context.Now},
 		admission: admission{window: baseWindow},
 		standby:   standby{hedges: map[requestKey]*call{}},
 	}
@@ -120,13 +110,6 @@ func (c *Coordinator) Submit(submitted txn.Call) {
 	}
 }
 
-func (c *Coordinator) enqueue(pending *call) {
-	if !pending.queued {
-		pending.queued = true
-		c.unstamped = append(c.unstamped, pending)
-	}
-}
-
 // Flush stamps the queued calls and handles overdue ones. The frames must leave
 // right after it.
 func (c *Coordinator) Flush() {
@@ -139,15 +122,7 @@ func (c *Coordinator) Flush() {
 	}
 	c.admission.adjust(c.context)
 	c.standby.expire(c.context.Now)
-	if len(c.unstamped) > 0 {
-		period := state.Slot(min(1+c.context.Layout.NodeCount()/nodesPerStampSlot, maxStampSlots))
-		if ended := c.context.GetEndedSlot(); ended-c.stampedSlot >= period { // Also if the clock stepped back.
-			c.stampedSlot = ended
-			c.stampCalls()
-		} else {
-			c.context.WakeAtSlotEnd(c.stampedSlot + period)
-		}
-	}
+	c.pollStamper()
 }
 
 // TakeReplies returns the new replies, which are valid until the next call.
@@ -155,42 +130,6 @@ func (c *Coordinator) TakeReplies() []txn.Reply {
 	replies := c.replies
 	c.replies = c.replies[:0]
 	return replies
-}
-
-func (c *Coordinator) stampCalls() {
-	layout, peers := c.context.Layout, &c.context.Peers
-	resultRegions := uint8(1) << c.context.Region
-	var regionBuffer [topology.MaxRegionCount]int
-	if nearest := peers.AppendNearestRegions(regionBuffer[:0]); len(nearest) > 0 {
-		resultRegions |= 1 << nearest[0]
-	}
-	for _, pending := range c.unstamped {
-		if pending.queued = false; pending.done {
-			continue
-		}
-		headroom := peers.Headroom + time.Duration(1<<pending.attemptCount>>1)*restampMargin
-		c.sequence++
-		ref := wire.Ref{Slot: state.GetEndedSlot(c.context.ClusterTime+headroom) + 1, ID: wire.NewAttemptID(c.context.Self, c.sequence)}
-		attempt := wire.NewAttempt(ref, resultRegions, &pending.plan)
-		for _, group := range pending.plan.Groups {
-			if !peers.IsHealthy(c.context.GetLocalReplica(group)) {
-				attempt.ResultRegions = 1<<layout.RegionCount - 1
-			}
-		}
-		for _, group := range pending.plan.Groups {
-			for region := range layout.RegionCount {
-				c.context.Outbox.Send(layout.GetNode(region, group), attempt)
-			}
-		}
-		c.context.Counters[protocol.AttemptsStamped]++
-		if pending.attemptCount++; pending.attemptCount > 1 {
-			c.context.Counters[protocol.AttemptsRestamped]++
-		}
-		pending.attempts, c.byAttempt[attempt.ID] = append(pending.attempts, attempt.Ref), pending
-		pending.stampedAt, pending.headroom, pending.pulled = c.context.Now, attempt.Slot.GetEndTime()-c.context.ClusterTime, false
-	}
-	clear(c.unstamped)
-	c.unstamped = c.unstamped[:0]
 }
 
 // pollCalls pulls overdue results, stamps lost attempts again and ends calls at

@@ -10,9 +10,8 @@ import (
 
 const (
 	// The evaluator remembers an attempt for one to two periods after it was last
-	// described, or less if maxEvaluatorSize of attempts arrive sooner.
+	// described, or less if its share of memory fills sooner.
 	evaluatorRetention = 250 * time.Millisecond
-	maxEvaluatorSize   = 48 << 20
 )
 
 // Evaluator derives the reports of blocked tasks for all groups of a region.
@@ -168,7 +167,7 @@ func (v *Evaluator) Run() {
 	}
 	clear(v.ready)
 	v.ready = v.ready[:0]
-	if v.context.Now-v.rotatedAt >= evaluatorRetention || v.currentSize > maxEvaluatorSize {
+	if v.context.Now-v.rotatedAt >= evaluatorRetention || v.currentSize > v.context.QueueBytes/16 {
 		clear(v.previous)
 		v.current, v.previous, v.currentSize, v.rotatedAt = v.previous, v.current, 0, v.context.Now
 	}

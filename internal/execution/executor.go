@@ -16,12 +16,8 @@ const (
 	// versionIndexBits is the width of a write's index within its slot, in a
 	// version. Ordering's memory limit keeps a slot far below that many attempts.
 	versionIndexBits = 20
-	// maxBacklogSize bounds the memory of delivered slots that are not applied.
-	maxBacklogSize = 192 << 20
-	// maxHeldSize bounds the memory of reports and pulls for undelivered slots.
-	maxHeldSize = 48 << 20
 	// maxRunCount keeps a long queue that becomes ready from delaying votes.
-	maxRunCount = 1024
+	maxRunCount = 256
 )
 
 // Executor is the execution state machine of one node.
@@ -78,7 +74,7 @@ func NewExecutor(context *protocol.Context, applied state.Slot) *Executor {
 func (e *Executor) GetProgress() wire.Progress {
 	return wire.Progress{
 		Delivered: e.delivered, Executed: e.executed, Applied: e.writer.applied, Durable: e.writer.durable,
-		Backlogged: e.backlogSize > maxBacklogSize*3/4,
+		Backlogged: e.backlogSize > e.getMaxBacklogSize()*3/4,
 	}
 }
 
@@ -93,7 +89,10 @@ func (e *Executor) GetLag() time.Duration {
 // HasCapacity reports whether another slot may be delivered. The oldest
 // unresolved slot of the cluster never waits for a later one, so a full
 // backlog cannot deadlock with another group's.
-func (e *Executor) HasCapacity() bool { return e.backlogSize < maxBacklogSize }
+func (e *Executor) HasCapacity() bool { return e.backlogSize < e.getMaxBacklogSize() }
+
+// getMaxBacklogSize bounds the memory of delivered slots that are not applied.
+func (e *Executor) getMaxBacklogSize() int { return e.context.QueueBytes * 3 / 8 }
 
 // Deliver queues the decided attempts of slot, in ascending order of ID. Every
 // slot between the previous delivery and this one is empty.
@@ -193,6 +192,9 @@ func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 	}
 	e.overlay.releaseRead(read)
 }
+
+// HasReadyTasks reports whether Run has work.
+func (e *Executor) HasReadyTasks() bool { return len(e.ready) > 0 }
 
 // Run advances the tasks that can advance, up to maxRunCount.
 func (e *Executor) Run() {

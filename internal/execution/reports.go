@@ -129,7 +129,7 @@ func (e *Executor) HandleLateAttempt(attempt *wire.Attempt) {
 // holdSlot returns an undelivered slot and charges size to it, or nil if the
 // memory for early messages is exhausted; the message is then pulled again.
 func (e *Executor) holdSlot(slot state.Slot, size int) *slotState {
-	if e.heldSize > maxHeldSize {
+	if e.heldSize > e.context.QueueBytes/10 {
 		return nil
 	}
 	s := e.slots.getOrCreate(slot)

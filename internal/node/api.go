@@ -20,6 +20,9 @@ type Config struct {
 	// RequestWindow is how long after its creation a write request may apply and
 	// its result is kept. It is equal on all nodes and fixed at init.
 	RequestWindow time.Duration
+	// QueueBytes bounds the memory of the queues together. 0 selects the maximum,
+	// protocol.MaxQueueBytes.
+	QueueBytes int
 	// Seed must be random and differ for every Node ever created.
 	Seed uint64
 	// Trusted states that the log lacks no write that this replica ever synced.

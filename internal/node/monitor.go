@@ -12,17 +12,6 @@ import (
 )
 
 const (
-	// The margin of a stamp over the one-way delay is jitterFactor times the
-	// link's jitter plus minMargin, but at most a quarter of the longest delay or
-	// maxLocalMargin, whichever is more.
-	jitterFactor   = 2
-	minMargin      = 2 * time.Millisecond
-	maxLocalMargin = 10 * time.Millisecond
-	// A region that is outlierFactor times as far as a fast quorum, plus
-	// outlierMargin, does not delay the stamps; it is outvoted instead.
-	outlierFactor = 2
-	outlierMargin = 100 * time.Millisecond
-
 	// blockedLag plus four round trips is how far a group's decisions may trail
 	// cluster time before requests for it are refused.
 	blockedLag = 800 * time.Millisecond
@@ -38,6 +27,7 @@ type monitor struct {
 	startedAt  time.Duration
 	// relayed holds the last Heartbeat.Groups of the group peer in each region.
 	relayed [topology.MaxRegionCount][]wire.GroupStatus
+	timings [topology.MaxRegionCount]regionTiming
 }
 
 func (n *Node) initMonitor() {
@@ -60,6 +50,7 @@ func (n *Node) pollMonitor() {
 		n.clock.RaiseFloor(n.replica.GetDecidedSlot().GetEndTime())
 		context.Peers.Nodes[context.Self].Progress = n.executor.GetProgress()
 		n.updateDelays()
+		n.updateCloseDelay()
 		n.updateGroups()
 	}
 	for i := 0; (groupDue || otherDue) && i < len(n.monitor.targets); i++ {
@@ -72,7 +63,12 @@ func (n *Node) pollMonitor() {
 
 func (n *Node) sendHeartbeat(peer topology.NodeID) {
 	context := n.context
-	heartbeat := &wire.Heartbeat{Clock: n.clock.NewSample(peer), Progress: n.executor.GetProgress(), Groups: context.Peers.Groups}
+	heartbeat := &wire.Heartbeat{
+		Clock: n.clock.NewSample(peer), Progress: n.executor.GetProgress(), Groups: context.Peers.Groups,
+		RoundTrips: context.Peers.RoundTrips, CloseDelay: context.Peers.CloseDelay,
+	}
+	heartbeat.Clock.Delay -= context.Peers.CloseDelay
+	heartbeat.Progress.Saturated = n.wasSaturated()
 	if context.Layout.GetGroup(peer) != context.Group {
 		heartbeat.Groups = heartbeat.Groups[context.Group : context.Group+1]
 	}
@@ -88,45 +84,15 @@ func (n *Node) handleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbeat, 
 	group, region := context.Layout.GetGroup(from), context.Layout.GetRegion(from)
 	switch {
 	case group == context.Group && len(heartbeat.Groups) == context.Layout.GroupCount:
-		n.monitor.relayed[region] = heartbeat.Groups
+		n.monitor.relayed[region], n.monitor.timings[region] = heartbeat.Groups, regionTiming{heartbeat.RoundTrips, heartbeat.CloseDelay}
 	case region == context.Region:
-		status := &context.Peers.Groups[group]
-		status.MajorityDurable, status.Blocked = max(status.MajorityDurable, heartbeat.Groups[0].MajorityDurable), heartbeat.Groups[0].Blocked
+		status := heartbeat.Groups[0]
+		status.MajorityDurable = max(status.MajorityDurable, context.Peers.Groups[group].MajorityDurable)
+		if context.Peers.Groups[group] = status; group == clock.ReferenceGroup {
+			context.Peers.CloseDelay = heartbeat.CloseDelay
+		}
 	case !n.monitor.isTarget[from]: // This node is a reference clock of the sender.
 		n.sendHeartbeat(from)
-	}
-}
-
-// updateDelays derives the round trips and the headroom. The link to the group
-// peer stands for its region, so the cost does not grow with the cluster.
-func (n *Node) updateDelays() {
-	context := n.context
-	type estimate struct{ delay, jitter time.Duration }
-	var estimates []estimate
-	for region := range context.Layout.RegionCount {
-		peer := context.GetGroupPeer(region)
-		if region == context.Region {
-			peer = context.Layout.GetStandby(context.Self)
-		} else if _, known := n.clock.GetRoundTrip(peer); !known {
-			peer = context.Layout.GetNode(region, clock.ReferenceGroup)
-		}
-		if roundTrip, known := n.clock.GetRoundTrip(peer); known {
-			context.Peers.RoundTrips[region] = roundTrip
-		}
-		if delay, jitter, known := n.clock.GetDelay(peer); known {
-			estimates = append(estimates, estimate{delay, jitter})
-		} else {
-			estimates = append(estimates, estimate{delay: context.Peers.RoundTrips[region] / 2})
-		}
-	}
-	slices.SortFunc(estimates, func(a, b estimate) int { return int(a.delay - b.delay) })
-	if last := len(estimates) - 1; last > 0 && estimates[last].delay > outlierFactor*max(estimates[last-1].delay, 0)+outlierMargin {
-		estimates = estimates[:last]
-	}
-	maxMargin := max(estimates[len(estimates)-1].delay/4, maxLocalMargin)
-	context.Peers.Headroom = minMargin
-	for _, e := range estimates {
-		context.Peers.Headroom = max(context.Peers.Headroom, e.delay+min(jitterFactor*e.jitter+minMargin, maxMargin))
 	}
 }
 
@@ -138,7 +104,10 @@ func (n *Node) updateGroups() {
 	context, peers := n.context, &n.context.Peers
 	majority, own := context.Layout.RegionCount/2+1, n.executor.GetProgress()
 	durable := []state.Slot{own.Durable}
-	delivered, backloggedCount := own.Delivered, 0
+	delivered, backloggedCount, saturatedCount := own.Delivered, 0, 0
+	if n.wasSaturated() {
+		saturatedCount++
+	}
 	if own.Backlogged {
 		backloggedCount++
 	}
@@ -146,11 +115,15 @@ func (n *Node) updateGroups() {
 	for _, region := range regions {
 		progress := peers.Nodes[context.GetGroupPeer(region)].Progress
 		durable, delivered = append(durable, progress.Durable), max(delivered, progress.Delivered)
+		if progress.Saturated {
+			saturatedCount++
+		}
 		if progress.Backlogged {
 			backloggedCount++
 		}
 	}
 	status := &peers.Groups[context.Group]
+	status.Saturated = saturatedCount >= majority
 	peers.Nodes[context.Self].Lag = delivered.GetEndTime() - own.Delivered.GetEndTime()
 	if slices.Sort(durable); len(durable) >= majority {
 		status.MajorityDurable = max(status.MajorityDurable, durable[len(durable)-majority])
@@ -175,7 +148,7 @@ func (n *Node) updateGroups() {
 		// Relayed flags are relayed again, so only unanimity may block; one region
 		// with a working replica then unblocks all. With no word at all, none works.
 		if !peers.IsResponsive(context.GetLocalReplica(group)) {
-			status.Blocked = blockedCount == reportCount
+			status.Blocked, status.Saturated = blockedCount == reportCount, false
 		}
 	}
 }

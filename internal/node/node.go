@@ -23,8 +23,6 @@ const (
 	// pauseGrace, in which its sockets deliver the attempts that were on time.
 	pauseThreshold = 20 * time.Millisecond
 	pauseGrace     = 4 * time.Millisecond
-	// saturationDelay is how long execution work must remain for Context.Saturated.
-	saturationDelay = 50 * time.Millisecond
 )
 
 // Node is one replica and coordinator. It is not safe for concurrent use.
@@ -42,9 +40,11 @@ type Node struct {
 	calls      []txn.Call
 	logWritten bool
 
-	deferred      []deferredMessage // From deferredStart on.
-	deferredStart int
-	unsaturatedAt time.Duration // The last flush that left no execution work.
+	deferred       []deferredMessage // From deferredStart on.
+	deferredStart  int
+	unsaturatedAt  time.Duration // The last flush that left no execution work.
+	saturatedUntil time.Duration
+	postponed      bool // The last flush skipped execution.
 
 	closeAfter    time.Duration
 	requestedSync state.Slot
@@ -61,6 +61,9 @@ type receivedFrame struct {
 func New(config Config, disk Disk, now Time) (*Node, error) {
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	context := protocol.NewContext(config.Layout, config.Self, config.RequestWindow, now.Monotonic)
+	if config.QueueBytes > 0 {
+		context.QueueBytes = min(config.QueueBytes, protocol.MaxQueueBytes)
+	}
 	replica, err := ordering.NewReplica(context, random, disk.LogChunks, disk.AppliedSlot, config.Trusted)
 	if err != nil {
 		return nil, err
@@ -71,8 +74,8 @@ func New(config Config, disk Disk, now Time) (*Node, error) {
 		executor:      execution.NewExecutor(context, disk.AppliedSlot),
 		evaluator:     execution.NewEvaluator(context),
 		coordinator:   coordinator.New(context, random),
-		unsaturatedAt: now.Monotonic,
-		output:        Output{WakeAt: now.Monotonic},
+		unsaturatedAt: now.Monotonic, saturatedUntil: now.Monotonic,
+		output: Output{WakeAt: now.Monotonic},
 	}
 	context.ClusterTime = n.clock.GetClusterTime()
 	n.initMonitor()
@@ -112,9 +115,16 @@ func (n *Node) SetDraining(draining bool) { n.coordinator.SetDraining(draining) 
 
 // Flush advances time, processes the inputs and returns the resulting work.
 func (n *Node) Flush(now Time) *Output {
+	previousSlot := n.context.GetEndedSlot()
 	n.advanceTime(now)
+	urgent := n.logWritten || n.context.GetEndedSlot() != previousSlot
 	n.processInputs()
-	n.execute()
+	// Stamps, votes and the log write leave first; execution follows at once.
+	if n.postponed = urgent && !n.postponed && n.hasExecutionWork(); n.postponed {
+		n.context.WakeAt(now.Monotonic)
+	} else {
+		n.execute()
+	}
 	n.pollMonitor()
 	n.coordinator.Flush()
 	// These are attempts and pulls, which can wait for the next flush.
@@ -164,7 +174,8 @@ func (n *Node) processInputs() {
 				n.handleMessage(received.from, message)
 			}
 		}
-		n.clock.AddFrame(received.from, received.frame.SendTime, received.receivedAt)
+		// A frame that waited for a late flush was not late for the slots that it closes.
+		n.clock.AddFrame(received.from, received.frame.SendTime, min(received.receivedAt, n.output.WakeAt+state.SlotWidth/2))
 	}
 	clear(n.frames)
 	n.frames = n.frames[:0]
@@ -197,6 +208,8 @@ func (n *Node) handleMessage(from topology.NodeID, message wire.Message) {
 		}
 	case *wire.Report, *wire.Dependency, *wire.Pull:
 		n.deferMessage(from, message)
+	case *wire.Watermark:
+		n.context.AddWatermark(from, message)
 	case *wire.Result:
 		n.coordinator.HandleResult(from, message)
 	default:

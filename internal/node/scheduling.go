@@ -1,6 +1,9 @@
 package node
 
 import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/wire"
 )
@@ -10,7 +13,9 @@ import (
 // and stamps then stay on time under any load, and overload appears only as
 // execution lag, instead of as late attempts that are stamped again.
 const (
-	maxFlushWork = 1536
+	maxFlushWork = 512
+	// saturationDelay is how long execution work must remain for Context.Saturated.
+	saturationDelay = 30 * time.Millisecond
 	// maxDeferredCount bounds the queue. Whatever is dropped is pulled again.
 	maxDeferredCount = 1 << 17
 )
@@ -41,6 +46,14 @@ func (n *Node) deferMessage(from topology.NodeID, message wire.Message) {
 	if len(n.deferred)-n.deferredStart < maxDeferredCount {
 		n.deferred = append(n.deferred, deferredMessage{from, message})
 	}
+}
+
+// wasSaturated reports whether the node was saturated during the last heartbeats.
+func (n *Node) wasSaturated() bool { return n.context.Now < n.saturatedUntil }
+
+// hasExecutionWork reports whether execute would have more than a little to do.
+func (n *Node) hasExecutionWork() bool {
+	return len(n.deferred) > 0 || n.executor.HasReadyTasks() || n.replica.GetDecidedSlot() > n.executor.GetProgress().Delivered
 }
 
 // execute advances execution by one flush's share of work.
@@ -76,12 +89,14 @@ func (n *Node) execute() {
 		clear(n.deferred[count:])
 		n.deferred, n.deferredStart = n.deferred[:count], 0
 	}
-	if deliveryWork < maxFlushWork && len(n.deferred) == 0 {
+	if deliveryWork < maxFlushWork && len(n.deferred) == 0 && !n.executor.HasReadyTasks() {
 		n.unsaturatedAt = n.context.Now
 	} else {
 		n.context.WakeAt(n.context.Now)
 	}
-	n.context.Saturated = n.context.Now-n.unsaturatedAt >= saturationDelay
+	if n.context.Saturated = n.context.Now-n.unsaturatedAt >= saturationDelay; n.context.Saturated {
+		n.saturatedUntil = n.context.Now + 2*protocol.GroupHeartbeatInterval
+	}
 	n.replica.Release(n.executor.GetProgress().Applied)
 }
 

@@ -103,7 +103,7 @@ func (r *Replica) requestBodies() {
 	regions := r.context.Peers.AppendNearestRegions(nil)
 	// At the memory limit, only the attempts that block progress are fetched.
 	limit := state.Slot(1<<63 - 1)
-	if next := r.timeline.getAfter(r.delivered); r.bodies.undeliveredSize > maxUndeliveredSize && len(next) > 0 && r.recovery.voting {
+	if next := r.timeline.getAfter(r.delivered); r.bodies.undeliveredSize > r.getMaxUndeliveredSize() && len(next) > 0 && r.recovery.voting {
 		limit = next[min(len(next), 16)-1].last
 	}
 	for _, set := range r.bodies.incomplete {

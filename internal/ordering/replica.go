@@ -17,9 +17,6 @@ import (
 const (
 	// maxAttemptLead bounds how far in the future an accepted attempt may be.
 	maxAttemptLead = 10 * time.Second
-	// maxUndeliveredSize bounds the memory of undelivered attempts. Beyond it only
-	// attempts that a vote or a delivery needs are accepted.
-	maxUndeliveredSize = 128 << 20
 	// maxUndeliveredInstances bounds the timeline of a replica that is far behind.
 	// Beyond it only ballots for the next maxUndeliveredInstances slots count.
 	maxUndeliveredInstances = 8192
@@ -85,15 +82,19 @@ func NewReplica(context *protocol.Context, random *rand.Rand, chunks [][]byte, a
 // GetDecidedSlot returns the slot up to which every slot is decided.
 func (r *Replica) GetDecidedSlot() state.Slot { return r.decided }
 
+// getMaxUndeliveredSize bounds the memory of undelivered attempts. Beyond it only
+// attempts that a vote or a delivery needs are accepted.
+func (r *Replica) getMaxUndeliveredSize() int { return r.context.QueueBytes / 4 }
+
 // HandleAttempt holds an attempt until its slot is decided, and reports whether
 // it was stored.
 func (r *Replica) HandleAttempt(attempt *wire.Attempt) bool {
 	if attempt.Slot <= r.delivered {
 		return false
 	}
-	overLimit := r.bodies.undeliveredSize > maxUndeliveredSize || attempt.Slot.GetEndTime() > r.context.ClusterTime+maxAttemptLead
+	overLimit := r.bodies.undeliveredSize > r.getMaxUndeliveredSize() || attempt.Slot.GetEndTime() > r.context.ClusterTime+maxAttemptLead
 	if !r.context.Synchronized { // The lead is unknown, so these may be held for hours.
-		overLimit = r.bodies.undeliveredSize > maxUndeliveredSize/8
+		overLimit = r.bodies.undeliveredSize > r.getMaxUndeliveredSize()/8
 	}
 	if overLimit {
 		sets := r.bodies.getRange(attempt.Slot-1, attempt.Slot)

@@ -30,7 +30,7 @@ func (r *Replica) castBallots(mayClose bool) {
 	if r.timeline.findIndexAfter(r.closed)-r.timeline.findIndexAfter(r.decided) > maxUndecidedInstances {
 		return
 	}
-	if ended := r.context.GetEndedSlot(); mayClose && r.context.Synchronized {
+	if ended := r.context.GetClosableSlot(); mayClose && r.context.Synchronized {
 		if len(r.bodies.getRange(r.closed, ended)) == 0 {
 			ended -= ended % idleCloseSlots
 		}
@@ -60,7 +60,7 @@ func (r *Replica) scheduleBallots() {
 	if sets := r.bodies.getRange(r.closed, next); len(sets) > 0 {
 		next = sets[0].slot
 	}
-	r.context.WakeAtSlotEnd(next)
+	r.context.WakeAtSlotEnd(next + state.GetEndedSlot(r.context.Peers.CloseDelay))
 }
 
 // closeSlots votes by arrival in the slots (after, through] that have no vote.

@@ -10,12 +10,18 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
+// MaxQueueBytes is the default and the upper bound of Context.QueueBytes. It also
+// keeps the attempts of one slot below the 2^20 that a version can number.
+const MaxQueueBytes = 512 << 20
+
 // Context is the environment of a node's state machines.
 type Context struct {
 	Layout        topology.Layout
 	Self          topology.NodeID
 	Region, Group int
 	RequestWindow time.Duration
+	// QueueBytes is the memory that the state machines' queues divide among them.
+	QueueBytes int
 
 	Now          time.Duration // Monotonic.
 	ClusterTime  time.Duration
@@ -28,14 +34,15 @@ type Context struct {
 	Outbox   Outbox
 	Counters Counters
 
-	wakeAt time.Duration
+	wakeAt     time.Duration
+	watermarks []watermark
 }
 
 // NewContext returns the context of the node self at monotonic time now.
 func NewContext(layout topology.Layout, self topology.NodeID, requestWindow, now time.Duration) *Context {
 	c := &Context{
 		Layout: layout, Self: self, Region: layout.GetRegion(self), Group: layout.GetGroup(self),
-		RequestWindow: requestWindow, Now: now, wakeAt: math.MaxInt64,
+		RequestWindow: requestWindow, QueueBytes: MaxQueueBytes, Now: now, wakeAt: math.MaxInt64,
 	}
 	c.Peers.init(c)
 	c.Outbox.init(c)

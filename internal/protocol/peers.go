@@ -41,8 +41,15 @@ type Peers struct {
 	Groups  []wire.GroupStatus // By group.
 	// RoundTrips holds the round trip to each region, 0 if unknown.
 	RoundTrips [topology.MaxRegionCount]time.Duration
-	// Headroom is the time that an attempt needs to reach every replica.
-	Headroom time.Duration
+	// Delays holds the least time, by region, from stamping an attempt until the
+	// end of a slot for which it arrives in time. Delay is the longest that counts.
+	Delays [topology.MaxRegionCount]time.Duration
+	Delay  time.Duration
+	// Headroom is Delay with a margin for the usual jitter, and MaxJitter is how
+	// much longer than usual a frame may take before its sender counts as paused.
+	Headroom, MaxJitter time.Duration
+	// CloseDelay is how long after its end this region closes a slot.
+	CloseDelay time.Duration
 }
 
 func (p *Peers) init(c *Context) {

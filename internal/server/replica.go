@@ -59,10 +59,12 @@ func newReplica(s *Server, trusted bool) (*replica, error) {
 		server: s, inbox: newInbox(), cuts: map[state.Slot]*cut{},
 		appliedSlot: slot, durableSlot: slot, baseCounters: s.published.Load().Counters,
 	}
+	_, runtimeBytes := splitMemoryBudget(s.cluster.Load().MemoryBudgetMiB)
 	r.node, err = node.New(node.Config{
 		Layout:        s.layout,
 		Self:          s.self,
 		RequestWindow: time.Duration(s.cluster.Load().RequestWindowSeconds) * time.Second,
+		QueueBytes:    int(runtimeBytes),
 		Seed:          rand.Uint64(),
 		Trusted:       trusted,
 	}, node.Disk{LogChunks: chunks, AppliedSlot: slot}, s.readClocks())

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -73,3 +75,18 @@ func (m *Attempt) code(c *coder) {
 
 // GetMemorySize estimates the bytes that a replica needs to execute the attempt.
 func (m *Attempt) GetMemorySize() int { return len(m.Body) + 160*(int(m.StepCount)+2) }
+
+// Watermark follows a coordinator's attempts on the same link, and states that
+// it has sent all those for slots up to Slot. It affects only latency.
+type Watermark struct {
+	Slot state.Slot
+	// Timeout is how long the receiver should wait for the next one.
+	Timeout time.Duration
+}
+
+func (*Watermark) getKind() messageKind { return kindWatermark }
+
+func (m *Watermark) code(c *coder) {
+	c.codeSlot(&m.Slot)
+	codec.Uvarint(&c.Coder, &m.Timeout)
+}

@@ -67,6 +67,7 @@ const (
 	kindRecordRequest
 	kindRecords
 	kindDependency
+	kindWatermark
 )
 
 var messageFactories = [...]func() Message{
@@ -83,6 +84,7 @@ var messageFactories = [...]func() Message{
 	kindRecordRequest: func() Message { return new(RecordRequest) },
 	kindRecords:       func() Message { return new(Records) },
 	kindDependency:    func() Message { return new(Dependency) },
+	kindWatermark:     func() Message { return new(Watermark) },
 }
 
 // Encoder builds frames in a buffer that it reuses.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // ClockSample is the part of a heartbeat from which clocks and delays follow.
@@ -30,12 +31,15 @@ type Progress struct {
 	Durable   state.Slot
 	// Backlogged is set if execution holds too much to accept new requests.
 	Backlogged bool
+	// Saturated is set if execution was short of CPU since the last heartbeat.
+	Saturated bool
 }
 
 // GroupStatus is what a region knows about one replica group.
 type GroupStatus struct {
 	MajorityDurable state.Slot // A majority of the replicas has durably applied it.
 	Blocked         bool       // It has no quorum or a backlogged majority.
+	Saturated       bool       // A majority of the replicas is saturated.
 }
 
 // Heartbeat is sent periodically within a group, within a region, and between
@@ -43,6 +47,9 @@ type GroupStatus struct {
 type Heartbeat struct {
 	Clock    ClockSample
 	Progress Progress
+	// RoundTrips, by region, and CloseDelay are as in protocol.Peers.
+	RoundTrips [topology.MaxRegionCount]time.Duration
+	CloseDelay time.Duration
 	// Groups has one element per group for a peer in the sender's group, and
 	// otherwise only the sender's own group.
 	Groups []GroupStatus
@@ -61,10 +68,16 @@ func (m *Heartbeat) code(c *coder) {
 		c.codeSlot(slot)
 	}
 	codec.Bool(&c.Coder, &m.Progress.Backlogged)
+	codec.Bool(&c.Coder, &m.Progress.Saturated)
+	for i := range m.RoundTrips {
+		codec.Uvarint(&c.Coder, &m.RoundTrips[i])
+	}
+	codec.Uvarint(&c.Coder, &m.CloseDelay)
 	codec.Length(&c.Coder, &m.Groups)
 	c.Require(len(m.Groups) == 1 || len(m.Groups) == c.layout.GroupCount, "heartbeat has the wrong number of groups")
 	for i := range m.Groups {
 		c.codeSlot(&m.Groups[i].MajorityDurable)
 		codec.Bool(&c.Coder, &m.Groups[i].Blocked)
+		codec.Bool(&c.Coder, &m.Groups[i].Saturated)
 	}
 }

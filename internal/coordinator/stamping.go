@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+const (
+	// restampMargin is added to the headroom of the second attempt, and doubles.
+	restampMargin = 8 * time.Millisecond
+
+	// nodesPerStampSlot sets the stamping period in a large cluster, in which one
+	// frame per slot to every node would cost more than the attempts in them.
+	nodesPerStampSlot = 20
+	maxStampSlots     = 4
+
+	// A coordinator is busy, and sends a watermark in every period, from
+	// busyAttemptsPerFrame until half of that. Below, most frames would be empty.
+	busyAttemptsPerFrame = 0.4
+	loadWindow           = 200 * time.Millisecond
+	// watermarkMargin is the margin of a stamp while replicas wait for watermarks.
+	watermarkMargin = 1500 * time.Microsecond
+)
+
+// stamper holds the calls that wait for the next stamping period.
+type stamper struct {
+	sequence    uint64
+	unstamped   []*call
+	stampedSlot state.Slot // The ended slot at the last stamping.
+	watermark   state.Slot
+
+	// busy is set while watermarks are sent, and established once the replicas
+	// have had a loadWindow to receive the first.
+	busy, established bool
+	windowStart       time.Duration
+	sendCount         int // Attempts times their groups, since windowStart.
+}
+
+func (c *Coordinator) enqueue(pending *call) {
+	if !pending.queued {
+		pending.queued = true
+		c.stamper.unstamped = append(c.stamper.unstamped, pending)
+	}
+}
+
+// pollStamper stamps the queued calls once per period.
+func (c *Coordinator) pollStamper() {
+	s, context := &c.stamper, c.context
+	period := state.Slot(min(1+context.Layout.NodeCount()/nodesPerStampSlot, maxStampSlots))
+	if elapsed := context.Now - s.windowStart; elapsed >= loadWindow {
+		load := float64(s.sendCount) * float64(period.GetEndTime()) / float64(elapsed) / float64(context.Layout.GroupCount)
+		s.established = s.busy && load >= busyAttemptsPerFrame/2
+		s.busy, s.windowStart, s.sendCount = s.established || load >= busyAttemptsPerFrame, context.Now, 0
+	}
+	if len(s.unstamped) == 0 && !s.busy {
+		return
+	}
+	if ended := context.GetEndedSlot(); ended-s.stampedSlot >= period { // Also if the clock stepped back.
+		s.stampedSlot = ended
+		c.stampCalls(period)
+	}
+	if len(s.unstamped) > 0 || s.busy {
+		context.WakeAtSlotEnd(s.stampedSlot + period)
+	}
+}
+
+// getStampSlot returns the first slot that ends at least headroom from now.
+func (c *Coordinator) getStampSlot(headroom time.Duration) state.Slot {
+	return state.GetEndedSlot(c.context.ClusterTime+headroom) + 1
+}
+
+func (c *Coordinator) stampCalls(period state.Slot) {
+	s, layout, peers := &c.stamper, c.context.Layout, &c.context.Peers
+	earliest, slot := c.getStampSlot(peers.Delay+watermarkMargin), c.getStampSlot(peers.Headroom)
+	if s.watermark > slot+period+state.GetEndedSlot(peers.MaxJitter) { // The clock stepped back.
+		s.watermark = 0
+	}
+	if s.established {
+		slot = earliest
+	}
+	slot = max(slot, s.watermark+1)
+	resultRegions := uint8(1) << c.context.Region
+	var regionBuffer [topology.MaxRegionCount]int
+	if nearest := peers.AppendNearestRegions(regionBuffer[:0]); len(nearest) > 0 {
+		resultRegions |= 1 << nearest[0]
+	}
+	for _, pending := range s.unstamped {
+		if pending.queued = false; !pending.done {
+			c.sendAttempt(pending, slot+state.GetEndedSlot(time.Duration(1<<pending.attemptCount>>1)*restampMargin), resultRegions)
+		}
+	}
+	clear(s.unstamped)
+	s.unstamped = s.unstamped[:0]
+	if !s.busy {
+		return
+	}
+	s.watermark = max(s.watermark, earliest+period-1)
+	message := &wire.Watermark{Slot: s.watermark, Timeout: peers.MaxJitter + (period - 1).GetEndTime()}
+	for node := range topology.NodeID(layout.NodeCount()) {
+		// A nearer replica has the worst jitter to spare.
+		if peers.Delays[layout.GetRegion(node)]+peers.MaxJitter > peers.Delay+watermarkMargin && node != c.context.Self {
+			c.context.Outbox.Send(node, message)
+		}
+	}
+}
+
+func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions uint8) {
+	layout := c.context.Layout
+	for _, group := range pending.plan.Groups {
+		if !c.context.Peers.IsHealthy(c.context.GetLocalReplica(group)) {
+			resultRegions = 1<<layout.RegionCount - 1
+		}
+	}
+	c.stamper.sequence++
+	attempt := wire.NewAttempt(wire.Ref{Slot: slot, ID: wire.NewAttemptID(c.context.Self, c.stamper.sequence)}, resultRegions, &pending.plan)
+	for _, group := range pending.plan.Groups {
+		for region := range layout.RegionCount {
+			c.context.Outbox.Send(layout.GetNode(region, group), attempt)
+		}
+	}
+	c.stamper.sendCount += len(pending.plan.Groups)
+	c.context.Counters[protocol.AttemptsStamped]++
+	if pending.attemptCount++; pending.attemptCount > 1 {
+		c.context.Counters[protocol.AttemptsRestamped]++
+	}
+	pending.attempts, c.byAttempt[attempt.ID] = append(pending.attempts, attempt.Ref), pending
+	pending.stampedAt, pending.headroom, pending.pulled = c.context.Now, slot.GetEndTime()-c.context.ClusterTime, false
+}

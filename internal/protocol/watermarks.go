@@ -1,0 +1,47 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/wire"
+)
+
+// maxWatermarkTimeout bounds the delay that any coordinator can cause.
+const maxWatermarkTimeout = 100 * time.Millisecond
+
+// watermark is the last wire.Watermark of a busy coordinator.
+type watermark struct {
+	coordinator topology.NodeID
+	wire.Watermark
+	receivedAt time.Duration
+}
+
+// AddWatermark records that a coordinator has sent all its attempts up to a slot.
+func (c *Context) AddWatermark(coordinator topology.NodeID, message *wire.Watermark) {
+	index := slices.IndexFunc(c.watermarks, func(w watermark) bool { return w.coordinator == coordinator })
+	if index < 0 {
+		index, c.watermarks = len(c.watermarks), append(c.watermarks, watermark{coordinator: coordinator})
+	}
+	w := &c.watermarks[index]
+	w.Slot, w.Timeout, w.receivedAt = max(w.Slot, message.Slot), min(message.Timeout, maxWatermarkTimeout), c.Now
+}
+
+// GetClosableSlot returns the highest slot that this replica may close by its
+// clock. It stays behind the watermark of a coordinator whose frames are merely
+// delayed, so stamps need no margin for the worst jitter. A coordinator that is
+// silent or behind for its timeout no longer counts.
+func (c *Context) GetClosableSlot() state.Slot {
+	closingTime := c.ClusterTime - c.Peers.CloseDelay
+	closable := state.GetEndedSlot(closingTime)
+	c.watermarks = slices.DeleteFunc(c.watermarks, func(w watermark) bool {
+		if c.Now-w.receivedAt >= w.Timeout || closingTime-w.Slot.GetEndTime() > w.Timeout+state.SlotWidth {
+			return true
+		}
+		closable = min(closable, w.Slot)
+		return false
+	})
+	return closable
+}
