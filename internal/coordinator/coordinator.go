@@ -41,10 +41,13 @@ type call struct {
 	// counts the excluded ones.
 	attempts     []wire.Ref
 	attemptCount int
-	queued       bool // It waits to be stamped.
-	stampedAt    time.Duration
-	headroom     time.Duration
-	pulled       bool
+	// earlyExclusionCount counts the attempts excluded before their slot ended here.
+	earlyExclusionCount int
+
+	queued    bool // It waits to be stamped.
+	stampedAt time.Duration
+	headroom  time.Duration
+	pulled    bool
 
 	attemptBuffer [1]wire.Ref
 }
@@ -188,6 +191,9 @@ func (c *Coordinator) HandleResult(from topology.NodeID, result *wire.Result) {
 	}
 	switch result.Verdict {
 	case txn.VerdictExcluded:
+		if result.Slot > c.context.GetEndedSlot() {
+			pending.earlyExclusionCount++
+		}
 		delete(c.byAttempt, result.ID)
 		pending.attempts = slices.DeleteFunc(pending.attempts, func(ref wire.Ref) bool { return ref == result.Ref })
 		if len(pending.attempts) > 0 {

@@ -90,7 +90,7 @@ func (c *Coordinator) stampCalls(period state.Slot) {
 	}
 	for _, pending := range s.unstamped {
 		if pending.queued = false; !pending.done {
-			c.sendAttempt(pending, slot+state.GetEndedSlot(time.Duration(1<<pending.attemptCount>>1)*restampMargin), resultRegions)
+			c.sendAttempt(pending, slot+state.GetEndedSlot(c.getRestampMargin(pending)), resultRegions)
 		}
 	}
 	clear(s.unstamped)
@@ -106,6 +106,22 @@ func (c *Coordinator) stampCalls(period state.Slot) {
 			c.context.Outbox.Send(node, message)
 		}
 	}
+}
+
+// getRestampMargin returns the extra headroom of the call's next attempt. It
+// covers a participant whose cluster time or decided slots are ahead, as they
+// are for some seconds after a clock jump; it would exclude every attempt.
+func (c *Coordinator) getRestampMargin(pending *call) time.Duration {
+	if pending.attemptCount == 0 {
+		return 0
+	}
+	lead := time.Duration(pending.earlyExclusionCount) * (c.context.Peers.GetMaxRoundTrip() + protocol.GroupHeartbeatInterval)
+	for _, group := range pending.plan.Groups {
+		if local := c.context.GetLocalReplica(group); c.context.Peers.IsResponsive(local) {
+			lead = max(lead, c.context.Now+c.context.Peers.Nodes[local].ClockOffset-c.context.ClusterTime)
+		}
+	}
+	return restampMargin<<(pending.attemptCount-1) + min(lead, protocol.MaxClockLead)
 }
 
 func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions uint8) {

@@ -38,6 +38,24 @@ func TestClockStepOfHoursBlocksNoKey(t *testing.T) {
 	}
 }
 
+// The offset estimates of the nodes take seconds to follow a jump of monotonic
+// clocks, so meanwhile the groups disagree on cluster time.
+func TestGroupsWithDifferentClusterTimesCommit(t *testing.T) {
+	t.Parallel()
+	for group := range 2 {
+		for _, drift := range []float64{-0.9, 1} {
+			runScript(t, newScriptProfile(5, 2), func(s *script) {
+				s.runFor(2 * time.Second)
+				for _, h := range s.getReplicas(group) {
+					h.clock.setDrift(s.now, drift)
+					s.schedule(600*millisecond, func() { h.clock.setDrift(s.now, 0) })
+				}
+				s.measureMaxLatency(s.hosts, 50*millisecond, 5*time.Second)
+			})
+		}
+	}
+}
+
 func TestPauseOfOneNodeKeepsLatency(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(5, 2), func(s *script) {
