@@ -202,7 +202,7 @@ func (e *Executor) Run() {
 	for ; count < min(len(e.ready), maxRunCount); count++ {
 		t := e.ready[count]
 		if t.stage == stageQueued {
-			if e.startNextScan(t) {
+			if e.startNextScans(t) {
 				continue
 			}
 			e.emitReport(t)

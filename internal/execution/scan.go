@@ -11,11 +11,16 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+// maxParallelScans is the number of scans that a task reads at once, while it
+// holds its partitions. It determines the report of an oversized read.
+const maxParallelScans = 8
+
 // scan merges rows of the store with the overlay. It starts when its task heads
 // the partition's queue, so the range cannot change, and its result does not
 // depend on which writes the store has applied.
 type scan struct {
 	task   *task
+	index  int // In task.scans.
 	prefix string
 	limit  int
 	// overlayRows holds the overlay's keys in the range that are not merged yet,
@@ -25,8 +30,8 @@ type scan struct {
 	size        int
 }
 
-// startNextScan starts the task's next local scan, and reports whether there is one.
-func (e *Executor) startNextScan(t *task) bool {
+// startNextScans starts the task's next local scans, and reports whether there is any.
+func (e *Executor) startNextScans(t *task) bool {
 	// The report of a duplicate or expired attempt holds no rows.
 	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || isExpired(t.plan, t.Slot, e.context.RequestWindow) {
 		return false
@@ -35,7 +40,7 @@ func (e *Executor) startNextScan(t *task) bool {
 	for i := range t.scans {
 		size += t.scans[i].GetSize()
 	}
-	for i := 0; i < len(plan.Scans) && size <= txn.MaxReadBytes; i++ {
+	for i := 0; i < len(plan.Scans) && size <= txn.MaxReadBytes && t.waitCount < maxParallelScans; i++ {
 		if int(plan.Scans[i].Participant) != t.participant {
 			continue
 		}
@@ -43,7 +48,7 @@ func (e *Executor) startNextScan(t *task) bool {
 			continue
 		}
 		operation := &plan.Operations[plan.Scans[i].Operation]
-		s := &scan{task: t, prefix: operation.Key, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
+		s := &scan{task: t, index: len(t.scans), prefix: operation.Key, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
 		for _, candidate := range e.overlay.partitions[topology.GetPartition(s.prefix)].entries {
 			if candidate.loaded && candidate.space == state.DataSpace && candidate.key > operation.Target && strings.HasPrefix(candidate.key, s.prefix) {
 				s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
@@ -51,9 +56,10 @@ func (e *Executor) startNextScan(t *task) bool {
 		}
 		slices.SortFunc(s.overlayRows, func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
 		e.readRange(s, operation.Target)
-		return true
+		t.scans = append(t.scans, txn.ScanResult{})
+		t.waitCount++
 	}
-	return false
+	return t.waitCount > 0
 }
 
 func (e *Executor) readRange(s *scan, after string) {
@@ -84,8 +90,8 @@ func (e *Executor) continueScan(s *scan, read *state.RangeRead) {
 	for _, row := range s.overlayRows {
 		s.addRow(row)
 	}
-	s.task.scans = append(s.task.scans, s.result)
-	e.ready = append(e.ready, s.task)
+	s.task.scans[s.index] = s.result
+	e.release(s.task)
 }
 
 func (s *scan) addRow(row txn.Row) {
