@@ -109,7 +109,9 @@ func (c *cluster) hashFrame(data []byte) {
 
 func (c *cluster) startProcess(h *host, trusted bool) {
 	c.logf("node %d starts: trusted %v, applied slot %d, %d log chunks", h.id, trusted, h.disk.durable.appliedSlot, len(h.disk.log))
-	config := node.Config{Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, Seed: c.Uint64(), Trusted: trusted}
+	config := node.Config{
+		Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: c.profile.QueueBytes, Seed: c.Uint64(), Trusted: trusted,
+	}
 	started, err := node.New(config, h.disk.getRecoveredState(), h.clock.getTime(c.now))
 	if err != nil {
 		c.failf("node %d cannot start: %v", h.id, err)

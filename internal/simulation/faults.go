@@ -38,6 +38,7 @@ var faultKinds = []faultKind{
 	{"wild_clock", (*faultInjector).injectWildClock},
 	{"drain", (*faultInjector).injectDrain},
 	{"overload", (*faultInjector).injectOverload},
+	{"busy_coordinator", (*faultInjector).injectBusyCoordinator},
 	{"cut", (*faultInjector).injectCut},
 }
 
@@ -319,6 +320,17 @@ func (f *faultInjector) injectOverload(h *host) bool {
 	large := txn.Condition{Kind: txn.ValueEquals, Key: f.workload.drawKey(), Value: make([]byte, txn.MaxValueBytes)}
 	for range 10 {
 		f.sendCall(h, &call{request: f.newRequest(txn.Request{Conditions: []txn.Condition{large}}, h), timeout: 200 * millisecond})
+	}
+	return true
+}
+
+// injectBusyCoordinator sends trades to h at a rate at which it sends watermarks.
+func (f *faultInjector) injectBusyCoordinator(h *host) bool {
+	if !f.drawBool(0.1) {
+		return false
+	}
+	for range 100 + 50*f.layout.GroupCount {
+		f.scheduleUnlessStopped(f.drawUniform(0, 500*millisecond), func() { f.sendCall(h, &call{request: f.newRequest(f.workload.drawTrade(), h)}) })
 	}
 	return true
 }

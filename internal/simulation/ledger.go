@@ -92,6 +92,8 @@ func (l *reportLedger) checkFrame(receiver *process, frame *wire.Frame) {
 			var request txn.Request
 			_ = txn.DecodeRequest(&request, message.Body) // DecodeFrame has validated it.
 			l.isWrite[message.Ref] = !request.IsReadOnly()
+		case *wire.Watermark:
+			receiver.countEvent("watermark")
 		case *wire.Report:
 			// Slot records omit reads, which therefore become "excluded" later.
 			if message.Data.GetVerdict() == txn.VerdictExcluded && !l.isWrite[message.Ref] {

@@ -14,6 +14,7 @@ import (
 type profile struct {
 	Layout        topology.Layout
 	RequestWindow time.Duration
+	QueueBytes    int
 
 	Delays     [topology.MaxRegionCount][topology.MaxRegionCount]time.Duration // One way, by region.
 	Jitter     float64                                                         // Mean extra delay, relative.
@@ -77,6 +78,7 @@ func drawProfile(s *scheduler) profile {
 	// The cost of a run grows with the node count, so large clusters are rarer.
 	p := newCalmProfile(drawElement(s, 1, 3, 3, 3, 5, 5, 5, 5, 5), drawElement(s, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 4))
 	p.RequestWindow = drawElement(s, node.DefaultRequestWindow, node.DefaultRequestWindow, 2*time.Second)
+	p.QueueBytes = drawElement(s, 0, 0, 0, 64<<10) // A few requests fill the smaller queues.
 
 	farthestDelay := s.drawLogUniform(4*millisecond, 100*millisecond)
 	for from := range p.Layout.RegionCount {
