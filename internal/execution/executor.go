@@ -62,7 +62,7 @@ type Executor struct {
 func NewExecutor(context *protocol.Context, applied state.Slot) *Executor {
 	return &Executor{
 		context:  context,
-		overlay:  overlay{partitions: map[string]*partition{}, outstanding: map[uint64]*pendingRead{}},
+		overlay:  overlay{partitions: newPartitionTable(), outstanding: map[uint64]*pendingRead{}},
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
 		writer:  writer{collected: applied, applied: applied, durable: applied, batchNumber: 1},
 		sharing: sharing{epoch: 1, reportedSlots: make([]state.Slot, context.Layout.GroupCount)},
@@ -113,6 +113,7 @@ func (e *Executor) deliver(slot state.Slot, attempts []*wire.Attempt, fastPath, 
 	}
 	writeVersion := uint64(slot) << versionIndexBits
 	for i, attempt := range attempts {
+		prefetchAttempts(getPrefetchGroup(attempts, i))
 		s, t := slots[len(slots)-1], e.newTask(attempt)
 		s.ids[i], s.tasks[i], t.slot, t.answer = t.ID, t, s, &s.answers[i]
 		// Records omit reads, so only writes may advance the version.
@@ -180,6 +181,7 @@ func (e *Executor) release(t *task) {
 func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 	read := e.overlay.outstanding[batch.ID]
 	for i, loaded := range read.entries {
+		prefetchLoaded(getPrefetchGroup(read.entries, i))
 		loaded.KeyState, loaded.loaded = txn.KeyState{Value: batch.Entries[i].Value, Version: batch.Entries[i].Version}, true
 		e.release(loaded.firstWaiter)
 		for _, t := range loaded.waiters {
@@ -200,6 +202,7 @@ func (e *Executor) HasReadyTasks() bool { return len(e.ready) > 0 }
 func (e *Executor) Run() {
 	count := 0
 	for ; count < min(len(e.ready), maxRunCount); count++ {
+		prefetchTasks(getPrefetchGroup(e.ready, count), true)
 		t := e.ready[count]
 		if t.stage == stageQueued {
 			if e.startNextScans(t) {
@@ -242,7 +245,7 @@ func (e *Executor) buildOwnReport(t *task) txn.Report {
 		input.StoredResult = t.keys[len(t.keys)-1].entry.Value
 	}
 	e.keyStates = input.Keys
-	return buildReport(t.plan, t.Slot, e.context.RequestWindow, &input)
+	return buildReport(&t.plan, t.Slot, e.context.RequestWindow, &input)
 }
 
 var verdictCounters = [...]protocol.Counter{
@@ -255,7 +258,7 @@ var verdictCounters = [...]protocol.Counter{
 
 // resolve evaluates a task that has all reports and releases its queues.
 func (e *Executor) resolve(t *task) {
-	plan := t.plan
+	plan := &t.plan
 	verdict := e.evaluation.Run(plan, t.reports)
 	e.context.Counters[verdictCounters[verdict]]++
 	local := 0

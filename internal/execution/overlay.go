@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 	"github.com/forestamp/forestamp/internal/wire"
@@ -37,6 +38,7 @@ type entry struct {
 // partition is the unit of conflict: a queue of tasks with the keys that they use.
 type partition struct {
 	name       string
+	hash       uint64   // Of name.
 	pinCount   int      // Entries and tasks.
 	lastLinked wire.Ref // The last task that pinned it.
 	// head and tail delimit the queue, which is linked through queueLink.
@@ -57,7 +59,7 @@ type queueLink struct {
 
 // overlay holds the partitions in use and batches the reads that load them.
 type overlay struct {
-	partitions map[string]*partition
+	partitions partitionTable
 
 	// Unpinned objects are reused, because a node creates 100,000 a second.
 	freePartitions []*partition
@@ -87,6 +89,10 @@ func takeFree[T any](free *[]*T) *T {
 	if len(*free) == 0 {
 		return new(T)
 	}
+	const prefetchDistance = 8
+	if len(*free) > prefetchDistance {
+		prefetch.LoadObject((*free)[len(*free)-1-prefetchDistance])
+	}
 	object := (*free)[len(*free)-1]
 	*free = (*free)[:len(*free)-1]
 	return object
@@ -99,20 +105,24 @@ func putFree[T any](free *[]*T, object *T) {
 	}
 }
 
+func (o *overlay) findPartition(name string) *partition {
+	return o.partitions.findPartition(name, hashPartition(name))
+}
+
 // getOrCreatePartition returns a partition that the caller must pin.
-func (o *overlay) getOrCreatePartition(name string) *partition {
-	p := o.partitions[name]
+func (o *overlay) getOrCreatePartition(name string, hash uint64) *partition {
+	p := o.partitions.findPartition(name, hash)
 	if p == nil {
 		p = takeFree(&o.freePartitions)
-		p.name, p.entries = name, p.entryBuffer[:0]
-		o.partitions[name] = p
+		p.name, p.hash, p.entries = name, hash, p.entryBuffer[:0]
+		o.partitions.addPartition(p)
 	}
 	return p
 }
 
 func (o *overlay) unpinPartition(p *partition) {
 	if p.pinCount--; p.pinCount == 0 {
-		delete(o.partitions, p.name)
+		o.partitions.removePartition(p)
 		putFree(&o.freePartitions, p)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -53,7 +54,7 @@ func (e *Executor) emitReport(t *task) {
 	t.stage, t.reports[t.participant], t.reportedAt = stageReported, t.answer.report, e.context.Now
 	e.addBacklog(t.slot, len(t.answer.report))
 	if !t.slot.fromRecord {
-		e.broadcastReport(t.Ref, t.plan, t.answer.report)
+		e.broadcastReport(t.Ref, &t.plan, t.answer.report)
 	}
 	for _, s := range t.subscribers {
 		if !s.results {
@@ -155,7 +156,9 @@ func (e *Executor) HandleReport(report *wire.Report) {
 			e.sendReport(e.context.GetLocalReplica(report.Group), report.Ref, txn.ExcludedReport)
 		}
 	case s.tasks != nil:
-		if t := s.tasks[index]; e.addReport(t, report.Group, report.Data) && report.Route != wire.RouteDerived && e.sharing.isShared(t) {
+		t := s.tasks[index]
+		prefetch.LoadObject(t)
+		if e.addReport(t, report.Group, report.Data) && report.Route != wire.RouteDerived && e.sharing.isShared(t) {
 			e.forwardReport(t, report.Group, report.Data)
 		}
 	}
@@ -219,6 +222,9 @@ func (e *Executor) pullReports() {
 		if s.missingCount == 0 || e.context.Now < s.nextPullAt {
 			continue
 		}
+		if !e.hasOverdueGroup(s) {
+			break // Later slots were delivered later.
+		}
 		s.nextPullAt = e.context.Now + min(max(pullPollInterval, (e.context.Now-s.deliveredAt)/8), slowPullDelay)
 		var groups []int
 		for _, t := range s.tasks {
@@ -234,6 +240,16 @@ func (e *Executor) pullReports() {
 			}
 		}
 	}
+}
+
+// hasOverdueGroup reports whether any group would be overdue if s lacked its report.
+func (e *Executor) hasOverdueGroup(s *slotState) bool {
+	for group := range e.context.Layout.GroupCount {
+		if group != e.context.Group && e.isOverdue(s, group) {
+			return true
+		}
+	}
+	return false
 }
 
 func (e *Executor) isOverdue(s *slotState, group int) bool {

@@ -33,10 +33,10 @@ type scan struct {
 // startNextScans starts the task's next local scans, and reports whether there is any.
 func (e *Executor) startNextScans(t *task) bool {
 	// The report of a duplicate or expired attempt holds no rows.
-	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || isExpired(t.plan, t.Slot, e.context.RequestWindow) {
+	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || isExpired(&t.plan, t.Slot, e.context.RequestWindow) {
 		return false
 	}
-	plan, finishedCount, size := t.plan, len(t.scans), 0
+	plan, finishedCount, size := &t.plan, len(t.scans), 0
 	for i := range t.scans {
 		size += t.scans[i].GetSize()
 	}
@@ -49,7 +49,7 @@ func (e *Executor) startNextScans(t *task) bool {
 		}
 		operation := &plan.Operations[plan.Scans[i].Operation]
 		s := &scan{task: t, index: len(t.scans), prefix: operation.Key, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
-		for _, candidate := range e.overlay.partitions[topology.GetPartition(s.prefix)].entries {
+		for _, candidate := range e.overlay.findPartition(topology.GetPartition(s.prefix)).entries {
 			if candidate.loaded && candidate.space == state.DataSpace && candidate.key > operation.Target && strings.HasPrefix(candidate.key, s.prefix) {
 				s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
 			}

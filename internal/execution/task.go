@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -51,6 +52,18 @@ type subscriber struct {
 // reused tasks stay in the processor's cache; an attempt that waits for its slot
 // is only its encoded bytes.
 type task struct {
+	taskProgress
+
+	// keys holds the local elements of plan.Keys, followed, if storesResult, by
+	// the key of the stored result.
+	keys    []localKey
+	links   []queueLink  // One per distinct local partition.
+	reports []txn.Report // By participant.
+	plan    txn.Plan
+}
+
+// taskProgress is the part of a task that is zeroed for reuse.
+type taskProgress struct {
 	wire.Ref
 	attempt *wire.Attempt
 	slot    *slotState
@@ -67,14 +80,45 @@ type task struct {
 	// that found it impossible to describe.
 	sharedEpoch, unsharablePass uint64
 
-	// keys holds the local elements of plan.Keys, followed, if storesResult, by
-	// the key of the stored result.
-	keys        []localKey
-	links       []queueLink  // One per distinct local partition.
-	reports     []txn.Report // By participant.
 	scans       []txn.ScanResult
 	subscribers []subscriber
-	plan        *txn.Plan
+}
+
+// allocateTask returns a task whose buffers, sized for a small request, adjoin it.
+func allocateTask() *task {
+	memory := new(struct {
+		task
+		reports    [3]txn.Report
+		links      [4]queueLink
+		keys       [5]localKey
+		uses       [8]txn.KeyUse
+		conditions [2]txn.Condition
+		operations [6]txn.Operation
+	})
+	t := &memory.task
+	t.reports, t.links, t.keys = memory.reports[:0], memory.links[:0], memory.keys[:0]
+	t.plan.Keys, t.plan.Conditions, t.plan.Operations = memory.uses[:0], memory.conditions[:0], memory.operations[:0]
+	return t
+}
+
+// takeTask returns an unused task, and prefetches the next ones.
+func (e *Executor) takeTask() *task {
+	last := len(e.freeTasks) - 1
+	if last < 0 {
+		return allocateTask()
+	}
+	if last >= 2 {
+		prefetch.LoadObject(e.freeTasks[last-2])
+		next := e.freeTasks[last-1]
+		prefetch.LoadSlice(next.plan.Conditions)
+		prefetch.LoadSlice(next.plan.Operations)
+		prefetch.LoadSlice(next.plan.Keys)
+		prefetch.LoadSlice(next.keys[:cap(next.keys)])
+		prefetch.LoadSlice(next.links[:cap(next.links)])
+	}
+	t := e.freeTasks[last]
+	e.freeTasks = e.freeTasks[:last]
+	return t
 }
 
 // taskHandle refers to a task that may since have been released and reused.
@@ -99,17 +143,19 @@ func decodePlan(plan *txn.Plan, attempt *wire.Attempt, layout topology.Layout) {
 
 // newTask returns the task of attempt, and starts to load its local keys.
 func (e *Executor) newTask(attempt *wire.Attempt) *task {
-	t := takeFree(&e.freeTasks)
-	if t.plan == nil {
-		t.plan = new(txn.Plan)
-	}
-	plan := t.plan
+	t := e.takeTask()
+	plan := &t.plan
 	decodePlan(plan, attempt, e.context.Layout)
 	t.Ref, t.attempt, t.participant, t.missingCount = attempt.Ref, attempt, plan.GetParticipant(e.context.Group), len(plan.Groups)-1
 	if t.participant < 0 {
 		panic(fmt.Sprintf("attempt %v has no key in group %d", attempt.Ref, e.context.Group))
 	}
 	t.reports = slices.Grow(t.reports, len(plan.Groups))[:len(plan.Groups)]
+	for i := range plan.Keys {
+		if use := &plan.Keys[i]; int(use.Participant) == t.participant {
+			e.overlay.partitions.prefetchBucket(hashPartition(topology.GetPartition(use.Key)))
+		}
+	}
 	for i := range plan.Keys {
 		if use := &plan.Keys[i]; int(use.Participant) == t.participant {
 			t.keys = append(t.keys, localKey{entry: e.overlay.pinEntry(e.linkPartition(t, use.Key), entryKey{state.DataSpace, use.Key})})
@@ -131,7 +177,8 @@ func (e *Executor) newTask(attempt *wire.Attempt) *task {
 
 // linkPartition returns the partition of key, pinned once per task.
 func (e *Executor) linkPartition(t *task, key string) *partition {
-	p := e.overlay.getOrCreatePartition(topology.GetPartition(key))
+	name := topology.GetPartition(key)
+	p := e.overlay.getOrCreatePartition(name, hashPartition(name))
 	if p.lastLinked != t.Ref {
 		p.lastLinked = t.Ref
 		p.pinCount++
@@ -156,7 +203,7 @@ func (e *Executor) releaseTask(t *task) {
 	clear(t.links)
 	clear(t.reports)
 	t.plan.Reset()
-	*t = task{keys: t.keys[:0], links: t.links[:0], reports: t.reports[:0], plan: t.plan}
+	t.taskProgress, t.keys, t.links, t.reports = taskProgress{}, t.keys[:0], t.links[:0], t.reports[:0]
 	e.freeTasks = append(e.freeTasks, t)
 }
 

@@ -92,7 +92,8 @@ func (e *Executor) collectSlots() {
 func (e *Executor) collectSlot(s *slotState) {
 	w, next := &e.writer, e.writer.next
 	entries := w.recordEntries[:0]
-	for _, t := range s.tasks {
+	for index, t := range s.tasks {
+		prefetchTasks(getPrefetchGroup(s.tasks, index), false)
 		if !t.plan.ReadOnly {
 			entries = append(entries, wire.RecordEntry{Attempt: t.attempt})
 			if len(t.reports) > 1 {
@@ -159,7 +160,8 @@ func (e *Executor) emitWrite() *state.WriteBatch {
 // CompleteWrite reports that the last batch is visible to reads.
 func (e *Executor) CompleteWrite() {
 	write := e.writer.outstanding
-	for _, written := range write.entries {
+	for i, written := range write.entries {
+		e.overlay.prefetchPinned(getPrefetchGroup(write.entries, i))
 		e.overlay.unpinEntry(written)
 	}
 	e.writer.outstanding, e.writer.applied = nil, write.batch.AppliedSlot
