@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 )
 
 // A frame is the checksummed unit of every file outside Pebble and of the
@@ -76,11 +73,6 @@ func readFrame(reader io.Reader, maxBodyBytes int) ([]byte, error) {
 		return nil, err
 	}
 	return decodeFrame(frame, 0)
-}
-
-func appendCompressed(buffer, data []byte) []byte {
-	buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(data)))
-	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], data))]
 }
 
 func newCorruptionError(path string, offset int64, cause error) error {

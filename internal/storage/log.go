@@ -30,6 +30,7 @@ type Log struct {
 	chunks       []chunkLocation // Retained chunks, with consecutive sequence numbers.
 	nextSequence uint64
 	buffer       []byte
+	compressor   compressor
 	closed       bool
 }
 
@@ -103,7 +104,7 @@ func (l *Log) Append(write *state.LogWrite) error {
 		oldestSequence: l.nextSequence - uint64(len(l.chunks)-deletedCount),
 		maxSlot:        write.MaxSlot,
 	}}
-	frame := appendCompressed(chunk.appendTo(startFrame(l.buffer)), write.Data)
+	frame := l.compressor.appendBlock(chunk.appendTo(startFrame(l.buffer)), write.Data)
 	if cap(frame) <= maxRetainedBufferBytes {
 		l.buffer = frame
 	}

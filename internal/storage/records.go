@@ -54,6 +54,7 @@ type recordStore struct {
 	fileBytes       int64
 	unsynced        recordSync
 	plain, frame    []byte
+	compressor      compressor
 	writebackOffset int64
 
 	mutex         sync.Mutex
@@ -113,7 +114,7 @@ func (r *recordStore) appendRecords(records []state.SlotRecord) error {
 			plain = append(binary.AppendUvarint(plain, uint64(len(records[count].Data))), records[count].Data...)
 		}
 		firstSlot, lastSlot := records[0].Slot, records[count-1].Slot
-		frame := finishFrame(appendCompressed(byteOrder.AppendUint64(startFrame(r.frame), uint64(lastSlot)), plain), 0)
+		frame := finishFrame(r.compressor.appendBlock(byteOrder.AppendUint64(startFrame(r.frame), uint64(lastSlot)), plain), 0)
 		if cap(frame) <= maxRetainedBufferBytes {
 			r.plain, r.frame = plain, frame
 		}

@@ -1,0 +1,42 @@
+package storage
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// After a block that shrinks by less than a third, uncompressedRunBytes are
+// stored as they are: writing the extra bytes costs less than searching for matches.
+const uncompressedRunBytes = 1 << 20
+
+// compressor writes the S2 blocks of one file, and compresses them while that pays.
+type compressor struct {
+	skippedBytes int // Remaining before the next trial.
+}
+
+func (c *compressor) appendBlock(buffer, data []byte) []byte {
+	if c.skippedBytes > 0 && len(data) > 0 {
+		c.skippedBytes = max(0, c.skippedBytes-len(data))
+		return appendUncompressed(buffer, data)
+	}
+	extended := appendCompressed(buffer, data)
+	if 3*(len(extended)-len(buffer)) > 2*len(data) {
+		// A small block says little about later ones.
+		c.skippedBytes += min(32*len(data), uncompressedRunBytes)
+	}
+	return extended
+}
+
+func appendCompressed(buffer, data []byte) []byte {
+	buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(data)))
+	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], data))]
+}
+
+// appendUncompressed appends an S2 block of one literal. data must not be empty.
+func appendUncompressed(buffer, data []byte) []byte {
+	const longLiteralTag = 63 << 2 // Followed by the length less one, in 4 bytes.
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(data))), longLiteralTag)
+	return append(byteOrder.AppendUint32(buffer, uint32(len(data)-1)), data...)
+}
