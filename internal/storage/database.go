@@ -114,6 +114,8 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	for level := 1; level < len(options.TargetFileSizes); level++ {
 		options.TargetFileSizes[level] = 32 << 20
 	}
+	// A flushed table has a single-level index, which saves a block lookup per read.
+	options.Levels[0].IndexBlockSize, options.Levels[1].IndexBlockSize = 256<<10, 4<<10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1

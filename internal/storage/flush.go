@@ -167,6 +167,7 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 	for index, sealed := range job.ranges {
 		sources[index] = sealed.table
 		for offset := sealed.start; offset < sealed.end; offset += sealed.table.getRow(offset).getSize() {
+			sealed.table.prefetchRow(offset + sequentialPrefetchBytes)
 			r := sealed.table.getRow(offset)
 			if r.isDirty() && (r[rowSpaceOffset] != resultPrefix || bytes.Compare(r.getDatabaseKey(), expiredEnd) >= 0) {
 				references = append(references, newRowReference(r, index, offset))

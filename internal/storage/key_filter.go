@@ -1,6 +1,10 @@
 package storage
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/forestamp/forestamp/internal/prefetch"
+)
 
 // filterBitsPerKey is the density at which a filter is rebuilt. About 12% of the
 // absent keys pass it then, and 2% at half that density.
@@ -54,7 +58,7 @@ func (f *keyFilter) mayContain(hash uint64) bool {
 func (f *keyFilter) prefetchKey(hash uint64) {
 	if f.current != nil {
 		word, _ := f.current.locateBits(hash)
-		prefetchWord(word)
+		prefetch.LoadObject(word)
 	}
 }
 

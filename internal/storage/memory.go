@@ -2,7 +2,6 @@ package storage
 
 import (
 	"fmt"
-	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +16,7 @@ func mapMemory(size int) mappedMemory {
 	if err != nil {
 		panic(fmt.Sprintf("storage: map %d bytes of memory: %v", size, err))
 	}
+	mappedMemory(memory).adviseHugePages()
 	return memory
 }
 
@@ -30,10 +30,6 @@ func (m mappedMemory) unmap() {
 func (m mappedMemory) getWords(count int) []uint64 {
 	return unsafe.Slice((*uint64)(unsafe.Pointer(&m[:count*8][0])), count)
 }
-
-// prefetchWord starts loading a cache line. Go has no prefetch instruction, but it
-// keeps an atomic load, and the processor overlaps loads whose results are unused.
-func prefetchWord(word *uint64) { atomic.LoadUint64(word) }
 
 // reduceHash maps the low 32 bits of hash to [0, count).
 func reduceHash(hash uint64, count int) int { return int(uint64(uint32(hash)) * uint64(count) >> 32) }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -98,8 +99,12 @@ func (c *rowCache) writeEntries(entries []state.Entry) {
 	var hashes [prefetchCount]uint64
 	for group := range slices.Chunk(entries, prefetchCount) {
 		c.prefetchFilters(group, &hashes)
-		for _, hash := range hashes[:len(group)] {
-			c.getNewestTable().prefetchIndex(hash)
+		for i := range group {
+			c.getNewestTable().prefetchIndex(hashes[i])
+			prefetch.LoadSlice(group[i].Value)
+		}
+		for i := range group {
+			c.getNewestTable().prefetchMatch(hashes[i])
 		}
 		for i := range group {
 			entry := &group[i]
@@ -114,6 +119,9 @@ func (c *rowCache) writeEntries(entries []state.Entry) {
 
 // prefetchFilters sets the hashes of the entries' keys and loads their filter words.
 func (c *rowCache) prefetchFilters(entries []state.Entry, hashes *[prefetchCount]uint64) {
+	for i := range entries {
+		prefetch.LoadString(entries[i].Key)
+	}
 	for i := range entries {
 		hashes[i] = hashKey(entries[i].Key)
 	}
@@ -143,6 +151,11 @@ func (c *rowCache) readEntries(entries []state.Entry) (missed []*state.Entry, ro
 			}
 		}
 		for _, i := range candidates {
+			for index := len(c.tables) - 1; index >= 0 && !c.tables[index].prefetchMatch(hashes[i]); {
+				index--
+			}
+		}
+		for _, i := range candidates {
 			if !c.readEntry(&group[i], hashes[i]) {
 				missed = append(missed, &group[i])
 			}
@@ -166,7 +179,10 @@ func (c *rowCache) readEntry(entry *state.Entry, hash uint64) bool {
 // admitEntries caches entries that were read from Pebble. If the tables have not
 // rotated since the miss, any write since then is in the newest table.
 func (c *rowCache) admitEntries(entries []*state.Entry, rotationCount uint64) {
-	c.mutex.Lock()
+	// Admission is optional, so the read does not wait for a batch that is being written.
+	if !c.mutex.TryLock() {
+		return
+	}
 	defer c.mutex.Unlock()
 	for _, entry := range entries {
 		if c.rotationCount != rotationCount {

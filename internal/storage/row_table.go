@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"strings"
 
+	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -20,6 +21,9 @@ const (
 
 	minRowBytes    = 64 // Bounds the number of rows, and so the load of the index.
 	firstRowOffset = 8  // Offset 0 means no row.
+
+	// sequentialPrefetchBytes is how far a sequential pass over rows prefetches.
+	sequentialPrefetchBytes = 2048
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -104,13 +108,28 @@ func (t *rowTable) removeAllRows() {
 
 func (t *rowTable) getRow(offset int) row { return t.arena[offset:] }
 
-func (t *rowTable) prefetchIndex(hash uint64) { prefetchWord(&t.index[reduceHash(hash, len(t.index))]) }
+func (t *rowTable) prefetchIndex(hash uint64) {
+	prefetch.LoadObject(&t.index[reduceHash(hash, len(t.index))])
+}
 
-// prefetchRow loads the cache lines of a typical row. Rows are aligned to 8 bytes.
+// prefetchRow loads the cache lines of a typical row.
 func (t *rowTable) prefetchRow(offset int) {
-	for end := min(offset+192, len(t.arena)-7); offset < end; offset += 64 {
-		prefetchWord(&mappedMemory(t.arena[offset:]).getWords(1)[0])
+	const typicalRowBytes = 192
+	prefetch.LoadSlice(t.arena[min(offset, len(t.arena)):min(offset+typicalRowBytes, len(t.arena))])
+}
+
+// prefetchMatch loads the row that findRow would examine first, and reports whether there is one.
+func (t *rowTable) prefetchMatch(hash uint64) bool {
+	for _, word := range t.index[reduceHash(hash, len(t.index)):] {
+		if word == 0 {
+			break
+		}
+		if word>>32 == hash>>32 {
+			t.prefetchRow(int(uint32(word)))
+			return true
+		}
 	}
+	return false
 }
 
 // findRow returns the key's position in the index, and the offset of its row or 0.
@@ -157,6 +176,7 @@ func (t *rowTable) putRow(entry *state.Entry, hash uint64, dirty bool) bool {
 	}
 	t.index[position] = hash>>32<<32 | uint64(t.end)
 	t.end += size
+	t.prefetchRow(t.end + sequentialPrefetchBytes)
 	return true
 }
 
