@@ -91,7 +91,7 @@ func (r *replica) applyWrite() {
 		}
 	}
 	maps.DeleteFunc(r.spaces[state.ResultSpace], func(key string, _ txn.Row) bool { return key < r.write.ResultsExpireBefore })
-	r.records, r.appliedSlot = append(r.records, r.write.Records...), r.write.AppliedSlot
+	r.records, r.appliedSlot = append(r.records, r.write.Clone().Records...), r.write.AppliedSlot
 }
 
 func (r *replica) reportWrite() {

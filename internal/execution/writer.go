@@ -16,6 +16,8 @@ const (
 	idleWriteInterval = time.Second
 	// maxBatchSize ends a batch early, by the measure of Executor.backlogSize.
 	maxBatchSize = 16 << 20
+	// The memory of a batch up to maxReusedBatchSize is kept for a later one.
+	maxReusedBatchSize = 8 << 20
 	// taskRetention keeps the answers of applied slots for pulls, which otherwise read the disk.
 	taskRetention = state.Slot(500 * time.Millisecond / state.SlotWidth)
 )
@@ -29,7 +31,7 @@ type writer struct {
 	next, outstanding *pendingWrite
 	batchNumber       uint64 // Of next.
 	emittedAt         time.Duration
-	lastEntryCount    int
+	freeWrites        []*pendingWrite
 
 	cuts          []state.Slot // Ascending, above collected.
 	syncSlot      state.Slot   // If not 0, the first batch that covers it is synced.
@@ -41,6 +43,19 @@ type pendingWrite struct {
 	batch   state.WriteBatch
 	entries []*entry
 	size    int
+	// recordData holds batch.Records; earlier ones stay in the old array if it grows.
+	recordData []byte
+}
+
+// removeContents empties the batch and keeps its memory.
+func (p *pendingWrite) removeContents() {
+	clear(p.batch.Entries)
+	clear(p.batch.Records)
+	clear(p.entries)
+	*p = pendingWrite{
+		batch:   state.WriteBatch{Entries: p.batch.Entries[:0], Records: p.batch.Records[:0]},
+		entries: p.entries[:0], recordData: p.recordData[:0],
+	}
 }
 
 // RequestCut makes a later batch end exactly at slot, unless slot has passed.
@@ -67,8 +82,7 @@ func (e *Executor) collectSlots() {
 		return
 	}
 	if w.next == nil {
-		capacity := w.lastEntryCount + w.lastEntryCount/4
-		w.next = &pendingWrite{batch: state.WriteBatch{Entries: make([]state.Entry, 0, capacity)}, entries: make([]*entry, 0, capacity)}
+		w.next = takeFree(&w.freeWrites)
 	}
 	through := e.executed
 	if len(w.cuts) > 0 {
@@ -116,7 +130,9 @@ func (e *Executor) collectSlot(s *slotState) {
 		}
 	}
 	if len(entries) > 0 {
-		next.batch.Records = append(next.batch.Records, state.SlotRecord{Slot: s.slot, Data: wire.EncodeRecord(entries)})
+		start := len(next.recordData)
+		next.recordData = wire.AppendRecord(next.recordData, entries)
+		next.batch.Records = append(next.batch.Records, state.SlotRecord{Slot: s.slot, Data: slices.Clip(next.recordData[start:])})
 	}
 	clear(entries)
 	w.recordEntries = entries
@@ -152,12 +168,12 @@ func (e *Executor) emitWrite() *state.WriteBatch {
 	for _, group := range e.context.Peers.Groups {
 		batch.RecordsNeededAfter = min(batch.RecordsNeededAfter, group.MajorityDurable)
 	}
-	w.outstanding, w.next, w.emittedAt, w.lastEntryCount = w.next, nil, e.context.Now, len(batch.Entries)
+	w.outstanding, w.next, w.emittedAt = w.next, nil, e.context.Now
 	w.batchNumber++
 	return batch
 }
 
-// CompleteWrite reports that the last batch is visible to reads.
+// CompleteWrite reports that the last batch is visible to reads, and reuses it.
 func (e *Executor) CompleteWrite() {
 	write := e.writer.outstanding
 	for i, written := range write.entries {
@@ -168,4 +184,8 @@ func (e *Executor) CompleteWrite() {
 	e.backlogSize -= write.size
 	e.retained = max(e.retained, max(e.writer.applied, taskRetention)-taskRetention)
 	e.slots.discard(e.retained)
+	if write.size <= maxReusedBatchSize {
+		write.removeContents()
+		e.writer.freeWrites = append(e.writer.freeWrites, write)
+	}
 }

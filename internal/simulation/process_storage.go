@@ -83,7 +83,7 @@ func (p *process) startWrite(batch *state.WriteBatch) {
 	}
 	p.writePending = true
 	p.checkCut(batch)
-	update := &storeUpdate{batch: *batch}
+	update := &storeUpdate{batch: *batch.Clone()}
 	if p.drawBool(p.profile.CompactionRate) {
 		update.compactThrough, update.deletesResults = batch.RecordsNeededAfter, true
 	}

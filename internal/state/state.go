@@ -3,6 +3,7 @@
 package state
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/txn"
@@ -71,7 +72,8 @@ type SlotRecord struct {
 // WriteBatch advances the store atomically to the state as of AppliedSlot.
 // At most one is outstanding. It need not be durable when reported as applied,
 // but after a crash the store must hold exactly the entries, the records and
-// the AppliedSlot of some prefix of the batches.
+// the AppliedSlot of some prefix of the batches. Once it is reported as applied,
+// the node reuses the batch, its slices and the Data of its records.
 type WriteBatch struct {
 	AppliedSlot Slot
 	Entries     []Entry      // Distinct keys; Version 0 deletes.
@@ -86,6 +88,16 @@ type WriteBatch struct {
 	Sync bool
 	// Cut is set if AppliedSlot was passed to Node.RequestCut.
 	Cut bool
+}
+
+// Clone returns a copy that stays valid after the batch is reported as applied.
+func (b *WriteBatch) Clone() *WriteBatch {
+	clone := *b
+	clone.Entries, clone.Records = slices.Clone(b.Entries), slices.Clone(b.Records)
+	for i := range clone.Records {
+		clone.Records[i].Data = slices.Clone(clone.Records[i].Data)
+	}
+	return &clone
 }
 
 // RecordRead reads the slot records in (After, Through]. Through never exceeds

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -27,21 +29,21 @@ func (e *RecordEntry) code(c *coder) {
 	}
 }
 
-// EncodeRecord returns the Data of a state.SlotRecord.
-func EncodeRecord(entries []RecordEntry) []byte {
+// AppendRecord appends the Data of a state.SlotRecord to buffer.
+func AppendRecord(buffer []byte, entries []RecordEntry) []byte {
 	size := 8
 	for i := range entries {
-		size += len(entries[i].Attempt.Body) + 20
+		size += len(entries[i].Attempt.Body) + 24
 		for _, report := range entries[i].Reports {
 			size += len(report) + 4
 		}
 	}
-	c := &coder{Coder: codec.NewEncoder(append(make([]byte, 0, size), FormatVersion))}
+	c := &coder{Coder: codec.NewEncoder(append(slices.Grow(buffer, size), FormatVersion))}
 	codeEntries(c, &entries)
 	return c.Data
 }
 
-// DecodeRecord parses the output of EncodeRecord, which the entries alias.
+// DecodeRecord parses the output of AppendRecord, which the entries alias.
 func DecodeRecord(data []byte, layout topology.Layout) ([]RecordEntry, error) {
 	c, err := newDecoder(data, layout)
 	if err != nil {

@@ -67,7 +67,7 @@ func listMessages() []wire.Message {
 		},
 		&wire.RecordRequest{After: 4}, &wire.Records{After: 4, Compacted: true},
 		&wire.Records{
-			After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: wire.EncodeRecord(newRecordEntries())}},
+			After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: wire.AppendRecord(nil, newRecordEntries())}},
 			Entries: [][]wire.RecordEntry{newRecordEntries()},
 		},
 		&wire.Dependency{
@@ -99,7 +99,7 @@ func TestTruncatedMessageIsAnError(t *testing.T) {
 			require.True(t, err != nil || len(frame.Messages) == 0, "%T cut to %d bytes", message, length)
 		}
 	}
-	record := wire.EncodeRecord(newRecordEntries())
+	record := wire.AppendRecord(nil, newRecordEntries())
 	for length := range record {
 		_, err := wire.DecodeRecord(record[:length], layout)
 		require.Error(t, err)
@@ -170,13 +170,13 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 func FuzzDecodeRecord(f *testing.F) {
-	f.Add(wire.EncodeRecord(newRecordEntries()))
+	f.Add(wire.AppendRecord(nil, newRecordEntries()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, err := wire.DecodeRecord(data, layout)
 		if err != nil {
 			return
 		}
-		decoded, err := wire.DecodeRecord(wire.EncodeRecord(entries), layout)
+		decoded, err := wire.DecodeRecord(wire.AppendRecord(nil, entries), layout)
 		require.NoError(t, err)
 		require.Equal(t, entries, decoded)
 	})
