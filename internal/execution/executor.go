@@ -16,8 +16,9 @@ const (
 	// versionIndexBits is the width of a write's index within its slot, in a
 	// version. Ordering's memory limit keeps a slot far below that many attempts.
 	versionIndexBits = 20
-	// maxRunCount keeps a long queue that becomes ready from delaying votes.
+	// maxRunCount and maxRunBytes keep a long queue that becomes ready from delaying votes.
 	maxRunCount = 256
+	maxRunBytes = 2 << 20
 )
 
 // Executor is the execution state machine of one node.
@@ -36,11 +37,12 @@ type Executor struct {
 
 	// Every attempt of a slot in (retained, delivered] is listed there, except for
 	// reads that a peer's record omitted.
-	retained, executed, delivered state.Slot
-	executedAt                    time.Duration // When executed last advanced.
-	heldSize, backlogSize         int
+	retained, executed, delivered     state.Slot
+	executedAt                        time.Duration // When executed last advanced.
+	heldSize, backlogSize, answerSize int
 
 	ready     []*task
+	throttled []*task // Ready but for the size of the backlog.
 	freeTasks []*task
 
 	evaluation txn.Evaluation
@@ -183,6 +185,7 @@ func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 	for i, loaded := range read.entries {
 		prefetchLoaded(getPrefetchGroup(read.entries, i))
 		loaded.KeyState, loaded.loaded = txn.KeyState{Value: batch.Entries[i].Value, Version: batch.Entries[i].Version}, true
+		loaded.omittedBytes = int(batch.Entries[i].OmittedBytes)
 		e.release(loaded.firstWaiter)
 		for _, t := range loaded.waiters {
 			e.release(t)
@@ -198,14 +201,14 @@ func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 // HasReadyTasks reports whether Run has work.
 func (e *Executor) HasReadyTasks() bool { return len(e.ready) > 0 }
 
-// Run advances the tasks that can advance, up to maxRunCount.
+// Run advances the tasks that can advance, up to maxRunCount and maxRunBytes.
 func (e *Executor) Run() {
-	count := 0
-	for ; count < min(len(e.ready), maxRunCount); count++ {
+	count, sizeLimit := 0, e.backlogSize+maxRunBytes
+	for ; count < min(len(e.ready), maxRunCount) && e.backlogSize < sizeLimit; count++ {
 		prefetchTasks(getPrefetchGroup(e.ready, count), true)
 		t := e.ready[count]
 		if t.stage == stageQueued {
-			if e.startNextScans(t) {
+			if !e.prepareReport(t) {
 				continue
 			}
 			e.emitReport(t)
@@ -214,9 +217,7 @@ func (e *Executor) Run() {
 			e.resolve(t)
 		}
 	}
-	if e.ready = slices.Delete(e.ready, 0, count); len(e.ready) > 0 {
-		e.context.WakeAt(e.context.Now)
-	}
+	e.ready = slices.Delete(e.ready, 0, count)
 	executed := e.delivered
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.unresolvedCount > 0 {
@@ -224,8 +225,14 @@ func (e *Executor) Run() {
 			break
 		}
 	}
+	if executed > e.executed || e.HasCapacity() {
+		e.ready, e.throttled = append(e.ready, e.throttled...), nil
+	}
 	if executed > e.executed {
 		e.executed, e.executedAt = executed, e.context.Now
+	}
+	if len(e.ready) > 0 {
+		e.context.WakeAt(e.context.Now)
 	}
 }
 
@@ -237,7 +244,7 @@ func buildReport(plan *txn.Plan, slot state.Slot, window time.Duration, input *t
 }
 
 func (e *Executor) buildOwnReport(t *task) txn.Report {
-	input := txn.ReportInput{Participant: t.participant, WriteVersion: t.writeVersion, Keys: e.keyStates[:0], Scans: t.scans}
+	input := txn.ReportInput{Participant: t.participant, WriteVersion: t.writeVersion, Keys: e.keyStates[:0], Scans: t.scans, OmittedBytes: t.omittedBytes}
 	for _, key := range t.getDataKeys() {
 		input.Keys = append(input.Keys, key.entry.KeyState)
 	}
@@ -282,11 +289,14 @@ func (e *Executor) resolve(t *task) {
 			e.release(head.task)
 		}
 	}
+	if len(t.reports) == 1 { // No other group can pull the report.
+		t.answer.report, t.reports[0] = nil, nil
+	}
 	t.slot.unresolvedCount--
 }
 
 func (k *localKey) write(after txn.KeyState) {
-	k.entry.KeyState, k.after, k.written = after, after, true
+	k.entry.KeyState, k.entry.omittedBytes, k.after, k.written = after, 0, after, true
 }
 
 // Output is the storage work that a flush produced.

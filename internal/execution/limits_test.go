@@ -148,3 +148,43 @@ func TestBacklogBehindAStalledStoreIsBoundedAndDrains(t *testing.T) {
 	require.False(t, r.GetProgress().Backlogged)
 	require.Zero(t, r.GetLag())
 }
+
+// storeLargeValues puts count values of the maximum size in the store, and returns a Get of each.
+func (r *replica) storeLargeValues(count int) (gets []txn.Operation) {
+	value := make([]byte, txn.MaxValueBytes)
+	for i := range count {
+		key := fmt.Sprint("key", i)
+		r.spaces[state.DataSpace][key] = txn.Row{Key: key, Value: value, Version: 1}
+		gets = append(gets, txn.Operation{Kind: txn.Get, Key: key})
+	}
+	return gets
+}
+
+func TestReadAboveTheLimitLoadsNoValues(t *testing.T) {
+	r := newReplica(protocoltest.NewLayout(1, 1), 0)
+	attempt := r.deliverOperations(r.storeLargeValues(txn.MaxOperationCount)...)
+	results := collectMessages[*wire.Result](t, r)
+	result, err := txn.DecodeResult(protocoltest.DecodePlan(r.context.Layout, attempt), results[0].Data)
+	require.NoError(t, err)
+	require.Equal(t, txn.FailureReadTooLarge, result.Failure)
+	require.Zero(t, r.loadedBytes)
+}
+
+func TestLargeReadsWaitForRoomInTheBacklog(t *testing.T) {
+	const readCount = 40
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(layout, 0)
+	r.context.QueueBytes = 16 << 20
+	// The oldest slot waits for a report of the other group.
+	oldest := r.deliverOperations(
+		txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 0)}, txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 1)})
+	gets := slices.DeleteFunc(r.storeLargeValues(4*readCount), func(get txn.Operation) bool { return layout.GetKeyGroup(get.Key) != 0 })
+	for _, get := range gets[:readCount] {
+		r.deliverOperations(get)
+	}
+	resultCount := len(collectMessages[*wire.Result](t, r))
+	require.Less(t, r.loadedBytes, r.context.QueueBytes)
+
+	r.HandleReport(&wire.Report{Ref: oldest.Ref, Group: 1, Data: txn.ExcludedReport})
+	require.Equal(t, readCount+1, resultCount+len(collectMessages[*wire.Result](t, r)))
+}

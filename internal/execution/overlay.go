@@ -25,6 +25,8 @@ type entry struct {
 	index     int // In partition.entries.
 	pinCount  int
 	loaded    bool
+	// omittedBytes, if not 0, is the length of a value that is only in the store.
+	omittedBytes int
 	// The tasks that wait for the load; nearly always there is only one.
 	firstWaiter *task
 	waiters     []*task
@@ -195,7 +197,7 @@ func (o *overlay) emitRead() {
 	o.readCount++
 	read.batch.ID = o.readCount
 	for _, e := range read.entries {
-		read.batch.Entries = append(read.batch.Entries, state.Entry{Space: e.space, Key: e.key})
+		read.batch.Entries = append(read.batch.Entries, state.Entry{Space: e.space, Key: e.key, MayOmit: e.space == state.DataSpace && e.omittedBytes == 0})
 	}
 	o.nextRead, o.outstanding[o.readCount], o.output = nil, read, append(o.output, &read.batch)
 }

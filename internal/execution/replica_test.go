@@ -31,6 +31,7 @@ type replica struct {
 	reads           []*state.ReadBatch
 	recordReads     []*state.RecordRead
 	snapshotRegions []int
+	loadedBytes     int
 }
 
 func newReplica(layout topology.Layout, self topology.NodeID) *replica {
@@ -105,6 +106,10 @@ func (r *replica) completeRead(index int) {
 	for i, entry := range batch.Entries {
 		row := r.spaces[entry.Space][entry.Key]
 		batch.Entries[i].Value, batch.Entries[i].Version = row.Value, row.Version
+		if entry.MayOmit && (len(row.Value) == txn.MaxValueBytes || (batch.ID+uint64(i))%4 == 0) {
+			batch.Entries[i].Value, batch.Entries[i].OmittedBytes = nil, int32(len(row.Value))
+		}
+		r.loadedBytes += len(batch.Entries[i].Value)
 	}
 	for i := range batch.Ranges {
 		read, byteCount := &batch.Ranges[i], 0

@@ -52,7 +52,7 @@ func (e *Executor) sendResult(to topology.NodeID, result *wire.Result) {
 func (e *Executor) emitReport(t *task) {
 	t.answer.report, t.scans = e.buildOwnReport(t), nil
 	t.stage, t.reports[t.participant], t.reportedAt = stageReported, t.answer.report, e.context.Now
-	e.addBacklog(t.slot, len(t.answer.report))
+	e.addAnswerSize(t.slot, len(t.answer.report))
 	if !t.slot.fromRecord {
 		e.broadcastReport(t.Ref, &t.plan, t.answer.report)
 	}
@@ -74,6 +74,7 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict) {
 	t.answer.result = &wire.Result{Ref: t.Ref, Verdict: verdict}
 	if t.answer.result.HasData() {
 		t.answer.result.RequestID, t.answer.result.Digest, t.answer.result.Data = t.plan.ID, t.plan.GetDigest(), e.evaluation.EncodeResult()
+		e.addAnswerSize(t.slot, len(t.answer.result.Data))
 		t.answer.result.Trace = txn.Trace{
 			FastPath: t.slot.fastPath, Fsync: e.SyncDuration, VoteWait: t.slot.voteWait,
 			ExecutionQueue: t.reportedAt - t.slot.deliveredAt, ReportWait: e.context.Now - t.reportedAt,

@@ -50,7 +50,7 @@ func (e *Executor) startNextScans(t *task) bool {
 		operation := &plan.Operations[plan.Scans[i].Operation]
 		s := &scan{task: t, index: len(t.scans), prefix: operation.Key, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
 		for _, candidate := range e.overlay.findPartition(topology.GetPartition(s.prefix)).entries {
-			if candidate.loaded && candidate.space == state.DataSpace && candidate.key > operation.Target && strings.HasPrefix(candidate.key, s.prefix) {
+			if candidate.loaded && candidate.omittedBytes == 0 && candidate.space == state.DataSpace && candidate.key > operation.Target && strings.HasPrefix(candidate.key, s.prefix) {
 				s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
 			}
 		}

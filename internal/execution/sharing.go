@@ -152,7 +152,7 @@ func describeTask(t *task) *wire.Dependency {
 		key := &t.keys[i]
 		unresolved := key.previousUser.isBefore(stageResolved)
 		switch {
-		case !key.entry.loaded || unresolved && i == len(keys):
+		case !key.entry.loaded || key.entry.omittedBytes > 0 || unresolved && i == len(keys):
 			return nil
 		case i == len(keys):
 			dependency.StoredResult = key.entry.Value

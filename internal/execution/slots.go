@@ -37,6 +37,8 @@ type slotState struct {
 	// size estimates the memory that counts against Executor.heldSize before
 	// delivery and against Executor.backlogSize after it.
 	size int
+	// answerSize is the size of the data in answers.
+	answerSize int
 
 	unresolvedCount int
 	missingCount    int  // Reports of other groups.

@@ -37,8 +37,9 @@ type localKey struct {
 	previousUser taskHandle
 	// after is the state that the task wrote, if written. The entry itself may
 	// have moved on by the time that the task's slot is applied.
-	after   txn.KeyState
-	written bool
+	after      txn.KeyState
+	written    bool
+	needsValue bool // Of its element of Plan.Keys.
 }
 
 // subscriber is a node that has pulled a report or result that is not ready.
@@ -75,6 +76,7 @@ type taskProgress struct {
 	writeVersion uint64
 	waitCount    int // Queues that it does not head, and pending loads.
 	missingCount int // Of other groups' reports.
+	omittedBytes int // Of the values that it needs.
 	reportedAt   time.Duration
 	// The sharing epoch in which the evaluator was told of it, and the last pass
 	// that found it impossible to describe.
@@ -158,7 +160,7 @@ func (e *Executor) newTask(attempt *wire.Attempt) *task {
 	}
 	for i := range plan.Keys {
 		if use := &plan.Keys[i]; int(use.Participant) == t.participant {
-			t.keys = append(t.keys, localKey{entry: e.overlay.pinEntry(e.linkPartition(t, use.Key), entryKey{state.DataSpace, use.Key})})
+			t.keys = append(t.keys, localKey{entry: e.overlay.pinEntry(e.linkPartition(t, use.Key), entryKey{state.DataSpace, use.Key}), needsValue: use.NeedsValue})
 		}
 	}
 	for i := range plan.Scans {

@@ -182,8 +182,7 @@ func (e *Executor) CompleteWrite() {
 	}
 	e.writer.outstanding, e.writer.applied = nil, write.batch.AppliedSlot
 	e.backlogSize -= write.size
-	e.retained = max(e.retained, max(e.writer.applied, taskRetention)-taskRetention)
-	e.slots.discard(e.retained)
+	e.discardAnswers()
 	if write.size <= maxReusedBatchSize {
 		write.removeContents()
 		e.writer.freeWrites = append(e.writer.freeWrites, write)

@@ -62,6 +62,12 @@ func (p *process) startRead(batch *state.ReadBatch) {
 	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
 		p.disk.visible.readEntries(batch.Entries[entryCount:])
 		p.disk.visible.readRanges(batch.Ranges[rangeCount:])
+		// A store omits values only from large batches; every eighth batch stands for one.
+		for i := 0; batch.ID%8 == 0 && i < len(batch.Entries); i++ {
+			if entry := &batch.Entries[i]; entry.MayOmit {
+				entry.Value, entry.OmittedBytes = nil, int32(len(entry.Value))
+			}
+		}
 		p.addInput(func() { p.node.CompleteRead(batch) })
 	})
 }

@@ -36,7 +36,12 @@ const (
 
 // Entry is the state of one key. Version 0 means absent.
 type Entry struct {
-	Space   Space
+	Space Space
+	// In a read, MayOmit lets the driver set OmittedBytes to the length of the
+	// value instead of setting Value, to bound the memory of a batch.
+	MayOmit      bool
+	OmittedBytes int32
+
 	Key     string
 	Value   []byte
 	Version uint64

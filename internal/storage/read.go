@@ -12,9 +12,29 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+// A batch omits the values that it may once it has copied maxOptionalBytes of them.
+const maxOptionalBytes = 1 << 20
+
+// valueBudget is the part of maxOptionalBytes that a batch has left.
+type valueBudget int
+
+// setValue gives entry a copy of value, or only its length.
+func (b *valueBudget) setValue(entry *state.Entry, version uint64, value []byte) {
+	entry.Version = version
+	if entry.MayOmit {
+		if len(value) > int(*b) {
+			entry.OmittedBytes = int32(len(value))
+			return
+		}
+		*b -= valueBudget(len(value))
+	}
+	entry.Value = bytes.Clone(value)
+}
+
 // readEntries fills in entries and returns how many of them it read from Pebble.
 func (e *engine) readEntries(entries []state.Entry) (int, error) {
-	missed, rotationCount := e.rows.readEntries(entries)
+	budget := valueBudget(maxOptionalBytes)
+	missed, rotationCount := e.rows.readEntries(entries, &budget)
 	if len(missed) == 0 {
 		return 0, nil
 	}
@@ -30,7 +50,10 @@ func (e *engine) readEntries(entries []state.Entry) (int, error) {
 	for _, entry := range missed {
 		key = appendDatabaseKey(key[:0], entry.Space, entry.Key)
 		if iterator.SeekPrefixGE(key) {
-			entry.Version, entry.Value, err = readIteratorValue(iterator)
+			var version uint64
+			var value []byte
+			version, value, err = readIteratorValue(iterator)
+			budget.setValue(entry, version, value)
 		} else {
 			err = iterator.Error()
 		}
@@ -45,14 +68,13 @@ func (e *engine) readEntries(entries []state.Entry) (int, error) {
 	return len(missed), nil
 }
 
-// readIteratorValue returns the version and a copy of the value at the iterator's position.
+// readIteratorValue returns the version and the value, not a copy, at the iterator's position.
 func readIteratorValue(iterator *pebble.Iterator) (uint64, []byte, error) {
 	stored, err := iterator.ValueAndErr()
 	if err != nil {
 		return 0, nil, err
 	}
-	version, value, err := decodeValue(stored)
-	return version, bytes.Clone(value), err
+	return decodeValue(stored)
 }
 
 // readRange merges the unflushed rows with Pebble's.
@@ -71,7 +93,7 @@ func (e *engine) readRange(read *state.RangeRead) (err error) {
 		} else if next.Version, next.Value, err = readIteratorValue(iterator); err != nil {
 			return err
 		} else {
-			next.Key = string(iterator.Key()[1:])
+			next.Key, next.Value = string(iterator.Key()[1:]), bytes.Clone(next.Value)
 		}
 		if valid && next.Key == string(iterator.Key()[1:]) {
 			valid = iterator.Next()

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -132,7 +131,7 @@ func (c *rowCache) prefetchFilters(entries []state.Entry, hashes *[prefetchCount
 
 // readEntries fills in the entries that the cache can answer. It returns the
 // others, and the rotation count for admitEntries.
-func (c *rowCache) readEntries(entries []state.Entry) (missed []*state.Entry, rotationCount uint64) {
+func (c *rowCache) readEntries(entries []state.Entry, budget *valueBudget) (missed []*state.Entry, rotationCount uint64) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
 	var hashes [prefetchCount]uint64
@@ -140,7 +139,7 @@ func (c *rowCache) readEntries(entries []state.Entry) (missed []*state.Entry, ro
 		c.prefetchFilters(group, &hashes)
 		candidates := make([]int, 0, prefetchCount)
 		for i := range group {
-			group[i].Value, group[i].Version = nil, 0
+			group[i].Value, group[i].Version, group[i].OmittedBytes = nil, 0, 0
 			if c.filters[group[i].Space].mayContain(hashes[i]) {
 				candidates = append(candidates, i)
 			}
@@ -156,7 +155,7 @@ func (c *rowCache) readEntries(entries []state.Entry) (missed []*state.Entry, ro
 			}
 		}
 		for _, i := range candidates {
-			if !c.readEntry(&group[i], hashes[i]) {
+			if !c.readEntry(&group[i], hashes[i], budget) {
 				missed = append(missed, &group[i])
 			}
 		}
@@ -164,11 +163,11 @@ func (c *rowCache) readEntries(entries []state.Entry) (missed []*state.Entry, ro
 	return missed, c.rotationCount
 }
 
-func (c *rowCache) readEntry(entry *state.Entry, hash uint64) bool {
+func (c *rowCache) readEntry(entry *state.Entry, hash uint64, budget *valueBudget) bool {
 	for _, table := range slices.Backward(c.tables) {
 		if _, offset := table.findRow(entry, hash); offset != 0 {
 			if r := table.getRow(offset); r.getVersion() != 0 {
-				entry.Value, entry.Version = bytes.Clone(r.getValue()), r.getVersion()
+				budget.setValue(entry, r.getVersion(), r.getValue())
 			}
 			return true
 		}
@@ -188,7 +187,7 @@ func (c *rowCache) admitEntries(entries []*state.Entry, rotationCount uint64) {
 		if c.rotationCount != rotationCount {
 			return
 		}
-		if entry.Version == 0 || getRowSize(entry) > c.arenaBytes/16 || rand.IntN(admissionPeriod) != 0 {
+		if entry.Version == 0 || entry.OmittedBytes > 0 || getRowSize(entry) > c.arenaBytes/16 || rand.IntN(admissionPeriod) != 0 {
 			continue
 		}
 		hash := hashKey(entry.Key)

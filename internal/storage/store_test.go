@@ -256,3 +256,22 @@ func TestIdentityIsDurableAndChecksummed(t *testing.T) {
 	_, err = storage.ReadIdentity()
 	require.ErrorContains(t, err, "format version 17, expected 1")
 }
+
+func TestReadOmitsOnlyOptionalValuesBeyondItsBudget(t *testing.T) {
+	options, value := newTestOptions(vfs.NewMem()), generateBytes(newRandom(1), maxOptionalBytes*2/3)
+	storage := openTestStorage(t, options)
+	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{
+		{Key: "a", Value: value, Version: 1}, {Key: "b", Value: value, Version: 2}, {Key: "c", Value: value, Version: 3},
+	}})
+	for _, source := range []string{"row cache", "Pebble"} {
+		read := state.ReadBatch{Entries: []state.Entry{{Key: "a", MayOmit: true}, {Key: "b", MayOmit: true}, {Key: "c"}}}
+		require.NoError(t, storage.Store.Read(&read))
+		require.Equal(t, []state.Entry{
+			{Key: "a", MayOmit: true, Value: value, Version: 1},
+			{Key: "b", MayOmit: true, OmittedBytes: int32(len(value)), Version: 2},
+			{Key: "c", Value: value, Version: 3},
+		}, read.Entries, source)
+		require.NoError(t, storage.Close())
+		storage = openTestStorage(t, options)
+	}
+}

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -108,6 +109,7 @@ func (v *View) readRows(space state.Space, start string) (rows []txn.Row, err er
 	for iterator.First(); iterator.Valid() && byteCount < viewBatchBytes && err == nil; iterator.Next() {
 		next := txn.Row{Key: string(iterator.Key()[1:])}
 		next.Version, next.Value, err = readIteratorValue(iterator)
+		next.Value = bytes.Clone(next.Value)
 		rows = append(rows, next)
 		byteCount += len(next.Key) + len(next.Value) + viewRowOverheadBytes
 	}

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/forestamp/forestamp/internal/codec"
 )
@@ -69,6 +70,9 @@ type ReportInput struct {
 	Participant  int
 	WriteVersion uint64     // The version that this group gives to the attempt's writes.
 	Keys         []KeyState // The participant's elements of Plan.Keys, in order.
+	// OmittedBytes is the size of the needed values that Keys lacks. It must be 0
+	// unless the needed values exceed MaxReadBytes.
+	OmittedBytes int
 	// Scans holds the participant's elements of Plan.Scans, in order. It may end
 	// early once its size exceeds MaxReadBytes.
 	Scans []ScanResult
@@ -93,7 +97,7 @@ func BuildReport(plan *Plan, input *ReportInput) Report {
 		}
 		return append(Report{byte(VerdictDuplicate)}, input.StoredResult[digestBytes:]...)
 	}
-	readBytes, local := 0, 0
+	readBytes, local := input.OmittedBytes, 0
 	for i := range plan.Keys {
 		if use := &plan.Keys[i]; int(use.Participant) == input.Participant {
 			if use.NeedsValue {
@@ -106,6 +110,9 @@ func BuildReport(plan *Plan, input *ReportInput) Report {
 		readBytes += input.Scans[i].GetSize()
 	}
 	hasValues := readBytes <= MaxReadBytes
+	if hasValues && input.OmittedBytes > 0 {
+		panic(fmt.Sprintf("report for request %v lacks %d of %d bytes of values", plan.ID, input.OmittedBytes, readBytes))
+	}
 	capacity := 16 + 12*len(input.Keys)
 	if hasValues {
 		capacity += readBytes
