@@ -22,7 +22,16 @@ type Evaluation struct {
 	duplicate    []byte
 	participants []participantReader
 	scans        []ScanResult
+	// addBuffers holds, by key, the memory of a large value that an Add made and
+	// that nothing else refers to. Later Adds rewrite only its digits.
+	addBuffers [][]byte
 }
+
+const (
+	maxDigitBytes = 20
+	// minBufferedSuffixBytes is the payload size from which an Add keeps its buffer.
+	minBufferedSuffixBytes = 256
+)
 
 type participantReader struct {
 	decoder      codec.Coder
@@ -135,12 +144,14 @@ func (c *Condition) isSatisfied(state KeyState) bool {
 func (e *Evaluation) applyOperations() (Failure, int) {
 	indexes, outputBytes := e.plan.keyIndexes[len(e.plan.Conditions):], 0
 	e.result.Operations = resize(e.result.Operations, len(e.plan.Operations))
+	e.addBuffers = resize(e.addBuffers, len(e.plan.Keys))
 	for i := range e.plan.Operations {
 		operation, output, index := &e.plan.Operations[i], &e.result.Operations[i], indexes[0]
 		indexes = indexes[1:]
 		switch operation.Kind {
 		case Get:
 			output.Found, output.Value = e.After[index].Version != 0, e.After[index].Value
+			e.addBuffers[index] = nil
 			if outputBytes += len(output.Value); outputBytes > MaxReadBytes {
 				return FailureReadTooLarge, 0
 			}
@@ -164,6 +175,7 @@ func (e *Evaluation) applyOperations() (Failure, int) {
 				return FailureTargetExists, i
 			}
 			e.putKey(target, e.After[index].Value)
+			e.addBuffers[target] = e.addBuffers[index]
 			e.deleteKey(index)
 		}
 	}
@@ -172,10 +184,12 @@ func (e *Evaluation) applyOperations() (Failure, int) {
 
 func (e *Evaluation) putKey(index uint16, value []byte) {
 	e.After[index] = KeyState{Value: value, Version: e.participants[e.plan.Keys[index].Participant].writeVersion}
-	e.Written[index] = true
+	e.Written[index], e.addBuffers[index] = true, nil
 }
 
-func (e *Evaluation) deleteKey(index uint16) { e.After[index], e.Written[index] = KeyState{}, true }
+func (e *Evaluation) deleteKey(index uint16) {
+	e.After[index], e.Written[index], e.addBuffers[index] = KeyState{}, true, nil
+}
 
 func (e *Evaluation) addInteger(index uint16, delta int64, output *OperationResult) Failure {
 	integer, suffix, ok := e.After[index].parseInteger()
@@ -183,12 +197,23 @@ func (e *Evaluation) addInteger(index uint16, delta int64, output *OperationResu
 		return FailureNotInteger
 	}
 	output.Integer = integer + delta
-	var digitBuffer [20]byte
+	var digitBuffer [maxDigitBytes]byte
 	digits := strconv.AppendInt(digitBuffer[:0], output.Integer, 10)
 	if (output.Integer > integer) != (delta > 0) || len(digits)+len(suffix) > MaxValueBytes {
 		return FailureOverflow
 	}
-	e.putKey(index, append(append(make([]byte, 0, len(digits)+len(suffix)), digits...), suffix...))
+	if len(suffix) < minBufferedSuffixBytes {
+		e.putKey(index, append(append(make([]byte, 0, len(digits)+len(suffix)), digits...), suffix...))
+		return FailureNone
+	}
+	buffer := e.addBuffers[index]
+	if buffer == nil {
+		buffer = append(make([]byte, maxDigitBytes, maxDigitBytes+len(suffix)), suffix...)
+	}
+	value := buffer[maxDigitBytes-len(digits):]
+	copy(value, digits)
+	e.putKey(index, value)
+	e.addBuffers[index] = buffer
 	return FailureNone
 }
 

@@ -242,3 +242,21 @@ func TestVerdictPrecedence(t *testing.T) {
 		}
 	}
 }
+
+func TestRepeatedAddsShareALargePayloadWithoutChangingEarlierReads(t *testing.T) {
+	payload := " " + strings.Repeat("p", 1000)
+	before := values{"a": "9" + payload}
+	operations := []txn.Operation{
+		{Kind: txn.Add, Key: "a", Delta: 1}, {Kind: txn.Get, Key: "a"}, {Kind: txn.Add, Key: "a", Delta: 990}, {Kind: txn.Add, Key: "a", Delta: -999},
+		{Kind: txn.Move, Key: "a", Target: "b"}, {Kind: txn.Add, Key: "a", Delta: 3},
+	}
+	for range 500 {
+		operations = append(operations, txn.Operation{Kind: txn.Add, Key: "b", Delta: -1})
+	}
+	plan, reports := buildReports(t, txn.Request{Operations: operations}, before, txn.ScanResult{})
+	result, after := evaluateReports(t, plan, reports, before)
+	require.Equal(t, "10"+payload, string(result.Operations[1].Value))
+	require.Equal(t, values{"a": "3", "b": "-499" + payload}, after)
+	var evaluation txn.Evaluation
+	require.Less(t, testing.AllocsPerRun(3, func() { evaluation.Run(plan, reports) }), 10.0)
+}
