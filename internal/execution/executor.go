@@ -145,7 +145,7 @@ func (e *Executor) addBacklog(s *slotState, size int) {
 func (e *Executor) enqueue(t *task) {
 	t.slot.unresolvedCount++
 	t.slot.missingCount += t.missingCount
-	e.addBacklog(t.slot, t.attempt.GetMemorySize())
+	e.addBacklog(t.slot, t.attempt.GetMemorySize()+taskMemoryBytes)
 	for i := range t.links {
 		if link := &t.links[i]; !link.partition.push(link) {
 			t.waitCount++
@@ -186,6 +186,9 @@ func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 		prefetchLoaded(getPrefetchGroup(read.entries, i))
 		loaded.KeyState, loaded.loaded = txn.KeyState{Value: batch.Entries[i].Value, Version: batch.Entries[i].Version}, true
 		loaded.omittedBytes = int(batch.Entries[i].OmittedBytes)
+		if batch.Entries[i].MayOmit { // A second load is charged in advance.
+			e.addBacklog(loaded.firstWaiter.slot, len(loaded.Value))
+		}
 		e.release(loaded.firstWaiter)
 		for _, t := range loaded.waiters {
 			e.release(t)

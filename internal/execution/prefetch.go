@@ -69,7 +69,7 @@ func prefetchLoaded(entries []*entry) {
 		prefetch.LoadObject(e)
 	}
 	for _, e := range entries {
-		prefetch.LoadObject(&e.firstWaiter.waitCount)
+		prefetch.LoadObject(&e.firstWaiter.taskProgress)
 	}
 }
 
