@@ -62,6 +62,7 @@ type Coordinator struct {
 	callCount int
 	byAttempt map[wire.AttemptID]*call
 
+	relay     relay
 	stamper   stamper
 	admission admission
 	standby   standby
@@ -125,6 +126,7 @@ func (c *Coordinator) Flush() {
 	}
 	c.admission.adjust(c.context)
 	c.standby.expire(c.context.Now)
+	c.pollRelay()
 	c.pollStamper()
 }
 

@@ -32,6 +32,8 @@ type stamper struct {
 	unstamped   []*call
 	stampedSlot state.Slot // The ended slot at the last stamping.
 	watermark   state.Slot
+	minSlot     state.Slot      // Of stamps after a gap in the watermarks.
+	batch       []*wire.Attempt // For the standby.
 
 	// busy is set while watermarks are sent, and established once the replicas
 	// have had a loadWindow to receive the first.
@@ -47,10 +49,14 @@ func (c *Coordinator) enqueue(pending *call) {
 	}
 }
 
+func (c *Coordinator) getStampPeriod() state.Slot {
+	return state.Slot(min(1+c.context.Layout.NodeCount()/nodesPerStampSlot, maxStampSlots))
+}
+
 // pollStamper stamps the queued calls once per period.
 func (c *Coordinator) pollStamper() {
 	s, context := &c.stamper, c.context
-	period := state.Slot(min(1+context.Layout.NodeCount()/nodesPerStampSlot, maxStampSlots))
+	period := c.getStampPeriod()
 	if elapsed := context.Now - s.windowStart; elapsed >= loadWindow {
 		load := float64(s.sendCount) * float64(period.GetEndTime()) / float64(elapsed) / float64(context.Layout.GroupCount)
 		s.established = s.busy && load >= busyAttemptsPerFrame/2
@@ -60,6 +66,14 @@ func (c *Coordinator) pollStamper() {
 		return
 	}
 	if ended := context.GetEndedSlot(); ended-s.stampedSlot >= period { // Also if the clock stepped back.
+		if context.Behind { // The frames would leave too long after their stamps.
+			context.WakeAt(context.Now)
+			return
+		}
+		// The replicas may have stopped waiting for this coordinator.
+		if (ended - s.stampedSlot - period).GetEndTime() >= relayDelay-state.SlotWidth/2 {
+			s.minSlot = c.getStampSlot(context.Peers.Headroom)
+		}
 		s.stampedSlot = ended
 		c.stampCalls(period)
 	}
@@ -80,7 +94,7 @@ func (c *Coordinator) stampCalls(period state.Slot) {
 		s.watermark = 0
 	}
 	if s.established {
-		slot = earliest
+		slot = max(earliest, s.minSlot)
 	}
 	slot = max(slot, s.watermark+1)
 	resultRegions := uint8(1) << c.context.Region
@@ -99,13 +113,55 @@ func (c *Coordinator) stampCalls(period state.Slot) {
 		return
 	}
 	s.watermark = max(s.watermark, earliest+period-1)
-	message := &wire.Watermark{Slot: s.watermark, Timeout: peers.MaxJitter + (period - 1).GetEndTime()}
+	message := wire.Watermark{Coordinator: c.context.Self, Slot: s.watermark, Timeout: peers.MaxJitter + (period - 1).GetEndTime()}
+	c.sendWatermark(&message)
+	if standby := layout.GetStandby(c.context.Self); standby != c.context.Self {
+		message.Attempts = s.batch
+		c.context.Outbox.Send(standby, &message)
+	}
+	clear(s.batch)
+	s.batch = s.batch[:0]
+}
+
+// sendWatermark skips the replicas that are near enough to have the worst jitter
+// to spare.
+func (c *Coordinator) sendWatermark(message *wire.Watermark) {
+	layout, peers := c.context.Layout, &c.context.Peers
 	for node := range topology.NodeID(layout.NodeCount()) {
-		// A nearer replica has the worst jitter to spare.
 		if peers.Delays[layout.GetRegion(node)]+peers.MaxJitter > peers.Delay+watermarkMargin && node != c.context.Self {
 			c.context.Outbox.Send(node, message)
 		}
 	}
+}
+
+func (c *Coordinator) broadcast(attempt *wire.Attempt, groups []int) {
+	for _, group := range groups {
+		for region := range c.context.Layout.RegionCount {
+			c.context.Outbox.Send(c.context.Layout.GetNode(region, group), attempt)
+		}
+	}
+}
+
+func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions uint8) {
+	layout := c.context.Layout
+	for _, group := range pending.plan.Groups {
+		if !c.context.Peers.IsHealthy(c.context.GetLocalReplica(group)) {
+			resultRegions = 1<<layout.RegionCount - 1
+		}
+	}
+	c.stamper.sequence++
+	attempt := wire.NewAttempt(wire.Ref{Slot: slot, ID: wire.NewAttemptID(c.context.Self, c.stamper.sequence)}, resultRegions, &pending.plan)
+	c.broadcast(attempt, pending.plan.Groups)
+	if c.stamper.busy && len(attempt.Body) <= maxRelayedBodyBytes {
+		c.stamper.batch = append(c.stamper.batch, attempt)
+	}
+	c.stamper.sendCount += len(pending.plan.Groups)
+	c.context.Counters[protocol.AttemptsStamped]++
+	if pending.attemptCount++; pending.attemptCount > 1 {
+		c.context.Counters[protocol.AttemptsRestamped]++
+	}
+	pending.attempts, c.byAttempt[attempt.ID] = append(pending.attempts, attempt.Ref), pending
+	pending.stampedAt, pending.headroom, pending.pulled = c.context.Now, slot.GetEndTime()-c.context.ClusterTime, false
 }
 
 // getRestampMargin returns the extra headroom of the call's next attempt. It
@@ -122,27 +178,4 @@ func (c *Coordinator) getRestampMargin(pending *call) time.Duration {
 		}
 	}
 	return restampMargin<<(pending.attemptCount-1) + min(lead, protocol.MaxClockLead)
-}
-
-func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions uint8) {
-	layout := c.context.Layout
-	for _, group := range pending.plan.Groups {
-		if !c.context.Peers.IsHealthy(c.context.GetLocalReplica(group)) {
-			resultRegions = 1<<layout.RegionCount - 1
-		}
-	}
-	c.stamper.sequence++
-	attempt := wire.NewAttempt(wire.Ref{Slot: slot, ID: wire.NewAttemptID(c.context.Self, c.stamper.sequence)}, resultRegions, &pending.plan)
-	for _, group := range pending.plan.Groups {
-		for region := range layout.RegionCount {
-			c.context.Outbox.Send(layout.GetNode(region, group), attempt)
-		}
-	}
-	c.stamper.sendCount += len(pending.plan.Groups)
-	c.context.Counters[protocol.AttemptsStamped]++
-	if pending.attemptCount++; pending.attemptCount > 1 {
-		c.context.Counters[protocol.AttemptsRestamped]++
-	}
-	pending.attempts, c.byAttempt[attempt.ID] = append(pending.attempts, attempt.Ref), pending
-	pending.stampedAt, pending.headroom, pending.pulled = c.context.Now, slot.GetEndTime()-c.context.ClusterTime, false
 }

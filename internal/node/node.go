@@ -23,6 +23,8 @@ const (
 	// pauseGrace, in which its sockets deliver the attempts that were on time.
 	pauseThreshold = 20 * time.Millisecond
 	pauseGrace     = 4 * time.Millisecond
+	// maxTimelyFrames, beyond one per node, take about a millisecond to handle.
+	maxTimelyFrames = 64
 )
 
 // Node is one replica and coordinator. It is not safe for concurrent use.
@@ -118,9 +120,11 @@ func (n *Node) Flush(now Time) *Output {
 	previousSlot := n.context.GetEndedSlot()
 	n.advanceTime(now)
 	urgent := n.logWritten || n.context.GetEndedSlot() != previousSlot
+	wasBehind := n.context.Behind
+	n.context.Behind = !wasBehind && len(n.frames) > maxTimelyFrames+n.context.Layout.NodeCount()
 	n.processInputs()
 	// Stamps, votes and the log write leave first; execution follows at once.
-	if n.postponed = urgent && !n.postponed && n.hasExecutionWork(); n.postponed {
+	if n.postponed = (urgent && !n.postponed || wasBehind) && !n.context.Behind && n.hasExecutionWork(); n.postponed {
 		n.context.WakeAt(now.Monotonic)
 	} else {
 		n.execute()
@@ -209,7 +213,8 @@ func (n *Node) handleMessage(from topology.NodeID, message wire.Message) {
 	case *wire.Report, *wire.Dependency, *wire.Pull:
 		n.deferMessage(from, message)
 	case *wire.Watermark:
-		n.context.AddWatermark(from, message)
+		n.context.AddWatermark(message)
+		n.coordinator.HandleWatermark(from, message)
 	case *wire.Result:
 		n.coordinator.HandleResult(from, message)
 	default:

@@ -14,6 +14,7 @@ const (
 	AttemptsStamped
 	AttemptsRestamped
 	ResultPulls
+	BroadcastsRelayed
 	SlotsDecidedFast
 	SlotsDecidedSlow
 	SlotsDecidedByPeer
@@ -55,6 +56,7 @@ var counterNames = [counterCount]string{
 	AttemptsStamped:         "attempts_stamped",
 	AttemptsRestamped:       "attempts_restamped",
 	ResultPulls:             "result_pulls",
+	BroadcastsRelayed:       "broadcasts_relayed",
 	SlotsDecidedFast:        "slots_decided_fast",
 	SlotsDecidedSlow:        "slots_decided_slow",
 	SlotsDecidedByPeer:      "slots_decided_by_peer",

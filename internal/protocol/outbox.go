@@ -111,6 +111,10 @@ func (o *Outbox) DrainLocal(handle func(wire.Message)) bool {
 func (o *Outbox) Flush() []Frame {
 	slotEnded := o.context.GetEndedSlot() != o.flushedSlot
 	o.flushedSlot = o.context.GetEndedSlot()
+	// The standby can finish a broadcast that a pause interrupts after its frame.
+	if standby := o.buffers[o.context.Layout.GetStandby(o.context.Self)]; standby != nil && standby.urgent {
+		o.finishFrame(standby)
+	}
 	remaining := o.pending[:0]
 	for _, buffer := range o.pending {
 		if buffer.urgent || slotEnded {

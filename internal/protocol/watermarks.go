@@ -14,19 +14,19 @@ const maxWatermarkTimeout = 100 * time.Millisecond
 
 // watermark is the last wire.Watermark of a busy coordinator.
 type watermark struct {
-	coordinator topology.NodeID
-	wire.Watermark
-	receivedAt time.Duration
+	coordinator         topology.NodeID
+	slot                state.Slot
+	timeout, receivedAt time.Duration
 }
 
 // AddWatermark records that a coordinator has sent all its attempts up to a slot.
-func (c *Context) AddWatermark(coordinator topology.NodeID, message *wire.Watermark) {
-	index := slices.IndexFunc(c.watermarks, func(w watermark) bool { return w.coordinator == coordinator })
-	if index < 0 {
-		index, c.watermarks = len(c.watermarks), append(c.watermarks, watermark{coordinator: coordinator})
+func (c *Context) AddWatermark(message *wire.Watermark) {
+	latest := watermark{message.Coordinator, message.Slot, min(message.Timeout, maxWatermarkTimeout), c.Now}
+	if index := slices.IndexFunc(c.watermarks, func(w watermark) bool { return w.coordinator == latest.coordinator }); index < 0 {
+		c.watermarks = append(c.watermarks, latest)
+	} else if latest.slot >= c.watermarks[index].slot {
+		c.watermarks[index] = latest
 	}
-	w := &c.watermarks[index]
-	w.Slot, w.Timeout, w.receivedAt = max(w.Slot, message.Slot), min(message.Timeout, maxWatermarkTimeout), c.Now
 }
 
 // GetClosableSlot returns the highest slot that this replica may close by its
@@ -37,10 +37,10 @@ func (c *Context) GetClosableSlot() state.Slot {
 	closingTime := c.ClusterTime - c.Peers.CloseDelay
 	closable := state.GetEndedSlot(closingTime)
 	c.watermarks = slices.DeleteFunc(c.watermarks, func(w watermark) bool {
-		if c.Now-w.receivedAt >= w.Timeout || closingTime-w.Slot.GetEndTime() > w.Timeout+state.SlotWidth {
+		if c.Now-w.receivedAt >= w.timeout || closingTime-w.slot.GetEndTime() > w.timeout+state.SlotWidth {
 			return true
 		}
-		closable = min(closable, w.Slot)
+		closable = min(closable, w.slot)
 		return false
 	})
 	return closable

@@ -79,9 +79,13 @@ func (m *Attempt) GetMemorySize() int { return len(m.Body) + 160*(int(m.StepCoun
 // Watermark follows a coordinator's attempts on the same link, and states that
 // it has sent all those for slots up to Slot. It affects only latency.
 type Watermark struct {
-	Slot state.Slot
-	// Timeout is how long the receiver should wait for the next one.
+	Coordinator topology.NodeID
+	Slot        state.Slot
+	// Timeout is how long the receiver should wait for the next one. The standby of
+	// a paused coordinator sends 0 in its name.
 	Timeout time.Duration
+	// Attempts holds, for the standby only, the attempts since the last watermark.
+	Attempts []*Attempt
 }
 
 func (*Watermark) getKind() messageKind { return kindWatermark }
@@ -89,4 +93,12 @@ func (*Watermark) getKind() messageKind { return kindWatermark }
 func (m *Watermark) code(c *coder) {
 	c.codeSlot(&m.Slot)
 	codec.Uvarint(&c.Coder, &m.Timeout)
+	codec.Uvarint(&c.Coder, &m.Coordinator)
+	codec.Length(&c.Coder, &m.Attempts)
+	for i := range m.Attempts {
+		if c.IsDecoding() {
+			m.Attempts[i] = new(Attempt)
+		}
+		m.Attempts[i].code(c)
+	}
 }
