@@ -14,8 +14,7 @@ const (
 	evaluatorRetention = 250 * time.Millisecond
 )
 
-// Evaluator mirrors the blocked queues of all groups of a region, and derives the
-// reports that its own node needs. Every node runs one.
+// Evaluator derives the reports of blocked tasks for all groups of a region.
 //
 // Hot accounts of different groups that trade with each other would otherwise
 // pay one network hop per trade, in series. Here the whole chain runs in memory.
@@ -161,7 +160,7 @@ func (v *Evaluator) releaseSuccessors(t *mirroredTask) {
 	t.successors = nil
 }
 
-// Run derives every report that it can.
+// Run derives and sends every report that it can.
 func (v *Evaluator) Run() {
 	for i := 0; i < len(v.ready); i++ {
 		v.derive(v.ready[i])
@@ -199,14 +198,14 @@ func (v *Evaluator) derive(t *mirroredTask) {
 	v.releaseSuccessors(t)
 }
 
-// sendReport passes a derived report to this node's executor, if that needs it.
 func (v *Evaluator) sendReport(attempt *mirroredAttempt, participant int, data txn.Report) {
-	group := attempt.plan.Groups[participant]
-	if group == v.context.Group || attempt.plan.GetParticipant(v.context.Group) < 0 {
-		return
-	}
 	v.context.Counters[protocol.ReportsDerived]++
-	v.context.Outbox.Send(v.context.Self, &wire.Report{Ref: attempt.Ref, Group: group, Route: wire.RouteDerived, Data: data})
+	report := &wire.Report{Ref: attempt.Ref, Group: attempt.plan.Groups[participant], Route: wire.RouteDerived, Data: data}
+	for _, group := range attempt.plan.Groups {
+		if group != report.Group {
+			v.context.Outbox.Send(v.context.GetLocalReplica(group), report)
+		}
+	}
 }
 
 // getStateAfter returns the state of one of a finished task's keys after it.

@@ -26,8 +26,8 @@ const (
 	maxTasksPerPass = 512
 )
 
-// sharing describes blocked tasks to the Evaluator of every node of the region.
-// It is only an accelerator: the replica carries on regardless and uses the first copy of
+// sharing describes blocked tasks to the regional Evaluator. It is only an
+// accelerator: the replica carries on regardless and uses the first copy of
 // each report.
 type sharing struct {
 	blocked []taskHandle // Queued behind others and not shared, in execution order.
@@ -35,8 +35,8 @@ type sharing struct {
 	// reportedSlots holds, by group, the highest slot of its reports so far.
 	reportedSlots []state.Slot
 
-	mirrors []topology.NodeID // The receivers in this epoch, this node included.
-	// epoch changes whenever a mirror may have forgotten what was shared.
+	evaluator topology.NodeID
+	// epoch changes whenever the evaluator may have forgotten what was shared.
 	epoch, pass uint64
 	epochStart  time.Duration
 	timer       protocol.Timer
@@ -44,30 +44,18 @@ type sharing struct {
 
 func (s *sharing) isShared(t *task) bool { return t.sharedEpoch == s.epoch }
 
-// updateMirrors selects the healthy nodes of this region, and reports whether one
-// of them is new and so lacks the shared tasks.
-func (e *Executor) updateMirrors() (added bool) {
-	s := &e.sharing
-	for group := range e.context.Layout.GroupCount {
-		node := e.context.GetLocalReplica(group)
-		index, listed := slices.BinarySearch(s.mirrors, node)
-		switch healthy := node == e.context.Self || e.context.Peers.IsHealthy(node); {
-		case healthy && !listed:
-			s.mirrors, added = slices.Insert(s.mirrors, index, node), true
-		case listed && !healthy:
-			s.mirrors = slices.Delete(s.mirrors, index, index+1)
+// chooseEvaluator returns the healthy node of this region with the highest
+// group, which is not a reference clock if there is a choice.
+func (e *Executor) chooseEvaluator() topology.NodeID {
+	for group := e.context.Layout.GroupCount - 1; group > e.context.Group; group-- {
+		if node := e.context.GetLocalReplica(group); e.context.Peers.IsHealthy(node) {
+			return node
 		}
 	}
-	return added
+	return e.context.Self
 }
 
-func (e *Executor) sendToMirrors(message wire.Message) {
-	for _, node := range e.sharing.mirrors {
-		e.context.Outbox.Send(node, message)
-	}
-}
-
-// ShareBlockedTasks tells the mirrors of the tasks that wait for others.
+// ShareBlockedTasks tells the evaluator of the tasks that wait for others.
 func (e *Executor) ShareBlockedTasks() {
 	s, now := &e.sharing, e.context.Now
 	for len(s.shared) > 0 && !s.shared[0].isBefore(stageReported) {
@@ -80,8 +68,8 @@ func (e *Executor) ShareBlockedTasks() {
 		return
 	}
 	stalled := len(s.shared) > 0 && now-max(s.shared[0].task.slot.deliveredAt, s.epochStart) >= reshareInterval
-	if e.updateMirrors() || stalled {
-		s.epochStart, s.blocked, s.shared = now, append(s.shared, s.blocked...), nil
+	if evaluator := e.chooseEvaluator(); evaluator != s.evaluator || stalled {
+		s.evaluator, s.epochStart, s.blocked, s.shared = evaluator, now, append(s.shared, s.blocked...), nil
 		s.epoch++
 	}
 	examined := s.blocked[:min(len(s.blocked), maxTasksPerPass)]
@@ -141,7 +129,7 @@ func (e *Executor) shareTask(t *task) bool {
 	}
 	e.context.Counters[protocol.AttemptsShared]++
 	t.sharedEpoch, s.shared = s.epoch, append(s.shared, t.getHandle())
-	e.sendToMirrors(dependency)
+	e.context.Outbox.Send(s.evaluator, dependency)
 	for participant, report := range t.reports {
 		if report != nil && participant != t.participant {
 			e.forwardReport(t, t.plan.Groups[participant], report)
@@ -182,5 +170,5 @@ func describeTask(t *task) *wire.Dependency {
 }
 
 func (e *Executor) forwardReport(t *task, group int, data txn.Report) {
-	e.sendToMirrors(&wire.Report{Ref: t.Ref, Group: group, Route: wire.RouteEvaluator, Data: data})
+	e.context.Outbox.Send(e.sharing.evaluator, &wire.Report{Ref: t.Ref, Group: group, Route: wire.RouteEvaluator, Data: data})
 }

@@ -14,8 +14,8 @@ type ReportRoute uint8
 // The report routes.
 const (
 	RouteDirect    ReportRoute = iota // From a replica of the reporting group.
-	RouteDerived                      // From the evaluator of the same node.
-	RouteEvaluator                    // To the receiver's evaluator.
+	RouteDerived                      // From the regional evaluator.
+	RouteEvaluator                    // To the regional evaluator.
 )
 
 // Report carries the report of Group for one attempt.
@@ -93,7 +93,7 @@ type KeySource struct {
 	State  txn.KeyState
 }
 
-// Dependency tells the receiver's evaluator how the sender's report for Attempt
+// Dependency tells the regional evaluator how the sender's report for Attempt
 // follows from earlier attempts.
 type Dependency struct {
 	Attempt      *Attempt
