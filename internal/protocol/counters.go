@@ -18,8 +18,7 @@ const (
 	SlotsDecidedSlow
 	SlotsDecidedByPeer
 	SlotsClosedByMajority
-	UnsureConfirms
-	LaterPhaseVotes
+	LeaderTakeovers
 	LateAttempts
 	BodiesPushed
 	BodyRequests
@@ -59,8 +58,7 @@ var counterNames = [counterCount]string{
 	SlotsDecidedSlow:        "slots_decided_slow",
 	SlotsDecidedByPeer:      "slots_decided_by_peer",
 	SlotsClosedByMajority:   "slots_closed_by_majority",
-	UnsureConfirms:          "unsure_confirms",
-	LaterPhaseVotes:         "later_phase_votes",
+	LeaderTakeovers:         "leader_takeovers",
 	LateAttempts:            "late_attempts",
 	BodiesPushed:            "bodies_pushed",
 	BodyRequests:            "body_requests",

@@ -67,6 +67,7 @@ const (
 	kindRecordRequest
 	kindRecords
 	kindDependency
+	kindPromise
 	kindWatermark
 )
 
@@ -84,6 +85,7 @@ var messageFactories = [...]func() Message{
 	kindRecordRequest: func() Message { return new(RecordRequest) },
 	kindRecords:       func() Message { return new(Records) },
 	kindDependency:    func() Message { return new(Dependency) },
+	kindPromise:       func() Message { return new(Promise) },
 	kindWatermark:     func() Message { return new(Watermark) },
 }
 
