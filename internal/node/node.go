@@ -224,8 +224,6 @@ func (n *Node) handleGroupMessage(from topology.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Consensus:
 		n.replica.HandleConsensus(region, message)
-	case *wire.Promise:
-		n.replica.HandlePromise(region, message)
 	case *wire.State:
 		n.replica.HandleState(region, message)
 	case *wire.ResendRequest:

@@ -90,21 +90,19 @@ func mergeIDs(a, b []wire.AttemptID) []wire.AttemptID {
 // received identical ballots; it spans more than one slot only while no ballot
 // lists an ID. It runs one binary consensus per attempt ID, all in step.
 //
-// Phase 1 holds the votes, and phase n the confirms of term n: the acceptances of
-// its leader's proposal. Safety within a generation: a first proposal agrees with
-// every fast quorum that the votes permit, and a later leader repeats the latest
-// proposal that a majority has reported. Timers affect only when a slot is decided.
+// Safety within a generation: two majorities intersect, so a phase cannot hold
+// both IN and OUT. After a majority of equal confirms, every voter of the next
+// phase has seen one. After a fast quorum of YES, a majority of votes holds at
+// most total-fast NO, and after a fast quorum of NO it holds more. So every vote
+// of a later phase equals the decision. Timers affect only when it is reached.
 type instance struct {
 	first, last state.Slot
 	phases      []phase // Of the current generation, ascending.
 
-	// ownPhase is the phase of this replica's last ballot in the current generation,
+	// ownPhase is the phase of this replica's last vote in the current generation,
 	// or 0. It advances when a ballot is cast; phases gets it once it is durable.
 	ownPhase     int
 	ownConfirmed bool
-	// proposal is a confirm of the highest known term of the current generation,
-	// accepted this replica's last, and promised the highest in the term's promises.
-	proposal, accepted, promised *wire.Ballot
 
 	decided  bool
 	decision []wire.AttemptID
@@ -128,17 +126,6 @@ func (in *instance) addBallot(ballot *wire.Ballot) {
 		in.phases = slices.Insert(in.phases, index, phase{number: ballot.Phase})
 	}
 	in.phases[index].add(ballot)
-	if ballot.Kind == wire.Confirm {
-		in.proposal = getLaterBallot(in.proposal, ballot)
-	}
-}
-
-// getLaterBallot returns the ballot of the higher phase. Either may be nil.
-func getLaterBallot(a, b *wire.Ballot) *wire.Ballot {
-	if a == nil || b != nil && b.Phase > a.Phase {
-		return b
-	}
-	return a
 }
 
 // findDecision returns the attempts in the slot, if the ballots decide every ID.
@@ -176,36 +163,63 @@ func (in *instance) findIDDecision(q quorums, id wire.AttemptID) (included, ok b
 	return false, false
 }
 
-// getVotes returns the first phase if it holds a majority of votes, else nil.
-func (in *instance) getVotes(q quorums) *phase {
-	if index, found := in.findPhase(1); found && in.phases[index].voteCount >= q.majority {
-		return &in.phases[index]
+// findNextBallot returns the ballot that this replica may cast next, if any,
+// with Kind, Phase and the ID lists set. hasBodies reports whether the replica
+// holds the given attempts, without which it must not vote YES. mayBeUnsure
+// reports whether the wait for further votes has ended.
+func (in *instance) findNextBallot(q quorums, hasBodies func([]wire.AttemptID) bool, mayBeUnsure func() bool) (wire.Ballot, bool) {
+	if in.decided || in.ownPhase == 0 {
+		return wire.Ballot{}, false
 	}
-	return nil
-}
-
-// chooseProposal returns, given a majority of votes, the IDs that have a majority
-// of YES or may have a fast quorum of it. provisional is set if a further vote
-// may add an ID.
-func (p *phase) chooseProposal(q quorums) (ids []wire.AttemptID, provisional bool) {
-	listed := p.mergeListedIDs(nil)
-	ids = make([]wire.AttemptID, 0, len(listed))
-	for _, id := range listed {
-		if t := p.countBallots(id); t.yes >= q.majority || t.no <= q.total-q.fast {
-			ids = append(ids, id)
-		} else if t.no < q.majority {
-			provisional = true
+	for i := len(in.phases) - 1; i >= 0 && in.phases[i].number > in.ownPhase; i-- {
+		for _, vote := range in.phases[i].votes {
+			if vote != nil && hasBodies(vote.IDs) {
+				return wire.Ballot{Kind: wire.Vote, Phase: vote.Phase, IDs: vote.IDs}, true
+			}
 		}
 	}
-	return ids, provisional
+	index, found := in.findPhase(in.ownPhase)
+	if !found {
+		return wire.Ballot{}, false
+	}
+	current := &in.phases[index]
+	if !in.ownConfirmed && current.voteCount >= q.majority {
+		confirm := current.buildConfirm(q)
+		return confirm, len(confirm.Unsure) == 0 || current.voteCount == q.total || mayBeUnsure()
+	}
+	if current.confirmCount >= q.majority && current.voteCount >= q.majority {
+		vote := current.buildNextVote(q)
+		return vote, hasBodies(vote.IDs)
+	}
+	return wire.Ballot{}, false
+}
+
+func (p *phase) buildConfirm(q quorums) wire.Ballot {
+	listed := p.mergeListedIDs(nil)
+	confirm := wire.Ballot{Kind: wire.Confirm, Phase: p.number, IDs: make([]wire.AttemptID, 0, len(listed))}
+	for _, id := range listed {
+		if t := p.countBallots(id); t.yes >= q.majority || t.in > 0 {
+			confirm.IDs = append(confirm.IDs, id)
+		} else if t.no < q.majority && t.out == 0 {
+			confirm.Unsure = append(confirm.Unsure, id)
+		}
+	}
+	return confirm
+}
+
+func (p *phase) buildNextVote(q quorums) wire.Ballot {
+	vote := wire.Ballot{Kind: wire.Vote, Phase: p.number + 1}
+	for _, id := range p.mergeListedIDs(nil) {
+		if t := p.countBallots(id); t.in > 0 || t.out == 0 && t.no <= q.total-q.fast {
+			vote.IDs = append(vote.IDs, id)
+		}
+	}
+	return vote
 }
 
 // markCast records that this replica has cast ballot, which is not yet durable.
 func (in *instance) markCast(ballot *wire.Ballot) {
 	in.ownPhase, in.ownConfirmed = ballot.Phase, ballot.Kind == wire.Confirm
-	if in.ownConfirmed {
-		in.accepted = ballot
-	}
 }
 
 // setDecision records the decision and releases the ballots.

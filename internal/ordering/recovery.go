@@ -113,14 +113,13 @@ func (r *Replica) enterGeneration(generation wire.Generation) {
 	recovery.stateTimer = protocol.Timer{}
 	clear(recovery.states[:])
 	clear(r.peerClosed[:])
-	r.enterTerm(1)
 	self := r.context.Region
 	for _, in := range r.timeline.getAfter(r.decided) {
 		vote, confirm := in.lastVotes[self], in.lastConfirms[self]
 		clear(in.lastVotes[:])
 		clear(in.lastConfirms[:])
 		in.lastVotes[self], in.lastConfirms[self] = vote, confirm
-		in.phases, in.proposal, in.accepted, in.ownPhase, in.ownConfirmed = nil, nil, nil, 0, false
+		in.phases, in.ownPhase, in.ownConfirmed = nil, 0, false
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package ordering decides which attempts are in each slot
+// Package ordering decides, without a leader, which attempts are in each slot
 // of one replica group, and restores a replica's right to vote after a restart.
 package ordering
 
@@ -46,10 +46,9 @@ type Replica struct {
 	changed      bool
 	newDecisions []wire.Ballot
 
-	log        voteLog
-	recovery   recovery
-	repair     repair
-	leadership leadership
+	log      voteLog
+	recovery recovery
+	repair   repair
 }
 
 // Delivery is a decided run of slots. Only the last may hold attempts.
@@ -140,9 +139,6 @@ func (r *Replica) coverUndecided(ballot *wire.Ballot) []*instance {
 
 // countBallot adds a durable vote or confirm of the current generation.
 func (r *Replica) countBallot(ballot *wire.Ballot) {
-	if ballot.Kind == wire.Confirm {
-		r.observeProposal(ballot.Phase)
-	}
 	r.peerClosed[ballot.Replica] = max(r.peerClosed[ballot.Replica], ballot.Last)
 	if len(ballot.IDs) > 0 && ballot.Last > max(r.closed, r.decided) {
 		r.bodies.getOrCreateSet(ballot.Last)
@@ -265,7 +261,6 @@ func (r *Replica) Flush(mayClose bool) *state.LogWrite {
 		r.newDecisions = r.newDecisions[:0]
 	}
 	r.pollRecovery()
-	r.pollLeadership()
 	write := r.writeLog(mayClose)
 	r.requestResend()
 	r.requestBodies()

@@ -81,11 +81,7 @@ func (g *group) stopMembers(regions ...int) {
 }
 
 func (m *member) handleMessage(envelope protocoltest.Envelope) {
-	peer := &m.context.Peers.Nodes[envelope.From]
-	peer.Heard, peer.HeardAt = true, m.context.Now
 	switch message := envelope.Message.(type) {
-	case *wire.Promise:
-		m.HandlePromise(int(envelope.From), message)
 	case *wire.Attempt:
 		m.HandleAttempt(message)
 	case *wire.Consensus:
@@ -238,22 +234,6 @@ func TestThreeReplicasDecideWhateverTheirVotes(t *testing.T) {
 		require.True(t, onTimeCount != 0 || !included)
 		require.True(t, onTimeCount != 3 || included)
 	}
-}
-
-func TestNextLeaderDecidesAfterTwoLeadersStop(t *testing.T) {
-	g := startGroup(t, 5)
-	attempt := g.sendAttempt(5)
-	g.stopMembers(0, 1)
-	require.True(t, g.waitForDecision(attempt))
-	require.True(t, g.waitForDecision(g.sendAttemptToRunningMembers()))
-}
-
-func (g *group) sendAttemptToRunningMembers() *wire.Attempt {
-	attempt := g.newAttempt(10*time.Millisecond, 2)
-	for _, m := range g.members {
-		require.True(g.t, m.Replica == nil || m.HandleAttempt(attempt))
-	}
-	return attempt
 }
 
 func TestBallotCountsOnlyAfterItsFsync(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	maxUndecidedInstances = 2048
 	// unsureWaitMargin is added to the expected delay of the last vote.
 	unsureWaitMargin = 30 * time.Millisecond
+	// maxUnsureWaitPhase bounds the growth of that wait.
+	maxUnsureWaitPhase = 16
 )
 
 // castBallots closes the slots that are due and advances the undecided ones.
@@ -82,29 +84,39 @@ func (r *Replica) closeSlots(after, through state.Slot) {
 	r.closed = max(r.closed, through)
 }
 
-// advanceInstances proposes or accepts a value for each undecided slot that permits it.
 func (r *Replica) advanceInstances() {
-	for _, in := range r.timeline.getAfter(r.decided) {
+	var in *instance
+	hasBodies := func(ids []wire.AttemptID) bool {
+		held := r.bodies.require(in.last, ids)
+		if !held {
+			r.context.Counters[protocol.BodyWaits]++
+		}
+		return held
+	}
+	mayBeUnsure := func() bool { return r.hasVoteWaitEnded(in) }
+	for _, in = range r.timeline.getAfter(r.decided) {
 		if in.first > r.closed {
 			break
 		}
-		ids, ok := r.findAcceptedIDs(in)
+		ballot, ok := in.findNextBallot(r.quorums, hasBodies, mayBeUnsure)
 		if !ok {
 			continue
 		}
-		if !r.bodies.require(in.last, ids) {
-			r.context.Counters[protocol.BodyWaits]++
-			continue
+		if ballot.Kind == wire.Vote {
+			r.context.Counters[protocol.LaterPhaseVotes]++
+		} else if len(ballot.Unsure) > 0 {
+			r.context.Counters[protocol.UnsureConfirms]++
 		}
-		r.cast(in, wire.Ballot{Kind: wire.Confirm, Phase: r.leadership.term, IDs: ids})
+		r.cast(in, ballot)
 	}
 }
 
-// hasVoteWaitEnded reports whether no further vote for the instance is expected
-// from a responsive replica. Otherwise it schedules a retry.
-func (r *Replica) hasVoteWaitEnded(in *instance, votes *phase) bool {
-	deadline := in.votedAt + r.context.Peers.GetMaxRoundTrip()/2 + unsureWaitMargin
-	for region, vote := range votes.votes[:r.quorums.total] {
+// hasVoteWaitEnded reports whether no further vote of the instance's current
+// phase is expected from a responsive replica. Otherwise it schedules a retry.
+func (r *Replica) hasVoteWaitEnded(in *instance) bool {
+	deadline := in.votedAt + time.Duration(min(in.ownPhase, maxUnsureWaitPhase))*(r.context.Peers.GetMaxRoundTrip()/2+unsureWaitMargin)
+	index, _ := in.findPhase(in.ownPhase)
+	for region, vote := range in.phases[index].votes[:r.quorums.total] {
 		if vote == nil && r.context.Now < deadline && r.context.Peers.IsResponsive(r.context.GetGroupPeer(region)) {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
 			return false
@@ -120,11 +132,11 @@ func (r *Replica) cast(in *instance, ballot wire.Ballot) {
 	in.remember(&pastBallot{generation: r.recovery.generation, Ballot: ballot})
 	if ballot.Kind == wire.Vote {
 		in.votedAt = r.context.Now
-	}
-	if len(ballot.IDs) > 0 {
-		set := r.bodies.getOrCreateSet(in.last)
-		for _, id := range ballot.IDs {
-			r.log.addBody(set.find(id))
+		if len(ballot.IDs) > 0 {
+			set := r.bodies.getOrCreateSet(in.last)
+			for _, id := range ballot.IDs {
+				r.log.addBody(set.find(id))
+			}
 		}
 	}
 	r.log.ballots = appendBallot(r.log.ballots, ballot)

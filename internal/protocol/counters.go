@@ -18,7 +18,8 @@ const (
 	SlotsDecidedSlow
 	SlotsDecidedByPeer
 	SlotsClosedByMajority
-	LeaderTakeovers
+	UnsureConfirms
+	LaterPhaseVotes
 	LateAttempts
 	BodiesPushed
 	BodyRequests
@@ -58,7 +59,8 @@ var counterNames = [counterCount]string{
 	SlotsDecidedSlow:        "slots_decided_slow",
 	SlotsDecidedByPeer:      "slots_decided_by_peer",
 	SlotsClosedByMajority:   "slots_closed_by_majority",
-	LeaderTakeovers:         "leader_takeovers",
+	UnsureConfirms:          "unsure_confirms",
+	LaterPhaseVotes:         "later_phase_votes",
 	LateAttempts:            "late_attempts",
 	BodiesPushed:            "bodies_pushed",
 	BodyRequests:            "body_requests",

@@ -87,23 +87,6 @@ func (m *Consensus) code(c *coder) {
 	}
 }
 
-// Promise states that the sender accepts no proposal of a term below Term. For the
-// leader of Term it holds the decision or last confirm of each slot above Floor.
-type Promise struct {
-	Consensus
-	Term  int
-	Floor state.Slot
-}
-
-func (*Promise) getKind() messageKind { return kindPromise }
-
-func (m *Promise) code(c *coder) {
-	m.Consensus.code(c)
-	codec.Uvarint(&c.Coder, &m.Term)
-	c.Require(m.Term > 0, "term is 0")
-	c.codeSlot(&m.Floor)
-}
-
 // LogHeader begins every chunk of the vote log.
 type LogHeader struct {
 	Generation Generation
