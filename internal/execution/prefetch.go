@@ -69,7 +69,9 @@ func prefetchLoaded(entries []*entry) {
 		prefetch.LoadObject(e)
 	}
 	for _, e := range entries {
-		prefetch.LoadObject(&e.firstWaiter.waitCount)
+		if e.firstWaiter != nil {
+			prefetch.LoadObject(&e.firstWaiter.waitCount)
+		}
 	}
 }
 

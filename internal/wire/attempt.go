@@ -45,12 +45,13 @@ type Attempt struct {
 	ResultRegions uint8
 	// StepCount is the number of conditions and operations, a measure of its cost.
 	StepCount uint16
-	Body      []byte // A valid txn.Plan.Body.
+	Footprint []PartitionDigest // Derived from Body.
+	Body      []byte            // A valid txn.Plan.Body.
 }
 
 // NewAttempt returns the attempt ref of plan.
 func NewAttempt(ref Ref, resultRegions uint8, plan *txn.Plan) *Attempt {
-	return &Attempt{Ref: ref, ResultRegions: resultRegions, StepCount: countSteps(&plan.Request), Body: plan.Body}
+	return &Attempt{Ref: ref, ResultRegions: resultRegions, StepCount: countSteps(&plan.Request), Footprint: buildFootprint(&plan.Request), Body: plan.Body}
 }
 
 func countSteps(request *txn.Request) uint16 {
@@ -69,7 +70,7 @@ func (m *Attempt) code(c *coder) {
 		if err := txn.DecodeRequest(&c.request, m.Body); err != nil {
 			c.Fail(err)
 		}
-		m.StepCount = countSteps(&c.request)
+		m.StepCount, m.Footprint = countSteps(&c.request), buildFootprint(&c.request)
 	}
 }
 
