@@ -83,7 +83,7 @@ func (e *Executor) pollCatchUp() (snapshotRegions []int) {
 
 // HandleRecords executes the slots of a peer's answer, and supplies the reports
 // that delivered slots still lack. The caller must then make ordering skip to
-// GetSuppliedSlot.
+// the delivered slot.
 func (e *Executor) HandleRecords(region int, message *wire.Records) {
 	c := &e.catchUp
 	after := max(c.supplied, e.executed)
@@ -126,16 +126,8 @@ func (e *Executor) supplySlots(after, slot state.Slot, entries []wire.RecordEntr
 		e.deliver(slot, attempts, false, true)
 	}
 	for _, s := range e.slots.getRange(after, slot) {
-		for len(s.placeholders) > 0 {
-			var attempt *wire.Attempt
-			if entry := findRecordEntry(entries, s.placeholders[0].attempt.ID); s.slot == slot && entry != nil {
-				attempt = entry.Attempt
-			}
-			e.replacePlaceholder(s, s.placeholders[0], attempt)
-		}
 		for _, t := range s.tasks {
 			entry := findRecordEntry(entries, t.ID)
-			e.decideTask(t, s.slot == slot && entry != nil)
 			for participant, group := range t.plan.Groups {
 				if s.slot != slot || entry == nil {
 					e.addReport(t, group, txn.ExcludedReport)

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// versionIndexBits is the width of a write's depth within its slot, in a
+	// versionIndexBits is the width of a write's index within its slot, in a
 	// version. Ordering's memory limit keeps a slot far below that many attempts.
 	versionIndexBits = 20
 	// maxRunCount and maxRunBytes keep a long queue that becomes ready from delaying votes.
@@ -53,7 +53,6 @@ type Executor struct {
 	records recordServer
 	catchUp catchUp
 	sharing sharing
-	gate    gate
 	hot     hotPartitions
 
 	pullTimer protocol.Timer
@@ -69,7 +68,6 @@ func NewExecutor(context *protocol.Context, applied state.Slot) *Executor {
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
 		writer:  writer{collected: applied, applied: applied, durable: applied, batchNumber: 1},
 		sharing: sharing{epoch: 1, reportedSlots: make([]state.Slot, context.Layout.GroupCount)},
-		gate:    gate{blocked: map[wire.PartitionDigest]struct{}{}},
 		records: recordServer{outstanding: map[uint64]recordQuery{}},
 	}
 }
@@ -108,50 +106,34 @@ func (e *Executor) deliver(slot state.Slot, attempts []*wire.Attempt, fastPath, 
 	if len(attempts) > 0 {
 		s := e.slots.getOrCreate(slot)
 		s.fromRecord, s.fastPath, s.voteWait = fromRecord, fastPath, e.context.ClusterTime-slot.GetEndTime()
-		s.ids, s.answers, s.tasks = make([]wire.AttemptID, 0, len(attempts)), make([]answer, 0, len(attempts)), make([]*task, 0, len(attempts))
+		s.ids, s.answers, s.tasks = make([]wire.AttemptID, len(attempts)), make([]answer, len(attempts)), make([]*task, len(attempts))
 	}
 	slots := e.slots.getRange(e.delivered, slot)
 	for _, s := range slots {
 		e.heldSize -= s.size
 		s.size, s.deliveredAt = 0, e.context.Now
 	}
+	writeVersion := uint64(slot) << versionIndexBits
 	for i, attempt := range attempts {
 		prefetchAttempts(getPrefetchGroup(attempts, i))
-		if s := slots[len(slots)-1]; attempt.Body == nil {
-			e.addPlaceholder(s, attempt)
-		} else {
-			e.passGate(placeholder{task: e.insertTask(s, attempt)}, nil)
+		s, t := slots[len(slots)-1], e.newTask(attempt)
+		s.ids[i], s.tasks[i], t.slot, t.answer = t.ID, t, s, &s.answers[i]
+		// Records omit reads, so only writes may advance the version.
+		if !t.plan.ReadOnly {
+			t.writeVersion = writeVersion
+			writeVersion++
 		}
+		e.enqueue(t)
 	}
 	e.delivered = slot
 	for _, s := range slots {
-		e.handleEarlyMessages(s)
-	}
-}
-
-// insertTask adds the task of attempt to s, whose capacity allows for it.
-func (e *Executor) insertTask(s *slotState, attempt *wire.Attempt) *task {
-	t := e.newTask(attempt)
-	index, _ := slices.BinarySearch(s.ids, t.ID)
-	s.ids, s.answers, s.tasks = slices.Insert(s.ids, index, t.ID), slices.Insert(s.answers, index, answer{}), slices.Insert(s.tasks, index, t)
-	for i := index; i < len(s.tasks); i++ {
-		s.tasks[i].answer = &s.answers[i]
-	}
-	t.slot = s
-	s.unresolvedCount++
-	s.missingCount += t.missingCount
-	e.addBacklog(s, attempt.GetMemorySize())
-	return t
-}
-
-func (e *Executor) handleEarlyMessages(s *slotState) {
-	reports, pulls := s.earlyReports, s.earlyPulls
-	s.earlyReports, s.earlyPulls = nil, nil
-	for _, report := range reports {
-		e.HandleReport(report)
-	}
-	for _, early := range pulls {
-		e.HandlePull(early.from, early.pull)
+		for _, report := range s.earlyReports {
+			e.HandleReport(report)
+		}
+		for _, early := range s.earlyPulls {
+			e.HandlePull(early.from, early.pull)
+		}
+		s.earlyReports, s.earlyPulls = nil, nil
 	}
 }
 
@@ -161,6 +143,9 @@ func (e *Executor) addBacklog(s *slotState, size int) {
 }
 
 func (e *Executor) enqueue(t *task) {
+	t.slot.unresolvedCount++
+	t.slot.missingCount += t.missingCount
+	e.addBacklog(t.slot, t.attempt.GetMemorySize())
 	for i := range t.links {
 		if link := &t.links[i]; !link.partition.push(link) {
 			t.waitCount++
@@ -201,9 +186,7 @@ func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 		prefetchLoaded(getPrefetchGroup(read.entries, i))
 		loaded.KeyState, loaded.loaded = txn.KeyState{Value: batch.Entries[i].Value, Version: batch.Entries[i].Version}, true
 		loaded.omittedBytes = int(batch.Entries[i].OmittedBytes)
-		if loaded.firstWaiter != nil { // Else its task waits at the gate.
-			e.release(loaded.firstWaiter)
-		}
+		e.release(loaded.firstWaiter)
 		for _, t := range loaded.waiters {
 			e.release(t)
 		}
@@ -224,13 +207,6 @@ func (e *Executor) Run() {
 	for ; count < min(len(e.ready), maxRunCount) && e.backlogSize < sizeLimit; count++ {
 		prefetchTasks(getPrefetchGroup(e.ready, count), true)
 		t := e.ready[count]
-		if t.suspended = t.inclusion == inclusionUndecided; t.suspended {
-			continue
-		}
-		if t.inclusion == inclusionExcluded {
-			e.dequeue(t)
-			continue
-		}
 		if t.stage == stageQueued {
 			if !e.prepareReport(t) {
 				continue
@@ -268,7 +244,6 @@ func buildReport(plan *txn.Plan, slot state.Slot, window time.Duration, input *t
 }
 
 func (e *Executor) buildOwnReport(t *task) txn.Report {
-	t.assignVersion()
 	input := txn.ReportInput{Participant: t.participant, WriteVersion: t.writeVersion, Keys: e.keyStates[:0], Scans: t.scans, OmittedBytes: t.omittedBytes}
 	for _, key := range t.getDataKeys() {
 		input.Keys = append(input.Keys, key.entry.KeyState)
@@ -302,18 +277,13 @@ func (e *Executor) resolve(t *task) {
 			local++
 		}
 	}
+	t.stage = stageResolved
 	if t.participant == 0 {
 		e.emitResult(t, verdict)
 		if t.storesResult && verdict == txn.VerdictEvaluated {
 			t.keys[local].write(txn.KeyState{Value: txn.NewStoredResult(t.answer.result.Digest, t.answer.result.Data), Version: 1})
 		}
 	}
-	e.dequeue(t)
-}
-
-// dequeue removes a task from the queues that it heads.
-func (e *Executor) dequeue(t *task) {
-	t.stage = stageResolved
 	for i := range t.links {
 		if head := t.links[i].partition.pop(); head != nil {
 			e.release(head.task)

@@ -46,9 +46,6 @@ type partition struct {
 	// head and tail delimit the queue, which is linked through queueLink.
 	head, tail  *queueLink
 	queueLength int
-	// lastVersion is that of the last write. The tasks of a slot are released
-	// together, so it is never lost within a slot.
-	lastVersion uint64
 
 	entries     []*entry
 	byKey       map[entryKey]*entry

@@ -69,9 +69,7 @@ func prefetchLoaded(entries []*entry) {
 		prefetch.LoadObject(e)
 	}
 	for _, e := range entries {
-		if e.firstWaiter != nil {
-			prefetch.LoadObject(&e.firstWaiter.waitCount)
-		}
+		prefetch.LoadObject(&e.firstWaiter.waitCount)
 	}
 }
 

@@ -122,9 +122,6 @@ func (e *Executor) HandleLateAttempt(attempt *wire.Attempt) {
 	if s, _ := e.slots.findAttempt(attempt.Ref); s != nil || !e.isRetained(attempt.Slot) {
 		return
 	}
-	if _, p := e.findPlaceholder(attempt.Ref); p != nil {
-		return
-	}
 	var plan txn.Plan
 	decodePlan(&plan, attempt, e.context.Layout)
 	e.broadcastReport(attempt.Ref, &plan, txn.ExcludedReport)
@@ -156,10 +153,7 @@ func (e *Executor) HandleReport(report *wire.Report) {
 	}
 	switch s, index := e.slots.findAttempt(report.Ref); {
 	case s == nil:
-		if s, p := e.findPlaceholder(report.Ref); p != nil {
-			e.addBacklog(s, heldMessageSize+len(report.Data))
-			s.earlyReports = append(s.earlyReports, report)
-		} else if e.isRetained(report.Slot) && report.Data.GetVerdict() != txn.VerdictExcluded {
+		if e.isRetained(report.Slot) && report.Data.GetVerdict() != txn.VerdictExcluded {
 			e.sendReport(e.context.GetLocalReplica(report.Group), report.Ref, txn.ExcludedReport)
 		}
 	case s.tasks != nil:
@@ -206,12 +200,7 @@ func (e *Executor) HandlePull(from topology.NodeID, pull *wire.Pull) {
 		ref := wire.Ref{Slot: pull.Slot, ID: id}
 		switch s, index := e.slots.findAttempt(ref); {
 		case s == nil:
-			if s, p := e.findPlaceholder(ref); p == nil {
-				e.answerExcluded(ref, requester)
-			} else if e.HasCapacity() { // Else it is pulled again.
-				e.addBacklog(s, heldMessageSize)
-				s.earlyPulls = append(s.earlyPulls, earlyPull{from, &wire.Pull{Slot: pull.Slot, IDs: []wire.AttemptID{id}, Results: pull.Results}})
-			}
+			e.answerExcluded(ref, requester)
 		case pull.Results && s.answers[index].result != nil:
 			e.sendResult(from, s.answers[index].result)
 		case !pull.Results && s.answers[index].report != nil:

@@ -127,8 +127,6 @@ func (e *Executor) shareTask(t *task) bool {
 			dependency.Predecessors = append(dependency.Predecessors, ahead.task.Ref)
 		}
 	}
-	t.assignVersion()
-	dependency.WriteVersion = t.writeVersion
 	e.context.Counters[protocol.AttemptsShared]++
 	t.sharedEpoch, s.shared = s.epoch, append(s.shared, t.getHandle())
 	e.context.Outbox.Send(s.evaluator, dependency)
@@ -141,15 +139,15 @@ func (e *Executor) shareTask(t *task) bool {
 }
 
 // describeTask returns the sources of the task's report, or nil if the evaluator
-// cannot derive it: the task may be excluded, scans, is large, awaits the store, or follows an
+// cannot derive it: the task scans, is large, awaits the store, or follows an
 // unresolved attempt of the same request.
 func describeTask(t *task) *wire.Dependency {
 	size := len(t.plan.Body)
-	if t.inclusion != inclusionIncluded || len(t.plan.Scans) > 0 || size > maxSharedBytes {
+	if len(t.plan.Scans) > 0 || size > maxSharedBytes {
 		return nil
 	}
 	keys := t.getDataKeys()
-	dependency := &wire.Dependency{Attempt: t.attempt, Reported: t.stage == stageReported, Keys: make([]wire.KeySource, len(keys))}
+	dependency := &wire.Dependency{Attempt: t.attempt, WriteVersion: t.writeVersion, Reported: t.stage == stageReported, Keys: make([]wire.KeySource, len(keys))}
 	for i := range t.keys {
 		key := &t.keys[i]
 		unresolved := key.previousUser.isBefore(stageResolved)

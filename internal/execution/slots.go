@@ -31,9 +31,6 @@ type slotState struct {
 	answers []answer         // Parallel to ids.
 	tasks   []*task          // Parallel to ids; nil once the slot is collected.
 
-	// placeholders holds the attempts that are not in ids for lack of their bodies.
-	placeholders []*placeholder
-
 	earlyReports []*wire.Report
 	earlyPulls   []earlyPull
 

@@ -71,8 +71,6 @@ type taskProgress struct {
 	answer  *answer
 
 	stage        stage
-	inclusion    inclusion
-	suspended    bool // It became ready while undecided.
 	storesResult bool
 	participant  int
 	writeVersion uint64

@@ -108,7 +108,7 @@ func (e *Executor) collectSlot(s *slotState) {
 	entries := w.recordEntries[:0]
 	for index, t := range s.tasks {
 		prefetchTasks(getPrefetchGroup(s.tasks, index), false)
-		if !t.plan.ReadOnly && t.inclusion == inclusionIncluded {
+		if !t.plan.ReadOnly {
 			entries = append(entries, wire.RecordEntry{Attempt: t.attempt})
 			if len(t.reports) > 1 {
 				entries[len(entries)-1].Reports = t.reports

@@ -224,8 +224,6 @@ func (n *Node) handleGroupMessage(from topology.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Consensus:
 		n.replica.HandleConsensus(region, message)
-	case *wire.Footprints:
-		n.replica.HandleFootprints(region, message)
 	case *wire.State:
 		n.replica.HandleState(region, message)
 	case *wire.ResendRequest:
@@ -236,7 +234,7 @@ func (n *Node) handleGroupMessage(from topology.NodeID, message wire.Message) {
 		n.executor.HandleRecordRequest(from, message)
 	case *wire.Records:
 		n.executor.HandleRecords(region, message)
-		n.replica.Skip(n.executor.GetSuppliedSlot())
+		n.replica.Skip(n.executor.GetProgress().Delivered)
 	}
 }
 

@@ -58,8 +58,6 @@ func (n *Node) hasExecutionWork() bool {
 
 // execute advances execution by one flush's share of work.
 func (n *Node) execute() {
-	n.replica.DrainBodies(n.executor.HandleBody)
-	n.replica.DrainDecisions(n.executor.HandleDecision)
 	deliveryWork := 0
 	for deliveryWork < maxFlushWork && n.executor.HasCapacity() {
 		delivery, ok := n.replica.Deliver()
@@ -67,7 +65,6 @@ func (n *Node) execute() {
 			break
 		}
 		n.executor.Deliver(delivery.Slot, delivery.Attempts, delivery.FastPath)
-		n.executor.MarkUndecided(delivery.Slot, delivery.Undecided)
 		for _, attempt := range delivery.Attempts {
 			deliveryWork += int(attempt.StepCount)
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/wire"
 )
 
@@ -23,8 +22,6 @@ type bodySet struct {
 	ids    []wire.AttemptID // Ascending.
 	bodies []body           // Parallel to ids.
 	size   int
-	// footprints holds, by region, what came with each peer's first vote.
-	footprints [topology.MaxRegionCount]*wire.Footprints
 
 	missing      []wire.AttemptID // Needed for a vote or a delivery; ascending.
 	requestedAt  time.Duration
@@ -107,7 +104,6 @@ func (b *bodyStore) markDelivered(after, through state.Slot) {
 	for _, set := range b.getRange(after, through) {
 		b.undeliveredSize -= set.size
 		set.missing = nil
-		clear(set.footprints[:])
 	}
 }
 

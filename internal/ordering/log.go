@@ -83,7 +83,6 @@ func (r *Replica) CompleteLogWrite() {
 	ballots := log.ballots
 	log.ballots, log.outstanding, log.durable, log.syncDuration = nil, false, log.written, r.context.Now-log.writtenAt
 	if len(ballots) > 0 && log.durable.Generation == r.recovery.generation {
-		r.sendFootprints(ballots)
 		r.context.Outbox.SendToGroupPeers(&wire.Consensus{Generation: log.durable.Generation, Ballots: ballots})
 		for i := range ballots {
 			r.countBallot(&ballots[i])

@@ -41,10 +41,6 @@ type Replica struct {
 	// to execution; this replica has voted or has the decision up to closed.
 	decided, delivered, closed state.Slot
 	peerClosed                 [topology.MaxRegionCount]state.Slot
-	// The slots in (delivered, released] have been passed to execution too, which
-	// awaits the decisions for undecided and the bodies of missing, both ascending.
-	released           state.Slot
-	undecided, missing []wire.Ref
 
 	// changed is set when an input may permit a new ballot.
 	changed      bool
@@ -55,12 +51,20 @@ type Replica struct {
 	repair   repair
 }
 
+// Delivery is a decided run of slots. Only the last may hold attempts.
+type Delivery struct {
+	Slot     state.Slot
+	Attempts []*wire.Attempt // Ascending by ID.
+	Excluded []*wire.Attempt // Held for these slots, but not in them.
+	FastPath bool
+}
+
 // NewReplica returns a replica that resumes after the applied slot from the
 // chunks of its log. trusted states that the log has lost no write.
 func NewReplica(context *protocol.Context, random *rand.Rand, chunks [][]byte, applied state.Slot, trusted bool) (*Replica, error) {
 	r := &Replica{
 		context: context, quorums: newQuorums(context.Layout.RegionCount), random: random,
-		timeline: timeline{floor: applied}, decided: applied, delivered: applied, released: applied, closed: applied,
+		timeline: timeline{floor: applied}, decided: applied, delivered: applied, closed: applied,
 	}
 	for i, chunk := range chunks {
 		if err := r.replayChunk(chunk); err != nil {
@@ -83,7 +87,7 @@ func (r *Replica) GetDecidedSlot() state.Slot { return r.decided }
 func (r *Replica) getMaxUndeliveredSize() int { return r.context.QueueBytes / 4 }
 
 // HandleAttempt holds an attempt until its slot is decided, and reports whether
-// it was stored for a later delivery.
+// it was stored.
 func (r *Replica) HandleAttempt(attempt *wire.Attempt) bool {
 	if attempt.Slot <= r.delivered {
 		return false
@@ -105,7 +109,7 @@ func (r *Replica) HandleAttempt(attempt *wire.Attempt) bool {
 		r.context.Counters[protocol.LateAttempts]++
 		r.changed = true
 	}
-	return attempt.Slot > r.released
+	return true
 }
 
 // HandleConsensus processes ballots from the peer in region.
@@ -200,6 +204,31 @@ func (r *Replica) advanceDecided() {
 	r.closed = max(r.closed, r.decided)
 }
 
+// Deliver returns the next decided slots, once all their attempts are held.
+func (r *Replica) Deliver() (Delivery, bool) {
+	if r.delivered == r.decided {
+		return Delivery{}, false
+	}
+	in := r.timeline.getAfter(r.delivered)[0]
+	if !r.bodies.require(in.last, in.decision) {
+		return Delivery{}, false
+	}
+	delivery := Delivery{Slot: in.last, FastPath: in.fastPath}
+	delivery.Attempts = make([]*wire.Attempt, 0, len(in.decision))
+	for _, set := range r.bodies.getRange(r.delivered, in.last) {
+		for i, id := range set.ids {
+			if count := len(delivery.Attempts); count < len(in.decision) && in.decision[count] == id {
+				delivery.Attempts = append(delivery.Attempts, set.bodies[i].attempt)
+			} else {
+				delivery.Excluded = append(delivery.Excluded, set.bodies[i].attempt)
+			}
+		}
+	}
+	r.bodies.markDelivered(r.delivered, in.last)
+	r.delivered = in.last
+	return delivery, true
+}
+
 // Skip records that execution has obtained the slots up to slot from a peer's
 // records, so they need no decision and no delivery.
 func (r *Replica) Skip(slot state.Slot) {
@@ -208,9 +237,6 @@ func (r *Replica) Skip(slot state.Slot) {
 	}
 	r.bodies.markDelivered(r.delivered, slot)
 	r.timeline.raiseFloor(slot)
-	r.released = max(r.released, slot)
-	isSkipped := func(ref wire.Ref) bool { return ref.Slot <= slot }
-	r.undecided, r.missing = slices.DeleteFunc(r.undecided, isSkipped), slices.DeleteFunc(r.missing, isSkipped)
 	r.delivered, r.decided, r.changed = slot, max(r.decided, slot), true
 	r.advanceDecided()
 }

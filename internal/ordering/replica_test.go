@@ -115,12 +115,6 @@ func (g *group) runMember(m *member) {
 		m.chunks, m.pendingWrite = append(m.chunks, m.pendingWrite.Data), nil
 		m.CompleteLogWrite()
 	}
-	m.DrainDecisions(func(ref wire.Ref, included bool) {
-		delivery := m.deliveries[ref.Slot]
-		delivery.Undecided = delivery.Undecided[1:] // Only the count is used.
-		delivery.Attempts = slices.DeleteFunc(delivery.Attempts, func(attempt *wire.Attempt) bool { return attempt.Ref == ref && !included })
-		m.deliveries[ref.Slot] = delivery
-	})
 	for delivery, ok := m.Deliver(); ok; delivery, ok = m.Deliver() {
 		require.Greater(g.t, delivery.Slot, m.deliveredTo)
 		if m.deliveredTo = delivery.Slot; len(delivery.Attempts) > 0 {
@@ -176,7 +170,7 @@ func (g *group) waitForDecision(attempt *wire.Attempt) (included bool) {
 		if m.Replica == nil {
 			continue
 		}
-		g.runUntil("the delivery", func() bool { return m.deliveredTo >= attempt.Slot && len(m.deliveries[attempt.Slot].Undecided) == 0 })
+		g.runUntil("the delivery", func() bool { return m.deliveredTo >= attempt.Slot })
 		outcomes = append(outcomes, slices.ContainsFunc(m.deliveries[attempt.Slot].Attempts, func(delivered *wire.Attempt) bool {
 			return delivered.Ref == attempt.Ref && slices.Equal(delivered.Body, attempt.Body)
 		}))

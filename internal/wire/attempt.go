@@ -45,13 +45,12 @@ type Attempt struct {
 	ResultRegions uint8
 	// StepCount is the number of conditions and operations, a measure of its cost.
 	StepCount uint16
-	Footprint []PartitionDigest // Derived from Body.
-	Body      []byte            // A valid txn.Plan.Body.
+	Body      []byte // A valid txn.Plan.Body.
 }
 
 // NewAttempt returns the attempt ref of plan.
 func NewAttempt(ref Ref, resultRegions uint8, plan *txn.Plan) *Attempt {
-	return &Attempt{Ref: ref, ResultRegions: resultRegions, StepCount: countSteps(&plan.Request), Footprint: buildFootprint(&plan.Request), Body: plan.Body}
+	return &Attempt{Ref: ref, ResultRegions: resultRegions, StepCount: countSteps(&plan.Request), Body: plan.Body}
 }
 
 func countSteps(request *txn.Request) uint16 {
@@ -70,7 +69,7 @@ func (m *Attempt) code(c *coder) {
 		if err := txn.DecodeRequest(&c.request, m.Body); err != nil {
 			c.Fail(err)
 		}
-		m.StepCount, m.Footprint = countSteps(&c.request), buildFootprint(&c.request)
+		m.StepCount = countSteps(&c.request)
 	}
 }
 

@@ -67,7 +67,6 @@ const (
 	kindRecordRequest
 	kindRecords
 	kindDependency
-	kindFootprints
 	kindWatermark
 )
 
@@ -85,7 +84,6 @@ var messageFactories = [...]func() Message{
 	kindRecordRequest: func() Message { return new(RecordRequest) },
 	kindRecords:       func() Message { return new(Records) },
 	kindDependency:    func() Message { return new(Dependency) },
-	kindFootprints:    func() Message { return new(Footprints) },
 	kindWatermark:     func() Message { return new(Watermark) },
 }
 
