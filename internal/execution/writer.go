@@ -43,8 +43,18 @@ type pendingWrite struct {
 	batch   state.WriteBatch
 	entries []*entry
 	size    int
-	// recordData holds batch.Records; earlier ones stay in the old array if it grows.
+	// recordData is the buffer of the last of batch.Records.
 	recordData []byte
+}
+
+func (p *pendingWrite) addRecord(slot state.Slot, entries []wire.RecordEntry) {
+	const maxDoubledBytes = 2 << 20
+	if size := wire.GetRecordSize(entries); cap(p.recordData)-len(p.recordData) < size {
+		p.recordData = make([]byte, 0, max(size, min(2*cap(p.recordData), maxDoubledBytes)))
+	}
+	start := len(p.recordData)
+	p.recordData = wire.AppendRecord(p.recordData, entries)
+	p.batch.Records = append(p.batch.Records, state.SlotRecord{Slot: slot, Data: slices.Clip(p.recordData[start:])})
 }
 
 // removeContents empties the batch and keeps its memory.
@@ -130,9 +140,7 @@ func (e *Executor) collectSlot(s *slotState) {
 		}
 	}
 	if len(entries) > 0 {
-		start := len(next.recordData)
-		next.recordData = wire.AppendRecord(next.recordData, entries)
-		next.batch.Records = append(next.batch.Records, state.SlotRecord{Slot: s.slot, Data: slices.Clip(next.recordData[start:])})
+		next.addRecord(s.slot, entries)
 	}
 	clear(entries)
 	w.recordEntries = entries

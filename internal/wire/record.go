@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"slices"
-
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -29,8 +27,8 @@ func (e *RecordEntry) code(c *coder) {
 	}
 }
 
-// AppendRecord appends the Data of a state.SlotRecord to buffer.
-func AppendRecord(buffer []byte, entries []RecordEntry) []byte {
+// GetRecordSize returns an upper bound of the bytes that AppendRecord appends.
+func GetRecordSize(entries []RecordEntry) int {
 	size := 8
 	for i := range entries {
 		size += len(entries[i].Attempt.Body) + 24
@@ -38,7 +36,12 @@ func AppendRecord(buffer []byte, entries []RecordEntry) []byte {
 			size += len(report) + 4
 		}
 	}
-	c := &coder{Coder: codec.NewEncoder(append(slices.Grow(buffer, size), FormatVersion))}
+	return size
+}
+
+// AppendRecord appends the Data of a state.SlotRecord to buffer.
+func AppendRecord(buffer []byte, entries []RecordEntry) []byte {
+	c := &coder{Coder: codec.NewEncoder(append(buffer, FormatVersion))}
 	codeEntries(c, &entries)
 	return c.Data
 }
