@@ -175,3 +175,35 @@ func BenchmarkLogAppend(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkOpen reports the time from Open to the first answered read, by data size.
+func BenchmarkOpen(b *testing.B) {
+	const rowBytes, batchRowCount = 1 << 10, 4 << 10
+	directory, noise, rowCount := b.TempDir(), generateBytes(newRandom(1), batchRowCount*rowBytes), 0
+	getKey := func(index int) string { return getAccountKey(int32(index)) }
+	for _, sizeMiB := range []int{64, 512, 4096} {
+		storage, err := Open(directory, Options{})
+		require.NoError(b, err)
+		for rowCount*rowBytes < sizeMiB<<20 {
+			batch := &state.WriteBatch{}
+			for value := range slices.Chunk(noise, rowBytes) {
+				batch.Entries = append(batch.Entries, state.Entry{Key: getKey(rowCount), Value: value, Version: 1})
+				rowCount++
+			}
+			applyBatch(b, storage.Store, batch)
+		}
+		require.NoError(b, storage.Close())
+		b.Run(fmt.Sprint(sizeMiB, "MiB"), func(b *testing.B) {
+			for b.Loop() {
+				storage, err := Open(directory, Options{})
+				require.NoError(b, err)
+				read := state.ReadBatch{Entries: []state.Entry{{Key: getKey(rowCount / 2)}}}
+				require.NoError(b, storage.Store.Read(&read))
+				b.StopTimer()
+				require.Len(b, read.Entries[0].Value, rowBytes)
+				require.NoError(b, storage.Close())
+				b.StartTimer()
+			}
+		})
+	}
+}

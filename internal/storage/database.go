@@ -93,7 +93,9 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 		MemTableSize: 256 << 10,
 		BytesPerSync: writebackBytes,
 		// Few levels and rare, wide compactions keep write amplification low.
-		L0CompactionThreshold:      24,
+		L0CompactionThreshold: 24,
+		// The tables of 24 flushes, which bounds the sublevels if few of them overlap.
+		L0CompactionFileThreshold:  24 * (3 + budget.rowBytes/3/maxIngestedTableBytes),
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              1 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
@@ -114,8 +116,6 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	for level := 1; level < len(options.TargetFileSizes); level++ {
 		options.TargetFileSizes[level] = 32 << 20
 	}
-	// A flushed table has a single-level index, which saves a block lookup per read.
-	options.Levels[0].IndexBlockSize, options.Levels[1].IndexBlockSize = 256<<10, 4<<10
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1

@@ -27,6 +27,7 @@ type engine struct {
 	options         Options
 	database        *pebble.DB
 	databaseOptions *pebble.Options
+	pacer           *compactionPacer
 	rows            *rowCache
 	records         *recordStore
 
@@ -60,6 +61,8 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 		disk: disk, directory: directory, options: options, databaseOptions: newDatabaseOptions(disk, budget),
 		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), stopping: make(chan struct{}),
 	}
+	e.pacer = newCompactionPacer(disk, e.stopping)
+	e.databaseOptions.FS = e.pacer
 	if err := disk.RemoveAll(e.getScratchPath()); err != nil {
 		return nil, err
 	}
@@ -74,6 +77,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 		e.records, err = openRecordStore(disk, disk.PathJoin(directory, recordDirectoryName), options.RecordBytes, &e.durable)
 	}
 	if err != nil {
+		close(e.stopping)
 		return nil, errors.Join(err, e.database.Close())
 	}
 	e.applied = e.durable

@@ -22,8 +22,8 @@ const (
 	minFlushGap = 50 * time.Millisecond
 	// resultDeletionStep is the advance of the expiry time that causes a range deletion.
 	resultDeletionStep = 30 * time.Second
-	// maxSublevelCount is the depth of level 0 at which flushes wait for compactions.
-	maxSublevelCount = 48
+	// Flushes wait while level 0 holds maxFillFactor times its compaction threshold.
+	maxFillFactor = 3
 	// maxIngestedTableBytes splits a flush, to bound the files that a snapshot transfer resumes at.
 	maxIngestedTableBytes = 64 << 20
 )
@@ -106,10 +106,22 @@ func (e *engine) runFlusher() {
 	}
 }
 
-func (e *engine) runJob(job *flushJob) error {
-	for e.database.Metrics().Levels[0].Sublevels >= maxSublevelCount && e.disk.getFailure() == nil {
+// waitForCompactions paces compactions by the state of level 0, and waits while
+// it is too full. It uses the measure by which Pebble starts compactions, not the
+// sublevel count: a load in key order raises that without ever causing one.
+func (e *engine) waitForCompactions() {
+	for e.disk.getFailure() == nil {
+		metrics := e.database.Metrics()
+		fillFactor := metrics.Levels[0].FillFactor
+		if e.pacer.setFillFactor(fillFactor); fillFactor < maxFillFactor || metrics.Compact.NumInProgress == 0 {
+			return
+		}
 		time.Sleep(minFlushGap)
 	}
+}
+
+func (e *engine) runJob(job *flushJob) error {
+	e.waitForCompactions()
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
 	if err := e.records.syncRecords(job.recordSync); err != nil {

@@ -275,3 +275,28 @@ func TestReadOmitsOnlyOptionalValuesBeyondItsBudget(t *testing.T) {
 		storage = openTestStorage(t, options)
 	}
 }
+
+// Each flush overlaps only the one before it, so level 0 gains sublevels but no depth.
+func TestLoadInKeyOrderNeverBlocksFlushes(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.FlushInterval = 2 * time.Millisecond
+	storage := openTestStorage(t, options)
+	e := storage.Store.engine.Load()
+	finished := make(chan error, 1)
+	go func() {
+		var err error
+		for index := 0; index < 120 && err == nil; index++ {
+			entries := []state.Entry{{Key: fmt.Sprintf("%04d", 2*index), Version: 1}, {Key: fmt.Sprintf("%04d", 2*index+3), Version: 1}}
+			if _, err = storage.Store.Apply(&state.WriteBatch{Entries: entries}); err == nil {
+				err = e.flush()
+			}
+		}
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		require.NoError(t, err)
+	case <-time.After(time.Minute):
+		t.Fatalf("flushes are blocked at %d sublevels", e.database.Metrics().Levels[0].Sublevels)
+	}
+}
