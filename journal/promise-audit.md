@@ -1,0 +1,61 @@
+# Promise audit
+
+An audit of the documented promises from the client's side, with a driver and a checker that share no checking code with
+`internal/history`. It found no wrong answer, crash or permanent stall. It found three ways for legal requests with large
+values to exceed the memory budget or delay other keys; one is still open in part.
+
+## Method
+
+Real server processes on loopback with round trips of 27 to 69 ms: 5 regions x 2 groups, 3 x 2 and 1 x 3. 220 closed-loop
+callers use 300 partitions, four of them hot, with conditions, all six operations and values of up to 1 MiB. Each call goes to
+a random region through the Go client, unary gRPC or HTTP. One in 21 is sent on all three at once, and an unknown outcome is
+retried with its ID until it has a result. `record_retention_mib` is 2, so that returning replicas can need snapshots.
+
+Rounds of 2 to 5 overlapping faults stay within the limit on lost writes. After each round all nodes must become healthy.
+
+Every write increments a counter in each of its partitions, and every read gets it. The checker sorts the transactions by those
+counters' versions and by real time, replays them on a model, and compares every output and version. In each run it must also
+reject its own history with one commit removed, and with one stale read added.
+
+Volume: 13 runs on three commits (d31e83f, 752c98d and, for one run, 68c011a), 789,262 transactions, 425 faults: 55
+partitions, 43 power losses of all nodes, 42 crashes, 35 empty disks, 35 stalled disks, 34 full disks, 33 lost regions, 31 clock
+steps, 30 old disks, 30 periods of packet loss, 29 pauses and 28 restarts.
+
+## Results
+
+| promise | method | volume | result |
+| --- | --- | --- | --- |
+| Strict serializability, atomicity, no wrong data in a partition | Order and replay | 789,262 transactions | Holds |
+| Durability | The same, with a final read of every key and equal replica checksums | 13 runs | Holds |
+| At most once; a retry returns the original result | Retries through other regions and interfaces | 67,673 unknown outcomes, 27,899 retries of finished writes | Holds |
+| "Not committed" is final | Such a request is abandoned; its effect would leave a gap in a counter | 26,078, reads included | Holds |
+| Recovery needs no operator | Health check after each round | 425 faults | Holds |
+| A backup is atomic and has every earlier commit | Comparison with the model | 69 backups; 88 more ended with an error or a 20 s timeout amid faults, and were not examined | Holds |
+| Limits give `INVALID`; a reused ID gives `ID_REUSED` | 8 requests on 3 interfaces; 1 request | 4 runs | Holds |
+| A retry after the window has no effect | Retries across the end of a 5 s window | 365 original results, 717 `EXPIRED` | Holds |
+| A bare majority commits; all clocks may step by hours; restore into another shape | Scripted, without load | 4 runs | Holds |
+| A process stays within `memory_budget_mib` | Requests at the limits, below | 7 cases | **Violated** |
+
+## Large values
+
+Default configuration (budget 1,024 MiB), 3 x 2 nodes, one run per cell. Each cell is the peak resident memory and the longest
+interval without a commit on unrelated keys. The host was overloaded, so the times are inflated.
+
+| concurrent requests | 752c98d | 68c011a, after the fixes |
+| --- | --- | --- |
+| 1,000 x one `get` of 1 MiB | 3,596 MiB, 20.3 s | 610 MiB, 0.6 s |
+| 100 x eight `get` of 1 MiB | 1,894 MiB, 5.8 s | 983 MiB, 4.7 s |
+| 100 x eight `get` of 1 MiB and one `put` | 3,214 MiB, 4.5 s | **2,856 MiB, 16.7 s** |
+| 1 x 1,024 `get` of 1 MiB (one node, about 850 MiB before) | 1,465 MiB, 0.03 s | 912 MiB, 0.1 s |
+| 20 x 1,024 `add` on a value of 1 MiB | 582 MiB, 1.5 s | 212 MiB, 0.06 s |
+| 150 x 4 MiB of `put`; most are refused | 602 MiB, 1.2 s | not run |
+| 20 x 1,000 keys of 4 KiB | 611 MiB, 0.5 s | not run |
+
+Admission charges a request by its own size and key count, so it does not limit a small request that reads 8 MiB. A write also
+stores those values in its result and its slot record, which probably is why that case remains. The cluster recovered by itself
+each time, at worst 58 s after the end of a run with 300 such reads on d31e83f.
+
+## Not covered
+
+Latency, TLS and roles, `import`, the command line's exit codes, failed fsyncs and corrupt files, version and value conditions,
+more than three groups, and real networks. Snapshot installations were not counted.
