@@ -121,10 +121,13 @@ func (c *Client) detectSilence(e *endpoint, elapsed, now time.Duration) {
 }
 
 // hedgeAttempts sends each unfinished call of e to a second node, once. The
-// standby of e receives the results of e's attempts, so it answers as soon as e
-// would have. Any other node starts over, and the ID prevents a second effect.
+// standby of e and its own standby receive the results of e's attempts, so they
+// answer as soon as e would have. Any other node starts over, and the ID prevents a second effect.
 func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 	standby := c.findStandby(e)
+	if standby != nil && standby.isSilent {
+		standby = c.findStandby(standby)
+	}
 	e.nextHedgeTag = max(e.nextHedgeTag, e.firstTag)
 	for ; e.nextHedgeTag < e.firstTag+uint64(len(e.attempts)); e.nextHedgeTag++ {
 		call := e.attempts[e.nextHedgeTag-e.firstTag].call

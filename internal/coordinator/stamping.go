@@ -145,7 +145,8 @@ func (c *Coordinator) broadcast(attempt *wire.Attempt, groups []int) {
 func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions uint8) {
 	layout := c.context.Layout
 	for _, group := range pending.plan.Groups {
-		if !c.context.Peers.IsHealthy(c.context.GetLocalReplica(group)) {
+		// A hedge means that a local node is paused, so one more pause must not matter.
+		if pending.hedge || !c.context.Peers.IsHealthy(c.context.GetLocalReplica(group)) {
 			resultRegions = 1<<layout.RegionCount - 1
 		}
 	}

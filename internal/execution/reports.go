@@ -17,6 +17,7 @@ const (
 	heldMessageSize = 256
 	// maxStandbyResultBytes is the largest result that the standby gets a copy of.
 	maxStandbyResultBytes = 64 << 10
+	standbyCopyCount      = 2
 
 	pullPollInterval = 10 * time.Millisecond
 	// A report is pulled from all regions once it is missing for silentPullDelay
@@ -91,15 +92,20 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict) {
 }
 
 // pushResult sends result to the coordinator if it asked this region for it. A
-// remote region also sends it to the standby, in case the coordinator is paused.
+// remote region also sends it to the standby and to the standby's own standby, in
+// case the coordinator is paused, or both are.
 func (e *Executor) pushResult(attempt *wire.Attempt, result *wire.Result) {
 	if attempt.ResultRegions>>e.context.Region&1 == 0 {
 		return
 	}
 	coordinator := attempt.ID.GetCoordinator()
 	e.sendResult(coordinator, result)
-	standby := e.context.Layout.GetStandby(coordinator)
-	if standby != coordinator && e.context.Layout.GetRegion(standby) != e.context.Region && result.HasData() && len(result.Data) <= maxStandbyResultBytes {
+	if e.context.Layout.GetRegion(coordinator) == e.context.Region || !result.HasData() || len(result.Data) > maxStandbyResultBytes {
+		return
+	}
+	standby := coordinator
+	for range min(standbyCopyCount, e.context.Layout.GroupCount-1) {
+		standby = e.context.Layout.GetStandby(standby)
 		e.sendResult(standby, result)
 	}
 }
