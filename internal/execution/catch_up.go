@@ -52,7 +52,8 @@ func (e *Executor) pollCatchUp() (snapshotRegions []int) {
 		c.failureCount++
 	}
 	after := max(c.supplied, e.executed)
-	if !e.HasCapacity() && after == e.delivered {
+	// An answer is delivered whole, and its tasks take ten times its size.
+	if e.backlogSize >= e.getMaxBacklogSize()/2 && after == e.delivered {
 		return nil
 	}
 	urgent := c.continuing || now-e.executedAt >= stallTimeout

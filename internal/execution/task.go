@@ -19,8 +19,8 @@ const (
 	// A released task is reused unless its buffers grew past maxReusedKeyCount.
 	maxFreeTasks      = 4096
 	maxReusedKeyCount = 32
-	// taskMemoryBytes is the size of a task with its buffers.
-	taskMemoryBytes = 2 << 10
+	// taskMemoryBytes is the size of a small task with its buffers and partitions.
+	taskMemoryBytes = 3 << 10
 )
 
 // stage is the progress of a task.
