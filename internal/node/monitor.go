@@ -128,12 +128,12 @@ func (n *Node) updateGroups() {
 	if slices.Sort(durable); len(durable) >= majority {
 		status.MajorityDurable = max(status.MajorityDurable, durable[len(durable)-majority])
 	}
+	status.Blocked = backloggedCount >= majority || context.ClusterTime-max(delivered, n.replica.GetDecidedSlot()).GetEndTime() > n.getBlockedLag()
 	// A restarted replica is behind, which says nothing about its group until it
 	// has had time to hear a peer. Its region would refuse that group's requests.
 	if status.Blocked && context.Now-n.monitor.startedAt < blockedLag && backloggedCount < majority {
 		status.Blocked = false
 	}
-	status.Blocked = backloggedCount >= majority || context.ClusterTime-max(delivered, n.replica.GetDecidedSlot()).GetEndTime() > n.getBlockedLag()
 	for group := range peers.Groups {
 		status := &peers.Groups[group]
 		reportCount, blockedCount := 0, 0
