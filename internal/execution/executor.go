@@ -282,9 +282,9 @@ func (e *Executor) resolve(t *task) {
 	}
 	t.stage = stageResolved
 	if t.participant == 0 {
-		e.emitResult(t, verdict)
+		stored := e.emitResult(t, verdict)
 		if t.storesResult && verdict == txn.VerdictEvaluated {
-			t.keys[local].write(txn.KeyState{Value: txn.NewStoredResult(t.answer.result.Digest, t.answer.result.Data), Version: 1})
+			t.keys[local].write(txn.KeyState{Value: stored, Version: 1})
 		}
 	}
 	for i := range t.links {

@@ -71,10 +71,16 @@ func (e *Executor) broadcastReport(ref wire.Ref, plan *txn.Plan, data txn.Report
 }
 
 // emitResult builds the result of a task of the home group, after evaluation.
-func (e *Executor) emitResult(t *task, verdict txn.Verdict) {
+// For VerdictEvaluated it returns the result's stored form.
+func (e *Executor) emitResult(t *task, verdict txn.Verdict) (stored []byte) {
 	t.answer.result = &wire.Result{Ref: t.Ref, Verdict: verdict}
 	if t.answer.result.HasData() {
-		t.answer.result.RequestID, t.answer.result.Digest, t.answer.result.Data = t.plan.ID, t.plan.GetDigest(), e.evaluation.EncodeResult()
+		t.answer.result.RequestID, t.answer.result.Digest = t.plan.ID, t.plan.GetDigest()
+		if verdict == txn.VerdictEvaluated {
+			stored, t.answer.result.Data = e.evaluation.EncodeStoredResult(t.answer.result.Digest)
+		} else {
+			t.answer.result.Data = e.evaluation.EncodeResult()
+		}
 		e.addAnswerSize(t.slot, len(t.answer.result.Data))
 		t.answer.result.Trace = txn.Trace{
 			FastPath: t.slot.fastPath, Fsync: e.SyncDuration, VoteWait: t.slot.voteWait,
@@ -89,6 +95,7 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict) {
 			e.sendResult(s.node, t.answer.result)
 		}
 	}
+	return stored
 }
 
 // pushResult sends result to the coordinator if it asked this region for it. A

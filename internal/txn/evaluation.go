@@ -76,9 +76,23 @@ func (e *Evaluation) EncodeResult() []byte {
 	if e.duplicate != nil {
 		return e.duplicate
 	}
-	encoder := codec.NewEncoder(make([]byte, 0, 24+12*len(e.plan.Keys)))
+	_, encoded := e.EncodeStoredResult(0)
+	return encoded
+}
+
+// EncodeStoredResult returns, after VerdictEvaluated, the record that makes later
+// attempts duplicates, and the part of it that is the output of EncodeResult.
+func (e *Evaluation) EncodeStoredResult(digest uint64) (stored, encoded []byte) {
+	size := digestBytes + 24 + 12*len(e.plan.Keys)
+	for i := 0; e.result.IsCommitted() && i < len(e.result.Operations); i++ {
+		if length := len(e.result.Operations[i].Value); length > 0 {
+			size += length + 4
+		}
+	}
+	encoder := codec.NewEncoder(make([]byte, 0, size))
+	codec.Fixed64(&encoder, &digest)
 	e.result.code(&encoder, e.plan)
-	return encoder.Data
+	return encoder.Data, encoder.Data[digestBytes:]
 }
 
 // readReports loads the prior state and returns the total size of the values.

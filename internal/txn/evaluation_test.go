@@ -222,8 +222,10 @@ func TestVerdictPrecedence(t *testing.T) {
 	var evaluation txn.Evaluation
 	evaluation.Run(plan, reports)
 	original := evaluation.EncodeResult()
-	duplicate := txn.BuildReport(plan, &txn.ReportInput{StoredResult: txn.NewStoredResult(plan.GetDigest(), original)})
-	reused := txn.BuildReport(plan, &txn.ReportInput{StoredResult: txn.NewStoredResult(plan.GetDigest()+1, original)})
+	stored, _ := evaluation.EncodeStoredResult(plan.GetDigest())
+	storedByOther, _ := evaluation.EncodeStoredResult(plan.GetDigest() + 1)
+	duplicate := txn.BuildReport(plan, &txn.ReportInput{StoredResult: stored})
+	reused := txn.BuildReport(plan, &txn.ReportInput{StoredResult: storedByOther})
 	for _, test := range []struct {
 		home, other txn.Report
 		expected    txn.Verdict

@@ -83,12 +83,6 @@ type ReportInput struct {
 // digestBytes is the size of the request digest that begins a stored result.
 const digestBytes = 8
 
-// NewStoredResult returns the record that makes later attempts duplicates.
-func NewStoredResult(digest uint64, encodedResult []byte) []byte {
-	stored := make([]byte, 0, digestBytes+len(encodedResult))
-	return append(binary.LittleEndian.AppendUint64(stored, digest), encodedResult...)
-}
-
 // BuildReport returns the report of an attempt that has not expired.
 func BuildReport(plan *Plan, input *ReportInput) Report {
 	if len(input.StoredResult) > 0 {
