@@ -69,7 +69,7 @@ In `scenarios/throughput.toml` on an overloaded host, storage was 28% of a serve
 | vote log | 4.2 | 5.4 |
 | flushes | 4.5 | |
 
-No compaction had started after 25 s. S2 takes 14% of the storage CPU for these 17 to 22% with random values; it stays because the
+No compaction had started after 25 s. S2 takes 14% of the storage CPU for these 17 to 22% with random values; it stayed (but see `cpu.md`) because the
 disk is also a limit. Log and record files are reused, because the test disk overwrites ten times faster than it allocates.
 
 ## Failures
