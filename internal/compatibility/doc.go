@@ -1,0 +1,2 @@
+// Package compatibility tests that data written by earlier releases still opens.
+package compatibility
