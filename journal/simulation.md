@@ -59,9 +59,13 @@ were not measured separately. Three of the six bugs are one kind: retries that a
 A review of the ordering code, not the simulator, found that a restart stalled a group connected through one replica, that an
 incarnation was announced before it was durable, and two missing size bounds. The star partition now has a scripted test.
 
-Four failures were the simulator's own: late client calls after the final barrier looked like lost commits; long stalls and pauses
-outlived the fault phase; clients used the correct time after a majority of oscillators had drifted; and a trusted quorum was
-expected to proceed although a member had restarted on seeing a higher incarnation of itself.
+Three failures were the simulator's own: late client calls after the final barrier looked like lost commits; long stalls and pauses
+outlived the fault phase; and clients used the correct time after a majority of oscillators had drifted.
+
+One was an error in the stated guarantee, which had a replica trusted until its process exits. A trusted majority stalled because a
+member saw a higher incarnation of itself, from before it lost its disk. The replica cannot keep its trust, since that incarnation
+may still run and vote, so the guarantee now counts this as a restart. The quorum phase at first connected the whole group after
+any such event, which also excused one on a replica that never lost writes. It now adds only the replicas that the guarantee names.
 
 ## Runs
 

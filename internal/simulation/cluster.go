@@ -50,6 +50,8 @@ type host struct {
 
 	backups []*disk // Earlier copies of disk.
 	loss    writeLoss
+	// hasEverLostWrites stays set after the rebuild that clears loss.
+	hasEverLostWrites bool
 	// lostThrough is the highest slot for which a zombie may have voted.
 	lostThrough state.Slot
 
@@ -184,7 +186,7 @@ func (c *cluster) canLoseWrites(h *host, loss writeLoss) bool {
 // replaceDisk crashes h and gives it replacement, which lacks synced writes.
 func (c *cluster) replaceDisk(h *host, replacement *disk, loss writeLoss) {
 	c.crashHost(h, 0)
-	h.disk, h.loss = replacement, max(h.loss, loss)
+	h.disk, h.loss, h.hasEverLostWrites = replacement, max(h.loss, loss), true
 	c.logf("node %d gets a disk with applied slot %d and %d log chunks", h.id, replacement.durable.appliedSlot, len(replacement.log))
 }
 

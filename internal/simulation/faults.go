@@ -184,7 +184,8 @@ func (f *faultInjector) injectZombie(h *host) bool {
 	}
 	clock := *h.clock
 	h.zombie, h.zombieShare = h.process, drawElement(f.scheduler, 0, 0.1, 0.5, 0.9)
-	h.process, h.disk, h.clock, h.loss = nil, newDisk(), &clock, oldDisk
+	h.process, h.disk, h.clock = nil, newDisk(), &clock
+	h.loss, h.hasEverLostWrites = oldDisk, true
 	f.restartHost(h)
 	f.scheduleUnlessStopped(f.drawFaultDuration(), func() { f.stopZombie(h) })
 	return true

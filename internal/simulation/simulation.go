@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/node"
-	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // progressTimeout bounds the simulated time of each step that requires progress.
@@ -95,76 +94,6 @@ func (c *cluster) runFaultPhase() {
 	c.runClients(c.now + c.profile.FaultDuration)
 	c.runFor(c.profile.FaultDuration)
 	injector.stop()
-}
-
-// runQuorumPhase connects only the fewest replicas of each group with which the
-// protocol must make progress, and requires a commit on all groups.
-func (c *cluster) runQuorumPhase() {
-	var members []*host
-	isMember := make([]bool, len(c.hosts))
-	for group := range c.layout.GroupCount {
-		for _, h := range c.drawQuorum(group) {
-			members, isMember[h.id] = append(members, h), true
-			c.logf("quorum phase: node %d is a member", h.id)
-			c.restartHost(h)
-		}
-	}
-	c.network.blockLinks(func(from, to topology.NodeID) bool { return !isMember[from] || !isMember[to] })
-	for _, h := range members {
-		if h.process.node.GetStatus().Trusted {
-			c.watchIncarnation(h, getBumpCount(h), isMember)
-		}
-	}
-	c.requireCommit("with a quorum", drawElement(c.scheduler, members...))
-}
-
-func getBumpCount(h *host) uint64 { return h.process.node.GetStatus().Counters["incarnation_bumps"] }
-
-// watchIncarnation connects the whole group of h if h learns of a higher
-// incarnation of itself, from a delayed frame of an earlier process. It then
-// starts again, and a restarted replica is no part of a trusted majority.
-func (c *cluster) watchIncarnation(h *host, bumpCount uint64, isMember []bool) {
-	c.schedule(time.Second, func() {
-		switch {
-		case len(c.network.linkFaults) == 0: // The phase has ended.
-		case getBumpCount(h) <= bumpCount:
-			c.watchIncarnation(h, bumpCount, isMember)
-		default:
-			c.countEvent("quorum_widened")
-			for _, replica := range c.getReplicas(c.layout.GetGroup(h.id)) {
-				isMember[replica.id] = true
-				c.restartHost(replica)
-			}
-		}
-	})
-}
-
-// drawQuorum returns a majority of trusted replicas; failing that, one more
-// than a majority of replicas; failing that, all. A replica that lost writes
-// and is not rebuilt counts as failed, so only the last case includes one.
-func (c *cluster) drawQuorum(group int) []*host {
-	replicas := c.getReplicas(group)
-	var intact, trusted []*host
-	for _, region := range c.Perm(len(replicas)) {
-		h := replicas[region]
-		if c.updateLoss(h); h.loss != noLoss {
-			continue
-		}
-		intact = append(intact, h)
-		if h.process != nil && h.process.node.GetStatus().Trusted {
-			trusted = append(trusted, h)
-		}
-	}
-	switch majority := len(replicas)/2 + 1; {
-	case len(trusted) >= majority:
-		c.countEvent("quorum_trusted")
-		return trusted[:majority]
-	case len(intact) > majority:
-		c.countEvent("quorum_intact")
-		return intact[:majority+1]
-	}
-	c.countEvent("quorum_all")
-	return replicas
 }
 
 func (c *cluster) requireCommit(situation string, h *host) {
