@@ -1,0 +1,102 @@
+# CPU per trade
+
+## Problem
+
+The target for `scenarios/throughput.toml` (50,000 trades/s, 15 servers on 32 cores) is 333 µs of server CPU per trade.
+**It is missed: the last run took 390 µs.** On the test machines a miss beyond L2 costs 200 to 400 ns, the first touch of a 4 KiB
+page 14 µs, a loopback send 12 µs and a thread wake-up 30 to 50 µs. Every figure below is from a single run on a shared host.
+
+## Roofline
+
+Per trade, summed over all 15 servers, from counters over 20 s of that run. A trade comes with 0.11 reads and hedges, and is
+evaluated 10.8 times: in about two groups, in five regions. Its request is about 330 bytes. The floors are estimates.
+
+| resource | floor | measured |
+| --- | --- | --- |
+| CPU | about 55 µs: 22 for sends, 17 for one miss per key access in each region, 11 for evaluation, 5 for copies | 390 µs |
+| frames, each at most one send | 2.1 at one frame per slot and peer; fewer only with longer slots | 1.8 |
+| other system calls | one read per frame, and the log's writes | 3.2 reads, table blocks included; 0.28 writes |
+| WAN bytes | 1.3 KB, the request once per region; 2.6 KB once per replica, as designed | 6.9 KB with LAN; not counted apart |
+| LAN bytes | about 2 KB: the request, and the values that other groups need | |
+| vote log syncs | 0.15 at one per slot and server; fewer if a sync outlasts a slot | 0.085 |
+| disk bytes | 4.2 KB: the request once per region, and the flushed state | 12.6 KB, of which 2.6 are state |
+| allocations | 0 | 155, 38 KB |
+
+The run ends as the first compactions start, so a longer one costs more CPU and disk.
+
+## Earlier steps
+
+| change | result |
+| --- | --- |
+| the first cluster, at 10,000 trades/s | 1,911 to 1,993 µs per trade |
+| fewer thread wake-ups | see `wakeups.md` |
+| attempts parsed and their keys loaded on arrival; 4-core machines, 50,000/s offered | 30 µs of `Flush` per attempt, 26,452 trades/s |
+| attempts kept encoded until delivery, with no early load; this run also had the tick-driven loop | 21 µs, 38,090 trades/s |
+| a huge-page heap, on some regions of one run | 121 to 145% CPU per node, against 130 to 161% |
+
+## Cache misses
+
+The profile was flat, but its lines were all first accesses to a task, an entry or a map bucket: a task waits some milliseconds
+between stages, and has left the cache by then. Four builds ran side by side, each as one region of three servers. The host was
+overloaded and every build refused load, so the rates differ, and fixed costs favour the faster builds.
+
+| build, cumulative | µs per trade | trades/s |
+| --- | --- | --- |
+| before | 99 | 20,117 |
+| tasks prefetched 16 at a time and allocated in one piece, a flat partition table, no search for overdue reports unless a group is late | 86 | 22,863 |
+| no S2 search in data that shrinks by under a third; real prefetch instructions and huge pages in the row cache | 81 | 24,120 |
+| write batches and record buffers reused | 77 | 25,781 |
+
+The full scenario, with 2 to 3 cores of other load. The second build also has a few protocol changes. One second of a server's
+profile is 7.5 µs per trade.
+
+| | before | after | cause |
+| --- | --- | --- | --- |
+| µs per trade | 441 | 390 | |
+| trades refused | 58,210 | 0 | |
+| median and p99.99 ratio | 1.51, none | 1.19, 4.13 | |
+| event loop, s | 34.1 | 29.0 | |
+| `Run`, `Deliver`, `collectSlots`, `CompleteWrite` | 7.5, 6.2, 3.0, 1.4 | 5.1, 4.0, 2.2, 0.8 | prefetching, the partition table |
+| `pullReports` | 0.9 | under 0.3 | the early exit |
+| records and vote log | 4.5 | 2.2 | less S2, for about a fifth more bytes |
+| background marking | 1.5 | 0.5 | reused batches and tasks |
+| row cache reads and writes | 4.5 | 4.7 | **no gain** from prefetch instructions and huge pages |
+| Pebble seeks | 5.0 | 6.3 | untouched |
+| transport `Poll` and `Send` | 8.3 | 9.7 | untouched |
+
+Wrong guesses:
+
+- A single-level index for flushed tables showed no gain, and its 256 KiB blocks are the likely reason why peak memory with a small
+  block cache rose from 351 to 433 MiB. Removed.
+- Growing one record buffer with `append` kept every outgrown array alive: 59 MiB during a bulk load. A full buffer is now replaced.
+- False positives of the key filter were suspected, but it has over 100 bits per key here. Pebble reads are of items that receipts,
+  results and deletions have pushed out of the row cache, which holds about 12 s of writes.
+
+What remains, in order: system calls (8.5 s), Pebble seeks, and prefetches that wait for memory (3.9 s). Not tried: a larger row
+cache now that the heap is smaller, a second chance for rows that were read, and records without other groups' values.
+
+## Large values
+
+A request of 150 bytes can read 8 MiB, and the backlog counted requests. 1,000 concurrent reads of one 1 MiB value took a node to
+4,160 MiB, and one request for 1,024 such values loaded them all before it failed. The store now omits values past 1 MiB per
+batch, and a task loads them and builds its report only while the backlog has room (`large_values.go`). The first case then peaked
+at 610 MiB. The oldest slot must stay exempt, or groups could deadlock, so **many large reads in one slot are still unbounded**:
+100 concurrent writes that also read 8 MiB each reached 2,856 MiB.
+
+## Data larger than memory
+
+`scenarios/extra/larger_than_memory.toml` puts five nodes of 2.3 GB each on one disk and rebuilds one. **It fails its latency checks.**
+
+- One load stalled for good. Flushes waited at 48 sublevels, but Pebble starts a compaction by the depth of overlap, which a load
+  in key order does not raise. Flushes now wait by Pebble's own measure, and only while a compaction runs.
+- The rebuilt node was killed for lack of memory while it caught up. A task takes about 5 KB, was charged 1.7, and a whole answer of
+  9,000 tasks was accepted into a full backlog.
+- Unpaced compactions, the snapshot and uncached reads (100 µs of CPU each) compete for the disk. With pacing and the corrected
+  charges, 26,528 of 270,000 trades had no result, against 32,772 of 217,000 in a run that ended with the kill; both counts include
+  the region that lost its only node. The load took 89 s instead of 41.
+
+## Restart time
+
+`BenchmarkOpen`, on a memory file system, from `Open` to the first read: 3.3 ms with 64 MiB of data, 4.3 ms with 512 MiB and 10.4 ms
+with 4 GiB. That is about 2 ms per GiB, probably for Pebble's list of tables. The vote log to replay covers the last flush
+interval, whatever the size.
