@@ -19,10 +19,10 @@ import (
 func limitRecordRetention(file *config.Cluster) { file.RecordRetentionMiB = 1 }
 
 func TestFullDisksAcknowledgeNothingAndServiceResumes(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	load.setDiskFull(true, 2)
 	load.waitForTrades(0, 1)
-	require.Contains(t, load.readLog(2), "no space left on device")
+	require.Contains(t, load.ReadLog(2), "no space left on device")
 
 	load.setDiskFull(true, 1)
 	load.requireNoAnswer(0, 1, 2)
@@ -37,7 +37,7 @@ func TestFullDisksAcknowledgeNothingAndServiceResumes(t *testing.T) {
 }
 
 func TestPowerLossWithFullDisksLosesNoCommit(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	load.setDiskFull(true, 0, 1, 2)
 	load.applyToNodes((*localcluster.Node).Crash, 0, 1, 2)
 	load.applyToNodes((*localcluster.Node).Restart, 0, 1, 2)
@@ -47,9 +47,9 @@ func TestPowerLossWithFullDisksLosesNoCommit(t *testing.T) {
 }
 
 func TestFailedFsyncStopsNodeAndPeersRebuildIt(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	node := load.GetNode(0)
-	log, err := node.ExpectExit(waitTimeout, func() error { return node.SetSyncFailing(true) })
+	log, err := node.ExpectExit(localclustertest.WaitTimeout, func() error { return node.SetSyncFailing(true) })
 	require.NoError(t, err)
 	require.Regexp(t, "sync .*input/output error", log)
 	load.waitForTrades(1, 2)
@@ -63,7 +63,7 @@ func TestFailedFsyncStopsNodeAndPeersRebuildIt(t *testing.T) {
 func (l *tradeLoad) rebuildNode(node topology.NodeID) {
 	l.applyToNodes((*localcluster.Node).Destroy, node)
 	l.applyToNodes((*localcluster.Node).Restart, node)
-	l.waitUntilReady()
+	l.RequireReady()
 	l.applyToNodes((*localcluster.Node).Crash, (node+1)%3)
 	l.waitForTrades(int(node))
 	l.applyToNodes((*localcluster.Node).Restart, (node+1)%3)
@@ -72,7 +72,7 @@ func (l *tradeLoad) rebuildNode(node topology.NodeID) {
 func TestCorruptFileStopsNodeAndPeersRebuildIt(t *testing.T) {
 	for name, pattern := range map[string]string{"log": "log/*", "state": "store*/state/*.sst"} {
 		t.Run(name, func(t *testing.T) {
-			load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1}).startLoad()
+			load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 			node := load.GetNode(2)
 			require.NoError(t, node.Stop())
 			paths, err := filepath.Glob(filepath.Join(node.GetDataDirectory(), pattern))
@@ -87,7 +87,7 @@ func TestCorruptFileStopsNodeAndPeersRebuildIt(t *testing.T) {
 				}
 				require.NoError(t, os.WriteFile(path, content, 0o600))
 			}
-			server := exec.CommandContext(load.newTimeoutContext(), localclustertest.BuildBinary(t),
+			server := exec.CommandContext(load.NewTimeoutContext(), localclustertest.BuildBinary(t),
 				"server", "--config", load.GetClusterFile(), "--node", node.GetName(), "--data-dir", node.GetDataDirectory())
 			output, _ := server.CombinedOutput()
 			require.Equal(t, 1, server.ProcessState.ExitCode(), "%s", output)
@@ -100,18 +100,18 @@ func TestCorruptFileStopsNodeAndPeersRebuildIt(t *testing.T) {
 }
 
 func TestReplicaCatchesUpFromSnapshotAfterRecordsAreDeleted(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
 	load.applyToNodes((*localcluster.Node).Crash, 2)
 	const writtenBytes = 24 << 20
 	load.overwriteValues(writtenBytes)
 	for peer := range topology.NodeID(2) {
-		load.waitUntil("the deletion of records", func() bool {
-			return load.getMetric(peer, `forestamp_disk_usage_bytes{kind="records"}`) < writtenBytes/2
+		load.WaitUntil("the deletion of records", func() bool {
+			return load.GetMetric(peer, `forestamp_disk_usage_bytes{kind="records"}`) < writtenBytes/2
 		})
 	}
 	load.applyToNodes((*localcluster.Node).Restart, 2)
-	load.waitUntilReady()
-	require.Positive(t, load.getMetric(2, "forestamp_installed_snapshots_total"))
+	load.RequireReady()
+	require.Positive(t, load.GetMetric(2, "forestamp_installed_snapshots_total"))
 
 	// The installed snapshot is durable.
 	load.applyToNodes((*localcluster.Node).Crash, 2)
@@ -125,7 +125,7 @@ func TestBlockedFsyncKeepsMemoryWithinBudget(t *testing.T) {
 	if testing.Short() {
 		t.Skip("writes more than the memory budget")
 	}
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
 	node, budgetBytes := load.GetNode(2), load.GetConfig().MemoryBudgetMiB<<20
 	require.NoError(t, node.SetDiskStalled(true))
 	for range 20 {
@@ -154,10 +154,10 @@ func measureDirectorySize(directory string) (byteCount int64) {
 // Every written byte passes through the vote log and the slot records, while
 // the live data stays at 2 MiB.
 func TestDiskUseFollowsLiveData(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 1, GroupCount: 1, Configure: limitRecordRetention}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 1, Configure: limitRecordRetention})
 	const writtenBytes = 256 << 20
 	load.overwriteValues(writtenBytes)
-	load.waitUntil("the release of disk space", func() bool { return measureDirectorySize(load.GetNode(0).GetDataDirectory()) < writtenBytes/4 })
+	load.WaitUntil("the release of disk space", func() bool { return measureDirectorySize(load.GetNode(0).GetDataDirectory()) < writtenBytes/4 })
 	load.applyToNodes((*localcluster.Node).Crash, 0)
 	load.applyToNodes((*localcluster.Node).Restart, 0)
 	load.checkInvariants()

@@ -9,13 +9,14 @@ import (
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/emulation"
 	"github.com/forestamp/forestamp/internal/localcluster"
+	"github.com/forestamp/forestamp/internal/localcluster/localclustertest"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 func TestCommitOfThreeReplicasSurvivesDiskLossOfOne(t *testing.T) {
 	for _, disk := range []string{"old", "empty"} {
 		t.Run(disk, func(t *testing.T) {
-			load := startCluster(t, localcluster.Options{RegionCount: 5, GroupCount: 1}).startLoad()
+			load := startLoad(t, localcluster.Options{RegionCount: 5, GroupCount: 1})
 			oldData, err := load.GetNode(2).CopyData()
 			require.NoError(t, err)
 			reconnectUninformed := load.addPartition([]int{3, 4}, []int{0, 1, 2}, false)
@@ -42,7 +43,7 @@ func TestCommitOfThreeReplicasSurvivesDiskLossOfOne(t *testing.T) {
 }
 
 func TestMajorityCommitsThroughBlockedRegionPairs(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 2}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
 	for first := range 3 {
 		second, connected := (first+1)%3, (first+2)%3
 		removeForward := load.addPartition([]int{first}, []int{second}, true)
@@ -61,16 +62,16 @@ func TestMajorityCommitsThroughBlockedRegionPairs(t *testing.T) {
 }
 
 func TestTwoLostRegionsLeaveTheRestServing(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 5, GroupCount: 1}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 5, GroupCount: 1})
 	load.applyToNodes((*localcluster.Node).Destroy, 0, 1)
 	load.waitForTrades(2, 3, 4)
 	load.applyToNodes((*localcluster.Node).Restart, 0, 1)
 	load.checkInvariants()
 }
 
-// retryUnrecorded returns the result of a transaction with an ID, or nil after waitTimeout.
+// retryUnrecorded returns the result of a transaction with an ID, or nil after localclustertest.WaitTimeout.
 func (l *tradeLoad) retryUnrecorded(region int, transaction *client.Txn) *client.Result {
-	for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); {
+	for deadline := time.Now().Add(localclustertest.WaitTimeout); time.Now().Before(deadline); {
 		if result, err := l.commitUnrecorded(region, transaction); err == nil {
 			return result
 		}
@@ -79,12 +80,12 @@ func (l *tradeLoad) retryUnrecorded(region int, transaction *client.Txn) *client
 }
 
 func TestRequestIDAppliesOnceAcrossRegionsAndCoordinatorCrash(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	for round := range 3 {
 		increment := client.NewTxn().Add("counter", 1)
 		increment.ID = txn.NewRequestID(time.Now(), 0, 0)
 		// Whether the crash precedes the stamp or follows the reply, the caller does not learn.
-		load.clients[0].CommitAsync(increment, func(*client.Result, error) {})
+		load.Clients[0].CommitAsync(increment, func(*client.Result, error) {})
 		time.Sleep(time.Duration(round) * 15 * time.Millisecond)
 		load.applyToNodes((*localcluster.Node).Crash, 0)
 		results := make(chan *client.Result, 2)
@@ -98,13 +99,13 @@ func TestRequestIDAppliesOnceAcrossRegionsAndCoordinatorCrash(t *testing.T) {
 			require.EqualValues(t, round+1, result.Operations[0].Integer)
 			require.Equal(t, first.Versions, result.Versions)
 		}
-		load.waitUntilReady()
+		load.RequireReady()
 	}
 	load.checkInvariants()
 }
 
 func TestResumedReplicaReadsAcknowledgedWrites(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	for round := range 5 {
 		load.applyToNodes((*localcluster.Node).Pause, 2)
 		for range round {
@@ -117,15 +118,15 @@ func TestResumedReplicaReadsAcknowledgedWrites(t *testing.T) {
 	load.checkInvariants()
 }
 
-// A key that waited for the wrong time would exceed waitTimeout by hours.
+// A key that waited for the wrong time would exceed localclustertest.WaitTimeout by hours.
 func TestClockStepsOfHoursBlockNoKey(t *testing.T) {
-	load := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1}).startLoad()
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	for _, step := range []time.Duration{5 * time.Hour, -5 * time.Hour, -5 * time.Hour, 5 * time.Hour} {
 		require.NoError(t, load.UpdateEmulation(func(settings *emulation.Settings) { settings.Clocks[0].Step(step) }))
 		load.waitForTrades()
 		load.applyToNodes((*localcluster.Node).Crash, 0)
 		load.applyToNodes((*localcluster.Node).Restart, 0)
-		load.waitUntilReady()
+		load.RequireReady()
 		load.waitForTrades()
 	}
 	load.checkInvariants()

@@ -1,6 +1,7 @@
 package localcluster_test
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -17,8 +18,8 @@ import (
 )
 
 func TestMajorityCommitsThroughEachFaultOfOneNode(t *testing.T) {
-	cluster := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskFaults: true})
-	load, node := startLoad(t, cluster, 128), cluster.GetNode(2)
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskFaults: true})
+	load, node := startLoad(cluster, 128), cluster.GetNode(2)
 	oldData, err := node.CopyData()
 	require.NoError(t, err)
 	updateNetwork := func(update func(*emulation.Network, []int, []int, bool)) error {
@@ -32,14 +33,14 @@ func TestMajorityCommitsThroughEachFaultOfOneNode(t *testing.T) {
 		{"disk stall", func() error { return node.SetDiskStalled(true) }, func() error { return node.SetDiskStalled(false) }},
 		{"disk full", func() error {
 			err := node.SetDiskFull(true)
-			waitUntil(t, "state disk-full", func() bool { return getClusterStatus(t, cluster, 0).Members[2].State == admin.StateDiskFull })
+			cluster.WaitUntil("state disk-full", func() bool { return getClusterStatus(cluster).Members[2].State == admin.StateDiskFull })
 			return err
 		}, func() error { return node.SetDiskFull(false) }},
 		{"partition",
 			func() error { return updateNetwork((*emulation.Network).AddPartition) },
 			func() error { return updateNetwork((*emulation.Network).RemovePartition) }},
 		{"failed fsync", func() error {
-			log, err := node.ExpectExit(testTimeout, func() error { return node.SetSyncFailing(true) })
+			log, err := node.ExpectExit(localclustertest.WaitTimeout, func() error { return node.SetSyncFailing(true) })
 			require.Regexp(t, "input/output error.*Correct the cause and restart", log)
 			return errors.Join(err, node.SetSyncFailing(false))
 		}, node.Restart},
@@ -51,7 +52,7 @@ func TestMajorityCommitsThroughEachFaultOfOneNode(t *testing.T) {
 		require.NoError(t, fault.inject())
 		load.waitForProgress(0, 1)
 		require.NoError(t, fault.revert())
-		require.NoError(t, cluster.WaitUntilReady(newTimeoutContext(t)))
+		cluster.RequireReady()
 		load.waitForProgress()
 	}
 	load.finishLoad()
@@ -60,8 +61,8 @@ func TestMajorityCommitsThroughEachFaultOfOneNode(t *testing.T) {
 func TestClusterRecoversFromPowerLossOfAllNodes(t *testing.T) {
 	for _, regionCount := range []int{1, 3, 5} {
 		t.Run(strconv.Itoa(regionCount), func(t *testing.T) {
-			cluster := startCluster(t, localcluster.Options{RegionCount: regionCount, GroupCount: 2, DiskFaults: true})
-			load := startLoad(t, cluster, 128)
+			cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: regionCount, GroupCount: 2, DiskFaults: true})
+			load := startLoad(cluster, 128)
 			for _, step := range []func(*localcluster.Node) error{(*localcluster.Node).Pause, (*localcluster.Node).Crash, (*localcluster.Node).Restart} {
 				for _, node := range cluster.GetNodes() {
 					require.NoError(t, step(node))
@@ -74,8 +75,8 @@ func TestClusterRecoversFromPowerLossOfAllNodes(t *testing.T) {
 }
 
 func TestClockErrorAndUsageSurviveRestart(t *testing.T) {
-	cluster := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
-	load, node := startLoad(t, cluster, 128), cluster.GetNode(1)
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	load, node := startLoad(cluster, 128), cluster.GetNode(1)
 	profile := filepath.Join(t.TempDir(), "cpu.prof")
 	require.NoError(t, node.StartCPUProfile(profile))
 	require.NoError(t, node.StopCPUProfile())
@@ -91,7 +92,7 @@ func TestClockErrorAndUsageSurviveRestart(t *testing.T) {
 	require.Positive(t, before.CPUTime)
 	require.GreaterOrEqual(t, node.GetUsage().CPUTime, before.CPUTime)
 	load.waitForProgress()
-	require.InDelta(t, -time.Hour.Seconds(), getMetric(t, cluster, 1, "forestamp_clock_offset_seconds"), 10)
+	require.InDelta(t, -time.Hour.Seconds(), cluster.GetMetric(1, "forestamp_clock_offset_seconds"), 10)
 	load.finishLoad()
 }
 
@@ -103,7 +104,9 @@ func TestUnexpectedExitIsReportedWithItsLog(t *testing.T) {
 	require.NoError(t, cluster.Err())
 	require.NoError(t, os.WriteFile(filepath.Join(node.GetDataDirectory(), "IDENTITY"), []byte("a damaged identity file"), 0o600))
 	_ = node.Restart() // The process may exit before or after it confirms the start.
-	require.ErrorContains(t, cluster.WaitUntilReady(newTimeoutContext(t)), "node r0n0 exited (exit status 1)")
+	ctx, cancel := context.WithTimeout(t.Context(), localclustertest.WaitTimeout)
+	defer cancel()
+	require.ErrorContains(t, cluster.WaitUntilReady(ctx), "node r0n0 exited (exit status 1)")
 	require.ErrorContains(t, cluster.Err(), "IDENTITY")
 	require.NoError(t, cluster.Close())
 	require.NoDirExists(t, cluster.GetDirectory())

@@ -1,4 +1,5 @@
-// Package localclustertest starts local clusters from Go tests.
+// Package localclustertest starts local clusters from Go tests and runs recorded
+// workloads on them.
 package localclustertest
 
 import (
