@@ -40,6 +40,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	writer.writeCounter("peer_received_bytes_total", "Bytes received from peers.", network.ReceivedBytes, nil)
 	writer.writeCounter("peer_unsent_frames_total", "Frames dropped because the peer was disconnected or slow.", network.DroppedFrames, nil)
 	writer.writeCounter("peer_failed_handshakes_total", "Peer handshakes that failed.", network.FailedHandshakes, nil)
+	writer.writeCounter("peer_corrupt_frames_total", "Received frames with an invalid length or checksum.", network.CorruptFrames, nil)
+	writer.writeCounter("peer_loss_stalls_total", "Delays of received frames with the signature of a TCP retransmission.", network.LossStalls, nil)
+	writer.writeFlag("peer_redundancy_requested", "The node asks other regions to send each frame twice, because of packet loss.", network.RequestsRedundancy, nil)
 }
 
 func (c statusCollector) collectNode(writer metricWriter) {
