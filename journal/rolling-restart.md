@@ -23,6 +23,9 @@ start is not. The slowest requests had been refused three or four times. A resta
 the first remote heartbeat, concluded that its group had no quorum, and told the coordinators of its region. They all refused
 the group's requests, and the clients backed off for 200 ms. The change is that a replica withholds that verdict for its first 800 ms.
 
+That change first reached the main line with its statements in the wrong order, where it had no effect. The table's last row has
+not been measured again since the correction. `simulation.TestRestartedReplicaCausesNoRefusalInItsRegion` fails without the change.
+
 The slowest requests that remain wait for a report or a vote for about a round trip, just after the start. Their cause was not isolated.
 
 ## Status must be fresh
