@@ -14,7 +14,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/forestamp/forestamp/internal/api"
 	"github.com/forestamp/forestamp/internal/config"
 	"github.com/forestamp/forestamp/internal/emulation"
 	"github.com/forestamp/forestamp/internal/node"
@@ -23,7 +22,6 @@ import (
 	"github.com/forestamp/forestamp/internal/storage"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/transport"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // A stopping server waits drainTimeout for its calls in flight, and then
@@ -222,55 +220,6 @@ func (s *Server) closeResources() (err error) {
 		err = errors.Join(err, s.storage.Close())
 	}
 	return err
-}
-
-// Submit implements api.Backend.
-func (s *Server) Submit(calls []txn.Call) *txn.Error {
-	err := errNotRunning
-	if r := s.replica.Load(); r != nil {
-		err = r.inbox.pushCalls(calls)
-	}
-	if err != nil {
-		s.metrics.errorCounts[err.Code].Add(float64(len(calls)))
-	}
-	return err
-}
-
-// GetClusterTime implements api.Backend.
-func (s *Server) GetClusterTime() time.Duration {
-	if status := s.published.Load(); status.ClusterTime != 0 {
-		return status.ClusterTime + s.clock.GetMonotonic() - status.publishedAt
-	}
-	return s.clock.GetWall()
-}
-
-// GetIdentity implements api.Backend.
-func (s *Server) GetIdentity() api.Identity {
-	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]
-	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress}
-}
-
-// Drain implements admin.Backend.
-func (s *Server) Drain(ctx context.Context) error {
-	if !s.draining.Swap(true) {
-		s.logger.Info("draining")
-	}
-	for status := s.published.Load(); status.running && (!status.draining || status.InFlightCount > 0); status = s.published.Load() {
-		if !s.draining.Load() {
-			return errors.New("the drain was canceled")
-		}
-		if !sleepContext(ctx, statusInterval/4) {
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// CancelDrain implements admin.Backend.
-func (s *Server) CancelDrain() {
-	if s.draining.Swap(false) {
-		s.logger.Info("drain canceled")
-	}
 }
 
 func (s *Server) getName(id topology.NodeID) string { return s.cluster.Load().Nodes[id].Name }
