@@ -35,7 +35,7 @@ The exit status is 1 if a violation is found or a file is malformed.`,
 			options.BufferBytes = int64(bufferMiB) << 20
 			// The heap is large and nearly free of pointers, so collections are cheap.
 			defer debug.SetGCPercent(debug.SetGCPercent(20))
-			report, err := history.CheckInputs(inputs, options)
+			report, err := history.CheckFiles(inputs, options)
 			if err != nil {
 				return err
 			}

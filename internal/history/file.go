@@ -77,16 +77,6 @@ func writeFile(output io.Writer, source Source, blocks <-chan block) error {
 	return nil
 }
 
-// CheckFiles checks the union of history files, each binary or JSON Lines. The
-// error describes unreadable or malformed input; a violation is in the Report.
-func CheckFiles(paths []string, options Options) (*Report, error) {
-	inputs := make([]Input, len(paths))
-	for i, path := range paths {
-		inputs[i].Path = path
-	}
-	return CheckInputs(inputs, options)
-}
-
 // Input is a history file with a correction that was determined after recording.
 type Input struct {
 	Path string
@@ -94,8 +84,9 @@ type Input struct {
 	ExtraUncertainty time.Duration
 }
 
-// CheckInputs is CheckFiles with a correction for each file.
-func CheckInputs(inputs []Input, options Options) (*Report, error) {
+// CheckFiles checks the union of history files, each binary or JSON Lines. The
+// error describes unreadable or malformed input; a violation is in the Report.
+func CheckFiles(inputs []Input, options Options) (*Report, error) {
 	var blocks []block
 	for _, input := range inputs {
 		if input.ExtraUncertainty < 0 {

@@ -45,7 +45,7 @@ func TestConcurrentStreamEqualsMemory(t *testing.T) {
 	}
 	group.Wait()
 	require.NoError(t, recorder.Close())
-	report, err := CheckFiles([]string{writeTemporaryFile(t, file.Bytes())}, Options{})
+	report, err := CheckFiles([]Input{{Path: writeTemporaryFile(t, file.Bytes())}}, Options{})
 	require.NoError(t, err)
 	require.Nil(t, report.Violation)
 	require.Equal(t, checkCalls(t, calls, Options{}), report)
@@ -55,11 +55,11 @@ func TestClockUncertaintyWidensIntervals(t *testing.T) {
 	writer := encodeFile(t, Source{Name: "writer", ClockUncertainty: 3}, buildCall(0, 1, withPut("x", "1", 0, 1)), buildCall(10, 20, withPut("x", "2", 1, 2)))
 	reader := encodeFile(t, Source{Name: "reader", ClockUncertainty: 4}, buildCall(30, 40, withGet("x", "1", 1)))
 	for extra, isValid := range map[time.Duration]bool{2: false, 3: true} {
-		report, err := CheckInputs([]Input{{writeTemporaryFile(t, writer), 0}, {writeTemporaryFile(t, reader), extra}}, Options{})
+		report, err := CheckFiles([]Input{{writeTemporaryFile(t, writer), 0}, {writeTemporaryFile(t, reader), extra}}, Options{})
 		require.NoError(t, err)
 		require.Equal(t, isValid, report.Violation == nil, "extra uncertainty %v", extra)
 	}
-	report, err := CheckFiles([]string{writeTemporaryFile(t, slices.Concat(writer, reader))}, Options{})
+	report, err := CheckFiles([]Input{{Path: writeTemporaryFile(t, slices.Concat(writer, reader))}}, Options{})
 	require.NoError(t, err)
 	require.ErrorContains(t, report.Violation, `call 2 of "writer"`)
 	require.ErrorContains(t, report.Violation, `call 1 of "reader"`)
@@ -68,7 +68,7 @@ func TestClockUncertaintyWidensIntervals(t *testing.T) {
 func TestDamagedFileIsAnError(t *testing.T) {
 	file := encodeFile(t, Source{}, buildCall(0, 1, withPut("x", "1", 0, 1)))
 	checkData := func(data []byte) error {
-		_, err := CheckFiles([]string{writeTemporaryFile(t, data)}, Options{})
+		_, err := CheckFiles([]Input{{Path: writeTemporaryFile(t, data)}}, Options{})
 		return err
 	}
 	require.NoError(t, checkData(file))
@@ -95,18 +95,18 @@ func TestWriteErrorIsReturnedByClose(t *testing.T) {
 }
 
 func TestJSONLines(t *testing.T) {
-	report, err := CheckFiles([]string{"testdata/stale_read.jsonl"}, Options{})
+	report, err := CheckFiles([]Input{{Path: "testdata/stale_read.jsonl"}}, Options{})
 	require.NoError(t, err)
 	require.Equal(t, KindCycle, report.Violation.Kind)
 
 	// The keys are "{a}" and "b", and the value is "5".
-	report, err = CheckFiles([]string{writeTemporaryFile(t, []byte(`{"format":"forestamp-history","version":1,"base64":true}
+	report, err = CheckFiles([]Input{{Path: writeTemporaryFile(t, []byte(`{"format":"forestamp-history","version":1,"base64":true}
 {"id":"01900000-0000-7000-8000-000000000001","start_ns":"1","operations":[{"kind":"put","key":"e2F9","value":"NQ=="}],"outcome":"unknown"}
 {"start_ns":2,"operations":[{"kind":"delete","key":"e2F9"}],"outcome":"not_committed"}
 
 {"start_ns":3,"end_ns":4,"operations":[{"kind":"scan","key":"e2F9"}],"outcome":"committed","results":[{"rows":[{"key":"e2F9","value":"NQ==","version":"18446744073709551615"}]}]}
 {"start_ns":5,"end_ns":6,"conditions":[{"kind":"integer_at_most","key":"Yg==","integer":0}],"operations":[{"kind":"move","key":"Yg==","target":"e2F9"}],"outcome":"rejected","failure":"source_absent","versions":[{"key":"Yg=="},{"key":"e2F9","before":18446744073709551615,"after":18446744073709551615}]}
-`))}, Options{})
+`))}}, Options{})
 	require.NoError(t, err)
 	require.Equal(t, &Report{CallCount: 4, RejectedCount: 1, ReadCount: 1, UnknownCount: 1, NotCommittedCount: 1, KeyCount: 2, PartialCheckCount: 1}, report)
 }
@@ -125,7 +125,7 @@ func TestJSONLinesErrorsNameLineAndField(t *testing.T) {
 		header + `{"start_ns":1,"outcome":"unknown","operations":[{"kind":"cas","key":"a"}]}`: `line 2: operation kind: "cas"`,
 		header + `{"start_ns":1,"outcome":"unknown","operations":[{"kind":"get"}]}`:           "line 2: operation 0: key is empty",
 	} {
-		_, err := CheckFiles([]string{writeTemporaryFile(t, []byte(text))}, Options{})
+		_, err := CheckFiles([]Input{{Path: writeTemporaryFile(t, []byte(text))}}, Options{})
 		require.ErrorContains(t, err, expectedError)
 	}
 }

@@ -215,7 +215,7 @@ func BenchmarkCheckTrades(b *testing.B) {
 	require.NoError(b, err)
 	require.NoError(b, file.Close())
 	for b.Loop() {
-		report, err := CheckFiles([]string{path}, Options{})
+		report, err := CheckFiles([]Input{{Path: path}}, Options{})
 		require.NoError(b, err)
 		require.Nil(b, report.Violation)
 	}

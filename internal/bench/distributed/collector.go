@@ -205,7 +205,7 @@ func (c *collector) checkHistory(directory string, others []peer) {
 	}
 	c.Progress.Printf("checking the history")
 	defer debug.SetGCPercent(debug.SetGCPercent(checkGCPercent))
-	result, err := history.CheckInputs(inputs, history.Options{AllowMissingCalls: len(inputs) < c.Share.Count})
+	result, err := history.CheckFiles(inputs, history.Options{AllowMissingCalls: len(inputs) < c.Share.Count})
 	bench.AddHistoryResult(c.measurements, result, err)
 }
 

@@ -96,7 +96,7 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	require.Positive(t, result.ServerCounters["generation_changes"], "the events restarted a process")
 	require.Positive(t, *result.ServerCPUPerTrade)
 
-	saved, err := history.CheckFiles([]string{historyPath}, history.Options{})
+	saved, err := history.CheckFiles([]history.Input{{Path: historyPath}}, history.Options{})
 	require.NoError(t, err)
 	require.Equal(t, result.CheckedCallCount, saved.CallCount)
 }
