@@ -203,9 +203,7 @@ func (f *benchFlags) setEndpoints(options *distributed.Options) error {
 		return fmt.Errorf("%s has %d regions, but the scenario's network.rtt_ms has %d", f.clusterFile, options.Layout.RegionCount, regionCount)
 	}
 	for region := range regionCount {
-		for group := range options.Layout.GroupCount {
-			options.Clients[region].Endpoints = append(options.Clients[region].Endpoints, cluster.Nodes[options.Layout.GetNode(region, group)].ClientAddress)
-		}
+		options.Clients[region].Endpoints = cluster.ListEndpoints(region)
 	}
 	return nil
 }

@@ -129,6 +129,16 @@ func (c *Cluster) ListNodeNames() []string {
 	return names
 }
 
+// ListEndpoints returns the client addresses of region, indexed by group.
+func (c *Cluster) ListEndpoints(region int) []string {
+	layout := c.GetLayout()
+	endpoints := make([]string, layout.GroupCount)
+	for group := range endpoints {
+		endpoints[group] = c.Nodes[layout.GetNode(region, group)].ClientAddress
+	}
+	return endpoints
+}
+
 // RequireLoopback returns an error that names the first address of the cluster
 // that is not a loopback address.
 func (c *Cluster) RequireLoopback() error {

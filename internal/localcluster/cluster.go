@@ -138,13 +138,7 @@ func (c *Cluster) GetClusterFile() string { return filepath.Join(c.options.Direc
 func (c *Cluster) GetClientTLSConfig() *tls.Config { return c.clientTLS }
 
 // GetEndpoints returns the client addresses of a region, by group.
-func (c *Cluster) GetEndpoints(region int) []string {
-	endpoints := make([]string, c.layout.GroupCount)
-	for group := range endpoints {
-		endpoints[group] = c.GetConfig().Nodes[c.layout.GetNode(region, group)].ClientAddress
-	}
-	return endpoints
-}
+func (c *Cluster) GetEndpoints(region int) []string { return c.GetConfig().ListEndpoints(region) }
 
 // GetNode returns one node.
 func (c *Cluster) GetNode(id topology.NodeID) *Node { return c.nodes[id] }
