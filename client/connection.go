@@ -199,6 +199,10 @@ func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 }
 
 func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []receivedReply, now time.Duration) {
+	// A node that resumes has a backlog of about the length of its pause.
+	if silence := now - e.suspectedAt; e.isSilent && silence >= maxShortSilence {
+		e.penalizedUntil = max(e.penalizedUntil, now+min(silence, maxResumePenalty))
+	}
 	e.recordMessage(header.Pong, now)
 	e.clockOffset = header.ClusterTime - now
 	for _, reply := range replies {

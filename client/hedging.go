@@ -19,6 +19,8 @@ const (
 	marginStep      = 4 * time.Millisecond
 	maxMargin       = 24 * time.Millisecond
 	marginHalfLife  = 3 * time.Second
+	// maxResumePenalty bounds how long new requests avoid a node after a longer silence.
+	maxResumePenalty = 500 * time.Millisecond
 
 	// One of three nodes that pauses every 2 s needs hedges for 3% of the requests.
 	// The burst covers the outstanding requests of several very busy nodes.
