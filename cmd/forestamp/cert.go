@@ -57,7 +57,7 @@ func newCertAuthorityCommand() *cobra.Command {
 			return printCertificateFiles(command, security.GetAuthorityFiles(flags.directory))
 		},
 	}
-	flags.register(command, security.DefaultAuthorityValidity)
+	flags.registerFlags(command, security.DefaultAuthorityValidity)
 	return command
 }
 
@@ -138,13 +138,13 @@ func newCertClientCommand() *cobra.Command {
 	return command
 }
 
-func (f *certFlags) register(command *cobra.Command, defaultValidity time.Duration) {
+func (f *certFlags) registerFlags(command *cobra.Command, defaultValidity time.Duration) {
 	command.Flags().StringVar(&f.directory, "directory", "certs", "directory of the certificate authority and the new files")
 	command.Flags().IntVar(&f.validityDays, "days", int(defaultValidity/validityUnit), "validity period in days")
 }
 
 func (f *certFlags) registerForIssue(command *cobra.Command) {
-	f.register(command, security.DefaultValidity)
+	f.registerFlags(command, security.DefaultValidity)
 	command.Flags().BoolVar(&f.overwrite, "overwrite", false, "replace an existing certificate and private key")
 }
 

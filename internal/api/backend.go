@@ -28,9 +28,9 @@ type Identity struct {
 }
 
 // completer is the type of Call.Token in the calls of a Service.
-type completer interface{ complete(reply txn.Reply) }
+type completer interface{ deliverReply(reply txn.Reply) }
 
 // Complete delivers the reply to a call that a Service submitted. It never
 // blocks, and encoding happens on another goroutine, so reply.Result and
 // reply.Err must not be modified afterwards.
-func Complete(reply txn.Reply) { reply.Token.(completer).complete(reply) }
+func Complete(reply txn.Reply) { reply.Token.(completer).deliverReply(reply) }

@@ -92,7 +92,7 @@ type streamCall struct {
 	request      txn.Request
 }
 
-func (c *streamCall) complete(reply txn.Reply) {
+func (c *streamCall) deliverReply(reply txn.Reply) {
 	s, resultBytes := c.stream, getResultBytes(reply.Result)
 	s.mutex.Lock()
 	if reply.Result != nil && s.resultBytes >= maxStreamResultBytes {

@@ -27,7 +27,7 @@ var statusCodes = map[pb.Error_Code]codes.Code{
 // unaryCall receives the reply to one call. Its capacity is 1.
 type unaryCall chan txn.Reply
 
-func (c unaryCall) complete(reply txn.Reply) { c <- reply }
+func (c unaryCall) deliverReply(reply txn.Reply) { c <- reply }
 
 // getServiceDescription returns the generated description with a handler of
 // Commit that, like the stream, bypasses the generated messages.

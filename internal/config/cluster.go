@@ -90,7 +90,7 @@ func Parse(document []byte) (*Cluster, error) {
 	if err != nil {
 		return nil, describeDecodeError(err)
 	}
-	if invalid := cluster.validate(); invalid != nil {
+	if invalid := cluster.validateFields(); invalid != nil {
 		return nil, invalid.addPosition(document)
 	}
 	slices.SortFunc(cluster.Nodes, func(a, b Node) int { return int(cluster.getID(a) - cluster.getID(b)) })

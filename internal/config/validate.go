@@ -16,7 +16,7 @@ var namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 const nameRule = "expected 1 to 63 lowercase letters, digits and inner hyphens"
 
-func (c *Cluster) validate() *fieldError {
+func (c *Cluster) validateFields() *fieldError {
 	if count := len(c.Regions); count != 1 && count != 3 && count != 5 {
 		return newFieldError(topLevel, "regions", "has %d names, expected 1, 3 or 5", count)
 	}

@@ -29,7 +29,7 @@ type Jitter struct {
 	Resample     time.Duration `json:"resample_ns"`
 }
 
-func (j Jitter) validate() error {
+func (j Jitter) validateFields() error {
 	switch j.Distribution {
 	case "":
 		return nil

@@ -40,7 +40,7 @@ func (l *link) scheduleFrame(sentAt time.Duration, byteCount int, deliver func()
 	if settings.Network.isPartitioned(l.source, l.destination) {
 		return
 	}
-	l.emulator.scheduler.schedule(l.computeArrival(settings, sentAt, byteCount), byteCount, deliver)
+	l.emulator.scheduler.scheduleDelivery(l.computeArrival(settings, sentAt, byteCount), byteCount, deliver)
 }
 
 // computeArrival returns the host time at which the connection's next frame arrives.

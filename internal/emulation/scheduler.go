@@ -89,7 +89,7 @@ func (s *scheduler) setManual(isManual bool) {
 	s.setDeadline(0)
 }
 
-func (s *scheduler) schedule(arrival time.Duration, byteCount int, deliver func()) {
+func (s *scheduler) scheduleDelivery(arrival time.Duration, byteCount int, deliver func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	byteCount += deliveryOverheadBytes

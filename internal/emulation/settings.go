@@ -115,10 +115,10 @@ func (s Settings) Validate() error {
 			return fmt.Errorf("drift_ppm of node %d is %v, expected a magnitude below %d", node, clock.DriftPPM, maxDriftPPM)
 		}
 	}
-	return s.Network.validate()
+	return s.Network.validateFields()
 }
 
-func (n *Network) validate() error {
+func (n *Network) validateFields() error {
 	for source := range n.RTT {
 		for destination, rtt := range n.RTT[source] {
 			if rtt < 0 {
@@ -137,7 +137,7 @@ func (n *Network) validate() error {
 	case n.LossBurstPackets != 0 && !(n.LossBurstPackets >= 1):
 		return fmt.Errorf("loss_burst_packets is %v, expected at least 1", n.LossBurstPackets)
 	}
-	return n.Jitter.validate()
+	return n.Jitter.validateFields()
 }
 
 func isFraction(value float64) bool { return value >= 0 && value <= 1 }

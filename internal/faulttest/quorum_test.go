@@ -21,7 +21,7 @@ func TestCommitOfThreeReplicasSurvivesDiskLossOfOne(t *testing.T) {
 			require.NoError(t, err)
 			reconnectUninformed := load.addPartition([]int{3, 4}, []int{0, 1, 2}, false)
 			load.waitForTrades(0, 1, 2)
-			require.True(t, load.commitUntilAnswered(0, client.NewTxn().Put("witness", []byte("committed"))).IsCommitted())
+			require.True(t, load.commitUntilAnswered(0, client.NewTxn().Put("marker", []byte("committed"))).IsCommitted())
 
 			// Regions 2, 3 and 4 become a majority that knows nothing of the commit.
 			if disk == "old" {
@@ -36,7 +36,7 @@ func TestCommitOfThreeReplicasSurvivesDiskLossOfOne(t *testing.T) {
 			load.requireNoAnswer(0, 1, 2, 3, 4)
 
 			reconnectInformed()
-			require.Equal(t, "committed", string(load.commitUntilAnswered(2, client.NewTxn().Get("witness")).Operations[0].Value))
+			require.Equal(t, "committed", string(load.commitUntilAnswered(2, client.NewTxn().Get("marker")).Operations[0].Value))
 			load.checkInvariants()
 		})
 	}

@@ -101,7 +101,7 @@ func (c *checker) visitCalls(w *worker, blockIndex int, visit func(r *record, ca
 	}
 	variable := c.firstVariables[blockIndex]
 	for call := c.firstCalls[blockIndex]; call < c.firstCalls[blockIndex+1]; call++ {
-		if data, err = w.record.decode(data); err != nil {
+		if data, err = w.record.decodeCall(data); err != nil {
 			return fmt.Errorf("%s: %w", c.getCallName(call), err)
 		}
 		if err := visit(&w.record, call, variable); err != nil {
@@ -124,7 +124,7 @@ func (c *checker) checkKeys(pass, passCount, bucketCount int) error {
 			if c.roles[call] == roleIgnored || c.roles[call] == roleUnknown && c.options.AllowMissingCalls {
 				return nil
 			}
-			if err := w.evaluator.evaluate(r, firstVariable); err != nil {
+			if err := w.evaluator.evaluateCall(r, firstVariable); err != nil {
 				if r.outcome != outcomeResult {
 					return nil // The request cannot commit.
 				}

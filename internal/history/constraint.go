@@ -93,19 +93,19 @@ type symbolicValue struct {
 
 func newKnownValue(value digest) symbolicValue { return symbolicValue{value: value, known: knownAll} }
 
-// unify reports whether the given parts of value equal those that s knows, and
+// unifyParts reports whether the given parts of value equal those that s knows, and
 // learns the others.
-func (s *symbolicValue) unify(value digest, parts knowledge) bool {
+func (s *symbolicValue) unifyParts(value digest, parts knowledge) bool {
 	common := s.known & parts
 	if (s.value.tag^value.tag)&common.getTagMask() != 0 || common&knownNumber != 0 && s.value.number != value.number {
 		return false
 	}
-	s.learn(value, parts)
+	s.copyUnknownParts(value, parts)
 	return true
 }
 
-// learn copies those of the given parts of value that s does not know.
-func (s *symbolicValue) learn(value digest, parts knowledge) {
+// copyUnknownParts copies those of the given parts of value that s does not know.
+func (s *symbolicValue) copyUnknownParts(value digest, parts knowledge) {
 	parts &^= s.known
 	if parts&knownNumber != 0 {
 		s.value.number = value.number
@@ -128,15 +128,15 @@ func (s *symbolicValue) applyConstraint(c constraint) bool {
 	hasNumber := s.known&knownNumber != 0
 	switch c.kind {
 	case constraintEqual:
-		return s.unify(c.operand, knownAll)
+		return s.unifyParts(c.operand, knownAll)
 	case constraintPayloadEqual:
-		return s.unify(c.operand, knownPayload)
+		return s.unifyParts(c.operand, knownPayload)
 	case constraintNotEqual:
 		// Digests do not distinguish the non-canonical spellings of a number.
 		return s.known != knownAll || s.value != c.operand || s.value.tag&nonCanonicalFlag != 0
 	case constraintInRange:
 		if low == high {
-			return s.unify(zeroDigest.replaceNumber(low), knownNumber)
+			return s.unifyParts(zeroDigest.replaceNumber(low), knownNumber)
 		}
 		return !hasNumber || inRange
 	case constraintNotInRange:

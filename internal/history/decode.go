@@ -63,8 +63,8 @@ type decoder struct {
 	failed bool
 }
 
-// decode reads the call at the start of data and returns the remaining bytes.
-func (r *record) decode(data []byte) ([]byte, error) {
+// decodeCall reads the call at the start of data and returns the remaining bytes.
+func (r *record) decodeCall(data []byte) ([]byte, error) {
 	*r = record{conditions: r.conditions[:0], operations: r.operations[:0], versions: r.versions[:0], rows: r.rows[:0], readOnly: true}
 	d := decoder{data: data}
 	r.outcome = outcome(d.readByte())
@@ -128,7 +128,7 @@ func (r *record) decodeResult(d *decoder) {
 			use += distance
 			version.Key = r.getUsedKey(int(use - 1))
 		default:
-			d.fail()
+			d.markFailed()
 		}
 		version.Before = d.readUnsigned()
 		if d.readByte() != 0 {
@@ -187,11 +187,11 @@ func (r *record) visitKeys(visit func(key string)) {
 	}
 }
 
-func (d *decoder) fail() { *d = decoder{failed: true} }
+func (d *decoder) markFailed() { *d = decoder{failed: true} }
 
 func (d *decoder) readBytes(count uint64) []byte {
 	if count > uint64(len(d.data)) {
-		d.fail()
+		d.markFailed()
 		return nil
 	}
 	field := d.data[:count]
@@ -209,7 +209,7 @@ func (d *decoder) readByte() byte {
 func (d *decoder) readUnsigned() uint64 {
 	value, length := binary.Uvarint(d.data)
 	if length <= 0 {
-		d.fail()
+		d.markFailed()
 		return 0
 	}
 	d.data = d.data[length:]

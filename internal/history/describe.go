@@ -49,7 +49,7 @@ func (c *checker) reloadCall(call uint32) (*evaluator, error) {
 			return nil
 		}
 		// A call that is invalid is described by its record alone.
-		_ = w.evaluator.evaluate(r, firstVariable)
+		_ = w.evaluator.evaluateCall(r, firstVariable)
 		return errCallFound
 	})
 	if !errors.Is(err, errCallFound) {

@@ -57,9 +57,9 @@ type evaluator struct {
 
 const maxLinearKeyCount = 16
 
-// evaluate returns an error if no state can lead to the result of r. Its moves
+// evaluateCall returns an error if no state can lead to the result of r. Its moves
 // use variables from firstVariable.
-func (e *evaluator) evaluate(r *record, firstVariable uint32) error {
+func (e *evaluator) evaluateCall(r *record, firstVariable uint32) error {
 	e.record, e.nextVariable, e.isPartial = r, firstVariable, false
 	e.states, e.constraints = e.states[:0], e.constraints[:0]
 	if len(e.indexes) > 0 {
@@ -310,9 +310,9 @@ func (e *evaluator) applyOperation(o *operation) error {
 			return fmt.Errorf("the value %v contradicts the conditions and the earlier operations", o.value)
 		}
 	case txn.Put:
-		s.write(expression{origin: constantOrigin, constant: o.value})
+		s.writeValue(expression{origin: constantOrigin, constant: o.value})
 	case txn.Delete:
-		s.remove()
+		s.deleteValue()
 	case txn.Add:
 		return e.applyAdd(o, s)
 	case txn.Move:
@@ -333,7 +333,7 @@ func (e *evaluator) applyAdd(o *operation, s *keyState) error {
 	} else {
 		x.offset, x.added = x.offset+o.delta, true
 	}
-	s.write(x)
+	s.writeValue(x)
 	if e.record.hasOutputs() && !e.requireRange(x, o.sum, o.sum) {
 		return fmt.Errorf("the sum %d after adding %d contradicts the versions, the conditions or the earlier operations", o.sum, o.delta)
 	}
@@ -351,13 +351,13 @@ func (e *evaluator) applyMove(source, target *keyState) error {
 		e.states[x.origin].variable = e.nextVariable
 		e.nextVariable++
 	}
-	target.write(x)
-	source.remove()
+	target.writeValue(x)
+	source.deleteValue()
 	return nil
 }
 
-func (s *keyState) write(x expression) { s.exists, s.written, s.current = true, true, x }
+func (s *keyState) writeValue(x expression) { s.exists, s.written, s.current = true, true, x }
 
-func (s *keyState) remove() {
+func (s *keyState) deleteValue() {
 	s.exists, s.written, s.current = false, true, expression{origin: constantOrigin, constant: zeroDigest}
 }

@@ -31,7 +31,7 @@ func (c *checker) checkMovedValues() error {
 			for ; len(chain) > 0; chain = chain[:len(chain)-1] {
 				value := chain[len(chain)-1]
 				source := &c.movedValues[value.variable]
-				value.learn(source.value, source.known)
+				value.copyUnknownParts(source.value, source.known)
 				value.variable = 0
 			}
 			if err := c.checkRead(read); err != nil {

@@ -185,7 +185,7 @@ func (g *gap) canEndWith(write unknownWrite) bool {
 	value := g.nextValue
 	switch write.effect {
 	case effectConstant:
-		return value.unify(write.operand, knownAll)
+		return value.unifyParts(write.operand, knownAll)
 	case effectAdd, effectMoveAdd:
 		return value.known&knownNumber == 0 || value.value.isInteger()
 	}
@@ -208,7 +208,7 @@ func (a *attribution) checkSum(key keyReference, g *gap, candidates []unknownWri
 			required, isFeasible = required&subset, true
 		}
 	}
-	if !isFeasible || !g.previousValue.value.isInteger() || !g.nextValue.unify(g.previousValue.value, g.previousValue.known&knownPayload) {
+	if !isFeasible || !g.previousValue.value.isInteger() || !g.nextValue.unifyParts(g.previousValue.value, g.previousValue.known&knownPayload) {
 		calls := []uint32{g.writeWitness}
 		for _, write := range candidates {
 			calls = append(calls, write.call)

@@ -76,7 +76,7 @@ func (c *Checkpoint) skipRecords(ctx context.Context, source Source) error {
 	return nil
 }
 
-func (c *Checkpoint) save(position Position) error {
+func (c *Checkpoint) savePosition(position Position) error {
 	if c.Position = position; c.path == "" {
 		return nil
 	}
@@ -86,7 +86,7 @@ func (c *Checkpoint) save(position Position) error {
 	return nil
 }
 
-func (c *Checkpoint) remove() error {
+func (c *Checkpoint) removeFile() error {
 	if c.path == "" {
 		return nil
 	}

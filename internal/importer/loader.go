@@ -109,7 +109,7 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	}
 	if sourceErr == io.EOF {
 		if sourceErr = nil; l.err == nil {
-			return l.position.RecordCount, checkpoint.remove()
+			return l.position.RecordCount, checkpoint.removeFile()
 		}
 	}
 	l.saveCheckpoint()
@@ -185,7 +185,7 @@ func (l *loader) saveCheckpoint() {
 			position = b.start
 		}
 	}
-	l.err, l.savedAt = cmp.Or(l.err, l.checkpoint.save(position)), time.Now()
+	l.err, l.savedAt = cmp.Or(l.err, l.checkpoint.savePosition(position)), time.Now()
 }
 
 // commitWithRetries keeps the request ID while the outcome is unknown, so a

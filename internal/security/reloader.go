@@ -36,14 +36,14 @@ type reloader struct {
 
 func newReloader(authorityPath string, files Files, validate func(*keyMaterial) error) (*reloader, error) {
 	r := &reloader{authorityPath: authorityPath, files: files, validate: validate}
-	return r, r.load()
+	return r, r.loadFiles()
 }
 
 func (r *reloader) getMaterial() *keyMaterial {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.loadedAt) >= reloadInterval {
-		if err := r.load(); err == nil {
+		if err := r.loadFiles(); err == nil {
 			r.lastFailure = ""
 		} else if err.Error() != r.lastFailure {
 			r.lastFailure = err.Error()
@@ -53,7 +53,7 @@ func (r *reloader) getMaterial() *keyMaterial {
 	return r.material
 }
 
-func (r *reloader) load() error {
+func (r *reloader) loadFiles() error {
 	r.loadedAt = time.Now()
 	authoritiesPEM, err := os.ReadFile(r.authorityPath)
 	if err != nil {

@@ -52,8 +52,8 @@ type inputs struct {
 
 func (i *inputs) countInputs() int { return len(i.frames) + len(i.calls) + len(i.events) }
 
-// reset empties the batch and keeps its capacity.
-func (i *inputs) reset() {
+// resetInputs empties the batch and keeps its capacity.
+func (i *inputs) resetInputs() {
 	clear(i.frames)
 	clear(i.calls)
 	clear(i.events)

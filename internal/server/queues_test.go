@@ -40,7 +40,7 @@ func TestInputPathDoesNotAllocate(t *testing.T) {
 		b.swapInputs(&batch)
 		reply := txn.Reply{Token: table.addCall(batch.calls[0], 0).Token}
 		table.removeCall(&reply)
-		batch.reset()
+		batch.resetInputs()
 	}))
 }
 

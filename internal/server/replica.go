@@ -180,7 +180,7 @@ func (r *replica) deliverInputs(now time.Duration) {
 	for _, call := range r.batch.calls {
 		r.node.Submit(r.calls.addCall(call, now))
 	}
-	r.batch.reset()
+	r.batch.resetInputs()
 }
 
 // dispatchOutput starts the work in order of urgency: the sync is the longest

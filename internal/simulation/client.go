@@ -46,8 +46,8 @@ func (c *cluster) newRequest(content txn.Request, h *host) *request {
 // sendCall submits sent to h. It is lost if h is down.
 func (c *cluster) sendCall(h *host, sent *call) *call {
 	receiver := h.process
-	if h.zombie != nil && c.drawBool(0.5) {
-		receiver = h.zombie
+	if h.replaced != nil && c.drawBool(0.5) {
+		receiver = h.replaced
 	}
 	if receiver != nil && !c.clientsStopped {
 		receiver.submitCall(sent)
@@ -59,7 +59,7 @@ func (c *cluster) sendCall(h *host, sent *call) *call {
 func (c *cluster) runClients(endTime time.Duration) {
 	delay := c.drawExponential(c.profile.RequestInterval)
 	if c.now+delay < endTime {
-		c.schedule(delay, func() {
+		c.scheduleEvent(delay, func() {
 			c.startRandomRequest(drawElement(c.scheduler, 0, 0, 0, 2))
 			if c.drawBool(c.profile.TradeShare / 50) {
 				c.startTradeBurst()
@@ -89,7 +89,7 @@ func (c *cluster) startRandomRequest(successorCount int) {
 	client.startCall(h)
 	if !content.IsReadOnly() && c.drawBool(0.1) {
 		c.countEvent("concurrent_duplicate")
-		c.schedule(c.drawLogUniform(10*microsecond, 200*millisecond), func() { client.startCall(drawElement(c.scheduler, c.hosts...)) })
+		c.scheduleEvent(c.drawLogUniform(10*microsecond, 200*millisecond), func() { client.startCall(drawElement(c.scheduler, c.hosts...)) })
 	}
 }
 
@@ -109,7 +109,7 @@ func (c *client) startCall(h *host) {
 	abandon := func() {
 		if !abandoned {
 			abandoned = true
-			c.retry()
+			c.retryRequest()
 		}
 	}
 	replyIsLost := c.drawBool(0.1)
@@ -117,15 +117,15 @@ func (c *client) startCall(h *host) {
 		switch {
 		case replyIsLost:
 		case primary.reply.Result != nil:
-			c.finish()
+			c.finishRequest()
 		default:
 			abandon()
 		}
 	}
 	c.sendCall(h, primary)
-	c.schedule(c.drawUniform(200*millisecond, 1500*millisecond), abandon)
+	c.scheduleEvent(c.drawUniform(200*millisecond, 1500*millisecond), abandon)
 	if c.drawBool(0.3) {
-		c.schedule(c.drawLogUniform(millisecond, 300*millisecond), func() {
+		c.scheduleEvent(c.drawLogUniform(millisecond, 300*millisecond), func() {
 			if primary.reply == nil && !abandoned && primary.request.result == nil {
 				c.startHedge(h, primary)
 			}
@@ -138,19 +138,19 @@ func (c *client) startHedge(h *host, primary *call) {
 	hedge := &call{request: primary.request, hedge: true, timeout: primary.timeout}
 	hedge.onReply = func() {
 		if hedge.reply.Result != nil {
-			c.finish()
+			c.finishRequest()
 		}
 	}
 	c.sendCall(c.hosts[c.layout.GetStandby(h.id)], hedge)
 }
 
-// retry calls a random node: with the same ID for a write, a new one for a read.
-func (c *client) retry() {
+// retryRequest calls a random node: with the same ID for a write, a new one for a read.
+func (c *client) retryRequest() {
 	if c.finished || c.retryCount == 0 {
 		return
 	}
 	c.retryCount--
-	c.schedule(c.drawLogUniform(millisecond, 300*millisecond), func() {
+	c.scheduleEvent(c.drawLogUniform(millisecond, 300*millisecond), func() {
 		h := drawElement(c.scheduler, c.hosts...)
 		if previous := c.request; previous.IsReadOnly() {
 			c.request = c.newRequest(previous.Request, h)
@@ -161,7 +161,7 @@ func (c *client) retry() {
 	})
 }
 
-func (c *client) finish() {
+func (c *client) finishRequest() {
 	if c.finished {
 		return
 	}
@@ -178,7 +178,7 @@ func (c *client) finish() {
 		late = &request{Request: c.request.Request, reusesID: true}
 		late.Operations = append(slices.Clone(late.Operations), txn.Operation{Kind: txn.Put, Key: c.workload.drawKey(), Value: []byte("reused")})
 	}
-	c.schedule(c.drawUniform(0, 3*time.Second), func() { c.sendCall(drawElement(c.scheduler, c.hosts...), &call{request: late}) })
+	c.scheduleEvent(c.drawUniform(0, 3*time.Second), func() { c.sendCall(drawElement(c.scheduler, c.hosts...), &call{request: late}) })
 }
 
 // commitWithRetries sends content to h until a call returns a result, which it

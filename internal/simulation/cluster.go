@@ -52,13 +52,13 @@ type host struct {
 	loss    writeLoss
 	// hasEverLostWrites stays set after the rebuild that clears loss.
 	hasEverLostWrites bool
-	// lostThrough is the highest slot for which a zombie may have voted.
+	// lostThrough is the highest slot for which a replaced process may have voted.
 	lostThrough state.Slot
 
-	// zombie is a replaced process that still runs on its own disk and receives
-	// zombieShare of the frames for id.
-	zombie      *process
-	zombieShare float64
+	// replaced is an earlier process that still runs on its own disk and receives
+	// replacedShare of the frames for id.
+	replaced      *process
+	replacedShare float64
 }
 
 // violation is the panic value with which a failed check ends the run.
@@ -78,7 +78,7 @@ func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 		created := &host{id: id, clock: &hostClock{}, disk: newDisk()}
 		c.correctClock(created)
 		c.hosts = append(c.hosts, created)
-		c.schedule(c.drawUniform(0, 10*millisecond), func() { c.startProcess(created, true) })
+		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() { c.startProcess(created, true) })
 	}
 	return c
 }
@@ -119,7 +119,7 @@ func (c *cluster) startProcess(h *host, trusted bool) {
 		c.failf("node %d cannot start: %v", h.id, err)
 	}
 	h.process = &process{cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, flushTime: never}
-	h.process.flush()
+	h.process.flushNode()
 }
 
 func (c *cluster) stopProcess(p *process) {
@@ -157,7 +157,7 @@ func (c *cluster) restartHost(h *host) {
 
 // updateLoss stops counting h against the fault model once it is rebuilt.
 func (c *cluster) updateLoss(h *host) {
-	if h.loss != noLoss && h.process != nil && h.zombie == nil && h.disk.durable.appliedSlot >= h.lostThrough &&
+	if h.loss != noLoss && h.process != nil && h.replaced == nil && h.disk.durable.appliedSlot >= h.lostThrough &&
 		!h.process.node.GetStatus().Rebuilding {
 		h.loss = noLoss
 	}

@@ -44,7 +44,7 @@ func TestCrashAtEveryWriteBoundary(t *testing.T) {
 			s.restartHost(crashed)
 			s.waitForReply(sent)
 			s.waitUntilReady()
-			s.commit(crashed, sent.request)
+			s.commitOnce(crashed, sent.request)
 			require.Equal(t, 1, s.readCounter(crashed))
 		})
 	}
@@ -54,7 +54,7 @@ func TestAlteredValueIsDetected(t *testing.T) {
 	t.Parallel()
 	c := newCluster(newScheduler(1), newScriptProfile(3, 1), Options{})
 	require.ErrorContains(t, c.catchFailure(func() {
-		c.initialize()
+		c.initializeCluster()
 		c.runFor(time.Second)
 		altered := c.hosts[2].disk.visible
 		entry := altered.spaces[state.DataSpace][getBalanceKey(0)]
@@ -86,7 +86,7 @@ func TestPowerLossAfterAcknowledgement(t *testing.T) {
 					for _, h := range s.hosts {
 						s.crashHost(h, 0)
 					}
-					s.heal()
+					s.healCluster()
 					s.waitUntilReady()
 					require.Equal(t, commitCount, s.readCounter(s.hosts[len(s.hosts)-1]))
 				}
@@ -107,7 +107,7 @@ func TestCommitOnThreeReplicasSurvivesLostDisk(t *testing.T) {
 				}
 				reconnect := s.isolateRegions(3, 4)
 				s.runFor(time.Second)
-				s.commit(s.hosts[0], s.newIncrement())
+				s.commitOnce(s.hosts[0], s.newIncrement())
 
 				// Regions 2, 3 and 4 are now a majority that knows nothing of the commit.
 				s.replaceDisk(s.hosts[2], replacement, loss)
@@ -116,7 +116,7 @@ func TestCommitOnThreeReplicasSurvivesLostDisk(t *testing.T) {
 				reconnect()
 				s.restartHost(s.hosts[2])
 				require.Nil(t, s.commitWithRetries(s.newCounterRequest(txn.Get), s.hosts[3], 15*time.Second, true))
-				s.heal()
+				s.healCluster()
 				require.Equal(t, 1, s.readCounter(s.hosts[3]))
 			})
 		})
@@ -129,7 +129,7 @@ func TestFullDiskOnOneReplicaThenAll(t *testing.T) {
 	runScript(t, newScriptProfile(5, 1), func(s *script) {
 		freedTime := s.now + 5*time.Second
 		s.hosts[4].disk.stalledUntil = freedTime
-		s.commit(s.hosts[0], s.newIncrement())
+		s.commitOnce(s.hosts[0], s.newIncrement())
 		for _, h := range s.hosts {
 			h.disk.stalledUntil = freedTime
 		}
@@ -137,7 +137,7 @@ func TestFullDiskOnOneReplicaThenAll(t *testing.T) {
 		require.NotNil(t, s.waitForReply(s.sendCall(s.hosts[0], &call{request: blocked, timeout: 2 * time.Second})).Err)
 		s.runFor(freedTime - s.now + time.Second)
 		s.waitUntilReady()
-		s.commit(s.hosts[1], blocked)
+		s.commitOnce(s.hosts[1], blocked)
 		require.Equal(t, 2, s.readCounter(s.hosts[0]))
 	})
 }

@@ -24,7 +24,7 @@ func newDisk() *disk { return &disk{visible: newStore(), durable: newStore()} }
 
 // cloneDurable returns what a copy of the disk would hold after recovery.
 func (d *disk) cloneDurable() *disk {
-	return &disk{log: slices.Clone(d.log), visible: d.durable.clone(), durable: d.durable.clone()}
+	return &disk{log: slices.Clone(d.log), visible: d.durable.cloneStore(), durable: d.durable.cloneStore()}
 }
 
 func (d *disk) syncLog() {
@@ -55,11 +55,11 @@ func (d *disk) syncStore(updateCount int) {
 
 // dropUnsynced discards every write that is not durable.
 func (d *disk) dropUnsynced() {
-	d.pendingLog, d.unsynced, d.visible = nil, nil, d.durable.clone()
+	d.pendingLog, d.unsynced, d.visible = nil, nil, d.durable.cloneStore()
 }
 
 func (d *disk) replaceStore(snapshot *store) {
-	d.durable, d.visible, d.unsynced = snapshot, snapshot.clone(), nil
+	d.durable, d.visible, d.unsynced = snapshot, snapshot.cloneStore(), nil
 }
 
 func (d *disk) getRecoveredState() node.Disk {

@@ -23,7 +23,7 @@ var faultKinds = []faultKind{
 	{"broadcast_crash", (*faultInjector).injectBroadcastCrash},
 	{"empty_disk", (*faultInjector).injectEmptyDisk},
 	{"old_disk", (*faultInjector).injectOldDisk},
-	{"zombie", (*faultInjector).injectZombie},
+	{"replaced_process", (*faultInjector).injectReplacedProcess},
 	{"pause", (*faultInjector).injectPause},
 	{"disk_stall", (*faultInjector).injectDiskStall},
 	{"isolation", (*faultInjector).injectIsolation},
@@ -35,7 +35,7 @@ var faultKinds = []faultKind{
 	{"clock_drift", (*faultInjector).injectClockDrift},
 	{"group_clock_rate", (*faultInjector).injectGroupClockRate},
 	{"clock_step", (*faultInjector).injectClockStep},
-	{"wild_clock", (*faultInjector).injectWildClock},
+	{"large_clock_error", (*faultInjector).injectLargeClockError},
 	{"drain", (*faultInjector).injectDrain},
 	{"overload", (*faultInjector).injectOverload},
 	{"busy_coordinator", (*faultInjector).injectBusyCoordinator},
@@ -43,7 +43,7 @@ var faultKinds = []faultKind{
 }
 
 // faultInjector injects the faults of a profile at random times. Nothing that
-// it scheduled happens after stop.
+// it scheduled happens after stopFaults.
 type faultInjector struct {
 	*cluster
 	stopped, isRotating bool
@@ -59,12 +59,12 @@ func startFaults(c *cluster) *faultInjector {
 	return injector
 }
 
-// stop ends every fault but crashes and wrong wall clocks.
-func (f *faultInjector) stop() {
+// stopFaults ends every fault but crashes and wrong wall clocks.
+func (f *faultInjector) stopFaults() {
 	f.stopped = true
 	f.network.frameFaults, f.network.linkFaults, f.recorder.onResult = frameFaults{}, nil, nil
 	for _, h := range f.hosts {
-		f.stopZombie(h)
+		f.stopReplacedProcess(h)
 		h.disk.stalledUntil = 0
 		h.clock.setDrift(f.now, 0)
 		if p := h.process; p != nil {
@@ -75,7 +75,7 @@ func (f *faultInjector) stop() {
 }
 
 func (f *faultInjector) scheduleUnlessStopped(delay time.Duration, action func()) {
-	f.schedule(delay, func() {
+	f.scheduleEvent(delay, func() {
 		if !f.stopped {
 			action()
 		}
@@ -176,32 +176,32 @@ func (f *faultInjector) loseWrites(h *host, replacement *disk, loss writeLoss) b
 	return f.canLoseWrites(h, loss)
 }
 
-// injectZombie replaces the machine of h while its process keeps running. Each
+// injectReplacedProcess replaces the machine of h while its process keeps running. Each
 // of the two lacks the writes of the other, as an old disk does.
-func (f *faultInjector) injectZombie(h *host) bool {
-	if h.process == nil || h.zombie != nil || !f.canLoseWrites(h, oldDisk) {
+func (f *faultInjector) injectReplacedProcess(h *host) bool {
+	if h.process == nil || h.replaced != nil || !f.canLoseWrites(h, oldDisk) {
 		return false
 	}
 	clock := *h.clock
-	h.zombie, h.zombieShare = h.process, drawElement(f.scheduler, 0, 0.1, 0.5, 0.9)
+	h.replaced, h.replacedShare = h.process, drawElement(f.scheduler, 0, 0.1, 0.5, 0.9)
 	h.process, h.disk, h.clock = nil, newDisk(), &clock
 	h.loss, h.hasEverLostWrites = oldDisk, true
 	f.restartHost(h)
-	f.scheduleUnlessStopped(f.drawFaultDuration(), func() { f.stopZombie(h) })
+	f.scheduleUnlessStopped(f.drawFaultDuration(), func() { f.stopReplacedProcess(h) })
 	return true
 }
 
-func (f *faultInjector) stopZombie(h *host) {
-	if h.zombie == nil {
+func (f *faultInjector) stopReplacedProcess(h *host) {
+	if h.replaced == nil {
 		return
 	}
-	f.logf("the zombie of node %d stops", h.id)
-	h.lostThrough = max(h.lostThrough, h.zombie.disk.visible.appliedSlot)
-	for _, chunk := range h.zombie.disk.log {
+	f.logf("the replaced process of node %d stops", h.id)
+	h.lostThrough = max(h.lostThrough, h.replaced.disk.visible.appliedSlot)
+	for _, chunk := range h.replaced.disk.log {
 		h.lostThrough = max(h.lostThrough, chunk.MaxSlot)
 	}
-	f.stopProcess(h.zombie)
-	h.zombie = nil
+	f.stopProcess(h.replaced)
+	h.replaced = nil
 }
 
 func (f *faultInjector) injectPause(h *host) bool {
@@ -222,7 +222,7 @@ func (f *faultInjector) cutBetween(isInside func(topology.NodeID) bool) bool {
 	direction := drawElement(f.scheduler, "outbound", "inbound", "both", "both")
 	duration := f.drawFaultDuration()
 	f.logf("direction %s for %v", direction, duration)
-	f.schedule(duration, f.network.blockLinks(func(from, to topology.NodeID) bool {
+	f.scheduleEvent(duration, f.network.blockLinks(func(from, to topology.NodeID) bool {
 		leaves := isInside(from)
 		return leaves != isInside(to) && (direction == "both" || leaves == (direction == "outbound"))
 	}))
@@ -256,12 +256,12 @@ func (f *faultInjector) drawLinks() func(from, to topology.NodeID) bool {
 }
 
 func (f *faultInjector) injectPartialPartition(*host) bool {
-	f.schedule(f.drawFaultDuration(), f.network.blockLinks(f.drawLinks()))
+	f.scheduleEvent(f.drawFaultDuration(), f.network.blockLinks(f.drawLinks()))
 	return true
 }
 
 func (f *faultInjector) injectSlowLinks(*host) bool {
-	f.schedule(f.drawFaultDuration(), f.network.addLinkFault(f.drawLogUniform(5*millisecond, 500*millisecond), f.drawLinks()))
+	f.scheduleEvent(f.drawFaultDuration(), f.network.addLinkFault(f.drawLogUniform(5*millisecond, 500*millisecond), f.drawLinks()))
 	return true
 }
 
@@ -286,8 +286,8 @@ func (f *faultInjector) injectClockStep(h *host) bool {
 	return true
 }
 
-func (f *faultInjector) injectWildClock(h *host) bool {
-	if region := f.profile.WildClockRegion; region >= 0 {
+func (f *faultInjector) injectLargeClockError(h *host) bool {
+	if region := f.profile.WrongClockRegion; region >= 0 {
 		h = f.hosts[f.layout.GetNode(region, f.layout.GetGroup(h.id))]
 	}
 	wallError := f.drawLogUniform(2*time.Second, 24*time.Hour) * drawElement[time.Duration](f.scheduler, -1, 1)
@@ -308,7 +308,7 @@ func (f *faultInjector) injectDrain(h *host) bool {
 		return false
 	}
 	p.addInput(func() { p.node.SetDraining(true) })
-	f.schedule(f.drawFaultDuration(), func() { p.addInput(func() { p.node.SetDraining(false) }) })
+	f.scheduleEvent(f.drawFaultDuration(), func() { p.addInput(func() { p.node.SetDraining(false) }) })
 	return true
 }
 

@@ -20,15 +20,15 @@ func TestClockStepOfHoursBlocksNoKey(t *testing.T) {
 	for _, wallError := range []time.Duration{5 * time.Hour, -5 * time.Hour} {
 		t.Run(wallError.String(), func(t *testing.T) {
 			runScript(t, newScriptProfile(5, 2), func(s *script) {
-				wild := s.hosts[0]
+				stepped := s.hosts[0]
 				restart := func() {
-					s.crashHost(wild, 0)
-					s.restartHost(wild)
+					s.crashHost(stepped, 0)
+					s.restartHost(stepped)
 					s.waitUntilReady()
 				}
 				for _, step := range []func(){
-					func() { wild.clock.setWallError(s.now, wallError) }, restart,
-					func() { s.correctClock(wild) }, restart,
+					func() { stepped.clock.setWallError(s.now, wallError) }, restart,
+					func() { s.correctClock(stepped) }, restart,
 				} {
 					step()
 					require.Less(t, s.measureMaxLatency(s.hosts, 50*millisecond, time.Second), maxLatency)
@@ -48,7 +48,7 @@ func TestGroupsWithDifferentClusterTimesCommit(t *testing.T) {
 				s.runFor(2 * time.Second)
 				for _, h := range s.getReplicas(group) {
 					h.clock.setDrift(s.now, drift)
-					s.schedule(600*millisecond, func() { h.clock.setDrift(s.now, 0) })
+					s.scheduleEvent(600*millisecond, func() { h.clock.setDrift(s.now, 0) })
 				}
 				s.measureMaxLatency(s.hosts, 50*millisecond, 5*time.Second)
 			})
@@ -60,7 +60,7 @@ func TestPauseOfOneNodeKeepsLatency(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(5, 2), func(s *script) {
 		for _, paused := range s.hosts {
-			s.schedule(100*millisecond, func() { paused.process.pausedUntil = s.now + 300*millisecond })
+			s.scheduleEvent(100*millisecond, func() { paused.process.pausedUntil = s.now + 300*millisecond })
 			others := slices.DeleteFunc(slices.Clone(s.hosts), func(h *host) bool { return h == paused })
 			require.Less(t, s.measureMaxLatency(others, 20*millisecond, 600*millisecond), maxLatency)
 		}
@@ -85,7 +85,7 @@ func TestBlockedFsyncKeepsMemoryBounded(t *testing.T) {
 		s.hosts[2].disk.stalledUntil = s.now + time.Hour
 		put := txn.Request{Operations: []txn.Operation{{Kind: txn.Put, Key: "large", Value: make([]byte, txn.MaxValueBytes)}}}
 		for range writeCount {
-			s.commit(s.hosts[0], s.newRequest(put, s.hosts[0]))
+			s.commitOnce(s.hosts[0], s.newRequest(put, s.hosts[0]))
 		}
 		require.Less(t, getHeapBytes(), uint64(maxHeapBytes))
 		s.hosts[2].disk.stalledUntil = 0

@@ -92,11 +92,11 @@ func (n *network) scheduleDelivery(from topology.NodeID, frame node.OutgoingFram
 	if c.drawBool(longDelayProbability) {
 		delay += c.drawLogUniform(10*time.Millisecond, maxFrameDelay)
 	}
-	c.schedule(delay, func() {
+	c.scheduleEvent(delay, func() {
 		receiver := c.hosts[frame.To]
 		// While a replaced process still runs, each frame reaches one of the two.
-		if receiver.zombie != nil && c.drawBool(receiver.zombieShare) {
-			receiver.zombie.receiveFrame(from, frame.Data)
+		if receiver.replaced != nil && c.drawBool(receiver.replacedShare) {
+			receiver.replaced.receiveFrame(from, frame.Data)
 		} else if receiver.process != nil {
 			receiver.process.receiveFrame(from, frame.Data)
 		}

@@ -53,7 +53,7 @@ func (p *process) scheduleFlush(delay time.Duration) {
 	}
 	flushTime := earliest + p.drawUniform(p.profile.FlushDelay/2, p.profile.FlushDelay)
 	p.flushTime = flushTime
-	p.schedule(flushTime-p.now, func() {
+	p.scheduleEvent(flushTime-p.now, func() {
 		if p.stopped || p.flushTime != flushTime {
 			return
 		}
@@ -61,7 +61,7 @@ func (p *process) scheduleFlush(delay time.Duration) {
 		if p.now < p.pausedUntil {
 			p.scheduleFlush(0)
 		} else {
-			p.flush()
+			p.flushNode()
 		}
 	})
 }
@@ -97,7 +97,7 @@ func (p *process) submitCall(submitted *call) {
 	})
 }
 
-func (p *process) flush() {
+func (p *process) flushNode() {
 	p.submitted = false
 	for _, input := range p.inputs {
 		input()
@@ -140,7 +140,7 @@ func (p *process) deliverReply(reply txn.Reply) {
 	answered.reply = &reply
 	p.recorder.recordReply(answered)
 	if answered.onReply != nil {
-		p.schedule(0, answered.onReply)
+		p.scheduleEvent(0, answered.onReply)
 	}
 }
 

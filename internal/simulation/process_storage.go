@@ -13,7 +13,7 @@ import (
 // mean, once the disk is not stalled, unless the process has stopped.
 func (p *process) scheduleDiskOperation(meanLatency time.Duration, operation func()) {
 	const pollInterval = 100 * millisecond // A stall may end early.
-	p.schedule(min(max(p.disk.stalledUntil-p.now, 0), pollInterval)+p.drawExponential(meanLatency), func() {
+	p.scheduleEvent(min(max(p.disk.stalledUntil-p.now, 0), pollInterval)+p.drawExponential(meanLatency), func() {
 		switch {
 		case p.stopped:
 		case p.now < p.disk.stalledUntil:
@@ -140,7 +140,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 		return
 	}
 	p.snapshotPending = true
-	snapshot := p.hosts[sources[index]].disk.visible.clone()
+	snapshot := p.hosts[sources[index]].disk.visible.cloneStore()
 	p.logf("node %d copies the store of node %d at slot %d", p.id, sources[index], snapshot.appliedSlot)
 	p.scheduleDiskOperation(p.profile.SnapshotLatency, func() {
 		p.snapshotPending = false

@@ -32,9 +32,9 @@ type profile struct {
 	FaultInterval time.Duration // Mean time between faults.
 	FaultKinds    []string
 	FrameFaults   frameFaults
-	// WildClockRegion is the only region whose clocks become hours wrong, or -1
+	// WrongClockRegion is the only region whose clocks become hours wrong, or -1
 	// for all.
-	WildClockRegion int
+	WrongClockRegion int
 	// UsesClusterTime makes clients take a request's creation time from their
 	// coordinator, as the Go client does. Without it they use the correct time,
 	// which the cluster must keep while only a minority of clocks is wrong.
@@ -125,12 +125,12 @@ func drawProfile(s *scheduler) profile {
 		Duplicate: drawElement(s, 0, 0, 0.005, 0.1),
 		LongDelay: drawElement(s, 0, 0, 0.005, 0.1),
 	}
-	p.WildClockRegion = s.IntN(p.Layout.RegionCount)
+	p.WrongClockRegion = s.IntN(p.Layout.RegionCount)
 	if p.Layout.RegionCount == 1 || s.drawBool(0.2) {
-		p.WildClockRegion = -1
+		p.WrongClockRegion = -1
 	}
 
-	p.UsesClusterTime = p.WildClockRegion < 0 || slices.Contains(p.FaultKinds, "clock_drift") || slices.Contains(p.FaultKinds, "group_clock_rate")
+	p.UsesClusterTime = p.WrongClockRegion < 0 || slices.Contains(p.FaultKinds, "clock_drift") || slices.Contains(p.FaultKinds, "group_clock_rate")
 
 	p.RequestInterval = p.FaultDuration / time.Duration(15+s.IntN(120))
 	p.TradeShare = drawElement(s, 0, 0.3, 0.8)

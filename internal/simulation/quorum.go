@@ -55,7 +55,7 @@ func (q quorum) countPermittedBumps() (bumpCount uint64) {
 // watchIncarnations connects the reserves of q once its count of permitted bumps
 // exceeds bumpCount. Such a bump counts as a restart.
 func (c *cluster) watchIncarnations(q quorum, bumpCount uint64, isConnected []bool) {
-	c.schedule(time.Second, func() {
+	c.scheduleEvent(time.Second, func() {
 		switch {
 		case len(q.reserves) == 0, len(c.network.linkFaults) == 0: // Without link faults, the phase has ended.
 		case q.countPermittedBumps() <= bumpCount:

@@ -22,7 +22,7 @@ func TestRetryAfterCoordinatorCrash(t *testing.T) {
 				s.crashHost(s.hosts[0], 0)
 				first := s.sendCall(s.getHost(2, 0), &call{request: increment})
 				second := s.sendCall(s.getHost(4, 1), &call{request: increment})
-				for _, reply := range []*txn.Reply{s.waitForReply(first), s.waitForReply(second), s.commit(s.getHost(1, 1), increment)} {
+				for _, reply := range []*txn.Reply{s.waitForReply(first), s.waitForReply(second), s.commitOnce(s.getHost(1, 1), increment)} {
 					require.Nil(t, reply.Err)
 					require.Equal(t, increment.result.Versions, reply.Result.Versions)
 					require.EqualValues(t, 1, reply.Result.Operations[0].Integer)
@@ -58,8 +58,8 @@ func TestOriginalAndRestampedAttemptApplyOnce(t *testing.T) {
 			shortProfile.RequestWindow = 3 * time.Second
 			runScript(t, shortProfile, func(s *script) {
 				increment := s.newIncrement()
-				s.schedule(20*millisecond, s.network.addLinkFault(delay, func(from, _ topology.NodeID) bool { return from == 0 }))
-				require.Greater(t, s.commit(s.hosts[0], increment).Trace.AttemptCount, 1)
+				s.scheduleEvent(20*millisecond, s.network.addLinkFault(delay, func(from, _ topology.NodeID) bool { return from == 0 }))
+				require.Greater(t, s.commitOnce(s.hosts[0], increment).Trace.AttemptCount, 1)
 				s.runFor(5 * time.Second)
 				reply := s.waitForReply(s.sendCall(s.hosts[1], &call{request: increment}))
 				require.NotNil(t, reply.Err)
@@ -81,7 +81,7 @@ func TestTimeoutWithLostReportIsNeverWrong(t *testing.T) {
 				s.network.blockLinks(func(from, to topology.NodeID) bool { return s.layout.GetGroup(from) != s.layout.GetGroup(to) })
 				reply := s.waitForReply(sent)
 				require.NotNil(t, reply.Err)
-				s.heal()
+				s.healCluster()
 				require.Equal(t, expectedCount, s.readCounter(s.hosts[1]))
 				require.True(t, expectedCount == 0 || reply.Err.IsOutcomeUnknown())
 			})

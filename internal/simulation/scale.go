@@ -65,7 +65,7 @@ func (c *cluster) runTrades(meanInterval, endTime time.Duration) {
 	h := drawElement(c.scheduler, c.hosts...)
 	c.sendCall(h, &call{request: c.newRequest(trade, h)})
 	if delay := c.drawExponential(meanInterval); c.now+delay < endTime {
-		c.schedule(delay, func() { c.runTrades(meanInterval, endTime) })
+		c.scheduleEvent(delay, func() { c.runTrades(meanInterval, endTime) })
 	}
 }
 

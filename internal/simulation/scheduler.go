@@ -29,9 +29,9 @@ func newScheduler(seed uint64) *scheduler {
 	return &scheduler{Rand: rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15))}
 }
 
-// schedule runs action after delay. The heap is typed because container/heap
+// scheduleEvent runs action after delay. The heap is typed because container/heap
 // would allocate for each of the millions of events.
-func (s *scheduler) schedule(delay time.Duration, action func()) {
+func (s *scheduler) scheduleEvent(delay time.Duration, action func()) {
 	s.eventCount++
 	added := event{s.now + max(delay, 0), s.eventCount, action}
 	index := len(s.heap)

@@ -30,9 +30,9 @@ func runScript(t *testing.T, scriptProfile profile, body func(s *script)) {
 	t.Helper()
 	c := newCluster(newScheduler(1), scriptProfile, Options{})
 	require.NoError(t, c.catchFailure(func() {
-		c.initialize()
+		c.initializeCluster()
 		body(&script{c, t})
-		c.heal()
+		c.healCluster()
 		c.checkRecovery()
 	}))
 }
@@ -61,8 +61,8 @@ func (s *script) waitForReply(sent *call) *txn.Reply {
 	return sent.reply
 }
 
-// commit makes one call, which must commit.
-func (s *script) commit(h *host, sent *request) *txn.Reply {
+// commitOnce makes one call, which must commit.
+func (s *script) commitOnce(h *host, sent *request) *txn.Reply {
 	reply := s.waitForReply(s.sendCall(h, &call{request: sent}))
 	require.Nil(s.t, reply.Err)
 	require.True(s.t, reply.Result.IsCommitted())

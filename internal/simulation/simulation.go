@@ -41,10 +41,10 @@ func Run(seed uint64, options Options) Report {
 	c := newCluster(s, drawProfile(s), options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {
-		c.initialize()
+		c.initializeCluster()
 		c.runFaultPhase()
 		c.runQuorumPhase()
-		c.heal()
+		c.healCluster()
 		c.checkRecovery()
 	})
 	if err != nil {
@@ -81,7 +81,7 @@ func (c *cluster) waitUntilReady() {
 	})
 }
 
-func (c *cluster) initialize() {
+func (c *cluster) initializeCluster() {
 	c.waitUntilReady()
 	if c.commitWithRetries(c.workload.newSetup(), c.hosts[0], progressTimeout, false) == nil {
 		c.failf("no progress: expected the first request to commit within %v", progressTimeout)
@@ -93,7 +93,7 @@ func (c *cluster) runFaultPhase() {
 	injector := startFaults(c)
 	c.runClients(c.now + c.profile.FaultDuration)
 	c.runFor(c.profile.FaultDuration)
-	injector.stop()
+	injector.stopFaults()
 }
 
 func (c *cluster) requireCommit(situation string, h *host) {
@@ -104,8 +104,8 @@ func (c *cluster) requireCommit(situation string, h *host) {
 	c.workload.checkAudit(result)
 }
 
-// heal restores every link and host. Wall clocks may stay wrong.
-func (c *cluster) heal() {
+// healCluster restores every link and host. Wall clocks may stay wrong.
+func (c *cluster) healCluster() {
 	c.logf("healed phase")
 	c.network.frameFaults, c.network.linkFaults = frameFaults{}, nil
 	for _, h := range c.hosts {

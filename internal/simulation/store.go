@@ -35,7 +35,7 @@ func newStore() *store {
 	return &store{spaces: [2]map[string]state.Entry{{}, {}}}
 }
 
-func (s *store) clone() *store {
+func (s *store) cloneStore() *store {
 	clone := *s
 	clone.spaces = [2]map[string]state.Entry{maps.Clone(s.spaces[0]), maps.Clone(s.spaces[1])}
 	clone.records = slices.Clone(s.records)

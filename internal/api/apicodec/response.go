@@ -196,11 +196,11 @@ func AppendError(data []byte, err *txn.Error) []byte {
 	}
 	data = appendVarint(appendVarint(data, 1, uint64(err.Code)), 2, uint64(outcome))
 	data = appendString(data, 3, strings.ToValidUTF8(err.Message, "?"))
-	return appendNonzero(data, 4, toMilliseconds(err.RetryAfter))
+	return appendNonzero(data, 4, convertToMilliseconds(err.RetryAfter))
 }
 
-// toMilliseconds rounds duration up to a value of a uint32 field.
-func toMilliseconds(duration time.Duration) uint64 {
+// convertToMilliseconds rounds duration up to a value of a uint32 field.
+func convertToMilliseconds(duration time.Duration) uint64 {
 	return uint64((min(max(duration, 0), math.MaxUint32*time.Millisecond) + time.Millisecond - 1) / time.Millisecond)
 }
 

@@ -32,7 +32,7 @@ func AppendCall(data []byte, call Call, id txn.RequestID, timeout time.Duration)
 	data = appendFlag(appendNonzero(data, 1, call.Tag), 2, call.Hedge)
 	data, requestOffset := beginMessage(data, 3)
 	data = append(appendRequestID(data, id), call.Request...)
-	data = appendNonzero(data, 4, toMilliseconds(timeout))
+	data = appendNonzero(data, 4, convertToMilliseconds(timeout))
 	return endMessage(endMessage(data, requestOffset), callOffset)
 }
 

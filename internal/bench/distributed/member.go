@@ -77,7 +77,7 @@ func (m *member) sendHeartbeat(ctx context.Context) error {
 	m.mutex.Unlock()
 	var reply heartbeatReply
 	sent := time.Now()
-	if err := post(ctx, m.httpClient, m.getURL(pathHeartbeat), body, &reply); err != nil {
+	if err := postRequest(ctx, m.httpClient, m.getURL(pathHeartbeat), body, &reply); err != nil {
 		return err
 	}
 	m.mutex.Lock()
@@ -143,7 +143,9 @@ func (m *member) runRepetition(ctx context.Context) error {
 	if err != nil { // A full disk must not cost the measurements too.
 		result.HistoryError = err.Error()
 	}
-	return retryCall(ctx, joinTimeout, func() error { return post(ctx, m.httpClient, m.getURL(pathContribution), encodeMessage(&result), nil) })
+	return retryCall(ctx, joinTimeout, func() error {
+		return postRequest(ctx, m.httpClient, m.getURL(pathContribution), encodeMessage(&result), nil)
+	})
 }
 
 func (m *member) sendHistory(ctx context.Context) error {
@@ -152,6 +154,6 @@ func (m *member) sendHistory(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return post(ctx, m.httpClient, m.getURL(pathHistory), file, nil) // The HTTP client closes file.
+		return postRequest(ctx, m.httpClient, m.getURL(pathHistory), file, nil) // The HTTP client closes file.
 	})
 }

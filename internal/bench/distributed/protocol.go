@@ -93,8 +93,8 @@ func getScenarioDigest(description *scenario.Scenario) [sha256.Size]byte {
 // errRefused marks an error that a retry would not change.
 var errRefused = errors.New("the collector refused")
 
-// post sends body to the collector and decodes the response into reply, unless that is nil.
-func post(ctx context.Context, httpClient *http.Client, url string, body io.Reader, reply any) error {
+// postRequest sends body to the collector and decodes the response into reply, unless that is nil.
+func postRequest(ctx context.Context, httpClient *http.Client, url string, body io.Reader, reply any) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url, body)
 	if err != nil {
 		return err

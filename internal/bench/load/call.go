@@ -49,7 +49,7 @@ func (s *stream) sendTrade(arrival workload.Arrival) {
 	g := s.generator
 	sample := s.addSample(Trade, s.region, arrival.Time, arrival.HotSet)
 	if !s.chooser.DrawTrade(arrival, &sample.Trade) {
-		sample.Outcome, sample.Lateness = NotSent, toMicroseconds(g.getTime()-arrival.Time)
+		sample.Outcome, sample.Lateness = NotSent, convertToMicroseconds(g.getTime()-arrival.Time)
 		s.failedCount.Add(1)
 		return
 	}
@@ -63,7 +63,7 @@ func (s *stream) sendTrade(arrival workload.Arrival) {
 		}
 	}
 	g.Dataset.BuildTrade(&sample.Trade, &c.request)
-	c.submit()
+	c.submitRequest()
 }
 
 func (s *stream) sendRead(arrival workload.Arrival) {
@@ -72,7 +72,7 @@ func (s *stream) sendRead(arrival workload.Arrival) {
 	for _, key := range s.readKeys {
 		(*client.Txn)(&c.request).Get(s.generator.Dataset.GetKey(key))
 	}
-	c.submit()
+	c.submitRequest()
 }
 
 // sendReadAfterCommit reads the keys of the trade that was acknowledged at now.
@@ -91,21 +91,21 @@ func (c *call) sendReadAfterCommit(now time.Duration, versions []txn.KeyVersion)
 		(*client.Txn)(&read.request).Get(version.Key)
 		read.minVersions = append(read.minVersions, version.After)
 	}
-	read.submit()
+	read.submitRequest()
 }
 
-func (c *call) submit() {
+func (c *call) submitRequest() {
 	g := c.stream.generator
 	g.inFlight.Add(1)
 	c.sentAt = g.getTime()
-	c.sample.Lateness = toMicroseconds(c.sentAt - c.sample.Scheduled)
+	c.sample.Lateness = convertToMicroseconds(c.sentAt - c.sample.Scheduled)
 	g.Committers[c.sample.Region].CommitAsync((*client.Txn)(&c.request), c.callback)
 }
 
 func (c *call) handleOutcome(result *client.Result, err error) {
 	g, sample := c.stream.generator, c.sample
 	now := g.getTime()
-	sample.Latency = toMicroseconds(now - sample.Scheduled)
+	sample.Latency = convertToMicroseconds(now - sample.Scheduled)
 	delivery := sample.setOutcome(result, err)
 	if sample.Kind == Trade {
 		c.request.ID = delivery.RequestID

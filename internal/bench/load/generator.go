@@ -107,7 +107,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) {
 	g.start = start.Sub(g.Timeline.Origin)
 	var running sync.WaitGroup
 	for _, stream := range g.streams {
-		running.Go(func() { stream.run(ctx) })
+		running.Go(func() { stream.generateLoad(ctx) })
 	}
 	running.Wait()
 	g.inFlight.Wait()
@@ -129,7 +129,7 @@ func (g *Generator) GetProgress() (completedCount, failedCount int64) {
 // getTime returns the current time of the scenario.
 func (g *Generator) getTime() time.Duration { return g.Timeline.GetTime() - g.start }
 
-func (s *stream) run(ctx context.Context) {
+func (s *stream) generateLoad(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for ctx.Err() == nil {

@@ -44,8 +44,8 @@ const (
 // Microseconds is a compact duration.
 type Microseconds int32
 
-// toMicroseconds rounds up, so that no latency is understated.
-func toMicroseconds(duration time.Duration) Microseconds {
+// convertToMicroseconds rounds up, so that no latency is understated.
+func convertToMicroseconds(duration time.Duration) Microseconds {
 	return Microseconds(min((duration+time.Microsecond-1)/time.Microsecond, math.MaxInt32))
 }
 
@@ -98,11 +98,11 @@ func (s *Sample) setOutcome(result *client.Result, err error) (delivery client.D
 			s.Outcome = Committed
 		}
 		trace := &result.Trace
-		s.Headroom, s.Fsync, s.VoteWait = toMicroseconds(trace.Headroom), toMicroseconds(trace.Fsync), toMicroseconds(trace.VoteWait)
-		s.ExecutionQueue, s.ReportWait = toMicroseconds(trace.ExecutionQueue), toMicroseconds(trace.ReportWait)
+		s.Headroom, s.Fsync, s.VoteWait = convertToMicroseconds(trace.Headroom), convertToMicroseconds(trace.Fsync), convertToMicroseconds(trace.VoteWait)
+		s.ExecutionQueue, s.ReportWait = convertToMicroseconds(trace.ExecutionQueue), convertToMicroseconds(trace.ReportWait)
 		s.FastPath, s.Remote, s.StampCount = trace.FastPath, trace.Remote, uint8(min(trace.AttemptCount, math.MaxUint8))
 	}
-	s.HedgeDelay, s.RetryCount = toMicroseconds(delivery.HedgeDelay), uint8(min(delivery.RetryCount, math.MaxUint8))
+	s.HedgeDelay, s.RetryCount = convertToMicroseconds(delivery.HedgeDelay), uint8(min(delivery.RetryCount, math.MaxUint8))
 	return delivery
 }
 

@@ -148,7 +148,7 @@ func newStatistics(tally *summary.Tally) Statistics {
 	}
 }
 
-func toMilliseconds(duration time.Duration) float64 { return float64(duration) / 1e6 }
+func convertToMilliseconds(duration time.Duration) float64 { return float64(duration) / 1e6 }
 
 // New returns the report of the scenario's runs.
 func New(description *scenario.Scenario, measurements *Measurements) *Report {
@@ -168,7 +168,7 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	for region := range s.Trades {
 		trades.Merge(&s.Trades[region])
 		reads.Merge(&s.Reads[region])
-		rtt := toMilliseconds(rtts.GetFarthestRTT(region, -scenario.WarmUp, -scenario.WarmUp))
+		rtt := convertToMilliseconds(rtts.GetFarthestRTT(region, -scenario.WarmUp, -scenario.WarmUp))
 		r.Regions = append(r.Regions, Region{region, rtt, newStatistics(&s.Trades[region]), newStatistics(&s.Reads[region])})
 	}
 	r.Trades, r.Reads = newStatistics(&trades), newStatistics(&reads)
@@ -176,7 +176,7 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	lateness := s.Lateness.GetQuantiles(0.5, 0.99, 0.9999, 1)
 	r.GeneratorLateness = Lateness{lateness[0], lateness[1], lateness[2], lateness[3]}
 	for index := range s.Seconds {
-		r.Seconds = append(r.Seconds, Second{index, newStatistics(&s.Seconds[index].Tally), toMilliseconds(s.Seconds[index].MaxLateness)})
+		r.Seconds = append(r.Seconds, Second{index, newStatistics(&s.Seconds[index].Tally), convertToMilliseconds(s.Seconds[index].MaxLateness)})
 	}
 	for _, occurrence := range description.GetOccurrences() {
 		r.Events = append(r.Events, Event{occurrence.Label, occurrence.Start.Seconds(), min(occurrence.End.Seconds(), r.Duration)})

@@ -74,7 +74,7 @@ func (r *Report) addSlowTrades(completedCount int64) {
 	for _, trade := range slowest[:min(len(slowest), maxListedTradeCount)] {
 		r.SlowestTrades = append(r.SlowestTrades, SlowTrade{
 			Scheduled: trade.Scheduled.Seconds(), Region: int(trade.Region), Ratio: trade.Ratio,
-			Breakdown: summary.GetBreakdown(&trade.Sample), HedgeDelay: toMilliseconds(trade.HedgeDelay.ToDuration()),
+			Breakdown: summary.GetBreakdown(&trade.Sample), HedgeDelay: convertToMilliseconds(trade.HedgeDelay.ToDuration()),
 			RetryCount: int(trade.RetryCount), StampCount: int(trade.StampCount), FastPath: trade.FastPath, Remote: trade.Remote,
 			HotSet: int(trade.HotSet), BuyerGroup: trade.BuyerGroup, SellerGroup: trade.SellerGroup,
 		})

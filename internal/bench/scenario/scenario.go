@@ -217,7 +217,7 @@ func Parse(text []byte) (*Scenario, error) {
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(parsed); err != nil {
 		return nil, describeDecodeError(err)
 	}
-	if err := parsed.validate(); err != nil {
+	if err := parsed.validateFields(); err != nil {
 		return nil, err
 	}
 	return parsed, nil

@@ -31,7 +31,7 @@ type validator struct {
 	problems []error
 }
 
-func (v *validator) require(condition bool, format string, arguments ...any) bool {
+func (v *validator) requireCondition(condition bool, format string, arguments ...any) bool {
 	if !condition {
 		v.problems = append(v.problems, fmt.Errorf(format, arguments...))
 	}
@@ -42,12 +42,12 @@ type number interface{ ~int | ~int64 | ~float64 }
 
 // requireBetween also rejects NaN.
 func requireBetween[T number](v *validator, field string, value, low, high T) bool {
-	return v.require(low <= value && value <= high, "%s is %v, expected %v to %v", field, value, low, high)
+	return v.requireCondition(low <= value && value <= high, "%s is %v, expected %v to %v", field, value, low, high)
 }
 
 func requireRange[T number](v *validator, field string, bounds []T, low, high T) bool {
 	valid := len(bounds) == 2 && low <= bounds[0] && bounds[0] <= bounds[1] && bounds[1] <= high
-	return v.require(valid, "%s is %v, expected [low, high] with %v <= low <= high <= %v", field, bounds, low, high)
+	return v.requireCondition(valid, "%s is %v, expected [low, high] with %v <= low <= high <= %v", field, bounds, low, high)
 }
 
 // requireMatrix returns matrix, or a matrix of zeros if it is absent.
@@ -57,9 +57,9 @@ func requireMatrix[T number](v *validator, field string, matrix [][]T, columnCou
 			matrix = append(matrix, make([]T, columnCount))
 		}
 	}
-	v.require(len(matrix) == v.GetRegionCount(), "%s has %d rows, expected %d", field, len(matrix), v.GetRegionCount())
+	v.requireCondition(len(matrix) == v.GetRegionCount(), "%s has %d rows, expected %d", field, len(matrix), v.GetRegionCount())
 	for i, row := range matrix {
-		v.require(len(row) == columnCount, "%s[%d] has %d values, expected %d", field, i, len(row), columnCount)
+		v.requireCondition(len(row) == columnCount, "%s[%d] has %d values, expected %d", field, i, len(row), columnCount)
 		for j, value := range row {
 			requireBetween(v, fmt.Sprintf("%s[%d][%d]", field, i, j), value, low, high)
 		}
@@ -73,14 +73,14 @@ func (v *validator) requireWeights(field string, weights []float64, count int) {
 		requireBetween(v, "a weight of "+field, weight, 0, 1e12)
 		sum += weight
 	}
-	v.require(len(weights) == count && sum > 0, "%s has weights %v, expected %d weights with a positive sum", field, weights, count)
+	v.requireCondition(len(weights) == count && sum > 0, "%s has weights %v, expected %d weights with a positive sum", field, weights, count)
 }
 
 func (v *validator) requireSteps(field string, steps Steps, valueCount int) bool {
-	valid := v.require(len(steps) > 0, "%s has no steps", field)
+	valid := v.requireCondition(len(steps) > 0, "%s has no steps", field)
 	for i, step := range steps {
-		valid = valid && v.require(len(step) == 1+valueCount, "%s[%d] has %d elements, expected a start time and %d values", field, i, len(step), valueCount) &&
-			v.require(i == 0 && step[0] == 0 || i > 0 && step[0] > steps[i-1][0] && step[0] <= maxDuration,
+		valid = valid && v.requireCondition(len(step) == 1+valueCount, "%s[%d] has %d elements, expected a start time and %d values", field, i, len(step), valueCount) &&
+			v.requireCondition(i == 0 && step[0] == 0 || i > 0 && step[0] > steps[i-1][0] && step[0] <= maxDuration,
 				"%s[%d] starts at %v s, expected ascending start times from 0", field, i, step[0])
 	}
 	return valid
@@ -92,7 +92,7 @@ func (v *validator) requireWindow(field string, window Window) Window {
 		return Window{0, v.Duration}
 	}
 	if requireRange(v, field, window, 0, v.Duration) {
-		v.require(window[1]-window[0] >= 0.001, "%s is %v, expected a length of at least 0.001 s", field, window)
+		v.requireCondition(window[1]-window[0] >= 0.001, "%s is %v, expected a length of at least 0.001 s", field, window)
 	}
 	return window
 }
@@ -101,17 +101,17 @@ func (v *validator) requireRegions(field string, regions []int) {
 	for _, region := range regions {
 		requireBetween(v, "a region of "+field, region, 0, v.GetRegionCount()-1)
 	}
-	v.require(len(slices.Compact(slices.Sorted(slices.Values(regions)))) == len(regions), "%s is %v, expected distinct regions", field, regions)
+	v.requireCondition(len(slices.Compact(slices.Sorted(slices.Values(regions)))) == len(regions), "%s is %v, expected distinct regions", field, regions)
 }
 
-// validate also fills in the defaults that depend on other fields.
-func (s *Scenario) validate() error {
+// validateFields also fills in the defaults that depend on other fields.
+func (s *Scenario) validateFields() error {
 	v := &validator{Scenario: s}
 	requireBetween(v, "duration_s", s.Duration, 0.001, maxDuration)
 	requireBetween(v, "repeat_count", s.RepeatCount, 1, 1000)
 	requireBetween(v, "cluster.nodes_per_region", s.Cluster.NodesPerRegion, 1, topology.MaxNodeCount/topology.MaxRegionCount)
 	requireBetween(v, "cluster.memory_limit_mib", s.Cluster.MemoryLimitMiB, 0, 1<<30)
-	v.require(slices.Contains([]int{1, 3, 5}, s.GetRegionCount()), "network.rtt_ms has %d rows, expected one per region: 1, 3 or 5", s.GetRegionCount())
+	v.requireCondition(slices.Contains([]int{1, 3, 5}, s.GetRegionCount()), "network.rtt_ms has %d rows, expected one per region: 1, 3 or 5", s.GetRegionCount())
 	if v.problems != nil { // The remaining rules depend on these fields.
 		return errors.Join(v.problems...)
 	}
@@ -144,10 +144,10 @@ func (v *validator) validateNetwork() {
 	requireMatrix(v, "network.rtt_ms", network.RTT, v.GetRegionCount(), 0, maxDelay)
 	if len(v.problems) == problemCount {
 		for i, row := range network.RTT {
-			v.require(row[i] == 0, "network.rtt_ms[%d][%d] is %v, expected 0; local_rtt_ms is the RTT within a region", i, i, row[i])
-			v.require(max(slices.Max(row), network.LocalRTT) >= 0.001, "network.rtt_ms[%d] and local_rtt_ms are all 0, so the ratio is undefined", i)
+			v.requireCondition(row[i] == 0, "network.rtt_ms[%d][%d] is %v, expected 0; local_rtt_ms is the RTT within a region", i, i, row[i])
+			v.requireCondition(max(slices.Max(row), network.LocalRTT) >= 0.001, "network.rtt_ms[%d] and local_rtt_ms are all 0, so the ratio is undefined", i)
 			for j := range i {
-				v.require(row[j] == network.RTT[j][i], "network.rtt_ms[%d][%d] is %v but [%d][%d] is %v; forward_delay_fraction sets asymmetry", i, j, row[j], j, i, network.RTT[j][i])
+				v.requireCondition(row[j] == network.RTT[j][i], "network.rtt_ms[%d][%d] is %v but [%d][%d] is %v; forward_delay_fraction sets asymmetry", i, j, row[j], j, i, network.RTT[j][i])
 			}
 		}
 	}
@@ -163,12 +163,12 @@ func (v *validator) validateNetwork() {
 	requireBetween(v, "network.jitter.resample_ms", jitter.Resample, 0.001, maxDelay)
 	switch jitter.Distribution {
 	case "uniform":
-		v.require(jitter.Median == 0 && jitter.P99 == 0, "network.jitter.median_ms and p99_ms do not apply to distribution \"uniform\"")
+		v.requireCondition(jitter.Median == 0 && jitter.P99 == 0, "network.jitter.median_ms and p99_ms do not apply to distribution \"uniform\"")
 	case "lognormal", "pareto":
 		requireBetween(v, "network.jitter.median_ms", jitter.Median, 0.001, maxDelay)
-		v.require(jitter.Median < jitter.P99 && jitter.P99 <= maxDelay, "network.jitter.p99_ms is %v, expected more than median_ms", jitter.P99)
+		v.requireCondition(jitter.Median < jitter.P99 && jitter.P99 <= maxDelay, "network.jitter.p99_ms is %v, expected more than median_ms", jitter.P99)
 	default:
-		v.require(false, "network.jitter.distribution is %q, expected uniform, lognormal or pareto", jitter.Distribution)
+		v.requireCondition(false, "network.jitter.distribution is %q, expected uniform, lognormal or pareto", jitter.Distribution)
 	}
 }
 
@@ -179,7 +179,7 @@ func (v *validator) validateClock() {
 	if clock.ClientOffset == nil {
 		clock.ClientOffset = make([]Milliseconds, v.GetRegionCount())
 	}
-	v.require(len(clock.ClientOffset) == v.GetRegionCount(), "clock.client_offset_ms has %d values, expected %d", len(clock.ClientOffset), v.GetRegionCount())
+	v.requireCondition(len(clock.ClientOffset) == v.GetRegionCount(), "clock.client_offset_ms has %d values, expected %d", len(clock.ClientOffset), v.GetRegionCount())
 	for i, offset := range clock.ClientOffset {
 		requireBetween(v, fmt.Sprintf("clock.client_offset_ms[%d]", i), offset, -maxClockError, maxClockError)
 	}
@@ -194,7 +194,7 @@ func (v *validator) validateData() {
 	requireRange(v, "data.price_range", data.PriceRange, 1, maxAmount)
 	var weights []float64
 	for i, row := range data.ItemValueBytes {
-		if v.require(len(row) == 2 && row[0] == math.Trunc(row[0]), "data.item_value_bytes[%d] is %v, expected [size, weight] with an integer size", i, row) {
+		if v.requireCondition(len(row) == 2 && row[0] == math.Trunc(row[0]), "data.item_value_bytes[%d] is %v, expected [size, weight] with an integer size", i, row) {
 			requireBetween(v, fmt.Sprintf("the size in data.item_value_bytes[%d]", i), row[0], 1, txn.MaxValueBytes)
 			weights = append(weights, row[1])
 		}
@@ -236,10 +236,10 @@ func (v *validator) validateHotSet(prefix string, set *HotSet) {
 	requireBetween(v, prefix+"fee_fraction", set.FeeFraction, 0, 1)
 	requireBetween(v, prefix+"initial_balance", set.InitialBalance, 0, maxAmount)
 	requireBetween(v, prefix+"initial_item_count", set.InitialItemCount, 0, maxObjectCount)
-	v.require(slices.Contains([]string{HotAccount, HotItem, HotFee}, set.Kind), "%skind is %q, expected account, item or fee", prefix, set.Kind)
-	v.require(set.Kind == HotFee || set.FeeFraction == 0, "%sfee_fraction applies only to kind \"fee\"", prefix)
-	v.require(set.Kind == HotAccount || set.HotToHotFraction == 0 && set.DebitFraction == 0, "%shot_to_hot_fraction and debit_fraction apply only to kind \"account\"", prefix)
-	v.require(set.HotToHotFraction == 0 || set.KeyCount >= 2, "%shot_to_hot_fraction is %v, which requires a key_count of at least 2", prefix, set.HotToHotFraction)
+	v.requireCondition(slices.Contains([]string{HotAccount, HotItem, HotFee}, set.Kind), "%skind is %q, expected account, item or fee", prefix, set.Kind)
+	v.requireCondition(set.Kind == HotFee || set.FeeFraction == 0, "%sfee_fraction applies only to kind \"fee\"", prefix)
+	v.requireCondition(set.Kind == HotAccount || set.HotToHotFraction == 0 && set.DebitFraction == 0, "%shot_to_hot_fraction and debit_fraction apply only to kind \"account\"", prefix)
+	v.requireCondition(set.HotToHotFraction == 0 || set.KeyCount >= 2, "%shot_to_hot_fraction is %v, which requires a key_count of at least 2", prefix, set.HotToHotFraction)
 }
 
 // eventFields lists the fields that each kind of event requires.
@@ -259,7 +259,7 @@ func requireOptional[T number](v *validator, field string, value *T, low, high T
 
 func (v *validator) validateEvent(prefix string, event *Event) {
 	required, known := eventFields[event.Kind]
-	if !v.require(known, "%skind is %q, expected pause, disk_stall, crash, destroy, rollback, clock_step, set_drift, set_rtt, set_loss or partition", prefix, event.Kind) {
+	if !v.requireCondition(known, "%skind is %q, expected pause, disk_stall, crash, destroy, rollback, clock_step, set_drift, set_rtt, set_loss or partition", prefix, event.Kind) {
 		return
 	}
 	for _, field := range []struct {
@@ -275,21 +275,21 @@ func (v *validator) validateEvent(prefix string, event *Event) {
 		{"loss_rate", requireOptional(v, prefix+"loss_rate", event.LossRate, 0, 1)},
 	} {
 		expected := slices.Contains(required, field.name)
-		v.require(field.present || !expected, "%s%s is required by kind %q", prefix, field.name, event.Kind)
-		v.require(expected || !field.present, "%s%s does not apply to kind %q", prefix, field.name, event.Kind)
+		v.requireCondition(field.present || !expected, "%s%s is required by kind %q", prefix, field.name, event.Kind)
+		v.requireCondition(expected || !field.present, "%s%s does not apply to kind %q", prefix, field.name, event.Kind)
 	}
 	requireBetween(v, prefix+"at_s", event.At, 0, v.Duration)
 	requireOptional(v, prefix+"duration_ms", event.Duration, 0, maxDuration*1000)
-	if requireOptional(v, prefix+"period_s", event.Period, 0.001, maxDuration) && v.require(len(event.Targets) > 0, "%speriod_s requires targets", prefix) {
+	if requireOptional(v, prefix+"period_s", event.Period, 0.001, maxDuration) && v.requireCondition(len(event.Targets) > 0, "%speriod_s requires targets", prefix) {
 		last := event.At + Seconds(len(event.Targets)-1)**event.Period
-		v.require(last <= v.Duration, "%speriod_s puts the last target at %v s, after duration_s", prefix, last)
+		v.requireCondition(last <= v.Duration, "%speriod_s puts the last target at %v s, after duration_s", prefix, last)
 	}
-	v.require(event.OneWay == nil || event.Kind == EventPartition, "%sone_way does not apply to kind %q", prefix, event.Kind)
+	v.requireCondition(event.OneWay == nil || event.Kind == EventPartition, "%sone_way does not apply to kind %q", prefix, event.Kind)
 	for _, target := range event.Targets {
 		_, err := parseTarget(target, v.GetLayout())
-		v.require(err == nil, "%stargets: %v", prefix, err)
+		v.requireCondition(err == nil, "%stargets: %v", prefix, err)
 	}
-	v.require(event.Link == nil || len(event.Link) == 2, "%slink is %v, expected two regions", prefix, event.Link)
+	v.requireCondition(event.Link == nil || len(event.Link) == 2, "%slink is %v, expected two regions", prefix, event.Link)
 	v.requireRegions(prefix+"link", event.Link)
 	v.requireRegions(prefix+"sources and destinations", slices.Concat(event.Sources, event.Destinations))
 }
@@ -301,13 +301,13 @@ func (v *validator) validateCheck(prefix string, check *Check) {
 			check.Regions = append(check.Regions, region)
 		}
 	}
-	v.require(len(check.Regions) > 0, "%sregions is empty", prefix)
+	v.requireCondition(len(check.Regions) > 0, "%sregions is empty", prefix)
 	v.requireRegions(prefix+"regions", check.Regions)
 	if check.Operation == "" {
 		check.Operation = OperationTrade
 	}
-	v.require(check.Operation == OperationTrade || check.Operation == OperationRead, "%soperation is %q, expected trade or read", prefix, check.Operation)
-	v.require(!check.HotSetOnly || len(v.HotSets) > 0, "%shot_set_only requires a hot_set", prefix)
+	v.requireCondition(check.Operation == OperationTrade || check.Operation == OperationRead, "%soperation is %q, expected trade or read", prefix, check.Operation)
+	v.requireCondition(!check.HotSetOnly || len(v.HotSets) > 0, "%shot_set_only requires a hot_set", prefix)
 	limits := []bool{
 		requireOptional(v, prefix+"max_p9999_ratio", check.MaxP9999Ratio, 0, 1e9),
 		requireOptional(v, prefix+"max_p50_ratio", check.MaxP50Ratio, 0, 1e9),
@@ -316,13 +316,13 @@ func (v *validator) validateCheck(prefix string, check *Check) {
 		requireOptional(v, prefix+"commits_per_contested_item", check.CommitsPerContestedItem, 0, maxObjectCount),
 		check.RejectedFractionRange != nil,
 	}
-	v.require(slices.Contains(limits, true), "%s has no limit", prefix[:len(prefix)-1])
-	v.require(check.Deadline == nil || check.MinCompletedFraction != nil, "%sdeadline_ms requires min_completed_fraction", prefix)
+	v.requireCondition(slices.Contains(limits, true), "%s has no limit", prefix[:len(prefix)-1])
+	v.requireCondition(check.Deadline == nil || check.MinCompletedFraction != nil, "%sdeadline_ms requires min_completed_fraction", prefix)
 	if check.RejectedFractionRange != nil {
 		requireRange(v, prefix+"rejected_fraction_range", check.RejectedFractionRange, 0, 1)
 	}
 	hasItemSet := slices.ContainsFunc(v.HotSets, func(set HotSet) bool { return set.Kind == HotItem })
-	v.require(check.CommitsPerContestedItem == nil || hasItemSet, "%scommits_per_contested_item requires a hot_set of kind \"item\"", prefix)
+	v.requireCondition(check.CommitsPerContestedItem == nil || hasItemSet, "%scommits_per_contested_item requires a hot_set of kind \"item\"", prefix)
 }
 
 func (v *validator) validateTotals() {
@@ -330,9 +330,9 @@ func (v *validator) validateTotals() {
 	for i := range v.HotSets {
 		objectCount += float64(v.HotSets[i].GetTotalKeyCount()) * float64(v.HotSets[i].InitialItemCount+1)
 	}
-	v.require(objectCount <= maxObjectCount, "data.item_count and the hot sets amount to %.0f items, the limit is %d", objectCount, maxObjectCount)
+	v.requireCondition(objectCount <= maxObjectCount, "data.item_count and the hot sets amount to %.0f items, the limit is %d", objectCount, maxObjectCount)
 	for _, phase := range v.GetPhases() {
-		if !v.require(phase.BackgroundRate >= 0, "at %v the hot sets' trades_per_s exceed load.trades_per_s, which includes them", phase.Start.Round(time.Millisecond)) {
+		if !v.requireCondition(phase.BackgroundRate >= 0, "at %v the hot sets' trades_per_s exceed load.trades_per_s, which includes them", phase.Start.Round(time.Millisecond)) {
 			return
 		}
 	}
