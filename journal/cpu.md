@@ -91,9 +91,17 @@ at 610 MiB. The oldest slot must stay exempt, or groups could deadlock, so **man
   in key order does not raise. Flushes now wait by Pebble's own measure, and only while a compaction runs.
 - The rebuilt node was killed for lack of memory while it caught up. A task takes about 5 KB, was charged 1.7, and a whole answer of
   9,000 tasks was accepted into a full backlog.
-- Unpaced compactions, the snapshot and uncached reads (100 µs of CPU each) compete for the disk. With pacing and the corrected
-  charges, 26,528 of 270,000 trades had no result, against 32,772 of 217,000 in a run that ended with the kill; both counts include
-  the region that lost its only node. The load took 89 s instead of 41.
+- Unpaced compactions, the snapshot and uncached reads (100 µs of CPU each) compete for the disk. The table shows pacing and the
+  corrected charges together; regions that kept their node are counted.
+
+| run | median ratio | trades without a result | rebuilt node |
+| --- | --- | --- | --- |
+| before, ended at 72 s | 2.6 to 3.2 | 19,510 of 173,000 | killed |
+| after | 1.35 to 1.41 | 5,695 of 216,000 | alive, up to 472 MiB with a budget of 384 |
+
+The rebuilt node had not caught up when the load ended, its region refused requests meanwhile, and the final read failed with such a
+refusal. The replicas' checksums were equal in the end. Its live heap stayed above the runtime's limit. Loading took 41 s before, and
+46 and 89 s in two runs with pacing. Separate disks were not tried.
 
 ## Restart time
 
