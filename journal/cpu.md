@@ -3,12 +3,12 @@
 ## Problem
 
 The target for `scenarios/throughput.toml` (50,000 trades/s, 15 servers on 32 cores) is 333 µs of server CPU per trade.
-**It is missed: the last run took 390 µs.** On the test machines a miss beyond L2 costs 200 to 400 ns, the first touch of a 4 KiB
+**It is missed: the last two runs took 390 and 418 µs.** On the test machines a miss beyond L2 costs 200 to 400 ns, the first touch of a 4 KiB
 page 14 µs, a loopback send 12 µs and a thread wake-up 30 to 50 µs. Every figure below is from a single run on a shared host.
 
 ## Roofline
 
-Per trade, summed over all 15 servers, from counters over 20 s of that run. A trade comes with 0.11 reads and hedges, and is
+Per trade, summed over all 15 servers, from counters over 20 s of the first of them. A trade comes with 0.11 reads and hedges, and is
 evaluated 10.8 times: in about two groups, in five regions. Its request is about 330 bytes. The floors are estimates.
 
 | resource | floor | measured |
@@ -63,6 +63,9 @@ profile is 7.5 µs per trade.
 | row cache reads and writes | 4.5 | 4.7 | **no gain** from prefetch instructions and huge pages |
 | Pebble seeks | 5.0 | 6.3 | untouched |
 | transport `Poll` and `Send` | 8.3 | 9.7 | untouched |
+
+On an otherwise idle host the final build took **418 µs, against 422 before**, so that gain in total CPU is not confirmed. Its
+median ratio was 1.07 and its p99.9 ratio 1.70; 1,899 trades were refused, all in the first second, and no later peak passed 1.8.
 
 Wrong guesses:
 
