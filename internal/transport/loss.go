@@ -46,8 +46,9 @@ func (d *lossDetector) isActive(now time.Duration) bool {
 	return now < time.Duration(d.activeUntil.Load())
 }
 
-// observeFrame records the arrival of a frame that is not bulk data.
-func (d *lossDetector) observeFrame(from *peer, sentAt, now time.Duration) {
+// observeFrame records the arrival of a frame that is not bulk data. If
+// confirmLoss is not nil, a stall counts only if it returns true.
+func (d *lossDetector) observeFrame(from *peer, sentAt, now time.Duration, confirmLoss func() bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if now-d.lastArrival >= minSilenceDuration {
@@ -60,7 +61,7 @@ func (d *lossDetector) observeFrame(from *peer, sentAt, now time.Duration) {
 	history.lastDelay, history.hasDelay = now-sentAt, true
 	threshold := min(max(time.Duration(from.roundTrip.Load())*3/4, minStallDuration), maxStallDuration)
 	if !from.isRemote || !hasDelay || increase < threshold ||
-		d.lastSilenceEnd > now-increase || now-history.stalledAt < threshold {
+		d.lastSilenceEnd > now-increase || now-history.stalledAt < threshold || confirmLoss != nil && !confirmLoss() {
 		return
 	}
 	history.stalledAt = now

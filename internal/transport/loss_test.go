@@ -19,7 +19,7 @@ func detectLoss(getArrival func(linkIndex int, sentAt time.Duration) time.Durati
 		for index := range peers {
 			peers[index].roundTrip.Store(int64(100 * time.Millisecond))
 			for ; start+getArrival(index, sentAt[index]) <= now; sentAt[index] += time.Millisecond {
-				detector.observeFrame(&peers[index], sentAt[index], now)
+				detector.observeFrame(&peers[index], sentAt[index], now, nil)
 			}
 		}
 	}

@@ -78,6 +78,9 @@ func (p *poller) addReceiver(r *receiver) bool {
 	}
 	p.sockets[fd] = &polledSocket{fd: fd, receiver: r}
 	r.socket.source = p.sockets[fd]
+	if r.schedule == nil {
+		r.confirmLoss = p.sockets[fd].confirmLoss
+	}
 	p.transport.counters.connectionCount.Add(1)
 	return true
 }
@@ -146,6 +149,21 @@ type polledSocket struct {
 	receiver       *receiver
 	remainingBytes int
 	isDrained      bool // A read of this turn was short, so another would fail.
+	// outOfOrderCount is the kernel's count of such packets at the last confirmLoss.
+	outOfOrderCount uint32
+}
+
+// confirmLoss reports whether packets arrived out of order since the last call, as
+// those behind a lost one do. A stalled host or hypervisor delays them in order,
+// and copies would only add to its load. Linux has the count from version 5.4.
+func (s *polledSocket) confirmLoss() bool {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return true
+	}
+	previousCount := s.outOfOrderCount
+	s.outOfOrderCount = info.Rcv_ooopack
+	return s.outOfOrderCount != previousCount
 }
 
 func (s *polledSocket) Read(buffer []byte) (int, error) {

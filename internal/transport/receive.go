@@ -64,6 +64,9 @@ type receiver struct {
 	kind     connectionKind
 	reader   frameReader
 	schedule func(sentAt time.Duration, byteCount int, deliver func()) // Nil without an Emulator.
+	// confirmLoss reports whether the kernel saw a gap in the stream since the last
+	// call. It is nil where that is unknown, or where losses are emulated.
+	confirmLoss func() bool
 }
 
 func (t *Transport) newReceiver(socket *socket, from *peer, kind connectionKind) *receiver {
@@ -88,14 +91,15 @@ func (r *receiver) receiveFrames() error {
 		case err != nil:
 			return err
 		case r.schedule == nil:
-			t.deliverFrame(r.from, r.kind, f)
+			r.deliverFrame(f)
 		default:
-			r.schedule(f.sentAt, f.getWireBytes(), func() { t.deliverFrame(r.from, r.kind, f) })
+			r.schedule(f.sentAt, f.getWireBytes(), func() { r.deliverFrame(f) })
 		}
 	}
 }
 
-func (t *Transport) deliverFrame(from *peer, kind connectionKind, f frame) {
+func (r *receiver) deliverFrame(f frame) {
+	t, from := r.from.transport, r.from
 	t.deliveryMutex.RLock()
 	defer t.deliveryMutex.RUnlock()
 	if t.ctx.Err() != nil {
@@ -104,8 +108,8 @@ func (t *Transport) deliverFrame(from *peer, kind connectionKind, f frame) {
 	now := hrtimer.Now()
 	t.counters.receivedFrames.Add(1)
 	t.counters.receivedBytes.Add(uint64(f.getWireBytes()))
-	if kind == kindFrames {
-		t.lossDetector.observeFrame(from, f.sentAt, now)
+	if r.kind == kindFrames {
+		t.lossDetector.observeFrame(from, f.sentAt, now, r.confirmLoss)
 	}
 	if f.flags&flagRequestsRedundancy != 0 {
 		from.redundantUntil.Store(int64(now + redundancyLease))

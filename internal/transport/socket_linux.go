@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"strings"
 	"time"
 	"unsafe"
 
@@ -12,6 +13,12 @@ const remoteSendBufferBytes = 8 << 20
 
 func setSocketOptions(fd uintptr, progressTimeout time.Duration, isRemote bool) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(progressTimeout.Milliseconds()))
+	// Every 10 s, BBR limits a connection to 4 packets in flight, which delays a
+	// stream of small frames by up to a round trip. Every process may select Reno.
+	if algorithm, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(algorithm, "bbr") &&
+		unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "cubic") != nil {
+		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	}
 	if isRemote {
 		// This needs CAP_NET_ADMIN; without it, autotuning continues up to
 		// net.ipv4.tcp_wmem. SO_SNDBUF would end autotuning and be capped by
