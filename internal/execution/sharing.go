@@ -17,13 +17,16 @@ const (
 	// minChainedCount is the number of tasks that must be blocked both here and in
 	// another group before any is shared. Fewer cost less than the sharing does.
 	minChainedCount = 4
-	// If a shared task is still blocked after reshareInterval, a message may be
-	// lost, so everything is shared again.
+	// If the oldest shared task stays blocked for reshareInterval, a message may be
+	// lost, so everything is shared again. A backlog that advances is not resent.
 	reshareInterval = 200 * time.Millisecond
 	// maxSharedBytes bounds the request and the values that one task shares.
 	maxSharedBytes = 32 << 10
 	// maxTasksPerPass bounds the work of one pass over a long backlog.
 	maxTasksPerPass = 512
+	// maxSharedCount bounds the shared tasks that are still blocked, and so the
+	// evaluator's queue: it serves all groups, and its own must not fall behind.
+	maxSharedCount = 4096
 )
 
 // sharing describes blocked tasks to the regional Evaluator. It is only an
@@ -38,7 +41,7 @@ type sharing struct {
 	evaluator topology.NodeID
 	// epoch changes whenever the evaluator may have forgotten what was shared.
 	epoch, pass uint64
-	epochStart  time.Duration
+	advancedAt  time.Duration // The epoch's start, or when the oldest shared task last reported.
 	timer       protocol.Timer
 }
 
@@ -59,7 +62,7 @@ func (e *Executor) chooseEvaluator() topology.NodeID {
 func (e *Executor) ShareBlockedTasks() {
 	s, now := &e.sharing, e.context.Now
 	for len(s.shared) > 0 && !s.shared[0].isBefore(stageReported) {
-		s.shared = s.shared[1:]
+		s.shared, s.advancedAt = s.shared[1:], now
 	}
 	for len(s.blocked) > 0 && !s.blocked[0].isBefore(stageReported) {
 		s.blocked = s.blocked[1:]
@@ -67,10 +70,13 @@ func (e *Executor) ShareBlockedTasks() {
 	if len(s.blocked)+len(s.shared) == 0 || e.context.Saturated || !s.timer.Fire(e.context, sharePollInterval) {
 		return
 	}
-	stalled := len(s.shared) > 0 && now-max(s.shared[0].task.slot.deliveredAt, s.epochStart) >= reshareInterval
+	stalled := len(s.shared) > 0 && now-max(s.shared[0].task.slot.deliveredAt, s.advancedAt) >= reshareInterval
 	if evaluator := e.chooseEvaluator(); evaluator != s.evaluator || stalled {
-		s.evaluator, s.epochStart, s.blocked, s.shared = evaluator, now, append(s.shared, s.blocked...), nil
+		s.evaluator, s.advancedAt, s.blocked, s.shared = evaluator, now, append(s.shared, s.blocked...), nil
 		s.epoch++
+	}
+	if len(s.shared) >= maxSharedCount {
+		return
 	}
 	examined := s.blocked[:min(len(s.blocked), maxTasksPerPass)]
 	candidates := slices.DeleteFunc(examined, func(h taskHandle) bool { return !h.isBefore(stageReported) || s.isShared(h.task) })
