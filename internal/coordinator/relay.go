@@ -50,7 +50,7 @@ func (c *Coordinator) pollRelay() {
 		return
 	}
 	last := r.batches[len(r.batches)-1]
-	if deadline := last.receivedAt + c.getStampPeriod().GetEndTime() + relayDelay; context.Now < deadline {
+	if deadline := last.receivedAt + protocol.GetStampPeriod(context.Layout).GetEndTime() + relayDelay; context.Now < deadline {
 		context.WakeAt(deadline)
 		return
 	}

@@ -13,11 +13,6 @@ const (
 	// restampMargin is added to the headroom of the second attempt, and doubles.
 	restampMargin = 8 * time.Millisecond
 
-	// nodesPerStampSlot sets the stamping period in a large cluster, in which one
-	// frame per slot to every node would cost more than the attempts in them.
-	nodesPerStampSlot = 20
-	maxStampSlots     = 4
-
 	// A coordinator is busy, and sends a watermark in every period, from
 	// busyAttemptsPerFrame until half of that. Below, most frames would be empty.
 	busyAttemptsPerFrame = 0.4
@@ -31,6 +26,7 @@ type stamper struct {
 	sequence    uint64
 	unstamped   []*call
 	stampedSlot state.Slot // The ended slot at the last stamping.
+	boundary    state.Slot // The multiple of the period that it aimed at.
 	watermark   state.Slot
 	minSlot     state.Slot      // Of stamps after a gap in the watermarks.
 	batch       []*wire.Attempt // For the standby.
@@ -49,14 +45,10 @@ func (c *Coordinator) enqueue(pending *call) {
 	}
 }
 
-func (c *Coordinator) getStampPeriod() state.Slot {
-	return state.Slot(min(1+c.context.Layout.NodeCount()/nodesPerStampSlot, maxStampSlots))
-}
-
 // pollStamper stamps the queued calls once per period.
 func (c *Coordinator) pollStamper() {
 	s, context := &c.stamper, c.context
-	period := c.getStampPeriod()
+	period := protocol.GetStampPeriod(context.Layout)
 	if elapsed := context.Now - s.windowStart; elapsed >= loadWindow {
 		load := float64(s.sendCount) * float64(period.GetEndTime()) / float64(elapsed) / float64(context.Layout.GroupCount)
 		s.established = s.busy && load >= busyAttemptsPerFrame/2
@@ -65,20 +57,28 @@ func (c *Coordinator) pollStamper() {
 	if len(s.unstamped) == 0 && !s.busy {
 		return
 	}
-	if ended := context.GetEndedSlot(); ended-s.stampedSlot >= period { // Also if the clock stepped back.
+	// All coordinators aim at the multiples of the period, so a group votes, syncs
+	// and reports once for all of them. One that starts early tolerates a late flush.
+	slot := c.getStampSlot(context.Peers.Headroom)
+	if s.established {
+		slot = c.getStampSlot(context.Peers.Delay + watermarkMargin)
+	}
+	reached := slot + period/4
+	boundary := reached - reached%period
+	if ended := context.GetEndedSlot(); ended != s.stampedSlot && (boundary > s.boundary || ended-s.stampedSlot >= period+period/2) { // Also if the clock stepped back.
 		if context.Behind { // The frames would leave too long after their stamps.
 			context.WakeAt(context.Now)
 			return
 		}
 		// The replicas may have stopped waiting for this coordinator.
-		if (ended - s.stampedSlot - period).GetEndTime() >= relayDelay-state.SlotWidth/2 {
+		if elapsed := ended - s.stampedSlot; elapsed > period && (elapsed-period).GetEndTime() >= relayDelay-state.SlotWidth/2 {
 			s.minSlot = c.getStampSlot(context.Peers.Headroom)
 		}
-		s.stampedSlot = ended
-		c.stampCalls(period)
+		s.stampedSlot, s.boundary = ended, boundary
+		c.stampCalls(max(slot, boundary), period)
 	}
 	if len(s.unstamped) > 0 || s.busy {
-		context.WakeAtSlotEnd(s.stampedSlot + period)
+		context.WakeAtSlotEnd(0)
 	}
 }
 
@@ -87,14 +87,13 @@ func (c *Coordinator) getStampSlot(headroom time.Duration) state.Slot {
 	return state.GetEndedSlot(c.context.ClusterTime+headroom) + 1
 }
 
-func (c *Coordinator) stampCalls(period state.Slot) {
+func (c *Coordinator) stampCalls(slot, period state.Slot) {
 	s, layout, peers := &c.stamper, c.context.Layout, &c.context.Peers
-	earliest, slot := c.getStampSlot(peers.Delay+watermarkMargin), c.getStampSlot(peers.Headroom)
 	if s.watermark > slot+period+state.GetEndedSlot(peers.MaxJitter) { // The clock stepped back.
 		s.watermark = 0
 	}
 	if s.established {
-		slot = max(earliest, s.minSlot)
+		slot = max(slot, s.minSlot)
 	}
 	slot = max(slot, s.watermark+1)
 	resultRegions := uint8(1) << c.context.Region
@@ -112,7 +111,11 @@ func (c *Coordinator) stampCalls(period state.Slot) {
 	if !s.busy {
 		return
 	}
-	s.watermark = max(s.watermark, earliest+period-1)
+	if s.established {
+		s.watermark = max(s.watermark, s.boundary+period-1)
+	} else {
+		s.watermark = max(s.watermark, min(c.getStampSlot(peers.Delay+watermarkMargin), s.boundary)+period-1)
+	}
 	message := wire.Watermark{Coordinator: c.context.Self, Slot: s.watermark, Timeout: peers.MaxJitter + (period - 1).GetEndTime()}
 	c.sendWatermark(&message)
 	if standby := layout.GetStandby(c.context.Self); standby != c.context.Self {

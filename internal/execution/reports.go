@@ -35,7 +35,7 @@ func (e *Executor) sendReport(to topology.NodeID, ref wire.Ref, data txn.Report)
 	}
 	e.report = wire.Report{Ref: ref, Group: e.context.Group, Data: data}
 	if e.context.Layout.GetRegion(to) == e.context.Region {
-		e.context.Outbox.Send(to, &e.report)
+		e.context.Outbox.SendPaced(to, &e.report)
 	} else {
 		e.context.Outbox.SendBatched(to, &e.report)
 	}
@@ -43,9 +43,9 @@ func (e *Executor) sendReport(to topology.NodeID, ref wire.Ref, data txn.Report)
 
 func (e *Executor) sendResult(to topology.NodeID, result *wire.Result) {
 	if e.context.Layout.GetRegion(to) == e.context.Region {
-		e.context.Outbox.Send(to, result)
+		e.context.Outbox.SendPaced(to, result)
 	} else {
-		e.context.Outbox.SendBatched(to, result)
+		e.context.Outbox.SendWithStamps(to, result)
 	}
 }
 
@@ -289,6 +289,11 @@ func (e *Executor) pullGroup(s *slotState, group int) {
 	}
 	e.context.Counters[protocol.ReportPulls]++
 	for region := range e.context.Layout.RegionCount {
-		e.context.Outbox.Send(e.context.Layout.GetNode(region, group), pull)
+		// A pull this late suggests overload, which more frames would worsen.
+		if node := e.context.Layout.GetNode(region, group); e.context.Now-s.deliveredAt >= slowPullDelay {
+			e.context.Outbox.SendBatched(node, pull)
+		} else {
+			e.context.Outbox.Send(node, pull)
+		}
 	}
 }

@@ -28,24 +28,54 @@ type Outbox struct {
 	local   []wire.Message
 	// flushedSlot is the ended slot at the last flush.
 	flushedSlot state.Slot
+	// The results of GetStampPeriod and getReportInterval.
+	stampPeriod, reportInterval state.Slot
 }
 
 type peerBuffer struct {
-	peer            topology.NodeID
-	encoder         wire.Encoder
-	pending, urgent bool
+	peer    topology.NodeID
+	encoder wire.Encoder
+	// pending is set while the buffer is listed in Outbox.pending. It then leaves
+	// in the first flush after waitCount more slots have ended.
+	pending   bool
+	waitCount state.Slot
+	sentSlot  state.Slot // The ended slot at the last frame.
 }
 
 func (o *Outbox) init(c *Context) {
 	o.context, o.buffers = c, make([]*peerBuffer, c.Layout.NodeCount())
+	o.stampPeriod, o.reportInterval = GetStampPeriod(c.Layout), getReportInterval(c.Layout)
 }
 
 // Send queues message for the end of the current flush.
-func (o *Outbox) Send(to topology.NodeID, message wire.Message) { o.add(to, message, true) }
+func (o *Outbox) Send(to topology.NodeID, message wire.Message) { o.add(to, message, 0) }
 
 // SendBatched queues message for the next frame to that peer, which leaves no
-// later than the end of the current slot.
-func (o *Outbox) SendBatched(to topology.NodeID, message wire.Message) { o.add(to, message, false) }
+// later than the end of the current slot, or in a large cluster, to a node of
+// another group, a third of the stamping period from now.
+func (o *Outbox) SendBatched(to topology.NodeID, message wire.Message) {
+	waitCount := state.Slot(1)
+	if o.context.Layout.GetGroup(to) != o.context.Group {
+		waitCount = max(o.stampPeriod/3, 1)
+	}
+	o.add(to, message, waitCount)
+}
+
+// SendWithStamps queues message for the next frame to that peer, which leaves no
+// later than one stamping period from now.
+func (o *Outbox) SendWithStamps(to topology.NodeID, message wire.Message) {
+	o.add(to, message, o.stampPeriod)
+}
+
+// SendPaced is Send, except that in a large cluster message waits until the report
+// interval has passed since the last frame to that peer.
+func (o *Outbox) SendPaced(to topology.NodeID, message wire.Message) {
+	var waitCount state.Slot
+	if buffer := o.buffers[to]; buffer != nil {
+		waitCount = o.reportInterval - min(o.flushedSlot-buffer.sentSlot, o.reportInterval)
+	}
+	o.add(to, message, waitCount)
+}
 
 // SendToGroupPeers calls Send for each other replica of this node's group.
 func (o *Outbox) SendToGroupPeers(message wire.Message) {
@@ -63,7 +93,7 @@ func (o *Outbox) SendBulk(to topology.NodeID, message wire.Message) {
 	o.frames = append(o.frames, Frame{To: to, Data: encoder.Finish(0), Bulk: true})
 }
 
-func (o *Outbox) add(to topology.NodeID, message wire.Message, urgent bool) {
+func (o *Outbox) add(to topology.NodeID, message wire.Message, waitCount state.Slot) {
 	if to == o.context.Self {
 		o.local = append(o.local, message)
 		return
@@ -74,10 +104,10 @@ func (o *Outbox) add(to topology.NodeID, message wire.Message, urgent bool) {
 		o.buffers[to] = buffer
 	}
 	if !buffer.pending {
-		buffer.pending = true
+		buffer.pending, buffer.waitCount = true, waitCount
 		o.pending = append(o.pending, buffer)
 	}
-	buffer.urgent = buffer.urgent || urgent
+	buffer.waitCount = min(buffer.waitCount, waitCount)
 	buffer.encoder.Append(message)
 	if buffer.encoder.GetSize() >= frameSplitBytes {
 		o.finishFrame(buffer)
@@ -109,18 +139,19 @@ func (o *Outbox) DrainLocal(handle func(wire.Message)) bool {
 
 // Flush returns the frames that are due. They are valid until the next send.
 func (o *Outbox) Flush() []Frame {
-	slotEnded := o.context.GetEndedSlot() != o.flushedSlot
+	endedCount := o.context.GetEndedSlot() - o.flushedSlot // Huge if the clock stepped back.
 	o.flushedSlot = o.context.GetEndedSlot()
 	// The standby can finish a broadcast that a pause interrupts after its frame.
-	if standby := o.buffers[o.context.Layout.GetStandby(o.context.Self)]; standby != nil && standby.urgent {
+	if standby := o.buffers[o.context.Layout.GetStandby(o.context.Self)]; standby != nil && standby.pending && standby.waitCount == 0 {
 		o.finishFrame(standby)
 	}
 	remaining := o.pending[:0]
 	for _, buffer := range o.pending {
-		if buffer.urgent || slotEnded {
+		if buffer.waitCount <= endedCount {
 			o.finishFrame(buffer)
-			buffer.pending, buffer.urgent = false, false
+			buffer.pending, buffer.sentSlot = false, o.flushedSlot
 		} else {
+			buffer.waitCount -= endedCount
 			remaining = append(remaining, buffer)
 		}
 	}
