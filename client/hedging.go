@@ -9,6 +9,12 @@ import (
 const (
 	// minSilence is two missed heartbeats and some scheduling delay.
 	minSilence = 8 * time.Millisecond
+	// Among many nodes some are always briefly silent, and each has too few such
+	// silences to learn a margin. Each endpoint beyond smallEndpointCount raises the
+	// threshold; see journal/real-machines.md.
+	smallEndpointCount = 4
+	silencePerEndpoint = 2 * time.Millisecond
+	maxEndpointSilence = 40 * time.Millisecond
 	// transferTimePerByte, 100 MB/s, allows for a request that is still in transit.
 	transferTimePerByte = 10 * time.Nanosecond
 
@@ -105,7 +111,7 @@ func (c *Client) detectSilence(e *endpoint, elapsed, now time.Duration) {
 		return
 	}
 	e.silence += min(elapsed, now-max(e.lastHeardAt, e.awaitedAt))
-	threshold := e.getSilenceThreshold(now)
+	threshold := e.getSilenceThreshold(now) + min(time.Duration(max(len(c.endpoints)-smallEndpointCount, 0))*silencePerEndpoint, maxEndpointSilence)
 	switch {
 	case e.silence < threshold/2:
 	case e.suspectedAt == 0:
