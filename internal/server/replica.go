@@ -32,10 +32,11 @@ type replica struct {
 	inbox    *inbox
 	stopping atomic.Bool
 
-	node  *node.Node
-	batch inputs
-	calls callTable
-	cuts  map[state.Slot]*cut
+	node    *node.Node
+	network *loopNetwork
+	batch   inputs
+	calls   callTable
+	cuts    map[state.Slot]*cut
 
 	logWriter    *workerPool[*state.LogWrite]
 	storeWriter  *workerPool[*state.WriteBatch]
@@ -111,7 +112,9 @@ func (r *replica) requestStop() {
 
 // runLoop runs the Node until ctx ends or requestStop is called.
 func (r *replica) runLoop(ctx context.Context) error {
-	pacer, err := newPacer(r.server.clock, r.inbox.ready, r.server.transport.SetManualPolling)
+	r.network = newLoopNetwork(r.server.transport, r.server.layout.NodeCount())
+	defer r.network.close()
+	pacer, err := newPacer(r.server.clock, r.inbox.ready, r.network.setManualPolling)
 	if err != nil {
 		return err
 	}
@@ -130,7 +133,7 @@ func (r *replica) runLoop(ctx context.Context) error {
 func (r *replica) runIteration(start time.Duration) (wakeAt time.Duration, inputCount int) {
 	s := r.server
 	// Flush closes slots, so it must follow every frame that has arrived.
-	s.transport.Poll()
+	r.network.pollSockets(start)
 	r.inbox.swapInputs(&r.batch)
 	inputCount = r.batch.countInputs()
 	r.deliverInputs(start)
@@ -190,9 +193,7 @@ func (r *replica) dispatchOutput(output *node.Output, now time.Duration) {
 	if output.Log != nil {
 		r.logWriter.submitItems(output.Log)
 	}
-	for _, frame := range output.Frames {
-		s.transport.Send(frame.To, frame.Data, frame.Bulk)
-	}
+	r.network.sendFrames(output.Frames)
 	for _, reply := range output.Replies {
 		submittedAt := r.calls.removeCall(&reply)
 		s.metrics.recordReply(&reply, now-submittedAt)
