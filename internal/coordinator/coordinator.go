@@ -114,8 +114,7 @@ func (c *Coordinator) Submit(submitted txn.Call) {
 	}
 }
 
-// Flush stamps the queued calls and handles overdue ones. The frames must leave
-// right after it.
+// Flush handles overdue calls and requests the wake-up for the next Stamp.
 func (c *Coordinator) Flush() {
 	if c.callCount > 0 && c.pollTimer.Fire(c.context, pollInterval) {
 		c.pollCalls()
@@ -127,7 +126,9 @@ func (c *Coordinator) Flush() {
 	c.admission.adjust(c.context)
 	c.standby.expire(c.context.Now)
 	c.pollRelay()
-	c.pollStamper()
+	if c.stamper.hasWork() {
+		c.context.WakeAtSlotEnd(0)
+	}
 }
 
 // TakeReplies returns the new replies, which are valid until the next call.

@@ -56,6 +56,7 @@ func (h *harness) newRequest(kind txn.OperationKind) *txn.Request {
 func (h *harness) runTick() {
 	protocoltest.AdvanceTime(h.context, time.Millisecond)
 	h.Flush()
+	h.Stamp()
 	h.replies = append(h.replies, h.TakeReplies()...)
 	for _, envelope := range protocoltest.TakeMessages(h.t, h.context) {
 		h.sent = append(h.sent, envelope)

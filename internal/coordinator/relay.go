@@ -12,7 +12,7 @@ import (
 
 const (
 	// relayDelay is how overdue a watermark is when the standby takes over.
-	relayDelay = 5 * time.Millisecond
+	relayDelay = 6 * time.Millisecond
 	// maxRelayedBodyBytes is the largest attempt that the standby gets a copy of.
 	maxRelayedBodyBytes = 4 << 10
 	relaysPerSecond     = 5

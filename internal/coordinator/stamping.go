@@ -27,6 +27,7 @@ type stamper struct {
 	unstamped   []*call
 	stampedSlot state.Slot // The ended slot at the last stamping.
 	boundary    state.Slot // The multiple of the period that it aimed at.
+	stampedAt   time.Duration
 	watermark   state.Slot
 	minSlot     state.Slot      // Of stamps after a gap in the watermarks.
 	batch       []*wire.Attempt // For the standby.
@@ -45,8 +46,9 @@ func (c *Coordinator) enqueue(pending *call) {
 	}
 }
 
-// pollStamper stamps the queued calls once per period.
-func (c *Coordinator) pollStamper() {
+// Stamp stamps the queued calls once per period, and reports whether it did. The
+// frames must then leave before any other work, which would age their stamps.
+func (c *Coordinator) Stamp() bool {
 	s, context := &c.stamper, c.context
 	period := protocol.GetStampPeriod(context.Layout)
 	if elapsed := context.Now - s.windowStart; elapsed >= loadWindow {
@@ -54,8 +56,8 @@ func (c *Coordinator) pollStamper() {
 		s.established = s.busy && load >= busyAttemptsPerFrame/2
 		s.busy, s.windowStart, s.sendCount = s.established || load >= busyAttemptsPerFrame, context.Now, 0
 	}
-	if len(s.unstamped) == 0 && !s.busy {
-		return
+	if !s.hasWork() {
+		return false
 	}
 	// All coordinators aim at the multiples of the period, so a group votes, syncs
 	// and reports once for all of them. One that starts early tolerates a late flush.
@@ -65,22 +67,21 @@ func (c *Coordinator) pollStamper() {
 	}
 	reached := slot + period/4
 	boundary := reached - reached%period
-	if ended := context.GetEndedSlot(); ended != s.stampedSlot && (boundary > s.boundary || ended-s.stampedSlot >= period+period/2) { // Also if the clock stepped back.
-		if context.Behind { // The frames would leave too long after their stamps.
-			context.WakeAt(context.Now)
-			return
-		}
-		// The replicas may have stopped waiting for this coordinator.
-		if elapsed := ended - s.stampedSlot; elapsed > period && (elapsed-period).GetEndTime() >= relayDelay-state.SlotWidth/2 {
-			s.minSlot = c.getStampSlot(context.Peers.Headroom)
-		}
-		s.stampedSlot, s.boundary = ended, boundary
-		c.stampCalls(max(slot, boundary), period)
+	ended := context.GetEndedSlot()
+	elapsed := ended - s.stampedSlot // Huge if the clock stepped back.
+	if elapsed == 0 || boundary <= s.boundary && elapsed < period+period/2 {
+		return false
 	}
-	if len(s.unstamped) > 0 || s.busy {
-		context.WakeAtSlotEnd(0)
+	// The replicas may have stopped waiting for this coordinator.
+	if context.Now-s.stampedAt >= period.GetEndTime()+relayDelay/2 {
+		s.minSlot = c.getStampSlot(context.Peers.Headroom)
 	}
+	s.stampedSlot, s.stampedAt, s.boundary = ended, context.Now, boundary
+	c.stampCalls(max(slot, boundary), period)
+	return true
 }
+
+func (s *stamper) hasWork() bool { return len(s.unstamped) > 0 || s.busy }
 
 // getStampSlot returns the first slot that ends at least headroom from now.
 func (c *Coordinator) getStampSlot(headroom time.Duration) state.Slot {

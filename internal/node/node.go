@@ -23,8 +23,8 @@ const (
 	// pauseGrace, in which its sockets deliver the attempts that were on time.
 	pauseThreshold = 20 * time.Millisecond
 	pauseGrace     = 4 * time.Millisecond
-	// maxTimelyFrames, beyond one per node, take about a millisecond to handle.
-	maxTimelyFrames = 64
+	// staleInputAge is the age of the newest frame at which one flush closes no slot.
+	staleInputAge = 3 * time.Millisecond
 )
 
 // Node is one replica and coordinator. It is not safe for concurrent use.
@@ -46,7 +46,10 @@ type Node struct {
 	deferredStart  int
 	unsaturatedAt  time.Duration // The last flush that left no execution work.
 	saturatedUntil time.Duration
-	postponed      bool // The last flush skipped execution.
+	// The last flush only stamped, closed no slot for stale input, or skipped execution.
+	stamped, stale, postponed bool
+	wakeAt                    time.Duration // Requested by the last full flush.
+	flushedSlot               state.Slot    // The ended slot at that flush.
 
 	closeAfter    time.Duration
 	requestedSync state.Slot
@@ -72,11 +75,11 @@ func New(config Config, disk Disk, now Time) (*Node, error) {
 	}
 	n := &Node{
 		context: context, replica: replica,
-		clock:         clock.New(config.Layout, config.Self, random.Uint64()|1, now.Monotonic, now.Wall, replica.GetDecidedSlot().GetEndTime()),
-		executor:      execution.NewExecutor(context, disk.AppliedSlot),
-		evaluator:     execution.NewEvaluator(context),
-		coordinator:   coordinator.New(context, random),
-		unsaturatedAt: now.Monotonic, saturatedUntil: now.Monotonic,
+		clock:       clock.New(config.Layout, config.Self, random.Uint64()|1, now.Monotonic, now.Wall, replica.GetDecidedSlot().GetEndTime()),
+		executor:    execution.NewExecutor(context, disk.AppliedSlot),
+		evaluator:   execution.NewEvaluator(context),
+		coordinator: coordinator.New(context, random),
+		wakeAt:      now.Monotonic, unsaturatedAt: now.Monotonic, saturatedUntil: now.Monotonic,
 		output: Output{WakeAt: now.Monotonic},
 	}
 	context.ClusterTime = n.clock.GetClusterTime()
@@ -117,14 +120,22 @@ func (n *Node) SetDraining(draining bool) { n.coordinator.SetDraining(draining) 
 
 // Flush advances time, processes the inputs and returns the resulting work.
 func (n *Node) Flush(now Time) *Output {
-	previousSlot := n.context.GetEndedSlot()
 	n.advanceTime(now)
-	urgent := n.logWritten || n.context.GetEndedSlot() != previousSlot
-	wasBehind := n.context.Behind
-	n.context.Behind = !wasBehind && len(n.frames) > maxTimelyFrames+n.context.Layout.NodeCount()
+	n.submitCalls()
+	// Stamps leave in a flush of their own, so that a stall is unlikely to fall
+	// between the reading of the clock and their frames.
+	if n.stamped = !n.stamped && n.coordinator.Stamp(); n.stamped {
+		n.output = Output{Frames: n.context.Outbox.Flush(), WakeAt: now.Monotonic}
+		return &n.output
+	}
+	urgent := n.logWritten || n.context.GetEndedSlot() != n.flushedSlot
+	// After a stall since the sockets were read, attempts may be waiting in them.
+	if n.stale = !n.stale && len(n.frames) > 0 && now.Monotonic-n.frames[len(n.frames)-1].receivedAt > staleInputAge; n.stale {
+		n.closeAfter = max(n.closeAfter, now.Monotonic+1)
+	}
 	n.processInputs()
-	// Stamps, votes and the log write leave first; execution follows at once.
-	if n.postponed = (urgent && !n.postponed || wasBehind) && !n.context.Behind && n.hasExecutionWork(); n.postponed {
+	// Votes and the log write leave first; execution follows at once.
+	if n.postponed = urgent && !n.postponed && n.hasExecutionWork(); n.postponed {
 		n.context.WakeAt(now.Monotonic)
 	} else {
 		n.execute()
@@ -147,7 +158,8 @@ func (n *Node) Flush(now Time) *Output {
 		n.output.SnapshotSources = append(n.output.SnapshotSources, n.context.GetGroupPeer(region))
 	}
 	n.output.Frames = n.context.Outbox.Flush()
-	n.output.WakeAt = n.context.TakeWakeTime()
+	n.wakeAt, n.flushedSlot = n.context.TakeWakeTime(), n.context.GetEndedSlot()
+	n.output.WakeAt = n.wakeAt
 	return &n.output
 }
 
@@ -179,10 +191,13 @@ func (n *Node) processInputs() {
 			}
 		}
 		// A frame that waited for a late flush was not late for the slots that it closes.
-		n.clock.AddFrame(received.from, received.frame.SendTime, min(received.receivedAt, n.output.WakeAt+state.SlotWidth/2))
+		n.clock.AddFrame(received.from, received.frame.SendTime, min(received.receivedAt, n.wakeAt+state.SlotWidth/2))
 	}
 	clear(n.frames)
 	n.frames = n.frames[:0]
+}
+
+func (n *Node) submitCalls() {
 	for _, call := range n.calls {
 		n.coordinator.Submit(call)
 	}

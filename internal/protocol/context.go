@@ -29,9 +29,6 @@ type Context struct {
 	// Saturated is set while the node receives work faster than it executes it.
 	// Optional work, which would add to the load, waits until it clears.
 	Saturated bool
-	// Behind is set during a flush that has so many inputs that the time will be
-	// stale when its frames leave. It is never set for two flushes in a row.
-	Behind bool
 
 	Peers    Peers
 	Outbox   Outbox

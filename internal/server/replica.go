@@ -65,7 +65,7 @@ func newReplica(s *Server, trusted bool) (*replica, error) {
 		Layout:        s.layout,
 		Self:          s.self,
 		RequestWindow: time.Duration(s.cluster.Load().RequestWindowSeconds) * time.Second,
-		QueueBytes:    int(runtimeBytes),
+		QueueBytes:    int(runtimeBytes * 2 / 3), // The rest is for connections, buffers and garbage.
 		Seed:          rand.Uint64(),
 		Trusted:       trusted,
 	}, node.Disk{LogChunks: chunks, AppliedSlot: slot}, s.readClocks())
