@@ -57,6 +57,17 @@ func TestLossDetectorDistinguishesLossFromPausesAndJitter(t *testing.T) {
 	require.False(t, routeChange.isActive(end))
 }
 
+func TestLossDetectorCountsOnlyConfirmedStalls(t *testing.T) {
+	for isConfirmed, expectedCount := range map[bool]uint64{false: 0, true: 1} {
+		detector, from, confirmLoss := new(lossDetector), &peer{isRemote: true}, func() bool { return isConfirmed }
+		for now := time.Hour; now < time.Hour+time.Second; now += time.Millisecond {
+			detector.observeFrame(from, now, now, confirmLoss)
+		}
+		detector.observeFrame(from, time.Hour+time.Second-2*maxStallDuration, time.Hour+time.Second, confirmLoss)
+		require.Equal(t, expectedCount, detector.getStallCount())
+	}
+}
+
 func TestDuplicateFilter(t *testing.T) {
 	var filter duplicateFilter
 	for _, sequence := range []uint32{math.MaxUint32, 0, 2, 1, 1 + duplicateWindow} {
