@@ -126,6 +126,7 @@ func (c *Coordinator) Flush() {
 	c.admission.adjust(c.context)
 	c.standby.expire(c.context.Now)
 	c.pollRelay()
+	c.restampAfterStall()
 	if c.stamper.hasWork() {
 		c.context.WakeAtSlotEnd(0)
 	}

@@ -27,6 +27,7 @@ type stamper struct {
 	unstamped   []*call
 	stampedSlot state.Slot // The ended slot at the last stamping.
 	boundary    state.Slot // The multiple of the period that it aimed at.
+	stamped     []*call    // In the last batch, until the next Flush.
 	stampedAt   time.Duration
 	watermark   state.Slot
 	minSlot     state.Slot      // Of stamps after a gap in the watermarks.
@@ -81,6 +82,22 @@ func (c *Coordinator) Stamp() bool {
 	return true
 }
 
+// restampAfterStall stamps the last batch again if its frames may have left too
+// late. Waiting for the exclusions would cost a round trip.
+func (c *Coordinator) restampAfterStall() {
+	s, context := &c.stamper, c.context
+	if context.Now-s.stampedAt >= max(context.Peers.MaxJitter, 2*relayDelay) && !context.Saturated {
+		for _, pending := range s.stamped {
+			// Large requests take that long to send without any stall.
+			if !pending.done && pending.attemptCount == 1 && pending.cost == 1 && c.admission.allowRetry(context.Now, pending.cost) {
+				c.enqueue(pending)
+			}
+		}
+	}
+	clear(s.stamped)
+	s.stamped = s.stamped[:0]
+}
+
 func (s *stamper) hasWork() bool { return len(s.unstamped) > 0 || s.busy }
 
 // getStampSlot returns the first slot that ends at least headroom from now.
@@ -107,8 +124,7 @@ func (c *Coordinator) stampCalls(slot, period state.Slot) {
 			c.sendAttempt(pending, slot+state.GetEndedSlot(c.getRestampMargin(pending)), resultRegions)
 		}
 	}
-	clear(s.unstamped)
-	s.unstamped = s.unstamped[:0]
+	s.stamped, s.unstamped = s.unstamped, s.stamped[:0]
 	if !s.busy {
 		return
 	}
