@@ -1,0 +1,27 @@
+# Hot accounts that trade with each other
+
+## Problem
+
+A report waits for the attempts ahead of it, and those wait for other groups' reports. When hot accounts of two groups trade with
+each other, every such trade costs one network hop in series. `hot_accounts.toml` has 5,000 of them a second, and a hop with its
+event loop ticks takes about a millisecond. The baseline, which has no remedy, completed 1,474 of 20,000 trades/s.
+
+## Options
+
+Single runs of `hot_accounts.toml`; `alternatives.md` has the commits.
+
+| Design | Worst median | Worst p99.99 | CPU per trade |
+| --- | --- | --- | --- |
+| Baseline, reports only | no result | no result | |
+| **One evaluator per region** | 1.101 | 1.333 | 689 µs |
+| Mirroring to every node of the region | 1.102 | 1.318 | 716 µs |
+
+They are equal with three groups. Mirroring repeats the work on every node of a region, so its cost grows with the cluster, and the
+evaluator stays. The baseline row also lacks the later CPU work, so it overstates the evaluator's own gain.
+
+## What to share
+
+The first rule shared every attempt that was behind two others or had waited 3 ms. Under overload that was half of all attempts,
+and for a single hot account it is useless, because the counterparties' reports are there already. Now an attempt is shared only if
+another group has reported for its slot but not for it, which means that it is blocked there too, and only once four are. In the
+same overload, that and the bound on work per flush cut sharing from 52% of attempts to 5%.

@@ -1,0 +1,48 @@
+# Headroom, lateness and pauses
+
+## Problem
+
+A stamp needs a margin for jitter, and the two targets pull it apart. The median may be 1.15 round trips, which for the farthest
+region leaves 28 ms for margin, fsync and ticks together. But while one replica is paused, a single late attempt sends its slot
+to the slow path and holds every later slot of the group. With jitter of up to 20 ms on 27 critical links, a margin of 15 ms
+gives by calculation two or three such events in a run of `exchange.toml`, and each delays hundreds of trades where 14 are allowed.
+
+The nearest region has a second problem. With its local replica paused, message delays alone are 195 ms of the 225 ms allowed.
+
+## Steps
+
+Worst region of single runs on a 32-core host. "Noisy" marks runs in which the host's processors were taken away for about 50 s or
+more in total, in stalls of tens of milliseconds.
+
+| Step | calm median | exchange median | exchange p99.99 | pauses p99.99 |
+| --- | --- | --- | --- | --- |
+| Margin of twice the jitter plus 2 ms | 1.137 | 1.176 | 1.66 | not run |
+| Watermarks, close delay, votes before execution | 1.085 | 1.105 | 1.60 | 1.57 |
+| The standby relays a paused coordinator's batch | not run | 1.120 | 2.84 (noisy) | 2.82 (noisy) |
+| Results copied to two standbys; clients avoid a resumed node | 1.074 (with TLS) | 1.094 | 1.62; other regions 1.32 to 1.50 | 2.72 (noisy) |
+| Stamps in a flush of their own | not run | not run | not run | 1.83 (noisy) |
+| Margin after a gap measured in time, not slots | not run | not run | not run | 2.77 (noisy) |
+
+`docs/performance.md` has the current figures, which also include re-stamping at once after a stall.
+
+The changes in the second row were made together. The trace separates them in part: the mean headroom in `exchange.toml` fell from
+107.4 to 87.6 ms while the vote wait rose only from 84.6 to 86.6 ms, and region 0, which the close delay serves, gained 0.16 in
+its median against 0.07 for region 4, which it does not.
+
+## What failed
+
+- **Watermarks made a pause everyone's problem for 24 ms.** The farthest replicas waited out the paused coordinator's timeout,
+  just when its region needed their votes. Hence the relay, after which the usual peak at a pause fell from 1.45-1.53 to 1.43-1.46.
+- **The relay made short stalls worse.** On a noisy host it fired once a second per node. A coordinator that had stalled between
+  reading its clock and writing its frames then found two replicas closed: 159 slow decisions in one run, counted over all replicas.
+  Stamping in a flush of its own brought that to 135, and making sure that every gap which triggers a relay also triggers a margin
+  brought it to 70. It is not 0, and such stalls are the main cause of the remaining misses.
+- **Sampling delay when a frame is handled** counted the receiver's own stalls as jitter, although they cannot make an attempt
+  late. The margin in `calm.toml` was 15 ms for 1 ms of jitter.
+- **Picking the region with the largest total distance for the close delay** picks South America, whose votes region 0 needs last.
+  It takes a search over the actual floor; on this matrix that gives Asia-Pacific 12 ms.
+
+## Not tried
+
+A remote replica could send a result before its slot is decided, valid if the decision equals its vote, with the votes going straight
+to the coordinator. That would take the paused case from 1.3 to 1.0, at the price of speculative execution.
