@@ -66,7 +66,7 @@ func TestOperatorRunsProductionServers(t *testing.T) {
 	requireBinaryOutput(t, 1, `"problems":\["node r1n0 is draining"\]`, "status", endpoint, "--json")
 	requireBinaryOutput(t, 0, "Node r1n0 admits requests", "drain", endpoint, "r1n0", "--cancel")
 	requireBinaryOutput(t, 0, "value", "get", "--endpoint", cluster.GetEndpoints(1)[0], "key")
-	requireBinaryOutput(t, 1, "another server may be using", listArguments("r0n0", cluster.GetNode(0))...)
+	requireBinaryOutput(t, 1, `^forestamp: lock data directory \S+: another process is using it\s*$`, listArguments("r0n0", cluster.GetNode(0))...)
 
 	for _, server := range servers {
 		require.NoError(t, server.Process.Signal(syscall.SIGTERM))

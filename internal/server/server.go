@@ -229,6 +229,9 @@ func (s *Server) readClocks() node.Time {
 }
 
 func (s *Server) describeStorageError(err error) error {
+	if errors.Is(err, storage.ErrDirectoryInUse) {
+		return err
+	}
 	return fmt.Errorf("storage failure: %w. Correct the cause and restart. If the data is damaged, move %s away and "+
 		"restart: the node rebuilds from its peers, provided that they are healthy", err, s.options.DataDirectory)
 }

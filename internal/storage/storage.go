@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,9 @@ type Storage struct {
 	closeErr  error
 }
 
+// ErrDirectoryInUse is the error of Open if another process holds the directory's lock.
+var ErrDirectoryInUse = errors.New("another process is using it")
+
 // Open locks the directory, creating it if necessary, and recovers its contents.
 func Open(directory string, options Options) (*Storage, error) {
 	if err := options.applyDefaults(); err != nil {
@@ -69,6 +73,9 @@ func Open(directory string, options Options) (*Storage, error) {
 		return nil, fmt.Errorf("create data directory %s: %w", directory, err)
 	}
 	lock, err := disk.Lock(disk.PathJoin(directory, "LOCK"))
+	if errors.Is(err, syscall.EAGAIN) {
+		return nil, fmt.Errorf("lock data directory %s: %w", directory, ErrDirectoryInUse)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s, which another server may be using: %w", directory, err)
 	}

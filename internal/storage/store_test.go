@@ -230,7 +230,7 @@ func TestDirectoryIsLocked(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	storage := openTestStorage(t, options)
 	_, err := Open(testDirectory, options)
-	require.ErrorContains(t, err, "another server")
+	require.ErrorIs(t, err, ErrDirectoryInUse)
 	require.NoError(t, storage.Close())
 	openTestStorage(t, options)
 }
