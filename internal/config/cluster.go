@@ -88,7 +88,7 @@ func Parse(document []byte) (*Cluster, error) {
 	cluster := NewCluster()
 	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(cluster)
 	if err != nil {
-		return nil, describeDecodeError(err)
+		return nil, describeDecodeError(document, err)
 	}
 	if invalid := cluster.validateFields(); invalid != nil {
 		return nil, invalid.addPosition(document)
@@ -115,7 +115,7 @@ func (c *Cluster) GetLayout() topology.Layout {
 func (c *Cluster) FindNode(name string) (topology.NodeID, error) {
 	index := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == name })
 	if index < 0 {
-		return 0, fmt.Errorf("the cluster file has no node with name %q", name)
+		return 0, fmt.Errorf("the cluster file has no node with name %q, expected one of %q", name, c.ListNodeNames())
 	}
 	return topology.NodeID(index), nil
 }

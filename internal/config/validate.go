@@ -14,6 +14,9 @@ import (
 // namePattern keeps names usable in certificates, file names and metric labels.
 var namePattern = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
+// hostNamePattern permits underscores, which the names of containers often have.
+var hostNamePattern = regexp.MustCompile(`^[A-Za-z0-9_.-]+$`)
+
 const nameRule = "expected 1 to 63 lowercase letters, digits and inner hyphens"
 
 func (c *Cluster) validateFields() *fieldError {
@@ -91,10 +94,10 @@ func (c *Cluster) validateNodes() *fieldError {
 
 func isReachableAddress(address string) bool {
 	host, portText, err := net.SplitHostPort(address)
-	if err != nil || host == "" {
+	if err != nil {
 		return false
 	}
-	if ip, err := netip.ParseAddr(host); err == nil && ip.IsUnspecified() {
+	if ip, err := netip.ParseAddr(host); ip.IsUnspecified() || (err != nil && !hostNamePattern.MatchString(host)) {
 		return false
 	}
 	port, err := strconv.ParseUint(portText, 10, 16)
