@@ -73,7 +73,7 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 	elapsed := monotonic - c.now
 	c.now, c.wall = monotonic, wall
 	c.floorOffset -= elapsed / floorDecayDivisor
-	c.baseOffset = approach(c.baseOffset, max(wall-monotonic, c.floorOffset), elapsed/baseSlewDivisor, baseStepError)
+	c.baseOffset = approachTarget(c.baseOffset, max(wall-monotonic, c.floorOffset), elapsed/baseSlewDivisor, baseStepError)
 	if monotonic-c.targetAt >= targetInterval {
 		c.updateTarget()
 	}
@@ -81,12 +81,12 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 	if !c.synchronized || monotonic-c.synchronizedAt < settlingTime {
 		stepError = 0
 	}
-	c.clusterOffset = approach(c.clusterOffset, c.targetOffset, elapsed/clusterSlewDivisor, stepError)
+	c.clusterOffset = approachTarget(c.clusterOffset, c.targetOffset, elapsed/clusterSlewDivisor, stepError)
 }
 
-// approach moves value toward target by at most maxSlew, or all the way if they
+// approachTarget moves value toward target by at most maxSlew, or all the way if they
 // differ by more than stepError.
-func approach(value, target, maxSlew, stepError time.Duration) time.Duration {
+func approachTarget(value, target, maxSlew, stepError time.Duration) time.Duration {
 	if (target - value).Abs() > stepError {
 		return target
 	}
@@ -150,7 +150,7 @@ func (c *Clock) NewSample(peer topology.NodeID) wire.ClockSample {
 	if l := c.links[peer]; l != nil {
 		sample.PeerBoot, sample.MinTransit = l.last.Boot, l.getMinTransit()
 		if sample.HasDelay = l.inbound.count > 0; sample.HasDelay {
-			sample.Delay, sample.Jitter = l.inbound.estimate()
+			sample.Delay, sample.Jitter = l.inbound.estimateDelay()
 		}
 	}
 	return sample

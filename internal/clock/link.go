@@ -79,9 +79,9 @@ func (w *delayWindow) addDelay(delay, receivedAt time.Duration) {
 	w.minimums[index], w.maximums[index] = min(w.minimums[index], delay), max(w.maximums[index], delay)
 }
 
-// estimate returns the median of the recent minimums, and the distance from it
+// estimateDelay returns the median of the recent minimums, and the distance from it
 // to the 90th percentile of the maximums. The window must not be empty.
-func (w *delayWindow) estimate() (delay, jitter time.Duration) {
+func (w *delayWindow) estimateDelay() (delay, jitter time.Duration) {
 	var buffer [bucketCount]time.Duration
 	sorted := buffer[:0]
 	for i := max(0, w.count-recentBucketCount); i < w.count; i++ {

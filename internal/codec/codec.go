@@ -84,7 +84,7 @@ func Varint[T ~int64](c *Coder, value *T) {
 func Fixed64[T ~int64 | ~uint64](c *Coder, value *T) {
 	if !c.decoding {
 		c.Data = binary.LittleEndian.AppendUint64(c.Data, uint64(*value))
-	} else if data := c.take(8); data != nil {
+	} else if data := c.takeBytes(8); data != nil {
 		*value = T(binary.LittleEndian.Uint64(data))
 	}
 }
@@ -104,7 +104,7 @@ func Bool(c *Coder, value *bool) {
 // Array codes exactly len(value) bytes.
 func Array(c *Coder, value []byte) {
 	if c.decoding {
-		copy(value, c.take(len(value)))
+		copy(value, c.takeBytes(len(value)))
 	} else {
 		c.Data = append(c.Data, value...)
 	}
@@ -115,7 +115,7 @@ func Bytes(c *Coder, value *[]byte) {
 	length := len(*value)
 	Uvarint(c, &length)
 	if c.decoding {
-		*value = c.take(length)
+		*value = c.takeBytes(length)
 	} else {
 		c.Data = append(c.Data, *value...)
 	}
@@ -166,7 +166,7 @@ func SortedSet[T ~uint64](c *Coder, set *[]T) {
 	}
 }
 
-func (c *Coder) take(length int) []byte {
+func (c *Coder) takeBytes(length int) []byte {
 	if length > len(c.Data) {
 		c.Fail(ErrTruncated)
 		return nil

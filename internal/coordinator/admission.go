@@ -57,7 +57,7 @@ type admission struct {
 
 func getCost(plan *txn.Plan) int { return 1 + len(plan.Body)/4096 + len(plan.Keys)/16 }
 
-func (a *admission) add(cost int) {
+func (a *admission) addCost(cost int) {
 	a.inFlight += cost
 	a.peakInFlight = max(a.peakInFlight, a.inFlight)
 }
@@ -79,8 +79,8 @@ func (a *admission) allowPull(now time.Duration, cost int) bool {
 	return a.pullBudget.Take(now, cost, retryCostPerSecond, retryBurstCost)
 }
 
-// adjust updates the window about twice per commit latency.
-func (a *admission) adjust(context *protocol.Context) {
+// adjustWindow updates the window about twice per commit latency.
+func (a *admission) adjustWindow(context *protocol.Context) {
 	peers := &context.Peers
 	if context.Now-a.adjustedAt < peers.Headroom+congestionMargin {
 		return

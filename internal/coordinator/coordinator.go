@@ -105,10 +105,10 @@ func (c *Coordinator) Submit(submitted txn.Call) {
 	}
 	c.context.Counters[protocol.CallsAdmitted]++
 	admitted.attempts, admitted.cost = admitted.attemptBuffer[:0], getCost(&admitted.plan)
-	c.admission.add(admitted.cost)
+	c.admission.addCost(admitted.cost)
 	c.calls = append(c.calls, admitted)
 	c.callCount++
-	c.enqueue(admitted)
+	c.enqueueCall(admitted)
 	if admitted.hedge {
 		c.addHedge(admitted)
 	}
@@ -123,8 +123,8 @@ func (c *Coordinator) Flush() {
 		clear(c.calls)
 		c.calls = c.calls[:0]
 	}
-	c.admission.adjust(c.context)
-	c.standby.expire(c.context.Now)
+	c.admission.adjustWindow(c.context)
+	c.standby.expireResults(c.context.Now)
 	c.pollRelay()
 	c.restampAfterStall()
 	if c.stamper.hasWork() {
@@ -149,7 +149,7 @@ func (c *Coordinator) pollCalls() {
 		switch {
 		case now >= pending.deadline:
 			c.context.Counters[protocol.CallsTimedOut]++
-			c.fail(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
+			c.failCall(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
 		case pending.queued || overdue < 0:
 		case !pending.pulled:
 			if pending.pulled = true; c.admission.allowPull(now, pending.cost) {
@@ -159,7 +159,7 @@ func (c *Coordinator) pollCalls() {
 			if c.isExecuting(pending) { // Another attempt would only lengthen the same queues.
 				pending.stampedAt, pending.pulled = now, false
 			} else if c.findBlockedGroup(&pending.plan) < 0 && c.admission.allowRetry(c.context.Now, pending.cost) {
-				c.enqueue(pending)
+				c.enqueueCall(pending)
 			}
 		}
 	}
@@ -204,20 +204,20 @@ func (c *Coordinator) HandleResult(from topology.NodeID, result *wire.Result) {
 			return
 		}
 		if pending.attemptCount < maxAttemptCount {
-			c.enqueue(pending)
+			c.enqueueCall(pending)
 		} else {
-			c.fail(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
+			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
 		}
 	case txn.VerdictIDReused:
-		c.finish(pending, txn.Reply{Err: &txn.Error{Code: txn.CodeIDReused, Message: fmt.Sprintf("request ID %v belongs to a different request", pending.plan.ID)}})
+		c.finishCall(pending, txn.Reply{Err: &txn.Error{Code: txn.CodeIDReused, Message: fmt.Sprintf("request ID %v belongs to a different request", pending.plan.ID)}})
 	case txn.VerdictExpired:
-		c.finish(pending, txn.Reply{Err: c.newExpiredError(pending.plan.ID)})
+		c.finishCall(pending, txn.Reply{Err: c.newExpiredError(pending.plan.ID)})
 	default:
-		c.answer(pending, result, remote)
+		c.answerCall(pending, result, remote)
 	}
 }
 
-func (c *Coordinator) answer(pending *call, result *wire.Result, remote bool) {
+func (c *Coordinator) answerCall(pending *call, result *wire.Result, remote bool) {
 	decoded, err := txn.DecodeResult(&pending.plan, result.Data)
 	if err != nil {
 		panic(fmt.Sprintf("result of attempt %v does not match request %v: %v", result.Ref, pending.plan.ID, err))
@@ -226,20 +226,20 @@ func (c *Coordinator) answer(pending *call, result *wire.Result, remote bool) {
 	trace.Headroom, trace.Remote, trace.AttemptCount = cmp.Or(pending.headroom, c.context.Peers.Headroom), remote, pending.attemptCount
 	c.context.Counters[protocol.CallsAnswered]++
 	c.admission.observeLatency(c.context.Now-pending.submittedAt, pending.cost)
-	c.finish(pending, txn.Reply{Result: decoded, Trace: trace})
+	c.finishCall(pending, txn.Reply{Result: decoded, Trace: trace})
 }
 
-// fail ends a call without a result. It had no effect only if it is a read or
+// failCall ends a call without a result. It had no effect only if it is a read or
 // every attempt was reported excluded.
-func (c *Coordinator) fail(pending *call, cause string) {
+func (c *Coordinator) failCall(pending *call, cause string) {
 	err := &txn.Error{Code: txn.CodeUnavailable, Message: cause + "; the call had no effect"}
 	if len(pending.attempts) > 0 && !pending.plan.ReadOnly {
 		err = &txn.Error{Code: txn.CodeUnknown, Message: fmt.Sprintf("%s; the outcome is unknown, retry with request ID %v", cause, pending.plan.ID)}
 	}
-	c.finish(pending, txn.Reply{Err: err})
+	c.finishCall(pending, txn.Reply{Err: err})
 }
 
-func (c *Coordinator) finish(pending *call, reply txn.Reply) {
+func (c *Coordinator) finishCall(pending *call, reply txn.Reply) {
 	for _, ref := range pending.attempts {
 		delete(c.byAttempt, ref.ID)
 	}

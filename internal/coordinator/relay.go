@@ -61,7 +61,7 @@ func (c *Coordinator) pollRelay() {
 			for _, attempt := range batch.Attempts {
 				var plan txn.Plan
 				if plan.Decode(attempt.Body, context.Layout) == nil {
-					c.broadcast(attempt, plan.Groups)
+					c.broadcastAttempt(attempt, plan.Groups)
 				}
 			}
 		}

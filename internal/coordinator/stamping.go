@@ -40,7 +40,7 @@ type stamper struct {
 	sendCount         int // Attempts times their groups, since windowStart.
 }
 
-func (c *Coordinator) enqueue(pending *call) {
+func (c *Coordinator) enqueueCall(pending *call) {
 	if !pending.queued {
 		pending.queued = true
 		c.stamper.unstamped = append(c.stamper.unstamped, pending)
@@ -90,7 +90,7 @@ func (c *Coordinator) restampAfterStall() {
 		for _, pending := range s.stamped {
 			// Large requests take that long to send without any stall.
 			if !pending.done && pending.attemptCount == 1 && pending.cost == 1 && c.admission.allowRetry(context.Now, pending.cost) {
-				c.enqueue(pending)
+				c.enqueueCall(pending)
 			}
 		}
 	}
@@ -154,7 +154,7 @@ func (c *Coordinator) sendWatermark(message *wire.Watermark) {
 	}
 }
 
-func (c *Coordinator) broadcast(attempt *wire.Attempt, groups []int) {
+func (c *Coordinator) broadcastAttempt(attempt *wire.Attempt, groups []int) {
 	for _, group := range groups {
 		for region := range c.context.Layout.RegionCount {
 			c.context.Outbox.Send(c.context.Layout.GetNode(region, group), attempt)
@@ -172,7 +172,7 @@ func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions 
 	}
 	c.stamper.sequence++
 	attempt := wire.NewAttempt(wire.Ref{Slot: slot, ID: wire.NewAttemptID(c.context.Self, c.stamper.sequence)}, resultRegions, &pending.plan)
-	c.broadcast(attempt, pending.plan.Groups)
+	c.broadcastAttempt(attempt, pending.plan.Groups)
 	if c.stamper.busy && len(attempt.Body) <= maxRelayedBodyBytes {
 		c.stamper.batch = append(c.stamper.batch, attempt)
 	}

@@ -34,7 +34,7 @@ func (pending *call) getRequestKey() requestKey {
 	return requestKey{pending.plan.ID, pending.plan.GetDigest()}
 }
 
-func (s *standby) expire(now time.Duration) {
+func (s *standby) expireResults(now time.Duration) {
 	if now-s.rotatedAt >= standbyRetention {
 		clear(s.previous)
 		s.current, s.previous, s.currentBytes, s.rotatedAt = s.previous, s.current, 0, now
@@ -67,7 +67,7 @@ func (c *Coordinator) handleStandbyResult(result *wire.Result) {
 	}
 	if pending := s.hedges[key]; pending != nil {
 		c.context.Counters[protocol.CallsAnsweredByStandby]++
-		c.answer(pending, result, true)
+		c.answerCall(pending, result, true)
 	} else if s.currentBytes < maxStandbyBytes {
 		if s.current == nil {
 			s.current = map[requestKey]*wire.Result{}

@@ -124,7 +124,7 @@ func (e *Executor) supplySlots(after, slot state.Slot, entries []wire.RecordEntr
 		for i := range entries {
 			attempts[i] = entries[i].Attempt
 		}
-		e.deliver(slot, attempts, false, true)
+		e.deliverSlot(slot, attempts, false, true)
 	}
 	for _, s := range e.slots.getRange(after, slot) {
 		for _, t := range s.tasks {

@@ -163,7 +163,7 @@ func (v *Evaluator) releaseSuccessors(t *mirroredTask) {
 // Run derives and sends every report that it can.
 func (v *Evaluator) Run() {
 	for i := 0; i < len(v.ready); i++ {
-		v.derive(v.ready[i])
+		v.deriveReport(v.ready[i])
 	}
 	clear(v.ready)
 	v.ready = v.ready[:0]
@@ -173,7 +173,7 @@ func (v *Evaluator) Run() {
 	}
 }
 
-func (v *Evaluator) derive(t *mirroredTask) {
+func (v *Evaluator) deriveReport(t *mirroredTask) {
 	attempt, dependency := t.attempt, t.dependency
 	t.before = make([]txn.KeyState, 0, len(dependency.Keys))
 	for i := range attempt.plan.Keys {

@@ -99,10 +99,10 @@ func (e *Executor) getMaxBacklogSize() int { return e.context.QueueBytes * 3 / 8
 // Deliver queues the decided attempts of slot, in ascending order of ID. Every
 // slot between the previous delivery and this one is empty.
 func (e *Executor) Deliver(slot state.Slot, attempts []*wire.Attempt, fastPath bool) {
-	e.deliver(slot, attempts, fastPath, false)
+	e.deliverSlot(slot, attempts, fastPath, false)
 }
 
-func (e *Executor) deliver(slot state.Slot, attempts []*wire.Attempt, fastPath, fromRecord bool) {
+func (e *Executor) deliverSlot(slot state.Slot, attempts []*wire.Attempt, fastPath, fromRecord bool) {
 	if len(attempts) > 0 {
 		s := e.slots.getOrCreate(slot)
 		s.fromRecord, s.fastPath, s.voteWait = fromRecord, fastPath, e.context.ClusterTime-slot.GetEndTime()
@@ -123,7 +123,7 @@ func (e *Executor) deliver(slot state.Slot, attempts []*wire.Attempt, fastPath, 
 			t.writeVersion = writeVersion
 			writeVersion++
 		}
-		e.enqueue(t)
+		e.enqueueTask(t)
 	}
 	e.delivered = slot
 	for _, s := range slots {
@@ -142,14 +142,14 @@ func (e *Executor) addBacklog(s *slotState, size int) {
 	e.backlogSize += size
 }
 
-func (e *Executor) enqueue(t *task) {
+func (e *Executor) enqueueTask(t *task) {
 	t.slot.unresolvedCount++
 	t.slot.missingCount += t.missingCount
 	e.addBacklog(t.slot, t.attempt.GetMemorySize()+taskMemoryBytes)
 	for i := range t.links {
-		if link := &t.links[i]; !link.partition.push(link) {
+		if link := &t.links[i]; !link.partition.pushLink(link) {
 			t.waitCount++
-			e.hot.observe(link.partition)
+			e.hot.observeQueue(link.partition)
 		}
 	}
 	if t.waitCount > 0 && t.missingCount > 0 {
@@ -173,7 +173,7 @@ func (e *Executor) enqueue(t *task) {
 	}
 }
 
-func (e *Executor) release(t *task) {
+func (e *Executor) decrementWaitCount(t *task) {
 	if t.waitCount--; t.waitCount == 0 {
 		e.ready = append(e.ready, t)
 	}
@@ -189,9 +189,9 @@ func (e *Executor) CompleteRead(batch *state.ReadBatch) {
 		if batch.Entries[i].MayOmit { // A second load is charged in advance.
 			e.addBacklog(loaded.firstWaiter.slot, len(loaded.Value))
 		}
-		e.release(loaded.firstWaiter)
+		e.decrementWaitCount(loaded.firstWaiter)
 		for _, t := range loaded.waiters {
-			e.release(t)
+			e.decrementWaitCount(t)
 		}
 		loaded.firstWaiter, loaded.waiters = nil, nil
 	}
@@ -217,7 +217,7 @@ func (e *Executor) Run() {
 			e.emitReport(t)
 		}
 		if t.missingCount == 0 {
-			e.resolve(t)
+			e.resolveTask(t)
 		}
 	}
 	e.ready = slices.Delete(e.ready, 0, count)
@@ -266,8 +266,8 @@ var verdictCounters = [...]protocol.Counter{
 	txn.VerdictExpired:   protocol.AttemptsExpired,
 }
 
-// resolve evaluates a task that has all reports and releases its queues.
-func (e *Executor) resolve(t *task) {
+// resolveTask evaluates a task that has all reports and releases its queues.
+func (e *Executor) resolveTask(t *task) {
 	plan := &t.plan
 	verdict := e.evaluation.Run(plan, t.reports)
 	e.context.Counters[verdictCounters[verdict]]++
@@ -275,7 +275,7 @@ func (e *Executor) resolve(t *task) {
 	for i := range plan.Keys {
 		if int(plan.Keys[i].Participant) == t.participant {
 			if e.evaluation.Written[i] {
-				t.keys[local].write(e.evaluation.After[i])
+				t.keys[local].writeState(e.evaluation.After[i])
 			}
 			local++
 		}
@@ -284,12 +284,12 @@ func (e *Executor) resolve(t *task) {
 	if t.participant == 0 {
 		stored := e.emitResult(t, verdict)
 		if t.storesResult && verdict == txn.VerdictEvaluated {
-			t.keys[local].write(txn.KeyState{Value: stored, Version: 1})
+			t.keys[local].writeState(txn.KeyState{Value: stored, Version: 1})
 		}
 	}
 	for i := range t.links {
-		if head := t.links[i].partition.pop(); head != nil {
-			e.release(head.task)
+		if head := t.links[i].partition.popLink(); head != nil {
+			e.decrementWaitCount(head.task)
 		}
 	}
 	if len(t.reports) == 1 { // No other group can pull the report.
@@ -298,7 +298,7 @@ func (e *Executor) resolve(t *task) {
 	t.slot.unresolvedCount--
 }
 
-func (k *localKey) write(after txn.KeyState) {
+func (k *localKey) writeState(after txn.KeyState) {
 	k.entry.KeyState, k.entry.omittedBytes, k.after, k.written = after, 0, after, true
 }
 
@@ -314,7 +314,7 @@ type Output struct {
 // until the next call on the Executor.
 func (e *Executor) Flush() Output {
 	e.pullReports()
-	e.hot.rotate(e.context.Now)
+	e.hot.rotateWindow(e.context.Now)
 	e.overlay.emitRead()
 	output := Output{Write: e.emitWrite(), Reads: e.overlay.output, RecordReads: e.records.output, SnapshotRegions: e.pollCatchUp()}
 	e.overlay.output, e.records.output = e.overlay.output[:0], e.records.output[:0]

@@ -27,7 +27,7 @@ type hotPartitions struct {
 	windowStart       time.Duration
 }
 
-func (h *hotPartitions) observe(p *partition) {
+func (h *hotPartitions) observeQueue(p *partition) {
 	if p.queueLength < hotQueueLength {
 		return
 	}
@@ -39,7 +39,7 @@ func (h *hotPartitions) observe(p *partition) {
 	}
 }
 
-func (h *hotPartitions) rotate(now time.Duration) {
+func (h *hotPartitions) rotateWindow(now time.Duration) {
 	if now-h.windowStart >= hotPartitionWindow {
 		h.current, h.previous, h.windowStart = nil, h.current, now
 	}

@@ -67,5 +67,5 @@ func (e *Executor) discardAnswers() {
 		e.answerSize -= s.answerSize
 	}
 	e.retained = retained
-	e.slots.discard(retained)
+	e.slots.discardSlots(retained)
 }

@@ -213,8 +213,8 @@ func (o *overlay) releaseRead(read *pendingRead) {
 	}
 }
 
-// push appends link to the queue and reports whether it is the head.
-func (p *partition) push(link *queueLink) bool {
+// pushLink appends link to the queue and reports whether it is the head.
+func (p *partition) pushLink(link *queueLink) bool {
 	if link.previous = p.tail; p.tail == nil {
 		p.head = link
 	} else {
@@ -225,8 +225,8 @@ func (p *partition) push(link *queueLink) bool {
 	return p.head == link
 }
 
-// pop removes the head of the queue and returns the new head, if any.
-func (p *partition) pop() *queueLink {
+// popLink removes the head of the queue and returns the new head, if any.
+func (p *partition) popLink() *queueLink {
 	p.head.next, p.head = nil, p.head.next
 	if p.queueLength--; p.head == nil {
 		p.tail = nil

@@ -91,7 +91,7 @@ func (e *Executor) continueScan(s *scan, read *state.RangeRead) {
 		s.addRow(row)
 	}
 	s.task.scans[s.index] = s.result
-	e.release(s.task)
+	e.decrementWaitCount(s.task)
 }
 
 func (s *scan) addRow(row txn.Row) {

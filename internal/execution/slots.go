@@ -72,7 +72,7 @@ func (l *slotList) getRange(after, through state.Slot) []*slotState {
 	return l.slots[l.findIndexAfter(after):l.findIndexAfter(max(after, through))]
 }
 
-func (l *slotList) find(slot state.Slot) *slotState {
+func (l *slotList) findSlot(slot state.Slot) *slotState {
 	if l.lastHit == nil || l.lastHit.slot != slot {
 		index := l.findIndexAfter(slot) - 1
 		if index < 0 || l.slots[index].slot != slot {
@@ -85,7 +85,7 @@ func (l *slotList) find(slot state.Slot) *slotState {
 
 // findAttempt returns the slot and the index of a delivered attempt, or nil.
 func (l *slotList) findAttempt(ref wire.Ref) (*slotState, int) {
-	if s := l.find(ref.Slot); s != nil {
+	if s := l.findSlot(ref.Slot); s != nil {
 		if index, found := slices.BinarySearch(s.ids, ref.ID); found {
 			return s, index
 		}
@@ -94,7 +94,7 @@ func (l *slotList) findAttempt(ref wire.Ref) (*slotState, int) {
 }
 
 func (l *slotList) getOrCreate(slot state.Slot) *slotState {
-	s := l.find(slot)
+	s := l.findSlot(slot)
 	if s == nil {
 		s = &slotState{slot: slot}
 		l.slots = slices.Insert(l.slots, l.findIndexAfter(slot), s)
@@ -102,8 +102,8 @@ func (l *slotList) getOrCreate(slot state.Slot) *slotState {
 	return s
 }
 
-// discard drops the slots up to through.
-func (l *slotList) discard(through state.Slot) {
+// discardSlots drops the slots up to through.
+func (l *slotList) discardSlots(through state.Slot) {
 	index := l.findIndexAfter(through)
 	clear(l.slots[:index])
 	l.slots, l.lastHit = l.slots[index:], nil

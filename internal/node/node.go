@@ -138,7 +138,7 @@ func (n *Node) Flush(now Time) *Output {
 	if n.postponed = urgent && !n.postponed && n.hasExecutionWork(); n.postponed {
 		n.context.WakeAt(now.Monotonic)
 	} else {
-		n.execute()
+		n.advanceExecution()
 	}
 	n.pollMonitor()
 	n.coordinator.Flush()

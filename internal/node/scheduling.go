@@ -51,13 +51,13 @@ func (n *Node) deferMessage(from topology.NodeID, message wire.Message) {
 // wasSaturated reports whether the node was saturated during the last heartbeats.
 func (n *Node) wasSaturated() bool { return n.context.Now < n.saturatedUntil }
 
-// hasExecutionWork reports whether execute would have more than a little to do.
+// hasExecutionWork reports whether advanceExecution would have more than a little to do.
 func (n *Node) hasExecutionWork() bool {
 	return len(n.deferred) > 0 || n.executor.HasReadyTasks() || n.replica.GetDecidedSlot() > n.executor.GetProgress().Delivered
 }
 
-// execute advances execution by one flush's share of work.
-func (n *Node) execute() {
+// advanceExecution advances execution by one flush's share of work.
+func (n *Node) advanceExecution() {
 	deliveryWork := 0
 	for deliveryWork < maxFlushWork && n.executor.HasCapacity() {
 		delivery, ok := n.replica.Deliver()

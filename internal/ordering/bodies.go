@@ -28,7 +28,7 @@ type bodySet struct {
 	requestCount int
 }
 
-func (s *bodySet) find(id wire.AttemptID) *body {
+func (s *bodySet) findBody(id wire.AttemptID) *body {
 	if index, found := slices.BinarySearch(s.ids, id); found {
 		return &s.bodies[index]
 	}
@@ -66,8 +66,8 @@ func (b *bodyStore) getOrCreateSet(slot state.Slot) *bodySet {
 	return b.sets[index]
 }
 
-// add stores an attempt of an undelivered slot and reports whether it is new.
-func (b *bodyStore) add(set *bodySet, attempt *wire.Attempt, logged bool) bool {
+// addAttempt stores an attempt of an undelivered slot and reports whether it is new.
+func (b *bodyStore) addAttempt(set *bodySet, attempt *wire.Attempt, logged bool) bool {
 	index, found := slices.BinarySearch(set.ids, attempt.ID)
 	if found {
 		return false
@@ -81,9 +81,9 @@ func (b *bodyStore) add(set *bodySet, attempt *wire.Attempt, logged bool) bool {
 	return true
 }
 
-// require reports whether the slot's attempts ids are all held, and marks the
+// requireAttempts reports whether the slot's attempts ids are all held, and marks the
 // others as missing.
-func (b *bodyStore) require(slot state.Slot, ids []wire.AttemptID) bool {
+func (b *bodyStore) requireAttempts(slot state.Slot, ids []wire.AttemptID) bool {
 	if len(ids) == 0 {
 		return true
 	}
@@ -107,8 +107,8 @@ func (b *bodyStore) markDelivered(after, through state.Slot) {
 	}
 }
 
-// discard drops the delivered slots up to through.
-func (b *bodyStore) discard(through state.Slot) {
+// discardSlots drops the delivered slots up to through.
+func (b *bodyStore) discardSlots(through state.Slot) {
 	index := b.findIndexAfter(through)
 	clear(b.sets[:index])
 	b.sets = b.sets[index:]

@@ -161,14 +161,14 @@ func buildInstance(r modelReplica, heard history) *instance {
 		if s != symbolNone {
 			ballot := s.buildBallot(0, int(r.phase))
 			in.markCast(ballot)
-			in.remember(&pastBallot{Ballot: *ballot})
+			in.recordBallot(&pastBallot{Ballot: *ballot})
 		}
 	}
 	return in
 }
 
-// memoize returns a function that calls compute once for each key.
-func memoize[Key comparable, Value any](compute func(Key) Value) func(Key) Value {
+// memoizeFunction returns a function that calls compute once for each key.
+func memoizeFunction[Key comparable, Value any](compute func(Key) Value) func(Key) Value {
 	cache := make(map[Key]Value)
 	return func(key Key) Value {
 		value, ok := cache[key]
@@ -213,7 +213,7 @@ func findModelAdoption(members [topology.MaxRegionCount]modelReplica) symbol {
 	for index, r := range members {
 		for _, s := range []symbol{r.vote, r.confirm} {
 			if s != symbolNone {
-				in.remember(&pastBallot{Ballot: *s.buildBallot(index, int(r.phase))})
+				in.recordBallot(&pastBallot{Ballot: *s.buildBallot(index, int(r.phase))})
 			}
 		}
 	}

@@ -70,11 +70,11 @@ type survivors struct {
 
 func newExplorer(replicaCount, phaseCount int) *explorer {
 	q := newQuorums(replicaCount)
-	e := &explorer{quorums: q, phaseCount: phaseCount, findAdoption: memoize(findModelAdoption)}
-	e.findStep = memoize(func(input stepInput) step { return findStep(q, input) })
-	e.findDecision = memoize(func(heard history) symbol { return findModelDecision(q, heard) })
-	e.listSteps, e.isDeadlocked = memoize(e.computeSteps), memoize(e.computeDeadlock)
-	e.listDecisions = memoize(func(sent ballotCounts) (decisions [symbolCount]bool) {
+	e := &explorer{quorums: q, phaseCount: phaseCount, findAdoption: memoizeFunction(findModelAdoption)}
+	e.findStep = memoizeFunction(func(input stepInput) step { return findStep(q, input) })
+	e.findDecision = memoizeFunction(func(heard history) symbol { return findModelDecision(q, heard) })
+	e.listSteps, e.isDeadlocked = memoizeFunction(e.computeSteps), memoizeFunction(e.computeDeadlock)
+	e.listDecisions = memoizeFunction(func(sent ballotCounts) (decisions [symbolCount]bool) {
 		for _, heard := range sent.listSubsets(ballotCounts{}) {
 			decisions[e.findDecision(history{1: heard})] = true
 		}

@@ -34,7 +34,7 @@ func containsID(ids []wire.AttemptID, id wire.AttemptID) bool {
 	return found
 }
 
-func (p *phase) add(ballot *wire.Ballot) {
+func (p *phase) addBallot(ballot *wire.Ballot) {
 	ballots, count := &p.votes, &p.voteCount
 	if ballot.Kind == wire.Confirm {
 		ballots, count = &p.confirms, &p.confirmCount
@@ -125,7 +125,7 @@ func (in *instance) addBallot(ballot *wire.Ballot) {
 	if !found {
 		in.phases = slices.Insert(in.phases, index, phase{number: ballot.Phase})
 	}
-	in.phases[index].add(ballot)
+	in.phases[index].addBallot(ballot)
 }
 
 // findDecision returns the attempts in the slot, if the ballots decide every ID.
@@ -239,8 +239,8 @@ func (in *instance) getDecisionBallot() wire.Ballot {
 	return wire.Ballot{Kind: wire.Decision, First: in.first, Last: in.last, IDs: in.decision}
 }
 
-// restrict returns a copy of ballot that names only the instance's slots.
-func (in *instance) restrict(ballot *wire.Ballot) wire.Ballot {
+// restrictBallot returns a copy of ballot that names only the instance's slots.
+func (in *instance) restrictBallot(ballot *wire.Ballot) wire.Ballot {
 	restricted := *ballot
 	restricted.First, restricted.Last = in.first, in.last
 	return restricted

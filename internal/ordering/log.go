@@ -105,7 +105,7 @@ func (r *Replica) replayChunk(chunk []byte) error {
 			r.recovery.generation, r.recovery.complete = message.Generation, message.Complete
 		case *wire.Attempt:
 			if message.Slot > r.delivered {
-				r.bodies.add(r.bodies.getOrCreateSet(message.Slot), message, true)
+				r.bodies.addAttempt(r.bodies.getOrCreateSet(message.Slot), message, true)
 			}
 		case *wire.Consensus:
 			for i := range message.Ballots {

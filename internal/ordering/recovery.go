@@ -53,17 +53,17 @@ type pastBallot struct {
 	wire.Ballot
 }
 
-func (b *pastBallot) compare(other *pastBallot) int {
+func (b *pastBallot) compareOrder(other *pastBallot) int {
 	return cmp.Or(b.generation.Compare(other.generation), cmp.Compare(b.Phase, other.Phase))
 }
 
-// remember keeps ballot if it is the latest of its kind from its replica.
-func (in *instance) remember(ballot *pastBallot) {
+// recordBallot keeps ballot if it is the latest of its kind from its replica.
+func (in *instance) recordBallot(ballot *pastBallot) {
 	last := &in.lastVotes[ballot.Replica]
 	if ballot.Kind == wire.Confirm {
 		last = &in.lastConfirms[ballot.Replica]
 	}
-	if *last == nil || ballot.compare(*last) > 0 {
+	if *last == nil || ballot.compareOrder(*last) > 0 {
 		*last = ballot
 	}
 }
@@ -169,7 +169,7 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 		}
 		for _, ballot := range [...]*pastBallot{in.lastVotes[r.context.Region], in.lastConfirms[r.context.Region]} {
 			if ballot != nil {
-				add(ballot.generation, in.restrict(&ballot.Ballot))
+				add(ballot.generation, in.restrictBallot(&ballot.Ballot))
 			}
 		}
 	}
@@ -207,7 +207,7 @@ func (r *Replica) importHistory(history *wire.Consensus) {
 		past := &pastBallot{generation: history.Generation, Ballot: *ballot}
 		for _, in := range r.coverUndecided(ballot) {
 			if !in.decided {
-				in.remember(past)
+				in.recordBallot(past)
 			}
 		}
 	}
@@ -284,7 +284,7 @@ func (r *Replica) castAdoptedVotes(members uint) bool {
 	for _, in := range r.timeline.getAfter(r.decided) {
 		if ids, ok := in.findAdoptedVote(members); ok {
 			adoptions = append(adoptions, adoption{in, ids})
-			held = r.bodies.require(in.last, ids) && held
+			held = r.bodies.requireAttempts(in.last, ids) && held
 		}
 	}
 	if !held {
@@ -293,7 +293,7 @@ func (r *Replica) castAdoptedVotes(members uint) bool {
 	}
 	r.closed = r.decided
 	for _, a := range adoptions {
-		r.cast(a.in, wire.Ballot{Kind: wire.Vote, Phase: 1, IDs: a.ids})
+		r.castBallot(a.in, wire.Ballot{Kind: wire.Vote, Phase: 1, IDs: a.ids})
 	}
 	if len(adoptions) > 0 {
 		r.closeSlots(r.decided, adoptions[len(adoptions)-1].in.last)
@@ -312,11 +312,11 @@ func (in *instance) findAdoptedVote(members uint) (ids []wire.AttemptID, ok bool
 			if ballot == nil || members>>region&1 == 0 {
 				continue
 			}
-			if highest == nil || ballot.compare(highest) > 0 {
+			if highest == nil || ballot.compareOrder(highest) > 0 {
 				highest, ballots = ballot, phase{}
 			}
-			if ballot.compare(highest) == 0 {
-				ballots.add(&ballot.Ballot)
+			if ballot.compareOrder(highest) == 0 {
+				ballots.addBallot(&ballot.Ballot)
 			}
 		}
 	}

@@ -69,7 +69,7 @@ func (r *Replica) HandleResendRequest(peer topology.NodeID, request *wire.Resend
 			for _, ballot := range slices.Concat(in.phases[i].votes[:], in.phases[i].confirms[:]) {
 				if ballot != nil {
 					idCount += len(ballot.IDs) + len(ballot.Unsure)
-					message.Ballots = append(message.Ballots, in.restrict(ballot))
+					message.Ballots = append(message.Ballots, in.restrictBallot(ballot))
 				}
 			}
 		}
@@ -83,7 +83,7 @@ func (r *Replica) pushBodies(vote *wire.Ballot) {
 	oldest := state.GetEndedSlot(r.context.ClusterTime - maxPushAge)
 	for _, set := range r.bodies.getRange(max(vote.First, oldest+1)-1, vote.Last) {
 		for _, id := range subtractIDs(set.ids, vote.IDs) {
-			attempt := set.find(id).attempt
+			attempt := set.findBody(id).attempt
 			if !r.repair.pushBudget.Take(r.context.Now, len(attempt.Body), pushBytesPerSecond, pushBurstBytes) {
 				return
 			}
@@ -129,7 +129,7 @@ func (r *Replica) requestBodies() {
 func (r *Replica) HandleBodyRequest(peer topology.NodeID, request *wire.BodyRequest) {
 	for _, set := range r.bodies.getRange(max(request.Slot, 1)-1, request.Slot) {
 		for _, id := range request.IDs {
-			if body := set.find(id); body != nil {
+			if body := set.findBody(id); body != nil {
 				r.context.Outbox.Send(peer, body.attempt)
 			}
 		}

@@ -102,7 +102,7 @@ func (r *Replica) HandleAttempt(attempt *wire.Attempt) bool {
 			return false
 		}
 	}
-	if !r.bodies.add(r.bodies.getOrCreateSet(attempt.Slot), attempt, false) {
+	if !r.bodies.addAttempt(r.bodies.getOrCreateSet(attempt.Slot), attempt, false) {
 		return false
 	}
 	if attempt.Slot <= r.closed {
@@ -134,7 +134,7 @@ func (r *Replica) HandleConsensus(region int, message *wire.Consensus) {
 
 // coverUndecided returns the instances of the ballot's slots above decided.
 func (r *Replica) coverUndecided(ballot *wire.Ballot) []*instance {
-	return r.timeline.cover(max(ballot.First, r.decided+1), ballot.Last, r.context.Now)
+	return r.timeline.coverSlots(max(ballot.First, r.decided+1), ballot.Last, r.context.Now)
 }
 
 // countBallot adds a durable vote or confirm of the current generation.
@@ -150,7 +150,7 @@ func (r *Replica) countBallot(ballot *wire.Ballot) {
 		in.addBallot(ballot)
 		r.changed = true
 		if decision, ok := in.findDecision(r.quorums); ok {
-			r.decide(in, decision)
+			r.decideInstance(in, decision)
 			if len(decision) > 0 && in.fastPath {
 				r.context.Counters[protocol.SlotsDecidedFast]++
 			} else if len(decision) > 0 {
@@ -180,16 +180,16 @@ func (r *Replica) learnDecision(ballot *wire.Ballot) {
 	}
 	for _, in := range r.coverUndecided(ballot) {
 		if !in.decided {
-			r.decide(in, ballot.IDs)
+			r.decideInstance(in, ballot.IDs)
 			r.context.Counters[protocol.SlotsDecidedByPeer]++
 		}
 	}
 	r.advanceDecided()
 }
 
-func (r *Replica) decide(in *instance, decision []wire.AttemptID) {
+func (r *Replica) decideInstance(in *instance, decision []wire.AttemptID) {
 	in.setDecision(r.quorums, decision)
-	r.bodies.require(in.last, decision)
+	r.bodies.requireAttempts(in.last, decision)
 	r.newDecisions = appendBallot(r.newDecisions, in.getDecisionBallot())
 	r.log.addDecision(in.getDecisionBallot())
 }
@@ -210,7 +210,7 @@ func (r *Replica) Deliver() (Delivery, bool) {
 		return Delivery{}, false
 	}
 	in := r.timeline.getAfter(r.delivered)[0]
-	if !r.bodies.require(in.last, in.decision) {
+	if !r.bodies.requireAttempts(in.last, in.decision) {
 		return Delivery{}, false
 	}
 	delivery := Delivery{Slot: in.last, FastPath: in.fastPath}
@@ -245,7 +245,7 @@ func (r *Replica) Skip(slot state.Slot) {
 // unlikely to ask for; they get older ones from slot records.
 func (r *Replica) Release(applied state.Slot) {
 	r.timeline.raiseFloor(min(applied, max(r.delivered, decisionRetention)-decisionRetention))
-	r.bodies.discard(min(applied, max(r.delivered, bodyRetention)-bodyRetention))
+	r.bodies.discardSlots(min(applied, max(r.delivered, bodyRetention)-bodyRetention))
 }
 
 // Flush sends what is due and returns the next log write, if any. Slots close

@@ -31,10 +31,10 @@ func (t *timeline) findIndexAfter(slot state.Slot) int {
 // getAfter returns the instances that have a slot above slot.
 func (t *timeline) getAfter(slot state.Slot) []*instance { return t.instances[t.findIndexAfter(slot):] }
 
-// cover returns instances for exactly the slots first to last, creating and
+// coverSlots returns instances for exactly the slots first to last, creating and
 // splitting as needed. first must be above floor. The slice is valid until the
 // next change of the timeline.
-func (t *timeline) cover(first, last state.Slot, now time.Duration) []*instance {
+func (t *timeline) coverSlots(first, last state.Slot, now time.Duration) []*instance {
 	if first > last {
 		return nil
 	}

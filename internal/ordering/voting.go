@@ -70,15 +70,15 @@ func (r *Replica) closeSlots(after, through state.Slot) {
 	}
 	sets := r.bodies.getRange(after, through)
 	for _, set := range sets {
-		r.timeline.cover(set.slot, set.slot, r.context.Now)
+		r.timeline.coverSlots(set.slot, set.slot, r.context.Now)
 	}
-	for _, in := range r.timeline.cover(after+1, through, r.context.Now) {
+	for _, in := range r.timeline.coverSlots(after+1, through, r.context.Now) {
 		vote := wire.Ballot{Kind: wire.Vote, Phase: 1}
 		if len(sets) > 0 && sets[0].slot == in.last {
 			vote.IDs, sets = slices.Clone(sets[0].ids), sets[1:]
 		}
 		if !in.decided && in.ownPhase == 0 {
-			r.cast(in, vote)
+			r.castBallot(in, vote)
 		}
 	}
 	r.closed = max(r.closed, through)
@@ -87,7 +87,7 @@ func (r *Replica) closeSlots(after, through state.Slot) {
 func (r *Replica) advanceInstances() {
 	var in *instance
 	hasBodies := func(ids []wire.AttemptID) bool {
-		held := r.bodies.require(in.last, ids)
+		held := r.bodies.requireAttempts(in.last, ids)
 		if !held {
 			r.context.Counters[protocol.BodyWaits]++
 		}
@@ -107,7 +107,7 @@ func (r *Replica) advanceInstances() {
 		} else if len(ballot.Unsure) > 0 {
 			r.context.Counters[protocol.UnsureConfirms]++
 		}
-		r.cast(in, ballot)
+		r.castBallot(in, ballot)
 	}
 }
 
@@ -125,17 +125,17 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 	return true
 }
 
-// cast adds an own ballot, and the attempts that it votes for, to the next log write.
-func (r *Replica) cast(in *instance, ballot wire.Ballot) {
+// castBallot adds an own ballot, and the attempts that it votes for, to the next log write.
+func (r *Replica) castBallot(in *instance, ballot wire.Ballot) {
 	ballot.Replica, ballot.First, ballot.Last = r.context.Region, in.first, in.last
 	in.markCast(&ballot)
-	in.remember(&pastBallot{generation: r.recovery.generation, Ballot: ballot})
+	in.recordBallot(&pastBallot{generation: r.recovery.generation, Ballot: ballot})
 	if ballot.Kind == wire.Vote {
 		in.votedAt = r.context.Now
 		if len(ballot.IDs) > 0 {
 			set := r.bodies.getOrCreateSet(in.last)
 			for _, id := range ballot.IDs {
-				r.log.addBody(set.find(id))
+				r.log.addBody(set.findBody(id))
 			}
 		}
 	}

@@ -44,8 +44,8 @@ func NewContext(layout topology.Layout, self topology.NodeID, requestWindow, now
 		Layout: layout, Self: self, Region: layout.GetRegion(self), Group: layout.GetGroup(self),
 		RequestWindow: requestWindow, QueueBytes: MaxQueueBytes, Now: now, wakeAt: math.MaxInt64,
 	}
-	c.Peers.init(c)
-	c.Outbox.init(c)
+	c.Peers.initTables(c)
+	c.Outbox.initBuffers(c)
 	return c
 }
 

@@ -42,13 +42,13 @@ type peerBuffer struct {
 	sentSlot  state.Slot // The ended slot at the last frame.
 }
 
-func (o *Outbox) init(c *Context) {
+func (o *Outbox) initBuffers(c *Context) {
 	o.context, o.buffers = c, make([]*peerBuffer, c.Layout.NodeCount())
 	o.stampPeriod, o.reportInterval = GetStampPeriod(c.Layout), getReportInterval(c.Layout)
 }
 
 // Send queues message for the end of the current flush.
-func (o *Outbox) Send(to topology.NodeID, message wire.Message) { o.add(to, message, 0) }
+func (o *Outbox) Send(to topology.NodeID, message wire.Message) { o.addMessage(to, message, 0) }
 
 // SendBatched queues message for the next frame to that peer, which leaves no
 // later than the end of the current slot, or in a large cluster, to a node of
@@ -58,13 +58,13 @@ func (o *Outbox) SendBatched(to topology.NodeID, message wire.Message) {
 	if o.context.Layout.GetGroup(to) != o.context.Group {
 		waitCount = max(o.stampPeriod/3, 1)
 	}
-	o.add(to, message, waitCount)
+	o.addMessage(to, message, waitCount)
 }
 
 // SendWithStamps queues message for the next frame to that peer, which leaves no
 // later than one stamping period from now.
 func (o *Outbox) SendWithStamps(to topology.NodeID, message wire.Message) {
-	o.add(to, message, o.stampPeriod)
+	o.addMessage(to, message, o.stampPeriod)
 }
 
 // SendPaced is Send, except that in a large cluster message waits until the report
@@ -74,7 +74,7 @@ func (o *Outbox) SendPaced(to topology.NodeID, message wire.Message) {
 	if buffer := o.buffers[to]; buffer != nil {
 		waitCount = o.reportInterval - min(o.flushedSlot-buffer.sentSlot, o.reportInterval)
 	}
-	o.add(to, message, waitCount)
+	o.addMessage(to, message, waitCount)
 }
 
 // SendToGroupPeers calls Send for each other replica of this node's group.
@@ -93,7 +93,7 @@ func (o *Outbox) SendBulk(to topology.NodeID, message wire.Message) {
 	o.frames = append(o.frames, Frame{To: to, Data: encoder.Finish(0), Bulk: true})
 }
 
-func (o *Outbox) add(to topology.NodeID, message wire.Message, waitCount state.Slot) {
+func (o *Outbox) addMessage(to topology.NodeID, message wire.Message, waitCount state.Slot) {
 	if to == o.context.Self {
 		o.local = append(o.local, message)
 		return

@@ -52,7 +52,7 @@ type Peers struct {
 	CloseDelay time.Duration
 }
 
-func (p *Peers) init(c *Context) {
+func (p *Peers) initTables(c *Context) {
 	p.context, p.Nodes, p.Groups = c, make([]Peer, c.Layout.NodeCount()), make([]wire.GroupStatus, c.Layout.GroupCount)
 }
 

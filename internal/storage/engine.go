@@ -116,7 +116,7 @@ func validateBatch(batch *state.WriteBatch, appliedSlot state.Slot) error {
 
 func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 	if e.rows.unflushedBytes.Load() >= 2*e.rows.getFlushBytes() {
-		if err := e.flush(); err != nil {
+		if err := e.flushBatches(); err != nil {
 			return err
 		}
 	}
@@ -141,7 +141,7 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 		view.job.view = view
 	}
 	if view != nil || batch.Sync || e.rows.unflushedBytes.Load() >= e.rows.getFlushBytes() {
-		notify(e.flushRequested)
+		sendSignal(e.flushRequested)
 	}
 	return nil
 }
@@ -188,7 +188,7 @@ func (e *engine) isStopping() bool {
 
 // close makes the applied batches durable and releases all resources. No other method may be running.
 func (e *engine) close() error {
-	err := e.flush()
+	err := e.flushBatches()
 	close(e.stopping)
 	e.workers.Wait()
 	for view := range e.views {

@@ -47,8 +47,8 @@ func (e *engine) sealJob() *flushJob {
 	return job
 }
 
-// flush returns when every applied batch is durable.
-func (e *engine) flush() error {
+// flushBatches returns when every applied batch is durable.
+func (e *engine) flushBatches() error {
 	e.applyMutex.Lock()
 	if e.modified {
 		e.sealJob()
@@ -58,7 +58,7 @@ func (e *engine) flush() error {
 	if job == nil {
 		return nil
 	}
-	notify(e.flushRequested)
+	sendSignal(e.flushRequested)
 	return e.waitForJob(context.Background(), job)
 }
 
@@ -88,7 +88,7 @@ func (e *engine) runFlusher() {
 		if e.modified && len(e.sealedJobs) == 0 {
 			e.sealJob()
 		} else if e.modified {
-			notify(e.flushRequested)
+			sendSignal(e.flushRequested)
 		}
 		jobs := e.sealedJobs
 		e.sealedJobs = nil

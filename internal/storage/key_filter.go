@@ -89,11 +89,11 @@ func (f *keyFilter) startBuild() *bloomFilter {
 // finishBuild adopts the new filter if it is complete, and otherwise leaves none.
 func (f *keyFilter) finishBuild(complete bool) {
 	if f.current != nil {
-		f.current.memory.unmap()
+		f.current.memory.unmapPages()
 	}
 	f.current, f.next, f.skippedCount = f.next, nil, 0
 	if !complete && f.current != nil {
-		f.current.memory.unmap()
+		f.current.memory.unmapPages()
 		f.current = nil
 	}
 }

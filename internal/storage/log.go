@@ -51,7 +51,7 @@ func openLog(disk *guardedFS, directory string) (*Log, error) {
 	if err := l.recoverChunks(); err != nil {
 		return nil, errors.Join(err, pool.closeFiles())
 	}
-	pool.start(l.chunks)
+	pool.startWorker(l.chunks)
 	return l, nil
 }
 
@@ -148,6 +148,6 @@ func (l *Log) close() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.closed = true
-	l.pool.stop()
+	l.pool.stopWorker()
 	return l.pool.closeFiles()
 }

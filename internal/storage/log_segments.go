@@ -131,8 +131,8 @@ func (p *segmentPool) createSegment() (*logSegment, error) {
 	return p.openSegment(path, salt)
 }
 
-// start frees the segments that hold none of the retained chunks and starts the worker.
-func (p *segmentPool) start(retained []chunkLocation) {
+// startWorker frees the segments that hold none of the retained chunks and starts the worker.
+func (p *segmentPool) startWorker(retained []chunkLocation) {
 	inUse := map[*logSegment]bool{}
 	for i := range retained {
 		inUse[retained[i].segment] = true
@@ -191,7 +191,7 @@ func (p *segmentPool) acquireSegment() *logSegment {
 	}
 	segment := p.free[len(p.free)-1]
 	p.free = p.free[:len(p.free)-1]
-	notify(p.acquired)
+	sendSignal(p.acquired)
 	return segment
 }
 
@@ -209,7 +209,7 @@ func (p *segmentPool) recordGrowth(segment *logSegment, end int64) {
 	}
 }
 
-func (p *segmentPool) stop() {
+func (p *segmentPool) stopWorker() {
 	close(p.stopping)
 	p.worker.Wait()
 }
@@ -221,8 +221,8 @@ func (p *segmentPool) closeFiles() (err error) {
 	return err
 }
 
-// notify leaves one signal in a channel of capacity 1.
-func notify(signal chan<- struct{}) {
+// sendSignal leaves one signal in a channel of capacity 1.
+func sendSignal(signal chan<- struct{}) {
 	select {
 	case signal <- struct{}{}:
 	default:

@@ -20,7 +20,7 @@ func mapMemory(size int) mappedMemory {
 	return memory
 }
 
-func (m mappedMemory) unmap() {
+func (m mappedMemory) unmapPages() {
 	if err := unix.Munmap(m); err != nil {
 		panic(fmt.Sprintf("storage: unmap %d bytes of memory: %v", len(m), err))
 	}

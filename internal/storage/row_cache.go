@@ -81,7 +81,7 @@ func (c *rowCache) rotateTables(arenaBytes int) {
 			table = oldest
 			table.removeAllRows()
 		} else {
-			oldest.memory.unmap()
+			oldest.memory.unmapPages()
 		}
 		c.tables = slices.Delete(c.tables, 0, 1)
 	}
@@ -244,7 +244,7 @@ func (c *rowCache) markFlushed(ranges []rowRange) {
 
 func (c *rowCache) releaseMemory() {
 	for _, table := range c.tables {
-		table.memory.unmap()
+		table.memory.unmapPages()
 	}
 	c.tables = nil
 	for space := range c.filters {

@@ -39,7 +39,7 @@ type snapshotFile struct {
 
 var fileNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
 
-func (m *snapshotManifest) validate() error {
+func (m *snapshotManifest) validateFiles() error {
 	for _, file := range m.Files {
 		if file.Directory != databaseDirectoryName && file.Directory != recordDirectoryName ||
 			!fileNamePattern.MatchString(file.Name) || file.Bytes < 0 {

@@ -36,7 +36,7 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, stream io.ReadWriter) (stat
 	if err := readMessage(stream, &manifest); err != nil {
 		return 0, fmt.Errorf("read snapshot manifest: %w", err)
 	}
-	if err := manifest.validate(); err != nil {
+	if err := manifest.validateFiles(); err != nil {
 		return 0, err
 	}
 	if manifest.ID != staged.ID {

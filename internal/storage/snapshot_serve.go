@@ -43,7 +43,7 @@ func (s *Store) ServeSnapshot(ctx context.Context, stream io.ReadWriter) error {
 	var export *snapshotExport
 	e := s.engine.Load()
 	err := s.useSameEngine(e, func() (err error) {
-		if err = e.flush(); err == nil {
+		if err = e.flushBatches(); err == nil {
 			export, err = e.findOrCreateExport(request.ID)
 		}
 		return err

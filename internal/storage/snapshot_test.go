@@ -40,7 +40,7 @@ type faultyConnection struct {
 	readBytes, endOffset, damagedOffset int
 }
 
-func (c *faultyConnection) wrap(connection net.Conn) net.Conn {
+func (c *faultyConnection) wrapConnection(connection net.Conn) net.Conn {
 	c.Conn = connection
 	return c
 }
@@ -62,11 +62,11 @@ func TestSnapshotResumesWhileSourceAdvances(t *testing.T) {
 	sourceOptions.RecordBytes = 1
 	source, batches := openLoadedStorage(t, sourceOptions, 18, 20_000)
 	var complete faultyConnection
-	_, err := transferSnapshot(t, source.Store, openTestStorage(t, newTestOptions(vfs.NewMem())).Store, complete.wrap)
+	_, err := transferSnapshot(t, source.Store, openTestStorage(t, newTestOptions(vfs.NewMem())).Store, complete.wrapConnection)
 	require.NoError(t, err)
 
 	target := openTestStorage(t, targetOptions)
-	_, err = transferSnapshot(t, source.Store, target.Store, (&faultyConnection{endOffset: complete.readBytes * 3 / 4}).wrap)
+	_, err = transferSnapshot(t, source.Store, target.Store, (&faultyConnection{endOffset: complete.readBytes * 3 / 4}).wrapConnection)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	_, err = target.Store.InstallSnapshot()
 	require.ErrorContains(t, err, "incomplete")
@@ -83,7 +83,7 @@ func TestSnapshotResumesWhileSourceAdvances(t *testing.T) {
 	target = openTestStorage(t, targetOptions)
 	view := cutStore(t, target.Store)
 	var resumed faultyConnection
-	slot, err := transferSnapshot(t, source.Store, target.Store, resumed.wrap)
+	slot, err := transferSnapshot(t, source.Store, target.Store, resumed.wrapConnection)
 	require.NoError(t, err)
 	require.Equal(t, state.Slot(180), slot)
 	require.Less(t, resumed.readBytes, complete.readBytes*3/4)
@@ -101,7 +101,7 @@ func TestSnapshotResumesWhileSourceAdvances(t *testing.T) {
 func TestDamagedSnapshotChunkIsRejected(t *testing.T) {
 	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 8, 20_000)
 	target := openTestStorage(t, newTestOptions(vfs.NewMem()))
-	_, err := transferSnapshot(t, source.Store, target.Store, (&faultyConnection{damagedOffset: 100_000}).wrap)
+	_, err := transferSnapshot(t, source.Store, target.Store, (&faultyConnection{damagedOffset: 100_000}).wrapConnection)
 	require.ErrorIs(t, err, errFrameChecksum)
 	installSnapshot(t, source.Store, target.Store)
 	newModel(batches...).requireEqual(t, target.Store)
@@ -133,6 +133,6 @@ func TestOvertakenCopyIsRemovedAtStart(t *testing.T) {
 
 func TestManifestRejectsPathsOutsideTheStore(t *testing.T) {
 	for _, file := range []snapshotFile{{"state", "../IDENTITY", 1}, {"..", "IDENTITY", 1}, {"state", "..", 1}, {"state", "a", -1}} {
-		require.Error(t, (&snapshotManifest{Files: []snapshotFile{file}}).validate())
+		require.Error(t, (&snapshotManifest{Files: []snapshotFile{file}}).validateFiles())
 	}
 }

@@ -104,7 +104,7 @@ func (s *Store) Apply(batch *state.WriteBatch) (*View, error) {
 }
 
 // Flush returns when every applied batch is durable.
-func (s *Store) Flush() error { return s.useEngine((*engine).flush) }
+func (s *Store) Flush() error { return s.useEngine((*engine).flushBatches) }
 
 // ReadRecords fills in read.
 func (s *Store) ReadRecords(read *state.RecordRead) error {

@@ -288,7 +288,7 @@ func TestLoadInKeyOrderNeverBlocksFlushes(t *testing.T) {
 		for index := 0; index < 120 && err == nil; index++ {
 			entries := []state.Entry{{Key: fmt.Sprintf("%04d", 2*index), Version: 1}, {Key: fmt.Sprintf("%04d", 2*index+3), Version: 1}}
 			if _, err = storage.Store.Apply(&state.WriteBatch{Entries: entries}); err == nil {
-				err = e.flush()
+				err = e.flushBatches()
 			}
 		}
 		finished <- err

@@ -46,7 +46,7 @@ type connection struct {
 	packetCount int // Since the rotation last selected this connection.
 }
 
-func (c *connection) send(f frame, now time.Duration) {
+func (c *connection) sendFrame(f frame, now time.Duration) {
 	c.lastUsedAt = now
 	c.startDial(now)
 	if c.socket != nil && !c.isWriting && c.kind == kindFrames && len(f.payload) <= maxBatchBytes {
@@ -102,7 +102,7 @@ func (c *connection) startDial(now time.Duration) {
 // runConnection dials, and resets the state when the dial or the socket fails.
 func (c *connection) runConnection() {
 	transport, mutex := c.peer.transport, &c.peer.mutex
-	if socket, err := transport.dial(transport.ctx, c.peer, c.kind); err == nil {
+	if socket, err := transport.dialPeer(transport.ctx, c.peer, c.kind); err == nil {
 		mutex.Lock()
 		c.socket, c.isDialing, c.redialDelay = socket, false, 0
 		if len(c.queue) > 0 {
@@ -143,7 +143,7 @@ func (c *connection) startWriter() {
 }
 
 func (c *connection) writeBacklog(socket *socket) {
-	for socket.flush() == nil {
+	for socket.flushPending() == nil {
 		batch := c.takeBatch(socket)
 		if len(batch) == 0 {
 			return

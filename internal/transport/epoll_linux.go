@@ -50,7 +50,7 @@ func pollEvents(fd uintptr, events []unix.EpollEvent) []unix.EpollEvent {
 	return events[:count]
 }
 
-// waitUntilReady blocks until a descriptor is readable. It fails after interrupt.
+// waitUntilReady blocks until a descriptor is readable. It fails after interruptWait.
 func (s *epollSet) waitUntilReady() error {
 	outer, err := s.outer.SyscallConn()
 	if err != nil {
@@ -62,10 +62,10 @@ func (s *epollSet) waitUntilReady() error {
 	})
 }
 
-// interrupt may be called from any goroutine, and repeatedly.
-func (s *epollSet) interrupt() { _ = s.outer.Close() }
+// interruptWait may be called from any goroutine, and repeatedly.
+func (s *epollSet) interruptWait() { _ = s.outer.Close() }
 
 func (s *epollSet) close() {
-	s.interrupt()
+	s.interruptWait()
 	_ = unix.Close(s.inner)
 }

@@ -54,7 +54,7 @@ func TestReaderResumesAtEveryOffset(t *testing.T) {
 }
 
 func TestHelloOfAnotherVersionIsRejected(t *testing.T) {
-	encoded := hello{}.encode()
+	encoded := hello{}.encodePayload()
 	encoded[len(helloMagic)] = 2
 	_, err := readHello(bytes.NewReader(encoded))
 	require.ErrorContains(t, err, "format version is 2, expected 1")
@@ -71,8 +71,8 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	preamble := hello{}.encode()[:len(helloMagic)+2]
-	valid := hello{kind: kindBulk, from: 1, to: 2, identity: testIdentity}.encode()
+	preamble := hello{}.encodePayload()[:len(helloMagic)+2]
+	valid := hello{kind: kindBulk, from: 1, to: 2, identity: testIdentity}.encodePayload()
 	f.Add(valid)
 	f.Add(valid[len(preamble)+headerBytes:])
 	f.Fuzz(func(t *testing.T, input []byte) {
@@ -80,7 +80,7 @@ func FuzzReadHello(f *testing.F) {
 		// Valid checksums let the input reach the payload decoder.
 		encoded := slices.Concat(preamble, encodeFrame(newFrame(input)))
 		if decoded, err := readHello(bytes.NewReader(encoded)); err == nil {
-			require.Equal(t, encoded, decoded.encode())
+			require.Equal(t, encoded, decoded.encodePayload())
 		}
 	})
 }

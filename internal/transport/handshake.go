@@ -24,8 +24,8 @@ var ErrRejected = errors.New("the peer rejected this node's cluster identity")
 
 var errPartitioned = errors.New("the emulated network is partitioned")
 
-// dial returns a connection to peer whose handshake is complete.
-func (t *Transport) dial(ctx context.Context, peer *peer, kind connectionKind) (*socket, error) {
+// dialPeer returns a connection to peer whose handshake is complete.
+func (t *Transport) dialPeer(ctx context.Context, peer *peer, kind connectionKind) (*socket, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
 	conn, err := dialer.DialContext(ctx, "tcp", peer.getAddress())
 	if err != nil {
@@ -59,7 +59,7 @@ func (t *Transport) dial(ctx context.Context, peer *peer, kind connectionKind) (
 	if err != nil {
 		return nil, fmt.Errorf("handshake with node %d: %w", peer.id, err)
 	}
-	socket.configure(kind, true, peer.isRemote)
+	socket.configureOptions(kind, true, peer.isRemote)
 	return socket, nil
 }
 
@@ -119,7 +119,7 @@ func (t *Transport) writeHello(socket *socket, kind connectionKind, to topology.
 	if len(identity) > MaxIdentityBytes {
 		return fmt.Errorf("identity has %d bytes, expected at most %d", len(identity), MaxIdentityBytes)
 	}
-	_, err := socket.stream.Write(hello{kind, t.config.Self, to, hrtimer.Now(), identity}.encode())
+	_, err := socket.stream.Write(hello{kind, t.config.Self, to, hrtimer.Now(), identity}.encodePayload())
 	return err
 }
 

@@ -37,7 +37,7 @@ type hello struct {
 	identity []byte
 }
 
-func (h hello) encode() []byte {
+func (h hello) encodePayload() []byte {
 	payload := binary.LittleEndian.AppendUint16([]byte{byte(h.kind)}, uint16(h.from))
 	payload = binary.LittleEndian.AppendUint16(payload, uint16(h.to))
 	body := newFrame(append(payload, h.identity...))

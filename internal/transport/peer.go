@@ -43,7 +43,7 @@ func newPeer(transport *Transport, id topology.NodeID) *peer {
 	return p
 }
 
-func (p *peer) send(f frame, bulk bool) {
+func (p *peer) sendFrame(f frame, bulk bool) {
 	now := hrtimer.Now()
 	if p.isRemote && p.transport.lossDetector.isActive(now) {
 		f.flags |= flagRequestsRedundancy
@@ -52,13 +52,13 @@ func (p *peer) send(f frame, bulk bool) {
 	defer p.mutex.Unlock()
 	switch {
 	case bulk:
-		p.bulk.send(f, now)
+		p.bulk.sendFrame(f, now)
 	case p.primary.socket == nil || now >= time.Duration(p.redundantUntil.Load()):
-		p.primary.send(f, now)
+		p.primary.sendFrame(f, now)
 	default:
 		p.sequence++
 		f.flags, f.sequence = f.flags|flagHasCopies, p.sequence
-		p.rotation.send(f, now)
+		p.rotation.sendFrame(f, now)
 	}
 }
 

@@ -42,7 +42,7 @@ func startPoller(t *Transport) (*poller, error) {
 	}
 	growDescriptorTable(set.inner, 256+2*len(t.peers)*(t.config.Redundancy.MaxConnectionCount+1))
 	p := &poller{transport: t, set: set, resumed: make(chan struct{}, 1), sockets: map[int]*polledSocket{}}
-	context.AfterFunc(t.ctx, set.interrupt)
+	context.AfterFunc(t.ctx, set.interruptWait)
 	t.goroutines.Go(p.pollInBackground)
 	return p, nil
 }

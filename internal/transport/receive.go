@@ -45,7 +45,7 @@ func (t *Transport) acceptConnections() {
 
 func (t *Transport) serveConnection(socket *socket, from *peer, kind connectionKind) {
 	from.resetBackoff()
-	socket.configure(kind, false, from.isRemote)
+	socket.configureOptions(kind, false, from.isRemote)
 	switch {
 	case kind == kindFrames || kind == kindBulk:
 		// The poller would delay other connections while it reads a large bulk frame.

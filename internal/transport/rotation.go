@@ -33,7 +33,7 @@ type rotation struct {
 	current     []*connection // One per copy; nil if too few are connected.
 }
 
-func (r *rotation) send(f frame, now time.Duration) {
+func (r *rotation) sendFrame(f frame, now time.Duration) {
 	if r.current == nil {
 		r.current = make([]*connection, r.peer.transport.config.Redundancy.CopyCount)
 	}
@@ -46,7 +46,7 @@ func (r *rotation) send(f frame, now time.Duration) {
 			r.current[copyIndex], c.packetCount = c, 0
 		}
 		c.packetCount += (f.getWireBytes() + packetBytes - 1) / packetBytes
-		c.send(f, now)
+		c.sendFrame(f, now)
 	}
 }
 

@@ -60,8 +60,8 @@ func (t *Transport) newSocket(conn net.Conn) *socket {
 	return s
 }
 
-// configure sets the socket options for an established connection.
-func (s *socket) configure(kind connectionKind, isDialer, isRemote bool) {
+// configureOptions sets the socket options for an established connection.
+func (s *socket) configureOptions(kind connectionKind, isDialer, isRemote bool) {
 	s.progressTimeout = bulkProgressTimeout
 	if kind == kindFrames {
 		s.progressTimeout = frameProgressTimeout
@@ -105,7 +105,7 @@ func (s *socket) appendFrame(f frame) error {
 		if err := s.appendData(f.payload[:maxBatchBytes]); err != nil {
 			return err
 		}
-		if err := s.flush(); err != nil {
+		if err := s.flushPending(); err != nil {
 			return err
 		}
 	}
@@ -134,8 +134,8 @@ func (s *socket) writePending(fd uintptr) {
 	s.pending.Next(writeWithoutBlocking(fd, s.pending.Bytes()))
 }
 
-// flush blocks until the kernel has accepted the buffered data.
-func (s *socket) flush() error {
+// flushPending blocks until the kernel has accepted the buffered data.
+func (s *socket) flushPending() error {
 	if s.pending == nil {
 		return nil
 	}

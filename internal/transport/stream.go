@@ -14,7 +14,7 @@ func (t *Transport) OpenStream(ctx context.Context, to topology.NodeID) (net.Con
 	if err := t.validateNode(to); err != nil {
 		return nil, err
 	}
-	socket, err := t.dial(ctx, t.peers[to], kindStream)
+	socket, err := t.dialPeer(ctx, t.peers[to], kindStream)
 	if err != nil {
 		return nil, err
 	}

@@ -89,7 +89,7 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 		t.logWarning("frame dropped", nil, fmt.Errorf("frame has %d bytes, expected at most %d", len(data), wire.MaxFrameBytes))
 		return
 	}
-	t.peers[to].send(newFrame(data), bulk)
+	t.peers[to].sendFrame(newFrame(data), bulk)
 }
 
 // SetManualPolling selects whether the caller undertakes to call Poll at short
@@ -123,7 +123,7 @@ func (t *Transport) Probe(ctx context.Context, to topology.NodeID) error {
 	if err := t.validateNode(to); err != nil {
 		return err
 	}
-	socket, err := t.dial(ctx, t.peers[to], kindProbe)
+	socket, err := t.dialPeer(ctx, t.peers[to], kindProbe)
 	if err == nil {
 		socket.close()
 	}

@@ -118,8 +118,8 @@ func receiveOtherText(cluster *testCluster, index int, skipped string) string {
 func TestQueuedFramesExpire(t *testing.T) {
 	transport := newTestCluster(t, 3, 1).startNode(0)
 	c := &connection{peer: transport.peers[1], isDialing: true}
-	c.send(newFrame([]byte("old")), 0)
-	c.send(newFrame([]byte("new")), maxQueueAge+1)
+	c.sendFrame(newFrame([]byte("old")), 0)
+	c.sendFrame(newFrame([]byte("new")), maxQueueAge+1)
 	require.Len(t, c.queue, 1)
 	require.Equal(t, "new", string(c.popFrame().payload))
 	require.Zero(t, c.queuedBytes)
@@ -158,7 +158,7 @@ func (c *testCluster) acceptWithoutReading(sender *Transport) net.Conn {
 	conn, err := c.configs[1].Listener.Accept()
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { _ = conn.Close() })
-	_, err = conn.Write(hello{kind: kindFrames, from: 1, identity: testIdentity}.encode())
+	_, err = conn.Write(hello{kind: kindFrames, from: 1, identity: testIdentity}.encodePayload())
 	require.NoError(c.t, err)
 	waitUntil(c.t, func() bool { return sender.GetStats().SentFrames > 0 })
 	return conn
@@ -184,7 +184,7 @@ func TestCorruptFrameClosesConnection(t *testing.T) {
 	defer func() { require.NoError(t, conn.Close()) }()
 	encoded := encodeFrame(newFrame([]byte("payload")))
 	encoded[len(encoded)-1] ^= 1
-	_, err = conn.Write(append(hello{to: 1, identity: testIdentity}.encode(), encoded...))
+	_, err = conn.Write(append(hello{to: 1, identity: testIdentity}.encodePayload(), encoded...))
 	require.NoError(t, err)
 	_, err = io.ReadAll(conn)
 	require.NoError(t, err)

@@ -42,7 +42,7 @@ type participantReader struct {
 // Run evaluates plan with one report per element of plan.Groups.
 func (e *Evaluation) Run(plan *Plan, reports []Report) Verdict {
 	e.plan, e.duplicate = plan, nil
-	e.Written = resize(e.Written, len(plan.Keys))
+	e.Written = resizeSlice(e.Written, len(plan.Keys))
 	verdict := VerdictEvaluated
 	for _, report := range reports {
 		verdict = max(verdict, report.GetVerdict())
@@ -98,7 +98,7 @@ func (e *Evaluation) EncodeStoredResult(digest uint64) (stored, encoded []byte) 
 // readReports loads the prior state and returns the total size of the values.
 func (e *Evaluation) readReports(reports []Report) int {
 	plan, totalBytes := e.plan, 0
-	e.participants = resize(e.participants, len(reports))
+	e.participants = resizeSlice(e.participants, len(reports))
 	for i, report := range reports {
 		reader, readBytes := &e.participants[i], 0
 		reader.decoder = codec.NewDecoder(report[1:])
@@ -107,14 +107,14 @@ func (e *Evaluation) readReports(reports []Report) int {
 		reader.hasValues = readBytes <= MaxReadBytes
 		totalBytes += readBytes
 	}
-	e.After = resize(e.After, len(plan.Keys))
-	e.result.Versions = resize(e.result.Versions, len(plan.Keys))
+	e.After = resizeSlice(e.After, len(plan.Keys))
+	e.result.Versions = resizeSlice(e.result.Versions, len(plan.Keys))
 	for i := range plan.Keys {
 		reader := &e.participants[plan.Keys[i].Participant]
 		e.After[i].code(&reader.decoder, reader.hasValues && plan.Keys[i].NeedsValue)
 		e.result.Versions[i].Before, e.result.Versions[i].After = e.After[i].Version, e.After[i].Version
 	}
-	e.scans = resize(e.scans, len(plan.Scans))
+	e.scans = resizeSlice(e.scans, len(plan.Scans))
 	for i := range plan.Scans {
 		if reader := &e.participants[plan.Scans[i].Participant]; reader.hasValues {
 			e.scans[i].code(&reader.decoder)
@@ -157,8 +157,8 @@ func (c *Condition) isSatisfied(state KeyState) bool {
 
 func (e *Evaluation) applyOperations() (Failure, int) {
 	indexes, outputBytes := e.plan.keyIndexes[len(e.plan.Conditions):], 0
-	e.result.Operations = resize(e.result.Operations, len(e.plan.Operations))
-	e.addBuffers = resize(e.addBuffers, len(e.plan.Keys))
+	e.result.Operations = resizeSlice(e.result.Operations, len(e.plan.Operations))
+	e.addBuffers = resizeSlice(e.addBuffers, len(e.plan.Keys))
 	for i := range e.plan.Operations {
 		operation, output, index := &e.plan.Operations[i], &e.result.Operations[i], indexes[0]
 		indexes = indexes[1:]
@@ -245,8 +245,8 @@ func (s KeyState) parseInteger() (integer int64, suffix []byte, ok bool) {
 	return integer, s.Value[end:], err == nil
 }
 
-// resize returns length zeroed elements, in the memory of slice if it suffices.
-func resize[T any](slice []T, length int) []T {
+// resizeSlice returns length zeroed elements, in the memory of slice if it suffices.
+func resizeSlice[T any](slice []T, length int) []T {
 	slice = slices.Grow(slice[:0], length)[:length]
 	clear(slice)
 	return slice

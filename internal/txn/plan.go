@@ -55,7 +55,7 @@ func (p *Plan) Build(request *Request, layout topology.Layout) {
 	encoder := codec.NewEncoder(make([]byte, 0, size))
 	request.code(&encoder)
 	p.Request, p.Body = *request, encoder.Data
-	p.placeKeys(layout)
+	p.indexKeys(layout)
 }
 
 // DecodeRequest parses and validates Plan.Body into request, whose slices it
@@ -78,7 +78,7 @@ func (p *Plan) Decode(body []byte, layout topology.Layout) error {
 		return err
 	}
 	p.Body = body
-	p.placeKeys(layout)
+	p.indexKeys(layout)
 	return nil
 }
 
@@ -104,7 +104,7 @@ func (p *Plan) GetHomeKey() string {
 // GetParticipant returns the index of group in Groups, or -1.
 func (p *Plan) GetParticipant(group int) int { return slices.Index(p.Groups, group) }
 
-func (p *Plan) placeKeys(layout topology.Layout) {
+func (p *Plan) indexKeys(layout topology.Layout) {
 	p.ReadOnly = p.IsReadOnly()
 	p.Groups, p.keyIndexes = p.groupBuffer[:0], p.indexBuffer[:0]
 	p.Keys, p.Scans = slices.Grow(p.Keys[:0], len(p.Operations)+1), nil

@@ -21,14 +21,14 @@ func (r *Request) Validate() *Error {
 	byteCount := 0
 	for i := range r.Conditions {
 		condition := &r.Conditions[i]
-		if err := condition.validate(); err != nil {
+		if err := condition.validateFields(); err != nil {
 			return newInvalidError("condition %d: %v", i, err)
 		}
 		byteCount += len(condition.Key) + len(condition.Value)
 	}
 	for i := range r.Operations {
 		operation := &r.Operations[i]
-		if err := operation.validate(r.Operations[:i]); err != nil {
+		if err := operation.validateFields(r.Operations[:i]); err != nil {
 			return newInvalidError("operation %d: %v", i, err)
 		}
 		byteCount += len(operation.Key) + len(operation.Target) + len(operation.Value)
@@ -43,14 +43,14 @@ func newInvalidError(format string, arguments ...any) *Error {
 	return &Error{Code: CodeInvalid, Message: fmt.Sprintf(format, arguments...)}
 }
 
-func (c *Condition) validate() error {
+func (c *Condition) validateFields() error {
 	if c.Kind < Exists || c.Kind > IntegerAtMost {
 		return fmt.Errorf("kind %d is not a condition kind", c.Kind)
 	}
 	return validateKeyValue(c.Key, c.Value)
 }
 
-func (o *Operation) validate(earlier []Operation) error {
+func (o *Operation) validateFields(earlier []Operation) error {
 	if o.Kind < Get || o.Kind > Move {
 		return fmt.Errorf("kind %d is not an operation kind", o.Kind)
 	}
