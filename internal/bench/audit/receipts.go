@@ -60,27 +60,34 @@ func (a *Auditor) CheckReceipts(ctx context.Context, samples iter.Seq[*load.Samp
 // of each trade that writes any.
 func (a *Auditor) countReceipts(ctx context.Context, trades iter.Seq[*workload.Trade], visit func(trade *workload.Trade, count uint8)) error {
 	group, ctx := bulk.NewGroup(ctx)
-	var batch []*workload.Trade
-	keyCount := 0
-	sendBatch := func() {
-		full := batch
-		batch, keyCount = nil, 0
-		group.Go(func() error { return a.countBatchReceipts(ctx, full, visit) })
+	type receiptBatch struct {
+		trades   []*workload.Trade
+		keyCount int
 	}
+	// Every participant receives a whole request, so a batch stays within the two
+	// replica groups that hold a trade's receipts.
+	batches := map[[2]int]receiptBatch{}
+	sendBatch := func(batch receiptBatch) {
+		group.Go(func() error { return a.countBatchReceipts(ctx, batch.trades, visit) })
+	}
+	var keys []string
 	for trade := range trades {
-		if trade.ReceiptCount == 0 {
+		if keys = a.Dataset.AppendReceiptKeys(keys[:0], trade); len(keys) == 0 {
 			continue
 		}
-		batch = append(batch, trade)
-		if keyCount += int(trade.ReceiptCount); keyCount+workload.MaxReceiptCount > bulk.MaxBatchOperationCount {
+		groups := [2]int{a.Dataset.GetKeyGroup(keys[0]), a.Dataset.GetKeyGroup(keys[len(keys)-1])}
+		batch := batches[groups]
+		batch.trades, batch.keyCount = append(batch.trades, trade), batch.keyCount+len(keys)
+		if batches[groups] = batch; batch.keyCount+workload.MaxReceiptCount > bulk.MaxBatchOperationCount {
 			if ctx.Err() != nil {
 				return cmp.Or(group.Wait(), context.Cause(ctx))
 			}
-			sendBatch()
+			sendBatch(batch)
+			delete(batches, groups)
 		}
 	}
-	if len(batch) > 0 {
-		sendBatch()
+	for _, batch := range batches {
+		sendBatch(batch)
 	}
 	return group.Wait()
 }

@@ -133,6 +133,9 @@ func (d *Dataset) drawPrice(random *rand.Rand) int32 {
 // GetGroup returns the replica group that stores the account and its items.
 func (d *Dataset) GetGroup(account Account) int { return int(d.shards[account]) % d.layout.GroupCount }
 
+// GetKeyGroup returns the replica group that stores key.
+func (d *Dataset) GetKeyGroup(key string) int { return d.layout.GetKeyGroup(key) }
+
 // GetContestedItems returns the items of the hot set with the given index,
 // in order of rotation. It is empty unless the set has kind "item".
 func (d *Dataset) GetContestedItems(hotSetIndex int) []Item { return d.hotSets[hotSetIndex].items }
