@@ -25,3 +25,16 @@ The first rule shared every attempt that was behind two others or had waited 3 m
 and for a single hot account it is useless, because the counterparties' reports are there already. Now an attempt is shared only if
 another group has reported for its slot but not for it, which means that it is blocked there too, and only once four are. In the
 same overload, that and the bound on work per flush cut sharing from 52% of attempts to 5%.
+
+## Reads
+
+Reads first queued like writes. In `scenarios/extra/read_heavy.toml` (20,000 reads/s of up to 16 popular keys) they formed chains
+across groups, and 5,549 trades were refused. Two reads do not conflict, so the queue is now a reader-writer lock: no refusal, and a
+p99.99 of 1.97 in a single run. A write still waits until every earlier read is resolved, which is what strictness needs.
+
+## One account that every trade credits
+
+`scenarios/extra/fee_account.toml` offers 50,000 trades/s. Two runs completed 27,593 and 25,294, and refused the rest. Counterparties
+recur within a slot or two, so about half of all attempts are shared, and the evaluator's node, which is also a replica, had its
+event loop busy for about 85% of the run. The 50,000/s target is missed. The next step would be to let a credit, whose outcome depends on
+the balance only through overflow, report without waiting for the queue; it needs its own argument for strictness and was not built.

@@ -23,7 +23,7 @@ const (
 
 // Executor is the execution state machine of one node.
 //
-// A task emits its report only when it heads the queues of all its partitions,
+// A task emits its report only when the queues of all its partitions are granted,
 // that is, when every earlier conflicting attempt, reads included, has all its
 // reports. When a client gets a result, all transitive predecessors of its
 // attempt have therefore been submitted, and a request that starts later cannot
@@ -157,7 +157,9 @@ func (e *Executor) enqueueTask(t *task) {
 	}
 	for i := range t.keys {
 		used := t.keys[i].entry
-		t.keys[i].previousUser, used.lastUser = used.lastUser, t.getHandle()
+		if t.keys[i].previousUser = used.lastUser; !t.plan.ReadOnly {
+			used.lastUser = t.getHandle()
+		}
 		switch {
 		case used.loaded:
 			continue
@@ -288,9 +290,7 @@ func (e *Executor) resolveTask(t *task) {
 		}
 	}
 	for i := range t.links {
-		if head := t.links[i].partition.popLink(); head != nil {
-			e.decrementWaitCount(head.task)
-		}
+		e.removeLink(&t.links[i])
 	}
 	if len(t.reports) == 1 { // No other group can pull the report.
 		t.answer.report, t.reports[0] = nil, nil

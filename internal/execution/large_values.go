@@ -10,7 +10,7 @@ import "github.com/forestamp/forestamp/internal/txn"
 // largeReadBytes is the size of the values from which a task can be throttled.
 const largeReadBytes = 64 << 10
 
-// prepareReport reports whether a task that heads its queues has all that its
+// prepareReport reports whether a task that is granted its queues has all that its
 // report needs. Otherwise the task becomes ready again later.
 func (e *Executor) prepareReport(t *task) bool {
 	readBytes := 0
@@ -34,13 +34,16 @@ func (e *Executor) prepareReport(t *task) bool {
 }
 
 // loadOmittedValues reads values again. The store is still current for them,
-// because a write replaces an omitted value and t heads their partitions.
+// because a write replaces an omitted value and t is granted their partitions.
 func (e *Executor) loadOmittedValues(t *task) {
 	e.addBacklog(t.slot, t.omittedBytes)
 	for i := range t.keys {
 		if used := t.keys[i].entry; t.keys[i].needsValue && used.omittedBytes > 0 {
+			if t.waitCount++; !used.loaded { // Another read is loading it.
+				used.waiters = append(used.waiters, t)
+				continue
+			}
 			used.loaded, used.firstWaiter = false, t
-			t.waitCount++
 			read := e.overlay.getNextRead()
 			read.entries = append(read.entries, used)
 		}

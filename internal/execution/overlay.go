@@ -30,7 +30,7 @@ type entry struct {
 	// The tasks that wait for the load; nearly always there is only one.
 	firstWaiter *task
 	waiters     []*task
-	lastUser    taskHandle // The last task that uses the key.
+	lastUser    taskHandle // The last task that uses the key and is not read-only.
 
 	// The entry is element batchIndex of the write batch batchNumber.
 	batchNumber uint64
@@ -46,17 +46,11 @@ type partition struct {
 	// head and tail delimit the queue, which is linked through queueLink.
 	head, tail  *queueLink
 	queueLength int
+	lastWrite   taskHandle // The last queued task that is not read-only.
 
 	entries     []*entry
 	byKey       map[entryKey]*entry
 	entryBuffer [4]*entry
-}
-
-// queueLink is the position of a task in the queue of one partition.
-type queueLink struct {
-	partition      *partition
-	task           *task
-	previous, next *queueLink
 }
 
 // overlay holds the partitions in use and batches the reads that load them.
@@ -211,27 +205,4 @@ func (o *overlay) releaseRead(read *pendingRead) {
 		*read = pendingRead{batch: state.ReadBatch{Entries: read.batch.Entries[:0]}, entries: read.entries[:0]}
 		o.freeReads = append(o.freeReads, read)
 	}
-}
-
-// pushLink appends link to the queue and reports whether it is the head.
-func (p *partition) pushLink(link *queueLink) bool {
-	if link.previous = p.tail; p.tail == nil {
-		p.head = link
-	} else {
-		p.tail.next = link
-	}
-	p.tail = link
-	p.queueLength++
-	return p.head == link
-}
-
-// popLink removes the head of the queue and returns the new head, if any.
-func (p *partition) popLink() *queueLink {
-	p.head.next, p.head = nil, p.head.next
-	if p.queueLength--; p.head == nil {
-		p.tail = nil
-	} else {
-		p.head.previous = nil
-	}
-	return p.head
 }

@@ -15,7 +15,7 @@ import (
 // holds its partitions. It determines the report of an oversized read.
 const maxParallelScans = 8
 
-// scan merges rows of the store with the overlay. It starts when its task heads
+// scan merges rows of the store with the overlay. It starts when its task is granted
 // the partition's queue, so the range cannot change, and its result does not
 // depend on which writes the store has applied.
 type scan struct {

@@ -125,13 +125,16 @@ func (e *Executor) shareTask(t *task) bool {
 	if dependency == nil {
 		return false
 	}
+	var buffer [8]*task
+	blockers := buffer[:0]
 	for i := range t.links {
-		if ahead := t.links[i].previous; ahead != nil {
-			if !e.shareTask(ahead.task) {
-				return false
-			}
-			dependency.Predecessors = append(dependency.Predecessors, ahead.task.Ref)
+		blockers = t.links[i].appendBlockers(blockers)
+	}
+	for _, blocker := range blockers {
+		if !e.shareTask(blocker) {
+			return false
 		}
+		dependency.Predecessors = append(dependency.Predecessors, blocker.Ref)
 	}
 	e.context.Counters[protocol.AttemptsShared]++
 	t.sharedEpoch, s.shared = s.epoch, append(s.shared, t.getHandle())

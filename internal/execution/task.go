@@ -28,7 +28,7 @@ type stage uint8
 
 const (
 	stageQueued   stage = iota // It waits for earlier tasks or for the store.
-	stageReported              // It heads all its queues and waits for other groups.
+	stageReported              // It is granted all its queues and waits for other groups.
 	stageResolved              // It has all reports and has left its queues.
 )
 
@@ -76,7 +76,7 @@ type taskProgress struct {
 	storesResult bool
 	participant  int
 	writeVersion uint64
-	waitCount    int // Queues that it does not head, and pending loads.
+	waitCount    int // Queues that it is not granted, and pending loads.
 	missingCount int // Of other groups' reports.
 	omittedBytes int // Of the values that it needs.
 	reportedAt   time.Duration

@@ -25,7 +25,8 @@ type decidedAttempt struct {
 	excludingGroups []int
 	verdict         txn.Verdict
 	result          *txn.Result
-	// predecessors holds, by group, the last earlier attempt in each of its partitions.
+	// predecessors holds, by group, the earlier conflicting attempts in each of its
+	// partitions, back to the last write.
 	predecessors map[int][]*decidedAttempt
 	answered     bool
 }
@@ -51,7 +52,7 @@ type workload struct {
 	slots     []decidedSlot
 	attempts  map[wire.Ref]*decidedAttempt
 	requests  []*txn.Request
-	lastUsers map[string]*decidedAttempt // By partition.
+	lastUsers map[string][]*decidedAttempt // By partition.
 }
 
 func newWorkload(random *rand.Rand, layout topology.Layout) *workload {
@@ -59,7 +60,7 @@ func newWorkload(random *rand.Rand, layout topology.Layout) *workload {
 		random: random, layout: layout, model: newModel(),
 		partitionCount: pickOne(random, 2, 5, 20), keyCount: pickOne(random, 2, 4, 12), hasScans: random.IntN(2) == 0,
 		slots:    []decidedSlot{{slot: state.GetEndedSlot(protocoltest.StartTime)}},
-		attempts: map[wire.Ref]*decidedAttempt{}, lastUsers: map[string]*decidedAttempt{},
+		attempts: map[wire.Ref]*decidedAttempt{}, lastUsers: map[string][]*decidedAttempt{},
 	}
 }
 
@@ -163,10 +164,16 @@ func (w *workload) decideAttempt(ref wire.Ref) *decidedAttempt {
 	attempt.verdict, attempt.result = w.model.runAttempt(request, age, attempt.excludingGroups, w.layout.GetKeyGroup(keys[0]))
 	for _, key := range keys {
 		if group, partition := w.layout.GetKeyGroup(key), topology.GetPartition(key); attempt.isIncluded(group) {
-			if last := w.lastUsers[partition]; last != nil && last != attempt {
-				attempt.predecessors[group] = append(attempt.predecessors[group], last)
+			users := w.lastUsers[partition]
+			for _, user := range users {
+				if user != attempt && (!user.plan.ReadOnly || !attempt.plan.ReadOnly) {
+					attempt.predecessors[group] = append(attempt.predecessors[group], user)
+				}
 			}
-			w.lastUsers[partition] = attempt
+			if !attempt.plan.ReadOnly {
+				users = nil
+			}
+			w.lastUsers[partition] = append(users, attempt)
 		}
 	}
 	w.attempts[ref] = attempt

@@ -27,13 +27,13 @@ var plantedBugs = []struct {
 		Old:  "e.emitReport(t)\n",
 		New: `e.emitReport(t)
 			for i := 0; i < len(t.links) && t.plan.ReadOnly; i++ {
-				if next := t.links[i].partition.popLink(); next != nil { e.decrementWaitCount(next.task) }
+				e.removeLink(&t.links[i])
 			}
 			`,
 	}, {
 		File: "internal/execution/executor.go",
-		Old:  "if head := t.links[i].partition.popLink();",
-		New:  "if t.plan.ReadOnly { break }\nif head := t.links[i].partition.popLink();",
+		Old:  "e.removeLink(&t.links[i])\n\t}\n\tif len",
+		New:  "if t.plan.ReadOnly { break }\ne.removeLink(&t.links[i])\n}\nif len",
 	}}, `not strictly serializable: cycle`},
 	{"old disk is trusted", []mutation.Edit{{
 		File: "internal/ordering/recovery.go",

@@ -1,0 +1,62 @@
+package execution
+
+// queueLink is the position of a task in the queue of one partition. The queue is
+// a fair reader-writer lock: it is granted to the head, or to all read-only tasks
+// ahead of the first other one. Reads do not conflict with each other, but a write
+// waits until every earlier read is resolved.
+type queueLink struct {
+	partition      *partition
+	task           *task
+	previous, next *queueLink
+	lastWrite      taskHandle // The partition's lastWrite from before this link.
+
+	readOnly, granted bool
+}
+
+// pushLink appends link to the queue and reports whether it is granted.
+func (p *partition) pushLink(link *queueLink) bool {
+	link.previous, link.lastWrite, link.readOnly = p.tail, p.lastWrite, link.task.plan.ReadOnly
+	if p.tail == nil {
+		p.head, link.granted = link, true
+	} else {
+		p.tail.next, link.granted = link, link.readOnly && p.tail.readOnly && p.tail.granted
+	}
+	if !link.readOnly {
+		p.lastWrite = link.task.getHandle()
+	}
+	p.tail = link
+	p.queueLength++
+	return link.granted
+}
+
+// removeLink removes a granted link, and grants the queue to those that follow.
+func (e *Executor) removeLink(link *queueLink) {
+	p := link.partition
+	if link.previous == nil {
+		p.head = link.next
+	} else {
+		link.previous.next = link.next
+	}
+	if link.next == nil {
+		p.tail = link.previous
+	} else {
+		link.next.previous = link.previous
+	}
+	p.queueLength--
+	for next := p.head; next != nil && !next.granted && (next == p.head || next.readOnly && p.head.readOnly); next = next.next {
+		next.granted = true
+		e.decrementWaitCount(next.task)
+	}
+}
+
+// appendBlockers appends the unresolved tasks that link directly waits for: the
+// last write and, if link is a write, the reads since then.
+func (link *queueLink) appendBlockers(blockers []*task) []*task {
+	if link.lastWrite.isBefore(stageResolved) {
+		blockers = append(blockers, link.lastWrite.task)
+	}
+	for ahead := link.previous; !link.readOnly && ahead != nil && ahead.readOnly; ahead = ahead.previous {
+		blockers = append(blockers, ahead.task)
+	}
+	return blockers
+}
