@@ -19,7 +19,7 @@ func readSmallScenario(t *testing.T) string {
 }
 
 func TestShippedScenariosAreValid(t *testing.T) {
-	for _, pattern := range []string{"*.toml", "extra/*.toml"} {
+	for _, pattern := range []string{"*.toml", "extra/*.toml", "cluster/*.toml"} {
 		paths, err := filepath.Glob(filepath.Join("../../../scenarios", pattern))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)
