@@ -28,6 +28,11 @@ const (
 	retryCostPerSecond = 500
 	retryBurstCost     = 2048
 
+	// maxRequestLead bounds how long a stored result can outlast the request window.
+	// It is generous because an ID made while cluster time was wrongly ahead must
+	// still be retryable once that is corrected.
+	maxRequestLead = 24 * time.Hour
+
 	overloadRetryAfter    = 50 * time.Millisecond
 	unavailableRetryAfter = 200 * time.Millisecond
 )
@@ -126,8 +131,8 @@ func (c *Coordinator) checkRequest(submitted *txn.Call) *txn.Error {
 	id := submitted.Request.ID
 	if age := c.context.ClusterTime - id.GetCreationTime(); age > c.context.RequestWindow {
 		return c.newExpiredError(id)
-	} else if -age > c.context.RequestWindow {
-		return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", id, -age, c.context.RequestWindow)}
+	} else if -age > maxRequestLead {
+		return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", id, -age, maxRequestLead)}
 	}
 	return nil
 }

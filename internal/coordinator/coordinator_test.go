@@ -231,7 +231,7 @@ func TestRefusedCallSendsNothing(t *testing.T) {
 		"unsynchronized": {func(h *harness) { h.context.Synchronized = false }, txn.CodeUnavailable},
 		"blocked group":  {func(h *harness) { h.context.Peers.Groups[otherGroup].Blocked = true }, txn.CodeUnavailable},
 		"old ID":         {func(h *harness) { h.context.ClusterTime += protocoltest.RequestWindow + time.Second }, txn.CodeExpired},
-		"future ID":      {func(h *harness) { h.context.ClusterTime -= protocoltest.RequestWindow + time.Second }, txn.CodeInvalid},
+		"future ID":      {func(h *harness) { h.context.ClusterTime -= 24*time.Hour + time.Second }, txn.CodeInvalid},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
