@@ -51,6 +51,21 @@ func (n *Node) updateDelays() {
 			peers.Delays[region], jitters[region] = peers.RoundTrips[region]/2, 0
 		}
 	}
+	// The last estimate from a silent region is never corrected, and it may date
+	// from a moment at which the two clocks were seconds apart.
+	regions, longest := peers.AppendNearestRegions(nil), time.Duration(0)
+	for _, region := range regions {
+		longest = max(longest, peers.Delays[region])
+	}
+	for region := range context.Layout.RegionCount {
+		peer := context.GetGroupPeer(region)
+		if region == context.Region {
+			peer = context.Layout.GetStandby(context.Self)
+		}
+		if !peers.IsResponsive(peer) && peers.Delays[region] > outlierFactor*longest+outlierMargin {
+			peers.Delays[region], jitters[region] = 0, 0
+		}
+	}
 	delays := slices.Sorted(slices.Values(peers.Delays[:context.Layout.RegionCount]))
 	if last := len(delays) - 1; last > 0 && delays[last] > outlierFactor*max(delays[last-1], 0)+outlierMargin {
 		delays = delays[:last]
@@ -65,7 +80,7 @@ func (n *Node) updateDelays() {
 		}
 	}
 	// With a replica down, one late attempt costs its whole group a further hop.
-	if len(peers.AppendNearestRegions(nil)) < context.Layout.RegionCount-1 {
+	if len(regions) < context.Layout.RegionCount-1 {
 		peers.Headroom = max(peers.Headroom, peers.Delay+peers.MaxJitter)
 	}
 }
