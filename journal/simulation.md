@@ -72,6 +72,15 @@ any such event, which also excused one on a replica that never lost writes. It n
 Seeds 100,000 to 259,999 ran on the newest commit of each moment, while the protocol was still changing: 160,000 seeds, with
 the three stalls of the last row and no other failure. The final 62,500 of them ran after that fix (194b6da to 749b55a) and all passed.
 
+Seeds 300,000 to 399,999 on 6654e2b gave no safety failure and three stalls, of two kinds:
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 388041, 392301 | An ID made while cluster time was wrongly ahead was refused as too far in the future after the correction, so its unknown outcome could not be resolved. | IDs may be up to 24 hours ahead (c747934). |
+| 348618 | Two regions went silent while their clocks were 6 s ahead, and a coordinator kept that headroom. Later commits changed the schedule and hid it, so the fix was verified on 6654e2b. | An implausible estimate from a silent region is ignored (d8c668f). |
+
+The same 100,000 seeds then all passed on d8c668f, in 7 minutes on 32 cores and 157 simulated hours.
+
 Bounds that a seed never reaches were tested by overlaying tiny values (24 KiB of backlog, 16 undecided instances, 200-byte
 record chunks, and so on): 8,506 seeds, no failure. Fault phases of 10 to 400 s: 503 seeds, 15 simulated hours, no failure.
 
