@@ -59,3 +59,39 @@ each time, at worst 58 s after the end of a run with 300 such reads on d31e83f.
 
 Latency, TLS and roles, `import`, the command line's exit codes, failed fsyncs and corrupt files, version and value conditions,
 more than three groups, and real networks. Snapshot installations were not counted.
+
+## Repeat on dd2bfe9
+
+Every case ran once, with seeds 777 to 779, on a host shared with CI: 11 of 12 passed. The three runs with random faults had
+172,500 transactions and 84 faults of all 12 kinds. "Not covered" still applies, so the latency promise was not checked.
+
+| promise | volume | result |
+| --- | --- | --- |
+| Strict serializability, atomicity, no wrong data in a partition | 172,500 transactions, 16 partition faults | Holds |
+| Durability; recovery needs no operator | 3 runs, 84 faults | Holds |
+| At most once; a retry returns the original result | 11,522 unknown outcomes, 5,701 retries of finished writes | Holds |
+| "Not committed" is final | 5,300 | Holds |
+| A backup is atomic and has every earlier commit | 13 backups; 16 more failed amid faults and were not examined | Holds |
+| A retry after the window has no effect | 186 original results, 364 `EXPIRED` | Holds |
+| Limits, reused IDs, a bare majority, clock steps, restore | 2 scripted runs | Holds |
+| A process stays within `memory_budget_mib` | 7 cases | **Violated** in 1 |
+
+The failed case is the open one, 100 x eight `get` of 1 MiB and one `put`. It failed both of its checks: **1,451 MiB** against a
+budget of 1,024 MiB, and **5.3 s** without a commit on unrelated keys. The same requests without the `put` passed with only 8 MiB
+to spare (1,016 MiB, 2.2 s).
+
+### Review of three commits
+
+- **e3fd664, concurrent reads.** Strict serializability holds: a report still waits until every earlier conflicting attempt is
+  resolved, in the executor and in the evaluator. The model test drops only the order between two reads, and now names every read
+  since the last write as a predecessor of a write, so it is as strict for conflicting attempts. It passes 1,500 seeds. It fails
+  if a write is granted behind a read, or if a read leaves its queues when it reports. The latter is the reworded planted bug,
+  which the simulator also still detects.
+- **A test gap in that rule.** If `appendBlockers` omits the reads ahead of a write, the evaluator reports too early, yet the
+  model test's default 150 seeds and the simulator's 600 pass. The model test first fails at seed 358 (`-seed-count 1500`). A variant
+  that keeps only the nearest read also passes the default tests of `internal/execution`. The rule needs a direct test.
+- **c747934, IDs up to 24 h ahead.** At most once is unaffected, because an attempt and its stored result both expire by the ID's
+  timestamp. A result can now stay on disk a day longer. The changed unit test checks only the refusal beyond 24 h, and the tests of
+  `internal/coordinator` also pass with the old limit. The audit has no case for the new limit either.
+- **d8c668f, delay of a silent region.** It changes only delay estimates and headroom, on which safety does not depend. It adds
+  no regression test.
