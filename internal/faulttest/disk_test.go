@@ -105,6 +105,12 @@ func TestReplicaCatchesUpFromSnapshotAfterRecordsAreDeleted(t *testing.T) {
 	const writtenBytes = 24 << 20
 	load.overwriteValues(writtenBytes)
 	for peer := range topology.NodeID(2) {
+		// Disk metrics are sampled periodically, and a sample from before the writes
+		// is small too. The second new one is taken a whole period after them.
+		for range 2 {
+			previous := load.GetMetric(peer, "forestamp_disk_written_bytes_total")
+			load.WaitUntil("a new sample", func() bool { return load.GetMetric(peer, "forestamp_disk_written_bytes_total") > previous })
+		}
 		load.WaitUntil("the deletion of records", func() bool {
 			return load.GetMetric(peer, `forestamp_disk_usage_bytes{kind="records"}`) < writtenBytes/2
 		})
