@@ -19,7 +19,7 @@ import (
 	"github.com/forestamp/forestamp/internal/wire"
 )
 
-var seedCount = flag.Uint64("seed-count", 150, "number of seeds of TestExecutionMatchesSerialModel")
+var seedCount = flag.Uint64("seed-count", 400, "number of seeds of TestExecutionMatchesSerialModel")
 
 // randomRun gives the same decided slots to every replica, in a random schedule
 // of deliveries, messages, storage completions and restarts. It compares every

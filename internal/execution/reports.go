@@ -151,7 +151,12 @@ func (e *Executor) HandleReport(report *wire.Report) {
 	case s.tasks != nil:
 		t := s.tasks[index]
 		prefetch.LoadObject(t)
-		if e.addReport(t, report.Group, report.Data) && report.Route != wire.RouteDerived && e.sharing.isShared(t) {
+		if !e.addReport(t, report.Group, report.Data) || !e.sharing.isShared(t) {
+			return
+		}
+		if report.Route == wire.RouteDerived {
+			e.sharing.advancedAt = e.context.Now
+		} else {
 			e.forwardReport(t, report.Group, report.Data)
 		}
 	}

@@ -18,7 +18,8 @@ const (
 	// another group before any is shared. Fewer cost less than the sharing does.
 	minChainedCount = 4
 	// If the oldest shared task stays blocked for reshareInterval, a message may be
-	// lost, so everything is shared again. A backlog that advances is not resent.
+	// lost, so everything is shared again, unless derived reports are still arriving.
+	// Progress alone proves nothing: a chain that the evaluator lost advances too.
 	reshareInterval = 200 * time.Millisecond
 	// maxSharedBytes bounds the request and the values that one task shares.
 	maxSharedBytes = 32 << 10
@@ -41,7 +42,7 @@ type sharing struct {
 	evaluator topology.NodeID
 	// epoch changes whenever the evaluator may have forgotten what was shared.
 	epoch, pass uint64
-	advancedAt  time.Duration // The epoch's start, or when the oldest shared task last reported.
+	advancedAt  time.Duration // The epoch's start, or when a derived report last came first.
 	timer       protocol.Timer
 }
 
@@ -62,7 +63,7 @@ func (e *Executor) chooseEvaluator() topology.NodeID {
 func (e *Executor) ShareBlockedTasks() {
 	s, now := &e.sharing, e.context.Now
 	for len(s.shared) > 0 && !s.shared[0].isBefore(stageReported) {
-		s.shared, s.advancedAt = s.shared[1:], now
+		s.shared = s.shared[1:]
 	}
 	for len(s.blocked) > 0 && !s.blocked[0].isBefore(stageReported) {
 		s.blocked = s.blocked[1:]
