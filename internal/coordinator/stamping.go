@@ -75,7 +75,7 @@ func (c *Coordinator) Stamp() bool {
 	}
 	// The replicas may have stopped waiting for this coordinator.
 	if context.Now-s.stampedAt >= period.GetEndTime()+relayDelay/2 {
-		s.minSlot = c.getStampSlot(context.Peers.Headroom)
+		s.minSlot = c.getStampSlot(max(context.Peers.Headroom, context.Peers.Delay+context.Peers.MaxJitter/2))
 	}
 	s.stampedSlot, s.stampedAt, s.boundary = ended, context.Now, boundary
 	c.stampCalls(max(slot, boundary), period)

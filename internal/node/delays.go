@@ -72,7 +72,8 @@ func (n *Node) updateDelays() {
 	}
 	peers.Delay = max(delays[len(delays)-1], 0)
 	maxMargin := max(peers.Delay/3, maxLocalMargin)
-	peers.Headroom, peers.MaxJitter = minMargin, 0
+	// A sender also stalls on a link with no jitter, so the wait for it has a floor.
+	peers.Headroom, peers.MaxJitter = minMargin, peers.Delay/4
 	for region, delay := range peers.Delays[:context.Layout.RegionCount] {
 		if delay <= peers.Delay {
 			peers.Headroom = max(peers.Headroom, delay+min(2*jitters[region]+minMargin, maxMargin))
