@@ -142,11 +142,12 @@ func TestIncrementsApplyOnceThroughFaults(t *testing.T) {
 	options.Emulation.Network.SetRTT(0, 1, 40*time.Millisecond)
 	options.Emulation.Network.SetRTT(0, 2, 40*time.Millisecond)
 	cluster := localclustertest.Start(t, options)
-	c := connectClient(t, client.Options{Endpoints: cluster.GetEndpoints(0), AttemptTimeout: 20 * time.Second})
 	node := cluster.GetNode(0)
 
 	const incrementCount = 200
 	for index, fault := range []struct{ inject, revert func() error }{{node.Pause, node.Resume}, {node.Crash, node.Restart}} {
+		// The previous client avoids the resumed node, so it might have no call to hedge.
+		c := connectClient(t, client.Options{Endpoints: cluster.GetEndpoints(0), AttemptTimeout: 20 * time.Second})
 		keys := []string{fmt.Sprint("a", index), fmt.Sprint("b", index), fmt.Sprint("c", index)}
 		var (
 			pending                  sync.WaitGroup
