@@ -38,3 +38,9 @@ p99.99 of 1.97 in a single run. A write still waits until every earlier read is 
 recur within a slot or two, so about half of all attempts are shared, and the evaluator's node, which is also a replica, had its
 event loop busy for about 85% of the run. The 50,000/s target is missed. The next step would be to let a credit, whose outcome depends on
 the balance only through overflow, report without waiting for the queue; it needs its own argument for strictness and was not built.
+
+## When to share again
+
+Sharing was repeated only when the oldest shared attempt made no progress. But a chain that the evaluator has lost still advances, one hop
+per trade. In one run of `exchange.toml` a single region was slow throughout (median 1.20, p99.99 2.28), which fits that, although the cause
+was not confirmed. Sharing now repeats unless derived reports arrive. The three runs since did not show the pattern.

@@ -46,3 +46,10 @@ its median against 0.07 for region 4, which it does not.
 
 A remote replica could send a result before its slot is decided, valid if the decision equals its vote, with the votes going straight
 to the coordinator. That would take the paused case from 1.3 to 1.0, at the price of speculative execution.
+
+## Stalls on links with little jitter
+
+`calm.toml` failed two of three runs (2.57, 1.57) while `clock_error.toml`, which has more jitter, passed all three. The watermark timeout
+and the margin after a gap both followed the measured jitter, so on calm links they were shorter than a stall of the sender. The timeout now
+has a floor of a quarter of the delay, and the margin of half the timeout. Two runs then gave 1.17. Neither was the first on its machine, as
+both failures had been, and a run with only the first change failed at 2.45 on a shared host, so the gain is not established.

@@ -12,7 +12,8 @@ import (
 
 const (
 	// The margin of a stamp over the one-way delay is twice the link's jitter plus
-	// minMargin. Peers.MaxJitter is three times the jitter plus three times that.
+	// minMargin. Peers.MaxJitter is three times the sum of the two, and at least a
+	// quarter of the longest delay.
 	// Neither exceeds a third of the longest delay or maxLocalMargin, whichever is more.
 	minMargin      = 2 * time.Millisecond
 	maxLocalMargin = 10 * time.Millisecond
