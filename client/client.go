@@ -19,7 +19,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/api/apicodec"
+	"github.com/forestamp/forestamp/internal/server/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

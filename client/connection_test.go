@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/api"
-	"github.com/forestamp/forestamp/internal/api/apitest"
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/api/apitest"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

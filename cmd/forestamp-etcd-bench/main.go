@@ -14,11 +14,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/bench"
-	"github.com/forestamp/forestamp/internal/bench/emulated"
-	"github.com/forestamp/forestamp/internal/bench/etcdpeer"
-	"github.com/forestamp/forestamp/internal/bench/report"
-	"github.com/forestamp/forestamp/internal/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/bench"
+	"github.com/forestamp/forestamp/internal/tools/bench/emulated"
+	"github.com/forestamp/forestamp/internal/tools/bench/etcdpeer"
+	"github.com/forestamp/forestamp/internal/tools/bench/report"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 )
 
 func main() {

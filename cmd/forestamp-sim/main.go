@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/simulation"
+	"github.com/forestamp/forestamp/internal/testkit/simulation"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/backup"
+	"github.com/forestamp/forestamp/internal/tools/backup"
 )
 
 func newBackupCommand() *cobra.Command {

@@ -13,13 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/bench"
-	"github.com/forestamp/forestamp/internal/bench/distributed"
-	"github.com/forestamp/forestamp/internal/bench/emulated"
-	"github.com/forestamp/forestamp/internal/bench/report"
-	"github.com/forestamp/forestamp/internal/bench/scenario"
-	"github.com/forestamp/forestamp/internal/bench/workload"
-	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/tools/bench"
+	"github.com/forestamp/forestamp/internal/tools/bench/distributed"
+	"github.com/forestamp/forestamp/internal/tools/bench/emulated"
+	"github.com/forestamp/forestamp/internal/tools/bench/report"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/bench/workload"
 )
 
 const defaultCollectorAddress = "127.0.0.1:7390"

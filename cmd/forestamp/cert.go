@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/config"
-	"github.com/forestamp/forestamp/internal/security"
+	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/server/security"
 )
 
 const (

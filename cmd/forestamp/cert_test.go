@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/security"
+	"github.com/forestamp/forestamp/internal/server/security"
 )
 
 func TestCertCommandCreatesUsableFiles(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/history"
+	"github.com/forestamp/forestamp/internal/tools/history"
 )
 
 func newCheckCommand() *cobra.Command {

@@ -12,7 +12,7 @@ func TestCheckCommand(t *testing.T) {
 		var output bytes.Buffer
 		root := newRootCommand()
 		root.SetOut(&output)
-		root.SetArgs(append([]string{"check", "../../internal/history/testdata/stale_read.jsonl"}, arguments...))
+		root.SetArgs(append([]string{"check", "../../internal/tools/history/testdata/stale_read.jsonl"}, arguments...))
 		err := root.Execute()
 		return output.String(), err
 	}

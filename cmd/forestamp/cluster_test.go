@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/localcluster"
-	"github.com/forestamp/forestamp/internal/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 )
 
 // runBinary runs the built binary and returns its combined output and exit code.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/security"
+	"github.com/forestamp/forestamp/internal/server/security"
 )
 
 const defaultEndpoint = "127.0.0.1:7400"

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/admin"
+	"github.com/forestamp/forestamp/internal/server/admin"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 

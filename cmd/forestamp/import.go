@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/importer"
+	"github.com/forestamp/forestamp/internal/tools/importer"
 )
 
 func newImportCommand() *cobra.Command {

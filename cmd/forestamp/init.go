@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/admin"
-	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/config"
 )
 
 func newInitCommand() *cobra.Command {

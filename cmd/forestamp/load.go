@@ -12,7 +12,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/importer"
+	"github.com/forestamp/forestamp/internal/tools/importer"
 	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/localcluster"
 	"github.com/forestamp/forestamp/internal/server"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 )
 
 const defaultClusterFile = "cluster.toml"

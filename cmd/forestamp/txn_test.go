@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/api/apitest"
-	"github.com/forestamp/forestamp/internal/localcluster"
-	"github.com/forestamp/forestamp/internal/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/server/api/apitest"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/server/config"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -3,9 +3,9 @@ package protocol
 import (
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/wire"
 )
 
 // frameSplitBytes is the size at which a frame accepts no further message.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/wire"
 )
 
 // maxWatermarkTimeout bounds the delay that any coordinator can cause.

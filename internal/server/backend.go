@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/api"
+	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

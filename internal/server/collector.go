@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/forestamp/forestamp/internal/config"
+	"github.com/forestamp/forestamp/internal/server/config"
 )
 
 // statusCollector exports the state of the Node, the storage and the transport

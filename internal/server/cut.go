@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/storage"
 )
 
 // Bounds on the cuts that wait for their slot.

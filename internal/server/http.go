@@ -11,9 +11,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/protobuf/encoding/protojson"
 
-	"github.com/forestamp/forestamp/internal/admin"
-	"github.com/forestamp/forestamp/internal/api"
-	"github.com/forestamp/forestamp/internal/security"
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/security"
 )
 
 //go:embed page

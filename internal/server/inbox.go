@@ -4,11 +4,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/storage"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
-	"github.com/forestamp/forestamp/internal/wire"
 )
 
 // Bounds of an inbox. Past them frames are dropped and calls are refused.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/transport"
+	"github.com/forestamp/forestamp/internal/server/transport"
 )
 
 const (

@@ -3,8 +3,8 @@ package server
 import (
 	"time"
 
-	"github.com/forestamp/forestamp/internal/emulation"
-	"github.com/forestamp/forestamp/internal/hrtimer"
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
 )
 
 const (

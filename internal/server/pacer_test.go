@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/emulation"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
 )
 
 func TestPacerPollsManuallyOnlyWhileBusy(t *testing.T) {

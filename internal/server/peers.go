@@ -9,8 +9,8 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/wire"
 )
 
 // streamKind is the first byte that the dialing end writes to a peer stream.

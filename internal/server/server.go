@@ -14,14 +14,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/forestamp/forestamp/internal/config"
-	"github.com/forestamp/forestamp/internal/emulation"
-	"github.com/forestamp/forestamp/internal/node"
-	"github.com/forestamp/forestamp/internal/security"
+	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/server/security"
+	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/server/transport"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/storage"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/transport"
 )
 
 // A stopping server waits drainTimeout for its calls in flight, and then

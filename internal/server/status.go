@@ -4,9 +4,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/admin"
-	"github.com/forestamp/forestamp/internal/config"
-	"github.com/forestamp/forestamp/internal/node"
+	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/config"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 

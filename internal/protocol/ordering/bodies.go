@@ -1,0 +1,129 @@
+package ordering
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// body is an attempt that a replica holds.
+type body struct {
+	attempt *wire.Attempt
+	logged  bool
+}
+
+// bodySet holds the attempts of one slot. An empty set marks a slot for which a
+// peer has listed an attempt.
+type bodySet struct {
+	slot   state.Slot
+	ids    []wire.AttemptID // Ascending.
+	bodies []body           // Parallel to ids.
+	size   int
+
+	missing      []wire.AttemptID // Needed for a vote or a delivery; ascending.
+	requestedAt  time.Duration
+	requestCount int
+}
+
+func (s *bodySet) findBody(id wire.AttemptID) *body {
+	if index, found := slices.BinarySearch(s.ids, id); found {
+		return &s.bodies[index]
+	}
+	return nil
+}
+
+// bodyStore holds the attempts of recent and future slots.
+type bodyStore struct {
+	sets []*bodySet // Ascending by slot.
+	// incomplete lists the sets that may have missing attempts.
+	incomplete []*bodySet
+	// undeliveredSize is the size of the sets above the delivered slot.
+	undeliveredSize int
+}
+
+func (b *bodyStore) findIndexAfter(slot state.Slot) int {
+	return sort.Search(len(b.sets), func(i int) bool { return b.sets[i].slot > slot })
+}
+
+// getRange returns the sets of the slots in (after, through].
+func (b *bodyStore) getRange(after, through state.Slot) []*bodySet {
+	return b.sets[b.findIndexAfter(after):b.findIndexAfter(max(after, through))]
+}
+
+func (b *bodyStore) getOrCreateSet(slot state.Slot) *bodySet {
+	index := b.findIndexAfter(slot - 1)
+	if index == len(b.sets) || b.sets[index].slot != slot {
+		set := &bodySet{slot: slot}
+		if index > 0 { // Neighboring slots hold similar numbers of attempts.
+			capacity := min(len(b.sets[index-1].ids), 1024)
+			set.ids, set.bodies = make([]wire.AttemptID, 0, capacity), make([]body, 0, capacity)
+		}
+		b.sets = slices.Insert(b.sets, index, set)
+	}
+	return b.sets[index]
+}
+
+// addAttempt stores an attempt of an undelivered slot and reports whether it is new.
+func (b *bodyStore) addAttempt(set *bodySet, attempt *wire.Attempt, logged bool) bool {
+	index, found := slices.BinarySearch(set.ids, attempt.ID)
+	if found {
+		return false
+	}
+	set.ids, set.bodies = slices.Insert(set.ids, index, attempt.ID), slices.Insert(set.bodies, index, body{attempt, logged})
+	set.size += attempt.GetMemorySize()
+	b.undeliveredSize += attempt.GetMemorySize()
+	if index, found := slices.BinarySearch(set.missing, attempt.ID); found {
+		set.missing = slices.Delete(set.missing, index, index+1)
+	}
+	return true
+}
+
+// requireAttempts reports whether the slot's attempts ids are all held, and marks the
+// others as missing.
+func (b *bodyStore) requireAttempts(slot state.Slot, ids []wire.AttemptID) bool {
+	if len(ids) == 0 {
+		return true
+	}
+	set := b.getOrCreateSet(slot)
+	if slices.Equal(set.ids, ids) {
+		return true
+	}
+	missing := subtractIDs(ids, set.ids)
+	if len(missing) > 0 && !slices.Contains(b.incomplete, set) {
+		b.incomplete = append(b.incomplete, set)
+	}
+	set.missing = mergeIDs(set.missing, missing)
+	return len(missing) == 0
+}
+
+// markDelivered accounts for the delivery of the slots in (after, through].
+func (b *bodyStore) markDelivered(after, through state.Slot) {
+	for _, set := range b.getRange(after, through) {
+		b.undeliveredSize -= set.size
+		set.missing = nil
+	}
+}
+
+// discardSlots drops the delivered slots up to through.
+func (b *bodyStore) discardSlots(through state.Slot) {
+	index := b.findIndexAfter(through)
+	clear(b.sets[:index])
+	b.sets = b.sets[index:]
+}
+
+// subtractIDs returns, in new memory, the elements of the sorted set a that the
+// sorted set b lacks.
+func subtractIDs(a, b []wire.AttemptID) (difference []wire.AttemptID) {
+	for _, id := range a {
+		for len(b) > 0 && b[0] < id {
+			b = b[1:]
+		}
+		if len(b) == 0 || b[0] != id {
+			difference = append(difference, id)
+		}
+	}
+	return difference
+}

@@ -1,0 +1,76 @@
+package ordering
+
+import (
+	"testing"
+
+	"github.com/forestamp/forestamp/internal/testkit/mutation"
+)
+
+// Each mutation is a plausible simplification of the consensus rules.
+func TestCheckerDetectsShortcuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the package once per mutation")
+	}
+	const (
+		instanceFile = "internal/protocol/ordering/instance.go"
+		recoveryFile = "internal/protocol/ordering/recovery.go"
+		nextVote     = "vote := current.buildNextVote(q)\n"
+		confirm      = "confirm := current.buildConfirm(q)\n"
+	)
+	for _, test := range []struct{ name, file, old, new, property string }{
+		{
+			"next vote from fewer than a majority of votes", instanceFile,
+			"current.confirmCount >= q.majority && current.voteCount >= q.majority", "current.confirmCount >= q.majority",
+			"agreement",
+		},
+		{
+			"second NO ends the body wait after an IN", instanceFile, nextVote,
+			nextVote + `if !hasBodies(vote.IDs) && current.countBallots(vote.IDs[0]).no > q.total-q.fast {
+				vote.IDs = nil
+			}
+			`,
+			"agreement",
+		},
+		{
+			"IN of an earlier phase counts", instanceFile, nextVote,
+			nextVote + `for _, earlier := range in.phases[:index] {
+				for _, ballot := range earlier.confirms {
+					if ballot != nil {
+						vote.IDs = mergeIDs(vote.IDs, ballot.IDs)
+					}
+				}
+			}
+			`,
+			"agreement",
+		},
+		{
+			"decided IDs are omitted from a ballot", instanceFile, confirm,
+			confirm + `confirm.IDs = slices.DeleteFunc(confirm.IDs, func(id wire.AttemptID) bool {
+				_, isDecided := in.findIDDecision(q, id)
+				return isDecided
+			})
+			`,
+			"agreement",
+		},
+		{
+			"old vote is kept across a skipped phase", instanceFile,
+			"return wire.Ballot{Kind: wire.Vote, Phase: vote.Phase, IDs: vote.IDs}, true",
+			"return wire.Ballot{Kind: wire.Vote, Phase: vote.Phase, IDs: in.lastVotes[0].IDs}, true",
+			"agreement",
+		},
+		{"fast quorum of 3", instanceFile, "fast: (3*replicaCount + 3) / 4", "fast: min(replicaCount, 3)", "agreement"},
+		{"YES without the body", instanceFile, "return vote, hasBodies(vote.IDs)", "return vote, true", "durability"},
+		{"phases are never skipped", instanceFile, "vote != nil && hasBodies(vote.IDs)", "vote != nil && false", "progress"},
+		{"UNSURE waits for all votes", instanceFile, " || mayBeUnsure()", "", "progress"},
+		{"recovery ignores confirms", recoveryFile, "t.in > 0 || t.out == 0 && t.yes > t.no", "t.yes > t.no", "recovery"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			t.Log(mutation.RequireDetection(t, mutation.Mutation{
+				Edits:   []mutation.Edit{{File: test.file, Old: test.old, New: test.new}},
+				Package: "./internal/protocol/ordering", Run: "^TestExhaustiveConsensus$",
+				Arguments: []string{"-exhaustive.property", test.property}, ExpectedFailure: test.property + " is violated",
+			}))
+		})
+	}
+}

@@ -1,0 +1,142 @@
+package admin
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/forestamp/forestamp/internal/server/config"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+const (
+	maxResponseBytes = 64 << 20
+	pollInterval     = 100 * time.Millisecond
+	// connectTimeout is how long an operation waits for a node that is starting.
+	connectTimeout = 10 * time.Second
+)
+
+// Client is a connection to the admin service of one node.
+type Client struct {
+	adminv1.AdminClient
+	connection *grpc.ClientConn
+}
+
+// Dial returns a Client that connects on first use. A nil tlsConfig disables TLS.
+func Dial(address string, tlsConfig *tls.Config) (*Client, error) {
+	transportCredentials := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transportCredentials = credentials.NewTLS(tlsConfig)
+	}
+	retry := backoff.DefaultConfig
+	retry.BaseDelay, retry.MaxDelay = pollInterval/2, 5*pollInterval
+	connection, err := grpc.NewClient(address,
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: connectTimeout}),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)))
+	if err != nil {
+		return nil, fmt.Errorf("address %q: %w", address, err)
+	}
+	return &Client{AdminClient: adminv1.NewAdminClient(connection), connection: connection}, nil
+}
+
+// Close closes the connection.
+func (c *Client) Close() { _ = c.connection.Close() } // It fails only if already closed.
+
+// ClusterClient holds a Client for each of a list of nodes.
+type ClusterClient struct {
+	members []*adminv1.Member
+	clients []*Client
+}
+
+// ListMembers returns the nodes of a cluster file, without their status.
+func ListMembers(cluster *config.Cluster) []*adminv1.Member {
+	members := make([]*adminv1.Member, len(cluster.Nodes))
+	for index, n := range cluster.Nodes {
+		members[index] = &adminv1.Member{Name: n.Name, Region: n.Region, Group: uint32(n.Group), ClientAddress: n.ClientAddress}
+	}
+	return members
+}
+
+// DialCluster returns a ClusterClient of members.
+func DialCluster(members []*adminv1.Member, tlsConfig *tls.Config) (*ClusterClient, error) {
+	c := &ClusterClient{members: members}
+	for _, member := range members {
+		client, err := Dial(member.ClientAddress, tlsConfig)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.clients = append(c.clients, client)
+	}
+	return c, nil
+}
+
+// Close closes all connections.
+func (c *ClusterClient) Close() {
+	for _, client := range c.clients {
+		client.Close()
+	}
+}
+
+// GetStatuses returns the status of each node. An element is nil if that node
+// did not answer, and the error then names it.
+func (c *ClusterClient) GetStatuses(ctx context.Context) ([]*adminv1.NodeStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	statuses := make([]*adminv1.NodeStatus, len(c.clients))
+	return statuses, c.callNodes(func(index int, client *Client) (err error) {
+		statuses[index], err = client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{}, grpc.WaitForReady(true))
+		return err
+	})
+}
+
+// WaitUntilHealthy polls each node until it has StateHealthy, or ctx ends.
+func (c *ClusterClient) WaitUntilHealthy(ctx context.Context) error {
+	return c.callNodes(func(_ int, client *Client) error {
+		var problem error
+		for {
+			nodeStatus, err := client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
+			switch state := GetState(nodeStatus); {
+			case state == StateHealthy:
+				return nil
+			case err == nil:
+				problem = fmt.Errorf("state is %s, expected %s", state, StateHealthy)
+			case problem == nil || ctx.Err() == nil:
+				problem = err
+			}
+			select {
+			case <-ctx.Done():
+				return problem
+			case <-time.After(pollInterval):
+			}
+		}
+	})
+}
+
+// callNodes runs call for all nodes concurrently and joins the errors.
+func (c *ClusterClient) callNodes(call func(index int, client *Client) error) error {
+	failures := make([]error, len(c.clients))
+	var group sync.WaitGroup
+	for index, client := range c.clients {
+		group.Go(func() { failures[index] = c.describeError(index, call(index, client)) })
+	}
+	group.Wait()
+	return errors.Join(failures...)
+}
+
+func (c *ClusterClient) describeError(index int, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("node %s (%s): %s", c.members[index].Name, c.members[index].ClientAddress, status.Convert(err).Message())
+}

@@ -1,0 +1,111 @@
+// Package admin implements the admin gRPC service and the operations that call
+// it on many nodes: init, readiness and checksum comparison.
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+// Backend is the server behind a Service. Its methods are safe for concurrent use.
+type Backend interface {
+	// PrepareInit returns the process nonce if the node is empty and matches proposal.
+	PrepareInit(proposal *adminv1.StoredIdentity) (uint64, error)
+	// AdoptIdentity stores identity unless the node has it, and fails if it has another.
+	AdoptIdentity(identity *adminv1.Identity) error
+	GetNodeStatus() *adminv1.NodeStatus
+	GetClusterStatus() *adminv1.ClusterStatus
+	// Drain refuses new calls and waits until none is in flight.
+	Drain(ctx context.Context) error
+	CancelDrain()
+	// CutState calls onAccepted once the replica is certain to stop at slot, and
+	// later returns the state as of slot. The caller must close the View.
+	CutState(ctx context.Context, slot state.Slot, onAccepted func()) (*storage.View, error)
+}
+
+// Service implements adminv1.AdminServer.
+type Service struct {
+	adminv1.UnimplementedAdminServer
+	backend Backend
+}
+
+// NewService returns the Service of backend.
+func NewService(backend Backend) *Service { return &Service{backend: backend} }
+
+// Register adds the Service to server.
+func (s *Service) Register(server *grpc.Server) { adminv1.RegisterAdminServer(server, s) }
+
+// PrepareInit implements adminv1.AdminServer.
+func (s *Service) PrepareInit(_ context.Context, request *adminv1.PrepareInitRequest) (*adminv1.PrepareInitResponse, error) {
+	nonce, err := s.backend.PrepareInit(request.GetProposal())
+	return &adminv1.PrepareInitResponse{Nonce: nonce}, convertError(err)
+}
+
+// Init implements adminv1.AdminServer.
+func (s *Service) Init(_ context.Context, request *adminv1.InitRequest) (*adminv1.InitResponse, error) {
+	return &adminv1.InitResponse{}, convertError(s.backend.AdoptIdentity(request.GetIdentity()))
+}
+
+// GetNodeStatus implements adminv1.AdminServer.
+func (s *Service) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (*adminv1.NodeStatus, error) {
+	return s.backend.GetNodeStatus(), nil
+}
+
+// GetClusterStatus implements adminv1.AdminServer.
+func (s *Service) GetClusterStatus(context.Context, *adminv1.GetClusterStatusRequest) (*adminv1.ClusterStatus, error) {
+	return s.backend.GetClusterStatus(), nil
+}
+
+// Drain implements adminv1.AdminServer.
+func (s *Service) Drain(ctx context.Context, request *adminv1.DrainRequest) (*adminv1.DrainResponse, error) {
+	if request.GetCancel() {
+		s.backend.CancelDrain()
+		return &adminv1.DrainResponse{}, nil
+	}
+	return &adminv1.DrainResponse{}, convertError(s.backend.Drain(ctx))
+}
+
+// ComputeChecksum implements adminv1.AdminServer.
+func (s *Service) ComputeChecksum(ctx context.Context, request *adminv1.ComputeChecksumRequest) (*adminv1.ComputeChecksumResponse, error) {
+	view, err := s.backend.CutState(ctx, state.Slot(request.GetSlot()), func() {})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	defer view.Close()
+	checksum, err := view.ComputeChecksum(ctx)
+	return &adminv1.ComputeChecksumResponse{Checksum: checksum}, convertError(err)
+}
+
+// Export implements adminv1.AdminServer.
+func (s *Service) Export(request *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) error {
+	ctx := stream.Context()
+	// A failed Send ends the stream and cancels ctx, which CutState reports.
+	view, err := s.backend.CutState(ctx, state.Slot(request.GetSlot()), func() { _ = stream.Send(&adminv1.ExportResponse{}) })
+	if err != nil {
+		return convertError(err)
+	}
+	defer view.Close()
+	return convertError(view.VisitRows(ctx, func(rows []txn.Row) error {
+		response := &adminv1.ExportResponse{Rows: make([]*adminv1.Row, len(rows))}
+		for index, row := range rows {
+			response.Rows[index] = &adminv1.Row{Key: []byte(row.Key), Value: row.Value, Version: row.Version}
+		}
+		return stream.Send(response)
+	}))
+}
+
+func convertError(err error) error {
+	if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return status.FromContextError(err).Err()
+	}
+	return status.Error(codes.FailedPrecondition, err.Error())
+}

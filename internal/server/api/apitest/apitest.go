@@ -1,0 +1,87 @@
+// Package apitest serves the public API on loopback over a scripted backend.
+package apitest
+
+import (
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// ClusterTime is the constant cluster time of a Backend, years from the wall clock.
+const ClusterTime = 1_500_000_000 * time.Second
+
+// Backend passes each call to a function.
+type Backend struct {
+	Identity api.Identity
+	// Handle receives each call. It must not block, and replies with api.Complete.
+	Handle func(call txn.Call)
+	// Refusal, while not nil, is returned for every batch.
+	Refusal atomic.Pointer[txn.Error]
+}
+
+// Submit implements api.Backend.
+func (b *Backend) Submit(calls []txn.Call) *txn.Error {
+	if refusal := b.Refusal.Load(); refusal != nil {
+		return refusal
+	}
+	for _, call := range calls {
+		b.Handle(call)
+	}
+	return nil
+}
+
+// GetClusterTime implements api.Backend.
+func (b *Backend) GetClusterTime() time.Duration { return ClusterTime }
+
+// GetIdentity implements api.Backend.
+func (b *Backend) GetIdentity() api.Identity { return b.Identity }
+
+// CommitCall replies that call has committed. Each operation's key goes from
+// version 1 to 2, and a Get finds its key as the value.
+func CommitCall(call txn.Call) {
+	result := &txn.Result{
+		Versions:   make([]txn.KeyVersion, len(call.Request.Operations)),
+		Operations: make([]txn.OperationResult, len(call.Request.Operations)),
+	}
+	for i, operation := range call.Request.Operations {
+		result.Versions[i] = txn.KeyVersion{Key: operation.Key, Before: 1, After: 2}
+		if operation.Kind == txn.Get {
+			result.Operations[i] = txn.OperationResult{Found: true, Value: []byte(operation.Key)}
+		}
+	}
+	api.Complete(txn.Reply{Token: call.Token, Result: result, Trace: txn.Trace{AttemptCount: 1}})
+}
+
+// Server is a running gRPC server.
+type Server struct {
+	*grpc.Server
+	Service *api.Service
+	Address string
+}
+
+// Listen opens a free loopback port.
+func Listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	return listener
+}
+
+// StartServer serves backend on listener until the end of the test.
+func StartServer(t testing.TB, listener net.Listener, backend api.Backend, options ...grpc.ServerOption) *Server {
+	server := &Server{
+		Server:  grpc.NewServer(append(api.GetServerOptions(), options...)...),
+		Service: api.NewService(backend),
+		Address: listener.Addr().String(),
+	}
+	server.Service.Register(server.Server)
+	go func() { _ = server.Serve(listener) }() // Returns when the server stops.
+	t.Cleanup(server.Stop)
+	return server
+}

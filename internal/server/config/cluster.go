@@ -1,0 +1,164 @@
+// Package config reads and validates the cluster file, which is identical on
+// every node.
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// Cluster is the content of a cluster file.
+type Cluster struct {
+	// Regions lists the region names in index order. Fixed at init.
+	Regions []string `toml:"regions"`
+	Settings
+	// Nodes is indexed by topology.NodeID after Load or Parse.
+	Nodes []Node `toml:"node"`
+}
+
+// Settings holds the optional fields of a cluster file.
+type Settings struct {
+	// ShardCount is fixed at init.
+	ShardCount int `toml:"shard_count"`
+	// RequestWindowSeconds is node.Config.RequestWindow. Fixed at init.
+	RequestWindowSeconds int `toml:"request_window_s"`
+	// MemoryBudgetMiB is the resident memory that each server process stays within.
+	MemoryBudgetMiB int `toml:"memory_budget_mib"`
+	// RecordRetentionMiB is the disk space for slot records, from which a replica
+	// catches up without a snapshot.
+	RecordRetentionMiB int `toml:"record_retention_mib"`
+	// SnapshotRateMiB limits the MiB per second at which a node serves snapshots.
+	SnapshotRateMiB int `toml:"snapshot_rate_mib_per_s"`
+	// TLSDirectory holds the files of `forestamp cert`. Empty disables TLS. Load
+	// resolves a relative path against the directory of the cluster file.
+	TLSDirectory string `toml:"tls_directory,omitempty"`
+}
+
+// Node describes one server process. Each address is a host:port on which the
+// node listens and at which others reach it.
+type Node struct {
+	Name          string `toml:"name"`
+	Region        string `toml:"region"`
+	Group         int    `toml:"group"`
+	PeerAddress   string `toml:"peer_address"`   // Frames and snapshots from other nodes.
+	ClientAddress string `toml:"client_address"` // Public and admin gRPC services.
+	HTTPAddress   string `toml:"http_address"`   // Metrics, health checks and the status page.
+}
+
+// NewCluster returns a Cluster with the default settings and no regions or nodes.
+func NewCluster() *Cluster {
+	return &Cluster{Settings: Settings{
+		ShardCount:           topology.DefaultShardCount,
+		RequestWindowSeconds: int(node.DefaultRequestWindow.Seconds()),
+		MemoryBudgetMiB:      1024,
+		RecordRetentionMiB:   storage.DefaultRecordBytes >> 20,
+		SnapshotRateMiB:      storage.DefaultSnapshotBytesPerSecond >> 20,
+	}}
+}
+
+// Load reads and validates the cluster file at path.
+func Load(path string) (*Cluster, error) {
+	document, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read cluster file: %w", err)
+	}
+	cluster, err := Parse(document)
+	if err != nil {
+		return nil, fmt.Errorf("cluster file %s: %w", path, err)
+	}
+	if cluster.TLSDirectory != "" && !filepath.IsAbs(cluster.TLSDirectory) {
+		cluster.TLSDirectory = filepath.Join(filepath.Dir(path), cluster.TLSDirectory)
+	}
+	return cluster, nil
+}
+
+// Parse decodes and validates a cluster file. An error names the line and field.
+func Parse(document []byte) (*Cluster, error) {
+	cluster := NewCluster()
+	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(cluster)
+	if err != nil {
+		return nil, describeDecodeError(document, err)
+	}
+	if invalid := cluster.validateFields(); invalid != nil {
+		return nil, invalid.addPosition(document)
+	}
+	slices.SortFunc(cluster.Nodes, func(a, b Node) int { return int(cluster.getID(a) - cluster.getID(b)) })
+	return cluster, nil
+}
+
+// Save writes the cluster file to path.
+func (c *Cluster) Save(path string) error {
+	document, err := toml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, document, 0o644)
+}
+
+// GetLayout returns the shape of the cluster.
+func (c *Cluster) GetLayout() topology.Layout {
+	return topology.Layout{RegionCount: len(c.Regions), GroupCount: len(c.Nodes) / len(c.Regions), ShardCount: c.ShardCount}
+}
+
+// FindNode returns the ID of the node called name.
+func (c *Cluster) FindNode(name string) (topology.NodeID, error) {
+	index := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == name })
+	if index < 0 {
+		return 0, fmt.Errorf("the cluster file has no node with name %q, expected one of %q", name, c.ListNodeNames())
+	}
+	return topology.NodeID(index), nil
+}
+
+// ListNodeNames returns the node names, indexed by topology.NodeID.
+func (c *Cluster) ListNodeNames() []string {
+	names := make([]string, len(c.Nodes))
+	for id, n := range c.Nodes {
+		names[id] = n.Name
+	}
+	return names
+}
+
+// ListEndpoints returns the client addresses of region, indexed by group.
+func (c *Cluster) ListEndpoints(region int) []string {
+	layout := c.GetLayout()
+	endpoints := make([]string, layout.GroupCount)
+	for group := range endpoints {
+		endpoints[group] = c.Nodes[layout.GetNode(region, group)].ClientAddress
+	}
+	return endpoints
+}
+
+// RequireLoopback returns an error that names the first address of the cluster
+// that is not a loopback address.
+func (c *Cluster) RequireLoopback() error {
+	for _, n := range c.Nodes {
+		for _, address := range n.listAddresses() {
+			host, _, _ := net.SplitHostPort(address.value)
+			if ip, err := netip.ParseAddr(host); host != "localhost" && (err != nil || !ip.IsLoopback()) {
+				return fmt.Errorf("%s %s of node %s is not a loopback address", address.field, address.value, n.Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) getID(n Node) topology.NodeID {
+	return topology.Layout{RegionCount: len(c.Regions)}.GetNode(slices.Index(c.Regions, n.Region), n.Group)
+}
+
+type addressField struct{ field, value string }
+
+func (n Node) listAddresses() []addressField {
+	return []addressField{{"peer_address", n.PeerAddress}, {"client_address", n.ClientAddress}, {"http_address", n.HTTPAddress}}
+}

@@ -1,0 +1,176 @@
+package transport
+
+import (
+	"errors"
+	"os"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
+)
+
+const (
+	// maxQueuedBytes is the queue size from which new frames are dropped.
+	maxQueuedBytes = 16 << 20
+	// maxQueueAge is the time after which a queued frame is dropped.
+	maxQueueAge = 2 * time.Second
+	// The delay between failed dials doubles from the minimum to the maximum.
+	minRedialDelay = 20 * time.Millisecond
+	maxRedialDelay = 250 * time.Millisecond
+	// idleTimeout is the time after which an unused additional connection closes.
+	idleTimeout = 30 * time.Second
+)
+
+type queuedFrame struct {
+	frame
+	queuedAt time.Duration
+}
+
+// connection is the sending end of one TCP connection, which it dials on demand.
+// The caller of send writes to the socket itself while the kernel accepts all
+// data; a writer goroutine exists only during a backlog. peer.mutex guards all
+// mutable fields.
+type connection struct {
+	peer         *peer
+	kind         connectionKind
+	isAdditional bool // Opened for redundancy; closes after idleTimeout.
+
+	socket      *socket // Nil while disconnected.
+	isDialing   bool
+	isWriting   bool // The writer goroutine owns socket.
+	redialAt    time.Duration
+	redialDelay time.Duration
+	queue       []queuedFrame
+	queuedBytes int
+
+	lastUsedAt  time.Duration
+	packetCount int // Since the rotation last selected this connection.
+}
+
+func (c *connection) sendFrame(f frame, now time.Duration) {
+	c.lastUsedAt = now
+	c.startDial(now)
+	if c.socket != nil && !c.isWriting && c.kind == kindFrames && len(f.payload) <= maxBatchBytes {
+		if c.appendFrame(c.socket, f) == nil && !c.socket.tryFlush() {
+			c.startWriter()
+		}
+		return
+	}
+	c.dropExpiredFrames(now)
+	if c.socket == nil && !c.isDialing || c.queuedBytes >= maxQueuedBytes {
+		c.peer.transport.counters.droppedFrames.Add(1)
+		return
+	}
+	c.queue = append(c.queue, queuedFrame{f, now})
+	c.queuedBytes += f.getWireBytes()
+	c.startWriter()
+}
+
+// appendFrame counts f and buffers it in socket, which it closes on error.
+func (c *connection) appendFrame(socket *socket, f frame) error {
+	counters := &c.peer.transport.counters
+	counters.sentFrames.Add(1)
+	counters.sentBytes.Add(uint64(f.getWireBytes()))
+	err := socket.appendFrame(f)
+	if err != nil {
+		socket.close()
+	}
+	return err
+}
+
+func (c *connection) popFrame() frame {
+	first := c.queue[0].frame
+	c.queue[0] = queuedFrame{}
+	c.queue = c.queue[1:]
+	c.queuedBytes -= first.getWireBytes()
+	return first
+}
+
+func (c *connection) dropExpiredFrames(now time.Duration) {
+	for len(c.queue) > 0 && now-c.queue[0].queuedAt > maxQueueAge {
+		c.popFrame()
+		c.peer.transport.counters.droppedFrames.Add(1)
+	}
+}
+
+// startDial dials unless the connection is open, dialing or backing off.
+func (c *connection) startDial(now time.Duration) {
+	if c.socket == nil && !c.isDialing && now >= c.redialAt {
+		c.isDialing = c.peer.transport.startGoroutine(c.runConnection)
+	}
+}
+
+// runConnection dials, and resets the state when the dial or the socket fails.
+func (c *connection) runConnection() {
+	transport, mutex := c.peer.transport, &c.peer.mutex
+	if socket, err := transport.dialPeer(transport.ctx, c.peer, c.kind); err == nil {
+		mutex.Lock()
+		c.socket, c.isDialing, c.redialDelay = socket, false, 0
+		if len(c.queue) > 0 {
+			c.startWriter()
+		}
+		mutex.Unlock()
+		c.waitUntilClosed(socket)
+		socket.close()
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	transport.counters.droppedFrames.Add(uint64(len(c.queue)))
+	c.socket, c.isDialing, c.isWriting, c.queue, c.queuedBytes = nil, false, false, nil, 0
+	c.redialDelay = min(max(2*c.redialDelay, minRedialDelay), maxRedialDelay)
+	c.redialAt = hrtimer.Now() + c.redialDelay
+}
+
+// waitUntilClosed relies on the accepting end sending nothing after its hello.
+func (c *connection) waitUntilClosed(socket *socket) {
+	for isIdle := false; !isIdle; {
+		if c.isAdditional && socket.SetReadDeadline(time.Now().Add(idleTimeout)) != nil {
+			return
+		}
+		if _, err := socket.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return
+		}
+		c.peer.mutex.Lock()
+		isIdle = hrtimer.Now()-c.lastUsedAt >= idleTimeout
+		c.peer.mutex.Unlock()
+	}
+}
+
+func (c *connection) startWriter() {
+	if socket := c.socket; socket != nil && !c.isWriting {
+		c.isWriting = true
+		c.peer.transport.startGoroutine(func() { c.writeBacklog(socket) })
+	}
+}
+
+func (c *connection) writeBacklog(socket *socket) {
+	for socket.flushPending() == nil {
+		batch := c.takeBatch(socket)
+		if len(batch) == 0 {
+			return
+		}
+		for _, f := range batch {
+			if c.appendFrame(socket, f) != nil {
+				return
+			}
+		}
+	}
+	socket.close()
+}
+
+// takeBatch dequeues frames for socket. If it returns none, the writer goroutine
+// no longer owns socket.
+func (c *connection) takeBatch(socket *socket) (batch []frame) {
+	c.peer.mutex.Lock()
+	defer c.peer.mutex.Unlock()
+	if c.socket != socket {
+		return nil
+	}
+	c.dropExpiredFrames(hrtimer.Now())
+	for initialBytes := c.queuedBytes; len(c.queue) > 0 && initialBytes-c.queuedBytes < maxBatchBytes; {
+		batch = append(batch, c.popFrame())
+	}
+	if len(batch) == 0 {
+		c.isWriting, c.queue = false, nil
+	}
+	return batch
+}

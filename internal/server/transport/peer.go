@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// peer holds the state for one other node. Each direction has its own connections.
+type peer struct {
+	transport *Transport
+	id        topology.NodeID
+	isRemote  bool // In another region.
+
+	roundTrip atomic.Int64 // Nanoseconds, from the last handshake.
+	// redundantUntil is the hrtimer.Now until which frames are sent with copies.
+	redundantUntil atomic.Int64
+	duplicates     duplicateFilter
+	delays         delayHistory // Guarded by lossDetector.mutex.
+
+	mutex         sync.Mutex
+	address       string
+	primary, bulk connection
+	rotation      rotation
+	sequence      uint32
+}
+
+func newPeer(transport *Transport, id topology.NodeID) *peer {
+	config := &transport.config
+	p := &peer{
+		transport: transport, id: id, address: config.Addresses[id],
+		isRemote: config.Layout.GetRegion(id) != config.Layout.GetRegion(config.Self),
+		// The receiver may remember sequence numbers from this node's previous process.
+		sequence: rand.Uint32(),
+	}
+	p.primary = connection{peer: p, kind: kindFrames}
+	p.bulk = connection{peer: p, kind: kindBulk}
+	p.rotation = rotation{peer: p, connections: []*connection{&p.primary}}
+	return p
+}
+
+func (p *peer) sendFrame(f frame, bulk bool) {
+	now := hrtimer.Now()
+	if p.isRemote && p.transport.lossDetector.isActive(now) {
+		f.flags |= flagRequestsRedundancy
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	switch {
+	case bulk:
+		p.bulk.sendFrame(f, now)
+	case p.primary.socket == nil || now >= time.Duration(p.redundantUntil.Load()):
+		p.primary.sendFrame(f, now)
+	default:
+		p.sequence++
+		f.flags, f.sequence = f.flags|flagHasCopies, p.sequence
+		p.rotation.sendFrame(f, now)
+	}
+}
+
+func (p *peer) getAddress() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.address
+}
+
+func (p *peer) setAddress(address string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if address == p.address {
+		return
+	}
+	p.address = address
+	for _, c := range append([]*connection{&p.bulk}, p.rotation.connections...) {
+		c.redialAt = 0
+		if c.socket != nil {
+			c.socket.close()
+		}
+	}
+}
+
+// resetBackoff permits an immediate dial, because the peer is known to be up.
+func (p *peer) resetBackoff() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.primary.redialAt, p.bulk.redialAt = 0, 0
+}

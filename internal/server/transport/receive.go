@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"bufio"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
+)
+
+const (
+	readBufferBytes = 16 << 10
+	// maxConcurrentHandshakes bounds the unauthenticated connections. Further ones
+	// wait in the listener's backlog.
+	maxConcurrentHandshakes = 1024
+	// acceptRetryDelay follows a failed accept, as when descriptors are exhausted.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+func (t *Transport) acceptConnections() {
+	handshakes := make(chan struct{}, maxConcurrentHandshakes)
+	for {
+		conn, err := t.config.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) || err != nil && t.ctx.Err() != nil {
+			return
+		} else if err != nil {
+			t.logWarning("peer accept failed", nil, err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		socket := t.newSocket(conn)
+		handshakes <- struct{}{}
+		t.goroutines.Go(func() {
+			defer socket.close()
+			request, err := t.acceptHandshake(socket)
+			<-handshakes
+			if err == nil {
+				t.serveConnection(socket, t.peers[request.from], request.kind)
+			}
+		})
+	}
+}
+
+func (t *Transport) serveConnection(socket *socket, from *peer, kind connectionKind) {
+	from.resetBackoff()
+	socket.configureOptions(kind, false, from.isRemote)
+	switch {
+	case kind == kindFrames || kind == kindBulk:
+		// The poller would delay other connections while it reads a large bulk frame.
+		if r := t.newReceiver(socket, from, kind); kind == kindBulk || !t.poller.addReceiver(r) {
+			_ = r.receiveFrames()
+		}
+	case kind == kindStream && t.config.HandleStream != nil:
+		t.config.HandleStream(from.id, t.newStream(socket, from.id))
+	}
+}
+
+// receiver is the receiving end of a connection that carries frames.
+type receiver struct {
+	socket   *socket
+	from     *peer
+	kind     connectionKind
+	reader   frameReader
+	schedule func(sentAt time.Duration, byteCount int, deliver func()) // Nil without an Emulator.
+	// confirmLoss reports whether the kernel saw a gap in the stream since the last
+	// call. It is nil where that is unknown, or where losses are emulated.
+	confirmLoss func() bool
+}
+
+func (t *Transport) newReceiver(socket *socket, from *peer, kind connectionKind) *receiver {
+	source := bufio.NewReaderSize(socket.stream, readBufferBytes)
+	r := &receiver{socket: socket, from: from, kind: kind, reader: frameReader{source: source, maxPayloadBytes: wire.MaxFrameBytes}}
+	if t.config.Emulator != nil {
+		r.schedule = t.config.Emulator.OpenLink(from.id)
+	}
+	return r
+}
+
+// receiveFrames delivers frames until a read fails, and returns that error.
+func (r *receiver) receiveFrames() error {
+	t := r.from.transport
+	for {
+		f, err := r.reader.readFrame()
+		switch {
+		case errors.Is(err, errCorruptFrame):
+			t.counters.corruptFrames.Add(1)
+			t.logWarning("peer connection closed", r.socket, err)
+			return err
+		case err != nil:
+			return err
+		case r.schedule == nil:
+			r.deliverFrame(f)
+		default:
+			r.schedule(f.sentAt, f.getWireBytes(), func() { r.deliverFrame(f) })
+		}
+	}
+}
+
+func (r *receiver) deliverFrame(f frame) {
+	t, from := r.from.transport, r.from
+	t.deliveryMutex.RLock()
+	defer t.deliveryMutex.RUnlock()
+	if t.ctx.Err() != nil {
+		return
+	}
+	now := hrtimer.Now()
+	t.counters.receivedFrames.Add(1)
+	t.counters.receivedBytes.Add(uint64(f.getWireBytes()))
+	if r.kind == kindFrames {
+		t.lossDetector.observeFrame(from, f.sentAt, now, r.confirmLoss)
+	}
+	if f.flags&flagRequestsRedundancy != 0 {
+		from.redundantUntil.Store(int64(now + redundancyLease))
+	}
+	if f.flags&flagHasCopies != 0 && !from.duplicates.markReceived(f.sequence) {
+		t.counters.duplicateFrames.Add(1)
+		return
+	}
+	t.config.HandleFrame(from.id, f.payload)
+}

@@ -1,0 +1,154 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
+)
+
+const (
+	// maxBatchBytes is the amount of buffered data that triggers a system call.
+	maxBatchBytes = 256 << 10
+	// A connection whose sent data stays unacknowledged for this long is closed.
+	frameProgressTimeout = 2 * time.Second
+	bulkProgressTimeout  = 30 * time.Second
+)
+
+var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// socket is a TCP connection with an optional TLS layer above it. appendFrame
+// collects the output of that layer in a buffer, so that a frame can be
+// encrypted and then written without blocking. One goroutine writes at a time.
+type socket struct {
+	net.Conn
+	// stream is the socket itself, or a tls.Conn that wraps it.
+	stream net.Conn
+	// source serves Read: Conn, until a poller takes over the descriptor.
+	source io.Reader
+	// close is idempotent and also runs when the Transport closes.
+	close func()
+
+	descriptor      syscall.RawConn // Nil if Conn is not a TCP connection.
+	writeDescriptor func(fd uintptr)
+	progressTimeout time.Duration
+	pending         *bytes.Buffer // From bufferPool; nil while nothing is buffered.
+	header          [headerBytes]byte
+}
+
+func (t *Transport) newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn, source: conn}
+	s.stream, s.writeDescriptor = s, s.writePending
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		s.descriptor, _ = tcp.SyscallConn()
+	}
+	t.counters.connectionCount.Add(1)
+	closeOnce := sync.OnceFunc(func() {
+		_ = conn.Close()
+		t.counters.connectionCount.Add(-1)
+	})
+	stop := context.AfterFunc(t.ctx, closeOnce)
+	s.close = func() {
+		stop()
+		closeOnce()
+	}
+	return s
+}
+
+// configureOptions sets the socket options for an established connection.
+func (s *socket) configureOptions(kind connectionKind, isDialer, isRemote bool) {
+	s.progressTimeout = bulkProgressTimeout
+	if kind == kindFrames {
+		s.progressTimeout = frameProgressTimeout
+	}
+	// The sender of frames detects a dead connection by its unacknowledged data.
+	// The receiver needs keepalives only to free the socket at some point.
+	keepAlive := net.KeepAliveConfig{Enable: !isDialer, Idle: 5 * time.Minute, Interval: time.Second, Count: 10}
+	if kind == kindStream {
+		keepAlive.Enable, keepAlive.Idle = true, 5*time.Second
+	}
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+		// The options affect only speed, so the connection proceeds without them.
+		_ = tcp.SetKeepAliveConfig(keepAlive)
+		_ = s.descriptor.Control(func(fd uintptr) { setSocketOptions(fd, s.progressTimeout, isRemote) })
+	}
+}
+
+func (s *socket) Read(buffer []byte) (int, error) { return s.source.Read(buffer) }
+
+func (s *socket) Write(data []byte) (int, error) {
+	if s.pending != nil {
+		return s.pending.Write(data)
+	}
+	return s.Conn.Write(data)
+}
+
+func (s *socket) Close() error {
+	s.close()
+	return nil
+}
+
+// appendFrame stamps f and buffers it. It blocks only if the payload exceeds
+// maxBatchBytes.
+func (s *socket) appendFrame(f frame) error {
+	f.sentAt = hrtimer.Now()
+	f.encodeHeader(&s.header)
+	if err := s.appendData(s.header[:]); err != nil {
+		return err
+	}
+	for ; len(f.payload) > maxBatchBytes; f.payload = f.payload[maxBatchBytes:] {
+		if err := s.appendData(f.payload[:maxBatchBytes]); err != nil {
+			return err
+		}
+		if err := s.flushPending(); err != nil {
+			return err
+		}
+	}
+	return s.appendData(f.payload)
+}
+
+func (s *socket) appendData(data []byte) error {
+	if s.pending == nil {
+		s.pending = bufferPool.Get().(*bytes.Buffer)
+	}
+	_, err := s.stream.Write(data)
+	return err
+}
+
+// tryFlush writes what the kernel accepts at once, and reports whether that was
+// everything. It leaves errors to flush.
+func (s *socket) tryFlush() bool {
+	if s.descriptor == nil || s.descriptor.Control(s.writeDescriptor) != nil || s.pending.Len() > 0 {
+		return false
+	}
+	s.releaseBuffer()
+	return true
+}
+
+func (s *socket) writePending(fd uintptr) {
+	s.pending.Next(writeWithoutBlocking(fd, s.pending.Bytes()))
+}
+
+// flushPending blocks until the kernel has accepted the buffered data.
+func (s *socket) flushPending() error {
+	if s.pending == nil {
+		return nil
+	}
+	defer s.releaseBuffer()
+	if err := s.SetWriteDeadline(time.Now().Add(2 * s.progressTimeout)); err != nil {
+		return err
+	}
+	_, err := s.Conn.Write(s.pending.Bytes())
+	return err
+}
+
+func (s *socket) releaseBuffer() {
+	s.pending.Reset()
+	bufferPool.Put(s.pending)
+	s.pending = nil
+}

@@ -1,0 +1,189 @@
+// Package transport carries frames between nodes over TCP.
+//
+// Delivery is best effort: a frame may be lost, reordered or duplicated, but is
+// never altered. Connections are dialed on the first Send and carry frames in one
+// direction. A node that observes packet loss asks its peers in other regions to
+// send each frame on several connections; see rotation and lossDetector.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// warningInterval is the minimum time between two logged warnings.
+const warningInterval = 5 * time.Second
+
+// Transport is one node's set of peer connections. It is safe for concurrent use.
+type Transport struct {
+	config       Config
+	peers        []*peer // Indexed by NodeID.
+	poller       *poller
+	lossDetector lossDetector
+	counters     counters
+	nextWarning  atomic.Int64
+
+	ctx    context.Context // Canceled by Close.
+	cancel context.CancelFunc
+	// startMutex orders the additions to goroutines before the Wait in Close.
+	startMutex sync.Mutex
+	goroutines sync.WaitGroup
+	// deliveryMutex lets Close wait for deliveries on the Emulator's goroutine.
+	deliveryMutex sync.RWMutex
+}
+
+type counters struct {
+	sentFrames, sentBytes, receivedFrames, receivedBytes            atomic.Uint64
+	droppedFrames, duplicateFrames, corruptFrames, failedHandshakes atomic.Uint64
+	connectionCount                                                 atomic.Int64
+}
+
+// New starts accepting connections on config.Listener. The functions in config
+// may be called before New returns.
+func New(config Config) (*Transport, error) {
+	redundancy := &config.Redundancy
+	redundancy.CopyCount = cmp.Or(redundancy.CopyCount, defaultCopyCount)
+	redundancy.MaxConnectionCount = cmp.Or(redundancy.MaxConnectionCount, defaultMaxConnectionCount)
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	switch nodeCount := config.Layout.NodeCount(); {
+	case config.Listener == nil || config.HandleFrame == nil || config.GetIdentity == nil || config.CheckIdentity == nil:
+		return nil, errors.New("the fields Listener, HandleFrame, GetIdentity and CheckIdentity are required")
+	case len(config.Addresses) != nodeCount:
+		return nil, fmt.Errorf("address count is %d, expected %d", len(config.Addresses), nodeCount)
+	case redundancy.CopyCount < 1 || redundancy.CopyCount > redundancy.MaxConnectionCount:
+		return nil, fmt.Errorf("copy count is %d, expected 1 to %d", redundancy.CopyCount, redundancy.MaxConnectionCount)
+	}
+	t := &Transport{config: config}
+	for id := range config.Addresses {
+		t.peers = append(t.peers, newPeer(t, topology.NodeID(id)))
+	}
+	if err := t.validateNode(config.Self); err != nil {
+		return nil, err
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	var err error
+	if t.poller, err = startPoller(t); err != nil {
+		t.cancel()
+		return nil, err
+	}
+	t.goroutines.Go(t.acceptConnections)
+	return t, nil
+}
+
+// Send transmits a frame or drops it, and never blocks. It usually writes to the
+// socket before it returns. data must not be modified afterwards. Bulk frames
+// use their own connection, so they delay no others.
+func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
+	if len(data) > wire.MaxFrameBytes {
+		t.counters.droppedFrames.Add(1)
+		t.logWarning("frame dropped", nil, fmt.Errorf("frame has %d bytes, expected at most %d", len(data), wire.MaxFrameBytes))
+		return
+	}
+	t.peers[to].sendFrame(newFrame(data), bulk)
+}
+
+// SetManualPolling selects whether the caller undertakes to call Poll at short
+// intervals. While it does, an arriving frame wakes no thread. Bulk frames, and
+// all frames on other systems than Linux, may still be delivered in the background.
+func (t *Transport) SetManualPolling(isManual bool) {
+	t.poller.setManual(isManual)
+	if t.config.Emulator != nil {
+		t.config.Emulator.SetManualDelivery(isManual)
+	}
+}
+
+// Poll passes the frames that have arrived to Config.HandleFrame, on the calling
+// goroutine. It does not wait for any.
+func (t *Transport) Poll() {
+	t.poller.pollSockets()
+	if t.config.Emulator != nil {
+		t.config.Emulator.DeliverDueFrames()
+	}
+}
+
+// SetAddress changes the address of a peer and closes the frame connections to
+// its previous address.
+func (t *Transport) SetAddress(node topology.NodeID, address string) {
+	t.peers[node].setAddress(address)
+}
+
+// Probe performs one handshake with a peer, so that Config.CheckIdentity runs on
+// both ends. It returns nil if both accept.
+func (t *Transport) Probe(ctx context.Context, to topology.NodeID) error {
+	if err := t.validateNode(to); err != nil {
+		return err
+	}
+	socket, err := t.dialPeer(ctx, t.peers[to], kindProbe)
+	if err == nil {
+		socket.close()
+	}
+	return err
+}
+
+// GetStats returns the current counters.
+func (t *Transport) GetStats() Stats {
+	c := &t.counters
+	return Stats{
+		SentFrames: c.sentFrames.Load(), SentBytes: c.sentBytes.Load(),
+		ReceivedFrames: c.receivedFrames.Load(), ReceivedBytes: c.receivedBytes.Load(),
+		DroppedFrames: c.droppedFrames.Load(), DuplicateFrames: c.duplicateFrames.Load(),
+		CorruptFrames: c.corruptFrames.Load(), FailedHandshakes: c.failedHandshakes.Load(),
+		LossStalls:         t.lossDetector.getStallCount(),
+		ConnectionCount:    int(c.connectionCount.Load()),
+		RequestsRedundancy: t.lossDetector.isActive(hrtimer.Now()),
+	}
+}
+
+// Close closes the listener and all connections, streams included. No handler is
+// running or called after it returns.
+func (t *Transport) Close() error {
+	t.startMutex.Lock()
+	t.cancel()
+	t.startMutex.Unlock()
+	err := t.config.Listener.Close()
+	t.goroutines.Wait()
+	t.deliveryMutex.Lock()
+	defer t.deliveryMutex.Unlock()
+	return err
+}
+
+// startGoroutine runs function unless the Transport is closed.
+func (t *Transport) startGoroutine(function func()) bool {
+	t.startMutex.Lock()
+	defer t.startMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.goroutines.Go(function)
+	return true
+}
+
+func (t *Transport) validateNode(node topology.NodeID) error {
+	if node < 0 || int(node) >= len(t.peers) {
+		return fmt.Errorf("node is %d, expected 0 to %d", node, len(t.peers)-1)
+	}
+	return nil
+}
+
+// logWarning logs at most once per warningInterval. socket may be nil.
+func (t *Transport) logWarning(message string, socket *socket, err error) {
+	now, next := int64(hrtimer.Now()), t.nextWarning.Load()
+	if t.ctx.Err() != nil || now < next || !t.nextWarning.CompareAndSwap(next, now+int64(warningInterval)) {
+		return
+	}
+	logger := t.config.Logger
+	if socket != nil {
+		logger = logger.With("remote_address", socket.RemoteAddr().String())
+	}
+	logger.Warn(message, "error", err)
+}

@@ -1,0 +1,147 @@
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net/rpc"
+	"net/rpc/jsonrpc"
+	"os"
+	"runtime/pprof"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/forestamp/forestamp/internal/server"
+	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
+	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+)
+
+// ChildCommand is the hidden subcommand of the binary that must call RunChild.
+const ChildCommand = "local-node"
+
+// Faults is the complete injected state of one process.
+type Faults struct {
+	Emulation                          emulation.Settings
+	DiskStalled, DiskFull, SyncFailing bool
+}
+
+// StartRequest is the first request to a child.
+type StartRequest struct {
+	ClusterFile, NodeName, DataDirectory string
+	DiskFaults                           bool
+	Faults                               Faults
+}
+
+// Controller is the net/rpc service that a child offers on its standard input
+// and output, so only the process that started it can inject faults.
+type Controller struct {
+	ctx     context.Context
+	stopped chan error
+
+	server      atomic.Pointer[server.Server]
+	emulator    atomic.Pointer[emulation.Emulator]
+	disk        atomic.Pointer[faultfs.FS]
+	profileFile atomic.Pointer[os.File]
+}
+
+// RunChild runs a server under the control of the parent process, until ctx
+// ends or the parent closes the control pipe.
+func RunChild(ctx context.Context) error {
+	if input, err := os.Stdin.Stat(); err != nil || input.Mode()&fs.ModeNamedPipe == 0 {
+		return errors.New(ChildCommand + " is started by `forestamp dev` and `forestamp bench`; use `forestamp server`")
+	}
+	controller := &Controller{ctx: ctx, stopped: make(chan error, 2)}
+	if err := rpc.Register(controller); err != nil {
+		return err
+	}
+	go func() {
+		jsonrpc.ServeConn(pipePair{os.Stdin, os.Stdout})
+		controller.stopped <- errors.New("the parent process closed the control pipe")
+	}()
+	return <-controller.stopped
+}
+
+// StartServer starts the server in the background, since its disk may be stalled.
+func (c *Controller) StartServer(request StartRequest, _ *struct{}) error {
+	cluster, err := config.Load(request.ClusterFile)
+	if err != nil {
+		return err
+	}
+	self, err := cluster.FindNode(request.NodeName)
+	if err != nil {
+		return err
+	}
+	options := server.Options{
+		ClusterFile: request.ClusterFile, NodeName: request.NodeName, DataDirectory: request.DataDirectory,
+		Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)), OnOpen: c.server.Store,
+	}
+	if options.Emulator, err = emulation.New(cluster.GetLayout(), self, request.Faults.Emulation); err != nil {
+		return err
+	}
+	c.emulator.Store(options.Emulator)
+	if request.DiskFaults {
+		c.disk.Store(faultfs.New(vfs.Default))
+		options.FS = c.disk.Load()
+		c.setDiskFaults(request.Faults)
+	}
+	go func() { c.stopped <- server.RunProcess(c.ctx, options) }()
+	return nil
+}
+
+// SetFaults replaces the injected state.
+func (c *Controller) SetFaults(faults Faults, _ *struct{}) error {
+	c.setDiskFaults(faults)
+	return c.emulator.Load().Update(faults.Emulation)
+}
+
+func (c *Controller) setDiskFaults(faults Faults) {
+	if disk := c.disk.Load(); disk != nil {
+		disk.SetStalled(faults.DiskStalled)
+		disk.SetFull(faults.DiskFull)
+		disk.SetSyncFailing(faults.SyncFailing)
+	}
+}
+
+// GetCounters returns the protocol counters.
+func (c *Controller) GetCounters(_ struct{}, counters *map[string]uint64) error {
+	if s := c.server.Load(); s != nil {
+		maps.Copy(*counters, s.GetNodeStatus().Counters)
+	}
+	return nil
+}
+
+// StartCPUProfile starts writing a CPU profile to path.
+func (c *Controller) StartCPUProfile(path string, _ *struct{}) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	c.profileFile.Store(file)
+	return nil
+}
+
+// StopCPUProfile completes the CPU profile.
+func (c *Controller) StopCPUProfile(struct{}, *struct{}) error {
+	file := c.profileFile.Swap(nil)
+	if file == nil {
+		return errors.New("this process is not writing a CPU profile")
+	}
+	pprof.StopCPUProfile()
+	return file.Close()
+}
+
+// WriteHeapProfile writes a heap profile to path.
+func (c *Controller) WriteHeapProfile(path string, _ *struct{}) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
+}

@@ -1,0 +1,105 @@
+// Package mutation shows that a test detects a planted bug. It recompiles the
+// test with edited sources through `go test -overlay`, so product code needs no
+// bug switches and the working tree is never modified.
+package mutation
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+// Edit replaces Old, which must occur exactly once in File, with New.
+type Edit struct {
+	File     string // Relative to the module root.
+	Old, New string
+}
+
+// Mutation is a bug and the test that must detect it.
+type Mutation struct {
+	Edits []Edit
+	// Package is relative to the module root, such as "./internal/protocol/ordering".
+	Package string
+	// Run is the -run pattern. It must not select the test that plants the bug.
+	Run string
+	// Arguments are further arguments of go test, such as flags of the test binary.
+	Arguments []string
+	// ExpectedFailure is a regular expression that the failing test's output matches.
+	ExpectedFailure string
+}
+
+// RequireDetection fails t unless the mutated code compiles and its test fails
+// with the expected output, which it returns.
+func RequireDetection(t testing.TB, m Mutation) string {
+	t.Helper()
+	output, err := m.runTest(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return output
+}
+
+func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string) (output string, err error) {
+	expected, err := regexp.Compile(m.ExpectedFailure)
+	if err != nil || m.ExpectedFailure == "" || m.Run == "" || len(m.Edits) == 0 {
+		return "", errors.Join(errors.New("a mutation needs Edits, Run and a valid ExpectedFailure"), err)
+	}
+	modulePath, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(modulePath)))
+	overlayPath, err := writeOverlay(root, temporaryDirectory, m.Edits)
+	if err != nil {
+		return "", err
+	}
+	arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-run", m.Run, m.Package}
+	command := exec.CommandContext(ctx, "go", append(arguments, m.Arguments...)...)
+	command.Dir = root
+	combined, err := command.CombinedOutput()
+	output = string(combined)
+	switch {
+	case err == nil:
+		return output, fmt.Errorf("test %q of %s did not detect the mutation", m.Run, m.Package)
+	case strings.Contains(output, "[build failed]") || strings.Contains(output, "[setup failed]"):
+		return output, errors.New("the mutated code does not compile")
+	case !expected.MatchString(output):
+		return output, fmt.Errorf("test %q failed (%w), but its output does not match %q", m.Run, err, m.ExpectedFailure)
+	}
+	return output, nil
+}
+
+func writeOverlay(root, temporaryDirectory string, edits []Edit) (overlayPath string, err error) {
+	replacements := make(map[string]string)
+	for i, edit := range edits {
+		path := filepath.Join(root, edit.File)
+		currentPath, isEdited := replacements[path]
+		if !isEdited {
+			currentPath, replacements[path] = path, filepath.Join(temporaryDirectory, strconv.Itoa(i)+".go")
+		}
+		source, err := os.ReadFile(currentPath)
+		if err != nil {
+			return "", err
+		}
+		if count := strings.Count(string(source), edit.Old); count != 1 {
+			return "", fmt.Errorf("%s contains %q %d times, expected once; update the mutation", edit.File, edit.Old, count)
+		}
+		if err := os.WriteFile(replacements[path], []byte(strings.Replace(string(source), edit.Old, edit.New, 1)), 0o600); err != nil {
+			return "", err
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
+	if err != nil {
+		return "", err
+	}
+	overlayPath = filepath.Join(temporaryDirectory, "overlay.json")
+	return overlayPath, os.WriteFile(overlayPath, overlay, 0o600)
+}

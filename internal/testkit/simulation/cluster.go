@@ -1,0 +1,214 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// cluster is the whole simulated system.
+type cluster struct {
+	*scheduler
+	options  Options
+	profile  profile
+	layout   topology.Layout
+	network  *network
+	hosts    []*host
+	ledgers  []*ledger
+	reports  *reportLedger
+	recorder *recorder
+	workload *workload
+
+	clientsStopped bool // No further call is sent.
+
+	counters  map[string]uint64 // Of the simulator and of the stopped processes.
+	traceHash uint64
+}
+
+// writeLoss classifies a replica under the fault model.
+type writeLoss uint8
+
+const (
+	noLoss writeLoss = iota
+	emptyDisk
+	oldDisk
+)
+
+// host is the machine of one node ID.
+type host struct {
+	id      topology.NodeID
+	clock   *hostClock
+	disk    *disk
+	process *process // Nil while down.
+
+	backups []*disk // Earlier copies of disk.
+	loss    writeLoss
+	// hasEverLostWrites stays set after the rebuild that clears loss.
+	hasEverLostWrites bool
+	// lostThrough is the highest slot for which a replaced process may have voted.
+	lostThrough state.Slot
+
+	// replaced is an earlier process that still runs on its own disk and receives
+	// replacedShare of the frames for id.
+	replaced      *process
+	replacedShare float64
+}
+
+// violation is the panic value with which a failed check ends the run.
+type violation string
+
+// newCluster starts every node as init does.
+func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
+	c := &cluster{scheduler: s, options: options, profile: runProfile, layout: runProfile.Layout, counters: map[string]uint64{}}
+	c.network = &network{cluster: c}
+	c.reports = newReportLedger()
+	c.recorder = newRecorder(c)
+	c.workload = newWorkload(c)
+	for range c.layout.GroupCount {
+		c.ledgers = append(c.ledgers, newLedger())
+	}
+	for id := range topology.NodeID(c.layout.NodeCount()) {
+		created := &host{id: id, clock: &hostClock{}, disk: newDisk()}
+		c.correctClock(created)
+		c.hosts = append(c.hosts, created)
+		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() { c.startProcess(created, true) })
+	}
+	return c
+}
+
+// correctClock gives the clock of h an ordinary error and drift.
+func (c *cluster) correctClock(h *host) {
+	h.clock.setDrift(c.now, (c.Float64()-0.5)*400e-6)
+	h.clock.setWallError(c.now, c.drawUniform(-c.profile.ClockError, c.profile.ClockError))
+}
+
+func (c *cluster) failf(format string, arguments ...any) {
+	panic(violation(fmt.Sprintf(format, arguments...)))
+}
+
+func (c *cluster) logf(format string, arguments ...any) {
+	if c.options.Log != nil {
+		_, _ = fmt.Fprintf(c.options.Log, "%10.6f %s\n", c.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *cluster) countEvent(name string) { c.counters["simulator_"+name]++ }
+
+func (c *cluster) hashFrame(data []byte) {
+	var buffer [24]byte
+	binary.LittleEndian.PutUint64(buffer[:], c.traceHash)
+	binary.LittleEndian.PutUint64(buffer[8:], uint64(c.now))
+	binary.LittleEndian.PutUint64(buffer[16:], xxhash.Sum64(data))
+	c.traceHash = xxhash.Sum64(buffer[:])
+}
+
+func (c *cluster) startProcess(h *host, trusted bool) {
+	c.logf("node %d starts: trusted %v, applied slot %d, %d log chunks", h.id, trusted, h.disk.durable.appliedSlot, len(h.disk.log))
+	config := node.Config{
+		Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: c.profile.QueueBytes, Seed: c.Uint64(), Trusted: trusted,
+	}
+	started, err := node.New(config, h.disk.getRecoveredState(), h.clock.getTime(c.now))
+	if err != nil {
+		c.failf("node %d cannot start: %v", h.id, err)
+	}
+	h.process = &process{cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, flushTime: never}
+	h.process.flushNode()
+}
+
+func (c *cluster) stopProcess(p *process) {
+	p.stopped = true
+	for name, count := range p.node.GetStatus().Counters {
+		c.counters[name] += count
+	}
+}
+
+// crashHost stops the process of h. Each unsynced write survives with
+// survivalProbability, in an order that the contracts of package state allow.
+func (c *cluster) crashHost(h *host, survivalProbability float64) {
+	if h.process == nil {
+		return
+	}
+	c.logf("node %d crashes", h.id)
+	c.updateLoss(h)
+	c.stopProcess(h.process)
+	h.process = nil
+	if c.drawBool(survivalProbability) {
+		h.disk.syncLog()
+	}
+	if c.drawBool(survivalProbability) {
+		h.disk.syncStore(c.IntN(len(h.disk.unsynced) + 1))
+	}
+	h.disk.dropUnsynced()
+}
+
+func (c *cluster) restartHost(h *host) {
+	if h.process == nil {
+		h.clock.resetMonotonic(c.now, c.drawLogUniform(microsecond, 1000*time.Hour))
+		c.startProcess(h, false)
+	}
+}
+
+// updateLoss stops counting h against the fault model once it is rebuilt.
+func (c *cluster) updateLoss(h *host) {
+	if h.loss != noLoss && h.process != nil && h.replaced == nil && h.disk.durable.appliedSlot >= h.lostThrough &&
+		!h.process.node.GetStatus().Rebuilding {
+		h.loss = noLoss
+	}
+}
+
+// canLoseWrites reports whether the group of h stays within the fault model if
+// h suffers loss: a minority of replicas lost writes, at most one to an old disk.
+func (c *cluster) canLoseWrites(h *host, loss writeLoss) bool {
+	lostCount, oldCount := 0, 0
+	for _, replica := range c.getReplicas(c.layout.GetGroup(h.id)) {
+		c.updateLoss(replica)
+		replicaLoss := replica.loss
+		if replica == h {
+			replicaLoss = max(replicaLoss, loss)
+		}
+		if replicaLoss != noLoss {
+			lostCount++
+		}
+		if replicaLoss == oldDisk {
+			oldCount++
+		}
+	}
+	return lostCount <= c.layout.RegionCount/2 && oldCount <= 1
+}
+
+// replaceDisk crashes h and gives it replacement, which lacks synced writes.
+func (c *cluster) replaceDisk(h *host, replacement *disk, loss writeLoss) {
+	c.crashHost(h, 0)
+	h.disk, h.loss, h.hasEverLostWrites = replacement, max(h.loss, loss), true
+	c.logf("node %d gets a disk with applied slot %d and %d log chunks", h.id, replacement.durable.appliedSlot, len(replacement.log))
+}
+
+func (c *cluster) getReplicas(group int) []*host {
+	return c.hosts[c.layout.GetNode(0, group):][:c.layout.RegionCount]
+}
+
+// isEveryHost reports whether all of hosts run and have a status that satisfies condition.
+func isEveryHost(hosts []*host, condition func(node.Status) bool) bool {
+	return !slices.ContainsFunc(hosts, func(h *host) bool {
+		return h.process == nil || !condition(h.process.node.GetStatus())
+	})
+}
+
+func (c *cluster) logStatuses() {
+	for _, h := range c.hosts {
+		if h.process == nil {
+			c.logf("node %d is down", h.id)
+			continue
+		}
+		status := h.process.node.GetStatus()
+		status.Counters = nil
+		c.logf("node %d: loss %d, %+v", h.id, h.loss, status)
+	}
+}

@@ -1,0 +1,160 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// scheduleDiskOperation runs operation after a random latency with the given
+// mean, once the disk is not stalled, unless the process has stopped.
+func (p *process) scheduleDiskOperation(meanLatency time.Duration, operation func()) {
+	const pollInterval = 100 * millisecond // A stall may end early.
+	p.scheduleEvent(min(max(p.disk.stalledUntil-p.now, 0), pollInterval)+p.drawExponential(meanLatency), func() {
+		switch {
+		case p.stopped:
+		case p.now < p.disk.stalledUntil:
+			p.scheduleDiskOperation(meanLatency, operation)
+		default:
+			operation()
+		}
+	})
+}
+
+func (p *process) startStorageWork(output *node.Output) {
+	if output.Log != nil {
+		p.startLogWrite(*output.Log)
+	}
+	for _, batch := range output.Reads {
+		p.startRead(batch)
+	}
+	for _, read := range output.RecordReads {
+		p.startRecordRead(read)
+	}
+	if output.Write != nil {
+		p.startWrite(output.Write)
+	}
+}
+
+func (p *process) startLogWrite(chunk state.LogWrite) {
+	if p.disk.pendingLog != nil {
+		p.failf("node %d has two outstanding log writes", p.id)
+	}
+	p.disk.pendingLog = &chunk
+	p.scheduleDiskOperation(p.profile.FsyncLatency, func() {
+		p.disk.syncLog()
+		if p.profile.TruncatesLog {
+			p.disk.truncateLog()
+		}
+		p.addInput(p.node.CompleteLogWrite)
+	})
+}
+
+// startRead reads some entries at once and the others later, so one batch can
+// reflect different WriteBatches.
+func (p *process) startRead(batch *state.ReadBatch) {
+	entryCount, rangeCount := p.IntN(len(batch.Entries)+1), p.IntN(len(batch.Ranges)+1)
+	p.disk.visible.readEntries(batch.Entries[:entryCount])
+	p.disk.visible.readRanges(batch.Ranges[:rangeCount])
+	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
+		p.disk.visible.readEntries(batch.Entries[entryCount:])
+		p.disk.visible.readRanges(batch.Ranges[rangeCount:])
+		// A store omits values only from large batches; every eighth batch stands for one.
+		for i := 0; batch.ID%8 == 0 && i < len(batch.Entries); i++ {
+			if entry := &batch.Entries[i]; entry.MayOmit {
+				entry.Value, entry.OmittedBytes = nil, int32(len(entry.Value))
+			}
+		}
+		p.addInput(func() { p.node.CompleteRead(batch) })
+	})
+}
+
+func (p *process) startRecordRead(read *state.RecordRead) {
+	if read.Through > p.disk.visible.appliedSlot {
+		p.failf("node %d reads records through slot %d, above applied slot %d", p.id, read.Through, p.disk.visible.appliedSlot)
+	}
+	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
+		p.disk.visible.readRecords(read)
+		p.addInput(func() { p.node.CompleteRecordRead(read) })
+	})
+}
+
+// startWrite makes batch visible, and reports that only after a further delay.
+func (p *process) startWrite(batch *state.WriteBatch) {
+	if p.writePending {
+		p.failf("node %d has two outstanding write batches", p.id)
+	}
+	p.writePending = true
+	p.checkCut(batch)
+	update := &storeUpdate{batch: *batch.Clone()}
+	if p.drawBool(p.profile.CompactionRate) {
+		update.compactThrough, update.deletesResults = batch.RecordsNeededAfter, true
+	}
+	p.scheduleDiskOperation(p.profile.WriteLatency, func() {
+		previousSlot := p.disk.visible.appliedSlot
+		p.disk.writeUpdate(update)
+		p.ledgers[p.layout.GetGroup(p.id)].checkBatch(p, previousSlot, &update.batch)
+		if update.batch.Sync || p.drawBool(p.profile.UnrequestedSyncRate) {
+			p.startStoreSync()
+		}
+		p.scheduleDiskOperation(p.profile.WriteLatency, func() {
+			p.addInput(func() {
+				p.writePending = false
+				p.node.CompleteWrite()
+			})
+		})
+	})
+}
+
+// startStoreSync makes the visible batches durable after the durability lag.
+func (p *process) startStoreSync() {
+	if p.syncPending {
+		return
+	}
+	p.syncPending = true
+	updateCount := len(p.disk.unsynced)
+	p.scheduleDiskOperation(p.profile.DurabilityLag, func() {
+		p.syncPending = false
+		p.disk.syncStore(updateCount)
+		if p.profile.TruncatesLog {
+			p.disk.truncateLog()
+		}
+		durableSlot := p.disk.durable.appliedSlot
+		p.addInput(func() { p.node.SetDurableSlot(durableSlot) })
+		if slices.ContainsFunc(p.disk.unsynced, func(update *storeUpdate) bool { return update.batch.Sync }) {
+			p.startStoreSync()
+		}
+	})
+}
+
+// startSnapshot copies the store of the first reachable source and then
+// replaces the Node, as node.Output.SnapshotSources specifies.
+func (p *process) startSnapshot(sources []topology.NodeID) {
+	index := slices.IndexFunc(sources, func(source topology.NodeID) bool {
+		return p.hosts[source].process != nil && p.network.isConnected(p.id, source)
+	})
+	if p.snapshotPending || index < 0 || p.hosts[p.id].process != p {
+		return
+	}
+	p.snapshotPending = true
+	snapshot := p.hosts[sources[index]].disk.visible.cloneStore()
+	p.logf("node %d copies the store of node %d at slot %d", p.id, sources[index], snapshot.appliedSlot)
+	p.scheduleDiskOperation(p.profile.SnapshotLatency, func() {
+		p.snapshotPending = false
+		if p.hosts[p.id].process != p || p.now < p.pausedUntil {
+			return
+		}
+		trusted := p.node.GetStatus().Trusted
+		p.stopProcess(p)
+		p.disk.syncLog()
+		p.disk.syncStore(len(p.disk.unsynced))
+		if snapshot.appliedSlot > p.disk.durable.appliedSlot {
+			p.disk.replaceStore(snapshot)
+			p.countEvent("snapshot_installed")
+		}
+		p.startProcess(p.hosts[p.id], trusted)
+	})
+}

@@ -1,0 +1,140 @@
+// Package simulation runs production nodes on a simulated network, disk and
+// clock. One seed determines the topology, the workload, the faults and every
+// delay, so a failure replays exactly.
+package simulation
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol/node"
+)
+
+// progressTimeout bounds the simulated time of each step that requires progress.
+const progressTimeout = 30 * time.Second
+
+// Options selects the diagnostics of a run. They do not change its course.
+type Options struct {
+	Log       io.Writer // Receives the faults, calls and replies, if not nil.
+	LogFrames bool      // Also log every delivered frame.
+}
+
+// Report describes a finished run.
+type Report struct {
+	Seed uint64
+	// Err is the first violation or panic, with the replay command, or nil.
+	Err error
+	// Counters sums node.Status.Counters over all processes. The names that
+	// begin with "simulator_" count injected faults and client actions.
+	Counters      map[string]uint64
+	TraceHash     uint64 // Of the time and content of every frame.
+	SimulatedTime time.Duration
+}
+
+// Run simulates one seed: initialization, requests under faults, progress with
+// only a quorum, progress with everything healed, and the final checks.
+func Run(seed uint64, options Options) Report {
+	s := newScheduler(seed)
+	c := newCluster(s, drawProfile(s), options)
+	c.logf("seed %d: %+v", seed, c.profile)
+	err := c.catchFailure(func() {
+		c.initializeCluster()
+		c.runFaultPhase()
+		c.runQuorumPhase()
+		c.healCluster()
+		c.checkRecovery()
+	})
+	if err != nil {
+		err = fmt.Errorf("seed %d at %v: %w\nreplay: go run ./cmd/forestamp-sim replay %d", seed, c.now, err, seed)
+	}
+	return Report{Seed: seed, Err: err, Counters: c.counters, TraceHash: c.traceHash, SimulatedTime: c.now}
+}
+
+// catchFailure returns the violation or the panic that ends script, if any.
+func (c *cluster) catchFailure(script func()) (err error) {
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+		case violation:
+			c.logStatuses()
+			err = fmt.Errorf("%s", failure)
+		default:
+			err = fmt.Errorf("panic: %v\n%s", failure, debug.Stack())
+		}
+	}()
+	script()
+	return nil
+}
+
+func (c *cluster) requireProgress(goal string, condition func() bool) {
+	if !c.runUntil(progressTimeout, condition) {
+		c.failf("no progress: expected %s within %v", goal, progressTimeout)
+	}
+}
+
+func (c *cluster) waitUntilReady() {
+	c.requireProgress("every node to be ready and rebuilt", func() bool {
+		return isEveryHost(c.hosts, func(status node.Status) bool { return status.Ready && !status.Rebuilding })
+	})
+}
+
+func (c *cluster) initializeCluster() {
+	c.waitUntilReady()
+	if c.commitWithRetries(c.workload.newSetup(), c.hosts[0], progressTimeout, false) == nil {
+		c.failf("no progress: expected the first request to commit within %v", progressTimeout)
+	}
+}
+
+func (c *cluster) runFaultPhase() {
+	c.logf("fault phase")
+	injector := startFaults(c)
+	c.runClients(c.now + c.profile.FaultDuration)
+	c.runFor(c.profile.FaultDuration)
+	injector.stopFaults()
+}
+
+func (c *cluster) requireCommit(situation string, h *host) {
+	result := c.commitWithRetries(c.workload.newProbe(), h, progressTimeout, true)
+	if result == nil || !result.IsCommitted() {
+		c.failf("no progress: expected a commit %s through node %d within %v, got %v", situation, h.id, progressTimeout, result)
+	}
+	c.workload.checkAudit(result)
+}
+
+// healCluster restores every link and host. Wall clocks may stay wrong.
+func (c *cluster) healCluster() {
+	c.logf("healed phase")
+	c.network.frameFaults, c.network.linkFaults = frameFaults{}, nil
+	for _, h := range c.hosts {
+		if c.drawBool(0.5) {
+			c.correctClock(h)
+		}
+		c.restartHost(h)
+	}
+}
+
+// checkRecovery requires every replica to catch up and every call to be
+// answered, and then checks the history.
+func (c *cluster) checkRecovery() {
+	c.waitUntilReady()
+	c.requireCommit("after healing", drawElement(c.scheduler, c.hosts...))
+	c.clientsStopped = true
+	c.requireProgress("a reply to every call", func() bool {
+		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.process.openCallCount > 0 })
+	})
+	// Any replica may be behind, so the target is what any has decided.
+	var target node.Status
+	for _, h := range c.hosts {
+		target.DecidedSlot = max(target.DecidedSlot, h.process.node.GetStatus().DecidedSlot)
+	}
+	c.requireProgress("every replica to apply all decided slots", func() bool {
+		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.disk.visible.appliedSlot < target.DecidedSlot })
+	})
+	for _, h := range c.hosts {
+		c.stopProcess(h.process)
+	}
+	c.recorder.checkHistory()
+}

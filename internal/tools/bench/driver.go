@@ -1,0 +1,177 @@
+// Package bench runs a scenario against a cluster: it loads the data, generates
+// the load, and audits the outcome. Its sub-packages hold the parts, and the
+// kinds of cluster that it can drive.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/tools/bench/audit"
+	"github.com/forestamp/forestamp/internal/tools/bench/bulk"
+	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/report"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/bench/summary"
+	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+	"github.com/forestamp/forestamp/internal/tools/history"
+)
+
+// Driver performs the part of one run that falls to one process. Its methods
+// are called in the order in which they are declared.
+type Driver struct {
+	load.Config
+	Session  *bulk.Session
+	Progress *Progress
+
+	generator *load.Generator
+	cpuTime   time.Duration
+}
+
+// Contribution is what one process knows at the end of its load.
+type Contribution struct {
+	Summary    *summary.Summary
+	Ledger     *audit.Ledger
+	Invariants []audit.Invariant
+	// ReceiptError describes why the receipts could not be read, if so.
+	ReceiptError string
+	CPUTime      time.Duration
+}
+
+// LoadData writes the driver's share of the data and prepares the generator.
+func (d *Driver) LoadData(ctx context.Context) error {
+	keyCount := (len(d.Dataset.InitialBalances) + len(d.Dataset.InitialOwners)) / d.Share.Count
+	d.Progress.Printf("loading %d keys", keyCount)
+	bar := d.Progress.newBar(int64(keyCount))
+	err := d.Session.LoadData(ctx, d.Dataset, d.Share, func(count int) { _ = bar.Add(count) })
+	_ = bar.Finish()
+	if err != nil {
+		return fmt.Errorf("load data: %w", err)
+	}
+	d.generator = load.NewGenerator(d.Config)
+	growHeap(d.generator.GetPeakRate())
+	return nil
+}
+
+// GenerateLoad runs the warm-up and the load, whose time 0 is start, and waits
+// for the outcome of every request.
+func (d *Driver) GenerateLoad(ctx context.Context, start time.Time) {
+	defer tuneRuntime(d.generator.GetPeakRate())()
+	duration := d.Dataset.Scenario.Duration.ToDuration()
+	d.Progress.Printf("warming up for %v, then measuring for %v from Unix time %.3f", scenario.WarmUp, duration, float64(start.UnixMicro())/1e6)
+	observing, stopObserving := context.WithCancel(ctx)
+	var observers sync.WaitGroup
+	observers.Go(func() { d.showLoadProgress(observing, start, duration) })
+	observers.Go(func() {
+		_ = load.SleepUntil(observing, start)
+		before := getProcessCPUTime()
+		_ = load.SleepUntil(observing, start.Add(duration))
+		d.cpuTime = getProcessCPUTime() - before
+	})
+	d.generator.Run(ctx, start)
+	_ = load.SleepUntil(ctx, start.Add(duration)) // The last arrival can be much earlier.
+	stopObserving()
+	observers.Wait()
+}
+
+func getProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// logInterval is the number of seconds between progress lines outside a terminal.
+const logInterval = 10
+
+func (d *Driver) showLoadProgress(ctx context.Context, start time.Time, duration time.Duration) {
+	bar := d.Progress.newBar(int64((scenario.WarmUp+duration)/time.Second) + 1)
+	defer func() { _ = bar.Finish() }()
+	var previousCount int64
+	for elapsed := time.Second - scenario.WarmUp; elapsed <= duration && load.SleepUntil(ctx, start.Add(elapsed)) == nil; elapsed += time.Second {
+		completedCount, failedCount := d.generator.GetProgress()
+		state := fmt.Sprintf("time %3d s: %6d trades/s, %d without a result", elapsed/time.Second, completedCount-previousCount, failedCount)
+		previousCount = completedCount
+		bar.Describe(state)
+		_ = bar.Add(1)
+		if !d.Progress.isTerminal && elapsed%(logInterval*time.Second) == 0 {
+			d.Progress.Printf("%s", state)
+		}
+	}
+}
+
+// GetContribution summarizes the samples and reads back the receipts of their
+// trades. If ctx has ended it does only the former.
+func (d *Driver) GetContribution(ctx context.Context) *Contribution {
+	d.Progress.Printf("reading the receipts")
+	samples := d.generator.GetSamples()
+	contribution := &Contribution{CPUTime: d.cpuTime}
+	var findings audit.Findings
+	var tasks sync.WaitGroup
+	tasks.Go(func() { contribution.Summary = summary.Summarize(d.Dataset, samples) })
+	tasks.Go(func() { contribution.Ledger = audit.NewLedger(d.Dataset, samples) })
+	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: &findings}
+	tasks.Go(func() { auditor.CheckReadsAfterCommits(samples) })
+	if err := auditor.CheckReceipts(ctx, samples); err != nil {
+		contribution.ReceiptError = err.Error()
+	}
+	tasks.Wait()
+	contribution.Invariants = findings.GetInvariants()
+	d.generator = nil // Frees the samples for the history check.
+	return contribution
+}
+
+// Conclude reads the final state, compares it with the contributions of all
+// processes, and adds everything to measurements. contributions is indexed by
+// Share.Index and has nil for a process that was lost, but not at index 0.
+func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, measurements *report.Measurements) {
+	findings, ledger := &measurements.Findings, contributions[0].Ledger
+	var isShareLost func(workload.Item) bool
+	for index, contribution := range contributions {
+		if contribution == nil {
+			isShareLost = func(item workload.Item) bool { return contributions[int(item)%len(contributions)] == nil }
+			findings.SetLimitation(audit.AppliedOnce, "exact balances not checked, because the trades of a lost generator are unknown")
+			findings.SetLimitation(audit.CommitsPresent, "checked only for the generators that were not lost")
+			continue
+		}
+		measurements.Summary.Merge(contribution.Summary)
+		measurements.GeneratorCPUTime += contribution.CPUTime
+		findings.Merge(contribution.Invariants...)
+		if index > 0 {
+			ledger.Merge(contribution.Ledger)
+		}
+		if contribution.ReceiptError != "" && index == 0 {
+			findings.AddViolation(audit.CommitsPresent, "the final read of the receipts failed: %s", contribution.ReceiptError)
+		} else if contribution.ReceiptError != "" { // Its region may be lost.
+			findings.SetLimitation(audit.CommitsPresent, "generator %d could not read its receipts: %s", index, contribution.ReceiptError)
+		}
+	}
+	d.Progress.Printf("reading the final state")
+	if len(ledger.UnknownTrades) > 0 || isShareLost != nil {
+		// The final read is many transactions, so no abandoned trade may still be in flight.
+		_ = load.SleepUntil(ctx, time.Now().Add(d.Dataset.Scenario.Client.Timeout.ToDuration()+time.Second))
+	}
+	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: findings}
+	if err := auditor.CheckState(ctx, ledger, isShareLost); err != nil {
+		findings.AddViolation(audit.CommitsPresent, "the final read of the accounts failed: %v", err)
+		for _, name := range []string{audit.MoneyConserved, audit.NonNegative, audit.SingleOwner, audit.AppliedOnce} {
+			findings.SetLimitation(name, "not checked, because the final read failed")
+		}
+	}
+	measurements.Summary.AddContests(d.Dataset, ledger.ContestedCommits)
+}
+
+// AddHistoryResult adds the return values of a history check to measurements.
+func AddHistoryResult(measurements *report.Measurements, result *history.Report, err error) {
+	if err != nil {
+		measurements.Findings.AddViolation(audit.Serializable, "the history could not be checked: %v", err)
+		return
+	}
+	measurements.CheckedCallCount += result.CallCount
+	measurements.PartialCheckCount += result.PartialCheckCount
+	if result.Violation != nil {
+		measurements.Findings.AddViolation(audit.Serializable, "%v", result.Violation)
+	}
+}

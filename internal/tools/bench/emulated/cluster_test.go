@@ -1,0 +1,102 @@
+package emulated
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/bench"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/history"
+)
+
+// everyEvent leaves a majority of each group running, and at most one replica with lost writes.
+const everyEvent = `
+[[event]]
+kind = "pause"
+at_s = 0.2
+period_s = 0.1
+duration_ms = 300
+targets = ["r0n0", "r0n0", "r1n1"]
+
+[[event]]
+kind = "disk_stall"
+at_s = 0.8
+duration_ms = 200
+targets = ["r2"]
+
+[[event]]
+kind = "clock_step"
+at_s = 1
+step_ms = -80
+duration_ms = 500
+targets = ["r1n0"]
+
+[[event]]
+kind = "set_drift"
+at_s = 1
+drift_ppm = 500
+targets = ["r0"]
+
+[[event]]
+kind = "set_rtt"
+at_s = 1
+duration_ms = 500
+link = [0, 1]
+rtt_ms = 40
+
+[[event]]
+kind = "set_loss"
+at_s = 1
+duration_ms = 500
+link = [1, 2]
+loss_rate = 0.01
+
+[[event]]
+kind = "partition"
+at_s = 1.6
+duration_ms = 300
+sources = [0]
+destinations = [2]
+one_way = true
+
+[[event]]
+kind = "crash"
+at_s = 2.2
+duration_ms = 200
+targets = ["r2n0"]
+
+[[event]]
+kind = "rollback"
+at_s = 3
+age_s = 1
+targets = ["r2n0"]
+
+[[event]]
+kind = "destroy"
+at_s = 3
+targets = ["r1n1"]
+`
+
+func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
+	text, err := os.ReadFile("../testdata/small.toml")
+	require.NoError(t, err)
+	description, err := scenario.Parse(append(text, everyEvent...))
+	require.NoError(t, err)
+	progress, historyPath := bench.NewProgress(t.Output()), filepath.Join(t.TempDir(), "history")
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
+	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, HistoryPath: historyPath, Progress: progress})
+	require.NoError(t, err)
+	require.NoError(t, result.WriteText(t.Output()))
+	require.True(t, result.InvariantsOK)
+	require.Greater(t, result.Trades.CommittedCount, int64(100))
+	require.Positive(t, result.ServerCounters["generation_changes"], "the events restarted a process")
+	require.Positive(t, *result.ServerCPUPerTrade)
+
+	saved, err := history.CheckFiles([]history.Input{{Path: historyPath}}, history.Options{})
+	require.NoError(t, err)
+	require.Equal(t, result.CheckedCallCount, saved.CallCount)
+}

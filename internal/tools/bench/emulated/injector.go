@@ -1,0 +1,114 @@
+package emulated
+
+import (
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/tools/bench/events"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+)
+
+// injector implements events.Injector.
+type injector struct {
+	processes *localcluster.Cluster
+	// environment is accessed only inside UpdateEmulation, which serializes its callbacks.
+	environment *events.Environment
+	nodes       []faultyNode
+}
+
+// faultyNode counts the active events of a node, so that a fault lasts until
+// the last of several overlapping events is reverted.
+type faultyNode struct {
+	*localcluster.Node
+	mutex                             sync.Mutex
+	pauseCount, stallCount, killCount int
+	wasKilled                         bool
+	copies                            map[*scenario.Occurrence]string
+}
+
+func newInjector(processes *localcluster.Cluster, environment *events.Environment) *injector {
+	i := &injector{processes: processes, environment: environment, nodes: make([]faultyNode, len(processes.GetNodes()))}
+	for id, node := range processes.GetNodes() {
+		i.nodes[id].Node, i.nodes[id].copies = node, map[*scenario.Occurrence]string{}
+	}
+	return i
+}
+
+// updateNodes runs update for all targets of occurrence at once.
+func (i *injector) updateNodes(occurrence *scenario.Occurrence, update func(*faultyNode, *scenario.Occurrence) error) error {
+	var group errgroup.Group
+	for _, id := range occurrence.Nodes {
+		group.Go(func() error {
+			node := &i.nodes[id]
+			node.mutex.Lock()
+			defer node.mutex.Unlock()
+			return update(node, occurrence)
+		})
+	}
+	return group.Wait()
+}
+
+func (i *injector) PrepareEvent(occurrence *scenario.Occurrence) error {
+	return i.updateNodes(occurrence, (*faultyNode).copyData)
+}
+
+func (i *injector) StartEvent(occurrence *scenario.Occurrence) error {
+	return i.setActive(occurrence, true, (*faultyNode).startFault)
+}
+
+func (i *injector) RevertEvent(occurrence *scenario.Occurrence) error {
+	return i.setActive(occurrence, false, (*faultyNode).revertFault)
+}
+
+func (i *injector) setActive(occurrence *scenario.Occurrence, active bool, update func(*faultyNode, *scenario.Occurrence) error) error {
+	switch occurrence.Event.Kind {
+	case scenario.EventPause, scenario.EventDiskStall, scenario.EventCrash, scenario.EventDestroy, scenario.EventRollback:
+		return i.updateNodes(occurrence, update)
+	}
+	return i.processes.UpdateEmulation(func(settings *emulation.Settings) { i.environment.SetActive(settings, occurrence, active) })
+}
+
+func (n *faultyNode) copyData(occurrence *scenario.Occurrence) (err error) {
+	n.copies[occurrence], err = n.CopyData()
+	return err
+}
+
+func (n *faultyNode) startFault(occurrence *scenario.Occurrence) error {
+	switch occurrence.Event.Kind {
+	case scenario.EventPause:
+		n.pauseCount++
+		return n.Pause()
+	case scenario.EventDiskStall:
+		n.stallCount++
+		return n.SetDiskStalled(true)
+	}
+	n.killCount++
+	n.wasKilled = true
+	switch occurrence.Event.Kind {
+	case scenario.EventDestroy:
+		return n.Destroy()
+	case scenario.EventRollback:
+		return n.Rollback(n.copies[occurrence])
+	}
+	return n.Crash()
+}
+
+func (n *faultyNode) revertFault(occurrence *scenario.Occurrence) error {
+	switch occurrence.Event.Kind {
+	case scenario.EventPause:
+		if n.pauseCount--; n.pauseCount == 0 {
+			return n.Resume()
+		}
+	case scenario.EventDiskStall:
+		n.stallCount--
+		return n.SetDiskStalled(n.stallCount > 0)
+	default:
+		if n.killCount--; n.killCount == 0 {
+			return n.Restart()
+		}
+	}
+	return nil
+}

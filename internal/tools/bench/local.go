@@ -1,0 +1,142 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/tools/bench/audit"
+	"github.com/forestamp/forestamp/internal/tools/bench/bulk"
+	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/report"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/bench/summary"
+	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+	"github.com/forestamp/forestamp/internal/tools/history"
+)
+
+// Cluster is an empty store that was started on this host for one run.
+type Cluster interface {
+	// GetCommitters returns the clients of the load, by region, and those of the
+	// bulk requests, in order of preference.
+	GetCommitters() (measured, bulk []load.Committer)
+	// PrepareLoad is called between data loading and the warm-up.
+	PrepareLoad(ctx context.Context) error
+	// Supervise injects the events of the load whose time 0 is start, and adds the
+	// servers' resource use to measurements. When loadEnded is closed, it reverts
+	// the events that would prevent the final read, and returns.
+	Supervise(ctx context.Context, start time.Time, loadEnded <-chan struct{}, measurements *report.Measurements) error
+	// CompareReplicas adds the result for audit.EqualReplicas to findings.
+	CompareReplicas(ctx context.Context, findings *audit.Findings)
+	Close() error
+}
+
+// LocalOptions holds the parameters of RunLocal.
+type LocalOptions struct {
+	// StartCluster starts the cluster of one run. If one of its processes exits
+	// without an event that terminates it, the cluster calls reportExit.
+	StartCluster func(ctx context.Context, seed uint64, reportExit func(error)) (Cluster, error)
+	// HistoryPath, if not empty, receives the history; see GetRunPath.
+	HistoryPath string
+	Progress    *Progress
+}
+
+// RunLocal runs each repetition of the scenario on a new cluster and returns
+// the pooled report. A violated invariant or check is in the report; an error
+// means that there is none.
+func RunLocal(ctx context.Context, description *scenario.Scenario, options LocalOptions) (*report.Report, error) {
+	measurements := &report.Measurements{Summary: summary.New(description), ServerCounters: map[string]uint64{}}
+	for repetition := range description.RepeatCount {
+		seed := description.Seed + uint64(repetition)
+		timeline := &load.Timeline{Origin: time.Now(), Recorder: history.NewRecorder(history.Source{Name: "bench"})}
+		if err := runOnce(ctx, description, seed, timeline, options, measurements); err != nil {
+			return nil, err
+		}
+		if options.HistoryPath != "" {
+			if err := WriteFile(GetRunPath(options.HistoryPath, description, seed), timeline.Recorder.Save); err != nil {
+				return nil, err
+			}
+		}
+		options.Progress.Printf("checking the history")
+		result, err := timeline.Recorder.Check(history.Options{})
+		AddHistoryResult(measurements, result, err)
+	}
+	return report.New(description, measurements), nil
+}
+
+// GetRunPath returns path, followed by "." and seed if the scenario has several repetitions.
+func GetRunPath(path string, description *scenario.Scenario, seed uint64) string {
+	if description.RepeatCount == 1 {
+		return path
+	}
+	return fmt.Sprint(path, ".", seed)
+}
+
+// WriteFile creates or replaces the file at path with the output of write.
+func WriteFile(path string, write func(io.Writer) error) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(write(file), file.Close())
+}
+
+func runOnce(parent context.Context, description *scenario.Scenario, seed uint64, timeline *load.Timeline, options LocalOptions, measurements *report.Measurements) (err error) {
+	ctx, abort := context.WithCancelCause(parent)
+	defer abort(nil)
+	options.Progress.Printf("starting the cluster for seed %d", seed)
+	cluster, err := options.StartCluster(parent, seed, func(exit error) {
+		options.Progress.Printf("%v", exit)
+		measurements.Findings.AddViolation(audit.NoProcessExit, "%v", exit)
+		abort(errors.New("a server process exited"))
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, cluster.Close()) }()
+
+	measured, unmeasured := cluster.GetCommitters()
+	driver := &Driver{
+		Config: load.Config{
+			Dataset: workload.NewDataset(description, seed, description.GetLayout(), ""), Share: workload.Share{Count: 1},
+			Fractions: slices.Repeat([]float64{1}, len(measured)), Committers: measured, Timeline: timeline,
+		},
+		Session: bulk.NewSession(unmeasured, timeline), Progress: options.Progress,
+	}
+	if err := driver.LoadData(ctx); err != nil {
+		return err
+	}
+	if err := cluster.PrepareLoad(ctx); err != nil {
+		return err
+	}
+	start := time.Now().Add(StartDelay + scenario.WarmUp)
+	loadEnded := make(chan struct{})
+	go func() {
+		defer close(loadEnded)
+		driver.GenerateLoad(ctx, start)
+	}()
+	if err = cluster.Supervise(ctx, start, loadEnded, measurements); ctx.Err() != nil {
+		err = nil // The cause is an exit, which is in the findings, or the end of parent.
+	} else if err != nil {
+		abort(err)
+	}
+	<-loadEnded
+	if err != nil {
+		return err
+	}
+	driver.Conclude(ctx, []*Contribution{driver.GetContribution(ctx)}, measurements)
+	if ctx.Err() == nil {
+		options.Progress.Printf("comparing the replicas")
+		cluster.CompareReplicas(ctx, &measurements.Findings)
+	} else {
+		measurements.Findings.SetLimitation(audit.EqualReplicas, "not checked, because the run was aborted")
+	}
+	return context.Cause(parent)
+}
+
+// StartDelay is the time that a process gets to start its generator before the warm-up.
+const StartDelay = 100 * time.Millisecond

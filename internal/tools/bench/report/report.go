@@ -1,0 +1,220 @@
+// Package report presents the result of a benchmark as JSON, text and HTML.
+package report
+
+import (
+	"encoding/json"
+	"io"
+	"runtime"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/tools/bench/audit"
+	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/bench/summary"
+)
+
+// FormatVersion is the version of the JSON report.
+const FormatVersion = 1
+
+// Measurements is everything that the runs of a scenario produce.
+type Measurements struct {
+	Summary  *summary.Summary
+	Findings audit.Findings
+	// CheckedCallCount is the number of calls in the checked histories.
+	CheckedCallCount int
+	// PartialCheckCount is the sum of history.Report.PartialCheckCount.
+	PartialCheckCount int
+	// ServerCPUTime and GeneratorCPUTime cover time 0 to the end of the load.
+	// ServerCPUTime and ServerPeakRSSBytes are 0 if they are not measured.
+	ServerCPUTime, GeneratorCPUTime time.Duration
+	ServerPeakRSSBytes              int64
+	// HostCPUTime is the busy time of all cores in the same period, or 0 if it is not measured.
+	HostCPUTime time.Duration
+	// ServerCounters holds the increase of each counter during the load.
+	ServerCounters map[string]uint64
+}
+
+// Report is the result of a benchmark. docs/benchmarks.md describes its fields.
+type Report struct {
+	FormatVersion int     `json:"format_version"`
+	Scenario      string  `json:"scenario"`
+	Seed          uint64  `json:"seed"`
+	Duration      float64 `json:"duration_s"`
+	RepeatCount   int     `json:"repeat_count"`
+
+	OK                bool                  `json:"ok"`
+	InvariantsOK      bool                  `json:"invariants_ok"`
+	Invariants        []audit.Invariant     `json:"invariants"`
+	CheckedCallCount  int                   `json:"checked_call_count"`
+	PartialCheckCount int                   `json:"partial_check_count"`
+	Checks            []summary.CheckResult `json:"checks"`
+
+	CompletedPerSecond   float64  `json:"completed_per_s"`
+	ServerCPUPerTrade    *float64 `json:"server_cpu_us_per_trade"`
+	ServerPeakRSSMiB     *float64 `json:"server_peak_rss_mib"`
+	GeneratorCPUPerTrade float64  `json:"generator_cpu_us_per_trade"`
+	FastPathFraction     float64  `json:"fast_path_fraction"`
+	RestampedFraction    float64  `json:"restamped_fraction"`
+	RemoteResultFraction float64  `json:"remote_result_fraction"`
+	GeneratorLateness    Lateness `json:"generator_lateness"`
+	Host                 *Host    `json:"host,omitempty"`
+
+	Regions     []Region   `json:"regions"`
+	LostRegions []int      `json:"lost_regions,omitempty"`
+	Trades      Statistics `json:"trades"`
+	Reads       Statistics `json:"reads"`
+
+	Breakdowns     []BreakdownRow    `json:"breakdowns"`
+	SlowEpisodes   []Episode         `json:"slow_episodes"`
+	ServerCounters map[string]uint64 `json:"server_counters"`
+	Events         []Event           `json:"events"`
+	Seconds        []Second          `json:"seconds"`
+	SlowestTrades  []SlowTrade       `json:"slowest_trades"`
+
+	summary *summary.Summary
+}
+
+// Statistics describes a set of requests.
+type Statistics struct {
+	Count            int64          `json:"count"`
+	LateCount        int64          `json:"late_count"`
+	P50Ratio         summary.Number `json:"p50_ratio"`
+	P99Ratio         summary.Number `json:"p99_ratio"`
+	P999Ratio        summary.Number `json:"p999_ratio"`
+	P9999Ratio       summary.Number `json:"p9999_ratio"`
+	MaxRatio         summary.Number `json:"max_ratio"`
+	CommittedCount   int64          `json:"committed_count"`
+	RejectedCount    int64          `json:"rejected_count"`
+	RefusedCount     int64          `json:"refused_count"`
+	UnavailableCount int64          `json:"unavailable_count"`
+	UnknownCount     int64          `json:"unknown_count"`
+	NotSentCount     int64          `json:"not_sent_count"`
+	HedgedCount      int64          `json:"hedged_count"`
+	RetriedCount     int64          `json:"retried_count"`
+}
+
+// GetFailedCount returns the number of requests without a final result.
+func (s Statistics) GetFailedCount() int64 { return s.Count - s.CommittedCount - s.RejectedCount }
+
+// Region describes the trades of one region's clients.
+type Region struct {
+	Region      int     `json:"region"`
+	FarthestRTT float64 `json:"farthest_rtt_ms"`
+	Statistics
+	Reads Statistics `json:"reads"`
+}
+
+// Second describes the trades scheduled in one second.
+type Second struct {
+	Start int `json:"start_s"`
+	Statistics
+	MaxLateness float64 `json:"max_generator_lateness_ms"`
+}
+
+// Lateness describes the time from scheduled arrivals to their submission.
+type Lateness struct {
+	P50   float64 `json:"p50_ms"`
+	P99   float64 `json:"p99_ms"`
+	P9999 float64 `json:"p9999_ms"`
+	Max   float64 `json:"max_ms"`
+}
+
+// Host describes the mean CPU use of a host that runs the servers and the
+// generator. A high OtherCores shows that the run did not have it to itself.
+type Host struct {
+	CoreCount  int     `json:"core_count"`
+	BusyCores  float64 `json:"busy_cores"`
+	OtherCores float64 `json:"other_cores"`
+}
+
+// Event is one occurrence of a scenario event. End is the end of the run if it is permanent.
+type Event struct {
+	Label string  `json:"label"`
+	Start float64 `json:"start_s"`
+	End   float64 `json:"end_s"`
+}
+
+func newStatistics(tally *summary.Tally) Statistics {
+	ratios := tally.Ratios.GetQuantiles(0.5, 0.99, 0.999, 0.9999, 1)
+	return Statistics{
+		Count: tally.Ratios.Count, LateCount: tally.LateCount,
+		P50Ratio: summary.Number(ratios[0]), P99Ratio: summary.Number(ratios[1]), P999Ratio: summary.Number(ratios[2]),
+		P9999Ratio: summary.Number(ratios[3]), MaxRatio: summary.Number(ratios[4]),
+		CommittedCount: tally.Outcomes[load.Committed], RejectedCount: tally.Outcomes[load.Rejected],
+		RefusedCount: tally.Outcomes[load.Refused], UnavailableCount: tally.Outcomes[load.Unavailable],
+		UnknownCount: tally.Outcomes[load.Unknown], NotSentCount: tally.Outcomes[load.NotSent],
+		HedgedCount: tally.HedgedCount, RetriedCount: tally.RetriedCount,
+	}
+}
+
+func convertToMilliseconds(duration time.Duration) float64 { return float64(duration) / 1e6 }
+
+// New returns the report of the scenario's runs.
+func New(description *scenario.Scenario, measurements *Measurements) *Report {
+	s := measurements.Summary
+	r := &Report{
+		FormatVersion: FormatVersion, Scenario: description.Name, Seed: description.Seed,
+		Duration: float64(description.Duration), RepeatCount: description.RepeatCount,
+		Invariants: measurements.Findings.GetInvariants(), CheckedCallCount: measurements.CheckedCallCount, PartialCheckCount: measurements.PartialCheckCount,
+		Checks: s.EvaluateChecks(description), ServerCounters: measurements.ServerCounters,
+		LostRegions: slices.Compact(slices.Sorted(slices.Values(s.LostRegions))), Events: []Event{}, summary: s,
+	}
+	r.InvariantsOK = !slices.ContainsFunc(r.Invariants, func(invariant audit.Invariant) bool { return !invariant.OK })
+	r.OK = r.InvariantsOK && !slices.ContainsFunc(r.Checks, func(check summary.CheckResult) bool { return !check.OK })
+
+	var trades, reads summary.Tally
+	rtts := description.GetRTTTimeline()
+	for region := range s.Trades {
+		trades.Merge(&s.Trades[region])
+		reads.Merge(&s.Reads[region])
+		rtt := convertToMilliseconds(rtts.GetFarthestRTT(region, -scenario.WarmUp, -scenario.WarmUp))
+		r.Regions = append(r.Regions, Region{region, rtt, newStatistics(&s.Trades[region]), newStatistics(&s.Reads[region])})
+	}
+	r.Trades, r.Reads = newStatistics(&trades), newStatistics(&reads)
+	r.setRates(&trades, measurements)
+	lateness := s.Lateness.GetQuantiles(0.5, 0.99, 0.9999, 1)
+	r.GeneratorLateness = Lateness{lateness[0], lateness[1], lateness[2], lateness[3]}
+	for index := range s.Seconds {
+		r.Seconds = append(r.Seconds, Second{index, newStatistics(&s.Seconds[index].Tally), convertToMilliseconds(s.Seconds[index].MaxLateness)})
+	}
+	for _, occurrence := range description.GetOccurrences() {
+		r.Events = append(r.Events, Event{occurrence.Label, occurrence.Start.Seconds(), min(occurrence.End.Seconds(), r.Duration)})
+	}
+	r.addSlowTrades(trades.GetCompletedCount())
+	return r
+}
+
+func (r *Report) setRates(trades *summary.Tally, measurements *Measurements) {
+	seconds := r.Duration * float64(r.RepeatCount)
+	r.CompletedPerSecond = float64(trades.GetCompletedCount()) / seconds
+	divisor := float64(max(trades.GetCompletedCount(), 1))
+	r.FastPathFraction = float64(trades.FastPathCount) / divisor
+	r.RestampedFraction = float64(trades.RestampedCount) / divisor
+	r.RemoteResultFraction = float64(trades.RemoteCount) / divisor
+	r.GeneratorCPUPerTrade = float64(measurements.GeneratorCPUTime.Microseconds()) / divisor
+	if measurements.HostCPUTime > 0 {
+		other := max(measurements.HostCPUTime-measurements.ServerCPUTime-measurements.GeneratorCPUTime, 0)
+		r.Host = &Host{runtime.NumCPU(), measurements.HostCPUTime.Seconds() / seconds, other.Seconds() / seconds}
+	}
+	if measurements.ServerPeakRSSBytes > 0 {
+		r.ServerCPUPerTrade = new(float64(measurements.ServerCPUTime.Microseconds()) / divisor)
+		r.ServerPeakRSSMiB = new(float64(measurements.ServerPeakRSSBytes) / (1 << 20))
+	}
+}
+
+// AddViolation fails the report's invariant called name, and so the report.
+func (r *Report) AddViolation(name, message string) {
+	var findings audit.Findings
+	findings.Merge(r.Invariants...)
+	findings.AddViolation(name, "%s", message)
+	r.Invariants, r.InvariantsOK, r.OK = findings.GetInvariants(), false, false
+}
+
+// WriteJSON writes the report as JSON.
+func (r *Report) WriteJSON(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	encoder.SetIndent("", "  ")
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(r)
+}

@@ -1,0 +1,112 @@
+package report
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/tools/bench/summary"
+)
+
+const (
+	maxListedTradeCount = 500
+	maxEpisodeCount     = 10
+	// episodeRadius is the time on either side of a peak that belongs to its episode.
+	episodeRadius = 600 * time.Millisecond
+	// eventMargin is the number of seconds after its end in which an event still explains a peak.
+	eventMargin = 0.5
+)
+
+// BreakdownRow is the mean breakdown of a set of trades with a final result.
+type BreakdownRow struct {
+	Label string `json:"label"`
+	Count int64  `json:"count"`
+	summary.Breakdown
+}
+
+// Episode describes a peak of the ratio: the trades near it, among those that
+// the summary keeps, that are closer to the peak than to their region's median.
+type Episode struct {
+	Start    float64 `json:"start_s"`
+	End      float64 `json:"end_s"`
+	Count    int64   `json:"count"`
+	MaxRatio float64 `json:"max_ratio"`
+	Regions  []int   `json:"regions"`
+	// Event is the label of the latest event that overlaps the slowest trade, if any.
+	Event string `json:"event,omitempty"`
+	// Slowest is the breakdown of the episode's slowest trade.
+	Slowest summary.Breakdown `json:"slowest"`
+}
+
+// SlowTrade is one of the slowest trades with a final result.
+type SlowTrade struct {
+	Scheduled float64 `json:"scheduled_s"`
+	Region    int     `json:"region"`
+	Ratio     float64 `json:"ratio"`
+	summary.Breakdown
+	HedgeDelay  float64 `json:"hedge_delay_ms"`
+	RetryCount  int     `json:"retry_count"`
+	StampCount  int     `json:"stamp_count"`
+	FastPath    bool    `json:"fast_path"`
+	Remote      bool    `json:"remote_result"`
+	HotSet      int     `json:"hot_set"`
+	BuyerGroup  int     `json:"buyer_group"`
+	SellerGroup int     `json:"seller_group"`
+}
+
+func (r *Report) addSlowTrades(completedCount int64) {
+	slowest := r.summary.Slowest
+	r.Breakdowns = []BreakdownRow{{"all", completedCount, r.summary.Breakdown.GetMean(completedCount)}}
+	for _, row := range []struct {
+		label   string
+		divisor int64
+	}{{"slowest 1%", 100}, {"slowest 0.1%", 1000}, {"slowest 0.01%", 10_000}} {
+		count := (completedCount + row.divisor - 1) / row.divisor
+		if count > int64(len(slowest)) {
+			continue // The summary keeps too few trades for this row.
+		}
+		var sum summary.Breakdown
+		for i := range slowest[:count] {
+			sum.Merge(summary.GetBreakdown(&slowest[i].Sample))
+		}
+		r.Breakdowns = append(r.Breakdowns, BreakdownRow{row.label, count, sum.GetMean(count)})
+	}
+	for _, trade := range slowest[:min(len(slowest), maxListedTradeCount)] {
+		r.SlowestTrades = append(r.SlowestTrades, SlowTrade{
+			Scheduled: trade.Scheduled.Seconds(), Region: int(trade.Region), Ratio: trade.Ratio,
+			Breakdown: summary.GetBreakdown(&trade.Sample), HedgeDelay: convertToMilliseconds(trade.HedgeDelay.ToDuration()),
+			RetryCount: int(trade.RetryCount), StampCount: int(trade.StampCount), FastPath: trade.FastPath, Remote: trade.Remote,
+			HotSet: int(trade.HotSet), BuyerGroup: trade.BuyerGroup, SellerGroup: trade.SellerGroup,
+		})
+	}
+	r.SlowEpisodes = r.findEpisodes(slices.Clone(slowest))
+}
+
+// findEpisodes returns, in order of time, the episodes with the highest ratios.
+// It overwrites trades, which are in descending order of ratio.
+func (r *Report) findEpisodes(trades []summary.SlowTrade) []Episode {
+	var episodes []Episode
+	for len(trades) > 0 && len(episodes) < maxEpisodeCount {
+		peak := trades[0]
+		peakTime := peak.Scheduled.Seconds()
+		episode := Episode{Start: peakTime, End: peakTime, MaxRatio: peak.Ratio, Slowest: summary.GetBreakdown(&peak.Sample)}
+		trades = slices.DeleteFunc(trades, func(trade summary.SlowTrade) bool {
+			isNear := (trade.Scheduled - peak.Scheduled).Abs() <= episodeRadius
+			if median := min(float64(r.Regions[trade.Region].P50Ratio), peak.Ratio); isNear && trade.Ratio >= (median+peak.Ratio)/2 {
+				episode.Start, episode.End = min(episode.Start, trade.Scheduled.Seconds()), max(episode.End, trade.Scheduled.Seconds())
+				episode.Count++
+				episode.Regions = append(episode.Regions, int(trade.Region))
+			}
+			return isNear
+		})
+		episode.Regions = slices.Compact(slices.Sorted(slices.Values(episode.Regions)))
+		for _, event := range r.Events {
+			if event.Start <= peakTime+episode.Slowest.Total/1000 && peakTime <= event.End+eventMargin {
+				episode.Event = event.Label
+			}
+		}
+		episodes = append(episodes, episode)
+	}
+	slices.SortFunc(episodes, func(a, b Episode) int { return cmp.Compare(a.Start, b.Start) })
+	return episodes
+}

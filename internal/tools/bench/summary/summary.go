@@ -1,0 +1,204 @@
+// Package summary reduces samples to statistics that merge without loss across
+// load machines and repetitions, and evaluates a scenario's checks on them.
+package summary
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+)
+
+const (
+	// LateRatio is the ratio above which a request is late.
+	LateRatio = 2.5
+	// MaxSlowestCount is the number of slowest trades that a Summary keeps.
+	MaxSlowestCount = 20_000
+	// IntervalCount is the number of equal intervals in Summary.Intervals.
+	IntervalCount = 400
+)
+
+// Tally holds the statistics of a set of requests.
+type Tally struct {
+	// Ratios has +Inf for a request without a final result.
+	Ratios   Histogram
+	Outcomes [load.OutcomeCount]int64
+	// LateCount counts ratios above LateRatio.
+	LateCount, HedgedCount, RetriedCount int64
+	// These count requests with a final result, by their txn.Trace.
+	FastPathCount, RestampedCount, RemoteCount int64
+}
+
+// GetCompletedCount returns the number of requests with a final result.
+func (t *Tally) GetCompletedCount() int64 {
+	return t.Outcomes[load.Committed] + t.Outcomes[load.Rejected]
+}
+
+func countIf(condition bool) int64 {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (t *Tally) addSample(sample *load.Sample, ratio float64) {
+	t.Ratios.Add(ratio)
+	t.Outcomes[sample.Outcome]++
+	t.LateCount += countIf(ratio > LateRatio)
+	t.HedgedCount += countIf(sample.HedgeDelay > 0)
+	t.RetriedCount += countIf(sample.RetryCount > 0)
+	t.FastPathCount += countIf(sample.FastPath)
+	t.RestampedCount += countIf(sample.StampCount > 1)
+	t.RemoteCount += countIf(sample.Remote)
+}
+
+// Merge adds the requests of other.
+func (t *Tally) Merge(other *Tally) {
+	t.Ratios.Merge(&other.Ratios)
+	for outcome, count := range other.Outcomes {
+		t.Outcomes[outcome] += count
+	}
+	t.LateCount += other.LateCount
+	t.HedgedCount += other.HedgedCount
+	t.RetriedCount += other.RetriedCount
+	t.FastPathCount += other.FastPathCount
+	t.RestampedCount += other.RestampedCount
+	t.RemoteCount += other.RemoteCount
+}
+
+// Second holds the trades scheduled in one second.
+type Second struct {
+	Tally
+	MaxLateness time.Duration
+}
+
+// Interval holds the trades of one region scheduled in 1/IntervalCount of the run.
+type Interval struct {
+	// MaxRatio is that of the slowest trade with a final result.
+	MaxRatio    float64
+	FailedCount int64
+}
+
+// SlowTrade is one of the slowest trades with a final result.
+type SlowTrade struct {
+	load.Sample
+	Ratio float64
+	// BuyerGroup and SellerGroup are the replica groups of the two parties.
+	BuyerGroup, SellerGroup int
+}
+
+// Summary holds the statistics of the requests scheduled from time 0 on.
+type Summary struct {
+	// Trades and Reads are indexed by region.
+	Trades, Reads []Tally
+	Seconds       []Second
+	Intervals     [][IntervalCount]Interval // By region.
+	// Lateness holds the generator's lateness for every request, in milliseconds.
+	Lateness Histogram
+	// Breakdown is the sum over all trades with a final result.
+	Breakdown Breakdown
+	// Slowest is in descending order of ratio.
+	Slowest []SlowTrade
+	// Checks is indexed by check, then by region.
+	Checks [][]CheckTally
+	// Contests is filled in after the final read.
+	Contests []Contest
+	// LostRegions lists the regions of which a load machine delivered no samples.
+	LostRegions []int
+}
+
+// New returns a Summary without requests.
+func New(description *scenario.Scenario) *Summary {
+	regionCount := description.GetRegionCount()
+	s := &Summary{
+		Trades: make([]Tally, regionCount), Reads: make([]Tally, regionCount),
+		Seconds:   make([]Second, int(math.Ceil(float64(description.Duration)))),
+		Intervals: make([][IntervalCount]Interval, regionCount),
+	}
+	for range description.Checks {
+		s.Checks = append(s.Checks, make([]CheckTally, regionCount))
+	}
+	return s
+}
+
+// Summarize returns the Summary of samples.
+func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summary {
+	description := dataset.Scenario
+	s, rtts, duration := New(description), description.GetRTTTimeline(), description.Duration.ToDuration()
+	slowThreshold := 0.0
+	for sample := range samples {
+		if sample.Scheduled < 0 || sample.Kind == load.RemoteRead {
+			continue
+		}
+		ratio, latency := math.Inf(1), sample.Latency.ToDuration()
+		if sample.Outcome.IsFinal() {
+			ratio = float64(latency) / float64(rtts.GetFarthestRTT(int(sample.Region), sample.Scheduled, sample.Scheduled+latency))
+		}
+		s.Lateness.Add(float64(sample.Lateness) / 1000)
+		for index := range description.Checks {
+			s.Checks[index][sample.Region].addSample(&description.Checks[index], sample, ratio)
+		}
+		if sample.Kind == load.Read {
+			s.Reads[sample.Region].addSample(sample, ratio)
+			continue
+		}
+		s.Trades[sample.Region].addSample(sample, ratio)
+		scheduled := min(sample.Scheduled, duration-1) // arrival_tick_ms can round past the end.
+		second := &s.Seconds[scheduled/time.Second]
+		second.addSample(sample, ratio)
+		second.MaxLateness = max(second.MaxLateness, sample.Lateness.ToDuration())
+		interval := &s.Intervals[sample.Region][scheduled*IntervalCount/duration]
+		if !sample.Outcome.IsFinal() {
+			interval.FailedCount++
+			continue
+		}
+		interval.MaxRatio = max(interval.MaxRatio, ratio)
+		s.Breakdown.Merge(GetBreakdown(sample))
+		if ratio > slowThreshold {
+			s.Slowest = append(s.Slowest, SlowTrade{*sample, ratio, dataset.GetGroup(sample.Trade.Buyer), dataset.GetGroup(sample.Trade.Seller)})
+			if len(s.Slowest) == 2*MaxSlowestCount {
+				s.trimSlowest()
+				slowThreshold = s.Slowest[MaxSlowestCount-1].Ratio
+			}
+		}
+	}
+	s.trimSlowest()
+	return s
+}
+
+func (s *Summary) trimSlowest() {
+	slices.SortFunc(s.Slowest, func(a, b SlowTrade) int { return cmp.Compare(b.Ratio, a.Ratio) })
+	s.Slowest = s.Slowest[:min(len(s.Slowest), MaxSlowestCount)]
+}
+
+// Merge adds other, a summary of the same scenario.
+func (s *Summary) Merge(other *Summary) {
+	for region := range s.Trades {
+		s.Trades[region].Merge(&other.Trades[region])
+		s.Reads[region].Merge(&other.Reads[region])
+		for index, added := range other.Intervals[region] {
+			interval := &s.Intervals[region][index]
+			interval.MaxRatio = max(interval.MaxRatio, added.MaxRatio)
+			interval.FailedCount += added.FailedCount
+		}
+		for index := range s.Checks {
+			s.Checks[index][region].Merge(&other.Checks[index][region].Tally)
+			s.Checks[index][region].InTimeCount += other.Checks[index][region].InTimeCount
+		}
+	}
+	for index := range s.Seconds {
+		s.Seconds[index].Merge(&other.Seconds[index].Tally)
+		s.Seconds[index].MaxLateness = max(s.Seconds[index].MaxLateness, other.Seconds[index].MaxLateness)
+	}
+	s.Lateness.Merge(&other.Lateness)
+	s.Breakdown.Merge(other.Breakdown)
+	s.Slowest = append(s.Slowest, other.Slowest...)
+	s.trimSlowest()
+	s.Contests = append(s.Contests, other.Contests...)
+	s.LostRegions = append(s.LostRegions, other.LostRegions...)
+}

@@ -1,0 +1,150 @@
+// Package workload defines the data of a scenario, draws its trades and reads,
+// and expresses them as requests. It performs no I/O.
+package workload
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// Account is the index of an account. The scenario's ordinary accounts come
+// first, then those of the hot sets.
+type Account int32
+
+// Item is the index of an item. The scenario's ordinary items come first, then
+// those of the hot sets.
+type Item int32
+
+// NoAccount and NoItem mark absent values.
+const (
+	NoAccount Account = -1
+	NoItem    Item    = -1
+)
+
+// Dataset is the initial state of a run. It is immutable and a function of the
+// arguments of NewDataset, so separate load machines derive equal copies.
+type Dataset struct {
+	Scenario *scenario.Scenario
+	Seed     uint64
+	// InitialBalances is indexed by Account.
+	InitialBalances []int64
+	// InitialOwners is indexed by Item.
+	InitialOwners []Account
+
+	layout     topology.Layout
+	namespace  string
+	names      []int32  // The number in the hash tag of each hot account.
+	shards     []uint32 // By Account.
+	itemSizes  []uint16 // By Item: an index of Scenario.Data.ItemValueBytes.
+	hotSets    []hotSet
+	popularity aliasSampler
+	keyCounts  aliasSampler
+	padding    []byte
+}
+
+// hotSet lists the keys of all rotations of a scenario.HotSet in order.
+type hotSet struct {
+	*scenario.HotSet
+	accounts []Account
+	items    []Item  // Kind "item": the contested item of each account.
+	prices   []int32 // Kind "item": the price of each item.
+}
+
+// NewDataset returns the data of the scenario for one seed. namespace starts
+// every hash tag, which separates the keys from other data in the cluster.
+func NewDataset(description *scenario.Scenario, seed uint64, layout topology.Layout, namespace string) *Dataset {
+	random := rand.New(rand.NewPCG(seed, 0))
+	data := &description.Data
+	d := &Dataset{
+		Scenario: description, Seed: seed, layout: layout, namespace: namespace,
+		InitialBalances: slices.Repeat([]int64{data.InitialBalance}, data.AccountCount),
+		InitialOwners:   make([]Account, data.ItemCount),
+		popularity:      newZipfSampler(random, data.AccountCount, description.Load.ZipfExponent),
+		keyCounts:       newAliasSampler(slices.Clone(description.Load.KeyCountWeights)),
+		padding:         newPadding(random),
+	}
+	for name := range int32(data.AccountCount) {
+		d.shards = append(d.shards, d.getNameShard(name))
+	}
+	for item := range d.InitialOwners {
+		d.InitialOwners[item] = Account(item)
+		if item >= data.AccountCount {
+			d.InitialOwners[item] = d.drawAccount(random)
+		}
+	}
+	for i := range description.HotSets {
+		d.addHotSet(random, &description.HotSets[i])
+	}
+	var weights []float64
+	for _, row := range data.ItemValueBytes {
+		weights = append(weights, row[1])
+	}
+	sizes := newAliasSampler(weights)
+	d.itemSizes = make([]uint16, len(d.InitialOwners))
+	for item := range d.itemSizes {
+		d.itemSizes[item] = uint16(sizes.drawIndex(random))
+	}
+	return d
+}
+
+func (d *Dataset) addHotSet(random *rand.Rand, description *scenario.HotSet) {
+	set := hotSet{HotSet: description}
+	for range set.GetTotalKeyCount() {
+		account := d.addHotAccount(set.InitialBalance)
+		set.accounts = append(set.accounts, account)
+		if set.Kind == scenario.HotItem {
+			set.prices = append(set.prices, d.drawPrice(random))
+			set.items = append(set.items, Item(len(d.InitialOwners)))
+			d.InitialOwners = append(d.InitialOwners, account)
+		}
+		for range set.InitialItemCount {
+			d.InitialOwners = append(d.InitialOwners, account)
+		}
+	}
+	d.hotSets = append(d.hotSets, set)
+}
+
+// addHotAccount names the account so that consecutive hot accounts are in
+// different replica groups.
+func (d *Dataset) addHotAccount(balance int64) Account {
+	account := Account(len(d.InitialBalances))
+	name := d.getName(account-1) + 1
+	for int(d.getNameShard(name))%d.layout.GroupCount != len(d.names)%d.layout.GroupCount {
+		name++
+	}
+	d.names = append(d.names, name)
+	d.shards = append(d.shards, d.getNameShard(name))
+	d.InitialBalances = append(d.InitialBalances, balance)
+	return account
+}
+
+func (d *Dataset) drawAccount(random *rand.Rand) Account {
+	return Account(d.popularity.drawIndex(random))
+}
+
+func (d *Dataset) drawPrice(random *rand.Rand) int32 {
+	prices := d.Scenario.Data.PriceRange
+	return int32(prices[0] + random.Int64N(prices[1]-prices[0]+1))
+}
+
+// GetGroup returns the replica group that stores the account and its items.
+func (d *Dataset) GetGroup(account Account) int { return int(d.shards[account]) % d.layout.GroupCount }
+
+// GetKeyGroup returns the replica group that stores key.
+func (d *Dataset) GetKeyGroup(key string) int { return d.layout.GetKeyGroup(key) }
+
+// GetContestedItems returns the items of the hot set with the given index,
+// in order of rotation. It is empty unless the set has kind "item".
+func (d *Dataset) GetContestedItems(hotSetIndex int) []Item { return d.hotSets[hotSetIndex].items }
+
+// Share selects the items that one of several load generators trades, and the
+// data that it loads.
+type Share struct {
+	Index, Count int
+}
+
+// Contains reports whether the share includes the item or account with this index.
+func (s Share) Contains(index int) bool { return index%s.Count == s.Index }

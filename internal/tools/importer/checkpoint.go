@@ -1,0 +1,94 @@
+package importer
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/forestamp/forestamp/internal/server/storage"
+)
+
+const checkpointVersion = 1
+
+// Position identifies a prefix of a source's records.
+type Position struct {
+	RecordCount int64  `json:"record_count"`
+	Checksum    uint64 `json:"checksum,string"`
+}
+
+func (p *Position) addRecord(record Record) {
+	const multiplier = 0x9e3779b97f4a7c15
+	p.RecordCount++
+	p.Checksum = (p.Checksum*multiplier+xxhash.Sum64String(record.Key))*multiplier + xxhash.Sum64(record.Value)
+}
+
+// Checkpoint is the prefix of a source that is written to a cluster.
+type Checkpoint struct {
+	Version   int    `json:"version"`
+	ClusterID string `json:"cluster_id"`
+	Position
+	// IsResumed is set if an earlier Load left the file.
+	IsResumed bool `json:"-"`
+
+	path string
+}
+
+// OpenCheckpoint reads the checkpoint at path, or returns an empty one if there
+// is no such file. With path "" the checkpoint is not stored.
+func OpenCheckpoint(path, clusterID string) (*Checkpoint, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, path: path}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	c := &Checkpoint{IsResumed: true, path: path}
+	if err := json.Unmarshal(data, c); err != nil || c.Version != checkpointVersion {
+		return nil, fmt.Errorf("%s is not a checkpoint of format version %d; choose another path with --checkpoint", path, checkpointVersion)
+	}
+	if c.ClusterID != clusterID {
+		return nil, fmt.Errorf("checkpoint %s is for cluster %q, not %q; delete it to start from the first record", path, c.ClusterID, clusterID)
+	}
+	return c, nil
+}
+
+// skipRecords reads the records that are already written and checks that they are unchanged.
+func (c *Checkpoint) skipRecords(ctx context.Context, source Source) error {
+	var position Position
+	for position.RecordCount < c.RecordCount {
+		record, err := source.ReadRecord()
+		if err == io.EOF {
+			break
+		} else if err = errors.Join(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		position.addRecord(record)
+	}
+	if position != c.Position {
+		return fmt.Errorf("the first %d records differ from those already written; delete %s to start from the first record", c.RecordCount, c.path)
+	}
+	return nil
+}
+
+func (c *Checkpoint) savePosition(position Position) error {
+	if c.Position = position; c.path == "" {
+		return nil
+	}
+	if err := storage.ReplaceFile(c.path, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(c) }); err != nil {
+		return fmt.Errorf("save the checkpoint (--checkpoint chooses another path): %w", err)
+	}
+	return nil
+}
+
+func (c *Checkpoint) removeFile() error {
+	if c.path == "" {
+		return nil
+	}
+	return os.Remove(c.path)
+}
