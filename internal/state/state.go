@@ -32,6 +32,17 @@ const (
 	// the 16 bytes of a txn.RequestID, so keys sort by creation time. Each key is
 	// written once, and nearly every read is of an absent key.
 	ResultSpace
+	// DeferredSpace holds the attempts that were unresolved when their slot was
+	// applied. A key begins with that slot in 8 big-endian bytes, and the Version is
+	// DeferredPending or DeferredResolved. The store deletes an entry together with
+	// the records of its slot; checksums and backups ignore the space.
+	DeferredSpace
+)
+
+// The versions of a DeferredSpace entry.
+const (
+	DeferredPending  = 1
+	DeferredResolved = 2
 )
 
 // Entry is the state of one key. Version 0 means absent.
@@ -116,6 +127,10 @@ type RecordRead struct {
 	// and if it stops early lowers Through to the slot of the last one.
 	Compacted bool
 	Records   []SlotRecord
+	// Deferred holds the DeferredSpace entries of the slots in (After, Through], in
+	// key order, as of the last applied batch or a later one. Their values count
+	// towards MaxBytes; the entries of one slot are never split.
+	Deferred []Entry
 }
 
 // LogWrite is one chunk of the vote log, to be appended atomically and synced.
