@@ -17,6 +17,7 @@ const (
 	metadataPrefix = 1
 	dataPrefix     = 2
 	resultPrefix   = 3
+	deferredPrefix = 4
 )
 
 const databaseDirectoryName = "state"
@@ -27,6 +28,14 @@ func getSpacePrefix(space state.Space) byte { return dataPrefix + byte(space) }
 
 func appendDatabaseKey(buffer []byte, space state.Space, key string) []byte {
 	return append(append(buffer, getSpacePrefix(space)), key...)
+}
+
+// appendValue appends the Pebble value of an entry, which is empty for a deletion.
+func appendValue(buffer []byte, version uint64, value []byte) []byte {
+	if version == 0 {
+		return buffer
+	}
+	return append(binary.AppendUvarint(buffer, version), value...)
 }
 
 // decodeValue splits a Pebble value into the entry's version and value.
@@ -121,7 +130,7 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Tables end with their key space, so results are never rewritten along with data.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
-		if len(startKey) == 0 || startKey[0] >= resultPrefix {
+		if len(startKey) == 0 || startKey[0] >= deferredPrefix {
 			return pebble.SpanPolicy{}, nil, nil
 		}
 		return pebble.SpanPolicy{}, []byte{startKey[0] + 1}, nil

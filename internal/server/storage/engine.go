@@ -29,6 +29,7 @@ type engine struct {
 	databaseOptions *pebble.Options
 	pacer           *compactionPacer
 	rows            *rowCache
+	deferred        deferredBuffer
 	records         *recordStore
 
 	appliedSlot, durableSlot atomic.Uint64
@@ -83,7 +84,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.applied = e.durable
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
-	e.rows = newRowCache(budget)
+	e.rows, e.deferred.generations = newRowCache(budget), []deferredGeneration{{}}
 	for space := range e.rows.filters {
 		e.startFilterScan(state.Space(space), e.rows.filters[space].startBuild())
 	}
@@ -109,6 +110,8 @@ func validateBatch(batch *state.WriteBatch, appliedSlot state.Slot) error {
 	for i := range batch.Entries {
 		if length := len(batch.Entries[i].Key); length > math.MaxUint16 {
 			return fmt.Errorf("entry %d has a key of %d bytes, the limit is %d", i, length, math.MaxUint16)
+		} else if batch.Entries[i].Space == state.DeferredSpace && length < slotKeyBytes {
+			return fmt.Errorf("deferred entry %d has a key of %d bytes, the minimum is %d", i, length, slotKeyBytes)
 		}
 	}
 	return nil
@@ -129,6 +132,11 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 		return err
 	}
 	e.rows.writeEntries(batch.Entries)
+	for i := range batch.Entries {
+		if entry := &batch.Entries[i]; entry.Space == state.DeferredSpace {
+			e.rows.unflushedBytes.Add(int64(e.deferred.putEntry(entry)))
+		}
+	}
 	e.modified = true
 	e.applied.AppliedSlot = batch.AppliedSlot
 	e.applied.RecordsNeededAfter = max(e.applied.RecordsNeededAfter, batch.RecordsNeededAfter)

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -32,6 +31,7 @@ const (
 type flushJob struct {
 	metadata     metadata
 	ranges       []rowRange
+	deferred     deferredGeneration
 	recordSync   recordSync
 	filterBuilds [spaceCount]*bloomFilter
 	view         *View
@@ -43,6 +43,7 @@ func (e *engine) sealJob() *flushJob {
 	job := &flushJob{metadata: e.applied, done: make(chan struct{})}
 	job.recordSync = e.records.sealRecords(&job.metadata)
 	job.ranges, job.filterBuilds = e.rows.sealRows()
+	job.deferred = e.deferred.sealGeneration()
 	e.sealedJobs, e.lastJob, e.modified = append(e.sealedJobs, job), job, false
 	return job
 }
@@ -135,6 +136,8 @@ func (e *engine) runJob(job *flushJob) error {
 		return err
 	}
 	e.rows.markFlushed(job.ranges)
+	e.deferred.dropOldestGeneration()
+	e.rows.unflushedBytes.Add(-job.deferred.getBytes())
 	e.durable = job.metadata
 	if slot := job.metadata.AppliedSlot; e.durableSlot.Swap(uint64(slot)) < uint64(slot) {
 		e.options.OnDurable(slot)
@@ -147,7 +150,7 @@ func (e *engine) runJob(job *flushJob) error {
 	if job.view != nil {
 		job.view.pinState()
 	}
-	job.ranges = nil
+	job.ranges, job.deferred = nil, nil
 	pinnedAfter, err := e.expireExports()
 	if err == nil {
 		err = e.records.deleteOverBudget(min(job.metadata.RecordsNeededAfter, job.metadata.AppliedSlot, pinnedAfter))
@@ -188,15 +191,12 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 	}
 	e.references = references
 	for r := range sortNewestRows(references, sources) {
-		value = value[:0]
-		if r.getVersion() != 0 {
-			value = append(binary.AppendUvarint(value, r.getVersion()), r.getValue()...)
-		}
+		value = appendValue(value[:0], r.getVersion(), r.getValue())
 		if err := tables.writeKey(r.getDatabaseKey(), value); err != nil {
 			return err
 		}
 	}
-	return nil
+	return e.writeDeferredTables(job, tables)
 }
 
 // getKeyTime returns the creation time of the request ID with which a ResultSpace key begins.

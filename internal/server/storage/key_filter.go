@@ -2,8 +2,6 @@ package storage
 
 import (
 	"sync/atomic"
-
-	"github.com/forestamp/forestamp/internal/prefetch"
 )
 
 // filterBitsPerKey is the density at which a filter is rebuilt. About 12% of the
@@ -53,13 +51,6 @@ func (f *keyFilter) getCapacity() int64 { return int64(f.size) * 8 / filterBitsP
 
 func (f *keyFilter) mayContain(hash uint64) bool {
 	return f.current == nil || f.current.mayContain(hash)
-}
-
-func (f *keyFilter) prefetchKey(hash uint64) {
-	if f.current != nil {
-		word, _ := f.current.locateBits(hash)
-		prefetch.LoadObject(word)
-	}
 }
 
 func (f *keyFilter) addKey(hash uint64) {

@@ -15,26 +15,57 @@ import (
 // A batch omits the values that it may once it has copied maxOptionalBytes of them.
 const maxOptionalBytes = 1 << 20
 
-// valueBudget is the part of maxOptionalBytes that a batch has left.
-type valueBudget int
+// maxValueChunkBytes bounds the memory that one retained value keeps alive.
+const maxValueChunkBytes = 32 << 10
+
+// valueCopier copies the values of one batch into shared chunks.
+type valueCopier struct {
+	chunk          []byte
+	remainingCount int // An upper bound of the values still to be copied.
+	optionalBytes  int // The part of maxOptionalBytes that is left.
+}
+
+func newValueCopier(valueCount int) *valueCopier {
+	return &valueCopier{remainingCount: valueCount, optionalBytes: maxOptionalBytes}
+}
+
+func (c *valueCopier) copyValue(value []byte) []byte {
+	if c.chunk == nil || len(value) > cap(c.chunk)-len(c.chunk) {
+		c.chunk = make([]byte, 0, max(len(value), min(c.remainingCount*len(value), maxValueChunkBytes)))
+	}
+	c.remainingCount--
+	start := len(c.chunk)
+	c.chunk = append(c.chunk, value...)
+	return c.chunk[start:len(c.chunk):len(c.chunk)]
+}
 
 // setValue gives entry a copy of value, or only its length.
-func (b *valueBudget) setValue(entry *state.Entry, version uint64, value []byte) {
+func (c *valueCopier) setValue(entry *state.Entry, version uint64, value []byte) {
 	entry.Version = version
 	if entry.MayOmit {
-		if len(value) > int(*b) {
+		if len(value) > c.optionalBytes {
 			entry.OmittedBytes = int32(len(value))
 			return
 		}
-		*b -= valueBudget(len(value))
+		c.optionalBytes -= len(value)
 	}
-	entry.Value = bytes.Clone(value)
+	entry.Value = c.copyValue(value)
 }
 
 // readEntries fills in entries and returns how many of them it read from Pebble.
 func (e *engine) readEntries(entries []state.Entry) (int, error) {
-	budget := valueBudget(maxOptionalBytes)
-	missed, rotationCount := e.rows.readEntries(entries, &budget)
+	copier := newValueCopier(len(entries))
+	missed, rotationCount := e.rows.readEntries(entries, copier)
+	return e.readMissed(missed, rotationCount, copier)
+}
+
+// prefetchKeys caches the DataSpace keys and returns how many of them it read from Pebble.
+func (e *engine) prefetchKeys(keys []string) (int, error) {
+	missed, rotationCount := e.rows.findMissing(keys)
+	return e.readMissed(missed, rotationCount, newValueCopier(len(missed)))
+}
+
+func (e *engine) readMissed(missed []*state.Entry, rotationCount uint64, copier *valueCopier) (int, error) {
 	if len(missed) == 0 {
 		return 0, nil
 	}
@@ -53,7 +84,7 @@ func (e *engine) readEntries(entries []state.Entry) (int, error) {
 			var version uint64
 			var value []byte
 			version, value, err = readIteratorValue(iterator)
-			budget.setValue(entry, version, value)
+			copier.setValue(entry, version, value)
 		} else {
 			err = iterator.Error()
 		}
@@ -115,7 +146,7 @@ func isRangeFull(read *state.RangeRead, rowCount, byteCount int) bool {
 }
 
 // startRangeRead copies the unflushed rows that can affect the result and opens
-// an iterator. Both happen under one lock, so they describe the same batch.
+// an iterator. Both happen under one lock, so no flush falls between them.
 func (e *engine) startRangeRead(read *state.RangeRead) ([]txn.Row, *pebble.Iterator, error) {
 	e.rows.mutex.RLock()
 	defer e.rows.mutex.RUnlock()

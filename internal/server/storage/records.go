@@ -237,6 +237,13 @@ func (r *recordStore) deleteOverBudget(neededAfter state.Slot) error {
 	return nil
 }
 
+// getCompactedSlot returns the highest slot whose record may have been deleted.
+func (r *recordStore) getCompactedSlot() state.Slot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.compactedSlot
+}
+
 func (r *recordStore) getTotalBytes() (total int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -15,10 +13,9 @@ const (
 	maxTableArenaBytes = 1 << 30
 	// prefetchCount keys have their cache misses overlapped.
 	prefetchCount = 64
-	// One in admissionPeriod rows read from Pebble is cached. That soon admits a key
-	// that is read often, and wastes little space on one that is about to be rewritten.
-	admissionPeriod = 4
-	spaceCount      = int(state.ResultSpace) + 1
+	// lockedEntryCount entries are written under one lock, which bounds the wait of a read.
+	lockedEntryCount = 64
+	spaceCount       = int(state.ResultSpace) + 1
 )
 
 // rowCache is both the write buffer and the read cache: a queue of tables, of
@@ -92,102 +89,78 @@ func (c *rowCache) rotateTables(arenaBytes int) {
 }
 
 func (c *rowCache) writeEntries(entries []state.Entry) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	addedBytes := 0
-	var hashes [prefetchCount]uint64
-	for group := range slices.Chunk(entries, prefetchCount) {
-		c.prefetchFilters(group, &hashes)
-		for i := range group {
-			c.getNewestTable().prefetchIndex(hashes[i])
-			prefetch.LoadSlice(group[i].Value)
-		}
-		for i := range group {
-			c.getNewestTable().prefetchMatch(hashes[i])
-		}
+	for group := range slices.Chunk(entries, lockedEntryCount) {
+		addedBytes := 0
+		c.mutex.Lock()
 		for i := range group {
 			entry := &group[i]
-			if entry.Version != 0 {
-				c.filters[entry.Space].addKey(hashes[i])
+			if entry.Space == state.DeferredSpace {
+				continue
 			}
-			addedBytes += c.putRow(entry, hashes[i], true)
+			hash := hashKey(entry.Key)
+			if entry.Version != 0 {
+				c.filters[entry.Space].addKey(hash)
+			}
+			addedBytes += c.putRow(entry, hash, true)
 		}
-	}
-	c.unflushedBytes.Add(int64(addedBytes))
-}
-
-// prefetchFilters sets the hashes of the entries' keys and loads their filter words.
-func (c *rowCache) prefetchFilters(entries []state.Entry, hashes *[prefetchCount]uint64) {
-	for i := range entries {
-		prefetch.LoadString(entries[i].Key)
-	}
-	for i := range entries {
-		hashes[i] = hashKey(entries[i].Key)
-	}
-	for i := range entries {
-		c.filters[entries[i].Space].prefetchKey(hashes[i])
+		c.mutex.Unlock()
+		c.unflushedBytes.Add(int64(addedBytes))
 	}
 }
 
 // readEntries fills in the entries that the cache can answer. It returns the
 // others, and the rotation count for admitEntries.
-func (c *rowCache) readEntries(entries []state.Entry, budget *valueBudget) (missed []*state.Entry, rotationCount uint64) {
+func (c *rowCache) readEntries(entries []state.Entry, copier *valueCopier) (missed []*state.Entry, rotationCount uint64) {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
-	var hashes [prefetchCount]uint64
-	for group := range slices.Chunk(entries, prefetchCount) {
-		c.prefetchFilters(group, &hashes)
-		candidates := make([]int, 0, prefetchCount)
-		for i := range group {
-			group[i].Value, group[i].Version, group[i].OmittedBytes = nil, 0, 0
-			if c.filters[group[i].Space].mayContain(hashes[i]) {
-				candidates = append(candidates, i)
-			}
-		}
-		for _, table := range c.tables {
-			for _, i := range candidates {
-				table.prefetchIndex(hashes[i])
-			}
-		}
-		for _, i := range candidates {
-			for index := len(c.tables) - 1; index >= 0 && !c.tables[index].prefetchMatch(hashes[i]); {
-				index--
-			}
-		}
-		for _, i := range candidates {
-			if !c.readEntry(&group[i], hashes[i], budget) {
-				missed = append(missed, &group[i])
-			}
+	for i := range entries {
+		entry := &entries[i]
+		entry.Value, entry.Version, entry.OmittedBytes = nil, 0, 0
+		if r, known := c.findRow(entry); !known {
+			missed = append(missed, entry)
+		} else if r != nil && r.getVersion() != 0 {
+			copier.setValue(entry, r.getVersion(), r.getValue())
 		}
 	}
 	return missed, c.rotationCount
 }
 
-func (c *rowCache) readEntry(entry *state.Entry, hash uint64, budget *valueBudget) bool {
-	for _, table := range slices.Backward(c.tables) {
-		if _, offset := table.findRow(entry, hash); offset != 0 {
-			if r := table.getRow(offset); r.getVersion() != 0 {
-				budget.setValue(entry, r.getVersion(), r.getValue())
-			}
-			return true
+// findMissing is like readEntries for DataSpace keys whose values are not needed yet.
+func (c *rowCache) findMissing(keys []string) (missed []*state.Entry, rotationCount uint64) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, key := range keys {
+		if _, known := c.findRow(&state.Entry{Key: key}); !known {
+			missed = append(missed, &state.Entry{Key: key})
 		}
 	}
-	return false
+	return missed, c.rotationCount
+}
+
+// findRow returns the newest row of the entry's key, or nil if the filter excludes the key.
+func (c *rowCache) findRow(entry *state.Entry) (r row, known bool) {
+	hash := hashKey(entry.Key)
+	if !c.filters[entry.Space].mayContain(hash) {
+		return nil, true
+	}
+	for _, table := range slices.Backward(c.tables) {
+		if _, offset := table.findRow(entry, hash); offset != 0 {
+			return table.getRow(offset), true
+		}
+	}
+	return nil, false
 }
 
 // admitEntries caches entries that were read from Pebble. If the tables have not
 // rotated since the miss, any write since then is in the newest table.
 func (c *rowCache) admitEntries(entries []*state.Entry, rotationCount uint64) {
-	// Admission is optional, so the read does not wait for a batch that is being written.
-	if !c.mutex.TryLock() {
-		return
-	}
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, entry := range entries {
 		if c.rotationCount != rotationCount {
 			return
 		}
-		if entry.Version == 0 || entry.OmittedBytes > 0 || getRowSize(entry) > c.arenaBytes/16 || rand.IntN(admissionPeriod) != 0 {
+		if entry.OmittedBytes > 0 || getRowSize(entry) > c.arenaBytes/16 {
 			continue
 		}
 		hash := hashKey(entry.Key)

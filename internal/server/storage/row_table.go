@@ -108,28 +108,10 @@ func (t *rowTable) removeAllRows() {
 
 func (t *rowTable) getRow(offset int) row { return t.arena[offset:] }
 
-func (t *rowTable) prefetchIndex(hash uint64) {
-	prefetch.LoadObject(&t.index[reduceHash(hash, len(t.index))])
-}
-
 // prefetchRow loads the cache lines of a typical row.
 func (t *rowTable) prefetchRow(offset int) {
 	const typicalRowBytes = 192
 	prefetch.LoadSlice(t.arena[min(offset, len(t.arena)):min(offset+typicalRowBytes, len(t.arena))])
-}
-
-// prefetchMatch loads the row that findRow would examine first, and reports whether there is one.
-func (t *rowTable) prefetchMatch(hash uint64) bool {
-	for _, word := range t.index[reduceHash(hash, len(t.index)):] {
-		if word == 0 {
-			break
-		}
-		if word>>32 == hash>>32 {
-			t.prefetchRow(int(uint32(word)))
-			return true
-		}
-	}
-	return false
 }
 
 // findRow returns the key's position in the index, and the offset of its row or 0.

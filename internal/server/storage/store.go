@@ -87,6 +87,33 @@ func (s *Store) Read(batch *state.ReadBatch) error {
 	})
 }
 
+// ReadCached fills in batch from memory and reports whether that was possible.
+// If not, the caller passes batch to Read. It never waits for the disk.
+func (s *Store) ReadCached(batch *state.ReadBatch) bool {
+	if len(batch.Ranges) > 0 || !s.mutex.TryRLock() {
+		return false
+	}
+	defer s.mutex.RUnlock()
+	if s.closed {
+		return false
+	}
+	if missed, _ := s.engine.Load().rows.readEntries(batch.Entries, newValueCopier(len(batch.Entries))); len(missed) > 0 {
+		return false
+	}
+	s.readCount.Add(int64(len(batch.Entries)))
+	return true
+}
+
+// Prefetch loads the DataSpace keys into the cache, so that ReadCached is likely
+// to find them or their absence. It retains none of the strings.
+func (s *Store) Prefetch(keys []string) error {
+	return s.useEngine(func(e *engine) error {
+		missCount, err := e.prefetchKeys(keys)
+		s.stateReadCount.Add(int64(missCount))
+		return s.disk.recordFailure(err)
+	})
+}
+
 // Apply makes batch visible and retains none of its memory. If batch.Cut is set
 // it returns a View as of the batch, which the caller must close; otherwise nil.
 func (s *Store) Apply(batch *state.WriteBatch) (*View, error) {
@@ -108,7 +135,22 @@ func (s *Store) Flush() error { return s.useEngine((*engine).flushBatches) }
 
 // ReadRecords fills in read.
 func (s *Store) ReadRecords(read *state.RecordRead) error {
-	return s.useEngine(func(e *engine) error { return s.disk.recordFailure(e.records.readRecords(read)) })
+	return s.useEngine(func(e *engine) error {
+		err := e.records.readRecords(read)
+		if err == nil && !read.Compacted {
+			err = e.addDeferred(read)
+		}
+		return s.disk.recordFailure(err)
+	})
+}
+
+// ReadPendingAttempts returns the DeferredSpace entries whose Version is DeferredPending, in key order.
+func (s *Store) ReadPendingAttempts() (pending []state.Entry, err error) {
+	err = s.useEngine(func(e *engine) (err error) {
+		pending, err = e.readPendingAttempts()
+		return s.disk.recordFailure(err)
+	})
+	return pending, err
 }
 
 func (s *Store) close() error {

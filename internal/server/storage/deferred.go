@@ -1,0 +1,187 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+const slotKeyBytes = 8
+
+// deferredGeneration holds the DeferredSpace entries written between two seals.
+type deferredGeneration map[string]state.Entry
+
+// deferredBuffer holds the unflushed DeferredSpace entries. They are rare, large
+// and read only by slot range, so they stay out of the row cache.
+type deferredBuffer struct {
+	mutex       sync.Mutex
+	generations []deferredGeneration // Oldest first; all but the last are sealed.
+}
+
+func getDeferredSlot(key string) state.Slot {
+	return state.Slot(binary.BigEndian.Uint64([]byte(key[:slotKeyBytes])))
+}
+
+// getDeferredBound returns the least Pebble key of the slots above after.
+func getDeferredBound(after state.Slot) []byte {
+	if after == math.MaxUint64 {
+		return []byte{deferredPrefix + 1}
+	}
+	return binary.BigEndian.AppendUint64([]byte{deferredPrefix}, uint64(after+1))
+}
+
+func (g deferredGeneration) getBytes() (total int64) {
+	for key, entry := range g {
+		total += int64(len(key) + len(entry.Value))
+	}
+	return total
+}
+
+// putEntry copies entry and returns the change of the buffer's size.
+func (b *deferredBuffer) putEntry(entry *state.Entry) (addedBytes int) {
+	stored := state.Entry{Space: state.DeferredSpace, Key: strings.Clone(entry.Key), Value: bytes.Clone(getStoredValue(entry)), Version: entry.Version}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	newest := b.generations[len(b.generations)-1]
+	replaced := newest[stored.Key]
+	newest[stored.Key] = stored
+	return len(stored.Key) + len(stored.Value) - len(replaced.Key) - len(replaced.Value)
+}
+
+func (b *deferredBuffer) sealGeneration() deferredGeneration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.generations = append(b.generations, deferredGeneration{})
+	return b.generations[len(b.generations)-2]
+}
+
+// dropOldestGeneration is called when Pebble holds that generation.
+func (b *deferredBuffer) dropOldestGeneration() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.generations = slices.Delete(b.generations, 0, 1)
+}
+
+// visitDeferred calls visit with the entries of the slots in (after, through] in key
+// order until it returns false. A value is valid only during the call.
+func (e *engine) visitDeferred(after, through state.Slot, visit func(state.Entry) bool) error {
+	if after >= through {
+		return nil
+	}
+	newest := deferredGeneration{}
+	e.deferred.mutex.Lock()
+	for _, generation := range e.deferred.generations {
+		for key, entry := range generation {
+			if slot := getDeferredSlot(key); slot > after && slot <= through {
+				newest[key] = entry
+			}
+		}
+	}
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: getDeferredBound(after), UpperBound: getDeferredBound(through)})
+	e.deferred.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	unflushed := slices.Sorted(maps.Keys(newest))
+	for valid := iterator.First(); valid || len(unflushed) > 0; {
+		entry := state.Entry{Space: state.DeferredSpace}
+		if len(unflushed) > 0 && (!valid || unflushed[0] <= string(iterator.Key()[1:])) {
+			entry, unflushed = newest[unflushed[0]], unflushed[1:]
+		} else {
+			entry.Key = string(iterator.Key()[1:])
+			entry.Version, entry.Value, err = readIteratorValue(iterator)
+		}
+		if err != nil || entry.Version != 0 && !visit(entry) {
+			break
+		}
+		if valid && entry.Key == string(iterator.Key()[1:]) {
+			valid = iterator.Next()
+		}
+	}
+	return cmp.Or(err, iterator.Close())
+}
+
+// addDeferred completes a read whose records are filled in. It lowers Through
+// to the first slot at which records and entries total MaxBytes.
+func (e *engine) addDeferred(read *state.RecordRead) error {
+	recordCount, byteCount, slot := 0, 0, read.After
+	// advanceSlot counts the records up to last, and reports whether the read is full before that slot.
+	advanceSlot := func(last state.Slot) bool {
+		for slot == read.After || byteCount < read.MaxBytes {
+			if recordCount == len(read.Records) || read.Records[recordCount].Slot > last {
+				slot = last
+				return false
+			}
+			slot = read.Records[recordCount].Slot
+			byteCount += len(read.Records[recordCount].Data)
+			if recordCount++; slot == last {
+				return false
+			}
+		}
+		return true
+	}
+	full := false
+	err := e.visitDeferred(read.After, read.Through, func(entry state.Entry) bool {
+		if next := getDeferredSlot(entry.Key); next != slot {
+			full = advanceSlot(next)
+		}
+		if !full {
+			entry.Value = bytes.Clone(entry.Value)
+			read.Deferred, byteCount = append(read.Deferred, entry), byteCount+len(entry.Value)
+		}
+		return !full
+	})
+	if full || slot < read.Through && advanceSlot(read.Through) {
+		read.Records, read.Through = read.Records[:recordCount], slot
+	}
+	// The entries are deleted after the records, so this detects a concurrent deletion.
+	if read.After < e.records.getCompactedSlot() {
+		read.Compacted, read.Records, read.Deferred = true, nil, nil
+	}
+	return err
+}
+
+func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
+	err = e.visitDeferred(e.records.getCompactedSlot(), math.MaxUint64, func(entry state.Entry) bool {
+		if entry.Version == state.DeferredPending {
+			entry.Value = bytes.Clone(entry.Value)
+			pending = append(pending, entry)
+		}
+		return true
+	})
+	return pending, err
+}
+
+// writeDeferredTables writes the job's entries, and deletes those whose records are deleted.
+func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) error {
+	start, end := []byte{deferredPrefix}, getDeferredBound(job.metadata.CompactedSlot)
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	if iterator.First() {
+		err = tables.writeRangeDeletion(start, end)
+	}
+	if err := cmp.Or(err, iterator.Close()); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(job.deferred)) {
+		if getDeferredSlot(key) <= job.metadata.CompactedSlot {
+			continue
+		}
+		entry := job.deferred[key]
+		if err := tables.writeKey(append([]byte{deferredPrefix}, key...), appendValue(nil, entry.Version, entry.Value)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+func newDeferredEntry(slot state.Slot, suffix string, version uint64, value []byte) state.Entry {
+	return state.Entry{Space: state.DeferredSpace, Key: string(binary.BigEndian.AppendUint64(nil, uint64(slot))) + suffix, Value: value, Version: version}
+}
+
+func TestRecordReadsIncludeDeferredEntries(t *testing.T) {
+	random, options := newRandom(1), newTestOptions(vfs.NewMem())
+	storage := openTestStorage(t, options)
+	records, entries := map[state.Slot]state.SlotRecord{}, map[string]state.Entry{}
+	for slot := state.Slot(1); slot <= 200; slot++ {
+		batch := &state.WriteBatch{AppliedSlot: slot}
+		if random.IntN(2) == 0 {
+			records[slot] = state.SlotRecord{Slot: slot, Data: generateBytes(random, 1+random.IntN(100))}
+			batch.Records = append(batch.Records, records[slot])
+		}
+		for index := range random.IntN(3) {
+			entry := newDeferredEntry(slot-state.Slot(random.IntN(min(int(slot), 9))), fmt.Sprint(index), 1+random.Uint64N(2), generateBytes(random, 1+random.IntN(100)))
+			entries[entry.Key], batch.Entries = entry, append(batch.Entries, entry)
+		}
+		applyBatch(t, storage.Store, batch)
+		if slot%7 == 0 {
+			require.NoError(t, storage.Store.Flush())
+		}
+		if slot%90 == 0 {
+			require.NoError(t, storage.Close())
+			storage = openTestStorage(t, options)
+		}
+
+		read := state.RecordRead{After: state.Slot(random.IntN(int(slot))), Through: slot, MaxBytes: 1 + random.IntN(2000)}
+		expected, byteCount, keys := read, 0, slices.Sorted(maps.Keys(entries))
+		for next := read.After + 1; next <= expected.Through; next++ {
+			if record, exists := records[next]; exists {
+				expected.Records, byteCount = append(expected.Records, record), byteCount+len(record.Data)
+			}
+			for _, key := range keys {
+				if getDeferredSlot(key) == next {
+					expected.Deferred, byteCount = append(expected.Deferred, entries[key]), byteCount+len(entries[key].Value)
+				}
+			}
+			if byteCount >= read.MaxBytes {
+				expected.Through = next
+			}
+		}
+		require.NoError(t, storage.Store.ReadRecords(&read))
+		if len(read.Records) == 0 {
+			read.Records = nil
+		}
+		require.Equal(t, expected, read)
+
+		var expectedPending []state.Entry
+		for _, key := range keys {
+			if entries[key].Version == state.DeferredPending {
+				expectedPending = append(expectedPending, entries[key])
+			}
+		}
+		pending, err := storage.Store.ReadPendingAttempts()
+		require.NoError(t, err)
+		require.Equal(t, expectedPending, pending)
+	}
+}
+
+func TestDeferredEntriesAreCopiedAndDeletedWithRecords(t *testing.T) {
+	random, options := newRandom(1), newTestOptions(vfs.NewMem())
+	options.RecordBytes = 1
+	source := openTestStorage(t, options).Store
+	computeChecksum := func() uint64 {
+		view := cutStore(t, source)
+		defer view.Close()
+		checksum, err := view.ComputeChecksum(t.Context())
+		require.NoError(t, err)
+		return checksum
+	}
+	emptyChecksum := computeChecksum()
+	var entries []state.Entry
+	for slot := state.Slot(1); slot <= 8; slot++ {
+		entries = append(entries, newDeferredEntry(slot, "attempt", state.DeferredPending, generateBytes(random, 3<<20)))
+		applyBatch(t, source, &state.WriteBatch{
+			AppliedSlot: slot, RecordsNeededAfter: min(slot-1, 4), Entries: entries[slot-1:],
+			Records: []state.SlotRecord{{Slot: slot, Data: generateBytes(random, 1<<20)}},
+		})
+		require.NoError(t, source.Flush())
+	}
+	require.Equal(t, emptyChecksum, computeChecksum())
+
+	var storedSlots []state.Slot
+	require.NoError(t, source.engine.Load().visitDeferred(0, 8, func(entry state.Entry) bool {
+		storedSlots = append(storedSlots, getDeferredSlot(entry.Key))
+		return true
+	}))
+	require.Equal(t, []state.Slot{5, 6, 7, 8}, storedSlots)
+
+	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	installSnapshot(t, source, target)
+	pending, err := target.ReadPendingAttempts()
+	require.NoError(t, err)
+	require.Equal(t, entries[4:], pending)
+}
