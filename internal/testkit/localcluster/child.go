@@ -42,13 +42,14 @@ type Controller struct {
 	ctx     context.Context
 	stopped chan error
 
-	server      atomic.Pointer[server.Server]
-	emulator    atomic.Pointer[emulation.Emulator]
-	disk        atomic.Pointer[faultfs.FS]
-	profileFile atomic.Pointer[os.File]
+	server       atomic.Pointer[server.Server]
+	emulator     atomic.Pointer[emulation.Emulator]
+	disk         atomic.Pointer[faultfs.FS]
+	profileFile  atomic.Pointer[os.File]
+	throttleLoop atomic.Pointer[throttleLoop]
 }
 
-// RunChild runs a server under the control of the parent process, until ctx
+// RunChild runs a server, or throttles one, under the control of the parent process, until ctx
 // ends or the parent closes the control pipe.
 func RunChild(ctx context.Context) error {
 	if input, err := os.Stdin.Stat(); err != nil || input.Mode()&fs.ModeNamedPipe == 0 {

@@ -30,12 +30,12 @@ func (n *Node) CopyData() (string, error) {
 	if !n.isRunning() {
 		return destination, mirror.updateFiles()
 	}
-	err = errors.Join(n.sendSignal(syscall.SIGSTOP), waitUntilSuspended(n.process.command.Process.Pid))
+	err = errors.Join(n.stopThrottling(), n.sendSignal(syscall.SIGSTOP), waitUntilSuspended(n.process.command.Process.Pid))
 	if err == nil {
 		err = mirror.updateFiles()
 	}
 	if !n.paused {
-		err = errors.Join(err, n.sendSignal(syscall.SIGCONT))
+		err = errors.Join(err, n.sendSignal(syscall.SIGCONT), n.startThrottling())
 	}
 	return destination, err
 }

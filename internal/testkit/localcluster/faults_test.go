@@ -30,6 +30,13 @@ func TestMajorityCommitsThroughEachFaultOfOneNode(t *testing.T) {
 		inject, revert func() error
 	}{
 		{"pause", node.Pause, node.Resume},
+		{"throttle", func() error {
+			_, err := node.SetThrottle(localcluster.Throttle{Run: time.Millisecond, Stop: 7 * time.Millisecond})
+			return err
+		}, func() error {
+			_, err := node.SetThrottle(localcluster.Throttle{})
+			return err
+		}},
 		{"disk stall", func() error { return node.SetDiskStalled(true) }, func() error { return node.SetDiskStalled(false) }},
 		{"disk full", func() error {
 			err := node.SetDiskFull(true)

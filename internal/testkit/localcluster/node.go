@@ -36,6 +36,11 @@ type Node struct {
 	closed   bool
 	faults   Faults
 	finished Usage // CPUTime of the earlier processes, and the peak of all.
+
+	throttle           Throttle
+	throttler          *process // Nil until the first throttle.
+	isThrottling       bool
+	throttleStatistics ThrottleStatistics
 }
 
 // GetName returns "r2n1" for the node of group 1 in region 2.
@@ -48,7 +53,7 @@ func (n *Node) GetDataDirectory() string { return filepath.Join(n.cluster.option
 func (n *Node) GetLogFile() string { return n.GetDataDirectory() + ".log" }
 
 // Restart starts a process unless one is running, and does not wait for it to
-// be ready. Emulation settings and disk faults carry over.
+// be ready. Emulation settings, disk faults and the throttle carry over.
 func (n *Node) Restart() (err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -59,14 +64,18 @@ func (n *Node) Restart() (err error) {
 		return nil
 	}
 	n.killProcess()
-	if n.process, err = startProcess(n); err != nil {
+	if n.process, err = startProcess(n); err == nil {
+		err = n.process.joinCgroup(n.cgroup)
+	}
+	if err != nil {
 		return fmt.Errorf("start node %s: %w", n.name, err)
 	}
 	n.faults.Emulation = n.cluster.getSettings()
-	return n.process.callChild("StartServer", StartRequest{
+	err = n.process.callChild("StartServer", StartRequest{
 		ClusterFile: n.cluster.GetClusterFile(), NodeName: n.name, DataDirectory: n.GetDataDirectory(),
 		DiskFaults: n.cluster.options.DiskFaults, Faults: n.faults,
 	}, nil)
+	return errors.Join(err, n.startThrottling())
 }
 
 // Pause suspends the process, if there is one.
@@ -74,7 +83,7 @@ func (n *Node) Pause() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.paused = n.isRunning()
-	return n.sendSignal(syscall.SIGSTOP)
+	return errors.Join(n.stopThrottling(), n.sendSignal(syscall.SIGSTOP))
 }
 
 // Resume reverts Pause.
@@ -82,7 +91,7 @@ func (n *Node) Resume() error {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.paused = false
-	return errors.Join(n.sendSignal(syscall.SIGCONT), n.sendFaults())
+	return errors.Join(n.sendSignal(syscall.SIGCONT), n.sendFaults(), n.startThrottling())
 }
 
 // Crash kills the process. With Options.DiskFaults its unsynced writes are lost.
@@ -111,7 +120,7 @@ func (n *Node) Stop() error {
 	}
 	n.samplePeakRSS()
 	p.exitExpected.Store(true)
-	err := errors.Join(n.sendSignal(syscall.SIGTERM), n.sendSignal(syscall.SIGCONT))
+	err := errors.Join(n.stopThrottling(), n.sendSignal(syscall.SIGTERM), n.sendSignal(syscall.SIGCONT))
 	n.paused = false
 	n.mutex.Unlock()
 	if err != nil {
@@ -217,6 +226,9 @@ func (n *Node) closeNode() error {
 	defer n.mutex.Unlock()
 	n.closed = true
 	n.killProcess()
+	if n.throttler != nil {
+		n.throttler.killAndWait()
+	}
 	return nil
 }
 
@@ -240,10 +252,7 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 	if n.process == nil {
 		return nil
 	}
-	if err := n.process.command.Process.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
-		return err
-	}
-	return nil
+	return ignoreExited(n.process.command.Process.Signal(signal))
 }
 
 // samplePeakRSS reads /proc, because the peak in a child's rusage also covers
@@ -259,9 +268,8 @@ func (n *Node) killProcess() {
 		return
 	}
 	n.samplePeakRSS()
-	n.process.exitExpected.Store(true)
-	_ = n.sendSignal(syscall.SIGKILL) // A process may always signal its own child.
-	<-n.process.exited
+	n.process.killAndWait()
+	_ = n.stopThrottling() // Cluster.Err reports an exit of the throttler.
 	n.finished.CPUTime += n.process.getCPUTime()
 	n.process, n.paused = nil, false
 }

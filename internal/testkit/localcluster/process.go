@@ -21,7 +21,7 @@ import (
 // logExcerptBytes bounds the part of a log that an error quotes.
 const logExcerptBytes = 6 << 10
 
-// process is one run of a Node's server.
+// process is one run of a Node's server or of its throttler.
 type process struct {
 	name, logFile string
 	logOffset     int64 // Where this process's output starts.
@@ -37,7 +37,7 @@ type pipePair struct {
 	io.Writer
 }
 
-// startProcess starts a child that waits for StartServer on its standard input.
+// startProcess starts a child that waits for requests on its standard input.
 func startProcess(n *Node) (*process, error) {
 	p := &process{name: n.name, logFile: n.GetLogFile(), exited: make(chan struct{})}
 	log, err := os.OpenFile(p.logFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -77,10 +77,22 @@ func startProcess(n *Node) (*process, error) {
 		return nil, err
 	}
 	p.control = jsonrpc.NewClient(pipePair{responses, requests})
-	if n.cgroup != "" {
-		err = os.WriteFile(filepath.Join(n.cgroup, "cgroup.procs"), []byte(strconv.Itoa(p.command.Process.Pid)), 0)
+	return p, nil
+}
+
+// joinCgroup moves the process to the cgroup with the given directory, if that is not "".
+func (p *process) joinCgroup(directory string) error {
+	if directory == "" {
+		return nil
 	}
-	return p, err
+	return os.WriteFile(filepath.Join(directory, "cgroup.procs"), []byte(strconv.Itoa(p.command.Process.Pid)), 0)
+}
+
+// killAndWait ends the process without failing the Cluster.
+func (p *process) killAndWait() {
+	p.exitExpected.Store(true)
+	_ = p.command.Process.Kill() // It fails only if the process has exited.
+	<-p.exited
 }
 
 // callChild calls a method of the child's Controller.

@@ -6,7 +6,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strconv"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -59,4 +61,22 @@ func evictDirectory(directory string) error {
 		}
 		return errors.Join(file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
 	})
+}
+
+// setRealTimePriority lets every thread of this process preempt all ordinary
+// threads of the host. New threads inherit that. It needs CAP_SYS_NICE.
+func setRealTimePriority() error {
+	threads, err := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, parseErr := strconv.Atoi(thread.Name()); parseErr == nil && err == nil {
+			err = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1}, 0)
+		}
+	}
+	return err
+}
+
+// sleepPrecisely sleeps for at most duration. time.Sleep can be 1 ms late.
+func sleepPrecisely(duration time.Duration) {
+	timeout := unix.NsecToTimespec(int64(duration))
+	_ = unix.Nanosleep(&timeout, nil) // A signal may end it early.
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"syscall"
+	"time"
 )
 
 var errNeedsLinux = errors.New("this operation needs Linux")
@@ -26,3 +27,7 @@ func waitUntilSuspended(int) error { return errNeedsLinux }
 func evictDirectory(string) error { return errNeedsLinux }
 
 func createMemoryCgroup(string, int64) (string, error) { return "", errNeedsLinux }
+
+func setRealTimePriority() error { return errNeedsLinux }
+
+func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }

@@ -87,7 +87,7 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 		c.admin.Close()
 		return nil, errors.Join(err, c.processes.Close())
 	}
-	c.injector = newInjector(c.processes, environment)
+	c.injector = newInjector(c.processes, environment, l.Progress)
 	c.watchProcesses(reportExit)
 	return c, nil
 }

@@ -23,6 +23,14 @@ duration_ms = 300
 targets = ["r0n0", "r0n0", "r1n1"]
 
 [[event]]
+kind = "throttle"
+at_s = 0.1
+duration_ms = 3200
+run_ms = 4
+stop_ms = 2
+targets = ["r0n0", "r2n0"]
+
+[[event]]
 kind = "disk_stall"
 at_s = 0.8
 duration_ms = 200

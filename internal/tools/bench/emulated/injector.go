@@ -1,12 +1,14 @@
 package emulated
 
 import (
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/events"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 )
@@ -25,14 +27,16 @@ type faultyNode struct {
 	*localcluster.Node
 	mutex                             sync.Mutex
 	pauseCount, stallCount, killCount int
+	throttles                         []*scenario.Occurrence // In order of their start; the latest prevails.
+	progress                          *bench.Progress
 	wasKilled                         bool
 	copies                            map[*scenario.Occurrence]string
 }
 
-func newInjector(processes *localcluster.Cluster, environment *events.Environment) *injector {
+func newInjector(processes *localcluster.Cluster, environment *events.Environment, progress *bench.Progress) *injector {
 	i := &injector{processes: processes, environment: environment, nodes: make([]faultyNode, len(processes.GetNodes()))}
 	for id, node := range processes.GetNodes() {
-		i.nodes[id].Node, i.nodes[id].copies = node, map[*scenario.Occurrence]string{}
+		i.nodes[id].Node, i.nodes[id].copies, i.nodes[id].progress = node, map[*scenario.Occurrence]string{}, progress
 	}
 	return i
 }
@@ -65,7 +69,7 @@ func (i *injector) RevertEvent(occurrence *scenario.Occurrence) error {
 
 func (i *injector) setActive(occurrence *scenario.Occurrence, active bool, update func(*faultyNode, *scenario.Occurrence) error) error {
 	switch occurrence.Event.Kind {
-	case scenario.EventPause, scenario.EventDiskStall, scenario.EventCrash, scenario.EventDestroy, scenario.EventRollback:
+	case scenario.EventPause, scenario.EventThrottle, scenario.EventDiskStall, scenario.EventCrash, scenario.EventDestroy, scenario.EventRollback:
 		return i.updateNodes(occurrence, update)
 	}
 	return i.processes.UpdateEmulation(func(settings *emulation.Settings) { i.environment.SetActive(settings, occurrence, active) })
@@ -81,6 +85,9 @@ func (n *faultyNode) startFault(occurrence *scenario.Occurrence) error {
 	case scenario.EventPause:
 		n.pauseCount++
 		return n.Pause()
+	case scenario.EventThrottle:
+		n.throttles = append(n.throttles, occurrence)
+		return n.applyThrottle()
 	case scenario.EventDiskStall:
 		n.stallCount++
 		return n.SetDiskStalled(true)
@@ -102,6 +109,9 @@ func (n *faultyNode) revertFault(occurrence *scenario.Occurrence) error {
 		if n.pauseCount--; n.pauseCount == 0 {
 			return n.Resume()
 		}
+	case scenario.EventThrottle:
+		n.throttles = slices.DeleteFunc(n.throttles, func(other *scenario.Occurrence) bool { return other == occurrence })
+		return n.applyThrottle()
 	case scenario.EventDiskStall:
 		n.stallCount--
 		return n.SetDiskStalled(n.stallCount > 0)
@@ -111,4 +121,19 @@ func (n *faultyNode) revertFault(occurrence *scenario.Occurrence) error {
 		}
 	}
 	return nil
+}
+
+// applyThrottle sets the latest active throttle, and shows how accurate the previous one was.
+func (n *faultyNode) applyThrottle() error {
+	var throttle localcluster.Throttle
+	if count := len(n.throttles); count > 0 {
+		event := n.throttles[count-1].Event
+		throttle = localcluster.Throttle{Run: event.Run.ToDuration(), Stop: event.Stop.ToDuration()}
+	}
+	previous, err := n.SetThrottle(throttle)
+	if run, stop := previous.Run, previous.Stop; run.Count > 0 {
+		n.progress.Printf("%s was throttled %d times: it ran for a mean of %.3f ms (max %.3f) and stopped for %.3f ms (max %.3f)",
+			n.GetName(), run.Count, 1000*run.GetMean().Seconds(), 1000*run.Max.Seconds(), 1000*stop.GetMean().Seconds(), 1000*stop.Max.Seconds())
+	}
+	return err
 }

@@ -14,6 +14,7 @@ import (
 // The values of Event.Kind.
 const (
 	EventPause     = "pause"
+	EventThrottle  = "throttle"
 	EventDiskStall = "disk_stall"
 	EventCrash     = "crash"
 	EventDestroy   = "destroy"
@@ -32,6 +33,8 @@ type Event struct {
 	Duration     *Milliseconds `toml:"duration_ms"`
 	Targets      []string      `toml:"targets"`
 	Period       *Seconds      `toml:"period_s"`
+	Run          *Milliseconds `toml:"run_ms"`
+	Stop         *Milliseconds `toml:"stop_ms"`
 	Age          *Seconds      `toml:"age_s"`
 	Step         *Milliseconds `toml:"step_ms"`
 	DriftPPM     *float64      `toml:"drift_ppm"`

@@ -53,6 +53,8 @@ func TestParseNamesInvalidField(t *testing.T) {
 		{"", event + `kind = "pause"`, "event[0].targets is required"},
 		{"", event + "kind = \"pause\"\ntargets = [\"r0n2\"]", `"r0n2" is outside the cluster`},
 		{"", event + "kind = \"pause\"\ntargets = [\"r0\"]\nstep_ms = 1", "event[0].step_ms does not apply"},
+		{"", event + "kind = \"throttle\"\ntargets = [\"r0\"]\nrun_ms = 1", "event[0].stop_ms is required"},
+		{"", event + "kind = \"throttle\"\ntargets = [\"r0\"]\nrun_ms = 0\nstop_ms = 1", "event[0].run_ms is 0"},
 		{"", event + "kind = \"set_rtt\"\nlink = [0, 3]\nrtt_ms = 5", "a region of event[0].link"},
 	} {
 		text := readSmallScenario(t) + test.replacement

@@ -21,6 +21,8 @@ const (
 	maxHotSetCount = 100
 	maxClockError  = 1e12
 	maxDriftPPM    = 500_000
+	// minThrottleInterval, in milliseconds, is about the time that a signal takes.
+	minThrottleInterval = 0.1
 	// MaxReadKeyCount is the largest number of keys in a read.
 	MaxReadKeyCount = 64
 )
@@ -245,6 +247,7 @@ func (v *validator) validateHotSet(prefix string, set *HotSet) {
 // eventFields lists the fields that each kind of event requires.
 var eventFields = map[string][]string{
 	EventPause: {"targets"}, EventDiskStall: {"targets"}, EventCrash: {"targets"}, EventDestroy: {"targets"},
+	EventThrottle: {"targets", "run_ms", "stop_ms"},
 	EventRollback: {"targets", "age_s"}, EventClockStep: {"targets", "step_ms"}, EventSetDrift: {"targets", "drift_ppm"},
 	EventSetRTT: {"link", "rtt_ms"}, EventSetLoss: {"link", "loss_rate"}, EventPartition: {"sources", "destinations"},
 }
@@ -259,7 +262,7 @@ func requireOptional[T number](v *validator, field string, value *T, low, high T
 
 func (v *validator) validateEvent(prefix string, event *Event) {
 	required, known := eventFields[event.Kind]
-	if !v.requireCondition(known, "%skind is %q, expected pause, disk_stall, crash, destroy, rollback, clock_step, set_drift, set_rtt, set_loss or partition", prefix, event.Kind) {
+	if !v.requireCondition(known, "%skind is %q, expected pause, throttle, disk_stall, crash, destroy, rollback, clock_step, set_drift, set_rtt, set_loss or partition", prefix, event.Kind) {
 		return
 	}
 	for _, field := range []struct {
@@ -268,6 +271,8 @@ func (v *validator) validateEvent(prefix string, event *Event) {
 	}{
 		{"targets", len(event.Targets) > 0}, {"link", event.Link != nil},
 		{"sources", len(event.Sources) > 0}, {"destinations", len(event.Destinations) > 0},
+		{"run_ms", requireOptional(v, prefix+"run_ms", event.Run, minThrottleInterval, maxDelay)},
+		{"stop_ms", requireOptional(v, prefix+"stop_ms", event.Stop, minThrottleInterval, maxDelay)},
 		{"age_s", requireOptional(v, prefix+"age_s", event.Age, 0, event.At+Seconds(WarmUp.Seconds()))},
 		{"step_ms", requireOptional(v, prefix+"step_ms", event.Step, -maxClockError, maxClockError)},
 		{"drift_ppm", requireOptional(v, prefix+"drift_ppm", event.DriftPPM, -maxDriftPPM, maxDriftPPM)},
