@@ -6,11 +6,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"unsafe"
 )
 
 // ErrTruncated is the error of a Coder that ran out of input.
 var ErrTruncated = errors.New("input is truncated")
+
+var errVarint = errors.New("varint is truncated or out of range")
 
 // Coder appends to or consumes a buffer. After the first decoding error, every
 // further value is zero. Decoded strings and byte slices alias the input.
@@ -58,17 +59,11 @@ func Uvarint[T ~int | ~int64 | ~uint8 | ~uint64](c *Coder, value *T) {
 		c.Data = binary.AppendUvarint(c.Data, uint64(*value))
 		return
 	}
-	if len(c.Data) > 0 && c.Data[0] < 0x80 {
-		*value, c.Data = T(c.Data[0]), c.Data[1:]
-		return
-	}
-	decoded, size := binary.Uvarint(c.Data)
-	if size <= 0 || T(decoded) < 0 || uint64(T(decoded)) != decoded {
-		c.Fail(errors.New("varint is truncated or out of range"))
+	decoded := c.ReadUvarint()
+	if *value = T(decoded); *value < 0 || uint64(*value) != decoded {
+		c.Fail(errVarint)
 		*value = 0
-		return
 	}
-	*value, c.Data = T(decoded), c.Data[size:]
 }
 
 // Varint codes a signed integer in 1 to 10 bytes.
@@ -84,8 +79,8 @@ func Varint[T ~int64](c *Coder, value *T) {
 func Fixed64[T ~int64 | ~uint64](c *Coder, value *T) {
 	if !c.decoding {
 		c.Data = binary.LittleEndian.AppendUint64(c.Data, uint64(*value))
-	} else if data := c.takeBytes(8); data != nil {
-		*value = T(binary.LittleEndian.Uint64(data))
+	} else {
+		*value = T(c.ReadFixed64())
 	}
 }
 
@@ -112,21 +107,19 @@ func Array(c *Coder, value []byte) {
 
 // Bytes codes a length-prefixed byte slice.
 func Bytes(c *Coder, value *[]byte) {
-	length := len(*value)
-	Uvarint(c, &length)
 	if c.decoding {
-		*value = c.takeBytes(length)
+		*value = c.ReadBytes()
 	} else {
-		c.Data = append(c.Data, *value...)
+		c.Data = AppendBytes(c.Data, *value)
 	}
 }
 
 // String codes a length-prefixed string.
 func String(c *Coder, value *string) {
-	data := unsafe.Slice(unsafe.StringData(*value), len(*value))
-	Bytes(c, &data)
 	if c.decoding {
-		*value = unsafe.String(unsafe.SliceData(data), len(data))
+		*value = c.ReadString()
+	} else {
+		c.Data = AppendBytes(c.Data, *value)
 	}
 }
 

@@ -1,52 +1,80 @@
-// Package protocol holds what the state machines of one node share: the time,
-// the view of the peers, the outgoing messages and the event counters.
+// Package protocol defines what the roles of a node exchange. Each role is a state
+// machine without goroutines, I/O or clock reads. Roles share no mutable memory:
+// each has its own Context, and they communicate only through envelopes.
 package protocol
 
 import (
 	"math"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// MaxQueueBytes is the default and the upper bound of Context.QueueBytes. It also
+// MaxQueueBytes is the default and the upper bound of Parameters.QueueBytes. It also
 // keeps the attempts of one slot below the 2^20 that a version can number.
 const MaxQueueBytes = 512 << 20
 
-// Context is the environment of a node's state machines.
-type Context struct {
-	Layout        topology.Layout
-	Self          topology.NodeID
-	Region, Group int
+// Never is the time of a deadline that does not exist.
+const Never = time.Duration(math.MaxInt64)
+
+// Parameters holds the constants of a node that every role needs.
+type Parameters struct {
+	Layout topology.Layout
+	Self   topology.NodeID
+	// RequestWindow is how long after its creation a write request may apply and its
+	// result is kept. It is equal on all nodes and fixed at init.
 	RequestWindow time.Duration
-	// QueueBytes is the memory that the state machines' queues divide among them.
+	// QueueBytes is the memory that the roles' queues divide among them.
 	QueueBytes int
-
-	Now          time.Duration // Monotonic.
-	ClusterTime  time.Duration
-	Synchronized bool
-	// Saturated is set while the node receives work faster than it executes it.
-	// Optional work, which would add to the load, waits until it clears.
-	Saturated bool
-
-	Peers    Peers
-	Outbox   Outbox
-	Counters Counters
-
-	wakeAt     time.Duration
-	watermarks []watermark
 }
 
-// NewContext returns the context of the node self at monotonic time now.
-func NewContext(layout topology.Layout, self topology.NodeID, requestWindow, now time.Duration) *Context {
-	c := &Context{
-		Layout: layout, Self: self, Region: layout.GetRegion(self), Group: layout.GetGroup(self),
-		RequestWindow: requestWindow, QueueBytes: MaxQueueBytes, Now: now, wakeAt: math.MaxInt64,
+// The shares of Parameters.QueueBytes, in sixteenths.
+const (
+	HeldBatchShare   = 4 // Ordering: batches that execution has not queued.
+	BacklogShare     = 6 // Execution: attempts that are not applied.
+	EarlyReportShare = 2 // Execution: reports for slots that it has not queued.
+	AnswerShare      = 2 // Execution: reports and results of applied slots.
+	EvaluatorShare   = 2
+)
+
+// IsExpired reports whether program, stamped with slot, is a write past its window.
+func (p *Parameters) IsExpired(program *txn.Program, slot state.Slot) bool {
+	return !program.ReadOnly && slot.GetEndTime() > program.ID.GetCreationTime()+p.RequestWindow
+}
+
+// GetQueueBytes returns the size of one of the shares.
+func (p *Parameters) GetQueueBytes(share int) int { return p.QueueBytes / 16 * share }
+
+// Context is the environment of one role.
+type Context struct {
+	Parameters
+	Region, Group int
+
+	Now         time.Duration // Monotonic.
+	ClusterTime time.Duration
+	View        *View
+	Counters    Counters
+
+	output []Envelope
+	wakeAt time.Duration
+}
+
+// NewContext returns a context at monotonic time now.
+func NewContext(parameters Parameters, now time.Duration) *Context {
+	layout := parameters.Layout
+	return &Context{
+		Parameters: parameters, Region: layout.GetRegion(parameters.Self), Group: layout.GetGroup(parameters.Self),
+		Now: now, View: NewView(layout, parameters.Self), wakeAt: Never,
 	}
-	c.Peers.initTables(c)
-	c.Outbox.initBuffers(c)
-	return c
+}
+
+// SetTime advances to monotonic time now, and derives cluster time from the View.
+func (c *Context) SetTime(now time.Duration) {
+	c.Now = max(c.Now, now)
+	c.ClusterTime = c.Now + c.View.ClockOffset
 }
 
 // GetEndedSlot returns the highest slot that has ended.
@@ -60,21 +88,55 @@ func (c *Context) GetLocalReplica(group int) topology.NodeID {
 	return c.Layout.GetNode(c.Region, group)
 }
 
-// WakeAt requests a flush no later than the monotonic time deadline.
-func (c *Context) WakeAt(deadline time.Duration) { c.wakeAt = min(c.wakeAt, deadline) }
+// Post passes body to another role of this node, or to the driver.
+func (c *Context) Post(to Role, body any) { c.Emit(Envelope{To: to, Peer: c.Self, Body: body}) }
 
-// WakeAtSlotEnd requests a flush when slot ends, or the current slot if later.
-func (c *Context) WakeAtSlotEnd(slot state.Slot) {
-	// Cluster time may be slewing, so a wake-up exactly on time could be early.
-	const slewAllowance = 50 * time.Microsecond
-	c.WakeAt(c.Now + max(slot, c.GetEndedSlot()+1).GetEndTime() - c.ClusterTime + slewAllowance)
+// PostLazily is Post, but does not make that role run any sooner.
+func (c *Context) PostLazily(to Role, body any) {
+	c.Emit(Envelope{To: to, Peer: c.Self, Route: RouteLazy, Body: body})
 }
 
-// TakeWakeTime returns the earliest requested wake-up and clears the requests.
-func (c *Context) TakeWakeTime() time.Duration {
-	wakeAt := c.wakeAt
-	c.wakeAt = math.MaxInt64
-	return wakeAt
+// Send transmits message to a node, which may be this one.
+func (c *Context) Send(to topology.NodeID, route Route, message wire.Message) {
+	if to == c.Self {
+		c.Post(GetHandler(message), message)
+	} else {
+		c.Emit(Envelope{To: RoleNetwork, Peer: to, Route: route, Body: message})
+	}
+}
+
+// SendToGroupPeers calls Send for each other replica of this node's group.
+func (c *Context) SendToGroupPeers(route Route, message wire.Message) {
+	for region := range c.Layout.RegionCount {
+		if region != c.Region {
+			c.Send(c.GetGroupPeer(region), route, message)
+		}
+	}
+}
+
+// Broadcast transmits batch to every replica of group, on two routes.
+func (c *Context) Broadcast(group int, batch *wire.Batch) {
+	c.Emit(Envelope{To: RoleNetwork, Peer: c.GetLocalReplica(group), Route: RouteBroadcast, Body: batch})
+}
+
+// Emit adds envelope to the output.
+func (c *Context) Emit(envelope Envelope) { c.output = append(c.output, envelope) }
+
+// WakeAt requests a step no later than the monotonic time deadline.
+func (c *Context) WakeAt(deadline time.Duration) { c.wakeAt = min(c.wakeAt, deadline) }
+
+// WakeAtClusterTime requests a step when cluster time reaches deadline.
+func (c *Context) WakeAtClusterTime(deadline time.Duration) {
+	c.WakeAt(c.Now + deadline - c.ClusterTime)
+}
+
+// TakeOutput returns the envelopes and the earliest wake-up that were requested since
+// the last call. The slice is valid until the role's next step.
+func (c *Context) TakeOutput() (envelopes []Envelope, wakeAt time.Duration) {
+	envelopes, wakeAt = c.output, c.wakeAt
+	clear(envelopes[len(envelopes):min(cap(envelopes), len(envelopes)+64)])
+	c.output, c.wakeAt = envelopes[:0], Never
+	return envelopes, wakeAt
 }
 
 // Timer fires at most once per interval.

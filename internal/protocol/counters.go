@@ -14,14 +14,16 @@ const (
 	AttemptsStamped
 	AttemptsRestamped
 	ResultPulls
-	BroadcastsRelayed
+	LateNotices
 	SlotsDecidedFast
 	SlotsDecidedSlow
 	SlotsDecidedByPeer
 	SlotsClosedByMajority
+	SlotsDeliveredUndecided
 	UnsureConfirms
 	LaterPhaseVotes
-	LateAttempts
+	LateBatches
+	InvalidBatches
 	BodiesPushed
 	BodyRequests
 	BodyWaits
@@ -35,66 +37,82 @@ const (
 	AttemptsDuplicate
 	AttemptsExpired
 	AttemptsIDReused
+	AttemptsDeferred
+	AttemptsFromEffects
 	ReportPulls
 	PullsFromRecords
 	PullsCompacted
+	Subscriptions
 	ScanContinuations
 	AttemptsShared
+	Reshares
 	ReportsDerived
 	RecordFetches
 	SnapshotRequests
+	MessagesForwarded
+	MalformedFrames
+	NodesFoundSlow
+	EvaluatorChanges
 	counterCount
 )
 
 var counterNames = [counterCount]string{
-	CallsAdmitted:           "calls_admitted",
-	CallsAnswered:           "calls_answered",
-	CallsRefusedOverloaded:  "calls_refused_overloaded",
+	CallsAdmitted: "calls_admitted",
+	CallsAnswered: "calls_answered",
+	CallsRefusedOverloaded: "calls_refused_overloaded",
 	CallsRefusedUnavailable: "calls_refused_unavailable",
-	CallsTimedOut:           "calls_timed_out",
-	CallsAnsweredByStandby:  "calls_answered_by_standby",
-	AttemptsStamped:         "attempts_stamped",
-	AttemptsRestamped:       "attempts_restamped",
-	ResultPulls:             "result_pulls",
-	BroadcastsRelayed:       "broadcasts_relayed",
-	SlotsDecidedFast:        "slots_decided_fast",
-	SlotsDecidedSlow:        "slots_decided_slow",
-	SlotsDecidedByPeer:      "slots_decided_by_peer",
-	SlotsClosedByMajority:   "slots_closed_by_majority",
-	UnsureConfirms:          "unsure_confirms",
-	LaterPhaseVotes:         "later_phase_votes",
-	LateAttempts:            "late_attempts",
-	BodiesPushed:            "bodies_pushed",
-	BodyRequests:            "body_requests",
-	BodyWaits:               "body_waits",
-	ResendRequests:          "resend_requests",
-	GenerationChanges:       "generation_changes",
-	IncarnationBumps:        "incarnation_bumps",
-	RecoveriesTrusted:       "recoveries_trusted",
-	RecoveriesUntrusted:     "recoveries_untrusted",
-	AttemptsEvaluated:       "attempts_evaluated",
-	AttemptsExcluded:        "attempts_excluded",
-	AttemptsDuplicate:       "attempts_duplicate",
-	AttemptsExpired:         "attempts_expired",
-	AttemptsIDReused:        "attempts_id_reused",
-	ReportPulls:             "report_pulls",
-	PullsFromRecords:        "pulls_from_records",
-	PullsCompacted:          "pulls_compacted",
-	ScanContinuations:       "scan_continuations",
-	AttemptsShared:          "attempts_shared",
-	ReportsDerived:          "reports_derived",
-	RecordFetches:           "record_fetches",
-	SnapshotRequests:        "snapshot_requests",
+	CallsTimedOut: "calls_timed_out",
+	CallsAnsweredByStandby: "calls_answered_by_standby",
+	AttemptsStamped: "attempts_stamped",
+	AttemptsRestamped: "attempts_restamped",
+	ResultPulls: "result_pulls",
+	LateNotices: "late_notices",
+	SlotsDecidedFast: "slots_decided_fast",
+	SlotsDecidedSlow: "slots_decided_slow",
+	SlotsDecidedByPeer: "slots_decided_by_peer",
+	SlotsClosedByMajority: "slots_closed_by_majority",
+	SlotsDeliveredUndecided: "slots_delivered_undecided",
+	UnsureConfirms: "unsure_confirms",
+	LaterPhaseVotes: "later_phase_votes",
+	LateBatches: "late_batches",
+	InvalidBatches: "invalid_batches",
+	BodiesPushed: "bodies_pushed",
+	BodyRequests: "body_requests",
+	BodyWaits: "body_waits",
+	ResendRequests: "resend_requests",
+	GenerationChanges: "generation_changes",
+	IncarnationBumps: "incarnation_bumps",
+	RecoveriesTrusted: "recoveries_trusted",
+	RecoveriesUntrusted: "recoveries_untrusted",
+	AttemptsEvaluated: "attempts_evaluated",
+	AttemptsExcluded: "attempts_excluded",
+	AttemptsDuplicate: "attempts_duplicate",
+	AttemptsExpired: "attempts_expired",
+	AttemptsIDReused: "attempts_id_reused",
+	AttemptsDeferred: "attempts_deferred",
+	AttemptsFromEffects: "attempts_from_effects",
+	ReportPulls: "report_pulls",
+	PullsFromRecords: "pulls_from_records",
+	PullsCompacted: "pulls_compacted",
+	Subscriptions: "subscriptions",
+	ScanContinuations: "scan_continuations",
+	AttemptsShared: "attempts_shared",
+	Reshares: "reshares",
+	ReportsDerived: "reports_derived",
+	RecordFetches: "record_fetches",
+	SnapshotRequests: "snapshot_requests",
+	MessagesForwarded: "messages_forwarded",
+	MalformedFrames: "malformed_frames",
+	NodesFoundSlow: "nodes_found_slow",
+	EvaluatorChanges: "evaluator_changes",
 }
 
 // Counters holds the number of occurrences of each event.
 type Counters [counterCount]uint64
 
-// GetByName returns every counter under its snake_case name.
-func (c *Counters) GetByName() map[string]uint64 {
-	byName := make(map[string]uint64, counterCount)
+// AddTo adds every counter to byName, under its snake_case name.
+func (c *Counters) AddTo(byName map[string]uint64) {
 	for counter, name := range counterNames {
-		byName[name] = c[counter]
+		byName[name] += c[counter]
 	}
-	return byName
 }

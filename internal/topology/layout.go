@@ -59,12 +59,16 @@ func (l Layout) GetStandby(node NodeID) NodeID {
 }
 
 // GetShard returns the shard that stores key.
-func (l Layout) GetShard(key string) int {
-	return int(xxhash.Sum64String(GetPartition(key)) % uint64(l.ShardCount))
-}
+func (l Layout) GetShard(key string) int { return int(HashPartition(key) % uint64(l.ShardCount)) }
 
 // GetKeyGroup returns the replica group that stores key.
-func (l Layout) GetKeyGroup(key string) int { return l.GetShard(key) % l.GroupCount }
+func (l Layout) GetKeyGroup(key string) int { return l.GetPartitionGroup(HashPartition(key)) }
+
+// GetPartitionGroup returns the replica group that stores the partition with hash.
+func (l Layout) GetPartitionGroup(hash uint64) int { return int(hash%uint64(l.ShardCount)) % l.GroupCount }
+
+// HashPartition returns the hash of the partition of key.
+func HashPartition(key string) uint64 { return xxhash.Sum64String(GetPartition(key)) }
 
 // GetPartition returns the hash tag of key if it has one, else the whole key.
 func GetPartition(key string) string {

@@ -2,35 +2,46 @@ package txn
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"strconv"
 
+	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/codec"
 )
 
-// Evaluation computes the outcome of an attempt from the reports of all its
-// participants. Its buffers are reused: results are valid until the next Run.
+// Evaluation builds reports, and computes the outcome of an attempt from the
+// reports of all its participants. The zero value is ready for use. After and
+// Written are valid until the next Run; values and encodings stay valid.
 type Evaluation struct {
-	// After and Written give the effect on each element of Plan.Keys. After is
-	// meaningful only where Written is set.
+	// After and Written give the effect on each element of Program.Keys. The values
+	// in After are meaningful only for local keys.
 	After   []KeyState
 	Written []bool
 
-	plan         *Plan
-	result       Result
-	duplicate    []byte
+	program       *Program
+	failure       Failure
+	failedIndex   int
+	priorVersions []uint64
+	outputs       codec.Coder // Of the operations, encoded; in the home group only.
+	outputCost    int
+
 	participants []participantReader
 	scans        []ScanResult
 	// addBuffers holds, by key, the memory of a large value that an Add made and
 	// that nothing else refers to. Later Adds rewrite only its digits.
 	addBuffers [][]byte
+
+	scratch codec.Coder
+	memory  arena.Arena[byte]
 }
 
 const (
 	maxDigitBytes = 20
 	// minBufferedSuffixBytes is the payload size from which an Add keeps its buffer.
 	minBufferedSuffixBytes = 256
+	maxScratchBytes        = 64 << 10
 )
 
 type participantReader struct {
@@ -39,186 +50,177 @@ type participantReader struct {
 	hasValues    bool
 }
 
-// Run evaluates plan with one report per element of plan.Groups.
-func (e *Evaluation) Run(plan *Plan, reports []Report) Verdict {
-	e.plan, e.duplicate = plan, nil
-	e.Written = resizeSlice(e.Written, len(plan.Keys))
+// Run evaluates program with one report per element of program.Groups. local is
+// the ReportInput.Keys of the program's own report.
+func (e *Evaluation) Run(program *Program, reports []Report, local []KeyState) Verdict {
+	e.program = program
+	e.Written = resizeSlice(e.Written, len(program.Keys))
 	verdict := VerdictEvaluated
 	for _, report := range reports {
 		verdict = max(verdict, report.GetVerdict())
 	}
-	if verdict == VerdictDuplicate {
-		e.duplicate = reports[0][1:]
-	}
 	if verdict != VerdictEvaluated {
 		return verdict
 	}
-	e.result.Failure, e.result.FailedIndex = FailureReadTooLarge, 0
-	if e.readReports(reports) <= MaxReadBytes {
-		if e.result.Failure, e.result.FailedIndex = e.checkConditions(); e.result.IsCommitted() {
-			e.result.Failure, e.result.FailedIndex = e.applyOperations()
-		}
+	e.failure, e.failedIndex = FailureReadTooLarge, 0
+	if e.readReports(reports, local) <= MaxReadBytes {
+		e.failure, e.failedIndex = e.runSteps()
 	}
-	if !e.result.IsCommitted() {
+	if e.failure != FailureNone {
 		clear(e.Written)
-	}
-	for i, written := range e.Written {
-		if written {
-			e.result.Versions[i].After = e.After[i].Version
-		}
 	}
 	return verdict
 }
 
-// EncodeResult returns the result after VerdictEvaluated or VerdictDuplicate,
-// in the form that DecodeResult reads.
-func (e *Evaluation) EncodeResult() []byte {
-	if e.duplicate != nil {
-		return e.duplicate
-	}
-	_, encoded := e.EncodeStoredResult(0)
-	return encoded
-}
-
-// EncodeStoredResult returns, after VerdictEvaluated, the record that makes later
-// attempts duplicates, and the part of it that is the output of EncodeResult.
-func (e *Evaluation) EncodeStoredResult(digest uint64) (stored, encoded []byte) {
-	size := digestBytes + 24 + 12*len(e.plan.Keys)
-	for i := 0; e.result.IsCommitted() && i < len(e.result.Operations); i++ {
-		if length := len(e.result.Operations[i].Value); length > 0 {
-			size += length + 4
-		}
-	}
-	encoder := codec.NewEncoder(make([]byte, 0, size))
-	codec.Fixed64(&encoder, &digest)
-	e.result.code(&encoder, e.plan)
-	return encoder.Data, encoder.Data[digestBytes:]
-}
-
 // readReports loads the prior state and returns the total size of the values.
-func (e *Evaluation) readReports(reports []Report) int {
-	plan, totalBytes := e.plan, 0
+func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
+	program, totalBytes := e.program, 0
 	e.participants = resizeSlice(e.participants, len(reports))
 	for i, report := range reports {
-		reader, readBytes := &e.participants[i], 0
+		reader := &e.participants[i]
 		reader.decoder = codec.NewDecoder(report[1:])
-		codec.Uvarint(&reader.decoder, &reader.writeVersion)
-		codec.Uvarint(&reader.decoder, &readBytes)
+		reader.writeVersion = reader.decoder.ReadUvarint()
+		readBytes := int(reader.decoder.ReadUvarint())
 		reader.hasValues = readBytes <= MaxReadBytes
 		totalBytes += readBytes
 	}
-	e.After = resizeSlice(e.After, len(plan.Keys))
-	e.result.Versions = resizeSlice(e.result.Versions, len(plan.Keys))
-	for i := range plan.Keys {
-		reader := &e.participants[plan.Keys[i].Participant]
-		e.After[i].code(&reader.decoder, reader.hasValues && plan.Keys[i].NeedsValue)
-		e.result.Versions[i].Before, e.result.Versions[i].After = e.After[i].Version, e.After[i].Version
+	e.After, e.priorVersions = e.After[:0], e.priorVersions[:0]
+	for i := range program.Keys {
+		key := &program.Keys[i]
+		reader := &e.participants[key.Participant]
+		prior := KeyState{Version: reader.decoder.ReadUvarint()}
+		if reader.hasValues && key.Need != NeedVersion && prior.Version != 0 {
+			prior.Value = reader.decoder.ReadBytes()
+		}
+		if program.IsLocal(i) { // The report may lack the payload.
+			prior.Value, local = local[0].Value, local[1:]
+		}
+		e.After, e.priorVersions = append(e.After, prior), append(e.priorVersions, prior.Version)
 	}
-	e.scans = resizeSlice(e.scans, len(plan.Scans))
-	for i := range plan.Scans {
-		if reader := &e.participants[plan.Scans[i].Participant]; reader.hasValues {
+	e.scans = resizeSlice(e.scans, len(program.Scans))
+	for i := range program.Scans {
+		if reader := &e.participants[program.Scans[i].Participant]; reader.hasValues {
 			e.scans[i].code(&reader.decoder)
 		}
 	}
 	for i := range e.participants {
 		if err := e.participants[i].decoder.Finish(); err != nil {
-			panic(fmt.Sprintf("report of group %d does not match request %v: %v", plan.Groups[i], plan.ID, err))
+			panic(fmt.Sprintf("report of group %d does not match request %v: %v", program.Groups[i], program.ID, err))
 		}
 	}
 	return totalBytes
 }
 
-func (e *Evaluation) checkConditions() (Failure, int) {
-	for i := range e.plan.Conditions {
-		if !e.plan.Conditions[i].isSatisfied(e.After[e.plan.keyIndexes[i]]) {
-			return FailureCondition, i
+func (e *Evaluation) runSteps() (Failure, int) {
+	if e.outputs.Data, e.outputCost = e.outputs.Data[:0], 0; cap(e.outputs.Data) > maxScratchBytes {
+		e.outputs.Data = nil
+	}
+	e.addBuffers = resizeSlice(e.addBuffers, len(e.program.Keys))
+	steps, conditionCount, operationCount, getBytes := codec.NewDecoder(e.program.steps), 0, 0, 0
+	for s := (step{}); len(steps.Data) > 0; {
+		if e.program.readStep(&steps, &s); s.kind < operationBase {
+			if !s.isSatisfied(e.After[s.index]) {
+				return FailureCondition, conditionCount
+			}
+			conditionCount++
+			continue
 		}
+		if s.kind == operationBase+uint8(Get) {
+			getBytes += len(e.After[s.index].Value)
+		}
+		if failure := e.applyOperation(&s); failure != FailureNone {
+			return failure, operationCount
+		}
+		if getBytes > MaxReadBytes || e.outputCost > e.program.outputBudget {
+			return FailureReadTooLarge, 0
+		}
+		operationCount++
 	}
 	return FailureNone, 0
 }
 
-func (c *Condition) isSatisfied(state KeyState) bool {
-	switch c.Kind {
+func (s *step) isSatisfied(state KeyState) bool {
+	switch ConditionKind(s.kind) {
 	case Exists:
 		return state.Version != 0
 	case Absent:
 		return state.Version == 0
 	case ValueEquals:
-		return state.Version != 0 && bytes.Equal(state.Value, c.Value)
+		return state.Version != 0 && bytes.Equal(state.Value, s.value)
 	case VersionEquals:
-		return state.Version == c.Version
+		return state.Version == uint64(s.number)
 	}
 	integer, _, ok := state.parseInteger()
-	if c.Kind == IntegerAtLeast {
-		return ok && integer >= c.Integer
+	if ConditionKind(s.kind) == IntegerAtLeast {
+		return ok && integer >= s.number
 	}
-	return ok && integer <= c.Integer
+	return ok && integer <= s.number
 }
 
-func (e *Evaluation) applyOperations() (Failure, int) {
-	indexes, outputBytes := e.plan.keyIndexes[len(e.plan.Conditions):], 0
-	e.result.Operations = resizeSlice(e.result.Operations, len(e.plan.Operations))
-	e.addBuffers = resizeSlice(e.addBuffers, len(e.plan.Keys))
-	for i := range e.plan.Operations {
-		operation, output, index := &e.plan.Operations[i], &e.result.Operations[i], indexes[0]
-		indexes = indexes[1:]
-		switch operation.Kind {
-		case Get:
-			output.Found, output.Value = e.After[index].Version != 0, e.After[index].Value
-			e.addBuffers[index] = nil
-			if outputBytes += len(output.Value); outputBytes > MaxReadBytes {
-				return FailureReadTooLarge, 0
-			}
-		case Scan:
-			output.Rows, output.More = e.scans[index].Rows, e.scans[index].More
-		case Put:
-			e.putKey(index, operation.Value)
-		case Delete:
-			e.deleteKey(index)
-		case Add:
-			if failure := e.addInteger(index, operation.Delta, output); failure != FailureNone {
-				return failure, i
-			}
-		case Move:
-			target := indexes[0]
-			indexes = indexes[1:]
-			if e.After[index].Version == 0 {
-				return FailureSourceAbsent, i
-			}
-			if e.After[target].Version != 0 {
-				return FailureTargetExists, i
-			}
-			e.putKey(target, e.After[index].Value)
-			e.addBuffers[target] = e.addBuffers[index]
-			e.deleteKey(index)
+func (e *Evaluation) applyOperation(s *step) Failure {
+	isHome := e.program.Participant == 0
+	switch OperationKind(s.kind - operationBase) {
+	case Get:
+		state := &e.After[s.index]
+		if e.outputCost += getValueCost(state.Value); isHome {
+			e.outputs.Data = codec.AppendBytes(append(e.outputs.Data, byte(min(state.Version, 1))), state.Value)
 		}
+	case Scan:
+		for i := range e.scans[s.index].Rows {
+			e.outputCost += getRowCost(&e.scans[s.index].Rows[i])
+		}
+		if isHome {
+			e.scans[s.index].code(&e.outputs)
+		}
+	case Put:
+		e.putKey(s.index, s.value)
+	case Delete:
+		e.deleteKey(s.index)
+	case Add:
+		sum, failure := e.addInteger(s.index, s.number)
+		if isHome {
+			e.outputs.Data = binary.AppendVarint(e.outputs.Data, sum)
+		}
+		return failure
+	case Move:
+		if e.After[s.index].Version == 0 {
+			return FailureSourceAbsent
+		}
+		if e.After[s.target].Version != 0 {
+			return FailureTargetExists
+		}
+		e.putKey(s.target, e.After[s.index].Value)
+		e.addBuffers[s.target] = e.addBuffers[s.index]
+		e.deleteKey(s.index)
 	}
-	return FailureNone, 0
+	return FailureNone
 }
 
-func (e *Evaluation) putKey(index uint16, value []byte) {
-	e.After[index] = KeyState{Value: value, Version: e.participants[e.plan.Keys[index].Participant].writeVersion}
+func (e *Evaluation) putKey(index int, value []byte) {
+	e.After[index] = KeyState{Value: value, Version: e.participants[e.program.Keys[index].Participant].writeVersion}
 	e.Written[index], e.addBuffers[index] = true, nil
 }
 
-func (e *Evaluation) deleteKey(index uint16) {
+func (e *Evaluation) deleteKey(index int) {
 	e.After[index], e.Written[index], e.addBuffers[index] = KeyState{}, true, nil
 }
 
-func (e *Evaluation) addInteger(index uint16, delta int64, output *OperationResult) Failure {
+func (e *Evaluation) addInteger(index int, delta int64) (int64, Failure) {
 	integer, suffix, ok := e.After[index].parseInteger()
 	if !ok {
-		return FailureNotInteger
+		return 0, FailureNotInteger
 	}
-	output.Integer = integer + delta
+	sum := integer + delta
 	var digitBuffer [maxDigitBytes]byte
-	digits := strconv.AppendInt(digitBuffer[:0], output.Integer, 10)
-	if (output.Integer > integer) != (delta > 0) || len(digits)+len(suffix) > MaxValueBytes {
-		return FailureOverflow
+	digits := strconv.AppendInt(digitBuffer[:0], sum, 10)
+	if (sum > integer) != (delta > 0) || len(digits)+len(suffix) > MaxValueBytes {
+		return 0, FailureOverflow
 	}
 	if len(suffix) < minBufferedSuffixBytes {
-		e.putKey(index, append(append(make([]byte, 0, len(digits)+len(suffix)), digits...), suffix...))
-		return FailureNone
+		value := e.memory.Allocate(len(digits) + len(suffix))
+		copy(value[copy(value, digits):], suffix)
+		e.putKey(index, value)
+		return sum, FailureNone
 	}
 	buffer := e.addBuffers[index]
 	if buffer == nil {
@@ -228,7 +230,7 @@ func (e *Evaluation) addInteger(index uint16, delta int64, output *OperationResu
 	copy(value, digits)
 	e.putKey(index, value)
 	e.addBuffers[index] = buffer
-	return FailureNone
+	return sum, FailureNone
 }
 
 // parseInteger splits an integer value into its number and the rest, which is
@@ -237,12 +239,16 @@ func (s KeyState) parseInteger() (integer int64, suffix []byte, ok bool) {
 	if s.Version == 0 {
 		return 0, nil, true
 	}
-	end := bytes.IndexByte(s.Value, ' ')
-	if end < 0 {
-		end = len(s.Value)
-	}
-	integer, err := strconv.ParseInt(string(s.Value[:end]), 10, 64)
+	end := findIntegerEnd(s.Value)
+	integer, err := strconv.ParseInt(codec.AliasString(s.Value[:end]), 10, 64)
 	return integer, s.Value[end:], err == nil
+}
+
+func findIntegerEnd(value []byte) int {
+	if end := bytes.IndexByte(value, ' '); end >= 0 {
+		return end
+	}
+	return len(value)
 }
 
 // resizeSlice returns length zeroed elements, in the memory of slice if it suffices.

@@ -13,184 +13,138 @@ import (
 // than a map.
 const linearSearchLimit = 24
 
+// Need is the part of a key's prior state that evaluation reads.
+type Need uint8
+
+// The needs, each of which includes those before it.
+const (
+	NeedVersion Need = iota
+	NeedInteger      // The integer with which the value begins, not its payload.
+	NeedValue
+)
+
 // KeyUse describes one distinct key, or one scan, of a request.
 type KeyUse struct {
 	Key         string // The key, or the scan's prefix.
+	Partition   uint64 // topology.HashPartition of Key.
 	Participant uint16 // Index of Plan.Groups.
-	NeedsValue  bool   // Evaluation reads the prior value, not only the version.
+	Need        Need
 	// Operation is the index of the scan in Request.Operations.
 	Operation uint16
 }
 
-// Plan is a valid request with its encoding and the placement of its keys.
-// It must not be copied.
+// Plan is a valid request with the placement of its keys. A coordinator builds
+// it once and derives each participant's Program from it.
 type Plan struct {
 	Request
-	Body  []byte
 	Keys  []KeyUse // In order of first use.
 	Scans []KeyUse
 	// Groups lists the participant groups. Groups[0], the home group, stores the
 	// first key and the request's result.
 	Groups   []int
 	ReadOnly bool
+	// Digest tells different requests with one ID apart.
+	Digest uint64
+	// Size is the length of the request's canonical encoding.
+	Size int
+	// OutputBudget bounds the outputs of the gets and scans, by getOutputCost.
+	OutputBudget int
 
 	// keyIndexes holds the index of Keys or Scans for each condition, then for
 	// each operation; a move has a second element for its target.
 	keyIndexes []uint16
-
-	groupBuffer [4]int
-	indexBuffer [12]uint16
 }
 
-// Build initializes the plan of a request that has passed Validate.
-func (p *Plan) Build(request *Request, layout topology.Layout) {
-	size := 24
-	for i := range request.Conditions {
-		size += len(request.Conditions[i].Key) + len(request.Conditions[i].Value) + 8
-	}
-	for i := range request.Operations {
-		operation := &request.Operations[i]
-		size += len(operation.Key) + len(operation.Target) + len(operation.Value) + 8
-	}
-	encoder := codec.NewEncoder(make([]byte, 0, size))
-	request.code(&encoder)
-	p.Request, p.Body = *request, encoder.Data
-	p.indexKeys(layout)
+// Planner builds plans. The zero value is ready for use.
+type Planner struct {
+	encoder    codec.Coder
+	indexByKey map[string]int
 }
 
-// DecodeRequest parses and validates Plan.Body into request, whose slices it
-// reuses and which then aliases body.
-func DecodeRequest(request *Request, body []byte) error {
-	decoder := codec.NewDecoder(body)
-	request.code(&decoder)
-	if err := decoder.Finish(); err != nil {
-		return err
+// BuildPlan initializes p, reusing its memory, for a request that has passed Validate.
+func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
+	const maxRetainedBytes = 64 << 10
+	b.encoder.Data = b.encoder.Data[:0]
+	request.code(&b.encoder)
+	*p = Plan{
+		Request: *request, Keys: p.Keys[:0], Groups: p.Groups[:0], keyIndexes: p.keyIndexes[:0],
+		ReadOnly: request.IsReadOnly(), Digest: xxhash.Sum64(b.encoder.Data), Size: len(b.encoder.Data),
+		OutputBudget: request.getOutputBudget(),
 	}
-	if err := request.Validate(); err != nil {
-		return err
+	if p.Size > maxRetainedBytes {
+		b.encoder.Data = nil
 	}
-	return nil
-}
-
-// Decode initializes the plan from body, which it aliases, reusing its memory.
-func (p *Plan) Decode(body []byte, layout topology.Layout) error {
-	if err := DecodeRequest(&p.Request, body); err != nil {
-		return err
-	}
-	p.Body = body
-	p.indexKeys(layout)
-	return nil
-}
-
-// Reset drops the references of a decoded plan to its body.
-func (p *Plan) Reset() {
-	clear(p.Conditions)
-	clear(p.Operations)
-	clear(p.Keys)
-	p.Body, p.Scans = nil, nil
-}
-
-// GetDigest returns a hash that tells different requests with one ID apart.
-func (p *Plan) GetDigest() uint64 { return xxhash.Sum64(p.Body) }
-
-// GetHomeKey returns the key or prefix whose partition stores the result.
-func (p *Plan) GetHomeKey() string {
-	if len(p.Conditions) > 0 {
-		return p.Conditions[0].Key
-	}
-	return p.Operations[0].Key
-}
-
-// GetParticipant returns the index of group in Groups, or -1.
-func (p *Plan) GetParticipant(group int) int { return slices.Index(p.Groups, group) }
-
-func (p *Plan) indexKeys(layout topology.Layout) {
-	p.ReadOnly = p.IsReadOnly()
-	p.Groups, p.keyIndexes = p.groupBuffer[:0], p.indexBuffer[:0]
-	p.Keys, p.Scans = slices.Grow(p.Keys[:0], len(p.Operations)+1), nil
-	var indexByKey map[string]int
 	if count := len(p.Conditions) + len(p.Operations); count > linearSearchLimit {
-		indexByKey = make(map[string]int, count)
+		b.indexByKey = make(map[string]int, count)
 	}
 	for i := range p.Conditions {
-		kind := p.Conditions[i].Kind
-		needsValue := kind == ValueEquals || kind == IntegerAtLeast || kind == IntegerAtMost
-		p.useKey(p.Conditions[i].Key, needsValue, layout, indexByKey)
+		b.useKey(p, p.Conditions[i].Key, conditionNeeds[p.Conditions[i].Kind], layout)
 	}
 	for i := range p.Operations {
-		switch operation := &p.Operations[i]; operation.Kind {
-		case Scan:
-			p.keyIndexes = append(p.keyIndexes, uint16(len(p.Scans)))
-			p.Scans = append(p.Scans, KeyUse{Key: operation.Key, Participant: p.addGroup(operation.Key, layout), Operation: uint16(i)})
-		case Move:
-			p.useKey(operation.Key, true, layout, indexByKey)
-			p.useKey(operation.Target, false, layout, indexByKey)
-		default:
-			p.useKey(operation.Key, operation.Kind == Get || operation.Kind == Add, layout, indexByKey)
+		operation := &p.Operations[i]
+		if operation.Kind == Scan {
+			use := p.placeKey(operation.Key, layout)
+			use.Operation = uint16(i)
+			p.keyIndexes, p.Scans = append(p.keyIndexes, uint16(len(p.Scans))), append(p.Scans, use)
+			continue
+		}
+		if b.useKey(p, operation.Key, operationNeeds[operation.Kind], layout); operation.Kind == Move {
+			b.useKey(p, operation.Target, NeedVersion, layout)
 		}
 	}
+	b.indexByKey = nil
 }
 
-func (p *Plan) useKey(key string, needsValue bool, layout topology.Layout, indexByKey map[string]int) {
+var (
+	conditionNeeds = [IntegerAtMost + 1]Need{ValueEquals: NeedValue, IntegerAtLeast: NeedInteger, IntegerAtMost: NeedInteger}
+	operationNeeds = [Move + 1]Need{Get: NeedValue, Add: NeedInteger, Move: NeedValue}
+)
+
+func (b *Planner) useKey(p *Plan, key string, need Need, layout topology.Layout) {
 	index := 0
-	if indexByKey == nil {
+	if b.indexByKey == nil {
 		for index < len(p.Keys) && p.Keys[index].Key != key {
 			index++
 		}
-	} else if known, ok := indexByKey[key]; ok {
+	} else if known, ok := b.indexByKey[key]; ok {
 		index = known
 	} else {
 		index = len(p.Keys)
-		indexByKey[key] = index
+		b.indexByKey[key] = index
 	}
 	if index == len(p.Keys) {
-		p.Keys = append(p.Keys, KeyUse{Key: key, Participant: p.addGroup(key, layout)})
+		p.Keys = append(p.Keys, p.placeKey(key, layout))
 	}
-	p.Keys[index].NeedsValue = p.Keys[index].NeedsValue || needsValue
+	p.Keys[index].Need = max(p.Keys[index].Need, need)
 	p.keyIndexes = append(p.keyIndexes, uint16(index))
 }
 
-func (p *Plan) addGroup(key string, layout topology.Layout) uint16 {
-	group := layout.GetKeyGroup(key)
-	participant := p.GetParticipant(group)
+// placeKey adds the group of key to the participants.
+func (p *Plan) placeKey(key string, layout topology.Layout) KeyUse {
+	partition := topology.HashPartition(key)
+	group := layout.GetPartitionGroup(partition)
+	participant := slices.Index(p.Groups, group)
 	if participant < 0 {
 		participant = len(p.Groups)
 		p.Groups = append(p.Groups, group)
 	}
-	return uint16(participant)
+	return KeyUse{Key: key, Partition: partition, Participant: uint16(participant)}
 }
 
-func (r *Request) code(c *codec.Coder) {
-	codec.Array(c, r.ID[:])
-	codec.Length(c, &r.Conditions)
-	for i := range r.Conditions {
-		condition := &r.Conditions[i]
-		codec.Uvarint(c, &condition.Kind)
-		codec.String(c, &condition.Key)
-		switch condition.Kind {
-		case ValueEquals:
-			codec.Bytes(c, &condition.Value)
-		case VersionEquals:
-			codec.Uvarint(c, &condition.Version)
-		case IntegerAtLeast, IntegerAtMost:
-			codec.Varint(c, &condition.Integer)
-		}
+// Reset drops the plan's references to its request and keeps its memory.
+func (p *Plan) Reset() {
+	clear(p.Keys)
+	p.Request, p.Scans = Request{}, nil
+}
+
+// Evaluate runs a plan whose keys are all in one group on the state in input.
+func (p *Plan) Evaluate(input *ReportInput) (*Result, *Evaluation, error) {
+	var program Program
+	if err := program.Decode(p.AppendProgram(nil, 0), 1); err != nil {
+		return nil, nil, err
 	}
-	codec.Length(c, &r.Operations)
-	for i := range r.Operations {
-		operation := &r.Operations[i]
-		codec.Uvarint(c, &operation.Kind)
-		codec.String(c, &operation.Key)
-		switch operation.Kind {
-		case Scan:
-			codec.String(c, &operation.Target)
-			codec.Uvarint(c, &operation.Limit)
-		case Put:
-			codec.Bytes(c, &operation.Value)
-		case Add:
-			codec.Varint(c, &operation.Delta)
-		case Move:
-			codec.String(c, &operation.Target)
-		}
-	}
+	evaluation := new(Evaluation)
+	evaluation.Run(&program, []Report{evaluation.BuildReport(&program, input)}, input.Keys)
+	result, err := new(ResultDecoder).DecodeResult(p, GetResult(evaluation.EncodeStoredResult()))
+	return result, evaluation, err
 }

@@ -67,14 +67,13 @@ func (s *ScanResult) GetSize() int {
 
 // ReportInput is the local state from which a participant builds its report.
 type ReportInput struct {
-	Participant  int
 	WriteVersion uint64     // The version that this group gives to the attempt's writes.
-	Keys         []KeyState // The participant's elements of Plan.Keys, in order.
+	Keys         []KeyState // The local elements of Program.Keys, in order.
 	// OmittedBytes is the size of the needed values that Keys lacks. It must be 0
 	// unless the needed values exceed MaxReadBytes.
 	OmittedBytes int
-	// Scans holds the participant's elements of Plan.Scans, in order. It may end
-	// early once its size exceeds MaxReadBytes.
+	// Scans holds the local elements of Program.Scans, in order. It may end early
+	// once its size exceeds MaxReadBytes.
 	Scans []ScanResult
 	// StoredResult is the record of an earlier attempt, in the home group only.
 	StoredResult []byte
@@ -83,21 +82,26 @@ type ReportInput struct {
 // digestBytes is the size of the request digest that begins a stored result.
 const digestBytes = 8
 
+// GetResult returns the part of a stored result that a ResultDecoder reads.
+func GetResult(stored []byte) []byte { return stored[digestBytes:] }
+
+var idReusedReport = Report{byte(VerdictIDReused)}
+
 // BuildReport returns the report of an attempt that has not expired.
-func BuildReport(plan *Plan, input *ReportInput) Report {
+func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 	if len(input.StoredResult) > 0 {
-		if binary.LittleEndian.Uint64(input.StoredResult) != plan.GetDigest() {
-			return Report{byte(VerdictIDReused)}
+		if binary.LittleEndian.Uint64(input.StoredResult) != program.Digest {
+			return idReusedReport
 		}
-		return append(Report{byte(VerdictDuplicate)}, input.StoredResult[digestBytes:]...)
+		return append(Report{byte(VerdictDuplicate)}, GetResult(input.StoredResult)...)
 	}
-	readBytes, local := input.OmittedBytes, 0
-	for i := range plan.Keys {
-		if use := &plan.Keys[i]; int(use.Participant) == input.Participant {
-			if use.NeedsValue {
-				readBytes += len(input.Keys[local].Value)
+	readBytes, states := input.OmittedBytes, input.Keys
+	for i := range program.Keys {
+		if program.IsLocal(i) {
+			if program.Keys[i].Need != NeedVersion {
+				readBytes += len(states[0].Value)
 			}
-			local++
+			states = states[1:]
 		}
 	}
 	for i := range input.Scans {
@@ -105,31 +109,32 @@ func BuildReport(plan *Plan, input *ReportInput) Report {
 	}
 	hasValues := readBytes <= MaxReadBytes
 	if hasValues && input.OmittedBytes > 0 {
-		panic(fmt.Sprintf("report for request %v lacks %d of %d bytes of values", plan.ID, input.OmittedBytes, readBytes))
+		panic(fmt.Sprintf("report for request %v lacks %d of %d bytes of values", program.ID, input.OmittedBytes, readBytes))
 	}
-	capacity := 16 + 12*len(input.Keys)
-	if hasValues {
-		capacity += readBytes
-	}
-	encoder := codec.NewEncoder(append(make([]byte, 0, capacity), byte(VerdictEvaluated)))
-	codec.Uvarint(&encoder, &input.WriteVersion)
-	codec.Uvarint(&encoder, &readBytes)
-	local = 0
-	for i := range plan.Keys {
-		if use := &plan.Keys[i]; int(use.Participant) == input.Participant {
-			input.Keys[local].code(&encoder, hasValues && use.NeedsValue)
-			local++
+	data := appendCount(binary.AppendUvarint(append(e.scratch.Data[:0], byte(VerdictEvaluated)), input.WriteVersion), readBytes)
+	states = input.Keys
+	for i := range program.Keys {
+		if !program.IsLocal(i) {
+			continue
 		}
+		data = binary.AppendUvarint(data, states[0].Version)
+		if need := program.Keys[i].Need; hasValues && need != NeedVersion && states[0].Version != 0 {
+			data = codec.AppendBytes(data, getNeededPart(states[0].Value, need))
+		}
+		states = states[1:]
 	}
+	e.scratch.Data = data
 	for i := 0; hasValues && i < len(input.Scans); i++ {
-		input.Scans[i].code(&encoder)
+		input.Scans[i].code(&e.scratch)
 	}
-	return encoder.Data
+	return e.memory.Take(&e.scratch.Data)
 }
 
-func (s *KeyState) code(c *codec.Coder, hasValue bool) {
-	codec.Uvarint(c, &s.Version)
-	if hasValue && s.Version != 0 {
-		codec.Bytes(c, &s.Value)
+// getNeededPart drops the payload of an integer value, unless the value is so
+// long that an Add could exceed MaxValueBytes.
+func getNeededPart(value []byte, need Need) []byte {
+	if need == NeedInteger && len(value) <= MaxValueBytes-maxDigitBytes {
+		return value[:findIntegerEnd(value)]
 	}
+	return value
 }

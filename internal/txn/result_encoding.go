@@ -1,70 +1,96 @@
 package txn
 
-import "github.com/forestamp/forestamp/internal/codec"
+import (
+	"encoding/binary"
 
-// DecodeResult parses the output of Evaluation.EncodeResult for the same plan.
-func DecodeResult(plan *Plan, data []byte) (*Result, error) {
-	result := &Result{Versions: make([]KeyVersion, len(plan.Keys))}
-	for i := range plan.Keys {
-		result.Versions[i].Key = plan.Keys[i].Key
+	"github.com/forestamp/forestamp/internal/arena"
+	"github.com/forestamp/forestamp/internal/codec"
+)
+
+// An encoded result omits everything that its request determines, because every
+// write's result is stored. It holds the failure and its index, each key's prior
+// version and, if the request committed, each key's new version unless it is
+// read-only, and the outputs of the operations.
+
+// EncodeStoredResult returns, after VerdictEvaluated in the home group, the record
+// that makes later attempts duplicates.
+func (e *Evaluation) EncodeStoredResult() []byte {
+	data := binary.LittleEndian.AppendUint64(e.scratch.Data[:0], e.program.Digest)
+	data = appendCount(appendCount(data, int(e.failure)), e.failedIndex)
+	var previous uint64
+	for _, version := range e.priorVersions {
+		data = appendVersion(data, version, &previous)
 	}
-	decoder := codec.NewDecoder(data)
-	result.code(&decoder, plan)
-	return result, decoder.Finish()
+	if e.failure == FailureNone {
+		for i := 0; !e.program.ReadOnly && i < len(e.After); i++ {
+			data = appendVersion(data, e.After[i].Version, &previous)
+		}
+		data = append(data, e.outputs.Data...)
+	}
+	e.scratch.Data = data
+	return e.memory.Take(&e.scratch.Data)
 }
 
-// code omits everything that plan determines, because every write request's
-// result is stored.
-func (r *Result) code(c *codec.Coder, plan *Plan) {
-	codec.Uvarint(c, &r.Failure)
-	codec.Uvarint(c, &r.FailedIndex)
+// ResultDecoder decodes results with few allocations. The zero value is ready for use.
+type ResultDecoder struct {
+	results    arena.Arena[Result]
+	versions   arena.Arena[KeyVersion]
+	operations arena.Arena[OperationResult]
+}
+
+// DecodeResult parses the encoded result of plan. The Result aliases data.
+func (d *ResultDecoder) DecodeResult(plan *Plan, data []byte) (*Result, error) {
+	c, r := codec.NewDecoder(data), &d.results.Allocate(1)[0]
+	r.Failure, r.FailedIndex = Failure(c.ReadIndex(int(FailureReadTooLarge)+1)), c.ReadIndex(max(MaxConditionCount, MaxOperationCount))
+	r.Versions = d.versions.Allocate(len(plan.Keys))
 	var previous uint64
 	for i := range r.Versions {
-		codeVersion(c, &r.Versions[i].Before, &previous)
-	}
-	for i := 0; r.IsCommitted() && !plan.ReadOnly && i < len(r.Versions); i++ {
-		codeVersion(c, &r.Versions[i].After, &previous)
-	}
-	for i := 0; c.IsDecoding() && (!r.IsCommitted() || plan.ReadOnly) && i < len(r.Versions); i++ {
-		r.Versions[i].After = r.Versions[i].Before
+		version := readVersion(&c, &previous)
+		r.Versions[i] = KeyVersion{Key: plan.Keys[i].Key, Before: version, After: version}
 	}
 	if !r.IsCommitted() {
-		return
+		return r, c.Finish()
 	}
-	if c.IsDecoding() {
-		r.Operations = make([]OperationResult, len(plan.Operations))
+	for i := 0; !plan.ReadOnly && i < len(r.Versions); i++ {
+		r.Versions[i].After = readVersion(&c, &previous)
 	}
+	r.Operations = d.operations.Allocate(len(plan.Operations))
 	for i := range r.Operations {
 		switch output := &r.Operations[i]; plan.Operations[i].Kind {
 		case Get:
-			codec.Bool(c, &output.Found)
-			codec.Bytes(c, &output.Value)
+			output.Found, output.Value = c.ReadUvarint() != 0, c.ReadBytes()
 		case Add:
-			codec.Varint(c, &output.Integer)
+			output.Integer = c.ReadVarint()
 		case Scan:
-			scan := ScanResult{Rows: output.Rows, More: output.More}
-			scan.code(c)
+			var scan ScanResult
+			scan.code(&c)
 			output.Rows, output.More = scan.Rows, scan.More
 		}
 	}
+	return r, c.Finish()
 }
 
-// codeVersion codes 0 as 0, and any other version by its distance from the
+// appendVersion codes 0 as 0, and any other version by its distance from the
 // previous such version, which is small for keys written in one slot.
-func codeVersion(c *codec.Coder, version, previous *uint64) {
+func appendVersion(data []byte, version uint64, previous *uint64) []byte {
 	var delta int64
-	if *version != 0 {
-		if delta = int64(*version - *previous); delta >= 0 {
+	if version != 0 {
+		if delta = int64(version - *previous); delta >= 0 {
 			delta++
 		}
+		*previous = version
 	}
-	codec.Varint(c, &delta)
+	return binary.AppendVarint(data, delta)
+}
+
+func readVersion(c *codec.Coder, previous *uint64) uint64 {
+	delta := c.ReadVarint()
 	if delta == 0 {
-		return
+		return 0
 	}
 	if delta > 0 {
 		delta--
 	}
 	*previous += uint64(delta)
-	*version = *previous
+	return *previous
 }

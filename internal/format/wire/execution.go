@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
@@ -8,36 +9,73 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// ReportRoute tells the receiver of a Report how it was produced.
+// Reports, Results and Dependencies hold their entries encoded, so that an entry
+// costs no allocation. A Reader ends at the first malformed one.
+
+// Reader iterates over the entries of a message.
+type Reader struct{ decoder codec.Coder }
+
+// NewReader returns a Reader of the Data of a message.
+func NewReader(data []byte) Reader { return Reader{codec.NewDecoder(data)} }
+
+const groupBits = 12
+
+func appendRef(data []byte, ref Ref, group int) []byte {
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, uint64(ref.Slot)<<groupBits|uint64(group)), uint64(ref.ID))
+}
+
+func (r *Reader) readRef() (Ref, int) {
+	packed := r.decoder.ReadFixed64()
+	return Ref{state.Slot(packed >> groupBits), AttemptID(r.decoder.ReadFixed64())}, int(packed & (1<<groupBits - 1))
+}
+
+// ReportRoute tells the receiver of Reports how they were produced.
 type ReportRoute uint8
 
 // The report routes.
 const (
 	RouteDirect    ReportRoute = iota // From a replica of the reporting group.
 	RouteDerived                      // From the regional evaluator.
-	RouteEvaluator                    // To the regional evaluator.
+	RouteEvaluator                    // To a regional evaluator.
 )
 
-// Report carries the report of Group for one attempt.
+// Reports carries Report entries.
+type Reports struct {
+	Route ReportRoute
+	Data  []byte
+}
+
+func (*Reports) getKind() messageKind { return kindReports }
+
+func (m *Reports) code(c *coder) {
+	codec.Uvarint(&c.Coder, &m.Route)
+	codec.Bytes(&c.Coder, &m.Data)
+}
+
+// Report is the report of Group for one attempt.
 type Report struct {
 	Ref
 	Group int
-	Route ReportRoute
 	Data  txn.Report
 }
 
-func (*Report) getKind() messageKind { return kindReport }
-
-func (m *Report) code(c *coder) {
-	m.Ref.code(c)
-	c.codeGroup(&m.Group)
-	codec.Uvarint(&c.Coder, &m.Route)
-	codec.Bytes(&c.Coder, (*[]byte)(&m.Data))
-	c.Require(len(m.Data) > 0 && m.Data.GetVerdict() <= txn.VerdictExpired, "report has no valid verdict")
+// AppendReport appends report to the Data of Reports.
+func AppendReport(data []byte, report Report) []byte {
+	return codec.AppendBytes(appendRef(data, report.Ref, report.Group), report.Data)
 }
 
-// Pull asks a replica for its group's reports, or for the results, of attempts
-// of one slot. The replica answers each as soon as it can.
+// ReadReport reads the next entry of Reports, if there is one.
+func (r *Reader) ReadReport(report *Report) bool {
+	if len(r.decoder.Data) == 0 {
+		return false
+	}
+	report.Ref, report.Group = r.readRef()
+	report.Data = r.decoder.ReadBytes()
+	return len(report.Data) > 0 && report.Data.GetVerdict() <= txn.VerdictExpired
+}
+
+// Pull asks a replica for its group's reports, or for the results, of attempts of
+// one slot. The replica sends those that it has.
 type Pull struct {
 	Slot    state.Slot
 	IDs     []AttemptID
@@ -52,14 +90,44 @@ func (m *Pull) code(c *coder) {
 	codec.Bool(&c.Coder, &m.Results)
 }
 
-// Result is the outcome of an attempt, for its coordinator or the standby.
+// Subscription asks a replica in another region to stand in for the sender's local
+// replica of that group, for one lease: to send its reports to the sender, and its
+// dependencies to the evaluator of the sender's region.
+type Subscription struct {
+	// After is the slot above which reports that were already sent are repeated.
+	After          state.Slot
+	EvaluatorGroup int
+}
+
+func (*Subscription) getKind() messageKind { return kindSubscription }
+
+func (m *Subscription) code(c *coder) {
+	c.codeSlot(&m.After)
+	c.codeGroup(&m.EvaluatorGroup)
+}
+
+// Results carries Result entries for the attempts of one coordinator, to it or to
+// a standby.
+type Results struct {
+	Coordinator int // Its group.
+	Data        []byte
+}
+
+func (*Results) getKind() messageKind { return kindResults }
+
+func (m *Results) code(c *coder) {
+	c.codeGroup(&m.Coordinator)
+	codec.Bytes(&c.Coder, &m.Data)
+}
+
+// Result is the outcome of an attempt.
 type Result struct {
 	Ref
 	Verdict txn.Verdict
-	// The remaining fields are set only if HasData.
+	// The remaining fields are set only if HasData, and the next two only for a write.
 	RequestID txn.RequestID
 	Digest    uint64
-	Data      []byte // For txn.DecodeResult.
+	Data      []byte // For a txn.ResultDecoder.
 	Trace     txn.Trace
 }
 
@@ -68,65 +136,126 @@ func (m *Result) HasData() bool {
 	return m.Verdict == txn.VerdictEvaluated || m.Verdict == txn.VerdictDuplicate
 }
 
-func (*Result) getKind() messageKind { return kindResult }
+const fastPathFlag = 8
 
-func (m *Result) code(c *coder) {
-	m.Ref.code(c)
-	codec.Uvarint(&c.Coder, &m.Verdict)
-	c.Require(m.Verdict <= txn.VerdictExpired, "result has no valid verdict")
-	if !m.HasData() {
-		return
+// AppendResult appends result to the Data of Results.
+func AppendResult(data []byte, result *Result) []byte {
+	flags, trace := int(result.Verdict), &result.Trace
+	if trace.FastPath {
+		flags |= fastPathFlag
 	}
-	codec.Array(&c.Coder, m.RequestID[:])
-	codec.Fixed64(&c.Coder, &m.Digest)
-	codec.Bytes(&c.Coder, &m.Data)
-	codec.Bool(&c.Coder, &m.Trace.FastPath)
-	for _, duration := range [...]*time.Duration{&m.Trace.Fsync, &m.Trace.VoteWait, &m.Trace.ExecutionQueue, &m.Trace.ReportWait} {
-		codec.Varint(&c.Coder, duration)
+	if data = appendRef(data, result.Ref, flags); !result.HasData() {
+		return data
 	}
+	data = binary.LittleEndian.AppendUint64(append(data, result.RequestID[:]...), result.Digest)
+	for _, duration := range [...]time.Duration{trace.Fsync, trace.VoteWait, trace.ExecutionQueue, trace.ReportWait} {
+		data = binary.AppendVarint(data, duration.Microseconds())
+	}
+	return codec.AppendBytes(data, result.Data)
 }
 
-// KeySource is the state of a key before an attempt: its state after the
-// unresolved attempt Writer, or State if Writer is zero.
+// ReadResult reads the next entry of Results, if there is one.
+func (r *Reader) ReadResult(result *Result) bool {
+	c := &r.decoder
+	if len(c.Data) == 0 {
+		return false
+	}
+	ref, flags := r.readRef()
+	*result = Result{Ref: ref, Verdict: txn.Verdict(flags &^ fastPathFlag), Trace: txn.Trace{FastPath: flags&fastPathFlag != 0}}
+	if !result.HasData() {
+		return result.ID != 0 && result.Verdict <= txn.VerdictExpired
+	}
+	codec.Array(c, result.RequestID[:])
+	result.Digest = c.ReadFixed64()
+	readDuration := func() time.Duration { return time.Duration(c.ReadVarint()) * time.Microsecond }
+	trace := &result.Trace
+	trace.Fsync, trace.VoteWait, trace.ExecutionQueue, trace.ReportWait = readDuration(), readDuration(), readDuration(), readDuration()
+	result.Data = c.ReadBytes()
+	return len(result.Data) > 0
+}
+
+// Dependencies carries Dependency entries of the sender's group to an evaluator.
+type Dependencies struct{ Data []byte }
+
+func (*Dependencies) getKind() messageKind { return kindDependencies }
+
+func (m *Dependencies) code(c *coder) { codec.Bytes(&c.Coder, &m.Data) }
+
+// KeySource is the state of a key before an attempt: State, or else that of local
+// key WriterIndex after the unresolved attempt Writer.
 type KeySource struct {
-	Writer Ref
-	State  txn.KeyState
+	Writer      Ref
+	WriterIndex int
+	State       txn.KeyState
 }
 
-// Dependency tells the regional evaluator how the sender's report for Attempt
-// follows from earlier attempts.
+// Dependency tells an evaluator how the sender's report for an attempt follows from
+// earlier attempts.
 type Dependency struct {
-	Attempt      *Attempt
+	Ref
+	Program      []byte
 	WriteVersion uint64
 	StoredResult []byte      // See txn.ReportInput.
-	Predecessors []Ref       // The attempts directly ahead in the sender's queues.
-	Keys         []KeySource // For the sender's elements of Plan.Keys.
-	Reported     bool        // The sender has already sent its report.
+	Predecessors []Ref       // The unresolved attempts directly ahead in the sender's queues.
+	Keys         []KeySource // For the local elements of Program.Keys.
+	// Reported is set if the sender has already sent its report, and OmitsValues if
+	// that report is txn.ExcludedReport because nobody needs the values of this read.
+	Reported, OmitsValues bool
 }
 
-func (*Dependency) getKind() messageKind { return kindDependency }
+const (
+	reportedFlag = 1 << iota
+	omitsValuesFlag
+)
 
-func (m *Dependency) code(c *coder) {
-	if c.IsDecoding() {
-		m.Attempt = new(Attempt)
+// AppendDependency appends d to the Data of Dependencies.
+func AppendDependency(data []byte, d *Dependency) []byte {
+	flags := 0
+	if d.Reported {
+		flags |= reportedFlag
 	}
-	m.Attempt.code(c)
-	codec.Uvarint(&c.Coder, &m.WriteVersion)
-	codec.Bytes(&c.Coder, &m.StoredResult)
-	codec.Bool(&c.Coder, &m.Reported)
-	codec.Length(&c.Coder, &m.Predecessors)
-	for i := range m.Predecessors {
-		m.Predecessors[i].code(c)
+	if d.OmitsValues {
+		flags |= omitsValuesFlag
 	}
-	codec.Length(&c.Coder, &m.Keys)
-	for i := range m.Keys {
-		source := &m.Keys[i]
-		hasWriter := source.Writer != Ref{}
-		if codec.Bool(&c.Coder, &hasWriter); hasWriter {
-			source.Writer.code(c)
+	data = codec.AppendBytes(codec.AppendBytes(appendRef(data, d.Ref, flags), d.Program), d.StoredResult)
+	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, d.WriteVersion), uint64(len(d.Predecessors)))
+	for _, ref := range d.Predecessors {
+		data = appendRef(data, ref, 0)
+	}
+	data = binary.AppendUvarint(data, uint64(len(d.Keys)))
+	for i := range d.Keys {
+		if source := &d.Keys[i]; source.Writer.ID != 0 {
+			data = appendRef(append(data, 1), source.Writer, source.WriterIndex)
 		} else {
-			codec.Uvarint(&c.Coder, &source.State.Version)
-			codec.Bytes(&c.Coder, &source.State.Value)
+			data = codec.AppendBytes(binary.AppendUvarint(append(data, 0), source.State.Version), source.State.Value)
 		}
 	}
+	return data
+}
+
+// ReadDependency reads the next entry of Dependencies, if there is one, reusing the
+// memory of d.
+func (r *Reader) ReadDependency(d *Dependency) bool {
+	c := &r.decoder
+	if len(c.Data) == 0 {
+		return false
+	}
+	ref, flags := r.readRef()
+	d.Ref, d.Reported, d.OmitsValues = ref, flags&reportedFlag != 0, flags&omitsValuesFlag != 0
+	d.Program, d.StoredResult, d.WriteVersion = c.ReadBytes(), c.ReadBytes(), c.ReadFixed64()
+	d.Predecessors, d.Keys = d.Predecessors[:0], d.Keys[:0]
+	for range c.ReadIndex(len(c.Data) + 1) {
+		ref, _ := r.readRef()
+		d.Predecessors = append(d.Predecessors, ref)
+	}
+	for range c.ReadIndex(len(c.Data) + 1) {
+		var source KeySource
+		if c.ReadUvarint() != 0 {
+			source.Writer, source.WriterIndex = r.readRef()
+		} else {
+			source.State = txn.KeyState{Version: c.ReadUvarint(), Value: c.ReadBytes()}
+		}
+		d.Keys = append(d.Keys, source)
+	}
+	return !c.HasFailed()
 }

@@ -5,18 +5,17 @@ package wire
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
 	// FormatVersion is the first byte of every frame, log chunk and slot record.
-	FormatVersion = 1
+	FormatVersion = 2
 	// MaxFrameBytes bounds the encoded size of a frame.
 	MaxFrameBytes = 64 << 20
 
@@ -43,52 +42,56 @@ type Message interface {
 type coder struct {
 	codec.Coder
 	layout topology.Layout
-	// request is scratch space for validation.
-	request txn.Request
 }
-
-// decoders keeps the scratch space of decoders between frames.
-var decoders = sync.Pool{New: func() any { return new(coder) }}
 
 type messageKind uint8
 
 // The values are part of the wire and disk formats.
 const (
-	kindAttempt messageKind = iota + 1
+	kindBatch messageKind = iota + 1
 	kindConsensus
 	kindLogHeader
 	kindState
 	kindResendRequest
 	kindBodyRequest
-	kindReport
+	kindReports
 	kindPull
-	kindResult
+	kindResults
 	kindHeartbeat
 	kindRecordRequest
 	kindRecords
-	kindDependency
-	kindWatermark
+	kindDependencies
+	kindLateNotice
+	kindSubscription
+	kindCongestion
+	kindForward
 )
 
 var messageFactories = [...]func() Message{
-	kindAttempt:       func() Message { return new(Attempt) },
-	kindConsensus:     func() Message { return new(Consensus) },
-	kindLogHeader:     func() Message { return new(LogHeader) },
-	kindState:         func() Message { return new(State) },
+	kindBatch: func() Message { return new(Batch) },
+	kindConsensus: func() Message { return new(Consensus) },
+	kindLogHeader: func() Message { return new(LogHeader) },
+	kindState: func() Message { return new(State) },
 	kindResendRequest: func() Message { return new(ResendRequest) },
-	kindBodyRequest:   func() Message { return new(BodyRequest) },
-	kindReport:        func() Message { return new(Report) },
-	kindPull:          func() Message { return new(Pull) },
-	kindResult:        func() Message { return new(Result) },
-	kindHeartbeat:     func() Message { return new(Heartbeat) },
+	kindBodyRequest: func() Message { return new(BodyRequest) },
+	kindReports: func() Message { return new(Reports) },
+	kindPull: func() Message { return new(Pull) },
+	kindResults: func() Message { return new(Results) },
+	kindHeartbeat: func() Message { return new(Heartbeat) },
 	kindRecordRequest: func() Message { return new(RecordRequest) },
-	kindRecords:       func() Message { return new(Records) },
-	kindDependency:    func() Message { return new(Dependency) },
-	kindWatermark:     func() Message { return new(Watermark) },
+	kindRecords: func() Message { return new(Records) },
+	kindDependencies: func() Message { return new(Dependencies) },
+	kindLateNotice: func() Message { return new(LateNotice) },
+	kindSubscription: func() Message { return new(Subscription) },
+	kindCongestion: func() Message { return new(Congestion) },
+	kindForward: func() Message { return new(Forward) },
 }
 
 // Encoder builds frames in a buffer that it reuses.
-type Encoder struct{ coder coder }
+type Encoder struct {
+	coder coder
+	frames arena.Arena[byte]
+}
 
 // Append adds message to the frame.
 func (e *Encoder) Append(message Message) {
@@ -99,8 +102,7 @@ func (e *Encoder) Append(message Message) {
 	if size := len(e.coder.Data); cap(e.coder.Data)-size < size/4 {
 		e.coder.Data = slices.Grow(e.coder.Data, size)
 	}
-	e.coder.Data = append(e.coder.Data, byte(message.getKind()))
-	message.code(&e.coder)
+	e.coder.codeMessage(&message)
 }
 
 // GetSize returns the size of the frame so far, 0 if it has no messages.
@@ -117,46 +119,60 @@ func (e *Encoder) Finish(sendTime time.Duration) []byte {
 		return data
 	}
 	e.coder.Data = data[:0]
-	return append([]byte(nil), data...)
+	return e.frames.Clone(data)
 }
 
-// DecodeFrame parses data, which the Frame aliases and which must never be
-// modified afterwards. It is safe for concurrent use.
-func DecodeFrame(data []byte, layout topology.Layout) (*Frame, error) {
-	c, err := newDecoder(data, layout)
-	if err != nil {
+// Decoder parses frames.
+type Decoder struct {
+	coder coder
+	frame Frame
+}
+
+// DecodeFrame parses data, which the messages alias and which must never be modified
+// afterwards. The Frame is valid until the next call; its messages stay valid.
+func (d *Decoder) DecodeFrame(data []byte, layout topology.Layout) (*Frame, error) {
+	c, frame := &d.coder, &d.frame
+	if err := c.startDecoding(data, layout, FormatVersion); err != nil {
 		return nil, err
 	}
-	defer decoders.Put(c)
-	frame := &Frame{Messages: make([]Message, 0, min(len(data)/128+2, 256))}
-	codec.Fixed64(&c.Coder, &frame.SendTime)
-	for len(c.Data) > 0 {
-		kind := int(c.Data[0])
-		if kind == 0 || kind >= len(messageFactories) {
-			return nil, fmt.Errorf("message %d has unknown kind %d", len(frame.Messages), kind)
-		}
-		c.Data = c.Data[1:]
-		message := messageFactories[kind]()
-		message.code(c)
-		frame.Messages = append(frame.Messages, message)
+	clear(frame.Messages)
+	frame.Messages = frame.Messages[:0]
+	for codec.Fixed64(&c.Coder, &frame.SendTime); len(c.Data) > 0; {
+		frame.Messages = append(frame.Messages, nil)
+		c.codeMessage(&frame.Messages[len(frame.Messages)-1])
 	}
 	if err := c.Finish(); err != nil {
-		return nil, fmt.Errorf("frame is malformed after %d messages: %w", len(frame.Messages), err)
+		return nil, fmt.Errorf("frame is malformed in message %d: %w", len(frame.Messages), err)
 	}
 	return frame, nil
 }
 
-// newDecoder returns a decoder for the caller to put back into decoders.
-func newDecoder(data []byte, layout topology.Layout) (*coder, error) {
+// DecodeFrame parses data with a Decoder of its own.
+func DecodeFrame(data []byte, layout topology.Layout) (*Frame, error) {
+	return new(Decoder).DecodeFrame(data, layout)
+}
+
+func (c *coder) startDecoding(data []byte, layout topology.Layout, version byte) error {
 	if len(data) == 0 {
-		return nil, codec.ErrTruncated
+		return codec.ErrTruncated
 	}
-	if data[0] != FormatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", data[0], FormatVersion)
+	if data[0] != version {
+		return fmt.Errorf("format version is %d, expected %d", data[0], version)
 	}
-	c := decoders.Get().(*coder)
 	c.Coder, c.layout = codec.NewDecoder(data[1:]), layout
-	return c, nil
+	return nil
+}
+
+func (c *coder) codeMessage(message *Message) {
+	if !c.IsDecoding() {
+		c.Data = append(c.Data, byte((*message).getKind()))
+	} else if kind := c.ReadIndex(len(messageFactories)); kind == 0 {
+		c.Require(false, "message has an unknown kind")
+		return
+	} else {
+		*message = messageFactories[kind]()
+	}
+	(*message).code(c)
 }
 
 func (c *coder) codeSlot(slot *state.Slot) {
@@ -167,4 +183,28 @@ func (c *coder) codeSlot(slot *state.Slot) {
 func (c *coder) codeGroup(group *int) {
 	codec.Uvarint(&c.Coder, group)
 	c.Require(*group < c.layout.GroupCount, "group is out of range")
+}
+
+// Forward carries a message between nodes that share neither a region nor a group.
+// It crosses regions between the replicas of the group Column, and takes a local
+// hop before and after where necessary.
+type Forward struct {
+	From   topology.NodeID
+	Column int
+	// The receivers are the replicas of Group in the regions of the bit set Regions.
+	Group   int
+	Regions uint8
+	Message Message
+}
+
+func (*Forward) getKind() messageKind { return kindForward }
+
+func (m *Forward) code(c *coder) {
+	codec.Uvarint(&c.Coder, &m.From)
+	c.codeGroup(&m.Column)
+	c.codeGroup(&m.Group)
+	codec.Uvarint(&c.Coder, &m.Regions)
+	c.Require(int(m.From) < c.layout.NodeCount() && m.Regions < 1<<c.layout.RegionCount, "sender or region is out of range")
+	c.Require(len(c.Data) == 0 || c.Data[0]&0x7f != byte(kindForward), "forwarded message is itself a forward")
+	c.codeMessage(&m.Message)
 }

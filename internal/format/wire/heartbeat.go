@@ -23,61 +23,111 @@ type ClockSample struct {
 	Delay, Jitter time.Duration
 }
 
-// Progress is the position of a replica in its group's slots.
+// Progress is the position of a replica's execution in its group's slots.
 type Progress struct {
-	Delivered state.Slot // Decided and passed to execution.
-	Executed  state.Slot // Every attempt up to here has all its reports.
-	Applied   state.Slot // Visible in the store, slot records included.
-	Durable   state.Slot
-	// Backlogged is set if execution holds too much to accept new requests.
-	Backlogged bool
-	// Saturated is set if execution was short of CPU since the last heartbeat.
-	Saturated bool
+	// Awaited is the first slot with work that has not started: it is undecided,
+	// waits for memory or CPU, or its keys are being loaded.
+	Awaited   state.Slot
+	Delivered state.Slot // Queued for execution.
+	Applied   state.Slot // Visible in the store, with its record and its deferred attempts.
+	Resolved  state.Slot // Applied, and no attempt up to here is still deferred.
+	Durable   state.Slot // Resolved in what the store would recover.
 }
 
-// GroupStatus is what a region knows about one replica group.
+// Health is one node's opinion of another.
+type Health uint8
+
+// The opinions, from best to worst.
+const (
+	Healthy Health = iota
+	Slow           // It trails its peers, or did a moment ago.
+	Silent         // It and the observer do not hear each other.
+)
+
+// GroupStatus is what a node knows about one replica group. The slots only rise, so
+// relayed copies are merged by their maximum and a stale one shows as such.
 type GroupStatus struct {
-	MajorityDurable state.Slot // A majority of the replicas has durably applied it.
-	Blocked         bool       // It has no quorum or a backlogged majority.
-	Saturated       bool       // A majority of the replicas is saturated.
+	MajorityDurable state.Slot // Progress.Durable of a majority of the replicas.
+	Frontier        state.Slot // The highest Progress.Delivered of any replica.
+	// Lag is the median Heartbeat.Lag of the replicas, or 0 if it is unknown.
+	Lag time.Duration
 }
 
-// Heartbeat is sent periodically within a group, within a region, and between
-// every node and the reference clocks.
+// EvaluatorChoice names a region's evaluator. Its nodes adopt the highest choice.
+type EvaluatorChoice struct{ Epoch, Group int }
+
+// Heartbeat is sent periodically within a group and within a region.
 type Heartbeat struct {
 	Clock    ClockSample
 	Progress Progress
-	// RoundTrips, by region, and CloseDelay are as in protocol.Peers.
+	// Lag is the cluster time since the end of Progress.Awaited.
+	Lag time.Duration
+	// Interval is the longest time until the next heartbeat.
+	Interval time.Duration
+	// HearsReceiver is set if the receiver's frames reach the sender.
+	HearsReceiver bool
+	// Delay and Jitter describe frames from the receiver to the sender, in cluster
+	// time and net of the close delay. They are valid if HasDelay.
+	HasDelay      bool
+	Delay, Jitter time.Duration
+	// RoundTrips, by region, and CloseDelay are as in protocol.View.
 	RoundTrips [topology.MaxRegionCount]time.Duration
 	CloseDelay time.Duration
-	// Groups has one element per group for a peer in the sender's group, and
-	// otherwise only the sender's own group.
+	Evaluator  EvaluatorChoice
+	// To a node of the sender's group, Health describes the sender's region by group,
+	// and Groups has every group. To a node of the sender's region, Health describes
+	// the sender's group by region, and Groups has only that group.
+	Health []Health
 	Groups []GroupStatus
 }
 
 func (*Heartbeat) getKind() messageKind { return kindHeartbeat }
 
 func (m *Heartbeat) code(c *coder) {
-	codec.Fixed64(&c.Coder, &m.Clock.Boot)
-	codec.Fixed64(&c.Coder, &m.Clock.PeerBoot)
-	codec.Bool(&c.Coder, &m.Clock.HasDelay)
-	for _, duration := range [...]*time.Duration{&m.Clock.Monotonic, &m.Clock.Base, &m.Clock.MinTransit, &m.Clock.Delay, &m.Clock.Jitter} {
-		codec.Varint(&c.Coder, duration)
-	}
-	for _, slot := range [...]*state.Slot{&m.Progress.Delivered, &m.Progress.Executed, &m.Progress.Applied, &m.Progress.Durable} {
+	m.Clock.code(c)
+	for _, slot := range [...]*state.Slot{&m.Progress.Awaited, &m.Progress.Delivered, &m.Progress.Applied, &m.Progress.Resolved, &m.Progress.Durable} {
 		c.codeSlot(slot)
 	}
-	codec.Bool(&c.Coder, &m.Progress.Backlogged)
-	codec.Bool(&c.Coder, &m.Progress.Saturated)
+	codec.Bool(&c.Coder, &m.HearsReceiver)
+	codec.Bool(&c.Coder, &m.HasDelay)
+	for _, duration := range [...]*time.Duration{&m.Lag, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay} {
+		codec.Varint(&c.Coder, duration)
+	}
 	for i := range m.RoundTrips {
 		codec.Uvarint(&c.Coder, &m.RoundTrips[i])
 	}
-	codec.Uvarint(&c.Coder, &m.CloseDelay)
+	codec.Uvarint(&c.Coder, &m.Evaluator.Epoch)
+	c.codeGroup(&m.Evaluator.Group)
+	codec.Length(&c.Coder, &m.Health)
+	for i := range m.Health {
+		codec.Uvarint(&c.Coder, &m.Health[i])
+	}
 	codec.Length(&c.Coder, &m.Groups)
-	c.Require(len(m.Groups) == 1 || len(m.Groups) == c.layout.GroupCount, "heartbeat has the wrong number of groups")
 	for i := range m.Groups {
 		c.codeSlot(&m.Groups[i].MajorityDurable)
-		codec.Bool(&c.Coder, &m.Groups[i].Blocked)
-		codec.Bool(&c.Coder, &m.Groups[i].Saturated)
+		c.codeSlot(&m.Groups[i].Frontier)
+		codec.Varint(&c.Coder, &m.Groups[i].Lag)
+	}
+}
+
+// PartitionDelay is the age of the oldest attempt in a partition's queue.
+type PartitionDelay struct {
+	Partition uint64 // Its hash.
+	Delay     time.Duration
+}
+
+// Congestion lists the partitions of the sender's group whose queues are overdue: to
+// its group, as the sender sees them, and to its region, as most replicas do.
+type Congestion struct {
+	Partitions []PartitionDelay // By ascending hash.
+}
+
+func (*Congestion) getKind() messageKind { return kindCongestion }
+
+func (m *Congestion) code(c *coder) {
+	codec.Length(&c.Coder, &m.Partitions)
+	for i := range m.Partitions {
+		codec.Fixed64(&c.Coder, &m.Partitions[i].Partition)
+		codec.Uvarint(&c.Coder, &m.Partitions[i].Delay)
 	}
 }

@@ -39,8 +39,8 @@ const (
 	Decision                   // IDs are in the slot, all others are not.
 )
 
-// Ballot is one replica's statement about the slots First to Last. It lists IDs
-// only if First equals Last. A Decision has no Replica or Phase.
+// Ballot is one replica's statement about the slots First to Last. It lists the
+// IDs of batches, and only if First equals Last. A Decision has no Replica or Phase.
 type Ballot struct {
 	Kind        BallotKind
 	Replica     int
@@ -136,7 +136,7 @@ func (*ResendRequest) getKind() messageKind { return kindResendRequest }
 
 func (m *ResendRequest) code(c *coder) { c.codeSlot(&m.After) }
 
-// BodyRequest asks a peer for attempts of one slot.
+// BodyRequest asks a peer for batches of one slot.
 type BodyRequest struct {
 	Slot state.Slot
 	IDs  []AttemptID

@@ -1,85 +1,159 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// RecordEntry is one write attempt of a slot record, with one report per
-// participant. An attempt with a single participant has none, because no other
-// group can ask for it and a replica that catches up recomputes it.
+// VersionIndexBits is the width of the part of a key's version below its slot.
+const VersionIndexBits = 20
+
+// RecordEntry is what one group keeps of one attempt. The Data of a slot record is
+// FormatVersion followed by the entries of the slot's resolved writes, by ascending
+// ID. The value of a state.DeferredSpace entry is a record with a single entry.
 type RecordEntry struct {
-	Attempt *Attempt
-	Reports []txn.Report
+	ID AttemptID
+	// VersionIndex is the write version without the slot.
+	VersionIndex int
+	// Reports holds the group's own report, if another group may ask for it, and in
+	// an entry converted from format 1 those of all participants.
+	Reports []GroupReport
+	// Program is set while the attempt is unresolved. The effects below are then empty.
+	Program []byte
+
+	RequestID txn.RequestID // Set if the attempt has an effect.
+	Writes    []Write       // In the order of Program.Keys.
+	// StoredResult is set in the home group, with the hash of the home partition.
+	StoredResult  []byte
+	HomePartition uint64
 }
 
-func (e *RecordEntry) code(c *coder) {
-	if c.IsDecoding() {
-		e.Attempt = new(Attempt)
-	}
-	e.Attempt.code(c)
-	codec.Length(&c.Coder, &e.Reports)
-	for i := range e.Reports {
-		codec.Bytes(&c.Coder, (*[]byte)(&e.Reports[i]))
-		c.Require(len(e.Reports[i]) > 0, "report is empty")
-	}
+// GroupReport is the report of Group.
+type GroupReport struct {
+	Group int
+	Data  txn.Report
 }
 
-// GetRecordSize returns an upper bound of the bytes that AppendRecord appends.
-func GetRecordSize(entries []RecordEntry) int {
-	size := 8
-	for i := range entries {
-		size += len(entries[i].Attempt.Body) + 24
-		for _, report := range entries[i].Reports {
-			size += len(report) + 4
+// Write is the state of a key after an attempt.
+type Write struct {
+	Key     string
+	Value   []byte
+	Deleted bool
+}
+
+// FindReport returns the report of group, or nil.
+func (e *RecordEntry) FindReport(group int) txn.Report {
+	for _, report := range e.Reports {
+		if report.Group == group {
+			return report.Data
 		}
 	}
-	return size
+	return nil
 }
 
-// AppendRecord appends the Data of a state.SlotRecord to buffer.
-func AppendRecord(buffer []byte, entries []RecordEntry) []byte {
-	c := &coder{Coder: codec.NewEncoder(append(buffer, FormatVersion))}
-	codeEntries(c, &entries)
-	return c.Data
+// AppendRecordEntry appends e to a record.
+func AppendRecordEntry(data []byte, e *RecordEntry) []byte {
+	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, uint64(e.ID)), uint64(e.VersionIndex))
+	data = binary.AppendUvarint(data, uint64(len(e.Reports)))
+	for _, report := range e.Reports {
+		data = codec.AppendBytes(binary.AppendUvarint(data, uint64(report.Group)), report.Data)
+	}
+	data = codec.AppendBytes(codec.AppendBytes(data, e.Program), e.StoredResult)
+	if len(e.StoredResult) > 0 {
+		data = binary.LittleEndian.AppendUint64(data, e.HomePartition)
+	}
+	data = binary.AppendUvarint(data, uint64(len(e.Writes)))
+	for i := range e.Writes {
+		if data = codec.AppendBytes(data, e.Writes[i].Key); e.Writes[i].Deleted {
+			data = append(data, 1)
+		} else {
+			data = codec.AppendBytes(append(data, 0), e.Writes[i].Value)
+		}
+	}
+	if len(e.StoredResult)+len(e.Writes) > 0 {
+		data = append(data, e.RequestID[:]...)
+	}
+	return data
 }
 
-// DecodeRecord parses the output of AppendRecord, which the entries alias.
-func DecodeRecord(data []byte, layout topology.Layout) ([]RecordEntry, error) {
-	c, err := newDecoder(data, layout)
-	if err != nil {
+// DecodeRecord appends the entries of a record of group to entries. They alias data.
+func DecodeRecord(entries []RecordEntry, data []byte, layout topology.Layout, group int) ([]RecordEntry, error) {
+	if len(data) > 0 && data[0] == legacyFormatVersion {
+		return decodeLegacyRecord(entries, data, layout, group)
+	}
+	var c coder
+	if err := c.startDecoding(data, layout, FormatVersion); err != nil {
 		return nil, err
 	}
-	defer decoders.Put(c)
-	var entries []RecordEntry
-	codeEntries(c, &entries)
+	// The entries share these, so that each costs no allocation of its own.
+	var reports []GroupReport
+	var writes []Write
+	for len(c.Data) > 0 {
+		e := RecordEntry{ID: AttemptID(c.ReadFixed64()), VersionIndex: c.ReadIndex(1 << VersionIndexBits)}
+		start := len(reports)
+		for range c.ReadIndex(layout.GroupCount + 1) {
+			reports = append(reports, GroupReport{c.ReadIndex(layout.GroupCount), c.ReadBytes()})
+			c.Require(len(reports[len(reports)-1].Data) > 0, "report is empty")
+		}
+		if e.Reports, e.Program, e.StoredResult = reports[start:], c.ReadBytes(), c.ReadBytes(); len(e.StoredResult) > 0 {
+			e.HomePartition = c.ReadFixed64()
+		}
+		start = len(writes)
+		for range c.ReadIndex(len(c.Data) + 1) {
+			write := Write{Key: c.ReadString(), Deleted: c.ReadUvarint() != 0}
+			if !write.Deleted {
+				write.Value = c.ReadBytes()
+			}
+			writes = append(writes, write)
+		}
+		if e.Writes = writes[start:]; len(e.StoredResult)+len(e.Writes) > 0 {
+			codec.Array(&c.Coder, e.RequestID[:])
+		}
+		entries = append(entries, e)
+	}
 	return entries, c.Finish()
 }
 
-func codeEntries(c *coder, entries *[]RecordEntry) {
-	codec.Length(&c.Coder, entries)
-	for i := range *entries {
-		(*entries)[i].code(c)
+// NewDeferredKey returns the key of an attempt in state.DeferredSpace.
+func NewDeferredKey(ref Ref) string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, uint64(ref.Slot)), uint64(ref.ID)))
+}
+
+// ListDeferredRecords returns entries of state.DeferredSpace as records.
+func ListDeferredRecords(entries []state.Entry) []state.SlotRecord {
+	records := make([]state.SlotRecord, len(entries))
+	for i, entry := range entries {
+		records[i] = state.SlotRecord{Slot: state.Slot(binary.BigEndian.Uint64([]byte(entry.Key))), Data: entry.Value}
 	}
+	return records
 }
 
 // RecordRequest asks a peer of the same group for the slot records above After.
-type RecordRequest struct{ After state.Slot }
+type RecordRequest struct {
+	After state.Slot
+	// MaxBytes is the size at which the answer accepts no further slot.
+	MaxBytes int
+}
 
 func (*RecordRequest) getKind() messageKind { return kindRecordRequest }
 
-func (m *RecordRequest) code(c *coder) { c.codeSlot(&m.After) }
+func (m *RecordRequest) code(c *coder) {
+	c.codeSlot(&m.After)
+	codec.Uvarint(&c.Coder, &m.MaxBytes)
+}
 
-// Records answers a RecordRequest with every record in (After, Through], or
-// with Compacted if the sender cannot supply them.
+// Records answers a RecordRequest with everything in (After, Through], or with
+// Compacted if the sender cannot supply it.
 type Records struct {
 	After, Through state.Slot
 	Compacted      bool
-	Records        []state.SlotRecord
-	// Entries holds the parsed Records. Only decoding sets it.
-	Entries [][]RecordEntry
+	// Records ascends by slot. A slot has a further element for each attempt that the
+	// sender deferred.
+	Records []state.SlotRecord
 }
 
 func (*Records) getKind() messageKind { return kindRecords }
@@ -92,12 +166,5 @@ func (m *Records) code(c *coder) {
 	for i := range m.Records {
 		c.codeSlot(&m.Records[i].Slot)
 		codec.Bytes(&c.Coder, &m.Records[i].Data)
-		if c.IsDecoding() {
-			entries, err := DecodeRecord(m.Records[i].Data, c.layout)
-			if err != nil {
-				c.Fail(err)
-			}
-			m.Entries = append(m.Entries, entries)
-		}
 	}
 }

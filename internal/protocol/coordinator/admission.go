@@ -5,28 +5,18 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// The window is in units of getCost, 1 for a small request.
 const (
-	minWindow  = 256
-	baseWindow = 2048
-	maxWindow  = 65536
-
-	// congestionMargin is added to the latency at which a call counts as slow.
-	congestionMargin = 40 * time.Millisecond
-	// That latency is unsaturatedFactor times higher unless a group was short of
-	// CPU within saturationMemory.
-	unsaturatedFactor = 2
-	saturationMemory  = 2 * time.Second
-	// minSampleCount is the number of answers needed to declare congestion.
-	minSampleCount = 32
-
-	retryCostPerSecond = 500
-	retryBurstCost     = 2048
+	// adjustInterval is the period of the windows' feedback.
+	adjustInterval = 100 * time.Millisecond
+	// A window of a group, or of a partition, never falls below this cost.
+	minGroupWindow     = 32
+	minPartitionWindow = 4
+	// congestionHold is how long a resource counts as congested after its last excess delay.
+	congestionHold = 300 * time.Millisecond
 
 	// maxRequestLead bounds how long a stored result can outlast the request window.
 	// It is generous because an ID made while cluster time was wrongly ahead must
@@ -39,126 +29,201 @@ const (
 
 // The refusals are shared, because an overloaded node makes many.
 var (
-	errOverloaded = &txn.Error{Code: txn.CodeOverloaded, Message: "the cluster is overloaded; the call had no effect", RetryAfter: overloadRetryAfter}
-	errDraining   = &txn.Error{Code: txn.CodeUnavailable, Message: "the node is draining; the call had no effect"}
-	errStarting   = &txn.Error{Code: txn.CodeUnavailable, Message: "the node has not synchronized its clock; the call had no effect", RetryAfter: unavailableRetryAfter}
+	errGroupOverloaded     = newRefusal(txn.CodeOverloaded, "a replica group of the request is overloaded", overloadRetryAfter)
+	errPartitionOverloaded = newRefusal(txn.CodeOverloaded, "a partition of the request is overloaded", overloadRetryAfter)
+	errPartitionBlocked    = newRefusal(txn.CodeUnavailable, "a partition of the request waits for a transaction whose other group is unavailable", unavailableRetryAfter)
+	errDraining            = newRefusal(txn.CodeUnavailable, "the node is draining", 0)
+	errStarting            = newRefusal(txn.CodeUnavailable, "the node has not synchronized its clock", unavailableRetryAfter)
+	errDisconnected        = newRefusal(txn.CodeUnavailable, "the node cannot reach a majority of the regions", unavailableRetryAfter)
 )
 
-// admission limits the cost of the calls in flight. A fixed window is
-// self-clocking: beyond capacity, a call is admitted only when another ends. The
-// window shrinks while nearly all answers are slow, which no single paused or
-// failed node causes, and otherwise grows to twice its use.
+func newRefusal(code txn.ErrorCode, cause string, retryAfter time.Duration) *txn.Error {
+	return &txn.Error{Code: code, Message: cause + "; the call had no effect", RetryAfter: retryAfter}
+}
+
+// admission limits the cost of the calls in flight for each group, and for each partition
+// that its group reports as overdue, so that a refusal hits only requests for the resource
+// that is the limit.
 type admission struct {
-	window, inFlight, peakInFlight int
-
-	slowLatency            time.Duration
-	sampleCount, slowCount int
-	finishedCost           int
-	saturatedUntil         time.Duration
-	adjustedAt             time.Duration
-
-	retryBudget, pullBudget protocol.TokenBucket
+	groups     []window
+	partitions map[uint64]*window
+	adjustedAt time.Duration
 }
 
-func getCost(plan *txn.Plan) int { return 1 + len(plan.Body)/4096 + len(plan.Keys)/16 }
-
-func (a *admission) addCost(cost int) {
-	a.inFlight += cost
-	a.peakInFlight = max(a.peakInFlight, a.inFlight)
+// window limits one resource. By Little's law, the limit of a congested one is its
+// completion rate times the latency that the contract allows. Its queue thus stays long
+// enough to keep it busy, and a call that is admitted is predicted to finish in time.
+type window struct {
+	limit, inFlight int
+	// completed holds the cost answered in the current and in the previous interval.
+	completed      [2]int
+	congestedUntil time.Duration
+	isBlocked      bool
 }
 
-func (a *admission) observeLatency(latency time.Duration, cost int) {
-	a.finishedCost += cost
-	if a.sampleCount++; latency > a.slowLatency {
-		a.slowCount++
+func newAdmission(context *protocol.Context, tuning Tuning) admission {
+	return admission{groups: slices.Repeat([]window{{limit: tuning.BaseWindow}}, context.Layout.GroupCount), adjustedAt: context.Now}
+}
+
+// getCost returns 1 for a small request.
+func getCost(plan *txn.Plan) int { return 1 + plan.Size/4096 + len(plan.Keys)/16 }
+
+// visitWindows calls visit with each window that limits plan; twice with that of a
+// partition that has two of its keys.
+func (a *admission) visitWindows(plan *txn.Plan, visit func(w *window, isGroup bool)) {
+	for _, group := range plan.Groups {
+		visit(&a.groups[group], true)
 	}
-}
-
-// allowRetry budgets new attempts for calls that may only be slow.
-func (a *admission) allowRetry(now time.Duration, cost int) bool {
-	return a.retryBudget.Take(now, cost, retryCostPerSecond, retryBurstCost)
-}
-
-// allowPull budgets pulls of results, each of which makes five replicas answer.
-func (a *admission) allowPull(now time.Duration, cost int) bool {
-	return a.pullBudget.Take(now, cost, retryCostPerSecond, retryBurstCost)
-}
-
-// adjustWindow updates the window about twice per commit latency.
-func (a *admission) adjustWindow(context *protocol.Context) {
-	peers := &context.Peers
-	if context.Now-a.adjustedAt < peers.Headroom+congestionMargin {
+	if len(a.partitions) == 0 {
 		return
 	}
+	for _, uses := range [...][]txn.KeyUse{plan.Keys, plan.Scans} {
+		for i := range uses {
+			if w := a.partitions[uses[i].Partition]; w != nil {
+				visit(w, false)
+			}
+		}
+	}
+}
+
+func (a *admission) addCall(pending *call) {
+	a.visitWindows(&pending.plan, func(w *window, _ bool) { w.inFlight += pending.cost })
+}
+
+func (a *admission) removeCall(pending *call, isAnswered bool) {
+	a.visitWindows(&pending.plan, func(w *window, _ bool) {
+		if w.inFlight -= pending.cost; isAnswered {
+			w.completed[0] += pending.cost
+		}
+	})
+}
+
+// admitCall counts a call as in flight, or returns the reason to refuse it. A request for
+// a group that cannot execute it would hold partitions in the other groups meanwhile.
+func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
+	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) {
+		switch {
+		case w.isBlocked:
+			err = errPartitionBlocked
+		case err != nil || w.inFlight < w.limit || isHedge && w.inFlight < 2*w.limit: // A hedge replaces a call in another node's window.
+		case isGroup:
+			err = errGroupOverloaded
+		default:
+			err = errPartitionOverloaded
+		}
+	})
+	if index := slices.IndexFunc(pending.plan.Groups, c.context.IsGroupBlocked); index >= 0 {
+		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("replica group %d has no reachable quorum or is backlogged", pending.plan.Groups[index]), unavailableRetryAfter)
+	}
 	switch {
-	case a.sampleCount >= minSampleCount && a.slowCount*4 > a.sampleCount*3:
-		// By Little's law, this window makes calls fast at the observed rate.
-		sustainable := int(float64(a.finishedCost) * float64(a.slowLatency) / float64(context.Now-a.adjustedAt))
-		used := min(a.window, a.peakInFlight)
-		a.window = max(minWindow, used/2, min(sustainable, used)*7/8)
-	case a.sampleCount >= minSampleCount || a.inFlight < a.window || a.sampleCount > a.slowCount:
-		a.window = min(maxWindow, a.window+a.window/8, max(baseWindow, 2*a.peakInFlight))
+	case err == nil:
+		c.admission.addCall(pending)
+	case err.Code == txn.CodeOverloaded:
+		c.context.Counters[protocol.CallsRefusedOverloaded]++
+	default:
+		c.context.Counters[protocol.CallsRefusedUnavailable]++
 	}
-	// Faults also slow calls down, but a smaller window would not speed them up.
-	a.slowLatency = peers.Headroom + peers.GetMaxRoundTrip() + congestionMargin
-	if context.Saturated || slices.ContainsFunc(peers.Groups, func(group wire.GroupStatus) bool { return group.Saturated }) {
-		a.saturatedUntil = context.Now + saturationMemory
-	} else if context.Now >= a.saturatedUntil {
-		a.slowLatency *= unsaturatedFactor
+	return err
+}
+
+// getCongestedLag returns the lag from which a group or partition counts as congested.
+func (c *Coordinator) getCongestedLag() time.Duration {
+	return c.context.View.GetDecisionDelay() + c.tuning.QueueAllowance*3/4
+}
+
+// isBacklogged reports whether a participant of the call is known to be behind.
+func (c *Coordinator) isBacklogged(pending *call) (isBacklogged bool) {
+	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) { isBacklogged = isBacklogged || !isGroup })
+	return isBacklogged || slices.ContainsFunc(pending.plan.Groups, func(group int) bool {
+		return c.context.View.Groups[group].Lag > c.getCongestedLag() || c.context.IsGroupBlocked(group)
+	})
+}
+
+func (c *Coordinator) adjustWindows() {
+	a, context := &c.admission, c.context
+	elapsed := context.Now - a.adjustedAt
+	if elapsed < adjustInterval {
+		return
 	}
-	a.adjustedAt, a.peakInFlight, a.sampleCount, a.slowCount, a.finishedCost = context.Now, a.inFlight, 0, 0, 0
+	a.adjustedAt = context.Now
+	latency := context.View.Headroom + context.View.GetDecisionDelay() + c.tuning.QueueAllowance
+	adjust := func(w *window, lag time.Duration, minLimit int) {
+		if lag > c.getCongestedLag() {
+			w.congestedUntil = context.Now + congestionHold
+		}
+		sustainable := int(float64(w.completed[0]+w.completed[1]) * float64(latency) / float64(elapsed+adjustInterval))
+		if w.completed = [2]int{0, w.completed[0]}; context.Now < w.congestedUntil {
+			// The rate is a poor measure just after a stall, so the limit falls gradually.
+			w.limit = max(minLimit+sustainable, min(w.limit, w.inFlight)*3/4)
+		} else {
+			w.limit = max(c.tuning.BaseWindow, 2*sustainable)
+		}
+	}
+	for group := range a.groups {
+		adjust(&a.groups[group], context.View.Groups[group].Lag, minGroupWindow)
+	}
+	partitions, hasNewWindow := map[uint64]*window(nil), false
+	for _, congestion := range context.View.Congestion {
+		for i := 0; congestion != nil && i < len(congestion.Partitions); i++ {
+			entry := congestion.Partitions[i]
+			w := a.partitions[entry.Partition]
+			if w == nil {
+				w, hasNewWindow = &window{limit: c.tuning.BaseWindow}, true
+			} else {
+				adjust(w, entry.Delay, minPartitionWindow)
+			}
+			if partitions == nil {
+				partitions = make(map[uint64]*window, len(congestion.Partitions))
+			}
+			w.isBlocked, partitions[entry.Partition] = entry.Delay > context.View.GetBlockedLag(), w
+		}
+	}
+	if a.partitions = partitions; hasNewWindow {
+		c.countCallsInFlight()
+	}
+}
+
+func (c *Coordinator) countCallsInFlight() {
+	a := &c.admission
+	for group := range a.groups {
+		a.groups[group].inFlight = 0
+	}
+	for _, w := range a.partitions {
+		w.inFlight = 0
+	}
+	for _, pending := range slices.Concat(c.stamper.fresh, c.stamper.repeated) {
+		if !pending.done && len(pending.attempts) == 0 {
+			a.addCall(pending)
+		}
+	}
+	for _, b := range c.batches {
+		for _, pending := range b.calls {
+			if pending != nil && pending.attempts[0].batch == b {
+				a.addCall(pending)
+			}
+		}
+	}
 }
 
 // checkRequest returns the reason to refuse a call that needs no plan.
-func (c *Coordinator) checkRequest(submitted *txn.Call) *txn.Error {
-	window := c.admission.window
-	if submitted.Hedge { // It replaces a call in a paused node's window.
-		window *= 2
-	}
-	switch {
-	case c.draining:
-		c.context.Counters[protocol.CallsRefusedUnavailable]++
-		return errDraining
-	case !c.context.Synchronized:
-		c.context.Counters[protocol.CallsRefusedUnavailable]++
-		return errStarting
-	case c.admission.inFlight >= window:
-		c.context.Counters[protocol.CallsRefusedOverloaded]++
-		return errOverloaded
-	case submitted.Request.IsReadOnly():
-		return nil
-	}
-	id := submitted.Request.ID
-	if age := c.context.ClusterTime - id.GetCreationTime(); age > c.context.RequestWindow {
-		return c.newExpiredError(id)
-	} else if -age > maxRequestLead {
-		return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", id, -age, maxRequestLead)}
-	}
-	return nil
-}
-
-// checkGroups refuses a request for a group that cannot execute it, because it
-// would hold partitions in the other groups meanwhile.
-func (c *Coordinator) checkGroups(plan *txn.Plan) *txn.Error {
-	group := c.findBlockedGroup(plan)
-	if group < 0 {
-		return nil
-	}
-	c.context.Counters[protocol.CallsRefusedUnavailable]++
-	return &txn.Error{
-		Code: txn.CodeUnavailable, RetryAfter: unavailableRetryAfter,
-		Message: fmt.Sprintf("replica group %d has no reachable quorum or is backlogged; the call had no effect", group),
-	}
-}
-
-// findBlockedGroup returns a participant group of plan that is blocked, or -1.
-func (c *Coordinator) findBlockedGroup(plan *txn.Plan) int {
-	for _, group := range plan.Groups {
-		if c.context.Peers.Groups[group].Blocked {
-			return group
+func (c *Coordinator) checkRequest(request *txn.Request) *txn.Error {
+	if !c.IsAdmitting() {
+		switch c.context.Counters[protocol.CallsRefusedUnavailable]++; {
+		case c.draining:
+			return errDraining
+		case !c.context.View.Synchronized:
+			return errStarting
 		}
+		return errDisconnected
 	}
-	return -1
+	age := c.context.ClusterTime - request.ID.GetCreationTime()
+	switch {
+	case age <= c.context.RequestWindow && -age <= maxRequestLead || request.IsReadOnly():
+		return nil
+	case age > 0:
+		return c.newExpiredError(request.ID)
+	}
+	return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", request.ID, -age, maxRequestLead)}
 }
 
 func (c *Coordinator) newExpiredError(id txn.RequestID) *txn.Error {

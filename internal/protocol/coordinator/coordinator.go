@@ -1,5 +1,5 @@
-// Package coordinator admits calls, stamps their attempts with a future slot and
-// turns the replicas' results into replies.
+// Package coordinator is the role that admits calls, stamps their attempts with a future
+// slot and turns the replicas' results into replies.
 package coordinator
 
 import (
@@ -9,198 +9,211 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+// Tuning holds the constants of the role. None affects safety.
+type Tuning struct {
+	// StampPeriod is the number of slots between two batches. All coordinators aim at its
+	// multiples, so a group votes, syncs and reports once for all of them.
+	StampPeriod state.Slot
+	// RestampMargin is added to the headroom of the second attempt, and doubles.
+	RestampMargin time.Duration
+	// LatenessHalfLife is how fast the margin forgets a late batch.
+	LatenessHalfLife time.Duration
+	// QueueAllowance is the queueing delay up to which admission fills the cluster.
+	QueueAllowance time.Duration
+	// BaseWindow is the cost of the calls that may be in flight per group without evidence
+	// that the group can serve them.
+	BaseWindow int
+}
+
+// DefaultTuning is the Tuning of a server.
+var DefaultTuning = Tuning{
+	StampPeriod: 2, RestampMargin: 16 * time.Millisecond, LatenessHalfLife: time.Second,
+	QueueAllowance: 170 * time.Millisecond, BaseWindow: 8192,
+}
+
 const (
 	defaultTimeout = 10 * time.Second
 	maxTimeout     = time.Minute
-	pollInterval   = 5 * time.Millisecond
-
 	// maxAttemptCount bounds the attempts of one call.
 	maxAttemptCount = 6
-	// A result is pulled from every region pullMargin after it was expected. After
-	// lostAttemptTimeout more, which doubles, the request is stamped again.
-	pullMargin         = 20 * time.Millisecond
-	lostAttemptTimeout = 500 * time.Millisecond
 )
 
-// call is an admitted txn.Call.
+// call is an admitted txn.Call. It is in a queue of the stamper, in batches, or both.
 type call struct {
-	token any
-	plan  txn.Plan
-	hedge bool
-	cost  int
-	done  bool
-
-	submittedAt, deadline time.Duration
-	// attempts holds the attempts that may still take effect; attemptCount also
-	// counts the excluded ones.
-	attempts     []wire.Ref
-	attemptCount int
-	// earlyExclusionCount counts the attempts excluded before their slot ended here.
-	earlyExclusionCount int
-
-	queued    bool // It waits to be stamped.
-	stampedAt time.Duration
-	headroom  time.Duration
-	pulled    bool
-
-	attemptBuffer [1]wire.Ref
+	plan txn.Plan
+	// attempts holds the attempts that may still take effect; attemptCount also counts the
+	// excluded ones.
+	attempts []attempt
+	callState
 }
 
-// Coordinator is the coordinating state machine of one node. It has no durable
-// state: stored results make a repeated request harmless.
+// callState is the part of a call that is zeroed for reuse.
+type callState struct {
+	token                 any
+	cost                  int
+	submittedAt, deadline time.Duration
+	attemptCount          int
+	// lead is how far a participant's closed slots were found to be ahead of this node's clock.
+	lead                time.Duration
+	hedge, queued, done bool
+}
+
+// attempt is the position of a call in a batch.
+type attempt struct {
+	batch *batch
+	index int
+}
+
+// Coordinator is the state machine of protocol.RoleCoordinator. It has no durable state:
+// stored results make a repeated request harmless.
 type Coordinator struct {
 	context  *protocol.Context
+	tuning   Tuning
 	draining bool
 
-	calls     []*call // In order of admission, including some that are done.
 	callCount int
-	byAttempt map[wire.AttemptID]*call
+	freeCalls arena.Pool[call]
+	planner   txn.Planner
+	decoder   txn.ResultDecoder
 
-	relay     relay
+	batches   []*batch // By ascending ID, including some that are finished.
 	stamper   stamper
+	recovery  recovery
 	admission admission
 	standby   standby
-	pollTimer protocol.Timer
-	replies   []txn.Reply
+
+	answers, emitted protocol.Answers
 }
 
 // New returns a coordinator with no calls.
-func New(context *protocol.Context, random *rand.Rand) *Coordinator {
+func New(context *protocol.Context, tuning Tuning, random *rand.Rand) *Coordinator {
+	// A random start keeps the IDs of successive processes apart.
+	sequence := (1 + random.Uint64N(1<<(wire.SequenceBits-1)/wire.MaxBatchLength)) * wire.MaxBatchLength
 	return &Coordinator{
-		context: context, byAttempt: map[wire.AttemptID]*call{},
-		// A random start keeps the IDs of successive processes apart.
-		stamper:   stamper{sequence: random.Uint64N(1 << (wire.SequenceBits - 1)), windowStart: context.Now},
-		admission: admission{window: baseWindow},
+		context: context, tuning: tuning,
+		stamper:   stamper{nextID: wire.NewAttemptID(context.Self, sequence), shares: make([]share, context.Layout.GroupCount)},
+		admission: newAdmission(context, tuning),
 		standby:   standby{hedges: map[requestKey]*call{}},
 	}
 }
 
-// SetDraining makes the coordinator refuse new calls.
-func (c *Coordinator) SetDraining(draining bool) { c.draining = draining }
-
 // IsAdmitting reports whether the coordinator stamps new calls.
-func (c *Coordinator) IsAdmitting() bool { return !c.draining && c.context.Synchronized }
+func (c *Coordinator) IsAdmitting() bool {
+	return !c.draining && c.context.View.Synchronized && c.context.View.Connected
+}
+
+// IsDraining reports whether the coordinator was told to refuse new calls.
+func (c *Coordinator) IsDraining() bool { return c.draining }
 
 // GetCallCount returns the number of unanswered calls.
 func (c *Coordinator) GetCallCount() int { return c.callCount }
 
-// Submit admits or refuses a call.
-func (c *Coordinator) Submit(submitted txn.Call) {
-	if err := c.checkRequest(&submitted); err != nil {
-		c.replies = append(c.replies, txn.Reply{Token: submitted.Token, Err: err})
+// HandleInput accepts calls, or a message from a replica.
+func (c *Coordinator) HandleInput(input *protocol.Envelope) {
+	switch body := input.Body.(type) {
+	case protocol.Calls:
+		c.adjustWindows()
+		for i := range body {
+			c.submitCall(&body[i])
+		}
+	case protocol.Draining:
+		c.draining = bool(body)
+	case *wire.Results:
+		c.handleResults(input.Peer, body)
+	case *wire.LateNotice:
+		c.handleLateNotice(input.Peer, body)
+	}
+}
+
+// Flush stamps the calls that are due and emits the replies.
+func (c *Coordinator) Flush() {
+	c.adjustWindows()
+	c.pollBatches()
+	c.stampCalls()
+	c.standby.expireCopies(c.context.Now)
+	if len(c.answers.Replies)+len(c.answers.Stamps) > 0 {
+		clear(c.emitted.Replies)
+		clear(c.emitted.Stamps)
+		c.emitted, c.answers = c.answers, protocol.Answers{Stamps: c.emitted.Stamps[:0], Replies: c.emitted.Replies[:0]}
+		c.context.Post(protocol.RoleDriver, &c.emitted)
+	}
+}
+
+func (c *Coordinator) submitCall(submitted *txn.Call) {
+	if err := c.checkRequest(submitted.Request); err != nil {
+		c.answers.Replies = append(c.answers.Replies, txn.Reply{Token: submitted.Token, Err: err})
 		return
 	}
-	now := c.context.Now
-	admitted := &call{token: submitted.Token, hedge: submitted.Hedge, submittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout)}
-	admitted.plan.Build(submitted.Request, c.context.Layout)
-	if err := c.checkGroups(&admitted.plan); err != nil {
-		c.replies = append(c.replies, txn.Reply{Token: submitted.Token, Err: err})
+	now, pending := c.context.Now, c.freeCalls.Get()
+	c.planner.BuildPlan(&pending.plan, submitted.Request, c.context.Layout)
+	pending.callState = callState{
+		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan),
+		submittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
+	}
+	if err := c.admitCall(pending, submitted.Hedge); err != nil {
+		c.answers.Replies = append(c.answers.Replies, txn.Reply{Token: submitted.Token, Err: err})
+		c.releaseCall(pending)
 		return
 	}
 	c.context.Counters[protocol.CallsAdmitted]++
-	admitted.attempts, admitted.cost = admitted.attemptBuffer[:0], getCost(&admitted.plan)
-	c.admission.addCost(admitted.cost)
-	c.calls = append(c.calls, admitted)
 	c.callCount++
-	c.enqueueCall(admitted)
-	if admitted.hedge {
-		c.addHedge(admitted)
+	if c.enqueueCall(pending); pending.hedge {
+		c.addHedge(pending)
 	}
 }
 
-// Flush handles overdue calls and requests the wake-up for the next Stamp.
-func (c *Coordinator) Flush() {
-	if c.callCount > 0 && c.pollTimer.Fire(c.context, pollInterval) {
-		c.pollCalls()
-	}
-	if c.callCount == 0 {
-		clear(c.calls)
-		c.calls = c.calls[:0]
-	}
-	c.admission.adjustWindow(c.context)
-	c.standby.expireResults(c.context.Now)
-	c.pollRelay()
-	c.restampAfterStall()
-	if c.stamper.hasWork() {
-		c.context.WakeAtSlotEnd(0)
+func (c *Coordinator) releaseCall(pending *call) {
+	const maxReusedKeyCount = 32
+	if len(pending.plan.Conditions)+len(pending.plan.Operations) <= maxReusedKeyCount {
+		pending.plan.Reset()
+		pending.callState = callState{}
+		c.freeCalls.Put(pending)
 	}
 }
 
-// TakeReplies returns the new replies, which are valid until the next call.
-func (c *Coordinator) TakeReplies() []txn.Reply {
-	replies := c.replies
-	c.replies = c.replies[:0]
-	return replies
+// findBatch returns the unfinished batch that holds the attempt ref, or nil.
+func (c *Coordinator) findBatch(ref wire.Ref) *batch {
+	id := ref.ID - ref.ID%wire.MaxBatchLength
+	index, found := slices.BinarySearchFunc(c.batches, id, func(b *batch, id wire.AttemptID) int { return cmp.Compare(b.ID, id) })
+	if !found || c.batches[index].Slot != ref.Slot {
+		return nil
+	}
+	return c.batches[index]
 }
 
-// pollCalls pulls overdue results, stamps lost attempts again and ends calls at
-// their deadlines.
-func (c *Coordinator) pollCalls() {
-	now, roundTrip := c.context.Now, c.context.Peers.GetMaxRoundTrip()
-	c.calls = slices.DeleteFunc(c.calls, func(pending *call) bool { return pending.done })
-	for _, pending := range c.calls {
-		overdue := now - pending.stampedAt - pending.headroom - roundTrip*3/4 - pullMargin
-		switch {
-		case now >= pending.deadline:
-			c.context.Counters[protocol.CallsTimedOut]++
-			c.failCall(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
-		case pending.queued || overdue < 0:
-		case !pending.pulled:
-			if pending.pulled = true; c.admission.allowPull(now, pending.cost) {
-				c.pullResult(pending)
-			}
-		case overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) && pending.attemptCount < maxAttemptCount:
-			if c.isExecuting(pending) { // Another attempt would only lengthen the same queues.
-				pending.stampedAt, pending.pulled = now, false
-			} else if c.findBlockedGroup(&pending.plan) < 0 && c.admission.allowRetry(c.context.Now, pending.cost) {
-				c.enqueueCall(pending)
-			}
+// handleResults accepts a replica's results. All copies of a result are equal.
+func (c *Coordinator) handleResults(from topology.NodeID, results *wire.Results) {
+	if results.Coordinator != c.context.Group {
+		c.handleCopies(results)
+		return
+	}
+	remote := c.context.Layout.GetRegion(from) != c.context.Region
+	var result wire.Result
+	var b *batch
+	for reader := wire.NewReader(results.Data); reader.ReadResult(&result); {
+		if b == nil || result.ID-b.ID >= wire.MaxBatchLength || result.Slot != b.Slot {
+			b = c.findBatch(result.Ref)
+		}
+		if b != nil && int(result.ID-b.ID) < len(b.calls) && b.calls[result.ID-b.ID] != nil {
+			c.handleResult(attempt{b, int(result.ID - b.ID)}, &result, remote)
 		}
 	}
 }
 
-// isExecuting reports whether the last attempt's slot is decided and waits for
-// execution at the local replica of the home group.
-func (c *Coordinator) isExecuting(pending *call) bool {
-	local, slot := c.context.GetLocalReplica(pending.plan.Groups[0]), pending.attempts[len(pending.attempts)-1].Slot
-	progress := c.context.Peers.Nodes[local].Progress
-	return c.context.Peers.IsResponsive(local) && progress.Executed < slot && slot <= progress.Delivered
-}
-
-func (c *Coordinator) pullResult(pending *call) {
-	c.context.Counters[protocol.ResultPulls]++
-	last := pending.attempts[len(pending.attempts)-1]
-	pull := &wire.Pull{Slot: last.Slot, IDs: []wire.AttemptID{last.ID}, Results: true}
-	for region := range c.context.Layout.RegionCount {
-		c.context.Outbox.SendBatched(c.context.Layout.GetNode(region, pending.plan.Groups[0]), pull)
-	}
-}
-
-// HandleResult accepts a replica's result. All copies of it are equal.
-func (c *Coordinator) HandleResult(from topology.NodeID, result *wire.Result) {
-	remote := c.context.Layout.GetRegion(from) != c.context.Region
-	if result.ID.GetCoordinator() != c.context.Self {
-		c.handleStandbyResult(result)
-		return
-	}
-	pending := c.byAttempt[result.ID]
-	if pending == nil || !slices.Contains(pending.attempts, result.Ref) {
-		return
-	}
+func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote bool) {
+	pending := answered.batch.calls[answered.index]
 	switch result.Verdict {
 	case txn.VerdictExcluded:
-		if result.Slot > c.context.GetEndedSlot() {
-			pending.earlyExclusionCount++
-		}
-		delete(c.byAttempt, result.ID)
-		pending.attempts = slices.DeleteFunc(pending.attempts, func(ref wire.Ref) bool { return ref == result.Ref })
-		if len(pending.attempts) > 0 {
+		answered.removeCall()
+		if pending.attempts = slices.DeleteFunc(pending.attempts, func(a attempt) bool { return a == answered }); len(pending.attempts) > 0 {
 			return
 		}
 		if pending.attemptCount < maxAttemptCount {
@@ -213,24 +226,23 @@ func (c *Coordinator) HandleResult(from topology.NodeID, result *wire.Result) {
 	case txn.VerdictExpired:
 		c.finishCall(pending, txn.Reply{Err: c.newExpiredError(pending.plan.ID)})
 	default:
-		c.answerCall(pending, result, remote)
+		c.answerCall(pending, result, answered.batch.headroom, remote)
 	}
 }
 
-func (c *Coordinator) answerCall(pending *call, result *wire.Result, remote bool) {
-	decoded, err := txn.DecodeResult(&pending.plan, result.Data)
+func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom time.Duration, remote bool) {
+	decoded, err := c.decoder.DecodeResult(&pending.plan, result.Data)
 	if err != nil {
 		panic(fmt.Sprintf("result of attempt %v does not match request %v: %v", result.Ref, pending.plan.ID, err))
 	}
 	trace := result.Trace
-	trace.Headroom, trace.Remote, trace.AttemptCount = cmp.Or(pending.headroom, c.context.Peers.Headroom), remote, pending.attemptCount
+	trace.Headroom, trace.Remote, trace.AttemptCount = headroom, remote, pending.attemptCount
 	c.context.Counters[protocol.CallsAnswered]++
-	c.admission.observeLatency(c.context.Now-pending.submittedAt, pending.cost)
 	c.finishCall(pending, txn.Reply{Result: decoded, Trace: trace})
 }
 
-// failCall ends a call without a result. It had no effect only if it is a read or
-// every attempt was reported excluded.
+// failCall ends a call without a result. It had no effect only if it is a read or every
+// attempt was reported excluded.
 func (c *Coordinator) failCall(pending *call, cause string) {
 	err := &txn.Error{Code: txn.CodeUnavailable, Message: cause + "; the call had no effect"}
 	if len(pending.attempts) > 0 && !pending.plan.ReadOnly {
@@ -240,14 +252,17 @@ func (c *Coordinator) failCall(pending *call, cause string) {
 }
 
 func (c *Coordinator) finishCall(pending *call, reply txn.Reply) {
-	for _, ref := range pending.attempts {
-		delete(c.byAttempt, ref.ID)
+	for _, a := range pending.attempts {
+		a.removeCall()
 	}
+	clear(pending.attempts)
 	if pending.hedge {
 		c.standby.removeHedge(pending)
 	}
-	reply.Token, pending.token, pending.done = pending.token, nil, true
-	c.replies = append(c.replies, reply)
-	c.admission.inFlight -= pending.cost
-	c.callCount--
+	reply.Token, pending.attempts, pending.done = pending.token, pending.attempts[:0], true
+	c.answers.Replies = append(c.answers.Replies, reply)
+	c.admission.removeCall(pending, reply.Result != nil)
+	if c.callCount--; !pending.queued {
+		c.releaseCall(pending)
+	}
 }

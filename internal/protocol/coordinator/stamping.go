@@ -1,202 +1,194 @@
 package coordinator
 
 import (
+	"math"
+	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
-	// restampMargin is added to the headroom of the second attempt, and doubles.
-	restampMargin = 8 * time.Millisecond
-
-	// A coordinator is busy, and sends a watermark in every period, from
-	// busyAttemptsPerFrame until half of that. Below, most frames would be empty.
-	busyAttemptsPerFrame = 0.4
-	loadWindow           = 200 * time.Millisecond
-	// watermarkMargin is the margin of a stamp while replicas wait for watermarks.
-	watermarkMargin = 1500 * time.Microsecond
+	// stampLead is how long before the last moment for a slot the coordinator stamps it,
+	// which allows for a step that is slightly late.
+	stampLead = 1200 * time.Microsecond
+	// maxBatchBytes is the size at which a batch accepts no further attempt.
+	maxBatchBytes = 128 << 10
 )
+
+// batch is the attempts that were stamped together.
+type batch struct {
+	wire.Ref
+	calls     []*call // By index; nil once the call has ended or the attempt is excluded.
+	openCount int
+
+	stampedAt, headroom time.Duration
+	// pollAt is the earliest deadline of a call, or time to pull results.
+	pollAt, pullAt time.Duration
+	notices        []groupNotices
+}
+
+func (a attempt) removeCall() {
+	a.batch.calls[a.index] = nil
+	a.batch.openCount--
+}
 
 // stamper holds the calls that wait for the next stamping period.
 type stamper struct {
-	sequence    uint64
-	unstamped   []*call
-	stampedSlot state.Slot // The ended slot at the last stamping.
-	boundary    state.Slot // The multiple of the period that it aimed at.
-	stamped     []*call    // In the last batch, until the next Flush.
-	stampedAt   time.Duration
-	watermark   state.Slot
-	minSlot     state.Slot      // Of stamps after a gap in the watermarks.
-	batch       []*wire.Attempt // For the standby.
+	nextID wire.AttemptID
+	// fresh holds the calls without an attempt, and repeated those that need another.
+	fresh, repeated []*call
+	queuedAt        time.Duration // Of the first element of fresh.
 
-	// busy is set while watermarks are sent, and established once the replicas
-	// have had a loadWindow to receive the first.
-	busy, established bool
-	windowStart       time.Duration
-	sendCount         int // Attempts times their groups, since windowStart.
+	// lateness is by how much a recent batch missed its slot, as of latenessAt.
+	lateness, latenessAt time.Duration
+
+	shares  []share // By group; scratch.
+	program []byte  // Scratch.
+	memory  arena.Arena[byte]
+	calls   arena.Arena[*call]
+	batches arena.Arena[wire.Batch]
+}
+
+// share is one group's part of the batch that is being built.
+type share struct {
+	data  []byte
+	count int
 }
 
 func (c *Coordinator) enqueueCall(pending *call) {
-	if !pending.queued {
-		pending.queued = true
-		c.stamper.unstamped = append(c.stamper.unstamped, pending)
-	}
-}
-
-// Stamp stamps the queued calls once per period, and reports whether it did. The
-// frames must then leave before any other work, which would age their stamps.
-func (c *Coordinator) Stamp() bool {
-	s, context := &c.stamper, c.context
-	period := protocol.GetStampPeriod(context.Layout)
-	if elapsed := context.Now - s.windowStart; elapsed >= loadWindow {
-		load := float64(s.sendCount) * float64(period.GetEndTime()) / float64(elapsed) / float64(context.Layout.GroupCount)
-		s.established = s.busy && load >= busyAttemptsPerFrame/2
-		s.busy, s.windowStart, s.sendCount = s.established || load >= busyAttemptsPerFrame, context.Now, 0
-	}
-	if !s.hasWork() {
-		return false
-	}
-	// All coordinators aim at the multiples of the period, so a group votes, syncs
-	// and reports once for all of them. One that starts early tolerates a late flush.
-	slot := c.getStampSlot(context.Peers.Headroom)
-	if s.established {
-		slot = c.getStampSlot(context.Peers.Delay + watermarkMargin)
-	}
-	reached := slot + period/4
-	boundary := reached - reached%period
-	ended := context.GetEndedSlot()
-	elapsed := ended - s.stampedSlot // Huge if the clock stepped back.
-	if elapsed == 0 || boundary <= s.boundary && elapsed < period+period/2 {
-		return false
-	}
-	// The replicas may have stopped waiting for this coordinator.
-	if context.Now-s.stampedAt >= period.GetEndTime()+relayDelay/2 {
-		s.minSlot = c.getStampSlot(max(context.Peers.Headroom, context.Peers.Delay+context.Peers.MaxJitter/2))
-	}
-	s.stampedSlot, s.stampedAt, s.boundary = ended, context.Now, boundary
-	c.stampCalls(max(slot, boundary), period)
-	return true
-}
-
-// restampAfterStall stamps the last batch again if its frames may have left too
-// late. Waiting for the exclusions would cost a round trip.
-func (c *Coordinator) restampAfterStall() {
-	s, context := &c.stamper, c.context
-	if context.Now-s.stampedAt >= max(context.Peers.MaxJitter, 2*relayDelay) && !context.Saturated {
-		for _, pending := range s.stamped {
-			// Large requests take that long to send without any stall.
-			if !pending.done && pending.attemptCount == 1 && pending.cost == 1 && c.admission.allowRetry(context.Now, pending.cost) {
-				c.enqueueCall(pending)
-			}
+	s := &c.stamper
+	switch {
+	case pending.queued:
+	case pending.attemptCount > 0:
+		s.repeated = append(s.repeated, pending)
+	default:
+		if len(s.fresh) == 0 {
+			s.queuedAt = c.context.Now
 		}
+		s.fresh = append(s.fresh, pending)
 	}
-	clear(s.stamped)
-	s.stamped = s.stamped[:0]
+	pending.queued = true
 }
 
-func (s *stamper) hasWork() bool { return len(s.unstamped) > 0 || s.busy }
+// GetHeadroom returns the least distance of a new stamp from cluster time. Replicas wait
+// for no coordinator, so one that has recently been late pays with a margin of its own.
+func (c *Coordinator) GetHeadroom() time.Duration { return c.context.View.Headroom + c.getLateness() }
 
-// getStampSlot returns the first slot that ends at least headroom from now.
+func (c *Coordinator) getLateness() time.Duration {
+	s := &c.stamper
+	return time.Duration(float64(s.lateness) * math.Exp2(-float64(c.context.Now-s.latenessAt)/float64(c.tuning.LatenessHalfLife)))
+}
+
+// recordLateness raises the margin to one with which b would have been on time. No margin
+// helps against a long pause.
+func (c *Coordinator) recordLateness(b *batch, lateness time.Duration) {
+	view := c.context.View
+	if needed := b.headroom - view.Headroom + lateness; lateness <= view.MaxMargin && needed > c.getLateness() {
+		c.stamper.lateness, c.stamper.latenessAt = min(needed, view.MaxMargin), c.context.Now
+	}
+}
+
+// getStampSlot returns the first multiple of the period that ends at least headroom from now.
 func (c *Coordinator) getStampSlot(headroom time.Duration) state.Slot {
-	return state.GetEndedSlot(c.context.ClusterTime+headroom) + 1
+	period := c.tuning.StampPeriod
+	return (state.GetEndedSlot(c.context.ClusterTime+headroom)/period + 1) * period
 }
 
-func (c *Coordinator) stampCalls(slot, period state.Slot) {
-	s, layout, peers := &c.stamper, c.context.Layout, &c.context.Peers
-	if s.watermark > slot+period+state.GetEndedSlot(peers.MaxJitter) { // The clock stepped back.
-		s.watermark = 0
-	}
-	if s.established {
-		slot = max(slot, s.minSlot)
-	}
-	slot = max(slot, s.watermark+1)
-	resultRegions := uint8(1) << c.context.Region
-	var regionBuffer [topology.MaxRegionCount]int
-	if nearest := peers.AppendNearestRegions(regionBuffer[:0]); len(nearest) > 0 {
-		resultRegions |= 1 << nearest[0]
-	}
-	for _, pending := range s.unstamped {
-		if pending.queued = false; !pending.done {
-			c.sendAttempt(pending, slot+state.GetEndedSlot(c.getRestampMargin(pending)), resultRegions)
+// stampCalls stamps the fresh calls at the last moment for their slot, so that it takes as
+// many as possible, and the repeated ones at once.
+func (c *Coordinator) stampCalls() {
+	s, context := &c.stamper, c.context
+	if len(s.fresh) > 0 {
+		headroom := c.GetHeadroom()
+		slot := c.getStampSlot(headroom)
+		if slack := slot.GetEndTime() - context.ClusterTime - headroom; slack > stampLead && context.Now-s.queuedAt < c.tuning.StampPeriod.GetEndTime() {
+			context.WakeAt(context.Now + slack - stampLead)
+		} else {
+			s.fresh = c.sendBatches(s.fresh, slot)
 		}
 	}
-	s.stamped, s.unstamped = s.unstamped, s.stamped[:0]
-	if !s.busy {
-		return
-	}
-	if s.established {
-		s.watermark = max(s.watermark, s.boundary+period-1)
-	} else {
-		s.watermark = max(s.watermark, min(c.getStampSlot(peers.Delay+watermarkMargin), s.boundary)+period-1)
-	}
-	message := wire.Watermark{Coordinator: c.context.Self, Slot: s.watermark, Timeout: peers.MaxJitter + (period - 1).GetEndTime()}
-	c.sendWatermark(&message)
-	if standby := layout.GetStandby(c.context.Self); standby != c.context.Self {
-		message.Attempts = s.batch
-		c.context.Outbox.Send(standby, &message)
-	}
-	clear(s.batch)
-	s.batch = s.batch[:0]
-}
-
-// sendWatermark skips the replicas that are near enough to have the worst jitter
-// to spare.
-func (c *Coordinator) sendWatermark(message *wire.Watermark) {
-	layout, peers := c.context.Layout, &c.context.Peers
-	for node := range topology.NodeID(layout.NodeCount()) {
-		if peers.Delays[layout.GetRegion(node)]+peers.MaxJitter > peers.Delay+watermarkMargin && node != c.context.Self {
-			c.context.Outbox.Send(node, message)
+	if len(s.repeated) > 0 {
+		var margin time.Duration
+		for _, pending := range s.repeated {
+			margin = max(margin, c.tuning.RestampMargin<<(pending.attemptCount-1)+pending.lead)
 		}
+		s.repeated = c.sendBatches(s.repeated, c.getStampSlot(c.GetHeadroom()+margin))
 	}
 }
 
-func (c *Coordinator) broadcastAttempt(attempt *wire.Attempt, groups []int) {
-	for _, group := range groups {
-		for region := range c.context.Layout.RegionCount {
-			c.context.Outbox.Send(c.context.Layout.GetNode(region, group), attempt)
+// sendBatches stamps the calls of queue that have not ended, and returns the empty queue.
+func (c *Coordinator) sendBatches(queue []*call, slot state.Slot) []*call {
+	queue = slices.DeleteFunc(queue, func(pending *call) bool {
+		isDone := pending.done
+		if pending.queued = false; isDone {
+			c.releaseCall(pending)
+		}
+		return isDone
+	})
+	for remaining := queue; len(remaining) > 0; {
+		count := 0
+		for size := 0; count < min(len(remaining), wire.MaxBatchLength) && size < maxBatchBytes; count++ {
+			size += remaining[count].plan.Size
+		}
+		c.sendBatch(c.stamper.calls.Clone(remaining[:count]), slot)
+		remaining = remaining[count:]
+	}
+	clear(queue)
+	return queue[:0]
+}
+
+func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
+	s, context := &c.stamper, c.context
+	b := &batch{
+		Ref: wire.Ref{Slot: slot, ID: s.nextID}, calls: calls, openCount: len(calls),
+		stampedAt: context.Now, headroom: slot.GetEndTime() - context.ClusterTime,
+	}
+	dueIn := b.headroom + context.View.GetDecisionDelay()
+	b.pullAt = context.Now + dueIn + c.getPullDelay()
+	b.pollAt, c.batches, s.nextID = b.pullAt, append(c.batches, b), s.nextID+wire.MaxBatchLength
+	for index, pending := range calls {
+		for participant, group := range pending.plan.Groups {
+			s.program = pending.plan.AppendProgram(s.program[:0], participant)
+			s.shares[group] = share{wire.AppendAttempt(s.shares[group].data, index, s.program), s.shares[group].count + 1}
+		}
+		if pending.attemptCount++; pending.attemptCount > 1 {
+			context.Counters[protocol.AttemptsRestamped]++
+		} else {
+			c.answers.Stamps = append(c.answers.Stamps, txn.Stamp{Token: pending.token, ResultDueIn: dueIn})
+		}
+		pending.attempts, b.pollAt = append(pending.attempts, attempt{b, index}), min(b.pollAt, pending.deadline)
+	}
+	context.Counters[protocol.AttemptsStamped] += uint64(len(calls))
+	resultRegions := c.chooseResultRegions()
+	for group := range s.shares {
+		if built := &s.shares[group]; built.count > 0 {
+			message := &s.batches.Allocate(1)[0]
+			*message = wire.Batch{Ref: b.Ref, ResultRegions: resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
+			context.Broadcast(group, message)
+			built.count = 0
 		}
 	}
 }
 
-func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions uint8) {
-	layout := c.context.Layout
-	for _, group := range pending.plan.Groups {
-		// A hedge means that a local node is paused, so one more pause must not matter.
-		if pending.hedge || !c.context.Peers.IsHealthy(c.context.GetLocalReplica(group)) {
-			resultRegions = 1<<layout.RegionCount - 1
+// chooseResultRegions returns this region and the nearest others, up to one in which every
+// node is healthy. A pause here then costs no detection, because a copy is on its way.
+func (c *Coordinator) chooseResultRegions() uint8 {
+	context := c.context
+	regions := uint8(1) << context.Region
+	for _, region := range context.View.NearestRegions {
+		regions |= 1 << region
+		worst := wire.Healthy
+		for group := range context.Layout.GroupCount {
+			worst = max(worst, context.View.Health[context.Layout.GetNode(region, group)])
+		}
+		if worst == wire.Healthy {
+			break
 		}
 	}
-	c.stamper.sequence++
-	attempt := wire.NewAttempt(wire.Ref{Slot: slot, ID: wire.NewAttemptID(c.context.Self, c.stamper.sequence)}, resultRegions, &pending.plan)
-	c.broadcastAttempt(attempt, pending.plan.Groups)
-	if c.stamper.busy && len(attempt.Body) <= maxRelayedBodyBytes {
-		c.stamper.batch = append(c.stamper.batch, attempt)
-	}
-	c.stamper.sendCount += len(pending.plan.Groups)
-	c.context.Counters[protocol.AttemptsStamped]++
-	if pending.attemptCount++; pending.attemptCount > 1 {
-		c.context.Counters[protocol.AttemptsRestamped]++
-	}
-	pending.attempts, c.byAttempt[attempt.ID] = append(pending.attempts, attempt.Ref), pending
-	pending.stampedAt, pending.headroom, pending.pulled = c.context.Now, slot.GetEndTime()-c.context.ClusterTime, false
-}
-
-// getRestampMargin returns the extra headroom of the call's next attempt. It
-// covers a participant whose cluster time or decided slots are ahead, as they
-// are for some seconds after a clock jump; it would exclude every attempt.
-func (c *Coordinator) getRestampMargin(pending *call) time.Duration {
-	if pending.attemptCount == 0 {
-		return 0
-	}
-	lead := time.Duration(pending.earlyExclusionCount) * (c.context.Peers.GetMaxRoundTrip() + protocol.GroupHeartbeatInterval)
-	for _, group := range pending.plan.Groups {
-		if local := c.context.GetLocalReplica(group); c.context.Peers.IsResponsive(local) {
-			lead = max(lead, c.context.Now+c.context.Peers.Nodes[local].ClockOffset-c.context.ClusterTime)
-		}
-	}
-	return restampMargin<<(pending.attemptCount-1) + min(lead, protocol.MaxClockLead)
+	return regions
 }

@@ -9,9 +9,8 @@ import (
 )
 
 const (
-	// Results are kept for one to two periods, far longer than a client waits
-	// before it hedges.
-	standbyRetention = 200 * time.Millisecond
+	// Copies are kept for one to two periods, far longer than a client waits before it hedges.
+	standbyRetention = 150 * time.Millisecond
 	maxStandbyBytes  = 16 << 20
 )
 
@@ -20,24 +19,43 @@ type requestKey struct {
 	digest uint64
 }
 
-// standby holds copies of the results addressed to another coordinator. When
-// that one pauses, its clients hedge here and get the results of the attempts
-// already in flight, a round trip sooner than from new attempts.
+// standby holds copies of the results of writes that another coordinator stamped. When
+// that one pauses, its clients hedge here and get the results of the attempts already in
+// flight, a round trip sooner than from new attempts. A read is never answered from a
+// copy, which could be older than the call.
 type standby struct {
-	current, previous map[requestKey]*wire.Result
-	currentBytes      int
+	current, previous generation
 	rotatedAt         time.Duration
 	hedges            map[requestKey]*call
 }
 
-func (pending *call) getRequestKey() requestKey {
-	return requestKey{pending.plan.ID, pending.plan.GetDigest()}
+// generation holds the copies of one period. Few are ever needed, so they are indexed only
+// when a hedge arrives.
+type generation struct {
+	unindexed []*wire.Results
+	byRequest map[requestKey]wire.Result
+	size      int
 }
 
-func (s *standby) expireResults(now time.Duration) {
+func (pending *call) getRequestKey() requestKey { return requestKey{pending.plan.ID, pending.plan.Digest} }
+
+func (g *generation) findResult(key requestKey) (result wire.Result, ok bool) {
+	if g.byRequest == nil {
+		g.byRequest = map[requestKey]wire.Result{}
+	}
+	for _, results := range g.unindexed {
+		for reader := wire.NewReader(results.Data); reader.ReadResult(&result); {
+			g.byRequest[requestKey{result.RequestID, result.Digest}] = result
+		}
+	}
+	g.unindexed = nil
+	result, ok = g.byRequest[key]
+	return result, ok
+}
+
+func (s *standby) expireCopies(now time.Duration) {
 	if now-s.rotatedAt >= standbyRetention {
-		clear(s.previous)
-		s.current, s.previous, s.currentBytes, s.rotatedAt = s.previous, s.current, 0, now
+		s.current, s.previous, s.rotatedAt = generation{}, s.current, now
 	}
 }
 
@@ -47,32 +65,33 @@ func (s *standby) removeHedge(pending *call) {
 	}
 }
 
-// addHedge answers a hedged call from a stored copy, or makes it wait for one.
-// Its own attempt covers the case that the other coordinator stamped none.
+// addHedge answers a hedged write from a stored copy, or makes it wait for one. Its own
+// attempt covers the case that the other coordinator stamped none.
 func (c *Coordinator) addHedge(pending *call) {
 	key := pending.getRequestKey()
 	c.standby.hedges[key] = pending
-	for _, results := range [...]map[requestKey]*wire.Result{c.standby.current, c.standby.previous} {
-		if result := results[key]; result != nil {
-			c.handleStandbyResult(result)
+	for _, copies := range [...]*generation{&c.standby.current, &c.standby.previous} {
+		if result, ok := copies.findResult(key); ok {
+			c.answerHedge(&result)
 			return
 		}
 	}
 }
 
-func (c *Coordinator) handleStandbyResult(result *wire.Result) {
-	s, key := &c.standby, requestKey{result.RequestID, result.Digest}
-	if !result.HasData() {
-		return
+func (c *Coordinator) handleCopies(results *wire.Results) {
+	s := &c.standby
+	var result wire.Result
+	for reader := wire.NewReader(results.Data); len(s.hedges) > 0 && reader.ReadResult(&result); {
+		c.answerHedge(&result)
 	}
-	if pending := s.hedges[key]; pending != nil {
+	if s.current.size < maxStandbyBytes {
+		s.current.unindexed, s.current.size = append(s.current.unindexed, results), s.current.size+len(results.Data)
+	}
+}
+
+func (c *Coordinator) answerHedge(result *wire.Result) {
+	if pending := c.standby.hedges[requestKey{result.RequestID, result.Digest}]; pending != nil && result.HasData() {
 		c.context.Counters[protocol.CallsAnsweredByStandby]++
-		c.answerCall(pending, result, true)
-	} else if s.currentBytes < maxStandbyBytes {
-		if s.current == nil {
-			s.current = map[requestKey]*wire.Result{}
-		}
-		s.current[key] = result
-		s.currentBytes += len(result.Data) + 128
+		c.answerCall(pending, result, c.context.View.Headroom, true)
 	}
 }

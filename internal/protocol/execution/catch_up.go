@@ -7,12 +7,11 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
-	// A replica fetches records if a peer has applied catchUpLag more than it has
-	// delivered, or anything more than it has executed after stallTimeout.
+	// A replica fetches records if a peer has applied catchUpLag more than it has started, or
+	// anything more than it has executed after stallTimeout.
 	catchUpLag   = state.Slot(300 * time.Millisecond / state.SlotWidth)
 	stallTimeout = 600 * time.Millisecond
 
@@ -25,117 +24,163 @@ const (
 
 // catchUp fetches slot records from the replica's own group.
 type catchUp struct {
-	// Every task up to supplied has all reports of other groups.
-	supplied state.Slot
+	// answers holds the fetched records that are not processed. The first answer is processed
+	// through its After, and all slots through recorded have been.
+	answers           []wire.Records
+	answerSize        int
+	fetched, recorded state.Slot
 	// continuing is set if the last answer left the replica far behind.
 	continuing bool
 
-	fetching bool
-	deadline time.Duration
+	fetching       bool
+	requestedAfter state.Slot
+	deadline       time.Duration
 	// failureCount rotates the choice of peer after a timeout.
-	failureCount   int
+	failureCount int
+	// A peer has deleted the records above compactedAfter, as believed until compactedUntil.
+	compactedAfter [topology.MaxRegionCount]state.Slot
 	compactedUntil [topology.MaxRegionCount]time.Duration
-	compacted      [topology.MaxRegionCount]bool
+	// snapshotUntil is how long the last request for a snapshot holds back execution, which
+	// would otherwise overtake the copy and make it useless.
+	snapshotUntil time.Duration
 
 	pollTimer, snapshotTimer protocol.Timer
 }
 
-// pollCatchUp requests records if the replica is behind. It returns the regions
-// to copy a snapshot from if no peer that is ahead has the records.
-func (e *Executor) pollCatchUp() (snapshotRegions []int) {
+func (c *catchUp) hasRecords() bool { return len(c.answers) > 0 }
+
+func (c *catchUp) isWaitingForSnapshot(now time.Duration) bool { return now < c.snapshotUntil }
+
+// pollCatchUp requests records if the replica is behind, or a snapshot if no peer has them.
+func (e *Executor) pollCatchUp() {
 	c, now := &e.catchUp, e.context.Now
-	if !c.pollTimer.Fire(e.context, catchUpPollInterval) && !c.continuing || c.fetching && now < c.deadline {
-		return nil
+	if !c.pollTimer.Fire(e.context, catchUpPollInterval) && !c.continuing || c.fetching && now < c.deadline || c.answerSize > e.getFetchBytes() {
+		return
 	}
 	if c.fetching {
 		c.fetching = false
 		c.failureCount++
 	}
-	after := max(c.supplied, e.executed)
-	// An answer is delivered whole, and its tasks take ten times its size.
-	if e.backlogSize >= e.getMaxBacklogSize()/2 && after == e.delivered {
-		return nil
+	isUrgent := c.continuing || now-e.executedAt >= stallTimeout
+	c.continuing, c.snapshotUntil = false, 0
+	if deferred := e.deferred.slots; len(deferred) > 0 && !c.hasRecords() {
+		oldest := deferred[0].slot
+		if e.fetchRecords(oldest-1, true, func(peer *wire.Progress) bool { return peer.Resolved >= oldest }) {
+			return
+		}
 	}
-	urgent := c.continuing || now-e.executedAt >= stallTimeout
-	c.continuing = false
-	var sources []int
-	for _, region := range e.context.Peers.AppendNearestRegions(nil) {
-		applied := e.context.Peers.Nodes[e.context.GetGroupPeer(region)].Progress.Applied
-		switch {
-		case applied <= after || !urgent && applied <= e.delivered+catchUpLag:
-		case c.compacted[region] && now < c.compactedUntil[region]:
-			snapshotRegions = append(snapshotRegions, region)
+	after, awaited := max(c.fetched, e.executed), e.GetProgress().Awaited
+	e.fetchRecords(after, false, func(peer *wire.Progress) bool {
+		return peer.Applied > after && (isUrgent || peer.Applied > awaited+catchUpLag)
+	})
+}
+
+// getFetchBytes returns the size of one answer. The next is fetched while it is processed.
+func (e *Executor) getFetchBytes() int { return e.context.GetQueueBytes(protocol.EarlyReportShare) / 4 }
+
+// fetchRecords asks the nearest useful peer for the records above after, and reports whether
+// any peer is useful.
+func (e *Executor) fetchRecords(after state.Slot, isForDeferred bool, isUseful func(*wire.Progress) bool) bool {
+	c, context := &e.catchUp, e.context
+	var sources, snapshotSources []topology.NodeID
+	for _, region := range context.View.NearestRegions {
+		switch peer := context.GetGroupPeer(region); {
+		case context.View.Health[peer] == wire.Silent || !isUseful(&context.View.Peers[region]):
+		case context.Now < c.compactedUntil[region] && after <= c.compactedAfter[region]:
+			snapshotSources = append(snapshotSources, peer)
 		default:
-			sources = append(sources, region)
+			sources = append(sources, peer)
 		}
 	}
-	if len(sources) > 0 {
-		e.context.Counters[protocol.RecordFetches]++
-		e.context.Outbox.Send(e.context.GetGroupPeer(sources[c.failureCount%len(sources)]), &wire.RecordRequest{After: after})
-		c.fetching, c.deadline = true, now+fetchTimeout+2*e.context.Peers.GetMaxRoundTrip()
-		return nil
+	switch {
+	case len(sources) > 0:
+		context.Counters[protocol.RecordFetches]++
+		context.Send(sources[c.failureCount%len(sources)], protocol.RoutePaced, &wire.RecordRequest{After: after, MaxBytes: e.getFetchBytes()})
+		c.fetching, c.requestedAfter, c.deadline = true, after, context.Now+(fetchTimeout+2*context.View.GetMaxRoundTrip())<<min(c.failureCount, 2)
+	case len(snapshotSources) == 0:
+		return false
+	default:
+		if isForDeferred {
+			c.snapshotUntil = context.Now + 2*catchUpPollInterval
+		}
+		if c.snapshotTimer.Fire(context, snapshotInterval) {
+			context.Counters[protocol.SnapshotRequests]++
+			context.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: snapshotSources})
+		}
 	}
-	if len(snapshotRegions) == 0 || !c.snapshotTimer.Fire(e.context, snapshotInterval) {
-		return nil
-	}
-	e.context.Counters[protocol.SnapshotRequests]++
-	return snapshotRegions
+	return true
 }
 
-// HandleRecords executes the slots of a peer's answer, and supplies the reports
-// that delivered slots still lack. The caller must then make ordering skip to
-// the delivered slot.
-func (e *Executor) HandleRecords(region int, message *wire.Records) {
+// handleRecords accepts a peer's answer.
+func (e *Executor) handleRecords(from topology.NodeID, message *wire.Records) {
+	c, context := &e.catchUp, e.context
+	if !c.fetching || message.After != c.requestedAfter || context.Layout.GetGroup(from) != context.Group {
+		return
+	}
+	region := context.Layout.GetRegion(from)
+	if c.fetching = false; message.Compacted {
+		c.compactedAfter[region], c.compactedUntil[region], c.continuing = message.After, context.Now+compactedTimeout, true
+		return
+	}
+	c.continuing = message.Through > c.fetched && (message.Through-message.After > catchUpLag || context.View.Peers[region].Applied > message.Through+catchUpLag)
+	c.answers, c.answerSize, c.fetched = append(c.answers, *message), c.answerSize+getRecordsSize(message.Records), max(c.fetched, message.Through)
+	if c.failureCount >= len(context.View.NearestRegions) {
+		c.failureCount %= len(context.View.NearestRegions)
+	}
+}
+
+// supplyQueuedSlots processes the records of slots that are queued already. That frees
+// memory, so it must not wait for any.
+func (e *Executor) supplyQueuedSlots() {
+	for c := &e.catchUp; c.hasRecords() && c.answers[0].After < e.delivered; {
+		answer := &c.answers[0]
+		if len(answer.Records) > 0 && answer.Records[0].Slot > e.delivered {
+			e.supplySlots(e.delivered, nil)
+		} else {
+			e.takeRecord()
+		}
+	}
+}
+
+// takeRecord processes the first answer through its next slot, and returns the number of entries.
+func (e *Executor) takeRecord() int {
 	c := &e.catchUp
-	after := max(c.supplied, e.executed)
-	if message.After > after {
-		return
+	answer := &c.answers[0]
+	slot, count := answer.Through, 0
+	if len(answer.Records) > 0 {
+		slot = answer.Records[0].Slot
 	}
-	c.fetching = false
-	if message.Compacted {
-		if message.After == after {
-			c.compacted[region], c.compactedUntil[region], c.continuing = true, e.context.Now+compactedTimeout, true
-		}
-		return
+	for count < len(answer.Records) && answer.Records[count].Slot == slot {
+		count++
 	}
-	if message.Through <= after {
-		return
-	}
-	clear(c.compacted[:])
-	for i, record := range message.Records {
-		if record.Slot > after {
-			e.supplySlots(after, record.Slot, message.Entries[i])
-			after = record.Slot
-		}
-	}
-	e.supplySlots(after, message.Through, nil)
-	c.supplied, c.continuing = message.Through, message.Through-message.After > catchUpLag || len(message.Records) > 0 && e.isFarBehind(region)
+	entries := e.decodeRecords(answer.Records[:count])
+	c.answerSize -= getRecordsSize(answer.Records[:count])
+	answer.Records = answer.Records[count:]
+	e.supplySlots(slot, entries)
+	return len(entries)
 }
 
-func (e *Executor) isFarBehind(region int) bool {
-	return e.context.Peers.Nodes[e.context.GetGroupPeer(region)].Progress.Applied > e.delivered+catchUpLag
-}
-
-// supplySlots completes the slots in (after, slot], of which only the last has
-// write attempts: those in entries.
-func (e *Executor) supplySlots(after, slot state.Slot, entries []wire.RecordEntry) {
-	if slot > e.delivered {
-		attempts := make([]*wire.Attempt, len(entries))
-		for i := range entries {
-			attempts[i] = entries[i].Attempt
-		}
-		e.deliverSlot(slot, attempts, false, true)
-	}
-	for _, s := range e.slots.getRange(after, slot) {
-		for _, t := range s.tasks {
-			entry := findRecordEntry(entries, t.ID)
-			for participant, group := range t.plan.Groups {
-				if s.slot != slot || entry == nil {
-					e.addReport(t, group, txn.ExcludedReport)
-				} else if entry.Reports != nil {
-					e.addReport(t, group, entry.Reports[participant])
-				}
+// supplySlots completes or queues the first answer's slots through slot, of which only the
+// last has attempts on record: those in entries.
+func (e *Executor) supplySlots(slot state.Slot, entries []wire.RecordEntry) {
+	c := &e.catchUp
+	answer := &c.answers[0]
+	for _, list := range [...]*slotList{&e.deferred, &e.slots} {
+		for _, s := range list.getRange(answer.After, min(slot, e.delivered)) {
+			if s.slot == slot {
+				e.supplySlot(s, entries)
+			} else {
+				e.supplySlot(s, nil)
 			}
 		}
+	}
+	if slot > e.delivered {
+		for i := range entries {
+			e.queueRecordEntry(e.slots.getOrCreate(slot), &entries[i])
+		}
+		e.advanceDelivered(slot)
+	}
+	if answer.After, c.recorded = slot, max(c.recorded, slot); slot >= answer.Through {
+		c.answers[0], c.answers = wire.Records{}, c.answers[1:]
 	}
 }

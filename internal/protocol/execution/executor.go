@@ -1,228 +1,242 @@
-// Package execution runs the decided attempts of one replica in slot order per
+// Package execution is the role that runs the attempts of one replica in slot order per
 // partition, exchanges reports with the other groups, and emits the store's writes.
 package execution
 
 import (
-	"slices"
+	"fmt"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-const (
-	// versionIndexBits is the width of a write's index within its slot, in a
-	// version. Ordering's memory limit keeps a slot far below that many attempts.
-	versionIndexBits = 20
-	// maxRunCount and maxRunBytes keep a long queue that becomes ready from delaying votes.
-	maxRunCount = 256
-	maxRunBytes = 2 << 20
-)
-
-// Executor is the execution state machine of one node.
-//
-// A task emits its report only when the queues of all its partitions are granted,
-// that is, when every earlier conflicting attempt, reads included, has all its
-// reports. When a client gets a result, all transitive predecessors of its
-// attempt have therefore been submitted, and a request that starts later cannot
-// be one of them. This makes slot order strictly serializable whatever the clocks.
-//
-// Slots pass the marks retained <= applied <= collected <= executed <= delivered.
-type Executor struct {
-	context *protocol.Context
-	overlay overlay
-	slots   slotList
-
-	// Every attempt of a slot in (retained, delivered] is listed there, except for
-	// reads that a peer's record omitted.
-	retained, executed, delivered     state.Slot
-	executedAt                        time.Duration // When executed last advanced.
-	heldSize, backlogSize, answerSize int
-
-	ready     []*task
-	throttled []*task // Ready but for the size of the backlog.
-	freeTasks []*task
-
-	evaluation txn.Evaluation
-	keyStates  []txn.KeyState
-	report     wire.Report // Scratch; never sent to this node itself.
-
-	writer  writer
-	records recordServer
-	catchUp catchUp
-	sharing sharing
-	hot     hotPartitions
-
-	pullTimer protocol.Timer
-	// SyncDuration is the replica's latest log sync time, for traces.
-	SyncDuration time.Duration
+// Tuning holds the constants of the role. None affects safety.
+type Tuning struct {
+	// StepAttempts bounds the attempts that one step queues, so that reports leave and the
+	// tasks stay in the processor's cache under a backlog.
+	StepAttempts int
+	// WriteInterval is the period over which writes to one key are coalesced.
+	WriteInterval time.Duration
+	// ShareSpan is the distance between two attempts of a partition below which they count
+	// as a chain.
+	ShareSpan time.Duration
+	// PullDelay is how long a report may be missing before it is requested.
+	PullDelay time.Duration
+	// DeferDelay is how long an unresolved attempt may hold back the applied slot.
+	DeferDelay time.Duration
 }
 
-// NewExecutor returns an executor whose store has durably applied the slot applied.
-func NewExecutor(context *protocol.Context, applied state.Slot) *Executor {
-	return &Executor{
-		context:  context,
-		overlay:  overlay{partitions: newPartitionTable(), outstanding: map[uint64]*pendingRead{}},
+// DefaultTuning is the Tuning of a server.
+var DefaultTuning = Tuning{
+	StepAttempts: 1024, WriteInterval: 16 * time.Millisecond, ShareSpan: 120 * time.Millisecond,
+	PullDelay: 100 * time.Millisecond, DeferDelay: 3 * time.Second,
+}
+
+// Executor is the state machine of protocol.RoleExecution.
+//
+// A task emits its report only when the queues of all its partitions are granted, that
+// is, when every earlier conflicting attempt, reads included, has all its reports. When a
+// client gets a result, all transitive predecessors of its attempt have therefore been
+// submitted, and a request that starts later cannot be one of them. This makes slot order
+// strictly serializable whatever the clocks.
+//
+// Slots pass the marks retained <= applied <= collected <= executed <= delivered. Every
+// attempt up to executed is resolved or deferred.
+type Executor struct {
+	context *protocol.Context
+	tuning  Tuning
+	overlay overlay
+	// Every attempt of a slot in (retained, delivered] is listed in slots, except for reads
+	// that a peer's record omitted. deferred lists those that outlast their slot's write.
+	slots, deferred slotList
+
+	retained, executed, delivered state.Slot
+	executedAt                    time.Duration // When executed last advanced.
+	// deliveries wait for memory. nextSlot is the Next of the last one that was queued.
+	deliveries []*protocol.Delivery
+	nextSlot   state.Slot
+	// The memory of messages for undelivered slots, of all tasks that are not applied, of
+	// the resolved ones among those, and of the answers.
+	earlySize, backlogSize, resolvedSize, answerSize int
+
+	ready     []*task
+	freeTasks arena.Pool[task]
+	throttle  throttle
+
+	evaluation txn.Evaluation
+	keyStates  []txn.KeyState // Scratch.
+
+	outbox       outbox
+	substitution substitution
+	sharing      sharing
+	writer       writer
+	records      recordServer
+	catchUp      catchUp
+	congestion   congestion
+	hot          hotPartitions
+	pullTimer    protocol.Timer
+
+	progress       protocol.Progress // As last posted.
+	progressMemory arena.Arena[protocol.Progress]
+}
+
+// New returns an executor whose store has durably applied the slot applied and holds the
+// pending entries of state.DeferredSpace.
+func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending []state.Entry) (*Executor, error) {
+	e := &Executor{
+		context: context, tuning: tuning, overlay: overlay{partitions: map[uint64]*partition{}},
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
-		writer:  writer{collected: applied, applied: applied, durable: applied, batchNumber: 1},
-		sharing: sharing{epoch: 1, reportedSlots: make([]state.Slot, context.Layout.GroupCount)},
-		records: recordServer{outstanding: map[uint64]recordQuery{}},
+		outbox:       newOutbox(context.Layout),
+		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
+		sharing:      sharing{epoch: 1},
+		records:      recordServer{outstanding: map[uint64]recordQuery{}},
+	}
+	if err := e.restoreDeferred(pending); err != nil {
+		return nil, fmt.Errorf("deferred attempts: %w", err)
+	}
+	resolved := e.getResolvedSlot(applied)
+	e.writer = writer{collected: applied, applied: applied, resolved: resolved, synced: applied, durable: resolved, batchNumber: 1}
+	return e, nil
+}
+
+// HandleInput accepts a message, an event of ordering, or a request or completion of the driver.
+func (e *Executor) HandleInput(input *protocol.Envelope) {
+	switch body := input.Body.(type) {
+	case *protocol.Delivery:
+		e.addDelivery(body)
+	case protocol.Decision, protocol.UnlistedBatch:
+		e.handleBatchEvent(body)
+	case *wire.Reports:
+		e.handleReports(body)
+	case *wire.Pull:
+		e.handlePull(input.Peer, body)
+	case *wire.Subscription:
+		e.handleSubscription(input.Peer, body)
+	case *wire.RecordRequest:
+		e.handleRecordRequest(input.Peer, body)
+	case *wire.Records:
+		e.handleRecords(input.Peer, body)
+	case *state.ReadBatch:
+		e.completeRead(body)
+	case *state.RecordRead:
+		e.completeRecordRead(body)
+	case *state.WriteBatch:
+		e.completeWrite()
+	case protocol.DurableSlot:
+		e.setDurableSlot(state.Slot(body))
+	case protocol.SyncRequest:
+		e.writer.syncSlot = state.Slot(body)
+	case protocol.CutRequest:
+		e.requestCut(state.Slot(body))
+	}
+}
+
+// Flush advances every task that can advance, and emits messages and storage requests.
+func (e *Executor) Flush() {
+	e.queueSlots()
+	e.runTasks()
+	e.shareTasks()
+	e.flushOutbox()
+	e.emitRead()
+	e.pollSubscriptions()
+	e.pullReports()
+	e.emitWrite()
+	e.pollCatchUp()
+	e.reportCongestion()
+	e.hot.rotateWindow(e.context.Now)
+	if progress := e.GetProgress(); progress != e.progress {
+		e.progress = progress
+		posted := &e.progressMemory.Clone([]protocol.Progress{progress})[0]
+		e.context.Post(protocol.RoleNetwork, posted)
+		if progress.Recorded == progress.Delivered || progress.Synced == progress.Applied { // Recovery may wait for these.
+			e.context.Post(protocol.RoleOrdering, posted)
+		} else {
+			e.context.PostLazily(protocol.RoleOrdering, posted)
+		}
+	}
+	if len(e.ready) > 0 || e.canQueueSlot() {
+		e.context.WakeAt(e.context.Now)
 	}
 }
 
 // GetProgress returns the replica's position.
-func (e *Executor) GetProgress() wire.Progress {
-	return wire.Progress{
-		Delivered: e.delivered, Executed: e.executed, Applied: e.writer.applied, Durable: e.writer.durable,
-		Backlogged: e.backlogSize > e.getMaxBacklogSize()*3/4,
+func (e *Executor) GetProgress() protocol.Progress {
+	awaited, w := max(e.nextSlot, e.delivered+1), &e.writer
+	if len(e.deliveries) > 0 {
+		awaited = max(min(awaited, e.deliveries[0].Slot), e.delivered+1)
+	}
+	for _, read := range e.overlay.outstanding {
+		if read.slot != 0 {
+			awaited = min(awaited, read.slot)
+		}
+	}
+	return protocol.Progress{
+		Progress: wire.Progress{Awaited: awaited, Delivered: e.delivered, Applied: w.applied, Resolved: w.resolved, Durable: w.durable},
+		Recorded: e.catchUp.recorded, Synced: min(w.synced, w.applied),
 	}
 }
 
-// GetLag returns how long the oldest unresolved slot has been delivered.
+// GetLag returns how long the oldest unresolved attempt has been queued.
 func (e *Executor) GetLag() time.Duration {
-	if slots := e.slots.getRange(e.executed, e.delivered); len(slots) > 0 {
-		return e.context.Now - slots[0].deliveredAt
+	for s := range e.listUnresolvedSlots() {
+		return e.context.Now - s.deliveredAt
 	}
 	return 0
 }
 
-// HasCapacity reports whether another slot may be delivered. The oldest
-// unresolved slot of the cluster never waits for a later one, so a full
-// backlog cannot deadlock with another group's.
-func (e *Executor) HasCapacity() bool { return e.backlogSize < e.getMaxBacklogSize() }
+// getMaxBacklogSize bounds the memory of the tasks that are not applied.
+func (e *Executor) getMaxBacklogSize() int { return e.context.GetQueueBytes(protocol.BacklogShare) }
 
-// getMaxBacklogSize bounds the memory of delivered slots that are not applied.
-func (e *Executor) getMaxBacklogSize() int { return e.context.QueueBytes * 3 / 8 }
+// hasCapacity reports whether another slot may be queued. The oldest unresolved slot of
+// the cluster never waits for a later one, so a full backlog cannot deadlock with another
+// group's.
+func (e *Executor) hasCapacity() bool { return e.backlogSize < e.getMaxBacklogSize() }
 
-// Deliver queues the decided attempts of slot, in ascending order of ID. Every
-// slot between the previous delivery and this one is empty.
-func (e *Executor) Deliver(slot state.Slot, attempts []*wire.Attempt, fastPath bool) {
-	e.deliverSlot(slot, attempts, fastPath, false)
-}
-
-func (e *Executor) deliverSlot(slot state.Slot, attempts []*wire.Attempt, fastPath, fromRecord bool) {
-	if len(attempts) > 0 {
-		s := e.slots.getOrCreate(slot)
-		s.fromRecord, s.fastPath, s.voteWait = fromRecord, fastPath, e.context.ClusterTime-slot.GetEndTime()
-		s.ids, s.answers, s.tasks = make([]wire.AttemptID, len(attempts)), make([]answer, len(attempts)), make([]*task, len(attempts))
-	}
-	slots := e.slots.getRange(e.delivered, slot)
-	for _, s := range slots {
-		e.heldSize -= s.size
-		s.size, s.deliveredAt = 0, e.context.Now
-	}
-	writeVersion := uint64(slot) << versionIndexBits
-	for i, attempt := range attempts {
-		prefetchAttempts(getPrefetchGroup(attempts, i))
-		s, t := slots[len(slots)-1], e.newTask(attempt)
-		s.ids[i], s.tasks[i], t.slot, t.answer = t.ID, t, s, &s.answers[i]
-		// Records omit reads, so only writes may advance the version.
-		if !t.plan.ReadOnly {
-			t.writeVersion = writeVersion
-			writeVersion++
-		}
-		e.enqueueTask(t)
-	}
-	e.delivered = slot
-	for _, s := range slots {
-		for _, report := range s.earlyReports {
-			e.HandleReport(report)
-		}
-		for _, early := range s.earlyPulls {
-			e.HandlePull(early.from, early.pull)
-		}
-		s.earlyReports, s.earlyPulls = nil, nil
-	}
-}
-
-func (e *Executor) addBacklog(s *slotState, size int) {
-	s.size += size
+func (e *Executor) addBacklog(t *task, size int) {
+	t.size += size
 	e.backlogSize += size
 }
 
-func (e *Executor) enqueueTask(t *task) {
-	t.slot.unresolvedCount++
-	t.slot.missingCount += t.missingCount
-	e.addBacklog(t.slot, t.attempt.GetMemorySize()+taskMemoryBytes)
-	for i := range t.links {
-		if link := &t.links[i]; !link.partition.pushLink(link) {
-			t.waitCount++
-			e.hot.observeQueue(link.partition)
-		}
-	}
-	if t.waitCount > 0 && t.missingCount > 0 {
-		e.sharing.blocked = append(e.sharing.blocked, t.getHandle())
-	}
-	for i := range t.keys {
-		used := t.keys[i].entry
-		if t.keys[i].previousUser = used.lastUser; !t.plan.ReadOnly {
-			used.lastUser = t.getHandle()
-		}
-		switch {
-		case used.loaded:
-			continue
-		case used.firstWaiter == nil:
-			used.firstWaiter = t
-		default:
-			used.waiters = append(used.waiters, t)
-		}
-		t.waitCount++
-	}
-	if t.waitCount == 0 {
-		e.ready = append(e.ready, t)
-	}
-}
-
 func (e *Executor) decrementWaitCount(t *task) {
-	if t.waitCount--; t.waitCount == 0 {
-		e.ready = append(e.ready, t)
+	t.waitCount--
+	e.scheduleTask(t)
+}
+
+// scheduleTask lets t run unless it waits for a queue, a decision or the store.
+func (e *Executor) scheduleTask(t *task) {
+	if t.waitCount == 0 && !t.isReady && t.stage != stageResolved {
+		t.isReady, e.ready = true, append(e.ready, t)
 	}
 }
 
-// CompleteRead accepts the result of a ReadBatch, which it then reuses.
-func (e *Executor) CompleteRead(batch *state.ReadBatch) {
-	read := e.overlay.outstanding[batch.ID]
-	for i, loaded := range read.entries {
-		prefetchLoaded(getPrefetchGroup(read.entries, i))
-		loaded.KeyState, loaded.loaded = txn.KeyState{Value: batch.Entries[i].Value, Version: batch.Entries[i].Version}, true
-		loaded.omittedBytes = int(batch.Entries[i].OmittedBytes)
-		if batch.Entries[i].MayOmit { // A second load is charged in advance.
-			e.addBacklog(loaded.firstWaiter.slot, len(loaded.Value))
-		}
-		e.decrementWaitCount(loaded.firstWaiter)
-		for _, t := range loaded.waiters {
-			e.decrementWaitCount(t)
-		}
-		loaded.firstWaiter, loaded.waiters = nil, nil
-	}
-	for i, s := range read.scans {
-		e.continueScan(s, &batch.Ranges[i])
-	}
-	e.overlay.releaseRead(read)
-}
-
-// HasReadyTasks reports whether Run has work.
-func (e *Executor) HasReadyTasks() bool { return len(e.ready) > 0 }
-
-// Run advances the tasks that can advance, up to maxRunCount and maxRunBytes.
-func (e *Executor) Run() {
-	count, sizeLimit := 0, e.backlogSize+maxRunBytes
-	for ; count < min(len(e.ready), maxRunCount) && e.backlogSize < sizeLimit; count++ {
-		prefetchTasks(getPrefetchGroup(e.ready, count), true)
-		t := e.ready[count]
-		if t.stage == stageQueued {
-			if !e.prepareReport(t) {
+func (e *Executor) runTasks() {
+	for index := 0; index < len(e.ready); index++ {
+		t := e.ready[index]
+		t.isReady = false
+		switch {
+		case t.isExcluded || t.effects != nil:
+			e.applyEffects(t)
+		case t.stage == stageQueued && !e.prepareReport(t):
+			continue
+		default:
+			if t.stage == stageQueued {
+				e.emitReport(t)
+			}
+			if t.missingCount > 0 {
 				continue
 			}
-			e.emitReport(t)
+			e.evaluateTask(t)
 		}
-		if t.missingCount == 0 {
-			e.resolveTask(t)
-		}
+		e.finishTask(t)
 	}
-	e.ready = slices.Delete(e.ready, 0, count)
+	e.ready = e.ready[:0]
+	e.advanceExecuted()
+}
+
+func (e *Executor) advanceExecuted() {
 	executed := e.delivered
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.unresolvedCount > 0 {
@@ -230,34 +244,49 @@ func (e *Executor) Run() {
 			break
 		}
 	}
-	if executed > e.executed || e.HasCapacity() {
-		e.ready, e.throttled = append(e.ready, e.throttled...), nil
-	}
 	if executed > e.executed {
 		e.executed, e.executedAt = executed, e.context.Now
 	}
-	if len(e.ready) > 0 {
-		e.context.WakeAt(e.context.Now)
+}
+
+// assignVersion chooses the version of a write's keys: the slot, followed by a number
+// above that of every earlier write to its partitions in the slot. Unlike a position in
+// the slot, this needs no decision on unrelated attempts. Each partition's writes get
+// theirs in order, once all ahead of them are decided.
+func (e *Executor) assignVersion(t *task) {
+	if t.version != 0 || t.program.ReadOnly {
+		return
+	}
+	t.version = uint64(t.Slot) << wire.VersionIndexBits
+	for i := range t.links {
+		t.version = max(t.version, t.links[i].partition.lastVersion+1)
+	}
+	for i := range t.links {
+		t.links[i].partition.lastVersion = t.version
 	}
 }
 
-func buildReport(plan *txn.Plan, slot state.Slot, window time.Duration, input *txn.ReportInput) txn.Report {
-	if isExpired(plan, slot, window) {
+// listKeyStates returns the current state of the task's local keys, in scratch memory.
+func (e *Executor) listKeyStates(t *task) []txn.KeyState {
+	e.keyStates = e.keyStates[:0]
+	for i := range t.getDataKeys() {
+		e.keyStates = append(e.keyStates, t.keys[i].entry.KeyState)
+	}
+	return e.keyStates
+}
+
+func (e *Executor) buildReport(t *task) txn.Report {
+	switch e.assignVersion(t); {
+	case t.omitsValues:
+		return txn.ExcludedReport
+	case e.context.IsExpired(&t.program, t.Slot):
 		return txn.ExpiredReport
 	}
-	return txn.BuildReport(plan, input)
-}
-
-func (e *Executor) buildOwnReport(t *task) txn.Report {
-	input := txn.ReportInput{Participant: t.participant, WriteVersion: t.writeVersion, Keys: e.keyStates[:0], Scans: t.scans, OmittedBytes: t.omittedBytes}
-	for _, key := range t.getDataKeys() {
-		input.Keys = append(input.Keys, key.entry.KeyState)
-	}
+	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: t.omittedBytes}
 	if t.storesResult {
 		input.StoredResult = t.keys[len(t.keys)-1].entry.Value
 	}
-	e.keyStates = input.Keys
-	return buildReport(&t.plan, t.Slot, e.context.RequestWindow, &input)
+	return e.evaluation.BuildReport(&t.program, &input)
 }
 
 var verdictCounters = [...]protocol.Counter{
@@ -268,55 +297,51 @@ var verdictCounters = [...]protocol.Counter{
 	txn.VerdictExpired:   protocol.AttemptsExpired,
 }
 
-// resolveTask evaluates a task that has all reports and releases its queues.
-func (e *Executor) resolveTask(t *task) {
-	plan := &t.plan
-	verdict := e.evaluation.Run(plan, t.reports)
+// evaluateTask computes the outcome of a task that has all reports, and applies its share.
+func (e *Executor) evaluateTask(t *task) {
+	program := &t.program
+	if program.ReadOnly && (program.Participant != 0 || t.omitsValues) {
+		return
+	}
+	verdict := e.evaluation.Run(program, t.reports, e.listKeyStates(t))
 	e.context.Counters[verdictCounters[verdict]]++
 	local := 0
-	for i := range plan.Keys {
-		if int(plan.Keys[i].Participant) == t.participant {
+	for i := range program.Keys {
+		if program.IsLocal(i) {
 			if e.evaluation.Written[i] {
 				t.keys[local].writeState(e.evaluation.After[i])
 			}
 			local++
 		}
 	}
-	t.stage = stageResolved
-	if t.participant == 0 {
-		stored := e.emitResult(t, verdict)
-		if t.storesResult && verdict == txn.VerdictEvaluated {
+	if program.Participant != 0 {
+		return
+	}
+	var result []byte
+	switch verdict {
+	case txn.VerdictEvaluated:
+		stored := e.evaluation.EncodeStoredResult()
+		if result = txn.GetResult(stored); t.storesResult {
 			t.keys[local].writeState(txn.KeyState{Value: stored, Version: 1})
 		}
+	case txn.VerdictDuplicate:
+		result = t.reports[0][1:]
 	}
+	e.emitResult(t, verdict, result)
+}
+
+// finishTask releases the queues of a task whose effects are applied.
+func (e *Executor) finishTask(t *task) {
+	t.stage = stageResolved
 	for i := range t.links {
 		e.removeLink(&t.links[i])
 	}
-	if len(t.reports) == 1 { // No other group can pull the report.
-		t.answer.report, t.reports[0] = nil, nil
+	e.wakeShareWaiters(t)
+	e.resolvedSize += t.size
+	if t.slot.unresolvedCount--; t.isLarge {
+		e.wakeThrottled()
 	}
-	t.slot.unresolvedCount--
-}
-
-func (k *localKey) writeState(after txn.KeyState) {
-	k.entry.KeyState, k.entry.omittedBytes, k.after, k.written = after, 0, after, true
-}
-
-// Output is the storage work that a flush produced.
-type Output struct {
-	Write           *state.WriteBatch
-	Reads           []*state.ReadBatch
-	RecordReads     []*state.RecordRead
-	SnapshotRegions []int // Of the peers to copy a snapshot from, if one is needed.
-}
-
-// Flush sends overdue pulls and returns the storage work. The slices are valid
-// until the next call on the Executor.
-func (e *Executor) Flush() Output {
-	e.pullReports()
-	e.hot.rotateWindow(e.context.Now)
-	e.overlay.emitRead()
-	output := Output{Write: e.emitWrite(), Reads: e.overlay.output, RecordReads: e.records.output, SnapshotRegions: e.pollCatchUp()}
-	e.overlay.output, e.records.output = e.overlay.output[:0], e.records.output[:0]
-	return output
+	if t.isDeferred {
+		e.collectDeferred(t)
+	}
 }

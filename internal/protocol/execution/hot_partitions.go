@@ -6,6 +6,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 const (
@@ -28,14 +31,16 @@ type hotPartitions struct {
 }
 
 func (h *hotPartitions) observeQueue(p *partition) {
-	if p.queueLength < hotQueueLength {
+	// Sampling every few lengths keeps a hot queue's cost low.
+	if p.queueLength%hotQueueLength != 0 || len(p.entries) == 0 || p.entries[0].space != state.DataSpace {
 		return
 	}
 	if h.current == nil {
 		h.current = map[string]int{}
 	}
-	if length, known := h.current[p.name]; p.queueLength > length && (known || len(h.current) < maxHotPartitionCount) {
-		h.current[p.name] = p.queueLength
+	name := topology.GetPartition(p.entries[0].key)
+	if length, known := h.current[name]; p.queueLength > length && (known || len(h.current) < maxHotPartitionCount) {
+		h.current[strings.Clone(name)] = p.queueLength
 	}
 }
 

@@ -1,18 +1,31 @@
 package execution
 
-import "github.com/forestamp/forestamp/internal/txn"
+import (
+	"slices"
 
-// A request of a few bytes can read megabytes, so the size of its attempt does
-// not bound the memory of its execution. The store may therefore omit a value
-// from an entry's first load, and a task gets its large values and builds its
-// report only while the backlog has room, or once its slot is the oldest.
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// A request of a few bytes can read megabytes, so the size of its attempt does not bound
+// the memory of its execution. The store may therefore omit a value from an entry's first
+// load, and a task gets its large values and builds its report only while the backlog has
+// room.
 
 // largeReadBytes is the size of the values from which a task can be throttled.
 const largeReadBytes = 64 << 10
 
-// prepareReport reports whether a task that is granted its queues has all that its
-// report needs. Otherwise the task becomes ready again later.
+// throttle holds the large tasks.
+type throttle struct {
+	waiting []taskHandle // Granted, but for the size of the backlog.
+	started []taskHandle // Including some that are resolved.
+}
+
+// prepareReport reports whether a task that is granted its queues has all that its report
+// needs. Otherwise the task becomes ready again later.
 func (e *Executor) prepareReport(t *task) bool {
+	if t.omitsValues {
+		return true
+	}
 	readBytes := 0
 	t.omittedBytes = 0
 	for i := range t.keys {
@@ -21,54 +34,58 @@ func (e *Executor) prepareReport(t *task) bool {
 			t.omittedBytes += key.entry.omittedBytes
 		}
 	}
-	// The oldest unresolved slot never waits, for the reason given at HasCapacity.
-	if (readBytes >= largeReadBytes || len(t.plan.Scans) > 0) && !e.HasCapacity() && t.Slot > e.executed+1 {
-		e.throttled = append(e.throttled, t)
-		return false
+	hasScans := len(t.program.Scans) > 0
+	if (readBytes >= largeReadBytes || hasScans) && !t.isLarge {
+		if !e.mayStartLargeTask(t) {
+			e.throttle.waiting = append(e.throttle.waiting, t.getHandle())
+			return false
+		}
+		t.isLarge, e.throttle.started = true, append(e.throttle.started, t.getHandle())
+		// The report, the frames that carry it and the result are copies. The first page of a
+		// scan stands for the rest.
+		if e.addBacklog(t, 2*min(readBytes, txn.MaxReadBytes)); hasScans {
+			e.addBacklog(t, largeReadBytes)
+		}
 	}
 	if t.omittedBytes > 0 && readBytes <= txn.MaxReadBytes {
 		e.loadOmittedValues(t)
 		return false
 	}
-	return !e.startNextScans(t)
+	return !hasScans || !e.startNextScans(t)
 }
 
-// loadOmittedValues reads values again. The store is still current for them,
-// because a write replaces an omitted value and t is granted their partitions.
+// mayStartLargeTask reports whether there is memory for t. The oldest large task of the
+// cluster must run in all its groups, or they would deadlock. So t may also exceed the
+// limit if no older one runs here and little memory is about to be written and freed.
+func (e *Executor) mayStartLargeTask(t *task) bool {
+	started := &e.throttle.started
+	for len(*started) > 0 && !(*started)[0].isBefore(stageResolved) {
+		*started = (*started)[1:]
+	}
+	return e.hasCapacity() || e.resolvedSize <= e.getMaxResolvedSize() &&
+		!slices.ContainsFunc(*started, func(h taskHandle) bool { return h.isBefore(stageResolved) && h.ref.Compare(t.Ref) < 0 })
+}
+
+// wakeThrottled lets the waiting tasks try again, oldest first.
+func (e *Executor) wakeThrottled() {
+	waiting := e.throttle.waiting
+	slices.SortFunc(waiting, func(a, b taskHandle) int { return a.ref.Compare(b.ref) })
+	for _, h := range waiting {
+		if h.isBefore(stageReported) {
+			e.scheduleTask(h.task)
+		}
+	}
+	e.throttle.waiting = waiting[:0]
+}
+
+// loadOmittedValues reads values again. The store is still current for them, because a
+// write replaces an omitted value and t is granted their partitions.
 func (e *Executor) loadOmittedValues(t *task) {
-	e.addBacklog(t.slot, t.omittedBytes)
+	e.addBacklog(t, t.omittedBytes)
 	for i := range t.keys {
 		if used := t.keys[i].entry; t.keys[i].needsValue && used.omittedBytes > 0 {
-			if t.waitCount++; !used.loaded { // Another read is loading it.
-				used.waiters = append(used.waiters, t)
-				continue
-			}
-			used.loaded, used.firstWaiter = false, t
-			read := e.overlay.getNextRead()
-			read.entries = append(read.entries, used)
+			used.loaded = false
+			e.loadEntry(t, used)
 		}
 	}
-}
-
-// addAnswerSize charges a report or result, which outlives its task.
-func (e *Executor) addAnswerSize(s *slotState, size int) {
-	e.addBacklog(s, size)
-	s.answerSize += size
-	e.answerSize += size
-}
-
-// discardAnswers drops the answers of applied slots after taskRetention, or
-// sooner while they exceed their share of memory.
-func (e *Executor) discardAnswers() {
-	applied := e.writer.applied
-	retained := max(e.retained, max(applied, taskRetention)-taskRetention)
-	for _, s := range e.slots.getRange(e.retained, applied) {
-		if s.slot > retained && e.answerSize <= e.context.QueueBytes/8 {
-			break
-		}
-		retained = max(retained, s.slot)
-		e.answerSize -= s.answerSize
-	}
-	e.retained = retained
-	e.slots.discardSlots(retained)
 }

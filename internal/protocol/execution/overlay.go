@@ -1,8 +1,8 @@
 package execution
 
 import (
+	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
-	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -15,9 +15,9 @@ type entryKey struct {
 	key   string
 }
 
-// entry is the current state of a key that an attempt uses or that the store
-// has not applied yet. A key without an entry is current in the store, so a read
-// issued when the entry is created is never stale, whenever it completes.
+// entry is the current state of a key that an attempt uses or that the store has not
+// applied yet. A key whose entry is absent or not loaded is current in the store, so a read
+// issued for it is not stale unless the entry is written meanwhile.
 type entry struct {
 	entryKey
 	txn.KeyState
@@ -27,99 +27,62 @@ type entry struct {
 	loaded    bool
 	// omittedBytes, if not 0, is the length of a value that is only in the store.
 	omittedBytes int
-	// The tasks that wait for the load; nearly always there is only one.
+	// The tasks that wait for a load in progress; nearly always there is only one.
 	firstWaiter *task
 	waiters     []*task
-	lastUser    taskHandle // The last task that uses the key and is not read-only.
+	lastUser    keyUser // The last task that uses the key and is not read-only.
 
 	// The entry is element batchIndex of the write batch batchNumber.
 	batchNumber uint64
 	batchIndex  int
 }
 
-// partition is the unit of conflict: a queue of tasks with the keys that they use.
+// partition is the unit of conflict: a queue of tasks with the keys that they use. Two
+// partitions with one hash, which are in one shard, count as one.
 type partition struct {
-	name       string
-	hash       uint64   // Of name.
+	hash       uint64
 	pinCount   int      // Entries and tasks.
 	lastLinked wire.Ref // The last task that pinned it.
 	// head and tail delimit the queue, which is linked through queueLink.
 	head, tail  *queueLink
 	queueLength int
 	lastWrite   taskHandle // The last queued task that is not read-only.
+	lastVersion uint64     // See Executor.assignVersion.
 
 	entries     []*entry
 	byKey       map[entryKey]*entry
-	entryBuffer [4]*entry
+	entryBuffer [3]*entry
 }
 
-// overlay holds the partitions in use and batches the reads that load them.
+// overlay holds the partitions in use and the reads that load them.
 type overlay struct {
-	partitions partitionTable
+	partitions map[uint64]*partition
+	resultKeys arena.Arena[byte]
 
-	// Unpinned objects are reused, because a node creates 100,000 a second.
-	freePartitions []*partition
-	freeEntries    []*entry
-	freeReads      []*pendingRead
+	freePartitions arena.Pool[partition]
+	freeEntries    arena.Pool[entry]
+	freeReads      arena.Pool[pendingRead]
 
 	nextRead    *pendingRead
+	outstanding []*pendingRead
 	readCount   uint64
-	outstanding map[uint64]*pendingRead
-	output      []*state.ReadBatch
-}
-
-// pendingRead is a ReadBatch with the receivers of its results.
-type pendingRead struct {
-	batch   state.ReadBatch
-	entries []*entry // Pinned by the tasks that wait for them.
-	scans   []*scan
-}
-
-const (
-	// maxReadBatchEntries splits large loads so that they run in parallel.
-	maxReadBatchEntries = 256
-	maxFreeObjects      = 1 << 14
-)
-
-func takeFree[T any](free *[]*T) *T {
-	if len(*free) == 0 {
-		return new(T)
-	}
-	const prefetchDistance = 8
-	if len(*free) > prefetchDistance {
-		prefetch.LoadObject((*free)[len(*free)-1-prefetchDistance])
-	}
-	object := (*free)[len(*free)-1]
-	*free = (*free)[:len(*free)-1]
-	return object
-}
-
-func putFree[T any](free *[]*T, object *T) {
-	var zero T
-	if *object = zero; len(*free) < maxFreeObjects {
-		*free = append(*free, object)
-	}
-}
-
-func (o *overlay) findPartition(name string) *partition {
-	return o.partitions.findPartition(name, hashPartition(name))
 }
 
 // getOrCreatePartition returns a partition that the caller must pin.
-func (o *overlay) getOrCreatePartition(name string, hash uint64) *partition {
-	p := o.partitions.findPartition(name, hash)
+func (o *overlay) getOrCreatePartition(hash uint64) *partition {
+	p := o.partitions[hash]
 	if p == nil {
-		p = takeFree(&o.freePartitions)
-		p.name, p.hash, p.entries = name, hash, p.entryBuffer[:0]
-		o.partitions.addPartition(p)
+		p = o.freePartitions.Get()
+		p.hash, p.entries, o.partitions[hash] = hash, p.entryBuffer[:0], p
 	}
 	return p
 }
 
 func (o *overlay) unpinPartition(p *partition) {
 	if p.pinCount--; p.pinCount == 0 {
-		o.partitions.removePartition(p)
-		putFree(&o.freePartitions, p)
+		delete(o.partitions, p.hash)
+		*p = partition{}
+		o.freePartitions.Put(p)
 	}
 }
 
@@ -135,11 +98,11 @@ func (p *partition) findEntry(key entryKey) *entry {
 	return nil
 }
 
-// pinEntry returns the entry of key, and starts to load it if it is new.
+// pinEntry returns the entry of key, which it creates if necessary.
 func (o *overlay) pinEntry(p *partition, key entryKey) *entry {
 	e := p.findEntry(key)
 	if e == nil {
-		e = takeFree(&o.freeEntries)
+		e = o.freeEntries.Get()
 		e.entryKey, e.partition, e.index = key, p, len(p.entries)
 		p.entries = append(p.entries, e)
 		p.pinCount++
@@ -151,8 +114,6 @@ func (o *overlay) pinEntry(p *partition, key entryKey) *entry {
 				p.byKey[other.entryKey] = other
 			}
 		}
-		read := o.getNextRead()
-		read.entries = append(read.entries, e)
 	}
 	e.pinCount++
 	return e
@@ -170,39 +131,6 @@ func (o *overlay) unpinEntry(e *entry) {
 		delete(p.byKey, e.entryKey)
 	}
 	o.unpinPartition(p)
-	putFree(&o.freeEntries, e)
-}
-
-func (o *overlay) getNextRead() *pendingRead {
-	if o.nextRead != nil && len(o.nextRead.entries) >= maxReadBatchEntries {
-		o.emitRead()
-	}
-	if o.nextRead == nil {
-		o.nextRead = takeFree(&o.freeReads)
-	}
-	return o.nextRead
-}
-
-func (o *overlay) emitRead() {
-	read := o.nextRead
-	if read == nil {
-		return
-	}
-	o.readCount++
-	read.batch.ID = o.readCount
-	for _, e := range read.entries {
-		read.batch.Entries = append(read.batch.Entries, state.Entry{Space: e.space, Key: e.key, MayOmit: e.space == state.DataSpace && e.omittedBytes == 0})
-	}
-	o.nextRead, o.outstanding[o.readCount], o.output = nil, read, append(o.output, &read.batch)
-}
-
-// releaseRead makes the memory of a completed read available for another.
-func (o *overlay) releaseRead(read *pendingRead) {
-	const maxFreeReads = 64
-	delete(o.outstanding, read.batch.ID)
-	if len(o.freeReads) < maxFreeReads {
-		clear(read.batch.Entries)
-		*read = pendingRead{batch: state.ReadBatch{Entries: read.batch.Entries[:0]}, entries: read.entries[:0]}
-		o.freeReads = append(o.freeReads, read)
-	}
+	*e = entry{}
+	o.freeEntries.Put(e)
 }

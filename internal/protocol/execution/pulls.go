@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -10,125 +9,120 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+// Pulls repair what is lost: a frame, a restarted replica's memory, or a batch that one
+// participant never saw. A slow replica is the business of substitution.
 const (
 	pullPollInterval = 10 * time.Millisecond
-	// A report is pulled from all regions once it is missing for silentPullDelay
-	// while the local replica of its group sends nothing, or for slowPullDelay
-	// plus a round trip in any case.
-	silentPullDelay = 30 * time.Millisecond
-	slowPullDelay   = 150 * time.Millisecond
-	// maxPulledSlots bounds the pulls in flight to those of the oldest slots.
-	maxPulledSlots = 512
+	maxPullInterval  = 2 * time.Second
+	// maxPulledSlots bounds the pulls of one poll to those of the oldest slots.
+	maxPulledSlots = 64
+	// staleSlotAge is the age of a slot at its delivery from which its reports were sent long ago.
+	staleSlotAge = time.Second
 )
 
-func (e *Executor) answerExcluded(ref wire.Ref, s subscriber) {
-	if s.results {
-		e.sendResult(s.node, &wire.Result{Ref: ref, Verdict: txn.VerdictExcluded})
-	} else {
-		e.sendReport(s.node, ref, txn.ExcludedReport)
-	}
-}
-
-// HandlePull answers what is ready and remembers the rest.
-func (e *Executor) HandlePull(from topology.NodeID, pull *wire.Pull) {
-	if pull.Slot <= e.retained {
-		if !pull.Results { // A coordinator that gets no answer stamps a new attempt.
-			e.readRecords(recordQuery{peer: from, pull: pull}, max(pull.Slot, 1)-1, pull.Slot)
-		}
-		return
-	}
+// handlePull sends what is ready. The rest reaches a local replica or a subscriber by
+// itself, and anyone else asks again.
+func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 	if pull.Slot > e.delivered {
-		if s := e.holdSlot(pull.Slot, 8*len(pull.IDs)); s != nil {
-			s.earlyPulls = append(s.earlyPulls, earlyPull{from, pull})
-		}
 		return
 	}
-	requester := subscriber{node: from, results: pull.Results}
+	if pull.Slot <= e.retained && !pull.Results { // A coordinator that gets no answer stamps a new attempt.
+		e.readRecords(recordQuery{peer: from, pull: pull}, max(pull.Slot, 1)-1, pull.Slot, 1)
+	}
+	var reports []byte
 	for _, id := range pull.IDs {
-		ref := wire.Ref{Slot: pull.Slot, ID: id}
-		switch s, index := e.slots.findAttempt(ref); {
-		case s == nil:
-			e.answerExcluded(ref, requester)
-		case pull.Results && s.answers[index].result != nil:
-			e.sendResult(from, s.answers[index].result)
-		case !pull.Results && s.answers[index].report != nil:
-			e.sendReport(from, ref, s.answers[index].report)
-		case s.tasks != nil && !slices.Contains(s.tasks[index].subscribers, requester):
-			s.tasks[index].subscribers = append(s.tasks[index].subscribers, requester)
-		}
-	}
-}
-
-// pullReports asks every replica of a group for its overdue reports. It asks for
-// whole slots, queued tasks included, so that a chain of dependent attempts
-// costs one round trip and not one each.
-func (e *Executor) pullReports() {
-	if e.executed == e.delivered || e.context.Saturated || !e.pullTimer.Fire(e.context, pullPollInterval) {
-		return
-	}
-	slots := e.slots.getRange(e.executed, e.delivered)
-	for _, s := range slots[:min(len(slots), maxPulledSlots)] {
-		if s.missingCount == 0 || e.context.Now < s.nextPullAt {
+		ref, known := wire.Ref{Slot: pull.Slot, ID: id}, answer{report: txn.ExcludedReport, verdict: txn.VerdictExcluded, hasResult: true}
+		if s, index := e.findAttempt(ref); s != nil {
+			if known = s.answers[index]; pull.Results && s.tasks[index] != nil {
+				s.tasks[index].resultRegions |= 1 << e.context.Region
+			}
+		} else if !e.isRetained(pull.Slot) {
 			continue
 		}
-		if !e.hasOverdueGroup(s) {
-			break // Later slots were delivered later.
+		switch {
+		case pull.Results && known.hasResult:
+			e.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, Data: known.result}, false)
+		case !pull.Results && known.report != nil:
+			reports = e.appendPulledReport(from, reports, ref, known.report)
 		}
-		s.nextPullAt = e.context.Now + min(max(pullPollInterval, (e.context.Now-s.deliveredAt)/8), slowPullDelay)
-		var groups []int
-		for _, t := range s.tasks {
-			for participant, report := range t.reports {
-				if group := t.plan.Groups[participant]; report == nil && group != e.context.Group && !slices.Contains(groups, group) {
-					groups = append(groups, group)
-				}
-			}
-		}
-		for _, group := range groups {
-			if e.isOverdue(s, group) {
-				e.pullGroup(s, group)
-			}
-		}
+	}
+	e.sendPulledReports(from, reports)
+}
+
+func (e *Executor) appendPulledReport(to topology.NodeID, reports []byte, ref wire.Ref, data txn.Report) []byte {
+	if reports = wire.AppendReport(reports, wire.Report{Ref: ref, Group: e.context.Group, Data: data}); len(reports) < maxMessageBytes {
+		return reports
+	}
+	e.sendPulledReports(to, reports)
+	return nil
+}
+
+func (e *Executor) sendPulledReports(to topology.NodeID, reports []byte) {
+	if len(reports) > 0 {
+		e.context.Send(to, protocol.RoutePaced, &wire.Reports{Data: reports})
 	}
 }
 
-// hasOverdueGroup reports whether any group would be overdue if s lacked its report.
-func (e *Executor) hasOverdueGroup(s *slotState) bool {
-	for group := range e.context.Layout.GroupCount {
-		if group != e.context.Group && e.isOverdue(s, group) {
-			return true
-		}
-	}
-	return false
-}
-
-func (e *Executor) isOverdue(s *slotState, group int) bool {
-	peers, local, age := &e.context.Peers, e.context.GetLocalReplica(group), e.context.Now-s.deliveredAt
-	return !peers.IsHealthy(local) || age >= silentPullDelay && peers.IsSilentFor(local, silentPullDelay) ||
-		age >= slowPullDelay+peers.GetMaxRoundTrip()
-}
-
-func (e *Executor) pullGroup(s *slotState, group int) {
-	index := slices.IndexFunc(s.pulls, func(p groupPull) bool { return p.group == group })
-	if index < 0 {
-		s.pulls = append(s.pulls, groupPull{group, e.context.Now})
-	} else if e.context.Now-s.pulls[index].pulledAt >= slowPullDelay+2*e.context.Peers.GetMaxRoundTrip() {
-		s.pulls[index].pulledAt = e.context.Now
-	} else {
+// pullReports asks for the missing reports of overdue slots: first the local replicas, then
+// all. It asks for whole slots, queued tasks included, so that a chain of dependent attempts
+// costs one round trip and not one each.
+func (e *Executor) pullReports() {
+	c := e.context
+	if e.executed == e.delivered && len(e.deferred.slots) == 0 {
 		return
 	}
-	pull := &wire.Pull{Slot: s.slot}
-	for _, t := range s.tasks {
-		if participant := t.plan.GetParticipant(group); participant >= 0 && t.reports[participant] == nil {
-			pull.IDs = append(pull.IDs, t.ID)
+	interval := pullPollInterval
+	if e.executed == e.delivered {
+		interval = e.tuning.PullDelay
+	}
+	if !e.pullTimer.Fire(c, interval) {
+		return
+	}
+	pulledCount := 0
+	for s := range e.listUnresolvedSlots() {
+		age := c.Now - s.deliveredAt
+		if age < e.tuning.PullDelay && c.ClusterTime-age-s.slot.GetEndTime() < staleSlotAge || pulledCount == maxPulledSlots {
+			break
+		}
+		if s.pullCount == 0 || c.Now >= s.nextPullAt {
+			pulledCount++
+			e.pullSlot(s)
+			s.nextPullAt = c.Now + e.tuning.PullDelay
+			if s.pullCount++; s.pullCount > 1 {
+				s.nextPullAt += min(max(c.View.GetMaxRoundTrip(), age/2), maxPullInterval)
+			}
 		}
 	}
-	e.context.Counters[protocol.ReportPulls]++
-	for region := range e.context.Layout.RegionCount {
-		// A pull this late suggests overload, which more frames would worsen.
-		if node := e.context.Layout.GetNode(region, group); e.context.Now-s.deliveredAt >= slowPullDelay {
-			e.context.Outbox.SendBatched(node, pull)
-		} else {
-			e.context.Outbox.Send(node, pull)
+}
+
+func (e *Executor) pullSlot(s *slotState) {
+	c := e.context
+	ids := make([][]wire.AttemptID, c.Layout.GroupCount)
+	for t := range s.listUnresolvedTasks() {
+		// A throttled task would drop the answer.
+		if t.isExcluded || t.effects != nil || t.stage == stageQueued && t.waitCount == 0 {
+			continue
+		}
+		for participant, report := range t.reports {
+			if group := t.program.Groups[participant]; report == nil && participant != t.program.Participant {
+				ids[group] = append(ids[group], t.ID)
+			}
+		}
+	}
+	for group := range ids {
+		// The reports of a group that is behind everywhere are not lost, only not made yet.
+		if len(ids[group]) == 0 || c.ClusterTime-c.View.Groups[group].Lag < s.slot.GetEndTime() && s.pullCount < 2 {
+			continue
+		}
+		c.Counters[protocol.ReportPulls]++
+		pull, local := &wire.Pull{Slot: s.slot, IDs: ids[group]}, c.GetLocalReplica(group)
+		c.Send(local, protocol.RoutePaced, pull)
+		if s.pullCount > 0 || c.View.Health[local] == wire.Silent {
+			for region := range c.Layout.RegionCount {
+				if region != c.Region {
+					c.Send(c.Layout.GetNode(region, group), protocol.RoutePaced, pull)
+				}
+			}
 		}
 	}
 }

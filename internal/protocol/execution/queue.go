@@ -15,7 +15,7 @@ type queueLink struct {
 
 // pushLink appends link to the queue and reports whether it is granted.
 func (p *partition) pushLink(link *queueLink) bool {
-	link.previous, link.lastWrite, link.readOnly = p.tail, p.lastWrite, link.task.plan.ReadOnly
+	link.previous, link.lastWrite, link.readOnly = p.tail, p.lastWrite, link.task.program.ReadOnly
 	if p.tail == nil {
 		p.head, link.granted = link, true
 	} else {

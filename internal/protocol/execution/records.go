@@ -14,15 +14,14 @@ import (
 
 const (
 	maxOutstandingRecordReads = 4096
-	// recordChunkBytes is the size of one answer to a RecordRequest.
-	recordChunkBytes = 4 << 20
+	// maxRecordAnswerBytes bounds wire.RecordRequest.MaxBytes.
+	maxRecordAnswerBytes = 16 << 20
 )
 
 // recordServer answers peers from the slot records in the store.
 type recordServer struct {
 	readCount   uint64
 	outstanding map[uint64]recordQuery
-	output      []*state.RecordRead
 }
 
 // recordQuery is the purpose of a RecordRead: a pull, or else a RecordRequest.
@@ -31,70 +30,87 @@ type recordQuery struct {
 	pull *wire.Pull
 }
 
-func (e *Executor) readRecords(query recordQuery, after, through state.Slot) {
+func (e *Executor) readRecords(query recordQuery, after, through state.Slot, maxBytes int) {
 	r := &e.records
-	if len(r.outstanding) >= maxOutstandingRecordReads {
-		return
-	}
-	r.readCount++
-	r.outstanding[r.readCount] = query
-	r.output = append(r.output, &state.RecordRead{ID: r.readCount, After: after, Through: through, MaxBytes: recordChunkBytes})
-}
-
-// HandleRecordRequest starts to serve a peer that catches up.
-func (e *Executor) HandleRecordRequest(peer topology.NodeID, request *wire.RecordRequest) {
-	if request.After < e.writer.applied {
-		e.readRecords(recordQuery{peer: peer}, request.After, e.writer.applied)
+	if len(r.outstanding) < maxOutstandingRecordReads {
+		r.readCount++
+		r.outstanding[r.readCount] = query
+		e.context.Post(protocol.RoleDriver, &state.RecordRead{ID: r.readCount, After: after, Through: through, MaxBytes: maxBytes})
 	}
 }
 
-// CompleteRecordRead sends the answer for which read was issued.
-func (e *Executor) CompleteRecordRead(read *state.RecordRead) {
+// handleRecordRequest starts to serve a peer that catches up.
+func (e *Executor) handleRecordRequest(peer topology.NodeID, request *wire.RecordRequest) {
+	if request.After < e.writer.applied && e.context.Layout.GetGroup(peer) == e.context.Group {
+		e.readRecords(recordQuery{peer: peer}, request.After, e.writer.applied, min(max(request.MaxBytes, 1), maxRecordAnswerBytes))
+	}
+}
+
+// completeRecordRead sends the answer for which read was issued.
+func (e *Executor) completeRecordRead(read *state.RecordRead) {
 	query := e.records.outstanding[read.ID]
 	delete(e.records.outstanding, read.ID)
+	records := append(read.Records, wire.ListDeferredRecords(read.Deferred)...)
+	slices.SortStableFunc(records, func(a, b state.SlotRecord) int { return cmp.Compare(a.Slot, b.Slot) })
 	if query.pull != nil {
-		e.answerPull(query, read)
+		e.answerPull(query, read.Compacted, records)
 		return
 	}
-	message := &wire.Records{After: read.After, Through: read.Through, Compacted: read.Compacted, Records: read.Records}
+	message := &wire.Records{After: read.After, Through: read.Through, Compacted: read.Compacted, Records: records}
 	// Only a snapshot can carry a slot that does not fit in a frame.
-	if last := len(read.Records) - 1; last >= 0 && len(read.Records[last].Data) > wire.MaxFrameBytes-2*recordChunkBytes {
+	if getRecordsSize(records) > wire.MaxFrameBytes-(1<<20) {
 		message = &wire.Records{After: read.After, Compacted: true}
 	}
-	e.context.Outbox.SendBulk(query.peer, message)
+	e.context.Send(query.peer, protocol.RouteBulk, message)
 }
 
-// answerPull sends reports from a slot record. If the record may be deleted it
-// sends nothing, never "excluded": a majority of the requester's own group has
-// applied the slot, and the requester catches up from there.
-func (e *Executor) answerPull(query recordQuery, read *state.RecordRead) {
-	if read.Compacted {
+func getRecordsSize(records []state.SlotRecord) (size int) {
+	for _, record := range records {
+		size += len(record.Data) + 16
+	}
+	return size
+}
+
+// answerPull sends reports from a slot's records. If they may be deleted it sends nothing,
+// never "excluded": a majority of the requester's own group has resolved the slot, and the
+// requester catches up from there.
+func (e *Executor) answerPull(query recordQuery, isCompacted bool, records []state.SlotRecord) {
+	if isCompacted {
 		e.context.Counters[protocol.PullsCompacted]++
 		return
 	}
 	e.context.Counters[protocol.PullsFromRecords]++
-	var entries []wire.RecordEntry
-	if len(read.Records) > 0 {
-		var err error
-		if entries, err = wire.DecodeRecord(read.Records[0].Data, e.context.Layout); err != nil {
-			panic(fmt.Sprintf("record of slot %d is malformed: %v", query.pull.Slot, err))
-		}
-	}
-	var plan txn.Plan
+	entries := e.decodeRecords(records)
+	var reports []byte
 	for _, id := range query.pull.IDs {
 		report := txn.ExcludedReport
-		if entry := findRecordEntry(entries, id); entry != nil && entry.Reports != nil {
-			decodePlan(&plan, entry.Attempt, e.context.Layout)
-			report = entry.Reports[plan.GetParticipant(e.context.Group)]
+		if entry := findRecordEntry(entries, id); entry != nil {
+			report = entry.FindReport(e.context.Group)
 		}
-		e.sendReport(query.peer, wire.Ref{Slot: query.pull.Slot, ID: id}, report)
+		if report != nil {
+			reports = e.appendPulledReport(query.peer, reports, wire.Ref{Slot: query.pull.Slot, ID: id}, report)
+		}
 	}
+	e.sendPulledReports(query.peer, reports)
+}
+
+// decodeRecords returns the entries of the records of one slot, by ascending ID. Checksums
+// protect records on disk and in transit, so only a defect can make one malformed.
+func (e *Executor) decodeRecords(records []state.SlotRecord) (entries []wire.RecordEntry) {
+	for _, record := range records {
+		var err error
+		if entries, err = wire.DecodeRecord(entries, record.Data, e.context.Layout, e.context.Group); err != nil {
+			panic(fmt.Sprintf("record of slot %d is malformed: %v", record.Slot, err))
+		}
+	}
+	if len(records) > 1 {
+		slices.SortFunc(entries, func(a, b wire.RecordEntry) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	return entries
 }
 
 func findRecordEntry(entries []wire.RecordEntry, id wire.AttemptID) *wire.RecordEntry {
-	index, found := slices.BinarySearchFunc(entries, id, func(entry wire.RecordEntry, id wire.AttemptID) int {
-		return cmp.Compare(entry.Attempt.ID, id)
-	})
+	index, found := slices.BinarySearchFunc(entries, id, func(entry wire.RecordEntry, id wire.AttemptID) int { return cmp.Compare(entry.ID, id) })
 	if !found {
 		return nil
 	}

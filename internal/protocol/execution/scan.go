@@ -33,29 +33,29 @@ type scan struct {
 // startNextScans starts the task's next local scans, and reports whether there is any.
 func (e *Executor) startNextScans(t *task) bool {
 	// The report of a duplicate or expired attempt holds no rows.
-	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || isExpired(&t.plan, t.Slot, e.context.RequestWindow) {
+	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || e.context.IsExpired(&t.program, t.Slot) {
 		return false
 	}
-	plan, finishedCount, size := &t.plan, len(t.scans), 0
+	program, finishedCount, size := &t.program, len(t.scans), 0
 	for i := range t.scans {
 		size += t.scans[i].GetSize()
 	}
-	for i := 0; i < len(plan.Scans) && size <= txn.MaxReadBytes && t.waitCount < maxParallelScans; i++ {
-		if int(plan.Scans[i].Participant) != t.participant {
+	for i := 0; i < len(program.Scans) && size <= txn.MaxReadBytes && t.waitCount < maxParallelScans; i++ {
+		if int(program.Scans[i].Participant) != program.Participant {
 			continue
 		}
 		if finishedCount--; finishedCount >= 0 {
 			continue
 		}
-		operation := &plan.Operations[plan.Scans[i].Operation]
-		s := &scan{task: t, index: len(t.scans), prefix: operation.Key, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
-		for _, candidate := range e.overlay.findPartition(topology.GetPartition(s.prefix)).entries {
-			if candidate.loaded && candidate.omittedBytes == 0 && candidate.space == state.DataSpace && candidate.key > operation.Target && strings.HasPrefix(candidate.key, s.prefix) {
+		operation := &program.Scans[i]
+		s := &scan{task: t, index: len(t.scans), prefix: operation.Prefix, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
+		for _, candidate := range e.overlay.partitions[topology.HashPartition(s.prefix)].entries {
+			if candidate.loaded && candidate.omittedBytes == 0 && candidate.space == state.DataSpace && candidate.key > operation.After && strings.HasPrefix(candidate.key, s.prefix) {
 				s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
 			}
 		}
 		slices.SortFunc(s.overlayRows, func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
-		e.readRange(s, operation.Target)
+		e.readRange(s, operation.After)
 		t.scans = append(t.scans, txn.ScanResult{})
 		t.waitCount++
 	}
@@ -63,7 +63,7 @@ func (e *Executor) startNextScans(t *task) bool {
 }
 
 func (e *Executor) readRange(s *scan, after string) {
-	read := e.overlay.getNextRead()
+	read := e.getNextRead()
 	read.scans = append(read.scans, s)
 	read.batch.Ranges = append(read.batch.Ranges, state.RangeRead{
 		Prefix: s.prefix, After: after, MaxRows: s.limit - len(s.result.Rows) + 1, MaxBytes: 2 * txn.MaxScanBytes,

@@ -6,179 +6,221 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
-	// sharePollInterval is the period at which blocked tasks are examined.
-	sharePollInterval = 2 * time.Millisecond
-	// minChainedCount is the number of tasks that must be blocked both here and in
-	// another group before any is shared. Fewer cost less than the sharing does.
-	minChainedCount = 4
-	// If the oldest shared task stays blocked for reshareInterval, a message may be
-	// lost, so everything is shared again, unless derived reports are still arriving.
-	// Progress alone proves nothing: a chain that the evaluator lost advances too.
+	// If the oldest shared task stays blocked for reshareInterval, a message may be lost, so
+	// everything is shared again, unless derived reports are still arriving. Progress alone
+	// proves nothing: a chain that the evaluator lost advances too.
 	reshareInterval = 200 * time.Millisecond
-	// maxSharedBytes bounds the request and the values that one task shares.
+	maxReshareShift = 4
+	// maxSharedBytes bounds the program and the values that one task shares.
 	maxSharedBytes = 32 << 10
-	// maxTasksPerPass bounds the work of one pass over a long backlog.
-	maxTasksPerPass = 512
-	// maxSharedCount bounds the shared tasks that are still blocked, and so the
-	// evaluator's queue: it serves all groups, and its own must not fall behind.
-	maxSharedCount = 4096
 )
 
-// sharing describes blocked tasks to the regional Evaluator. It is only an
-// accelerator: the replica carries on regardless and uses the first copy of
-// each report.
+// sharing describes chains of tasks to the evaluator of this region, and to those of the
+// subscribers. It is only an accelerator: the replica carries on regardless and uses the
+// first copy of each report.
+//
+// A task is shared if it is blocked by an attempt that was stamped shortly before it. That
+// depends on the partition's rate, so a backlog cannot make the evaluator's input grow
+// beyond the traffic of the busy partitions.
 type sharing struct {
-	blocked []taskHandle // Queued behind others and not shared, in execution order.
-	shared  []taskHandle // Shared in this epoch and perhaps still queued, in about that order.
-	// reportedSlots holds, by group, the highest slot of its reports so far.
-	reportedSlots []state.Slot
+	candidates []taskHandle // To be examined.
+	shared     []taskHandle // Shared in this epoch and perhaps still queued, predecessors first.
 
-	evaluator topology.NodeID
-	// epoch changes whenever the evaluator may have forgotten what was shared.
-	epoch, pass uint64
-	advancedAt  time.Duration // The epoch's start, or when a derived report last came first.
-	timer       protocol.Timer
+	evaluators []topology.NodeID
+	// epoch changes whenever an evaluator may not know what was shared.
+	epoch        uint64
+	advancedAt   time.Duration // The epoch's start, or when a derived report last came first.
+	reshareCount int           // Since then.
+
+	dependency            wire.Dependency // Scratch.
+	blockers              []*task         // Scratch, used as a stack.
+	dependencies, reports []byte          // For the evaluators.
+}
+
+// shareState is a task's part of sharing.
+type shareState struct {
+	sharedEpoch uint64
+	// isUnsharable is set while the task waits for its own loads or decision, while it is in
+	// another task's list of waiters, and for good if it cannot be described.
+	isUnsharable            bool
+	firstWaiter, nextWaiter *task
 }
 
 func (s *sharing) isShared(t *task) bool { return t.sharedEpoch == s.epoch }
 
-// chooseEvaluator returns the healthy node of this region with the highest
-// group, which is not a reference clock if there is a choice.
-func (e *Executor) chooseEvaluator() topology.NodeID {
-	for group := e.context.Layout.GroupCount - 1; group > e.context.Group; group-- {
-		if node := e.context.GetLocalReplica(group); e.context.Peers.IsHealthy(node) {
-			return node
-		}
+// retrySharing follows an event for which sharing t may have waited.
+func (e *Executor) retrySharing(t *task) {
+	if t.isUnsharable && !t.isUndecided && t.loadCount == 0 {
+		t.isUnsharable, e.sharing.candidates = false, append(e.sharing.candidates, t.getHandle())
 	}
-	return e.context.Self
 }
 
-// ShareBlockedTasks tells the evaluator of the tasks that wait for others.
-func (e *Executor) ShareBlockedTasks() {
+// wakeShareWaiters follows the sharing or the resolution of t.
+func (e *Executor) wakeShareWaiters(t *task) {
+	for waiter := t.firstWaiter; waiter != nil; waiter = waiter.nextWaiter {
+		e.retrySharing(waiter)
+	}
+	t.firstWaiter = nil
+}
+
+func (e *Executor) shareTasks() {
 	s, now := &e.sharing, e.context.Now
-	for len(s.shared) > 0 && !s.shared[0].isBefore(stageReported) {
-		s.shared = s.shared[1:]
-	}
-	for len(s.blocked) > 0 && !s.blocked[0].isBefore(stageReported) {
-		s.blocked = s.blocked[1:]
-	}
-	if len(s.blocked)+len(s.shared) == 0 || e.context.Saturated || !s.timer.Fire(e.context, sharePollInterval) {
+	s.shared = slices.Delete(s.shared, 0, e.countFinishedShares())
+	if len(s.candidates)+len(s.shared) == 0 {
 		return
 	}
-	stalled := len(s.shared) > 0 && now-max(s.shared[0].task.slot.deliveredAt, s.advancedAt) >= reshareInterval
-	if evaluator := e.chooseEvaluator(); evaluator != s.evaluator || stalled {
-		s.evaluator, s.advancedAt, s.blocked, s.shared = evaluator, now, append(s.shared, s.blocked...), nil
+	isStalled := false
+	if len(s.shared) > 0 {
+		deadline := max(s.shared[0].task.slot.deliveredAt, s.advancedAt) + reshareInterval<<min(s.reshareCount, maxReshareShift)
+		if isStalled = now >= deadline; isStalled {
+			s.reshareCount++
+		}
+		e.context.WakeAt(deadline)
+	}
+	if e.updateEvaluators() || isStalled {
+		e.context.Counters[protocol.Reshares]++
+		s.advancedAt, s.candidates, s.shared = now, append(s.shared, s.candidates...), nil
 		s.epoch++
 	}
-	if len(s.shared) >= maxSharedCount {
-		return
-	}
-	examined := s.blocked[:min(len(s.blocked), maxTasksPerPass)]
-	candidates := slices.DeleteFunc(examined, func(h taskHandle) bool { return !h.isBefore(stageReported) || s.isShared(h.task) })
-	s.blocked = s.blocked[len(examined)-len(candidates):]
-	candidates = s.blocked[:copy(s.blocked, candidates)]
-	chainedCount := len(s.shared)
-	for _, h := range candidates {
-		if s.isBlockedElsewhere(h.task) {
-			chainedCount++
-		}
-	}
-	if chainedCount < minChainedCount {
-		return
-	}
-	s.pass++
-	for _, h := range candidates {
-		if s.isBlockedElsewhere(h.task) {
+	for index := 0; index < len(s.candidates); index++ {
+		if h := s.candidates[index]; h.isBefore(stageReported) && h.task.isBlocked() || h.isBefore(stageResolved) && h.task.firstWaiter != nil {
 			e.shareTask(h.task)
 		}
 	}
+	s.candidates = s.candidates[:0]
 }
 
-// isBlockedElsewhere reports whether a group has reported for the task's slot but
-// not for the task. Each such task costs a network hop in series; a queue on one
-// hot account, whose counterparties are free, costs none and is not shared.
-func (s *sharing) isBlockedElsewhere(t *task) bool {
-	for participant, group := range t.plan.Groups {
-		if participant != t.participant && t.reports[participant] == nil && s.reportedSlots[group] >= t.Slot {
+// countFinishedShares returns the length of the prefix of shared that is no longer queued.
+func (e *Executor) countFinishedShares() (count int) {
+	for shared := e.sharing.shared; count < len(shared) && (!shared[count].isBefore(stageReported) || shared[count].task.isDeferred); {
+		count++
+	}
+	return count
+}
+
+func (t *task) isBlocked() bool {
+	for i := range t.links {
+		if !t.links[i].granted {
 			return true
 		}
 	}
 	return false
 }
 
-// shareTask shares t and the tasks ahead of it, and reports whether it could.
+// updateEvaluators reports whether there is an evaluator that was not one at the last call.
+func (e *Executor) updateEvaluators() (hasNew bool) {
+	s := &e.sharing
+	var buffer [2 * topology.MaxRegionCount]topology.NodeID
+	evaluators := append(buffer[:0], e.context.GetLocalReplica(e.context.View.EvaluatorGroup))
+	for _, sub := range e.substitution.subscribers {
+		if !slices.Contains(evaluators, sub.evaluator) {
+			evaluators = append(evaluators, sub.evaluator)
+		}
+	}
+	for _, evaluator := range evaluators {
+		hasNew = hasNew || !slices.Contains(s.evaluators, evaluator)
+	}
+	s.evaluators = append(s.evaluators[:0], evaluators...)
+	return hasNew
+}
+
+// shareTask shares t and the tasks ahead of it, and reports whether it could. Otherwise t is
+// examined again when the obstacle is gone.
 func (e *Executor) shareTask(t *task) bool {
 	s := &e.sharing
-	if s.isShared(t) {
-		return true
+	if s.isShared(t) || t.isUnsharable {
+		return s.isShared(t)
 	}
-	if t.unsharablePass == s.pass {
+	t.isUnsharable = true
+	if t.isUndecided || t.loadCount > 0 || t.isExcluded || t.isDeferred || t.effects != nil || len(t.program.Scans) > 0 {
 		return false
 	}
-	t.unsharablePass = s.pass
-	dependency := describeTask(t)
-	if dependency == nil {
-		return false
-	}
-	var buffer [8]*task
-	blockers := buffer[:0]
+	start := len(s.blockers)
 	for i := range t.links {
-		blockers = t.links[i].appendBlockers(blockers)
+		s.blockers = t.links[i].appendBlockers(s.blockers)
 	}
+	blockers := s.blockers[start:]
+	defer func() { s.blockers = s.blockers[:start] }()
 	for _, blocker := range blockers {
-		if !e.shareTask(blocker) {
+		if !s.isShared(blocker) && ((t.Slot-blocker.Slot).GetEndTime() >= e.tuning.ShareSpan || !e.shareTask(blocker)) {
+			t.nextWaiter, blocker.firstWaiter = blocker.firstWaiter, t
 			return false
 		}
-		dependency.Predecessors = append(dependency.Predecessors, blocker.Ref)
+	}
+	// The evaluator does not track stored results.
+	if t.storesResult {
+		if earlier := t.keys[len(t.keys)-1].previousUser; earlier.isBefore(stageResolved) {
+			t.nextWaiter, earlier.task.firstWaiter = earlier.task.firstWaiter, t
+			return false
+		}
+	}
+	if !e.describeTask(t, blockers) {
+		return false
 	}
 	e.context.Counters[protocol.AttemptsShared]++
-	t.sharedEpoch, s.shared = s.epoch, append(s.shared, t.getHandle())
-	e.context.Outbox.Send(s.evaluator, dependency)
+	t.sharedEpoch, t.isUnsharable, s.shared = s.epoch, false, append(s.shared, t.getHandle())
+	s.dependencies = wire.AppendDependency(s.dependencies, &s.dependency)
 	for participant, report := range t.reports {
-		if report != nil && participant != t.participant {
-			e.forwardReport(t, t.plan.Groups[participant], report)
+		if report != nil && participant != t.program.Participant {
+			e.forwardReport(t, int(t.program.Groups[participant]), report)
 		}
+	}
+	if e.wakeShareWaiters(t); len(s.dependencies) >= maxMessageBytes {
+		e.flushShares()
 	}
 	return true
 }
 
-// describeTask returns the sources of the task's report, or nil if the evaluator
-// cannot derive it: the task scans, is large, awaits the store, or follows an
-// unresolved attempt of the same request.
-func describeTask(t *task) *wire.Dependency {
-	size := len(t.plan.Body)
-	if len(t.plan.Scans) > 0 || size > maxSharedBytes {
-		return nil
+// describeTask sets sharing.dependency to the sources of the task's report, unless it is large.
+func (e *Executor) describeTask(t *task, blockers []*task) bool {
+	e.assignVersion(t)
+	d, size := &e.sharing.dependency, len(t.body)
+	*d = wire.Dependency{
+		Ref: t.Ref, Program: t.body, WriteVersion: t.version, Predecessors: d.Predecessors[:0], Keys: d.Keys[:0],
+		Reported: t.stage == stageReported, OmitsValues: t.omitsValues,
 	}
-	keys := t.getDataKeys()
-	dependency := &wire.Dependency{Attempt: t.attempt, WriteVersion: t.writeVersion, Reported: t.stage == stageReported, Keys: make([]wire.KeySource, len(keys))}
-	for i := range t.keys {
-		key := &t.keys[i]
-		unresolved := key.previousUser.isBefore(stageResolved)
-		switch {
-		case !key.entry.loaded || key.entry.omittedBytes > 0 || unresolved && i == len(keys):
-			return nil
-		case i == len(keys):
-			dependency.StoredResult = key.entry.Value
-		case unresolved:
-			dependency.Keys[i].Writer = key.previousUser.ref
-			continue
+	for _, blocker := range blockers {
+		d.Predecessors = append(d.Predecessors, blocker.Ref)
+	}
+	for i := range t.getDataKeys() {
+		switch key := &t.keys[i]; {
+		case key.previousUser.isBefore(stageResolved):
+			d.Keys = append(d.Keys, wire.KeySource{Writer: key.previousUser.ref, WriterIndex: key.previousUser.index})
+		case key.entry.omittedBytes > 0:
+			return false
 		default:
-			dependency.Keys[i].State = key.entry.KeyState
-		}
-		if size += len(key.entry.Value); size > maxSharedBytes {
-			return nil
+			d.Keys, size = append(d.Keys, wire.KeySource{State: key.entry.KeyState}), size+len(key.entry.Value)
 		}
 	}
-	return dependency
+	if t.storesResult {
+		d.StoredResult = t.keys[len(t.keys)-1].entry.Value
+	}
+	return size+len(d.StoredResult) <= maxSharedBytes
 }
 
 func (e *Executor) forwardReport(t *task, group int, data txn.Report) {
-	e.context.Outbox.Send(e.sharing.evaluator, &wire.Report{Ref: t.Ref, Group: group, Route: wire.RouteEvaluator, Data: data})
+	s := &e.sharing
+	if s.reports = wire.AppendReport(s.reports, wire.Report{Ref: t.Ref, Group: group, Data: data}); len(s.reports) >= maxMessageBytes {
+		e.flushShares()
+	}
+}
+
+func (e *Executor) flushShares() {
+	s := &e.sharing
+	sendToEvaluators := func(message wire.Message) {
+		for _, evaluator := range s.evaluators {
+			e.context.Send(evaluator, protocol.RoutePaced, message)
+		}
+	}
+	if len(s.dependencies) > 0 {
+		sendToEvaluators(&wire.Dependencies{Data: e.outbox.memory.Take(&s.dependencies)})
+	}
+	if len(s.reports) > 0 {
+		sendToEvaluators(e.outbox.takeReports(&s.reports, wire.RouteEvaluator))
+	}
 }

@@ -1,66 +1,80 @@
 package execution
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// answerRetention keeps the answers of applied slots for pulls, which otherwise read the disk.
+	answerRetention = state.Slot(500 * time.Millisecond / state.SlotWidth)
+	// The memory of an answer or an early message, without its data.
+	answerMemoryBytes = 80
+	maxFreeSlots      = 64
 )
 
 // answer is what a pull for one attempt needs, after its task is released.
 type answer struct {
 	report txn.Report
-	result *wire.Result // In the home group only.
+	// The result is known in the home group only.
+	result    []byte
+	verdict   txn.Verdict
+	hasResult bool
 }
 
-// earlyPull is a pull for a slot that is not delivered.
-type earlyPull struct {
-	from topology.NodeID
-	pull *wire.Pull
+type earlyReport struct {
+	wire.Report
+	route wire.ReportRoute
 }
 
-// slotState holds the attempts of a delivered slot, or the messages that wait
-// for its delivery.
+// slotState holds the attempts of a delivered slot, or the messages that wait for its delivery.
 type slotState struct {
 	slot    state.Slot
 	ids     []wire.AttemptID // Ascending.
 	answers []answer         // Parallel to ids.
-	tasks   []*task          // Parallel to ids; nil once the slot is collected.
+	tasks   []*task          // Parallel to ids; an element is nil once it is collected.
 
-	earlyReports []*wire.Report
-	earlyPulls   []earlyPull
+	earlyReports []earlyReport
+	earlyEvents  []any // For handleBatchEvent.
+	// The slot's shares of Executor.earlySize and Executor.answerSize.
+	earlySize, answerSize int
 
-	// size estimates the memory that counts against Executor.heldSize before
-	// delivery and against Executor.backlogSize after it.
-	size int
-	// answerSize is the size of the data in answers.
-	answerSize int
-
-	unresolvedCount int
-	missingCount    int  // Reports of other groups.
-	fromRecord      bool // Other nodes have long had its reports and results.
-	fastPath        bool
-	deliveredAt     time.Duration
-	voteWait        time.Duration
-
-	nextPullAt time.Duration
-	pulls      []groupPull
+	unresolvedCount, undecidedCount int
+	deliveredAt                     time.Duration
+	trace                           txn.Trace
+	pullCount                       int
+	nextPullAt                      time.Duration
 }
 
-// groupPull is the time of the last pull from one group.
-type groupPull struct {
-	group    int
-	pulledAt time.Duration
+func (s *slotState) addTask(t *task, known answer) {
+	t.slot, t.index = s, len(s.ids)
+	s.ids, s.answers, s.tasks = append(s.ids, t.ID), append(s.answers, known), append(s.tasks, t)
+	s.unresolvedCount++
+}
+
+// listUnresolvedTasks yields the slot's unresolved tasks in order.
+func (s *slotState) listUnresolvedTasks() iter.Seq[*task] {
+	return func(yield func(*task) bool) {
+		for _, t := range s.tasks {
+			if t != nil && t.stage != stageResolved && !yield(t) {
+				return
+			}
+		}
+	}
 }
 
 // slotList holds the slots that have attempts or early messages, in ascending order.
 type slotList struct {
 	slots   []*slotState
 	lastHit *slotState // Consecutive messages usually name the same slot.
+	free    []*slotState
 }
 
 func (l *slotList) findIndexAfter(slot state.Slot) int {
@@ -95,16 +109,93 @@ func (l *slotList) findAttempt(ref wire.Ref) (*slotState, int) {
 
 func (l *slotList) getOrCreate(slot state.Slot) *slotState {
 	s := l.findSlot(slot)
-	if s == nil {
-		s = &slotState{slot: slot}
-		l.slots = slices.Insert(l.slots, l.findIndexAfter(slot), s)
+	if s != nil {
+		return s
 	}
+	if last := len(l.free) - 1; last >= 0 {
+		s, l.free = l.free[last], l.free[:last]
+	} else {
+		s = new(slotState)
+	}
+	s.slot, l.slots = slot, slices.Insert(l.slots, l.findIndexAfter(slot), s)
 	return s
 }
 
-// discardSlots drops the slots up to through.
+// discardSlots drops the slots up to through, which have no tasks.
 func (l *slotList) discardSlots(through state.Slot) {
+	const maxReusedLength = 2048
 	index := l.findIndexAfter(through)
+	for _, s := range l.slots[:index] {
+		if len(l.free) < maxFreeSlots && max(cap(s.ids), cap(s.earlyReports)) <= maxReusedLength {
+			clear(s.answers)
+			*s = slotState{ids: s.ids[:0], answers: s.answers[:0], tasks: s.tasks[:0], earlyReports: s.earlyReports}
+			l.free = append(l.free, s)
+		}
+	}
 	clear(l.slots[:index])
 	l.slots, l.lastHit = l.slots[index:], nil
+}
+
+// findAttempt returns the slot and the index of a delivered or deferred attempt, or nil.
+func (e *Executor) findAttempt(ref wire.Ref) (*slotState, int) {
+	if len(e.deferred.slots) > 0 {
+		if s, index := e.deferred.findAttempt(ref); s != nil {
+			return s, index
+		}
+	}
+	return e.slots.findAttempt(ref)
+}
+
+// listUnresolvedSlots yields the slots that have an unresolved task, in order.
+func (e *Executor) listUnresolvedSlots() iter.Seq[*slotState] {
+	return func(yield func(*slotState) bool) {
+		for _, slots := range [...][]*slotState{e.deferred.slots, e.slots.getRange(e.executed, e.delivered)} {
+			for _, s := range slots {
+				if s.unresolvedCount > 0 && !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// isRetained reports whether slot is delivered and its attempts are listed in memory, so
+// that any other is excluded.
+func (e *Executor) isRetained(slot state.Slot) bool { return slot > e.retained && slot <= e.delivered }
+
+// hasEarlyRoom reports whether a message may wait for its slot. A dropped one is pulled later.
+func (e *Executor) hasEarlyRoom() bool {
+	return e.earlySize <= e.context.GetQueueBytes(protocol.EarlyReportShare)
+}
+
+// holdSlot returns an undelivered slot, and charges a message of size bytes to it.
+func (e *Executor) holdSlot(slot state.Slot, size int) *slotState {
+	s := e.slots.getOrCreate(slot)
+	s.earlySize += answerMemoryBytes + size
+	e.earlySize += answerMemoryBytes + size
+	return s
+}
+
+// addAnswerSize charges a report or result, which outlives its task.
+func (e *Executor) addAnswerSize(t *task, size int) {
+	if e.addBacklog(t, size); !t.isDeferred {
+		t.slot.answerSize += answerMemoryBytes + size
+		e.answerSize += answerMemoryBytes + size
+	}
+}
+
+// discardAnswers drops the answers of applied slots after answerRetention, or sooner while
+// they exceed their half of the share of memory; the other half is for substitution.
+func (e *Executor) discardAnswers() {
+	applied := e.writer.applied
+	retained := max(e.retained, max(applied, answerRetention)-answerRetention)
+	for _, s := range e.slots.getRange(e.retained, applied) {
+		if s.slot > retained && e.answerSize <= e.context.GetQueueBytes(protocol.AnswerShare)/2 {
+			break
+		}
+		retained = max(retained, s.slot)
+		e.answerSize -= s.answerSize
+	}
+	e.retained = retained
+	e.slots.discardSlots(retained)
 }

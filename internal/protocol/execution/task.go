@@ -6,10 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
+	"github.com/forestamp/forestamp/internal/arena"
+	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/format/wire"
-	"github.com/forestamp/forestamp/internal/prefetch"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -17,113 +16,90 @@ import (
 
 const (
 	// A released task is reused unless its buffers grew past maxReusedKeyCount.
-	maxFreeTasks      = 4096
 	maxReusedKeyCount = 32
-	// taskMemoryBytes is the size of a small task with its buffers and partitions.
-	taskMemoryBytes = 3 << 10
+	// The memory of a task with its buffers, and of one key with its entry and partition.
+	taskMemoryBytes = 768
+	keyMemoryBytes  = 448
 )
 
 // stage is the progress of a task.
 type stage uint8
 
 const (
-	stageQueued   stage = iota // It waits for earlier tasks or for the store.
+	stageQueued   stage = iota // It waits for its decision, earlier tasks or the store.
 	stageReported              // It is granted all its queues and waits for other groups.
-	stageResolved              // It has all reports and has left its queues.
+	stageResolved              // Its effects are known and it has left its queues.
 )
 
 // localKey is a task's use of one entry.
 type localKey struct {
 	entry *entry
 	// previousUser is the entry's lastUser from before this task was queued.
-	previousUser taskHandle
-	// after is the state that the task wrote, if written. The entry itself may
-	// have moved on by the time that the task's slot is applied.
+	previousUser keyUser
+	// after is the state that the task wrote, if written. The entry itself may have moved
+	// on by the time that the task's slot is applied.
 	after      txn.KeyState
 	written    bool
-	needsValue bool // Of its element of Plan.Keys.
+	needsValue bool
 }
 
-// subscriber is a node that has pulled a report or result that is not ready.
-type subscriber struct {
-	node    topology.NodeID
-	results bool
+// keyUser is element index of a task's keys.
+type keyUser struct {
+	taskHandle
+	index int
 }
 
-// task is the execution state of one attempt in one group, from the delivery of
-// its slot until the slot's writes are collected. That is a few milliseconds, so
-// reused tasks stay in the processor's cache; an attempt that waits for its slot
-// is only its encoded bytes.
+func (k *localKey) writeState(after txn.KeyState) {
+	k.entry.KeyState, k.entry.omittedBytes, k.entry.loaded, k.after, k.written = after, 0, true, after, true
+}
+
+// task is the execution state of one attempt in one group, from the delivery of its slot
+// until its writes are collected. That is a few milliseconds, so reused tasks stay in the
+// processor's cache; an attempt that waits for its slot is only its encoded bytes.
 type task struct {
-	taskProgress
+	taskState
 
-	// keys holds the local elements of plan.Keys, followed, if storesResult, by
-	// the key of the stored result.
+	// keys holds the local elements of program.Keys, followed, if storesResult, by the key
+	// of the stored result.
 	keys    []localKey
 	links   []queueLink  // One per distinct local partition.
 	reports []txn.Report // By participant.
-	plan    txn.Plan
+	// program is empty in a task that was created from its effects.
+	program txn.Program
 }
 
-// taskProgress is the part of a task that is zeroed for reuse.
-type taskProgress struct {
+// taskState is the part of a task that is zeroed for reuse.
+type taskState struct {
 	wire.Ref
-	attempt *wire.Attempt
-	slot    *slotState
-	answer  *answer
+	slot  *slotState
+	index int    // In the slices of slot.
+	body  []byte // The encoding of program.
+	// effects is set if a peer has supplied them, which makes evaluation unnecessary.
+	effects *wire.RecordEntry
 
-	stage        stage
-	storesResult bool
-	participant  int
-	writeVersion uint64
-	waitCount    int // Queues that it is not granted, and pending loads.
+	stage         stage
+	resultRegions uint8
+	storesResult  bool
+	// omitsValues marks a read that no client awaits from this region. It only takes its
+	// position in the queues, and reports that it has no effect.
+	omitsValues bool
+	// A task of an undecided batch is queued like any other, and waits for the decision. If
+	// it is excluded, it leaves the queues when they are granted.
+	isUndecided, isExcluded      bool
+	isReady, isLarge, isDeferred bool
+
+	version      uint64
+	waitCount    int // Queues that it is not granted, pending loads and scans, and its decision.
+	loadCount    int // The loads among those.
 	missingCount int // Of other groups' reports.
 	omittedBytes int // Of the values that it needs.
+	size         int // Its share of Executor.backlogSize.
 	reportedAt   time.Duration
-	// The sharing epoch in which the evaluator was told of it, and the last pass
-	// that found it impossible to describe.
-	sharedEpoch, unsharablePass uint64
-
-	scans       []txn.ScanResult
-	subscribers []subscriber
+	scans        []txn.ScanResult
+	shareState
 }
 
-// allocateTask returns a task whose buffers, sized for a small request, adjoin it.
-func allocateTask() *task {
-	memory := new(struct {
-		task
-		reports    [3]txn.Report
-		links      [4]queueLink
-		keys       [5]localKey
-		uses       [8]txn.KeyUse
-		conditions [2]txn.Condition
-		operations [6]txn.Operation
-	})
-	t := &memory.task
-	t.reports, t.links, t.keys = memory.reports[:0], memory.links[:0], memory.keys[:0]
-	t.plan.Keys, t.plan.Conditions, t.plan.Operations = memory.uses[:0], memory.conditions[:0], memory.operations[:0]
-	return t
-}
-
-// takeTask returns an unused task, and prefetches the next ones.
-func (e *Executor) takeTask() *task {
-	last := len(e.freeTasks) - 1
-	if last < 0 {
-		return allocateTask()
-	}
-	if last >= 2 {
-		prefetch.LoadObject(e.freeTasks[last-2])
-		next := e.freeTasks[last-1]
-		prefetch.LoadSlice(next.plan.Conditions)
-		prefetch.LoadSlice(next.plan.Operations)
-		prefetch.LoadSlice(next.plan.Keys)
-		prefetch.LoadSlice(next.keys[:cap(next.keys)])
-		prefetch.LoadSlice(next.links[:cap(next.links)])
-	}
-	t := e.freeTasks[last]
-	e.freeTasks = e.freeTasks[:last]
-	return t
-}
+func (t *task) getAnswer() *answer { return &t.slot.answers[t.index] }
 
 // taskHandle refers to a task that may since have been released and reused.
 type taskHandle struct {
@@ -138,51 +114,85 @@ func (h taskHandle) isBefore(limit stage) bool {
 	return h.task != nil && h.task.Ref == h.ref && h.task.stage < limit
 }
 
-// decodePlan parses an attempt, which was validated when its frame was decoded.
-func decodePlan(plan *txn.Plan, attempt *wire.Attempt, layout topology.Layout) {
-	if err := plan.Decode(attempt.Body, layout); err != nil {
-		panic(fmt.Sprintf("attempt %v is malformed: %v", attempt.Ref, err))
-	}
-}
-
-// newTask returns the task of attempt, and starts to load its local keys.
-func (e *Executor) newTask(attempt *wire.Attempt) *task {
-	t := e.takeTask()
-	plan := &t.plan
-	decodePlan(plan, attempt, e.context.Layout)
-	t.Ref, t.attempt, t.participant, t.missingCount = attempt.Ref, attempt, plan.GetParticipant(e.context.Group), len(plan.Groups)-1
-	if t.participant < 0 {
-		panic(fmt.Sprintf("attempt %v has no key in group %d", attempt.Ref, e.context.Group))
-	}
-	t.reports = slices.Grow(t.reports, len(plan.Groups))[:len(plan.Groups)]
-	for i := range plan.Keys {
-		if use := &plan.Keys[i]; int(use.Participant) == t.participant {
-			e.overlay.partitions.prefetchBucket(hashPartition(topology.GetPartition(use.Key)))
-		}
-	}
-	for i := range plan.Keys {
-		if use := &plan.Keys[i]; int(use.Participant) == t.participant {
-			t.keys = append(t.keys, localKey{entry: e.overlay.pinEntry(e.linkPartition(t, use.Key), entryKey{state.DataSpace, use.Key}), needsValue: use.NeedsValue})
-		}
-	}
-	for i := range plan.Scans {
-		if use := &plan.Scans[i]; int(use.Participant) == t.participant {
-			e.linkPartition(t, use.Key)
-		}
-	}
-	if t.storesResult = t.participant == 0 && !plan.ReadOnly; t.storesResult {
-		home := e.linkPartition(t, plan.GetHomeKey())
-		var key [24]byte
-		binary.BigEndian.PutUint64(key[copy(key[:], plan.ID[:]):], xxhash.Sum64String(home.name))
-		t.keys = append(t.keys, localKey{entry: e.overlay.pinEntry(home, entryKey{state.ResultSpace, string(key[:])})})
-	}
+// addTask appends an empty task to s.
+func (e *Executor) addTask(s *slotState, id wire.AttemptID) *task {
+	t := e.freeTasks.Get()
+	t.Ref = wire.Ref{Slot: s.slot, ID: id}
+	s.addTask(t, answer{})
 	return t
 }
 
-// linkPartition returns the partition of key, pinned once per task.
-func (e *Executor) linkPartition(t *task, key string) *partition {
-	name := topology.GetPartition(key)
-	p := e.overlay.getOrCreatePartition(name, hashPartition(name))
+// decodeProgram parses an attempt, which was validated before it got a vote.
+func (e *Executor) decodeProgram(program *txn.Program, body []byte, ref wire.Ref) {
+	if err := program.Decode(body, e.context.Layout.GroupCount); err != nil {
+		panic(fmt.Sprintf("attempt %v is malformed: %v", ref, err))
+	}
+}
+
+// queueProgram makes t the task that executes body, and queues it.
+func (e *Executor) queueProgram(t *task, body []byte) {
+	program := &t.program
+	e.decodeProgram(program, body, t.Ref)
+	t.body, t.missingCount = body, len(program.Groups)-1
+	t.reports = slices.Grow(t.reports, len(program.Groups))[:len(program.Groups)]
+	t.omitsValues = program.ReadOnly && t.resultRegions>>e.context.Region&1 == 0 && len(e.substitution.subscribers) == 0
+	for i := range program.Keys {
+		if key := &program.Keys[i]; program.IsLocal(i) {
+			if p := e.linkPartition(t, topology.HashPartition(key.Key)); !t.omitsValues {
+				e.useKey(t, p, entryKey{state.DataSpace, key.Key}).needsValue = key.Need != txn.NeedVersion
+			}
+		}
+	}
+	for _, scan := range program.Scans {
+		if int(scan.Participant) == program.Participant {
+			e.linkPartition(t, topology.HashPartition(scan.Prefix))
+		}
+	}
+	if program.Participant == 0 && !program.ReadOnly {
+		e.useResultKey(t, program.ID, topology.HashPartition(program.GetHomeKey()))
+	}
+	for i := range t.keys {
+		e.loadEntry(t, t.keys[i].entry)
+	}
+	e.queueTask(t, len(body))
+}
+
+// queueEffects makes t a task that only writes effects, which needs no read, and queues it.
+func (e *Executor) queueEffects(t *task, effects *wire.RecordEntry) {
+	size := len(effects.StoredResult)
+	for _, write := range effects.Writes {
+		e.useKey(t, e.linkPartition(t, topology.HashPartition(write.Key)), entryKey{state.DataSpace, write.Key})
+		size += len(write.Key) + len(write.Value)
+	}
+	if len(effects.StoredResult) > 0 {
+		e.useResultKey(t, effects.RequestID, effects.HomePartition)
+	}
+	t.effects = effects
+	e.queueTask(t, size)
+}
+
+func (e *Executor) useKey(t *task, p *partition, key entryKey) *localKey {
+	used := e.overlay.pinEntry(p, key)
+	if t.keys = append(t.keys, localKey{entry: used, previousUser: used.lastUser}); !t.program.ReadOnly {
+		used.lastUser = keyUser{t.getHandle(), len(t.keys) - 1}
+	}
+	return &t.keys[len(t.keys)-1]
+}
+
+func (e *Executor) useResultKey(t *task, id txn.RequestID, homePartition uint64) {
+	t.storesResult = true
+	e.useKey(t, e.linkPartition(t, homePartition), entryKey{state.ResultSpace, newResultKey(&e.overlay.resultKeys, id, homePartition)})
+}
+
+func newResultKey(memory *arena.Arena[byte], id txn.RequestID, homePartition uint64) string {
+	key := memory.Allocate(len(id) + 8)
+	binary.BigEndian.PutUint64(key[copy(key, id[:]):], homePartition)
+	return codec.AliasString(key)
+}
+
+// linkPartition returns the partition with hash, pinned once per task.
+func (e *Executor) linkPartition(t *task, hash uint64) *partition {
+	p := e.overlay.getOrCreatePartition(hash)
 	if p.lastLinked != t.Ref {
 		p.lastLinked = t.Ref
 		p.pinCount++
@@ -191,7 +201,22 @@ func (e *Executor) linkPartition(t *task, key string) *partition {
 	return p
 }
 
-// releaseTask unpins what newTask pinned.
+func (e *Executor) queueTask(t *task, size int) {
+	e.addBacklog(t, size+taskMemoryBytes+keyMemoryBytes*max(len(t.keys), len(t.links)))
+	isBlocked := false
+	for i := range t.links {
+		if link := &t.links[i]; !link.partition.pushLink(link) {
+			t.waitCount, isBlocked = t.waitCount+1, true
+			e.hot.observeQueue(link.partition)
+		}
+	}
+	if isBlocked && t.missingCount > 0 {
+		e.sharing.candidates = append(e.sharing.candidates, t.getHandle())
+	}
+	e.scheduleTask(t)
+}
+
+// releaseTask unpins what the task has pinned.
 func (e *Executor) releaseTask(t *task) {
 	for i := range t.keys {
 		e.overlay.unpinEntry(t.keys[i].entry)
@@ -199,27 +224,22 @@ func (e *Executor) releaseTask(t *task) {
 	for i := range t.links {
 		e.overlay.unpinPartition(t.links[i].partition)
 	}
-	if len(e.freeTasks) >= maxFreeTasks || len(t.plan.Conditions)+len(t.plan.Operations) > maxReusedKeyCount {
+	if max(len(t.keys), len(t.program.Keys), len(t.links)) > maxReusedKeyCount {
 		*t = task{}
 		return
 	}
 	clear(t.keys)
 	clear(t.links)
 	clear(t.reports)
-	t.plan.Reset()
-	t.taskProgress, t.keys, t.links, t.reports = taskProgress{}, t.keys[:0], t.links[:0], t.reports[:0]
-	e.freeTasks = append(e.freeTasks, t)
+	t.program.Reset()
+	t.taskState, t.keys, t.links, t.reports = taskState{}, t.keys[:0], t.links[:0], t.reports[:0]
+	e.freeTasks.Put(t)
 }
 
-// getDataKeys returns the local elements of plan.Keys.
+// getDataKeys returns the local elements of program.Keys.
 func (t *task) getDataKeys() []localKey {
 	if t.storesResult {
 		return t.keys[:len(t.keys)-1]
 	}
 	return t.keys
-}
-
-// isExpired reports whether plan, stamped with slot, is a write past its window.
-func isExpired(plan *txn.Plan, slot state.Slot, window time.Duration) bool {
-	return !plan.ReadOnly && slot.GetEndTime() > plan.ID.GetCreationTime()+window
 }

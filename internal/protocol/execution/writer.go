@@ -1,198 +1,245 @@
 package execution
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
-	// writeInterval is the period over which writes to one key are coalesced. An
-	// idle store only advances its applied slot, every idleWriteInterval.
-	writeInterval     = 16 * time.Millisecond
+	// An idle store only advances its applied slot, every idleWriteInterval.
 	idleWriteInterval = time.Second
 	// maxBatchSize ends a batch early, by the measure of Executor.backlogSize.
 	maxBatchSize = 16 << 20
 	// The memory of a batch up to maxReusedBatchSize is kept for a later one.
-	maxReusedBatchSize = 8 << 20
-	// taskRetention keeps the answers of applied slots for pulls, which otherwise read the disk.
-	taskRetention = state.Slot(500 * time.Millisecond / state.SlotWidth)
+	maxReusedBatchSize = 16 << 20
 )
 
-// writer collects executed slots into batches for the store. Tasks resolve out
-// of slot order, so a batch takes each task's own writes and not the overlay's
-// current values.
+// writer collects executed slots into batches for the store. Tasks resolve out of slot
+// order, so a batch takes each task's own writes and not the overlay's current values.
 type writer struct {
-	collected, applied, durable state.Slot
+	collected, applied state.Slot
+	// resolved and durable are as in wire.Progress. synced is the last protocol.DurableSlot.
+	resolved, durable, synced state.Slot
+	unsynced                  []writeMark // Oldest first.
 
 	next, outstanding *pendingWrite
 	batchNumber       uint64 // Of next.
 	emittedAt         time.Duration
-	freeWrites        []*pendingWrite
+	freeWrites        arena.Pool[pendingWrite]
 
-	cuts          []state.Slot // Ascending, above collected.
-	syncSlot      state.Slot   // If not 0, the first batch that covers it is synced.
-	recordEntries []wire.RecordEntry
+	cuts     []state.Slot     // Ascending, above collected.
+	syncSlot state.Slot       // If not 0, the first batch that covers it is synced.
+	entry    wire.RecordEntry // Scratch.
 }
+
+// writeMark is the progress that a batch makes.
+type writeMark struct{ applied, resolved state.Slot }
 
 // pendingWrite is a WriteBatch with the entries that it pins.
 type pendingWrite struct {
-	batch   state.WriteBatch
-	entries []*entry
-	size    int
-	// recordData is the buffer of the last of batch.Records.
-	recordData []byte
+	batch    state.WriteBatch
+	resolved state.Slot
+	entries  []*entry
+	size     int // Of its tasks.
+	// recordData holds the data of batch.Records, each of which begins at its element of recordStarts.
+	recordData   []byte
+	recordStarts []int
+	// deferredIndexes locates the elements of batch.Entries in state.DeferredSpace.
+	deferredIndexes map[wire.Ref]int
 }
 
-func (p *pendingWrite) addRecord(slot state.Slot, entries []wire.RecordEntry) {
-	const maxDoubledBytes = 2 << 20
-	if size := wire.GetRecordSize(entries); cap(p.recordData)-len(p.recordData) < size {
-		p.recordData = make([]byte, 0, max(size, min(2*cap(p.recordData), maxDoubledBytes)))
-	}
-	start := len(p.recordData)
-	p.recordData = wire.AppendRecord(p.recordData, entries)
-	p.batch.Records = append(p.batch.Records, state.SlotRecord{Slot: slot, Data: slices.Clip(p.recordData[start:])})
-}
-
-// removeContents empties the batch and keeps its memory.
-func (p *pendingWrite) removeContents() {
-	clear(p.batch.Entries)
-	clear(p.batch.Records)
-	clear(p.entries)
-	*p = pendingWrite{
-		batch:   state.WriteBatch{Entries: p.batch.Entries[:0], Records: p.batch.Records[:0]},
-		entries: p.entries[:0], recordData: p.recordData[:0],
-	}
-}
-
-// RequestCut makes a later batch end exactly at slot, unless slot has passed.
-func (e *Executor) RequestCut(slot state.Slot) bool {
+// requestCut makes a later batch end exactly at slot, unless slot has passed.
+func (e *Executor) requestCut(slot state.Slot) {
+	answer := protocol.CutAnswer{Slot: slot}
 	if slot <= e.writer.collected {
-		return false
-	}
-	if index, found := slices.BinarySearch(e.writer.cuts, slot); !found {
+		answer.Err = fmt.Errorf("execution has already passed slot %d; retry", slot)
+	} else if index, found := slices.BinarySearch(e.writer.cuts, slot); !found {
 		e.writer.cuts = slices.Insert(e.writer.cuts, index, slot)
 	}
-	return true
+	e.context.Post(protocol.RoleDriver, answer)
 }
 
-// RequestSync asks the store to make slot durable as soon as it is applied.
-func (e *Executor) RequestSync(slot state.Slot) { e.writer.syncSlot = slot }
+// setDurableSlot reports that the store would recover to at least slot. Of several batches
+// that end at that slot, only the first is known to be durable.
+func (e *Executor) setDurableSlot(slot state.Slot) {
+	w := &e.writer
+	w.synced = max(w.synced, slot)
+	for len(w.unsynced) > 0 && w.unsynced[0].applied <= w.synced {
+		w.durable, w.unsynced = w.unsynced[0].resolved, w.unsynced[1:]
+	}
+}
 
-// SetDurableSlot reports that the store would recover to at least slot.
-func (e *Executor) SetDurableSlot(slot state.Slot) { e.writer.durable = max(e.writer.durable, slot) }
+func (e *Executor) getNextWrite() *pendingWrite {
+	w := &e.writer
+	if w.next == nil {
+		w.next = w.freeWrites.Get()
+		w.next.batch.AppliedSlot = w.collected
+	}
+	return w.next
+}
 
 // collectSlots moves executed slots into the next batch, up to a cut.
 func (e *Executor) collectSlots() {
 	w := &e.writer
-	if w.collected == e.executed || w.next != nil && (w.next.batch.Cut || w.next.size >= maxBatchSize) {
+	if w.next != nil && (w.next.batch.Cut || w.next.size >= maxBatchSize) {
 		return
 	}
-	if w.next == nil {
-		w.next = takeFree(&w.freeWrites)
-	}
-	through := e.executed
+	through := max(e.executed, e.findDeferrableSlot())
 	if len(w.cuts) > 0 {
 		through = min(through, w.cuts[0])
 	}
+	if through <= w.collected {
+		return
+	}
+	next := e.getNextWrite()
 	for _, s := range e.slots.getRange(w.collected, through) {
-		if e.collectSlot(s); w.next.size >= maxBatchSize {
+		if e.collectSlot(s); next.size >= maxBatchSize {
 			through = s.slot
 			break
 		}
 	}
-	w.collected, w.next.batch.AppliedSlot = through, through
-	if len(w.cuts) > 0 && w.cuts[0] == through {
-		w.next.batch.Cut, w.cuts = true, w.cuts[1:]
+	w.collected, next.batch.AppliedSlot = through, through
+	if e.advanceExecuted(); len(w.cuts) == 0 || w.cuts[0] != through {
+		return
+	}
+	if w.cuts, next.batch.Cut = w.cuts[1:], len(e.deferred.slots) == 0; !next.batch.Cut {
+		err := fmt.Errorf("slot %d has an attempt that waits for another replica group; retry", e.deferred.slots[0].slot)
+		e.context.Post(protocol.RoleDriver, protocol.CutAnswer{Slot: through, Err: err})
 	}
 }
 
-// collectSlot adds the writes and the record of s to the next batch. The record
-// omits reads: a group that pulls one later gets "excluded", which has the same
-// effect on its state, and by then every group has emitted its real report.
+// collectSlot adds the writes and the record of s to the next batch. The record omits reads:
+// a group that pulls one later gets "excluded", which has the same effect on its state, and
+// by then every group has emitted its real report.
 func (e *Executor) collectSlot(s *slotState) {
-	w, next := &e.writer, e.writer.next
-	entries := w.recordEntries[:0]
-	for index, t := range s.tasks {
-		prefetchTasks(getPrefetchGroup(s.tasks, index), false)
-		if !t.plan.ReadOnly {
-			entries = append(entries, wire.RecordEntry{Attempt: t.attempt})
-			if len(t.reports) > 1 {
-				entries[len(entries)-1].Reports = t.reports
-			}
-		}
-		for i := range t.keys {
-			key := &t.keys[i]
-			if !key.written {
-				continue
-			}
-			if key.entry.batchNumber != w.batchNumber {
-				key.entry.batchNumber, key.entry.batchIndex = w.batchNumber, len(next.entries)
-				key.entry.pinCount++
-				next.entries = append(next.entries, key.entry)
-				next.batch.Entries = append(next.batch.Entries, state.Entry{Space: key.entry.space, Key: key.entry.key})
-			}
-			written := &next.batch.Entries[key.entry.batchIndex]
-			written.Value, written.Version = key.after.Value, key.after.Version
-		}
-	}
-	if len(entries) > 0 {
-		next.addRecord(s.slot, entries)
-	}
-	clear(entries)
-	w.recordEntries = entries
+	next := e.writer.next
+	start := len(next.recordData)
+	next.recordData = append(next.recordData, wire.FormatVersion)
 	for _, t := range s.tasks {
-		e.releaseTask(t)
+		if t.stage != stageResolved {
+			e.deferTask(t)
+			continue
+		}
+		if !t.program.ReadOnly && !t.isExcluded {
+			next.recordData = wire.AppendRecordEntry(next.recordData, e.describeEffects(t))
+		}
+		e.collectTask(t)
 	}
-	s.tasks = nil
-	next.size += s.size
+	clear(s.tasks)
+	if s.unresolvedCount = 0; len(next.recordData) == start+1 {
+		next.recordData = next.recordData[:start]
+		return
+	}
+	next.batch.Records, next.recordStarts = append(next.batch.Records, state.SlotRecord{Slot: s.slot}), append(next.recordStarts, start)
 }
 
-func (e *Executor) emitWrite() *state.WriteBatch {
+// describeEffects returns the record entry of a resolved write, in scratch memory.
+func (e *Executor) describeEffects(t *task) *wire.RecordEntry {
+	if t.effects != nil {
+		return t.effects
+	}
+	entry := &e.writer.entry
+	*entry = wire.RecordEntry{ID: t.ID, VersionIndex: t.getVersionIndex(), RequestID: t.program.ID, Reports: entry.Reports[:0], Writes: entry.Writes[:0]}
+	if len(t.reports) > 1 {
+		entry.Reports = append(entry.Reports, wire.GroupReport{Group: e.context.Group, Data: t.reports[t.program.Participant]})
+	}
+	for i := range t.keys {
+		switch key := &t.keys[i]; {
+		case !key.written:
+		case key.entry.space == state.ResultSpace:
+			entry.StoredResult, entry.HomePartition = key.after.Value, key.entry.partition.hash
+		default:
+			entry.Writes = append(entry.Writes, wire.Write{Key: key.entry.key, Value: key.after.Value, Deleted: key.after.Version == 0})
+		}
+	}
+	return entry
+}
+
+func (t *task) getVersionIndex() int { return int(t.version & (1<<wire.VersionIndexBits - 1)) }
+
+// collectTask adds the writes of a resolved task to the next batch, and releases it.
+func (e *Executor) collectTask(t *task) {
+	w, next := &e.writer, e.writer.next
+	for i := range t.keys {
+		key := &t.keys[i]
+		if !key.written {
+			continue
+		}
+		if key.entry.batchNumber != w.batchNumber {
+			key.entry.batchNumber, key.entry.batchIndex = w.batchNumber, len(next.batch.Entries)
+			key.entry.pinCount++
+			next.entries = append(next.entries, key.entry)
+			next.batch.Entries = append(next.batch.Entries, state.Entry{Space: key.entry.space, Key: key.entry.key})
+		}
+		written := &next.batch.Entries[key.entry.batchIndex]
+		written.Value, written.Version = key.after.Value, key.after.Version
+	}
+	next.size += t.size
+	e.releaseTask(t)
+}
+
+func (e *Executor) emitWrite() {
 	w := &e.writer
 	if e.collectSlots(); w.next == nil || w.outstanding != nil {
-		return nil
+		return
 	}
-	batch := &w.next.batch
+	next, batch := w.next, &w.next.batch
 	batch.Sync = w.syncSlot != 0 && batch.AppliedSlot >= w.syncSlot
-	deadline := w.emittedAt + writeInterval
-	if w.next.size == 0 {
+	deadline := w.emittedAt + e.tuning.WriteInterval
+	if next.size == 0 && len(batch.Entries) == 0 {
 		deadline = w.emittedAt + idleWriteInterval
 	}
-	if e.context.Now < deadline && !batch.Cut && !batch.Sync && w.next.size < maxBatchSize {
+	if e.context.Now < deadline && !batch.Cut && !batch.Sync && next.size < maxBatchSize && (e.hasCapacity() || next.size == 0) {
 		e.context.WakeAt(deadline)
-		return nil
+		return
 	}
 	if batch.Sync {
 		w.syncSlot = 0
 	}
+	for i, end := len(batch.Records)-1, len(next.recordData); i >= 0; i-- {
+		batch.Records[i].Data, end = next.recordData[next.recordStarts[i]:end:end], next.recordStarts[i]
+	}
 	const timestampBytes = 6
 	oldest := txn.NewRequestID(time.Unix(0, int64(max(0, batch.AppliedSlot.GetEndTime()-e.context.RequestWindow))), 0, 0)
 	batch.ResultsExpireBefore = string(oldest[:timestampBytes])
-	batch.RecordsNeededAfter = batch.AppliedSlot
-	for _, group := range e.context.Peers.Groups {
+	next.resolved = e.getResolvedSlot(batch.AppliedSlot)
+	batch.RecordsNeededAfter = next.resolved
+	for _, group := range e.context.View.Groups {
 		batch.RecordsNeededAfter = min(batch.RecordsNeededAfter, group.MajorityDurable)
 	}
-	w.outstanding, w.next, w.emittedAt = w.next, nil, e.context.Now
+	w.outstanding, w.next, w.emittedAt = next, nil, e.context.Now
 	w.batchNumber++
-	return batch
+	e.context.Post(protocol.RoleDriver, batch)
 }
 
-// CompleteWrite reports that the last batch is visible to reads, and reuses it.
-func (e *Executor) CompleteWrite() {
-	write := e.writer.outstanding
-	for i, written := range write.entries {
-		e.overlay.prefetchPinned(getPrefetchGroup(write.entries, i))
+// completeWrite reports that the last batch is visible to reads, and reuses it.
+func (e *Executor) completeWrite() {
+	w, write := &e.writer, e.writer.outstanding
+	for _, written := range write.entries {
 		e.overlay.unpinEntry(written)
 	}
-	e.writer.outstanding, e.writer.applied = nil, write.batch.AppliedSlot
+	if write.batch.AppliedSlot > w.applied {
+		w.unsynced = append(w.unsynced, writeMark{write.batch.AppliedSlot, write.resolved})
+	}
+	w.outstanding, w.applied, w.resolved = nil, write.batch.AppliedSlot, write.resolved
 	e.backlogSize -= write.size
+	e.resolvedSize -= write.size
+	e.setDurableSlot(w.synced)
 	e.discardAnswers()
-	if write.size <= maxReusedBatchSize {
-		write.removeContents()
-		e.writer.freeWrites = append(e.writer.freeWrites, write)
+	e.wakeThrottled()
+	if write.size <= maxReusedBatchSize && cap(write.recordData) <= maxReusedBatchSize/4 {
+		clear(write.batch.Entries)
+		*write = pendingWrite{
+			batch:   state.WriteBatch{Entries: write.batch.Entries[:0], Records: write.batch.Records[:0]},
+			entries: write.entries[:0], recordData: write.recordData[:0], recordStarts: write.recordStarts[:0],
+		}
+		w.freeWrites.Put(write)
 	}
 }

@@ -4,25 +4,20 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/coordinator"
 	"github.com/forestamp/forestamp/internal/protocol/execution"
+	"github.com/forestamp/forestamp/internal/protocol/health"
+	"github.com/forestamp/forestamp/internal/protocol/network"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // DefaultRequestWindow is the default of Config.RequestWindow.
 const DefaultRequestWindow = 5 * time.Minute
 
-// Config holds the parameters of a Node.
+// Config holds the parameters of a Node. A QueueBytes of 0 selects protocol.MaxQueueBytes.
 type Config struct {
-	Layout topology.Layout
-	Self   topology.NodeID
-	// RequestWindow is how long after its creation a write request may apply and
-	// its result is kept. It is equal on all nodes and fixed at init.
-	RequestWindow time.Duration
-	// QueueBytes bounds the memory of the queues together. 0 selects the maximum,
-	// protocol.MaxQueueBytes.
-	QueueBytes int
+	protocol.Parameters
+	Tuning Tuning
 	// Seed must be random and differ for every Node ever created.
 	Seed uint64
 	// Trusted states that the log lacks no write that this replica ever synced.
@@ -31,42 +26,32 @@ type Config struct {
 	Trusted bool
 }
 
+// Tuning holds the constants of the roles. None affects safety, and nodes may differ in them.
+type Tuning struct {
+	Network     network.Tuning
+	Health      health.Tuning
+	Coordinator coordinator.Tuning
+	Execution   execution.Tuning
+}
+
+// DefaultTuning is the Tuning of a server.
+var DefaultTuning = Tuning{network.DefaultTuning, health.DefaultTuning, coordinator.DefaultTuning, execution.DefaultTuning}
+
 // Disk is the durable state from which a Node starts.
 type Disk struct {
 	LogChunks   [][]byte   // Data of the retained state.LogWrite chunks, in order.
 	AppliedSlot state.Slot // Of the store; it must be durable.
+	// PendingAttempts holds the store's entries with state.DeferredPending, in key order.
+	PendingAttempts []state.Entry
 }
 
 // Time is a reading of the node's own clocks, which may be arbitrarily wrong.
 type Time struct {
 	Monotonic time.Duration // Since an arbitrary origin; never decreases.
-	Wall      time.Duration // Since the Unix epoch; may step.
+	Wall      time.Duration // Since the Unix epoch; may step. Only protocol.RoleNetwork reads it.
 }
 
-// OutgoingFrame is an encoded wire.Frame with its destination.
-type OutgoingFrame = protocol.Frame
-
-// Output lists what the driver must do after Flush. It is valid until the next
-// call on the Node; the objects that its elements point to stay valid.
-type Output struct {
-	Frames      []OutgoingFrame
-	Replies     []txn.Reply
-	Log         *state.LogWrite     // Complete with CompleteLogWrite.
-	Write       *state.WriteBatch   // Complete with CompleteWrite.
-	Reads       []*state.ReadBatch  // Complete each with CompleteRead.
-	RecordReads []*state.RecordRead // Complete each with CompleteRecordRead.
-	// SnapshotSources, if not empty, lists the peers that are ahead, nearest
-	// first, when none of them retains the records that this replica needs. It is
-	// repeated every few seconds. The driver copies the store of one (entries,
-	// retained records and applied slot) while the Node keeps running, then
-	// discards the Node, finishes its outstanding log write, replaces the store
-	// if the copy is ahead, and creates a new Node on the same log.
-	SnapshotSources []topology.NodeID
-	// WakeAt is the monotonic time by which Flush must be called again.
-	WakeAt time.Duration
-}
-
-// Status is a point-in-time description of a Node.
+// Status is a description of a Node. Each role fills in its part.
 type Status struct {
 	ClusterTime  time.Duration // Since the Unix epoch.
 	ClockOffset  time.Duration // ClusterTime minus the wall clock.
@@ -77,13 +62,14 @@ type Status struct {
 	// applied. Until then the replica counts against the fault model.
 	Rebuilding bool
 	Ready      bool // Voting, caught up and admitting requests.
+	Draining   bool
 
 	DecidedSlot, AppliedSlot, DurableSlot state.Slot
 
-	ExecutionLag  time.Duration // Age of the oldest decided slot that is not executed.
+	ExecutionLag  time.Duration // How long the oldest unresolved attempt has been queued.
 	Headroom      time.Duration // Current distance of a stamp from ClusterTime.
 	InFlightCount int           // Calls that this coordinator has not answered.
-	Peers         []PeerStatus  // The nodes with which this one exchanges heartbeats.
+	Peers         []PeerStatus  // The nodes with which this one exchanges frames.
 	HotPartitions []HotPartition
 	// Counters holds the number of occurrences of each event, including the rare
 	// branches, by snake_case name. Every name is always present.
@@ -91,11 +77,7 @@ type Status struct {
 }
 
 // PeerStatus describes the link to one peer.
-type PeerStatus struct {
-	Node       topology.NodeID
-	Responsive bool
-	RoundTrip  time.Duration
-}
+type PeerStatus = health.PeerStatus
 
 // HotPartition is a partition with a long execution queue.
 type HotPartition = execution.HotPartition

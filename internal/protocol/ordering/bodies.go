@@ -9,14 +9,14 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// body is an attempt that a replica holds.
+// body is a batch that a replica holds.
 type body struct {
-	attempt *wire.Attempt
+	batch *wire.Batch
 	logged  bool
 }
 
-// bodySet holds the attempts of one slot. An empty set marks a slot for which a
-// peer has listed an attempt.
+// bodySet holds the batches of one slot. An empty set marks a slot for which a
+// peer has listed a batch.
 type bodySet struct {
 	slot   state.Slot
 	ids    []wire.AttemptID // Ascending.
@@ -35,13 +35,14 @@ func (s *bodySet) findBody(id wire.AttemptID) *body {
 	return nil
 }
 
-// bodyStore holds the attempts of recent and future slots.
+// bodyStore holds the batches of recent and future slots.
 type bodyStore struct {
 	sets []*bodySet // Ascending by slot.
-	// incomplete lists the sets that may have missing attempts.
+	// incomplete lists the sets that may have missing batches.
 	incomplete []*bodySet
-	// undeliveredSize is the size of the sets above the delivered slot.
-	undeliveredSize int
+	// heldSize is the size of the sets above consumed, the slot that execution has queued.
+	heldSize int
+	consumed state.Slot
 }
 
 func (b *bodyStore) findIndexAfter(slot state.Slot) int {
@@ -53,11 +54,27 @@ func (b *bodyStore) getRange(after, through state.Slot) []*bodySet {
 	return b.sets[b.findIndexAfter(after):b.findIndexAfter(max(after, through))]
 }
 
+func (b *bodyStore) findSet(slot state.Slot) *bodySet {
+	if sets := b.getRange(max(slot, 1)-1, slot); len(sets) > 0 {
+		return sets[0]
+	}
+	return nil
+}
+
+func (b *bodyStore) findBatch(ref wire.Ref) *wire.Batch {
+	if set := b.findSet(ref.Slot); set != nil {
+		if body := set.findBody(ref.ID); body != nil {
+			return body.batch
+		}
+	}
+	return nil
+}
+
 func (b *bodyStore) getOrCreateSet(slot state.Slot) *bodySet {
 	index := b.findIndexAfter(slot - 1)
 	if index == len(b.sets) || b.sets[index].slot != slot {
 		set := &bodySet{slot: slot}
-		if index > 0 { // Neighboring slots hold similar numbers of attempts.
+		if index > 0 { // Neighboring slots hold similar numbers of batches.
 			capacity := min(len(b.sets[index-1].ids), 1024)
 			set.ids, set.bodies = make([]wire.AttemptID, 0, capacity), make([]body, 0, capacity)
 		}
@@ -66,24 +83,26 @@ func (b *bodyStore) getOrCreateSet(slot state.Slot) *bodySet {
 	return b.sets[index]
 }
 
-// addAttempt stores an attempt of an undelivered slot and reports whether it is new.
-func (b *bodyStore) addAttempt(set *bodySet, attempt *wire.Attempt, logged bool) bool {
-	index, found := slices.BinarySearch(set.ids, attempt.ID)
+// addBatch stores a batch and reports whether it is new.
+func (b *bodyStore) addBatch(set *bodySet, batch *wire.Batch, logged bool) bool {
+	index, found := slices.BinarySearch(set.ids, batch.ID)
 	if found {
 		return false
 	}
-	set.ids, set.bodies = slices.Insert(set.ids, index, attempt.ID), slices.Insert(set.bodies, index, body{attempt, logged})
-	set.size += attempt.GetMemorySize()
-	b.undeliveredSize += attempt.GetMemorySize()
-	if index, found := slices.BinarySearch(set.missing, attempt.ID); found {
+	set.ids, set.bodies = slices.Insert(set.ids, index, batch.ID), slices.Insert(set.bodies, index, body{batch, logged})
+	if set.slot > b.consumed {
+		set.size += batch.GetMemorySize()
+		b.heldSize += batch.GetMemorySize()
+	}
+	if index, found := slices.BinarySearch(set.missing, batch.ID); found {
 		set.missing = slices.Delete(set.missing, index, index+1)
 	}
 	return true
 }
 
-// requireAttempts reports whether the slot's attempts ids are all held, and marks the
+// requireBatches reports whether the slot's batches ids are all held, and marks the
 // others as missing.
-func (b *bodyStore) requireAttempts(slot state.Slot, ids []wire.AttemptID) bool {
+func (b *bodyStore) requireBatches(slot state.Slot, ids []wire.AttemptID) bool {
 	if len(ids) == 0 {
 		return true
 	}
@@ -99,12 +118,12 @@ func (b *bodyStore) requireAttempts(slot state.Slot, ids []wire.AttemptID) bool 
 	return len(missing) == 0
 }
 
-// markDelivered accounts for the delivery of the slots in (after, through].
-func (b *bodyStore) markDelivered(after, through state.Slot) {
-	for _, set := range b.getRange(after, through) {
-		b.undeliveredSize -= set.size
-		set.missing = nil
+// markConsumed accounts for execution having queued the slots up to through.
+func (b *bodyStore) markConsumed(through state.Slot) {
+	for _, set := range b.getRange(b.consumed, through) {
+		b.heldSize -= set.size
 	}
+	b.consumed = max(b.consumed, through)
 }
 
 // discardSlots drops the delivered slots up to through.

@@ -9,7 +9,7 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// unlistedID stands for every attempt that no ballot lists.
+// unlistedID stands for every batch that no ballot lists.
 const unlistedID wire.AttemptID = 0
 
 // quorums holds the quorum sizes of a group.
@@ -26,7 +26,7 @@ type phase struct {
 	voteCount, confirmCount int
 }
 
-// tally counts the ballots of a phase for one attempt ID.
+// tally counts the ballots of a phase for one batch ID.
 type tally struct{ yes, no, in, out int }
 
 func containsID(ids []wire.AttemptID, id wire.AttemptID) bool {
@@ -88,7 +88,7 @@ func mergeIDs(a, b []wire.AttemptID) []wire.AttemptID {
 
 // instance is the consensus state of the slots first to last, which have
 // received identical ballots; it spans more than one slot only while no ballot
-// lists an ID. It runs one binary consensus per attempt ID, all in step.
+// lists an ID. It runs one binary consensus per batch ID, all in step.
 //
 // Safety within a generation: two majorities intersect, so a phase cannot hold
 // both IN and OUT. After a majority of equal confirms, every voter of the next
@@ -107,6 +107,8 @@ type instance struct {
 	decided  bool
 	decision []wire.AttemptID
 	fastPath bool
+	// candidates holds the IDs with which the instance was delivered before its decision.
+	candidates []wire.AttemptID
 
 	// lastVotes and lastConfirms hold this replica's latest ballots of any
 	// generation and, during recovery, those in the peers' states.
@@ -128,29 +130,38 @@ func (in *instance) addBallot(ballot *wire.Ballot) {
 	in.phases[index].addBallot(ballot)
 }
 
-// findDecision returns the attempts in the slot, if the ballots decide every ID.
-func (in *instance) findDecision(q quorums) (decision []wire.AttemptID, ok bool) {
+// findCandidates returns the batches that are in the slot or may yet be, if the ballots
+// exclude every other ID, and whether they also decide each candidate. The ballots that
+// exclude unlistedID exclude any ID that they do not list, however late it appears.
+func (in *instance) findCandidates(q quorums) (candidates []wire.AttemptID, isBounded, isDecided bool) {
 	if _, ok := in.findIDDecision(q, unlistedID); !ok {
-		return nil, false
+		return nil, false, false
 	}
 	var listed []wire.AttemptID
 	for i := range in.phases {
 		listed = in.phases[i].mergeListedIDs(listed)
 	}
-	decision = make([]wire.AttemptID, 0, len(listed))
+	candidates, isDecided = make([]wire.AttemptID, 0, len(listed)), true
 	for _, id := range listed {
 		included, ok := in.findIDDecision(q, id)
-		if !ok {
-			return nil, false
+		if included || !ok {
+			candidates = append(candidates, id)
 		}
-		if included {
-			decision = append(decision, id)
-		}
+		isDecided = isDecided && ok
 	}
-	return decision, true
+	return candidates, true, isDecided
+}
+
+// findDecision returns the batches in the slot, if the ballots decide every ID.
+func (in *instance) findDecision(q quorums) (decision []wire.AttemptID, ok bool) {
+	decision, _, ok = in.findCandidates(q)
+	return decision, ok
 }
 
 func (in *instance) findIDDecision(q quorums, id wire.AttemptID) (included, ok bool) {
+	if in.decided {
+		return containsID(in.decision, id), true
+	}
 	for i := range in.phases {
 		t := in.phases[i].countBallots(id)
 		if t.yes >= q.fast || t.in >= q.majority {
@@ -165,7 +176,7 @@ func (in *instance) findIDDecision(q quorums, id wire.AttemptID) (included, ok b
 
 // findNextBallot returns the ballot that this replica may cast next, if any,
 // with Kind, Phase and the ID lists set. hasBodies reports whether the replica
-// holds the given attempts, without which it must not vote YES. mayBeUnsure
+// holds the given batches, without which it must not vote YES. mayBeUnsure
 // reports whether the wait for further votes has ended.
 func (in *instance) findNextBallot(q quorums, hasBodies func([]wire.AttemptID) bool, mayBeUnsure func() bool) (wire.Ballot, bool) {
 	if in.decided || in.ownPhase == 0 {

@@ -2,14 +2,12 @@ package ordering
 
 import (
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 )
-
-const never = time.Duration(math.MaxInt64)
 
 // maxUnloggedDecisions bounds memory while the disk stalls. Logged decisions
 // only shorten a restart, so dropping them is safe.
@@ -25,7 +23,6 @@ type voteLog struct {
 	written, durable wire.LogHeader // Of the last write, and of the last durable one.
 	outstanding      bool
 	writtenAt        time.Duration
-	writtenSlot      state.Slot // The ended slot at the last write.
 	syncDuration     time.Duration
 
 	// unsureDeadline is the earliest end of a wait for votes.
@@ -35,7 +32,7 @@ type voteLog struct {
 func (l *voteLog) addBody(body *body) {
 	if !body.logged {
 		body.logged = true
-		l.encoder.Append(body.attempt)
+		l.encoder.Append(body.batch)
 	}
 }
 
@@ -45,24 +42,23 @@ func (l *voteLog) addDecision(decision wire.Ballot) {
 	}
 }
 
-// writeLog casts the ballots that are due and returns them as one chunk. It
-// writes at most once per slot, so that confirms share the votes' fsync.
-func (r *Replica) writeLog(mayClose bool) *state.LogWrite {
+// writeLog casts the ballots that are due and emits them as one chunk.
+func (r *Replica) writeLog() {
 	log := &r.log
 	if log.outstanding {
-		return nil
+		return
 	}
 	header := wire.LogHeader{Generation: r.recovery.generation, Complete: r.recovery.complete}
 	if !r.recovery.voting {
 		r.adoptVotes()
-	} else if r.context.GetEndedSlot() != log.writtenSlot {
-		r.castBallots(mayClose)
+	} else {
+		r.castBallots()
 	}
 	if len(log.ballots) == 0 && header == log.written && !r.recovery.adopting {
 		if r.recovery.voting {
 			r.scheduleBallots()
 		}
-		return nil
+		return
 	}
 	write := &state.LogWrite{}
 	log.encoder.Append(&header)
@@ -73,17 +69,17 @@ func (r *Replica) writeLog(mayClose bool) *state.LogWrite {
 		}
 	}
 	write.Data, log.decisions = log.encoder.Finish(0), log.decisions[:0]
-	log.written, log.outstanding, log.writtenAt, log.writtenSlot = header, true, r.context.Now, r.context.GetEndedSlot()
-	return write
+	log.written, log.outstanding, log.writtenAt = header, true, r.context.Now
+	r.context.Post(protocol.RoleDriver, write)
 }
 
-// CompleteLogWrite sends and counts the ballots of the write that became durable.
-func (r *Replica) CompleteLogWrite() {
+// completeLogWrite sends and counts the ballots of the write that became durable.
+func (r *Replica) completeLogWrite() {
 	log := &r.log
 	ballots := log.ballots
 	log.ballots, log.outstanding, log.durable, log.syncDuration = nil, false, log.written, r.context.Now-log.writtenAt
 	if len(ballots) > 0 && log.durable.Generation == r.recovery.generation {
-		r.context.Outbox.SendToGroupPeers(&wire.Consensus{Generation: log.durable.Generation, Ballots: ballots})
+		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: log.durable.Generation, Ballots: ballots})
 		for i := range ballots {
 			r.countBallot(&ballots[i])
 		}
@@ -91,11 +87,8 @@ func (r *Replica) CompleteLogWrite() {
 	r.completeAdoption()
 }
 
-// GetSyncDuration returns how long the last log write took.
-func (r *Replica) GetSyncDuration() time.Duration { return r.log.syncDuration }
-
 func (r *Replica) replayChunk(chunk []byte) error {
-	frame, err := wire.DecodeFrame(chunk, r.context.Layout)
+	frame, err := wire.DecodeLogChunk(chunk, r.context.Layout, r.context.Group)
 	if err != nil {
 		return err
 	}
@@ -103,9 +96,12 @@ func (r *Replica) replayChunk(chunk []byte) error {
 		switch message := message.(type) {
 		case *wire.LogHeader:
 			r.recovery.generation, r.recovery.complete = message.Generation, message.Complete
-		case *wire.Attempt:
+		case *wire.Batch:
+			if err := message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
+				return err
+			}
 			if message.Slot > r.delivered {
-				r.bodies.addAttempt(r.bodies.getOrCreateSet(message.Slot), message, true)
+				r.bodies.addBatch(r.bodies.getOrCreateSet(message.Slot), message, true)
 			}
 		case *wire.Consensus:
 			for i := range message.Ballots {

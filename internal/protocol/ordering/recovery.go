@@ -12,12 +12,14 @@ import (
 )
 
 const (
+	// announceInterval is the period at which a replica tells its peers its generation.
+	announceInterval = 100 * time.Millisecond
 	// stateInterval is the period at which a replica that does not vote asks for states.
 	stateInterval = 250 * time.Millisecond
 	// untrustedRecoveryDelay is how long a replica waits for a trusted majority
 	// before it accepts the weaker quorum of complete disks.
 	untrustedRecoveryDelay = 2 * time.Second
-	// adoptionRetryInterval limits retries of an adoption that lacks attempts.
+	// adoptionRetryInterval limits retries of an adoption that lacks batches.
 	adoptionRetryInterval = 20 * time.Millisecond
 	// incarnationRandomBits is the width of the random part below the counter.
 	incarnationRandomBits = 36
@@ -43,6 +45,9 @@ type recovery struct {
 	// is valid once trusted. rebuilt is set when the store durably has them.
 	rebuildThrough state.Slot
 	rebuilt        bool
+	syncRequested  state.Slot
+
+	syncedSlot state.Slot // To which the store would recover.
 
 	stateTimer, adoptionTimer, announceTimer protocol.Timer
 }
@@ -75,16 +80,16 @@ func (r *Replica) IsVoting() bool { return r.recovery.voting }
 // before its start.
 func (r *Replica) IsRebuilding() bool { return !r.recovery.rebuilt || !r.log.durable.Complete }
 
-// GetRebuildSlot returns the slot that the store must make durable to end the
-// rebuild, if the rebuild waits for that.
-func (r *Replica) GetRebuildSlot() (state.Slot, bool) {
-	return r.recovery.rebuildThrough, r.recovery.trusted && !r.recovery.rebuilt
-}
-
-// SetDurableSlot reports that the store would recover to at least slot.
-func (r *Replica) SetDurableSlot(slot state.Slot) {
-	if through, ok := r.GetRebuildSlot(); ok && slot >= through {
-		r.recovery.rebuilt, r.recovery.complete = true, true
+// trackRebuild makes the store sync the slots from before this start, and ends the
+// rebuild when it has.
+func (r *Replica) trackRebuild() {
+	switch recovery := &r.recovery; {
+	case !recovery.trusted || recovery.rebuilt:
+	case recovery.syncedSlot >= recovery.rebuildThrough:
+		recovery.rebuilt, recovery.complete = true, true
+	case recovery.syncRequested != recovery.rebuildThrough:
+		recovery.syncRequested = recovery.rebuildThrough
+		r.context.Post(protocol.RoleExecution, protocol.SyncRequest(recovery.rebuildThrough))
 	}
 }
 
@@ -134,8 +139,9 @@ func (r *Replica) isIncarnationDurable() bool {
 }
 
 func (r *Replica) pollRecovery() {
-	if r.isIncarnationDurable() && r.recovery.announceTimer.Fire(r.context, protocol.GroupHeartbeatInterval) {
-		r.context.Outbox.SendToGroupPeers(&wire.Consensus{Generation: r.recovery.generation})
+	r.trackRebuild()
+	if r.isIncarnationDurable() && r.recovery.announceTimer.Fire(r.context, announceInterval) {
+		r.context.SendToGroupPeers(protocol.RoutePaced, &wire.Consensus{Generation: r.recovery.generation})
 	}
 	if !r.recovery.voting && r.isPromiseDurable() && r.recovery.stateTimer.Fire(r.context, stateInterval) {
 		r.broadcastState()
@@ -145,7 +151,7 @@ func (r *Replica) pollRecovery() {
 func (r *Replica) broadcastState() {
 	for region := range r.quorums.total {
 		if peer := r.context.GetGroupPeer(region); region != r.context.Region {
-			r.context.Outbox.Send(peer, r.buildState(r.context.Peers.Nodes[peer].Progress.Delivered))
+			r.context.Send(peer, protocol.RoutePaced, r.buildState(r.context.View.Peers[region].Applied))
 		}
 	}
 }
@@ -176,16 +182,16 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 	return message
 }
 
-// HandleState processes the state of the peer in region. A state that omits
+// handleState processes the state of the peer in region. A state that omits
 // slots which this replica has not decided is useless until it has caught up.
-func (r *Replica) HandleState(region int, message *wire.State) {
+func (r *Replica) handleState(region int, message *wire.State) {
 	r.mergeGeneration(message.Generation)
 	recovery := &r.recovery
 	switch {
 	case message.Generation != recovery.generation:
 	case recovery.voting:
 		if message.NeedsReply && message.Decided >= r.timeline.floor {
-			r.context.Outbox.Send(r.context.GetGroupPeer(region), r.buildState(message.Decided))
+			r.context.Send(r.context.GetGroupPeer(region), protocol.RoutePaced, r.buildState(message.Decided))
 		}
 	case message.Floor <= r.decided:
 		for i := range message.History {
@@ -214,8 +220,8 @@ func (r *Replica) importHistory(history *wire.Consensus) {
 }
 
 // adoptVotes casts the first votes of the generation, if some quorum of states
-// yields votes whose attempts are all held. Trying each quorum matters: the
-// only holders of an attempt may have failed since they sent their states.
+// yields votes whose batches are all held. Trying each quorum matters: the
+// only holders of a batch may have failed since they sent their states.
 func (r *Replica) adoptVotes() {
 	recovery := &r.recovery
 	if !r.isPromiseDurable() || !recovery.adoptionTimer.Fire(r.context, adoptionRetryInterval) {
@@ -284,7 +290,7 @@ func (r *Replica) castAdoptedVotes(members uint) bool {
 	for _, in := range r.timeline.getAfter(r.decided) {
 		if ids, ok := in.findAdoptedVote(members); ok {
 			adoptions = append(adoptions, adoption{in, ids})
-			held = r.bodies.requireAttempts(in.last, ids) && held
+			held = r.bodies.requireBatches(in.last, ids) && held
 		}
 	}
 	if !held {

@@ -16,11 +16,11 @@ const (
 	// The answer to a ResendRequest ends at either bound; the second is 256 KiB.
 	maxResendInstances = 1024
 	maxResendIDs       = 32 << 10
-	// maxBroadcastBodyRequest is the largest number of attempts that is requested
+	// maxBroadcastBodyRequest is the largest number of batches that is requested
 	// from all peers at once; more go to one peer at a time.
 	maxBroadcastBodyRequest = 8
 
-	// Attempts are pushed only for recent slots, under a token bucket.
+	// Batches are pushed only for recent slots, under a token bucket.
 	maxPushAge         = 400 * time.Millisecond
 	pushBurstBytes     = 256 << 10
 	pushBytesPerSecond = 1 << 20
@@ -39,18 +39,18 @@ func (r *Replica) requestResend() {
 	if len(undecided) == 0 {
 		return
 	}
-	roundTrip := r.context.Peers.GetMaxRoundTrip()
+	roundTrip := r.context.View.GetMaxRoundTrip()
 	if deadline := undecided[0].createdAt + roundTrip*3/2 + retryMargin; r.context.Now < deadline {
 		r.context.WakeAt(deadline)
 	} else if r.repair.resendTimer.Fire(r.context, roundTrip+retryMargin) {
 		r.context.Counters[protocol.ResendRequests]++
-		r.context.Outbox.SendToGroupPeers(&wire.ResendRequest{After: r.decided})
+		r.context.SendToGroupPeers(protocol.RoutePaced, &wire.ResendRequest{After: r.decided})
 	}
 }
 
-// HandleResendRequest sends the decisions and ballots that peer lacks. A peer
+// handleResendRequest sends the decisions and ballots that peer lacks. A peer
 // below the floor needs slot records first.
-func (r *Replica) HandleResendRequest(peer topology.NodeID, request *wire.ResendRequest) {
+func (r *Replica) handleResendRequest(peer topology.NodeID, request *wire.ResendRequest) {
 	if request.After < r.timeline.floor || !r.isIncarnationDurable() {
 		return
 	}
@@ -74,49 +74,49 @@ func (r *Replica) HandleResendRequest(peer topology.NodeID, request *wire.Resend
 			}
 		}
 	}
-	r.context.Outbox.Send(peer, message)
+	r.context.Send(peer, protocol.RoutePaced, message)
 }
 
-// pushBodies sends the attempts that a peer's first vote lacks, which saves the
+// pushBodies sends the batches that a peer's first vote lacks, which saves the
 // peer a round trip if they were lost and not merely late.
 func (r *Replica) pushBodies(vote *wire.Ballot) {
 	oldest := state.GetEndedSlot(r.context.ClusterTime - maxPushAge)
 	for _, set := range r.bodies.getRange(max(vote.First, oldest+1)-1, vote.Last) {
 		for _, id := range subtractIDs(set.ids, vote.IDs) {
-			attempt := set.findBody(id).attempt
-			if !r.repair.pushBudget.Take(r.context.Now, len(attempt.Body), pushBytesPerSecond, pushBurstBytes) {
+			batch := set.findBody(id).batch
+			if !r.repair.pushBudget.Take(r.context.Now, len(batch.Data), pushBytesPerSecond, pushBurstBytes) {
 				return
 			}
 			r.context.Counters[protocol.BodiesPushed]++
-			r.context.Outbox.Send(r.context.GetGroupPeer(vote.Replica), attempt)
+			r.context.Send(r.context.GetGroupPeer(vote.Replica), protocol.RoutePaced, batch)
 		}
 	}
 }
 
-// requestBodies asks for the attempts that a vote or a delivery waits for.
+// requestBodies asks for the batches that a vote or a delivery waits for.
 func (r *Replica) requestBodies() {
-	r.bodies.incomplete = slices.DeleteFunc(r.bodies.incomplete, func(set *bodySet) bool { return len(set.missing) == 0 })
+	r.bodies.incomplete = slices.DeleteFunc(r.bodies.incomplete, func(set *bodySet) bool { return len(set.missing) == 0 || set.slot <= r.getSettledSlot() })
 	if len(r.bodies.incomplete) == 0 {
 		return
 	}
-	interval := r.context.Peers.GetMaxRoundTrip() + retryMargin
-	regions := r.context.Peers.AppendNearestRegions(nil)
-	// At the memory limit, only the attempts that block progress are fetched.
+	interval := r.context.View.GetMaxRoundTrip() + retryMargin
+	peers := r.context.AppendNearestReplicas(nil, r.context.Group, wire.Slow)
+	// At the memory limit, only the batches that block progress are fetched.
 	limit := state.Slot(1<<63 - 1)
-	if next := r.timeline.getAfter(r.delivered); r.bodies.undeliveredSize > r.getMaxUndeliveredSize() && len(next) > 0 && r.recovery.voting {
+	if next := r.timeline.getAfter(r.getSettledSlot()); r.bodies.heldSize > r.getMaxHeldSize() && len(next) > 0 && r.recovery.voting {
 		limit = next[min(len(next), 16)-1].last
 	}
 	for _, set := range r.bodies.incomplete {
-		if len(regions) == 0 || set.slot > limit {
+		if len(peers) == 0 || set.slot > limit {
 			continue
 		}
 		if set.requestCount == 0 || r.context.Now-set.requestedAt >= interval {
 			r.context.Counters[protocol.BodyRequests]++
-			request := &wire.BodyRequest{Slot: set.slot, IDs: set.missing}
+			request := &wire.BodyRequest{Slot: set.slot, IDs: slices.Clone(set.missing)}
 			if len(set.missing) <= maxBroadcastBodyRequest {
-				r.context.Outbox.SendToGroupPeers(request)
+				r.context.SendToGroupPeers(protocol.RoutePaced, request)
 			} else {
-				r.context.Outbox.Send(r.context.GetGroupPeer(regions[set.requestCount%len(regions)]), request)
+				r.context.Send(peers[set.requestCount%len(peers)], protocol.RoutePaced, request)
 			}
 			set.requestedAt = r.context.Now
 			set.requestCount++
@@ -125,13 +125,11 @@ func (r *Replica) requestBodies() {
 	}
 }
 
-// HandleBodyRequest sends the requested attempts that this replica holds.
-func (r *Replica) HandleBodyRequest(peer topology.NodeID, request *wire.BodyRequest) {
-	for _, set := range r.bodies.getRange(max(request.Slot, 1)-1, request.Slot) {
-		for _, id := range request.IDs {
-			if body := set.findBody(id); body != nil {
-				r.context.Outbox.Send(peer, body.attempt)
-			}
+// handleBodyRequest sends the requested batches that this replica holds.
+func (r *Replica) handleBodyRequest(peer topology.NodeID, request *wire.BodyRequest) {
+	for _, id := range request.IDs {
+		if batch := r.bodies.findBatch(wire.Ref{Slot: request.Slot, ID: id}); batch != nil {
+			r.context.Send(peer, protocol.RoutePaced, batch)
 		}
 	}
 }

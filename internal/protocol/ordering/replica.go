@@ -1,4 +1,4 @@
-// Package ordering decides, without a leader, which attempts are in each slot
+// Package ordering decides, without a leader, which batches are in each slot
 // of one replica group, and restores a replica's right to vote after a restart.
 package ordering
 
@@ -15,21 +15,15 @@ import (
 )
 
 const (
-	// maxAttemptLead bounds how far in the future an accepted attempt may be.
-	maxAttemptLead = 10 * time.Second
 	// maxUndeliveredInstances bounds the timeline of a replica that is far behind.
 	// Beyond it only ballots for the next maxUndeliveredInstances slots count.
 	maxUndeliveredInstances = 8192
-
-	// Delivered slots stay in memory for peers that are slightly behind.
-	decisionRetention = state.Slot(2 * time.Second / state.SlotWidth)
-	bodyRetention     = state.Slot(400 * time.Millisecond / state.SlotWidth)
 )
 
 // Replica is the ordering state machine of one node.
 //
-// Slots pass three marks, floor <= delivered <= decided. A replica sends and
-// counts its own ballots only after the log write that holds them is durable.
+// A replica sends and counts its own ballots only after the log write that holds
+// them is durable.
 type Replica struct {
 	context *protocol.Context
 	quorums quorums
@@ -38,25 +32,21 @@ type Replica struct {
 	timeline timeline
 	bodies   bodyStore
 	// All slots up to decided are decided; those up to delivered have been passed
-	// to execution; this replica has voted or has the decision up to closed.
+	// to execution, some perhaps undecided; this replica has voted or has the decision
+	// up to closed.
 	decided, delivered, closed state.Slot
 	peerClosed                 [topology.MaxRegionCount]state.Slot
 
 	// changed is set when an input may permit a new ballot.
 	changed      bool
 	newDecisions []wire.Ballot
+	// undecided holds the delivered candidates that still lack their Decision.
+	undecided []*wire.Batch
 
+	arrivals arrivals
 	log      voteLog
 	recovery recovery
 	repair   repair
-}
-
-// Delivery is a decided run of slots. Only the last may hold attempts.
-type Delivery struct {
-	Slot     state.Slot
-	Attempts []*wire.Attempt // Ascending by ID.
-	Excluded []*wire.Attempt // Held for these slots, but not in them.
-	FastPath bool
 }
 
 // NewReplica returns a replica that resumes after the applied slot from the
@@ -64,14 +54,14 @@ type Delivery struct {
 func NewReplica(context *protocol.Context, random *rand.Rand, chunks [][]byte, applied state.Slot, trusted bool) (*Replica, error) {
 	r := &Replica{
 		context: context, quorums: newQuorums(context.Layout.RegionCount), random: random,
-		timeline: timeline{floor: applied}, decided: applied, delivered: applied, closed: applied,
+		timeline: timeline{floor: applied}, bodies: bodyStore{consumed: applied}, decided: applied, delivered: applied, closed: applied,
 	}
 	for i, chunk := range chunks {
 		if err := r.replayChunk(chunk); err != nil {
 			return nil, fmt.Errorf("vote log chunk %d: %w", i, err)
 		}
 	}
-	r.newDecisions, r.log.decisions = nil, nil
+	r.newDecisions, r.log.decisions, r.recovery.syncedSlot = nil, nil, applied
 	r.startIncarnation(r.recovery.generation)
 	if trusted {
 		r.recovery.trusted, r.recovery.complete, r.recovery.rebuilt = true, true, true
@@ -82,38 +72,37 @@ func NewReplica(context *protocol.Context, random *rand.Rand, chunks [][]byte, a
 // GetDecidedSlot returns the slot up to which every slot is decided.
 func (r *Replica) GetDecidedSlot() state.Slot { return r.decided }
 
-// getMaxUndeliveredSize bounds the memory of undelivered attempts. Beyond it only
-// attempts that a vote or a delivery needs are accepted.
-func (r *Replica) getMaxUndeliveredSize() int { return r.context.QueueBytes / 4 }
-
-// HandleAttempt holds an attempt until its slot is decided, and reports whether
-// it was stored.
-func (r *Replica) HandleAttempt(attempt *wire.Attempt) bool {
-	if attempt.Slot <= r.delivered {
-		return false
-	}
-	overLimit := r.bodies.undeliveredSize > r.getMaxUndeliveredSize() || attempt.Slot.GetEndTime() > r.context.ClusterTime+maxAttemptLead
-	if !r.context.Synchronized { // The lead is unknown, so these may be held for hours.
-		overLimit = r.bodies.undeliveredSize > r.getMaxUndeliveredSize()/8
-	}
-	if overLimit {
-		sets := r.bodies.getRange(attempt.Slot-1, attempt.Slot)
-		if len(sets) == 0 || !containsID(sets[0].missing, attempt.ID) {
-			return false
+// HandleInput accepts a message, the completion of a log write, or execution's progress.
+func (r *Replica) HandleInput(input *protocol.Envelope) {
+	switch body := input.Body.(type) {
+	case *wire.Batch:
+		r.handleBatch(input.Peer, body)
+	case *state.LogWrite:
+		r.completeLogWrite()
+	case *protocol.Progress:
+		r.handleProgress(body)
+	case wire.Message:
+		if r.context.Layout.GetGroup(input.Peer) == r.context.Group {
+			r.handleGroupMessage(input.Peer, body)
 		}
 	}
-	if !r.bodies.addAttempt(r.bodies.getOrCreateSet(attempt.Slot), attempt, false) {
-		return false
-	}
-	if attempt.Slot <= r.closed {
-		r.context.Counters[protocol.LateAttempts]++
-		r.changed = true
-	}
-	return true
 }
 
-// HandleConsensus processes ballots from the peer in region.
-func (r *Replica) HandleConsensus(region int, message *wire.Consensus) {
+func (r *Replica) handleGroupMessage(from topology.NodeID, message wire.Message) {
+	switch region := r.context.Layout.GetRegion(from); message := message.(type) {
+	case *wire.Consensus:
+		r.handleConsensus(region, message)
+	case *wire.State:
+		r.handleState(region, message)
+	case *wire.ResendRequest:
+		r.handleResendRequest(from, message)
+	case *wire.BodyRequest:
+		r.handleBodyRequest(from, message)
+	}
+}
+
+// handleConsensus processes ballots from the peer in region.
+func (r *Replica) handleConsensus(region int, message *wire.Consensus) {
 	r.mergeGeneration(message.Generation)
 	current := message.Generation == r.recovery.generation
 	for i := range message.Ballots {
@@ -188,8 +177,11 @@ func (r *Replica) learnDecision(ballot *wire.Ballot) {
 }
 
 func (r *Replica) decideInstance(in *instance, decision []wire.AttemptID) {
+	if unlisted := subtractIDs(decision, in.candidates); in.last <= r.delivered && len(unlisted) > 0 {
+		panic(fmt.Sprintf("slot %d includes batches %v that its delivery did not list", in.last, unlisted))
+	}
 	in.setDecision(r.quorums, decision)
-	r.bodies.requireAttempts(in.last, decision)
+	r.bodies.requireBatches(in.last, decision)
 	r.newDecisions = appendBallot(r.newDecisions, in.getDecisionBallot())
 	r.log.addDecision(in.getDecisionBallot())
 }
@@ -204,65 +196,16 @@ func (r *Replica) advanceDecided() {
 	r.closed = max(r.closed, r.decided)
 }
 
-// Deliver returns the next decided slots, once all their attempts are held.
-func (r *Replica) Deliver() (Delivery, bool) {
-	if r.delivered == r.decided {
-		return Delivery{}, false
-	}
-	in := r.timeline.getAfter(r.delivered)[0]
-	if !r.bodies.requireAttempts(in.last, in.decision) {
-		return Delivery{}, false
-	}
-	delivery := Delivery{Slot: in.last, FastPath: in.fastPath}
-	delivery.Attempts = make([]*wire.Attempt, 0, len(in.decision))
-	for _, set := range r.bodies.getRange(r.delivered, in.last) {
-		for i, id := range set.ids {
-			if count := len(delivery.Attempts); count < len(in.decision) && in.decision[count] == id {
-				delivery.Attempts = append(delivery.Attempts, set.bodies[i].attempt)
-			} else {
-				delivery.Excluded = append(delivery.Excluded, set.bodies[i].attempt)
-			}
-		}
-	}
-	r.bodies.markDelivered(r.delivered, in.last)
-	r.delivered = in.last
-	return delivery, true
-}
-
-// Skip records that execution has obtained the slots up to slot from a peer's
-// records, so they need no decision and no delivery.
-func (r *Replica) Skip(slot state.Slot) {
-	if slot <= r.delivered {
-		return
-	}
-	r.bodies.markDelivered(r.delivered, slot)
-	r.timeline.raiseFloor(slot)
-	r.delivered, r.decided, r.changed = slot, max(r.decided, slot), true
-	r.advanceDecided()
-}
-
-// Release frees delivered slots that the store has applied and that peers are
-// unlikely to ask for; they get older ones from slot records.
-func (r *Replica) Release(applied state.Slot) {
-	r.timeline.raiseFloor(min(applied, max(r.delivered, decisionRetention)-decisionRetention))
-	r.bodies.discardSlots(min(applied, max(r.delivered, bodyRetention)-bodyRetention))
-}
-
-// Flush sends what is due and returns the next log write, if any. Slots close
-// by the clock only if mayClose is set.
-func (r *Replica) Flush(mayClose bool) *state.LogWrite {
-	if len(r.newDecisions) > 0 {
-		message := &wire.Consensus{Ballots: r.newDecisions} // Decisions hold in every generation.
-		for region := range r.quorums.total {
-			if region != r.context.Region {
-				r.context.Outbox.SendBatched(r.context.GetGroupPeer(region), message)
-			}
-		}
-		r.newDecisions = r.newDecisions[:0]
-	}
+// Flush emits what is due: deliveries, messages and the next log write.
+func (r *Replica) Flush() {
 	r.pollRecovery()
-	write := r.writeLog(mayClose)
+	r.writeLog()
+	r.deliverSlots()
+	if len(r.newDecisions) > 0 { // Decisions hold in every generation.
+		r.context.SendToGroupPeers(protocol.RouteLazy, &wire.Consensus{Ballots: r.newDecisions})
+		r.newDecisions = nil
+	}
 	r.requestResend()
 	r.requestBodies()
-	return write
+	r.emitPrefetch()
 }

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// idleCloseSlots is the period at which empty slots close. All replicas use
-	// the same multiples, so an idle group has one instance per period.
-	idleCloseSlots = state.Slot(100 * time.Millisecond / state.SlotWidth)
+	// confirmDelay is how long after a log write the next one waits for a slot to close,
+	// so that under load confirms and later votes share the first votes' fsync.
+	confirmDelay = 5 * time.Millisecond
 	// maxUndecidedInstances stops a replica without a quorum from closing slots.
 	maxUndecidedInstances = 2048
 	// unsureWaitMargin is added to the expected delay of the last vote.
@@ -21,21 +21,42 @@ const (
 	maxUnsureWaitPhase = 16
 )
 
+// getClosableSlot returns the highest slot that the clock closes now.
+func (r *Replica) getClosableSlot() state.Slot {
+	view := r.context.View
+	if !view.Synchronized || !view.ClockConfirmed {
+		return r.closed
+	}
+	ended := state.GetEndedSlot(r.context.ClusterTime - view.CloseDelay)
+	if len(r.bodies.getRange(r.closed, ended)) == 0 {
+		ended -= ended % protocol.IdleCloseSlots
+	}
+	return ended
+}
+
+// getNextSlot returns the first slot above after that has a batch or closes when idle.
+func (r *Replica) getNextSlot(after state.Slot) state.Slot {
+	next := (after/protocol.IdleCloseSlots + 1) * protocol.IdleCloseSlots
+	if sets := r.bodies.getRange(after, next); len(sets) > 0 {
+		return sets[0].slot
+	}
+	return next
+}
+
 // castBallots closes the slots that are due and advances the undecided ones.
-func (r *Replica) castBallots(mayClose bool) {
+func (r *Replica) castBallots() {
+	closable := r.getClosableSlot()
+	if closable <= r.closed && r.context.Now < r.log.writtenAt+confirmDelay {
+		return
+	}
 	if r.changed || r.context.Now >= r.log.unsureDeadline {
-		r.changed, r.log.unsureDeadline = false, never
+		r.changed, r.log.unsureDeadline = false, protocol.Never
 		r.advanceInstances()
 	}
 	if r.timeline.findIndexAfter(r.closed)-r.timeline.findIndexAfter(r.decided) > maxUndecidedInstances {
 		return
 	}
-	if ended := r.context.GetClosableSlot(); mayClose && r.context.Synchronized {
-		if len(r.bodies.getRange(r.closed, ended)) == 0 {
-			ended -= ended % idleCloseSlots
-		}
-		r.closeSlots(r.closed, ended)
-	}
+	r.closeSlots(r.closed, closable)
 	peerClosed := r.peerClosed
 	slices.Sort(peerClosed[:])
 	if majorityClosed := peerClosed[len(peerClosed)-r.quorums.majority]; majorityClosed > r.closed {
@@ -44,23 +65,25 @@ func (r *Replica) castBallots(mayClose bool) {
 	}
 	// A peer is this far ahead only if a majority of clocks was, for a moment. It
 	// would vote NO until that time, so the group and its clocks follow it.
-	if highest := peerClosed[len(peerClosed)-1]; r.context.Synchronized && highest.GetEndTime() > r.context.ClusterTime+2*protocol.MaxClockLead {
+	if highest := peerClosed[len(peerClosed)-1]; r.context.View.Synchronized && highest.GetEndTime() > r.context.ClusterTime+2*protocol.MaxClockLead {
 		r.closeSlots(r.closed, highest)
 	}
 }
 
 // scheduleBallots requests a wake-up for the next time that castBallots has work.
 func (r *Replica) scheduleBallots() {
-	if r.changed || r.context.Now >= r.log.unsureDeadline {
-		r.context.WakeAtSlotEnd(0)
-		return
+	c := r.context
+	if r.changed {
+		c.WakeAt(r.log.writtenAt + confirmDelay)
+	} else {
+		c.WakeAt(max(r.log.unsureDeadline, r.log.writtenAt+confirmDelay))
 	}
-	r.context.WakeAt(r.log.unsureDeadline)
-	next := (r.closed/idleCloseSlots + 1) * idleCloseSlots
-	if sets := r.bodies.getRange(r.closed, next); len(sets) > 0 {
-		next = sets[0].slot
+	// A time that has passed means that the replica may not close slots now.
+	if closeTime := r.getNextSlot(r.closed).GetEndTime() + c.View.CloseDelay; closeTime > c.ClusterTime {
+		c.WakeAtClusterTime(closeTime)
+	} else {
+		c.WakeAt(c.Now + confirmDelay)
 	}
-	r.context.WakeAtSlotEnd(next + state.GetEndedSlot(r.context.Peers.CloseDelay))
 }
 
 // closeSlots votes by arrival in the slots (after, through] that have no vote.
@@ -87,7 +110,7 @@ func (r *Replica) closeSlots(after, through state.Slot) {
 func (r *Replica) advanceInstances() {
 	var in *instance
 	hasBodies := func(ids []wire.AttemptID) bool {
-		held := r.bodies.requireAttempts(in.last, ids)
+		held := r.bodies.requireBatches(in.last, ids)
 		if !held {
 			r.context.Counters[protocol.BodyWaits]++
 		}
@@ -114,10 +137,10 @@ func (r *Replica) advanceInstances() {
 // hasVoteWaitEnded reports whether no further vote of the instance's current
 // phase is expected from a responsive replica. Otherwise it schedules a retry.
 func (r *Replica) hasVoteWaitEnded(in *instance) bool {
-	deadline := in.votedAt + time.Duration(min(in.ownPhase, maxUnsureWaitPhase))*(r.context.Peers.GetMaxRoundTrip()/2+unsureWaitMargin)
+	deadline := in.votedAt + time.Duration(min(in.ownPhase, maxUnsureWaitPhase))*(r.context.View.GetMaxRoundTrip()/2+unsureWaitMargin)
 	index, _ := in.findPhase(in.ownPhase)
 	for region, vote := range in.phases[index].votes[:r.quorums.total] {
-		if vote == nil && r.context.Now < deadline && r.context.Peers.IsResponsive(r.context.GetGroupPeer(region)) {
+		if vote == nil && r.context.Now < deadline && r.context.View.Health[r.context.GetGroupPeer(region)] != wire.Silent {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
 			return false
 		}
@@ -125,7 +148,7 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 	return true
 }
 
-// castBallot adds an own ballot, and the attempts that it votes for, to the next log write.
+// castBallot adds an own ballot, and the batches that it votes for, to the next log write.
 func (r *Replica) castBallot(in *instance, ballot wire.Ballot) {
 	ballot.Replica, ballot.First, ballot.Last = r.context.Region, in.first, in.last
 	in.markCast(&ballot)

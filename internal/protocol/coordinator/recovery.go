@@ -1,0 +1,143 @@
+package coordinator
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	pollInterval = 5 * time.Millisecond
+	// pullMargin is added to the time by which a result would have come from another region.
+	pullMargin = 40 * time.Millisecond
+	// lostAttemptTimeout, which doubles, is how long after the first pull a call is stamped again.
+	lostAttemptTimeout = 500 * time.Millisecond
+	// maxLead keeps a stamp within the distance at which replicas accept it.
+	maxLead = 8 * time.Second
+
+	// Pulls and attempts beside one that may still succeed add to an overload, so each has
+	// a budget, in the cost of calls.
+	duplicateCostPerSecond = 1000
+	duplicateBurstCost     = 2048
+)
+
+// recovery holds the state for attempts that are late or overdue.
+type recovery struct {
+	pollTimer               protocol.Timer
+	retryBudget, pullBudget protocol.TokenBucket
+}
+
+// groupNotices records which replicas of a group found a batch late.
+type groupNotices struct {
+	group   int
+	regions uint8
+	lead    time.Duration // The least of the replicas'.
+}
+
+// handleLateNotice stamps the calls of a batch again as soon as a group may exclude it.
+// Waiting for the verdict would cost another round trip; if the batch is included after
+// all, the stored results make the new attempts harmless.
+func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNotice) {
+	context, b := c.context, c.findBatch(notice.Ref)
+	if context.Counters[protocol.LateNotices]++; b == nil {
+		return
+	}
+	c.recordLateness(b, notice.Lateness)
+	group, region := context.Layout.GetGroup(from), context.Layout.GetRegion(from)
+	index := slices.IndexFunc(b.notices, func(n groupNotices) bool { return n.group == group })
+	if index < 0 {
+		index, b.notices = len(b.notices), append(b.notices, groupNotices{group: group, lead: maxLead})
+	}
+	notices := &b.notices[index]
+	if notices.regions>>region&1 != 0 {
+		return
+	}
+	notices.regions |= 1 << region
+	notices.lead = min(notices.lead, max(notice.Closed.GetEndTime()+context.View.RoundTrips[region]/2-context.ClusterTime, 0))
+	// Fewer NO votes than these leave a fast quorum, or with three regions a majority.
+	if bits.OnesCount8(notices.regions) != min(2, context.Layout.RegionCount) {
+		return
+	}
+	for _, pending := range b.calls {
+		if pending != nil && slices.Contains(pending.plan.Groups, group) {
+			pending.lead = notices.lead
+			c.restampCall(pending, b)
+		}
+	}
+}
+
+// restampCall adds an attempt beside that in b, unless there is a later one.
+func (c *Coordinator) restampCall(pending *call, b *batch) {
+	if !pending.queued && pending.attempts[len(pending.attempts)-1].batch == b && pending.attemptCount < maxAttemptCount &&
+		c.recovery.retryBudget.Take(c.context.Now, pending.cost, duplicateCostPerSecond, duplicateBurstCost) {
+		c.enqueueCall(pending)
+	}
+}
+
+func (c *Coordinator) getPullDelay() time.Duration {
+	return c.context.View.GetMaxRoundTrip()/2 + pullMargin
+}
+
+// pollBatches pulls overdue results, stamps lost attempts again and ends calls at their
+// deadlines.
+func (c *Coordinator) pollBatches() {
+	if len(c.batches) == 0 || !c.recovery.pollTimer.Fire(c.context, pollInterval) {
+		return
+	}
+	for _, b := range c.batches {
+		if b.openCount > 0 && c.context.Now >= b.pollAt {
+			c.pollBatch(b)
+		}
+	}
+	c.batches = slices.DeleteFunc(c.batches, func(b *batch) bool { return b.openCount == 0 })
+}
+
+func (c *Coordinator) pollBatch(b *batch) {
+	context, now := c.context, c.context.Now
+	roundTrip := context.View.GetMaxRoundTrip()
+	overdue := now - b.stampedAt - b.headroom - roundTrip
+	isPullDue := now >= b.pullAt
+	if isPullDue {
+		b.pullAt = now + max(c.getPullDelay(), overdue/2)
+	}
+	b.pollAt = b.pullAt
+	var pulls map[int]*wire.Pull
+	for index, pending := range b.calls {
+		if pending == nil {
+			continue
+		}
+		if now >= pending.deadline {
+			context.Counters[protocol.CallsTimedOut]++
+			c.failCall(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
+			continue
+		}
+		// In a group that is behind, another attempt would only lengthen the same queues.
+		if b.pollAt = min(b.pollAt, pending.deadline); !isPullDue || c.isBacklogged(pending) {
+			continue
+		}
+		if overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) {
+			c.restampCall(pending, b)
+		}
+		if c.recovery.pullBudget.Take(now, pending.cost, duplicateCostPerSecond, duplicateBurstCost) {
+			context.Counters[protocol.ResultPulls]++
+			if pulls == nil {
+				pulls = map[int]*wire.Pull{}
+			}
+			home := pending.plan.Groups[0]
+			if pulls[home] == nil {
+				pulls[home] = &wire.Pull{Slot: b.Slot, Results: true}
+			}
+			pulls[home].IDs = append(pulls[home].IDs, b.ID+wire.AttemptID(index))
+		}
+	}
+	for group := 0; len(pulls) > 0 && group < context.Layout.GroupCount; group++ {
+		for region := 0; pulls[group] != nil && region < context.Layout.RegionCount; region++ {
+			context.Send(context.Layout.GetNode(region, group), protocol.RoutePaced, pulls[group])
+		}
+	}
+}

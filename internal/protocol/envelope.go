@@ -1,0 +1,173 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// Role names the receiver of an Envelope.
+type Role uint8
+
+// The roles of a node, and its driver, which performs all I/O.
+const (
+	RoleNetwork Role = iota
+	RoleCoordinator
+	RoleOrdering
+	RoleExecution
+	RoleEvaluator
+	RoleDriver
+
+	RoleCount = int(RoleDriver)
+)
+
+func (r Role) String() string {
+	return [...]string{"network", "coordinator", "ordering", "execution", "evaluator", "driver"}[r]
+}
+
+// Route says how soon, and on which path, an Envelope travels.
+type Route uint8
+
+const (
+	// RoutePaced leaves as soon as the pacing of frames to the next hop allows.
+	RoutePaced Route = iota
+	// RouteUrgent leaves at once.
+	RouteUrgent
+	// RouteLazy waits some milliseconds for another frame. Between the roles of a node,
+	// it waits for the receiver's next step.
+	RouteLazy
+	// RouteBulk is for catch-up data within a group, which must not delay other frames.
+	RouteBulk
+	// RouteBroadcast reaches every replica of the group of Envelope.Peer.
+	RouteBroadcast
+)
+
+// Envelope is an input or output of a role. Envelopes from one role to another
+// arrive in order. The sender never modifies Body again, except where noted.
+type Envelope struct {
+	To    Role
+	Route Route
+	// Size is positive for a message from another node, which a driver may drop to
+	// bound a role's queue. It estimates the memory.
+	Size int32
+	// Peer is the sender of Body or, if that is a wire.Message for RoleNetwork, its
+	// receiver.
+	Peer topology.NodeID
+	// Body is a wire.Message, a pointer to a request of package state, or one of the
+	// types below. The driver completes a storage request by returning it to its role.
+	Body any
+}
+
+// GetHandler returns the role that handles a message from another node.
+func GetHandler(message wire.Message) Role {
+	switch message := message.(type) {
+	case *wire.Batch, *wire.Consensus, *wire.State, *wire.ResendRequest, *wire.BodyRequest:
+		return RoleOrdering
+	case *wire.Results, *wire.LateNotice:
+		return RoleCoordinator
+	case *wire.Dependencies:
+		return RoleEvaluator
+	case *wire.Reports:
+		if message.Route == wire.RouteEvaluator {
+			return RoleEvaluator
+		}
+	}
+	return RoleExecution
+}
+
+// Frame is an encoded wire.Frame, between RoleNetwork and the driver. The network may
+// lose, delay, reorder or duplicate it.
+type Frame struct {
+	Data []byte
+	// ReceivedAt is the monotonic time at which the driver read it. Delayed is set if
+	// the process had not read its sockets for some milliseconds before.
+	ReceivedAt time.Duration
+	Delayed    bool
+}
+
+// Calls, for RoleCoordinator, starts calls. Each gets exactly one reply.
+type Calls []txn.Call
+
+// Draining, for RoleCoordinator, selects whether new calls are refused.
+type Draining bool
+
+// Answers goes from RoleCoordinator to the driver, and is valid until that role's
+// next step.
+type Answers struct {
+	Stamps  []txn.Stamp
+	Replies []txn.Reply
+}
+
+// Delivery, from RoleOrdering to RoleExecution, ends a run of slots of which only the
+// last may hold batches. No batch but those listed can be in these slots.
+type Delivery struct {
+	Slot    state.Slot
+	Batches []Candidate // By ascending ID.
+	// Next is the next slot that will be delivered, as far as is known.
+	Next         state.Slot
+	FastPath     bool
+	SyncDuration time.Duration // Of the latest log write.
+}
+
+// Candidate is a batch that is in its slot or, if Undecided, may be. A Decision then
+// follows.
+type Candidate struct {
+	Batch     *wire.Batch
+	Undecided bool
+}
+
+// Decision, from RoleOrdering to RoleExecution, ends the doubt about a Candidate.
+type Decision struct {
+	Batch    *wire.Batch
+	Included bool
+}
+
+// UnlistedBatch, from RoleOrdering to RoleExecution, is a batch of a delivered slot
+// that its Delivery may not have listed.
+type UnlistedBatch struct{ Batch *wire.Batch }
+
+// Prefetch, from RoleOrdering to the driver, lists keys that execution will read once
+// their slot is decided.
+type Prefetch struct{ Keys []string }
+
+// SyncRequest, from RoleOrdering to RoleExecution, asks that the store make the slot
+// durable as soon as it is applied.
+type SyncRequest state.Slot
+
+// DurableSlot, from the driver to RoleExecution, reports that the store would recover
+// to at least this applied slot.
+type DurableSlot state.Slot
+
+// Progress goes from RoleExecution to RoleNetwork and RoleOrdering.
+type Progress struct {
+	wire.Progress
+	// Recorded is the highest slot that came from a peer's records, with all below it.
+	Recorded state.Slot
+	// Synced is the latest DurableSlot.
+	Synced state.Slot
+}
+
+// Congestion, from RoleExecution to RoleNetwork, lists this replica's overdue partitions.
+type Congestion wire.Congestion
+
+// CutRequest, from the driver to RoleExecution, asks that a later state.WriteBatch end
+// exactly at the slot, with Cut set.
+type CutRequest state.Slot
+
+// CutAnswer answers a CutRequest. One without Err may be followed by one with it, in
+// place of the batch.
+type CutAnswer struct {
+	Slot state.Slot
+	Err  error
+}
+
+// SnapshotRequest, from RoleExecution to the driver, lists the peers that are ahead,
+// nearest first, when none of them retains the records that this replica needs. It is
+// repeated every few seconds. The driver copies the store of one (entries, retained
+// records and applied slot) while the node keeps running, then discards the node,
+// finishes its outstanding log write, replaces the store if the copy is ahead, and
+// creates a new node on the same log.
+type SnapshotRequest struct{ Sources []topology.NodeID }

@@ -1,0 +1,290 @@
+// Package evaluator is the role that derives the reports of blocked attempts for all groups
+// of a region.
+//
+// Hot accounts of different groups that trade with each other would otherwise pay one network
+// hop per trade, in series. Here the whole chain runs in memory. A report is derived under the
+// executor's own rule, once all attempts ahead of it have all their reports, so it is only an
+// earlier copy of the real one. The evaluator has no durable state, and forgetting anything is safe.
+package evaluator
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/arena"
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// A part is remembered for finishedRetention once it has its report, and otherwise for up to
+	// maxRetention, or less if the share of memory fills sooner.
+	finishedRetention = 250 * time.Millisecond
+	maxRetention      = 4 * time.Second
+	// The memory of a part and of a task, without their data.
+	partMemoryBytes = 256
+	taskMemoryBytes = 512
+	maxMessageBytes = 128 << 10
+)
+
+// partKey names one group's part in an attempt.
+type partKey struct {
+	wire.Ref
+	group int
+}
+
+// part is what the evaluator knows of one group's part in an attempt.
+type part struct {
+	key       partKey
+	report    txn.Report
+	touchedAt time.Duration
+	size      int
+	// isFinished is set once the attempt has all its reports. after then holds the state of
+	// the group's keys.
+	isFinished bool
+	after      []txn.KeyState
+	// reportWaiters and finishWaiters are lists of tasks, linked through task.next.
+	reportWaiters, finishWaiters *task
+}
+
+// task evaluates one wire.Dependency. Several replicas of a group may each send one for the
+// same part, and the first to finish counts. A task waits in at most one list.
+type task struct {
+	key        partKey
+	dependency wire.Dependency
+	program    txn.Program
+	size       int
+	// finishedCount predecessors are known to be finished. Once all are, before holds the
+	// state of the group's keys.
+	finishedCount int
+	isDerived     bool
+	before        []txn.KeyState
+	next          *task
+}
+
+// Evaluator is the state machine of protocol.RoleEvaluator.
+type Evaluator struct {
+	context *protocol.Context
+	parts   map[partKey]*part
+	order   []*part // By creation.
+	size    int
+
+	ready      []*task
+	evaluation txn.Evaluation
+	reports    []txn.Report // Scratch.
+	derived    [][]byte     // The Data of the next wire.Reports, by group.
+
+	freeParts arena.Pool[part]
+	freeTasks arena.Pool[task]
+	memory    arena.Arena[byte]
+}
+
+// New returns an evaluator that knows no attempt.
+func New(context *protocol.Context) *Evaluator {
+	return &Evaluator{context: context, parts: map[partKey]*part{}, derived: make([][]byte, context.Layout.GroupCount)}
+}
+
+// HandleInput accepts dependencies, or reports that a replica forwarded.
+func (v *Evaluator) HandleInput(input *protocol.Envelope) {
+	switch body := input.Body.(type) {
+	case *wire.Dependencies:
+		for reader := wire.NewReader(body.Data); v.addTask(&reader, v.context.Layout.GetGroup(input.Peer)); {
+		}
+	case *wire.Reports:
+		var report wire.Report
+		for reader := wire.NewReader(body.Data); reader.ReadReport(&report); {
+			v.setReport(v.getOrCreatePart(partKey{report.Ref, report.Group}), report.Data)
+		}
+	}
+	for index := 0; index < len(v.ready); index++ {
+		v.advanceTask(v.ready[index])
+	}
+	v.ready = v.ready[:0]
+}
+
+// Flush sends the derived reports and forgets old parts.
+func (v *Evaluator) Flush() {
+	for group := range v.derived {
+		v.sendReports(group)
+	}
+	for len(v.order) > 0 {
+		oldest, retention := v.order[0], finishedRetention
+		if oldest.reportWaiters != nil || oldest.finishWaiters != nil || oldest.report == nil {
+			retention = maxRetention
+		}
+		if v.context.Now-oldest.touchedAt < retention && v.size <= v.context.GetQueueBytes(protocol.EvaluatorShare) {
+			v.context.WakeAt(v.context.Now + finishedRetention)
+			break
+		}
+		v.order = v.order[1:]
+		v.releasePart(oldest)
+	}
+}
+
+func (v *Evaluator) getOrCreatePart(key partKey) *part {
+	p := v.parts[key]
+	if p == nil {
+		p = v.freeParts.Get()
+		p.key, p.size, v.parts[key], v.order = key, partMemoryBytes, p, append(v.order, p)
+		v.size += partMemoryBytes
+	}
+	p.touchedAt = v.context.Now
+	return p
+}
+
+func (v *Evaluator) releasePart(p *part) {
+	for _, t := range [...]*task{p.reportWaiters, p.finishWaiters} {
+		for t != nil {
+			next := t.next
+			v.releaseTask(t)
+			t = next
+		}
+	}
+	delete(v.parts, p.key)
+	clear(p.after)
+	v.size -= p.size
+	*p = part{after: p.after[:0]}
+	v.freeParts.Put(p)
+}
+
+// addTask reads a dependency of group, and reports whether there was one.
+func (v *Evaluator) addTask(reader *wire.Reader, group int) bool {
+	t := v.freeTasks.Get()
+	if !reader.ReadDependency(&t.dependency) || t.program.Decode(t.dependency.Program, v.context.Layout.GroupCount) != nil {
+		v.releaseTask(t)
+		return false
+	}
+	t.key, t.size = partKey{t.dependency.Ref, group}, taskMemoryBytes+len(t.dependency.Program)
+	for i := range t.dependency.Keys {
+		t.size += len(t.dependency.Keys[i].State.Value)
+	}
+	v.size, v.ready = v.size+t.size, append(v.ready, t)
+	return true
+}
+
+func (v *Evaluator) releaseTask(t *task) {
+	v.size -= t.size
+	t.program.Reset()
+	clear(t.dependency.Keys)
+	clear(t.before)
+	*t = task{dependency: wire.Dependency{Predecessors: t.dependency.Predecessors[:0], Keys: t.dependency.Keys[:0]}, program: t.program, before: t.before[:0]}
+	v.freeTasks.Put(t)
+}
+
+func (v *Evaluator) wakeTasks(list **task) {
+	for t := *list; t != nil; t = t.next {
+		v.ready = append(v.ready, t)
+	}
+	*list = nil
+}
+
+func (v *Evaluator) setReport(p *part, report txn.Report) {
+	if p.report == nil {
+		p.report, p.size, v.size = report, p.size+len(report), v.size+len(report)
+		v.wakeTasks(&p.reportWaiters)
+	}
+}
+
+// advanceTask takes t as far as it can go, and makes it wait for what it lacks.
+func (v *Evaluator) advanceTask(t *task) {
+	if !t.isDerived && !v.collectState(t) {
+		return
+	}
+	own := v.getOrCreatePart(t.key)
+	if own.isFinished {
+		v.releaseTask(t)
+		return
+	}
+	if t.isDerived = true; own.report == nil {
+		v.setReport(own, v.deriveReport(t))
+	}
+	v.reports = v.reports[:0]
+	for participant, group := range t.program.Groups {
+		p := own
+		if participant != t.program.Participant {
+			p = v.getOrCreatePart(partKey{t.key.Ref, int(group)})
+		}
+		if p.report == nil {
+			t.next, p.reportWaiters = p.reportWaiters, t
+			return
+		}
+		v.reports = append(v.reports, p.report)
+	}
+	if !t.program.ReadOnly {
+		v.computeEffects(t, own)
+	}
+	own.isFinished = true
+	v.wakeTasks(&own.finishWaiters)
+	v.releaseTask(t)
+}
+
+// collectState sets t.before and returns true if all attempts ahead of t are finished.
+func (v *Evaluator) collectState(t *task) bool {
+	d := &t.dependency
+	getFinishedPart := func(ref wire.Ref) *part {
+		p := v.getOrCreatePart(partKey{ref, t.key.group})
+		if !p.isFinished {
+			t.next, p.finishWaiters = p.finishWaiters, t
+			return nil
+		}
+		return p
+	}
+	for ; t.finishedCount < len(d.Predecessors); t.finishedCount++ {
+		if getFinishedPart(d.Predecessors[t.finishedCount]) == nil {
+			return false
+		}
+	}
+	for _, source := range d.Keys[len(t.before):] {
+		if source.Writer.ID != 0 {
+			writer := getFinishedPart(source.Writer)
+			if writer == nil {
+				return false
+			}
+			source.State = writer.after[source.WriterIndex]
+		}
+		t.before = append(t.before, source.State)
+	}
+	return true
+}
+
+func (v *Evaluator) deriveReport(t *task) txn.Report {
+	d, report := &t.dependency, txn.ExcludedReport
+	switch {
+	case d.OmitsValues:
+	case v.context.IsExpired(&t.program, d.Slot):
+		report = txn.ExpiredReport
+	default:
+		report = v.evaluation.BuildReport(&t.program, &txn.ReportInput{WriteVersion: d.WriteVersion, Keys: t.before, StoredResult: d.StoredResult})
+	}
+	if d.Reported {
+		return report
+	}
+	v.context.Counters[protocol.ReportsDerived]++
+	for participant, group := range t.program.Groups {
+		if participant != t.program.Participant {
+			if v.derived[group] = wire.AppendReport(v.derived[group], wire.Report{Ref: d.Ref, Group: t.key.group, Data: report}); len(v.derived[group]) >= maxMessageBytes {
+				v.sendReports(int(group))
+			}
+		}
+	}
+	return report
+}
+
+func (v *Evaluator) computeEffects(t *task, own *part) {
+	v.evaluation.Run(&t.program, v.reports, t.before)
+	for i := range t.program.Keys {
+		if t.program.IsLocal(i) {
+			after := t.before[len(own.after)]
+			if v.evaluation.Written[i] {
+				after = v.evaluation.After[i]
+			}
+			own.after, own.size, v.size = append(own.after, after), own.size+len(after.Value), v.size+len(after.Value)
+		}
+	}
+}
+
+func (v *Evaluator) sendReports(group int) {
+	if len(v.derived[group]) > 0 {
+		v.context.Send(v.context.GetLocalReplica(group), protocol.RoutePaced, &wire.Reports{Route: wire.RouteDerived, Data: v.memory.Take(&v.derived[group])})
+	}
+}

@@ -1,0 +1,110 @@
+package execution
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// An attempt can stay unresolved for as long as another group is down. It must not hold back
+// the applied slot, or the resolved attempts behind it would fill the memory and the vote log.
+// So its slot is applied without it: the attempt is deferred, which stores it in
+// state.DeferredSpace while its task keeps its position in the queues. When it resolves, its
+// writes join the next batch, and its effects replace it in that space. A restart queues the
+// pending attempts before any other.
+
+// getMaxResolvedSize is the memory of resolved tasks from which a full backlog defers the rest.
+func (e *Executor) getMaxResolvedSize() int { return e.getMaxBacklogSize() / 4 }
+
+// findDeferrableSlot returns the highest slot that should be applied, resolved or not.
+func (e *Executor) findDeferrableSlot() (through state.Slot) {
+	if e.executed == e.delivered {
+		return 0
+	}
+	isFull := !e.hasCapacity() && e.resolvedSize > e.getMaxResolvedSize() && e.writer.outstanding == nil && e.writer.next == nil
+	for _, s := range e.slots.getRange(e.executed, e.delivered) {
+		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
+			return s.slot - 1
+		}
+	}
+	return e.delivered
+}
+
+// getResolvedSlot returns the highest slot up to applied below which no attempt is deferred.
+func (e *Executor) getResolvedSlot(applied state.Slot) state.Slot {
+	if len(e.deferred.slots) > 0 {
+		return min(applied, e.deferred.slots[0].slot-1)
+	}
+	return applied
+}
+
+// deferTask moves an unresolved task out of its slot, which is being collected.
+func (e *Executor) deferTask(t *task) {
+	e.context.Counters[protocol.AttemptsDeferred]++
+	s := e.deferred.getOrCreate(t.Slot)
+	s.deliveredAt, s.trace, s.pullCount = t.slot.deliveredAt, t.slot.trace, t.slot.pullCount
+	s.addTask(t, *t.getAnswer())
+	if t.isDeferred = true; t.isExcluded {
+		return
+	}
+	entry := t.effects
+	if entry == nil {
+		e.assignVersion(t)
+		entry = &wire.RecordEntry{ID: t.ID, VersionIndex: t.getVersionIndex(), Program: t.body}
+		// Reports from a record of format 1 may exist nowhere else.
+		for participant, report := range t.reports {
+			if report != nil && participant != t.program.Participant && len(report) < largeReadBytes {
+				entry.Reports = append(entry.Reports, wire.GroupReport{Group: int(t.program.Groups[participant]), Data: report})
+			}
+		}
+	}
+	e.storeDeferred(t.Ref, entry, state.DeferredPending)
+}
+
+// storeDeferred sets an entry of state.DeferredSpace in the next batch; version 0 deletes it.
+func (e *Executor) storeDeferred(ref wire.Ref, entry *wire.RecordEntry, version uint64) {
+	next, stored := e.getNextWrite(), state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(ref), Version: version}
+	if version != 0 {
+		stored.Value = wire.AppendRecordEntry([]byte{wire.FormatVersion}, entry)
+	}
+	if index, found := next.deferredIndexes[ref]; found {
+		next.batch.Entries[index] = stored
+		return
+	}
+	if next.deferredIndexes == nil {
+		next.deferredIndexes = map[wire.Ref]int{}
+	}
+	next.deferredIndexes[ref], next.batch.Entries = len(next.batch.Entries), append(next.batch.Entries, stored)
+}
+
+// collectDeferred adds a deferred task that has resolved to the next batch.
+func (e *Executor) collectDeferred(t *task) {
+	if t.program.ReadOnly || t.isExcluded {
+		e.storeDeferred(t.Ref, nil, 0)
+	} else {
+		e.storeDeferred(t.Ref, e.describeEffects(t), state.DeferredResolved)
+	}
+	s := t.slot
+	if s.tasks[t.index] = nil; s.unresolvedCount == 0 {
+		index := e.deferred.findIndexAfter(s.slot) - 1
+		e.deferred.slots, e.deferred.lastHit = slices.Delete(e.deferred.slots, index, index+1), nil
+	}
+	e.collectTask(t)
+}
+
+// restoreDeferred queues the pending attempts of the store.
+func (e *Executor) restoreDeferred(pending []state.Entry) error {
+	for _, record := range wire.ListDeferredRecords(pending) {
+		entries, err := wire.DecodeRecord(nil, record.Data, e.context.Layout, e.context.Group)
+		if err != nil || len(entries) != 1 {
+			return fmt.Errorf("an attempt of slot %d has %d entries: %w", record.Slot, len(entries), err)
+		}
+		s := e.deferred.getOrCreate(record.Slot)
+		s.deliveredAt = e.context.Now
+		e.queueRecordEntry(s, &entries[0]).isDeferred = true
+	}
+	return nil
+}

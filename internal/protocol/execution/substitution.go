@@ -1,0 +1,106 @@
+package execution
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// substituteCount replicas stand in for a slow one, so that a second fault costs nothing.
+	substituteCount = 2
+	leaseDuration   = 400 * time.Millisecond
+	renewalInterval = 150 * time.Millisecond
+	// replayRetention covers the time from a replica's stall until a subscription arrives.
+	replayRetention = 300 * time.Millisecond
+)
+
+// substitution replaces a slow local replica by its peers in other regions. It works per
+// group: in a large cluster every region has some slow node, so no whole region can stand
+// in for another.
+type substitution struct {
+	subscriptions []subscription // This node's, by group.
+
+	subscribers []subscriber
+	sent        []sentReports // Oldest first.
+	sentSize    int
+}
+
+type subscription struct {
+	sources   [substituteCount]topology.NodeID
+	evaluator int
+	renewAt   time.Duration
+}
+
+type subscriber struct {
+	node, evaluator topology.NodeID
+	expiresAt       time.Duration
+}
+
+// sentReports is a message to the local replica of group.
+type sentReports struct {
+	group   int
+	maxSlot state.Slot
+	sentAt  time.Duration
+	message *wire.Reports
+}
+
+// pollSubscriptions subscribes to the nearest healthy replicas of each group whose local
+// replica is not healthy. A group that is slow everywhere has none, so an overload adds no work.
+func (e *Executor) pollSubscriptions() {
+	c, s := e.context, &e.substitution
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub subscriber) bool { return c.Now >= sub.expiresAt })
+	for group := range s.subscriptions {
+		if group == c.Group || c.View.Health[c.GetLocalReplica(group)] == wire.Healthy {
+			continue
+		}
+		var buffer [topology.MaxRegionCount]topology.NodeID
+		sources := c.AppendNearestReplicas(buffer[:0], group, wire.Healthy)
+		sources = sources[:min(len(sources), substituteCount)]
+		current := &s.subscriptions[group]
+		if c.Now >= current.renewAt || !slices.Equal(sources, current.sources[:len(sources)]) || current.evaluator != c.View.EvaluatorGroup {
+			copy(current.sources[:], sources)
+			current.evaluator, current.renewAt = c.View.EvaluatorGroup, c.Now+renewalInterval
+			for _, source := range sources {
+				c.Counters[protocol.Subscriptions]++
+				c.Send(source, protocol.RouteUrgent, &wire.Subscription{After: e.executed, EvaluatorGroup: current.evaluator})
+			}
+		}
+		c.WakeAt(current.renewAt)
+	}
+}
+
+func (e *Executor) handleSubscription(from topology.NodeID, subscription *wire.Subscription) {
+	c, s := e.context, &e.substitution
+	renewed := subscriber{from, c.Layout.GetNode(c.Layout.GetRegion(from), subscription.EvaluatorGroup), c.Now + leaseDuration}
+	if index := slices.IndexFunc(s.subscribers, func(sub subscriber) bool { return sub.node == from }); index >= 0 {
+		s.subscribers[index] = renewed
+		return
+	}
+	s.subscribers = append(s.subscribers, renewed)
+	for _, sent := range s.sent {
+		if sent.group == c.Layout.GetGroup(from) && sent.maxSlot > subscription.After {
+			c.Send(from, protocol.RoutePaced, sent.message)
+		}
+	}
+}
+
+// serveSubscribers copies a message for the local replica of group to the subscribers of that
+// group, and keeps it for future ones.
+func (e *Executor) serveSubscribers(group int, maxSlot state.Slot, message *wire.Reports) {
+	c, s := e.context, &e.substitution
+	for _, sub := range s.subscribers {
+		if c.Layout.GetGroup(sub.node) == group {
+			c.Send(sub.node, protocol.RoutePaced, message)
+		}
+	}
+	s.sent, s.sentSize = append(s.sent, sentReports{group, maxSlot, c.Now, message}), s.sentSize+len(message.Data)
+	for len(s.sent) > 0 && (c.Now-s.sent[0].sentAt > replayRetention || s.sentSize > c.GetQueueBytes(protocol.AnswerShare)/2) {
+		s.sentSize -= len(s.sent[0].message.Data)
+		s.sent[0], s.sent = sentReports{}, s.sent[1:]
+	}
+}

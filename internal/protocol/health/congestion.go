@@ -1,0 +1,82 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// congestionLifetime outlasts the longest period at which execution repeats its list.
+const congestionLifetime = 2 * time.Second
+
+// HandleCongestion records the list of a neighbor, or of this node's own execution.
+func (m *Monitor) HandleCongestion(from topology.NodeID, congestion *wire.Congestion) {
+	if peer := m.findNeighbor(from); peer != nil {
+		peer.congestion, peer.congestionUntil = congestion, m.context.Now+congestionLifetime
+		m.congestionChanged = m.congestionChanged || from == m.context.Self
+	}
+}
+
+func (m *Monitor) getCongestion(peer *neighbor) *wire.Congestion {
+	if peer.congestion == nil || len(peer.congestion.Partitions) == 0 || m.context.Now >= peer.congestionUntil {
+		return nil
+	}
+	return peer.congestion
+}
+
+// sendCongestion passes on a new list of this node: to its group as it is, and to its
+// region with each delay replaced by the median of the replicas'. A queue that is long
+// in one region only is served by the others, and no reason to refuse anything.
+func (m *Monitor) sendCongestion(send SendFunc) {
+	if !m.congestionChanged {
+		return
+	}
+	c := m.context
+	own, agreed := m.column[c.Region].congestion, new(wire.Congestion)
+	for _, entry := range own.Partitions {
+		var buffer [topology.MaxRegionCount]time.Duration
+		delays := append(buffer[:0], entry.Delay)
+		for region := range m.column {
+			if peer := &m.column[region]; m.isHeard(peer) {
+				delays = append(delays, findDelay(m.getCongestion(peer), entry.Partition))
+			}
+		}
+		if entry.Delay = getLowerMedian(delays); entry.Delay > 0 {
+			agreed.Partitions = append(agreed.Partitions, entry)
+		}
+	}
+	for region := range m.column {
+		if region != c.Region {
+			send(c.GetGroupPeer(region), protocol.RouteLazy, own)
+		}
+	}
+	for group := range m.row {
+		if group != c.Group {
+			send(c.GetLocalReplica(group), protocol.RouteLazy, agreed)
+		}
+	}
+	m.row[c.Group].congestion, m.row[c.Group].congestionUntil, m.congestionChanged = agreed, c.Now+congestionLifetime, false
+}
+
+func findDelay(congestion *wire.Congestion, partition uint64) time.Duration {
+	if congestion != nil {
+		compare := func(entry wire.PartitionDelay, partition uint64) int { return cmp.Compare(entry.Partition, partition) }
+		if index, found := slices.BinarySearchFunc(congestion.Partitions, partition, compare); found {
+			return congestion.Partitions[index].Delay
+		}
+	}
+	return 0
+}
+
+func (m *Monitor) updateCongestion(view *protocol.View) {
+	for group := range m.row {
+		if current := m.getCongestion(&m.row[group]); current != view.Congestion[group] {
+			view.Congestion = slices.Clone(view.Congestion)
+			view.Congestion[group] = current
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// A margin is at most a third of the longest delay or maxLocalMargin, whichever is more.
+	maxLocalMargin = 10 * time.Millisecond
+	// A region that is outlierFactor times as far as a fast quorum, plus outlierMargin,
+	// does not delay the stamps; it is outvoted instead.
+	outlierFactor = 2
+	outlierMargin = 100 * time.Millisecond
+
+	bucketWidth       = 100 * time.Millisecond
+	bucketCount       = 64
+	recentBucketCount = 15
+)
+
+// updateDelays derives the round trips and the headroom. The link to the group peer
+// stands for its region, so the cost does not grow with the cluster.
+func (m *Monitor) updateDelays(view *protocol.View) {
+	c := m.context
+	var delays, jitters [topology.MaxRegionCount]time.Duration
+	nearest := make([]int, 0, len(m.column))
+	for region := range m.column {
+		m.delays[region].updateEstimate()
+		view.RoundTrips[region] = cmp.Or(m.findRoundTrip(region), view.RoundTrips[region])
+		if region != c.Region {
+			nearest = append(nearest, region)
+		}
+		switch peer := &m.column[region]; {
+		case m.isResponsive(peer) && peer.heartbeat.HasDelay:
+			delays[region], jitters[region] = peer.heartbeat.Delay, peer.heartbeat.Jitter
+		case m.isRegionReachable(view, region):
+			delays[region], jitters[region] = view.RoundTrips[region]/2, view.RoundTrips[region]/32
+		}
+	}
+	slices.SortStableFunc(nearest, func(a, b int) int { return cmp.Compare(view.RoundTrips[a], view.RoundTrips[b]) })
+	sorted := slices.Sorted(slices.Values(delays[:len(m.column)]))
+	if last := len(sorted) - 1; last > 0 && sorted[last] > outlierFactor*max(sorted[last-1], 0)+outlierMargin {
+		sorted = sorted[:last]
+	}
+	longest := max(sorted[len(sorted)-1], 0)
+	view.NearestRegions, view.Headroom, view.MaxMargin = nearest, 0, max(longest/3, maxLocalMargin)
+	for region, delay := range delays[:len(m.column)] {
+		if delay <= longest {
+			margin := time.Duration(m.tuning.JitterFactor * float64(jitters[region]))
+			view.Headroom = max(view.Headroom, delay+min(margin, view.MaxMargin))
+		}
+	}
+	view.Headroom += m.tuning.MinMargin + m.localInterval // For the relay's hop.
+	m.updateCloseDelay(view)
+}
+
+// findRoundTrip returns the round trip to region, or 0 if it is unknown.
+func (m *Monitor) findRoundTrip(region int) time.Duration {
+	c := m.context
+	peer := c.GetGroupPeer(region)
+	if region == c.Region {
+		peer = c.Layout.GetStandby(c.Self)
+	}
+	if roundTrip, known := m.clock.GetRoundTrip(peer); known {
+		return roundTrip
+	}
+	for group := range m.row {
+		if local := &m.row[group]; m.isHeard(local) && local.heartbeat.RoundTrips[region] != 0 {
+			return local.heartbeat.RoundTrips[region]
+		}
+	}
+	return 0
+}
+
+func (m *Monitor) isRegionReachable(view *protocol.View, region int) bool {
+	for group := range m.row {
+		if view.Health[m.context.Layout.GetNode(region, group)] != wire.Silent {
+			return true
+		}
+	}
+	return false
+}
+
+// delayWindow summarizes signed one-way delays as the minimum and maximum of each of the
+// last buckets, so that a pause, which delays hundreds of frames at once, spoils one
+// bucket and not a quantile of all samples.
+type delayWindow struct {
+	minimums, maximums [bucketCount]time.Duration
+	count              int // Buckets started so far.
+	bucketStart        time.Duration
+	// delay is the median of the recent minimums, and jitter the distance from it to the
+	// 90th percentile of the maximums.
+	delay, jitter time.Duration
+}
+
+func (w *delayWindow) addDelay(delay, receivedAt time.Duration) {
+	if w.count == 0 || receivedAt-w.bucketStart >= bucketWidth {
+		w.minimums[w.count%bucketCount], w.maximums[w.count%bucketCount] = delay, delay
+		if w.count, w.bucketStart = w.count+1, receivedAt; w.count == 1 {
+			w.delay = delay
+		}
+		return
+	}
+	index := (w.count - 1) % bucketCount
+	w.minimums[index], w.maximums[index] = min(w.minimums[index], delay), max(w.maximums[index], delay)
+}
+
+func (w *delayWindow) updateEstimate() {
+	if w.count == 0 {
+		return
+	}
+	var buffer [bucketCount]time.Duration
+	sorted := buffer[:0]
+	for i := max(0, w.count-recentBucketCount); i < w.count; i++ {
+		sorted = append(sorted, w.minimums[i%bucketCount])
+	}
+	w.delay = getLowerMedian(sorted)
+	sorted = append(buffer[:0], w.maximums[:min(w.count, bucketCount)]...)
+	slices.Sort(sorted)
+	w.jitter = max(sorted[(len(sorted)-1)*9/10]-w.delay, 0)
+}

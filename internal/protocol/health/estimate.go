@@ -1,0 +1,175 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// evaluatorProposalInterval keeps nodes whose opinions differ from changing the
+// evaluator faster than it can be used.
+const evaluatorProposalInterval = 200 * time.Millisecond
+
+// getLowerMedian sorts values, which must not be empty.
+func getLowerMedian[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+func (m *Monitor) updateHealth(view *protocol.View) {
+	c := m.context
+	view.Health = slices.Repeat([]wire.Health{wire.Silent}, len(view.Health))
+	m.judgeRegion(view)
+	connectedCount, confirmedCount := 1, 1
+	for region := range m.column {
+		if region == c.Region {
+			continue
+		}
+		if m.judgeRemoteRegion(view, region) {
+			connectedCount++
+		}
+		peer := &m.column[region]
+		if c.ClusterTime <= c.Now+peer.clockOffset+protocol.MaxClockLead {
+			confirmedCount++
+		}
+		if view.Peers[region] = (wire.Progress{}); m.isHeard(peer) {
+			view.Peers[region] = peer.heartbeat.Progress
+		}
+	}
+	view.Connected, view.ClockConfirmed = connectedCount > len(m.column)/2, confirmedCount > len(m.column)/2
+	m.chooseEvaluator(view)
+}
+
+// judgeRegion sets the health of the nodes of this region, this one included.
+func (m *Monitor) judgeRegion(view *protocol.View) {
+	c := m.context
+	getLag := func(group int) (time.Duration, bool) {
+		if peer := &m.row[group]; group != c.Group && m.isResponsive(peer) {
+			return c.ClusterTime - peer.heartbeat.Progress.Awaited.GetEndTime(), true
+		}
+		return m.getLag(), group == c.Group
+	}
+	lags := make([]time.Duration, 0, 32)
+	for group := range m.row {
+		if lag, ok := getLag(group); ok {
+			lags = append(lags, lag)
+		}
+	}
+	limit := max(getLowerMedian(lags), view.GetDecisionDelay()) + m.getActiveInterval() + m.tuning.SlowLag
+	for group := range m.row {
+		if lag, ok := getLag(group); ok {
+			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], lag > limit)
+		}
+	}
+}
+
+// holdOpinion adds hysteresis to isSlow.
+func (m *Monitor) holdOpinion(peer *neighbor, isSlow bool) wire.Health {
+	now := m.context.Now
+	if isSlow {
+		if now >= peer.slowUntil {
+			m.context.Counters[protocol.NodesFoundSlow]++
+		}
+		peer.slowUntil = now + m.tuning.SlowHold
+	}
+	if now < peer.slowUntil {
+		return wire.Slow
+	}
+	return wire.Healthy
+}
+
+// judgeGroupPeer returns what the link to the group's replica in region says of it. Its
+// own region judges its progress; from here only an overdue heartbeat shows.
+func (m *Monitor) judgeGroupPeer(region int) wire.Health {
+	c, peer := m.context, &m.column[region]
+	switch {
+	case region == c.Region:
+		return c.View.Health[c.Self]
+	case !m.isResponsive(peer):
+		return wire.Silent
+	case c.Now-peer.heardAt > peer.heartbeat.Interval+m.tuning.SlowLag+m.delays[region].jitter:
+		return wire.Slow
+	}
+	return min(peer.heartbeat.Health[c.Group], wire.Slow)
+}
+
+// judgeRemoteRegion sets the health of the nodes of region, and reports whether any is
+// reachable. Each has up to two observers: the replica of its group in this region, who
+// knows whether it is reachable, and that of this group in its region, who knows its lag.
+func (m *Monitor) judgeRemoteRegion(view *protocol.View, region int) (isReachable bool) {
+	c, groupPeer := m.context, &m.column[region]
+	for group := range m.row {
+		health := wire.Silent
+		switch local := &m.row[group]; {
+		case group == c.Group:
+			health = m.judgeGroupPeer(region)
+		case m.isResponsive(local):
+			if health = min(local.heartbeat.Health[region], wire.Silent); m.isResponsive(groupPeer) {
+				health = max(health, min(groupPeer.heartbeat.Health[group], wire.Slow))
+			}
+		case m.isResponsive(groupPeer):
+			health = min(groupPeer.heartbeat.Health[group], wire.Silent)
+		}
+		view.Health[c.Layout.GetNode(region, group)], isReachable = health, isReachable || health != wire.Silent
+	}
+	return isReachable
+}
+
+// chooseEvaluator proposes the next healthy node if the evaluator is not healthy. A choice
+// lasts until then, so that the region agrees on it however opinions of others differ.
+func (m *Monitor) chooseEvaluator(view *protocol.View) {
+	c := m.context
+	isHealthy := func(group int) bool { return view.Health[c.GetLocalReplica(group)] == wire.Healthy }
+	if isHealthy(c.Group) && !isHealthy(m.evaluator.Group) && c.Now-m.proposedAt >= evaluatorProposalInterval {
+		for !isHealthy(m.evaluator.Group) {
+			m.evaluator.Group = (m.evaluator.Group + len(m.row) - 1) % len(m.row)
+		}
+		m.evaluator.Epoch++
+		m.proposedAt = c.Now
+		c.Counters[protocol.EvaluatorChanges]++
+	}
+	view.EvaluatorGroup = m.evaluator.Group
+}
+
+// updateGroups derives the status of the own group from its replicas, and takes that of
+// the others from the nodes of the region and from what the group peers relay.
+func (m *Monitor) updateGroups(view *protocol.View) {
+	c := m.context
+	view.Groups = slices.Clone(view.Groups)
+	mergeStatus := func(group int, other wire.GroupStatus) {
+		status := &view.Groups[group]
+		status.MajorityDurable, status.Frontier = max(status.MajorityDurable, other.MajorityDurable), max(status.Frontier, other.Frontier)
+	}
+	var durableBuffer [topology.MaxRegionCount]state.Slot
+	var lagBuffer [topology.MaxRegionCount]time.Duration
+	durable, lags := append(durableBuffer[:0], m.progress.Durable), append(lagBuffer[:0], m.getLag())
+	for region := range m.column {
+		if peer := &m.column[region]; m.isHeard(peer) {
+			durable, lags = append(durable, peer.heartbeat.Progress.Durable), append(lags, peer.heartbeat.Lag)
+			for group, status := range peer.heartbeat.Groups {
+				mergeStatus(group, status)
+			}
+		}
+	}
+	own := wire.GroupStatus{Frontier: m.progress.Delivered}
+	if slices.Sort(durable); len(durable) > len(m.column)/2 {
+		own.MajorityDurable = durable[len(durable)-len(m.column)/2-1]
+	}
+	mergeStatus(c.Group, own)
+	for group := range m.row {
+		switch peer := &m.row[group]; {
+		case group == c.Group:
+			view.Groups[group].Lag = getLowerMedian(lags)
+		case m.isHeard(peer):
+			mergeStatus(group, peer.heartbeat.Groups[0])
+			view.Groups[group].Lag = peer.heartbeat.Groups[0].Lag
+		default:
+			view.Groups[group].Lag = 0
+		}
+	}
+}

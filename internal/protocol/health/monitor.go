@@ -1,0 +1,289 @@
+// Package health exchanges heartbeats and derives from them the protocol.View: cluster
+// time, link delays, and the one estimate of which nodes are slow.
+//
+// Health is progress, not liveness. A node is slow if the slot that its execution awaits
+// is older than that of most nodes of its region. A paused node's slot ages like a busy
+// one's, and an overload of all nodes makes none of them slow.
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/clock"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// Tuning holds the constants of the Monitor. None affects safety.
+type Tuning struct {
+	// UpdateInterval is the period of views and of local heartbeats under load. It grows
+	// by IntervalPerGroup in a large region.
+	UpdateInterval, IntervalPerGroup time.Duration
+	// SlowLag is how far a node may trail before it is slow, and SlowHold is how long it
+	// then stays so.
+	SlowLag, SlowHold time.Duration
+	// The margin of a stamp is JitterFactor times a link's jitter plus MinMargin.
+	JitterFactor float64
+	MinMargin    time.Duration
+}
+
+// DefaultTuning is the Tuning of a server.
+var DefaultTuning = Tuning{
+	UpdateInterval: 8 * time.Millisecond, IntervalPerGroup: time.Millisecond,
+	SlowLag: 20 * time.Millisecond, SlowHold: 500 * time.Millisecond,
+	JitterFactor: 1.25, MinMargin: 2 * time.Millisecond,
+}
+
+const (
+	// idleInterval is the period of heartbeats when no batch has passed for activeHold.
+	idleInterval = 100 * time.Millisecond
+	activeHold   = time.Second
+	// groupIntervalFactor is how much rarer heartbeats are within the group under load.
+	groupIntervalFactor = 3
+	// silenceTimeout is how long a peer may send nothing before it is silent.
+	silenceTimeout = 3 * idleInterval
+)
+
+// SendFunc queues a message for a neighbor.
+type SendFunc func(to topology.NodeID, route protocol.Route, message wire.Message)
+
+// Monitor is the part of protocol.RoleNetwork that maintains Context.View.
+type Monitor struct {
+	context *protocol.Context
+	tuning  Tuning
+	clock   *clock.Clock
+	// localInterval is the pacing of frames within the region.
+	localInterval time.Duration
+
+	// row holds the nodes of the region by group, and column the replicas of the group by
+	// region. The elements for this node are unused, but for their congestion and slowUntil.
+	row, column []neighbor
+	delays      [topology.MaxRegionCount]delayWindow // Of the frames from column.
+
+	progress        wire.Progress
+	progressChanged bool
+	activeUntil     time.Duration
+	evaluator       wire.EvaluatorChoice
+	proposedAt      time.Duration
+
+	updatedAt, groupSentAt, delaysUpdatedAt time.Duration
+	congestionChanged                       bool
+}
+
+// neighbor is what a node has last heard from a node of its region or group.
+type neighbor struct {
+	heardAt   time.Duration // The last frame of any kind; valid if heartbeat is set.
+	heartbeat *wire.Heartbeat
+	// clockOffset is the peer's cluster time minus the local monotonic time, as of its last
+	// synchronized frame, or 0.
+	clockOffset time.Duration
+	slowUntil   time.Duration
+
+	congestion      *wire.Congestion
+	congestionUntil time.Duration
+}
+
+// NewMonitor returns a Monitor that has heard nothing. Frames within the region are paced
+// at localInterval.
+func NewMonitor(context *protocol.Context, tuning Tuning, clock *clock.Clock, localInterval time.Duration, progress wire.Progress) *Monitor {
+	past := context.Now - time.Second
+	return &Monitor{
+		context: context, tuning: tuning, clock: clock, localInterval: localInterval, progress: progress,
+		row:       slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.GroupCount),
+		column:    slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.RegionCount),
+		evaluator: wire.EvaluatorChoice{Group: context.View.EvaluatorGroup}, proposedAt: context.Now,
+		activeUntil: past, updatedAt: past, groupSentAt: past, delaysUpdatedAt: past,
+	}
+}
+
+// AdvanceClock moves to a new reading of the local clocks.
+func (m *Monitor) AdvanceClock(monotonic, wall time.Duration) {
+	m.context.Now = max(m.context.Now, monotonic)
+	m.clock.Advance(m.context.Now, wall)
+	m.context.ClusterTime = m.clock.GetClusterTime()
+}
+
+// MarkActive reports that the node carries requests.
+func (m *Monitor) MarkActive() { m.activeUntil = m.context.Now + activeHold }
+
+// SetProgress reports the position of this node's execution.
+func (m *Monitor) SetProgress(progress wire.Progress) {
+	m.progressChanged = m.progressChanged || progress.Awaited != m.progress.Awaited
+	m.progress = progress
+	m.clock.RaiseFloor(progress.Delivered.GetEndTime())
+}
+
+// findNeighbor returns nil for a node outside this one's region and group.
+func (m *Monitor) findNeighbor(node topology.NodeID) *neighbor {
+	c := m.context
+	switch region, group := c.Layout.GetRegion(node), c.Layout.GetGroup(node); {
+	case group == c.Group:
+		return &m.column[region]
+	case region == c.Region:
+		return &m.row[group]
+	}
+	return nil
+}
+
+// ObserveFrame records a frame that from sent at cluster time sendTime.
+func (m *Monitor) ObserveFrame(from topology.NodeID, sendTime time.Duration, frame *protocol.Frame) {
+	c, peer := m.context, m.findNeighbor(from)
+	if peer == nil {
+		return
+	}
+	if peer.heardAt = c.Now; sendTime == 0 {
+		return
+	}
+	peer.clockOffset = sendTime - frame.ReceivedAt
+	// The receiver's own stalls make no batch late, because it reads before it votes.
+	if c.Layout.GetGroup(from) == c.Group && c.View.Synchronized && !frame.Delayed {
+		m.delays[c.Layout.GetRegion(from)].addDelay(c.ClusterTime-c.Now-peer.clockOffset, frame.ReceivedAt)
+	}
+}
+
+// HandleHeartbeat records a neighbor's heartbeat.
+func (m *Monitor) HandleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbeat, receivedAt time.Duration) {
+	c, peer := m.context, m.findNeighbor(from)
+	healthCount, groupCount := c.Layout.RegionCount, 1
+	if c.Layout.GetGroup(from) == c.Group {
+		healthCount, groupCount = c.Layout.GroupCount, c.Layout.GroupCount
+	}
+	if peer == nil || len(heartbeat.Health) != healthCount || len(heartbeat.Groups) != groupCount {
+		c.Counters[protocol.MalformedFrames]++
+		return
+	}
+	if last := peer.heartbeat; last != nil && last.Clock.Boot == heartbeat.Clock.Boot && last.Clock.Monotonic >= heartbeat.Clock.Monotonic {
+		return // Reordered or duplicated.
+	}
+	peer.heartbeat = heartbeat
+	m.clock.AddSample(from, heartbeat.Clock, receivedAt)
+	m.clock.RaiseFloor(heartbeat.Progress.Delivered.GetEndTime())
+	if choice := heartbeat.Evaluator; c.Layout.GetRegion(from) == c.Region &&
+		(choice.Epoch > m.evaluator.Epoch || choice.Epoch == m.evaluator.Epoch && choice.Group > m.evaluator.Group) {
+		m.evaluator = choice
+	}
+}
+
+// isHeard reports whether the frames of peer arrive.
+func (m *Monitor) isHeard(peer *neighbor) bool {
+	return peer.heartbeat != nil && m.context.Now-peer.heardAt < silenceTimeout
+}
+
+// isResponsive reports whether frames pass in both directions.
+func (m *Monitor) isResponsive(peer *neighbor) bool {
+	return m.isHeard(peer) && peer.heartbeat.HearsReceiver
+}
+
+func (m *Monitor) getActiveInterval() time.Duration {
+	return min(max(m.tuning.UpdateInterval, time.Duration(m.context.Layout.GroupCount)*m.tuning.IntervalPerGroup), idleInterval)
+}
+
+// Poll publishes a View and sends heartbeats when they are due.
+func (m *Monitor) Poll(send SendFunc) {
+	c := m.context
+	localInterval, groupInterval := idleInterval, idleInterval
+	if c.Now < m.activeUntil {
+		localInterval, groupInterval = m.getActiveInterval(), min(groupIntervalFactor*m.getActiveInterval(), idleInterval)
+	} else if m.progressChanged { // The region must learn of it before it takes this node for slow.
+		localInterval = m.getActiveInterval()
+	}
+	if c.Now-m.updatedAt >= localInterval {
+		m.updatedAt, m.progressChanged = c.Now, false
+		m.publishView()
+		m.sendHeartbeats(m.row, c.GetLocalReplica, idleInterval, send)
+	}
+	if c.Now-m.groupSentAt >= groupInterval {
+		m.groupSentAt = c.Now
+		m.sendHeartbeats(m.column, c.GetGroupPeer, groupInterval, send)
+	}
+	m.sendCongestion(send)
+	c.WakeAt(min(m.updatedAt+localInterval, m.groupSentAt+groupInterval))
+}
+
+func (m *Monitor) publishView() {
+	c := m.context
+	previous, view := c.View, *c.View
+	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
+	m.updateHealth(&view)
+	m.updateGroups(&view)
+	m.updateCongestion(&view)
+	if c.Now-m.delaysUpdatedAt >= idleInterval/2 {
+		m.delaysUpdatedAt = c.Now
+		m.updateDelays(&view)
+	}
+	c.View = &view
+	// An idle role must notice these. Otherwise its next step is soon enough.
+	const maxUnnoticedStep = 5 * time.Millisecond
+	route := protocol.RouteLazy
+	if view.Synchronized != previous.Synchronized || view.ClockConfirmed != previous.ClockConfirmed || view.EvaluatorGroup != previous.EvaluatorGroup ||
+		(view.ClockOffset-previous.ClockOffset).Abs() > maxUnnoticedStep || !slices.Equal(view.Health, previous.Health) {
+		route = protocol.RouteUrgent
+	}
+	for role := protocol.RoleNetwork + 1; role < protocol.RoleDriver; role++ {
+		c.Emit(protocol.Envelope{To: role, Route: route, Peer: c.Self, Body: c.View})
+	}
+}
+
+func (m *Monitor) getLag() time.Duration {
+	return max(m.context.ClusterTime-m.progress.Awaited.GetEndTime(), 0)
+}
+
+// sendHeartbeats sends to peers, which is m.row or m.column.
+func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.NodeID, interval time.Duration, send SendFunc) {
+	c, view := m.context, m.context.View
+	heartbeat := wire.Heartbeat{
+		Progress: m.progress, Lag: m.getLag(), Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
+		Evaluator: m.evaluator, Groups: view.Groups,
+	}
+	isColumn := &peers[0] == &m.column[0]
+	if isColumn {
+		for group := range m.row {
+			heartbeat.Health = append(heartbeat.Health, view.Health[c.GetLocalReplica(group)])
+		}
+	} else {
+		heartbeat.Groups = view.Groups[c.Group : c.Group+1]
+		for region := range m.column {
+			heartbeat.Health = append(heartbeat.Health, m.judgeGroupPeer(region))
+		}
+	}
+	// Under load, frames are frequent enough that some clock samples wait for none.
+	route := protocol.RouteLazy
+	if c.Now >= m.activeUntil {
+		route = protocol.RouteUrgent
+	}
+	for index := range peers {
+		node := getNode(index)
+		if node == c.Self {
+			continue
+		}
+		heartbeat.Clock, heartbeat.HearsReceiver = m.clock.NewSample(node), m.isHeard(&peers[index])
+		if heartbeat.HasDelay = isColumn && m.delays[index].count > 0; heartbeat.HasDelay {
+			heartbeat.Delay, heartbeat.Jitter = m.delays[index].delay-view.CloseDelay, m.delays[index].jitter
+		}
+		send(node, route, &heartbeat)
+	}
+}
+
+// PeerStatus describes the link to one neighbor.
+type PeerStatus struct {
+	Node       topology.NodeID
+	Responsive bool
+	Slow       bool
+	RoundTrip  time.Duration
+}
+
+// ListPeers describes the links to all neighbors.
+func (m *Monitor) ListPeers() (peers []PeerStatus) {
+	for node := range topology.NodeID(m.context.Layout.NodeCount()) {
+		if peer := m.findNeighbor(node); peer != nil && node != m.context.Self {
+			roundTrip, _ := m.clock.GetRoundTrip(node)
+			peers = append(peers, PeerStatus{node, m.isResponsive(peer), m.context.View.Health[node] == wire.Slow, roundTrip})
+		}
+	}
+	return peers
+}
+
+// GetWallOffset returns cluster time minus the wall clock.
+func (m *Monitor) GetWallOffset() time.Duration { return m.clock.GetWallOffset() }

@@ -1,0 +1,110 @@
+// Package network is the role that frames, routes and relays messages.
+//
+// The nodes form a grid of regions by groups. A node exchanges frames only with the
+// replicas of its group and the nodes of its region; any other message crosses regions
+// within some group, its column, and is relayed locally before and after.
+package network
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/health"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// Tuning holds the constants of the role. None affects safety.
+type Tuning struct {
+	// LocalFramesPerSecond limits the paced frames to all nodes of the region together.
+	LocalFramesPerSecond int
+	// RemoteInterval is the least time between paced frames to another region.
+	RemoteInterval time.Duration
+	// LazyDelay is how long a lazy message waits for another frame.
+	LazyDelay time.Duration
+	// SecondRouteBytesPerSecond limits the batches that take a second route.
+	SecondRouteBytesPerSecond float64
+}
+
+// DefaultTuning is the Tuning of a server.
+var DefaultTuning = Tuning{
+	LocalFramesPerSecond: 4000, RemoteInterval: time.Millisecond, LazyDelay: 4 * time.Millisecond,
+	SecondRouteBytesPerSecond: 16 << 20,
+}
+
+// GetLocalInterval returns the least time between paced frames to a node of the region.
+func (t *Tuning) GetLocalInterval(layout topology.Layout) time.Duration {
+	const maxInterval = 8 * time.Millisecond
+	return min(time.Duration(layout.GroupCount-1)*time.Second/time.Duration(t.LocalFramesPerSecond), maxInterval)
+}
+
+// Network is the state machine of protocol.RoleNetwork.
+type Network struct {
+	context *protocol.Context
+	tuning  Tuning
+	monitor *health.Monitor
+	decoder wire.Decoder
+	outbox  outbox
+
+	secondRouteBudget protocol.TokenBucket
+}
+
+// New returns a Network that passes heartbeats to monitor, which uses the same context.
+func New(context *protocol.Context, tuning Tuning, monitor *health.Monitor) *Network {
+	n := &Network{context: context, tuning: tuning, monitor: monitor}
+	n.outbox.initBuffers(context, tuning)
+	return n
+}
+
+// HandleInput accepts a frame from the driver, or a message or report from a role.
+func (n *Network) HandleInput(input *protocol.Envelope) {
+	switch body := input.Body.(type) {
+	case *protocol.Frame:
+		n.receiveFrame(input.Peer, body)
+	case *protocol.Progress:
+		n.monitor.SetProgress(body.Progress)
+	case *protocol.Congestion:
+		n.monitor.HandleCongestion(n.context.Self, (*wire.Congestion)(body))
+	case wire.Message:
+		if input.Route == protocol.RouteBroadcast {
+			n.broadcastBatch(n.context.Layout.GetGroup(input.Peer), body.(*wire.Batch))
+		} else {
+			n.sendMessage(input.Peer, input.Route, body)
+		}
+	}
+}
+
+// Flush emits the frames that are due.
+func (n *Network) Flush() {
+	n.monitor.Poll(n.outbox.addMessage)
+	n.outbox.flushBuffers()
+}
+
+func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
+	frame, err := n.decoder.DecodeFrame(received.Data, n.context.Layout)
+	if err != nil || len(frame.Messages) == 0 {
+		n.context.Counters[protocol.MalformedFrames]++
+		return
+	}
+	n.monitor.ObserveFrame(from, frame.SendTime, received)
+	size := int32(1 + len(received.Data)/len(frame.Messages))
+	for _, message := range frame.Messages {
+		switch message := message.(type) {
+		case *wire.Heartbeat:
+			n.monitor.HandleHeartbeat(from, message, received.ReceivedAt)
+		case *wire.Congestion:
+			n.monitor.HandleCongestion(from, message)
+		case *wire.Forward:
+			n.relayMessage(message, size)
+		default:
+			n.deliverMessage(from, message, size)
+		}
+	}
+}
+
+func (n *Network) deliverMessage(from topology.NodeID, message wire.Message, size int32) {
+	if _, isBatch := message.(*wire.Batch); isBatch {
+		n.monitor.MarkActive()
+	}
+	n.context.Emit(protocol.Envelope{To: protocol.GetHandler(message), Peer: from, Size: size, Body: message})
+}

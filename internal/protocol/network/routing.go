@@ -1,0 +1,123 @@
+package network
+
+import (
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const noColumn = -1
+
+// chooseColumn returns the column with the healthiest relays towards the node to, other
+// than excluded. Among equals it takes preferred, then the node's own, then the next.
+func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) int {
+	c := n.context
+	region, best, bestHealth := c.Layout.GetRegion(to), noColumn, wire.Silent+1
+	for i := -1; i < c.Layout.GroupCount && bestHealth != wire.Healthy; i++ {
+		column := preferred
+		if i >= 0 {
+			column = (c.Group + i) % c.Layout.GroupCount
+		}
+		if column == excluded {
+			continue
+		}
+		worst := wire.Healthy
+		for _, relay := range [...]topology.NodeID{c.GetLocalReplica(column), c.Layout.GetNode(region, column)} {
+			// An end of the route is needed whatever its lag, but may be silent on one link only.
+			if health := c.View.Health[relay]; relay != c.Self && relay != to || health == wire.Silent {
+				worst = max(worst, health)
+			}
+		}
+		if worst < bestHealth {
+			best, bestHealth = column, worst
+		}
+	}
+	return best
+}
+
+// sendMessage sends to any other node. It prefers the receiver's column, because a
+// message from afar often stands in for a node of the receiver's region.
+func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
+	c := n.context
+	region, group := c.Layout.GetRegion(to), c.Layout.GetGroup(to)
+	if region == c.Region || group == c.Group {
+		n.outbox.addMessage(to, route, message)
+		return
+	}
+	n.startForward(&wire.Forward{From: c.Self, Column: n.chooseColumn(to, group, noColumn), Group: group, Regions: 1 << region, Message: message}, route)
+}
+
+// broadcastBatch sends batch to every replica of group on two routes that share no
+// relay, so that neither a relay's stall nor the jitter of one link makes it late. The
+// second route begins with a single local frame, which leaves first. A pause of this
+// node therefore cannot leave some replicas with the batch and others without.
+func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
+	c := n.context
+	n.monitor.MarkActive()
+	rate := n.tuning.SecondRouteBytesPerSecond
+	hasSecondRoute := c.Layout.RegionCount > 1 && n.secondRouteBudget.Take(c.Now, len(batch.Data), rate, rate/16)
+	var buffer [2 * topology.MaxRegionCount]wire.Forward
+	forwards := buffer[:0]
+	addRoute := func(column, region int) {
+		for i := range forwards {
+			if forwards[i].Column == column {
+				forwards[i].Regions |= 1 << region
+				return
+			}
+		}
+		forwards = append(forwards, wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, Message: batch})
+	}
+	for region := range c.Layout.RegionCount {
+		to, first := c.Layout.GetNode(region, group), c.Group
+		if region != c.Region {
+			first = n.chooseColumn(to, c.Group, noColumn)
+		}
+		addRoute(first, region)
+		if second := n.chooseColumn(to, c.Group, first); hasSecondRoute && second != noColumn && to != c.Self {
+			addRoute(second, region)
+		}
+	}
+	for i := range forwards {
+		n.startForward(&forwards[i], protocol.RouteUrgent)
+	}
+}
+
+func (n *Network) startForward(forward *wire.Forward, route protocol.Route) {
+	if forward.Column == n.context.Group {
+		n.distributeForward(forward, route, 0)
+	} else {
+		n.outbox.addForward(n.context.GetLocalReplica(forward.Column), route, forward)
+	}
+}
+
+func (n *Network) relayMessage(forward *wire.Forward, size int32) {
+	c := n.context
+	switch {
+	case forward.Column == c.Group:
+		n.distributeForward(forward, protocol.RoutePaced, size)
+	case forward.Group == c.Group && forward.Regions == 1<<c.Region:
+		n.deliverMessage(forward.From, forward.Message, size)
+	}
+}
+
+// distributeForward passes on a message whose column is this node's group.
+func (n *Network) distributeForward(forward *wire.Forward, route protocol.Route, size int32) {
+	c, single := n.context, *forward
+	for region := range c.Layout.RegionCount {
+		if single.Regions = forward.Regions & (1 << region); single.Regions == 0 {
+			continue
+		}
+		switch {
+		case region != c.Region:
+			n.outbox.addForward(c.GetGroupPeer(region), route, &single)
+		case forward.Group != c.Group:
+			n.outbox.addForward(c.GetLocalReplica(forward.Group), protocol.RoutePaced, &single)
+		default:
+			n.deliverMessage(forward.From, forward.Message, size)
+			continue
+		}
+		if forward.From != c.Self {
+			c.Counters[protocol.MessagesForwarded]++
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package ordering
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// maxBatchLead bounds how far in the future an accepted batch may be.
+	maxBatchLead = 10 * time.Second
+	// prefetchInterval is the period over which keys to prefetch are collected.
+	prefetchInterval = 8 * time.Millisecond
+)
+
+// arrivals holds the state of accepting batches.
+type arrivals struct {
+	program txn.Program // Scratch.
+	// keys holds the keys of the batches since firstKeyAt.
+	keys       []string
+	firstKeyAt time.Duration
+}
+
+// getMaxHeldSize bounds the memory of the batches that execution has not queued. Beyond
+// it only batches that a vote or a delivery needs are accepted.
+func (r *Replica) getMaxHeldSize() int { return r.context.GetQueueBytes(protocol.HeldBatchShare) }
+
+// handleBatch holds a batch until its slot is decided.
+func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
+	c := r.context
+	isSettled := batch.Slot <= r.getSettledSlot()
+	if r.bodies.findBatch(batch.Ref) != nil || !isSettled && !r.hasRoom(batch) {
+		return
+	}
+	if len(r.arrivals.keys) == 0 {
+		r.arrivals.firstKeyAt = c.Now
+	}
+	collectKeys := func(program *txn.Program) {
+		if isSettled || program.ReadOnly && batch.ResultRegions>>c.Region&1 == 0 {
+			return
+		}
+		for i := range program.Keys {
+			if program.IsLocal(i) {
+				r.arrivals.keys = append(r.arrivals.keys, program.Keys[i].Key)
+			}
+		}
+	}
+	if batch.Validate(c.Layout, c.Group, &r.arrivals.program, collectKeys) != nil {
+		c.Counters[protocol.InvalidBatches]++
+		return
+	}
+	if !isSettled {
+		r.bodies.addBatch(r.bodies.getOrCreateSet(batch.Slot), batch, false)
+	}
+	if batch.Slot <= r.delivered {
+		c.Post(protocol.RoleExecution, protocol.UnlistedBatch{Batch: batch})
+	}
+	if batch.Slot <= r.closed {
+		c.Counters[protocol.LateBatches]++
+		if r.changed = true; from == batch.ID.GetCoordinator() {
+			lateness := c.ClusterTime - c.View.CloseDelay - batch.Slot.GetEndTime()
+			c.Send(from, protocol.RoutePaced, &wire.LateNotice{Ref: batch.Ref, Lateness: lateness, Closed: r.closed})
+		}
+	}
+}
+
+func (r *Replica) hasRoom(batch *wire.Batch) bool {
+	isWithinLimits := r.bodies.heldSize <= r.getMaxHeldSize() && batch.Slot.GetEndTime() <= r.context.ClusterTime+maxBatchLead
+	if !r.context.View.Synchronized { // The lead is unknown, so these may be held for hours.
+		isWithinLimits = r.bodies.heldSize <= r.getMaxHeldSize()/8
+	}
+	if isWithinLimits {
+		return true
+	}
+	set := r.bodies.findSet(batch.Slot)
+	return set != nil && containsID(set.missing, batch.ID)
+}
+
+// emitPrefetch lets the store read the keys of held batches while their slots are decided.
+func (r *Replica) emitPrefetch() {
+	a := &r.arrivals
+	switch {
+	case len(a.keys) == 0:
+	case r.context.Now < a.firstKeyAt+prefetchInterval:
+		r.context.WakeAt(a.firstKeyAt + prefetchInterval)
+	default:
+		r.context.Post(protocol.RoleDriver, &protocol.Prefetch{Keys: a.keys})
+		a.keys = make([]string, 0, min(len(a.keys)+len(a.keys)/4, 1<<14))
+	}
+}

@@ -1,0 +1,87 @@
+package protocol
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// MaxClockLead bounds how far ahead of a majority of its group a replica closes
+	// slots. A closed slot stays closed when the clock is corrected.
+	MaxClockLead = 2 * time.Second
+	// IdleCloseSlots is the period at which empty slots close. All replicas use the same
+	// multiples, so an idle group has one consensus instance per period.
+	IdleCloseSlots = state.Slot(100 * time.Millisecond / state.SlotWidth)
+)
+
+// View is what a node knows of the cluster. RoleNetwork sends a new one to the other
+// roles every few milliseconds; it is never modified.
+type View struct {
+	// ClockOffset is cluster time minus monotonic time.
+	ClockOffset  time.Duration
+	Synchronized bool
+	// ClockConfirmed is set if cluster time is at most MaxClockLead ahead of that of a
+	// majority of the group.
+	ClockConfirmed bool
+	// Connected is set if the node exchanges frames with a majority of the regions.
+	Connected bool
+
+	Health []wire.Health      // By NodeID.
+	Groups []wire.GroupStatus // By group.
+	// Congestion holds, by group, its overdue partitions or nil.
+	Congestion []*wire.Congestion
+	// Peers holds the progress of the group peers, by region.
+	Peers [topology.MaxRegionCount]wire.Progress
+	// EvaluatorGroup selects the evaluator among the nodes of the region.
+	EvaluatorGroup int
+
+	// RoundTrips holds the round trip to each region, 0 if unknown.
+	RoundTrips [topology.MaxRegionCount]time.Duration
+	// NearestRegions lists the other regions, nearest first.
+	NearestRegions []int
+	// Headroom is the time from stamping a batch until the end of a slot for which it
+	// nearly always arrives in time. MaxMargin bounds what lateness may add to it.
+	Headroom, MaxMargin time.Duration
+	// CloseDelay is how long after its end this region closes a slot.
+	CloseDelay time.Duration
+}
+
+// NewView returns the view of a node that has heard nothing.
+func NewView(layout topology.Layout, self topology.NodeID) *View {
+	view := &View{
+		Health: slices.Repeat([]wire.Health{wire.Silent}, layout.NodeCount()), Groups: make([]wire.GroupStatus, layout.GroupCount),
+		Congestion: make([]*wire.Congestion, layout.GroupCount), EvaluatorGroup: layout.GroupCount - 1,
+	}
+	view.Health[self] = wire.Healthy
+	return view
+}
+
+// GetMaxRoundTrip returns the round trip to the farthest region.
+func (v *View) GetMaxRoundTrip() time.Duration { return slices.Max(v.RoundTrips[:]) }
+
+// GetDecisionDelay returns about how long after its end a slot is decided without faults.
+func (v *View) GetDecisionDelay() time.Duration { return v.GetMaxRoundTrip() / 2 }
+
+// GetBlockedLag returns how far a group or a partition may trail cluster time before
+// requests for it are refused outright.
+func (v *View) GetBlockedLag() time.Duration { return 800*time.Millisecond + 4*v.GetMaxRoundTrip() }
+
+// IsGroupBlocked reports whether no replica of group is known to make progress.
+func (c *Context) IsGroupBlocked(group int) bool {
+	return c.ClusterTime-c.View.Groups[group].Frontier.GetEndTime() > c.View.GetBlockedLag()
+}
+
+// AppendNearestReplicas appends the replicas of group in the other regions whose health
+// is no worse than worst, nearest first.
+func (c *Context) AppendNearestReplicas(replicas []topology.NodeID, group int, worst wire.Health) []topology.NodeID {
+	for _, region := range c.View.NearestRegions {
+		if replica := c.Layout.GetNode(region, group); c.View.Health[replica] <= worst {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
