@@ -108,6 +108,9 @@ func (c *Client) enqueueCall(e *endpoint, call *call, isHedge bool, now time.Dur
 		(call.RequestID == RequestID{} || (clusterTime-call.RequestID.GetCreationTime()).Abs() > maxIDSkew) {
 		call.RequestID = txn.NewRequestID(time.Unix(0, int64(clusterTime)), rand.Uint64(), rand.Uint64())
 	}
+	if call.FirstEndpoint == "" {
+		call.FirstEndpoint = e.address
+	}
 	call.outstanding[slices.Index(call.outstanding[:], nil)] = e
 	tag := e.firstTag + uint64(len(e.attempts))
 	e.attempts = append(e.attempts, attempt{call: call, deadline: now + c.options.AttemptTimeout})

@@ -43,6 +43,8 @@ type Delivery struct {
 	RetryCount int
 	// HedgeDelay is the time from submission to the first hedge, or 0 without one.
 	HedgeDelay time.Duration
+	// FirstEndpoint is the address to which the request was sent first, or "" if it was never sent.
+	FirstEndpoint string
 }
 
 // Result is the final outcome of a transaction. A false condition is a Result,

@@ -26,7 +26,7 @@ func TestRetryKeepsTheIDAndHonoursRetryAfter(t *testing.T) {
 	require.Equal(t, first.id, region.answerCall(1, refusal).id)
 
 	require.ErrorIs(t, o.err, ErrNotCommitted)
-	require.Equal(t, &Error{Code: CodeOverloaded, RetryAfter: refusal.RetryAfter, Delivery: Delivery{RequestID: first.id, RetryCount: 1}}, o.err)
+	require.Equal(t, &Error{Code: CodeOverloaded, RetryAfter: refusal.RetryAfter, Delivery: Delivery{RequestID: first.id, RetryCount: 1, FirstEndpoint: region.endpoints[0].address}}, o.err)
 }
 
 func TestRetryBudgetBoundsAmplification(t *testing.T) {
