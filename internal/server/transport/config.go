@@ -58,12 +58,14 @@ type Credentials interface {
 	VerifyPeer(state tls.ConnectionState, node topology.NodeID) error
 }
 
+// EmulatedFrameHandler takes a frame with its send time (hrtimer.Now). tag holds its other header fields.
+type EmulatedFrameHandler = func(sentAt time.Duration, tag uint64, payload []byte)
+
 // Emulator stands between the sockets and Config.HandleFrame in a test cluster.
 type Emulator interface {
 	// OpenLink is called once per connection. The result is called in order with
-	// each frame's send time (hrtimer.Now) and size on the wire. It calls deliver
-	// at most once, from any goroutine.
-	OpenLink(from topology.NodeID) func(sentAt time.Duration, byteCount int, deliver func())
+	// each frame, and passes it to deliver at most once, from any goroutine.
+	OpenLink(from topology.NodeID, headerBytes int, deliver EmulatedFrameHandler) EmulatedFrameHandler
 	// SetManualDelivery selects whether deliver is called only by DeliverDueFrames.
 	SetManualDelivery(isManual bool)
 	// DeliverDueFrames makes the deliver calls that are due.

@@ -136,7 +136,7 @@ func (t *Transport) receiveHello(ctx context.Context, socket *socket) (hello, er
 		return received, errPartitioned
 	}
 	arrived := make(chan struct{})
-	t.config.Emulator.OpenLink(received.from)(received.sentAt, headerBytes, func() { close(arrived) })
+	t.config.Emulator.OpenLink(received.from, headerBytes, func(time.Duration, uint64, []byte) { close(arrived) })(received.sentAt, 0, nil)
 	select {
 	case <-arrived:
 		return received, nil

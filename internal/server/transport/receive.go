@@ -63,7 +63,7 @@ type receiver struct {
 	from     *peer
 	kind     connectionKind
 	reader   frameReader
-	schedule func(sentAt time.Duration, byteCount int, deliver func()) // Nil without an Emulator.
+	schedule EmulatedFrameHandler // Nil without an Emulator.
 	// confirmLoss reports whether the kernel saw a gap in the stream since the last
 	// call. It is nil where that is unknown, or where losses are emulated.
 	confirmLoss func() bool
@@ -73,7 +73,9 @@ func (t *Transport) newReceiver(socket *socket, from *peer, kind connectionKind)
 	source := bufio.NewReaderSize(socket.stream, readBufferBytes)
 	r := &receiver{socket: socket, from: from, kind: kind, reader: frameReader{source: source, maxPayloadBytes: wire.MaxFrameBytes}}
 	if t.config.Emulator != nil {
-		r.schedule = t.config.Emulator.OpenLink(from.id)
+		r.schedule = t.config.Emulator.OpenLink(from.id, headerBytes, func(sentAt time.Duration, tag uint64, payload []byte) {
+			r.deliverFrame(frame{flags: uint8(tag >> 32), sequence: uint32(tag), sentAt: sentAt, payload: payload})
+		})
 	}
 	return r
 }
@@ -93,7 +95,7 @@ func (r *receiver) receiveFrames() error {
 		case r.schedule == nil:
 			r.deliverFrame(f)
 		default:
-			r.schedule(f.sentAt, f.getWireBytes(), func() { r.deliverFrame(f) })
+			r.schedule(f.sentAt, uint64(f.flags)<<32|uint64(f.sequence), f.payload)
 		}
 	}
 }

@@ -2,8 +2,11 @@ package emulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"net"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
@@ -34,59 +37,79 @@ func AddRTT(conn net.Conn, rtt time.Duration) (net.Conn, error) {
 		_ = conn.Close()
 		return nil, err
 	}
-	delayed := &delayedConn{Conn: conn, rtt: rtt, alarm: alarm, writes: make(chan delayedWrite, maxDelayedWrites)}
-	delayed.ctx, delayed.cancel = context.WithCancelCause(context.Background())
+	delayed := &delayedConn{Conn: conn, rtt: rtt, alarm: alarm}
+	delayed.drained.L = &delayed.mutex
 	go delayed.forwardWrites()
 	return delayed, nil
 }
 
 type delayedWrite struct {
-	dueAt time.Duration
-	data  []byte
+	dueAt     time.Duration
+	byteCount int
 }
 
+// delayedConn wakes its goroutine once per write: Write arms the alarm on which it waits.
 type delayedConn struct {
 	net.Conn
-	rtt    time.Duration
-	alarm  *hrtimer.Alarm
-	writes chan delayedWrite
-	ctx    context.Context // Its cause is the error of all later writes.
-	cancel context.CancelCauseFunc
+	rtt   time.Duration
+	alarm *hrtimer.Alarm
+
+	mutex   sync.Mutex
+	drained sync.Cond
+	writes  []delayedWrite // The alarm is armed for the first.
+	data    bytes.Buffer   // The bytes of writes.
+	err     error          // Of all later writes.
 }
 
 func (c *delayedConn) Write(data []byte) (int, error) {
-	if c.ctx.Err() == nil {
-		select {
-		case c.writes <- delayedWrite{hrtimer.Now() + c.rtt, bytes.Clone(data)}:
-			return len(data), nil
-		case <-c.ctx.Done():
-		}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for c.err == nil && len(c.writes) == maxDelayedWrites {
+		c.drained.Wait()
 	}
-	return 0, context.Cause(c.ctx)
+	if c.err != nil {
+		return 0, c.err
+	}
+	if c.writes = append(c.writes, delayedWrite{hrtimer.Now() + c.rtt, len(data)}); len(c.writes) == 1 {
+		c.alarm.Reset(c.rtt)
+	}
+	return c.data.Write(data)
 }
 
 func (c *delayedConn) forwardWrites() {
-	for {
-		select {
-		case <-c.ctx.Done():
+	var due []byte
+	for c.alarm.Wait() {
+		due = c.appendDueBytes(due[:0])
+		if _, err := c.Conn.Write(due); err != nil {
+			c.setError(err)
 			return
-		case write := <-c.writes:
-			if remaining := write.dueAt - hrtimer.Now(); remaining > 0 {
-				c.alarm.Reset(remaining)
-				if !c.alarm.Wait() {
-					return
-				}
-			}
-			if _, err := c.Conn.Write(write.data); err != nil {
-				c.cancel(err)
-				return
-			}
 		}
 	}
 }
 
+func (c *delayedConn) appendDueBytes(due []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now, dueCount := hrtimer.Now(), 0
+	for ; dueCount < len(c.writes) && c.writes[dueCount].dueAt <= now; dueCount++ {
+		due = append(due, c.data.Next(c.writes[dueCount].byteCount)...)
+	}
+	if c.writes = slices.Delete(c.writes, 0, dueCount); len(c.writes) > 0 {
+		c.alarm.Reset(c.writes[0].dueAt - now)
+	}
+	c.drained.Broadcast()
+	return due
+}
+
+func (c *delayedConn) setError(err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.err = cmp.Or(c.err, err)
+	c.drained.Broadcast()
+}
+
 func (c *delayedConn) Close() error {
-	c.cancel(net.ErrClosed)
+	c.setError(net.ErrClosed)
 	c.alarm.Close()
 	return c.Conn.Close()
 }

@@ -62,12 +62,17 @@ func (e *Emulator) IsPartitioned(peer topology.NodeID) bool {
 	return network.isPartitioned(local, remote) || network.isPartitioned(remote, local)
 }
 
-// OpenLink models the receiving end of one TCP connection from a peer. The
-// result takes the connection's frames in order, each with its hrtimer.Now at
-// the sender, and calls deliver at the frame's arrival time, or never if a
+// FrameHandler takes a frame with its hrtimer.Now at the sender. tag is opaque.
+type FrameHandler = func(sentAt time.Duration, tag uint64, payload []byte)
+
+// OpenLink models the receiving end of one TCP connection from a peer, on which
+// each payload has a header of headerBytes. The result takes the connection's
+// frames in order, and passes each to deliver at its arrival time, or never if a
 // partition drops it. The deliver calls of an Emulator run one at a time.
-func (e *Emulator) OpenLink(from topology.NodeID) func(sentAt time.Duration, byteCount int, deliver func()) {
-	return e.newLink(from).scheduleFrame
+func (e *Emulator) OpenLink(from topology.NodeID, headerBytes int, deliver FrameHandler) FrameHandler {
+	l := e.newLink(from)
+	l.headerBytes, l.queue.deliver = headerBytes, deliver
+	return l.scheduleFrame
 }
 
 // Close discards the frames in flight.

@@ -24,6 +24,13 @@ type link struct {
 	source, destination int // Region indexes.
 	random              *rand.Rand
 	lastArrival         time.Duration
+	headerBytes         int
+	queue               frameQueue // The scheduler's mutex guards it.
+
+	// jitter is the latest draw, which holds for jitterInterval under jitterSettings.
+	jitter         time.Duration
+	jitterInterval uint64
+	jitterSettings *Settings
 }
 
 func (e *Emulator) newLink(from topology.NodeID) *link {
@@ -35,12 +42,13 @@ func (e *Emulator) newLink(from topology.NodeID) *link {
 	}
 }
 
-func (l *link) scheduleFrame(sentAt time.Duration, byteCount int, deliver func()) {
+func (l *link) scheduleFrame(sentAt time.Duration, tag uint64, payload []byte) {
 	settings := l.emulator.settings.Load()
 	if settings.Network.isPartitioned(l.source, l.destination) {
 		return
 	}
-	l.emulator.scheduler.scheduleDelivery(l.computeArrival(settings, sentAt, byteCount), byteCount, deliver)
+	arrival := l.computeArrival(settings, sentAt, l.headerBytes+len(payload))
+	l.emulator.scheduler.scheduleFrame(queuedFrame{arrival: arrival, sentAt: sentAt, tag: tag, payload: payload, queue: &l.queue})
 }
 
 // computeArrival returns the host time at which the connection's next frame arrives.
@@ -60,12 +68,15 @@ func (l *link) computeArrival(settings *Settings, sentAt time.Duration, byteCoun
 // drawJitter hashes the node pair and the resampling interval, so that all of
 // the pair's connections see the same value without sharing state.
 func (l *link) drawJitter(settings *Settings, sentAt time.Duration) time.Duration {
-	jitter := settings.Network.Jitter
+	jitter := &settings.Network.Jitter
 	if jitter.Distribution == "" {
 		return 0
 	}
-	hash := hashValues(settings.Seed, uint64(l.from), uint64(l.emulator.self), uint64(sentAt/jitter.Resample))
-	return jitter.getQuantile((float64(hash>>12) + 0.5) / (1 << 52))
+	if interval := uint64(sentAt / jitter.Resample); interval != l.jitterInterval || settings != l.jitterSettings {
+		hash := hashValues(settings.Seed, uint64(l.from), uint64(l.emulator.self), interval)
+		l.jitter, l.jitterInterval, l.jitterSettings = jitter.getQuantile((float64(hash>>12)+0.5)/(1<<52)), interval, settings
+	}
+	return l.jitter
 }
 
 // drawLoss reports whether a loss burst starts at any packet of a frame.

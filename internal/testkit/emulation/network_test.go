@@ -25,7 +25,7 @@ func newTestSettings() Settings {
 }
 
 // newTestEmulator uses three regions, so nodes 0 and 3 share region 0.
-func newTestEmulator(t *testing.T, self topology.NodeID, settings Settings) *Emulator {
+func newTestEmulator(t testing.TB, self topology.NodeID, settings Settings) *Emulator {
 	emulator, err := New(topology.Layout{RegionCount: 3, GroupCount: 2}, self, settings)
 	require.NoError(t, err)
 	t.Cleanup(emulator.Close)
@@ -106,20 +106,21 @@ func TestFramesArriveInOrderAndNeverEarly(t *testing.T) {
 	const frameCount = 100
 	emulator := newTestEmulator(t, 0, newTestSettings())
 	// Neither a far deadline nor the age of a backlog may delay later frames.
-	emulator.OpenLink(2)(hrtimer.Now()+time.Hour, 100, func() { t.Error("a frame arrived an hour early") })
+	emulator.OpenLink(2, 25, func(time.Duration, uint64, []byte) { t.Error("a frame arrived an hour early") })(hrtimer.Now()+time.Hour, 0, nil)
 	for from, minDelay := range map[topology.NodeID]time.Duration{1: testRTT / 2, 3: 250 * time.Microsecond} {
-		schedule, indexes := emulator.OpenLink(from), make(chan int, frameCount)
+		indexes := make(chan int, frameCount)
+		schedule := emulator.OpenLink(from, 25, func(sentAt time.Duration, tag uint64, payload []byte) {
+			if delay := hrtimer.Now() - sentAt; delay < minDelay || len(payload) != int(tag) {
+				t.Errorf("frame %d has %d bytes and delay %v, expected at least %v", tag, len(payload), delay, minDelay)
+			}
+			indexes <- int(tag)
+		})
 		for index := range frameCount {
 			sentAt := hrtimer.Now()
 			if index < frameCount/2 {
 				sentAt -= time.Second
 			}
-			schedule(sentAt, 100, func() {
-				if delay := hrtimer.Now() - sentAt; delay < minDelay {
-					t.Errorf("delay is %v, expected at least %v", delay, minDelay)
-				}
-				indexes <- index
-			})
+			schedule(sentAt, uint64(index), make([]byte, index))
 		}
 		for expected := range frameCount {
 			require.Equal(t, expected, <-indexes)
@@ -129,10 +130,46 @@ func TestFramesArriveInOrderAndNeverEarly(t *testing.T) {
 
 func TestFramesInFlightAreBounded(t *testing.T) {
 	emulator := newTestEmulator(t, 0, newTestSettings())
+	payload := make([]byte, maxQueuedBytes/4)
 	for range 10 {
-		emulator.OpenLink(1)(hrtimer.Now()+time.Hour, maxQueuedBytes/4, func() {})
+		emulator.OpenLink(1, 0, nil)(hrtimer.Now()+time.Hour, 0, payload)
 	}
-	require.Len(t, emulator.scheduler.queue, 3)
+	require.Len(t, emulator.scheduler.queues, 3)
+}
+
+// newFrameExchange returns a function that sends one frame on each of 14 links and delivers those that are due.
+func newFrameExchange(t testing.TB, deliveredCount *int) func() {
+	settings := newTestSettings()
+	settings.Network.Jitter = Jitter{Distribution: Lognormal, Median: time.Millisecond, P99: 6 * time.Millisecond, Max: 20 * time.Millisecond, Resample: 10 * time.Millisecond}
+	emulator := newTestEmulator(t, 0, settings)
+	emulator.SetManualDelivery(true)
+	var links []FrameHandler
+	for index := range 14 {
+		links = append(links, emulator.OpenLink(topology.NodeID(1+index%5), 25, func(time.Duration, uint64, []byte) { *deliveredCount++ }))
+	}
+	payload := make([]byte, 100)
+	return func() {
+		sentAt := hrtimer.Now() - time.Second
+		for _, schedule := range links {
+			schedule(sentAt, 0, payload)
+		}
+		emulator.DeliverDueFrames()
+	}
+}
+
+func TestFramesAreDeliveredWithoutAllocation(t *testing.T) {
+	deliveredCount := 0
+	require.Zero(t, testing.AllocsPerRun(99, newFrameExchange(t, &deliveredCount)))
+	require.Equal(t, 1400, deliveredCount)
+}
+
+func BenchmarkFrames(b *testing.B) {
+	deliveredCount := 0
+	exchangeFrames := newFrameExchange(b, &deliveredCount)
+	for b.Loop() {
+		exchangeFrames()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(deliveredCount), "ns/frame")
 }
 
 func TestOverlappingPartitions(t *testing.T) {

@@ -13,27 +13,34 @@ const (
 	// maxQueuedBytes bounds the frames in flight to one node. Further frames are
 	// dropped, as by a full router queue.
 	maxQueuedBytes = 256 << 20
-	// deliveryOverheadBytes is the memory charged per frame besides its data.
-	deliveryOverheadBytes = 128
-	noDeadline            = time.Duration(math.MaxInt64)
+	// frameOverheadBytes is the memory charged per frame besides its payload.
+	frameOverheadBytes = 128
+	noDeadline         = time.Duration(math.MaxInt64)
 )
 
-type delivery struct {
-	arrival   time.Duration
-	sequence  uint64 // Keeps deliveries with equal arrival times in FIFO order.
-	byteCount int
-	deliver   func()
+// queuedFrame is a frame in flight. The scheduler reuses it after its delivery.
+type queuedFrame struct {
+	arrival, sentAt time.Duration
+	tag             uint64
+	payload         []byte
+	queue           *frameQueue
+	next            *queuedFrame
 }
 
-type deliveryHeap []*delivery
-
-func (h deliveryHeap) Len() int      { return len(h) }
-func (h deliveryHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h deliveryHeap) Less(i, j int) bool {
-	return h[i].arrival < h[j].arrival || h[i].arrival == h[j].arrival && h[i].sequence < h[j].sequence
+// frameQueue holds the frames in flight on one connection, whose arrival times do not decrease.
+type frameQueue struct {
+	head, tail *queuedFrame
+	deliver    FrameHandler
 }
-func (h *deliveryHeap) Push(value any) { *h = append(*h, value.(*delivery)) }
-func (h *deliveryHeap) Pop() any {
+
+// queueHeap orders the queues that are not empty by their first arrival.
+type queueHeap []*frameQueue
+
+func (h queueHeap) Len() int           { return len(h) }
+func (h queueHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h queueHeap) Less(i, j int) bool { return h[i].head.arrival < h[j].head.arrival }
+func (h *queueHeap) Push(value any)    { *h = append(*h, value.(*frameQueue)) }
+func (h *queueHeap) Pop() any {
 	lastIndex := len(*h) - 1
 	last := (*h)[lastIndex]
 	(*h)[lastIndex] = nil
@@ -41,18 +48,20 @@ func (h *deliveryHeap) Pop() any {
 	return last
 }
 
-// scheduler runs callbacks at given host times, with one alarm for all.
+// scheduler delivers frames at given host times, with one alarm for all. In a
+// steady state it does not allocate.
 type scheduler struct {
 	alarm   *hrtimer.Alarm
 	stopped chan struct{}
 	// deliveryMutex keeps deliveries in order when two goroutines make them.
 	deliveryMutex sync.Mutex
+	due           []*queuedFrame // The batch that is being delivered.
 
 	mutex       sync.Mutex
-	queue       deliveryHeap
+	queues      queueHeap
+	unused      []*queuedFrame
 	queuedBytes int
-	sequence    uint64
-	// deadline is when the goroutine next inspects queue: in the past while it is
+	// deadline is when the goroutine next inspects queues: in the past while it is
 	// delivering, and noDeadline while the alarm is not armed.
 	deadline time.Duration
 	isManual bool // The alarm is not armed again.
@@ -77,8 +86,11 @@ func startScheduler() (*scheduler, error) {
 func (s *scheduler) deliverDue() {
 	s.deliveryMutex.Lock()
 	defer s.deliveryMutex.Unlock()
-	for next := s.popDueDelivery(); next != nil; next = s.popDueDelivery() {
-		next.deliver()
+	for s.collectDueFrames() {
+		for _, frame := range s.due {
+			frame.queue.deliver(frame.sentAt, frame.tag, frame.payload)
+			*frame = queuedFrame{}
+		}
 	}
 }
 
@@ -89,38 +101,57 @@ func (s *scheduler) setManual(isManual bool) {
 	s.setDeadline(0)
 }
 
-func (s *scheduler) scheduleDelivery(arrival time.Duration, byteCount int, deliver func()) {
+// scheduleFrame appends frame to its queue.
+func (s *scheduler) scheduleFrame(frame queuedFrame) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	byteCount += deliveryOverheadBytes
+	byteCount := len(frame.payload) + frameOverheadBytes
 	if s.queuedBytes+byteCount > maxQueuedBytes {
 		return
 	}
 	s.queuedBytes += byteCount
-	s.sequence++
-	heap.Push(&s.queue, &delivery{arrival, s.sequence, byteCount, deliver})
-	if arrival < s.deadline {
-		s.setDeadline(arrival)
+	if len(s.unused) == 0 {
+		s.unused = append(s.unused, new(queuedFrame))
+	}
+	added, queue := s.unused[len(s.unused)-1], frame.queue
+	*added, s.unused = frame, s.unused[:len(s.unused)-1]
+	if queue.head == nil {
+		queue.head = added
+		heap.Push(&s.queues, queue)
+	} else {
+		queue.tail.next = added
+	}
+	if queue.tail = added; frame.arrival < s.deadline {
+		s.setDeadline(frame.arrival)
 	}
 }
 
-// popDueDelivery returns the earliest delivery if it is due. Otherwise it arms
-// the alarm and returns nil.
-func (s *scheduler) popDueDelivery() *delivery {
+// collectDueFrames replaces s.due with the frames that have arrived, in order of
+// arrival. If there is none, it arms the alarm and returns false.
+func (s *scheduler) collectDueFrames() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch {
-	case len(s.queue) == 0 || s.isClosed:
+	s.unused, s.due = append(s.unused, s.due...), s.due[:0]
+	if len(s.queues) == 0 || s.isClosed {
 		s.deadline = noDeadline
-		return nil
-	case s.queue[0].arrival > hrtimer.Now():
-		s.setDeadline(s.queue[0].arrival)
-		return nil
+		return false
+	}
+	for now := hrtimer.Now(); len(s.queues) > 0 && s.queues[0].head.arrival <= now; {
+		queue := s.queues[0]
+		s.due = append(s.due, queue.head)
+		s.queuedBytes -= len(queue.head.payload) + frameOverheadBytes
+		if queue.head = queue.head.next; queue.head == nil {
+			heap.Pop(&s.queues)
+		} else {
+			heap.Fix(&s.queues, 0)
+		}
+	}
+	if len(s.due) == 0 {
+		s.setDeadline(s.queues[0].head.arrival)
+		return false
 	}
 	s.deadline = 0
-	next := heap.Pop(&s.queue).(*delivery)
-	s.queuedBytes -= next.byteCount
-	return next
+	return true
 }
 
 func (s *scheduler) setDeadline(deadline time.Duration) {

@@ -65,17 +65,18 @@ func (c *cluster) forwardData(source, destination net.Conn, getRegions func(data
 			}
 		}
 	}()
-	send := func(_ time.Duration, _ int, deliver func()) { deliver() }
+	deliver := func(_ time.Duration, _ uint64, chunk []byte) { arrived <- chunk }
+	send := deliver
 	isDelayed := false
 	for buffer := make([]byte, chunkBytes); ; {
 		count, err := source.Read(buffer)
 		chunk := bytes.Clone(buffer[:count]) // An empty chunk marks the end.
 		if from, to := getRegions(chunk); !isDelayed && from != unknownRegion && to != unknownRegion {
-			send, isDelayed = c.members[to].emulator.OpenLink(topology.NodeID(from)), true
+			send, isDelayed = c.members[to].emulator.OpenLink(topology.NodeID(from), 0, deliver), true
 		}
 		select {
 		case window <- struct{}{}:
-			send(hrtimer.Now(), count, func() { arrived <- chunk })
+			send(hrtimer.Now(), 0, chunk)
 		case <-c.closed:
 			return
 		}
