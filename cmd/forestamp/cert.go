@@ -139,7 +139,7 @@ func newCertClientCommand() *cobra.Command {
 }
 
 func (f *certFlags) registerFlags(command *cobra.Command, defaultValidity time.Duration) {
-	command.Flags().StringVar(&f.directory, "directory", "certs", "directory of the certificate authority and the new files")
+	command.Flags().StringVar(&f.directory, "directory", "certs", "`directory` of the certificate authority and the new files")
 	command.Flags().IntVar(&f.validityDays, "days", int(defaultValidity/validityUnit), "validity period in days")
 }
 

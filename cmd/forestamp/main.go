@@ -23,10 +23,11 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
-		Use:           "forestamp",
-		Short:         "A multi-region transactional key-value store with a predictable tail latency",
-		SilenceUsage:  true,
-		SilenceErrors: true,
+		Use:               "forestamp",
+		Short:             "A multi-region transactional key-value store with a predictable tail latency",
+		SilenceUsage:      true,
+		SilenceErrors:     true,
+		PersistentPreRunE: checkPaths,
 	}
 	root.AddCommand(
 		newDevCommand(),

@@ -50,6 +50,7 @@ func TestParseNamesFieldAndLine(t *testing.T) {
 		{"= 100", "= = 100", "line 2: "},
 		{"shard_count = 100", "memory_budget_mib = 1", "line 2: memory_budget_mib is 1, expected 128 to"},
 		{"shard_count = 100", "request_window_s = -1", "line 2: request_window_s is -1"},
+		{"shard_count = 100", "tls_directory = 's3://bucket/certs'", `line 2: tls_directory is the URL "s3://bucket/certs"`},
 		{"'a', 'b', 'c'", "'a', 'b'", "line 1: regions has 2 names, expected 1, 3 or 5"},
 		{"'a', 'b', 'c'", "'a', 'b', 'b'", `line 1: regions contains "b" twice`},
 		{"'a', 'b', 'c'", "'a', 'b', 'c', 'd', 'e'", `line 1: regions contains "d", but no [[node]] has that region and group = 0`},

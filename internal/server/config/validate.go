@@ -34,6 +34,9 @@ func (c *Cluster) validateFields() *fieldError {
 	if err := c.validateNodes(); err != nil {
 		return err
 	}
+	if err := CheckLocalPath(c.TLSDirectory); err != nil {
+		return newFieldError(topLevel, "tls_directory", "%v", err)
+	}
 	for _, setting := range []struct {
 		field                   string
 		value, minimum, maximum int
