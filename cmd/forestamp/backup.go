@@ -53,12 +53,22 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Verify a backup and load it into a new, empty cluster",
 		Long: `Verify a backup's checksums and load it into a new, empty cluster, which may have any
 number of regions and groups. Keep clients away from the cluster until the command
-succeeds. After an interruption, the same command resumes it.`,
+succeeds. After an interruption, the same command resumes it.
+
+Every node must be running. From then on the cluster answers EXPIRED to the request
+IDs from before the restore, so that no retry applies twice.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addLoadFlags(command, "DIRECTORY.checkpoint")
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "verify the checksums and exit; needs no cluster")
+	maxIDLead := command.Flags().Duration("max-id-lead", 0,
+		"assert that no old request ID is more than this `duration` ahead of the new cluster's time (default: derived from the backup)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if !command.Flags().Changed("max-id-lead") {
+			maxIDLead = nil
+		} else if *maxIDLead < 0 {
+			return fmt.Errorf("--max-id-lead is %v, expected 0 or more", *maxIDLead)
+		}
 		directory, err := filepath.Abs(arguments[0])
 		if err != nil {
 			return err
@@ -78,12 +88,12 @@ succeeds. After an interruption, the same command resumes it.`,
 			return err
 		}
 		flags.setDefaultCheckpoint(directory)
-		return restoreBackup(command, flags, directory, manifest)
+		return restoreBackup(command, flags, directory, manifest, maxIDLead)
 	}
 	return command
 }
 
-func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, manifest *backup.Manifest) error {
+func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, manifest *backup.Manifest, maxIDLead *time.Duration) error {
 	status, checkpoint, err := flags.openCheckpoint(command)
 	if err != nil {
 		return err
@@ -91,14 +101,22 @@ func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, m
 	if status.ClusterId == manifest.ClusterID {
 		return fmt.Errorf(`cluster %s is the source of this backup; restore needs a new cluster from "forestamp init"`, status.ClusterId)
 	}
+	cluster := backup.Cluster{Status: status}
+	if cluster.TLS, err = flags.loadTLSConfig(); err != nil {
+		return err
+	}
 	if !checkpoint.IsResumed {
-		tlsConfig, err := flags.loadTLSConfig()
-		if err != nil {
+		if err := cluster.CheckEmpty(command.Context()); err != nil {
 			return err
 		}
-		if err := (backup.Cluster{Status: status, TLS: tlsConfig}).CheckEmpty(command.Context()); err != nil {
-			return err
-		}
+	}
+	lead, err := cluster.ExpireOldRequests(command.Context(), manifest, maxIDLead)
+	if err != nil {
+		return err
+	}
+	if lead = lead.Truncate(time.Second); lead > 0 {
+		command.PrintErrf("Old request IDs may be up to %v ahead of cluster time. For that long, an ID from a caller's own clock "+
+			"is EXPIRED; IDs from the Go client and the server are valid.\n", lead)
 	}
 	_, byteCount := manifest.GetTotals()
 	bar := newByteProgress(command, "restoring", byteCount)

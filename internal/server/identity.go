@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,11 @@ type membership struct {
 	mutex    sync.Mutex // Serializes adoption.
 	identity atomic.Pointer[encodedIdentity]
 	known    chan struct{} // Closed when identity is set.
+
+	contacted []bool // By NodeID: the node's identity is merged into this one. Guarded by mutex.
+	// isCurrent is set once that holds for a majority of some group. One of those
+	// replicas has lost no write, so identity then lacks no expired request.
+	isCurrent atomic.Bool
 }
 
 type encodedIdentity struct {
@@ -43,6 +49,8 @@ type encodedIdentity struct {
 // loadIdentity reads the stored identity, if any, and checks it against the cluster file.
 func (s *Server) loadIdentity() error {
 	s.membership.nonce, s.membership.known = rand.Uint64(), make(chan struct{})
+	s.membership.contacted = make([]bool, s.layout.NodeCount())
+	s.recordContact(s.self)
 	data, err := s.storage.ReadIdentity()
 	if err != nil {
 		return s.describeStorageError(err)
@@ -97,8 +105,9 @@ func (s *Server) publishIdentity(identity *adminv1.Identity) error {
 	if err != nil {
 		return err
 	}
-	s.membership.identity.Store(&encodedIdentity{identity, data})
-	close(s.membership.known)
+	if s.membership.identity.Swap(&encodedIdentity{identity, data}) == nil {
+		close(s.membership.known)
+	}
 	return nil
 }
 
@@ -132,15 +141,20 @@ func (s *Server) PrepareInit(proposal *adminv1.StoredIdentity) (uint64, error) {
 func (s *Server) AdoptIdentity(identity *adminv1.Identity) error {
 	s.membership.mutex.Lock()
 	defer s.membership.mutex.Unlock()
-	if id := s.getClusterID(); id != "" {
-		if identity.GetClusterId() != id {
-			return fmt.Errorf("cluster ID %q differs from %s, the cluster of node %s", identity.GetClusterId(), id, s.getName(s.self))
-		}
-		return nil
+	if s.getClusterID() != "" {
+		return s.mergeExpiredRequests(identity.GetClusterId(), identity.GetExpiredRequests())
 	}
 	if err := admin.CheckIdentity(identity, s.cluster.Load()); err != nil {
 		return err
 	}
+	if err := s.storeIdentity(identity); err != nil {
+		return err
+	}
+	s.logger.Info("joined cluster", "cluster_id", identity.ClusterId)
+	return nil
+}
+
+func (s *Server) storeIdentity(identity *adminv1.Identity) error {
 	data, err := proto.Marshal(s.bindIdentity(identity))
 	if err != nil {
 		return err
@@ -149,28 +163,77 @@ func (s *Server) AdoptIdentity(identity *adminv1.Identity) error {
 		s.fail(s.describeStorageError(err))
 		return err
 	}
-	s.logger.Info("joined cluster", "cluster_id", identity.ClusterId)
 	return s.publishIdentity(identity)
 }
 
+// GetExpiredRequests implements admin.Backend.
+func (s *Server) GetExpiredRequests() *adminv1.RequestSet {
+	if identity := s.membership.identity.Load(); identity != nil {
+		return identity.ExpiredRequests
+	}
+	return nil
+}
+
+// ExpireRequests implements admin.Backend.
+func (s *Server) ExpireRequests(clusterID string, requests *adminv1.RequestSet) error {
+	s.membership.mutex.Lock()
+	defer s.membership.mutex.Unlock()
+	return s.mergeExpiredRequests(clusterID, requests)
+}
+
+func (s *Server) mergeExpiredRequests(clusterID string, requests *adminv1.RequestSet) error {
+	if id := s.getClusterID(); id == "" || clusterID != id {
+		return fmt.Errorf("cluster ID %q differs from %s, the cluster of node %s", clusterID, cmp.Or(id, "none"), s.getName(s.self))
+	}
+	if err := admin.CheckRequestSet(requests); err != nil || requests == nil {
+		return err
+	}
+	identity := proto.CloneOf(s.membership.identity.Load().Identity)
+	identity.ExpiredRequests = admin.MergeRequestSets(identity.ExpiredRequests, requests)
+	if proto.Equal(identity.ExpiredRequests, s.GetExpiredRequests()) {
+		return nil
+	}
+	return s.storeIdentity(identity)
+}
+
+// recordContact notes that the identity of peer is merged into this node's.
+func (s *Server) recordContact(peer topology.NodeID) {
+	if s.membership.isCurrent.Load() {
+		return
+	}
+	s.membership.mutex.Lock()
+	defer s.membership.mutex.Unlock()
+	s.membership.contacted[peer] = true
+	contactCount := 0
+	for region := range s.layout.RegionCount {
+		if s.membership.contacted[s.layout.GetNode(region, s.layout.GetGroup(peer))] {
+			contactCount++
+		}
+	}
+	if contactCount > s.layout.RegionCount/2 {
+		s.membership.isCurrent.Store(true)
+	}
+}
+
 // checkPeerIdentity accepts the handshake of a peer of the same cluster. A node
-// without an identity adopts the peer's.
+// without an identity adopts the peer's, and any other its expired requests.
 func (s *Server) checkPeerIdentity(peer topology.NodeID, data []byte) error {
 	if len(data) == 0 {
 		return errPeerUninitialized
 	}
-	if bytes.Equal(data, s.getEncodedIdentity()) {
-		return nil
+	if !bytes.Equal(data, s.getEncodedIdentity()) {
+		identity := &adminv1.Identity{}
+		err := proto.Unmarshal(data, identity)
+		if err == nil {
+			err = s.AdoptIdentity(identity)
+		}
+		if err != nil {
+			s.warnAboutPeer(peer, "refused a peer of another cluster", err)
+			return err
+		}
 	}
-	identity := &adminv1.Identity{}
-	err := proto.Unmarshal(data, identity)
-	if err == nil {
-		err = s.AdoptIdentity(identity)
-	}
-	if err != nil {
-		s.warnAboutPeer(peer, "refused a peer of another cluster", err)
-	}
-	return err
+	s.recordContact(peer)
+	return nil
 }
 
 // waitForIdentity asks the peers in turn, this node's group first, until the

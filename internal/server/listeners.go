@@ -43,7 +43,7 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 		options = append(options, admin.GetAuthorizationOptions()...)
 		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
 	}
-	l := &listeners{service: api.NewService(s), grpcServer: grpc.NewServer(options...)}
+	l := &listeners{service: api.NewService(expiringBackend{s}), grpcServer: grpc.NewServer(options...)}
 	admin.NewService(s).Register(l.grpcServer)
 	l.service.Register(l.grpcServer)
 	l.httpServer = &http.Server{

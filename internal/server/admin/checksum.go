@@ -17,6 +17,12 @@ const cutLead = 2 * time.Second
 // ChooseCutSlot returns a slot that no node will have executed when a request
 // reaches it, given statuses that were just received. Nil elements are ignored.
 func ChooseCutSlot(statuses ...*adminv1.NodeStatus) state.Slot {
+	return state.GetEndedSlot(GetMedianClusterTime(statuses...) + cutLead)
+}
+
+// GetMedianClusterTime returns the cluster time that statuses report, or 0 if
+// none is of an initialized node.
+func GetMedianClusterTime(statuses ...*adminv1.NodeStatus) time.Duration {
 	var times []int64
 	for _, nodeStatus := range statuses {
 		if nodeStatus.GetClusterId() != "" {
@@ -27,7 +33,7 @@ func ChooseCutSlot(statuses ...*adminv1.NodeStatus) state.Slot {
 		return 0
 	}
 	slices.Sort(times)
-	return state.GetEndedSlot(time.Duration(times[len(times)/2]) + cutLead)
+	return time.Duration(times[len(times)/2])
 }
 
 // ChecksumReport holds the checksums of all replicas at one slot.

@@ -46,5 +46,5 @@ func CheckIdentity(identity *adminv1.Identity, cluster *config.Cluster) error {
 		return fmt.Errorf("cluster identity has cluster ID %q and %d nonces, expected a UUID and %d",
 			identity.ClusterId, len(identity.Nonces), len(cluster.Nodes))
 	}
-	return nil
+	return CheckRequestSet(identity.ExpiredRequests)
 }

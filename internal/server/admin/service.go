@@ -22,6 +22,10 @@ type Backend interface {
 	PrepareInit(proposal *adminv1.StoredIdentity) (uint64, error)
 	// AdoptIdentity stores identity unless the node has it, and fails if it has another.
 	AdoptIdentity(identity *adminv1.Identity) error
+	// GetExpiredRequests returns that field of the identity, which must not be modified.
+	GetExpiredRequests() *adminv1.RequestSet
+	// ExpireRequests durably adds to that field, unless the node is not in cluster clusterID.
+	ExpireRequests(clusterID string, requests *adminv1.RequestSet) error
 	GetNodeStatus() *adminv1.NodeStatus
 	GetClusterStatus() *adminv1.ClusterStatus
 	// Drain refuses new calls and waits until none is in flight.
@@ -94,13 +98,27 @@ func (s *Service) Export(request *adminv1.ExportRequest, stream adminv1.Admin_Ex
 		return convertError(err)
 	}
 	defer view.Close()
-	return convertError(view.VisitRows(ctx, func(rows []txn.Row) error {
+	err = view.VisitRows(ctx, func(rows []txn.Row) error {
 		response := &adminv1.ExportResponse{Rows: make([]*adminv1.Row, len(rows))}
 		for index, row := range rows {
 			response.Rows[index] = &adminv1.Row{Key: []byte(row.Key), Value: row.Value, Version: row.Version}
 		}
 		return stream.Send(response)
-	}))
+	})
+	if err != nil {
+		return convertError(err)
+	}
+	// The results of earlier IDs may be deleted, so the set holds all of those.
+	applied := MergeRequestSets(s.backend.GetExpiredRequests(), &adminv1.RequestSet{BeforeMs: view.GetSlot().GetEndTime().Milliseconds() + 1})
+	if err := view.VisitRequestIDs(ctx, func(id txn.RequestID) { addRequestID(applied, id) }); err != nil {
+		return convertError(err)
+	}
+	return convertError(stream.Send(&adminv1.ExportResponse{AppliedRequests: applied}))
+}
+
+// ExpireRequests implements adminv1.AdminServer.
+func (s *Service) ExpireRequests(_ context.Context, request *adminv1.ExpireRequestsRequest) (*adminv1.ExpireRequestsResponse, error) {
+	return &adminv1.ExpireRequestsResponse{}, convertError(s.backend.ExpireRequests(request.GetClusterId(), request.GetRequests()))
 }
 
 func convertError(err error) error {

@@ -74,6 +74,16 @@ func (v *View) VisitRows(ctx context.Context, visit func([]txn.Row) error) error
 	return v.visitSpace(ctx, state.DataSpace, "", visit)
 }
 
+// VisitRequestIDs calls visit with the request ID of each stored result, in any order.
+func (v *View) VisitRequestIDs(ctx context.Context, visit func(txn.RequestID)) error {
+	return v.visitSpace(ctx, state.ResultSpace, "", func(rows []txn.Row) error {
+		for _, row := range rows {
+			visit(txn.RequestID([]byte(row.Key)))
+		}
+		return nil
+	})
+}
+
 func (v *View) visitSpace(ctx context.Context, space state.Space, start string, visit func([]txn.Row) error) error {
 	if err := v.engine.waitForJob(ctx, v.job); err != nil {
 		return err

@@ -8,12 +8,15 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 // Create writes a backup to directory, which must be absent or empty and is left
@@ -29,12 +32,16 @@ func (c Cluster) Create(ctx context.Context, directory string, progress io.Write
 	}
 	groupCount := int(c.Status.GroupCount)
 	m := &Manifest{Version: formatVersion, ClusterID: c.Status.ClusterId, GroupCount: groupCount, Groups: make([]Group, groupCount)}
+	applied := make([]*adminv1.RequestSet, groupCount)
 	slot, err := c.exportGroups(ctx, func(source export) (err error) {
-		m.Groups[source.group], err = writeGroup(getGroupPath(directory, source.group), source, progress)
+		m.Groups[source.group], applied[source.group], err = writeGroup(getGroupPath(directory, source.group), source, progress)
 		return err
 	})
 	if err == nil {
 		m.Slot, m.ClusterTime = slot, time.Unix(0, int64(slot.GetEndTime())).UTC()
+		if !slices.Contains(applied, nil) {
+			m.AppliedRequests = admin.MergeRequestSets(applied...)
+		}
 		err = m.writeFile(directory)
 	}
 	if err != nil {
@@ -46,7 +53,8 @@ func (c Cluster) Create(ctx context.Context, directory string, progress io.Write
 	return m, nil
 }
 
-func writeGroup(path string, source export, progress io.Writer) (Group, error) {
+func writeGroup(path string, source export, progress io.Writer) (Group, *adminv1.RequestSet, error) {
+	var applied *adminv1.RequestSet
 	group, digest := Group{Node: source.node}, sha256.New()
 	err := storage.ReplaceFile(path, func(file io.Writer) (err error) {
 		compressor := s2.NewWriter(io.MultiWriter(file, digest, progress), s2.WriterConcurrency(1))
@@ -58,6 +66,7 @@ func writeGroup(path string, source export, progress io.Writer) (Group, error) {
 			} else if err != nil {
 				return err
 			}
+			applied, batch.AppliedRequests = batch.AppliedRequests, nil
 			group.RowCount += int64(len(batch.Rows))
 			if _, err := protodelim.MarshalTo(compressor, batch); err != nil {
 				return err
@@ -65,12 +74,12 @@ func writeGroup(path string, source export, progress io.Writer) (Group, error) {
 		}
 	})
 	if err != nil {
-		return group, err
+		return group, nil, err
 	}
 	info, err := os.Stat(path)
 	if err != nil {
-		return group, err
+		return group, nil, err
 	}
 	group.Bytes, group.SHA256 = info.Size(), hex.EncodeToString(digest.Sum(nil))
-	return group, nil
+	return group, applied, nil
 }

@@ -12,8 +12,10 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 const (
@@ -29,6 +31,9 @@ type Manifest struct {
 	ClusterTime time.Time  `json:"cluster_time"`
 	GroupCount  int        `json:"group_count"`
 	Groups      []Group    `json:"groups"`
+	// AppliedRequests is a superset of the request IDs that have affected the rows.
+	// It is absent if a source node was of the first release.
+	AppliedRequests *adminv1.RequestSet `json:"applied_requests,omitempty"`
 }
 
 // Group describes the file with the rows of one replica group.
@@ -74,6 +79,9 @@ func ReadManifest(directory string) (*Manifest, error) {
 		return nil, fmt.Errorf("%s has format version %d, expected %d", path, m.Version, formatVersion)
 	case m.GroupCount < 1 || len(m.Groups) != m.GroupCount:
 		return nil, fmt.Errorf("%s lists %d groups, but group_count is %d", path, len(m.Groups), m.GroupCount)
+	}
+	if err := admin.CheckRequestSet(m.AppliedRequests); err != nil {
+		return nil, fmt.Errorf("%s: applied_requests: %w", path, err)
 	}
 	return m, nil
 }

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Identity is created by init and never changes.
+// Identity is created by init. Only expired_requests changes, and it only grows.
 type Identity struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -31,9 +31,11 @@ type Identity struct {
 	ShardCount     uint32                 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	RequestWindowS uint32                 `protobuf:"varint,6,opt,name=request_window_s,json=requestWindowS,proto3" json:"request_window_s,omitempty"`
 	// The nonces of the processes that took part in init, by node ID.
-	Nonces        []uint64 `protobuf:"fixed64,7,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Nonces []uint64 `protobuf:"fixed64,7,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
+	// The IDs that are refused because the source of a restored backup may have applied them.
+	ExpiredRequests *RequestSet `protobuf:"bytes,8,opt,name=expired_requests,json=expiredRequests,proto3" json:"expired_requests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -115,6 +117,68 @@ func (x *Identity) GetNonces() []uint64 {
 	return nil
 }
 
+func (x *Identity) GetExpiredRequests() *RequestSet {
+	if x != nil {
+		return x.ExpiredRequests
+	}
+	return nil
+}
+
+// RequestSet is a set of request IDs.
+type RequestSet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The set holds every ID whose timestamp, in milliseconds since the Unix epoch, is lower.
+	BeforeMs int64 `protobuf:"varint,1,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	// Further IDs of 16 bytes each, in ascending order.
+	Ids           [][]byte `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RequestSet) Reset() {
+	*x = RequestSet{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RequestSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RequestSet) ProtoMessage() {}
+
+func (x *RequestSet) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RequestSet.ProtoReflect.Descriptor instead.
+func (*RequestSet) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RequestSet) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
+func (x *RequestSet) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // StoredIdentity binds a data directory to one node of one cluster.
 type StoredIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -127,7 +191,7 @@ type StoredIdentity struct {
 
 func (x *StoredIdentity) Reset() {
 	*x = StoredIdentity{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -139,7 +203,7 @@ func (x *StoredIdentity) String() string {
 func (*StoredIdentity) ProtoMessage() {}
 
 func (x *StoredIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -152,7 +216,7 @@ func (x *StoredIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredIdentity.ProtoReflect.Descriptor instead.
 func (*StoredIdentity) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredIdentity) GetIdentity() *Identity {
@@ -186,7 +250,7 @@ type PrepareInitRequest struct {
 
 func (x *PrepareInitRequest) Reset() {
 	*x = PrepareInitRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +262,7 @@ func (x *PrepareInitRequest) String() string {
 func (*PrepareInitRequest) ProtoMessage() {}
 
 func (x *PrepareInitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +275,7 @@ func (x *PrepareInitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareInitRequest.ProtoReflect.Descriptor instead.
 func (*PrepareInitRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PrepareInitRequest) GetProposal() *StoredIdentity {
@@ -230,7 +294,7 @@ type PrepareInitResponse struct {
 
 func (x *PrepareInitResponse) Reset() {
 	*x = PrepareInitResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +306,7 @@ func (x *PrepareInitResponse) String() string {
 func (*PrepareInitResponse) ProtoMessage() {}
 
 func (x *PrepareInitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -255,7 +319,7 @@ func (x *PrepareInitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareInitResponse.ProtoReflect.Descriptor instead.
 func (*PrepareInitResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PrepareInitResponse) GetNonce() uint64 {
@@ -274,7 +338,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +350,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +363,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InitRequest) GetIdentity() *Identity {
@@ -317,7 +381,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +393,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +406,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 type GetNodeStatusRequest struct {
@@ -353,7 +417,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +429,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +442,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type GetClusterStatusRequest struct {
@@ -389,7 +453,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +465,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +478,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type ClusterStatus struct {
@@ -436,7 +500,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +512,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +525,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -531,7 +595,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +607,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +620,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetName() string {
@@ -649,7 +713,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -661,7 +725,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -674,7 +738,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -851,7 +915,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -863,7 +927,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -876,7 +940,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Latency) GetResultsPerS() float64 {
@@ -918,7 +982,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +994,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1007,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Link) GetPeer() string {
@@ -978,7 +1042,7 @@ type HotPartition struct {
 
 func (x *HotPartition) Reset() {
 	*x = HotPartition{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1054,7 @@ func (x *HotPartition) String() string {
 func (*HotPartition) ProtoMessage() {}
 
 func (x *HotPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1067,7 @@ func (x *HotPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPartition.ProtoReflect.Descriptor instead.
 func (*HotPartition) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HotPartition) GetPartition() string {
@@ -1030,7 +1094,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1106,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1119,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1073,7 +1137,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +1149,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +1162,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 type ComputeChecksumRequest struct {
@@ -1110,7 +1174,7 @@ type ComputeChecksumRequest struct {
 
 func (x *ComputeChecksumRequest) Reset() {
 	*x = ComputeChecksumRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1122,7 +1186,7 @@ func (x *ComputeChecksumRequest) String() string {
 func (*ComputeChecksumRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1135,7 +1199,7 @@ func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ComputeChecksumRequest) GetSlot() uint64 {
@@ -1154,7 +1218,7 @@ type ComputeChecksumResponse struct {
 
 func (x *ComputeChecksumResponse) Reset() {
 	*x = ComputeChecksumResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1230,7 @@ func (x *ComputeChecksumResponse) String() string {
 func (*ComputeChecksumResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1243,7 @@ func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ComputeChecksumResponse) GetChecksum() uint64 {
@@ -1198,7 +1262,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1274,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1287,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -1234,15 +1298,17 @@ func (x *ExportRequest) GetSlot() uint64 {
 }
 
 type ExportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Rows          []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// Only in the last message: a superset of the IDs that have affected the rows.
+	AppliedRequests *RequestSet `protobuf:"bytes,2,opt,name=applied_requests,json=appliedRequests,proto3" json:"applied_requests,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1320,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1333,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -1275,6 +1341,101 @@ func (x *ExportResponse) GetRows() []*Row {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *ExportResponse) GetAppliedRequests() *RequestSet {
+	if x != nil {
+		return x.AppliedRequests
+	}
+	return nil
+}
+
+type ExpireRequestsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Requests      *RequestSet            `protobuf:"bytes,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireRequestsRequest) Reset() {
+	*x = ExpireRequestsRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireRequestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireRequestsRequest) ProtoMessage() {}
+
+func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
+func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ExpireRequestsRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ExpireRequestsRequest) GetRequests() *RequestSet {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+type ExpireRequestsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpireRequestsResponse) Reset() {
+	*x = ExpireRequestsResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpireRequestsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpireRequestsResponse) ProtoMessage() {}
+
+func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
+func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type Row struct {
@@ -1288,7 +1449,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1461,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1474,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1341,7 +1502,7 @@ var File_forestamp_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1eforestamp/admin/v1/admin.proto\x12\x12forestamp.admin.v1\"\xee\x01\n" +
+	"\x1eforestamp/admin/v1/admin.proto\x12\x12forestamp.admin.v1\"\xb9\x02\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1352,7 +1513,12 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCount\x12(\n" +
 	"\x10request_window_s\x18\x06 \x01(\rR\x0erequestWindowS\x12\x16\n" +
-	"\x06nonces\x18\a \x03(\x06R\x06nonces\"\x80\x01\n" +
+	"\x06nonces\x18\a \x03(\x06R\x06nonces\x12I\n" +
+	"\x10expired_requests\x18\b \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fexpiredRequests\";\n" +
+	"\n" +
+	"RequestSet\x12\x1b\n" +
+	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\fR\x03ids\"\x80\x01\n" +
 	"\x0eStoredIdentity\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.forestamp.admin.v1.IdentityR\bidentity\x12\x1b\n" +
 	"\tnode_name\x18\x02 \x01(\tR\bnodeName\x12\x17\n" +
@@ -1440,13 +1606,19 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x17ComputeChecksumResponse\x12\x1a\n" +
 	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"#\n" +
 	"\rExportRequest\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\x04R\x04slot\"=\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\"\x88\x01\n" +
 	"\x0eExportResponse\x12+\n" +
-	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\"G\n" +
+	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\x12I\n" +
+	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\"r\n" +
+	"\x15ExpireRequestsRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
+	"\brequests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\brequests\"\x18\n" +
+	"\x16ExpireRequestsResponse\"G\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2\xfe\x04\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion2\xe7\x05\n" +
 	"\x05Admin\x12^\n" +
 	"\vPrepareInit\x12&.forestamp.admin.v1.PrepareInitRequest\x1a'.forestamp.admin.v1.PrepareInitResponse\x12I\n" +
 	"\x04Init\x12\x1f.forestamp.admin.v1.InitRequest\x1a .forestamp.admin.v1.InitResponse\x12Y\n" +
@@ -1454,7 +1626,8 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x10GetClusterStatus\x12+.forestamp.admin.v1.GetClusterStatusRequest\x1a!.forestamp.admin.v1.ClusterStatus\x12L\n" +
 	"\x05Drain\x12 .forestamp.admin.v1.DrainRequest\x1a!.forestamp.admin.v1.DrainResponse\x12j\n" +
 	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12Q\n" +
-	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01BAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
+	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01\x12g\n" +
+	"\x0eExpireRequests\x12).forestamp.admin.v1.ExpireRequestsRequest\x1a*.forestamp.admin.v1.ExpireRequestsResponseBAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
 
 var (
 	file_forestamp_admin_v1_admin_proto_rawDescOnce sync.Once
@@ -1468,61 +1641,69 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_forestamp_admin_v1_admin_proto_rawDescData
 }
 
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(*Identity)(nil),                // 0: forestamp.admin.v1.Identity
-	(*StoredIdentity)(nil),          // 1: forestamp.admin.v1.StoredIdentity
-	(*PrepareInitRequest)(nil),      // 2: forestamp.admin.v1.PrepareInitRequest
-	(*PrepareInitResponse)(nil),     // 3: forestamp.admin.v1.PrepareInitResponse
-	(*InitRequest)(nil),             // 4: forestamp.admin.v1.InitRequest
-	(*InitResponse)(nil),            // 5: forestamp.admin.v1.InitResponse
-	(*GetNodeStatusRequest)(nil),    // 6: forestamp.admin.v1.GetNodeStatusRequest
-	(*GetClusterStatusRequest)(nil), // 7: forestamp.admin.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 8: forestamp.admin.v1.ClusterStatus
-	(*Member)(nil),                  // 9: forestamp.admin.v1.Member
-	(*NodeStatus)(nil),              // 10: forestamp.admin.v1.NodeStatus
-	(*Latency)(nil),                 // 11: forestamp.admin.v1.Latency
-	(*Link)(nil),                    // 12: forestamp.admin.v1.Link
-	(*HotPartition)(nil),            // 13: forestamp.admin.v1.HotPartition
-	(*DrainRequest)(nil),            // 14: forestamp.admin.v1.DrainRequest
-	(*DrainResponse)(nil),           // 15: forestamp.admin.v1.DrainResponse
-	(*ComputeChecksumRequest)(nil),  // 16: forestamp.admin.v1.ComputeChecksumRequest
-	(*ComputeChecksumResponse)(nil), // 17: forestamp.admin.v1.ComputeChecksumResponse
-	(*ExportRequest)(nil),           // 18: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),          // 19: forestamp.admin.v1.ExportResponse
-	(*Row)(nil),                     // 20: forestamp.admin.v1.Row
-	nil,                             // 21: forestamp.admin.v1.NodeStatus.CountersEntry
+	(*RequestSet)(nil),              // 1: forestamp.admin.v1.RequestSet
+	(*StoredIdentity)(nil),          // 2: forestamp.admin.v1.StoredIdentity
+	(*PrepareInitRequest)(nil),      // 3: forestamp.admin.v1.PrepareInitRequest
+	(*PrepareInitResponse)(nil),     // 4: forestamp.admin.v1.PrepareInitResponse
+	(*InitRequest)(nil),             // 5: forestamp.admin.v1.InitRequest
+	(*InitResponse)(nil),            // 6: forestamp.admin.v1.InitResponse
+	(*GetNodeStatusRequest)(nil),    // 7: forestamp.admin.v1.GetNodeStatusRequest
+	(*GetClusterStatusRequest)(nil), // 8: forestamp.admin.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 9: forestamp.admin.v1.ClusterStatus
+	(*Member)(nil),                  // 10: forestamp.admin.v1.Member
+	(*NodeStatus)(nil),              // 11: forestamp.admin.v1.NodeStatus
+	(*Latency)(nil),                 // 12: forestamp.admin.v1.Latency
+	(*Link)(nil),                    // 13: forestamp.admin.v1.Link
+	(*HotPartition)(nil),            // 14: forestamp.admin.v1.HotPartition
+	(*DrainRequest)(nil),            // 15: forestamp.admin.v1.DrainRequest
+	(*DrainResponse)(nil),           // 16: forestamp.admin.v1.DrainResponse
+	(*ComputeChecksumRequest)(nil),  // 17: forestamp.admin.v1.ComputeChecksumRequest
+	(*ComputeChecksumResponse)(nil), // 18: forestamp.admin.v1.ComputeChecksumResponse
+	(*ExportRequest)(nil),           // 19: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),          // 20: forestamp.admin.v1.ExportResponse
+	(*ExpireRequestsRequest)(nil),   // 21: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),  // 22: forestamp.admin.v1.ExpireRequestsResponse
+	(*Row)(nil),                     // 23: forestamp.admin.v1.Row
+	nil,                             // 24: forestamp.admin.v1.NodeStatus.CountersEntry
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
-	0,  // 0: forestamp.admin.v1.StoredIdentity.identity:type_name -> forestamp.admin.v1.Identity
-	1,  // 1: forestamp.admin.v1.PrepareInitRequest.proposal:type_name -> forestamp.admin.v1.StoredIdentity
-	0,  // 2: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
-	9,  // 3: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
-	10, // 4: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
-	11, // 5: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
-	12, // 6: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
-	13, // 7: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	21, // 8: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
-	20, // 9: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	2,  // 10: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	4,  // 11: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	6,  // 12: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	7,  // 13: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	14, // 14: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	16, // 15: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	18, // 16: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	3,  // 17: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	5,  // 18: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	10, // 19: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	8,  // 20: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	15, // 21: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	17, // 22: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	19, // 23: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
+	0,  // 1: forestamp.admin.v1.StoredIdentity.identity:type_name -> forestamp.admin.v1.Identity
+	2,  // 2: forestamp.admin.v1.PrepareInitRequest.proposal:type_name -> forestamp.admin.v1.StoredIdentity
+	0,  // 3: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
+	10, // 4: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
+	11, // 5: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
+	12, // 6: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
+	13, // 7: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
+	14, // 8: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
+	24, // 9: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	23, // 10: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	1,  // 11: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	1,  // 12: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	3,  // 13: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	5,  // 14: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	7,  // 15: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	8,  // 16: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	15, // 17: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	17, // 18: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	19, // 19: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	21, // 20: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	4,  // 21: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	6,  // 22: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	11, // 23: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	9,  // 24: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	16, // 25: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	18, // 26: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	20, // 27: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	22, // 28: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	21, // [21:29] is the sub-list for method output_type
+	13, // [13:21] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
@@ -1536,7 +1717,7 @@ func file_forestamp_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

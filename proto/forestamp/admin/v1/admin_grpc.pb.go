@@ -26,6 +26,7 @@ const (
 	Admin_Drain_FullMethodName            = "/forestamp.admin.v1.Admin/Drain"
 	Admin_ComputeChecksum_FullMethodName  = "/forestamp.admin.v1.Admin/ComputeChecksum"
 	Admin_Export_FullMethodName           = "/forestamp.admin.v1.Admin/Export"
+	Admin_ExpireRequests_FullMethodName   = "/forestamp.admin.v1.Admin/ExpireRequests"
 )
 
 // AdminClient is the client API for Admin service.
@@ -47,9 +48,11 @@ type AdminClient interface {
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(ctx context.Context, in *ComputeChecksumRequest, opts ...grpc.CallOption) (*ComputeChecksumResponse, error)
-	// Export streams this replica's rows as of a future slot, in key order. The
-	// first message is empty and confirms that the replica will stop at the slot.
+	// Export streams this replica's rows as of a future slot. The first message
+	// is empty and confirms that the replica will stop at the slot.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error)
+	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
+	ExpireRequests(ctx context.Context, in *ExpireRequestsRequest, opts ...grpc.CallOption) (*ExpireRequestsResponse, error)
 }
 
 type adminClient struct {
@@ -139,6 +142,16 @@ func (c *adminClient) Export(ctx context.Context, in *ExportRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ExportClient = grpc.ServerStreamingClient[ExportResponse]
 
+func (c *adminClient) ExpireRequests(ctx context.Context, in *ExpireRequestsRequest, opts ...grpc.CallOption) (*ExpireRequestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExpireRequestsResponse)
+	err := c.cc.Invoke(ctx, Admin_ExpireRequests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -158,9 +171,11 @@ type AdminServer interface {
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(context.Context, *ComputeChecksumRequest) (*ComputeChecksumResponse, error)
-	// Export streams this replica's rows as of a future slot, in key order. The
-	// first message is empty and confirms that the replica will stop at the slot.
+	// Export streams this replica's rows as of a future slot. The first message
+	// is empty and confirms that the replica will stop at the slot.
 	Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error
+	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
+	ExpireRequests(context.Context, *ExpireRequestsRequest) (*ExpireRequestsResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -191,6 +206,9 @@ func (UnimplementedAdminServer) ComputeChecksum(context.Context, *ComputeChecksu
 }
 func (UnimplementedAdminServer) Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
+}
+func (UnimplementedAdminServer) ExpireRequests(context.Context, *ExpireRequestsRequest) (*ExpireRequestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExpireRequests not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -332,6 +350,24 @@ func _Admin_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ExportServer = grpc.ServerStreamingServer[ExportResponse]
 
+func _Admin_ExpireRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExpireRequestsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ExpireRequests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ExpireRequests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ExpireRequests(ctx, req.(*ExpireRequestsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -362,6 +398,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ComputeChecksum",
 			Handler:    _Admin_ComputeChecksum_Handler,
+		},
+		{
+			MethodName: "ExpireRequests",
+			Handler:    _Admin_ExpireRequests_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
