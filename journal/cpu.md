@@ -32,7 +32,7 @@ The run ends as the first compactions start, so a longer one costs more CPU and 
 | fewer thread wake-ups | see `wakeups.md` |
 | attempts parsed and their keys loaded on arrival; 4-core machines, 50,000/s offered | 30 µs of `Flush` per attempt, 26,452 trades/s |
 | attempts kept encoded until delivery, with no early load; this run also had the tick-driven loop | 21 µs, 38,090 trades/s |
-| a huge-page heap, on some regions of one run | 121 to 145% CPU per node, against 130 to 161% |
+| a huge-page heap, on some regions of one run | 121 to 145% CPU per node, against 130 to 161%; the ranges overlap, so it was later removed |
 
 ## Cache misses
 

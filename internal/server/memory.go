@@ -31,7 +31,6 @@ func configureGC(budgetMiB int) {
 		debug.SetGCPercent(gcPercent)
 	}
 	_, runtimeBytes := splitMemoryBudget(budgetMiB)
-	adviseHugeHeap(runtimeBytes)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(runtimeBytes)
 	}
