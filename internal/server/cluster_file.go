@@ -16,7 +16,7 @@ func loadClusterFile(options Options) (*config.Cluster, topology.NodeID, error) 
 		return nil, 0, err
 	}
 	if err := cluster.RequireLoopback(); err != nil {
-		if options.FS != nil || options.Emulator != nil {
+		if options.Clock != nil || options.FS != nil || options.Emulator != nil {
 			return nil, 0, fmt.Errorf("fault injection needs a cluster on loopback: %w", err)
 		}
 		if cluster.TLSDirectory == "" && !options.Insecure {

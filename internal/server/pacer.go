@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
 )
 
 const (
@@ -21,7 +20,7 @@ const (
 // handling several inputs, so a busy loop runs once per tick, polls the sockets
 // itself and is woken by no producer. An idle loop is woken by each input.
 type pacer struct {
-	clock      *emulation.Clock
+	clock      Clock
 	inputReady <-chan struct{}
 	setPolling func(isManual bool)
 
@@ -34,7 +33,7 @@ type pacer struct {
 	inputCount  int // Since windowStart.
 }
 
-func newPacer(clock *emulation.Clock, inputReady <-chan struct{}, setPolling func(bool)) (_ *pacer, err error) {
+func newPacer(clock Clock, inputReady <-chan struct{}, setPolling func(bool)) (_ *pacer, err error) {
 	p := &pacer{clock: clock, inputReady: inputReady, setPolling: setPolling}
 	if p.tickAlarm, err = hrtimer.NewAlarm(); err != nil {
 		return nil, err

@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
 )
 
 func TestPacerPollsManuallyOnlyWhileBusy(t *testing.T) {
 	var changes []bool
-	p, err := newPacer(emulation.NewClock(emulation.ClockError{}), nil, func(isManual bool) { changes = append(changes, isManual) })
+	p, err := newPacer(newSystemClock(), nil, func(isManual bool) { changes = append(changes, isManual) })
 	require.NoError(t, err)
 	now := time.Duration(0)
 	runWindows := func(inputCount int) {
@@ -34,7 +32,7 @@ func TestPacerPollsManuallyOnlyWhileBusy(t *testing.T) {
 }
 
 func TestOnlyAnIdlePacerConsumesInputSignals(t *testing.T) {
-	clock, inbox := emulation.NewClock(emulation.ClockError{}), newInbox()
+	clock, inbox := newSystemClock(), newInbox()
 	p, err := newPacer(clock, inbox.ready, func(bool) {})
 	require.NoError(t, err)
 	defer p.close()

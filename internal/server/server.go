@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,6 @@ import (
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/server/transport"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -42,10 +42,11 @@ type Options struct {
 	// OnOpen, if set, receives the Server from RunProcess.
 	OnOpen func(*Server)
 
-	// FS and Emulator inject faults into a node of a local cluster. Both are nil
-	// in production, and either requires a cluster on loopback.
+	// Clock, FS and Emulator inject faults into a node of a local cluster. All are
+	// nil in production, and each requires a cluster on loopback.
+	Clock    Clock
 	FS       vfs.FS
-	Emulator *emulation.Emulator
+	Emulator transport.Emulator
 }
 
 // Server is one running node. It implements api.Backend and admin.Backend.
@@ -55,7 +56,7 @@ type Server struct {
 	layout  topology.Layout
 	self    topology.NodeID
 	cluster atomic.Pointer[config.Cluster] // Replaced by ReloadClusterFile.
-	clock   *emulation.Clock
+	clock   Clock
 
 	ctx        context.Context // Ends when the replica must stop.
 	fail       context.CancelCauseFunc
@@ -115,10 +116,7 @@ func Open(options Options) (_ *Server, err error) {
 func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *Server {
 	s := &Server{
 		options: options, logger: options.Logger.With("node", options.NodeName), layout: cluster.GetLayout(), self: self,
-		clock: emulation.NewClock(emulation.ClockError{}), nextPeerWarningAt: make([]atomic.Int64, len(cluster.Nodes)),
-	}
-	if options.Emulator != nil {
-		s.clock = options.Emulator.GetClock()
+		clock: cmp.Or(options.Clock, newSystemClock()), nextPeerWarningAt: make([]atomic.Int64, len(cluster.Nodes)),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.cluster.Store(cluster)
@@ -150,7 +148,7 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 		return fmt.Errorf("peer_address: %w", err)
 	}
 	settings := transport.Config{
-		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger,
+		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger, Emulator: s.options.Emulator,
 		HandleFrame: s.handleFrame, HandleStream: s.handleStream,
 		GetIdentity: s.getEncodedIdentity, CheckIdentity: s.checkPeerIdentity,
 	}
@@ -159,9 +157,6 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 	}
 	if s.credentials != nil {
 		settings.Credentials = s.credentials
-	}
-	if s.options.Emulator != nil {
-		settings.Emulator = s.options.Emulator
 	}
 	if s.transport, err = transport.New(settings); err != nil {
 		return errors.Join(err, listener.Close())

@@ -80,10 +80,12 @@ func (c *Controller) StartServer(request StartRequest, _ *struct{}) error {
 		ClusterFile: request.ClusterFile, NodeName: request.NodeName, DataDirectory: request.DataDirectory,
 		Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)), OnOpen: c.server.Store,
 	}
-	if options.Emulator, err = emulation.New(cluster.GetLayout(), self, request.Faults.Emulation); err != nil {
+	emulator, err := emulation.New(cluster.GetLayout(), self, request.Faults.Emulation)
+	if err != nil {
 		return err
 	}
-	c.emulator.Store(options.Emulator)
+	c.emulator.Store(emulator)
+	options.Clock, options.Emulator = emulator.GetClock(), emulator
 	if request.DiskFaults {
 		c.disk.Store(faultfs.New(vfs.Default))
 		options.FS = c.disk.Load()
