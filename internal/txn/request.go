@@ -35,9 +35,10 @@ func NewRequestID(created time.Time, randomHigh, randomLow uint64) RequestID {
 }
 
 // GetCreationTime returns the creation time as the duration since the Unix
-// epoch, saturated at the year 2200.
+// epoch. It saturates in the year 2260, which is after the last slot and leaves
+// room to add a request window without overflow.
 func (id RequestID) GetCreationTime() time.Duration {
-	const maxMilliseconds = 7258118400000
+	const maxMilliseconds = 9151488000000
 	return time.Duration(min(binary.BigEndian.Uint64(id[:8])>>16, maxMilliseconds)) * time.Millisecond
 }
 

@@ -12,7 +12,10 @@ import (
 type ClockSample struct {
 	Boot      uint64        // Identifies the sender's monotonic clock.
 	Monotonic time.Duration // The sender's monotonic clock.
-	Base      time.Duration // The sender's base clock at the same instant.
+	// The sender's wall clock, base clock and measurement of the reference time at
+	// the same instant. Each is 0 if it is unknown or the receiver does not use it.
+	Wall, Base, Reference time.Duration
+	Settled               bool // Base has ended its start-up and no longer steps to wall clocks.
 	// MinTransit is the recent minimum of receive time minus send time, in the
 	// two monotonic clocks, of heartbeats from the receiver's boot PeerBoot.
 	PeerBoot   uint64
@@ -42,8 +45,7 @@ type GroupStatus struct {
 	Saturated       bool       // A majority of the replicas is saturated.
 }
 
-// Heartbeat is sent periodically within a group, within a region, and between
-// every node and the reference clocks.
+// Heartbeat is sent periodically within a group and within a region.
 type Heartbeat struct {
 	Clock    ClockSample
 	Progress Progress
@@ -61,7 +63,10 @@ func (m *Heartbeat) code(c *coder) {
 	codec.Fixed64(&c.Coder, &m.Clock.Boot)
 	codec.Fixed64(&c.Coder, &m.Clock.PeerBoot)
 	codec.Bool(&c.Coder, &m.Clock.HasDelay)
-	for _, duration := range [...]*time.Duration{&m.Clock.Monotonic, &m.Clock.Base, &m.Clock.MinTransit, &m.Clock.Delay, &m.Clock.Jitter} {
+	codec.Bool(&c.Coder, &m.Clock.Settled)
+	for _, duration := range [...]*time.Duration{
+		&m.Clock.Monotonic, &m.Clock.Wall, &m.Clock.Base, &m.Clock.Reference, &m.Clock.MinTransit, &m.Clock.Delay, &m.Clock.Jitter,
+	} {
 		codec.Varint(&c.Coder, duration)
 	}
 	for _, slot := range [...]*state.Slot{&m.Progress.Delivered, &m.Progress.Executed, &m.Progress.Applied, &m.Progress.Durable} {

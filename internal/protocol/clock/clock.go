@@ -1,14 +1,19 @@
 // Package clock derives a cluster clock and link delays from heartbeats. Both
 // affect only latency; no safety decision reads them.
 //
-// Every node keeps a base clock, a smoothed copy of its wall clock that is never
-// behind a decided slot. Cluster time follows the median of the base clocks of
-// the references, which are the replicas of group 0. Base clocks do not follow
-// one another, so estimation errors cannot feed back and accumulate.
+// Time flows in one direction, so estimation errors cannot accumulate:
+//
+//  1. The wall clocks of group 0 steer the base clocks of group 0.
+//  2. The time that a majority of those base clocks has reached is the reference time.
+//  3. Every other node measures the reference time at the replica of group 0 in its
+//     region, shares that with its group, and follows the median of the measurements.
+//
+// A group without any such measurement applies steps 1 and 2 to its own clocks. A
+// node thus needs samples only from its group and from one node of its region.
+// See journal/cluster-time.md.
 package clock
 
 import (
-	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -19,19 +24,15 @@ import (
 const ReferenceGroup = 0
 
 const (
-	// A base clock slews by 1 part in baseSlewDivisor, slowly enough that all
-	// nodes track it together, and steps if it is off by more than baseStepError.
-	baseSlewDivisor = 500
-	baseStepError   = 2 * time.Second
-	// The same for cluster time, which also steps while it is settling.
+	// Cluster time slews by 1 part in clusterSlewDivisor. It steps if it is off by
+	// more than maxSlewError, and for settlingTime after it is synchronized.
 	clusterSlewDivisor = 50
-	clusterStepError   = 250 * time.Millisecond
+	maxSlewError       = 250 * time.Millisecond
 	settlingTime       = 1500 * time.Millisecond
-	// floorDecayDivisor makes the floor run slower than any plausible drift.
-	floorDecayDivisor = 1000
 
-	referenceTimeout = 4 * time.Second
-	// fallbackDelay is how long a starting node waits for the references before
+	// sampleTimeout is the age at which a peer's sample no longer counts.
+	sampleTimeout = 4 * time.Second
+	// fallbackDelay is how long a starting node waits for the reference time before
 	// it follows its own group.
 	fallbackDelay  = 3 * time.Second
 	targetInterval = 20 * time.Millisecond
@@ -47,57 +48,67 @@ type Clock struct {
 
 	now, startedAt time.Duration
 	wall           time.Duration
-	baseOffset     time.Duration
-	floorOffset    time.Duration // Lower bound on baseOffset, from decided slots.
-	clusterOffset  time.Duration
-	targetOffset   time.Duration
-	targetAt       time.Duration
+	base           baseClock
+	// referenceOffset is this node's own measurement of the reference time.
+	referenceOffset time.Duration
+	hasReference    bool
+	clusterOffset   time.Duration
+	targetOffset    time.Duration
+	targetAt        time.Duration
 
 	synchronized   bool
 	synchronizedAt time.Duration
 }
 
-// New returns a clock that starts at the later of wall and floor. boot must be
-// nonzero and unique.
+// New returns a clock that, until it is synchronized, runs from the later of floor
+// and a plausible wall. floor is the end of the last decided slot, or 0. boot must
+// be nonzero and unique.
 func New(layout topology.Layout, self topology.NodeID, boot uint64, monotonic, wall, floor time.Duration) *Clock {
-	offset := max(wall, floor) - monotonic
-	return &Clock{
+	c := &Clock{
 		layout: layout, self: self, boot: boot, links: map[topology.NodeID]*link{},
-		now: monotonic, startedAt: monotonic, targetAt: monotonic - targetInterval,
-		baseOffset: offset, floorOffset: floor - monotonic, clusterOffset: offset, targetOffset: offset,
+		now: monotonic, startedAt: monotonic, targetAt: monotonic - targetInterval, wall: wall,
+		base: newBaseClock(monotonic, floor),
 	}
+	c.clusterOffset = c.base.offset
+	if isValidWall(wall) && c.base.isPlausibleStart(wall) {
+		c.clusterOffset = max(c.clusterOffset, wall-monotonic)
+	}
+	c.targetOffset = c.clusterOffset
+	return c
 }
 
 // Advance moves to a new reading of the local clocks.
 func (c *Clock) Advance(monotonic, wall time.Duration) {
 	elapsed := monotonic - c.now
 	c.now, c.wall = monotonic, wall
-	c.floorOffset -= elapsed / floorDecayDivisor
-	c.baseOffset = approachTarget(c.baseOffset, max(wall-monotonic, c.floorOffset), elapsed/baseSlewDivisor, baseStepError)
 	if monotonic-c.targetAt >= targetInterval {
 		c.updateTarget()
 	}
-	stepError := clusterStepError
-	if !c.synchronized || monotonic-c.synchronizedAt < settlingTime {
-		stepError = 0
+	isSettling := !c.synchronized || monotonic-c.synchronizedAt < settlingTime
+	if isSettling || (c.targetOffset-c.clusterOffset).Abs() > maxSlewError {
+		c.clusterOffset = c.targetOffset
+	} else {
+		c.clusterOffset = slewOffset(c.clusterOffset, c.targetOffset, elapsed/clusterSlewDivisor)
 	}
-	c.clusterOffset = approachTarget(c.clusterOffset, c.targetOffset, elapsed/clusterSlewDivisor, stepError)
 }
 
-// approachTarget moves value toward target by at most maxSlew, or all the way if they
-// differ by more than stepError.
-func approachTarget(value, target, maxSlew, stepError time.Duration) time.Duration {
-	if (target - value).Abs() > stepError {
-		return target
-	}
-	return value + max(-maxSlew, min(maxSlew, target-value))
+// slewOffset moves offset toward target by at most maxSlew.
+func slewOffset(offset, target, maxSlew time.Duration) time.Duration {
+	return max(offset-maxSlew, min(offset+maxSlew, target))
 }
 
 func (c *Clock) updateTarget() {
+	elapsed, group := c.now-c.targetAt, c.measureGroup()
 	c.targetAt = c.now
-	offset, ok := c.getMedianOffset(ReferenceGroup)
-	if !ok && c.now-c.startedAt >= fallbackDelay {
-		offset, ok = c.getMedianOffset(c.layout.GetGroup(c.self))
+	var offset time.Duration
+	var ok bool
+	if c.layout.GetGroup(c.self) == ReferenceGroup {
+		offset, ok = c.base.deriveGroupOffset(c.now, elapsed, &group)
+		c.referenceOffset, c.hasReference = offset, ok
+	} else if offset, ok = c.measureReference(group.references); ok {
+		c.base.setOffset(c.now, offset)
+	} else if c.now-c.startedAt >= fallbackDelay {
+		offset, ok = c.base.deriveGroupOffset(c.now, elapsed, &group)
 	}
 	if !ok {
 		return
@@ -108,45 +119,76 @@ func (c *Clock) updateTarget() {
 	}
 }
 
-// getMedianOffset returns the median base clock of group, if a majority of its
-// replicas is measured. Of an even number it takes the lower middle one.
-func (c *Clock) getMedianOffset(group int) (time.Duration, bool) {
-	var buffer [topology.MaxRegionCount]time.Duration
-	offsets := buffer[:0]
+// getMeasuredLink returns the link to peer if it has a recent offset, or else nil.
+func (c *Clock) getMeasuredLink(peer topology.NodeID) *link {
+	if _, ok := c.GetRoundTrip(peer); !ok || c.now-c.links[peer].receivedAt >= sampleTimeout {
+		return nil
+	}
+	return c.links[peer]
+}
+
+// measureGroup converts the samples of the group peers, and the own wall clock, to offsets.
+func (c *Clock) measureGroup() groupOffsets {
+	group := groupOffsets{majority: c.layout.RegionCount/2 + 1, replicaCount: 1}
+	if isValidWall(c.wall) {
+		group.walls.insertOffset(c.wall - c.now)
+	}
 	for region := range c.layout.RegionCount {
-		node := c.layout.GetNode(region, group)
-		if node == c.self {
-			offsets = append(offsets, c.baseOffset)
-		} else if _, ok := c.GetRoundTrip(node); ok && c.now-c.links[node].receivedAt < referenceTimeout {
-			offsets = append(offsets, c.links[node].getBaseOffset())
+		if l := c.getMeasuredLink(c.layout.GetNode(region, c.layout.GetGroup(c.self))); l != nil {
+			group.replicaCount++
+			group.walls.insertReading(l, l.last.Wall)
+			group.bases.insertReading(l, l.last.Base)
+			group.references.insertReading(l, l.last.Reference)
+			if l.last.Settled {
+				group.settledBases.insertReading(l, l.last.Base)
+			}
 		}
 	}
-	if len(offsets) <= c.layout.RegionCount/2 {
-		return 0, false
+	group.isComplete = group.replicaCount == c.layout.RegionCount
+	return group
+}
+
+// measureReference measures the reference time in this node's region, and returns
+// the median of that and the measurements of the group peers, if there is any.
+func (c *Clock) measureReference(references offsetSet) (time.Duration, bool) {
+	l := c.getMeasuredLink(c.layout.GetNode(c.layout.GetRegion(c.self), ReferenceGroup))
+	if c.hasReference = l != nil && l.last.Reference != 0; c.hasReference {
+		c.referenceOffset = l.getOffset(l.last.Reference)
+		references.insertOffset(c.referenceOffset)
 	}
-	slices.Sort(offsets)
-	return offsets[(len(offsets)-1)/2], true
+	return references.getMedian()
 }
 
 // GetClusterTime returns the cluster time at the last Advance.
 func (c *Clock) GetClusterTime() time.Duration { return c.now + c.clusterOffset }
 
-// GetWallOffset returns cluster time minus the wall clock.
-func (c *Clock) GetWallOffset() time.Duration { return c.GetClusterTime() - c.wall }
+// GetWallOffset returns cluster time minus the wall clock. A wall clock before the
+// Unix epoch counts as the epoch, so that the difference cannot overflow.
+func (c *Clock) GetWallOffset() time.Duration { return c.GetClusterTime() - max(c.wall, 0) }
 
 // IsSynchronized reports whether cluster time has ever followed a majority.
 func (c *Clock) IsSynchronized() bool { return c.synchronized }
 
 // RaiseFloor reports that a slot ending at decidedTime is decided in some group.
 // Base clocks stay above it, so time continues from the decided slots even if
-// every wall clock is set back.
-func (c *Clock) RaiseFloor(decidedTime time.Duration) {
-	c.floorOffset = max(c.floorOffset, decidedTime-c.now)
-}
+// every wall clock is set back. The caller reports the slots of its own group and
+// those in every heartbeat, before the next Advance.
+func (c *Clock) RaiseFloor(decidedTime time.Duration) { c.base.floor = max(c.base.floor, decidedTime) }
 
 // NewSample returns the clock part of a heartbeat to peer.
 func (c *Clock) NewSample(peer topology.NodeID) wire.ClockSample {
-	sample := wire.ClockSample{Boot: c.boot, Monotonic: c.now, Base: c.now + c.baseOffset}
+	sample, group := wire.ClockSample{Boot: c.boot, Monotonic: c.now}, c.layout.GetGroup(c.self)
+	isGroupPeer := c.layout.GetGroup(peer) == group
+	if isGroupPeer && isValidWall(c.wall) {
+		sample.Wall = c.wall
+	}
+	if isGroupPeer && c.base.started {
+		sample.Base, sample.Settled = c.now+c.base.offset, c.base.settled
+	}
+	// Group 0 sends the reference time to its region, and other nodes to their group.
+	if c.hasReference && isGroupPeer != (group == ReferenceGroup) {
+		sample.Reference = c.now + c.referenceOffset
+	}
 	if l := c.links[peer]; l != nil {
 		sample.PeerBoot, sample.MinTransit = l.last.Boot, l.getMinTransit()
 		if sample.HasDelay = l.inbound.count > 0; sample.HasDelay {

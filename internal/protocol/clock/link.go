@@ -53,10 +53,10 @@ func (l *link) getRoundTrip(boot uint64) (time.Duration, bool) {
 	return max(roundTrip, 0), l.last.PeerBoot == boot && roundTrip.Abs() < maxRoundTrip
 }
 
-// getBaseOffset returns the peer's base clock minus the local monotonic clock,
-// assuming equal minimum delays in both directions.
-func (l *link) getBaseOffset() time.Duration {
-	return l.last.Base - l.last.Monotonic + (l.last.MinTransit-l.getMinTransit())/2
+// getOffset returns a clock reading of the peer's latest sample minus the local
+// monotonic clock, assuming equal minimum delays in both directions.
+func (l *link) getOffset(reading time.Duration) time.Duration {
+	return reading - l.last.Monotonic + (l.last.MinTransit-l.getMinTransit())/2
 }
 
 // delayWindow summarizes signed one-way delays as the minimum and maximum of

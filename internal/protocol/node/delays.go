@@ -41,8 +41,6 @@ func (n *Node) updateDelays() {
 		peer := context.GetGroupPeer(region)
 		if region == context.Region {
 			peer = context.Layout.GetStandby(context.Self)
-		} else if _, known := n.clock.GetRoundTrip(peer); !known {
-			peer = context.Layout.GetNode(region, clock.ReferenceGroup)
 		}
 		if roundTrip, known := n.clock.GetRoundTrip(peer); known {
 			peers.RoundTrips[region] = roundTrip

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -19,9 +20,8 @@ const (
 
 // monitor exchanges heartbeats and maintains protocol.Peers from them.
 type monitor struct {
-	// targets lists the group peers, the nodes of the region and the references.
+	// targets lists the group peers and the nodes of the region.
 	targets    []topology.NodeID
-	isTarget   []bool // By NodeID.
 	groupTimer protocol.Timer
 	otherTimer protocol.Timer
 	startedAt  time.Duration
@@ -33,11 +33,9 @@ type monitor struct {
 func (n *Node) initMonitor() {
 	layout := n.context.Layout
 	n.monitor.startedAt = n.context.Now
-	n.monitor.isTarget = make([]bool, layout.NodeCount())
 	for node := range topology.NodeID(layout.NodeCount()) {
-		group := layout.GetGroup(node)
-		if node != n.context.Self && (group == n.context.Group || group == clock.ReferenceGroup || layout.GetRegion(node) == n.context.Region) {
-			n.monitor.targets, n.monitor.isTarget[node] = append(n.monitor.targets, node), true
+		if node != n.context.Self && (layout.GetGroup(node) == n.context.Group || layout.GetRegion(node) == n.context.Region) {
+			n.monitor.targets = append(n.monitor.targets, node)
 		}
 	}
 }
@@ -91,8 +89,10 @@ func (n *Node) handleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbeat, 
 		if context.Peers.Groups[group] = status; group == clock.ReferenceGroup {
 			context.Peers.CloseDelay = heartbeat.CloseDelay
 		}
-	case !n.monitor.isTarget[from]: // This node is a reference clock of the sender.
-		n.sendHeartbeat(from)
+		// Without its group peer, a node has no link on which to measure a region.
+		for other, roundTrip := range heartbeat.RoundTrips {
+			context.Peers.RoundTrips[other] = cmp.Or(context.Peers.RoundTrips[other], roundTrip)
+		}
 	}
 }
 
