@@ -24,7 +24,8 @@ func (t *Txn) DescribeFailure(result *Result) string {
 	case FailureTargetExists:
 		return fmt.Sprintf("operation %d moves to %q, which exists", index, t.Operations[index].Target)
 	case FailureReadTooLarge:
-		return fmt.Sprintf("the values read exceed the limit of %d bytes", txn.MaxReadBytes)
+		return fmt.Sprintf("the values read exceed the limit of %d bytes, or the response that of %d bytes (%d if the transaction writes)",
+			txn.MaxReadBytes, txn.MaxResponseBytes, txn.MaxWriteResponseBytes)
 	}
 	return fmt.Sprintf("failure %d at index %d", result.Failure, index)
 }

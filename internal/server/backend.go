@@ -29,6 +29,12 @@ func (s *Server) GetClusterTime() time.Duration {
 	return s.clock.GetWall()
 }
 
+// IsLagging implements api.Backend.
+func (s *Server) IsLagging() bool {
+	const maxExecutionLag = 100 * time.Millisecond
+	return s.published.Load().ExecutionLag > maxExecutionLag
+}
+
 // GetIdentity implements api.Backend.
 func (s *Server) GetIdentity() api.Identity {
 	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]

@@ -194,6 +194,10 @@ func (r *replica) dispatchOutput(output *node.Output, now time.Duration) {
 		r.logWriter.submitItems(output.Log)
 	}
 	r.network.sendFrames(output.Frames)
+	for i := range output.Stamps {
+		output.Stamps[i].Token = output.Stamps[i].Token.(*pendingCall).token
+	}
+	api.Acknowledge(output.Stamps)
 	for _, reply := range output.Replies {
 		submittedAt := r.calls.removeCall(&reply)
 		s.metrics.recordReply(&reply, now-submittedAt)

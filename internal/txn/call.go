@@ -10,10 +10,19 @@ type Call struct {
 	Request *Request
 	// Hedge states that the caller sent the same request to the node whose
 	// standby this is and is still waiting, so that call's result answers this
-	// one too. A read must have an ID that no finished call has used.
+	// one too. That holds only for a write: a copy of a read's result may come from
+	// an earlier call with the same ID, so a read always needs its own attempt.
 	Hedge bool
 	// Timeout bounds the time until the Reply; 0 selects a default.
 	Timeout time.Duration
+}
+
+// Stamp states that an attempt of a Call has left its coordinator. A Call has one
+// Stamp per attempt, and all precede its Reply.
+type Stamp struct {
+	Token any
+	// ResultDueIn is the expected time until the Reply if nothing is late.
+	ResultDueIn time.Duration
 }
 
 // Reply is the single answer to a Call. Exactly one of Result and Err is set.

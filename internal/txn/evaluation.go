@@ -157,6 +157,7 @@ func (c *Condition) isSatisfied(state KeyState) bool {
 
 func (e *Evaluation) applyOperations() (Failure, int) {
 	indexes, outputBytes := e.plan.keyIndexes[len(e.plan.Conditions):], 0
+	budget := e.plan.GetOutputBudget()
 	e.result.Operations = resizeSlice(e.result.Operations, len(e.plan.Operations))
 	e.addBuffers = resizeSlice(e.addBuffers, len(e.plan.Keys))
 	for i := range e.plan.Operations {
@@ -166,11 +167,18 @@ func (e *Evaluation) applyOperations() (Failure, int) {
 		case Get:
 			output.Found, output.Value = e.After[index].Version != 0, e.After[index].Value
 			e.addBuffers[index] = nil
-			if outputBytes += len(output.Value); outputBytes > MaxReadBytes {
+			budget -= GetValueCost(len(output.Value))
+			if outputBytes += len(output.Value); outputBytes > MaxReadBytes || budget < 0 {
 				return FailureReadTooLarge, 0
 			}
 		case Scan:
 			output.Rows, output.More = e.scans[index].Rows, e.scans[index].More
+			for _, row := range output.Rows {
+				budget -= GetRowCost(len(row.Key), len(row.Value))
+			}
+			if budget < 0 {
+				return FailureReadTooLarge, 0
+			}
 		case Put:
 			e.putKey(index, operation.Value)
 		case Delete:

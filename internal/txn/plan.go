@@ -66,7 +66,7 @@ func DecodeRequest(request *Request, body []byte) error {
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	if err := request.Validate(); err != nil {
+	if err := request.validateFields(); err != nil {
 		return err
 	}
 	return nil

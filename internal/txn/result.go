@@ -14,7 +14,7 @@ const (
 	FailureOverflow             // Add overflows int64 or MaxValueBytes.
 	FailureSourceAbsent         // Move from an absent key.
 	FailureTargetExists         // Move to an existing key.
-	FailureReadTooLarge         // The request reads more than MaxReadBytes; FailedIndex is 0.
+	FailureReadTooLarge         // The request reads more than MaxReadBytes or its output budget; FailedIndex is 0.
 )
 
 // Row is a key with its value and version.

@@ -10,6 +10,19 @@ import (
 // Validate returns an error with CodeInvalid if the request is malformed or
 // exceeds a limit. It does not examine the ID.
 func (r *Request) Validate() *Error {
+	if err := r.validateFields(); err != nil {
+		return err
+	}
+	if budget := r.GetOutputBudget(); budget < 0 {
+		return newInvalidError("the keys of the request make its response %d bytes larger than the limit of %d for a request that writes",
+			-budget, MaxWriteResponseBytes)
+	}
+	return nil
+}
+
+// validateFields omits the bound on the response, which a request in a vote log
+// of format 1 may exceed.
+func (r *Request) validateFields() *Error {
 	switch {
 	case len(r.Conditions)+len(r.Operations) == 0:
 		return newInvalidError("request has no conditions and no operations")

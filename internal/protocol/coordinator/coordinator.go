@@ -67,6 +67,7 @@ type Coordinator struct {
 	admission admission
 	standby   standby
 	pollTimer protocol.Timer
+	stamps    []txn.Stamp
 	replies   []txn.Reply
 }
 
@@ -109,7 +110,8 @@ func (c *Coordinator) Submit(submitted txn.Call) {
 	c.calls = append(c.calls, admitted)
 	c.callCount++
 	c.enqueueCall(admitted)
-	if admitted.hedge {
+	// A copy of a read's result may predate this call, whatever ID the call carries.
+	if admitted.hedge && !admitted.plan.ReadOnly {
 		c.addHedge(admitted)
 	}
 }
@@ -130,6 +132,13 @@ func (c *Coordinator) Flush() {
 	if c.stamper.hasWork() {
 		c.context.WakeAtSlotEnd(0)
 	}
+}
+
+// TakeStamps returns the new stamps, which are valid until the next call of Stamp.
+func (c *Coordinator) TakeStamps() []txn.Stamp {
+	stamps := c.stamps
+	c.stamps = c.stamps[:0]
+	return stamps
 }
 
 // TakeReplies returns the new replies, which are valid until the next call.

@@ -320,3 +320,31 @@ func TestStandbyAnswersOnlyAHedgeOfTheSameRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestHedgedReadIsAnsweredOnlyByItsOwnAttempt(t *testing.T) {
+	h := newHarness(t)
+	read := h.newRequest(txn.Get)
+	// An earlier call with the same ID and body may have read before this one began.
+	earlier := newResult(protocoltest.NewAttempt(layout, wire.Ref{Slot: 1, ID: wire.NewAttemptID(layout.GetNode(0, 2), 1)}, read))
+	h.HandleResult(layout.GetNode(2, homeGroup), earlier)
+	h.Submit(txn.Call{Request: read, Hedge: true})
+	h.HandleResult(layout.GetNode(3, homeGroup), earlier)
+	h.runFor(30 * time.Millisecond)
+	require.Empty(t, h.replies)
+	h.sendResult(h.takeAttempt())
+	require.NotNil(t, h.takeReply().Result)
+}
+
+func TestEveryStampIsReportedWithItsDueTime(t *testing.T) {
+	h := newHarness(t)
+	h.Submit(txn.Call{Token: "token", Request: h.newRequest(txn.Add)})
+	require.Empty(t, h.TakeStamps())
+	for range 2 {
+		attempt := h.takeAttempt()
+		stamps := h.TakeStamps()
+		require.Len(t, stamps, 1)
+		require.Equal(t, "token", stamps[0].Token)
+		require.Greater(t, stamps[0].ResultDueIn, attempt.Slot.GetEndTime()-h.context.ClusterTime)
+		h.sendVerdict(attempt, txn.VerdictExcluded)
+	}
+}

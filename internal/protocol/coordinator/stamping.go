@@ -7,6 +7,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
@@ -183,6 +184,7 @@ func (c *Coordinator) sendAttempt(pending *call, slot state.Slot, resultRegions 
 	}
 	pending.attempts, c.byAttempt[attempt.ID] = append(pending.attempts, attempt.Ref), pending
 	pending.stampedAt, pending.headroom, pending.pulled = c.context.Now, slot.GetEndTime()-c.context.ClusterTime, false
+	c.stamps = append(c.stamps, txn.Stamp{Token: pending.token, ResultDueIn: pending.headroom + c.context.Peers.GetMaxRoundTrip()/2})
 }
 
 // getRestampMargin returns the extra headroom of the call's next attempt. It

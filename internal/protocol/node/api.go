@@ -50,6 +50,7 @@ type OutgoingFrame = protocol.Frame
 // call on the Node; the objects that its elements point to stay valid.
 type Output struct {
 	Frames      []OutgoingFrame
+	Stamps      []txn.Stamp // Of the attempts in Frames.
 	Replies     []txn.Reply
 	Log         *state.LogWrite     // Complete with CompleteLogWrite.
 	Write       *state.WriteBatch   // Complete with CompleteWrite.

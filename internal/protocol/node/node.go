@@ -125,7 +125,7 @@ func (n *Node) Flush(now Time) *Output {
 	// Stamps leave in a flush of their own, so that a stall is unlikely to fall
 	// between the reading of the clock and their frames.
 	if n.stamped = !n.stamped && n.coordinator.Stamp(); n.stamped {
-		n.output = Output{Frames: n.context.Outbox.Flush(), WakeAt: now.Monotonic}
+		n.output = Output{Frames: n.context.Outbox.Flush(), Stamps: n.coordinator.TakeStamps(), WakeAt: now.Monotonic}
 		return &n.output
 	}
 	urgent := n.logWritten || n.context.GetEndedSlot() != n.flushedSlot

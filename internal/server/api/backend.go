@@ -18,6 +18,9 @@ type Backend interface {
 	GetClusterTime() time.Duration
 	// GetIdentity returns the names of this node and of its standby.
 	GetIdentity() Identity
+	// IsLagging reports whether clients should prefer other coordinators. It is
+	// called for every message of a stream.
+	IsLagging() bool
 }
 
 // Identity tells a client where to send its hedges.
@@ -29,6 +32,18 @@ type Identity struct {
 
 // completer is the type of Call.Token in the calls of a Service.
 type completer interface{ deliverReply(reply txn.Reply) }
+
+// Acknowledge tells the clients that their calls have been stamped. The Backend
+// calls it once the attempts' frames are handed to the network, and before it
+// passes their replies to Complete. It never blocks and does not retain stamps.
+func Acknowledge(stamps []txn.Stamp) {
+	now := time.Now()
+	for _, stamp := range stamps {
+		if call, ok := stamp.Token.(*streamCall); ok {
+			call.stream.addAcknowledgement(call.tag, now.Add(stamp.ResultDueIn))
+		}
+	}
+}
 
 // Complete delivers the reply to a call that a Service submitted. It never
 // blocks, and encoding happens on another goroutine, so reply.Result and

@@ -75,14 +75,11 @@ func TestUnaryRequestIDs(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, apitest.ClusterTime, generatedID.GetCreationTime())
 
-	write, read := newWrite("a"), newRead("a")
-	write.RequestId, read.RequestId = testID, testID
+	write := newWrite("a")
+	write.RequestId = testID
 	response, err = client.Commit(t.Context(), write)
 	require.NoError(t, err)
 	require.Equal(t, testID, response.RequestId)
-	response, err = client.Commit(t.Context(), read)
-	require.NoError(t, err)
-	require.NotEqual(t, testID, response.RequestId, "a read gets a fresh ID")
 }
 
 func TestUnaryErrorsStateTheOutcome(t *testing.T) {

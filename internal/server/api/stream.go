@@ -66,6 +66,7 @@ type stream struct {
 
 	mutex        sync.Mutex
 	replies      []txn.Reply
+	stamps       []stampRange
 	callCount    int
 	requestBytes int
 	resultBytes  int
@@ -111,6 +112,22 @@ func (c *streamCall) deliverReply(reply txn.Reply) {
 	}
 }
 
+// stampRange holds consecutive tags whose results are due at the same time.
+type stampRange struct {
+	firstTag, count uint64
+	dueAt           time.Time
+}
+
+func (s *stream) addAcknowledgement(tag uint64, dueAt time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.stamps) - 1; last >= 0 && s.stamps[last].dueAt.Equal(dueAt) && s.stamps[last].firstTag+s.stamps[last].count == tag {
+		s.stamps[last].count++
+		return
+	}
+	s.stamps = append(s.stamps, stampRange{tag, 1, dueAt})
+}
+
 // getResultBytes estimates the memory of the data that a request has read.
 func getResultBytes(result *txn.Result) int {
 	const rowOverheadBytes = 48
@@ -118,6 +135,9 @@ func getResultBytes(result *txn.Result) int {
 		return 0
 	}
 	byteCount := 0
+	for i := range result.Versions {
+		byteCount += len(result.Versions[i].Key)
+	}
 	for i := range result.Operations {
 		operation := &result.Operations[i]
 		byteCount += len(operation.Value)

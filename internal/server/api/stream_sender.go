@@ -35,15 +35,20 @@ func (s *stream) runSender() error {
 		}
 		s.mutex.Lock()
 		replies, s.replies = s.replies, replies[:0]
-		pong := s.isPongDue
+		header := apicodec.Header{Pong: s.isPongDue}
+		for _, stamp := range s.stamps {
+			header.Acknowledgements = append(header.Acknowledgements,
+				apicodec.Acknowledgement{FirstTag: stamp.firstTag, CallCount: stamp.count, ResultDueIn: time.Until(stamp.dueAt)})
+		}
+		s.stamps = s.stamps[:0]
 		s.isPongDue, s.isSenderSignaled = false, false
 		if len(replies) > 0 {
 			s.repliesTakenAt = time.Now()
 		}
 		s.mutex.Unlock()
 
-		if len(replies) > 0 || pong || isHeartbeatDue {
-			if err := s.sendReplies(replies, pong); err != nil {
+		if len(replies) > 0 || header.Pong || len(header.Acknowledgements) > 0 || isHeartbeatDue {
+			if err := s.sendReplies(replies, header); err != nil {
 				return err
 			}
 			heartbeatC = nil
@@ -65,12 +70,16 @@ func (s *stream) runSender() error {
 }
 
 // sendReplies sends at least one message.
-func (s *stream) sendReplies(replies []txn.Reply, pong bool) error {
+func (s *stream) sendReplies(replies []txn.Reply, header apicodec.Header) error {
 	defer s.output.Reset()
-	header := apicodec.Header{ClusterTime: s.service.backend.GetClusterTime(), Pong: pong}
-	for index := 0; ; header.Pong = false {
+	header.ClusterTime, header.IsLagging = s.service.backend.GetClusterTime(), s.service.backend.IsLagging()
+	for index := 0; ; header.Pong, header.Acknowledgements = false, nil {
 		s.output.Data = apicodec.AppendHeader(s.output.Data[:0], header)
-		for ; index < len(replies) && len(s.output.Data) < apicodec.BatchBytes; index++ {
+		for firstIndex := index; index < len(replies); index++ {
+			// A large reply has its own message, so that no message exceeds the bound on a response.
+			if index > firstIndex && len(s.output.Data)+getResultBytes(replies[index].Result) > apicodec.BatchBytes {
+				break
+			}
 			call := replies[index].Token.(*streamCall)
 			s.output.Data = apicodec.AppendReply(s.output.Data, call.tag, call.request.ID, &replies[index])
 		}

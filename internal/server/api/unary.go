@@ -73,10 +73,6 @@ func (s *Service) commitRequest(ctx context.Context, request []byte, canWrite bo
 	if err := s.prepareCall(request, canWrite, &call); err != nil {
 		return nil, apicodec.NewErrorMessage(err, call.Request.ID)
 	}
-	if call.Request.IsReadOnly() {
-		// A hedged read on a stream must never match the ID of an earlier read.
-		call.Request.ID = s.newRequestID()
-	}
 	id := call.Request.ID
 	if err := s.submitCalls([]txn.Call{call}); err != nil {
 		return nil, apicodec.NewErrorMessage(err, id)

@@ -141,7 +141,7 @@ func (r *record) getRole() role {
 
 // mergeRequest merges the calls of one request. The transaction can take effect
 // from the earliest start, and does so before the earliest result. Reads are not
-// deduplicated, but a hedge may return what the first call read.
+// deduplicated, so each keeps its own start.
 func (c *checker) mergeRequest(group []*requestEntry) error {
 	if len(group) == 1 {
 		return nil
@@ -154,8 +154,10 @@ func (c *checker) mergeRequest(group []*requestEntry) error {
 		}
 	}
 	for _, entry := range group {
-		c.starts[entry.call] = start
-		if entry.readOnly || entry == first {
+		if entry.readOnly {
+			continue
+		}
+		if c.starts[entry.call] = start; entry == first {
 			continue
 		}
 		if c.roles[entry.call] != roleUnknown && entry.resultHash != first.resultHash {

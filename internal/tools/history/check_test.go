@@ -73,6 +73,9 @@ func TestAnomalies(t *testing.T) {
 		expectedText string
 	}{
 		{"stale read", []Call{buildCall(10, 11, withPut("x", "1", 1, 2)), buildCall(12, 13, withGet("x", "10 pad", 1))}, KindCycle, "real time"},
+		{"read that returns the result of an earlier read with its ID", []Call{
+			buildCall(5, 6, withGet("x", "10 pad", 1), withID), buildCall(10, 11, withPut("x", "1", 1, 2)), buildCall(12, 13, withGet("x", "10 pad", 1), withID),
+		}, KindCycle, "real time"},
 		{"read that starts as a write ends", []Call{buildCall(10, 11, withPut("x", "1", 1, 2)), buildCall(11, 13, withGet("x", "10 pad", 1))}, "", ""},
 		{"timestamp inversion", []Call{
 			buildCall(10, 99, withGet("x", "10 pad", 1), withGet("y", "2", 2)), buildCall(20, 21, withPut("x", "1", 1, 9)), buildCall(22, 23, withPut("y", "2", 1, 2)),

@@ -82,7 +82,7 @@ func (g *generator) generateHistory(requestCount int) []Call {
 		if call.NotCommitted = !isUnknown && g.random.IntN(20) == 0; !call.NotCommitted && (!isUnknown || g.random.IntN(3) > 0) {
 			call.Result = g.store.executeRequest(call.Request, func(key string) uint64 { return g.store[key].version + 8*uint64(1+g.random.IntN(3)) })
 		}
-		if call.Result != nil && g.random.IntN(100) < g.retryPercent {
+		if call.Result != nil && g.random.IntN(100) < g.retryPercent && !call.Request.IsReadOnly() { // A repeated read reads anew.
 			retry := call
 			retry.Start, retry.End = now+50, now+60
 			if calls = append(calls, retry); g.random.IntN(2) == 0 {

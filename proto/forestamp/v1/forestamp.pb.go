@@ -35,7 +35,7 @@ const (
 	Failure_SOURCE_ABSENT Failure_Reason = 4
 	// Move to an existing key.
 	Failure_TARGET_EXISTS Failure_Reason = 5
-	// The values read exceed the limit.
+	// The values read, or the response, exceed the limit.
 	Failure_READ_TOO_LARGE Failure_Reason = 6
 )
 
@@ -1259,7 +1259,7 @@ type Call struct {
 	// Chosen by the caller and returned in the Reply.
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The caller still waits for the same request on the node whose standby this
-	// is. A read-only request needs an ID that no earlier read has used.
+	// is, so a write may be answered with that call's result. A read is not.
 	Hedge         bool           `protobuf:"varint,2,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	Request       *CommitRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1326,7 +1326,10 @@ type CommitStreamResponse struct {
 	ClusterTimeUs int64 `protobuf:"varint,2,opt,name=cluster_time_us,json=clusterTimeUs,proto3" json:"cluster_time_us,omitempty"`
 	Pong          bool  `protobuf:"varint,3,opt,name=pong,proto3" json:"pong,omitempty"`
 	// Set in the first message.
-	Node          *Node `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Node             *Node              `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Acknowledgements []*Acknowledgement `protobuf:"bytes,5,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	// The node is behind its peers: send new calls to another node.
+	Lagging       bool `protobuf:"varint,6,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,6 +1392,85 @@ func (x *CommitStreamResponse) GetNode() *Node {
 	return nil
 }
 
+func (x *CommitStreamResponse) GetAcknowledgements() []*Acknowledgement {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
+}
+
+func (x *CommitStreamResponse) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
+}
+
+// Acknowledgement states that the node has stamped calls and sent them to the
+// replicas. They now take effect even if the node stops. A call is acknowledged
+// again if it is stamped again, and may get its reply without an acknowledgement.
+type Acknowledgement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The calls have call_count consecutive tags from first_tag.
+	FirstTag  uint64 `protobuf:"varint,1,opt,name=first_tag,json=firstTag,proto3" json:"first_tag,omitempty"`
+	CallCount uint64 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	// The time from this message until the replies are expected.
+	ResultDueInUs uint64 `protobuf:"varint,3,opt,name=result_due_in_us,json=resultDueInUs,proto3" json:"result_due_in_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledgement) Reset() {
+	*x = Acknowledgement{}
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledgement) ProtoMessage() {}
+
+func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
+func (*Acknowledgement) Descriptor() ([]byte, []int) {
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Acknowledgement) GetFirstTag() uint64 {
+	if x != nil {
+		return x.FirstTag
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetCallCount() uint64 {
+	if x != nil {
+		return x.CallCount
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetResultDueInUs() uint64 {
+	if x != nil {
+		return x.ResultDueInUs
+	}
+	return 0
+}
+
 // Reply is the single answer to a Call.
 type Reply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1404,7 +1486,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1498,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1511,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{13}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -1493,7 +1575,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1587,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1600,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{14}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Node) GetName() string {
@@ -1550,7 +1632,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1644,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1657,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{15}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{16}
 }
 
 type GetNodeResponse struct {
@@ -1591,7 +1673,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1685,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1698,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{16}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetNodeResponse) GetNode() *Node {
@@ -1650,7 +1732,7 @@ type Operation_Get struct {
 
 func (x *Operation_Get) Reset() {
 	*x = Operation_Get{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1662,7 +1744,7 @@ func (x *Operation_Get) String() string {
 func (*Operation_Get) ProtoMessage() {}
 
 func (x *Operation_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1781,7 @@ type Operation_Scan struct {
 
 func (x *Operation_Scan) Reset() {
 	*x = Operation_Scan{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1793,7 @@ func (x *Operation_Scan) String() string {
 func (*Operation_Scan) ProtoMessage() {}
 
 func (x *Operation_Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1845,7 @@ type Operation_Put struct {
 
 func (x *Operation_Put) Reset() {
 	*x = Operation_Put{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1857,7 @@ func (x *Operation_Put) String() string {
 func (*Operation_Put) ProtoMessage() {}
 
 func (x *Operation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1931,7 @@ type Operation_Delete struct {
 
 func (x *Operation_Delete) Reset() {
 	*x = Operation_Delete{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +1943,7 @@ func (x *Operation_Delete) String() string {
 func (*Operation_Delete) ProtoMessage() {}
 
 func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1977,7 @@ type Operation_Add struct {
 
 func (x *Operation_Add) Reset() {
 	*x = Operation_Add{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1989,7 @@ func (x *Operation_Add) String() string {
 func (*Operation_Add) ProtoMessage() {}
 
 func (x *Operation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2030,7 @@ type Operation_Move struct {
 
 func (x *Operation_Move) Reset() {
 	*x = Operation_Move{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2042,7 @@ func (x *Operation_Move) String() string {
 func (*Operation_Move) ProtoMessage() {}
 
 func (x *Operation_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,12 +2208,19 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05hedge\x18\x02 \x01(\bR\x05hedge\x125\n" +
-	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\"\xa9\x01\n" +
+	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\"\x8e\x02\n" +
 	"\x14CommitStreamResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.forestamp.v1.ReplyR\areplies\x12&\n" +
 	"\x0fcluster_time_us\x18\x02 \x01(\x03R\rclusterTimeUs\x12\x12\n" +
 	"\x04pong\x18\x03 \x01(\bR\x04pong\x12&\n" +
-	"\x04node\x18\x04 \x01(\v2\x12.forestamp.v1.NodeR\x04node\"\x8d\x01\n" +
+	"\x04node\x18\x04 \x01(\v2\x12.forestamp.v1.NodeR\x04node\x12I\n" +
+	"\x10acknowledgements\x18\x05 \x03(\v2\x1d.forestamp.v1.AcknowledgementR\x10acknowledgements\x12\x18\n" +
+	"\alagging\x18\x06 \x01(\bR\alagging\"v\n" +
+	"\x0fAcknowledgement\x12\x1b\n" +
+	"\tfirst_tag\x18\x01 \x01(\x04R\bfirstTag\x12\x1d\n" +
+	"\n" +
+	"call_count\x18\x02 \x01(\x04R\tcallCount\x12'\n" +
+	"\x10result_due_in_us\x18\x03 \x01(\x04R\rresultDueInUs\"\x8d\x01\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12:\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1c.forestamp.v1.CommitResponseH\x00R\bresponse\x12+\n" +
@@ -2165,7 +2254,7 @@ func file_forestamp_v1_forestamp_proto_rawDescGZIP() []byte {
 }
 
 var file_forestamp_v1_forestamp_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_forestamp_v1_forestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_forestamp_v1_forestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_forestamp_v1_forestamp_proto_goTypes = []any{
 	(Failure_Reason)(0),          // 0: forestamp.v1.Failure.Reason
 	(Error_Code)(0),              // 1: forestamp.v1.Error.Code
@@ -2183,26 +2272,27 @@ var file_forestamp_v1_forestamp_proto_goTypes = []any{
 	(*CommitStreamRequest)(nil),  // 13: forestamp.v1.CommitStreamRequest
 	(*Call)(nil),                 // 14: forestamp.v1.Call
 	(*CommitStreamResponse)(nil), // 15: forestamp.v1.CommitStreamResponse
-	(*Reply)(nil),                // 16: forestamp.v1.Reply
-	(*Node)(nil),                 // 17: forestamp.v1.Node
-	(*GetNodeRequest)(nil),       // 18: forestamp.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),      // 19: forestamp.v1.GetNodeResponse
-	(*Operation_Get)(nil),        // 20: forestamp.v1.Operation.Get
-	(*Operation_Scan)(nil),       // 21: forestamp.v1.Operation.Scan
-	(*Operation_Put)(nil),        // 22: forestamp.v1.Operation.Put
-	(*Operation_Delete)(nil),     // 23: forestamp.v1.Operation.Delete
-	(*Operation_Add)(nil),        // 24: forestamp.v1.Operation.Add
-	(*Operation_Move)(nil),       // 25: forestamp.v1.Operation.Move
+	(*Acknowledgement)(nil),      // 16: forestamp.v1.Acknowledgement
+	(*Reply)(nil),                // 17: forestamp.v1.Reply
+	(*Node)(nil),                 // 18: forestamp.v1.Node
+	(*GetNodeRequest)(nil),       // 19: forestamp.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),      // 20: forestamp.v1.GetNodeResponse
+	(*Operation_Get)(nil),        // 21: forestamp.v1.Operation.Get
+	(*Operation_Scan)(nil),       // 22: forestamp.v1.Operation.Scan
+	(*Operation_Put)(nil),        // 23: forestamp.v1.Operation.Put
+	(*Operation_Delete)(nil),     // 24: forestamp.v1.Operation.Delete
+	(*Operation_Add)(nil),        // 25: forestamp.v1.Operation.Add
+	(*Operation_Move)(nil),       // 26: forestamp.v1.Operation.Move
 }
 var file_forestamp_v1_forestamp_proto_depIdxs = []int32{
 	4,  // 0: forestamp.v1.CommitRequest.conditions:type_name -> forestamp.v1.Condition
 	5,  // 1: forestamp.v1.CommitRequest.operations:type_name -> forestamp.v1.Operation
-	20, // 2: forestamp.v1.Operation.get:type_name -> forestamp.v1.Operation.Get
-	21, // 3: forestamp.v1.Operation.scan:type_name -> forestamp.v1.Operation.Scan
-	22, // 4: forestamp.v1.Operation.put:type_name -> forestamp.v1.Operation.Put
-	23, // 5: forestamp.v1.Operation.delete:type_name -> forestamp.v1.Operation.Delete
-	24, // 6: forestamp.v1.Operation.add:type_name -> forestamp.v1.Operation.Add
-	25, // 7: forestamp.v1.Operation.move:type_name -> forestamp.v1.Operation.Move
+	21, // 2: forestamp.v1.Operation.get:type_name -> forestamp.v1.Operation.Get
+	22, // 3: forestamp.v1.Operation.scan:type_name -> forestamp.v1.Operation.Scan
+	23, // 4: forestamp.v1.Operation.put:type_name -> forestamp.v1.Operation.Put
+	24, // 5: forestamp.v1.Operation.delete:type_name -> forestamp.v1.Operation.Delete
+	25, // 6: forestamp.v1.Operation.add:type_name -> forestamp.v1.Operation.Add
+	26, // 7: forestamp.v1.Operation.move:type_name -> forestamp.v1.Operation.Move
 	7,  // 8: forestamp.v1.CommitResponse.failure:type_name -> forestamp.v1.Failure
 	8,  // 9: forestamp.v1.CommitResponse.versions:type_name -> forestamp.v1.KeyVersion
 	9,  // 10: forestamp.v1.CommitResponse.results:type_name -> forestamp.v1.OperationResult
@@ -2213,22 +2303,23 @@ var file_forestamp_v1_forestamp_proto_depIdxs = []int32{
 	2,  // 15: forestamp.v1.Error.outcome:type_name -> forestamp.v1.Error.Outcome
 	14, // 16: forestamp.v1.CommitStreamRequest.calls:type_name -> forestamp.v1.Call
 	3,  // 17: forestamp.v1.Call.request:type_name -> forestamp.v1.CommitRequest
-	16, // 18: forestamp.v1.CommitStreamResponse.replies:type_name -> forestamp.v1.Reply
-	17, // 19: forestamp.v1.CommitStreamResponse.node:type_name -> forestamp.v1.Node
-	6,  // 20: forestamp.v1.Reply.response:type_name -> forestamp.v1.CommitResponse
-	12, // 21: forestamp.v1.Reply.error:type_name -> forestamp.v1.Error
-	17, // 22: forestamp.v1.GetNodeResponse.node:type_name -> forestamp.v1.Node
-	3,  // 23: forestamp.v1.Forestamp.Commit:input_type -> forestamp.v1.CommitRequest
-	13, // 24: forestamp.v1.Forestamp.CommitStream:input_type -> forestamp.v1.CommitStreamRequest
-	18, // 25: forestamp.v1.Forestamp.GetNode:input_type -> forestamp.v1.GetNodeRequest
-	6,  // 26: forestamp.v1.Forestamp.Commit:output_type -> forestamp.v1.CommitResponse
-	15, // 27: forestamp.v1.Forestamp.CommitStream:output_type -> forestamp.v1.CommitStreamResponse
-	19, // 28: forestamp.v1.Forestamp.GetNode:output_type -> forestamp.v1.GetNodeResponse
-	26, // [26:29] is the sub-list for method output_type
-	23, // [23:26] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	17, // 18: forestamp.v1.CommitStreamResponse.replies:type_name -> forestamp.v1.Reply
+	18, // 19: forestamp.v1.CommitStreamResponse.node:type_name -> forestamp.v1.Node
+	16, // 20: forestamp.v1.CommitStreamResponse.acknowledgements:type_name -> forestamp.v1.Acknowledgement
+	6,  // 21: forestamp.v1.Reply.response:type_name -> forestamp.v1.CommitResponse
+	12, // 22: forestamp.v1.Reply.error:type_name -> forestamp.v1.Error
+	18, // 23: forestamp.v1.GetNodeResponse.node:type_name -> forestamp.v1.Node
+	3,  // 24: forestamp.v1.Forestamp.Commit:input_type -> forestamp.v1.CommitRequest
+	13, // 25: forestamp.v1.Forestamp.CommitStream:input_type -> forestamp.v1.CommitStreamRequest
+	19, // 26: forestamp.v1.Forestamp.GetNode:input_type -> forestamp.v1.GetNodeRequest
+	6,  // 27: forestamp.v1.Forestamp.Commit:output_type -> forestamp.v1.CommitResponse
+	15, // 28: forestamp.v1.Forestamp.CommitStream:output_type -> forestamp.v1.CommitStreamResponse
+	20, // 29: forestamp.v1.Forestamp.GetNode:output_type -> forestamp.v1.GetNodeResponse
+	27, // [27:30] is the sub-list for method output_type
+	24, // [24:27] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_v1_forestamp_proto_init() }
@@ -2262,11 +2353,11 @@ func file_forestamp_v1_forestamp_proto_init() {
 		(*Row_Value)(nil),
 		(*Row_ValueBytes)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[13].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[14].OneofWrappers = []any{
 		(*Reply_Response)(nil),
 		(*Reply_Error)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[19].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[20].OneofWrappers = []any{
 		(*Operation_Put_Value)(nil),
 		(*Operation_Put_ValueBytes)(nil),
 	}
@@ -2276,7 +2367,7 @@ func file_forestamp_v1_forestamp_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_v1_forestamp_proto_rawDesc), len(file_forestamp_v1_forestamp_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

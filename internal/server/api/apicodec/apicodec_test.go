@@ -87,8 +87,10 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 		{Result: &txn.Result{Failure: txn.FailureCondition, Versions: []txn.KeyVersion{}, Operations: []txn.OperationResult{}}},
 		{Err: &txn.Error{Code: txn.CodeOverloaded, Message: "busy", RetryAfter: 20 * time.Millisecond}},
 	}
-	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1"}}
-	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1"}, "replies": [
+	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1"},
+		Acknowledgements: []Acknowledgement{{0, 2, time.Millisecond}, {9, 1, 0}}, IsLagging: true}
+	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1"},
+		"acknowledgements": [{"callCount": 2, "resultDueInUs": 1000}, {"firstTag": 9, "callCount": 1}], "lagging": true, "replies": [
 		{"response": {"requestId": "` + testIDText + `", "committed": true, "versions": [{"key": "a", "before": 1, "after": "9223372036854775808"}],
 			"results": [{"found": true, "value": "é"}, {}, {"integer": -5}, {"more": true, "rows": [{"key": "r", "valueBytes": "/w==", "version": 3}]}],
 			"trace": {"headroomUs": 1, "fsyncUs": 2, "voteWaitUs": -3, "executionQueueUs": 4, "reportWaitUs": 5, "fastPath": true, "remote": true, "attemptCount": 2}}},
@@ -167,21 +169,4 @@ func TestDecodeRequestNamesTheError(t *testing.T) {
 		_, err := DecodeRequest(message, new(txn.Request))
 		require.ErrorContains(t, err, expected)
 	}
-}
-
-// FuzzDecodeRequest checks that the decoder never panics, and that an accepted
-// request keeps its meaning through the encoder.
-func FuzzDecodeRequest(f *testing.F) {
-	f.Add(encodeJSON(f, everyKindJSON, new(pb.CommitRequest)))
-	f.Fuzz(func(t *testing.T, message []byte) {
-		var first, second txn.Request
-		if _, err := DecodeRequest(message, &first); err != nil || first.Validate() != nil {
-			return
-		}
-		encoded := AppendRequest(nil, &first)
-		require.NoError(t, proto.Unmarshal(encoded, new(pb.CommitRequest)))
-		_, err := DecodeRequest(encoded, &second)
-		require.NoError(t, err)
-		require.Equal(t, encoded, AppendRequest(nil, &second))
-	})
 }

@@ -57,7 +57,7 @@ func (r *fieldReader) readField() bool {
 			length = protowire.ConsumeFieldValue(number, wireType, r.data)
 		}
 	}
-	if length < 0 {
+	if length < 0 || number > protowire.MaxValidNumber {
 		r.err = ErrMalformed
 		return false
 	}
@@ -75,6 +75,32 @@ func (r *fieldReader) getString() string {
 }
 
 func (r *fieldReader) getSigned() int64 { return protowire.DecodeZigZag(r.varint) }
+
+// mergeMessage returns the encoding of an embedded message after the current
+// field, a further piece of it, is merged into previous. A singular message field
+// may occur several times, and then equals the concatenation of its pieces. They
+// are copied, into memory that further calls extend in place.
+func (r *fieldReader) mergeMessage(previous []byte) []byte {
+	if len(previous) == 0 {
+		return r.bytes
+	}
+	if len(r.bytes) == 0 {
+		return previous
+	}
+	// A field must not span two pieces. The first piece has no spare capacity; a
+	// copy has none only before it doubles, which keeps the checks linear in total.
+	if cap(previous) == len(previous) && !isWellFormed(previous) || !isWellFormed(r.bytes) {
+		r.err = ErrMalformed
+	}
+	return append(previous, r.bytes...)
+}
+
+func isWellFormed(message []byte) bool {
+	r := fieldReader{data: message}
+	for r.readField() {
+	}
+	return r.err == nil
+}
 
 // countFields returns the number of fields of message with each of two tags.
 func countFields(message []byte, firstTag, secondTag byte) (firstCount, secondCount int) {

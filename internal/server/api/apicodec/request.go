@@ -20,8 +20,6 @@ const (
 	operationTag = 3<<3 | bytesField
 )
 
-var errKeyEncoding = errors.New("key is not valid UTF-8")
-
 // ParseRequestID parses a version 7 UUID.
 func ParseRequestID(text string) (txn.RequestID, error) {
 	id, err := uuid.Parse(text)
@@ -113,13 +111,11 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 	}
 	request.Conditions = make([]txn.Condition, 0, conditionCount)
 	request.Operations = make([]txn.Operation, 0, operationCount)
-	r := fieldReader{data: bytes.Clone(message)}
+	r, id := fieldReader{data: bytes.Clone(message)}, ""
 	for r.readField() {
 		switch r.tag {
 		case 1<<3 | bytesField:
-			if len(r.bytes) > 0 {
-				request.ID, r.err = ParseRequestID(r.getString())
-			}
+			id = r.getText("request_id")
 		case conditionTag:
 			index := len(request.Conditions)
 			request.Conditions = request.Conditions[:index+1]
@@ -138,16 +134,28 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 			r.rejectField()
 		}
 	}
+	if r.err == nil && id != "" {
+		request.ID, r.err = ParseRequestID(id)
+	}
 	return timeout, r.err
 }
 
 func (r *fieldReader) rejectField() { r.err = fmt.Errorf("field number %d is unknown", r.number) }
 
-func (r *fieldReader) getKey() string {
+// getText returns the current field, which has the type string.
+func (r *fieldReader) getText(name string) string {
 	if !utf8.Valid(r.bytes) {
-		r.err = errKeyEncoding
+		r.err = fmt.Errorf("%s is not valid UTF-8", name)
 	}
 	return r.getString()
+}
+
+// getValue returns the current field, which is value or value_bytes.
+func (r *fieldReader) getValue() []byte {
+	if r.tag == valueTextTag {
+		r.getText("value")
+	}
+	return r.bytes
 }
 
 func decodeCondition(message []byte, condition *txn.Condition) error {
@@ -156,14 +164,14 @@ func decodeCondition(message []byte, condition *txn.Condition) error {
 		key := condition.Key
 		switch r.tag {
 		case 1<<3 | bytesField:
-			condition.Key = r.getKey()
+			condition.Key = r.getText("key")
 		case 2<<3 | varintField:
 			*condition = txn.Condition{Key: key, Kind: txn.Exists}
 			if r.varint == 0 {
 				condition.Kind = txn.Absent
 			}
 		case valueTextTag, valueBytesTag:
-			*condition = txn.Condition{Key: key, Kind: txn.ValueEquals, Value: r.bytes}
+			*condition = txn.Condition{Key: key, Kind: txn.ValueEquals, Value: r.getValue()}
 		case 5<<3 | varintField:
 			*condition = txn.Condition{Key: key, Kind: txn.VersionEquals, Version: r.varint}
 		case 6<<3 | varintField:
@@ -183,8 +191,11 @@ func decodeCondition(message []byte, condition *txn.Condition) error {
 func decodeOperation(message []byte, operation *txn.Operation) error {
 	r := fieldReader{data: message}
 	for r.readField() {
-		if kind := txn.OperationKind(r.tag >> 3); r.tag&7 == bytesField && kind <= txn.Move {
-			*operation = txn.Operation{Kind: kind}
+		if kind := txn.OperationKind(r.tag >> 3); r.tag&7 == bytesField && kind >= txn.Get && kind <= txn.Move {
+			// Another member of the oneof replaces the last; the same member is merged.
+			if kind != operation.Kind {
+				*operation = txn.Operation{Kind: kind}
+			}
 			r.err = decodeArguments(r.bytes, operation)
 		} else {
 			r.rejectField()
@@ -201,15 +212,15 @@ func decodeArguments(message []byte, operation *txn.Operation) error {
 	for kind := operation.Kind; r.readField(); {
 		switch {
 		case r.tag == 1<<3|bytesField:
-			operation.Key = r.getKey()
+			operation.Key = r.getText("key")
 		case r.tag == 2<<3|bytesField && (kind == txn.Scan || kind == txn.Move):
-			operation.Target = r.getKey()
+			operation.Target = r.getText("key")
 		case (r.tag == valueTextTag || r.tag == valueBytesTag) && kind == txn.Put:
-			operation.Value = r.bytes
+			operation.Value = r.getValue()
 		case r.tag == 5<<3|varintField && kind == txn.Add:
 			operation.Delta = r.getSigned()
 		case r.tag == 6<<3|varintField && kind == txn.Scan:
-			operation.Limit = int(min(r.varint, math.MaxInt32))
+			operation.Limit = int(min(uint32(r.varint), math.MaxInt32))
 		default:
 			r.rejectField()
 		}

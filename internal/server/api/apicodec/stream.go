@@ -66,7 +66,7 @@ func decodeCall(message []byte, call *Call) error {
 		case 2<<3 | varintField:
 			call.Hedge = r.varint != 0
 		case 3<<3 | bytesField:
-			call.Request = r.bytes
+			call.Request = r.mergeMessage(call.Request)
 		}
 	}
 	return r.err
@@ -77,18 +77,33 @@ type Node struct{ Name, StandbyName, StandbyAddress string }
 
 // Header holds the fields of a CommitStreamResponse other than its replies.
 type Header struct {
-	ClusterTime time.Duration
-	Pong        bool
-	Node        *Node
+	ClusterTime      time.Duration
+	Pong             bool
+	Node             *Node
+	Acknowledgements []Acknowledgement
+	IsLagging        bool
+}
+
+// Acknowledgement is the message of that name.
+type Acknowledgement struct {
+	FirstTag, CallCount uint64
+	ResultDueIn         time.Duration
 }
 
 // AppendHeader appends header to a CommitStreamResponse.
 func AppendHeader(data []byte, header Header) []byte {
 	data = appendFlag(appendNonzero(data, 2, uint64(header.ClusterTime.Microseconds())), 3, header.Pong)
+	var offset int
+	for _, acknowledgement := range header.Acknowledgements {
+		data, offset = beginMessage(data, 5)
+		data = appendNonzero(appendNonzero(data, 1, acknowledgement.FirstTag), 2, acknowledgement.CallCount)
+		data = endMessage(appendNonzero(data, 3, uint64(max(acknowledgement.ResultDueIn.Microseconds(), 0))), offset)
+	}
+	data = appendFlag(data, 6, header.IsLagging)
 	if header.Node == nil {
 		return data
 	}
-	data, offset := beginMessage(data, 4)
+	data, offset = beginMessage(data, 4)
 	data = appendString(appendString(data, 1, header.Node.Name), 2, header.Node.StandbyName)
 	return endMessage(appendString(data, 3, header.Node.StandbyAddress), offset)
 }
@@ -131,8 +146,16 @@ func VisitReplies(message []byte, visit func(Reply) error) (header Header, err e
 		case 3<<3 | varintField:
 			header.Pong = r.varint != 0
 		case 4<<3 | bytesField:
-			header.Node = new(Node)
+			if header.Node == nil {
+				header.Node = new(Node)
+			}
 			r.err = decodeNode(r.bytes, header.Node)
+		case 5<<3 | bytesField:
+			var acknowledgement Acknowledgement
+			r.err = decodeAcknowledgement(r.bytes, &acknowledgement)
+			header.Acknowledgements = append(header.Acknowledgements, acknowledgement)
+		case 6<<3 | varintField:
+			header.IsLagging = r.varint != 0
 		}
 	}
 	return header, r.err
@@ -145,7 +168,25 @@ func decodeReply(message []byte, reply *Reply) error {
 		case 1<<3 | varintField:
 			reply.Tag = r.varint
 		case 2<<3 | bytesField, 3<<3 | bytesField:
-			reply.Outcome, reply.IsError = r.bytes, r.number == 3
+			if isError := r.number == 3; isError != reply.IsError {
+				reply.Outcome, reply.IsError = nil, isError
+			}
+			reply.Outcome = r.mergeMessage(reply.Outcome)
+		}
+	}
+	return r.err
+}
+
+func decodeAcknowledgement(message []byte, acknowledgement *Acknowledgement) error {
+	r := fieldReader{data: message}
+	for r.readField() {
+		switch r.tag {
+		case 1<<3 | varintField:
+			acknowledgement.FirstTag = r.varint
+		case 2<<3 | varintField:
+			acknowledgement.CallCount = r.varint
+		case 3<<3 | varintField:
+			acknowledgement.ResultDueIn = time.Duration(r.varint) * time.Microsecond
 		}
 	}
 	return r.err

@@ -24,6 +24,8 @@ type Backend struct {
 	Handle func(call txn.Call)
 	// Refusal, while not nil, is returned for every batch.
 	Refusal atomic.Pointer[txn.Error]
+	// Lagging is the result of IsLagging.
+	Lagging atomic.Bool
 }
 
 // Submit implements api.Backend.
@@ -42,6 +44,9 @@ func (b *Backend) GetClusterTime() time.Duration { return ClusterTime }
 
 // GetIdentity implements api.Backend.
 func (b *Backend) GetIdentity() api.Identity { return b.Identity }
+
+// IsLagging implements api.Backend.
+func (b *Backend) IsLagging() bool { return b.Lagging.Load() }
 
 // CommitCall replies that call has committed. Each operation's key goes from
 // version 1 to 2, and a Get finds its key as the value.
