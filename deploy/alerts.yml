@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time."
+      - alert: ForestampClusterTimeWrong
+        expr: quantile(0.5, abs(forestamp_clock_offset_seconds)) > 60
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Cluster time is {{ $value | humanizeDuration }} from most wall clocks. If those are ahead, correct them within the hour."
       - alert: ForestampCertificateExpiring
         expr: forestamp_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

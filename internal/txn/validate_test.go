@@ -84,4 +84,6 @@ func TestRequestIDIsAVersion7UUIDWithItsCreationTime(t *testing.T) {
 	require.Equal(t, uuid.RFC4122, parsed.Variant())
 	require.Equal(t, time.Duration(created.UnixNano()), id.GetCreationTime())
 	require.Greater(t, txn.RequestID(uuid.Max).GetCreationTime(), id.GetCreationTime(), "the largest timestamp must not overflow")
+	afterLastSlot := time.Date(2249, 1, 1, 0, 0, 0, 0, time.UTC)
+	require.Equal(t, time.Duration(afterLastSlot.UnixNano()), txn.NewRequestID(afterLastSlot, 0, 0).GetCreationTime())
 }

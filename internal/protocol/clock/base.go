@@ -32,7 +32,8 @@ func isValidWall(wall time.Duration) bool { return minWall <= wall && wall < max
 type baseClock struct {
 	offset time.Duration
 	floor  time.Duration // The end of the highest decided slot.
-	// started is set once offset comes from a majority, measured since startedAt.
+	// started is set once offset comes from a majority. startedAt is when that was
+	// first measured, or the time of a later large step of the start-up.
 	started   bool
 	startedAt time.Duration
 	// settled is set once the start-up, in which the clock steps freely, has ended.
@@ -96,6 +97,10 @@ func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
 		b.offset, b.settled = offset, now-b.startedAt >= settlingTime
 	} else if low, high, ok := group.walls.getMedianBounds(group.majority); ok {
 		if now+low >= b.floor && b.isPlausibleStart(now+low) {
+			// A settled clock would step back to peers that have not stepped yet.
+			if low-b.offset > maxWallLead {
+				b.startedAt = now
+			}
 			b.offset = low
 		}
 		// Otherwise a replica that is still missing may complete a majority that is ahead.
@@ -109,7 +114,13 @@ func (b *baseClock) trackWalls(elapsed time.Duration, group *groupOffsets) {
 	if low, high, ok := b.getBaseBounds(group); ok && (b.offset < low-maxSlewError || b.offset > high+maxSlewError) {
 		b.offset = max(low, min(high, b.offset))
 	}
-	if low, high, ok := group.walls.getMedianBounds(group.majority); ok {
+	// A wall clock that is far off counts as missing, or it would shift the median
+	// to another correct one.
+	walls := group.walls.selectNear(b.offset, maxWallLead)
+	if walls.count < group.majority {
+		walls = group.walls
+	}
+	if low, high, ok := walls.getMedianBounds(group.majority); ok {
 		b.offset = slewOffset(b.offset, max(low, min(high, b.offset)), elapsed/baseSlewDivisor)
 	}
 }

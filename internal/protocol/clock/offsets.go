@@ -38,6 +38,16 @@ func (s *offsetSet) insertReading(l *link, reading time.Duration) {
 	}
 }
 
+// selectNear returns the offsets that are within maxDistance of center.
+func (s *offsetSet) selectNear(center, maxDistance time.Duration) (near offsetSet) {
+	for _, offset := range s.offsets[:s.count] {
+		if (offset - center).Abs() <= maxDistance {
+			near.insertOffset(offset)
+		}
+	}
+	return near
+}
+
 // getMedian returns the middle offset, or the lower of two, if the set is not empty.
 func (s *offsetSet) getMedian() (time.Duration, bool) {
 	return s.offsets[max(s.count-1, 0)/2], s.count > 0

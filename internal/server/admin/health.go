@@ -66,6 +66,7 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 			addProblem("group %d has %d voting replicas that %s reaches, and needs %d", group, voterCount, cluster.Reporter, majority)
 		}
 	}
+	cluster.Problems = append(cluster.Problems, diagnoseClocks(cluster)...)
 	for _, member := range cluster.Members {
 		if member.State == StateUnreachable {
 			addProblem("node %s is unreachable from %s: %s", member.Name, cluster.Reporter, member.Error)

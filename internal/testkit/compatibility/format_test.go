@@ -94,8 +94,16 @@ func waitUntilDurable(t *testing.T, cluster *localcluster.Cluster) {
 	require.NoError(t, cluster.CompareChecksums(t.Context()))
 }
 
-func TestFormatVersion1Opens(t *testing.T) {
-	archive, err := zip.OpenReader("testdata/format-1.zip")
+func TestFormatVersion1Opens(t *testing.T) { requireArchiveOpens(t, "testdata/format-1.zip") }
+
+// After the trades, the wall clock of this cluster read 2227 for three seconds. The
+// release that wrote the archive then answered every write with EXPIRED.
+func TestFormatVersion1OfTheYear2227IsWritable(t *testing.T) {
+	requireArchiveOpens(t, "testdata/format-1-year-2227.zip")
+}
+
+func requireArchiveOpens(t *testing.T, path string) {
+	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, archive.Close()) }()
 	cluster := startCluster(t)
