@@ -58,14 +58,20 @@ func (s *Server) loadIdentity() error {
 	if data == nil {
 		return s.requireEmptyStorage()
 	}
-	stored := &adminv1.StoredIdentity{}
-	if err := proto.Unmarshal(data, stored); err != nil {
-		return s.describeStorageError(fmt.Errorf("decode cluster identity: %w", err))
-	}
-	if err := checkStoredIdentity(stored, s.cluster.Load(), s.self); err != nil {
+	stored, err := decodeStoredIdentity(data, s.cluster.Load(), s.self)
+	if err != nil {
 		return fmt.Errorf("data directory %s: %w", s.options.DataDirectory, err)
 	}
 	return s.publishIdentity(stored.Identity)
+}
+
+// decodeStoredIdentity parses the identity file's contents and checks them against the cluster file.
+func decodeStoredIdentity(data []byte, cluster *config.Cluster, self topology.NodeID) (*adminv1.StoredIdentity, error) {
+	stored := &adminv1.StoredIdentity{}
+	if err := proto.Unmarshal(data, stored); err != nil {
+		return nil, fmt.Errorf("decode cluster identity: %w", err)
+	}
+	return stored, checkStoredIdentity(stored, cluster, self)
 }
 
 // requireEmptyStorage keeps data of unknown origin out of any cluster.

@@ -129,8 +129,13 @@ func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *
 func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 	storageBytes, _ := splitMemoryBudget(cluster.MemoryBudgetMiB)
 	s.storage, err = storage.Open(s.options.DataDirectory, storage.Options{
-		FS:                     s.options.FS,
-		MemoryBytes:            storageBytes,
+		FS:          s.options.FS,
+		MemoryBytes: storageBytes,
+		ShardCount:  cluster.ShardCount,
+		BeforeMigration: func(identity []byte) error {
+			_, err := decodeStoredIdentity(identity, cluster, s.self)
+			return err
+		},
 		RecordBytes:            int64(cluster.RecordRetentionMiB) << 20,
 		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
 		Logger:                 s.logger,

@@ -21,7 +21,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -115,7 +114,7 @@ func (w *tradeWorkload) generateSlot(slot state.Slot, target *tradeSlot) {
 func (w *tradeWorkload) loadStore(b *testing.B, store *Store, slot state.Slot) {
 	accounts, shards := make([]int32, *benchmarkAccountCount), make([]int, *benchmarkAccountCount)
 	for i := range accounts {
-		accounts[i], shards[i] = int32(i), topology.Layout{ShardCount: topology.DefaultShardCount}.GetShard(w.getKey(int32(i), -1))
+		accounts[i], shards[i] = int32(i), testLayout.GetShard(w.getKey(int32(i), -1))
 	}
 	if *benchmarkSortedLoad {
 		slices.SortFunc(accounts, func(a, b int32) int { return cmp.Compare(shards[a], shards[b]) })

@@ -12,23 +12,11 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// The first byte of a Pebble key.
 const (
-	metadataPrefix = 1
-	dataPrefix     = 2
-	resultPrefix   = 3
-	deferredPrefix = 4
+	databaseDirectoryName = "state"
+	// storeFormatVersion covers the Pebble keys and the metadata. Frames have their own version.
+	storeFormatVersion = 2
 )
-
-const databaseDirectoryName = "state"
-
-var metadataKey = []byte{metadataPrefix}
-
-func getSpacePrefix(space state.Space) byte { return dataPrefix + byte(space) }
-
-func appendDatabaseKey(buffer []byte, space state.Space, key string) []byte {
-	return append(append(buffer, getSpacePrefix(space)), key...)
-}
 
 // appendValue appends the Pebble value of an entry, which is empty for a deletion.
 func appendValue(buffer []byte, version uint64, value []byte) []byte {
@@ -50,6 +38,7 @@ func decodeValue(stored []byte) (version uint64, value []byte, err error) {
 // metadata is stored in Pebble, atomically with the entries that it describes.
 type metadata struct {
 	Version             int            `json:"version"`
+	ShardCount          int            `json:"shard_count"`
 	AppliedSlot         state.Slot     `json:"applied_slot"`
 	ResultsExpireBefore []byte         `json:"results_expire_before"`
 	RecordsNeededAfter  state.Slot     `json:"records_needed_after"`
@@ -58,7 +47,7 @@ type metadata struct {
 }
 
 func readMetadata(database *pebble.DB) (metadata, error) {
-	stored := metadata{Version: formatVersion}
+	var stored metadata
 	value, closer, err := database.Get(metadataKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return stored, nil
@@ -66,8 +55,8 @@ func readMetadata(database *pebble.DB) (metadata, error) {
 	if err == nil {
 		err = errors.Join(json.Unmarshal(value, &stored), closer.Close())
 	}
-	if err == nil && stored.Version != formatVersion {
-		err = fmt.Errorf("format version is %d, expected %d", stored.Version, formatVersion)
+	if err == nil && (stored.Version < 1 || stored.Version > storeFormatVersion) {
+		err = fmt.Errorf("format version is %d, expected 1 to %d", stored.Version, storeFormatVersion)
 	}
 	if err != nil {
 		return stored, fmt.Errorf("read store metadata: %w", err)
@@ -130,7 +119,7 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Tables end with their key space, so results are never rewritten along with data.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
-		if len(startKey) == 0 || startKey[0] >= deferredPrefix {
+		if len(startKey) == 0 || startKey[0] >= resultPrefix {
 			return pebble.SpanPolicy{}, nil, nil
 		}
 		return pebble.SpanPolicy{}, []byte{startKey[0] + 1}, nil

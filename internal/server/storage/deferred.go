@@ -164,14 +164,11 @@ func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
 // writeDeferredTables writes the job's entries, and deletes those whose records are deleted.
 func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) error {
 	start, end := []byte{deferredPrefix}, getDeferredBound(job.metadata.CompactedSlot)
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
-	if err != nil {
-		return err
-	}
-	if iterator.First() {
+	exist, err := e.checkKeysExist(start, end)
+	if exist && err == nil {
 		err = tables.writeRangeDeletion(start, end)
 	}
-	if err := cmp.Or(err, iterator.Close()); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(job.deferred)) {

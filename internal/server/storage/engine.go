@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"math"
 	"sync"
 	"sync/atomic"
 
@@ -25,6 +24,7 @@ type engine struct {
 	disk            *guardedFS
 	directory       string
 	options         Options
+	keys            keyCodec
 	database        *pebble.DB
 	databaseOptions *pebble.Options
 	pacer           *compactionPacer
@@ -42,11 +42,11 @@ type engine struct {
 	modified   bool // A batch was applied after the last seal.
 
 	// flushMutex is held during a flush, and guards the fields below it.
-	flushMutex           sync.Mutex
-	durable              metadata
-	resultsDeletedBefore []byte
-	references           []rowReference
-	exports              []*snapshotExport
+	flushMutex        sync.Mutex
+	durable           metadata
+	firstResultPeriod uint64 // The earlier ones are deleted.
+	references        []rowReference
+	exports           []*snapshotExport
 
 	viewMutex sync.Mutex
 	views     map[*View]struct{}
@@ -59,7 +59,7 @@ type engine struct {
 func openEngine(disk *guardedFS, directory string, options Options) (*engine, error) {
 	budget := newMemoryBudget(options.MemoryBytes)
 	e := &engine{
-		disk: disk, directory: directory, options: options, databaseOptions: newDatabaseOptions(disk, budget),
+		disk: disk, directory: directory, options: options, keys: keyCodec{options.ShardCount}, databaseOptions: newDatabaseOptions(disk, budget),
 		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), stopping: make(chan struct{}),
 	}
 	e.pacer = newCompactionPacer(disk, e.stopping)
@@ -84,7 +84,12 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.applied = e.durable
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
-	e.rows, e.deferred.generations = newRowCache(budget), []deferredGeneration{{}}
+	e.rows, e.deferred.generations = newRowCache(budget, e.keys), []deferredGeneration{{}}
+	if err := e.upgradeFormat(); err != nil {
+		close(e.stopping)
+		e.rows.releaseMemory()
+		return nil, errors.Join(err, e.database.Close(), e.records.close())
+	}
 	for space := range e.rows.filters {
 		e.startFilterScan(state.Space(space), e.rows.filters[space].startBuild())
 	}
@@ -108,10 +113,12 @@ func validateBatch(batch *state.WriteBatch, appliedSlot state.Slot) error {
 		appliedSlot = record.Slot
 	}
 	for i := range batch.Entries {
-		if length := len(batch.Entries[i].Key); length > math.MaxUint16 {
-			return fmt.Errorf("entry %d has a key of %d bytes, the limit is %d", i, length, math.MaxUint16)
+		if length := len(batch.Entries[i].Key); length > maxKeyBytes {
+			return fmt.Errorf("entry %d has a key of %d bytes, the limit is %d", i, length, maxKeyBytes)
 		} else if batch.Entries[i].Space == state.DeferredSpace && length < slotKeyBytes {
 			return fmt.Errorf("deferred entry %d has a key of %d bytes, the minimum is %d", i, length, slotKeyBytes)
+		} else if batch.Entries[i].Space == state.ResultSpace && length != resultKeyBytes {
+			return fmt.Errorf("result entry %d has a key of %d bytes, expected %d", i, length, resultKeyBytes)
 		}
 	}
 	return nil
@@ -177,7 +184,7 @@ func (e *engine) scanKeys(space state.Space, filter *bloomFilter) (complete bool
 		return false, err
 	}
 	for iterator.First(); iterator.Valid(); iterator.Next() {
-		filter.addKey(maphash.Bytes(hashSeed, iterator.Key()[1:]))
+		filter.addKey(maphash.Bytes(hashSeed, getEntryKey(iterator.Key())))
 		if filter.keyCount.Load() > maxKeyCount || e.isStopping() {
 			return false, iterator.Close()
 		}

@@ -89,7 +89,7 @@ func TestCorruptStoreFileIsFatal(t *testing.T) {
 			if err == nil { // The background scan of the keys may find the damage first.
 				defer func() { _ = storage.Close() }()
 				if err = storage.Store.ReadRecords(&state.RecordRead{Through: 30, MaxBytes: 1 << 30}); err == nil {
-					err = storage.Store.Read(&state.ReadBatch{Ranges: []state.RangeRead{{MaxRows: 1000, MaxBytes: 1 << 30}}})
+					err = storage.Store.Read(&state.ReadBatch{Ranges: getAccountRanges()})
 				}
 				require.Equal(t, err, storage.Err())
 			}

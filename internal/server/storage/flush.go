@@ -9,18 +9,16 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
 	// minFlushGap bounds the rate of small tables when many batches set Sync.
 	minFlushGap = 50 * time.Millisecond
-	// resultDeletionStep is the advance of the expiry time that causes a range deletion.
-	resultDeletionStep = 30 * time.Second
 	// Flushes wait while level 0 holds maxFillFactor times its compaction threshold.
 	maxFillFactor = 3
 	// maxIngestedTableBytes splits a flush, to bound the files that a snapshot transfer resumes at.
@@ -29,13 +27,14 @@ const (
 
 // flushJob makes the batches between two seals durable.
 type flushJob struct {
-	metadata     metadata
-	ranges       []rowRange
-	deferred     deferredGeneration
-	recordSync   recordSync
-	filterBuilds [spaceCount]*bloomFilter
-	view         *View
-	done         chan struct{} // Closed on success; a failure is fatal.
+	metadata      metadata
+	ranges        []rowRange
+	deferred      deferredGeneration
+	deletedRanges []pebble.KeyRange // None overlaps a row of the job.
+	recordSync    recordSync
+	filterBuilds  [spaceCount]*bloomFilter
+	view          *View
+	done          chan struct{} // Closed on success; a failure is fatal.
 }
 
 // sealJob queues the flush of the batches since the last seal. The caller holds applyMutex.
@@ -171,12 +170,16 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 	if err := tables.writeKey(metadataKey, value); err != nil {
 		return err
 	}
-	expiredEnd := appendDatabaseKey(nil, state.ResultSpace, string(job.metadata.ResultsExpireBefore))
-	if getKeyTime(job.metadata.ResultsExpireBefore)-getKeyTime(e.resultsDeletedBefore) >= resultDeletionStep {
-		if err := tables.writeRangeDeletion([]byte{resultPrefix}, expiredEnd); err != nil {
+	firstPeriod := getResultPeriod(job.metadata.ResultsExpireBefore)
+	expiredEnd := appendPeriodStart(nil, firstPeriod)
+	if firstPeriod > e.firstResultPeriod {
+		job.deletedRanges = append(job.deletedRanges, pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: expiredEnd})
+		e.firstResultPeriod = firstPeriod
+	}
+	for _, deleted := range job.deletedRanges {
+		if err := tables.writeRangeDeletion(deleted.Start, deleted.End); err != nil {
 			return err
 		}
-		e.resultsDeletedBefore = job.metadata.ResultsExpireBefore
 	}
 	references, sources := e.references[:0], make([]*rowTable, len(job.ranges))
 	for index, sealed := range job.ranges {
@@ -184,7 +187,7 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 		for offset := sealed.start; offset < sealed.end; offset += sealed.table.getRow(offset).getSize() {
 			sealed.table.prefetchRow(offset + sequentialPrefetchBytes)
 			r := sealed.table.getRow(offset)
-			if r.isDirty() && (r[rowSpaceOffset] != resultPrefix || bytes.Compare(r.getDatabaseKey(), expiredEnd) >= 0) {
+			if r.isDirty() && (r[rowHeaderBytes] != resultPrefix || bytes.Compare(r.getDatabaseKey(), expiredEnd) >= 0) {
 				references = append(references, newRowReference(r, index, offset))
 			}
 		}
@@ -197,13 +200,6 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 		}
 	}
 	return e.writeDeferredTables(job, tables)
-}
-
-// getKeyTime returns the creation time of the request ID with which a ResultSpace key begins.
-func getKeyTime(key []byte) time.Duration {
-	var id txn.RequestID
-	copy(id[:], key)
-	return id.GetCreationTime()
 }
 
 // tableSetWriter writes ascending keys to tables, none of which spans two key prefixes.

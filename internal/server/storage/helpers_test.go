@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -15,10 +16,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const testDirectory = "/data"
+
+var testLayout = topology.Layout{ShardCount: topology.DefaultShardCount}
 
 func newTestOptions(fileSystem vfs.FS) Options {
 	return Options{FS: fileSystem, MemoryBytes: MinMemoryBytes, FlushInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
@@ -44,7 +48,7 @@ func generateBytes(random *rand.Rand, length int) []byte {
 
 func getResultKey(second int, suffix uint64) string {
 	id := txn.NewRequestID(time.Unix(int64(second), 0), 0, suffix<<2)
-	return string(id[:])
+	return string(byteOrder.AppendUint64(id[:], (suffix+uint64(second))*0x9e3779b97f4a7c15))
 }
 
 func applyBatch(t testing.TB, store *Store, batch *state.WriteBatch) {
@@ -71,11 +75,21 @@ func readViewRows(t testing.TB, view *View) (all []txn.Row) {
 	return all
 }
 
+const accountCount, plainKeyCount = 10, 50
+
+// getAccountRanges returns reads of all keys with a hash tag that generateKey can return.
+func getAccountRanges() (ranges []state.RangeRead) {
+	for account := range accountCount {
+		ranges = append(ranges, state.RangeRead{Prefix: fmt.Sprintf("account/with/long/prefix/{%d}", account), MaxRows: 1 << 30, MaxBytes: 1 << 30})
+	}
+	return ranges
+}
+
 func generateKey(random *rand.Rand) string {
 	if random.IntN(8) == 0 {
-		return fmt.Sprintf("plain/%d", random.IntN(50))
+		return fmt.Sprintf("plain/%d", random.IntN(plainKeyCount))
 	}
-	return fmt.Sprintf("account/with/long/prefix/{%d}/%s", random.IntN(10), []string{"a", "a\xff", "b"}[random.IntN(3)]+fmt.Sprint(random.IntN(20)))
+	return fmt.Sprintf("account/with/long/prefix/{%d}/%s", random.IntN(accountCount), []string{"a", "a\xff", "b"}[random.IntN(3)]+fmt.Sprint(random.IntN(20)))
 }
 
 // generateBatch returns the batch for slot 10*index, with values of up to maxValueBytes.
@@ -135,7 +149,9 @@ func (m *model) applyBatch(batch *state.WriteBatch) {
 }
 
 func (m *model) getSortedRows() []txn.Row {
-	return slices.SortedFunc(maps.Values(m.rows), func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
+	return slices.SortedFunc(maps.Values(m.rows), func(a, b txn.Row) int {
+		return cmp.Or(cmp.Compare(testLayout.GetShard(a.Key), testLayout.GetShard(b.Key)), strings.Compare(a.Key, b.Key))
+	})
 }
 
 func (m *model) readRange(read state.RangeRead) state.RangeRead {
@@ -182,8 +198,7 @@ func (m *model) requireRecords(t testing.TB, store *Store, request state.RecordR
 func (m *model) requireEqual(t testing.TB, store *Store) {
 	t.Helper()
 	require.Equal(t, m.last.AppliedSlot, store.GetAppliedSlot())
-	all := state.RangeRead{MaxRows: 1 << 30, MaxBytes: 1 << 30}
-	batch := state.ReadBatch{Ranges: []state.RangeRead{all}}
+	batch := state.ReadBatch{Ranges: getAccountRanges()}
 	expected := slices.Collect(maps.Values(m.results))
 	for _, r := range m.rows {
 		expected = append(expected, state.Entry{Key: r.Key, Value: r.Value, Version: r.Version})
@@ -193,7 +208,14 @@ func (m *model) requireEqual(t testing.TB, store *Store) {
 	}
 	require.NoError(t, store.Read(&batch))
 	require.Equal(t, expected, batch.Entries)
-	require.Equal(t, m.readRange(all), batch.Ranges[0])
+	for i, read := range getAccountRanges() {
+		require.Equal(t, m.readRange(read), batch.Ranges[i])
+	}
+	for index := range plainKeyCount {
+		read := state.ReadBatch{Entries: []state.Entry{{Key: fmt.Sprintf("plain/%d", index)}}}
+		require.NoError(t, store.Read(&read))
+		require.Equal(t, m.rows[read.Entries[0].Key].Version, read.Entries[0].Version)
+	}
 	for after := state.Slot(0); m.requireRecords(t, store, state.RecordRead{After: after, Through: m.last.AppliedSlot, MaxBytes: 1 << 30}); {
 		after++
 	}

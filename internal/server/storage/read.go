@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -69,17 +68,13 @@ func (e *engine) readMissed(missed []*state.Entry, rotationCount uint64, copier 
 	if len(missed) == 0 {
 		return 0, nil
 	}
-	// One iterator over sorted keys opens each table once.
-	slices.SortFunc(missed, func(a, b *state.Entry) int {
-		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.Key, b.Key))
-	})
 	iterator, err := e.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return 0, err
 	}
 	var key []byte
 	for _, entry := range missed {
-		key = appendDatabaseKey(key[:0], entry.Space, entry.Key)
+		key = e.keys.appendKey(key[:0], entry.Space, entry.Key)
 		if iterator.SeekPrefixGE(key) {
 			var version uint64
 			var value []byte
@@ -119,14 +114,14 @@ func (e *engine) readRange(read *state.RangeRead) (err error) {
 	byteCount := 0
 	for valid := iterator.First(); valid || len(unflushed) > 0; {
 		var next txn.Row
-		if len(unflushed) > 0 && (!valid || unflushed[0].Key <= string(iterator.Key()[1:])) {
+		if len(unflushed) > 0 && (!valid || unflushed[0].Key <= string(getEntryKey(iterator.Key()))) {
 			next, unflushed = unflushed[0], unflushed[1:]
 		} else if next.Version, next.Value, err = readIteratorValue(iterator); err != nil {
 			return err
 		} else {
-			next.Key, next.Value = string(iterator.Key()[1:]), bytes.Clone(next.Value)
+			next.Key, next.Value = string(getEntryKey(iterator.Key())), bytes.Clone(next.Value)
 		}
-		if valid && next.Key == string(iterator.Key()[1:]) {
+		if valid && next.Key == string(getEntryKey(iterator.Key())) {
 			valid = iterator.Next()
 		}
 		if next.Version == 0 {
@@ -162,20 +157,12 @@ func (e *engine) startRangeRead(read *state.RangeRead) ([]txn.Row, *pebble.Itera
 		}
 		rowCount, byteCount = rowCount+1, byteCount+len(r.getKey())+len(r.getValue())
 	}
-	lower := appendDatabaseKey(nil, state.DataSpace, max(read.Prefix, read.After+"\x00"))
-	upper := getPrefixEnd(appendDatabaseKey(nil, state.DataSpace, read.Prefix))
+	upper := e.keys.appendKey(nil, state.DataSpace, read.Prefix)
+	lower := append(bytes.Clone(upper[:dataHeaderBytes]), max(read.Prefix, read.After+"\x00")...)
+	upper = getPrefixEnd(upper)
 	if bytes.Compare(lower, upper) > 0 {
 		lower = upper
 	}
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	return unflushed, iterator, err
-}
-
-// getPrefixEnd turns a Pebble key prefix into the least key above all keys that have it.
-func getPrefixEnd(prefix []byte) []byte {
-	for prefix[len(prefix)-1] == 0xff {
-		prefix = prefix[:len(prefix)-1]
-	}
-	prefix[len(prefix)-1]++
-	return prefix
 }

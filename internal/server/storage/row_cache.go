@@ -24,6 +24,7 @@ const (
 // current state in Pebble. Pebble's memtable is unused because it cannot coalesce
 // writes and costs a skip list search per access (journal/storage.md).
 type rowCache struct {
+	keys           keyCodec
 	arenaBytes     int
 	unflushedBytes atomic.Int64
 
@@ -39,9 +40,9 @@ type rowRange struct {
 	start, end int
 }
 
-func newRowCache(budget memoryBudget) *rowCache {
+func newRowCache(budget memoryBudget, keys keyCodec) *rowCache {
 	// The index and the chains add a sixth to the arena.
-	c := &rowCache{arenaBytes: min(budget.rowBytes/rowTableCount*6/7, maxTableArenaBytes)}
+	c := &rowCache{keys: keys, arenaBytes: min(budget.rowBytes/rowTableCount*6/7, maxTableArenaBytes)}
 	c.tables = []*rowTable{newRowTable(c.arenaBytes)}
 	for space := range c.filters {
 		c.filters[space].size = budget.filterBytes[space]
@@ -60,7 +61,7 @@ func (c *rowCache) canEvictOldest() bool { return c.tables[0].flushedEnd == c.ta
 func (c *rowCache) putRow(entry *state.Entry, hash uint64, dirty bool) (addedBytes int) {
 	for {
 		table := c.getNewestTable()
-		if end := table.end; table.putRow(entry, hash, dirty) {
+		if end := table.end; table.putRow(c.keys, entry, hash, dirty) {
 			return table.end - end
 		}
 		if !dirty && len(c.tables) >= rowTableCount && !c.canEvictOldest() {
@@ -177,7 +178,7 @@ func (c *rowCache) collectUnflushed(read *state.RangeRead) []row {
 	for tableIndex, table := range c.tables {
 		table.visitUnflushedRows(getScanGroup(read.Prefix), func(offset int) {
 			r := table.getRow(offset)
-			if key := r.getKey(); r[rowSpaceOffset] == dataPrefix && len(key) >= len(read.Prefix) &&
+			if key := r.getKey(); len(key) >= len(read.Prefix) &&
 				string(key[:len(read.Prefix)]) == read.Prefix && string(key) > read.After {
 				references = append(references, newRowReference(r, tableIndex, offset))
 			}

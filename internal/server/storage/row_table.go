@@ -8,7 +8,7 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// Offsets of the fields of a row. The key follows the header and the value follows the key.
+// Offsets of the fields of a row. The Pebble key follows the header and the value follows the key.
 const (
 	rowVersionOffset    = 0
 	rowSizeOffset       = 8
@@ -16,8 +16,7 @@ const (
 	rowNextOffset       = 16 // The previous row of the same scan chain, or 0.
 	rowKeyBytesOffset   = 20
 	rowDirtyOffset      = 22
-	rowSpaceOffset      = 23 // The space's prefix byte, which with the key forms the Pebble key.
-	rowHeaderBytes      = 24
+	rowHeaderBytes      = 23
 
 	minRowBytes    = 64 // Bounds the number of rows, and so the load of the index.
 	firstRowOffset = 8  // Offset 0 means no row.
@@ -52,9 +51,9 @@ func (r row) getSize() int       { return int(byteOrder.Uint32(r[rowSizeOffset:]
 func (r row) getNext() int       { return int(byteOrder.Uint32(r[rowNextOffset:])) }
 func (r row) isDirty() bool      { return r[rowDirtyOffset] != 0 }
 func (r row) getKeyEnd() int     { return rowHeaderBytes + int(byteOrder.Uint16(r[rowKeyBytesOffset:])) }
-func (r row) getKey() []byte     { return r[rowHeaderBytes:r.getKeyEnd()] }
+func (r row) getKey() []byte     { return getEntryKey(r.getDatabaseKey()) }
 
-func (r row) getDatabaseKey() []byte { return r[rowSpaceOffset:r.getKeyEnd()] }
+func (r row) getDatabaseKey() []byte { return r[rowHeaderBytes:r.getKeyEnd()] }
 
 func (r row) getValue() []byte {
 	return r[r.getKeyEnd():][:byteOrder.Uint32(r[rowValueBytesOffset:])]
@@ -77,7 +76,7 @@ func getStoredValue(entry *state.Entry) []byte {
 }
 
 func getRowSize(entry *state.Entry) int {
-	return max(minRowBytes, (rowHeaderBytes+len(entry.Key)+len(getStoredValue(entry))+7)&^7)
+	return max(minRowBytes, (rowHeaderBytes+getHeaderBytes(getSpacePrefix(entry.Space))+len(entry.Key)+len(getStoredValue(entry))+7)&^7)
 }
 
 // rowTable is an append-only arena of rows with a hash index of each key's latest row.
@@ -125,7 +124,7 @@ func (t *rowTable) findRow(entry *state.Entry, hash uint64) (position, offset in
 			return position, 0
 		}
 		if offset = int(uint32(word)); word>>32 == hash>>32 {
-			if r := t.getRow(offset); r[rowSpaceOffset] == getSpacePrefix(entry.Space) && string(r.getKey()) == entry.Key {
+			if r := t.getRow(offset); r[rowHeaderBytes] == getSpacePrefix(entry.Space) && string(r.getKey()) == entry.Key {
 				return position, offset
 			}
 		}
@@ -133,7 +132,7 @@ func (t *rowTable) findRow(entry *state.Entry, hash uint64) (position, offset in
 }
 
 // putRow stores entry, in place if its row is not sealed, and reports whether it fits.
-func (t *rowTable) putRow(entry *state.Entry, hash uint64, dirty bool) bool {
+func (t *rowTable) putRow(keys keyCodec, entry *state.Entry, hash uint64, dirty bool) bool {
 	size := getRowSize(entry)
 	position, offset := t.findRow(entry, hash)
 	if offset >= t.sealedEnd && size <= t.getRow(offset).getSize() {
@@ -145,9 +144,7 @@ func (t *rowTable) putRow(entry *state.Entry, hash uint64, dirty bool) bool {
 	}
 	r := t.getRow(t.end)
 	byteOrder.PutUint32(r[rowSizeOffset:], uint32(size))
-	byteOrder.PutUint16(r[rowKeyBytesOffset:], uint16(len(entry.Key)))
-	r[rowSpaceOffset] = getSpacePrefix(entry.Space)
-	copy(r[rowHeaderBytes:], entry.Key)
+	byteOrder.PutUint16(r[rowKeyBytesOffset:], uint16(len(keys.appendKey(r[rowHeaderBytes:rowHeaderBytes], entry.Space, entry.Key))))
 	r.setValue(entry, dirty)
 	if entry.Space == state.DataSpace {
 		if group := getScanGroup(entry.Key); group != "" {
@@ -162,15 +159,8 @@ func (t *rowTable) putRow(entry *state.Entry, hash uint64, dirty bool) bool {
 	return true
 }
 
-// visitUnflushedRows visits a superset of the unflushed DataSpace rows of a scan
-// group, or of all groups if it is "".
+// visitUnflushedRows visits a superset of the unflushed DataSpace rows of a scan group.
 func (t *rowTable) visitUnflushedRows(group string, visit func(offset int)) {
-	if group == "" {
-		for offset := t.flushedEnd; offset < t.end; offset += t.getRow(offset).getSize() {
-			visit(offset)
-		}
-		return
-	}
 	for offset := int(t.chains[reduceHash(hashKey(group), len(t.chains))]); offset >= t.flushedEnd; offset = t.getRow(offset).getNext() {
 		visit(offset)
 	}

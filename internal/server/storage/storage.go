@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // Defaults of Options.
@@ -33,6 +34,11 @@ type Options struct {
 	FS vfs.FS
 	// MemoryBytes is the budget of all buffers, caches and filters. They are outside the Go heap.
 	MemoryBytes int64
+	// ShardCount is the cluster's shard count. A store that has entries keeps it for good.
+	ShardCount int
+	// BeforeMigration receives the stored identity before a store of an earlier format
+	// is migrated. An error, such as for a wrong ShardCount, leaves the store as it is.
+	BeforeMigration func(identity []byte) error
 	// RecordBytes is the disk budget of slot records that are kept only for catch-up.
 	RecordBytes int64
 	// SnapshotBytesPerSecond limits the total rate at which snapshots are served.
@@ -98,6 +104,7 @@ func Open(directory string, options Options) (*Storage, error) {
 func (o *Options) applyDefaults() error {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
+	o.ShardCount = cmp.Or(o.ShardCount, topology.DefaultShardCount)
 	o.RecordBytes = cmp.Or(o.RecordBytes, DefaultRecordBytes)
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
 	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
@@ -108,6 +115,9 @@ func (o *Options) applyDefaults() error {
 	if o.MemoryBytes < MinMemoryBytes {
 		return fmt.Errorf("storage memory budget is %d bytes, the minimum is %d", o.MemoryBytes, MinMemoryBytes)
 	}
+	if o.ShardCount < 0 || o.ShardCount >= maxShardCount {
+		return fmt.Errorf("shard count is %d, expected 1 to %d", o.ShardCount, maxShardCount-1)
+	}
 	if o.RecordBytes < 0 || o.SnapshotBytesPerSecond < 0 || o.FlushInterval < 0 {
 		return fmt.Errorf("record budget %d, snapshot rate %d and flush interval %v must not be negative",
 			o.RecordBytes, o.SnapshotBytesPerSecond, o.FlushInterval)
@@ -116,8 +126,10 @@ func (o *Options) applyDefaults() error {
 }
 
 // ReadIdentity returns the bytes last passed to WriteIdentity, or nil if there are none.
-func (s *Storage) ReadIdentity() ([]byte, error) {
-	identity, err := s.disk.readFrameFile(s.disk.PathJoin(s.directory, identityFileName))
+func (s *Storage) ReadIdentity() ([]byte, error) { return s.disk.readIdentity(s.directory) }
+
+func (g *guardedFS) readIdentity(directory string) ([]byte, error) {
+	identity, err := g.readFrameFile(g.PathJoin(directory, identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
 
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 const storeDirectoryName = "store"
@@ -74,8 +76,13 @@ func (s *Store) GetAppliedSlot() state.Slot { return state.Slot(s.engine.Load().
 // GetDurableSlot returns a slot that the store would recover to at least.
 func (s *Store) GetDurableSlot() state.Slot { return state.Slot(s.engine.Load().durableSlot.Load()) }
 
-// Read fills in batch.
+// Read fills in batch. The prefix of each range must contain a hash tag.
 func (s *Store) Read(batch *state.ReadBatch) error {
+	for i := range batch.Ranges {
+		if _, tagged := topology.GetHashTag(batch.Ranges[i].Prefix); !tagged {
+			return fmt.Errorf("range %d has the prefix %q, which contains no hash tag", i, batch.Ranges[i].Prefix)
+		}
+	}
 	return s.useEngine(func(e *engine) error {
 		missCount, err := e.readEntries(batch.Entries)
 		s.readCount.Add(int64(len(batch.Entries)))

@@ -34,9 +34,12 @@ func TestStoreMatchesModel(t *testing.T) {
 				expected.applyBatch(batch)
 
 				key := generateKey(random)
-				scan := state.RangeRead{Prefix: key[:random.IntN(len(key)+1)], MaxRows: 1 + random.IntN(30), MaxBytes: 1 + random.IntN(20*maxValueBytes)}
-				if random.IntN(2) == 0 {
-					scan.Prefix = key[:min(strings.Index(key, "}")+1+random.IntN(4), len(key))]
+				for !strings.Contains(key, "}") {
+					key = generateKey(random)
+				}
+				scan := state.RangeRead{
+					Prefix:  key[:min(strings.Index(key, "}")+1+random.IntN(5), len(key))],
+					MaxRows: 1 + random.IntN(30), MaxBytes: 1 + random.IntN(20*maxValueBytes),
 				}
 				scan.After = []string{"", key, generateKey(random)}[random.IntN(3)]
 				read := state.ReadBatch{Ranges: []state.RangeRead{scan}}
@@ -286,7 +289,7 @@ func TestLoadInKeyOrderNeverBlocksFlushes(t *testing.T) {
 	go func() {
 		var err error
 		for index := 0; index < 120 && err == nil; index++ {
-			entries := []state.Entry{{Key: fmt.Sprintf("%04d", 2*index), Version: 1}, {Key: fmt.Sprintf("%04d", 2*index+3), Version: 1}}
+			entries := []state.Entry{{Key: fmt.Sprintf("{a}%04d", 2*index), Version: 1}, {Key: fmt.Sprintf("{a}%04d", 2*index+3), Version: 1}}
 			if _, err = storage.Store.Apply(&state.WriteBatch{Entries: entries}); err == nil {
 				err = e.flushBatches()
 			}

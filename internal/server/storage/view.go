@@ -48,10 +48,15 @@ func (v *View) GetSlot() state.Slot { return v.job.metadata.AppliedSlot }
 
 // ComputeChecksum returns a hash of the entries, equal on all replicas of a group at the same slot.
 func (v *View) ComputeChecksum(ctx context.Context) (uint64, error) {
+	return v.ComputeShardChecksum(ctx, 0, v.engine.keys.shardCount)
+}
+
+// ComputeShardChecksum is like ComputeChecksum for the shards in [firstShard, endShard).
+func (v *View) ComputeShardChecksum(ctx context.Context, firstShard, endShard int) (uint64, error) {
 	digest := xxhash.New()
 	var encoded []byte
-	for space, start := range [spaceCount]string{state.ResultSpace: string(v.job.metadata.ResultsExpireBefore)} {
-		err := v.visitSpace(ctx, state.Space(space), start, func(rows []txn.Row) error {
+	for space := range state.Space(spaceCount) {
+		err := v.VisitShards(ctx, space, firstShard, endShard, func(rows []txn.Row) error {
 			encoded = encoded[:0]
 			for _, r := range rows {
 				encoded = byteOrder.AppendUint64(append(encoded, byte(space)), r.Version)
@@ -68,15 +73,15 @@ func (v *View) ComputeChecksum(ctx context.Context) (uint64, error) {
 	return digest.Sum64(), nil
 }
 
-// VisitRows calls visit with successive batches of the DataSpace rows in key
-// order. A batch ends with the row that takes it to 1 MiB.
+// VisitRows calls visit with successive batches of the DataSpace rows, ordered by
+// shard and then by key. A batch ends with the row that takes it to 1 MiB.
 func (v *View) VisitRows(ctx context.Context, visit func([]txn.Row) error) error {
-	return v.visitSpace(ctx, state.DataSpace, "", visit)
+	return v.VisitShards(ctx, state.DataSpace, 0, v.engine.keys.shardCount, visit)
 }
 
-// VisitRequestIDs calls visit with the request ID of each stored result, in any order.
+// VisitRequestIDs calls visit with the request ID of each unexpired result, in any order.
 func (v *View) VisitRequestIDs(ctx context.Context, visit func(txn.RequestID)) error {
-	return v.visitSpace(ctx, state.ResultSpace, "", func(rows []txn.Row) error {
+	return v.VisitShards(ctx, state.ResultSpace, 0, v.engine.keys.shardCount, func(rows []txn.Row) error {
 		for _, row := range rows {
 			visit(txn.RequestID([]byte(row.Key)))
 		}
@@ -84,46 +89,63 @@ func (v *View) VisitRequestIDs(ctx context.Context, visit func(txn.RequestID)) e
 	})
 }
 
-func (v *View) visitSpace(ctx context.Context, space state.Space, start string, visit func([]txn.Row) error) error {
+// VisitShards is like VisitRows for the shards in [firstShard, endShard) of
+// DataSpace or ResultSpace. It omits the expired results.
+func (v *View) VisitShards(ctx context.Context, space state.Space, firstShard, endShard int, visit func([]txn.Row) error) error {
 	if err := v.engine.waitForJob(ctx, v.job); err != nil {
 		return err
 	}
-	for ctx.Err() == nil {
+	for position := []byte{getSpacePrefix(space)}; position != nil && ctx.Err() == nil; {
 		var rows []txn.Row
 		err := v.store.useSameEngine(v.engine, func() (err error) {
 			if v.closed {
 				return errClosed
 			}
-			rows, err = v.readRows(space, start)
+			rows, position, err = v.readRows(position, firstShard, endShard)
 			return v.engine.disk.recordFailure(err)
 		})
-		if err != nil || len(rows) == 0 {
-			return err
+		if err == nil && len(rows) > 0 {
+			err = visit(rows)
 		}
-		start = rows[len(rows)-1].Key + "\x00"
-		if err := visit(rows); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
 }
 
-func (v *View) readRows(space state.Space, start string) (rows []txn.Row, err error) {
-	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{
-		LowerBound: appendDatabaseKey(nil, space, start), UpperBound: []byte{getSpacePrefix(space) + 1},
-	})
+// readRows returns one batch from the Pebble key start on, and the start of the next or nil.
+func (v *View) readRows(start []byte, firstShard, endShard int) (rows []txn.Row, next []byte, err error) {
+	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: []byte{start[0] + 1}})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	byteCount := 0
-	for iterator.First(); iterator.Valid() && byteCount < viewBatchBytes && err == nil; iterator.Next() {
-		next := txn.Row{Key: string(iterator.Key()[1:])}
-		next.Version, next.Value, err = readIteratorValue(iterator)
-		next.Value = bytes.Clone(next.Value)
-		rows = append(rows, next)
-		byteCount += len(next.Key) + len(next.Value) + viewRowOverheadBytes
+	copier, byteCount := newValueCopier(viewBatchBytes/viewRowOverheadBytes), 0
+	for iterator.First(); iterator.Valid() && err == nil; {
+		key := iterator.Key()
+		if shard := getKeyShard(key); shard < firstShard || shard >= endShard {
+			// The shards are one range in DataSpace, and one in each period of ResultSpace.
+			section := bytes.Clone(key[:getHeaderBytes(key[0])-shardBytes])
+			if shard < firstShard {
+				iterator.SeekGE(appendShard(section, firstShard))
+			} else {
+				iterator.SeekGE(getPrefixEnd(section))
+			}
+			continue
+		}
+		if byteCount >= viewBatchBytes {
+			next = bytes.Clone(key)
+			break
+		}
+		if key[0] == dataPrefix || bytes.Compare(getEntryKey(key), v.job.metadata.ResultsExpireBefore) >= 0 {
+			r := txn.Row{Key: string(getEntryKey(key))}
+			r.Version, r.Value, err = readIteratorValue(iterator)
+			r.Value = copier.copyValue(r.Value)
+			rows, byteCount = append(rows, r), byteCount+len(r.Key)+len(r.Value)+viewRowOverheadBytes
+		}
+		iterator.Next()
 	}
-	return rows, cmp.Or(err, iterator.Close())
+	return rows, next, cmp.Or(err, iterator.Close())
 }
 
 // Close releases the view. It may be called more than once.

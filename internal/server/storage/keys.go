@@ -1,0 +1,101 @@
+package storage
+
+import (
+	"encoding/binary"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// The first byte of a Pebble key.
+const (
+	metadataPrefix     = 1
+	legacyDataPrefix   = 2 // Format 1, followed by the key.
+	legacyResultPrefix = 3
+	deferredPrefix     = 4 // Followed by the key.
+	dataPrefix         = 5 // Followed by the shard and the key.
+	resultPrefix       = 6 // Followed by the period, the shard and the key.
+)
+
+const (
+	shardBytes    = 3
+	maxShardCount = 1 << (8 * shardBytes)
+
+	// A ResultSpace key is a request ID and the hash of the request's home partition.
+	requestIDBytes = len(txn.RequestID{})
+	resultKeyBytes = requestIDBytes + 8
+
+	// Results are grouped by the period of 16.384 s in which their IDs were created.
+	// A period expires with one range deletion, and its tables are rarely compacted.
+	periodShift = 14
+	periodBytes = 5
+
+	dataHeaderBytes   = 1 + shardBytes
+	resultHeaderBytes = 1 + periodBytes + shardBytes
+	maxKeyBytes       = 1 << 15
+)
+
+var metadataKey = []byte{metadataPrefix}
+
+// keyCodec encodes the Pebble keys of a store with shardCount shards.
+type keyCodec struct{ shardCount int }
+
+func getSpacePrefix(space state.Space) byte { return dataPrefix + byte(space) }
+
+// getHeaderBytes returns the length of what precedes the entry's key in a DataSpace or ResultSpace Pebble key.
+func getHeaderBytes(prefix byte) int {
+	if prefix == resultPrefix {
+		return resultHeaderBytes
+	}
+	return dataHeaderBytes
+}
+
+func getEntryKey(databaseKey []byte) []byte { return databaseKey[getHeaderBytes(databaseKey[0]):] }
+
+// getKeyShard returns the shard of a DataSpace or ResultSpace Pebble key.
+func getKeyShard(databaseKey []byte) int {
+	return int(binary.BigEndian.Uint32(databaseKey[getHeaderBytes(databaseKey[0])-4:]) % maxShardCount)
+}
+
+// getCreationMilliseconds returns the timestamp of the request ID with which key
+// begins. Missing bytes count as 0.
+func getCreationMilliseconds[Key string | []byte](key Key) uint64 {
+	var prefix [8]byte
+	copy(prefix[2:], key)
+	return binary.BigEndian.Uint64(prefix[:])
+}
+
+func getResultPeriod[Key string | []byte](key Key) uint64 {
+	return getCreationMilliseconds(key) >> periodShift
+}
+
+// appendPeriodStart appends the least Pebble key of a period's results.
+func appendPeriodStart(buffer []byte, period uint64) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, resultPrefix, byte(period>>32)), uint32(period))
+}
+
+// appendShard completes the least Pebble key of a shard after dataPrefix or after a period's start.
+func appendShard(buffer []byte, shard int) []byte {
+	return append(buffer, byte(shard>>16), byte(shard>>8), byte(shard))
+}
+
+// appendKey appends the Pebble key of a DataSpace or ResultSpace entry.
+func (c keyCodec) appendKey(buffer []byte, space state.Space, key string) []byte {
+	if space == state.DataSpace {
+		return append(appendShard(append(buffer, dataPrefix), topology.Layout{ShardCount: c.shardCount}.GetShard(key)), key...)
+	}
+	var homeHash [8]byte
+	copy(homeHash[:], key[min(requestIDBytes, len(key)):])
+	shard := int(binary.BigEndian.Uint64(homeHash[:]) % uint64(c.shardCount))
+	return append(appendShard(appendPeriodStart(buffer, getResultPeriod(key)), shard), key...)
+}
+
+// getPrefixEnd turns a Pebble key prefix into the least key above all keys that have it.
+func getPrefixEnd(prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
+	}
+	prefix[len(prefix)-1]++
+	return prefix
+}

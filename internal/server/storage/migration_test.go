@@ -1,0 +1,98 @@
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// useDatabase opens the Pebble database of a closed store, and flushes it after operation.
+func useDatabase(t *testing.T, fileSystem vfs.FS, operation func(*pebble.DB)) {
+	disk := newGuardedFS(fileSystem, newTestOptions(nil).Logger)
+	require.NoError(t, disk.createDirectory("/data/store/state"))
+	database, err := pebble.Open("/data/store/state", newDatabaseOptions(disk, newMemoryBudget(MinMemoryBytes)))
+	require.NoError(t, err)
+	operation(database)
+	require.NoError(t, errors.Join(database.Flush(), database.Close()))
+}
+
+// writeLegacyStore writes a store of format 1 with rowCount rows and results.
+func writeLegacyStore(t *testing.T, fileSystem vfs.FS, rowCount, valueBytes int) *model {
+	random, batch := newRandom(1), &state.WriteBatch{AppliedSlot: 5}
+	for index := range rowCount {
+		batch.Entries = append(batch.Entries,
+			state.Entry{Key: fmt.Sprintf("account/with/long/prefix/{%d}/%d", index%accountCount, index), Value: generateBytes(random, valueBytes), Version: 3},
+			state.Entry{Space: state.ResultSpace, Key: getResultKey(index, 1), Value: generateBytes(random, 10), Version: 4})
+	}
+	useDatabase(t, fileSystem, func(database *pebble.DB) {
+		writes := database.NewBatch()
+		require.NoError(t, writes.Set(metadataKey, []byte(`{"version":1,"applied_slot":5}`), nil))
+		for _, entry := range batch.Entries {
+			key := append([]byte{legacyDataPrefix + byte(entry.Space)}, entry.Key...)
+			require.NoError(t, writes.Set(key, appendValue(nil, entry.Version, entry.Value), nil))
+		}
+		require.NoError(t, writes.Commit(pebble.NoSync))
+	})
+	return newModel(batch)
+}
+
+// The store holds more than one flush, so that crashes fall between the migration's steps.
+func TestMigrationSurvivesCrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	recorder := newCrashRecorder()
+	recorder.enabled = false
+	expected := writeLegacyStore(t, recorder, 40, 120_000)
+	recorder.enabled = true
+	storage := openTestStorage(t, newTestOptions(recorder))
+	require.Greater(t, storage.Store.engine.Load().database.Metrics().Ingest.Count, uint64(1))
+	expected.requireEqual(t, storage.Store)
+	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) {
+		expected.requireEqual(t, recovered.Store)
+		hasLegacyEntries, err := recovered.Store.engine.Load().checkKeysExist([]byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
+		require.NoError(t, err)
+		require.False(t, hasLegacyEntries)
+	})
+	require.Greater(t, imageCount, 100)
+}
+
+// A release of format 1 refuses any other version in the metadata.
+func TestOpenWritesFormatVersion(t *testing.T) {
+	for _, isLegacy := range []bool{false, true} {
+		options := newTestOptions(vfs.NewMem())
+		if isLegacy {
+			writeLegacyStore(t, options.FS, 1, 1)
+		}
+		require.NoError(t, openTestStorage(t, options).Close())
+		useDatabase(t, options.FS, func(database *pebble.DB) {
+			stored, err := readMetadata(database)
+			require.NoError(t, err)
+			require.Equal(t, 2, stored.Version)
+			stored.Version++
+			value, err := json.Marshal(stored)
+			require.NoError(t, errors.Join(err, database.Set(metadataKey, value, pebble.NoSync)))
+		})
+		_, err := Open(testDirectory, options)
+		require.ErrorContains(t, err, "format version is 3, expected 1 to 2")
+	}
+}
+
+func TestWrongShardCountChangesNothing(t *testing.T) {
+	options, refusal := newTestOptions(vfs.NewMem()), errors.New("wrong shard count")
+	expected := writeLegacyStore(t, options.FS, 20, 10)
+	require.NoError(t, newGuardedFS(options.FS, options.Logger).writeFrameFile("/data/IDENTITY", []byte("cluster")))
+	wrongOptions := options
+	wrongOptions.ShardCount, wrongOptions.BeforeMigration = 7, func([]byte) error { return refusal }
+	_, err := Open(testDirectory, wrongOptions)
+	require.ErrorIs(t, err, refusal)
+	require.NoError(t, openTestStorage(t, options).Close())
+	_, err = Open(testDirectory, wrongOptions)
+	require.ErrorContains(t, err, "the store has shard count 4000, but the configured shard count is 7")
+	expected.requireEqual(t, openTestStorage(t, options).Store)
+}

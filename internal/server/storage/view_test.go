@@ -1,0 +1,55 @@
+package storage
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+func TestViewSelectsShards(t *testing.T) {
+	const shardCount, firstShard, endShard = 7, 2, 5
+	options := newTestOptions(vfs.NewMem())
+	options.ShardCount = shardCount
+	all, selected := state.WriteBatch{ResultsExpireBefore: getResultKey(20, 0)}, state.WriteBatch{}
+	for index := range 200 {
+		key, resultKey := fmt.Sprintf("{%d}/key", index), getResultKey(index, 1)
+		all.Entries = append(all.Entries,
+			state.Entry{Key: key, Value: generateBytes(newRandom(1), 20_000), Version: 1},
+			state.Entry{Space: state.ResultSpace, Key: resultKey, Value: []byte("result"), Version: 1})
+		if shard := (topology.Layout{ShardCount: shardCount}).GetShard(key); shard >= firstShard && shard < endShard {
+			selected.Entries = append(selected.Entries, all.Entries[2*index])
+		}
+		if shard := binary.BigEndian.Uint64([]byte(resultKey[16:])) % shardCount; shard >= firstShard && shard < endShard && index >= 20 {
+			selected.Entries = append(selected.Entries, all.Entries[2*index+1])
+		}
+	}
+	var checksums []uint64
+	for _, batch := range []*state.WriteBatch{&all, &selected} {
+		options.FS = vfs.NewMem()
+		store := openTestStorage(t, options).Store
+		applyBatch(t, store, batch)
+		view := cutStore(t, store)
+		var visited []state.Entry
+		for _, space := range []state.Space{state.DataSpace, state.ResultSpace} {
+			require.NoError(t, view.VisitShards(t.Context(), space, firstShard, endShard, func(rows []txn.Row) error {
+				for _, r := range rows {
+					visited = append(visited, state.Entry{Space: space, Key: r.Key, Value: r.Value, Version: r.Version})
+				}
+				return nil
+			}))
+		}
+		require.ElementsMatch(t, selected.Entries, visited)
+		checksum, err := view.ComputeShardChecksum(t.Context(), firstShard, endShard)
+		require.NoError(t, err)
+		checksums = append(checksums, checksum)
+		view.Close()
+	}
+	require.Equal(t, checksums[0], checksums[1])
+}
