@@ -27,13 +27,15 @@ const defaultCollectorAddress = "127.0.0.1:7390"
 // benchFlags holds the flags of the bench command.
 type benchFlags struct {
 	jsonPath, htmlPath, historyPath string
-	dataDirectory, profileDirectory string
+	dataDirectory                   string
+	profile                         bench.ProfileOptions
 	useTLS                          bool
 
 	*connectFlags
 	generator, clusterFile          string
 	region                          int
 	collectorAddress, listenAddress string
+	compareReplicas                 bool
 	historyDuration                 time.Duration
 }
 
@@ -62,7 +64,8 @@ stay in the cluster. docs/benchmarks.md describes both modes and the file format
 	flags.StringVar(&f.htmlPath, "html", "", "write the report with plots to this `file`")
 	flags.StringVar(&f.historyPath, "history", "", "write the history to this `file` (with --generator 0/N: a new directory)")
 	flags.StringVar(&f.dataDirectory, "data-directory", "", "keep the servers' data and logs in this `directory` (with --generator: temporary histories)")
-	flags.StringVar(&f.profileDirectory, "profile-directory", "", "write profiles of three servers and the generator to this `directory`")
+	flags.StringVar(&f.profile.Directory, "profile-directory", "", "write profiles of the measured load, of servers and the generator, to this `directory`")
+	flags.StringSliceVar(&f.profile.Servers, "profile-servers", nil, "`names` of the servers to profile, or \"all\" (default: three)")
 	flags.BoolVar(&f.useTLS, "tls", false, "start the cluster with mutual TLS")
 	flags.StringVar(&f.generator, "generator", "", "drive an existing cluster as generator `INDEX/COUNT`, counted from 0")
 	flags.IntVar(&f.region, "region", 0, "`index` of this generator's region")
@@ -70,9 +73,11 @@ stay in the cluster. docs/benchmarks.md describes both modes and the file format
 	flags.StringVar(&f.listenAddress, "listen", defaultCollectorAddress, "`address` at which generator 0 accepts the others, without authentication")
 	flags.StringVar(&f.collectorAddress, "collector", defaultCollectorAddress, "`address` of generator 0")
 	flags.DurationVar(&f.historyDuration, "history-duration", 0, "with --generator 0/N: record only this `duration` of the load, to bound disk and memory (0: all)")
+	flags.BoolVar(&f.compareReplicas, "compare-replicas", false, "with --generator 0/N and --config: compare checksums, for which every server reads all its data")
 	f.connectFlags = addConnectFlags(command)
 	command.MarkFlagsMutuallyExclusive("generator", "tls")
-	command.MarkFlagsMutuallyExclusive("generator", "profile-directory")
+	command.MarkFlagsMutuallyExclusive("compare-replicas", "endpoint")
+	command.MarkFlagsMutuallyExclusive("profile-servers", "endpoint")
 	command.MarkFlagsMutuallyExclusive("config", "endpoint")
 	return command
 }
@@ -93,12 +98,12 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 		}
 		result, err = f.driveExistingCluster(command.Context(), description, progress)
 	} else {
-		for _, name := range []string{"region", "config", "listen", "collector", "history-duration", "endpoint", "tls-ca", "tls-cert", "tls-key"} {
+		for _, name := range []string{"region", "config", "listen", "collector", "history-duration", "compare-replicas", "endpoint", "tls-ca", "tls-cert", "tls-key"} {
 			if command.Flags().Changed(name) {
 				return fmt.Errorf("--%s applies only to an existing cluster; add --generator 0/1 to drive one", name)
 			}
 		}
-		launcher := &emulated.Launcher{Scenario: description, DataDirectory: f.dataDirectory, ProfileDirectory: f.profileDirectory, TLS: f.useTLS, Progress: progress}
+		launcher := &emulated.Launcher{Scenario: description, DataDirectory: f.dataDirectory, Profile: f.profile, TLS: f.useTLS, Progress: progress}
 		result, err = bench.RunLocal(command.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, HistoryPath: f.historyPath, Progress: progress})
 	}
 	if result == nil {
@@ -109,7 +114,10 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 
 // prepareOutputs detects an unusable path before the run rather than after it.
 func (f *benchFlags) prepareOutputs() error {
-	for _, directory := range []string{f.dataDirectory, f.profileDirectory} {
+	if f.profile.Servers != nil && f.profile.Directory == "" {
+		return errors.New("--profile-servers needs --profile-directory")
+	}
+	for _, directory := range []string{f.dataDirectory, f.profile.Directory} {
 		if directory != "" {
 			if err := os.MkdirAll(directory, 0o755); err != nil {
 				return err
@@ -138,7 +146,7 @@ func (f *benchFlags) writeReport(output io.Writer, result *report.Report) error 
 	err := errors.Join(result.WriteText(output), f.saveReport(result))
 	switch {
 	case !result.InvariantsOK:
-		return errors.Join(err, errors.New("an invariant is violated"))
+		return errors.Join(err, errors.New("an invariant is violated or not verified"))
 	case !result.OK:
 		return errors.Join(err, errors.New("a check failed"))
 	}
@@ -158,6 +166,7 @@ func (f *benchFlags) driveExistingCluster(ctx context.Context, description *scen
 	options := distributed.Options{
 		Share: share, Region: f.region, Directory: f.dataDirectory, Progress: progress, CollectorAddress: f.collectorAddress,
 		Layout: description.GetLayout(), HistoryPath: f.historyPath, HistoryDuration: f.historyDuration, LostTimeout: distributed.DefaultLostTimeout,
+		Profile: f.profile, CompareReplicas: f.compareReplicas,
 		SaveReport: func(preliminary *report.Report) { _ = f.saveReport(preliminary) }, // The final report repeats any error.
 	}
 	if err := f.setEndpoints(&options); err != nil {
@@ -178,7 +187,7 @@ func (f *benchFlags) driveExistingCluster(ctx context.Context, description *scen
 	return distributed.RunCollector(ctx, description, options)
 }
 
-// setEndpoints sets options.Clients, and options.Layout if there is a cluster file.
+// setEndpoints sets options.Clients, and options.Cluster and options.Layout if there is a cluster file.
 func (f *benchFlags) setEndpoints(options *distributed.Options) error {
 	regionCount := options.Layout.RegionCount
 	if f.region < 0 || f.region >= regionCount {
@@ -199,7 +208,7 @@ func (f *benchFlags) setEndpoints(options *distributed.Options) error {
 	if err != nil {
 		return err
 	}
-	if options.Layout = cluster.GetLayout(); options.Layout.RegionCount != regionCount {
+	if options.Cluster, options.Layout = cluster, cluster.GetLayout(); options.Layout.RegionCount != regionCount {
 		return fmt.Errorf("%s has %d regions, but the scenario's network.rtt_ms has %d", f.clusterFile, options.Layout.RegionCount, regionCount)
 	}
 	for region := range regionCount {

@@ -9,7 +9,6 @@ import (
 	"net/rpc"
 	"net/rpc/jsonrpc"
 	"os"
-	"runtime/pprof"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,7 +44,6 @@ type Controller struct {
 	server       atomic.Pointer[server.Server]
 	emulator     atomic.Pointer[emulation.Emulator]
 	disk         atomic.Pointer[faultfs.FS]
-	profileFile  atomic.Pointer[os.File]
 	throttleLoop atomic.Pointer[throttleLoop]
 }
 
@@ -115,36 +113,4 @@ func (c *Controller) GetCounters(_ struct{}, counters *map[string]uint64) error 
 		maps.Copy(*counters, s.GetNodeStatus().Counters)
 	}
 	return nil
-}
-
-// StartCPUProfile starts writing a CPU profile to path.
-func (c *Controller) StartCPUProfile(path string, _ *struct{}) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	if err := pprof.StartCPUProfile(file); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	c.profileFile.Store(file)
-	return nil
-}
-
-// StopCPUProfile completes the CPU profile.
-func (c *Controller) StopCPUProfile(struct{}, *struct{}) error {
-	file := c.profileFile.Swap(nil)
-	if file == nil {
-		return errors.New("this process is not writing a CPU profile")
-	}
-	pprof.StopCPUProfile()
-	return file.Close()
-}
-
-// WriteHeapProfile writes a heap profile to path.
-func (c *Controller) WriteHeapProfile(path string, _ *struct{}) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(pprof.WriteHeapProfile(file), file.Close())
 }

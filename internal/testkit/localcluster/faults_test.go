@@ -84,11 +84,6 @@ func TestClusterRecoversFromPowerLossOfAllNodes(t *testing.T) {
 func TestClockErrorAndUsageSurviveRestart(t *testing.T) {
 	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	load, node := startLoad(cluster, 128), cluster.GetNode(1)
-	profile := filepath.Join(t.TempDir(), "cpu.prof")
-	require.NoError(t, node.StartCPUProfile(profile))
-	require.NoError(t, node.StopCPUProfile())
-	require.FileExists(t, profile)
-
 	require.NoError(t, node.Pause())
 	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) { settings.Clocks[1].Step(time.Hour) }))
 	before := node.GetUsage()

@@ -170,15 +170,6 @@ func (n *Node) SetSyncFailing(failing bool) error {
 	return n.updateDiskFaults(func(faults *Faults) { faults.SyncFailing = failing })
 }
 
-// StartCPUProfile starts writing a CPU profile of the process to path.
-func (n *Node) StartCPUProfile(path string) error { return n.callChild("StartCPUProfile", path, nil) }
-
-// StopCPUProfile completes the profile of StartCPUProfile.
-func (n *Node) StopCPUProfile() error { return n.callChild("StopCPUProfile", struct{}{}, nil) }
-
-// WriteHeapProfile writes a profile of the process's live and allocated memory to path.
-func (n *Node) WriteHeapProfile(path string) error { return n.callChild("WriteHeapProfile", path, nil) }
-
 // GetUsage returns the consumption so far. It is complete only on Linux.
 func (n *Node) GetUsage() Usage {
 	n.mutex.Lock()

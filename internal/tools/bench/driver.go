@@ -36,9 +36,7 @@ type Contribution struct {
 	Summary    *summary.Summary
 	Ledger     *audit.Ledger
 	Invariants []audit.Invariant
-	// ReceiptError describes why the receipts could not be read, if so.
-	ReceiptError string
-	CPUTime      time.Duration
+	CPUTime    time.Duration
 }
 
 // LoadData writes the driver's share of the data and prepares the generator.
@@ -102,25 +100,39 @@ func (d *Driver) showLoadProgress(ctx context.Context, start time.Time, duration
 	}
 }
 
-// GetContribution summarizes the samples and reads back the receipts of their
-// trades. If ctx has ended it does only the former.
-func (d *Driver) GetContribution(ctx context.Context) *Contribution {
-	d.Progress.Printf("reading the receipts")
-	samples := d.generator.GetSamples()
-	contribution := &Contribution{CPUTime: d.cpuTime}
+// GetContribution summarizes the samples.
+func (d *Driver) GetContribution() *Contribution {
+	contribution, sets := &Contribution{CPUTime: d.cpuTime, Summary: summary.New(d.Dataset.Scenario)}, d.generator.GetSampleSets()
+	summaries := make([]*summary.Summary, len(sets))
 	var findings audit.Findings
 	var tasks sync.WaitGroup
-	tasks.Go(func() { contribution.Summary = summary.Summarize(d.Dataset, samples) })
-	tasks.Go(func() { contribution.Ledger = audit.NewLedger(d.Dataset, samples) })
-	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: &findings}
-	tasks.Go(func() { auditor.CheckReadsAfterCommits(samples) })
-	if err := auditor.CheckReceipts(ctx, samples); err != nil {
-		contribution.ReceiptError = err.Error()
+	for index, samples := range sets {
+		tasks.Go(func() {
+			summaries[index] = summary.Summarize(d.Dataset, samples)
+			audit.CheckReadsAfterCommits(samples, &findings)
+		})
 	}
+	contribution.Ledger = audit.NewLedger(d.Dataset, d.generator.GetSamples())
 	tasks.Wait()
+	for _, added := range summaries {
+		contribution.Summary.Merge(added)
+	}
 	contribution.Invariants = findings.GetInvariants()
-	d.generator = nil // Frees the samples for the history check.
 	return contribution
+}
+
+// CheckReceipts reads back the receipts of the driver's trades, frees the
+// samples, and returns its findings. It may also follow Conclude.
+func (d *Driver) CheckReceipts(ctx context.Context) []audit.Invariant {
+	d.Progress.Printf("reading the receipts")
+	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: &audit.Findings{}}
+	if err := auditor.CheckReceipts(ctx, d.generator.GetSamples()); err != nil {
+		for _, name := range []string{audit.AppliedOnce, audit.CommitsPresent} {
+			auditor.Findings.SetNotVerified(name, "generator %d could not read its receipts: %v", d.Share.Index, err)
+		}
+	}
+	d.generator = nil
+	return auditor.Findings.GetInvariants()
 }
 
 // Conclude reads the final state, compares it with the contributions of all
@@ -142,11 +154,6 @@ func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, me
 		if index > 0 {
 			ledger.Merge(contribution.Ledger)
 		}
-		if contribution.ReceiptError != "" && index == 0 {
-			findings.AddViolation(audit.CommitsPresent, "the final read of the receipts failed: %s", contribution.ReceiptError)
-		} else if contribution.ReceiptError != "" { // Its region may be lost.
-			findings.SetLimitation(audit.CommitsPresent, "generator %d could not read its receipts: %s", index, contribution.ReceiptError)
-		}
 	}
 	d.Progress.Printf("reading the final state")
 	if len(ledger.UnknownTrades) > 0 || isShareLost != nil {
@@ -155,9 +162,8 @@ func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, me
 	}
 	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: findings}
 	if err := auditor.CheckState(ctx, ledger, isShareLost); err != nil {
-		findings.AddViolation(audit.CommitsPresent, "the final read of the accounts failed: %v", err)
-		for _, name := range []string{audit.MoneyConserved, audit.NonNegative, audit.SingleOwner, audit.AppliedOnce} {
-			findings.SetLimitation(name, "not checked, because the final read failed")
+		for _, name := range []string{audit.MoneyConserved, audit.NonNegative, audit.SingleOwner, audit.AppliedOnce, audit.CommitsPresent} {
+			findings.SetNotVerified(name, "the final read of the accounts failed: %v", err)
 		}
 	}
 	measurements.Summary.AddContests(d.Dataset, ledger.ContestedCommits)
@@ -166,7 +172,7 @@ func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, me
 // AddHistoryResult adds the return values of a history check to measurements.
 func AddHistoryResult(measurements *report.Measurements, result *history.Report, err error) {
 	if err != nil {
-		measurements.Findings.AddViolation(audit.Serializable, "the history could not be checked: %v", err)
+		measurements.Findings.SetNotVerified(audit.Serializable, "the history could not be checked: %v", err)
 		return
 	}
 	measurements.CheckedCallCount += result.CallCount

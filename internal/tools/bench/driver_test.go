@@ -103,7 +103,8 @@ func runOnMemoryStore(t *testing.T, store *memoryStore) *report.Report {
 	require.NoError(t, driver.LoadData(t.Context()))
 	driver.GenerateLoad(t.Context(), time.Now().Add(-time.Minute))
 	measurements := &report.Measurements{Summary: summary.New(description)}
-	driver.Conclude(t.Context(), []*Contribution{driver.GetContribution(t.Context())}, measurements)
+	driver.Conclude(t.Context(), []*Contribution{driver.GetContribution()}, measurements)
+	measurements.Findings.Merge(driver.CheckReceipts(t.Context())...)
 	result, err := timeline.Recorder.Check(history.Options{})
 	AddHistoryResult(measurements, result, err)
 	return report.New(description, measurements)

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/bulk"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
@@ -24,6 +26,8 @@ type Cluster interface {
 	// GetCommitters returns the clients of the load, by region, and those of the
 	// bulk requests, in order of preference.
 	GetCommitters() (measured, bulk []load.Committer)
+	// GetEndpointGroups returns load.Config.EndpointGroups.
+	GetEndpointGroups() map[string]int
 	// PrepareLoad is called between data loading and the warm-up.
 	PrepareLoad(ctx context.Context) error
 	// Supervise injects the events of the load whose time 0 is start, and adds the
@@ -49,21 +53,12 @@ type LocalOptions struct {
 // the pooled report. A violated invariant or check is in the report; an error
 // means that there is none.
 func RunLocal(ctx context.Context, description *scenario.Scenario, options LocalOptions) (*report.Report, error) {
-	measurements := &report.Measurements{Summary: summary.New(description), ServerCounters: map[string]uint64{}}
+	measurements := &report.Measurements{Summary: summary.New(description)}
 	for repetition := range description.RepeatCount {
 		seed := description.Seed + uint64(repetition)
-		timeline := &load.Timeline{Origin: time.Now(), Recorder: history.NewRecorder(history.Source{Name: "bench"})}
-		if err := runOnce(ctx, description, seed, timeline, options, measurements); err != nil {
+		if err := runOnce(ctx, description, seed, options, measurements); err != nil {
 			return nil, err
 		}
-		if options.HistoryPath != "" {
-			if err := WriteFile(GetRunPath(options.HistoryPath, description, seed), timeline.Recorder.Save); err != nil {
-				return nil, err
-			}
-		}
-		options.Progress.Printf("checking the history")
-		result, err := timeline.Recorder.Check(history.Options{})
-		AddHistoryResult(measurements, result, err)
 	}
 	return report.New(description, measurements), nil
 }
@@ -85,9 +80,11 @@ func WriteFile(path string, write func(io.Writer) error) error {
 	return errors.Join(write(file), file.Close())
 }
 
-func runOnce(parent context.Context, description *scenario.Scenario, seed uint64, timeline *load.Timeline, options LocalOptions, measurements *report.Measurements) (err error) {
+func runOnce(parent context.Context, description *scenario.Scenario, seed uint64, options LocalOptions, measurements *report.Measurements) (err error) {
 	ctx, abort := context.WithCancelCause(parent)
 	defer abort(nil)
+	datasets := make(chan *workload.Dataset, 1)
+	go func() { datasets <- workload.NewDataset(description, seed, description.GetLayout(), "") }()
 	options.Progress.Printf("starting the cluster for seed %d", seed)
 	cluster, err := options.StartCluster(parent, seed, func(exit error) {
 		options.Progress.Printf("%v", exit)
@@ -100,9 +97,10 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 	defer func() { err = errors.Join(err, cluster.Close()) }()
 
 	measured, unmeasured := cluster.GetCommitters()
+	timeline := &load.Timeline{Origin: time.Now(), Recorder: history.NewRecorder(history.Source{Name: "bench"})}
 	driver := &Driver{
 		Config: load.Config{
-			Dataset: workload.NewDataset(description, seed, description.GetLayout(), ""), Share: workload.Share{Count: 1},
+			Dataset: <-datasets, Share: workload.Share{Count: 1}, EndpointGroups: cluster.GetEndpointGroups(),
 			Fractions: slices.Repeat([]float64{1}, len(measured)), Committers: measured, Timeline: timeline,
 		},
 		Session: bulk.NewSession(unmeasured, timeline), Progress: options.Progress,
@@ -128,14 +126,31 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 	if err != nil {
 		return err
 	}
-	driver.Conclude(ctx, []*Contribution{driver.GetContribution(ctx)}, measurements)
+	driver.Conclude(ctx, []*Contribution{driver.GetContribution()}, measurements)
+	if parent.Err() != nil {
+		return context.Cause(parent)
+	}
+	// The history is complete, so its check overlaps the work that remains for the servers.
+	var checks errgroup.Group
+	checks.Go(func() error {
+		if options.HistoryPath != "" {
+			if err := WriteFile(GetRunPath(options.HistoryPath, description, seed), timeline.Recorder.Save); err != nil {
+				return err
+			}
+		}
+		result, err := timeline.Recorder.Check(history.Options{})
+		AddHistoryResult(measurements, result, err)
+		options.Progress.Printf("checked the history")
+		return nil
+	})
+	measurements.Findings.Merge(driver.CheckReceipts(ctx)...)
 	if ctx.Err() == nil {
 		options.Progress.Printf("comparing the replicas")
 		cluster.CompareReplicas(ctx, &measurements.Findings)
 	} else {
-		measurements.Findings.SetLimitation(audit.EqualReplicas, "not checked, because the run was aborted")
+		measurements.Findings.SetNotVerified(audit.EqualReplicas, "the run was aborted")
 	}
-	return context.Cause(parent)
+	return errors.Join(checks.Wait(), context.Cause(parent))
 }
 
 // StartDelay is the time that a process gets to start its generator before the warm-up.

@@ -3,6 +3,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 )
@@ -31,6 +32,9 @@ type Invariant struct {
 	ViolationCount int    `json:"violation_count"`
 	// Examples describes the first violations.
 	Examples []string `json:"examples,omitempty"`
+	// NotVerified states why a check that the run requires did not finish. The
+	// invariant is then not OK, although nothing shows that it was violated.
+	NotVerified string `json:"not_verified,omitempty"`
 	// Limitation states what could not be checked; it is empty after a full check.
 	Limitation string `json:"limitation,omitempty"`
 }
@@ -51,6 +55,11 @@ func (f *Findings) SetLimitation(name, format string, arguments ...any) {
 	f.Merge(Invariant{Name: name, Limitation: fmt.Sprintf(format, arguments...)})
 }
 
+// SetNotVerified records that the check of the invariant called name did not finish.
+func (f *Findings) SetNotVerified(name, format string, arguments ...any) {
+	f.Merge(Invariant{Name: name, NotVerified: fmt.Sprintf(format, arguments...)})
+}
+
 // Merge adds the results of other checks.
 func (f *Findings) Merge(results ...Invariant) {
 	f.mutex.Lock()
@@ -62,9 +71,7 @@ func (f *Findings) Merge(results ...Invariant) {
 		invariant := f.invariants[result.Name]
 		invariant.ViolationCount += result.ViolationCount
 		invariant.Examples = append(invariant.Examples, result.Examples[:min(len(result.Examples), maxExampleCount-len(invariant.Examples))]...)
-		if result.Limitation != "" {
-			invariant.Limitation = result.Limitation
-		}
+		invariant.Limitation, invariant.NotVerified = cmp.Or(result.Limitation, invariant.Limitation), cmp.Or(invariant.NotVerified, result.NotVerified)
 		f.invariants[result.Name] = invariant
 	}
 }
@@ -76,7 +83,7 @@ func (f *Findings) GetInvariants() []Invariant {
 	var results []Invariant
 	for _, name := range invariantNames {
 		invariant := f.invariants[name]
-		invariant.Name, invariant.OK = name, invariant.ViolationCount == 0
+		invariant.Name, invariant.OK = name, invariant.ViolationCount == 0 && invariant.NotVerified == ""
 		results = append(results, invariant)
 	}
 	return results

@@ -20,10 +20,10 @@ type Auditor struct {
 }
 
 // CheckReadsAfterCommits verifies that each read that followed a commit saw it.
-func (a *Auditor) CheckReadsAfterCommits(samples iter.Seq[*load.Sample]) {
+func CheckReadsAfterCommits(samples iter.Seq[*load.Sample], findings *Findings) {
 	for sample := range samples {
 		if sample.IsStale {
-			a.Findings.AddViolation(Serializable, "a read in region %d missed trade %+v, which had been acknowledged", sample.Region, sample.Trade)
+			findings.AddViolation(Serializable, "a read in region %d missed trade %+v, which had been acknowledged", sample.Region, sample.Trade)
 		}
 	}
 }

@@ -9,10 +9,12 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
+	"github.com/forestamp/forestamp/internal/tools/bench/monitor"
 	"github.com/forestamp/forestamp/internal/tools/bench/report"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
@@ -52,8 +54,12 @@ func RunCollector(ctx context.Context, description *scenario.Scenario, options O
 		measurements: &report.Measurements{Summary: summary.New(description)},
 	}
 	c.roster.peers[0].Region = options.Region
-	c.measurements.Findings.SetLimitation(audit.EqualReplicas, "not checked on an existing cluster")
-	c.measurements.Findings.SetLimitation(audit.NoProcessExit, "not checked on an existing cluster")
+	if !options.CompareReplicas || options.Cluster == nil {
+		c.measurements.Findings.SetLimitation(audit.EqualReplicas, "not checked on an existing cluster without --compare-replicas")
+	}
+	if options.Cluster == nil {
+		c.measurements.Findings.SetLimitation(audit.NoProcessExit, "not checked on an existing cluster without --config")
+	}
 	if options.Listener != nil {
 		server := &http.Server{Handler: c.roster.newHandler(), ReadHeaderTimeout: heartbeatTimeout}
 		go func() { _ = server.Serve(options.Listener) }() // Generators that cannot join are reported.
@@ -126,10 +132,10 @@ func (c *collector) agreeOnPlan(ctx context.Context) (*plan, error) {
 	return agreed, nil
 }
 
-func (c *collector) runRepetition(ctx context.Context, repetition int) error {
-	directory, origin := c.Directory, time.Now()
+func (c *collector) runRepetition(ctx context.Context, repetition int) (err error) {
+	directory, origin, seed := c.Directory, time.Now(), c.scenario.Seed+uint64(repetition)
 	if c.HistoryPath != "" {
-		directory = bench.GetRunPath(c.HistoryPath, c.scenario, c.scenario.Seed+uint64(repetition))
+		directory = bench.GetRunPath(c.HistoryPath, c.scenario, seed)
 		if err := os.Mkdir(directory, 0o755); err != nil {
 			return err
 		}
@@ -137,6 +143,17 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) error {
 	c.updateRoster(func(r *roster) {
 		r.repetition, r.origin, r.plan, r.start, r.directory = repetition, origin, nil, 0, directory
 	})
+	var servers *monitor.Monitor
+	if c.Cluster != nil {
+		if servers, err = monitor.New(c.scenario, c.Cluster, c.Clients[c.Region].TLS); err != nil {
+			return err
+		}
+		defer servers.Close()
+	}
+	profiler, err := bench.NewProfiler(c.Profile, c.scenario, seed, servers)
+	if err != nil {
+		return err
+	}
 	agreed, err := c.agreeOnPlan(ctx)
 	if err != nil {
 		return err
@@ -154,9 +171,16 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) error {
 	}
 	start := time.Since(origin) + startDelay + scenario.WarmUp
 	c.updateRoster(func(r *roster) { r.start = start })
-	generateLoad(ctx, driver, agreed, start)
+	var observer sync.WaitGroup
+	if servers != nil {
+		observer.Go(func() {
+			c.measurements.Servers = monitor.MergeObservations(c.measurements.Servers, servers.Observe(ctx, origin.Add(start)))
+		})
+	}
+	generateLoad(ctx, driver, profiler, agreed, start)
+	observer.Wait()
 	loadEnd := time.Now()
-	contributions := []*bench.Contribution{driver.GetContribution(ctx)}
+	contributions := []*bench.Contribution{getContribution(ctx, driver)}
 
 	others, err := c.waitForDeliveries(ctx, loadEnd)
 	if err != nil {
@@ -172,6 +196,13 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) error {
 		}
 	}
 	driver.Conclude(ctx, contributions, c.measurements)
+	if servers != nil {
+		if c.CompareReplicas {
+			c.Progress.Printf("comparing the replicas")
+			servers.CompareReplicas(ctx, &c.measurements.Findings)
+		}
+		servers.CheckProcesses(ctx, &c.measurements.Findings)
+	}
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
@@ -186,7 +217,7 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) error {
 func (c *collector) checkHistory(directory string, others []peer) {
 	if c.SaveReport != nil {
 		preliminary := report.New(c.scenario, c.measurements)
-		preliminary.AddViolation(audit.Serializable, "the history check has not finished")
+		preliminary.SetNotVerified(audit.Serializable, "the history check has not finished")
 		c.SaveReport(preliminary)
 	}
 	findings, inputs := &c.measurements.Findings, []history.Input{{Path: getHistoryPath(directory, 0)}}
@@ -198,7 +229,7 @@ func (c *collector) checkHistory(directory string, others []peer) {
 		case other.isLost:
 			findings.SetLimitation(audit.Serializable, "only necessary conditions checked, because the history of a lost generator is missing")
 		case other.delivery.HistoryError != "":
-			findings.AddViolation(audit.Serializable, "the history of generator %d could not be checked: %s", other.Index, other.delivery.HistoryError)
+			findings.SetNotVerified(audit.Serializable, "the history of generator %d could not be checked: %s", other.Index, other.delivery.HistoryError)
 		default:
 			inputs = append(inputs, history.Input{Path: getHistoryPath(directory, other.Index), ExtraUncertainty: other.delivery.ClockUncertainty})
 		}

@@ -38,6 +38,7 @@ func runGenerators(t *testing.T, cluster *localcluster.Cluster, isLastLost bool,
 		options := Options{
 			Share: workload.Share{Index: index, Count: len(regions)}, Region: regions[index], Progress: bench.NewProgress(t.Output()),
 			CollectorAddress: listener.Addr().String(), Listener: listener, Layout: cluster.GetLayout(), LostTimeout: DefaultLostTimeout,
+			Cluster: cluster.GetConfig(), CompareReplicas: !isLastLost && historyDuration == 0,
 			HistoryDuration: historyDuration, SaveReport: func(preliminary *report.Report) { require.False(t, preliminary.InvariantsOK) },
 		}
 		for region := range cluster.GetLayout().RegionCount {
@@ -82,6 +83,11 @@ func TestGeneratorsProduceOneReport(t *testing.T) {
 		require.True(t, result.OK)
 		require.InEpsilon(t, 400, result.Regions[0].Count, 0.2)
 		require.InEpsilon(t, 200, result.Regions[2].Count, 0.3)
+		for _, invariant := range result.Invariants {
+			require.Empty(t, invariant.Limitation, invariant.Name)
+		}
+		require.Positive(t, result.Servers[2].CPUCores)
+		require.InDelta(t, 0.25, result.Servers[2].CoordinatedShare, 0.1)
 	})
 	t.Run("history is limited", func(t *testing.T) {
 		t.Parallel()

@@ -11,9 +11,11 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/bulk"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/monitor"
 	"github.com/forestamp/forestamp/internal/tools/bench/report"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
@@ -35,6 +37,10 @@ type Options struct {
 	// Directory holds the history files during the run; "" selects the temporary directory.
 	Directory string
 	Progress  *bench.Progress
+	// Cluster, if known, names the servers. Generator 0 then observes them.
+	Cluster *config.Cluster
+	// Profile applies to this process and, on generator 0, to the servers.
+	Profile bench.ProfileOptions
 
 	// CollectorAddress is the host:port at which the other generators reach generator 0.
 	CollectorAddress string
@@ -49,6 +55,8 @@ type Options struct {
 	HistoryPath string
 	// HistoryDuration, if not 0, limits the history to this much of the load.
 	HistoryDuration time.Duration
+	// CompareReplicas enables audit.EqualReplicas, for which every server of Cluster reads all its data.
+	CompareReplicas bool
 	// SaveReport, if set, receives the report before each history check, which may
 	// run out of memory. That report fails, since its history is unchecked.
 	SaveReport func(*report.Report)
@@ -88,11 +96,21 @@ func (g *generator) close() {
 }
 
 // generateLoad runs the load whose time 0 is start on the driver's timeline.
-func generateLoad(ctx context.Context, driver *bench.Driver, agreed *plan, start time.Duration) {
+func generateLoad(ctx context.Context, driver *bench.Driver, profiler *bench.Profiler, agreed *plan, start time.Duration) {
 	if agreed.HistoryDuration != 0 {
 		driver.Timeline.Cutoff = start + agreed.HistoryDuration
 	}
+	var profiles sync.WaitGroup
+	profiles.Go(func() { profiler.WriteProfiles(ctx, driver.Timeline.Origin.Add(start), driver.Progress) })
 	driver.GenerateLoad(ctx, driver.Timeline.Origin.Add(start))
+	profiles.Wait()
+}
+
+// getContribution returns the driver's contribution with the findings on its receipts.
+func getContribution(ctx context.Context, driver *bench.Driver) *bench.Contribution {
+	contribution := driver.GetContribution()
+	contribution.Invariants = append(contribution.Invariants, driver.CheckReceipts(ctx)...)
+	return contribution
 }
 
 func getHistoryPath(directory string, index int) string {
@@ -122,6 +140,9 @@ func (g *generator) newDriver(agreed *plan, repetition int, origin time.Time, di
 			Share:   g.Share, Fractions: fractions, Committers: g.connections.Measured, Timeline: timeline,
 		},
 		Session: bulk.NewSession(unmeasured, timeline), Progress: g.Progress,
+	}
+	if g.Cluster != nil {
+		driver.EndpointGroups = monitor.GetEndpointGroups(g.Cluster)
 	}
 	return driver, sync.OnceValue(func() error { return errors.Join(recorder.Close(), file.Close()) }), nil
 }

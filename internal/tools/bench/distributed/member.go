@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 )
@@ -128,20 +129,28 @@ func (m *member) runRepetition(ctx context.Context) error {
 	if reply, err = m.waitForReply(ctx, func() bool { m.state.Loaded = true; return m.reply.Start != 0 }); err != nil {
 		return err
 	}
-	generateLoad(ctx, driver, reply.Plan, reply.Start)
+	profiler, err := bench.NewProfiler(m.Profile, m.scenario, driver.Dataset.Seed, nil)
+	if err != nil {
+		return err
+	}
+	generateLoad(ctx, driver, profiler, reply.Plan, reply.Start)
 	m.mutex.Lock()
 	result := delivery{ClockUncertainty: getUncertainty(m.exchanges, origin, time.Now())}
 	m.mutex.Unlock()
-	result.Contribution = driver.GetContribution(ctx)
-	if ctx.Err() != nil {
+	var upload sync.WaitGroup
+	upload.Go(func() {
+		m.Progress.Printf("sending the history, whose times are within %v of the collector's", result.ClockUncertainty.Round(time.Microsecond))
+		err := closeHistory()
+		if err == nil {
+			err = m.sendHistory(ctx)
+		}
+		if err != nil { // A full disk must not cost the measurements too.
+			result.HistoryError = err.Error()
+		}
+	})
+	result.Contribution = getContribution(ctx, driver)
+	if upload.Wait(); ctx.Err() != nil {
 		return context.Cause(ctx)
-	}
-	m.Progress.Printf("sending the history, whose times are within %v of the collector's", result.ClockUncertainty.Round(time.Microsecond))
-	if err = closeHistory(); err == nil {
-		err = m.sendHistory(ctx)
-	}
-	if err != nil { // A full disk must not cost the measurements too.
-		result.HistoryError = err.Error()
 	}
 	return retryCall(ctx, joinTimeout, func() error {
 		return postRequest(ctx, m.httpClient, m.getURL(pathContribution), encodeMessage(&result), nil)

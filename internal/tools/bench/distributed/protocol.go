@@ -26,8 +26,9 @@ import (
 )
 
 const (
-	protocolVersion = 1
+	protocolVersion = 2
 
+	pathTime         = "/time"
 	pathHeartbeat    = "/heartbeat"
 	pathHistory      = "/history"
 	pathContribution = "/contribution"

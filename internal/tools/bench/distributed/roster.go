@@ -48,7 +48,21 @@ func (r *roster) newHandler() http.Handler {
 			}
 		})
 	}
+	mux.HandleFunc("GET "+pathTime, r.serveTime)
 	return mux
+}
+
+// serveTime answers with the seconds since time 0, so that a script can inject
+// the scenario's events whatever its own clock says.
+func (r *roster) serveTime(writer http.ResponseWriter, _ *http.Request) {
+	r.mutex.Lock()
+	origin, start := r.origin, r.start
+	r.mutex.Unlock()
+	if start == 0 {
+		http.Error(writer, "time 0 is not yet known", http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = fmt.Fprintf(writer, "%.6f\n", (time.Since(origin) - start).Seconds())
 }
 
 func decodeMessage(request *http.Request, message any) error {

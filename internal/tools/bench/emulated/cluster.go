@@ -7,25 +7,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/events"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/monitor"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
-)
-
-// The replicas get minCatchUpTimeout, plus the time to transfer the data at
-// minCatchUpRate bytes per second, to become healthy and compute their checksums.
-const (
-	minCatchUpTimeout = time.Minute
-	minCatchUpRate    = 10 << 20
 )
 
 // Launcher starts the clusters of one scenario.
@@ -36,22 +28,19 @@ type Launcher struct {
 	// DataDirectory, if not empty, receives a subdirectory with the data and logs
 	// of each run, which is kept.
 	DataDirectory string
-	// ProfileDirectory, if not empty, receives profiles of the measured load.
-	ProfileDirectory string
-	TLS              bool
-	Progress         *bench.Progress
+	Profile       bench.ProfileOptions
+	TLS           bool
+	Progress      *bench.Progress
 }
 
 // cluster implements bench.Cluster.
 type cluster struct {
 	*Launcher
-	seed        uint64
 	processes   *localcluster.Cluster
 	connections *bench.Connections
-	admin       *admin.ClusterClient
+	servers     *monitor.Monitor
+	profiler    *bench.Profiler
 	injector    *injector
-	// destroyed is indexed by node and set for those that a permanent event destroys.
-	destroyed []bool
 	// stopWatching ends the goroutine that reports an unexpected exit, and waits for it.
 	stopWatching func()
 }
@@ -59,7 +48,7 @@ type cluster struct {
 // StartCluster is a bench.LocalOptions.StartCluster.
 func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit func(error)) (_ bench.Cluster, err error) {
 	layout, environment := l.Scenario.GetLayout(), events.NewEnvironment(l.Scenario)
-	c := &cluster{Launcher: l, seed: seed, destroyed: make([]bool, layout.NodeCount())}
+	c := &cluster{Launcher: l}
 	options := localcluster.Options{
 		RegionCount: layout.RegionCount, GroupCount: layout.GroupCount, Binary: l.Binary, TLS: l.TLS,
 		Emulation: environment.GetInitialSettings(seed), MemoryLimitMiB: l.Scenario.Cluster.MemoryLimitMiB,
@@ -67,9 +56,6 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 	for _, occurrence := range l.Scenario.GetOccurrences() {
 		kind := occurrence.Event.Kind
 		options.DiskFaults = options.DiskFaults || kind == scenario.EventCrash || kind == scenario.EventDiskStall
-		for _, node := range occurrence.Nodes {
-			c.destroyed[node] = c.destroyed[node] || kind == scenario.EventDestroy && occurrence.End == scenario.Never
-		}
 	}
 	if l.DataDirectory != "" {
 		if options.Directory, err = os.MkdirTemp(l.DataDirectory, fmt.Sprint("seed-", seed, "-")); err != nil {
@@ -80,11 +66,14 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 	if c.processes, err = localcluster.Start(ctx, options); err != nil {
 		return nil, err
 	}
-	if c.admin, err = admin.DialCluster(admin.ListMembers(c.processes.GetConfig()), c.processes.GetClientTLSConfig()); err != nil {
+	if c.servers, err = monitor.New(l.Scenario, c.processes.GetConfig(), c.processes.GetClientTLSConfig()); err != nil {
 		return nil, errors.Join(err, c.processes.Close())
 	}
-	if c.connections, err = c.connectClients(ctx); err != nil {
-		c.admin.Close()
+	if c.profiler, err = bench.NewProfiler(l.Profile, l.Scenario, seed, c.servers); err == nil {
+		c.connections, err = c.connectClients(ctx)
+	}
+	if err != nil {
+		c.servers.Close()
 		return nil, errors.Join(err, c.processes.Close())
 	}
 	c.injector = newInjector(c.processes, environment, l.Progress)
@@ -128,7 +117,7 @@ func (c *cluster) GetCommitters() (measured, bulk []load.Committer) {
 	layout := c.processes.GetLayout()
 	for region, committer := range c.connections.Bulk {
 		for group := range layout.GroupCount {
-			if !c.destroyed[layout.GetNode(region, group)] {
+			if !c.Scenario.IsDestroyed(layout.GetNode(region, group)) {
 				bulk = append(bulk, committer)
 				break
 			}
@@ -137,8 +126,11 @@ func (c *cluster) GetCommitters() (measured, bulk []load.Committer) {
 	return c.connections.Measured, append(bulk, c.connections.Bulk...)
 }
 
-func (c *cluster) PrepareLoad(ctx context.Context) error {
-	c.getCounters(ctx) // Opens the admin connections, whose handshakes must not fall on time 0.
+func (c *cluster) GetEndpointGroups() map[string]int {
+	return monitor.GetEndpointGroups(c.processes.GetConfig())
+}
+
+func (c *cluster) PrepareLoad(context.Context) error {
 	if c.Scenario.Cluster.MemoryLimitMiB > 0 {
 		if err := c.processes.EvictPageCache(); err != nil {
 			return err
@@ -148,42 +140,12 @@ func (c *cluster) PrepareLoad(ctx context.Context) error {
 }
 
 func (c *cluster) CompareReplicas(ctx context.Context, findings *audit.Findings) {
-	if err := c.compareChecksums(ctx); err != nil {
-		findings.AddViolation(audit.EqualReplicas, "%v", err)
-	}
-}
-
-// compareChecksums compares the replicas that were not destroyed, once they have caught up.
-func (c *cluster) compareChecksums(ctx context.Context) error {
-	data := &c.Scenario.Data
-	byteCount := float64(data.ItemCount) * slices.MaxFunc(data.ItemValueBytes, func(a, b []float64) int { return int(a[0] - b[0]) })[0]
-	ctx, cancel := context.WithTimeout(ctx, minCatchUpTimeout+scenario.Seconds(min(byteCount/minCatchUpRate, 86400)).ToDuration())
-	defer cancel()
-	all := admin.ListMembers(c.processes.GetConfig())
-	members := all[:0]
-	for node, member := range all {
-		if !c.destroyed[node] {
-			members = append(members, member)
-		}
-	}
-	nodes, err := admin.DialCluster(members, c.processes.GetClientTLSConfig())
-	if err != nil {
-		return err
-	}
-	defer nodes.Close()
-	if err := nodes.WaitUntilHealthy(ctx); err != nil {
-		return fmt.Errorf("a replica did not catch up: %w", err)
-	}
-	checksums, err := nodes.ComputeChecksums(ctx)
-	if err != nil {
-		return fmt.Errorf("compute checksums: %w", err)
-	}
-	return checksums.Compare()
+	c.servers.CompareReplicas(ctx, findings)
 }
 
 func (c *cluster) Close() error {
 	c.stopWatching()
 	c.connections.Close()
-	c.admin.Close()
+	c.servers.Close()
 	return c.processes.Close()
 }

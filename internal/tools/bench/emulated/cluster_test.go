@@ -96,6 +96,7 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	require.NoError(t, err)
 	progress, historyPath := bench.NewProgress(t.Output()), filepath.Join(t.TempDir(), "history")
 	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
+	launcher.Profile = bench.ProfileOptions{Directory: t.TempDir(), Servers: []string{"r0n1"}}
 	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, HistoryPath: historyPath, Progress: progress})
 	require.NoError(t, err)
 	require.NoError(t, result.WriteText(t.Output()))
@@ -103,6 +104,18 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	require.Greater(t, result.Trades.CommittedCount, int64(100))
 	require.Positive(t, result.ServerCounters["generation_changes"], "the events restarted a process")
 	require.Positive(t, *result.ServerCPUPerTrade)
+	require.Len(t, result.Servers, 6)
+	coordinatedShare := 0.0
+	for _, server := range result.Servers {
+		coordinatedShare += server.CoordinatedShare
+	}
+	require.InDelta(t, 1, coordinatedShare, 0.05)
+	// These fail if a server's metric is renamed.
+	costs := result.PerTrade
+	require.Positive(t, min(costs.FrameCount, costs.PeerBytes, costs.AllocationCount, costs.AllocatedBytes, costs.DiskBytes, result.Servers[1].MeanLogSync))
+	for _, name := range []string{"r0n1.cpu", "r0n1.allocs", "r0n1.heap", "generator.cpu"} {
+		require.FileExists(t, filepath.Join(launcher.Profile.Directory, name+".pprof"))
+	}
 
 	saved, err := history.CheckFiles([]history.Input{{Path: historyPath}}, history.Options{})
 	require.NoError(t, err)

@@ -29,7 +29,6 @@ type faultyNode struct {
 	pauseCount, stallCount, killCount int
 	throttles                         []*scenario.Occurrence // In order of their start; the latest prevails.
 	progress                          *bench.Progress
-	wasKilled                         bool
 	copies                            map[*scenario.Occurrence]string
 }
 
@@ -93,7 +92,6 @@ func (n *faultyNode) startFault(occurrence *scenario.Occurrence) error {
 		return n.SetDiskStalled(true)
 	}
 	n.killCount++
-	n.wasKilled = true
 	switch occurrence.Event.Kind {
 	case scenario.EventDestroy:
 		return n.Destroy()

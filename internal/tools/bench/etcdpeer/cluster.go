@@ -134,6 +134,8 @@ func (c *cluster) Supervise(ctx context.Context, start time.Time, loadEnded <-ch
 	return events.Run(ctx, c.Scenario, start, loadEnded, c)
 }
 
+func (c *cluster) GetEndpointGroups() map[string]int { return nil }
+
 func (c *cluster) PrepareEvent(*scenario.Occurrence) error { return nil }
 
 func (c *cluster) StartEvent(occurrence *scenario.Occurrence) error {

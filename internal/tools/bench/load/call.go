@@ -41,7 +41,7 @@ func (s *stream) startCall(sample *Sample) *call {
 
 func (s *stream) addSample(kind Kind, region int, scheduled time.Duration, hotSet int) *Sample {
 	sample := s.samples.allocateSample()
-	sample.Kind, sample.Region, sample.Scheduled, sample.HotSet = kind, uint8(region), scheduled, int8(hotSet)
+	sample.Kind, sample.Region, sample.Scheduled, sample.HotSet, sample.Coordinator = kind, uint8(region), scheduled, int8(hotSet), NoCoordinator
 	return sample
 }
 
@@ -107,6 +107,9 @@ func (c *call) handleOutcome(result *client.Result, err error) {
 	now := g.getTime()
 	sample.Latency = convertToMicroseconds(now - sample.Scheduled)
 	delivery := sample.setOutcome(result, err)
+	if group, isKnown := g.EndpointGroups[delivery.FirstEndpoint]; isKnown {
+		sample.Coordinator = int16(group)
+	}
 	if sample.Kind == Trade {
 		c.request.ID = delivery.RequestID
 		if sample.Outcome == Committed && c.readRegion != noRegion {

@@ -38,7 +38,9 @@ type Config struct {
 	// Committers is indexed by region. It may have nil for a region whose
 	// fraction is 0; otherwise that region serves reads after commits.
 	Committers []Committer
-	Timeline   *Timeline
+	// EndpointGroups holds the replica group of each client address. It may be empty.
+	EndpointGroups map[string]int
+	Timeline       *Timeline
 }
 
 // Generator produces the load of one process.

@@ -41,6 +41,9 @@ const (
 	RemoteRead
 )
 
+// NoCoordinator is the Sample.Coordinator of a request that went to no known node.
+const NoCoordinator = -1
+
 // Microseconds is a compact duration.
 type Microseconds int32
 
@@ -70,10 +73,13 @@ type Sample struct {
 	StampCount                                            uint8
 
 	RetryCount uint8
-	Region     uint8
-	HotSet     int8 // An index of Scenario.HotSets, or workload.NoHotSet.
-	Kind       Kind
-	Outcome    Outcome
+	// Coordinator is the replica group of the node of Region to which the client
+	// sent the request first, or NoCoordinator.
+	Coordinator int16
+	Region      uint8
+	HotSet      int8 // An index of Scenario.HotSets, or workload.NoHotSet.
+	Kind        Kind
+	Outcome     Outcome
 	// IsStale is set if a read after a commit missed it. The history check finds
 	// that too, unless clock uncertainty has widened the two calls until they overlap.
 	IsStale bool
@@ -81,8 +87,7 @@ type Sample struct {
 
 // setOutcome stores what the client returned.
 func (s *Sample) setOutcome(result *client.Result, err error) (delivery client.Delivery) {
-	var failure *client.Error
-	if errors.As(err, &failure) {
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure {
 		delivery = failure.Delivery
 		switch {
 		case failure.OutcomeUnknown:
@@ -135,16 +140,32 @@ func (s *sampleStore) allocateSample() *Sample {
 	return &(*last)[len(*last)-1]
 }
 
-// GetSamples returns all samples, those of the warm-up included, in no
-// particular order. It must not be called before Run has returned.
+func (s *sampleStore) visitSamples(yield func(*Sample) bool) {
+	for _, chunk := range s.chunks {
+		for i := range chunk {
+			if !yield(&chunk[i]) {
+				return
+			}
+		}
+	}
+}
+
+// GetSampleSets returns all samples, those of the warm-up included, in disjoint
+// sets. It must not be called before Run has returned.
+func (g *Generator) GetSampleSets() (sets []iter.Seq[*Sample]) {
+	for _, stream := range g.streams {
+		sets = append(sets, stream.samples.visitSamples)
+	}
+	return sets
+}
+
+// GetSamples returns the union of GetSampleSets.
 func (g *Generator) GetSamples() iter.Seq[*Sample] {
 	return func(yield func(*Sample) bool) {
-		for _, stream := range g.streams {
-			for _, chunk := range stream.samples.chunks {
-				for i := range chunk {
-					if !yield(&chunk[i]) {
-						return
-					}
+		for _, set := range g.GetSampleSets() {
+			for sample := range set {
+				if !yield(sample) {
+					return
 				}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"slices"
 
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
 )
@@ -61,7 +62,8 @@ func (r *Report) WriteHTML(output io.Writer) error {
 	for _, event := range r.Events {
 		events.addRow(fmt.Sprintf("%.2f", event.Start), fmt.Sprintf("%.2f", event.End), event.Label)
 	}
-	tables := []*table{r.getBreakdownTable(), r.getEpisodeTable(), r.getTotalTable(), r.getInvariantTable()}
+	tables := append(r.getDetailTables(), r.getInvariantTable(), r.getTotalTable())
+	slices.Reverse(tables)
 	if len(r.Events) > 0 {
 		tables = append(tables, events)
 	}

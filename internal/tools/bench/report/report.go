@@ -10,6 +10,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/monitor"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
 )
@@ -25,14 +26,12 @@ type Measurements struct {
 	CheckedCallCount int
 	// PartialCheckCount is the sum of history.Report.PartialCheckCount.
 	PartialCheckCount int
-	// ServerCPUTime and GeneratorCPUTime cover time 0 to the end of the load.
-	// ServerCPUTime and ServerPeakRSSBytes are 0 if they are not measured.
-	ServerCPUTime, GeneratorCPUTime time.Duration
-	ServerPeakRSSBytes              int64
+	// GeneratorCPUTime covers time 0 to the end of the load.
+	GeneratorCPUTime time.Duration
 	// HostCPUTime is the busy time of all cores in the same period, or 0 if it is not measured.
 	HostCPUTime time.Duration
-	// ServerCounters holds the increase of each counter during the load.
-	ServerCounters map[string]uint64
+	// Servers is indexed by topology.NodeID, and nil if the servers were not observed.
+	Servers []monitor.Observation
 }
 
 // Report is the result of a benchmark. docs/benchmarks.md describes its fields.
@@ -66,6 +65,10 @@ type Report struct {
 	Reads       Statistics `json:"reads"`
 
 	Breakdowns     []BreakdownRow    `json:"breakdowns"`
+	LateCauses     []CauseRow        `json:"late_causes"`
+	SlowestCauses  []CauseRow        `json:"slowest_causes"`
+	PerTrade       *Costs            `json:"per_trade,omitempty"`
+	Servers        []Server          `json:"servers,omitempty"`
 	SlowEpisodes   []Episode         `json:"slow_episodes"`
 	ServerCounters map[string]uint64 `json:"server_counters"`
 	Events         []Event           `json:"events"`
@@ -77,21 +80,24 @@ type Report struct {
 
 // Statistics describes a set of requests.
 type Statistics struct {
-	Count            int64          `json:"count"`
-	LateCount        int64          `json:"late_count"`
-	P50Ratio         summary.Number `json:"p50_ratio"`
-	P99Ratio         summary.Number `json:"p99_ratio"`
-	P999Ratio        summary.Number `json:"p999_ratio"`
-	P9999Ratio       summary.Number `json:"p9999_ratio"`
-	MaxRatio         summary.Number `json:"max_ratio"`
-	CommittedCount   int64          `json:"committed_count"`
-	RejectedCount    int64          `json:"rejected_count"`
-	RefusedCount     int64          `json:"refused_count"`
-	UnavailableCount int64          `json:"unavailable_count"`
-	UnknownCount     int64          `json:"unknown_count"`
-	NotSentCount     int64          `json:"not_sent_count"`
-	HedgedCount      int64          `json:"hedged_count"`
-	RetriedCount     int64          `json:"retried_count"`
+	Count             int64          `json:"count"`
+	LateCount         int64          `json:"late_count"`
+	P50Ratio          summary.Number `json:"p50_ratio"`
+	P99Ratio          summary.Number `json:"p99_ratio"`
+	P999Ratio         summary.Number `json:"p999_ratio"`
+	P9999Ratio        summary.Number `json:"p9999_ratio"`
+	MaxRatio          summary.Number `json:"max_ratio"`
+	CommittedCount    int64          `json:"committed_count"`
+	RejectedCount     int64          `json:"rejected_count"`
+	RefusedCount      int64          `json:"refused_count"`
+	UnavailableCount  int64          `json:"unavailable_count"`
+	UnknownCount      int64          `json:"unknown_count"`
+	NotSentCount      int64          `json:"not_sent_count"`
+	HedgedCount       int64          `json:"hedged_count"`
+	RetriedCount      int64          `json:"retried_count"`
+	RestampedCount    int64          `json:"restamped_count"`
+	RemoteResultCount int64          `json:"remote_result_count"`
+	FastPathCount     int64          `json:"fast_path_count"`
 }
 
 // GetFailedCount returns the number of requests without a final result.
@@ -103,13 +109,6 @@ type Region struct {
 	FarthestRTT float64 `json:"farthest_rtt_ms"`
 	Statistics
 	Reads Statistics `json:"reads"`
-}
-
-// Second describes the trades scheduled in one second.
-type Second struct {
-	Start int `json:"start_s"`
-	Statistics
-	MaxLateness float64 `json:"max_generator_lateness_ms"`
 }
 
 // Lateness describes the time from scheduled arrivals to their submission.
@@ -145,6 +144,7 @@ func newStatistics(tally *summary.Tally) Statistics {
 		RefusedCount: tally.Outcomes[load.Refused], UnavailableCount: tally.Outcomes[load.Unavailable],
 		UnknownCount: tally.Outcomes[load.Unknown], NotSentCount: tally.Outcomes[load.NotSent],
 		HedgedCount: tally.HedgedCount, RetriedCount: tally.RetriedCount,
+		RestampedCount: tally.RestampedCount, RemoteResultCount: tally.RemoteCount, FastPathCount: tally.FastPathCount,
 	}
 }
 
@@ -157,7 +157,7 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 		FormatVersion: FormatVersion, Scenario: description.Name, Seed: description.Seed,
 		Duration: float64(description.Duration), RepeatCount: description.RepeatCount,
 		Invariants: measurements.Findings.GetInvariants(), CheckedCallCount: measurements.CheckedCallCount, PartialCheckCount: measurements.PartialCheckCount,
-		Checks: s.EvaluateChecks(description), ServerCounters: measurements.ServerCounters,
+		Checks:      s.EvaluateChecks(description),
 		LostRegions: slices.Compact(slices.Sorted(slices.Values(s.LostRegions))), Events: []Event{}, summary: s,
 	}
 	r.InvariantsOK = !slices.ContainsFunc(r.Invariants, func(invariant audit.Invariant) bool { return !invariant.OK })
@@ -175,13 +175,13 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	r.setRates(&trades, measurements)
 	lateness := s.Lateness.GetQuantiles(0.5, 0.99, 0.9999, 1)
 	r.GeneratorLateness = Lateness{lateness[0], lateness[1], lateness[2], lateness[3]}
-	for index := range s.Seconds {
-		r.Seconds = append(r.Seconds, Second{index, newStatistics(&s.Seconds[index].Tally), convertToMilliseconds(s.Seconds[index].MaxLateness)})
-	}
+	r.addSeconds(measurements.Servers)
 	for _, occurrence := range description.GetOccurrences() {
 		r.Events = append(r.Events, Event{occurrence.Label, occurrence.Start.Seconds(), min(occurrence.End.Seconds(), r.Duration)})
 	}
 	r.addSlowTrades(trades.GetCompletedCount())
+	r.addCauses(trades.GetCompletedCount())
+	r.addServers(measurements.Servers, trades.GetCompletedCount())
 	return r
 }
 
@@ -193,21 +193,26 @@ func (r *Report) setRates(trades *summary.Tally, measurements *Measurements) {
 	r.RestampedFraction = float64(trades.RestampedCount) / divisor
 	r.RemoteResultFraction = float64(trades.RemoteCount) / divisor
 	r.GeneratorCPUPerTrade = float64(measurements.GeneratorCPUTime.Microseconds()) / divisor
-	if measurements.HostCPUTime > 0 {
-		other := max(measurements.HostCPUTime-measurements.ServerCPUTime-measurements.GeneratorCPUTime, 0)
-		r.Host = &Host{runtime.NumCPU(), measurements.HostCPUTime.Seconds() / seconds, other.Seconds() / seconds}
+	var serverCPUSeconds float64
+	var peakRSSBytes int64
+	for _, server := range measurements.Servers {
+		serverCPUSeconds, peakRSSBytes = serverCPUSeconds+server.Metrics[monitor.CPUMetric], max(peakRSSBytes, server.PeakRSSBytes)
 	}
-	if measurements.ServerPeakRSSBytes > 0 {
-		r.ServerCPUPerTrade = new(float64(measurements.ServerCPUTime.Microseconds()) / divisor)
-		r.ServerPeakRSSMiB = new(float64(measurements.ServerPeakRSSBytes) / (1 << 20))
+	if measurements.HostCPUTime > 0 {
+		other := max((measurements.HostCPUTime-measurements.GeneratorCPUTime).Seconds()-serverCPUSeconds, 0)
+		r.Host = &Host{runtime.NumCPU(), measurements.HostCPUTime.Seconds() / seconds, other / seconds}
+	}
+	if peakRSSBytes > 0 {
+		r.ServerCPUPerTrade = new(serverCPUSeconds * 1e6 / divisor)
+		r.ServerPeakRSSMiB = new(float64(peakRSSBytes) / (1 << 20))
 	}
 }
 
-// AddViolation fails the report's invariant called name, and so the report.
-func (r *Report) AddViolation(name, message string) {
+// SetNotVerified fails the report's invariant called name, and so the report.
+func (r *Report) SetNotVerified(name, reason string) {
 	var findings audit.Findings
 	findings.Merge(r.Invariants...)
-	findings.AddViolation(name, "%s", message)
+	findings.SetNotVerified(name, "%s", reason)
 	r.Invariants, r.InvariantsOK, r.OK = findings.GetInvariants(), false, false
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/bench/monitor"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
@@ -28,14 +29,24 @@ func TestReportFormats(t *testing.T) {
 		{Outcome: load.Unknown},
 	}
 	measurements := &Measurements{
-		Summary:       summary.Summarize(workload.NewDataset(description, 1, description.GetLayout(), ""), slices.Values(samples)),
-		ServerCPUTime: 3 * time.Millisecond, ServerPeakRSSBytes: 5 << 20,
+		Summary: summary.Summarize(workload.NewDataset(description, 1, description.GetLayout(), ""), slices.Values(samples)),
+		Servers: []monitor.Observation{monitor.NewObservation("first", 0, 0, 4)},
 	}
+	server := &measurements.Servers[0]
+	server.PeakRSSBytes, server.Metrics[monitor.CPUMetric], server.Metrics[monitor.DiskBytesMetric] = 5<<20, 0.003, 600
+	server.Seconds[2] = monitor.Samples{Count: 2, ExecutionLag: monitor.Gauge{Sum: 80, Max: 70}, Counters: map[string]uint64{"pulls": 6}}
 	require.True(t, New(description, measurements).OK)
 	measurements.Findings.AddViolation(audit.MoneyConserved, "the sum changed")
 	result := New(description, measurements)
 	require.Equal(t, "pause r0n1", result.SlowEpisodes[1].Event)
 	require.Equal(t, summary.Breakdown{Total: 80, Headroom: 10, VoteWait: 10, Hedge: 50, Other: 10}, result.SlowEpisodes[1].Slowest)
+
+	require.Equal(t, []string{"no_result", "hedged"}, []string{result.LateCauses[0].Cause, result.LateCauses[1].Cause})
+	require.Equal(t, map[string]int64{"hedged": 1}, result.Seconds[2].LateCounts)
+	require.Equal(t, Peak{"first", 70}, result.Seconds[2].MaxExecutionLag)
+	require.Equal(t, Gauge{Mean: 40, Max: 70}, result.Servers[0].ExecutionLag)
+	require.Equal(t, 1.0, result.Servers[0].Late.Coordinator)
+	require.Equal(t, &Costs{DiskBytes: 200, Counters: map[string]float64{"pulls": 2}}, result.PerTrade)
 
 	var output bytes.Buffer
 	var fields map[string]any

@@ -43,6 +43,7 @@ type SlowTrade struct {
 	Scheduled float64 `json:"scheduled_s"`
 	Region    int     `json:"region"`
 	Ratio     float64 `json:"ratio"`
+	Cause     string  `json:"cause"`
 	summary.Breakdown
 	HedgeDelay  float64 `json:"hedge_delay_ms"`
 	RetryCount  int     `json:"retry_count"`
@@ -52,6 +53,9 @@ type SlowTrade struct {
 	HotSet      int     `json:"hot_set"`
 	BuyerGroup  int     `json:"buyer_group"`
 	SellerGroup int     `json:"seller_group"`
+	Groups      []int   `json:"groups"`
+	// CoordinatorGroup is -1 if it is unknown.
+	CoordinatorGroup int `json:"coordinator_group"`
 }
 
 func (r *Report) addSlowTrades(completedCount int64) {
@@ -77,6 +81,7 @@ func (r *Report) addSlowTrades(completedCount int64) {
 			Breakdown: summary.GetBreakdown(&trade.Sample), HedgeDelay: convertToMilliseconds(trade.HedgeDelay.ToDuration()),
 			RetryCount: int(trade.RetryCount), StampCount: int(trade.StampCount), FastPath: trade.FastPath, Remote: trade.Remote,
 			HotSet: int(trade.HotSet), BuyerGroup: trade.BuyerGroup, SellerGroup: trade.SellerGroup,
+			Cause: trade.Cause.String(), Groups: trade.Groups, CoordinatorGroup: int(trade.Coordinator),
 		})
 	}
 	r.SlowEpisodes = r.findEpisodes(slices.Clone(slowest))

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -38,8 +39,12 @@ func formatVerdict(ok bool) string {
 	return "FAIL"
 }
 
-func (r *Report) getTables() []*table {
-	return []*table{r.getRegionTable(), r.getTotalTable(), r.getBreakdownTable(), r.getEpisodeTable(), r.getInvariantTable(), r.getCheckTable()}
+// getDetailTables returns the tables that serve a diagnosis.
+func (r *Report) getDetailTables() []*table {
+	return slices.DeleteFunc([]*table{
+		r.getTimelineTable(), r.getCounterTable(), r.getServerTable(), r.getEpisodeTable(), r.getBreakdownTable(),
+		newCauseTable("Slowest 0.01% by cause", r.SlowestCauses), newCauseTable("Late trades by cause", r.LateCauses),
+	}, func(t *table) bool { return len(t.Rows) == 0 || t.HasHeader && len(t.Rows) == 1 })
 }
 
 func (r *Report) getRegionTable() *table {
@@ -65,6 +70,10 @@ func (r *Report) getTotalTable() *table {
 	t.addRow("paths", fmt.Sprintf("%.3f%% fast, %.4f%% re-stamped, %.3f%% answered by another region", 100*r.FastPathFraction, 100*r.RestampedFraction, 100*r.RemoteResultFraction))
 	if r.ServerCPUPerTrade != nil {
 		t.addRow("servers", fmt.Sprintf("%.0f us of CPU per trade, peak RSS %.0f MiB", *r.ServerCPUPerTrade, *r.ServerPeakRSSMiB))
+	}
+	if costs := r.PerTrade; costs != nil {
+		t.addRow("per trade", fmt.Sprintf("%.2f frames, %.0f bytes to peers, %.1f allocations of %.0f bytes in all, %.0f bytes to disk",
+			costs.FrameCount, costs.PeerBytes, costs.AllocationCount, costs.AllocatedBytes, costs.DiskBytes))
 	}
 	lateness := r.GeneratorLateness
 	t.addRow("generator", fmt.Sprintf("%.0f us of CPU per trade; late by p50 %.2f, p99 %.2f, p99.99 %.2f, max %.2f ms (not subtracted)",
@@ -127,8 +136,10 @@ func (r *Report) getInvariantTable() *table {
 	t := &table{Title: fmt.Sprintf("Invariants (%d calls in the history; %d observations admit only a partial check)", r.CheckedCallCount, r.PartialCheckCount)}
 	for _, invariant := range r.Invariants {
 		verdict, text := formatVerdict(invariant.OK), invariant.Name
-		if !invariant.OK {
+		if invariant.ViolationCount > 0 {
 			text += fmt.Sprintf(": %d violations", invariant.ViolationCount)
+		} else if invariant.NotVerified != "" {
+			text += ": not verified: " + strings.ReplaceAll(invariant.NotVerified, "\n", "; ")
 		} else if invariant.Limitation != "" {
 			verdict, text = "note", text+": "+invariant.Limitation
 		}
@@ -176,7 +187,9 @@ func writeTables(output io.Writer, tables []*table, lastLine string) error {
 
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
-	return writeTables(output, r.getTables(), formatVerdict(r.OK)+" "+r.Scenario)
+	// The result comes last, where a terminal leaves it visible.
+	tables := append(r.getDetailTables(), r.getRegionTable(), r.getTotalTable(), r.getInvariantTable(), r.getCheckTable())
+	return writeTables(output, tables, formatVerdict(r.OK)+" "+r.Scenario)
 }
 
 // WriteComparison writes the reports of one scenario on several systems side by side.

@@ -76,6 +76,20 @@ func (s *Scenario) GetOccurrences() []Occurrence {
 	return occurrences
 }
 
+// IsTerminated reports whether an event kills the process of node.
+func (s *Scenario) IsTerminated(node topology.NodeID) bool {
+	return slices.ContainsFunc(s.GetOccurrences(), func(o Occurrence) bool {
+		return slices.Contains([]string{EventCrash, EventDestroy, EventRollback}, o.Event.Kind) && slices.Contains(o.Nodes, node)
+	})
+}
+
+// IsDestroyed reports whether an event destroys node permanently.
+func (s *Scenario) IsDestroyed(node topology.NodeID) bool {
+	return slices.ContainsFunc(s.GetOccurrences(), func(o Occurrence) bool {
+		return o.Event.Kind == EventDestroy && o.End == Never && slices.Contains(o.Nodes, node)
+	})
+}
+
 func (s *Scenario) newOccurrence(event *Event, start Seconds, targets []string) Occurrence {
 	occurrence := Occurrence{Event: event, Start: start.ToDuration(), End: Never}
 	if event.Duration != nil {

@@ -191,6 +191,9 @@ type Check struct {
 // GetRegionCount returns the number of regions.
 func (s *Scenario) GetRegionCount() int { return len(s.Network.RTT) }
 
+// GetSecondCount returns the number of seconds of the load, a partial one included.
+func (s *Scenario) GetSecondCount() int { return int(math.Ceil(float64(s.Duration))) }
+
 // GetLayout returns the layout of the described cluster.
 func (s *Scenario) GetLayout() topology.Layout {
 	return topology.Layout{RegionCount: s.GetRegionCount(), GroupCount: s.Cluster.NodesPerRegion, ShardCount: topology.DefaultShardCount}

@@ -75,6 +75,9 @@ func (t *Tally) Merge(other *Tally) {
 type Second struct {
 	Tally
 	MaxLateness time.Duration
+	// Breakdown is the sum over the trades with a final result.
+	Breakdown  Breakdown
+	LateCounts [CauseCount]int64
 }
 
 // Interval holds the trades of one region scheduled in 1/IntervalCount of the run.
@@ -84,12 +87,23 @@ type Interval struct {
 	FailedCount int64
 }
 
-// SlowTrade is one of the slowest trades with a final result.
+// SlowTrade is a trade that was late or among the slowest.
 type SlowTrade struct {
 	load.Sample
 	Ratio float64
-	// BuyerGroup and SellerGroup are the replica groups of the two parties.
+	Cause Cause
+	// BuyerGroup and SellerGroup are the replica groups of the two parties, and
+	// Groups those of all keys.
 	BuyerGroup, SellerGroup int
+	Groups                  []int
+}
+
+// diagnoseTrade sets the fields that follow Ratio.
+func (t *SlowTrade) diagnoseTrade(dataset *workload.Dataset, baselines []latencyParts) {
+	t.Cause, t.Groups = findCause(&t.Sample, &baselines[t.Region]), t.Groups[:0]
+	if t.Outcome != load.NotSent {
+		t.BuyerGroup, t.SellerGroup, t.Groups = dataset.GetGroup(t.Trade.Buyer), dataset.GetGroup(t.Trade.Seller), dataset.AppendGroups(t.Groups, &t.Trade)
+	}
 }
 
 // Summary holds the statistics of the requests scheduled from time 0 on.
@@ -102,8 +116,12 @@ type Summary struct {
 	Lateness Histogram
 	// Breakdown is the sum over all trades with a final result.
 	Breakdown Breakdown
-	// Slowest is in descending order of ratio.
+	// Slowest holds trades with a final result, in descending order of ratio.
 	Slowest []SlowTrade
+	// LateCauses holds all late trades.
+	LateCauses Causes
+	// Involvements covers all trades, without participants, and LateInvolvements the late ones.
+	Involvements, LateInvolvements Involvements
 	// Checks is indexed by check, then by region.
 	Checks [][]CheckTally
 	// Contests is filled in after the final read.
@@ -117,7 +135,7 @@ func New(description *scenario.Scenario) *Summary {
 	regionCount := description.GetRegionCount()
 	s := &Summary{
 		Trades: make([]Tally, regionCount), Reads: make([]Tally, regionCount),
-		Seconds:   make([]Second, int(math.Ceil(float64(description.Duration)))),
+		Seconds:   make([]Second, description.GetSecondCount()),
 		Intervals: make([][IntervalCount]Interval, regionCount),
 	}
 	for range description.Checks {
@@ -130,7 +148,9 @@ func New(description *scenario.Scenario) *Summary {
 func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summary {
 	description := dataset.Scenario
 	s, rtts, duration := New(description), description.GetRTTTimeline(), description.Duration.ToDuration()
-	slowThreshold := 0.0
+	slowThreshold, regionCount := 0.0, description.GetRegionCount()
+	baselines := findBaselines(samples, regionCount)
+	var late SlowTrade
 	for sample := range samples {
 		if sample.Scheduled < 0 || sample.Kind == load.RemoteRead {
 			continue
@@ -152,15 +172,25 @@ func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summa
 		second := &s.Seconds[scheduled/time.Second]
 		second.addSample(sample, ratio)
 		second.MaxLateness = max(second.MaxLateness, sample.Lateness.ToDuration())
+		s.Involvements.AddTrade(sample, nil, regionCount)
+		if ratio > LateRatio {
+			late.Sample, late.Ratio = *sample, ratio
+			late.diagnoseTrade(dataset, baselines)
+			s.LateCauses.AddTrade(&late)
+			s.LateInvolvements.AddTrade(sample, late.Groups, regionCount)
+			second.LateCounts[late.Cause]++
+		}
 		interval := &s.Intervals[sample.Region][scheduled*IntervalCount/duration]
 		if !sample.Outcome.IsFinal() {
 			interval.FailedCount++
 			continue
 		}
 		interval.MaxRatio = max(interval.MaxRatio, ratio)
-		s.Breakdown.Merge(GetBreakdown(sample))
+		breakdown := GetBreakdown(sample)
+		s.Breakdown.Merge(breakdown)
+		second.Breakdown.Merge(breakdown)
 		if ratio > slowThreshold {
-			s.Slowest = append(s.Slowest, SlowTrade{*sample, ratio, dataset.GetGroup(sample.Trade.Buyer), dataset.GetGroup(sample.Trade.Seller)})
+			s.Slowest = append(s.Slowest, SlowTrade{Sample: *sample, Ratio: ratio})
 			if len(s.Slowest) == 2*MaxSlowestCount {
 				s.trimSlowest()
 				slowThreshold = s.Slowest[MaxSlowestCount-1].Ratio
@@ -168,6 +198,9 @@ func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summa
 		}
 	}
 	s.trimSlowest()
+	for i := range s.Slowest {
+		s.Slowest[i].diagnoseTrade(dataset, baselines)
+	}
 	return s
 }
 
@@ -192,9 +225,17 @@ func (s *Summary) Merge(other *Summary) {
 		}
 	}
 	for index := range s.Seconds {
-		s.Seconds[index].Merge(&other.Seconds[index].Tally)
-		s.Seconds[index].MaxLateness = max(s.Seconds[index].MaxLateness, other.Seconds[index].MaxLateness)
+		second, added := &s.Seconds[index], &other.Seconds[index]
+		second.Merge(&added.Tally)
+		second.MaxLateness = max(second.MaxLateness, added.MaxLateness)
+		second.Breakdown.Merge(added.Breakdown)
+		for cause, count := range added.LateCounts {
+			second.LateCounts[cause] += count
+		}
 	}
+	s.LateCauses.merge(&other.LateCauses)
+	s.Involvements.merge(other.Involvements)
+	s.LateInvolvements.merge(other.LateInvolvements)
 	s.Lateness.Merge(&other.Lateness)
 	s.Breakdown.Merge(other.Breakdown)
 	s.Slowest = append(s.Slowest, other.Slowest...)

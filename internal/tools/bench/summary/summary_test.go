@@ -82,3 +82,39 @@ func TestChecks(t *testing.T) {
 		require.EqualValues(t, 2, pooled.Trades[2].LateCount)
 	}
 }
+
+func TestLateTradesAreAttributedToCausesAndServers(t *testing.T) {
+	description, err := scenario.ReadFile("../testdata/small.toml")
+	require.NoError(t, err)
+	dataset := workload.NewDataset(description, 1, description.GetLayout(), "")
+	// The vote wait is the longest part of an undisturbed trade, which must not make it the cause.
+	undisturbed := load.Sample{Region: 2, Latency: 70_000, Headroom: 10_000, VoteWait: 58_000, StampCount: 1, Outcome: load.Committed}
+	undisturbed.Trade = workload.Trade{Buyer: 3, Seller: 3, FeeAccount: workload.NoAccount}
+	const delay = 40_000
+	for expected, disturb := range map[Cause]func(*load.Sample){
+		CauseNoResult:       func(s *load.Sample) { s.Outcome = load.Refused },
+		CauseGenerator:      func(s *load.Sample) { s.Lateness, s.HedgeDelay = delay, 1 },
+		CauseRetried:        func(s *load.Sample) { s.RetryCount, s.HedgeDelay = 1, 1 },
+		CauseRestamped:      func(s *load.Sample) { s.StampCount, s.Headroom = 2, s.Headroom+delay },
+		CauseHedged:         func(s *load.Sample) { s.HedgeDelay, s.Remote = delay, true },
+		CauseHeadroom:       func(s *load.Sample) { s.Headroom += delay },
+		CauseVoteWait:       func(s *load.Sample) { s.VoteWait += delay },
+		CauseExecutionQueue: func(s *load.Sample) { s.ExecutionQueue, s.Remote = delay, true },
+		CauseReportWait:     func(s *load.Sample) { s.ReportWait = delay },
+		CauseRemoteResult:   func(s *load.Sample) { s.Remote = true },
+		CauseCoordinator:    func(*load.Sample) {},
+	} {
+		late := undisturbed
+		late.Latency, late.Coordinator = late.Latency+delay, 1
+		disturb(&late)
+		pooled := New(description)
+		pooled.Merge(Summarize(dataset, slices.Values(append(slices.Repeat([]*load.Sample{&undisturbed}, 100), &late))))
+		require.EqualValues(t, 1, pooled.LateCauses[expected].Ratios.Count, expected)
+		require.EqualValues(t, 1, pooled.Seconds[0].LateCounts[expected], expected)
+		layout := description.GetLayout()
+		require.EqualValues(t, 100, pooled.Involvements.Get(layout.GetNode(2, 0)).CoordinatedCount)
+		require.EqualValues(t, 1, pooled.LateInvolvements.Get(layout.GetNode(2, 1)).CoordinatedCount)
+		require.EqualValues(t, 1, pooled.LateInvolvements.Get(layout.GetNode(2, dataset.GetGroup(3))).ParticipantCount)
+		require.Zero(t, pooled.LateInvolvements.Get(layout.GetNode(2, 1-dataset.GetGroup(3))).ParticipantCount)
+	}
+}

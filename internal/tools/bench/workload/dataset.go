@@ -136,6 +136,20 @@ func (d *Dataset) GetGroup(account Account) int { return int(d.shards[account]) 
 // GetKeyGroup returns the replica group that stores key.
 func (d *Dataset) GetKeyGroup(key string) int { return d.layout.GetKeyGroup(key) }
 
+// AppendGroups appends the distinct replica groups that store a key of trade, in ascending order.
+func (d *Dataset) AppendGroups(groups []int, trade *Trade) []int {
+	first := len(groups)
+	groups = append(groups, d.GetGroup(trade.Buyer), d.GetGroup(trade.Seller))
+	if trade.FeeAccount != NoAccount {
+		groups = append(groups, d.GetGroup(trade.FeeAccount))
+	}
+	for _, key := range d.AppendReceiptKeys(make([]string, 0, MaxReceiptCount), trade) {
+		groups = append(groups, d.GetKeyGroup(key))
+	}
+	slices.Sort(groups[first:])
+	return groups[:first+len(slices.Compact(groups[first:]))]
+}
+
 // GetContestedItems returns the items of the hot set with the given index,
 // in order of rotation. It is empty unless the set has kind "item".
 func (d *Dataset) GetContestedItems(hotSetIndex int) []Item { return d.hotSets[hotSetIndex].items }
