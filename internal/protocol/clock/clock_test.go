@@ -64,6 +64,18 @@ func TestFaultOfOneNodeMovesNoOther(t *testing.T) {
 	}
 }
 
+func TestFastOscillatorsOfOneNodeAtATimeDoNotAccumulate(t *testing.T) {
+	n, initialError := startNetwork(t)
+	for node := range topology.NodeID(3) {
+		n.setDrift(node, 100_000)
+		n.runFor(30 * time.Second)
+		n.setDrift(node, 0)
+		n.stepWalls(-3*time.Second, node)
+		n.runFor(settlingTime)
+	}
+	n.requireError(t, time.Second, initialError, 500*time.Millisecond)
+}
+
 func TestLostRegionsMoveNoClock(t *testing.T) {
 	for _, regions := range [][]int{{0}, {1}, {0, 2}, {1, 3}} {
 		t.Run(fmt.Sprint(regions), func(t *testing.T) {

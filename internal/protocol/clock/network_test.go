@@ -101,6 +101,13 @@ func (n *network) setRegionsSilent(silent bool, regions ...int) {
 	}
 }
 
+// setDrift changes the rate of the oscillator of node without a step of its clocks.
+func (n *network) setDrift(node topology.NodeID, driftPPM time.Duration) {
+	h := n.hosts[node]
+	accumulated := n.now * (h.driftPPM - driftPPM) / 1e6
+	h.monotonicOrigin, h.wallError, h.driftPPM = h.monotonicOrigin+accumulated, h.wallError+accumulated, driftPPM
+}
+
 // stepWalls adds step to the wall clocks of nodes.
 func (n *network) stepWalls(step time.Duration, nodes ...topology.NodeID) {
 	for _, node := range nodes {

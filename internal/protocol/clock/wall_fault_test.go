@@ -39,8 +39,8 @@ func TestMinorityOfWallClocksNeverMovesClusterTime(t *testing.T) {
 
 func TestMinorityOfWallClocksIsNotFollowedAfterHours(t *testing.T) {
 	n, initialError := startNetwork(t)
-	for _, h := range n.hosts {
-		h.monotonicOrigin, h.driftPPM = h.monotonicOrigin+n.now*h.driftPPM/1e6, 0
+	for node := range topology.NodeID(len(n.hosts)) {
+		n.setDrift(node, 0)
 	}
 	n.stepWalls(time.Hour, 0, 1)
 	n.setRegionsSilent(true, 3, 4)
