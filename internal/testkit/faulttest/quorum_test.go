@@ -10,6 +10,7 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -129,5 +130,35 @@ func TestClockStepsOfHoursBlockNoKey(t *testing.T) {
 		load.RequireReady()
 		load.waitForTrades()
 	}
+	load.checkInvariants()
+}
+
+// Region 4 is in no connected majority, so it may delay or refuse, but the
+// history checks whatever it answers. It must not stop the others, nor its neighbor.
+func TestRegionThatReachesOnlyOneOther(t *testing.T) {
+	load := startLoad(t, localcluster.Options{RegionCount: 5, GroupCount: 2})
+	removePartition := load.addPartition([]int{4}, []int{1, 2, 3}, false)
+	for range 3 {
+		written := load.commitUntilAnswered(1, client.NewTxn().Add("counter", 1))
+		if read, err := load.commitOnce(4, client.NewTxn().Get("counter")); err == nil {
+			require.Equal(t, written.Versions[0].After, read.Versions[0].Before)
+		}
+		load.waitForTrades(0, 1, 2, 3)
+	}
+
+	// Its restart begins a generation that only the neighbor hears of directly.
+	replicas := []topology.NodeID{load.GetLayout().GetNode(4, 0), load.GetLayout().GetNode(4, 1)}
+	load.applyToNodes((*localcluster.Node).Crash, replicas...)
+	load.applyToNodes((*localcluster.Node).Restart, replicas...)
+	for range 3 {
+		_, _ = load.commitOnce(4, client.NewTxn().Add("counter", 1))
+		load.waitForTrades(0, 1, 2, 3)
+	}
+
+	// The neighbor is now needed for every majority.
+	removeSecondPartition := load.addPartition([]int{3}, []int{0, 1, 2}, false)
+	load.waitForTrades(0, 1, 2)
+	removeSecondPartition()
+	removePartition()
 	load.checkInvariants()
 }
