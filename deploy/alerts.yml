@@ -1,5 +1,6 @@
 # Example Prometheus rules. They expect the scrape job "forestamp", with a
-# "region" label on each target; see prometheus.yml.
+# "region" label on each target and one cluster; see prometheus.yml. After an edit,
+# run "promtool test rules alerts_test.yml".
 groups:
   - name: forestamp
     rules:
@@ -9,13 +10,33 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: ForestampClusterDown
+        expr: absent(up{job="forestamp"} == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node answers scrapes."
+      # A replica that is cut off still votes, so it counts only while it decides slots.
+      - record: group:forestamp_working_replicas:sum
+        expr: |
+          sum by (group) (forestamp_voting * (forestamp_decision_lag_seconds < bool 5)
+            * on (instance) group_left (group) forestamp_node_info)
+      - alert: ForestampGroupWithoutQuorum
+        # A group whose nodes are all down has no series, so the others are counted.
+        expr: |
+          max(forestamp_cluster_groups)
+            - (count(group:forestamp_working_replicas:sum >= scalar(max(forestamp_majority_replicas))) or vector(0)) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Groups that are down or have no quorum: {{ $value }}. `forestamp status` names them."
       - alert: ForestampGroupAtQuorumLimit
-        # The literal 3 is the majority of five regions.
-        expr: sum by (group) (forestamp_voting * on (instance) group_left (group) forestamp_node_info) <= 3
+        # With one region every group is always at the limit.
+        expr: group:forestamp_working_replicas:sum == scalar(max(forestamp_majority_replicas > 1))
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "Group {{ $labels.group }} has {{ $value }} voting replicas and stops below 3."
+          summary: "Group {{ $labels.group }} has {{ $value }} working replicas, and stops if one more fails."
       - alert: ForestampTailLatencyHigh
         expr: |
           histogram_quantile(0.9999, sum by (region, le) (rate(forestamp_request_duration_seconds_bucket[5m])))
@@ -85,6 +106,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Cluster time is {{ $value | humanizeDuration }} from most wall clocks. If those are ahead, correct them within the hour."
+      - alert: ForestampConnectionLimitReached
+        expr: sum without (action) (increase(forestamp_connection_limit_closes_total[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} closes client connections. Raise its limit on open files."
       - alert: ForestampCertificateExpiring
         expr: forestamp_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

@@ -3,20 +3,27 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/forestamp/forestamp/internal/server"
 )
 
 func main() {
 	// The first signal cancels the command's context; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "forestamp:", err)
+	command, err := newRootCommand().ExecuteContextC(ctx)
+	if err != nil {
+		command.PrintErrln("forestamp:", err)
+	}
+	if log, ok := command.ErrOrStderr().(*server.LogWriter); ok {
+		log.Flush()
+	}
+	if err != nil {
 		os.Exit(getExitCode(err))
 	}
 }

@@ -2,9 +2,11 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"log/slog"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/grpc/grpclog"
 
 	"github.com/forestamp/forestamp/internal/server"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
@@ -29,7 +31,11 @@ the addresses of its peers from the cluster file.`,
 			if err := level.UnmarshalText([]byte(levelName)); err != nil {
 				return fmt.Errorf("--log-level is %q, expected debug, info, warn or error", levelName)
 			}
+			// Libraries and the final error message must not wait for standard error either.
+			command.SetErr(server.NewLogWriter(command.ErrOrStderr()))
 			options.Logger = slog.New(slog.NewJSONHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			slog.SetDefault(options.Logger)
+			grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, slog.NewLogLogger(options.Logger.Handler(), slog.LevelError).Writer()))
 			return server.RunProcess(command.Context(), options)
 		},
 	}

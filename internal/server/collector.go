@@ -23,6 +23,12 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if s.credentials != nil {
 		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(s.credentials.GetExpiry().Unix()), nil)
 	}
+	writer.writeGauge("cluster_groups", "Replica groups of the cluster.", float64(s.layout.GroupCount), nil)
+	writer.writeGauge("majority_replicas", "Replicas that a group needs to commit.", float64(s.layout.RegionCount/2+1), nil)
+	for action, count := range map[string]uint64{"refused": s.clients.refusedCount.Load(), "evicted": s.clients.evictedCount.Load()} {
+		writer.writeCounter("connection_limit_closes_total", "New (refused) and idle (evicted) client connections closed at the limit on open files.",
+			count, prometheus.Labels{"action": action})
+	}
 	c.collectNode(writer)
 
 	disk := s.storageMetrics.Load()

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,17 +23,18 @@ const disconnectTimeout = 2 * time.Second
 
 // listeners serves the client address (gRPC) and the HTTP address.
 type listeners struct {
+	clients    *connectionLimiter
 	service    *api.Service
 	grpcServer *grpc.Server
 	httpServer *http.Server
 }
 
 func startListeners(s *Server, self config.Node) (*listeners, error) {
-	grpcListener, err := net.Listen("tcp", self.ClientAddress)
+	grpcListener, err := s.clients.openListener(self.ClientAddress)
 	if err != nil {
 		return nil, fmt.Errorf("client_address: %w", err)
 	}
-	httpListener, err := net.Listen("tcp", self.HTTPAddress)
+	httpListener, err := s.clients.openListener(self.HTTPAddress)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("http_address: %w", err), grpcListener.Close())
 	}
@@ -43,7 +44,7 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 		options = append(options, admin.GetAuthorizationOptions()...)
 		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
 	}
-	l := &listeners{service: api.NewService(expiringBackend{s}), grpcServer: grpc.NewServer(options...)}
+	l := &listeners{clients: s.clients, service: api.NewService(expiringBackend{s}), grpcServer: grpc.NewServer(options...)}
 	admin.NewService(s).Register(l.grpcServer)
 	l.service.Register(l.grpcServer)
 	l.httpServer = &http.Server{
@@ -59,14 +60,21 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 	return l, nil
 }
 
-// stopServing delivers the outstanding replies and closes all connections.
+// stopServing delivers the outstanding replies and closes all connections, within
+// disconnectTimeout.
 func (l *listeners) stopServing() {
 	ctx, cancel := context.WithTimeout(context.Background(), disconnectTimeout)
 	defer cancel()
-	context.AfterFunc(ctx, l.grpcServer.Stop)
+	// Both servers would wait for the first bytes of such a connection.
+	l.clients.closeConnections(true)
 	l.service.Close()
-	l.grpcServer.GracefulStop()
-	if l.httpServer.Shutdown(ctx) != nil {
-		_ = l.httpServer.Close() // Shutdown has closed the listener, the only source of an error.
-	}
+	go func() {
+		var servers sync.WaitGroup
+		servers.Go(l.grpcServer.GracefulStop)
+		servers.Go(func() { _ = l.httpServer.Shutdown(ctx) }) // It fails only when ctx ends.
+		servers.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
+	l.clients.closeConnections(false)
 }

@@ -10,6 +10,8 @@ import (
 // RunProcess runs a Server as the only work of this process: it also configures
 // the garbage collector and reloads the cluster file on SIGHUP.
 func RunProcess(ctx context.Context, options Options) error {
+	// By default the runtime exits when it writes to a standard stream that has no reader.
+	signal.Ignore(syscall.SIGPIPE)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	s, err := Open(options)

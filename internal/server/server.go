@@ -62,9 +62,11 @@ type Server struct {
 	fail       context.CancelCauseFunc
 	background sync.WaitGroup
 
+	descriptors descriptorBudget
 	credentials *security.NodeCredentials // Nil without TLS.
 	storage     *storage.Storage
 	transport   *transport.Transport
+	clients     *connectionLimiter
 	listeners   *listeners
 	metrics     *metrics
 	membership  membership
@@ -93,6 +95,14 @@ func Open(options Options) (_ *Server, err error) {
 			err = errors.Join(err, s.closeResources())
 		}
 	}()
+	descriptorLimit, err := getDescriptorLimit()
+	if err != nil {
+		return nil, err
+	}
+	if s.descriptors, err = newDescriptorBudget(descriptorLimit, s.layout); err != nil {
+		return nil, err
+	}
+	s.clients = newConnectionLimiter(s.descriptors.clientCount)
 	if cluster.TLSDirectory != "" {
 		if s.credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
 			return nil, fmt.Errorf("tls_directory: %w", err)
@@ -138,6 +148,7 @@ func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 		},
 		RecordBytes:            int64(cluster.RecordRetentionMiB) << 20,
 		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
+		OpenTableCount:         s.descriptors.tableCount,
 		Logger:                 s.logger,
 		OnDurable:              func(slot state.Slot) { s.durableSlot.Store(uint64(slot)) },
 	})
@@ -156,6 +167,7 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger, Emulator: s.options.Emulator,
 		HandleFrame: s.handleFrame, HandleStream: s.handleStream,
 		GetIdentity: s.getEncodedIdentity, CheckIdentity: s.checkPeerIdentity,
+		MaxHandshakeCount: s.descriptors.handshakeCount, Redundancy: transport.Redundancy{MaxConnectionCount: s.descriptors.rotationCount},
 	}
 	for _, n := range cluster.Nodes {
 		settings.Addresses = append(settings.Addresses, n.PeerAddress)
@@ -174,7 +186,8 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 func (s *Server) Run(ctx context.Context) error {
 	n := s.cluster.Load().Nodes[s.self]
 	s.logger.Info("server started", "version", config.GetVersion(), "region", n.Region, "group", n.Group, "tls", s.credentials != nil,
-		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress)
+		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress,
+		"max_client_connections", s.descriptors.clientCount)
 	s.background.Go(s.monitorHealth)
 	s.background.Go(func() {
 		if trusted, err := s.waitForIdentity(s.ctx); err == nil {
@@ -196,6 +209,7 @@ func (s *Server) Run(ctx context.Context) error {
 	if s.fail(nil); context.Cause(s.ctx) != context.Canceled {
 		return context.Cause(s.ctx)
 	}
+	s.listeners.stopServing()
 	closed := make(chan error, 1)
 	go func() { closed <- s.closeResources() }()
 	select {
@@ -207,11 +221,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 }
 
-// closeResources releases what Open acquired. s.ctx must have ended.
+// closeResources releases what Open acquired, except the listeners. s.ctx must have ended.
 func (s *Server) closeResources() (err error) {
-	if s.listeners != nil {
-		s.listeners.stopServing()
-	}
 	s.background.Wait()
 	if s.transport != nil {
 		err = s.transport.Close()

@@ -98,7 +98,6 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 		LBaseMaxBytes:              1 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 		MaxManifestFileSize:        4 << 20,
-		MaxOpenFiles:               8192,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) {

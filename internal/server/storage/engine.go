@@ -64,6 +64,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	}
 	e.pacer = newCompactionPacer(disk, e.stopping)
 	e.databaseOptions.FS = e.pacer
+	e.databaseOptions.MaxOpenFiles = options.OpenTableCount
 	if err := disk.RemoveAll(e.getScratchPath()); err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ const (
 	MinMemoryBytes                = 16 << 20
 	DefaultRecordBytes            = 256 << 20
 	DefaultSnapshotBytesPerSecond = 64 << 20
+	DefaultOpenTableCount         = 8192
+	MinOpenTableCount             = 64 // Pebble raises a lower value to this.
 	DefaultFlushInterval          = 4 * time.Second
 )
 
@@ -45,6 +47,8 @@ type Options struct {
 	SnapshotBytesPerSecond int64
 	// FlushInterval is the mean time for which an applied batch is not durable.
 	FlushInterval time.Duration
+	// OpenTableCount bounds the table files that stay open between reads.
+	OpenTableCount int
 	// OnDurable is called from a background goroutine when the durable slot rises. It must not block.
 	OnDurable func(state.Slot)
 	// Logger receives warnings, such as a full disk.
@@ -102,6 +106,7 @@ func Open(directory string, options Options) (*Storage, error) {
 }
 
 func (o *Options) applyDefaults() error {
+	o.OpenTableCount = cmp.Or(o.OpenTableCount, DefaultOpenTableCount)
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
 	o.ShardCount = cmp.Or(o.ShardCount, topology.DefaultShardCount)

@@ -12,6 +12,12 @@ import (
 // MaxIdentityBytes bounds the cluster identity in a handshake.
 const MaxIdentityBytes = 64 << 10
 
+// The defaults of Config.MaxHandshakeCount and Redundancy.MaxConnectionCount.
+const (
+	DefaultMaxHandshakeCount  = 1024
+	DefaultMaxConnectionCount = 64
+)
+
 // Config holds the parameters of a Transport. Its functions are called
 // concurrently.
 type Config struct {
@@ -44,6 +50,9 @@ type Config struct {
 	Emulator Emulator
 	// Redundancy tunes the response to packet loss. The zero value is the default.
 	Redundancy Redundancy
+	// MaxHandshakeCount bounds the unauthenticated connections. Further ones wait
+	// in the listener's backlog.
+	MaxHandshakeCount int
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

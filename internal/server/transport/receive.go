@@ -12,15 +12,12 @@ import (
 
 const (
 	readBufferBytes = 16 << 10
-	// maxConcurrentHandshakes bounds the unauthenticated connections. Further ones
-	// wait in the listener's backlog.
-	maxConcurrentHandshakes = 1024
 	// acceptRetryDelay follows a failed accept, as when descriptors are exhausted.
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
 func (t *Transport) acceptConnections() {
-	handshakes := make(chan struct{}, maxConcurrentHandshakes)
+	handshakes := make(chan struct{}, t.config.MaxHandshakeCount)
 	for {
 		conn, err := t.config.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) || err != nil && t.ctx.Err() != nil {

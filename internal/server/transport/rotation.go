@@ -7,8 +7,7 @@ import (
 )
 
 const (
-	defaultCopyCount          = 2
-	defaultMaxConnectionCount = 64
+	defaultCopyCount = 2
 	// packetsPerTurn is the number of packets after which the rotation moves to
 	// another connection. It equals TCP's initial congestion window.
 	packetsPerTurn = 10

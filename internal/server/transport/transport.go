@@ -53,7 +53,8 @@ type counters struct {
 func New(config Config) (*Transport, error) {
 	redundancy := &config.Redundancy
 	redundancy.CopyCount = cmp.Or(redundancy.CopyCount, defaultCopyCount)
-	redundancy.MaxConnectionCount = cmp.Or(redundancy.MaxConnectionCount, defaultMaxConnectionCount)
+	redundancy.MaxConnectionCount = cmp.Or(redundancy.MaxConnectionCount, DefaultMaxConnectionCount)
+	config.MaxHandshakeCount = cmp.Or(config.MaxHandshakeCount, DefaultMaxHandshakeCount)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	switch nodeCount := config.Layout.NodeCount(); {
 	case config.Listener == nil || config.HandleFrame == nil || config.GetIdentity == nil || config.CheckIdentity == nil:

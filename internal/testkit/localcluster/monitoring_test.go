@@ -40,8 +40,8 @@ func TestMonitoringShowsLatencyAndBrokenLinks(t *testing.T) {
 	rules, err := os.ReadFile("../../../deploy/alerts.yml")
 	require.NoError(t, err)
 	_, metrics := cluster.GetPage(0, cluster.GetClientTLSConfig(), "/metrics")
-	for _, name := range regexp.MustCompile(`forestamp_\w+`).FindAllString(string(rules), -1) {
-		require.Regexp(t, "\n"+name+"[ {]", metrics, "an alert rule uses a metric that does not exist")
+	for _, name := range regexp.MustCompile(`[^:](forestamp_\w+)`).FindAllStringSubmatch(string(rules), -1) {
+		require.Regexp(t, "\n"+name[1]+"[ {]", metrics, "an alert rule uses a metric that does not exist")
 	}
 
 	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) { settings.Network.AddPartition([]int{1}, []int{2}, true) }))

@@ -1,0 +1,50 @@
+# Two groups of three replicas. Minutes 0-9: healthy. 10-19: node b2 is down.
+# 20-29: b0 and b1 are cut off from each other. 30-39: all of group 1 is down.
+# From 40: every node is down.
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="forestamp", instance="a0"}', values: '1+0x39 0+0x40'}
+      - {series: 'forestamp_node_info{job="forestamp", instance="a0", group="0"}', values: '1+0x39 stale'}
+      - {series: 'forestamp_voting{job="forestamp", instance="a0"}', values: '1+0x39 stale'}
+      - {series: 'forestamp_decision_lag_seconds{job="forestamp", instance="a0"}', values: '0+0x39 stale'}
+      - {series: 'up{job="forestamp", instance="a1"}', values: '1+0x39 0+0x40'}
+      - {series: 'forestamp_node_info{job="forestamp", instance="a1", group="0"}', values: '1+0x39 stale'}
+      - {series: 'forestamp_voting{job="forestamp", instance="a1"}', values: '1+0x39 stale'}
+      - {series: 'forestamp_decision_lag_seconds{job="forestamp", instance="a1"}', values: '0+0x39 stale'}
+      - {series: 'up{job="forestamp", instance="a2"}', values: '1+0x39 0+0x40'}
+      - {series: 'forestamp_node_info{job="forestamp", instance="a2", group="0"}', values: '1+0x39 stale'}
+      - {series: 'forestamp_voting{job="forestamp", instance="a2"}', values: '1+0x39 stale'}
+      - {series: 'forestamp_decision_lag_seconds{job="forestamp", instance="a2"}', values: '0+0x39 stale'}
+      - {series: 'up{job="forestamp", instance="b0"}', values: '1+0x29 0+0x40'}
+      - {series: 'forestamp_node_info{job="forestamp", instance="b0", group="1"}', values: '1+0x29 stale'}
+      - {series: 'forestamp_voting{job="forestamp", instance="b0"}', values: '1+0x29 stale'}
+      - {series: 'forestamp_decision_lag_seconds{job="forestamp", instance="b0"}', values: '0+0x19 60+60x9 stale'}
+      - {series: 'up{job="forestamp", instance="b1"}', values: '1+0x29 0+0x40'}
+      - {series: 'forestamp_node_info{job="forestamp", instance="b1", group="1"}', values: '1+0x29 stale'}
+      - {series: 'forestamp_voting{job="forestamp", instance="b1"}', values: '1+0x29 stale'}
+      - {series: 'forestamp_decision_lag_seconds{job="forestamp", instance="b1"}', values: '0+0x19 60+60x9 stale'}
+      - {series: 'up{job="forestamp", instance="b2"}', values: '1+0x9 0+0x40'}
+      - {series: 'forestamp_node_info{job="forestamp", instance="b2", group="1"}', values: '1+0x9 stale'}
+      - {series: 'forestamp_voting{job="forestamp", instance="b2"}', values: '1+0x9 stale'}
+      - {series: 'forestamp_decision_lag_seconds{job="forestamp", instance="b2"}', values: '0+0x9 stale'}
+      - {series: 'forestamp_cluster_groups{job="forestamp", instance="a0"}', values: '2+0x39 stale'}
+      - {series: 'forestamp_majority_replicas{job="forestamp", instance="a0"}', values: '2+0x39 stale'}
+    promql_expr_test:
+      - eval_time: 5m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        exp_samples: []
+      - eval_time: 15m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        exp_samples: [{labels: '{alertname="ForestampGroupAtQuorumLimit"}', value: 1}]
+      - eval_time: 25m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        exp_samples: [{labels: '{alertname="ForestampGroupWithoutQuorum"}', value: 1}]
+      - eval_time: 39m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        exp_samples: [{labels: '{alertname="ForestampGroupWithoutQuorum"}', value: 1}]
+      - eval_time: 50m
+        expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        exp_samples: [{labels: '{alertname="ForestampClusterDown"}', value: 1}]

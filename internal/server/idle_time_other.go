@@ -1,0 +1,11 @@
+//go:build !linux
+
+package server
+
+import (
+	"net"
+	"time"
+)
+
+// getIdleTime treats every connection as active, so none is evicted.
+func getIdleTime(*net.TCPConn) (idleTime time.Duration, isUnused bool) { return 0, false }
