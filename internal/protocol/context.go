@@ -134,7 +134,6 @@ func (c *Context) WakeAtClusterTime(deadline time.Duration) {
 // the last call. The slice is valid until the role's next step.
 func (c *Context) TakeOutput() (envelopes []Envelope, wakeAt time.Duration) {
 	envelopes, wakeAt = c.output, c.wakeAt
-	clear(envelopes[len(envelopes):min(cap(envelopes), len(envelopes)+64)])
 	c.output, c.wakeAt = envelopes[:0], Never
 	return envelopes, wakeAt
 }

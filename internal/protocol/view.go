@@ -19,7 +19,7 @@ const (
 )
 
 // View is what a node knows of the cluster. RoleNetwork sends a new one to the other
-// roles every few milliseconds; it is never modified.
+// roles and the driver every few milliseconds; it is never modified.
 type View struct {
 	// ClockOffset is cluster time minus monotonic time.
 	ClockOffset  time.Duration

@@ -13,7 +13,7 @@ import (
 func (s *Server) Submit(calls []txn.Call) *txn.Error {
 	err := errNotRunning
 	if r := s.replica.Load(); r != nil {
-		err = r.inbox.pushCalls(calls)
+		err = r.submitCalls(calls)
 	}
 	if err != nil {
 		s.metrics.errorCounts[err.Code].Add(float64(len(calls)))
@@ -29,6 +29,12 @@ func (s *Server) GetClusterTime() time.Duration {
 	return s.clock.GetWall()
 }
 
+// IsLagging implements api.Backend.
+func (s *Server) IsLagging() bool {
+	r := s.replica.Load()
+	return r != nil && r.isLagging.Load()
+}
+
 // GetIdentity implements api.Backend.
 func (s *Server) GetIdentity() api.Identity {
 	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]
@@ -40,7 +46,7 @@ func (s *Server) Drain(ctx context.Context) error {
 	if !s.draining.Swap(true) {
 		s.logger.Info("draining")
 	}
-	for status := s.published.Load(); status.running && (!status.draining || status.InFlightCount > 0); status = s.published.Load() {
+	for status := s.published.Load(); status.running && (!status.Draining || status.InFlightCount > 0); status = s.published.Load() {
 		if !s.draining.Load() {
 			return errors.New("the drain was canceled")
 		}

@@ -3,6 +3,8 @@ package server
 import (
 	"time"
 
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -53,4 +55,51 @@ func (t *callTable) listTokens() []any {
 		}
 	}
 	return tokens
+}
+
+var errDiscarded = &txn.Error{Code: txn.CodeUnknown,
+	Message: "the coordinator stopped before the outcome was known; retry with the same request ID"}
+
+// submitCalls queues all calls for the coordinator, or none.
+func (r *replica) submitCalls(calls []txn.Call) *txn.Error {
+	runner := r.runners[protocol.RoleCoordinator]
+	err := runner.mailbox.pushCalls(calls)
+	runner.wakeRole()
+	return err
+}
+
+// addCalls turns the calls of batch into an input of the coordinator.
+func (r *replica) addCalls(batch *inputs, now time.Duration) {
+	if len(batch.calls) == 0 {
+		return
+	}
+	for i := range batch.calls {
+		batch.calls[i] = r.calls.addCall(batch.calls[i], now)
+	}
+	batch.envelopes = append(batch.envelopes, protocol.Envelope{To: protocol.RoleCoordinator, Body: protocol.Calls(batch.calls)})
+}
+
+func (r *replica) deliverAnswers(answers *protocol.Answers) {
+	for i := range answers.Stamps {
+		answers.Stamps[i].Token = answers.Stamps[i].Token.(*pendingCall).token
+	}
+	api.Acknowledge(answers.Stamps)
+	now := r.server.clock.GetMonotonic()
+	for i := range answers.Replies {
+		reply := &answers.Replies[i]
+		r.server.metrics.recordReply(reply, now-r.calls.removeCall(reply))
+		api.Complete(*reply)
+	}
+}
+
+// failCalls answers the calls of a coordinator that has stopped.
+func (r *replica) failCalls() {
+	var unstarted inputs
+	r.runners[protocol.RoleCoordinator].mailbox.swapInputs(&unstarted)
+	for _, call := range unstarted.calls {
+		api.Complete(txn.Reply{Token: call.Token, Err: errNotRunning})
+	}
+	for _, token := range r.calls.listTokens() {
+		api.Complete(txn.Reply{Token: token, Err: errDiscarded})
+	}
 }

@@ -3,8 +3,10 @@ package server
 import (
 	"context"
 	"fmt"
+	"sync"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -17,9 +19,11 @@ const (
 
 // cut is a request for the state as of a future slot.
 type cut struct {
-	slot     state.Slot
-	accepted chan error         // Receives one value.
-	views    chan *storage.View // After a nil in accepted, receives one value or is closed.
+	slot       state.Slot
+	accepted   chan error         // Receives one value.
+	views      chan *storage.View // After a nil in accepted, receives one value or is closed.
+	isAnswered bool
+	err        error // Why views is closed.
 }
 
 // CutState implements admin.Backend.
@@ -28,8 +32,10 @@ func (s *Server) CutState(ctx context.Context, slot state.Slot, onAccepted func(
 		return nil, fmt.Errorf("slot %d is more than %v ahead of cluster time", slot, maxCutLead)
 	}
 	c := &cut{slot: slot, accepted: make(chan error, 1), views: make(chan *storage.View, 1)}
-	if r := s.replica.Load(); r == nil || !r.inbox.pushEvent(event{cut: c}) {
+	if r := s.replica.Load(); r == nil {
 		return nil, errNotRunning
+	} else if err := r.startCut(c); err != nil {
+		return nil, err
 	}
 	if err := <-c.accepted; err != nil {
 		return nil, err
@@ -38,7 +44,7 @@ func (s *Server) CutState(ctx context.Context, slot state.Slot, onAccepted func(
 	select {
 	case view, ok := <-c.views:
 		if !ok {
-			return nil, errNotRunning
+			return nil, c.err
 		}
 		return view, nil
 	case <-ctx.Done():
@@ -51,20 +57,57 @@ func (s *Server) CutState(ctx context.Context, slot state.Slot, onAccepted func(
 	}
 }
 
-func (r *replica) startCut(c *cut) {
+// cutTable holds the cuts that the execution role has not finished.
+type cutTable struct {
+	mutex  sync.Mutex
+	bySlot map[state.Slot]*cut // Nil once the replica has stopped.
+}
+
+func (r *replica) startCut(c *cut) error {
+	t := &r.cuts
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	switch {
-	case r.cuts[c.slot] != nil || len(r.cuts) >= maxPendingCuts:
-		c.accepted <- fmt.Errorf("another checksum or backup waits for slot %d, or %d of them are waiting; retry", c.slot, maxPendingCuts)
-	case !r.node.RequestCut(c.slot):
-		c.accepted <- fmt.Errorf("execution has already passed slot %d; retry", c.slot)
-	default:
-		r.cuts[c.slot] = c
-		c.accepted <- nil
+	case t.bySlot == nil:
+		return errNotRunning
+	case t.bySlot[c.slot] != nil || len(t.bySlot) >= maxPendingCuts:
+		return fmt.Errorf("another checksum or backup waits for slot %d, or %d of them are waiting; retry", c.slot, maxPendingCuts)
+	}
+	t.bySlot[c.slot] = c
+	r.postInput(protocol.RoleExecution, protocol.CutRequest(c.slot))
+	return nil
+}
+
+func (t *cutTable) answerCut(answer protocol.CutAnswer) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.bySlot[answer.Slot].setAnswer(answer.Err); answer.Err != nil {
+		delete(t.bySlot, answer.Slot)
 	}
 }
 
-func (r *replica) finishCut(view *storage.View) {
-	slot := view.GetSlot()
-	r.cuts[slot].views <- view
-	delete(r.cuts, slot)
+func (c *cut) setAnswer(err error) {
+	if !c.isAnswered {
+		c.isAnswered = true
+		c.accepted <- err
+	} else if c.err = err; err != nil {
+		close(c.views)
+	}
+}
+
+func (t *cutTable) finishCut(view *storage.View) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.bySlot[view.GetSlot()].views <- view
+	delete(t.bySlot, view.GetSlot())
+}
+
+// failCuts follows the last step of the execution role and its last write.
+func (t *cutTable) failCuts() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, c := range t.bySlot {
+		c.setAnswer(errNotRunning)
+	}
+	t.bySlot = nil
 }

@@ -23,11 +23,12 @@ type metrics struct {
 	registry      *prometheus.Registry
 	recentLatency *latencyWindow
 
-	requestSeconds, logSyncSeconds, iterationSeconds prometheus.Histogram
+	requestSeconds, logSyncSeconds prometheus.Histogram
+	stepSeconds                    *prometheus.HistogramVec
 
 	committedResults, failedResults, fastPathResults, restampedResults prometheus.Counter
 	errorCounts                                                        map[txn.ErrorCode]prometheus.Counter
-	droppedFrames, malformedFrames, installedSnapshots                 prometheus.Counter
+	droppedFrames, installedSnapshots                                  prometheus.Counter
 }
 
 func newMetrics(s *Server) *metrics {
@@ -45,7 +46,8 @@ func newMetrics(s *Server) *metrics {
 	}
 	m.requestSeconds = newHistogram("request_duration_seconds", "Time from a call's arrival at this coordinator to its result.", listLatencyBuckets())
 	m.logSyncSeconds = newHistogram("log_sync_duration_seconds", "Time to append and sync one chunk of the vote log.", prometheus.ExponentialBuckets(125e-6, 2, 16))
-	m.iterationSeconds = newHistogram("loop_iteration_duration_seconds", "Duration of one event loop iteration. The rate of the sum is the loop's utilization.", prometheus.ExponentialBuckets(125e-6, 2, 12))
+	m.stepSeconds = factory.NewHistogramVec(prometheus.HistogramOpts{Name: metricPrefix + "loop_iteration_duration_seconds",
+		Help: "Duration of one step of a role. The rate of the sum is the role's utilization.", Buckets: prometheus.ExponentialBuckets(125e-6, 2, 12)}, []string{"role"})
 
 	results := newCounters("results_total", "Calls that ended with a result.", "outcome")
 	m.committedResults, m.failedResults = results.WithLabelValues("committed"), results.WithLabelValues("condition_failed")
@@ -55,8 +57,8 @@ func newMetrics(s *Server) *metrics {
 	for code, label := range errorCodeLabels {
 		m.errorCounts[code] = errorCounts.WithLabelValues(label)
 	}
-	discarded := newCounters("discarded_frames_total", "Received frames that did not reach the protocol.", "reason")
-	m.droppedFrames, m.malformedFrames = discarded.WithLabelValues("not_queued"), discarded.WithLabelValues("malformed")
+	discarded := newCounters("discarded_frames_total", "Received frames and messages that did not fit in a role's queue.", "reason")
+	m.droppedFrames = discarded.WithLabelValues("not_queued")
 	m.installedSnapshots = newCounter("installed_snapshots_total", "Snapshots that replaced this replica's store.")
 	return m
 }
@@ -71,7 +73,7 @@ func listLatencyBuckets() []float64 {
 	return bounds
 }
 
-// recordReply runs on the event loop.
+// recordReply runs in the coordinator role.
 func (m *metrics) recordReply(reply *txn.Reply, latency time.Duration) {
 	if reply.Err != nil {
 		m.errorCounts[reply.Err.Code].Inc()

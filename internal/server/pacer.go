@@ -1,102 +1,130 @@
 package server
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/arena"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 const (
-	// tickInterval is the pace of a busy event loop, half a slot. An input waits
-	// for at most this long. journal/wakeups.md compares other values.
+	// tickInterval is the pace of a busy node. A frame waits for at most this long.
+	// journal/wakeups.md compares other values.
 	tickInterval = time.Millisecond
-	// The loop is busy from busyInputCount inputs in loadWindow, one per tick,
-	// until there are fewer than half as many.
+	// The node is busy from busyFrameCount frames in loadWindow, one per tick, until there
+	// are fewer than half as many.
 	loadWindow     = 100 * time.Millisecond
-	busyInputCount = int(loadWindow / tickInterval)
+	busyFrameCount = int64(loadWindow / tickInterval)
+	// stallThreshold is how late a tick is when the process counts as having been stalled.
+	stallThreshold = 2 * time.Millisecond
 )
 
-// pacer decides when the event loop runs. Waking a thread costs as much as
-// handling several inputs, so a busy loop runs once per tick, polls the sockets
-// itself and is woken by no producer. An idle loop is woken by each input.
+// pacer reads the sockets and wakes the roles at their deadlines. Waking a thread costs as much
+// as handling several frames, so a busy node does both once per tick, and no arriving frame wakes
+// anything. On an idle node each frame is handled at once, and the alarm follows the deadlines.
 type pacer struct {
-	clock      *emulation.Clock
-	inputReady <-chan struct{}
-	setPolling func(isManual bool)
+	clock Clock
+	alarm *hrtimer.Alarm
 
-	tickAlarm    *hrtimer.Alarm
-	idleTimer    *hrtimer.Timer
-	idleDeadline time.Duration // Of idleTimer; 0 after it has expired.
-
-	isBusy      bool
+	isBusy     atomic.Bool
+	polledAt   atomic.Int64 // Every frame that had arrived by then is with its role.
+	frameCount atomic.Int64 // Since windowStart.
+	// tickAt is the deadline of the alarm, or of the tick in progress. mutex orders its changes.
+	tickAt      atomic.Int64
+	mutex       sync.Mutex
 	windowStart time.Duration
-	inputCount  int // Since windowStart.
+
+	frameMutex sync.Mutex
+	frames     arena.Arena[protocol.Frame]
 }
 
-func newPacer(clock *emulation.Clock, inputReady <-chan struct{}, setPolling func(bool)) (_ *pacer, err error) {
-	p := &pacer{clock: clock, inputReady: inputReady, setPolling: setPolling}
-	if p.tickAlarm, err = hrtimer.NewAlarm(); err != nil {
-		return nil, err
-	}
-	if p.idleTimer, err = hrtimer.NewTimer(); err != nil {
-		p.tickAlarm.Close()
-		return nil, err
-	}
-	return p, nil
+// getPollTime returns polledAt, unless frames are handled as they arrive.
+func (p *pacer) getPollTime() (time.Duration, bool) {
+	return time.Duration(p.polledAt.Load()), p.isBusy.Load()
 }
 
-// waitForIteration blocks after an iteration that began at start and handled
-// inputCount inputs, until wakeAt at the latest. Times are monotonic.
-func (p *pacer) waitForIteration(start, wakeAt time.Duration, inputCount int) {
-	p.recordLoad(start, inputCount)
-	if p.isBusy {
-		if delay := p.clock.GetSleepDuration(chooseNextTick(start, wakeAt)); delay > 0 {
-			p.tickAlarm.Reset(delay)
-			p.tickAlarm.Wait()
-		}
+// requestTick makes an idle node tick by deadline.
+func (p *pacer) requestTick(deadline time.Duration) {
+	if p.isBusy.Load() {
 		return
 	}
-	// Arming costs a system call, and most iterations leave the deadline unchanged.
-	if wakeAt != p.idleDeadline {
-		p.idleDeadline = wakeAt
-		p.idleTimer.Reset(p.clock.GetSleepDuration(wakeAt))
-	}
-	select {
-	case <-p.inputReady:
-	case <-p.idleTimer.C:
-		p.idleDeadline = 0
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if deadline < time.Duration(p.tickAt.Load()) {
+		p.setAlarm(deadline)
 	}
 }
 
-// chooseNextTick moves a tick to a deadline that is earlier or slightly later,
-// which aligns the ticks with the ends of slots.
-func chooseNextTick(start, wakeAt time.Duration) time.Duration {
-	if wakeAt < start+tickInterval*3/2 {
-		return wakeAt
-	}
-	return start + tickInterval
+func (p *pacer) setAlarm(deadline time.Duration) {
+	p.tickAt.Store(int64(deadline))
+	p.alarm.Reset(p.clock.GetSleepDuration(deadline))
 }
 
-func (p *pacer) recordLoad(now time.Duration, inputCount int) {
-	p.inputCount += inputCount
-	if now-p.windowStart >= loadWindow {
-		p.setBusy(p.isBusy && p.inputCount >= busyInputCount/2)
-		p.windowStart, p.inputCount = now, 0
-	} else if p.inputCount >= busyInputCount {
-		p.setBusy(true)
-	}
-}
-
-func (p *pacer) setBusy(isBusy bool) {
-	if isBusy != p.isBusy {
-		p.isBusy = isBusy
-		p.setPolling(isBusy)
+// receiveFrame is called by the transport, during a tick or in the background.
+func (r *replica) receiveFrame(from topology.NodeID, data []byte) {
+	p := &r.pacer
+	p.frameMutex.Lock()
+	frame := &p.frames.Allocate(1)[0]
+	p.frameMutex.Unlock()
+	now := p.clock.GetMonotonic()
+	*frame = protocol.Frame{Data: data, ReceivedAt: now, Delayed: now-time.Duration(p.tickAt.Load()) > stallThreshold}
+	r.pushEnvelopes(r.runners[protocol.RoleNetwork], []protocol.Envelope{{To: protocol.RoleNetwork, Peer: from, Size: int32(len(data)), Body: frame}})
+	if p.frameCount.Add(1); !p.isBusy.Load() {
+		r.runNetwork()
 	}
 }
 
-func (p *pacer) close() {
-	p.setBusy(false)
-	p.tickAlarm.Close()
-	p.idleTimer.Close()
+// runPacer ticks until the replica stops.
+func (r *replica) runPacer() {
+	p, transport, network := &r.pacer, r.server.transport, r.runners[protocol.RoleNetwork]
+	defer transport.SetManualPolling(false)
+	for isRunning := true; isRunning && !r.stopping.Load(); isRunning = p.alarm.Wait() {
+		start := p.clock.GetMonotonic()
+		transport.Poll()
+		network.stepMutex.Lock()
+		if network.mailbox.isUrgent() || start >= time.Duration(network.wakeAt.Load()) {
+			r.stepRole(network)
+		}
+		network.stepMutex.Unlock()
+		p.polledAt.Store(int64(start))
+		r.runNetwork()
+		if isBusy := p.measureLoad(start); isBusy != p.isBusy.Swap(isBusy) {
+			transport.SetManualPolling(isBusy)
+		}
+		r.scheduleTick(start)
+	}
+}
+
+// scheduleTick wakes the roles that are due and sets the alarm.
+func (r *replica) scheduleTick(start time.Duration) {
+	p := &r.pacer
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isBusy, next := p.isBusy.Load(), start+loadWindow
+	if isBusy {
+		next = start + tickInterval
+	}
+	for _, runner := range r.runners {
+		switch wakeAt := time.Duration(runner.wakeAt.Load()); {
+		case wakeAt <= start && runner.role != protocol.RoleNetwork:
+			runner.wakeRole()
+		case !isBusy:
+			next = min(next, wakeAt)
+		case runner.role == protocol.RoleOrdering && wakeAt < start+tickInterval*3/2: // Align the ticks with the ends of slots.
+			next = wakeAt
+		}
+	}
+	p.setAlarm(next)
+}
+
+func (p *pacer) measureLoad(now time.Duration) (isBusy bool) {
+	if now-p.windowStart < loadWindow {
+		return p.isBusy.Load() || p.frameCount.Load() >= busyFrameCount
+	}
+	p.windowStart = now
+	return p.frameCount.Swap(0) >= busyFrameCount/2 && p.isBusy.Load()
 }

@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -41,16 +40,11 @@ func (s idleTimeoutStream) Write(data []byte) (int, error) {
 	return s.Conn.Write(data)
 }
 
-// handleFrame decodes a frame and queues it for the loop, which may be its caller.
+// handleFrame queues a frame for the network role.
 func (s *Server) handleFrame(from topology.NodeID, data []byte) {
-	receivedAt := s.clock.GetMonotonic()
-	frame, err := wire.DecodeFrame(data, s.layout)
-	if err != nil {
-		s.metrics.malformedFrames.Inc()
-		s.warnAboutPeer(from, "discarded a malformed frame", err)
-		return
-	}
-	if r := s.replica.Load(); r == nil || !r.inbox.pushFrame(receivedFrame{from, frame, receivedAt}, len(data)) {
+	if r := s.replica.Load(); r != nil {
+		r.receiveFrame(from, data)
+	} else {
 		s.metrics.droppedFrames.Inc()
 	}
 }

@@ -3,6 +3,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,6 @@ import (
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/server/transport"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -42,10 +42,11 @@ type Options struct {
 	// OnOpen, if set, receives the Server from RunProcess.
 	OnOpen func(*Server)
 
-	// FS and Emulator inject faults into a node of a local cluster. Both are nil
-	// in production, and either requires a cluster on loopback.
+	// Clock, FS and Emulator inject faults into a node of a local cluster. All are
+	// nil in production, and each requires a cluster on loopback.
+	Clock    Clock
 	FS       vfs.FS
-	Emulator *emulation.Emulator
+	Emulator transport.Emulator
 }
 
 // Server is one running node. It implements api.Backend and admin.Backend.
@@ -55,15 +56,17 @@ type Server struct {
 	layout  topology.Layout
 	self    topology.NodeID
 	cluster atomic.Pointer[config.Cluster] // Replaced by ReloadClusterFile.
-	clock   *emulation.Clock
+	clock   Clock
 
 	ctx        context.Context // Ends when the replica must stop.
 	fail       context.CancelCauseFunc
 	background sync.WaitGroup
 
+	descriptors descriptorBudget
 	credentials *security.NodeCredentials // Nil without TLS.
 	storage     *storage.Storage
 	transport   *transport.Transport
+	clients     *connectionLimiter
 	listeners   *listeners
 	metrics     *metrics
 	membership  membership
@@ -92,6 +95,14 @@ func Open(options Options) (_ *Server, err error) {
 			err = errors.Join(err, s.closeResources())
 		}
 	}()
+	descriptorLimit, err := getDescriptorLimit()
+	if err != nil {
+		return nil, err
+	}
+	if s.descriptors, err = newDescriptorBudget(descriptorLimit, s.layout); err != nil {
+		return nil, err
+	}
+	s.clients = newConnectionLimiter(s.descriptors.clientCount)
 	if cluster.TLSDirectory != "" {
 		if s.credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
 			return nil, fmt.Errorf("tls_directory: %w", err)
@@ -115,10 +126,7 @@ func Open(options Options) (_ *Server, err error) {
 func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *Server {
 	s := &Server{
 		options: options, logger: options.Logger.With("node", options.NodeName), layout: cluster.GetLayout(), self: self,
-		clock: emulation.NewClock(emulation.ClockError{}), nextPeerWarningAt: make([]atomic.Int64, len(cluster.Nodes)),
-	}
-	if options.Emulator != nil {
-		s.clock = options.Emulator.GetClock()
+		clock: cmp.Or(options.Clock, newSystemClock()), nextPeerWarningAt: make([]atomic.Int64, len(cluster.Nodes)),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
 	s.cluster.Store(cluster)
@@ -131,10 +139,16 @@ func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *
 func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 	storageBytes, _ := splitMemoryBudget(cluster.MemoryBudgetMiB)
 	s.storage, err = storage.Open(s.options.DataDirectory, storage.Options{
-		FS:                     s.options.FS,
-		MemoryBytes:            storageBytes,
+		FS:          s.options.FS,
+		MemoryBytes: storageBytes,
+		ShardCount:  cluster.ShardCount,
+		BeforeMigration: func(identity []byte) error {
+			_, err := decodeStoredIdentity(identity, cluster, s.self)
+			return err
+		},
 		RecordBytes:            int64(cluster.RecordRetentionMiB) << 20,
 		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
+		OpenTableCount:         s.descriptors.tableCount,
 		Logger:                 s.logger,
 		OnDurable:              func(slot state.Slot) { s.durableSlot.Store(uint64(slot)) },
 	})
@@ -150,18 +164,16 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 		return fmt.Errorf("peer_address: %w", err)
 	}
 	settings := transport.Config{
-		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger,
+		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger, Emulator: s.options.Emulator,
 		HandleFrame: s.handleFrame, HandleStream: s.handleStream,
 		GetIdentity: s.getEncodedIdentity, CheckIdentity: s.checkPeerIdentity,
+		MaxHandshakeCount: s.descriptors.handshakeCount, Redundancy: transport.Redundancy{MaxConnectionCount: s.descriptors.rotationCount},
 	}
 	for _, n := range cluster.Nodes {
 		settings.Addresses = append(settings.Addresses, n.PeerAddress)
 	}
 	if s.credentials != nil {
 		settings.Credentials = s.credentials
-	}
-	if s.options.Emulator != nil {
-		settings.Emulator = s.options.Emulator
 	}
 	if s.transport, err = transport.New(settings); err != nil {
 		return errors.Join(err, listener.Close())
@@ -174,7 +186,8 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 func (s *Server) Run(ctx context.Context) error {
 	n := s.cluster.Load().Nodes[s.self]
 	s.logger.Info("server started", "version", config.GetVersion(), "region", n.Region, "group", n.Group, "tls", s.credentials != nil,
-		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress)
+		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress,
+		"max_client_connections", s.descriptors.clientCount)
 	s.background.Go(s.monitorHealth)
 	s.background.Go(func() {
 		if trusted, err := s.waitForIdentity(s.ctx); err == nil {
@@ -196,6 +209,7 @@ func (s *Server) Run(ctx context.Context) error {
 	if s.fail(nil); context.Cause(s.ctx) != context.Canceled {
 		return context.Cause(s.ctx)
 	}
+	s.listeners.stopServing()
 	closed := make(chan error, 1)
 	go func() { closed <- s.closeResources() }()
 	select {
@@ -207,11 +221,8 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 }
 
-// closeResources releases what Open acquired. s.ctx must have ended.
+// closeResources releases what Open acquired, except the listeners. s.ctx must have ended.
 func (s *Server) closeResources() (err error) {
-	if s.listeners != nil {
-		s.listeners.stopServing()
-	}
 	s.background.Wait()
 	if s.transport != nil {
 		err = s.transport.Close()

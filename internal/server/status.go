@@ -1,9 +1,11 @@
 package server
 
 import (
+	"maps"
 	"strconv"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/config"
@@ -11,29 +13,35 @@ import (
 )
 
 const (
-	// maxStatusAge is the age of a publishedStatus at which the loop counts as stuck.
+	// maxStatusAge is the age of a publishedStatus at which a role counts as stuck.
 	maxStatusAge    = 10 * time.Second
 	monitorInterval = time.Second
 )
 
-// publishedStatus is the immutable copy of the loop's state that other goroutines read.
+// publishedStatus is the immutable copy of the roles' state that other goroutines read.
 type publishedStatus struct {
 	node.Status
 	publishedAt time.Duration // Monotonic.
-	running     bool          // An event loop is running.
-	draining    bool          // The Node has been told to drain.
+	running     bool          // The roles are running.
 	latency     *adminv1.Latency
 }
 
-func (r *replica) publishStatus(now time.Duration) {
-	status := &publishedStatus{
-		Status: r.node.GetStatus(), publishedAt: now, running: true, draining: r.draining,
-		latency: r.server.metrics.recentLatency.getSummary(now),
-	}
-	for name, count := range r.baseCounters {
-		status.Counters[name] += count
+func (r *replica) publishStatus() node.Status {
+	status := &publishedStatus{Status: node.NewStatus(), running: true}
+	maps.Copy(status.Counters, r.baseCounters)
+	for _, runner := range r.runners {
+		runner.stepMutex.Lock()
+		r.node.AddStatus(runner.role, &status.Status)
+		switch runner.role {
+		case protocol.RoleNetwork:
+			status.publishedAt = runner.steppedAt
+		case protocol.RoleCoordinator:
+			status.latency = r.server.metrics.recentLatency.getSummary(r.server.clock.GetMonotonic())
+		}
+		runner.stepMutex.Unlock()
 	}
 	r.server.published.Store(status)
+	return status.Status
 }
 
 // publishStopped marks the last published status as that of a discarded Node.

@@ -8,7 +8,7 @@ import (
 // workerQueueLength is the number of items that wait in a workerPool's channel.
 const workerQueueLength = 256
 
-// workerPool runs storage requests off the event loop. Only the loop calls its
+// workerPool runs storage requests for one role. Only that role's steps call its
 // methods, and only stopWorkers blocks.
 type workerPool[T any] struct {
 	queue chan T
@@ -31,7 +31,7 @@ func newWorkerPool[T any](workerCount int, process func(T)) *workerPool[T] {
 }
 
 // submitItems starts the backlog and then items, as far as the queue has room.
-// Each completion runs the loop, which calls it again.
+// Each completion runs the role, which calls it again.
 func (p *workerPool[T]) submitItems(items ...T) {
 	p.backlog = append(p.backlog, items...)
 	count := min(len(p.backlog), cap(p.queue)-len(p.queue))
@@ -45,4 +45,12 @@ func (p *workerPool[T]) submitItems(items ...T) {
 func (p *workerPool[T]) stopWorkers() {
 	close(p.queue)
 	p.workers.Wait()
+}
+
+// offerItem starts item if the queue has room, and otherwise drops it.
+func (p *workerPool[T]) offerItem(item T) {
+	select {
+	case p.queue <- item:
+	default:
+	}
 }

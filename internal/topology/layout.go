@@ -65,7 +65,9 @@ func (l Layout) GetShard(key string) int { return int(HashPartition(key) % uint6
 func (l Layout) GetKeyGroup(key string) int { return l.GetPartitionGroup(HashPartition(key)) }
 
 // GetPartitionGroup returns the replica group that stores the partition with hash.
-func (l Layout) GetPartitionGroup(hash uint64) int { return int(hash%uint64(l.ShardCount)) % l.GroupCount }
+func (l Layout) GetPartitionGroup(hash uint64) int {
+	return int(hash%uint64(l.ShardCount)) % l.GroupCount
+}
 
 // HashPartition returns the hash of the partition of key.
 func HashPartition(key string) uint64 { return xxhash.Sum64String(GetPartition(key)) }

@@ -162,12 +162,12 @@ func (e *Evaluation) applyOperation(s *step) Failure {
 	switch OperationKind(s.kind - operationBase) {
 	case Get:
 		state := &e.After[s.index]
-		if e.outputCost += getValueCost(state.Value); isHome {
+		if e.outputCost += GetValueCost(len(state.Value)); isHome {
 			e.outputs.Data = codec.AppendBytes(append(e.outputs.Data, byte(min(state.Version, 1))), state.Value)
 		}
 	case Scan:
-		for i := range e.scans[s.index].Rows {
-			e.outputCost += getRowCost(&e.scans[s.index].Rows[i])
+		for _, row := range e.scans[s.index].Rows {
+			e.outputCost += GetRowCost(len(row.Key), len(row.Value))
 		}
 		if isHome {
 			e.scans[s.index].code(&e.outputs)

@@ -47,7 +47,7 @@ type Plan struct {
 	Digest uint64
 	// Size is the length of the request's canonical encoding.
 	Size int
-	// OutputBudget bounds the outputs of the gets and scans, by getOutputCost.
+	// OutputBudget bounds the outputs of the gets and scans, as Request.GetOutputBudget.
 	OutputBudget int
 
 	// keyIndexes holds the index of Keys or Scans for each condition, then for
@@ -69,7 +69,7 @@ func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
 	*p = Plan{
 		Request: *request, Keys: p.Keys[:0], Groups: p.Groups[:0], keyIndexes: p.keyIndexes[:0],
 		ReadOnly: request.IsReadOnly(), Digest: xxhash.Sum64(b.encoder.Data), Size: len(b.encoder.Data),
-		OutputBudget: request.getOutputBudget(),
+		OutputBudget: request.GetOutputBudget(),
 	}
 	if p.Size > maxRetainedBytes {
 		b.encoder.Data = nil

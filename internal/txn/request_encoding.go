@@ -5,11 +5,17 @@ import "github.com/forestamp/forestamp/internal/codec"
 // The canonical encoding of a request defines its digest, which stored results
 // hold, so it must never change. Format 1 also sent and logged it.
 
-// DecodeRequest parses the canonical encoding into request, which then aliases body.
+// DecodeRequest parses and validates the canonical encoding into request, which then aliases body.
 func DecodeRequest(request *Request, body []byte) error {
 	decoder := codec.NewDecoder(body)
 	request.code(&decoder)
-	return decoder.Finish()
+	if err := decoder.Finish(); err != nil {
+		return err
+	}
+	if err := request.validateFields(); err != nil {
+		return err
+	}
+	return nil
 }
 
 func (r *Request) code(c *codec.Coder) {

@@ -36,7 +36,9 @@ type Ref struct {
 }
 
 // Compare orders attempts as the serial order does.
-func (r Ref) Compare(other Ref) int { return cmp.Or(cmp.Compare(r.Slot, other.Slot), cmp.Compare(r.ID, other.ID)) }
+func (r Ref) Compare(other Ref) int {
+	return cmp.Or(cmp.Compare(r.Slot, other.Slot), cmp.Compare(r.ID, other.ID))
+}
 
 func (r *Ref) code(c *coder) {
 	c.codeSlot(&r.Slot)

@@ -68,28 +68,28 @@ const (
 )
 
 var messageFactories = [...]func() Message{
-	kindBatch: func() Message { return new(Batch) },
-	kindConsensus: func() Message { return new(Consensus) },
-	kindLogHeader: func() Message { return new(LogHeader) },
-	kindState: func() Message { return new(State) },
+	kindBatch:         func() Message { return new(Batch) },
+	kindConsensus:     func() Message { return new(Consensus) },
+	kindLogHeader:     func() Message { return new(LogHeader) },
+	kindState:         func() Message { return new(State) },
 	kindResendRequest: func() Message { return new(ResendRequest) },
-	kindBodyRequest: func() Message { return new(BodyRequest) },
-	kindReports: func() Message { return new(Reports) },
-	kindPull: func() Message { return new(Pull) },
-	kindResults: func() Message { return new(Results) },
-	kindHeartbeat: func() Message { return new(Heartbeat) },
+	kindBodyRequest:   func() Message { return new(BodyRequest) },
+	kindReports:       func() Message { return new(Reports) },
+	kindPull:          func() Message { return new(Pull) },
+	kindResults:       func() Message { return new(Results) },
+	kindHeartbeat:     func() Message { return new(Heartbeat) },
 	kindRecordRequest: func() Message { return new(RecordRequest) },
-	kindRecords: func() Message { return new(Records) },
-	kindDependencies: func() Message { return new(Dependencies) },
-	kindLateNotice: func() Message { return new(LateNotice) },
-	kindSubscription: func() Message { return new(Subscription) },
-	kindCongestion: func() Message { return new(Congestion) },
-	kindForward: func() Message { return new(Forward) },
+	kindRecords:       func() Message { return new(Records) },
+	kindDependencies:  func() Message { return new(Dependencies) },
+	kindLateNotice:    func() Message { return new(LateNotice) },
+	kindSubscription:  func() Message { return new(Subscription) },
+	kindCongestion:    func() Message { return new(Congestion) },
+	kindForward:       func() Message { return new(Forward) },
 }
 
 // Encoder builds frames in a buffer that it reuses.
 type Encoder struct {
-	coder coder
+	coder  coder
 	frames arena.Arena[byte]
 }
 

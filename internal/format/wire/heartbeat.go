@@ -8,19 +8,27 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// ClockSample is the part of a heartbeat from which clocks and delays follow.
+// ClockSample is the part of a heartbeat from which clocks and round trips follow.
 type ClockSample struct {
 	Boot      uint64        // Identifies the sender's monotonic clock.
 	Monotonic time.Duration // The sender's monotonic clock.
-	Base      time.Duration // The sender's base clock at the same instant.
+	// The sender's wall clock, base clock and measurement of the reference time at
+	// the same instant. Each is 0 if it is unknown or the receiver does not use it.
+	Wall, Base, Reference time.Duration
+	Settled               bool // Base has ended its start-up and no longer steps to wall clocks.
 	// MinTransit is the recent minimum of receive time minus send time, in the
 	// two monotonic clocks, of heartbeats from the receiver's boot PeerBoot.
 	PeerBoot   uint64
 	MinTransit time.Duration
-	// Delay and Jitter describe frames from the receiver to the sender, in
-	// cluster time. They are valid if HasDelay.
-	HasDelay      bool
-	Delay, Jitter time.Duration
+}
+
+func (s *ClockSample) code(c *coder) {
+	codec.Fixed64(&c.Coder, &s.Boot)
+	codec.Fixed64(&c.Coder, &s.PeerBoot)
+	codec.Bool(&c.Coder, &s.Settled)
+	for _, duration := range [...]*time.Duration{&s.Monotonic, &s.Wall, &s.Base, &s.Reference, &s.MinTransit} {
+		codec.Varint(&c.Coder, duration)
+	}
 }
 
 // Progress is the position of a replica's execution in its group's slots.

@@ -42,13 +42,7 @@ func (c *coder) readLegacyAttempt(group int) (ref Ref, program []byte, groups []
 	ref.code(c)
 	c.ReadUvarint() // The regions that send the result, for which no call waits any more.
 	var request txn.Request
-	err := txn.DecodeRequest(&request, c.ReadBytes())
-	if err == nil {
-		if invalid := request.ValidateStructure(); invalid != nil {
-			err = invalid
-		}
-	}
-	if err != nil {
+	if err := txn.DecodeRequest(&request, c.ReadBytes()); err != nil {
 		c.Fail(err)
 		return ref, nil, nil
 	}

@@ -158,9 +158,8 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 		}
 		if pending.attemptCount++; pending.attemptCount > 1 {
 			context.Counters[protocol.AttemptsRestamped]++
-		} else {
-			c.answers.Stamps = append(c.answers.Stamps, txn.Stamp{Token: pending.token, ResultDueIn: dueIn})
 		}
+		c.answers.Stamps = append(c.answers.Stamps, txn.Stamp{Token: pending.token, ResultDueIn: dueIn})
 		pending.attempts, b.pollAt = append(pending.attempts, attempt{b, index}), min(b.pollAt, pending.deadline)
 	}
 	context.Counters[protocol.AttemptsStamped] += uint64(len(calls))

@@ -37,7 +37,9 @@ type generation struct {
 	size      int
 }
 
-func (pending *call) getRequestKey() requestKey { return requestKey{pending.plan.ID, pending.plan.Digest} }
+func (pending *call) getRequestKey() requestKey {
+	return requestKey{pending.plan.ID, pending.plan.Digest}
+}
 
 func (g *generation) findResult(key requestKey) (result wire.Result, ok bool) {
 	if g.byRequest == nil {

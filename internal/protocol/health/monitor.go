@@ -221,7 +221,7 @@ func (m *Monitor) publishView() {
 		(view.ClockOffset-previous.ClockOffset).Abs() > maxUnnoticedStep || !slices.Equal(view.Health, previous.Health) {
 		route = protocol.RouteUrgent
 	}
-	for role := protocol.RoleNetwork + 1; role < protocol.RoleDriver; role++ {
+	for role := protocol.RoleNetwork + 1; role <= protocol.RoleDriver; role++ {
 		c.Emit(protocol.Envelope{To: role, Route: route, Peer: c.Self, Body: c.View})
 	}
 }

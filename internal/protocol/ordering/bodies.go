@@ -11,8 +11,8 @@ import (
 
 // body is a batch that a replica holds.
 type body struct {
-	batch *wire.Batch
-	logged  bool
+	batch  *wire.Batch
+	logged bool
 }
 
 // bodySet holds the batches of one slot. An empty set marks a slot for which a

@@ -31,7 +31,7 @@ type committer struct {
 
 func (c *committer) CommitAsync(transaction *client.Txn, callback func(*client.Result, error)) {
 	plan := new(txn.Plan)
-	plan.Build(&txn.Request{Conditions: slices.Clone(transaction.Conditions), Operations: slices.Clone(transaction.Operations)}, singleGroup)
+	new(txn.Planner).BuildPlan(plan, &txn.Request{Conditions: slices.Clone(transaction.Conditions), Operations: slices.Clone(transaction.Operations)}, singleGroup)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
 		defer cancel()
@@ -46,7 +46,7 @@ func (c *committer) commitPlan(ctx context.Context, plan *txn.Plan) (*client.Res
 	}
 	// A request that needs no value starts from the guess that its keys are absent.
 	state := txn.ReportInput{Keys: make([]txn.KeyState, len(plan.Keys))}
-	if plan.ReadOnly || slices.ContainsFunc(plan.Keys, func(use txn.KeyUse) bool { return use.NeedsValue }) {
+	if plan.ReadOnly || slices.ContainsFunc(plan.Keys, func(use txn.KeyUse) bool { return use.Need != txn.NeedVersion }) {
 		response, err := c.store.Txn(ctx, &pb.TxnRequest{Success: listReads(plan, !plan.ReadOnly)})
 		if err != nil {
 			return nil, newError(err, false)
@@ -54,17 +54,15 @@ func (c *committer) commitPlan(ctx context.Context, plan *txn.Plan) (*client.Res
 		state = parseState(plan, response)
 	}
 	for ; ; delivery.RetryCount++ {
-		var evaluation txn.Evaluation
 		state.WriteVersion = 1 // A placeholder for the revision of the commit.
-		evaluation.Run(plan, []txn.Report{txn.BuildReport(plan, &state)})
-		result, err := txn.DecodeResult(plan, evaluation.EncodeResult())
+		result, evaluation, err := plan.Evaluate(&state)
 		if err != nil {
 			return nil, newError(err, false)
 		}
 		if plan.ReadOnly {
 			return &client.Result{Result: *result}, nil
 		}
-		request := newCommitRequest(plan, state.Keys, &evaluation)
+		request := newCommitRequest(plan, state.Keys, evaluation)
 		response, err := c.store.Txn(ctx, request)
 		if err != nil { // etcd has no request IDs, so a retry could apply the write twice.
 			return nil, newError(err, len(request.Success) > 0)
