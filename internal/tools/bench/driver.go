@@ -43,13 +43,15 @@ type Contribution struct {
 func (d *Driver) LoadData(ctx context.Context) error {
 	keyCount := (len(d.Dataset.InitialBalances) + len(d.Dataset.InitialOwners)) / d.Share.Count
 	d.Progress.Printf("loading %d keys", keyCount)
+	var preparation sync.WaitGroup
+	preparation.Go(func() { d.generator = load.NewGenerator(d.Config) })
 	bar := d.Progress.newBar(int64(keyCount))
 	err := d.Session.LoadData(ctx, d.Dataset, d.Share, func(count int) { _ = bar.Add(count) })
 	_ = bar.Finish()
+	preparation.Wait()
 	if err != nil {
 		return fmt.Errorf("load data: %w", err)
 	}
-	d.generator = load.NewGenerator(d.Config)
 	growHeap(d.generator.GetPeakRate())
 	return nil
 }

@@ -26,10 +26,11 @@ import (
 
 // memoryStore is a serial store in which a test can plant faults.
 type memoryStore struct {
-	mutex      sync.Mutex
-	keys       map[string]txn.KeyState
-	version    uint64
-	tradeCount int
+	mutex        sync.Mutex
+	keys         map[string]txn.KeyState
+	version      uint64
+	tradeCount   int
+	refusesReads bool
 	// fault replaces the execution of every seventh trade.
 	fault func(s *memoryStore, request *txn.Request) (*client.Result, error)
 }
@@ -41,6 +42,9 @@ func (s *memoryStore) CommitAsync(transaction *client.Txn, callback func(*client
 func (s *memoryStore) commitRequest(request *txn.Request) (*client.Result, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.refusesReads && request.IsReadOnly() {
+		return nil, &client.Error{Code: client.CodeOverloaded}
+	}
 	if len(request.Conditions) > 0 {
 		if s.tradeCount++; s.fault != nil && s.tradeCount%7 == 0 {
 			return s.fault(s, request)
@@ -100,6 +104,7 @@ func runOnMemoryStore(t *testing.T, store *memoryStore) *report.Report {
 		},
 		Session: bulk.NewSession(committers, timeline), Progress: NewProgress(io.Discard),
 	}
+	driver.Session.StallTimeout = 0
 	require.NoError(t, driver.LoadData(t.Context()))
 	driver.GenerateLoad(t.Context(), time.Now().Add(-time.Minute))
 	measurements := &report.Measurements{Summary: summary.New(description)}
@@ -173,4 +178,15 @@ func TestReadAfterLostCommitIsReportedWithoutTheHistory(t *testing.T) {
 		return s.executeRequest(request, func(string) bool { return false })
 	}})
 	require.Contains(t, result.Invariants[0].Examples[0], "missed trade")
+}
+
+func TestRefusedFinalReadIsNotVerifiedAndFails(t *testing.T) {
+	result := runOnMemoryStore(t, &memoryStore{keys: map[string]txn.KeyState{}, refusesReads: true})
+	require.False(t, result.InvariantsOK)
+	for _, invariant := range result.Invariants {
+		require.Zero(t, invariant.ViolationCount, invariant.Name)
+	}
+	var text strings.Builder
+	require.NoError(t, result.WriteText(&text))
+	require.Regexp(t, "FAIL +"+audit.CommitsPresent+": not verified", text.String())
 }

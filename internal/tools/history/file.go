@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -51,7 +52,7 @@ var (
 
 // writeFile writes one section. It drains blocks even after an error, so that
 // Record never blocks on a failed output.
-func writeFile(output io.Writer, source Source, blocks <-chan block) error {
+func writeFile(output io.Writer, source Source, blocks iter.Seq[block]) error {
 	encoder, err := getEncoder()
 	write := func(value any) {
 		if err == nil {

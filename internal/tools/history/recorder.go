@@ -3,6 +3,8 @@ package history
 import (
 	"errors"
 	"io"
+	"os"
+	"slices"
 	"sync"
 )
 
@@ -28,12 +30,14 @@ type block struct {
 type Recorder struct {
 	source Source
 
-	mutex   sync.Mutex
-	current block
-	blocks  []block // The sealed blocks of an in-memory recorder.
-	closed  bool
+	mutex    sync.Mutex
+	current  block
+	blocks   []block // The sealed blocks of an in-memory recorder.
+	reserved []byte  // Memory for further blocks of an in-memory recorder.
+	closed   bool
 
-	queue    chan block // The sealed blocks of a stream recorder.
+	queue    chan block  // The sealed blocks of a stream recorder.
+	written  chan []byte // Their memory, for reuse.
 	finished chan error
 }
 
@@ -43,9 +47,49 @@ func NewRecorder(source Source) *Recorder { return &Recorder{source: source} }
 // NewStreamRecorder returns a recorder that compresses its calls and writes
 // them to output in the background, for CheckFiles. The caller must call Close.
 func NewStreamRecorder(source Source, output io.Writer) *Recorder {
-	r := &Recorder{source: source, queue: make(chan block, maxQueuedBlockCount), finished: make(chan error, 1)}
-	go func() { r.finished <- writeFile(output, source, r.queue) }()
+	r := &Recorder{source: source, queue: make(chan block, maxQueuedBlockCount), written: make(chan []byte, maxQueuedBlockCount), finished: make(chan error, 1)}
+	go func() { r.finished <- writeFile(output, source, r.visitQueuedBlocks) }()
 	return r
+}
+
+func (r *Recorder) visitQueuedBlocks(yield func(block) bool) {
+	for sealed := range r.queue {
+		if !yield(sealed) {
+			return
+		}
+		select {
+		case r.written <- sealed.data[:0]:
+		default:
+		}
+	}
+}
+
+// Reserve maps byteCount bytes for the later calls of an in-memory recorder.
+// Otherwise Record takes their page faults, and delays all its callers meanwhile.
+func (r *Recorder) Reserve(byteCount int) {
+	if r.queue != nil {
+		return
+	}
+	memory := make([]byte, byteCount)
+	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+		memory[offset] = 1
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reserved = memory
+}
+
+func (r *Recorder) allocateBlock() (data []byte) {
+	if len(r.reserved) >= blockBytes {
+		data, r.reserved = r.reserved[:0:blockBytes], r.reserved[blockBytes:]
+		return data
+	}
+	select {
+	case data = <-r.written:
+		return data
+	default:
+		return make([]byte, 0, blockBytes)
+	}
 }
 
 var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -63,7 +107,7 @@ func (r *Recorder) Record(call Call) {
 	}
 	if len(r.current.data)+len(*scratch) > blockBytes {
 		r.sealBlock()
-		r.current.data = make([]byte, 0, blockBytes)
+		r.current.data = r.allocateBlock()
 	}
 	r.current.data = append(r.current.data, *scratch...)
 	r.current.callCount++
@@ -114,13 +158,7 @@ func (r *Recorder) Save(output io.Writer) error {
 	if r.queue != nil {
 		return errors.New("a stream recorder retains no calls")
 	}
-	blocks := r.getBlocks()
-	queue := make(chan block, len(blocks))
-	for _, sealed := range blocks {
-		queue <- sealed
-	}
-	close(queue)
-	return writeFile(output, r.source, queue)
+	return writeFile(output, r.source, slices.Values(r.getBlocks()))
 }
 
 func (r *Recorder) getBlocks() []block {

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"iter"
 
@@ -41,83 +40,57 @@ func (a *Auditor) CheckReceipts(ctx context.Context, samples iter.Seq[*load.Samp
 			}
 		}
 	}
-	err := a.countReceipts(ctx, selectTrades(true), func(trade *workload.Trade, count uint8) {
-		if count != trade.ReceiptCount {
-			a.Findings.AddViolation(CommitsPresent, "committed trade %+v has %d receipts", *trade, count)
+	err := a.readReceipts(ctx, selectTrades(true), func(stored receipt, found bool) {
+		if !found {
+			a.Findings.AddViolation(CommitsPresent, "receipt %q of committed trade %+v is absent", stored.key, *stored.trade)
 		}
 	})
 	if err != nil {
 		return err
 	}
-	return a.countReceipts(ctx, selectTrades(false), func(trade *workload.Trade, count uint8) {
-		if count != 0 {
-			a.Findings.AddViolation(AppliedOnce, "trade %+v was reported as not committed but has %d receipts", *trade, count)
+	return a.readReceipts(ctx, selectTrades(false), func(stored receipt, found bool) {
+		if found {
+			a.Findings.AddViolation(AppliedOnce, "trade %+v was reported as not committed but has receipt %q", *stored.trade, stored.key)
 		}
 	})
 }
 
-// countReceipts calls visit, concurrently, with the number of stored receipts
-// of each trade that writes any.
-func (a *Auditor) countReceipts(ctx context.Context, trades iter.Seq[*workload.Trade], visit func(trade *workload.Trade, count uint8)) error {
-	group, ctx := bulk.NewGroup(ctx)
-	type receiptBatch struct {
-		trades   []*workload.Trade
-		keyCount int
-	}
-	// Every participant receives a whole request, so a batch stays within the two
-	// replica groups that hold a trade's receipts.
-	batches := map[[2]int]receiptBatch{}
-	sendBatch := func(batch receiptBatch) {
-		group.Go(func() error { return a.countBatchReceipts(ctx, batch.trades, visit) })
-	}
+// receipt is the receipt of trade with the given index.
+type receipt struct {
+	trade *workload.Trade
+	index int
+	key   string
+}
+
+// readReceipts checks the values of the receipts of trades, and calls visit,
+// concurrently, for each that they write.
+func (a *Auditor) readReceipts(ctx context.Context, trades iter.Seq[*workload.Trade], visit func(stored receipt, found bool)) error {
+	batcher := bulk.NewBatcher(ctx, bulk.MaxBatchOperationCount, bulk.MaxBatchBytes, func(ctx context.Context, receipts []receipt) error {
+		transaction := client.NewTxn()
+		for _, stored := range receipts {
+			transaction.Get(stored.key)
+		}
+		result, err := a.Session.Commit(ctx, transaction)
+		if err != nil {
+			return err
+		}
+		for i, stored := range receipts {
+			output := &result.Operations[i]
+			if output.Found && !bytes.Equal(output.Value, a.Dataset.GetReceiptValue(stored.trade, stored.index)) {
+				a.Findings.AddViolation(CommitsPresent, "receipt %q has the wrong value %.40q", stored.key, output.Value)
+			}
+			visit(stored, output.Found)
+		}
+		return nil
+	})
 	var keys []string
 	for trade := range trades {
-		if keys = a.Dataset.AppendReceiptKeys(keys[:0], trade); len(keys) == 0 {
-			continue
-		}
-		groups := [2]int{a.Dataset.GetKeyGroup(keys[0]), a.Dataset.GetKeyGroup(keys[len(keys)-1])}
-		batch := batches[groups]
-		batch.trades, batch.keyCount = append(batch.trades, trade), batch.keyCount+len(keys)
-		if batches[groups] = batch; batch.keyCount+workload.MaxReceiptCount > bulk.MaxBatchOperationCount {
-			if ctx.Err() != nil {
-				return cmp.Or(group.Wait(), context.Cause(ctx))
+		keys = a.Dataset.AppendReceiptKeys(keys[:0], trade)
+		for index, key := range keys {
+			if !batcher.AddElement(receipt{trade, index, key}, a.Dataset.GetKeyGroup(key), workload.ReceiptBytes) {
+				return batcher.FinishBatches()
 			}
-			sendBatch(batch)
-			delete(batches, groups)
 		}
 	}
-	for _, batch := range batches {
-		sendBatch(batch)
-	}
-	return group.Wait()
-}
-
-func (a *Auditor) countBatchReceipts(ctx context.Context, trades []*workload.Trade, visit func(*workload.Trade, uint8)) error {
-	var keys []string
-	for _, trade := range trades {
-		keys = a.Dataset.AppendReceiptKeys(keys, trade)
-	}
-	transaction := client.NewTxn()
-	for _, key := range keys {
-		transaction.Get(key)
-	}
-	result, err := a.Session.Commit(ctx, transaction)
-	if err != nil {
-		return err
-	}
-	position := 0
-	for _, trade := range trades {
-		var count uint8
-		for index := range int(trade.ReceiptCount) {
-			if receipt := &result.Operations[position]; receipt.Found {
-				count++
-				if !bytes.Equal(receipt.Value, a.Dataset.GetReceiptValue(trade, index)) {
-					a.Findings.AddViolation(CommitsPresent, "receipt %q has the wrong value %.40q", keys[position], receipt.Value)
-				}
-			}
-			position++
-		}
-		visit(trade, count)
-	}
-	return nil
+	return batcher.FinishBatches()
 }

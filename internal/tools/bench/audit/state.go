@@ -2,7 +2,6 @@ package audit
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -80,15 +79,23 @@ func (a *Auditor) resolveUnknownTrades(ctx context.Context, ledger *Ledger, stat
 		trades = append(trades, &ledger.UnknownTrades[i])
 	}
 	var mutex sync.Mutex
-	err := a.countReceipts(ctx, slices.Values(trades), func(trade *workload.Trade, count uint8) {
+	receiptCounts := map[*workload.Trade]uint8{}
+	if err := a.readReceipts(ctx, slices.Values(trades), func(stored receipt, found bool) {
 		mutex.Lock()
 		defer mutex.Unlock()
+		if found {
+			receiptCounts[stored.trade]++
+		}
+	}); err != nil {
+		return err
+	}
+	for trade, count := range receiptCounts {
 		if count == trade.ReceiptCount {
 			ledger.applyTrade(trade)
-		} else if count != 0 {
+		} else {
 			a.Findings.AddViolation(AppliedOnce, "trade %+v with an unknown outcome has only %d of its receipts", *trade, count)
 		}
-	})
+	}
 	for _, trade := range trades {
 		moved := workload.Account(state.owners[trade.Item]) == trade.Buyer
 		if moved && trade.ReceiptCount == 0 && ledger.ContestedCommits[trade.Item] == 0 {
@@ -96,7 +103,7 @@ func (a *Auditor) resolveUnknownTrades(ctx context.Context, ledger *Ledger, stat
 		}
 	}
 	ledger.UnknownTrades = nil
-	return err
+	return nil
 }
 
 // scan is the next page of an account.
@@ -120,23 +127,15 @@ func (a *Auditor) readState(ctx context.Context, ledger *Ledger) (*finalState, e
 			byteCounts[expected] += len(a.Dataset.GetItemValue(workload.Item(item))) + keyBytes
 		}
 	}
-	group, ctx := bulk.NewGroup(ctx)
-	var batch []scan
-	batchBytes := 0
+	batcher := bulk.NewBatcher(ctx, maxScanCount, txn.MaxScanBytes, func(ctx context.Context, scans []scan) error { return a.readAccounts(ctx, scans, state) })
 	for account, rowCount := range rowCounts {
 		// The limit includes the balance, and a spare row that shows the end.
-		batch = append(batch, scan{account: workload.Account(account), limit: min(rowCount+2, txn.MaxScanRows)})
-		batchBytes += byteCounts[account] + a.Dataset.Scenario.Data.AccountValueBytes + keyBytes
-		if len(batch) == maxScanCount || batchBytes >= txn.MaxScanBytes || account == accountCount-1 {
-			if ctx.Err() != nil {
-				return nil, cmp.Or(group.Wait(), context.Cause(ctx))
-			}
-			scans := batch
-			batch, batchBytes = nil, 0
-			group.Go(func() error { return a.readAccounts(ctx, scans, state) })
+		page := scan{account: workload.Account(account), limit: min(rowCount+2, txn.MaxScanRows)}
+		if !batcher.AddElement(page, a.Dataset.GetGroup(page.account), byteCounts[account]+a.Dataset.Scenario.Data.AccountValueBytes+keyBytes) {
+			break
 		}
 	}
-	return state, group.Wait()
+	return state, batcher.FinishBatches()
 }
 
 func (a *Auditor) readAccounts(ctx context.Context, scans []scan, state *finalState) error {

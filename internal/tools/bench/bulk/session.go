@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
 	"github.com/forestamp/forestamp/internal/tools/history"
@@ -24,29 +22,28 @@ const (
 	MaxBatchOperationCount = 500
 	MaxBatchBytes          = 128 << 10
 
-	concurrency    = 128
-	requestTimeout = 90 * time.Second
-	retryDelay     = 200 * time.Millisecond
+	// DefaultStallTimeout is the default of Session.StallTimeout.
+	DefaultStallTimeout = 90 * time.Second
+
+	retryDelay = 200 * time.Millisecond
 )
 
-// Session commits requests with retries. It is safe for concurrent use.
+// Session commits requests with retries, as fast as the cluster takes them. It
+// is safe for concurrent use.
 type Session struct {
+	// StallTimeout is how long a request is retried while no request succeeds.
+	StallTimeout time.Duration
+
 	committers []load.Committer
 	current    atomic.Int64 // Modulo len(committers), the one in use.
 	timeline   *load.Timeline
+	window     *window
 }
 
 // NewSession returns a session that uses the first committer, and the next one
 // whenever that is unavailable.
 func NewSession(committers []load.Committer, timeline *load.Timeline) *Session {
-	return &Session{committers: committers, timeline: timeline}
-}
-
-// NewGroup returns a group that runs as many batches at once as fill a wide-area round trip.
-func NewGroup(ctx context.Context) (*errgroup.Group, context.Context) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrency)
-	return group, ctx
+	return &Session{StallTimeout: DefaultStallTimeout, committers: committers, timeline: timeline, window: newWindow()}
 }
 
 // CommitAndRecord is Commit that also adds the call to the history.
@@ -61,12 +58,13 @@ func (s *Session) CommitAndRecord(ctx context.Context, transaction *client.Txn) 
 	return result, err
 }
 
-// Commit retries transaction until it commits or requestTimeout has passed. It
+// Commit retries transaction until it commits or the session has stalled. It
 // sets the transaction's ID, so that the retries apply it at most once.
 func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
-	for deadline := time.Now().Add(requestTimeout); ; {
-		current := s.current.Load()
+	for started := time.Now(); ; {
+		sentAt, current := s.window.acquireSlot(), s.current.Load()
 		result, err := commitOnce(ctx, s.committers[current%int64(len(s.committers))], transaction)
+		stallTime := min(s.window.releaseSlot(sentAt, err == nil), time.Since(started))
 		if err == nil && !result.IsCommitted() {
 			return nil, fmt.Errorf("batch of %d operations ended with failure %d at index %d", len(transaction.Operations), result.Failure, result.FailedIndex)
 		}
@@ -77,7 +75,7 @@ func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.
 		if failure.OutcomeUnknown {
 			transaction.ID = failure.RequestID
 		}
-		if failure.Code == client.CodeInvalid || time.Now().After(deadline) {
+		if failure.Code == client.CodeInvalid || stallTime > s.StallTimeout {
 			return nil, fmt.Errorf("batch of %d operations: %w", len(transaction.Operations), err)
 		}
 		if failure.Code != client.CodeOverloaded {
@@ -90,6 +88,9 @@ func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.
 }
 
 func commitOnce(ctx context.Context, committer load.Committer, transaction *client.Txn) (*client.Result, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	type outcome struct {
 		result *client.Result
 		err    error

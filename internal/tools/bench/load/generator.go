@@ -11,17 +11,31 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
 )
 
 const (
 	// maxStreamRate is the arrivals per second above which a region's load is
-	// divided among several goroutines.
+	// divided among several streams.
 	maxStreamRate = 20_000
+	// maxSenderRate is the arrivals per second, of all its streams, up to which one
+	// goroutine sends them. It is then busy for about a third of the time.
+	maxSenderRate = 45_000
+	// minWakeInterval batches the arrivals of a sender, because waking it costs as
+	// much as several trades. The delay counts as lateness.
+	minWakeInterval = 500 * time.Microsecond
+	// maxSleep bounds the time in which a sender notices the end of its context.
+	maxSleep = 100 * time.Millisecond
+	// maxTurnCount bounds the requests of one stream before the next has its turn.
+	maxTurnCount = 64
 	// A stream's ID is its generator's index, its region and its index in the
 	// region, and a trade's ID is its stream's ID and a sequence number.
 	maxStreamsPerRegion = 64
 	tradeSequenceBits   = 32
+	// The history takes about this much memory per request and per loaded key.
+	historyBytesPerRequest = 240
+	historyBytesPerKey     = 48
 )
 
 // Committer is the part of client.Client that the benchmark uses.
@@ -45,14 +59,16 @@ type Config struct {
 
 // Generator produces the load of one process.
 //
-// Each stream is an independent Poisson process with a goroutine and a sample
-// store of its own. Streams share only the inventory, whose locks are striped,
-// and the history recorder. A request that is late is sent at once and keeps
+// Each stream is an independent Poisson process with a sample store of its
+// own, and one goroutine sends the arrivals of a few. They share only the
+// inventory, which has a lock per account, and the history recorder.
+// A request that is late is sent at once and keeps
 // its scheduled arrival, so a stall of the generator adds to the latencies.
 type Generator struct {
 	Config
 	inventory *workload.Inventory
 	streams   []*stream
+	senders   [][]*stream   // The streams of each goroutine.
 	start     time.Duration // Time 0 of the scenario on the timeline.
 	peakRate  float64
 	calls     sync.Pool
@@ -70,18 +86,21 @@ type stream struct {
 	peers     []int // The other regions that have a committer.
 	readKeys  []workload.Key
 	samples   *sampleStore
+	next      workload.Arrival // Its Time is scenario.Never after the last.
 
 	completedCount, failedCount atomic.Int64
 }
 
-// NewGenerator allocates the inventory and the storage for all samples.
+// NewGenerator allocates the inventory and the storage for all samples and their history.
 func NewGenerator(config Config) *Generator {
 	g := &Generator{Config: config, inventory: workload.NewInventory(config.Dataset, config.Share)}
 	g.calls.New = func() any { return newCall() }
+	expectedCount, senderRate := 0.0, math.Inf(1)
 	for region, fraction := range config.Fractions {
 		count, peakRate := workload.NewArrivals(config.Dataset, region, fraction, 0).GetExpectedLoad()
 		g.peakRate += peakRate
 		count *= 1 + config.Dataset.Scenario.Load.ReadAfterCommitFraction
+		expectedCount += count
 		streamCount := min(int(math.Ceil(peakRate/maxStreamRate)), maxStreamsPerRegion)
 		for index := range streamCount {
 			id := uint64((config.Share.Index*len(config.Fractions)+region)*maxStreamsPerRegion + index)
@@ -97,9 +116,17 @@ func NewGenerator(config Config) *Generator {
 					s.peers = append(s.peers, peer)
 				}
 			}
+			s.drawArrival()
 			g.streams = append(g.streams, s)
+			streamRate := peakRate / float64(streamCount)
+			if senderRate += streamRate; senderRate > maxSenderRate {
+				g.senders, senderRate = append(g.senders, nil), streamRate
+			}
+			g.senders[len(g.senders)-1] = append(g.senders[len(g.senders)-1], s)
 		}
 	}
+	data := &config.Dataset.Scenario.Data
+	config.Timeline.Recorder.Reserve(int(expectedCount)*historyBytesPerRequest + (data.AccountCount+data.ItemCount)*historyBytesPerKey)
 	return g
 }
 
@@ -108,8 +135,8 @@ func NewGenerator(config Config) *Generator {
 func (g *Generator) Run(ctx context.Context, start time.Time) {
 	g.start = start.Sub(g.Timeline.Origin)
 	var running sync.WaitGroup
-	for _, stream := range g.streams {
-		running.Go(func() { stream.generateLoad(ctx) })
+	for _, streams := range g.senders {
+		running.Go(func() { g.sendArrivals(ctx, streams) })
 	}
 	running.Wait()
 	g.inFlight.Wait()
@@ -131,26 +158,36 @@ func (g *Generator) GetProgress() (completedCount, failedCount int64) {
 // getTime returns the current time of the scenario.
 func (g *Generator) getTime() time.Duration { return g.Timeline.GetTime() - g.start }
 
-func (s *stream) generateLoad(ctx context.Context) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+func (g *Generator) sendArrivals(ctx context.Context, streams []*stream) {
 	for ctx.Err() == nil {
-		arrival, found := s.arrivals.DrawArrival()
-		if !found {
+		now, nextTime := g.getTime(), scenario.Never
+		for _, s := range streams {
+			s.sendDueRequests(now)
+			nextTime = min(nextTime, s.next.Time)
+		}
+		if nextTime == scenario.Never {
 			return
 		}
-		if delay := arrival.Time - s.generator.getTime(); delay > 0 {
-			timer.Reset(delay)
-			select {
-			case <-timer.C:
-			case <-ctx.Done():
-				return
-			}
+		if nextTime > now {
+			time.Sleep(min(max(nextTime, now+minWakeInterval)-g.getTime(), maxSleep))
 		}
-		if arrival.IsRead {
-			s.sendRead(arrival)
+	}
+}
+
+func (s *stream) sendDueRequests(now time.Duration) {
+	for count := 0; count < maxTurnCount && s.next.Time <= now; count++ {
+		if s.next.IsRead {
+			s.sendRead(s.next)
 		} else {
-			s.sendTrade(arrival)
+			s.sendTrade(s.next)
 		}
+		s.drawArrival()
+	}
+}
+
+func (s *stream) drawArrival() {
+	var found bool
+	if s.next, found = s.arrivals.DrawArrival(); !found {
+		s.next.Time = scenario.Never
 	}
 }

@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 
@@ -162,3 +163,24 @@ type Share struct {
 
 // Contains reports whether the share includes the item or account with this index.
 func (s Share) Contains(index int) bool { return index%s.Count == s.Index }
+
+// ListInitialKeys returns the balance and the items of each account of share.
+// They are in order of account, so that few batches of them conflict on a partition.
+func (d *Dataset) ListInitialKeys(share Share) iter.Seq[Key] {
+	return func(yield func(Key) bool) {
+		first, next := slices.Repeat([]Item{NoItem}, len(d.InitialBalances)), make([]Item, len(d.InitialOwners))
+		for item, owner := range slices.Backward(d.InitialOwners) {
+			first[owner], next[item] = Item(item), first[owner]
+		}
+		for account := Account(share.Index); int(account) < len(first); account += Account(share.Count) {
+			if !yield(Key{account, NoItem}) {
+				return
+			}
+			for item := first[account]; item != NoItem; item = next[item] {
+				if !yield(Key{account, item}) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,32 +1,26 @@
 package workload
 
-import (
-	"slices"
-	"sync"
-)
-
-const inventoryLockCount = 1024
+import "sync"
 
 // Inventory tracks the items of one Share that have a known owner and no trade
 // in flight. Each account has a FIFO queue, linked through the items, so the
 // garbage collector has no pointers to scan. It is safe for concurrent use.
 type Inventory struct {
-	locks      [inventoryLockCount]paddedMutex // By account modulo inventoryLockCount.
-	head, tail []Item                          // By Account.
-	next       []Item                          // By Item.
+	queues []itemQueue // By Account.
+	next   []Item      // By Item; undefined for the last of a queue.
 }
 
-type paddedMutex struct {
-	sync.Mutex
-	_ [56]byte // Fills a cache line.
+// itemQueue has its lock beside its ends, so an access costs one cache miss.
+type itemQueue struct {
+	mutex      sync.Mutex
+	head, tail Item // head is NoItem if the queue is empty.
 }
 
 // NewInventory returns the initial inventory of share. Contested items are in no inventory.
 func NewInventory(dataset *Dataset, share Share) *Inventory {
-	inventory := &Inventory{
-		head: slices.Repeat([]Item{NoItem}, len(dataset.InitialBalances)),
-		tail: make([]Item, len(dataset.InitialBalances)),
-		next: make([]Item, len(dataset.InitialOwners)),
+	inventory := &Inventory{queues: make([]itemQueue, len(dataset.InitialBalances)), next: make([]Item, len(dataset.InitialOwners))}
+	for account := range inventory.queues {
+		inventory.queues[account].head = NoItem
 	}
 	contested := map[Item]bool{}
 	for _, set := range dataset.hotSets {
@@ -44,27 +38,28 @@ func NewInventory(dataset *Dataset, share Share) *Inventory {
 
 // takeItem removes and returns an item of owner, or NoItem if it has none.
 func (v *Inventory) takeItem(owner Account) Item {
-	lock := &v.locks[owner%inventoryLockCount]
-	lock.Lock()
-	defer lock.Unlock()
-	item := v.head[owner]
-	if item != NoItem {
-		v.head[owner] = v.next[item]
+	queue := &v.queues[owner]
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	item := queue.head
+	if item == queue.tail {
+		queue.head = NoItem
+	} else if item != NoItem {
+		queue.head = v.next[item]
 	}
 	return item
 }
 
 func (v *Inventory) addItem(owner Account, item Item) {
-	lock := &v.locks[owner%inventoryLockCount]
-	lock.Lock()
-	defer lock.Unlock()
-	v.next[item] = NoItem
-	if v.head[owner] == NoItem {
-		v.head[owner] = item
+	queue := &v.queues[owner]
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	if queue.head == NoItem {
+		queue.head = item
 	} else {
-		v.next[v.tail[owner]] = item
+		v.next[queue.tail] = item
 	}
-	v.tail[owner] = item
+	queue.tail = item
 }
 
 // ReleaseItem makes the item of a trade available again, given whether the
@@ -82,8 +77,8 @@ func (v *Inventory) ReleaseItem(trade *Trade, applied bool) {
 
 // peekItem returns an item of owner without removing it, or NoItem.
 func (v *Inventory) peekItem(owner Account) Item {
-	lock := &v.locks[owner%inventoryLockCount]
-	lock.Lock()
-	defer lock.Unlock()
-	return v.head[owner]
+	queue := &v.queues[owner]
+	queue.mutex.Lock()
+	defer queue.mutex.Unlock()
+	return queue.head
 }

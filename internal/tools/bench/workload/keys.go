@@ -57,15 +57,22 @@ func (d *Dataset) GetAccountPrefix(account Account) string {
 	return string(d.appendPrefix(make([]byte, 0, keyBufferBytes), d.getName(account)))
 }
 
+func (d *Dataset) appendBalanceKey(key []byte, account Account) []byte {
+	return append(d.appendPrefix(key, d.getName(account)), 'b')
+}
+
+func (d *Dataset) appendItemKey(key []byte, owner Account, item Item) []byte {
+	return strconv.AppendInt(append(d.appendPrefix(key, d.getName(owner)), "i/"...), int64(item), 10)
+}
+
 // GetBalanceKey returns the key of the account's balance.
 func (d *Dataset) GetBalanceKey(account Account) string {
-	return string(append(d.appendPrefix(make([]byte, 0, keyBufferBytes), d.getName(account)), 'b'))
+	return string(d.appendBalanceKey(make([]byte, 0, keyBufferBytes), account))
 }
 
 // GetItemKey returns the key that exists exactly while owner owns item.
 func (d *Dataset) GetItemKey(owner Account, item Item) string {
-	key := append(d.appendPrefix(make([]byte, 0, keyBufferBytes), d.getName(owner)), "i/"...)
-	return string(strconv.AppendInt(key, int64(item), 10))
+	return string(d.appendItemKey(make([]byte, 0, keyBufferBytes), owner, item))
 }
 
 // ParseItemKey returns the item that key names under prefix, or NoItem if key

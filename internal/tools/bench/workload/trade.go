@@ -157,14 +157,22 @@ func (d *Dataset) GetKey(key Key) string {
 
 // BuildTrade sets the conditions and operations of request, reusing its slices.
 func (d *Dataset) BuildTrade(trade *Trade, request *txn.Request) {
-	buyerKey, itemKey := d.GetBalanceKey(trade.Buyer), d.GetItemKey(trade.Seller, trade.Item)
+	// Four keys share one allocation.
+	buffer := d.appendBalanceKey(make([]byte, 0, 4*keyBufferBytes), trade.Buyer)
+	buyerEnd := len(buffer)
+	buffer = d.appendBalanceKey(buffer, trade.Seller)
+	sellerEnd := len(buffer)
+	buffer = d.appendItemKey(buffer, trade.Seller, trade.Item)
+	itemEnd := len(buffer)
+	keys := string(d.appendItemKey(buffer, trade.Buyer, trade.Item))
+	buyerKey, sellerKey, itemKey, targetKey := keys[:buyerEnd], keys[buyerEnd:sellerEnd], keys[sellerEnd:itemEnd], keys[itemEnd:]
 	request.Conditions = append(request.Conditions[:0],
 		txn.Condition{Kind: txn.IntegerAtLeast, Key: buyerKey, Integer: int64(trade.Price)},
 		txn.Condition{Kind: txn.Exists, Key: itemKey})
 	request.Operations = append(request.Operations[:0],
 		txn.Operation{Kind: txn.Add, Key: buyerKey, Delta: -int64(trade.Price)},
-		txn.Operation{Kind: txn.Add, Key: d.GetBalanceKey(trade.Seller), Delta: int64(trade.Price - trade.Fee)},
-		txn.Operation{Kind: txn.Move, Key: itemKey, Target: d.GetItemKey(trade.Buyer, trade.Item)})
+		txn.Operation{Kind: txn.Add, Key: sellerKey, Delta: int64(trade.Price - trade.Fee)},
+		txn.Operation{Kind: txn.Move, Key: itemKey, Target: targetKey})
 	if trade.FeeAccount != NoAccount {
 		request.Operations = append(request.Operations, txn.Operation{Kind: txn.Add, Key: d.GetBalanceKey(trade.FeeAccount), Delta: int64(trade.Fee)})
 	}

@@ -1,0 +1,35 @@
+package bulk
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWindowFollowsLatencyAndRefusals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow()
+		runRoundTrip := func(latency time.Duration, succeeded bool) (stallTime time.Duration) {
+			count, sentAt := int(w.size), time.Now()
+			for range count {
+				w.acquireSlot()
+			}
+			time.Sleep(latency)
+			for range count {
+				stallTime = w.releaseSlot(sentAt, succeeded)
+			}
+			return stallTime
+		}
+		runRoundTrip(time.Second, true)
+		require.EqualValues(t, 2*initialWindowSize, w.size, "a long round trip is not a queue")
+		require.Zero(t, runRoundTrip(2*time.Second, true))
+		require.EqualValues(t, initialWindowSize, w.size)
+		for range 9 {
+			runRoundTrip(time.Second, false)
+		}
+		require.Equal(t, 10*time.Second, runRoundTrip(time.Second, false))
+		require.EqualValues(t, minWindowSize, w.size)
+	})
+}
