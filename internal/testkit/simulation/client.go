@@ -37,7 +37,7 @@ type call struct {
 func (c *cluster) newRequest(content txn.Request, h *host) *request {
 	creationTime := startTime + c.now
 	if c.profile.UsesClusterTime && h.process != nil {
-		creationTime = h.process.node.GetStatus().ClusterTime
+		creationTime = h.process.getClusterTime()
 	}
 	content.ID = txn.NewRequestID(time.Unix(0, int64(creationTime)), c.Uint64(), c.Uint64())
 	return &request{Request: content}

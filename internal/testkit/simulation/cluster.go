@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -22,11 +23,13 @@ type cluster struct {
 	network  *network
 	hosts    []*host
 	ledgers  []*ledger
-	reports  *reportLedger
+	messages *messageLedger
 	recorder *recorder
 	workload *workload
 
 	clientsStopped bool // No further call is sent.
+	// deletableSlot is the highest slot that a majority of every group is known to have resolved durably.
+	deletableSlot state.Slot
 
 	counters  map[string]uint64 // Of the simulator and of the stopped processes.
 	traceHash uint64
@@ -48,6 +51,9 @@ type host struct {
 	disk    *disk
 	process *process // Nil while down.
 
+	// resolvedSlot is the highest that any disk of the host has durably resolved.
+	resolvedSlot state.Slot
+
 	backups []*disk // Earlier copies of disk.
 	loss    writeLoss
 	// hasEverLostWrites stays set after the rebuild that clears loss.
@@ -68,7 +74,7 @@ type violation string
 func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 	c := &cluster{scheduler: s, options: options, profile: runProfile, layout: runProfile.Layout, counters: map[string]uint64{}}
 	c.network = &network{cluster: c}
-	c.reports = newReportLedger()
+	c.messages = newMessageLedger()
 	c.recorder = newRecorder(c)
 	c.workload = newWorkload(c)
 	for range c.layout.GroupCount {
@@ -111,22 +117,52 @@ func (c *cluster) hashFrame(data []byte) {
 
 func (c *cluster) startProcess(h *host, trusted bool) {
 	c.logf("node %d starts: trusted %v, applied slot %d, %d log chunks", h.id, trusted, h.disk.durable.appliedSlot, len(h.disk.log))
-	config := node.Config{
-		Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: c.profile.QueueBytes, Seed: c.Uint64(), Trusted: trusted,
-	}
-	started, err := node.New(config, h.disk.getRecoveredState(), h.clock.getTime(c.now))
+	settings := drawSettings(c.scheduler, c.profile.Settings, c.profile.NodeVariation)
+	parameters := protocol.Parameters{Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: settings.QueueBytes}
+	now := h.clock.getTime(c.now)
+	started, err := node.New(node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Trusted: trusted}, h.disk.getRecoveredState(), now)
 	if err != nil {
 		c.failf("node %d cannot start: %v", h.id, err)
 	}
-	h.process = &process{cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, flushTime: never}
-	h.process.flushNode()
+	c.logf("node %d has the settings %+v", h.id, settings)
+	h.recordDurableState(h.disk)
+	h.process = &process{
+		cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, view: &protocol.View{ClockOffset: now.Wall - now.Monotonic},
+		mailboxBytes: settings.QueueBytes / 8, processor: processor{attemptCost: c.profile.AttemptCost},
+	}
+	h.process.startRoles()
 }
 
 func (c *cluster) stopProcess(p *process) {
 	p.stopped = true
-	for name, count := range p.node.GetStatus().Counters {
+	counters := p.node.GetStatus().Counters
+	for name, count := range counters {
 		c.counters[name] += count
 	}
+	if rejectedCount := counters["malformed_frames"] + counters["invalid_batches"]; rejectedCount > p.corruptFrameCount {
+		c.failf("node %d rejects %d frames or batches, but received %d corrupt ones", p.id, rejectedCount, p.corruptFrameCount)
+	}
+}
+
+func (h *host) recordDurableState(d *disk) {
+	h.resolvedSlot = max(h.resolvedSlot, d.durable.getResolvedSlot())
+}
+
+// checkRecordDeletion verifies that node id may delete its records through slot. Another
+// group's deferred attempt needs their reports until a majority there has its effects.
+func (c *cluster) checkRecordDeletion(id topology.NodeID, slot state.Slot) {
+	for group := 0; slot > c.deletableSlot && group < c.layout.GroupCount; group++ {
+		resolvedCount := 0
+		for _, replica := range c.getReplicas(group) {
+			if replica.resolvedSlot >= slot {
+				resolvedCount++
+			}
+		}
+		if resolvedCount <= c.layout.RegionCount/2 {
+			c.failf("lost report: node %d may delete slot %d, which %d replicas of group %d have durably resolved", id, slot, resolvedCount, group)
+		}
+	}
+	c.deletableSlot = max(c.deletableSlot, slot)
 }
 
 // crashHost stops the process of h. Each unsynced write survives with

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -66,6 +67,9 @@ func (d *disk) getRecoveredState() node.Disk {
 	recovered := node.Disk{AppliedSlot: d.durable.appliedSlot}
 	for _, chunk := range d.log {
 		recovered.LogChunks = append(recovered.LogChunks, chunk.Data)
+	}
+	for _, ref := range d.durable.pending {
+		recovered.PendingAttempts = append(recovered.PendingAttempts, d.durable.spaces[state.DeferredSpace][wire.NewDeferredKey(ref)])
 	}
 	return recovered
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -25,6 +27,9 @@ var faultKinds = []faultKind{
 	{"old_disk", (*faultInjector).injectOldDisk},
 	{"replaced_process", (*faultInjector).injectReplacedProcess},
 	{"pause", (*faultInjector).injectPause},
+	{"role_starvation", (*faultInjector).injectRoleStarvation},
+	{"throttle", (*faultInjector).injectThrottle},
+	{"corrupt_frame", (*faultInjector).injectCorruptFrame},
 	{"disk_stall", (*faultInjector).injectDiskStall},
 	{"isolation", (*faultInjector).injectIsolation},
 	{"region_partition", (*faultInjector).injectRegionPartition},
@@ -68,8 +73,9 @@ func (f *faultInjector) stopFaults() {
 		h.disk.stalledUntil = 0
 		h.clock.setDrift(f.now, 0)
 		if p := h.process; p != nil {
-			p.crashOnBroadcast, p.pausedUntil = nil, 0
-			p.addInput(func() { p.node.SetDraining(false) })
+			p.crashOnBroadcast = nil
+			p.resumeRoles()
+			p.postInput(protocol.RoleCoordinator, protocol.Draining(false))
 		}
 	}
 }
@@ -211,6 +217,40 @@ func (f *faultInjector) injectPause(h *host) bool {
 	return h.process != nil
 }
 
+// injectRoleStarvation stops one role, of h or of its whole group, while the others run.
+func (f *faultInjector) injectRoleStarvation(h *host) bool {
+	role, until := protocol.Role(f.IntN(protocol.RoleCount)), f.now+f.drawFaultDuration()
+	f.logf("role %v is starved until %v", role, until)
+	for _, starved := range drawElement(f.scheduler, []*host{h}, []*host{h}, f.getReplicas(f.layout.GetGroup(h.id))) {
+		if p := starved.process; p != nil {
+			p.runners[role].starvedUntil = max(p.runners[role].starvedUntil, until)
+		}
+	}
+	return true
+}
+
+func (f *faultInjector) injectThrottle(h *host) bool {
+	if h.process != nil {
+		h.process.throttleProcess(f.drawUniform(8*millisecond, 16*millisecond), f.drawUniform(0, f.profile.FaultDuration))
+	}
+	return h.process != nil
+}
+
+// injectCorruptFrame gives h a truncated frame, or a batch that no replica may vote for.
+func (f *faultInjector) injectCorruptFrame(h *host) bool {
+	p, sender := h.process, f.layout.GetNode(f.IntN(f.layout.RegionCount), f.layout.GetGroup(h.id))
+	if p == nil || sender == h.id {
+		return false
+	}
+	var encoder wire.Encoder
+	ref := wire.Ref{Slot: state.GetEndedSlot(p.getClusterTime() + 50*millisecond), ID: wire.NewAttemptID(sender, wire.MaxBatchLength)}
+	encoder.Append(&wire.Batch{Ref: ref, Count: 1, Data: wire.AppendAttempt(nil, 0, []byte("invalid"))})
+	data := encoder.Finish(0)
+	p.corruptFrameCount++
+	p.receiveFrame(sender, data[:len(data)-f.IntN(2)])
+	return true
+}
+
 func (f *faultInjector) injectDiskStall(h *host) bool {
 	h.disk.stalledUntil = max(h.disk.stalledUntil, f.now+f.drawFaultDuration())
 	return true
@@ -307,8 +347,8 @@ func (f *faultInjector) injectDrain(h *host) bool {
 	if p == nil {
 		return false
 	}
-	p.addInput(func() { p.node.SetDraining(true) })
-	f.scheduleEvent(f.drawFaultDuration(), func() { p.addInput(func() { p.node.SetDraining(false) }) })
+	p.postInput(protocol.RoleCoordinator, protocol.Draining(true))
+	f.scheduleEvent(f.drawFaultDuration(), func() { p.postInput(protocol.RoleCoordinator, protocol.Draining(false)) })
 	return true
 }
 
@@ -325,7 +365,7 @@ func (f *faultInjector) injectOverload(h *host) bool {
 	return true
 }
 
-// injectBusyCoordinator sends trades to h at a rate at which it sends watermarks.
+// injectBusyCoordinator sends trades to h at a rate at which they share batches and form chains.
 func (f *faultInjector) injectBusyCoordinator(h *host) bool {
 	if !f.drawBool(0.1) {
 		return false

@@ -3,7 +3,6 @@ package simulation
 import (
 	"time"
 
-	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -30,7 +29,7 @@ type network struct {
 	frameFaults frameFaults
 	linkFaults  []*linkFault
 	// observeFrame, if set, is called for every frame that a process sends.
-	observeFrame func(from topology.NodeID, frame node.OutgoingFrame)
+	observeFrame func(from, to topology.NodeID, data []byte)
 }
 
 func (n *network) addLinkFault(delay time.Duration, matches func(from, to topology.NodeID) bool) (remove func()) {
@@ -70,35 +69,35 @@ func (n *network) isConnected(first, second topology.NodeID) bool {
 	return forward && backward
 }
 
-func (n *network) sendFrame(from topology.NodeID, frame node.OutgoingFrame) {
+func (n *network) sendFrame(from, to topology.NodeID, data []byte) {
 	c := n.cluster
 	if n.observeFrame != nil {
-		n.observeFrame(from, frame)
+		n.observeFrame(from, to, data)
 	}
-	open, delay := n.getLinkState(from, frame.To)
+	open, delay := n.getLinkState(from, to)
 	if !open || c.drawBool(n.frameFaults.Loss) {
 		return
 	}
-	delay += c.profile.Delays[c.layout.GetRegion(from)][c.layout.GetRegion(frame.To)]
-	n.scheduleDelivery(from, frame, delay, n.frameFaults.LongDelay)
+	delay += c.profile.Delays[c.layout.GetRegion(from)][c.layout.GetRegion(to)]
+	n.scheduleDelivery(from, to, data, delay, n.frameFaults.LongDelay)
 	if c.drawBool(n.frameFaults.Duplicate) {
-		n.scheduleDelivery(from, frame, delay, 0.3)
+		n.scheduleDelivery(from, to, data, delay, 0.3)
 	}
 }
 
-func (n *network) scheduleDelivery(from topology.NodeID, frame node.OutgoingFrame, delay time.Duration, longDelayProbability float64) {
+func (n *network) scheduleDelivery(from, to topology.NodeID, data []byte, delay time.Duration, longDelayProbability float64) {
 	c := n.cluster
 	delay += c.drawExponential(time.Duration(float64(delay) * c.profile.Jitter))
 	if c.drawBool(longDelayProbability) {
 		delay += c.drawLogUniform(10*time.Millisecond, maxFrameDelay)
 	}
 	c.scheduleEvent(delay, func() {
-		receiver := c.hosts[frame.To]
+		receiver := c.hosts[to]
 		// While a replaced process still runs, each frame reaches one of the two.
 		if receiver.replaced != nil && c.drawBool(receiver.replacedShare) {
-			receiver.replaced.receiveFrame(from, frame.Data)
+			receiver.replaced.receiveFrame(from, data)
 		} else if receiver.process != nil {
-			receiver.process.receiveFrame(from, frame.Data)
+			receiver.process.receiveFrame(from, data)
 		}
 	})
 }

@@ -2,9 +2,11 @@ package simulation
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -13,126 +15,131 @@ import (
 
 const never = time.Duration(math.MaxInt64)
 
-// process drives one node.Node as a server does: it collects inputs, passes
-// them in a batch, calls Flush and performs the Output.
+// process drives one node.Node as a server does: it passes frames, calls and
+// completions to the roles, and performs their outputs for protocol.RoleDriver.
 type process struct {
 	*cluster
 	id    topology.NodeID
 	node  *node.Node
 	disk  *disk
 	clock *hostClock
+	view  *protocol.View // The latest.
 
-	inputs      []func()
-	flushTime   time.Duration // True time of the next scheduled flush.
-	pausedUntil time.Duration
-	stopped     bool
+	runners      [protocol.RoleCount]roleRunner
+	mailboxBytes int           // Bounds a role's queued input from other nodes.
+	tickTime     time.Duration // True time at which the latest batch of external inputs is due.
+	processor    processor
+	pausedUntil  time.Duration
+	stopped      bool
 
+	calls           []*call // Not yet passed to the coordinator.
 	openCallCount   int
 	writePending    bool
 	syncPending     bool
 	snapshotPending bool
-	cutSlots        []state.Slot // Accepted by RequestCut and not yet written.
+	// cuts holds the requested cuts that are neither written nor refused.
+	cuts []requestedCut
+	// corruptFrameCount is the number of invalid frames that a fault has sent to the process.
+	corruptFrameCount uint64
 
-	// crashOnBroadcast, if set, is called instead of completing the first Output
-	// that follows a Submit, after only some of its frames have left.
+	// crashOnBroadcast, if set, is called instead of completing the first step of the
+	// network role that broadcasts a batch, after only some of its frames have left.
 	crashOnBroadcast func()
-	submitted        bool
 }
 
-// addInput queues input for the next flush.
-func (p *process) addInput(input func()) {
-	p.inputs = append(p.inputs, input)
-	p.scheduleFlush(0)
+type requestedCut struct {
+	slot       state.Slot
+	isAccepted bool
 }
 
-// scheduleFlush ensures a flush after delay plus the profile's batching delay.
-func (p *process) scheduleFlush(delay time.Duration) {
-	earliest := max(p.now+delay, p.pausedUntil)
-	if p.flushTime <= earliest+p.profile.FlushDelay {
-		return
-	}
-	flushTime := earliest + p.drawUniform(p.profile.FlushDelay/2, p.profile.FlushDelay)
-	p.flushTime = flushTime
-	p.scheduleEvent(flushTime-p.now, func() {
-		if p.stopped || p.flushTime != flushTime {
-			return
-		}
-		p.flushTime = never
-		if p.now < p.pausedUntil {
-			p.scheduleFlush(0)
-		} else {
-			p.flushNode()
-		}
-	})
+// getClusterTime returns the cluster time that the process gives its clients.
+func (p *process) getClusterTime() time.Duration {
+	return p.clock.getMonotonic(p.now) + p.view.ClockOffset
 }
 
 func (p *process) receiveFrame(from topology.NodeID, data []byte) {
-	// A paused process reads its sockets, and its clock, only when it resumes.
-	arrival := p.clock.getMonotonic(p.now)
-	wasPaused := p.now < p.pausedUntil
-	p.addInput(func() {
-		frame, err := wire.DecodeFrame(data, p.layout)
-		if err != nil {
-			p.failf("node %d cannot decode a frame of node %d: %v", p.id, from, err)
-		}
-		if wasPaused {
-			arrival = p.clock.getMonotonic(p.now)
-		}
-		if p.options.LogFrames {
-			for _, message := range frame.Messages {
-				p.logf("frame %d>%d %T%+v", from, p.id, message, message)
-			}
-		}
-		p.reports.checkFrame(p, frame)
-		p.node.Receive(from, frame, arrival)
-	})
+	// A process that does not run reads its sockets, and its clock, only when it resumes.
+	readTime := p.getResumeTime(&p.runners[protocol.RoleNetwork], p.now)
+	frame := &protocol.Frame{Data: data, ReceivedAt: p.clock.getMonotonic(p.now), Delayed: readTime-p.now > stallThreshold}
+	p.pushInput(protocol.Envelope{To: protocol.RoleNetwork, Peer: from, Size: int32(len(data)), Body: frame})
+	p.scheduleTick(&p.runners[protocol.RoleNetwork], 0)
+}
+
+// postInput passes body from the driver to role.
+func (p *process) postInput(role protocol.Role, body any) {
+	p.pushInput(protocol.Envelope{To: role, Peer: p.id, Body: body})
+	p.scheduleTick(&p.runners[role], 0)
 }
 
 func (p *process) submitCall(submitted *call) {
 	p.openCallCount++
-	p.addInput(func() {
-		submitted.process, p.submitted = p, true
-		p.recorder.recordSubmission(submitted)
-		p.node.Submit(txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, Timeout: submitted.timeout})
-	})
+	p.calls = append(p.calls, submitted)
+	p.scheduleTick(&p.runners[protocol.RoleCoordinator], 0)
 }
 
-func (p *process) flushNode() {
-	p.submitted = false
-	for _, input := range p.inputs {
-		input()
+// takeCalls returns the waiting calls as an input of the coordinator.
+func (p *process) takeCalls() protocol.Envelope {
+	calls := make(protocol.Calls, len(p.calls))
+	for i, submitted := range p.calls {
+		submitted.process = p
+		p.recorder.recordSubmission(submitted)
+		calls[i] = txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, Timeout: submitted.timeout}
 	}
-	clear(p.inputs)
-	p.inputs = p.inputs[:0]
-	output := p.node.Flush(p.clock.getTime(p.now))
-	crashes := p.submitted && p.crashOnBroadcast != nil
-	for _, frame := range output.Frames {
-		if frame.To == p.id || len(frame.Data) > wire.MaxFrameBytes {
-			p.failf("node %d sends a frame of %d bytes to node %d", p.id, len(frame.Data), frame.To)
+	p.calls = nil
+	return protocol.Envelope{To: protocol.RoleCoordinator, Peer: p.id, Body: calls}
+}
+
+// performOutput performs an envelope for protocol.RoleDriver.
+func (p *process) performOutput(output *protocol.Envelope) {
+	switch body := output.Body.(type) {
+	case *protocol.Frame:
+		p.sendFrame(output.Peer, body.Data)
+	case *protocol.View:
+		p.view = body
+	case *protocol.Answers:
+		for _, stamp := range body.Stamps {
+			p.getOpenCall(stamp.Token)
 		}
-		p.hashFrame(frame.Data)
-		if !crashes || p.drawBool(0.5) {
-			p.network.sendFrame(p.id, frame)
+		for _, reply := range body.Replies {
+			p.deliverReply(reply)
 		}
+	case *protocol.Prefetch: // The simulated store has no cache.
+	case *state.LogWrite:
+		p.startLogWrite(body)
+	case *state.ReadBatch:
+		p.startRead(body)
+	case *state.RecordRead:
+		p.startRecordRead(body)
+	case *state.WriteBatch:
+		p.startWrite(body)
+	case protocol.CutAnswer:
+		p.handleCutAnswer(body)
+	case protocol.SnapshotRequest:
+		p.startSnapshot(body.Sources)
+	default:
+		p.failf("node %d gives its driver an output of type %T", p.id, body)
 	}
-	p.startStorageWork(output)
-	for _, reply := range output.Replies {
-		p.deliverReply(reply)
+}
+
+func (p *process) sendFrame(to topology.NodeID, data []byte) {
+	isNeighbor := (p.layout.GetGroup(to) == p.layout.GetGroup(p.id)) != (p.layout.GetRegion(to) == p.layout.GetRegion(p.id))
+	if !isNeighbor || len(data) > wire.MaxFrameBytes {
+		p.failf("node %d sends a frame of %d bytes to node %d", p.id, len(data), to)
 	}
-	if len(output.SnapshotSources) > 0 {
-		p.startSnapshot(output.SnapshotSources)
+	p.hashFrame(data)
+	p.network.sendFrame(p.id, to, data)
+}
+
+func (p *process) getOpenCall(token any) *call {
+	open, _ := token.(*call)
+	if open == nil || open.process != p || open.reply != nil {
+		p.failf("node %d answers with a token that is not that of an open call: %+v", p.id, token)
 	}
-	p.scheduleFlush(p.clock.getDelayUntil(p.now, output.WakeAt))
-	if crashes {
-		p.crashOnBroadcast()
-	}
+	return open
 }
 
 func (p *process) deliverReply(reply txn.Reply) {
-	answered, _ := reply.Token.(*call)
-	if answered == nil || answered.process != p || answered.reply != nil {
-		p.failf("node %d sends a reply whose token is not that of an open call: %+v", p.id, reply)
-	}
+	answered := p.getOpenCall(reply.Token)
 	if (reply.Result == nil) == (reply.Err == nil) {
 		p.failf("node %d sends a reply with result %v and error %v", p.id, reply.Result, reply.Err)
 	}
@@ -144,11 +151,44 @@ func (p *process) deliverReply(reply txn.Reply) {
 	}
 }
 
-// requestCut asks for a WriteBatch that ends at slot; checkBatch verifies it.
+func (p *process) findCut(slot state.Slot) int {
+	return slices.IndexFunc(p.cuts, func(cut requestedCut) bool { return cut.slot == slot })
+}
+
+// requestCut asks for a WriteBatch that ends at slot; checkCut verifies it.
 func (p *process) requestCut(slot state.Slot) {
-	p.addInput(func() {
-		if p.node.RequestCut(slot) {
-			p.cutSlots = append(p.cutSlots, slot)
+	if p.findCut(slot) < 0 {
+		p.cuts = append(p.cuts, requestedCut{slot: slot})
+		p.postInput(protocol.RoleExecution, protocol.CutRequest(slot))
+	}
+}
+
+func (p *process) handleCutAnswer(answer protocol.CutAnswer) {
+	switch index := p.findCut(answer.Slot); {
+	case index < 0 || answer.Err == nil && p.cuts[index].isAccepted:
+		p.failf("node %d answers a cut at slot %d that awaits no answer", p.id, answer.Slot)
+	case answer.Err == nil:
+		p.cuts[index].isAccepted = true
+	default:
+		if p.cuts[index].isAccepted {
+			p.countEvent("cut_withdrawn")
 		}
-	})
+		p.cuts = slices.Delete(p.cuts, index, index+1)
+	}
+}
+
+// checkCut verifies that batch passes no accepted cut, and is marked only if it ends at one.
+func (p *process) checkCut(batch *state.WriteBatch) {
+	if index := p.findCut(batch.AppliedSlot); batch.Cut {
+		if index < 0 || !p.cuts[index].isAccepted {
+			p.failf("node %d writes a cut at slot %d that it has not accepted", p.id, batch.AppliedSlot)
+		}
+		p.countEvent("cut_written")
+		p.cuts = slices.Delete(p.cuts, index, index+1)
+	}
+	for _, cut := range p.cuts {
+		if cut.isAccepted && cut.slot <= batch.AppliedSlot {
+			p.failf("node %d writes applied slot %d without the requested cut at slot %d", p.id, batch.AppliedSlot, cut.slot)
+		}
+	}
 }

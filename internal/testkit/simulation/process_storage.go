@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -24,38 +24,28 @@ func (p *process) scheduleDiskOperation(meanLatency time.Duration, operation fun
 	})
 }
 
-func (p *process) startStorageWork(output *node.Output) {
-	if output.Log != nil {
-		p.startLogWrite(*output.Log)
-	}
-	for _, batch := range output.Reads {
-		p.startRead(batch)
-	}
-	for _, read := range output.RecordReads {
-		p.startRecordRead(read)
-	}
-	if output.Write != nil {
-		p.startWrite(output.Write)
-	}
-}
-
-func (p *process) startLogWrite(chunk state.LogWrite) {
+func (p *process) startLogWrite(chunk *state.LogWrite) {
 	if p.disk.pendingLog != nil {
 		p.failf("node %d has two outstanding log writes", p.id)
 	}
-	p.disk.pendingLog = &chunk
+	p.disk.pendingLog = chunk
 	p.scheduleDiskOperation(p.profile.FsyncLatency, func() {
 		p.disk.syncLog()
 		if p.profile.TruncatesLog {
 			p.disk.truncateLog()
 		}
-		p.addInput(p.node.CompleteLogWrite)
+		p.postInput(protocol.RoleOrdering, chunk)
 	})
 }
 
 // startRead reads some entries at once and the others later, so one batch can
-// reflect different WriteBatches.
+// reflect different WriteBatches. A batch that is cached completes within the step.
 func (p *process) startRead(batch *state.ReadBatch) {
+	if len(batch.Ranges) == 0 && p.drawBool(p.profile.CachedReadRate) {
+		p.disk.visible.readEntries(batch.Entries)
+		p.pushInput(protocol.Envelope{To: protocol.RoleExecution, Peer: p.id, Body: batch})
+		return
+	}
 	entryCount, rangeCount := p.IntN(len(batch.Entries)+1), p.IntN(len(batch.Ranges)+1)
 	p.disk.visible.readEntries(batch.Entries[:entryCount])
 	p.disk.visible.readRanges(batch.Ranges[:rangeCount])
@@ -68,7 +58,7 @@ func (p *process) startRead(batch *state.ReadBatch) {
 				entry.Value, entry.OmittedBytes = nil, int32(len(entry.Value))
 			}
 		}
-		p.addInput(func() { p.node.CompleteRead(batch) })
+		p.postInput(protocol.RoleExecution, batch)
 	})
 }
 
@@ -78,7 +68,7 @@ func (p *process) startRecordRead(read *state.RecordRead) {
 	}
 	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
 		p.disk.visible.readRecords(read)
-		p.addInput(func() { p.node.CompleteRecordRead(read) })
+		p.postInput(protocol.RoleExecution, read)
 	})
 }
 
@@ -94,17 +84,13 @@ func (p *process) startWrite(batch *state.WriteBatch) {
 		update.compactThrough, update.deletesResults = batch.RecordsNeededAfter, true
 	}
 	p.scheduleDiskOperation(p.profile.WriteLatency, func() {
-		previousSlot := p.disk.visible.appliedSlot
-		p.disk.writeUpdate(update)
-		p.ledgers[p.layout.GetGroup(p.id)].checkBatch(p, previousSlot, &update.batch)
+		p.ledgers[p.layout.GetGroup(p.id)].applyUpdate(p, update)
 		if update.batch.Sync || p.drawBool(p.profile.UnrequestedSyncRate) {
 			p.startStoreSync()
 		}
 		p.scheduleDiskOperation(p.profile.WriteLatency, func() {
-			p.addInput(func() {
-				p.writePending = false
-				p.node.CompleteWrite()
-			})
+			p.writePending = false
+			p.postInput(protocol.RoleExecution, batch)
 		})
 	})
 }
@@ -122,8 +108,8 @@ func (p *process) startStoreSync() {
 		if p.profile.TruncatesLog {
 			p.disk.truncateLog()
 		}
-		durableSlot := p.disk.durable.appliedSlot
-		p.addInput(func() { p.node.SetDurableSlot(durableSlot) })
+		p.hosts[p.id].recordDurableState(p.disk)
+		p.postInput(protocol.RoleExecution, protocol.DurableSlot(p.disk.durable.appliedSlot))
 		if slices.ContainsFunc(p.disk.unsynced, func(update *storeUpdate) bool { return update.batch.Sync }) {
 			p.startStoreSync()
 		}
@@ -131,7 +117,7 @@ func (p *process) startStoreSync() {
 }
 
 // startSnapshot copies the store of the first reachable source and then
-// replaces the Node, as node.Output.SnapshotSources specifies.
+// replaces the Node, as protocol.SnapshotRequest specifies.
 func (p *process) startSnapshot(sources []topology.NodeID) {
 	index := slices.IndexFunc(sources, func(source topology.NodeID) bool {
 		return p.hosts[source].process != nil && p.network.isConnected(p.id, source)

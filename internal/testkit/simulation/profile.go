@@ -14,17 +14,24 @@ import (
 type profile struct {
 	Layout        topology.Layout
 	RequestWindow time.Duration
-	QueueBytes    int
+	// Settings are those of every process, except that each constant differs with
+	// probability NodeVariation.
+	Settings      nodeSettings
+	NodeVariation float64
 
 	Delays     [topology.MaxRegionCount][topology.MaxRegionCount]time.Duration // One way, by region.
 	Jitter     float64                                                         // Mean extra delay, relative.
-	FlushDelay time.Duration                                                   // Longest wait of an input for Flush.
+	FlushDelay time.Duration                                                   // Longest wait of a frame, call, completion or timer for a tick.
 	ClockError time.Duration                                                   // Largest initial wall clock error.
+
+	HandoverDelay time.Duration // Longest time that any role takes to wake up.
+	AttemptCost   time.Duration // CPU time to execute one attempt.
 
 	// Mean latencies of the disk.
 	FsyncLatency, ReadLatency, WriteLatency, DurabilityLag, SnapshotLatency time.Duration
 
 	TruncatesLog        bool
+	CachedReadRate      float64 // Share of read batches that complete at once.
 	CompactionRate      float64 // Share of batches that delete all that they permit.
 	UnrequestedSyncRate float64 // Share of batches that become durable without Sync.
 
@@ -59,10 +66,11 @@ func newCalmProfile(regionCount, groupCount int) profile {
 	p := profile{
 		Layout:        topology.Layout{RegionCount: regionCount, GroupCount: groupCount, ShardCount: topology.DefaultShardCount},
 		RequestWindow: node.DefaultRequestWindow,
-		Jitter:        0.005, FlushDelay: 200 * microsecond,
+		Settings:      defaultSettings,
+		Jitter:        0.005, FlushDelay: 200 * microsecond, HandoverDelay: 50 * microsecond,
 		FsyncLatency: millisecond, ReadLatency: 100 * microsecond, WriteLatency: millisecond,
 		DurabilityLag: 20 * millisecond, SnapshotLatency: 200 * millisecond,
-		TruncatesLog: true, CompactionRate: 1, UnrequestedSyncRate: 0.1,
+		TruncatesLog: true, CachedReadRate: 0.5, CompactionRate: 1, UnrequestedSyncRate: 0.1,
 		RequestInterval: 20 * millisecond, TradeShare: 0.5, AccountCount: 4, PartitionCount: 4,
 	}
 	for from := range regionCount {
@@ -78,7 +86,7 @@ func drawProfile(s *scheduler) profile {
 	// The cost of a run grows with the node count, so large clusters are rarer.
 	p := newCalmProfile(drawElement(s, 1, 3, 3, 3, 5, 5, 5, 5, 5), drawElement(s, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 4))
 	p.RequestWindow = drawElement(s, node.DefaultRequestWindow, node.DefaultRequestWindow, 2*time.Second)
-	p.QueueBytes = drawElement(s, 0, 0, 0, 64<<10) // A few requests fill the smaller queues.
+	p.Settings, p.NodeVariation = drawSettings(s, defaultSettings, drawElement(s, 0, 0.3, 0.6, 0.9)), drawElement(s, 0, 0, 0.1, 0.5)
 
 	farthestDelay := s.drawLogUniform(4*millisecond, 100*millisecond)
 	for from := range p.Layout.RegionCount {
@@ -93,6 +101,8 @@ func drawProfile(s *scheduler) profile {
 	if p.Layout.NodeCount() <= 5 && s.drawBool(0.2) {
 		p.FlushDelay = 100 * microsecond
 	}
+	p.HandoverDelay = drawElement(s, 50*microsecond, 50*microsecond, p.FlushDelay/4, p.FlushDelay)
+	p.AttemptCost = drawElement(s, 0, 0, 10*microsecond, 50*microsecond)
 	p.ClockError = drawElement(s, 0, 5*millisecond, 50*millisecond, 200*millisecond)
 
 	p.FsyncLatency = s.drawLogUniform(200*microsecond, 40*millisecond)
@@ -101,6 +111,7 @@ func drawProfile(s *scheduler) profile {
 	p.DurabilityLag = s.drawLogUniform(millisecond, 300*millisecond)
 	p.SnapshotLatency = s.drawLogUniform(10*millisecond, 300*millisecond)
 	p.TruncatesLog = s.drawBool(0.8)
+	p.CachedReadRate = drawElement(s, 0, 0.5, 1)
 	p.CompactionRate = drawElement(s, 0, 0.1, 1, 1)
 	p.UnrequestedSyncRate = drawElement(s, 0, 0.1, 1, 1)
 

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -74,10 +73,10 @@ func (c *cluster) measureTraffic(duration time.Duration, baseHeapBytes uint64) S
 	frameCounts, peerCounts := make([]int, nodeCount), make([]int, nodeCount)
 	isLinkUsed := make([]bool, nodeCount*nodeCount)
 	byteCount := 0
-	c.network.observeFrame = func(from topology.NodeID, frame node.OutgoingFrame) {
+	c.network.observeFrame = func(from, to topology.NodeID, data []byte) {
 		frameCounts[from]++
-		byteCount += len(frame.Data)
-		if link := int(from)*nodeCount + int(frame.To); !isLinkUsed[link] {
+		byteCount += len(data)
+		if link := int(from)*nodeCount + int(to); !isLinkUsed[link] {
 			isLinkUsed[link] = true
 			peerCounts[from]++
 		}

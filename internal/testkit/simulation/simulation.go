@@ -130,8 +130,8 @@ func (c *cluster) checkRecovery() {
 	for _, h := range c.hosts {
 		target.DecidedSlot = max(target.DecidedSlot, h.process.node.GetStatus().DecidedSlot)
 	}
-	c.requireProgress("every replica to apply all decided slots", func() bool {
-		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.disk.visible.appliedSlot < target.DecidedSlot })
+	c.requireProgress("every replica to resolve all decided slots", func() bool {
+		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.disk.visible.getResolvedSlot() < target.DecidedSlot })
 	})
 	for _, h := range c.hosts {
 		c.stopProcess(h.process)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -10,18 +11,20 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // store is the content of a replica's state store as of one WriteBatch.
 type store struct {
-	spaces         [2]map[string]state.Entry // By state.Space.
-	records        []state.SlotRecord
-	appliedSlot    state.Slot
-	compactedSlot  state.Slot // Records up to this slot may have been deleted.
-	lastRecordSlot state.Slot // Of the last record ever written.
-	dataChecksum   uint64
+	spaces              [3]map[string]state.Entry // By state.Space.
+	records             []state.SlotRecord
+	appliedSlot         state.Slot
+	compactedSlot       state.Slot // Records up to this slot may have been deleted.
+	pending             []wire.Ref // The keys with state.DeferredPending, ascending.
+	dataChecksum        uint64
+	resultsExpireBefore string
 }
 
 // storeUpdate is a WriteBatch and the deletions that the store performs with it.
@@ -32,13 +35,15 @@ type storeUpdate struct {
 }
 
 func newStore() *store {
-	return &store{spaces: [2]map[string]state.Entry{{}, {}}}
+	return &store{spaces: [3]map[string]state.Entry{{}, {}, {}}}
 }
 
 func (s *store) cloneStore() *store {
 	clone := *s
-	clone.spaces = [2]map[string]state.Entry{maps.Clone(s.spaces[0]), maps.Clone(s.spaces[1])}
-	clone.records = slices.Clone(s.records)
+	for space := range s.spaces {
+		clone.spaces[space] = maps.Clone(s.spaces[space])
+	}
+	clone.records, clone.pending = slices.Clone(s.records), slices.Clone(s.pending)
 	return &clone
 }
 
@@ -58,24 +63,46 @@ func (s *store) applyUpdate(update *storeUpdate) {
 		if entry.Space == state.DataSpace {
 			s.dataChecksum ^= hashEntry(space[entry.Key]) ^ hashEntry(entry)
 		}
+		if entry.Space == state.DeferredSpace {
+			s.setPending(parseDeferredKey(entry.Key), entry.Version == state.DeferredPending)
+		}
 		if entry.Version == 0 {
 			delete(space, entry.Key)
 		} else {
 			space[entry.Key] = entry
 		}
 	}
-	if update.deletesResults {
+	if update.deletesResults && batch.ResultsExpireBefore > s.resultsExpireBefore {
+		s.resultsExpireBefore = batch.ResultsExpireBefore
 		maps.DeleteFunc(s.spaces[state.ResultSpace], func(key string, _ state.Entry) bool {
 			return key < batch.ResultsExpireBefore
 		})
 	}
-	if len(batch.Records) > 0 {
-		s.records = append(s.records, batch.Records...)
-		s.lastRecordSlot = batch.Records[len(batch.Records)-1].Slot
+	s.records, s.appliedSlot = append(s.records, batch.Records...), batch.AppliedSlot
+	if update.compactThrough > s.compactedSlot {
+		s.compactedSlot, s.records = update.compactThrough, s.getRecordsAfter(update.compactThrough)
+		maps.DeleteFunc(s.spaces[state.DeferredSpace], func(key string, _ state.Entry) bool { return parseDeferredKey(key).Slot <= s.compactedSlot })
 	}
-	s.appliedSlot = batch.AppliedSlot
-	s.compactedSlot = max(s.compactedSlot, update.compactThrough)
-	s.records = s.getRecordsAfter(s.compactedSlot)
+}
+
+func parseDeferredKey(key string) wire.Ref {
+	return wire.Ref{Slot: state.Slot(binary.BigEndian.Uint64([]byte(key))), ID: wire.AttemptID(binary.BigEndian.Uint64([]byte(key[8:])))}
+}
+
+func (s *store) setPending(ref wire.Ref, isPending bool) {
+	if index, found := slices.BinarySearchFunc(s.pending, ref, wire.Ref.Compare); isPending && !found {
+		s.pending = slices.Insert(s.pending, index, ref)
+	} else if !isPending && found {
+		s.pending = slices.Delete(s.pending, index, index+1)
+	}
+}
+
+// getResolvedSlot returns the highest applied slot up to which no attempt is pending.
+func (s *store) getResolvedSlot() state.Slot {
+	if len(s.pending) > 0 {
+		return s.pending[0].Slot - 1
+	}
+	return s.appliedSlot
 }
 
 func (s *store) getRecordsAfter(slot state.Slot) []state.SlotRecord {
@@ -120,15 +147,31 @@ func (s *store) readRecords(read *state.RecordRead) {
 		read.Compacted = true
 		return
 	}
-	byteCount := 0
+	type slotSize struct {
+		slot state.Slot
+		size int
+	}
+	var sizes []slotSize
 	for _, record := range s.getRecordsAfter(read.After) {
 		if record.Slot > read.Through {
-			return
+			break
 		}
-		read.Records = append(read.Records, record)
-		if byteCount += len(record.Data); byteCount >= read.MaxBytes {
-			read.Through = record.Slot
-			return
+		read.Records, sizes = append(read.Records, record), append(sizes, slotSize{record.Slot, len(record.Data)})
+	}
+	for key, entry := range s.spaces[state.DeferredSpace] {
+		if slot := parseDeferredKey(key).Slot; slot > read.After && slot <= read.Through {
+			read.Deferred, sizes = append(read.Deferred, entry), append(sizes, slotSize{slot, len(entry.Value)})
 		}
 	}
+	slices.SortFunc(read.Deferred, func(a, b state.Entry) int { return strings.Compare(a.Key, b.Key) })
+	slices.SortFunc(sizes, func(a, b slotSize) int { return cmp.Compare(a.slot, b.slot) })
+	byteCount := 0
+	for _, element := range sizes {
+		if byteCount += element.size; byteCount >= read.MaxBytes {
+			read.Through = element.slot
+			break
+		}
+	}
+	read.Records = slices.DeleteFunc(read.Records, func(record state.SlotRecord) bool { return record.Slot > read.Through })
+	read.Deferred = slices.DeleteFunc(read.Deferred, func(entry state.Entry) bool { return parseDeferredKey(entry.Key).Slot > read.Through })
 }

@@ -1,0 +1,66 @@
+package simulation
+
+import (
+	"bytes"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// messageLedger verifies that all copies of a report or of a result are equal, whether a
+// replica, a slot record or the evaluator produced them, and whether or not they arrive.
+type messageLedger struct {
+	reports map[reportKey]txn.Report
+	results map[wire.Ref][]byte
+	isWrite map[wire.Ref]bool
+	program txn.Program // Scratch.
+}
+
+type reportKey struct {
+	wire.Ref
+	group int
+}
+
+func newMessageLedger() *messageLedger {
+	return &messageLedger{reports: map[reportKey]txn.Report{}, results: map[wire.Ref][]byte{}, isWrite: map[wire.Ref]bool{}}
+}
+
+// checkMessage examines the body of an output of sender.
+func (l *messageLedger) checkMessage(sender *process, body any) {
+	switch message := body.(type) {
+	case *wire.Batch:
+		for id, data := range message.ListAttempts() {
+			if err := l.program.Decode(data, sender.layout.GroupCount); err != nil {
+				sender.failf("node %d sends the malformed attempt %d: %v", sender.id, id, err)
+			}
+			l.isWrite[wire.Ref{Slot: message.Slot, ID: id}] = !l.program.ReadOnly
+		}
+	case *wire.Reports:
+		var report wire.Report
+		for reader := wire.NewReader(message.Data); reader.ReadReport(&report); {
+			l.checkReport(sender, &report)
+		}
+	case *wire.Results:
+		var result wire.Result
+		for reader := wire.NewReader(message.Data); reader.ReadResult(&result); {
+			if expected, ok := l.results[result.Ref]; result.HasData() && !ok {
+				l.results[result.Ref] = result.Data
+			} else if result.HasData() && !bytes.Equal(expected, result.Data) {
+				sender.failf("replicas diverge: node %d has result %.200x for %v, expected %.200x", sender.id, result.Data, result.Ref, expected)
+			}
+		}
+	}
+}
+
+func (l *messageLedger) checkReport(sender *process, report *wire.Report) {
+	// A read is "excluded" in a region that does not answer it, and once its slot is a record.
+	if report.Data.GetVerdict() == txn.VerdictExcluded && !l.isWrite[report.Ref] {
+		return
+	}
+	key := reportKey{report.Ref, report.Group}
+	if expected, ok := l.reports[key]; !ok {
+		l.reports[key] = report.Data
+	} else if !bytes.Equal(expected, report.Data) {
+		sender.failf("replicas diverge: node %d has report %.200x for %+v, expected %.200x", sender.id, report.Data, key, expected)
+	}
+}

@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// throttleQuantum is how long a throttled process runs in each period.
+const throttleQuantum = millisecond
+
+// processor is the CPU of one process, with a core for each role.
+type processor struct {
+	// attemptCost is the time to execute one attempt, of which all other costs are
+	// fractions. Steps take no time if it is 0.
+	attemptCost time.Duration
+	// Until throttledUntil, the process runs for one throttleQuantum per throttlePeriod.
+	throttledUntil, throttlePeriod, throttlePhase time.Duration
+	// deliveries holds the slots that execution has received and not queued.
+	deliveries []deliveredSlot
+}
+
+type deliveredSlot struct {
+	slot         state.Slot
+	attemptCount int
+}
+
+// The costs of the inputs, in sixteenths of attemptCost.
+const (
+	attemptUnits     = 16
+	stepUnits        = 8
+	frameUnits       = 8
+	callUnits        = 8
+	validationUnits  = 2 // Per attempt of a batch.
+	envelopeUnits    = 1
+	bytesPerUnit     = 64 // Of reports, results and dependencies.
+	bytesPerCopyUnit = 1024
+	// effectUnits is the cost of an attempt whose effects come from a peer's record.
+	effectUnits = 4
+)
+
+// measureStep returns the CPU time of a step.
+func (c *processor) measureStep(role protocol.Role, inputs, outputs []protocol.Envelope) time.Duration {
+	if c.attemptCost == 0 {
+		c.deliveries = nil
+		return 0
+	}
+	units := stepUnits + envelopeUnits*len(inputs)
+	for i := range inputs {
+		if frame, ok := inputs[i].Body.(*protocol.Frame); ok {
+			units += frameUnits + len(frame.Data)/bytesPerCopyUnit
+		} else if role != protocol.RoleNetwork {
+			units += c.measureInput(inputs[i].Body)
+		}
+	}
+	for i := range outputs {
+		switch body := outputs[i].Body.(type) {
+		case *protocol.Frame:
+			units += frameUnits
+		case *protocol.Progress:
+			units += c.measureQueuedSlots(body)
+		}
+	}
+	return c.attemptCost * time.Duration(units) / attemptUnits
+}
+
+func (c *processor) measureInput(body any) (units int) {
+	switch body := body.(type) {
+	case protocol.Calls:
+		return callUnits * len(body)
+	case *wire.Batch:
+		return validationUnits * body.Count
+	case *wire.Reports:
+		return len(body.Data) / bytesPerUnit
+	case *wire.Results:
+		return len(body.Data) / bytesPerUnit
+	case *wire.Dependencies:
+		return len(body.Data) / bytesPerUnit
+	case *protocol.Delivery:
+		delivered := deliveredSlot{slot: body.Slot}
+		for _, candidate := range body.Batches {
+			delivered.attemptCount += candidate.Batch.Count
+		}
+		c.deliveries = append(c.deliveries, delivered)
+	}
+	return 0
+}
+
+// measureQueuedSlots charges a delivery to the step that queues it, which under a
+// backlog is later than the one that receives it.
+func (c *processor) measureQueuedSlots(progress *protocol.Progress) (units int) {
+	for ; len(c.deliveries) > 0 && c.deliveries[0].slot <= progress.Delivered; c.deliveries = c.deliveries[1:] {
+		if queued := c.deliveries[0]; queued.slot <= progress.Recorded {
+			units += effectUnits * queued.attemptCount
+		} else {
+			units += attemptUnits * queued.attemptCount
+		}
+	}
+	return units
+}
+
+// getStartTime returns the first true time from earliest at which the process runs.
+func (c *processor) getStartTime(earliest time.Duration) time.Duration {
+	if earliest >= c.throttledUntil {
+		return earliest
+	}
+	if offset := (earliest + c.throttlePhase) % c.throttlePeriod; offset >= throttleQuantum {
+		return min(earliest+c.throttlePeriod-offset, c.throttledUntil)
+	}
+	return earliest
+}
+
+// getFinishTime returns when a thread that starts at now has used cost.
+func (c *processor) getFinishTime(now, cost time.Duration) time.Duration {
+	for now = c.getStartTime(now); now < c.throttledUntil; now = c.getStartTime(now) {
+		available := throttleQuantum - (now+c.throttlePhase)%c.throttlePeriod
+		if cost < available {
+			break
+		}
+		now, cost = now+available, cost-available
+	}
+	return now + cost
+}
+
+// throttleProcess makes p run for one millisecond per period, for duration.
+func (p *process) throttleProcess(period, duration time.Duration) {
+	c := &p.processor
+	c.throttledUntil, c.throttlePeriod, c.throttlePhase = p.now+duration, period, p.drawUniform(0, period)
+}
