@@ -75,6 +75,13 @@ func (c *Context) IsGroupBlocked(group int) bool {
 	return c.ClusterTime-c.View.Groups[group].Frontier.GetEndTime() > c.View.GetBlockedLag()
 }
 
+// IsUnobserved reports whether node shares neither the region nor the group of this one, and
+// both nodes that could report its health are silent. It may be running nonetheless.
+func (c *Context) IsUnobserved(view *View, node topology.NodeID) bool {
+	local, groupPeer := c.GetLocalReplica(c.Layout.GetGroup(node)), c.GetGroupPeer(c.Layout.GetRegion(node))
+	return view.Health[local] == wire.Silent && view.Health[groupPeer] == wire.Silent
+}
+
 // AppendNearestReplicas appends the replicas of group in the other regions whose health
 // is no worse than worst, nearest first.
 func (c *Context) AppendNearestReplicas(replicas []topology.NodeID, group int, worst wire.Health) []topology.NodeID {

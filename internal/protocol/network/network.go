@@ -2,7 +2,8 @@
 //
 // The nodes form a grid of regions by groups. A node exchanges frames only with the
 // replicas of its group and the nodes of its region; any other message crosses regions
-// within some group, its column, and is relayed locally before and after.
+// within some group, its column, and is relayed locally before and after. Only when no
+// column is intact does it go directly.
 package network
 
 import (

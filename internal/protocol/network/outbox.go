@@ -52,9 +52,7 @@ func (o *outbox) addForward(to topology.NodeID, route protocol.Route, forward *w
 func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := o.context
 	if route == protocol.RouteBulk {
-		var encoder wire.Encoder
-		encoder.Append(message)
-		o.emitFrame(to, route, encoder.Finish(0))
+		o.emitMessage(to, route, message)
 		return
 	}
 	buffer := &o.buffers[c.Layout.GetGroup(to)]
@@ -72,6 +70,13 @@ func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wi
 	if buffer.encoder.Append(message); buffer.encoder.GetSize() >= frameSplitBytes {
 		o.finishFrame(buffer)
 	}
+}
+
+// emitMessage sends message to any node, at once and in a frame of its own.
+func (o *outbox) emitMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
+	var encoder wire.Encoder
+	encoder.Append(message)
+	o.emitFrame(to, route, encoder.Finish(0))
 }
 
 func (o *outbox) finishFrame(buffer *peerBuffer) {

@@ -44,7 +44,25 @@ func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message 
 		n.outbox.addMessage(to, route, message)
 		return
 	}
-	n.startForward(&wire.Forward{From: c.Self, Column: n.chooseColumn(to, group, noColumn), Group: group, Regions: 1 << region, Message: message}, route)
+	if !n.sendWithoutRelay(to, message) {
+		n.startForward(&wire.Forward{From: c.Self, Column: n.chooseColumn(to, group, noColumn), Group: group, Regions: 1 << region, Message: message}, route)
+	}
+}
+
+// sendWithoutRelay sends message directly, and reports true, if no column joins this region to
+// that of the node to. Every group can keep its majority with all those columns broken.
+func (n *Network) sendWithoutRelay(to topology.NodeID, message wire.Message) bool {
+	c := n.context
+	if !c.IsUnobserved(c.View, to) {
+		return false
+	}
+	for column := range c.Layout.GroupCount {
+		if max(c.View.Health[c.GetLocalReplica(column)], c.View.Health[c.Layout.GetNode(c.Layout.GetRegion(to), column)]) != wire.Silent {
+			return false
+		}
+	}
+	n.outbox.emitMessage(to, protocol.RouteUrgent, message)
+	return true
 }
 
 // broadcastBatch sends batch to every replica of group on two routes that share no
@@ -69,6 +87,9 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 	}
 	for region := range c.Layout.RegionCount {
 		to, first := c.Layout.GetNode(region, group), c.Group
+		if n.sendWithoutRelay(to, batch) {
+			continue
+		}
 		if region != c.Region {
 			first = n.chooseColumn(to, c.Group, noColumn)
 		}
