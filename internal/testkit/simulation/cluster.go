@@ -244,7 +244,8 @@ func (c *cluster) logStatuses() {
 			continue
 		}
 		status := h.process.node.GetStatus()
-		status.Counters = nil
+		status.Counters, status.Peers = nil, nil
 		c.logf("node %d: loss %d, %+v", h.id, h.loss, status)
+		c.logf("node %d: health %v, groups %v", h.id, h.process.view.Health, h.process.view.Groups)
 	}
 }

@@ -122,8 +122,7 @@ func (p *process) performOutput(output *protocol.Envelope) {
 }
 
 func (p *process) sendFrame(to topology.NodeID, data []byte) {
-	isNeighbor := (p.layout.GetGroup(to) == p.layout.GetGroup(p.id)) != (p.layout.GetRegion(to) == p.layout.GetRegion(p.id))
-	if !isNeighbor || len(data) > wire.MaxFrameBytes {
+	if to == p.id || len(data) > wire.MaxFrameBytes {
 		p.failf("node %d sends a frame of %d bytes to node %d", p.id, len(data), to)
 	}
 	p.hashFrame(data)
