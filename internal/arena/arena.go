@@ -59,9 +59,48 @@ func (p *Pool[T]) Get() *T {
 	return object
 }
 
+// GetLength returns the number of objects in the pool.
+func (p *Pool[T]) GetLength() int { return len(p.free) }
+
 // Put offers object for reuse.
 func (p *Pool[T]) Put(object *T) {
 	if len(p.free) < maxPoolLength {
 		p.free = append(p.free, object)
 	}
+}
+
+// Region allocates slices of T that are all released at once. They are adjacent in the order of
+// allocation, so the processor prefetches a pass over them. The zero value is ready for use.
+type Region[T any] struct {
+	chunk []T // Its length is the part in use.
+}
+
+// Reserve returns an empty slice with a capacity of at least length. If the current chunk lacks
+// that, the next has chunkLength elements or more. Commit must follow.
+func (r *Region[T]) Reserve(length, chunkLength int) []T {
+	if cap(r.chunk)-len(r.chunk) < length {
+		r.chunk = make([]T, 0, max(length, chunkLength))
+	}
+	return r.chunk[len(r.chunk):]
+}
+
+// Commit allocates the elements that were appended to the result of Reserve, and returns them.
+func (r *Region[T]) Commit(elements []T) []T {
+	if spare := r.chunk[len(r.chunk):cap(r.chunk)]; cap(elements) == cap(spare) {
+		r.chunk = r.chunk[:len(r.chunk)+len(elements)]
+	} else { // An append has moved them.
+		clear(spare)
+	}
+	return elements[:len(elements):len(elements)]
+}
+
+// Allocate returns length zero elements.
+func (r *Region[T]) Allocate(length, chunkLength int) []T {
+	return r.Commit(r.Reserve(length, chunkLength)[:length])
+}
+
+// Reset makes the memory of the current chunk available again, zeroed.
+func (r *Region[T]) Reset() {
+	clear(r.chunk)
+	r.chunk = r.chunk[:0]
 }

@@ -68,7 +68,7 @@ type EvaluatorChoice struct{ Epoch, Group int }
 type Heartbeat struct {
 	Clock    ClockSample
 	Progress Progress
-	// Lag is the cluster time since the end of Progress.Awaited.
+	// Lag is how long ago Progress.Awaited would have been decided without faults.
 	Lag time.Duration
 	// Interval is the longest time until the next heartbeat.
 	Interval time.Duration

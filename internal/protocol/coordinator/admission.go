@@ -128,7 +128,7 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 
 // getCongestedLag returns the lag from which a group or partition counts as congested.
 func (c *Coordinator) getCongestedLag() time.Duration {
-	return c.context.View.GetDecisionDelay() + c.tuning.QueueAllowance*3/4
+	return c.tuning.QueueAllowance * 3 / 4
 }
 
 // isBacklogged reports whether a participant of the call is known to be behind.
@@ -170,7 +170,7 @@ func (c *Coordinator) adjustWindows() {
 			if w == nil {
 				w, hasNewWindow = &window{limit: c.tuning.BaseWindow}, true
 			} else {
-				adjust(w, entry.Delay, minPartitionWindow)
+				adjust(w, entry.Delay-context.View.GetDecisionDelay(), minPartitionWindow)
 			}
 			if partitions == nil {
 				partitions = make(map[uint64]*window, len(congestion.Partitions))

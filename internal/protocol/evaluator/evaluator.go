@@ -8,8 +8,6 @@
 package evaluator
 
 import (
-	"time"
-
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -17,40 +15,15 @@ import (
 )
 
 const (
-	// A part is remembered for finishedRetention once it has its report, and otherwise for up to
-	// maxRetention, or less if the share of memory fills sooner.
-	finishedRetention = 250 * time.Millisecond
-	maxRetention      = 4 * time.Second
-	// The memory of a part and of a task, without their data.
-	partMemoryBytes = 256
+	// taskMemoryBytes is the memory of a task without its data.
 	taskMemoryBytes = 512
 	maxMessageBytes = 128 << 10
 )
 
-// partKey names one group's part in an attempt.
-type partKey struct {
-	wire.Ref
-	group int
-}
-
-// part is what the evaluator knows of one group's part in an attempt.
-type part struct {
-	key       partKey
-	report    txn.Report
-	touchedAt time.Duration
-	size      int
-	// isFinished is set once the attempt has all its reports. after then holds the state of
-	// the group's keys.
-	isFinished bool
-	after      []txn.KeyState
-	// reportWaiters and finishWaiters are lists of tasks, linked through task.next.
-	reportWaiters, finishWaiters *task
-}
-
 // task evaluates one wire.Dependency. Several replicas of a group may each send one for the
 // same part, and the first to finish counts. A task waits in at most one list.
 type task struct {
-	key        partKey
+	group      int
 	dependency wire.Dependency
 	program    txn.Program
 	size       int
@@ -64,24 +37,25 @@ type task struct {
 
 // Evaluator is the state machine of protocol.RoleEvaluator.
 type Evaluator struct {
-	context *protocol.Context
-	parts   map[partKey]*part
-	order   []*part // By creation.
-	size    int
+	context      *protocol.Context
+	slots        []*slotParts // Ascending.
+	lastSlot     *slotParts
+	discardTimer protocol.Timer
+	size         int
 
 	ready      []*task
 	evaluation txn.Evaluation
 	reports    []txn.Report // Scratch.
 	derived    [][]byte     // The Data of the next wire.Reports, by group.
 
-	freeParts arena.Pool[part]
+	freeSlots arena.Pool[slotParts]
 	freeTasks arena.Pool[task]
 	memory    arena.Arena[byte]
 }
 
 // New returns an evaluator that knows no attempt.
 func New(context *protocol.Context) *Evaluator {
-	return &Evaluator{context: context, parts: map[partKey]*part{}, derived: make([][]byte, context.Layout.GroupCount)}
+	return &Evaluator{context: context, derived: make([][]byte, context.Layout.GroupCount)}
 }
 
 // HandleInput accepts dependencies, or reports that a replica forwarded.
@@ -89,13 +63,18 @@ func (v *Evaluator) HandleInput(input *protocol.Envelope) {
 	switch body := input.Body.(type) {
 	case *wire.Dependencies:
 		for reader := wire.NewReader(body.Data); v.addTask(&reader, v.context.Layout.GetGroup(input.Peer)); {
+			v.runTasks()
 		}
 	case *wire.Reports:
 		var report wire.Report
 		for reader := wire.NewReader(body.Data); reader.ReadReport(&report); {
-			v.setReport(v.getOrCreatePart(partKey{report.Ref, report.Group}), report.Data)
+			v.setReport(v.getOrCreatePart(report.Ref, report.Group), report.Data)
 		}
+		v.runTasks()
 	}
+}
+
+func (v *Evaluator) runTasks() {
 	for index := 0; index < len(v.ready); index++ {
 		v.advanceTask(v.ready[index])
 	}
@@ -107,44 +86,7 @@ func (v *Evaluator) Flush() {
 	for group := range v.derived {
 		v.sendReports(group)
 	}
-	for len(v.order) > 0 {
-		oldest, retention := v.order[0], finishedRetention
-		if oldest.reportWaiters != nil || oldest.finishWaiters != nil || oldest.report == nil {
-			retention = maxRetention
-		}
-		if v.context.Now-oldest.touchedAt < retention && v.size <= v.context.GetQueueBytes(protocol.EvaluatorShare) {
-			v.context.WakeAt(v.context.Now + finishedRetention)
-			break
-		}
-		v.order = v.order[1:]
-		v.releasePart(oldest)
-	}
-}
-
-func (v *Evaluator) getOrCreatePart(key partKey) *part {
-	p := v.parts[key]
-	if p == nil {
-		p = v.freeParts.Get()
-		p.key, p.size, v.parts[key], v.order = key, partMemoryBytes, p, append(v.order, p)
-		v.size += partMemoryBytes
-	}
-	p.touchedAt = v.context.Now
-	return p
-}
-
-func (v *Evaluator) releasePart(p *part) {
-	for _, t := range [...]*task{p.reportWaiters, p.finishWaiters} {
-		for t != nil {
-			next := t.next
-			v.releaseTask(t)
-			t = next
-		}
-	}
-	delete(v.parts, p.key)
-	clear(p.after)
-	v.size -= p.size
-	*p = part{after: p.after[:0]}
-	v.freeParts.Put(p)
+	v.discardSlots()
 }
 
 // addTask reads a dependency of group, and reports whether there was one.
@@ -154,7 +96,7 @@ func (v *Evaluator) addTask(reader *wire.Reader, group int) bool {
 		v.releaseTask(t)
 		return false
 	}
-	t.key, t.size = partKey{t.dependency.Ref, group}, taskMemoryBytes+len(t.dependency.Program)
+	t.group, t.size = group, taskMemoryBytes+len(t.dependency.Program)
 	for i := range t.dependency.Keys {
 		t.size += len(t.dependency.Keys[i].State.Value)
 	}
@@ -171,17 +113,11 @@ func (v *Evaluator) releaseTask(t *task) {
 	v.freeTasks.Put(t)
 }
 
-func (v *Evaluator) wakeTasks(list **task) {
-	for t := *list; t != nil; t = t.next {
-		v.ready = append(v.ready, t)
-	}
-	*list = nil
-}
-
 func (v *Evaluator) setReport(p *part, report txn.Report) {
 	if p.report == nil {
-		p.report, p.size, v.size = report, p.size+len(report), v.size+len(report)
-		v.wakeTasks(&p.reportWaiters)
+		p.report = report
+		v.addSize(p, len(report))
+		v.wakeWaiters(p, &p.reportWaiters)
 	}
 }
 
@@ -190,7 +126,7 @@ func (v *Evaluator) advanceTask(t *task) {
 	if !t.isDerived && !v.collectState(t) {
 		return
 	}
-	own := v.getOrCreatePart(t.key)
+	own := v.getOrCreatePart(t.dependency.Ref, t.group)
 	if own.isFinished {
 		v.releaseTask(t)
 		return
@@ -202,10 +138,10 @@ func (v *Evaluator) advanceTask(t *task) {
 	for participant, group := range t.program.Groups {
 		p := own
 		if participant != t.program.Participant {
-			p = v.getOrCreatePart(partKey{t.key.Ref, int(group)})
+			p = v.getOrCreatePart(t.dependency.Ref, int(group))
 		}
 		if p.report == nil {
-			t.next, p.reportWaiters = p.reportWaiters, t
+			p.addWaiter(&p.reportWaiters, t)
 			return
 		}
 		v.reports = append(v.reports, p.report)
@@ -214,7 +150,7 @@ func (v *Evaluator) advanceTask(t *task) {
 		v.computeEffects(t, own)
 	}
 	own.isFinished = true
-	v.wakeTasks(&own.finishWaiters)
+	v.wakeWaiters(own, &own.finishWaiters)
 	v.releaseTask(t)
 }
 
@@ -222,9 +158,9 @@ func (v *Evaluator) advanceTask(t *task) {
 func (v *Evaluator) collectState(t *task) bool {
 	d := &t.dependency
 	getFinishedPart := func(ref wire.Ref) *part {
-		p := v.getOrCreatePart(partKey{ref, t.key.group})
+		p := v.getOrCreatePart(ref, t.group)
 		if !p.isFinished {
-			t.next, p.finishWaiters = p.finishWaiters, t
+			p.addWaiter(&p.finishWaiters, t)
 			return nil
 		}
 		return p
@@ -262,7 +198,7 @@ func (v *Evaluator) deriveReport(t *task) txn.Report {
 	v.context.Counters[protocol.ReportsDerived]++
 	for participant, group := range t.program.Groups {
 		if participant != t.program.Participant {
-			if v.derived[group] = wire.AppendReport(v.derived[group], wire.Report{Ref: d.Ref, Group: t.key.group, Data: report}); len(v.derived[group]) >= maxMessageBytes {
+			if v.derived[group] = wire.AppendReport(v.derived[group], wire.Report{Ref: d.Ref, Group: t.group, Data: report}); len(v.derived[group]) >= maxMessageBytes {
 				v.sendReports(int(group))
 			}
 		}
@@ -272,13 +208,16 @@ func (v *Evaluator) deriveReport(t *task) txn.Report {
 
 func (v *Evaluator) computeEffects(t *task, own *part) {
 	v.evaluation.Run(&t.program, v.reports, t.before)
+	own.after = own.slot.keyStates.Allocate(len(t.before), chunkLength+2*len(own.slot.parts))
+	copy(own.after, t.before)
+	local := 0
 	for i := range t.program.Keys {
 		if t.program.IsLocal(i) {
-			after := t.before[len(own.after)]
 			if v.evaluation.Written[i] {
-				after = v.evaluation.After[i]
+				own.after[local] = v.evaluation.After[i]
 			}
-			own.after, own.size, v.size = append(own.after, after), own.size+len(after.Value), v.size+len(after.Value)
+			v.addSize(own, len(own.after[local].Value))
+			local++
 		}
 	}
 }

@@ -175,8 +175,8 @@ func (e *Executor) supplySlots(slot state.Slot, entries []wire.RecordEntry) {
 		}
 	}
 	if slot > e.delivered {
-		for i := range entries {
-			e.queueRecordEntry(e.slots.getOrCreate(slot), &entries[i])
+		if len(entries) > 0 {
+			e.queueRecordEntries(e.slots.getOrCreate(slot), entries)
 		}
 		e.advanceDelivered(slot)
 	}

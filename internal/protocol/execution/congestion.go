@@ -45,8 +45,8 @@ func (e *Executor) reportCongestion() {
 		}
 		for t := range s.listUnresolvedTasks() {
 			for i := range t.links {
-				if link := &t.links[i]; link.previous == nil && (isBlocked || link.partition.queueLength >= hotQueueLength) {
-					partitions = append(partitions, wire.PartitionDelay{Partition: link.partition.hash, Delay: delay})
+				if link := &t.links[i]; link.previous == nil && (isBlocked || link.partition != nil && link.partition.queueLength >= hotQueueLength) {
+					partitions = append(partitions, wire.PartitionDelay{Partition: link.hash, Delay: delay})
 				}
 			}
 		}

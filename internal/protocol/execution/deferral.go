@@ -45,6 +45,7 @@ func (e *Executor) getResolvedSlot(applied state.Slot) state.Slot {
 func (e *Executor) deferTask(t *task) {
 	e.context.Counters[protocol.AttemptsDeferred]++
 	s := e.deferred.getOrCreate(t.Slot)
+	e.writer.next.hasUnlistedMemory = true
 	s.deliveredAt, s.trace, s.pullCount = t.slot.deliveredAt, t.slot.trace, t.slot.pullCount
 	s.addTask(t, *t.getAnswer())
 	if t.isDeferred = true; t.isExcluded {
@@ -92,6 +93,7 @@ func (e *Executor) collectDeferred(t *task) {
 		index := e.deferred.findIndexAfter(s.slot) - 1
 		e.deferred.slots, e.deferred.lastHit = slices.Delete(e.deferred.slots, index, index+1), nil
 	}
+	e.writer.next.hasUnlistedMemory = true
 	e.collectTask(t)
 }
 
@@ -104,7 +106,8 @@ func (e *Executor) restoreDeferred(pending []state.Entry) error {
 		}
 		s := e.deferred.getOrCreate(record.Slot)
 		s.deliveredAt = e.context.Now
-		e.queueRecordEntry(s, &entries[0]).isDeferred = true
+		e.queueRecordEntries(s, entries)
+		s.tasks[len(s.tasks)-1].isDeferred = true
 	}
 	return nil
 }

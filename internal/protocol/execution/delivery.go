@@ -40,6 +40,10 @@ func (e *Executor) queueDelivery(delivery *protocol.Delivery) (attemptCount int)
 	if len(delivery.Batches) > 0 {
 		s := e.slots.getOrCreate(delivery.Slot)
 		s.trace = txn.Trace{FastPath: delivery.FastPath, Fsync: delivery.SyncDuration, VoteWait: e.context.ClusterTime - s.slot.GetEndTime()}
+		for _, candidate := range delivery.Batches {
+			attemptCount += candidate.Batch.Count
+		}
+		e.prepareSlot(s, attemptCount)
 		// Format 1 numbered all writes of a slot in order.
 		isLegacy, legacyVersion := slices.ContainsFunc(delivery.Batches, func(c protocol.Candidate) bool { return c.Batch.Legacy }), uint64(s.slot)<<wire.VersionIndexBits
 		for _, candidate := range delivery.Batches {
@@ -49,13 +53,13 @@ func (e *Executor) queueDelivery(delivery *protocol.Delivery) (attemptCount int)
 					t.waitCount++
 					s.undecidedCount++
 				}
-				if e.queueProgram(t, body); isLegacy && !t.program.ReadOnly {
+				if e.setProgram(t, body); isLegacy && !t.program.ReadOnly {
 					t.version = legacyVersion
 					legacyVersion++
 				}
 			}
 		}
-		attemptCount = len(s.tasks)
+		e.queueTasks(s.tasks)
 	}
 	e.nextSlot = delivery.Next
 	e.advanceDelivered(delivery.Slot)

@@ -13,16 +13,21 @@ import (
 // through the queues like any task, so they stay in order with attempts that are deferred,
 // but they need no read, no report and no evaluation.
 
-// queueRecordEntry adds the task of an entry to s.
-func (e *Executor) queueRecordEntry(s *slotState, entry *wire.RecordEntry) *task {
-	t := e.addTask(s, entry.ID)
-	if len(entry.Program) > 0 {
-		e.queueProgram(t, entry.Program)
-	} else {
-		e.queueEffects(t, entry)
+// queueRecordEntries adds the tasks of entries to s.
+func (e *Executor) queueRecordEntries(s *slotState, entries []wire.RecordEntry) {
+	e.prepareSlot(s, len(entries))
+	for i := range entries {
+		if t := e.addTask(s, entries[i].ID); len(entries[i].Program) > 0 {
+			e.setProgram(t, entries[i].Program)
+		} else {
+			e.setEffects(t, &entries[i])
+		}
 	}
-	e.supplyTask(t, entry)
-	return t
+	tasks := s.tasks[len(s.tasks)-len(entries):]
+	e.queueTasks(tasks)
+	for i, t := range tasks {
+		e.supplyTask(t, &entries[i])
+	}
 }
 
 // supplyTask gives an unresolved task what a peer knows of its attempt.
@@ -69,11 +74,11 @@ func (e *Executor) applyEffects(t *task) {
 	writes := t.effects.Writes
 	for i := range t.keys {
 		switch key := &t.keys[i]; {
-		case key.entry.space == state.ResultSpace:
+		case key.space == state.ResultSpace:
 			if stored := t.effects.StoredResult; len(stored) > 0 {
 				key.writeState(txn.KeyState{Value: stored, Version: 1})
 			}
-		case len(writes) == 0 || writes[0].Key != key.entry.key:
+		case len(writes) == 0 || writes[0].Key != key.key:
 		case writes[0].Deleted:
 			key.writeState(txn.KeyState{})
 			writes = writes[1:]

@@ -4,6 +4,7 @@ package execution
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/arena"
@@ -23,6 +24,8 @@ type Tuning struct {
 	// ShareSpan is the distance between two attempts of a partition below which they count
 	// as a chain.
 	ShareSpan time.Duration
+	// ShareDelay is how long a blocked task waits for a sign that another group blocks it too.
+	ShareDelay time.Duration
 	// PullDelay is how long a report may be missing before it is requested.
 	PullDelay time.Duration
 	// DeferDelay is how long an unresolved attempt may hold back the applied slot.
@@ -31,7 +34,7 @@ type Tuning struct {
 
 // DefaultTuning is the Tuning of a server.
 var DefaultTuning = Tuning{
-	StepAttempts: 1024, WriteInterval: 16 * time.Millisecond, ShareSpan: 120 * time.Millisecond,
+	StepAttempts: 1024, WriteInterval: 16 * time.Millisecond, ShareSpan: 120 * time.Millisecond, ShareDelay: 8 * time.Millisecond,
 	PullDelay: 100 * time.Millisecond, DeferDelay: 3 * time.Second,
 }
 
@@ -49,6 +52,7 @@ type Executor struct {
 	context *protocol.Context
 	tuning  Tuning
 	overlay overlay
+	loader  loader
 	// Every attempt of a slot in (retained, delivered] is listed in slots, except for reads
 	// that a peer's record omitted. deferred lists those that outlast their slot's write.
 	slots, deferred slotList
@@ -62,9 +66,10 @@ type Executor struct {
 	// the resolved ones among those, and of the answers.
 	earlySize, backlogSize, resolvedSize, answerSize int
 
-	ready     []*task
-	freeTasks arena.Pool[task]
-	throttle  throttle
+	ready      []*task
+	freeMemory arena.Pool[taskMemory]
+	resultKeys arena.Arena[byte]
+	throttle   throttle
 
 	evaluation txn.Evaluation
 	keyStates  []txn.KeyState // Scratch.
@@ -87,11 +92,11 @@ type Executor struct {
 // pending entries of state.DeferredSpace.
 func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending []state.Entry) (*Executor, error) {
 	e := &Executor{
-		context: context, tuning: tuning, overlay: overlay{partitions: map[uint64]*partition{}},
+		context: context, tuning: tuning, overlay: overlay{table: newPartitionTable(rand.Uint64())},
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
 		outbox:       newOutbox(context.Layout),
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
-		sharing:      sharing{epoch: 1},
+		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
 		records:      recordServer{outstanding: map[uint64]recordQuery{}},
 	}
 	if err := e.restoreDeferred(pending); err != nil {
@@ -168,7 +173,7 @@ func (e *Executor) GetProgress() protocol.Progress {
 	if len(e.deliveries) > 0 {
 		awaited = max(min(awaited, e.deliveries[0].Slot), e.delivered+1)
 	}
-	for _, read := range e.overlay.outstanding {
+	for _, read := range e.loader.outstanding {
 		if read.slot != 0 {
 			awaited = min(awaited, read.slot)
 		}
@@ -259,10 +264,14 @@ func (e *Executor) assignVersion(t *task) {
 	}
 	t.version = uint64(t.Slot) << wire.VersionIndexBits
 	for i := range t.links {
-		t.version = max(t.version, t.links[i].partition.lastVersion+1)
+		if p := t.links[i].partition; p != nil {
+			t.version = max(t.version, p.lastVersion+1)
+		}
 	}
 	for i := range t.links {
-		t.links[i].partition.lastVersion = t.version
+		if p := t.links[i].partition; p != nil {
+			p.lastVersion = t.version
+		}
 	}
 }
 
@@ -270,7 +279,7 @@ func (e *Executor) assignVersion(t *task) {
 func (e *Executor) listKeyStates(t *task) []txn.KeyState {
 	e.keyStates = e.keyStates[:0]
 	for i := range t.getDataKeys() {
-		e.keyStates = append(e.keyStates, t.keys[i].entry.KeyState)
+		e.keyStates = append(e.keyStates, t.keys[i].getCurrent().KeyState)
 	}
 	return e.keyStates
 }
@@ -282,10 +291,7 @@ func (e *Executor) buildReport(t *task) txn.Report {
 	case e.context.IsExpired(&t.program, t.Slot):
 		return txn.ExpiredReport
 	}
-	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: t.omittedBytes}
-	if t.storesResult {
-		input.StoredResult = t.keys[len(t.keys)-1].entry.Value
-	}
+	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: t.omittedBytes, StoredResult: t.getStoredResult()}
 	return e.evaluation.BuildReport(&t.program, &input)
 }
 

@@ -30,8 +30,9 @@ func (e *Executor) prepareReport(t *task) bool {
 	t.omittedBytes = 0
 	for i := range t.keys {
 		if key := &t.keys[i]; key.needsValue {
-			readBytes += len(key.entry.Value) + key.entry.omittedBytes
-			t.omittedBytes += key.entry.omittedBytes
+			current := key.getCurrent()
+			readBytes += len(current.Value) + int(current.omittedBytes)
+			t.omittedBytes += int(current.omittedBytes)
 		}
 	}
 	hasScans := len(t.program.Scans) > 0
@@ -83,9 +84,9 @@ func (e *Executor) wakeThrottled() {
 func (e *Executor) loadOmittedValues(t *task) {
 	e.addBacklog(t, t.omittedBytes)
 	for i := range t.keys {
-		if used := t.keys[i].entry; t.keys[i].needsValue && used.omittedBytes > 0 {
-			used.loaded = false
-			e.loadEntry(t, used)
+		if key := &t.keys[i]; key.needsValue && key.getCurrent().omittedBytes > 0 {
+			key.getCurrent().loaded = false
+			e.loadKey(t, key)
 		}
 	}
 }

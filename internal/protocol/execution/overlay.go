@@ -2,47 +2,87 @@ package execution
 
 import (
 	"github.com/forestamp/forestamp/internal/arena"
-	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+// The overlay holds the state of the keys that a task uses or that the store has not applied yet.
+// A key that it lacks, or has not loaded, is current in the store, so a read issued for it is not
+// stale unless the key is written meanwhile.
+//
+// Most tasks are the only user of their partitions, and hold all that state themselves. A
+// partition and its entries are created when a second task arrives.
+
 // entryMapThreshold is the entry count above which a partition indexes them.
 const entryMapThreshold = 8
+
+// keyValue is what is known of a key.
+type keyValue struct {
+	txn.KeyState
+	// omittedBytes, if not 0, is the length of a value that is only in the store.
+	omittedBytes int32
+	loaded       bool
+}
+
+// localKey is a task's use of one key.
+type localKey struct {
+	key string
+	// own is the key's state while entry is nil, and the state that the task wrote if written.
+	own   keyValue
+	entry *entry
+	// previousUser is the entry's lastUser from before this task was queued.
+	previousUser keyUser
+	batchIndex   int32  // In the task's write batch, if written.
+	link         uint16 // Index of task.links.
+	space        state.Space
+
+	written, needsValue bool
+}
+
+// keyUser is element index of a task's keys.
+type keyUser struct {
+	taskHandle
+	index int
+}
+
+func (k *localKey) getCurrent() *keyValue {
+	if k.entry != nil {
+		return &k.entry.keyValue
+	}
+	return &k.own
+}
+
+func (k *localKey) writeState(after txn.KeyState) {
+	if k.own, k.written = (keyValue{KeyState: after, loaded: true}), true; k.entry != nil {
+		k.entry.keyValue = k.own
+	}
+}
 
 type entryKey struct {
 	space state.Space
 	key   string
 }
 
-// entry is the current state of a key that an attempt uses or that the store has not
-// applied yet. A key whose entry is absent or not loaded is current in the store, so a read
-// issued for it is not stale unless the entry is written meanwhile.
+// entry is the current state of a key in a partition that several tasks use.
 type entry struct {
 	entryKey
-	txn.KeyState
-	partition *partition
-	index     int // In partition.entries.
-	pinCount  int
-	loaded    bool
-	// omittedBytes, if not 0, is the length of a value that is only in the store.
-	omittedBytes int
-	// The tasks that wait for a load in progress; nearly always there is only one.
-	firstWaiter *task
-	waiters     []*task
-	lastUser    keyUser // The last task that uses the key and is not read-only.
+	keyValue
+	index    int // In partition.entries.
+	pinCount int
+	// While isLoading, waiters holds the tasks other than the one that started the load.
+	isLoading bool
+	waiters   []*task
+	lastUser  keyUser // The last task that uses the key and is not read-only.
 
 	// The entry is element batchIndex of the write batch batchNumber.
 	batchNumber uint64
-	batchIndex  int
+	batchIndex  int32
 }
 
-// partition is the unit of conflict: a queue of tasks with the keys that they use. Two
-// partitions with one hash, which are in one shard, count as one.
+// partition is the unit of conflict: a queue of tasks with the keys that they use. Two partitions
+// with one hash, which are in one shard, count as one.
 type partition struct {
-	hash       uint64
-	pinCount   int      // Entries and tasks.
-	lastLinked wire.Ref // The last task that pinned it.
+	pinCount int // Of links.
 	// head and tail delimit the queue, which is linked through queueLink.
 	head, tail  *queueLink
 	queueLength int
@@ -51,38 +91,63 @@ type partition struct {
 
 	entries     []*entry
 	byKey       map[entryKey]*entry
-	entryBuffer [3]*entry
+	entryBuffer [4]*entry
 }
 
-// overlay holds the partitions in use and the reads that load them.
 type overlay struct {
-	partitions map[uint64]*partition
-	resultKeys arena.Arena[byte]
-
+	table          partitionTable
 	freePartitions arena.Pool[partition]
 	freeEntries    arena.Pool[entry]
-	freeReads      arena.Pool[pendingRead]
-
-	nextRead    *pendingRead
-	outstanding []*pendingRead
-	readCount   uint64
 }
 
-// getOrCreatePartition returns a partition that the caller must pin.
-func (o *overlay) getOrCreatePartition(hash uint64) *partition {
-	p := o.partitions[hash]
-	if p == nil {
-		p = o.freePartitions.Get()
-		p.hash, p.entries, o.partitions[hash] = hash, p.entryBuffer[:0], p
+// joinPartition queues link and reports whether it is granted.
+func (o *overlay) joinPartition(link *queueLink) bool {
+	cell := o.table.getOrCreateCell(link.hash)
+	switch {
+	case cell.partition != nil:
+	case cell.soleLink == nil:
+		cell.soleLink, link.granted = link, true
+		return true
+	default:
+		cell.partition, cell.soleLink = o.createPartition(cell.soleLink), nil
+	}
+	link.partition = cell.partition
+	link.partition.pinCount++
+	return link.partition.pushLink(link)
+}
+
+// createPartition takes over the state that the sole user of a partition has held.
+func (o *overlay) createPartition(link *queueLink) *partition {
+	p, t := o.freePartitions.Get(), link.task
+	p.pinCount, p.entries, p.lastVersion, link.partition = 1, p.entryBuffer[:0], t.version, p
+	if t.stage != stageResolved {
+		p.pushLink(link)
+	}
+	for i := range t.keys {
+		if key := &t.keys[i]; &t.links[key.link] == link {
+			o.shareKey(t, i)
+			key.entry.keyValue, key.entry.isLoading = key.own, !key.own.loaded && t.loadCount > 0
+			if key.written {
+				key.entry.batchNumber, key.entry.batchIndex = t.batchNumber, key.batchIndex
+			}
+		}
 	}
 	return p
 }
 
-func (o *overlay) unpinPartition(p *partition) {
-	if p.pinCount--; p.pinCount == 0 {
-		delete(o.partitions, p.hash)
-		*p = partition{}
-		o.freePartitions.Put(p)
+// shareKey gives element index of the task's keys an entry, if its partition has several users.
+func (o *overlay) shareKey(t *task, index int) {
+	key := &t.keys[index]
+	p := t.links[key.link].partition
+	if p == nil {
+		return
+	}
+	if key.entry = p.findEntry(entryKey{key.space, key.key}); key.entry == nil {
+		key.entry = o.createEntry(p, entryKey{key.space, key.key})
+	}
+	key.entry.pinCount++
+	if key.previousUser = key.entry.lastUser; !t.program.ReadOnly {
+		key.entry.lastUser = keyUser{t.getHandle(), index}
 	}
 }
 
@@ -98,39 +163,52 @@ func (p *partition) findEntry(key entryKey) *entry {
 	return nil
 }
 
-// pinEntry returns the entry of key, which it creates if necessary.
-func (o *overlay) pinEntry(p *partition, key entryKey) *entry {
-	e := p.findEntry(key)
-	if e == nil {
-		e = o.freeEntries.Get()
-		e.entryKey, e.partition, e.index = key, p, len(p.entries)
-		p.entries = append(p.entries, e)
-		p.pinCount++
-		if p.byKey != nil {
-			p.byKey[key] = e
-		} else if len(p.entries) > entryMapThreshold {
-			p.byKey = make(map[entryKey]*entry, 4*entryMapThreshold)
-			for _, other := range p.entries {
-				p.byKey[other.entryKey] = other
-			}
+func (o *overlay) createEntry(p *partition, key entryKey) *entry {
+	e := o.freeEntries.Get()
+	e.entryKey, e.index = key, len(p.entries)
+	if p.entries = append(p.entries, e); p.byKey != nil {
+		p.byKey[key] = e
+	} else if len(p.entries) > entryMapThreshold {
+		p.byKey = make(map[entryKey]*entry, 4*entryMapThreshold)
+		for _, other := range p.entries {
+			p.byKey[other.entryKey] = other
 		}
 	}
-	e.pinCount++
 	return e
 }
 
-func (o *overlay) unpinEntry(e *entry) {
+// releaseTasks removes tasks whose writes the store has applied.
+func (o *overlay) releaseTasks(tasks []*task) {
+	o.table.touchCells(tasks)
+	for _, t := range tasks {
+		for i := range t.keys {
+			if key := &t.keys[i]; key.entry != nil {
+				o.unpinEntry(t.links[key.link].partition, key.entry)
+			}
+		}
+		for i := range t.links {
+			if p := t.links[i].partition; p != nil {
+				if p.pinCount--; p.pinCount > 0 {
+					continue
+				}
+				*p = partition{}
+				o.freePartitions.Put(p)
+			}
+			o.table.removeCell(t.links[i].hash)
+		}
+	}
+}
+
+func (o *overlay) unpinEntry(p *partition, e *entry) {
 	if e.pinCount--; e.pinCount > 0 {
 		return
 	}
-	p := e.partition
 	last := len(p.entries) - 1
 	p.entries[e.index], p.entries[last].index = p.entries[last], e.index
 	p.entries[last], p.entries = nil, p.entries[:last]
 	if p.byKey != nil {
 		delete(p.byKey, e.entryKey)
 	}
-	o.unpinPartition(p)
-	*e = entry{}
+	*e = entry{waiters: e.waiters}
 	o.freeEntries.Put(e)
 }

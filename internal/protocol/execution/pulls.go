@@ -111,7 +111,7 @@ func (e *Executor) pullSlot(s *slotState) {
 	}
 	for group := range ids {
 		// The reports of a group that is behind everywhere are not lost, only not made yet.
-		if len(ids[group]) == 0 || c.ClusterTime-c.View.Groups[group].Lag < s.slot.GetEndTime() && s.pullCount < 2 {
+		if len(ids[group]) == 0 || c.Now-s.deliveredAt < e.tuning.PullDelay+2*c.View.Groups[group].Lag && c.View.Groups[group].Lag > 0 && s.pullCount < 3 {
 			continue
 		}
 		c.Counters[protocol.ReportPulls]++

@@ -5,7 +5,8 @@ package execution
 // ahead of the first other one. Reads do not conflict with each other, but a write
 // waits until every earlier read is resolved.
 type queueLink struct {
-	partition      *partition
+	hash           uint64
+	partition      *partition // Nil while the task is its only user.
 	task           *task
 	previous, next *queueLink
 	lastWrite      taskHandle // The partition's lastWrite from before this link.
@@ -32,6 +33,9 @@ func (p *partition) pushLink(link *queueLink) bool {
 // removeLink removes a granted link, and grants the queue to those that follow.
 func (e *Executor) removeLink(link *queueLink) {
 	p := link.partition
+	if p == nil {
+		return
+	}
 	if link.previous == nil {
 		p.head = link.next
 	} else {

@@ -42,6 +42,9 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 func (e *Executor) handleReports(reports *wire.Reports) {
 	var report wire.Report
 	for reader := wire.NewReader(reports.Data); reader.ReadReport(&report) && report.Group < e.context.Layout.GroupCount; {
+		if reported := &e.sharing.watched[report.Group].reportedSlot; reports.Route == wire.RouteDirect {
+			*reported = max(*reported, report.Slot)
+		}
 		if report.Slot <= e.delivered {
 			e.handleReport(&report, reports.Route)
 		} else if e.hasEarlyRoom() {

@@ -33,7 +33,7 @@ type scan struct {
 // startNextScans starts the task's next local scans, and reports whether there is any.
 func (e *Executor) startNextScans(t *task) bool {
 	// The report of a duplicate or expired attempt holds no rows.
-	if t.storesResult && t.keys[len(t.keys)-1].entry.Version != 0 || e.context.IsExpired(&t.program, t.Slot) {
+	if len(t.getStoredResult()) > 0 || e.context.IsExpired(&t.program, t.Slot) {
 		return false
 	}
 	program, finishedCount, size := &t.program, len(t.scans), 0
@@ -49,7 +49,7 @@ func (e *Executor) startNextScans(t *task) bool {
 		}
 		operation := &program.Scans[i]
 		s := &scan{task: t, index: len(t.scans), prefix: operation.Prefix, limit: cmp.Or(operation.Limit, txn.DefaultScanRows)}
-		for _, candidate := range e.overlay.partitions[topology.HashPartition(s.prefix)].entries {
+		for _, candidate := range t.listEntries(topology.HashPartition(s.prefix)) {
 			if candidate.loaded && candidate.omittedBytes == 0 && candidate.space == state.DataSpace && candidate.key > operation.After && strings.HasPrefix(candidate.key, s.prefix) {
 				s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
 			}
@@ -60,6 +60,17 @@ func (e *Executor) startNextScans(t *task) bool {
 		t.waitCount++
 	}
 	return t.waitCount > 0
+}
+
+// listEntries returns the entries of one of the task's partitions. If it is the only user, the
+// store is current.
+func (t *task) listEntries(hash uint64) []*entry {
+	for i := range t.links {
+		if link := &t.links[i]; link.hash == hash && link.partition != nil {
+			return link.partition.entries
+		}
+	}
+	return nil
 }
 
 func (e *Executor) readRange(s *scan, after string) {

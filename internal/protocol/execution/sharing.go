@@ -6,6 +6,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -24,10 +25,12 @@ const (
 // subscribers. It is only an accelerator: the replica carries on regardless and uses the
 // first copy of each report.
 //
-// A task is shared if it is blocked by an attempt that was stamped shortly before it. That
-// depends on the partition's rate, so a backlog cannot make the evaluator's input grow
-// beyond the traffic of the busy partitions.
+// A task is shared if it is blocked by an attempt that was stamped shortly before it, and lacks a
+// report that is blocked too. The first depends on the partition's rate, so a backlog cannot make
+// the evaluator's input grow beyond the traffic of the busy partitions. The second leaves out the
+// queue of a hot account whose counterparties are free, which costs no hop in series.
 type sharing struct {
+	watched    []watchList  // By group.
 	candidates []taskHandle // To be examined.
 	shared     []taskHandle // Shared in this epoch and perhaps still queued, predecessors first.
 
@@ -40,6 +43,13 @@ type sharing struct {
 	dependency            wire.Dependency // Scratch.
 	blockers              []*task         // Scratch, used as a stack.
 	dependencies, reports []byte          // For the evaluators.
+}
+
+// watchList holds the blocked tasks that await the first reports of one group for their slots.
+type watchList struct {
+	tasks        []taskHandle
+	start        int
+	reportedSlot state.Slot // The highest slot of the group's reports so far.
 }
 
 // shareState is a task's part of sharing.
@@ -68,9 +78,41 @@ func (e *Executor) wakeShareWaiters(t *task) {
 	t.firstWaiter = nil
 }
 
+func (e *Executor) watchBlockedTask(t *task) {
+	for participant, group := range t.program.Groups {
+		if participant != t.program.Participant {
+			e.sharing.watched[group].tasks = append(e.sharing.watched[group].tasks, t.getHandle())
+		}
+	}
+}
+
+// findChainedTasks makes a candidate of each watched task whose report from group is blocked too:
+// the group has reported for its slot, or should have, but not for the task.
+func (e *Executor) findChainedTasks(group int) {
+	s, c := &e.sharing, e.context
+	list := &s.watched[group]
+	for ; list.start < len(list.tasks); list.start++ {
+		h := list.tasks[list.start]
+		if !h.isBefore(stageReported) || h.task.reports[h.task.program.GetParticipant(group)] != nil {
+			continue
+		}
+		if deadline := h.task.slot.deliveredAt + e.tuning.ShareDelay + 2*c.View.Groups[group].Lag; h.ref.Slot > list.reportedSlot && c.Now < deadline {
+			c.WakeAt(deadline)
+			break
+		}
+		s.candidates = append(s.candidates, h)
+	}
+	if 2*list.start >= len(list.tasks) {
+		list.tasks, list.start = slices.Delete(list.tasks, 0, list.start), 0
+	}
+}
+
 func (e *Executor) shareTasks() {
 	s, now := &e.sharing, e.context.Now
-	s.shared = slices.Delete(s.shared, 0, e.countFinishedShares())
+	for group := range s.watched {
+		e.findChainedTasks(group)
+	}
+	s.shared = s.shared[e.countFinishedShares():]
 	if len(s.candidates)+len(s.shared) == 0 {
 		return
 	}
@@ -191,15 +233,13 @@ func (e *Executor) describeTask(t *task, blockers []*task) bool {
 		switch key := &t.keys[i]; {
 		case key.previousUser.isBefore(stageResolved):
 			d.Keys = append(d.Keys, wire.KeySource{Writer: key.previousUser.ref, WriterIndex: key.previousUser.index})
-		case key.entry.omittedBytes > 0:
+		case key.getCurrent().omittedBytes > 0:
 			return false
 		default:
-			d.Keys, size = append(d.Keys, wire.KeySource{State: key.entry.KeyState}), size+len(key.entry.Value)
+			d.Keys, size = append(d.Keys, wire.KeySource{State: key.getCurrent().KeyState}), size+len(key.getCurrent().Value)
 		}
 	}
-	if t.storesResult {
-		d.StoredResult = t.keys[len(t.keys)-1].entry.Value
-	}
+	d.StoredResult = t.getStoredResult()
 	return size+len(d.StoredResult) <= maxSharedBytes
 }
 

@@ -40,6 +40,7 @@ type slotState struct {
 	ids     []wire.AttemptID // Ascending.
 	answers []answer         // Parallel to ids.
 	tasks   []*task          // Parallel to ids; an element is nil once it is collected.
+	memory  *taskMemory      // Of tasks, until they are collected.
 
 	earlyReports []earlyReport
 	earlyEvents  []any // For handleBatchEvent.
@@ -54,7 +55,7 @@ type slotState struct {
 }
 
 func (s *slotState) addTask(t *task, known answer) {
-	t.slot, t.index = s, len(s.ids)
+	t.slot, t.index = s, int32(len(s.ids))
 	s.ids, s.answers, s.tasks = append(s.ids, t.ID), append(s.answers, known), append(s.tasks, t)
 	s.unresolvedCount++
 }

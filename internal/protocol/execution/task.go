@@ -3,7 +3,6 @@ package execution
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/arena"
@@ -14,12 +13,10 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+// The memory of a task with its buffers, and of one key with its share of a partition.
 const (
-	// A released task is reused unless its buffers grew past maxReusedKeyCount.
-	maxReusedKeyCount = 32
-	// The memory of a task with its buffers, and of one key with its entry and partition.
-	taskMemoryBytes = 768
-	keyMemoryBytes  = 448
+	taskMemoryBytes = 640
+	keyMemoryBytes  = 256
 )
 
 // stage is the progress of a task.
@@ -31,51 +28,12 @@ const (
 	stageResolved              // Its effects are known and it has left its queues.
 )
 
-// localKey is a task's use of one entry.
-type localKey struct {
-	entry *entry
-	// previousUser is the entry's lastUser from before this task was queued.
-	previousUser keyUser
-	// after is the state that the task wrote, if written. The entry itself may have moved
-	// on by the time that the task's slot is applied.
-	after      txn.KeyState
-	written    bool
-	needsValue bool
-}
-
-// keyUser is element index of a task's keys.
-type keyUser struct {
-	taskHandle
-	index int
-}
-
-func (k *localKey) writeState(after txn.KeyState) {
-	k.entry.KeyState, k.entry.omittedBytes, k.entry.loaded, k.after, k.written = after, 0, true, after, true
-}
-
-// task is the execution state of one attempt in one group, from the delivery of its slot
-// until its writes are collected. That is a few milliseconds, so reused tasks stay in the
-// processor's cache; an attempt that waits for its slot is only its encoded bytes.
+// task is the execution state of one attempt in one group, from the delivery of its slot until
+// its writes are applied. An attempt that waits for its slot is only its encoded bytes.
 type task struct {
-	taskState
-
-	// keys holds the local elements of program.Keys, followed, if storesResult, by the key
-	// of the stored result.
-	keys    []localKey
-	links   []queueLink  // One per distinct local partition.
-	reports []txn.Report // By participant.
-	// program is empty in a task that was created from its effects.
-	program txn.Program
-}
-
-// taskState is the part of a task that is zeroed for reuse.
-type taskState struct {
 	wire.Ref
 	slot  *slotState
-	index int    // In the slices of slot.
-	body  []byte // The encoding of program.
-	// effects is set if a peer has supplied them, which makes evaluation unnecessary.
-	effects *wire.RecordEntry
+	index int32 // In the slices of slot.
 
 	stage         stage
 	resultRegions uint8
@@ -88,20 +46,62 @@ type taskState struct {
 	isUndecided, isExcluded      bool
 	isReady, isLarge, isDeferred bool
 
+	waitCount    int32 // Queues that it is not granted, pending loads and scans, and its decision.
+	loadCount    int32 // The loads among those.
+	missingCount int32 // Of other groups' reports.
+	omittedBytes int   // Of the values that it needs.
+	size         int   // Its share of Executor.backlogSize.
 	version      uint64
-	waitCount    int // Queues that it is not granted, pending loads and scans, and its decision.
-	loadCount    int // The loads among those.
-	missingCount int // Of other groups' reports.
-	omittedBytes int // Of the values that it needs.
-	size         int // Its share of Executor.backlogSize.
+	batchNumber  uint64 // Of the write batch that has collected it.
 	reportedAt   time.Duration
-	scans        []txn.ScanResult
+
+	// keys holds the local elements of program.Keys, followed, if storesResult, by the key of
+	// the stored result.
+	keys    []localKey
+	links   []queueLink  // One per distinct local partition.
+	reports []txn.Report // By participant.
+	// effects is set if a peer has supplied them, which makes evaluation unnecessary. program is
+	// empty in a task that was created from them.
+	effects *wire.RecordEntry
+	program txn.Program
+	body    []byte // The encoding of program.
+	scans   []txn.ScanResult
 	shareState
+}
+
+// taskMemory holds the tasks of one slot. A cache miss costs as much as fifty sequential reads,
+// and each stage of a slot finds the cache cold, so every stage is a pass over adjacent objects.
+type taskMemory struct {
+	taskCount   int // Expected.
+	tasks       arena.Region[task]
+	keys        arena.Region[localKey]
+	links       arena.Region[queueLink]
+	reports     arena.Region[txn.Report]
+	programKeys arena.Region[txn.ProgramKey]
+	groups      arena.Region[uint16]
+}
+
+func (m *taskMemory) resetRegions() {
+	m.tasks.Reset()
+	m.keys.Reset()
+	m.links.Reset()
+	m.reports.Reset()
+	m.programKeys.Reset()
+	m.groups.Reset()
+}
+
+// prepareSlot makes room in s for taskCount more tasks.
+func (e *Executor) prepareSlot(s *slotState, taskCount int) {
+	if s.memory == nil {
+		s.memory = e.freeMemory.Get()
+	}
+	s.memory.taskCount = taskCount + taskCount/4
+	s.memory.tasks.Reserve(taskCount, s.memory.taskCount)
 }
 
 func (t *task) getAnswer() *answer { return &t.slot.answers[t.index] }
 
-// taskHandle refers to a task that may since have been released and reused.
+// taskHandle refers to a task whose memory may since have been reused.
 type taskHandle struct {
 	task *task
 	ref  wire.Ref
@@ -116,7 +116,7 @@ func (h taskHandle) isBefore(limit stage) bool {
 
 // addTask appends an empty task to s.
 func (e *Executor) addTask(s *slotState, id wire.AttemptID) *task {
-	t := e.freeTasks.Get()
+	t := &s.memory.tasks.Allocate(1, s.memory.taskCount)[0]
 	t.Ref = wire.Ref{Slot: s.slot, ID: id}
 	s.addTask(t, answer{})
 	return t
@@ -129,111 +129,101 @@ func (e *Executor) decodeProgram(program *txn.Program, body []byte, ref wire.Ref
 	}
 }
 
-// queueProgram makes t the task that executes body, and queues it.
-func (e *Executor) queueProgram(t *task, body []byte) {
-	program := &t.program
+// setProgram makes t the task that executes body.
+func (e *Executor) setProgram(t *task, body []byte) {
+	const usualKeyCount = 8
+	program, m := &t.program, t.slot.memory
+	program.Keys, program.Groups = m.programKeys.Reserve(usualKeyCount, 6*m.taskCount), m.groups.Reserve(usualKeyCount, 4*m.taskCount)
 	e.decodeProgram(program, body, t.Ref)
-	t.body, t.missingCount = body, len(program.Groups)-1
-	t.reports = slices.Grow(t.reports, len(program.Groups))[:len(program.Groups)]
+	program.Keys, program.Groups = m.programKeys.Commit(program.Keys), m.groups.Commit(program.Groups)
+	t.body, t.missingCount, t.reports = body, int32(len(program.Groups)-1), m.reports.Allocate(len(program.Groups), 3*m.taskCount)
 	t.omitsValues = program.ReadOnly && t.resultRegions>>e.context.Region&1 == 0 && len(e.substitution.subscribers) == 0
+	e.startKeys(t, len(program.Keys)+len(program.Scans))
 	for i := range program.Keys {
 		if key := &program.Keys[i]; program.IsLocal(i) {
-			if p := e.linkPartition(t, topology.HashPartition(key.Key)); !t.omitsValues {
-				e.useKey(t, p, entryKey{state.DataSpace, key.Key}).needsValue = key.Need != txn.NeedVersion
+			if link := e.addLink(t, topology.HashPartition(key.Key)); !t.omitsValues {
+				t.keys = append(t.keys, localKey{key: key.Key, link: link, needsValue: key.Need != txn.NeedVersion})
 			}
 		}
 	}
 	for _, scan := range program.Scans {
 		if int(scan.Participant) == program.Participant {
-			e.linkPartition(t, topology.HashPartition(scan.Prefix))
+			e.addLink(t, topology.HashPartition(scan.Prefix))
 		}
 	}
-	if program.Participant == 0 && !program.ReadOnly {
-		e.useResultKey(t, program.ID, topology.HashPartition(program.GetHomeKey()))
+	if program.Participant == 0 && !program.ReadOnly { // The first link is that of the first key, unless a scan precedes it.
+		home := t.links[0].hash
+		if len(program.Scans) > 0 {
+			home = topology.HashPartition(program.GetHomeKey())
+		}
+		e.addResultKey(t, program.ID, home)
 	}
-	for i := range t.keys {
-		e.loadEntry(t, t.keys[i].entry)
-	}
-	e.queueTask(t, len(body))
+	e.finishKeys(t, len(body))
 }
 
-// queueEffects makes t a task that only writes effects, which needs no read, and queues it.
-func (e *Executor) queueEffects(t *task, effects *wire.RecordEntry) {
+// setEffects makes t a task that only writes effects, which needs no read.
+func (e *Executor) setEffects(t *task, effects *wire.RecordEntry) {
 	size := len(effects.StoredResult)
+	e.startKeys(t, len(effects.Writes))
 	for _, write := range effects.Writes {
-		e.useKey(t, e.linkPartition(t, topology.HashPartition(write.Key)), entryKey{state.DataSpace, write.Key})
+		t.keys = append(t.keys, localKey{key: write.Key, link: e.addLink(t, topology.HashPartition(write.Key))})
 		size += len(write.Key) + len(write.Value)
 	}
 	if len(effects.StoredResult) > 0 {
-		e.useResultKey(t, effects.RequestID, effects.HomePartition)
+		e.addResultKey(t, effects.RequestID, effects.HomePartition)
 	}
 	t.effects = effects
-	e.queueTask(t, size)
+	e.finishKeys(t, size)
 }
 
-func (e *Executor) useKey(t *task, p *partition, key entryKey) *localKey {
-	used := e.overlay.pinEntry(p, key)
-	if t.keys = append(t.keys, localKey{entry: used, previousUser: used.lastUser}); !t.program.ReadOnly {
-		used.lastUser = keyUser{t.getHandle(), len(t.keys) - 1}
-	}
-	return &t.keys[len(t.keys)-1]
+func (e *Executor) startKeys(t *task, keyCount int) {
+	m := t.slot.memory
+	t.keys, t.links = m.keys.Reserve(keyCount+1, 4*m.taskCount), m.links.Reserve(keyCount+1, 3*m.taskCount)
 }
 
-func (e *Executor) useResultKey(t *task, id txn.RequestID, homePartition uint64) {
-	t.storesResult = true
-	e.useKey(t, e.linkPartition(t, homePartition), entryKey{state.ResultSpace, newResultKey(&e.overlay.resultKeys, id, homePartition)})
-}
-
-func newResultKey(memory *arena.Arena[byte], id txn.RequestID, homePartition uint64) string {
-	key := memory.Allocate(len(id) + 8)
-	binary.BigEndian.PutUint64(key[copy(key, id[:]):], homePartition)
-	return codec.AliasString(key)
-}
-
-// linkPartition returns the partition with hash, pinned once per task.
-func (e *Executor) linkPartition(t *task, hash uint64) *partition {
-	p := e.overlay.getOrCreatePartition(hash)
-	if p.lastLinked != t.Ref {
-		p.lastLinked = t.Ref
-		p.pinCount++
-		t.links = append(t.links, queueLink{partition: p, task: t})
-	}
-	return p
-}
-
-func (e *Executor) queueTask(t *task, size int) {
+func (e *Executor) finishKeys(t *task, size int) {
+	t.keys, t.links = t.slot.memory.keys.Commit(t.keys), t.slot.memory.links.Commit(t.links)
 	e.addBacklog(t, size+taskMemoryBytes+keyMemoryBytes*max(len(t.keys), len(t.links)))
-	isBlocked := false
-	for i := range t.links {
-		if link := &t.links[i]; !link.partition.pushLink(link) {
-			t.waitCount, isBlocked = t.waitCount+1, true
-			e.hot.observeQueue(link.partition)
+}
+
+// addLink returns the index of the task's link to the partition with hash.
+func (e *Executor) addLink(t *task, hash uint64) uint16 {
+	for index := range t.links {
+		if t.links[index].hash == hash {
+			return uint16(index)
 		}
 	}
-	if isBlocked && t.missingCount > 0 {
-		e.sharing.candidates = append(e.sharing.candidates, t.getHandle())
-	}
-	e.scheduleTask(t)
+	t.links = append(t.links, queueLink{hash: hash, task: t})
+	return uint16(len(t.links) - 1)
 }
 
-// releaseTask unpins what the task has pinned.
-func (e *Executor) releaseTask(t *task) {
-	for i := range t.keys {
-		e.overlay.unpinEntry(t.keys[i].entry)
+func (e *Executor) addResultKey(t *task, id txn.RequestID, homePartition uint64) {
+	key := e.resultKeys.Allocate(len(id) + 8)
+	binary.BigEndian.PutUint64(key[copy(key, id[:]):], homePartition)
+	t.storesResult, t.keys = true, append(t.keys, localKey{key: codec.AliasString(key), space: state.ResultSpace, link: e.addLink(t, homePartition)})
+}
+
+// queueTasks queues new tasks in order, and starts to load their keys.
+func (e *Executor) queueTasks(tasks []*task) {
+	e.overlay.table.touchCells(tasks)
+	for _, t := range tasks {
+		isBlocked := false
+		for i := range t.links {
+			if !e.overlay.joinPartition(&t.links[i]) {
+				t.waitCount, isBlocked = t.waitCount+1, true
+				e.hot.observeQueue(t.links[i].partition)
+			}
+		}
+		for i := range t.keys {
+			if e.overlay.shareKey(t, i); t.effects == nil {
+				e.loadKey(t, &t.keys[i])
+			}
+		}
+		if isBlocked && t.missingCount > 0 {
+			e.watchBlockedTask(t)
+		}
+		e.scheduleTask(t)
 	}
-	for i := range t.links {
-		e.overlay.unpinPartition(t.links[i].partition)
-	}
-	if max(len(t.keys), len(t.program.Keys), len(t.links)) > maxReusedKeyCount {
-		*t = task{}
-		return
-	}
-	clear(t.keys)
-	clear(t.links)
-	clear(t.reports)
-	t.program.Reset()
-	t.taskState, t.keys, t.links, t.reports = taskState{}, t.keys[:0], t.links[:0], t.reports[:0]
-	e.freeTasks.Put(t)
 }
 
 // getDataKeys returns the local elements of program.Keys.
@@ -242,4 +232,12 @@ func (t *task) getDataKeys() []localKey {
 		return t.keys[:len(t.keys)-1]
 	}
 	return t.keys
+}
+
+// getStoredResult returns the result of an earlier attempt of the request, in the home group.
+func (t *task) getStoredResult() []byte {
+	if !t.storesResult {
+		return nil
+	}
+	return t.keys[len(t.keys)-1].getCurrent().Value
 }

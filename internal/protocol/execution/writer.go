@@ -42,12 +42,15 @@ type writer struct {
 // writeMark is the progress that a batch makes.
 type writeMark struct{ applied, resolved state.Slot }
 
-// pendingWrite is a WriteBatch with the entries that it pins.
+// pendingWrite is a WriteBatch with its tasks, which keep its keys in the overlay.
 type pendingWrite struct {
 	batch    state.WriteBatch
 	resolved state.Slot
-	entries  []*entry
-	size     int // Of its tasks.
+	tasks    []*task
+	// memory is used only by those tasks. hasUnlistedMemory is set if some are in other memory.
+	memory            []*taskMemory
+	hasUnlistedMemory bool
+	size              int // Of its tasks.
 	// recordData holds the data of batch.Records, each of which begins at its element of recordStarts.
 	recordData   []byte
 	recordStarts []int
@@ -122,6 +125,9 @@ func (e *Executor) collectSlot(s *slotState) {
 	next := e.writer.next
 	start := len(next.recordData)
 	next.recordData = append(next.recordData, wire.FormatVersion)
+	if s.memory != nil && s.unresolvedCount == 0 {
+		next.memory = append(next.memory, s.memory)
+	}
 	for _, t := range s.tasks {
 		if t.stage != stageResolved {
 			e.deferTask(t)
@@ -133,7 +139,7 @@ func (e *Executor) collectSlot(s *slotState) {
 		e.collectTask(t)
 	}
 	clear(s.tasks)
-	if s.unresolvedCount = 0; len(next.recordData) == start+1 {
+	if s.memory, s.unresolvedCount = nil, 0; len(next.recordData) == start+1 {
 		next.recordData = next.recordData[:start]
 		return
 	}
@@ -153,10 +159,10 @@ func (e *Executor) describeEffects(t *task) *wire.RecordEntry {
 	for i := range t.keys {
 		switch key := &t.keys[i]; {
 		case !key.written:
-		case key.entry.space == state.ResultSpace:
-			entry.StoredResult, entry.HomePartition = key.after.Value, key.entry.partition.hash
+		case key.space == state.ResultSpace:
+			entry.StoredResult, entry.HomePartition = key.own.Value, t.links[key.link].hash
 		default:
-			entry.Writes = append(entry.Writes, wire.Write{Key: key.entry.key, Value: key.after.Value, Deleted: key.after.Version == 0})
+			entry.Writes = append(entry.Writes, wire.Write{Key: key.key, Value: key.own.Value, Deleted: key.own.Version == 0})
 		}
 	}
 	return entry
@@ -164,7 +170,7 @@ func (e *Executor) describeEffects(t *task) *wire.RecordEntry {
 
 func (t *task) getVersionIndex() int { return int(t.version & (1<<wire.VersionIndexBits - 1)) }
 
-// collectTask adds the writes of a resolved task to the next batch, and releases it.
+// collectTask adds the writes of a resolved task to the next batch.
 func (e *Executor) collectTask(t *task) {
 	w, next := &e.writer, e.writer.next
 	for i := range t.keys {
@@ -172,17 +178,17 @@ func (e *Executor) collectTask(t *task) {
 		if !key.written {
 			continue
 		}
-		if key.entry.batchNumber != w.batchNumber {
-			key.entry.batchNumber, key.entry.batchIndex = w.batchNumber, len(next.batch.Entries)
-			key.entry.pinCount++
-			next.entries = append(next.entries, key.entry)
-			next.batch.Entries = append(next.batch.Entries, state.Entry{Space: key.entry.space, Key: key.entry.key})
+		stored, shared := state.Entry{Space: key.space, Key: key.key, Value: key.own.Value, Version: key.own.Version}, key.entry
+		if shared != nil && shared.batchNumber == w.batchNumber {
+			next.batch.Entries[shared.batchIndex] = stored
+			continue
 		}
-		written := &next.batch.Entries[key.entry.batchIndex]
-		written.Value, written.Version = key.after.Value, key.after.Version
+		key.batchIndex, next.batch.Entries = int32(len(next.batch.Entries)), append(next.batch.Entries, stored)
+		if shared != nil {
+			shared.batchNumber, shared.batchIndex = w.batchNumber, key.batchIndex
+		}
 	}
-	next.size += t.size
-	e.releaseTask(t)
+	t.batchNumber, next.tasks, next.size = w.batchNumber, append(next.tasks, t), next.size+t.size
 }
 
 func (e *Executor) emitWrite() {
@@ -223,9 +229,8 @@ func (e *Executor) emitWrite() {
 // completeWrite reports that the last batch is visible to reads, and reuses it.
 func (e *Executor) completeWrite() {
 	w, write := &e.writer, e.writer.outstanding
-	for _, written := range write.entries {
-		e.overlay.unpinEntry(written)
-	}
+	e.overlay.releaseTasks(write.tasks)
+	e.releaseMemory(write)
 	if write.batch.AppliedSlot > w.applied {
 		w.unsynced = append(w.unsynced, writeMark{write.batch.AppliedSlot, write.resolved})
 	}
@@ -237,10 +242,28 @@ func (e *Executor) completeWrite() {
 	e.wakeThrottled()
 	if write.size <= maxReusedBatchSize && cap(write.recordData) <= maxReusedBatchSize/4 {
 		clear(write.batch.Entries)
+		clear(write.tasks)
+		clear(write.memory)
 		*write = pendingWrite{
-			batch:   state.WriteBatch{Entries: write.batch.Entries[:0], Records: write.batch.Records[:0]},
-			entries: write.entries[:0], recordData: write.recordData[:0], recordStarts: write.recordStarts[:0],
+			batch: state.WriteBatch{Entries: write.batch.Entries[:0], Records: write.batch.Records[:0]},
+			tasks: write.tasks[:0], memory: write.memory[:0], recordData: write.recordData[:0], recordStarts: write.recordStarts[:0],
 		}
 		w.freeWrites.Put(write)
+	}
+}
+
+// releaseMemory zeroes the tasks of an applied batch, and reuses their memory unless it also
+// holds a deferred task.
+func (e *Executor) releaseMemory(write *pendingWrite) {
+	const maxFreeMemories, maxReusedTaskCount = 16, 2048
+	for i := 0; write.hasUnlistedMemory && i < len(write.tasks); i++ {
+		clear(write.tasks[i].keys)
+		clear(write.tasks[i].reports)
+		*write.tasks[i] = task{}
+	}
+	for _, memory := range write.memory {
+		if memory.resetRegions(); e.freeMemory.GetLength() < maxFreeMemories && memory.taskCount <= maxReusedTaskCount {
+			e.freeMemory.Put(memory)
+		}
 	}
 }

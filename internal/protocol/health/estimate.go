@@ -50,9 +50,9 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 	c := m.context
 	getLag := func(group int) (time.Duration, bool) {
 		if peer := &m.row[group]; group != c.Group && m.isResponsive(peer) {
-			return c.ClusterTime - peer.heartbeat.Progress.Awaited.GetEndTime(), true
+			return m.getLag(&peer.heartbeat.Progress), true
 		}
-		return m.getLag(), group == c.Group
+		return m.getLag(&m.progress), group == c.Group
 	}
 	lags := make([]time.Duration, 0, 32)
 	for group := range m.row {
@@ -60,9 +60,11 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 			lags = append(lags, lag)
 		}
 	}
-	limit := max(getLowerMedian(lags), view.GetDecisionDelay()) + m.getActiveInterval() + m.tuning.SlowLag
+	regionLag := getLowerMedian(lags)
 	for group := range m.row {
 		if lag, ok := getLag(group); ok {
+			// Lags scatter in proportion to an overload, and substitution would add to it.
+			limit := 3*max(regionLag, view.Groups[group].Lag) + m.getActiveInterval() + m.tuning.SlowLag
 			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], lag > limit)
 		}
 	}
@@ -147,7 +149,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 	}
 	var durableBuffer [topology.MaxRegionCount]state.Slot
 	var lagBuffer [topology.MaxRegionCount]time.Duration
-	durable, lags := append(durableBuffer[:0], m.progress.Durable), append(lagBuffer[:0], m.getLag())
+	durable, lags := append(durableBuffer[:0], m.progress.Durable), append(lagBuffer[:0], m.getLag(&m.progress))
 	for region := range m.column {
 		if peer := &m.column[region]; m.isHeard(peer) {
 			durable, lags = append(durable, peer.heartbeat.Progress.Durable), append(lags, peer.heartbeat.Lag)

@@ -2,7 +2,7 @@
 // time, link delays, and the one estimate of which nodes are slow.
 //
 // Health is progress, not liveness. A node is slow if the slot that its execution awaits
-// is older than that of most nodes of its region. A paused node's slot ages like a busy
+// is much older than that of most nodes of its region and of its group. A paused node's slot ages like a busy
 // one's, and an overload of all nodes makes none of them slow.
 package health
 
@@ -206,8 +206,8 @@ func (m *Monitor) publishView() {
 	c := m.context
 	previous, view := c.View, *c.View
 	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
-	m.updateHealth(&view)
 	m.updateGroups(&view)
+	m.updateHealth(&view)
 	m.updateCongestion(&view)
 	if c.Now-m.delaysUpdatedAt >= idleInterval/2 {
 		m.delaysUpdatedAt = c.Now
@@ -226,15 +226,16 @@ func (m *Monitor) publishView() {
 	}
 }
 
-func (m *Monitor) getLag() time.Duration {
-	return max(m.context.ClusterTime-m.progress.Awaited.GetEndTime(), 0)
+// getLag returns the wire.Heartbeat.Lag of a node of this region.
+func (m *Monitor) getLag(progress *wire.Progress) time.Duration {
+	return max(m.context.ClusterTime-m.context.View.GetDecisionDelay()-progress.Awaited.GetEndTime(), 0)
 }
 
 // sendHeartbeats sends to peers, which is m.row or m.column.
 func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.NodeID, interval time.Duration, send SendFunc) {
 	c, view := m.context, m.context.View
 	heartbeat := wire.Heartbeat{
-		Progress: m.progress, Lag: m.getLag(), Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
+		Progress: m.progress, Lag: m.getLag(&m.progress), Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
 		Evaluator: m.evaluator, Groups: view.Groups,
 	}
 	isColumn := &peers[0] == &m.column[0]

@@ -1,0 +1,132 @@
+package evaluator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/arena"
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// A slot is remembered for idleRetention after its last use, or for waitingRetention while a
+	// task waits for one of its parts, unless the share of memory fills sooner.
+	idleRetention    = 250 * time.Millisecond
+	waitingRetention = 4 * time.Second
+	partMemoryBytes  = 192
+	// chunkLength is the least number of parts or key states that a slot allocates at once.
+	chunkLength  = 32
+	maxFreeSlots = 16
+)
+
+// part is what the evaluator knows of one group's part in an attempt.
+type part struct {
+	slot   *slotParts
+	report txn.Report
+	// isFinished is set once the attempt has all its reports. after then holds the state of the
+	// group's keys.
+	isFinished bool
+	after      []txn.KeyState
+	// reportWaiters and finishWaiters are lists of tasks, linked through task.next.
+	reportWaiters, finishWaiters *task
+}
+
+type partKey struct {
+	id    wire.AttemptID
+	group int
+}
+
+// slotParts holds the parts of one slot. Nearly all accesses are to the latest few slots, which
+// thus stay in the processor's cache, and a slot is forgotten at once.
+type slotParts struct {
+	slot        state.Slot
+	parts       map[partKey]*part
+	usedAt      time.Duration
+	size        int
+	waiterCount int
+
+	memory    arena.Region[part]
+	keyStates arena.Region[txn.KeyState]
+}
+
+func (v *Evaluator) getOrCreatePart(ref wire.Ref, group int) *part {
+	s := v.lastSlot
+	if s == nil || s.slot != ref.Slot {
+		index, found := slices.BinarySearchFunc(v.slots, ref.Slot, func(s *slotParts, slot state.Slot) int { return cmp.Compare(s.slot, slot) })
+		if !found {
+			v.slots = slices.Insert(v.slots, index, v.freeSlots.Get())
+		}
+		if s, v.lastSlot = v.slots[index], v.slots[index]; s.parts == nil {
+			s.parts = map[partKey]*part{}
+		}
+	}
+	s.slot, s.usedAt = ref.Slot, v.context.Now
+	p := s.parts[partKey{ref.ID, group}]
+	if p == nil {
+		p = &s.memory.Allocate(1, chunkLength+2*len(s.parts))[0]
+		p.slot, s.parts[partKey{ref.ID, group}] = s, p
+		v.addSize(p, partMemoryBytes)
+	}
+	return p
+}
+
+func (v *Evaluator) addSize(p *part, size int) {
+	p.slot.size += size
+	v.size += size
+}
+
+// addWaiter puts t in one of the lists of p.
+func (p *part) addWaiter(list **task, t *task) {
+	t.next, *list = *list, t
+	p.slot.waiterCount++
+}
+
+// wakeWaiters makes the tasks in one of the lists of p ready.
+func (v *Evaluator) wakeWaiters(p *part, list **task) {
+	for t := *list; t != nil; t = t.next {
+		v.ready = append(v.ready, t)
+		p.slot.waiterCount--
+	}
+	*list = nil
+}
+
+// discardSlots forgets the slots that are unused, and the oldest while the memory is full.
+func (v *Evaluator) discardSlots() {
+	isFull := func() bool { return v.size > v.context.GetQueueBytes(protocol.EvaluatorShare) }
+	if len(v.slots) == 0 || !v.discardTimer.Fire(v.context, idleRetention/8) && !isFull() {
+		return
+	}
+	v.lastSlot = nil
+	v.slots = slices.DeleteFunc(v.slots, func(s *slotParts) bool {
+		if age := v.context.Now - s.usedAt; !isFull() && (age < idleRetention || s.waiterCount > 0 && age < waitingRetention) {
+			return false
+		}
+		v.releaseSlot(s)
+		return true
+	})
+}
+
+func (v *Evaluator) releaseSlot(s *slotParts) {
+	const maxReusedPartCount = 4096
+	if s.waiterCount > 0 {
+		for _, p := range s.parts {
+			v.wakeWaiters(p, &p.reportWaiters)
+			v.wakeWaiters(p, &p.finishWaiters)
+		}
+		for _, t := range v.ready {
+			v.releaseTask(t)
+		}
+		v.ready = v.ready[:0]
+	}
+	if v.size -= s.size; v.freeSlots.GetLength() < maxFreeSlots && len(s.parts) <= maxReusedPartCount {
+		clear(s.parts)
+		s.memory.Reset()
+		s.keyStates.Reset()
+		s.size = 0
+		v.freeSlots.Put(s)
+	}
+}
