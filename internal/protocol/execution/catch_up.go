@@ -54,7 +54,7 @@ func (c *catchUp) isWaitingForSnapshot(now time.Duration) bool { return now < c.
 // pollCatchUp requests records if the replica is behind, or a snapshot if no peer has them.
 func (e *Executor) pollCatchUp() {
 	c, now := &e.catchUp, e.context.Now
-	if !c.pollTimer.Fire(e.context, catchUpPollInterval) && !c.continuing || c.fetching && now < c.deadline || c.answerSize > e.getFetchBytes() {
+	if !c.pollTimer.Fire(e.context, catchUpPollInterval) && !c.continuing || c.fetching && now < c.deadline {
 		return
 	}
 	if c.fetching {
@@ -63,11 +63,16 @@ func (e *Executor) pollCatchUp() {
 	}
 	isUrgent := c.continuing || now-e.executedAt >= stallTimeout
 	c.continuing, c.snapshotUntil = false, 0
-	if deferred := e.deferred.slots; len(deferred) > 0 && !c.hasRecords() {
+	// Fetched records may be waiting for the memory that the deferred attempts hold.
+	if deferred := e.deferred.slots; len(deferred) > 0 && (!c.hasRecords() || !e.hasCapacity()) {
 		oldest := deferred[0].slot
 		if e.fetchRecords(oldest-1, true, func(peer *wire.Progress) bool { return peer.Resolved >= oldest }) {
 			return
 		}
+	}
+	if c.answerSize > e.getFetchBytes() {
+		c.continuing = isUrgent
+		return
 	}
 	after, awaited := max(c.fetched, e.executed), e.GetProgress().Awaited
 	e.fetchRecords(after, false, func(peer *wire.Progress) bool {
@@ -121,6 +126,9 @@ func (e *Executor) handleRecords(from topology.NodeID, message *wire.Records) {
 	if c.fetching = false; message.Compacted {
 		c.compactedAfter[region], c.compactedUntil[region], c.continuing = message.After, context.Now+compactedTimeout, true
 		return
+	}
+	if c.hasRecords() && message.After < c.answers[0].After { // It is for deferred attempts and must not wait.
+		c.answers, c.answerSize, c.fetched = nil, 0, c.recorded
 	}
 	c.continuing = message.Through > c.fetched && (message.Through-message.After > catchUpLag || context.View.Peers[region].Applied > message.Through+catchUpLag)
 	c.answers, c.answerSize, c.fetched = append(c.answers, *message), c.answerSize+getRecordsSize(message.Records), max(c.fetched, message.Through)
