@@ -206,10 +206,11 @@ func (e *Executor) emitWrite() {
 	for i, end := len(batch.Records)-1, len(next.recordData); i >= 0; i-- {
 		batch.Records[i].Data, end = next.recordData[next.recordStarts[i]:end:end], next.recordStarts[i]
 	}
+	// After a restart, a deferred attempt looks up the stored result of its request again.
 	const timestampBytes = 6
-	oldest := txn.NewRequestID(time.Unix(0, int64(max(0, batch.AppliedSlot.GetEndTime()-e.context.RequestWindow))), 0, 0)
-	batch.ResultsExpireBefore = string(oldest[:timestampBytes])
 	next.resolved = e.getResolvedSlot(batch.AppliedSlot)
+	oldest := txn.NewRequestID(time.Unix(0, int64(max(0, next.resolved.GetEndTime()-e.context.RequestWindow))), 0, 0)
+	batch.ResultsExpireBefore = string(oldest[:timestampBytes])
 	batch.RecordsNeededAfter = next.resolved
 	for _, group := range e.context.View.Groups {
 		batch.RecordsNeededAfter = min(batch.RecordsNeededAfter, group.MajorityDurable)
