@@ -87,6 +87,12 @@ func (e *Executor) collectDeferred(t *task) {
 	} else {
 		e.storeDeferred(t.Ref, e.describeEffects(t), state.DeferredResolved)
 	}
+	// While its slot is retained, pulls are answered from there and not from the store.
+	if retained, index := e.slots.findAttempt(t.Ref); retained != nil {
+		known := t.getAnswer()
+		retained.answers[index] = *known
+		e.chargeAnswer(retained, len(known.report)+len(known.result))
+	}
 	s := t.slot
 	if s.tasks[t.index] = nil; s.unresolvedCount == 0 {
 		index := e.deferred.findIndexAfter(s.slot) - 1

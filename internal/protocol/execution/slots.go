@@ -179,9 +179,13 @@ func (e *Executor) holdSlot(slot state.Slot, size int) *slotState {
 // addAnswerSize charges a report or result, which outlives its task.
 func (e *Executor) addAnswerSize(t *task, size int) {
 	if e.addBacklog(t, size); !t.isDeferred {
-		t.slot.answerSize += answerMemoryBytes + size
-		e.answerSize += answerMemoryBytes + size
+		e.chargeAnswer(t.slot, size)
 	}
+}
+
+func (e *Executor) chargeAnswer(s *slotState, size int) {
+	s.answerSize += answerMemoryBytes + size
+	e.answerSize += answerMemoryBytes + size
 }
 
 // discardAnswers drops the answers of applied slots after answerRetention, or sooner while
