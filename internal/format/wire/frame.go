@@ -166,13 +166,19 @@ func (c *coder) startDecoding(data []byte, layout topology.Layout, version byte)
 func (c *coder) codeMessage(message *Message) {
 	if !c.IsDecoding() {
 		c.Data = append(c.Data, byte((*message).getKind()))
-	} else if kind := c.ReadIndex(len(messageFactories)); kind == 0 {
-		c.Require(false, "message has an unknown kind")
+	} else if kind := c.readKind(); kind == 0 || int(kind) >= len(messageFactories) {
+		c.Fail(fmt.Errorf("unknown kind %d", kind))
 		return
 	} else {
 		*message = messageFactories[kind]()
 	}
 	(*message).code(c)
+}
+
+func (c *coder) readKind() messageKind {
+	var kind [1]byte
+	codec.Array(&c.Coder, kind[:])
+	return messageKind(kind[0])
 }
 
 func (c *coder) codeSlot(slot *state.Slot) {
@@ -205,6 +211,6 @@ func (m *Forward) code(c *coder) {
 	c.codeGroup(&m.Group)
 	codec.Uvarint(&c.Coder, &m.Regions)
 	c.Require(int(m.From) < c.layout.NodeCount() && m.Regions < 1<<c.layout.RegionCount, "sender or region is out of range")
-	c.Require(len(c.Data) == 0 || c.Data[0]&0x7f != byte(kindForward), "forwarded message is itself a forward")
+	c.Require(len(c.Data) == 0 || c.Data[0] != byte(kindForward), "forwarded message is itself a forward")
 	c.codeMessage(&m.Message)
 }
