@@ -21,56 +21,72 @@ var layout = protocoltest.NewLayout(5, 3)
 // values is a store in which every key has oldVersion.
 type values map[string]string
 
-// buildReports returns the plan of request as a replica decodes it, and the
-// report of each participant. Every scan returns scan.
-func buildReports(t *testing.T, request txn.Request, before values, scan txn.ScanResult) (*txn.Plan, []txn.Report) {
+// attempt holds, by participant, what each group has when it evaluates a request.
+type attempt struct {
+	plan     *txn.Plan
+	before   values
+	programs []*txn.Program
+	inputs   []txn.ReportInput
+	reports  []txn.Report
+}
+
+// buildReports returns the attempt of request. Every scan returns scan.
+func buildReports(t *testing.T, request txn.Request, before values, scan txn.ScanResult) *attempt {
 	require.Nil(t, request.Validate())
-	var built, plan txn.Plan
-	built.Build(&request, layout)
-	require.NoError(t, plan.Decode(built.Body, layout))
-	var reports []txn.Report
-	for participant := range plan.Groups {
-		input := txn.ReportInput{Participant: participant, WriteVersion: newVersion}
-		for _, use := range plan.Keys {
-			if value, found := before[use.Key]; int(use.Participant) == participant && found {
+	a := &attempt{plan: protocoltest.NewPlan(layout, &request), before: before}
+	var evaluation txn.Evaluation
+	for participant := range a.plan.Groups {
+		program, input := protocoltest.NewProgram(layout, a.plan, participant), txn.ReportInput{WriteVersion: newVersion}
+		require.NoError(t, program.ValidateSteps())
+		for i, key := range program.Keys {
+			if value, found := before[key.Key]; program.IsLocal(i) && found {
 				input.Keys = append(input.Keys, txn.KeyState{Value: []byte(value), Version: oldVersion})
-			} else if int(use.Participant) == participant {
+			} else if program.IsLocal(i) {
 				input.Keys = append(input.Keys, txn.KeyState{})
 			}
 		}
-		for _, use := range plan.Scans {
+		for _, use := range program.Scans {
 			if int(use.Participant) == participant {
 				input.Scans = append(input.Scans, scan)
 			}
 		}
-		reports = append(reports, txn.BuildReport(&plan, &input))
+		a.programs, a.inputs, a.reports = append(a.programs, program), append(a.inputs, input), append(a.reports, evaluation.BuildReport(program, &input))
 	}
-	return &plan, reports
+	return a
 }
 
-func evaluateReports(t *testing.T, plan *txn.Plan, reports []txn.Report, before values) (*txn.Result, values) {
+// evaluateReports runs every participant's program, each of which must reach the home
+// group's outcome, and returns the result and the union of their keys.
+func (a *attempt) evaluateReports(t *testing.T) (result *txn.Result, after values) {
+	after = values{}
+	maps.Copy(after, a.before)
 	var evaluation txn.Evaluation
-	require.Equal(t, txn.VerdictEvaluated, evaluation.Run(plan, reports))
-	result, err := txn.DecodeResult(plan, evaluation.EncodeResult())
-	require.NoError(t, err)
-	after := values{}
-	maps.Copy(after, before)
-	for i, use := range plan.Keys {
-		if evaluation.Written[i] {
-			require.Equal(t, evaluation.After[i].Version, result.Versions[i].After)
-			if after[use.Key] = string(evaluation.After[i].Value); evaluation.After[i].Version == 0 {
-				delete(after, use.Key)
+	for participant, program := range a.programs {
+		require.Equal(t, txn.VerdictEvaluated, evaluation.Run(program, a.reports, a.inputs[participant].Keys))
+		if participant == 0 {
+			var err error
+			result, err = new(txn.ResultDecoder).DecodeResult(a.plan, txn.GetResult(evaluation.EncodeStoredResult()))
+			require.NoError(t, err)
+		}
+		for i, key := range program.Keys {
+			if !evaluation.Written[i] {
+				require.Equal(t, result.Versions[i].Before, result.Versions[i].After)
+				continue
 			}
-		} else {
-			require.Equal(t, result.Versions[i].Before, result.Versions[i].After)
+			require.True(t, result.IsCommitted(), "participant %d writes key %d", participant, i)
+			if require.Equal(t, evaluation.After[i].Version, result.Versions[i].After); !program.IsLocal(i) {
+				continue
+			}
+			if after[key.Key] = string(evaluation.After[i].Value); evaluation.After[i].Version == 0 {
+				delete(after, key.Key)
+			}
 		}
 	}
 	return result, after
 }
 
 func evaluateRequest(t *testing.T, request txn.Request, before values) (*txn.Result, values) {
-	plan, reports := buildReports(t, request, before, txn.ScanResult{})
-	return evaluateReports(t, plan, reports, before)
+	return buildReports(t, request, before, txn.ScanResult{}).evaluateReports(t)
 }
 
 func newPut(key, value string) txn.Operation {
@@ -196,12 +212,10 @@ func TestReadLimitCountsValuesOfAllGroups(t *testing.T) {
 func TestScanRowsReachTheResultAndCountAsReads(t *testing.T) {
 	scan := txn.ScanResult{Rows: []txn.Row{{Key: "{a}/1", Value: make([]byte, txn.MaxValueBytes), Version: 3}}, More: true}
 	operation := txn.Operation{Kind: txn.Scan, Key: "{a}/", Limit: 1}
-	plan, reports := buildReports(t, txn.Request{Operations: []txn.Operation{operation}}, nil, scan)
-	result, _ := evaluateReports(t, plan, reports, nil)
+	result, _ := buildReports(t, newRequest(operation), nil, scan).evaluateReports(t)
 	require.Equal(t, []txn.OperationResult{{Rows: scan.Rows, More: true}}, result.Operations)
 
-	plan, reports = buildReports(t, txn.Request{Operations: slices.Repeat([]txn.Operation{operation}, txn.MaxReadBytes/txn.MaxValueBytes)}, nil, scan)
-	result, _ = evaluateReports(t, plan, reports, nil)
+	result, _ = buildReports(t, newRequest(slices.Repeat([]txn.Operation{operation}, txn.MaxReadBytes/txn.MaxValueBytes)...), nil, scan).evaluateReports(t)
 	require.Equal(t, txn.FailureReadTooLarge, result.Failure)
 }
 
@@ -217,15 +231,16 @@ func TestLargestRequestResolvesRepeatedKeys(t *testing.T) {
 
 func TestVerdictPrecedence(t *testing.T) {
 	request := txn.Request{Operations: []txn.Operation{newAdd(protocoltest.FindGroupKey(layout, 2), 1), newAdd(protocoltest.FindGroupKey(layout, 0), 1)}}
-	plan, reports := buildReports(t, request, nil, txn.ScanResult{})
-	require.Equal(t, []int{2, 0}, plan.Groups)
+	a := buildReports(t, request, nil, txn.ScanResult{})
+	require.Equal(t, []int{2, 0}, a.plan.Groups)
 	var evaluation txn.Evaluation
-	evaluation.Run(plan, reports)
-	original := evaluation.EncodeResult()
-	stored, _ := evaluation.EncodeStoredResult(plan.GetDigest())
-	storedByOther, _ := evaluation.EncodeStoredResult(plan.GetDigest() + 1)
-	duplicate := txn.BuildReport(plan, &txn.ReportInput{StoredResult: stored})
-	reused := txn.BuildReport(plan, &txn.ReportInput{StoredResult: storedByOther})
+	reports := a.reports
+	evaluation.Run(a.programs[0], reports, a.inputs[0].Keys)
+	stored := evaluation.EncodeStoredResult()
+	duplicate := evaluation.BuildReport(a.programs[0], &txn.ReportInput{StoredResult: stored})
+	require.EqualValues(t, txn.GetResult(stored), duplicate[1:])
+	request.Operations[1].Delta++
+	reused := evaluation.BuildReport(buildReports(t, request, nil, txn.ScanResult{}).programs[0], &txn.ReportInput{StoredResult: stored})
 	for _, test := range []struct {
 		home, other txn.Report
 		expected    txn.Verdict
@@ -237,10 +252,9 @@ func TestVerdictPrecedence(t *testing.T) {
 		{reused, txn.ExcludedReport, txn.VerdictIDReused},
 		{txn.ExcludedReport, txn.ExpiredReport, txn.VerdictExpired},
 	} {
-		require.Equal(t, test.expected, evaluation.Run(plan, []txn.Report{test.home, test.other}))
-		require.NotContains(t, evaluation.Written, true)
-		if test.expected == txn.VerdictDuplicate {
-			require.Equal(t, original, evaluation.EncodeResult())
+		for participant, program := range a.programs {
+			require.Equal(t, test.expected, evaluation.Run(program, []txn.Report{test.home, test.other}, a.inputs[participant].Keys))
+			require.NotContains(t, evaluation.Written, true)
 		}
 	}
 }
@@ -255,10 +269,48 @@ func TestRepeatedAddsShareALargePayloadWithoutChangingEarlierReads(t *testing.T)
 	for range 500 {
 		operations = append(operations, txn.Operation{Kind: txn.Add, Key: "b", Delta: -1})
 	}
-	plan, reports := buildReports(t, txn.Request{Operations: operations}, before, txn.ScanResult{})
-	result, after := evaluateReports(t, plan, reports, before)
+	a := buildReports(t, txn.Request{Operations: operations}, before, txn.ScanResult{})
+	result, after := a.evaluateReports(t)
 	require.Equal(t, "10"+payload, string(result.Operations[1].Value))
 	require.Equal(t, values{"a": "3", "b": "-499" + payload}, after)
 	var evaluation txn.Evaluation
-	require.Less(t, testing.AllocsPerRun(3, func() { evaluation.Run(plan, reports) }), 10.0)
+	require.Less(t, testing.AllocsPerRun(3, func() { evaluation.Run(a.programs[0], a.reports, a.inputs[0].Keys) }), 10.0)
+}
+
+// A report omits the payload of an integer, and a program omits values for other groups.
+func TestPayloadsCrossGroupsOnlyWhenAStepReadsThem(t *testing.T) {
+	first, second := protocoltest.FindGroupKey(layout, 0), protocoltest.FindGroupKey(layout, 1)
+	payload := " " + strings.Repeat("p", 1000)
+	before := values{first: "1" + payload, second: "2" + payload}
+	a := buildReports(t, newRequest(newAdd(first, 1), newAdd(second, 1), newPut(second+"/new", payload)), before, txn.ScanResult{})
+	require.Less(t, len(a.reports[0])+len(a.reports[1])+len(a.plan.AppendProgram(nil, 0)), len(payload))
+	_, after := a.evaluateReports(t)
+	require.Equal(t, values{first: "2" + payload, second: "3" + payload, second + "/new": payload}, after)
+
+	result, after := evaluateRequest(t, newRequest(
+		newAdd(first, 1), newAdd(second, 1), newMove(second, first+"/moved"), newAdd(first+"/moved", 1),
+		newPut(second, "7"+payload), newAdd(second, 1), newGet(second),
+	), before)
+	require.Equal(t, values{first: "2" + payload, first + "/moved": "4" + payload, second: "8" + payload}, after)
+	require.Equal(t, "8"+payload, string(result.Operations[6].Value))
+}
+
+// Every participant must charge a get alike, whether or not it holds the value.
+func TestParticipantsAgreeOnLimitsThatDependOnAnotherGroupsValue(t *testing.T) {
+	keys := []string{protocoltest.FindGroupKey(layout, 0), protocoltest.FindGroupKey(layout, 1), protocoltest.FindGroupKey(layout, 2)}
+	largest := "9 " + strings.Repeat("x", txn.MaxValueBytes-2)
+	for name, test := range map[string]struct {
+		operations []txn.Operation
+		expected   txn.Failure
+	}{
+		"add to the largest value":       {[]txn.Operation{newAdd(keys[1], 1)}, txn.FailureOverflow},
+		"add to the largest moved value": {[]txn.Operation{newMove(keys[1], keys[2]), newAdd(keys[2], 1)}, txn.FailureOverflow},
+		"add to the largest put value":   {[]txn.Operation{newPut(keys[2], largest), newAdd(keys[2], 1)}, txn.FailureOverflow},
+		"gets of a moved value":          {append([]txn.Operation{newMove(keys[1], keys[2])}, slices.Repeat([]txn.Operation{newGet(keys[2])}, 4)...), txn.FailureReadTooLarge},
+		"gets of a put value":            {append([]txn.Operation{newPut(keys[2], largest)}, slices.Repeat([]txn.Operation{newGet(keys[2])}, 4)...), txn.FailureReadTooLarge},
+	} {
+		result, after := evaluateRequest(t, newRequest(append([]txn.Operation{newPut(keys[0], "x")}, test.operations...)...), values{keys[1]: largest})
+		require.Equal(t, test.expected, result.Failure, name)
+		require.Len(t, after, 1, name)
+	}
 }

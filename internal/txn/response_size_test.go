@@ -26,8 +26,7 @@ func TestShortRowsCountTowardTheResponseBound(t *testing.T) {
 	scan := txn.ScanResult{Rows: slices.Repeat([]txn.Row{{Key: "{a}/1", Version: 3}}, txn.MaxScanRows)}
 	operation := txn.Operation{Kind: txn.Scan, Key: "{a}/", Limit: txn.MaxScanRows}
 	for scanCount, expected := range map[int]txn.Failure{50: txn.FailureNone, 100: txn.FailureReadTooLarge} {
-		plan, reports := buildReports(t, newRequest(slices.Repeat([]txn.Operation{operation}, scanCount)...), nil, scan)
-		result, _ := evaluateReports(t, plan, reports, nil)
+		result, _ := buildReports(t, newRequest(slices.Repeat([]txn.Operation{operation}, scanCount)...), nil, scan).evaluateReports(t)
 		require.Equal(t, expected, result.Failure)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,17 +16,19 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+const headerBytes = 9
+
 var (
 	layout     = protocoltest.NewLayout(3, 2)
-	ref        = wire.Ref{Slot: 900_000_000_000, ID: wire.NewAttemptID(5, 77)}
+	ref        = wire.Ref{Slot: 900_000_000_000, ID: wire.NewAttemptID(5, 2*wire.MaxBatchLength)}
 	generation = wire.Generation{1 << 40, 2, 3}
 	ids        = []wire.AttemptID{3, 1 << 53}
 )
 
-// newAttempt returns an attempt with every kind of condition and operation.
-func newAttempt(secondGroup int) *wire.Attempt {
+// newPlan returns a request with every kind of condition and operation.
+func newPlan(secondGroup int) *txn.Plan {
 	first, second := protocoltest.FindGroupKey(layout, 0), protocoltest.FindGroupKey(layout, secondGroup)+"/b"
-	return protocoltest.NewAttempt(layout, ref, &txn.Request{
+	return protocoltest.NewPlan(layout, &txn.Request{
 		ID: protocoltest.NewRequestID(protocoltest.StartTime, 1),
 		Conditions: []txn.Condition{
 			{Kind: txn.Exists, Key: first}, {Kind: txn.Absent, Key: second}, {Kind: txn.ValueEquals, Key: first, Value: []byte("v")},
@@ -38,8 +41,25 @@ func newAttempt(secondGroup int) *wire.Attempt {
 	})
 }
 
+func newBatch() *wire.Batch { return protocoltest.NewBatch(layout, 0, ref, newPlan(1), newPlan(0)) }
+
 func newRecordEntries() []wire.RecordEntry {
-	return []wire.RecordEntry{{Attempt: newAttempt(0)}, {Attempt: newAttempt(1), Reports: []txn.Report{{0, 1, 2}, txn.ExcludedReport}}}
+	return []wire.RecordEntry{
+		{
+			ID: 1, VersionIndex: 1<<wire.VersionIndexBits - 1, Reports: []wire.GroupReport{{Group: 0, Data: txn.Report{0, 1, 2}}}, RequestID: txn.RequestID{4},
+			Writes: []wire.Write{{Key: "a", Value: []byte("v")}, {Key: "b", Deleted: true}, {Key: "empty"}}, StoredResult: []byte{5}, HomePartition: 6,
+		},
+		{ID: 2, Reports: []wire.GroupReport{{Group: 1, Data: txn.ExcludedReport}}, Program: newPlan(1).AppendProgram(nil, 0), Writes: []wire.Write{}},
+		{ID: 3, Reports: []wire.GroupReport{}, Writes: []wire.Write{}},
+	}
+}
+
+func encodeRecord(entries []wire.RecordEntry) []byte {
+	data := []byte{wire.FormatVersion}
+	for i := range entries {
+		data = wire.AppendRecordEntry(data, &entries[i])
+	}
+	return data
 }
 
 func newConsensus() *wire.Consensus {
@@ -53,36 +73,37 @@ func newConsensus() *wire.Consensus {
 // listMessages returns at least one message of each kind.
 func listMessages() []wire.Message {
 	return []wire.Message{
-		newAttempt(1), newConsensus(), &wire.LogHeader{Generation: generation, Complete: true},
+		newBatch(), newConsensus(), &wire.LogHeader{Generation: generation, Complete: true},
 		&wire.State{Generation: generation, Trusted: true, NeedsReply: true, Floor: 4, Decided: 5, History: []wire.Consensus{*newConsensus(), {}}},
 		&wire.ResendRequest{After: 4}, &wire.BodyRequest{Slot: 5, IDs: ids},
-		&wire.Report{Ref: ref, Group: 1, Route: wire.RouteDerived, Data: txn.Report{0, 1}},
-		&wire.Pull{Slot: 5, IDs: ids, Results: true},
-		&wire.Result{Ref: ref, Verdict: txn.VerdictExcluded},
-		&wire.Result{Ref: ref, RequestID: txn.RequestID{1}, Digest: 2, Data: []byte{3}, Trace: txn.Trace{FastPath: true, Fsync: 4, VoteWait: -5, ExecutionQueue: 6, ReportWait: 7}},
+		&wire.Reports{Route: wire.RouteDerived, Data: []byte{1}}, &wire.Pull{Slot: 5, IDs: ids, Results: true},
+		&wire.Results{Coordinator: 1, Data: []byte{2}}, &wire.Dependencies{Data: []byte{3}},
 		&wire.Heartbeat{
-			Clock:    wire.ClockSample{Boot: 1, Monotonic: 2, Base: 3, PeerBoot: 4, MinTransit: -5, HasDelay: true, Delay: -6, Jitter: 7},
-			Progress: wire.Progress{Delivered: 4, Executed: 3, Applied: 2, Durable: 1, Backlogged: true},
-			Groups:   []wire.GroupStatus{{MajorityDurable: 1}, {Blocked: true}},
+			Clock:    wire.ClockSample{Boot: 1, Monotonic: 2, Wall: 6, Base: 3, Reference: 7, Settled: true, PeerBoot: 4, MinTransit: -5},
+			Progress: wire.Progress{Awaited: 5, Delivered: 4, Applied: 3, Resolved: 2, Durable: 1},
+			Lag:      1, HearsReceiver: true, HasDelay: true, Delay: -6, Jitter: 7, RoundTrips: [5]time.Duration{1, 2, 3}, CloseDelay: 8,
+			Evaluator: wire.EvaluatorChoice{Epoch: 9, Group: 1}, Health: []wire.Health{wire.Slow, wire.Silent},
+			Groups: []wire.GroupStatus{{MajorityDurable: 1}, {Frontier: 2, Lag: 3}},
 		},
-		&wire.RecordRequest{After: 4}, &wire.Records{After: 4, Compacted: true},
-		&wire.Records{
-			After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: wire.AppendRecord(nil, newRecordEntries())}},
-			Entries: [][]wire.RecordEntry{newRecordEntries()},
-		},
-		&wire.Dependency{
-			Attempt: newAttempt(1), WriteVersion: 8, StoredResult: []byte{9}, Predecessors: []wire.Ref{ref}, Reported: true,
-			Keys: []wire.KeySource{{Writer: ref}, {State: txn.KeyState{Value: []byte("v"), Version: 3}}},
-		},
+		&wire.RecordRequest{After: 4, MaxBytes: 5}, &wire.Records{After: 4, Compacted: true},
+		&wire.Records{After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: encodeRecord(newRecordEntries())}}},
+		&wire.LateNotice{Ref: ref, Lateness: -1, Closed: 2}, &wire.Subscription{After: 3, EvaluatorGroup: 1},
+		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1 << 63, Delay: 4}}},
+		&wire.Forward{From: 5, Column: 1, Group: 1, Regions: 0b101, Message: newBatch()},
 	}
 }
 
-func encodeFrame(sendTime time.Duration, messages ...wire.Message) []byte {
-	var encoder wire.Encoder
-	for _, message := range messages {
-		encoder.Append(message)
+var encodeFrame = protocoltest.EncodeFrame
+
+func TestEveryKindIsListed(t *testing.T) {
+	listed := map[byte]bool{}
+	for _, message := range listMessages() {
+		listed[encodeFrame(0, message)[headerBytes]] = true
 	}
-	return encoder.Finish(sendTime)
+	for kind := range byte(0x80) {
+		_, err := wire.DecodeFrame(append(encodeFrame(0, &wire.ResendRequest{})[:headerBytes], kind), layout)
+		require.Equal(t, !listed[kind], strings.Contains(err.Error(), fmt.Sprintf("unknown kind %d", kind)), "kind %d: %v", kind, err)
+	}
 }
 
 func TestEveryMessageRoundTrips(t *testing.T) {
@@ -99,22 +120,39 @@ func TestTruncatedMessageIsAnError(t *testing.T) {
 			require.True(t, err != nil || len(frame.Messages) == 0, "%T cut to %d bytes", message, length)
 		}
 	}
-	record := wire.AppendRecord(nil, newRecordEntries())
-	for length := range record {
-		_, err := wire.DecodeRecord(record[:length], layout)
-		require.Error(t, err)
+	for _, entry := range newRecordEntries() {
+		record := encodeRecord([]wire.RecordEntry{entry})
+		for length := range record {
+			entries, err := wire.DecodeRecord(nil, record[:length], layout, 0)
+			require.True(t, err != nil || length == 1 && len(entries) == 0, "entry %d cut to %d bytes", entry.ID, length)
+		}
 	}
+}
+
+func TestRecordRoundTrips(t *testing.T) {
+	entries, err := wire.DecodeRecord(nil, encodeRecord(newRecordEntries()), layout, 0)
+	require.NoError(t, err)
+	require.Equal(t, newRecordEntries(), entries)
+}
+
+func TestDeferredKeysSortInSerialOrderAndHoldTheirSlot(t *testing.T) {
+	refs := []wire.Ref{{Slot: 255, ID: 1 << 60}, {Slot: 256, ID: 255}, {Slot: 256, ID: 256}}
+	for i := 1; i < len(refs); i++ {
+		require.Less(t, wire.NewDeferredKey(refs[i-1]), wire.NewDeferredKey(refs[i]))
+	}
+	require.Equal(t, []state.SlotRecord{{Slot: ref.Slot, Data: []byte{1}}}, wire.ListDeferredRecords([]state.Entry{{Key: wire.NewDeferredKey(ref), Value: []byte{1}}}))
 }
 
 func TestValuesOutsideTheLayoutAreRejected(t *testing.T) {
 	newBallot := func(ballot wire.Ballot) wire.Message { return &wire.Consensus{Ballots: []wire.Ballot{ballot}} }
 	for i, message := range []wire.Message{
-		&wire.Report{Ref: ref, Group: layout.GroupCount, Data: txn.ExcludedReport},
-		&wire.Report{Ref: ref}, &wire.Report{Ref: ref, Data: txn.Report{99}},
-		&wire.Result{Ref: wire.Ref{ID: wire.NewAttemptID(6, 1)}}, &wire.Result{Verdict: 99},
-		&wire.Attempt{Ref: ref}, &wire.Attempt{Body: newAttempt(0).Body},
+		&wire.Batch{}, &wire.Batch{Ref: wire.Ref{ID: wire.NewAttemptID(6, 1)}}, &wire.LateNotice{Ref: wire.Ref{ID: wire.NewAttemptID(6, 1)}},
 		&wire.Pull{Slot: 1 << 62}, &wire.Pull{IDs: []wire.AttemptID{2, 1}},
-		&wire.Heartbeat{}, &wire.Records{Records: []state.SlotRecord{{Slot: 1, Data: []byte{wire.FormatVersion, 1}}}},
+		&wire.Results{Coordinator: layout.GroupCount}, &wire.Subscription{EvaluatorGroup: layout.GroupCount},
+		&wire.Heartbeat{Evaluator: wire.EvaluatorChoice{Group: layout.GroupCount}}, &wire.Records{Records: []state.SlotRecord{{Slot: 1 << 62}}},
+		&wire.Forward{From: 6, Message: newBatch()}, &wire.Forward{Column: layout.GroupCount, Message: newBatch()},
+		&wire.Forward{Group: layout.GroupCount, Message: newBatch()}, &wire.Forward{Regions: 1 << layout.RegionCount, Message: newBatch()},
+		&wire.Forward{Message: &wire.Forward{Message: newBatch()}},
 		newBallot(wire.Ballot{Phase: 1, Replica: layout.RegionCount}), newBallot(wire.Ballot{Phase: 0}),
 		newBallot(wire.Ballot{Phase: 1, Kind: 9}), newBallot(wire.Ballot{Phase: 1, First: 2, Last: 1}),
 	} {
@@ -126,25 +164,49 @@ func TestValuesOutsideTheLayoutAreRejected(t *testing.T) {
 func TestOtherFormatVersionOrKindIsNamed(t *testing.T) {
 	data := encodeFrame(0, &wire.ResendRequest{})
 	_, err := wire.DecodeFrame(append(slices.Clone(data), 200), layout)
-	require.ErrorContains(t, err, "message 1 has unknown kind 200")
+	require.ErrorContains(t, err, "message 2: unknown kind 200")
 	data[0]++
 	expected := fmt.Sprintf("format version is %d, expected %d", data[0], wire.FormatVersion)
 	_, err = wire.DecodeFrame(data, layout)
 	require.ErrorContains(t, err, expected)
-	_, err = wire.DecodeRecord(data, layout)
+	_, err = wire.DecodeRecord(nil, data, layout, 0)
+	require.ErrorContains(t, err, expected)
+	_, err = wire.DecodeLogChunk(data, layout, 0)
 	require.ErrorContains(t, err, expected)
 }
 
-// The vote log holds these messages, so their encoding changes only with FormatVersion.
+// The disk holds these encodings, so they change only with FormatVersion.
 func TestLogEncodingIsStable(t *testing.T) {
-	require.Equal(t, "0100000000000000000180d0b8e1981a4d00000000005000076601a3185c5000700080000000000000010601037b307d02057b327d2f6203037b307d017604037b307d0905037b307d0106037b307d020602057b327d2f6201610301037b307d03037b307d0200ff04057b327d2f6205037b307d0906037b307d057b327d2f6203808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
-		hex.EncodeToString(encodeFrame(0, newAttempt(1), &wire.LogHeader{Generation: generation, Complete: true}, newConsensus())))
+	require.Equal(t, "0200000000000000000180d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e000103808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
+		hex.EncodeToString(encodeFrame(0, protocoltest.NewBatch(layout, 0, ref, newPlan(1)), &wire.LogHeader{Generation: generation, Complete: true}, newConsensus())))
+	require.Equal(t, "020100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000",
+		hex.EncodeToString(encodeRecord(newRecordEntries()[:1])))
+}
+
+// legacyChunk is what format 1 logged for newPlan(1), a LogHeader and newConsensus.
+const legacyChunk = "0100000000000000000180d0b8e1981a4d00000000005000076601a3185c5000700080000000000000010601037b307d02057b327d2f6203037b307d017604037b307d0905037b307d0106037b307d020602057b327d2f6201610301037b307d03037b307d0200ff04057b327d2f6205037b307d0906037b307d057b327d2f6203808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a"
+
+func TestLogChunkOfFormat1IsConvertedForEachGroup(t *testing.T) {
+	data, err := hex.DecodeString(legacyChunk)
+	require.NoError(t, err)
+	for group := range layout.GroupCount {
+		plan := newPlan(1)
+		plan.OutputBudget = txn.UnlimitedOutput
+		expected := protocoltest.NewBatch(layout, group, wire.Ref{Slot: ref.Slot, ID: wire.NewAttemptID(5, 77)}, plan)
+		expected.ResultRegions, expected.Legacy = 0, true
+		frame, err := wire.DecodeLogChunk(data, layout, group)
+		require.NoError(t, err)
+		require.Equal(t, []wire.Message{expected, &wire.LogHeader{Generation: generation, Complete: true}, newConsensus()}, frame.Messages)
+		require.NoError(t, expected.Validate(layout, group, new(txn.Program), nil))
+	}
+	_, err = wire.DecodeFrame(data, layout)
+	require.ErrorContains(t, err, "format version is 1", "a peer's frame is never converted")
 }
 
 func TestEncoderNeverModifiesAFinishedFrame(t *testing.T) {
-	for _, size := range []int{10, 1 << 20} {
+	for _, size := range []int{10, 100 << 10, 1 << 20} {
 		var encoder wire.Encoder
-		encoder.Append(&wire.Report{Ref: ref, Data: make(txn.Report, size)})
+		encoder.Append(&wire.Reports{Data: make([]byte, size)})
 		finished := encoder.Finish(1)
 		expected := slices.Clone(finished)
 		require.Zero(t, encoder.GetSize())
@@ -169,15 +231,38 @@ func FuzzDecodeFrame(f *testing.F) {
 	})
 }
 
-func FuzzDecodeRecord(f *testing.F) {
-	f.Add(wire.AppendRecord(nil, newRecordEntries()))
+func FuzzDecodeLogChunk(f *testing.F) {
+	data, _ := hex.DecodeString(legacyChunk)
+	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		entries, err := wire.DecodeRecord(data, layout)
+		frame, err := wire.DecodeLogChunk(data, layout, 1)
+		if err != nil || len(frame.Messages) == 0 {
+			return
+		}
+		decoded, err := wire.DecodeLogChunk(encodeFrame(frame.SendTime, frame.Messages...), layout, 1)
+		require.NoError(t, err)
+		require.Equal(t, frame, decoded)
+	})
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	f.Add(encodeRecord(newRecordEntries()))
+	// A record of format 1 holds attempts as its log does, each followed by its reports.
+	chunk, _ := hex.DecodeString(legacyChunk)
+	const attemptBytes = 118
+	legacy := slices.Concat([]byte{1, 1}, chunk[headerBytes+1:][:attemptBytes], []byte{2, 1, 0, 1, 1})
+	entries, err := wire.DecodeRecord(nil, legacy, layout, 0)
+	require.NoError(f, err)
+	require.Equal(f, txn.ExcludedReport, entries[0].FindReport(1))
+	f.Add(legacy)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entries, err := wire.DecodeRecord(nil, data, layout, 0)
 		if err != nil {
 			return
 		}
-		decoded, err := wire.DecodeRecord(wire.AppendRecord(nil, entries), layout)
+		encoded := encodeRecord(entries)
+		decoded, err := wire.DecodeRecord(nil, encoded, layout, 0)
 		require.NoError(t, err)
-		require.Equal(t, entries, decoded)
+		require.Equal(t, encoded, encodeRecord(decoded))
 	})
 }

@@ -88,7 +88,7 @@ func TestLostRegionsMoveNoClock(t *testing.T) {
 	}
 }
 
-func TestDelayBurstMovesNeitherClocksNorDelayEstimates(t *testing.T) {
+func TestDelayBurstMovesNeitherClocksNorRoundTrips(t *testing.T) {
 	const tolerance = float64(3 * time.Millisecond)
 	n, _ := startNetwork(t)
 	n.extraDelay = 300 * time.Millisecond
@@ -99,10 +99,6 @@ func TestDelayBurstMovesNeitherClocksNorDelayEstimates(t *testing.T) {
 		roundTrip, known := n.hosts[0].GetRoundTrip(peer)
 		require.True(t, known)
 		require.InDelta(t, 2*n.getBaseDelay(0, peer), roundTrip, tolerance)
-		delay, jitter, known := n.hosts[0].GetDelay(peer)
-		require.True(t, known)
-		require.InDelta(t, n.getBaseDelay(0, peer), delay, tolerance)
-		require.Less(t, jitter, 10*time.Millisecond)
 	}
 }
 

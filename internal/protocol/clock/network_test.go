@@ -47,10 +47,10 @@ func (h *host) readClocks(now time.Duration) (monotonic, wall time.Duration) {
 }
 
 type heartbeat struct {
-	from                topology.NodeID
-	decidedTime         time.Duration
-	sample              wire.ClockSample
-	sendTime, arrivalAt time.Duration
+	from        topology.NodeID
+	decidedTime time.Duration
+	sample      wire.ClockSample
+	arrivalAt   time.Duration
 }
 
 // network exchanges heartbeats within three groups and within five regions, in true time.
@@ -140,7 +140,6 @@ func (n *network) deliverHeartbeats(receiver *host) {
 			// A host that was not running learns of the arrival late.
 			receivedAt, _ := receiver.readClocks(max(message.arrivalAt, n.now-n.tick))
 			receiver.AddSample(message.from, message.sample, receivedAt)
-			receiver.AddFrame(message.from, message.sendTime, receivedAt)
 			receiver.RaiseFloor(message.decidedTime)
 		}
 		return message.arrivalAt <= n.now
@@ -168,9 +167,6 @@ func (n *network) sendHeartbeats(from topology.NodeID) {
 		if n.isNeighbor(from, to) {
 			delay := n.getBaseDelay(from, to) + n.extraDelay + time.Duration(n.random.ExpFloat64()*float64(time.Millisecond))
 			message := heartbeat{from: from, decidedTime: sender.decidedTime, sample: sender.NewSample(to), arrivalAt: n.now + delay}
-			if sender.IsSynchronized() {
-				message.sendTime = sender.GetClusterTime()
-			}
 			n.hosts[to].inbox = append(n.hosts[to].inbox, message)
 		}
 	}

@@ -16,12 +16,20 @@ import (
 )
 
 const (
-	headroom = 100 * time.Millisecond
+	headroom  = 100 * time.Millisecond
+	maxMargin = 30 * time.Millisecond
 	// homeGroup and otherGroup are the participants of every request.
 	homeGroup, otherGroup = 2, 1
 )
 
 var layout = protocoltest.NewLayout(5, 3)
+
+// attempt is the home group's part of one stamp.
+type attempt struct {
+	wire.Ref
+	batch   *wire.Batch
+	program []byte
+}
 
 // harness drives the coordinator of node 0 and collects its output.
 type harness struct {
@@ -30,17 +38,32 @@ type harness struct {
 	context *protocol.Context
 
 	requestCount uint64
-	attempts     []*wire.Attempt // One element per stamp.
-	sent         []protocoltest.Envelope
+	plans        map[txn.RequestID]*txn.Plan
+	attempts     []*attempt
+	sent         []protocol.Envelope
+	stamps       []txn.Stamp
 	replies      []txn.Reply
 }
 
 func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, context: protocoltest.NewContext(layout, 0)}
-	h.context.Peers.Headroom = headroom
-	h.context.Peers.RoundTrips = [5]time.Duration{0, 190 * time.Millisecond, 70 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond}
-	h.Coordinator = coordinator.New(h.context, rand.New(rand.NewPCG(1, 1)))
+	h := &harness{t: t, context: protocoltest.NewContext(layout, 0), plans: map[txn.RequestID]*txn.Plan{}}
+	view := h.context.View
+	view.Headroom, view.MaxMargin, view.NearestRegions = headroom, maxMargin, []int{2, 3, 4, 1}
+	view.RoundTrips = [5]time.Duration{0, 190 * time.Millisecond, 70 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond}
+	h.Coordinator = coordinator.New(h.context, coordinator.DefaultTuning, rand.New(rand.NewPCG(1, 1)))
 	return h
+}
+
+func (h *harness) handleInput(from topology.NodeID, body any) {
+	h.HandleInput(&protocol.Envelope{Peer: from, Body: body})
+}
+
+func (h *harness) submitCall(call txn.Call) {
+	plan := protocoltest.NewPlan(layout, call.Request)
+	if h.plans[plan.ID] = plan; plan.ReadOnly { // The program of a read has no ID.
+		h.plans[txn.RequestID{}] = plan
+	}
+	h.handleInput(0, protocol.Calls{call})
 }
 
 var homeKey, otherKey = protocoltest.FindGroupKey(layout, homeGroup), protocoltest.FindGroupKey(layout, otherGroup)
@@ -55,15 +78,32 @@ func (h *harness) newRequest(kind txn.OperationKind) *txn.Request {
 
 func (h *harness) runTick() {
 	protocoltest.AdvanceTime(h.context, time.Millisecond)
+	h.flushOutput()
+}
+
+func (h *harness) flushOutput() {
 	h.Flush()
-	h.Stamp()
-	h.replies = append(h.replies, h.TakeReplies()...)
-	for _, envelope := range protocoltest.TakeMessages(h.t, h.context) {
+	for _, envelope := range protocoltest.TakeOutput(h.t, h.context) {
+		if answers, ok := envelope.Body.(*protocol.Answers); ok {
+			h.stamps, h.replies = append(h.stamps, answers.Stamps...), append(h.replies, answers.Replies...)
+			continue
+		}
 		h.sent = append(h.sent, envelope)
-		if attempt, ok := envelope.Message.(*wire.Attempt); ok && envelope.To == layout.GetNode(0, homeGroup) {
-			h.attempts = append(h.attempts, attempt)
+		if batch, ok := envelope.Body.(*wire.Batch); ok {
+			require.Equal(h.t, protocol.RouteBroadcast, envelope.Route)
+			require.NoError(h.t, batch.Validate(layout, layout.GetGroup(envelope.Peer), new(txn.Program), nil))
+			for id, program := range batch.ListAttempts() {
+				if decodeProgram(h.t, program).Participant == 0 {
+					h.attempts = append(h.attempts, &attempt{wire.Ref{Slot: batch.Slot, ID: id}, batch, program})
+				}
+			}
 		}
 	}
+}
+
+func decodeProgram(t *testing.T, data []byte) (program txn.Program) {
+	require.NoError(t, program.Decode(data, layout.GroupCount))
+	return program
 }
 
 func (h *harness) runFor(duration time.Duration) {
@@ -79,11 +119,11 @@ func (h *harness) runUntil(description string, condition func() bool) {
 	}
 }
 
-func (h *harness) takeAttempt() (attempt *wire.Attempt) {
+func (h *harness) takeAttempt() (first *attempt) {
 	h.t.Helper()
 	h.runUntil("an attempt", func() bool { return len(h.attempts) > 0 })
-	attempt, h.attempts = h.attempts[0], h.attempts[1:]
-	return attempt
+	first, h.attempts = h.attempts[0], h.attempts[1:]
+	return first
 }
 
 func (h *harness) takeReply() (reply txn.Reply) {
@@ -101,30 +141,36 @@ func (h *harness) requireError(expected txn.ErrorCode) txn.Reply {
 	return reply
 }
 
-// newResult returns the result of attempt on an empty store.
-func newResult(attempt *wire.Attempt) *wire.Result {
-	plan := protocoltest.DecodePlan(layout, attempt)
-	var reports []txn.Report
-	for participant := range plan.Groups {
-		reports = append(reports, txn.BuildReport(plan, &txn.ReportInput{Participant: participant, WriteVersion: 9, Keys: make([]txn.KeyState, 1)}))
-	}
+// newResult returns the result of an attempt on an empty store.
+func newResult(ref wire.Ref, plan *txn.Plan) *wire.Result {
 	var evaluation txn.Evaluation
-	return &wire.Result{Ref: attempt.Ref, Verdict: evaluation.Run(plan, reports), RequestID: plan.ID, Digest: plan.GetDigest(), Data: evaluation.EncodeResult()}
+	var reports []txn.Report
+	keys := make([]txn.KeyState, 1)
+	for participant := range plan.Groups {
+		reports = append(reports, evaluation.BuildReport(protocoltest.NewProgram(layout, plan, participant), &txn.ReportInput{WriteVersion: 9, Keys: keys}))
+	}
+	verdict := evaluation.Run(protocoltest.NewProgram(layout, plan, 0), reports, keys)
+	return &wire.Result{Ref: ref, Verdict: verdict, RequestID: plan.ID, Digest: plan.Digest, Data: txn.GetResult(evaluation.EncodeStoredResult())}
 }
 
-func (h *harness) sendResult(attempt *wire.Attempt) {
-	h.HandleResult(layout.GetNode(0, homeGroup), newResult(attempt))
+// receiveResult passes a result from the home group's replica in region.
+func (h *harness) receiveResult(region int, result *wire.Result) {
+	h.handleInput(layout.GetNode(region, homeGroup), &wire.Results{Coordinator: layout.GetGroup(result.ID.GetCoordinator()), Data: wire.AppendResult(nil, result)})
 }
 
-func (h *harness) sendVerdict(attempt *wire.Attempt, verdict txn.Verdict) {
-	h.HandleResult(layout.GetNode(0, homeGroup), &wire.Result{Ref: attempt.Ref, Verdict: verdict})
+func (h *harness) sendResult(a *attempt) {
+	h.receiveResult(0, newResult(a.Ref, h.plans[decodeProgram(h.t, a.program).ID]))
+}
+
+func (h *harness) sendVerdict(a *attempt, verdict txn.Verdict) {
+	h.receiveResult(0, &wire.Result{Ref: a.Ref, Verdict: verdict})
 }
 
 // listReceivers returns the nodes that were sent a message of type T.
 func listReceivers[T wire.Message](h *harness) (receivers []topology.NodeID) {
 	for _, envelope := range h.sent {
-		if _, ok := envelope.Message.(T); ok {
-			receivers = append(receivers, envelope.To)
+		if _, ok := envelope.Body.(T); ok {
+			receivers = append(receivers, envelope.Peer)
 		}
 	}
 	return receivers
@@ -132,12 +178,12 @@ func listReceivers[T wire.Message](h *harness) (receivers []topology.NodeID) {
 
 func TestAttemptGoesToEveryParticipantAndIsAnsweredOnce(t *testing.T) {
 	h := newHarness(t)
-	h.Submit(txn.Call{Token: "token", Request: h.newRequest(txn.Add)})
+	h.submitCall(txn.Call{Token: "token", Request: h.newRequest(txn.Add)})
 	attempt := h.takeAttempt()
-	require.ElementsMatch(t, []topology.NodeID{5, 6, 7, 8, 9, 10, 11, 12, 13, 14}, listReceivers[*wire.Attempt](h))
+	require.ElementsMatch(t, []topology.NodeID{5, 10}, listReceivers[*wire.Batch](h), "one broadcast to each participant")
 	lead := attempt.Slot.GetEndTime() - h.context.ClusterTime
 	require.True(t, lead >= headroom && lead < headroom*11/10, "the slot ends in %v", lead)
-	require.EqualValues(t, 0b101, attempt.ResultRegions&0b101, "the own and the nearest region send the result")
+	require.EqualValues(t, 0b101, attempt.batch.ResultRegions, "the own and the nearest region send the result")
 
 	h.sendResult(attempt)
 	h.sendResult(attempt)
@@ -153,13 +199,13 @@ func TestAttemptGoesToEveryParticipantAndIsAnsweredOnce(t *testing.T) {
 
 func TestExcludedAttemptIsStampedAgainWithMoreHeadroom(t *testing.T) {
 	h := newHarness(t)
-	h.Submit(txn.Call{Request: h.newRequest(txn.Add)})
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
 	first := h.takeAttempt()
 	firstLead := first.Slot.GetEndTime() - h.context.ClusterTime
 	h.sendVerdict(first, txn.VerdictExcluded)
 	second := h.takeAttempt()
 	require.NotEqual(t, first.ID, second.ID)
-	require.Equal(t, first.Body, second.Body)
+	require.Equal(t, first.program, second.program)
 	require.Greater(t, second.Slot.GetEndTime()-h.context.ClusterTime, firstLead)
 
 	h.sendVerdict(first, txn.VerdictExcluded) // The copy from another region.
@@ -171,7 +217,7 @@ func TestExcludedAttemptIsStampedAgainWithMoreHeadroom(t *testing.T) {
 
 func TestOverdueResultIsPulledAndThenStampedAgain(t *testing.T) {
 	h := newHarness(t)
-	h.Submit(txn.Call{Request: h.newRequest(txn.Add)})
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
 	first := h.takeAttempt()
 	h.takeAttempt()
 	require.Subset(t, listReceivers[*wire.Pull](h), []topology.NodeID{10, 11, 12, 13, 14})
@@ -194,7 +240,7 @@ func TestWriteHasNoEffectOnlyIfEveryAttemptWasExcluded(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			const timeout = 5 * time.Second
 			h := newHarness(t)
-			h.Submit(txn.Call{Request: h.newRequest(test.kind), Timeout: timeout})
+			h.submitCall(txn.Call{Request: h.newRequest(test.kind), Timeout: timeout})
 			index := 0
 			h.runUntil("the reply", func() bool {
 				for ; index < len(h.attempts); index++ {
@@ -216,7 +262,7 @@ func TestWriteHasNoEffectOnlyIfEveryAttemptWasExcluded(t *testing.T) {
 func TestVerdictWithoutResultIsAnError(t *testing.T) {
 	h := newHarness(t)
 	for verdict, expected := range map[txn.Verdict]txn.ErrorCode{txn.VerdictIDReused: txn.CodeIDReused, txn.VerdictExpired: txn.CodeExpired} {
-		h.Submit(txn.Call{Request: h.newRequest(txn.Add)})
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
 		h.sendVerdict(h.takeAttempt(), verdict)
 		require.Equal(t, expected == txn.CodeExpired, h.requireError(expected).Err.IsOutcomeUnknown())
 	}
@@ -227,9 +273,10 @@ func TestRefusedCallSendsNothing(t *testing.T) {
 		prepare  func(*harness)
 		expected txn.ErrorCode
 	}{
-		"draining":       {func(h *harness) { h.SetDraining(true) }, txn.CodeUnavailable},
-		"unsynchronized": {func(h *harness) { h.context.Synchronized = false }, txn.CodeUnavailable},
-		"blocked group":  {func(h *harness) { h.context.Peers.Groups[otherGroup].Blocked = true }, txn.CodeUnavailable},
+		"draining":       {func(h *harness) { h.handleInput(0, protocol.Draining(true)) }, txn.CodeUnavailable},
+		"unsynchronized": {func(h *harness) { h.context.View.Synchronized = false }, txn.CodeUnavailable},
+		"disconnected":   {func(h *harness) { h.context.View.Connected = false }, txn.CodeUnavailable},
+		"blocked group":  {func(h *harness) { h.context.View.Groups[otherGroup].Frontier -= 1000 }, txn.CodeUnavailable},
 		"old ID":         {func(h *harness) { h.context.ClusterTime += protocoltest.RequestWindow + time.Second }, txn.CodeExpired},
 		"future ID":      {func(h *harness) { h.context.ClusterTime -= 24*time.Hour + time.Second }, txn.CodeInvalid},
 	} {
@@ -237,7 +284,7 @@ func TestRefusedCallSendsNothing(t *testing.T) {
 			h := newHarness(t)
 			request := h.newRequest(txn.Add)
 			test.prepare(h)
-			h.Submit(txn.Call{Request: request})
+			h.submitCall(txn.Call{Request: request})
 			h.requireError(test.expected)
 			h.runFor(time.Second)
 			require.Empty(t, h.sent)
@@ -245,54 +292,8 @@ func TestRefusedCallSendsNothing(t *testing.T) {
 	}
 }
 
-// fillWindow submits calls until one is refused, and returns the admitted attempts.
-func (h *harness) fillWindow() (attempts []*wire.Attempt) {
-	for len(h.replies) == 0 {
-		require.Less(h.t, h.GetCallCount(), 1<<20, "admission is unbounded")
-		h.Submit(txn.Call{Request: h.newRequest(txn.Add)})
-		h.replies = append(h.replies, h.TakeReplies()...)
-	}
-	require.Positive(h.t, h.requireError(txn.CodeOverloaded).Err.RetryAfter)
-	h.runUntil("the attempts", func() bool { return len(h.attempts) == h.GetCallCount() })
-	attempts, h.attempts, h.sent = h.attempts, nil, nil
-	return attempts
-}
-
-// measureWindow answers a full window after latency and returns its size.
-func (h *harness) measureWindow(latency time.Duration) int {
-	attempts := h.fillWindow()
-	protocoltest.AdvanceTime(h.context, latency)
-	for _, attempt := range attempts {
-		h.sendResult(attempt)
-	}
-	h.runTick()
-	h.replies = nil
-	return len(attempts)
-}
-
-func TestAdmissionWindowShrinksUnderCongestionAndRecovers(t *testing.T) {
-	h := newHarness(t)
-	h.runTick()
-	initialSize, size := h.measureWindow(2*time.Second), 0
-	for range 8 {
-		size = h.measureWindow(2 * time.Second)
-	}
-	require.Less(t, size, initialSize)
-	for round := 0; size < initialSize; round++ {
-		require.Less(t, round, 100, "the window stays at %d calls", size)
-		size = h.measureWindow(2 * headroom)
-	}
-}
-
-func TestHedgeIsAdmittedBeyondAFullWindow(t *testing.T) {
-	h := newHarness(t)
-	h.fillWindow()
-	h.Submit(txn.Call{Request: h.newRequest(txn.Add), Hedge: true})
-	h.takeAttempt()
-}
-
 func TestStandbyAnswersOnlyAHedgeOfTheSameRequest(t *testing.T) {
-	primaryRef := wire.Ref{Slot: 1, ID: wire.NewAttemptID(layout.GetNode(0, 2), 1)}
+	primaryRef := wire.Ref{Slot: 1, ID: wire.NewAttemptID(layout.GetNode(0, 2), wire.MaxBatchLength)}
 	for _, resultIsFirst := range []bool{false, true} {
 		for name, test := range map[string]struct {
 			modify     func(*txn.Call)
@@ -305,9 +306,9 @@ func TestStandbyAnswersOnlyAHedgeOfTheSameRequest(t *testing.T) {
 		} {
 			h := newHarness(t)
 			call := txn.Call{Request: h.newRequest(txn.Add), Hedge: true}
-			result := newResult(protocoltest.NewAttempt(layout, primaryRef, call.Request))
+			result := newResult(primaryRef, protocoltest.NewPlan(layout, call.Request))
 			test.modify(&call)
-			steps := []func(){func() { h.Submit(call) }, func() { h.HandleResult(layout.GetNode(2, homeGroup), result) }}
+			steps := []func(){func() { h.submitCall(call) }, func() { h.receiveResult(2, result) }}
 			if resultIsFirst {
 				steps[0], steps[1] = steps[1], steps[0]
 			}
@@ -325,10 +326,10 @@ func TestHedgedReadIsAnsweredOnlyByItsOwnAttempt(t *testing.T) {
 	h := newHarness(t)
 	read := h.newRequest(txn.Get)
 	// An earlier call with the same ID and body may have read before this one began.
-	earlier := newResult(protocoltest.NewAttempt(layout, wire.Ref{Slot: 1, ID: wire.NewAttemptID(layout.GetNode(0, 2), 1)}, read))
-	h.HandleResult(layout.GetNode(2, homeGroup), earlier)
-	h.Submit(txn.Call{Request: read, Hedge: true})
-	h.HandleResult(layout.GetNode(3, homeGroup), earlier)
+	earlier := newResult(wire.Ref{Slot: 1, ID: wire.NewAttemptID(layout.GetNode(0, 2), wire.MaxBatchLength)}, protocoltest.NewPlan(layout, read))
+	h.receiveResult(2, earlier)
+	h.submitCall(txn.Call{Request: read, Hedge: true})
+	h.receiveResult(3, earlier)
 	h.runFor(30 * time.Millisecond)
 	require.Empty(t, h.replies)
 	h.sendResult(h.takeAttempt())
@@ -337,11 +338,12 @@ func TestHedgedReadIsAnsweredOnlyByItsOwnAttempt(t *testing.T) {
 
 func TestEveryStampIsReportedWithItsDueTime(t *testing.T) {
 	h := newHarness(t)
-	h.Submit(txn.Call{Token: "token", Request: h.newRequest(txn.Add)})
-	require.Empty(t, h.TakeStamps())
+	h.submitCall(txn.Call{Token: "token", Request: h.newRequest(txn.Add)})
+	require.Empty(t, h.stamps)
 	for range 2 {
 		attempt := h.takeAttempt()
-		stamps := h.TakeStamps()
+		stamps := h.stamps
+		h.stamps = nil
 		require.Len(t, stamps, 1)
 		require.Equal(t, "token", stamps[0].Token)
 		require.Greater(t, stamps[0].ResultDueIn, attempt.Slot.GetEndTime()-h.context.ClusterTime)

@@ -9,58 +9,73 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// newNextAttempt returns an attempt for the first slot that r has not delivered.
-func (r *replica) newNextAttempt(operations ...txn.Operation) *wire.Attempt {
-	ref := wire.Ref{Slot: r.GetProgress().Delivered + 1, ID: wire.NewAttemptID(0, 1)}
-	request := &txn.Request{ID: protocoltest.NewRequestID(ref.Slot.GetEndTime(), 1), Operations: operations}
-	return protocoltest.NewAttempt(r.context.Layout, ref, request)
+// sentAttempt is the only attempt of a batch.
+type sentAttempt struct {
+	*wire.Batch
+	plan *txn.Plan
 }
 
-func (r *replica) deliverOperations(operations ...txn.Operation) *wire.Attempt {
+// newNextAttempt returns an attempt for the first slot that has not been delivered to r.
+func (r *replica) newNextAttempt(operations ...txn.Operation) sentAttempt {
+	ref := wire.Ref{Slot: r.orderedSlot + 1, ID: wire.NewAttemptID(0, wire.MaxBatchLength)}
+	plan := protocoltest.NewPlan(r.context.Layout, &txn.Request{ID: protocoltest.NewRequestID(ref.Slot.GetEndTime(), uint64(ref.Slot)), Operations: operations})
+	return sentAttempt{protocoltest.NewBatch(r.context.Layout, r.context.Group, ref, plan), plan}
+}
+
+func (r *replica) deliverOperations(operations ...txn.Operation) sentAttempt {
 	attempt := r.newNextAttempt(operations...)
-	r.Deliver(attempt.Slot, []*wire.Attempt{attempt}, true)
+	r.deliverBatches(attempt.Slot, protocol.Candidate{Batch: attempt.Batch})
 	return attempt
 }
 
-// collectMessages runs r for two seconds with a prompt store, and returns the
-// messages of type T that it sent.
-func collectMessages[T wire.Message](t *testing.T, r *replica) (messages []T) {
-	for range 200 {
-		protocoltest.AdvanceTime(r.context, 10*time.Millisecond)
-		for _, envelope := range r.runOnce(t) {
-			if message, ok := envelope.Message.(T); ok {
-				messages = append(messages, message)
-			}
-		}
-		for len(r.reads) > 0 {
-			r.completeRead(0)
-		}
-		if r.completeRecordReads(1); r.write != nil {
-			r.applyWrite()
-			r.reportWrite()
-		}
-	}
-	return messages
+func (r *replica) receiveReport(attempt sentAttempt, group int, data txn.Report) {
+	r.handleMessage(r.context.GetLocalReplica(group), &wire.Reports{Data: wire.AppendReport(nil, wire.Report{Ref: attempt.Ref, Group: group, Data: data})})
 }
+
+// receiveEmptyReport passes the report of a group in which the attempt's only key is absent.
+func (r *replica) receiveEmptyReport(attempt sentAttempt, group int) {
+	program := protocoltest.NewProgram(r.context.Layout, attempt.plan, slices.Index(attempt.plan.Groups, group))
+	r.receiveReport(attempt, group, new(txn.Evaluation).BuildReport(program, &txn.ReportInput{WriteVersion: 1, Keys: make([]txn.KeyState, 1)}))
+}
+
+func (a sentAttempt) decodeResult(t *testing.T, results []wire.Result) *txn.Result {
+	index := slices.IndexFunc(results, func(result wire.Result) bool { return result.Ref == a.Ref })
+	require.GreaterOrEqual(t, index, 0, "attempt %v has no result", a.Ref)
+	result, err := new(txn.ResultDecoder).DecodeResult(a.plan, results[index].Data)
+	require.NoError(t, err)
+	return result
+}
+
+// newAdds returns an Add to one key of each of groups.
+func newAdds(layout topology.Layout, groups ...int) (adds []txn.Operation) {
+	for _, group := range groups {
+		adds = append(adds, txn.Operation{Kind: txn.Add, Key: protocoltest.FindGroupKey(layout, group), Delta: 1})
+	}
+	return adds
+}
+
+// settlingTime is enough for a replica with a prompt store to do all that it can, and
+// less than Tuning.DeferDelay.
+const settlingTime = 2 * time.Second
 
 func TestScanStopsAtItsByteLimit(t *testing.T) {
 	for _, isApplied := range []bool{false, true} {
-		r := newReplica(protocoltest.NewLayout(1, 1), 0)
+		r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
 		for i := range 6 {
 			r.deliverOperations(txn.Operation{Kind: txn.Put, Key: fmt.Sprint("{a}/", i), Value: make([]byte, txn.MaxScanBytes/2)})
 		}
 		if isApplied {
-			collectMessages[*wire.Result](t, r)
+			r.runFor(settlingTime)
 		}
 		scan := r.deliverOperations(txn.Operation{Kind: txn.Scan, Key: "{a}/", Target: "{a}/0"})
-		results := collectMessages[*wire.Result](t, r)
-		result, err := txn.DecodeResult(protocoltest.DecodePlan(r.context.Layout, scan), results[len(results)-1].Data)
-		require.NoError(t, err)
+		result := scan.decodeResult(t, r.runFor(settlingTime).listResults())
 		require.True(t, result.Operations[0].More)
 		require.Equal(t, 2, len(result.Operations[0].Rows))
 		require.Equal(t, "{a}/2", result.Operations[0].Rows[1].Key)
@@ -69,29 +84,28 @@ func TestScanStopsAtItsByteLimit(t *testing.T) {
 
 func TestPullOfADeletedRecordIsNeverAnsweredAsExcluded(t *testing.T) {
 	layout := protocoltest.NewLayout(1, 2)
-	r := newReplica(layout, 0)
-	attempt := r.deliverOperations(
-		txn.Operation{Kind: txn.Add, Key: protocoltest.FindGroupKey(layout, 0)}, txn.Operation{Kind: txn.Add, Key: protocoltest.FindGroupKey(layout, 1)})
-	r.HandleReport(&wire.Report{Ref: attempt.Ref, Group: 1, Data: txn.BuildReport(protocoltest.DecodePlan(layout, attempt), &txn.ReportInput{Participant: 1, Keys: make([]txn.KeyState, 1)})})
-	original := collectMessages[*wire.Report](t, r)
+	r := newReplica(t, layout, 0)
+	attempt := r.deliverOperations(newAdds(layout, 0, 1)...)
+	r.receiveEmptyReport(attempt, 1)
+	original := r.runFor(settlingTime).listReports()
 	require.Len(t, original, 1)
 
 	r.restartExecutor()
 	pull := &wire.Pull{Slot: attempt.Slot, IDs: []wire.AttemptID{attempt.ID}}
-	r.HandlePull(1, pull)
-	require.Equal(t, original, collectMessages[*wire.Report](t, r))
+	r.handleMessage(1, pull)
+	require.Equal(t, original, r.runFor(settlingTime).listReports())
 	r.compactedSlot = attempt.Slot
-	r.HandlePull(1, pull)
-	require.Empty(t, collectMessages[*wire.Report](t, r))
+	r.handleMessage(1, pull)
+	require.Empty(t, r.runFor(settlingTime).listReports())
 }
 
 func TestRecordsAreNeededUntilAMajorityOfEveryGroupHasThem(t *testing.T) {
-	r := newReplica(protocoltest.NewLayout(3, 2), 0)
+	r := newReplica(t, protocoltest.NewLayout(3, 2), 0)
 	start := r.appliedSlot
-	r.context.Peers.Groups[0].MajorityDurable, r.context.Peers.Groups[1].MajorityDurable = start+50, start+20
-	r.Deliver(start+100, nil, true)
-	r.RequestSync(start + 100)
-	r.runOnce(t)
+	r.context.View.Groups[0].MajorityDurable, r.context.View.Groups[1].MajorityDurable = start+50, start+20
+	r.deliverBatches(start + 100)
+	r.postInput(protocol.SyncRequest(start + 100))
+	r.runOnce()
 	require.True(t, r.write.Sync)
 	require.Equal(t, start+20, r.write.RecordsNeededAfter)
 }
@@ -99,53 +113,51 @@ func TestRecordsAreNeededUntilAMajorityOfEveryGroupHasThem(t *testing.T) {
 func TestSnapshotIsRequestedOnlyIfNoPeerHasTheRecords(t *testing.T) {
 	layout := protocoltest.NewLayout(3, 1)
 	for _, compactedRegions := range [][]int{{1}, {2}, {1, 2}} {
-		replicas := []*replica{newReplica(layout, 0), newReplica(layout, 1), newReplica(layout, 2)}
+		replicas := []*replica{newReplica(t, layout, 0), newReplica(t, layout, 1), newReplica(t, layout, 2)}
 		lagging := replicas[0]
 		for _, peer := range replicas[1:] {
 			peer.deliverOperations(txn.Operation{Kind: txn.Put, Key: "key"})
-			collectMessages[*wire.Result](t, peer)
+			peer.runFor(settlingTime)
 			if slices.Contains(compactedRegions, peer.context.Region) {
 				peer.compactedSlot = peer.appliedSlot
 			}
-			lagging.context.Peers.Nodes[peer.context.Self].Progress = peer.GetProgress()
+			lagging.context.View.Peers[peer.context.Region] = peer.GetProgress().Progress
 		}
 		for range 500 {
 			for _, r := range replicas {
-				protocoltest.AdvanceTime(r.context, 10*time.Millisecond)
-				r.completeRecordReads(1)
-				for _, envelope := range r.runOnce(t) {
-					replicas[envelope.To].handleMessage(envelope)
+				for _, m := range r.runTick() {
+					replicas[m.to].handleMessage(m.from, m.body)
 				}
 			}
 		}
 		if len(compactedRegions) == 2 {
-			require.Subset(t, lagging.snapshotRegions, compactedRegions)
+			require.Equal(t, []topology.NodeID{1, 2}, lagging.snapshotSources)
 		} else {
-			require.Empty(t, lagging.snapshotRegions)
-			collectMessages[*wire.Result](t, lagging)
+			require.Empty(t, lagging.snapshotSources)
+			lagging.runFor(settlingTime)
 			require.Equal(t, replicas[1].spaces, lagging.spaces)
 		}
 	}
 }
 
 func TestBacklogBehindAStalledStoreIsBoundedAndDrains(t *testing.T) {
-	r := newReplica(protocoltest.NewLayout(1, 1), 0)
+	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
 	template := r.newNextAttempt(txn.Operation{Kind: txn.Put, Key: "{hot}/key", Value: make([]byte, txn.MaxValueBytes)})
-	for count := 0; r.HasCapacity(); count++ {
-		require.Less(t, count*txn.MaxValueBytes, 1<<30, "the backlog is unbounded")
-		attempt := *template
-		attempt.Slot += state.Slot(count)
-		r.Deliver(attempt.Slot, []*wire.Attempt{&attempt}, true)
+	for count := 0; r.GetProgress().Delivered == r.orderedSlot; count++ {
+		require.Less(t, count*txn.MaxValueBytes, r.context.QueueBytes, "the backlog is unbounded")
+		batch := *template.Batch
+		batch.Slot += state.Slot(count)
+		r.deliverBatches(batch.Slot, protocol.Candidate{Batch: &batch})
+		r.runOnce()
 	}
-	require.True(t, r.GetProgress().Backlogged)
+	require.Equal(t, template.Slot, r.GetProgress().Awaited, "the store has not loaded the first attempt's keys")
 	require.Equal(t, "hot", r.GetHotPartitions()[0].Partition)
 	protocoltest.AdvanceTime(r.context, time.Second)
 	require.Equal(t, time.Second, r.GetLag())
 
-	collectMessages[*wire.Result](t, r)
-	require.Equal(t, r.GetProgress().Delivered, r.appliedSlot)
-	require.True(t, r.HasCapacity())
-	require.False(t, r.GetProgress().Backlogged)
+	r.runFor(settlingTime)
+	require.Equal(t, r.orderedSlot, r.appliedSlot)
+	require.Greater(t, r.GetProgress().Awaited, r.orderedSlot)
 	require.Zero(t, r.GetLag())
 }
 
@@ -161,11 +173,9 @@ func (r *replica) storeLargeValues(count int) (gets []txn.Operation) {
 }
 
 func TestReadAboveTheLimitLoadsNoValues(t *testing.T) {
-	r := newReplica(protocoltest.NewLayout(1, 1), 0)
+	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
 	attempt := r.deliverOperations(r.storeLargeValues(txn.MaxOperationCount)...)
-	results := collectMessages[*wire.Result](t, r)
-	result, err := txn.DecodeResult(protocoltest.DecodePlan(r.context.Layout, attempt), results[0].Data)
-	require.NoError(t, err)
+	result := attempt.decodeResult(t, r.runFor(settlingTime).listResults())
 	require.Equal(t, txn.FailureReadTooLarge, result.Failure)
 	require.Zero(t, r.loadedBytes)
 }
@@ -173,7 +183,7 @@ func TestReadAboveTheLimitLoadsNoValues(t *testing.T) {
 func TestLargeReadsWaitForRoomInTheBacklog(t *testing.T) {
 	const readCount = 40
 	layout := protocoltest.NewLayout(1, 2)
-	r := newReplica(layout, 0)
+	r := newReplica(t, layout, 0)
 	r.context.QueueBytes = 16 << 20
 	// The oldest slot waits for a report of the other group.
 	oldest := r.deliverOperations(
@@ -182,9 +192,16 @@ func TestLargeReadsWaitForRoomInTheBacklog(t *testing.T) {
 	for _, get := range gets[:readCount] {
 		r.deliverOperations(get)
 	}
-	resultCount := len(collectMessages[*wire.Result](t, r))
+	// The store applies nothing meanwhile, so no memory is freed.
+	resultCount := 0
+	for range 200 {
+		protocoltest.AdvanceTime(r.context, 10*time.Millisecond)
+		for resultCount += len(traffic(r.runOnce()).listResults()); len(r.reads) > 0; {
+			r.completeRead(0)
+		}
+	}
 	require.Less(t, r.loadedBytes, r.context.QueueBytes)
 
-	r.HandleReport(&wire.Report{Ref: oldest.Ref, Group: 1, Data: txn.ExcludedReport})
-	require.Equal(t, readCount+1, resultCount+len(collectMessages[*wire.Result](t, r)))
+	r.receiveReport(oldest, 1, txn.ExcludedReport)
+	require.Equal(t, readCount+1, resultCount+len(r.runFor(settlingTime).listResults()))
 }

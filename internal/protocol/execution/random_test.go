@@ -3,7 +3,6 @@ package execution_test
 import (
 	"flag"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,39 +12,40 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/execution"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-var seedCount = flag.Uint64("seed-count", 400, "number of seeds of TestExecutionMatchesSerialModel")
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestExecutionMatchesSerialModel")
+	seedCount = flag.Uint64("seed-count", 400, "number of seeds of TestExecutionMatchesSerialModel")
+)
 
-// randomRun gives the same decided slots to every replica, in a random schedule
-// of deliveries, messages, storage completions and restarts. It compares every
-// result, report and write batch with the model when it is emitted.
+// randomRun gives the same decided slots to every replica, each time with other
+// undecided candidates, in a random schedule of deliveries, decisions, messages, storage
+// completions, restarts and snapshots. It compares every result, report and write batch
+// with the model when it is emitted.
 type randomRun struct {
 	*workload
 	t        *testing.T
 	replicas []*replica
-	network  []protocoltest.Envelope
-	lossRate float64
+	network  []message
+	// undecidedRate is the probability that a batch is delivered before its decision.
+	lossRate, undecidedRate float64
 
-	reports        map[reportKey]txn.Report
-	deliveredSlots []state.Slot   // By group, the highest of any replica.
-	cuts           [][]state.Slot // By node, accepted and not reached.
-	eventCounts    map[string]uint64
-}
-
-type reportKey struct {
-	wire.Ref
-	group int
+	durableStores []store        // By node.
+	cuts          [][]state.Slot // By node, accepted and not reached.
+	reports       map[reportKey]txn.Report
+	eventCounts   map[string]uint64
 }
 
 func TestExecutionMatchesSerialModel(t *testing.T) {
 	eventCounts := map[string]uint64{}
 	runCount := uint64(0)
-	for seed := range *seedCount {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		passed := t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			runCount++
 			newRandomRun(t, seed, eventCounts).runSchedule()
@@ -58,8 +58,10 @@ func TestExecutionMatchesSerialModel(t *testing.T) {
 	t.Log(eventCounts)
 	for _, event := range []string{
 		"attempts_evaluated", "attempts_excluded", "attempts_duplicate", "attempts_expired", "attempts_id_reused",
-		"report_pulls", "pulls_from_records", "record_fetches", "scan_continuations", "attempts_shared", "reports_derived",
-		"cut", "failure 0", "failure 1", "failure 2", "failure 3", "failure 4", "failure 5",
+		"attempts_deferred", "attempts_from_effects", "report_pulls", "pulls_from_records", "pulls_compacted", "record_fetches",
+		"scan_continuations", "subscriptions", "attempts_shared", "reshares", "reports_derived",
+		"included later", "excluded later", "omitted read", "restart with deferred attempts", "snapshot", "dependency from another region",
+		"cut", "cut of a deferred attempt", "failure 0", "failure 1", "failure 2", "failure 3", "failure 4", "failure 5",
 	} {
 		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
 	}
@@ -69,27 +71,28 @@ func newRandomRun(t *testing.T, seed uint64, eventCounts map[string]uint64) *ran
 	random := rand.New(rand.NewPCG(seed, 0))
 	layout := protocoltest.NewLayout(pickOne(random, 1, 3), pickOne(random, 1, 2, 3, 4))
 	run := &randomRun{
-		workload: newWorkload(random, layout), t: t, lossRate: pickOne(random, 0, 0.02, 0.3), eventCounts: eventCounts,
-		reports: map[reportKey]txn.Report{}, deliveredSlots: make([]state.Slot, layout.GroupCount), cuts: make([][]state.Slot, layout.NodeCount()),
+		workload: newWorkload(random, layout), t: t, eventCounts: eventCounts,
+		lossRate: pickOne(random, 0, 0.02, 0.3), undecidedRate: pickOne(random, 0, 0.1, 0.6),
+		reports: map[reportKey]txn.Report{}, cuts: make([][]state.Slot, layout.NodeCount()),
 	}
 	for node := range topology.NodeID(layout.NodeCount()) {
-		run.replicas = append(run.replicas, newReplica(layout, node))
+		r := newReplica(t, layout, node)
+		r.tuning = execution.Tuning{
+			StepAttempts: pickOne(random, 1, 1024), WriteInterval: pickOne(random, 0, 16*time.Millisecond), ShareSpan: pickOne(random, 120*time.Millisecond, time.Hour),
+			PullDelay: pickOne[time.Duration](random, 10, 100) * time.Millisecond, DeferDelay: pickOne(random, 0, 50*time.Millisecond, 3*time.Second),
+		}
+		r.context.QueueBytes = pickOne(random, 128<<10, protocol.MaxQueueBytes, protocol.MaxQueueBytes)
+		r.restartExecutor()
+		run.replicas, run.durableStores = append(run.replicas, r), append(run.durableStores, r.cloneStore())
 	}
 	return run
 }
 
 func (run *randomRun) runSchedule() {
-	const slotCount, maxFinalStepCount = 40, 500_000
+	const slotCount, idleSlotSteps, maxFinalStepCount = 40, 5000, 500_000
 	stepsPerSlot := pickOne(run.random, 2, 10, 40) * len(run.replicas)
 	for range slotCount {
-		run.decideSlot(pickOne(run.random, 0, 1, 3, 12))
-		for _, attempt := range run.slots[len(run.slots)-1].attempts {
-			for _, r := range run.replicas {
-				if attempt.plan.GetParticipant(r.context.Group) >= 0 {
-					run.sendMessage(protocoltest.Envelope{To: r.context.Self, Message: attempt.Attempt})
-				}
-			}
-		}
+		run.decideSlot(pickOne(run.random, 0, 1, 2, 6))
 		// The paused replica, if any, falls behind and may catch up from records.
 		paused := topology.NodeID(len(run.slots) / 10 * 7 % (2 * len(run.replicas)))
 		for range stepsPerSlot {
@@ -100,47 +103,68 @@ func (run *randomRun) runSchedule() {
 		}
 	}
 	run.lossRate = 0
-	for step := 0; slices.ContainsFunc(run.replicas, func(r *replica) bool { return r.appliedSlot < run.getLastSlot() }); step++ {
-		require.Less(run.t, step, maxFinalStepCount, "execution has stalled")
+	lastSlot := run.getLastSlot()
+	isBehind := func(r *replica) bool { return r.GetProgress().Resolved < lastSlot }
+	for step := 0; slices.ContainsFunc(run.replicas, isBehind); step++ {
+		if step == maxFinalStepCount {
+			r := run.replicas[slices.IndexFunc(run.replicas, isBehind)]
+			run.t.Fatalf("execution has stalled: node %d is at %+v of %d", r.context.Self, r.GetProgress(), lastSlot)
+		}
+		if step%idleSlotSteps == idleSlotSteps-1 { // Only a store that is ahead can be a snapshot.
+			run.decideSlot(0)
+		}
 		run.runStep(pickOne(run.random, run.replicas...))
 	}
-	for range 2 { // Batched results leave when the slot ends.
-		run.advanceTime(state.SlotWidth)
-		for _, r := range run.replicas {
-			run.runStep(r)
-		}
-	}
-	for _, attempt := range run.attempts {
-		require.True(run.t, attempt.answered || !attempt.isIncluded(attempt.plan.Groups[0]), "attempt %v has no result", attempt.Ref)
-	}
+	run.checkFinalState()
 	for _, r := range run.replicas {
-		for name, count := range r.context.Counters.GetByName() {
-			run.eventCounts[name] += count
-		}
+		r.context.Counters.AddTo(run.eventCounts)
 	}
 }
 
 func (run *randomRun) injectRareEvent(r *replica) {
 	switch self := r.context.Self; run.random.IntN(300) {
 	case 0:
-		r.restartExecutor()
-		run.cuts[self] = nil
-	case 1, 2:
-		if slot := r.GetProgress().Executed + state.Slot(run.random.IntN(20)); r.RequestCut(slot) {
-			run.cuts[self] = append(run.cuts[self], slot)
+		run.restartReplica(r, r.store)
+	case 1:
+		run.restartReplica(r, run.durableStores[self])
+	case 2, 3:
+		r.postInput(protocol.CutRequest(r.appliedSlot + state.Slot(run.random.IntN(40))))
+	case 4, 5, 6:
+		r.compactedSlot = max(r.compactedSlot, r.recordsNeededAfter)
+	case 7, 8, 9, 10, 11, 12:
+		run.durableStores[self] = r.cloneStore()
+		r.postInput(protocol.DurableSlot(r.appliedSlot))
+	case 13, 14, 15, 16: // A batch can arrive at any time, also after a restart has forgotten it.
+		for _, batch := range pickOne(run.random, run.slots...).batches {
+			if share := batch.shares[r.context.Group]; share.Count > 0 && batch.Slot <= r.orderedSlot {
+				r.postInput(protocol.UnlistedBatch{Batch: share})
+			}
 		}
+	case 17, 18, 19, 20: // A coordinator pulls an overdue result.
+		for _, attempt := range pickOne(run.random, run.slots...).attempts {
+			if attempt.plan.Groups[0] == r.context.Group {
+				r.handleMessage(attempt.ID.GetCoordinator(), &wire.Pull{Slot: attempt.Slot, IDs: []wire.AttemptID{attempt.ID}, Results: true})
+			}
+		}
+	}
+}
+
+func (run *randomRun) restartReplica(r *replica, recovered store) {
+	r.store, run.durableStores[r.context.Self], run.cuts[r.context.Self] = recovered.cloneStore(), recovered.cloneStore(), nil
+	if r.restartExecutor(); len(r.listPending()) > 0 {
+		run.eventCounts["restart with deferred attempts"]++
 	}
 }
 
 // runStep gives one random input to r, or advances the time, and checks the output of r.
 func (run *randomRun) runStep(r *replica) {
-	switch run.random.IntN(8) {
+	switch run.random.IntN(9) {
 	case 0:
 		run.advanceTime(pickOne[time.Duration](run.random, 1, 2, 5, 40) * time.Millisecond / time.Duration(len(run.replicas)))
 	case 1:
 		run.deliverSlot(r)
 	case 2:
-		if r.completeRecordReads(1 + run.random.IntN(8)); r.write != nil && r.appliedSlot == r.write.AppliedSlot {
+		if r.completeRecordReads(1 + run.random.IntN(8)); r.isWriteApplied {
 			r.reportWrite()
 		} else if r.write != nil {
 			run.applyWrite(r)
@@ -149,128 +173,117 @@ func (run *randomRun) runStep(r *replica) {
 		for count := 1 + run.random.IntN(3); count > 0 && len(r.reads) > 0; count-- {
 			r.completeRead(run.random.IntN(len(r.reads)))
 		}
+	case 5:
+		run.deliverDecisions(r)
+		run.installSnapshot(r)
 	default:
 		run.receiveMessages(r)
 	}
-	group := r.context.Group
-	run.deliveredSlots[group] = max(run.deliveredSlots[group], r.GetProgress().Delivered)
-	for _, envelope := range r.runOnce(run.t) {
-		switch message := envelope.Message.(type) {
-		case *wire.Result:
-			run.checkResult(message)
-			continue
-		case *wire.Report:
-			run.checkReport(message)
+	messages := traffic(r.runOnce())
+	run.recordCutAnswers(r)
+	for _, result := range messages.listResults() {
+		run.checkResult(&result)
+	}
+	for _, report := range messages.listReports() {
+		run.checkReport(&report)
+	}
+	for _, m := range messages {
+		if _, ok := m.body.(*wire.Dependencies); ok && run.layout.GetRegion(m.to) != r.context.Region {
+			run.eventCounts["dependency from another region"]++
 		}
-		run.sendMessage(envelope)
+		if protocol.GetHandler(m.body) != protocol.RoleCoordinator && run.random.Float64() >= run.lossRate {
+			run.network = append(run.network, m)
+		}
 	}
 }
 
 func (run *randomRun) advanceTime(duration time.Duration) {
+	durable := make([][]state.Slot, run.layout.GroupCount)
+	for _, r := range run.replicas {
+		durable[r.context.Group] = append(durable[r.context.Group], r.GetProgress().Durable)
+	}
 	for _, r := range run.replicas {
 		protocoltest.AdvanceTime(r.context, duration)
-		for node, peer := range run.replicas {
-			r.context.Peers.Nodes[node].Progress = peer.GetProgress()
+		view := r.context.View
+		for region := range run.layout.RegionCount {
+			view.Peers[region] = run.replicas[r.context.GetGroupPeer(region)].GetProgress().Progress
 		}
-		// A node that seems silent changes the evaluator and causes early pulls.
-		if run.random.Float64() < run.lossRate {
-			r.context.Peers.Nodes[run.random.IntN(len(run.replicas))] = protocol.Peer{}
+		for group := range durable {
+			slices.Sort(durable[group])
+			view.Groups[group].MajorityDurable = max(view.Groups[group].MajorityDurable, durable[group][run.layout.RegionCount/2])
+		}
+		// A node that seems unhealthy causes subscriptions and early pulls.
+		if node := run.random.IntN(len(run.replicas)); run.random.Float64() < run.lossRate {
+			view.Health[node], view.EvaluatorGroup = pickOne(run.random, wire.Slow, wire.Silent), pickOne(run.random, 0, 0, run.layout.GroupCount-1)
+		} else if run.random.IntN(4) == 0 {
+			view.Health[node] = wire.Healthy
 		}
 	}
 }
 
+// deliverSlot acts as ordering, which skips what execution has from records.
 func (run *randomRun) deliverSlot(r *replica) {
-	index := run.findIndexAfter(r.GetProgress().Delivered)
-	if index == len(run.slots) || !r.HasCapacity() {
+	index := run.findIndexAfter(max(r.orderedSlot, pickOne(run.random, 0, r.GetProgress().Recorded)))
+	if index == len(run.slots) {
 		return
 	}
-	var attempts []*wire.Attempt
-	for _, attempt := range run.slots[index].attempts {
-		if attempt.isIncluded(r.context.Group) {
-			attempts = append(attempts, attempt.Attempt)
+	var candidates []protocol.Candidate
+	var unlisted []*wire.Batch
+	for _, batch := range run.slots[index].batches {
+		share, isIncluded := batch.shares[r.context.Group], !slices.Contains(batch.excludingGroups, r.context.Group)
+		switch {
+		case share.Count == 0:
+			continue
+		case run.random.Float64() < run.undecidedRate:
+			candidates, r.decisions = append(candidates, protocol.Candidate{Batch: share, Undecided: true}), append(r.decisions, protocol.Decision{Batch: share, Included: isIncluded})
+			continue
+		case isIncluded:
+			candidates = append(candidates, protocol.Candidate{Batch: share})
+		case run.random.IntN(2) == 0:
+			unlisted = append(unlisted, share)
 		}
+		batch.isDecided[r.context.Group] = true
 	}
-	r.Deliver(run.slots[index].slot, attempts, true)
+	r.deliverBatches(run.slots[index].slot, candidates...)
+	for _, batch := range unlisted {
+		r.postInput(protocol.UnlistedBatch{Batch: batch})
+	}
 }
 
-func (run *randomRun) sendMessage(envelope protocoltest.Envelope) {
-	if run.random.Float64() >= run.lossRate {
-		run.network = append(run.network, envelope)
+func (run *randomRun) deliverDecisions(r *replica) {
+	skipRate, recorded := pickOne(run.random, 0, 0.5, 0.9), pickOne(run.random, 0, r.GetProgress().Recorded)
+	r.decisions = slices.DeleteFunc(r.decisions, func(decision protocol.Decision) bool {
+		if decision.Batch.Slot <= recorded || run.random.Float64() < skipRate {
+			return decision.Batch.Slot <= recorded
+		}
+		run.batches[decision.Batch.Ref].isDecided[r.context.Group] = true
+		run.eventCounts[map[bool]string{true: "included later", false: "excluded later"}[decision.Included]]++
+		r.postInput(decision)
+		return true
+	})
+}
+
+// installSnapshot acts as the driver after a protocol.SnapshotRequest.
+func (run *randomRun) installSnapshot(r *replica) {
+	if len(r.snapshotSources) == 0 {
+		return
 	}
+	if source := run.replicas[r.snapshotSources[0]]; source.appliedSlot > r.appliedSlot {
+		run.eventCounts["snapshot"]++
+		run.restartReplica(r, source.store)
+	}
+	r.snapshotSources = nil
 }
 
 // receiveMessages skips some messages, which reorders them, and keeps others in
 // the network after their delivery, which duplicates them.
 func (run *randomRun) receiveMessages(r *replica) {
 	skipRate := pickOne(run.random, 0, 0.5, 0.9)
-	run.network = slices.DeleteFunc(run.network, func(envelope protocoltest.Envelope) bool {
-		if envelope.To != r.context.Self || run.random.Float64() < skipRate {
+	run.network = slices.DeleteFunc(run.network, func(m message) bool {
+		if m.to != r.context.Self || run.random.Float64() < skipRate {
 			return false
 		}
-		r.handleMessage(envelope)
+		r.handleMessage(m.from, m.body)
 		return run.random.IntN(10) > 0
-	})
-}
-
-// isForgottenRead reports whether verdict is the exclusion of a read that some
-// other participant has applied. Slot records omit reads, so that is legal.
-func (run *randomRun) isForgottenRead(attempt *decidedAttempt, verdict txn.Verdict) bool {
-	return verdict == txn.VerdictExcluded && attempt.plan.ReadOnly && slices.ContainsFunc(run.replicas, func(r *replica) bool {
-		return r.appliedSlot >= attempt.Slot && attempt.plan.GetParticipant(r.context.Group) >= 0
-	})
-}
-
-func (run *randomRun) checkResult(message *wire.Result) {
-	attempt := run.attempts[message.Ref]
-	attempt.answered = true
-	// A coordinator accepts an exclusion from any participant, and it must be true.
-	if run.isForgottenRead(attempt, message.Verdict) || message.Verdict == txn.VerdictExcluded && len(attempt.excludingGroups) > 0 {
-		return
-	}
-	require.Equal(run.t, attempt.verdict, message.Verdict, "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
-	if message.HasData() {
-		result, err := txn.DecodeResult(attempt.plan, message.Data)
-		require.NoError(run.t, err)
-		require.NoError(run.t, run.model.matchResult(attempt.result, result), "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
-		run.eventCounts[fmt.Sprint("failure ", result.Failure)]++
-	}
-}
-
-// checkReport requires that all copies of a report, derived ones included, are
-// equal, and that none leaves before every participant of every conflicting
-// predecessor has decided that predecessor's slot.
-func (run *randomRun) checkReport(message *wire.Report) {
-	attempt, key := run.attempts[message.Ref], reportKey{message.Ref, message.Group}
-	if run.isForgottenRead(attempt, message.Data.GetVerdict()) {
-		return
-	}
-	if first, found := run.reports[key]; found {
-		require.Equal(run.t, first, message.Data, "report of group %d for attempt %v by route %d", message.Group, message.Ref, message.Route)
-		return
-	}
-	run.reports[key] = message.Data
-	require.Equal(run.t, attempt.isIncluded(message.Group), message.Data.GetVerdict() != txn.VerdictExcluded, "attempt %v", attempt.Ref)
-	for _, predecessor := range attempt.predecessors[message.Group] {
-		for _, group := range predecessor.plan.Groups {
-			require.GreaterOrEqual(run.t, run.deliveredSlots[group], predecessor.Slot, "the report for %v precedes the resolution of %v", attempt.Ref, predecessor.Ref)
-		}
-	}
-}
-
-// applyWrite requires that the store holds the model's state as of the batch's
-// slot, and that no batch passes a cut.
-func (run *randomRun) applyWrite(r *replica) {
-	batch, cuts := r.write, &run.cuts[r.context.Self]
-	require.Greater(run.t, batch.AppliedSlot, r.appliedSlot)
-	r.applyWrite()
-	rows, _ := scanRows(r.spaces[state.DataSpace], "", "", math.MaxInt)
-	require.NoError(run.t, run.model.matchRows(run.listGroupRows(r.context.Group, batch.AppliedSlot), rows), "store of node %d at slot %d", r.context.Self, batch.AppliedSlot)
-	require.Equal(run.t, slices.Contains(*cuts, batch.AppliedSlot), batch.Cut)
-	if batch.Cut {
-		run.eventCounts["cut"]++
-	}
-	*cuts = slices.DeleteFunc(*cuts, func(slot state.Slot) bool {
-		require.GreaterOrEqual(run.t, slot, batch.AppliedSlot, "a batch passed a cut")
-		return slot == batch.AppliedSlot
 	})
 }

@@ -1,14 +1,15 @@
 package execution_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/evaluator"
 	"github.com/forestamp/forestamp/internal/protocol/execution"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
@@ -20,123 +21,164 @@ import (
 // decides when each storage request completes.
 type replica struct {
 	*execution.Executor
+	store
+	t         *testing.T
 	context   *protocol.Context
-	evaluator *execution.Evaluator
+	tuning    execution.Tuning
+	evaluator *evaluator.Evaluator
 
-	spaces                     [2]map[string]txn.Row // By state.Space.
-	records                    []state.SlotRecord
-	appliedSlot, compactedSlot state.Slot
+	// orderedSlot is that of the last protocol.Delivery, and decisions holds those that are due.
+	orderedSlot state.Slot
+	decisions   []protocol.Decision
 
-	write           *state.WriteBatch
-	reads           []*state.ReadBatch
-	recordReads     []*state.RecordRead
-	snapshotRegions []int
+	write          *state.WriteBatch
+	isWriteApplied bool
+	reads          []*state.ReadBatch
+	recordReads    []*state.RecordRead
+	cutAnswers     []protocol.CutAnswer
+	congestion     *protocol.Congestion
+
+	snapshotSources []topology.NodeID
 	loadedBytes     int
 }
 
-func newReplica(layout topology.Layout, self topology.NodeID) *replica {
-	r := &replica{context: protocoltest.NewContext(layout, self), spaces: [2]map[string]txn.Row{{}, {}}}
-	r.context.RequestWindow, r.appliedSlot = requestWindow, r.context.GetEndedSlot()
+// message is a wire.Message in transit.
+type message struct {
+	from, to topology.NodeID
+	body     wire.Message
+}
+
+func newReplica(t *testing.T, layout topology.Layout, self topology.NodeID) *replica {
+	r := &replica{t: t, context: protocoltest.NewContext(layout, self), tuning: execution.DefaultTuning}
+	r.context.RequestWindow, r.store = requestWindow, store{spaces: [3]map[string]txn.Row{{}, {}, {}}, appliedSlot: r.context.GetEndedSlot()}
 	r.restartExecutor()
 	return r
 }
 
 // restartExecutor discards everything but the store.
 func (r *replica) restartExecutor() {
-	r.Executor, r.evaluator = execution.NewExecutor(r.context, r.appliedSlot), execution.NewEvaluator(r.context)
-	r.write, r.reads, r.recordReads = nil, nil, nil
+	r.context.TakeOutput()
+	var err error
+	r.Executor, err = execution.New(r.context, r.tuning, r.appliedSlot, r.listPending())
+	require.NoError(r.t, err)
+	r.evaluator, r.orderedSlot = evaluator.New(r.context), r.appliedSlot
+	r.write, r.isWriteApplied, r.reads, r.recordReads, r.decisions, r.cutAnswers = nil, false, nil, nil, nil, nil
 }
 
-// runOnce processes the inputs so far and returns the outgoing messages.
-func (r *replica) runOnce(t *testing.T) []protocoltest.Envelope {
-	r.Run()
-	r.ShareBlockedTasks()
-	r.evaluator.Run()
-	output := r.Flush()
-	if output.Write != nil {
-		require.Nil(t, r.write, "a second WriteBatch is outstanding")
-		r.write = output.Write
+func (r *replica) postInput(body any) {
+	r.HandleInput(&protocol.Envelope{Peer: r.context.Self, Body: body})
+}
+
+func (r *replica) deliverBatches(slot state.Slot, batches ...protocol.Candidate) {
+	r.orderedSlot = slot
+	r.postInput(&protocol.Delivery{Slot: slot, Batches: batches, Next: slot + 1})
+}
+
+func (r *replica) handleMessage(from topology.NodeID, body wire.Message) {
+	switch input := (&protocol.Envelope{Peer: from, Body: body}); protocol.GetHandler(body) {
+	case protocol.RoleEvaluator:
+		r.evaluator.HandleInput(input)
+	case protocol.RoleExecution:
+		r.HandleInput(input)
 	}
-	r.reads, r.recordReads = append(r.reads, output.Reads...), append(r.recordReads, output.RecordReads...)
-	r.snapshotRegions = append(r.snapshotRegions, output.SnapshotRegions...)
-	return protocoltest.TakeMessages(t, r.context)
 }
 
-func (r *replica) handleMessage(envelope protocoltest.Envelope) {
-	switch message := envelope.Message.(type) {
-	case *wire.Attempt:
-		r.HandleLateAttempt(message)
-	case *wire.Report:
-		if message.Route == wire.RouteEvaluator {
-			r.evaluator.HandleReport(message)
-		} else {
-			r.HandleReport(message)
+// runOnce ends a step of both roles and returns the outgoing messages.
+func (r *replica) runOnce() (messages []message) {
+	r.Flush()
+	r.evaluator.Flush()
+	for _, envelope := range protocoltest.TakeOutput(r.t, r.context) {
+		switch body := envelope.Body.(type) {
+		case *state.WriteBatch:
+			require.Nil(r.t, r.write, "a second WriteBatch is outstanding")
+			r.write = body
+		case *state.ReadBatch:
+			r.reads = append(r.reads, body)
+		case *state.RecordRead:
+			require.LessOrEqual(r.t, body.Through, r.appliedSlot)
+			r.recordReads = append(r.recordReads, body)
+		case protocol.CutAnswer:
+			r.cutAnswers = append(r.cutAnswers, body)
+		case protocol.SnapshotRequest:
+			r.snapshotSources = body.Sources
+		case *protocol.Congestion:
+			r.congestion = body
+		case wire.Message:
+			messages = append(messages, message{r.context.Self, envelope.Peer, body})
 		}
-	case *wire.Dependency:
-		r.evaluator.HandleDependency(r.context.Layout.GetGroup(envelope.From), message)
-	case *wire.Pull:
-		r.HandlePull(envelope.From, message)
-	case *wire.RecordRequest:
-		r.HandleRecordRequest(envelope.From, message)
-	case *wire.Records:
-		r.HandleRecords(r.context.Layout.GetRegion(envelope.From), message)
 	}
+	return messages
 }
 
 // applyWrite makes the outstanding batch visible without reporting it.
 func (r *replica) applyWrite() {
-	for _, entry := range r.write.Entries {
-		r.spaces[entry.Space][entry.Key] = txn.Row{Key: entry.Key, Value: entry.Value, Version: entry.Version}
-		if entry.Version == 0 {
-			delete(r.spaces[entry.Space], entry.Key)
-		}
-	}
-	maps.DeleteFunc(r.spaces[state.ResultSpace], func(key string, _ txn.Row) bool { return key < r.write.ResultsExpireBefore })
-	r.records, r.appliedSlot = append(r.records, r.write.Clone().Records...), r.write.AppliedSlot
+	r.applyBatch(r.write)
+	r.isWriteApplied = true
 }
 
 func (r *replica) reportWrite() {
-	r.write = nil
-	r.CompleteWrite()
+	write := r.write
+	r.write, r.isWriteApplied = nil, false
+	r.postInput(write)
 }
 
 func (r *replica) completeRead(index int) {
 	batch := r.reads[index]
 	r.reads = slices.Delete(r.reads, index, index+1)
-	for i, entry := range batch.Entries {
-		row := r.spaces[entry.Space][entry.Key]
-		batch.Entries[i].Value, batch.Entries[i].Version = row.Value, row.Version
-		if entry.MayOmit && (len(row.Value) == txn.MaxValueBytes || (batch.ID+uint64(i))%4 == 0) {
-			batch.Entries[i].Value, batch.Entries[i].OmittedBytes = nil, int32(len(row.Value))
-		}
-		r.loadedBytes += len(batch.Entries[i].Value)
-	}
-	for i := range batch.Ranges {
-		read, byteCount := &batch.Ranges[i], 0
-		read.Rows, read.More = scanRows(r.spaces[state.DataSpace], read.Prefix, read.After, read.MaxRows)
-		for count, row := range read.Rows {
-			if byteCount >= read.MaxBytes {
-				read.Rows, read.More = read.Rows[:count], true
-				break
-			}
-			byteCount += len(row.Key) + len(row.Value)
-		}
-	}
-	r.CompleteRead(batch)
+	r.loadedBytes += r.fillRead(batch)
+	r.postInput(batch)
 }
 
 // completeRecordReads answers each read with at most maxCount records.
 func (r *replica) completeRecordReads(maxCount int) {
 	for _, read := range r.recordReads {
-		read.Compacted = read.After < r.compactedSlot
-		for _, record := range r.records {
-			if !read.Compacted && record.Slot > read.After && record.Slot <= read.Through {
-				if read.Records = append(read.Records, record); len(read.Records) == maxCount {
-					read.Through = record.Slot
-				}
-			}
-		}
-		r.CompleteRecordRead(read)
+		r.fillRecordRead(read, maxCount)
+		r.postInput(read)
 	}
 	r.recordReads = nil
+}
+
+// runTick advances the time by 10 ms with a prompt store, and returns the outgoing messages.
+func (r *replica) runTick() []message {
+	protocoltest.AdvanceTime(r.context, 10*time.Millisecond)
+	messages := r.runOnce()
+	for len(r.reads) > 0 {
+		r.completeRead(0)
+	}
+	if r.completeRecordReads(1); r.write != nil {
+		r.applyWrite()
+		r.reportWrite()
+	}
+	return messages
+}
+
+// traffic is a list of messages.
+type traffic []message
+
+// runFor calls runTick for duration.
+func (r *replica) runFor(duration time.Duration) (messages traffic) {
+	for end := r.context.Now + duration; r.context.Now < end; {
+		messages = append(messages, r.runTick()...)
+	}
+	return messages
+}
+
+// listResults returns the results for coordinators, without the copies for standbys.
+func (messages traffic) listResults() (results []wire.Result) {
+	for _, m := range messages {
+		if body, ok := m.body.(*wire.Results); ok {
+			entries := protocoltest.ListEntries(body.Data, (*wire.Reader).ReadResult)
+			results = append(results, slices.DeleteFunc(entries, func(result wire.Result) bool { return result.ID.GetCoordinator() != m.to })...)
+		}
+	}
+	return results
+}
+
+func (messages traffic) listReports() (reports []wire.Report) {
+	for _, m := range messages {
+		if body, ok := m.body.(*wire.Reports); ok {
+			reports = append(reports, protocoltest.ListEntries(body.Data, (*wire.Reader).ReadReport)...)
+		}
+	}
+	return reports
 }

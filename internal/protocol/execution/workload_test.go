@@ -2,7 +2,6 @@ package execution_test
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -18,27 +17,40 @@ import (
 // requestWindow is short, so that results are deleted and requests expire.
 const requestWindow = 2 * time.Second
 
-// decidedAttempt is an attempt with its fate according to the model.
+// decidedBatch is a batch with the groups whose slot lacks it.
+type decidedBatch struct {
+	wire.Ref
+	shares              []*wire.Batch // By group.
+	excludingGroups     []int
+	hasAllResultRegions bool
+	isDecided           map[int]bool // By group: some replica has learned the decision.
+}
+
+// decidedAttempt is an attempt with its outcome according to the model.
 type decidedAttempt struct {
-	*wire.Attempt
+	wire.Ref
+	batch           *decidedBatch
 	plan            *txn.Plan
-	excludingGroups []int
+	excludingGroups []int // The participants among those of the batch.
 	verdict         txn.Verdict
 	result          *txn.Result
+	writes          []txn.Row // Version 0 deletes.
 	// predecessors holds, by group, the earlier conflicting attempts in each of its
 	// partitions, back to the last write.
 	predecessors map[int][]*decidedAttempt
 	answered     bool
+	isForgotten  bool // The store of some participant has passed it.
+	wasDeferred  bool // In the home group, which does not store who awaits the result.
 }
 
 func (a *decidedAttempt) isIncluded(group int) bool {
-	return a.plan.GetParticipant(group) >= 0 && !slices.Contains(a.excludingGroups, group)
+	return slices.Contains(a.plan.Groups, group) && !slices.Contains(a.excludingGroups, group)
 }
 
 type decidedSlot struct {
 	slot     state.Slot
+	batches  []*decidedBatch
 	attempts []*decidedAttempt
-	rows     map[string]txn.Row // The model's state after the slot.
 }
 
 // workload generates decided slots and runs them on the model.
@@ -50,6 +62,7 @@ type workload struct {
 
 	model     *model
 	slots     []decidedSlot
+	batches   map[wire.Ref]*decidedBatch
 	attempts  map[wire.Ref]*decidedAttempt
 	requests  []*txn.Request
 	lastUsers map[string][]*decidedAttempt // By partition.
@@ -59,8 +72,8 @@ func newWorkload(random *rand.Rand, layout topology.Layout) *workload {
 	return &workload{
 		random: random, layout: layout, model: newModel(),
 		partitionCount: pickOne(random, 2, 5, 20), keyCount: pickOne(random, 2, 4, 12), hasScans: random.IntN(2) == 0,
-		slots:    []decidedSlot{{slot: state.GetEndedSlot(protocoltest.StartTime)}},
-		attempts: map[wire.Ref]*decidedAttempt{}, lastUsers: map[string][]*decidedAttempt{},
+		slots:   []decidedSlot{{slot: state.GetEndedSlot(protocoltest.StartTime)}},
+		batches: map[wire.Ref]*decidedBatch{}, attempts: map[wire.Ref]*decidedAttempt{}, lastUsers: map[string][]*decidedAttempt{},
 	}
 }
 
@@ -136,32 +149,53 @@ func (w *workload) generateRequest(created time.Duration) *txn.Request {
 	return request
 }
 
-// decideSlot appends a slot with attemptCount attempts.
-func (w *workload) decideSlot(attemptCount int) {
+// decideSlot appends a slot with batchCount batches.
+func (w *workload) decideSlot(batchCount int) {
 	decided := decidedSlot{slot: w.getLastSlot() + pickOne[state.Slot](w.random, 1, 1, 1, 1, 2, 10, 300)}
 	var ids []wire.AttemptID
-	for i := range attemptCount {
-		ids = append(ids, wire.NewAttemptID(topology.NodeID(w.random.IntN(w.layout.NodeCount())), uint64(len(w.attempts)+i+1)))
+	for i := range batchCount {
+		ids = append(ids, wire.NewAttemptID(topology.NodeID(w.random.IntN(w.layout.NodeCount())), uint64(len(w.batches)+i+1)*wire.MaxBatchLength))
 	}
 	for _, id := range slices.Sorted(slices.Values(ids)) {
-		decided.attempts = append(decided.attempts, w.decideAttempt(wire.Ref{Slot: decided.slot, ID: id}))
+		w.decideBatch(&decided, id)
 	}
-	decided.rows = maps.Clone(w.model.rows)
 	w.slots = append(w.slots, decided)
 }
 
-func (w *workload) decideAttempt(ref wire.Ref) *decidedAttempt {
-	request := w.generateRequest(ref.Slot.GetEndTime() - pickOne(w.random, 0, 0, 0, requestWindow-state.SlotWidth, requestWindow))
-	attempt := &decidedAttempt{Attempt: protocoltest.NewAttempt(w.layout, ref, request), predecessors: map[int][]*decidedAttempt{}}
-	attempt.plan = protocoltest.DecodePlan(w.layout, attempt.Attempt)
-	for _, group := range attempt.plan.Groups {
-		if w.random.IntN(20) == 0 {
-			attempt.excludingGroups = append(attempt.excludingGroups, group)
+func (w *workload) decideBatch(decided *decidedSlot, id wire.AttemptID) {
+	batch := &decidedBatch{Ref: wire.Ref{Slot: decided.slot, ID: id}, isDecided: map[int]bool{}}
+	for group := range w.layout.GroupCount {
+		if w.random.IntN(12) == 0 {
+			batch.excludingGroups = append(batch.excludingGroups, group)
 		}
 	}
-	keys := listKeys(request, true)
+	var plans []*txn.Plan
+	for index := range wire.AttemptID(1 + w.random.IntN(3)) {
+		attempt := w.decideAttempt(batch, id+index)
+		decided.attempts, plans = append(decided.attempts, attempt), append(plans, attempt.plan)
+	}
+	allRegions := uint8(1)<<w.layout.RegionCount - 1
+	resultRegions := pickOne(w.random, allRegions, allRegions, 1<<w.layout.GetRegion(id.GetCoordinator()))
+	for group := range w.layout.GroupCount {
+		batch.shares = append(batch.shares, protocoltest.NewBatch(w.layout, group, batch.Ref, plans...))
+		batch.shares[group].ResultRegions = resultRegions
+	}
+	batch.hasAllResultRegions, decided.batches, w.batches[batch.Ref] = resultRegions == allRegions, append(decided.batches, batch), batch
+}
+
+func (w *workload) decideAttempt(batch *decidedBatch, id wire.AttemptID) *decidedAttempt {
+	ref := wire.Ref{Slot: batch.Slot, ID: id}
+	request := w.generateRequest(ref.Slot.GetEndTime() - pickOne(w.random, 0, 0, 0, requestWindow-state.SlotWidth, requestWindow))
+	attempt := &decidedAttempt{Ref: ref, batch: batch, plan: protocoltest.NewPlan(w.layout, request), predecessors: map[int][]*decidedAttempt{}}
+	attempt.excludingGroups = slices.DeleteFunc(slices.Clone(batch.excludingGroups), func(group int) bool { return !slices.Contains(attempt.plan.Groups, group) })
+	keys, before := listKeys(request, true), w.model.rows
 	age := ref.Slot.GetEndTime() - request.ID.GetCreationTime()
 	attempt.verdict, attempt.result = w.model.runAttempt(request, age, attempt.excludingGroups, w.layout.GetKeyGroup(keys[0]))
+	for _, key := range listKeys(request, false) {
+		if after := w.model.rows[key]; after.Version != before[key].Version {
+			attempt.writes = append(attempt.writes, txn.Row{Key: key, Value: after.Value, Version: after.Version})
+		}
+	}
 	for _, key := range keys {
 		if group, partition := w.layout.GetKeyGroup(key), topology.GetPartition(key); attempt.isIncluded(group) {
 			users := w.lastUsers[partition]
@@ -186,10 +220,4 @@ func (w *workload) getLastSlot() state.Slot { return w.slots[len(w.slots)-1].slo
 func (w *workload) findIndexAfter(slot state.Slot) int {
 	index, _ := slices.BinarySearchFunc(w.slots, slot+1, func(decided decidedSlot, slot state.Slot) int { return int(decided.slot - slot) })
 	return index
-}
-
-// listGroupRows returns the model's rows of group as of slot, in key order.
-func (w *workload) listGroupRows(group int, slot state.Slot) []txn.Row {
-	rows, _ := scanRows(w.slots[w.findIndexAfter(slot)-1].rows, "", "", math.MaxInt)
-	return slices.DeleteFunc(rows, func(row txn.Row) bool { return w.layout.GetKeyGroup(row.Key) != group })
 }

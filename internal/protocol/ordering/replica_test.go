@@ -32,12 +32,17 @@ type member struct {
 	chunks       [][]byte
 	pendingWrite *state.LogWrite
 	diskStalled  bool
-	deliveries   map[state.Slot]ordering.Delivery // Those with attempts.
+	deliveries   map[state.Slot]*protocol.Delivery // Those with batches.
 	deliveredTo  state.Slot
+	// undecided holds the candidates without a Decision; included has the outcome of the others.
+	undecided, included map[wire.Ref]bool
+	unlisted            []wire.Ref
+	notices             []*wire.LateNotice
 }
 
 type delayedMessage struct {
-	protocoltest.Envelope
+	from, to  topology.NodeID
+	message   any
 	arrivalAt time.Duration
 }
 
@@ -49,10 +54,11 @@ type group struct {
 	members  []*member
 	inFlight []delayedMessage
 	now      time.Duration
+	sequence uint64
 }
 
 func startGroup(t testing.TB, regionCount int) *group {
-	g := &group{t: t, layout: protocoltest.NewLayout(regionCount, 1), random: rand.New(rand.NewPCG(1, 1))}
+	g := &group{t: t, layout: protocoltest.NewLayout(regionCount, 2), random: rand.New(rand.NewPCG(1, 1))}
 	for region := range regionCount {
 		g.members = append(g.members, &member{})
 		g.startMember(region, true)
@@ -67,11 +73,11 @@ func startGroup(t testing.TB, regionCount int) *group {
 func (g *group) startMember(region int, trusted bool) {
 	m := &member{context: protocoltest.NewContext(g.layout, topology.NodeID(region)), chunks: g.members[region].chunks, deliveredTo: startSlot}
 	protocoltest.AdvanceTime(m.context, g.now)
-	m.context.Peers.RoundTrips[(region+1)%len(g.members)] = 2 * oneWayDelay
+	m.context.View.RoundTrips[(region+1)%len(g.members)] = 2 * oneWayDelay
 	var err error
 	m.Replica, err = ordering.NewReplica(m.context, g.random, m.chunks, startSlot, trusted)
 	require.NoError(g.t, err)
-	m.deliveries, g.members[region] = map[state.Slot]ordering.Delivery{}, m
+	m.deliveries, m.undecided, m.included, g.members[region] = map[state.Slot]*protocol.Delivery{}, map[wire.Ref]bool{}, map[wire.Ref]bool{}, m
 }
 
 func (g *group) stopMembers(regions ...int) {
@@ -80,26 +86,21 @@ func (g *group) stopMembers(regions ...int) {
 	}
 }
 
-func (m *member) handleMessage(envelope protocoltest.Envelope) {
-	switch message := envelope.Message.(type) {
-	case *wire.Attempt:
-		m.HandleAttempt(message)
-	case *wire.Consensus:
-		m.HandleConsensus(int(envelope.From), message)
-	case *wire.State:
-		m.HandleState(int(envelope.From), message)
-	case *wire.ResendRequest:
-		m.HandleResendRequest(envelope.From, message)
-	case *wire.BodyRequest:
-		m.HandleBodyRequest(envelope.From, message)
-	}
+func (m *member) handleInput(from topology.NodeID, body any) {
+	m.HandleInput(&protocol.Envelope{Peer: from, Body: body})
+}
+
+func (m *member) receiveBatch(batch *wire.Batch) { m.handleInput(batch.ID.GetCoordinator(), batch) }
+
+func (m *member) hasDecided(batch *wire.Batch) bool {
+	return m.deliveredTo >= batch.Slot && !m.undecided[batch.Ref]
 }
 
 func (g *group) runTick() {
 	g.now += time.Millisecond
 	for ; len(g.inFlight) > 0 && g.inFlight[0].arrivalAt <= g.now; g.inFlight = g.inFlight[1:] {
-		if m := g.members[g.inFlight[0].To]; m.Replica != nil {
-			m.handleMessage(g.inFlight[0].Envelope)
+		if m := g.members[g.inFlight[0].to]; m.Replica != nil {
+			m.handleInput(g.inFlight[0].from, g.inFlight[0].message)
 		}
 	}
 	for _, m := range g.members {
@@ -112,22 +113,40 @@ func (g *group) runTick() {
 func (g *group) runMember(m *member) {
 	protocoltest.AdvanceTime(m.context, time.Millisecond)
 	if m.pendingWrite != nil && !m.diskStalled {
+		m.handleInput(m.context.Self, m.pendingWrite)
 		m.chunks, m.pendingWrite = append(m.chunks, m.pendingWrite.Data), nil
-		m.CompleteLogWrite()
 	}
-	for delivery, ok := m.Deliver(); ok; delivery, ok = m.Deliver() {
-		require.Greater(g.t, delivery.Slot, m.deliveredTo)
-		if m.deliveredTo = delivery.Slot; len(delivery.Attempts) > 0 {
-			m.deliveries[delivery.Slot] = delivery
+	m.handleInput(m.context.Self, &protocol.Progress{Progress: wire.Progress{Delivered: m.deliveredTo}, Synced: m.deliveredTo})
+	m.Flush()
+	for _, envelope := range protocoltest.TakeOutput(g.t, m.context) {
+		switch body := envelope.Body.(type) {
+		case *state.LogWrite:
+			require.Nil(g.t, m.pendingWrite, "a second LogWrite is outstanding")
+			m.pendingWrite = body
+		case *protocol.Delivery:
+			g.recordDelivery(m, body)
+		case protocol.Decision:
+			require.True(g.t, m.undecided[body.Batch.Ref], "a Decision follows no undecided candidate")
+			m.undecided[body.Batch.Ref], m.included[body.Batch.Ref] = false, body.Included
+		case protocol.UnlistedBatch:
+			require.LessOrEqual(g.t, body.Batch.Slot, m.deliveredTo)
+			m.unlisted = append(m.unlisted, body.Batch.Ref)
+		case *wire.LateNotice:
+			require.Equal(g.t, body.ID.GetCoordinator(), envelope.Peer)
+			m.notices = append(m.notices, body)
+		case wire.Message:
+			g.inFlight = append(g.inFlight, delayedMessage{m.context.Self, envelope.Peer, body, g.now + oneWayDelay})
 		}
 	}
-	m.SetDurableSlot(m.deliveredTo)
-	if write := m.Flush(true); write != nil {
-		require.Nil(g.t, m.pendingWrite, "a second LogWrite is outstanding")
-		m.pendingWrite = write
-	}
-	for _, envelope := range protocoltest.TakeMessages(g.t, m.context) {
-		g.inFlight = append(g.inFlight, delayedMessage{envelope, g.now + oneWayDelay})
+}
+
+func (g *group) recordDelivery(m *member, delivery *protocol.Delivery) {
+	require.Greater(g.t, delivery.Slot, m.deliveredTo)
+	m.deliveredTo = delivery.Slot
+	for _, candidate := range delivery.Batches {
+		require.Equal(g.t, delivery.Slot, candidate.Batch.Slot)
+		m.deliveries[delivery.Slot] = delivery
+		m.undecided[candidate.Batch.Ref], m.included[candidate.Batch.Ref] = candidate.Undecided, !candidate.Undecided
 	}
 }
 
@@ -144,18 +163,21 @@ func (g *group) runUntil(description string, condition func() bool) {
 	}
 }
 
-func (g *group) newAttempt(lead time.Duration, sequence uint64) *wire.Attempt {
-	ref := wire.Ref{Slot: state.GetEndedSlot(protocoltest.StartTime + g.now + lead), ID: wire.NewAttemptID(0, sequence)}
-	return protocoltest.NewAttempt(g.layout, ref, &txn.Request{Operations: []txn.Operation{{Kind: txn.Add, Key: "key", Delta: int64(sequence)}}})
+// newAttempt returns a batch of one attempt, from a coordinator of another group.
+func (g *group) newAttempt(lead time.Duration) *wire.Batch {
+	g.sequence++
+	ref := wire.Ref{Slot: state.GetEndedSlot(protocoltest.StartTime + g.now + lead), ID: wire.NewAttemptID(g.layout.GetNode(0, 1), g.sequence*wire.MaxBatchLength)}
+	add := txn.Operation{Kind: txn.Add, Key: protocoltest.FindGroupKey(g.layout, 0), Delta: int64(g.sequence)}
+	return protocoltest.NewBatch(g.layout, 0, ref, protocoltest.NewPlan(g.layout, &txn.Request{Operations: []txn.Operation{add}}))
 }
 
 // sendAttempt gives a new attempt to the first onTimeCount replicas, and runs
 // until its slot has ended.
-func (g *group) sendAttempt(onTimeCount int) *wire.Attempt {
+func (g *group) sendAttempt(onTimeCount int) *wire.Batch {
 	const lead = 10 * time.Millisecond
-	attempt := g.newAttempt(lead, 1)
+	attempt := g.newAttempt(lead)
 	for _, m := range g.members[:onTimeCount] {
-		require.True(g.t, m.HandleAttempt(attempt))
+		m.receiveBatch(attempt)
 	}
 	g.runFor(lead)
 	return attempt
@@ -163,27 +185,29 @@ func (g *group) sendAttempt(onTimeCount int) *wire.Attempt {
 
 // waitForDecision reports whether the running replicas, which must agree,
 // deliver attempt.
-func (g *group) waitForDecision(attempt *wire.Attempt) (included bool) {
+func (g *group) waitForDecision(attempt *wire.Batch) (included bool) {
 	g.t.Helper()
 	var outcomes []bool
 	for _, m := range g.members {
 		if m.Replica == nil {
 			continue
 		}
-		g.runUntil("the delivery", func() bool { return m.deliveredTo >= attempt.Slot })
-		outcomes = append(outcomes, slices.ContainsFunc(m.deliveries[attempt.Slot].Attempts, func(delivered *wire.Attempt) bool {
-			return delivered.Ref == attempt.Ref && slices.Equal(delivered.Body, attempt.Body)
-		}))
+		g.runUntil("the decision", func() bool { return m.hasDecided(attempt) })
+		if outcomes = append(outcomes, m.included[attempt.Ref]); m.included[attempt.Ref] {
+			require.True(g.t, slices.ContainsFunc(m.deliveries[attempt.Slot].Batches, func(delivered protocol.Candidate) bool {
+				return delivered.Batch.Ref == attempt.Ref && slices.Equal(delivered.Batch.Data, attempt.Data)
+			}))
+		}
 	}
 	require.Len(g.t, slices.Compact(outcomes), 1, "replicas disagree")
 	return outcomes[0]
 }
 
-func (g *group) requireUndecided(attempt *wire.Attempt) {
+func (g *group) requireUndecided(attempt *wire.Batch) {
 	g.t.Helper()
 	g.runFor(longTimeout)
 	for region, m := range g.members {
-		require.True(g.t, m.Replica == nil || m.GetDecidedSlot() < attempt.Slot, "replica %d has decided", region)
+		require.True(g.t, m.Replica == nil || m.GetDecidedSlot() < attempt.Slot && !m.hasDecided(attempt), "replica %d has decided", region)
 	}
 }
 
@@ -191,17 +215,20 @@ func TestAttemptsAreDeliveredInTimestampOrderAfterOneHop(t *testing.T) {
 	const lead = 50 * time.Millisecond
 	for _, regionCount := range []int{1, 3, 5} {
 		g := startGroup(t, regionCount)
-		attempts, slotEnd := []*wire.Attempt{g.newAttempt(lead, 1), g.newAttempt(lead, 2), g.newAttempt(lead, 3)}, g.now+lead
+		attempts, slotEnd := []*wire.Batch{g.newAttempt(lead), g.newAttempt(lead), g.newAttempt(lead)}, g.now+lead
 		for _, m := range g.members {
 			for _, index := range g.random.Perm(len(attempts)) {
-				require.True(t, m.HandleAttempt(attempts[index]))
-				require.False(t, m.HandleAttempt(attempts[index]), "a duplicate is stored")
+				m.receiveBatch(attempts[index])
+				m.receiveBatch(attempts[index]) // The copy from the second route.
 			}
 		}
 		require.True(t, g.waitForDecision(attempts[0]))
 		require.True(t, g.now >= slotEnd-state.SlotWidth && g.now < slotEnd+2*oneWayDelay, "decided %v after the end of the slot", g.now-slotEnd)
 		for _, m := range g.members {
-			require.Equal(t, ordering.Delivery{Slot: attempts[0].Slot, Attempts: attempts, FastPath: true}, m.deliveries[attempts[0].Slot])
+			delivery := m.deliveries[attempts[0].Slot]
+			require.Equal(t, []protocol.Candidate{{Batch: attempts[0]}, {Batch: attempts[1]}, {Batch: attempts[2]}}, delivery.Batches)
+			require.True(t, delivery.FastPath)
+			require.Empty(t, m.notices)
 		}
 	}
 }
@@ -216,7 +243,7 @@ func TestAttemptIsIncludedExactlyIfAMajorityHadItInTime(t *testing.T) {
 				g.sendAttempt(regionCount)
 				g.runFor(2 * state.SlotWidth)
 				for i := onTimeCount; arrivesLate && i < regionCount; i++ {
-					g.members[i].HandleAttempt(attempt)
+					g.members[i].receiveBatch(attempt)
 				}
 				require.Equal(t, onTimeCount > regionCount/2, g.waitForDecision(attempt), "%d of %d on time", onTimeCount, regionCount)
 			}
@@ -253,8 +280,8 @@ func TestDeliveredAttemptSurvivesPowerLossOfAllReplicas(t *testing.T) {
 	for _, regionCount := range []int{1, 3, 5} {
 		g := startGroup(t, regionCount)
 		attempt := g.sendAttempt(regionCount/2 + 1)
-		g.runUntil("one delivery", func() bool { return g.members[0].deliveredTo >= attempt.Slot })
-		require.Contains(t, g.members[0].deliveries, attempt.Slot)
+		g.runUntil("one delivery", func() bool { return g.members[0].hasDecided(attempt) })
+		require.True(t, g.members[0].included[attempt.Ref])
 		g.inFlight = nil
 		for region := range g.members {
 			g.startMember(region, false)
@@ -264,7 +291,7 @@ func TestDeliveredAttemptSurvivesPowerLossOfAllReplicas(t *testing.T) {
 	}
 }
 
-func (g *group) sendAttemptOnceVoting() *wire.Attempt {
+func (g *group) sendAttemptOnceVoting() *wire.Batch {
 	g.runUntil("the end of every rebuild", func() bool {
 		return !slices.ContainsFunc(g.members, func(m *member) bool { return !m.IsVoting() || m.IsRebuilding() })
 	})
@@ -296,8 +323,64 @@ func TestReplicaWithLostWritesWaitsForAnInformedMajority(t *testing.T) {
 }
 
 func TestAttemptFarInTheFutureIsRefused(t *testing.T) {
-	g := startGroup(t, 3)
-	require.False(t, g.members[0].HandleAttempt(g.newAttempt(time.Hour, 1)))
+	for lead, expected := range map[time.Duration]bool{5 * time.Second: true, 15 * time.Second: false} {
+		g := startGroup(t, 1)
+		attempt := g.newAttempt(lead)
+		g.members[0].receiveBatch(attempt)
+		g.runFor(lead)
+		require.Equal(t, expected, g.waitForDecision(attempt))
+	}
+}
+
+func TestInvalidBatchGetsNoVote(t *testing.T) {
+	g := startGroup(t, 1)
+	attempt := g.newAttempt(10 * time.Millisecond)
+	attempt.Data = attempt.Data[:len(attempt.Data)-1]
+	g.members[0].receiveBatch(attempt)
+	require.False(t, g.waitForDecision(attempt))
+	require.EqualValues(t, 1, g.members[0].context.Counters[protocol.InvalidBatches])
+}
+
+func TestContestedBatchDoesNotDelayTheOthersOfItsSlot(t *testing.T) {
+	for onTimeCount, expected := range map[int]bool{2: false, 3: true} {
+		g := startGroup(t, 5)
+		contested, unanimous := g.newAttempt(10*time.Millisecond), g.newAttempt(10*time.Millisecond)
+		for region, m := range g.members {
+			if m.receiveBatch(unanimous); region < onTimeCount {
+				m.receiveBatch(contested)
+			}
+		}
+		first := g.members[0]
+		g.runUntil("the delivery", func() bool { return first.hasDecided(unanimous) })
+		require.Equal(t, []protocol.Candidate{{Batch: contested, Undecided: true}, {Batch: unanimous}}, first.deliveries[contested.Slot].Batches)
+		require.False(t, first.hasDecided(contested))
+		require.Equal(t, expected, g.waitForDecision(contested))
+		require.True(t, g.waitForDecision(unanimous))
+	}
+}
+
+func TestLateBatchIsReportedToItsCoordinatorAndToExecution(t *testing.T) {
+	const lateness = 6 * time.Millisecond
+	g := startGroup(t, 5)
+	late, afterDelivery := g.newAttempt(10*time.Millisecond), g.newAttempt(10*time.Millisecond)
+	onTime := g.sendAttempt(5)
+	g.runFor(lateness)
+	m := g.members[0]
+	m.receiveBatch(late)
+	m.receiveBatch(late)
+	g.members[1].handleInput(m.context.Self, late)
+	g.runTick()
+	require.Len(t, m.notices, 1, "the notice precedes the decision, and a second copy of the batch adds none")
+	require.InDelta(t, lateness, m.notices[0].Lateness, float64(state.SlotWidth))
+	require.Equal(t, late.Ref, m.notices[0].Ref)
+	require.GreaterOrEqual(t, m.notices[0].Closed, late.Slot)
+	require.Empty(t, g.members[1].notices, "a peer's copy says nothing of the coordinator's delay")
+
+	require.True(t, g.waitForDecision(onTime))
+	require.False(t, g.waitForDecision(late))
+	m.receiveBatch(afterDelivery)
+	g.runTick()
+	require.Equal(t, []wire.Ref{late.Ref, afterDelivery.Ref}, m.unlisted)
 }
 
 func TestInvalidLogChunkIsNamed(t *testing.T) {
@@ -322,9 +405,8 @@ func FuzzReplayLog(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, first, second []byte) {
 		replica, err := ordering.NewReplica(protocoltest.NewContext(g.layout, 0), rand.New(rand.NewPCG(1, 1)), [][]byte{first, second}, startSlot, false)
-		for ok := err == nil; ok; {
-			replica.Flush(true)
-			_, ok = replica.Deliver()
+		if err == nil {
+			replica.Flush()
 		}
 	})
 }

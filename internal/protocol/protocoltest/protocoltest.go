@@ -3,6 +3,7 @@ package protocoltest
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,49 +22,84 @@ const (
 	RequestWindow = time.Minute
 )
 
-// Envelope is a message with its sender and receiver.
-type Envelope struct {
-	From, To topology.NodeID
-	Message  wire.Message
-}
-
 // NewLayout returns a layout with the default shard count.
 func NewLayout(regionCount, groupCount int) topology.Layout {
 	return topology.Layout{RegionCount: regionCount, GroupCount: groupCount, ShardCount: topology.DefaultShardCount}
 }
 
-// NewContext returns a synchronized context in which every peer is responsive.
+// NewParameters returns the parameters of a node with the default queue size.
+func NewParameters(layout topology.Layout, self topology.NodeID) protocol.Parameters {
+	return protocol.Parameters{Layout: layout, Self: self, RequestWindow: RequestWindow, QueueBytes: protocol.MaxQueueBytes}
+}
+
+// NewContext returns a synchronized context in which every node is healthy, and a
+// region with a lower index is nearer. No other role shares its View, so a test may
+// modify that.
 func NewContext(layout topology.Layout, self topology.NodeID) *protocol.Context {
-	context := protocol.NewContext(layout, self, RequestWindow, 0)
-	context.ClusterTime, context.Synchronized = StartTime, true
+	context := protocol.NewContext(NewParameters(layout, self), 0)
+	view := context.View
+	view.ClockOffset, view.Synchronized, view.ClockConfirmed, view.Connected = StartTime, true, true, true
+	clear(view.Health)
+	for region := range layout.RegionCount {
+		if region != context.Region {
+			view.NearestRegions = append(view.NearestRegions, region)
+		}
+	}
 	AdvanceTime(context, 0)
 	return context
 }
 
-// AdvanceTime moves both clocks of context and keeps every peer responsive.
+// AdvanceTime moves both clocks of context, and keeps every group up to date.
 func AdvanceTime(context *protocol.Context, duration time.Duration) {
-	context.Now += duration
-	context.ClusterTime += duration
-	for i := range context.Peers.Nodes {
-		context.Peers.Nodes[i].Heard, context.Peers.Nodes[i].HeardAt = true, context.Now
+	context.SetTime(context.Now + duration)
+	for group := range context.View.Groups {
+		context.View.Groups[group].Frontier = context.GetEndedSlot()
 	}
 }
 
-// TakeMessages flushes the outbox of context. It returns the messages to the
-// node itself, followed by the decoded content of the frames.
-func TakeMessages(t testing.TB, context *protocol.Context) []Envelope {
-	var envelopes []Envelope
-	context.Outbox.DrainLocal(func(message wire.Message) {
-		envelopes = append(envelopes, Envelope{context.Self, context.Self, message})
-	})
-	for _, outgoing := range context.Outbox.Flush() {
-		frame, err := wire.DecodeFrame(outgoing.Data, context.Layout)
-		require.NoError(t, err)
-		for _, message := range frame.Messages {
-			envelopes = append(envelopes, Envelope{context.Self, outgoing.To, message})
+// EncodeFrame returns the frame that holds messages.
+func EncodeFrame(sendTime time.Duration, messages ...wire.Message) []byte {
+	var encoder wire.Encoder
+	for _, message := range messages {
+		encoder.Append(message)
+	}
+	return encoder.Finish(sendTime)
+}
+
+// TakeOutput returns the envelopes that the role of context has emitted. A message
+// for another node has passed through its encoding.
+func TakeOutput(t testing.TB, context *protocol.Context) []protocol.Envelope {
+	output, _ := context.TakeOutput()
+	output = slices.Clone(output)
+	for i := range output {
+		if message, ok := output[i].Body.(wire.Message); ok && output[i].To == protocol.RoleNetwork {
+			frame, err := wire.DecodeFrame(EncodeFrame(0, message), context.Layout)
+			require.NoError(t, err)
+			output[i].Body = frame.Messages[0]
 		}
 	}
-	return envelopes
+	return output
+}
+
+// ListBodies returns the bodies of type T.
+func ListBodies[T any](envelopes []protocol.Envelope) (bodies []T) {
+	for _, envelope := range envelopes {
+		if body, ok := envelope.Body.(T); ok {
+			bodies = append(bodies, body)
+		}
+	}
+	return bodies
+}
+
+// ListEntries returns the entries in the Data of a message. read is a method of wire.Reader.
+func ListEntries[T any](data []byte, read func(*wire.Reader, *T) bool) (entries []T) {
+	for reader := wire.NewReader(data); ; {
+		var entry T
+		if !read(&reader, &entry) {
+			return entries
+		}
+		entries = append(entries, entry)
+	}
 }
 
 // FindGroupKey returns a key with a hash tag that group stores.
@@ -80,18 +116,29 @@ func NewRequestID(created time.Duration, sequence uint64) txn.RequestID {
 	return txn.NewRequestID(time.Unix(0, int64(created)), 0, sequence<<2)
 }
 
-// NewAttempt returns an attempt whose result every region sends.
-func NewAttempt(layout topology.Layout, ref wire.Ref, request *txn.Request) *wire.Attempt {
-	var plan txn.Plan
-	plan.Build(request, layout)
-	return wire.NewAttempt(ref, 1<<layout.RegionCount-1, &plan)
+// NewPlan returns the plan of a valid request.
+func NewPlan(layout topology.Layout, request *txn.Request) *txn.Plan {
+	plan := new(txn.Plan)
+	new(txn.Planner).BuildPlan(plan, request, layout)
+	return plan
 }
 
-// DecodePlan returns the plan of a valid attempt.
-func DecodePlan(layout topology.Layout, attempt *wire.Attempt) *txn.Plan {
-	plan := new(txn.Plan)
-	if err := plan.Decode(attempt.Body, layout); err != nil {
-		panic(fmt.Sprintf("attempt %v is malformed: %v", attempt.Ref, err))
+// NewProgram returns the program of a participant as a replica decodes it.
+func NewProgram(layout topology.Layout, plan *txn.Plan, participant int) *txn.Program {
+	program := new(txn.Program)
+	if err := program.Decode(plan.AppendProgram(nil, participant), layout.GroupCount); err != nil {
+		panic(fmt.Sprintf("program of request %v is malformed: %v", plan.ID, err))
 	}
-	return plan
+	return program
+}
+
+// NewBatch returns the share of group in the batch of plans, whose results every region sends.
+func NewBatch(layout topology.Layout, group int, ref wire.Ref, plans ...*txn.Plan) *wire.Batch {
+	batch := &wire.Batch{Ref: ref, ResultRegions: 1<<layout.RegionCount - 1}
+	for index, plan := range plans {
+		if participant := slices.Index(plan.Groups, group); participant >= 0 {
+			batch.Count, batch.Data = batch.Count+1, wire.AppendAttempt(batch.Data, index, plan.AppendProgram(nil, participant))
+		}
+	}
+	return batch
 }

@@ -56,7 +56,7 @@ func (s *memoryStore) commitRequest(request *txn.Request) (*client.Result, error
 // executeRequest applies the writes of request for which isApplied holds.
 func (s *memoryStore) executeRequest(request *txn.Request, isApplied func(key string) bool) (*client.Result, error) {
 	var plan txn.Plan
-	plan.Build(request, topology.Layout{RegionCount: 1, GroupCount: 1, ShardCount: 1})
+	new(txn.Planner).BuildPlan(&plan, request, topology.Layout{RegionCount: 1, GroupCount: 1, ShardCount: 1})
 	s.version++
 	input := txn.ReportInput{WriteVersion: s.version}
 	for _, use := range plan.Keys {
@@ -77,8 +77,10 @@ func (s *memoryStore) executeRequest(request *txn.Request, isApplied func(key st
 		}
 		input.Scans = append(input.Scans, scan)
 	}
-	var evaluation txn.Evaluation
-	evaluation.Run(&plan, []txn.Report{txn.BuildReport(&plan, &input)})
+	result, evaluation, err := plan.Evaluate(&input)
+	if err != nil {
+		return nil, err
+	}
 	for i, use := range plan.Keys {
 		if evaluation.Written[i] && isApplied(use.Key) {
 			if s.keys[use.Key] = evaluation.After[i]; evaluation.After[i].Version == 0 {
@@ -86,8 +88,7 @@ func (s *memoryStore) executeRequest(request *txn.Request, isApplied func(key st
 			}
 		}
 	}
-	result, err := txn.DecodeResult(&plan, evaluation.EncodeResult())
-	return &client.Result{Result: *result}, err
+	return &client.Result{Result: *result}, nil
 }
 
 // runOnMemoryStore runs the small scenario without waiting for its arrival times.

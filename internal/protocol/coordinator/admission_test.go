@@ -1,0 +1,145 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// isAdmitted submits an Add to each of keys, and reports whether it was not refused.
+func (h *harness) isAdmitted(keys ...string) bool {
+	request, callCount := h.newRequest(txn.Add), h.GetCallCount()
+	request.Operations = nil
+	for _, key := range keys {
+		request.Operations = append(request.Operations, txn.Operation{Kind: txn.Add, Key: key})
+	}
+	h.submitCall(txn.Call{Request: request})
+	return h.GetCallCount() > callCount
+}
+
+// fillWindow submits calls until one is refused, and returns the admitted attempts.
+func (h *harness) fillWindow() (attempts []*attempt) {
+	for h.isAdmitted(homeKey, otherKey) {
+		require.Less(h.t, h.GetCallCount(), 1<<20, "admission is unbounded")
+	}
+	require.Positive(h.t, h.requireError(txn.CodeOverloaded).Err.RetryAfter)
+	h.runUntil("the attempts", func() bool { return len(h.attempts) == h.GetCallCount() })
+	attempts, h.attempts, h.sent = h.attempts, nil, nil
+	return attempts
+}
+
+// measureWindow answers a full window after latency and returns its size.
+func (h *harness) measureWindow(latency time.Duration) int {
+	attempts := h.fillWindow()
+	protocoltest.AdvanceTime(h.context, latency)
+	for _, attempt := range attempts {
+		h.sendResult(attempt)
+	}
+	h.runTick()
+	h.replies = nil
+	return len(attempts)
+}
+
+func TestBurstOnAnIdleClusterIsNotRefused(t *testing.T) {
+	const burstCount = 5000
+	h := newHarness(t)
+	h.runFor(10 * time.Second)
+	for range burstCount {
+		require.True(t, h.isAdmitted(homeKey, otherKey))
+	}
+	h.runFor(10 * time.Millisecond)
+	require.Len(t, h.attempts, burstCount)
+	for _, attempt := range h.attempts {
+		h.sendResult(attempt)
+	}
+	h.runTick()
+	require.Len(t, h.replies, burstCount)
+}
+
+func TestAdmissionWindowShrinksUnderCongestionAndRecovers(t *testing.T) {
+	h := newHarness(t)
+	h.runTick()
+	initialSize, size := h.measureWindow(2*time.Second), 0
+	h.context.View.Groups[otherGroup].Lag = time.Second
+	for range 8 {
+		size = h.measureWindow(2 * time.Second)
+	}
+	require.Less(t, size, initialSize/4)
+	h.context.View.Groups[otherGroup].Lag = 0
+	for round := 0; size < initialSize; round++ {
+		require.Less(t, round, 5, "the window stays at %d calls", size)
+		size = h.measureWindow(2 * headroom)
+	}
+}
+
+func TestHedgeIsAdmittedBeyondAFullWindow(t *testing.T) {
+	h := newHarness(t)
+	h.fillWindow()
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add), Hedge: true})
+	h.takeAttempt()
+}
+
+func TestOnlyRequestsForTheCongestedGroupAreRefused(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Groups[otherGroup].Lag = time.Second
+	h.runFor(time.Second)
+	require.Less(t, len(h.fillWindow()), 100)
+	require.False(t, h.isAdmitted(otherKey))
+	for range 5000 {
+		require.True(t, h.isAdmitted(homeKey, protocoltest.FindGroupKey(layout, 0)))
+	}
+}
+
+func (h *harness) reportCongestion(key string, delay time.Duration) {
+	h.context.View.Congestion[layout.GetKeyGroup(key)] = &wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: topology.HashPartition(key), Delay: delay}}}
+}
+
+func TestOnlyRequestsForTheCongestedPartitionAreRefused(t *testing.T) {
+	for delay, expected := range map[time.Duration]txn.ErrorCode{500 * time.Millisecond: txn.CodeOverloaded, time.Minute: txn.CodeUnavailable} {
+		h := newHarness(t)
+		h.reportCongestion(otherKey, delay)
+		h.runFor(time.Second)
+		for h.isAdmitted(homeKey, otherKey+"/item") {
+			require.Less(t, h.GetCallCount(), 100)
+		}
+		require.Contains(t, h.requireError(expected).Err.Message, "partition")
+		neighborKey := "key"
+		for layout.GetKeyGroup(neighborKey) != otherGroup {
+			neighborKey += "x"
+		}
+		for range 5000 {
+			require.True(t, h.isAdmitted(homeKey, neighborKey))
+		}
+
+		h.context.View.Congestion[otherGroup] = nil
+		h.runFor(200 * time.Millisecond)
+		require.True(t, h.isAdmitted(homeKey, otherKey), "the refusals end with their cause")
+	}
+}
+
+// Each change of the windows counts the calls in flight again, including those with several attempts.
+func TestWindowsAreEmptyAfterAllCallsEnd(t *testing.T) {
+	h := newHarness(t)
+	initialSize := h.measureWindow(0)
+	for range 100 {
+		require.True(t, h.isAdmitted(homeKey, otherKey))
+	}
+	h.runFor(10 * time.Millisecond)
+	for region := range 2 {
+		h.sendLateNotice(h.attempts[0], region, homeGroup, time.Millisecond)
+	}
+	for i := range 50 {
+		h.sendVerdict(h.attempts[2*i], txn.VerdictExcluded)
+	}
+	h.reportCongestion(otherKey, 500*time.Millisecond)
+	h.runUntil("the timeouts", func() bool { return h.GetCallCount() == 0 })
+	h.context.View.Congestion[otherGroup], h.attempts, h.replies = nil, nil, nil
+	h.runFor(time.Second)
+	require.Equal(t, initialSize, h.measureWindow(0))
+}

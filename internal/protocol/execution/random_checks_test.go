@@ -1,0 +1,140 @@
+package execution_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+type reportKey struct {
+	wire.Ref
+	group int
+}
+
+// isSkippedRead reports whether verdict is the legal exclusion of a read: some region
+// need not execute it, or some store has passed it, and slot records omit reads.
+func (run *randomRun) isSkippedRead(attempt *decidedAttempt, verdict txn.Verdict) bool {
+	if verdict != txn.VerdictExcluded || !attempt.plan.ReadOnly {
+		return false
+	}
+	if !attempt.isForgotten && !attempt.batch.hasAllResultRegions {
+		run.eventCounts["omitted read"]++
+	}
+	return attempt.isForgotten || !attempt.batch.hasAllResultRegions
+}
+
+func (run *randomRun) checkResult(message *wire.Result) {
+	attempt := run.attempts[message.Ref]
+	attempt.answered = true
+	// A coordinator accepts an exclusion from any participant, and it must be true.
+	if message.Verdict == txn.VerdictExcluded && len(attempt.excludingGroups) > 0 || run.isSkippedRead(attempt, message.Verdict) {
+		return
+	}
+	require.Equal(run.t, attempt.verdict, message.Verdict, "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
+	if message.HasData() {
+		result, err := new(txn.ResultDecoder).DecodeResult(attempt.plan, message.Data)
+		require.NoError(run.t, err)
+		require.NoError(run.t, run.model.matchResult(attempt.result, result), "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
+		run.eventCounts[fmt.Sprint("failure ", result.Failure)]++
+	}
+}
+
+// checkReport requires that all copies of a report, derived ones included, are equal,
+// and that none leaves before its group has decided the attempt, and every participant
+// of every conflicting predecessor has decided that predecessor.
+func (run *randomRun) checkReport(report *wire.Report) {
+	attempt, key := run.attempts[report.Ref], reportKey{report.Ref, report.Group}
+	require.True(run.t, attempt.batch.isDecided[report.Group], "the report for %v precedes its decision", attempt.Ref)
+	if run.isSkippedRead(attempt, report.Data.GetVerdict()) {
+		return
+	}
+	if first, found := run.reports[key]; found {
+		require.Equal(run.t, first, report.Data, "the reports of group %d for attempt %v differ", report.Group, report.Ref)
+		return
+	}
+	run.reports[key] = report.Data
+	require.Equal(run.t, attempt.isIncluded(report.Group), report.Data.GetVerdict() != txn.VerdictExcluded, "attempt %v", attempt.Ref)
+	for _, predecessor := range attempt.predecessors[report.Group] {
+		for _, group := range predecessor.plan.Groups {
+			require.True(run.t, predecessor.batch.isDecided[group], "the report for %v precedes the resolution of %v", attempt.Ref, predecessor.Ref)
+		}
+	}
+}
+
+// recordCutAnswers keeps the cuts that r has accepted and not withdrawn.
+func (run *randomRun) recordCutAnswers(r *replica) {
+	cuts := &run.cuts[r.context.Self]
+	for _, answer := range r.cutAnswers {
+		if answer.Err == nil {
+			*cuts = append(*cuts, answer.Slot)
+		} else if slices.Contains(*cuts, answer.Slot) && !strings.Contains(answer.Err.Error(), "already passed") {
+			run.eventCounts["cut of a deferred attempt"]++
+			*cuts = slices.DeleteFunc(*cuts, func(slot state.Slot) bool { return slot == answer.Slot })
+		}
+	}
+	r.cutAnswers = nil
+}
+
+// applyWrite requires that the store holds the model's writes of exactly the attempts up
+// to the batch's slot that are not pending, and that no batch passes a cut.
+func (run *randomRun) applyWrite(r *replica) {
+	batch, cuts := r.write, &run.cuts[r.context.Self]
+	hasDeferred := slices.ContainsFunc(batch.Entries, func(entry state.Entry) bool { return entry.Space == state.DeferredSpace })
+	require.True(run.t, batch.AppliedSlot > r.appliedSlot || batch.AppliedSlot == r.appliedSlot && hasDeferred, "the applied slot does not advance")
+	r.applyWrite()
+	expected, isBlocked := map[string]txn.Row{}, map[string]bool{}
+	for _, decided := range run.slots[:run.findIndexAfter(batch.AppliedSlot)] {
+		for _, attempt := range decided.attempts {
+			isResolved := r.hasResolved(attempt.Ref)
+			attempt.isForgotten = attempt.isForgotten || slices.Contains(attempt.plan.Groups, r.context.Group)
+			attempt.wasDeferred = attempt.wasDeferred || !isResolved && attempt.plan.Groups[0] == r.context.Group
+			for _, row := range attempt.writes {
+				switch {
+				case run.layout.GetKeyGroup(row.Key) != r.context.Group:
+				case !isResolved:
+					isBlocked[row.Key] = true
+				case isBlocked[row.Key]:
+					run.t.Fatalf("attempt %v has written key %q ahead of a deferred attempt", attempt.Ref, row.Key)
+				case row.Version == 0:
+					delete(expected, row.Key)
+				default:
+					expected[row.Key] = row
+				}
+			}
+		}
+	}
+	expectedRows, _ := scanRows(expected, "", "", math.MaxInt)
+	rows, _ := scanRows(r.spaces[state.DataSpace], "", "", math.MaxInt)
+	require.NoError(run.t, run.model.matchRows(expectedRows, rows), "store of node %d at slot %d", r.context.Self, batch.AppliedSlot)
+	require.Equal(run.t, slices.Contains(*cuts, batch.AppliedSlot), batch.Cut)
+	if batch.Cut {
+		require.Empty(run.t, r.listPending(), "a cut lacks the writes of an attempt")
+		run.eventCounts["cut"]++
+	}
+	*cuts = slices.DeleteFunc(*cuts, func(slot state.Slot) bool {
+		require.GreaterOrEqual(run.t, slot, batch.AppliedSlot, "a batch passed a cut")
+		return slot == batch.AppliedSlot
+	})
+}
+
+func (run *randomRun) checkFinalState() {
+	for _, attempt := range run.attempts {
+		isResultDue := attempt.isIncluded(attempt.plan.Groups[0]) && attempt.batch.hasAllResultRegions && !attempt.wasDeferred
+		require.True(run.t, attempt.answered || !isResultDue, "attempt %v has no result", attempt.Ref)
+	}
+	for _, r := range run.replicas {
+		first := run.replicas[r.context.GetGroupPeer(0)]
+		require.Empty(run.t, r.listPending())
+		require.Equal(run.t, fmt.Sprint(first.spaces[state.DataSpace]), fmt.Sprint(r.spaces[state.DataSpace]), "replicas differ")
+		if first.appliedSlot == r.appliedSlot { // Or else other results have expired.
+			require.Equal(run.t, first.spaces[state.ResultSpace], r.spaces[state.ResultSpace], "replicas differ")
+		}
+	}
+}
