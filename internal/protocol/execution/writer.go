@@ -212,9 +212,9 @@ func (e *Executor) emitWrite() {
 	for i, end := len(batch.Records)-1, len(next.recordData); i >= 0; i-- {
 		batch.Records[i].Data, end = next.recordData[next.recordStarts[i]:end:end], next.recordStarts[i]
 	}
-	// A deferred attempt has yet to read the results that were current in its own slot.
-	next.resolved = e.getResolvedSlot(batch.AppliedSlot)
+	// After a restart, a deferred attempt looks up the stored result of its request again.
 	const timestampBytes = 6
+	next.resolved = e.getResolvedSlot(batch.AppliedSlot)
 	oldest := txn.NewRequestID(time.Unix(0, int64(max(0, next.resolved.GetEndTime()-e.context.RequestWindow))), 0, 0)
 	batch.ResultsExpireBefore = string(oldest[:timestampBytes])
 	batch.RecordsNeededAfter = next.resolved
