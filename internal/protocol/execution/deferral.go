@@ -45,6 +45,7 @@ func (e *Executor) getResolvedSlot(applied state.Slot) state.Slot {
 func (e *Executor) deferTask(t *task) {
 	e.context.Counters[protocol.AttemptsDeferred]++
 	s := e.deferred.getOrCreate(t.Slot)
+	e.writer.next.hasUnlistedMemory = true
 	s.deliveredAt, s.trace, s.pullCount = t.slot.deliveredAt, t.slot.trace, t.slot.pullCount
 	s.addTask(t, *t.getAnswer())
 	if t.isDeferred = true; t.isExcluded {
@@ -87,17 +88,18 @@ func (e *Executor) collectDeferred(t *task) {
 	} else {
 		e.storeDeferred(t.Ref, e.describeEffects(t), state.DeferredResolved)
 	}
-	// While its slot is retained, pulls are answered from there and not from the store.
-	if retained, index := e.slots.findAttempt(t.Ref); retained != nil {
+	// While its slot is retained, pulls are answered from there.
+	if original, index := e.slots.findAttempt(t.Ref); original != nil {
 		known := t.getAnswer()
-		retained.answers[index] = *known
-		e.chargeAnswer(retained, len(known.report)+len(known.result))
+		size := len(known.report) + len(known.result)
+		original.answers[index], original.answerSize, e.answerSize = *known, original.answerSize+size, e.answerSize+size
 	}
 	s := t.slot
 	if s.tasks[t.index] = nil; s.unresolvedCount == 0 {
 		index := e.deferred.findIndexAfter(s.slot) - 1
 		e.deferred.slots, e.deferred.lastHit = slices.Delete(e.deferred.slots, index, index+1), nil
 	}
+	e.writer.next.hasUnlistedMemory = true
 	e.collectTask(t)
 }
 
@@ -110,7 +112,8 @@ func (e *Executor) restoreDeferred(pending []state.Entry) error {
 		}
 		s := e.deferred.getOrCreate(record.Slot)
 		s.deliveredAt = e.context.Now
-		e.queueRecordEntry(s, &entries[0]).isDeferred = true
+		e.queueRecordEntries(s, entries)
+		s.tasks[len(s.tasks)-1].isDeferred = true
 	}
 	return nil
 }
