@@ -20,6 +20,7 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/report"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+	"github.com/forestamp/forestamp/internal/tools/history"
 )
 
 const defaultCollectorAddress = "127.0.0.1:7390"
@@ -29,7 +30,8 @@ type benchFlags struct {
 	jsonPath, htmlPath, historyPath string
 	dataDirectory                   string
 	profile                         bench.ProfileOptions
-	useTLS                          bool
+	useTLS, skipVerification        bool
+	historyBufferMiB                uint32
 
 	*connectFlags
 	generator, clusterFile          string
@@ -66,6 +68,8 @@ stay in the cluster. docs/benchmarks.md describes both modes and the file format
 	flags.StringVar(&f.dataDirectory, "data-directory", "", "keep the servers' data and logs in this `directory` (with --generator: temporary histories)")
 	flags.StringVar(&f.profile.Directory, "profile-directory", "", "write profiles of the measured load, of servers and the generator, to this `directory`")
 	flags.StringSliceVar(&f.profile.Servers, "profile-servers", nil, "`names` of the servers to profile, or \"all\" (default: three)")
+	flags.Uint32Var(&f.historyBufferMiB, "history-buffer-mib", history.DefaultBufferBytes>>20, "memory for the key accesses of the history check; more needs fewer passes")
+	flags.BoolVar(&f.skipVerification, "no-verify", false, "end with the load, to measure sooner; the invariants are then not verified and the exit code is 1")
 	flags.BoolVar(&f.useTLS, "tls", false, "start the cluster with mutual TLS")
 	flags.StringVar(&f.generator, "generator", "", "drive an existing cluster as generator `INDEX/COUNT`, counted from 0")
 	flags.IntVar(&f.region, "region", 0, "`index` of this generator's region")
@@ -78,6 +82,8 @@ stay in the cluster. docs/benchmarks.md describes both modes and the file format
 	command.MarkFlagsMutuallyExclusive("generator", "tls")
 	command.MarkFlagsMutuallyExclusive("compare-replicas", "endpoint")
 	command.MarkFlagsMutuallyExclusive("profile-servers", "endpoint")
+	command.MarkFlagsMutuallyExclusive("no-verify", "history")
+	command.MarkFlagsMutuallyExclusive("no-verify", "compare-replicas")
 	command.MarkFlagsMutuallyExclusive("config", "endpoint")
 	return command
 }
@@ -104,7 +110,10 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 			}
 		}
 		launcher := &emulated.Launcher{Scenario: description, DataDirectory: f.dataDirectory, Profile: f.profile, TLS: f.useTLS, Progress: progress}
-		result, err = bench.RunLocal(command.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, HistoryPath: f.historyPath, Progress: progress})
+		result, err = bench.RunLocal(command.Context(), description, bench.LocalOptions{
+			StartCluster: launcher.StartCluster, HistoryPath: f.historyPath, HistoryBufferBytes: int64(f.historyBufferMiB) << 20,
+			SkipVerification: f.skipVerification, Progress: progress,
+		})
 	}
 	if result == nil {
 		return err
@@ -166,7 +175,7 @@ func (f *benchFlags) driveExistingCluster(ctx context.Context, description *scen
 	options := distributed.Options{
 		Share: share, Region: f.region, Directory: f.dataDirectory, Progress: progress, CollectorAddress: f.collectorAddress,
 		Layout: description.GetLayout(), HistoryPath: f.historyPath, HistoryDuration: f.historyDuration, LostTimeout: distributed.DefaultLostTimeout,
-		Profile: f.profile, CompareReplicas: f.compareReplicas,
+		Profile: f.profile, CompareReplicas: f.compareReplicas, SkipVerification: f.skipVerification, HistoryBufferBytes: int64(f.historyBufferMiB) << 20,
 		SaveReport: func(preliminary *report.Report) { _ = f.saveReport(preliminary) }, // The final report repeats any error.
 	}
 	if err := f.setEndpoints(&options); err != nil {

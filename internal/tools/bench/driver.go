@@ -26,6 +26,8 @@ type Driver struct {
 	load.Config
 	Session  *bulk.Session
 	Progress *Progress
+	// SkipVerification omits the final read; the invariants are then not verified.
+	SkipVerification bool
 
 	generator *load.Generator
 	cpuTime   time.Duration
@@ -126,6 +128,10 @@ func (d *Driver) GetContribution() *Contribution {
 // CheckReceipts reads back the receipts of the driver's trades, frees the
 // samples, and returns its findings. It may also follow Conclude.
 func (d *Driver) CheckReceipts(ctx context.Context) []audit.Invariant {
+	defer func() { d.generator = nil }()
+	if d.SkipVerification {
+		return nil
+	}
 	d.Progress.Printf("reading the receipts")
 	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: &audit.Findings{}}
 	if err := auditor.CheckReceipts(ctx, d.generator.GetSamples()); err != nil {
@@ -133,7 +139,6 @@ func (d *Driver) CheckReceipts(ctx context.Context) []audit.Invariant {
 			auditor.Findings.SetNotVerified(name, "generator %d could not read its receipts: %v", d.Share.Index, err)
 		}
 	}
-	d.generator = nil
 	return auditor.Findings.GetInvariants()
 }
 
@@ -157,6 +162,20 @@ func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, me
 			ledger.Merge(contribution.Ledger)
 		}
 	}
+	if d.SkipVerification {
+		for _, name := range append(stateInvariants, audit.Serializable, audit.EqualReplicas) {
+			findings.SetNotVerified(name, "skipped on request")
+		}
+	} else {
+		d.checkState(ctx, ledger, isShareLost, findings)
+	}
+	measurements.Summary.AddContests(d.Dataset, ledger.ContestedCommits)
+}
+
+// stateInvariants depend on the final read of the accounts.
+var stateInvariants = []string{audit.MoneyConserved, audit.NonNegative, audit.SingleOwner, audit.AppliedOnce, audit.CommitsPresent}
+
+func (d *Driver) checkState(ctx context.Context, ledger *audit.Ledger, isShareLost func(workload.Item) bool, findings *audit.Findings) {
 	d.Progress.Printf("reading the final state")
 	if len(ledger.UnknownTrades) > 0 || isShareLost != nil {
 		// The final read is many transactions, so no abandoned trade may still be in flight.
@@ -164,11 +183,10 @@ func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, me
 	}
 	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: findings}
 	if err := auditor.CheckState(ctx, ledger, isShareLost); err != nil {
-		for _, name := range []string{audit.MoneyConserved, audit.NonNegative, audit.SingleOwner, audit.AppliedOnce, audit.CommitsPresent} {
+		for _, name := range stateInvariants {
 			findings.SetNotVerified(name, "the final read of the accounts failed: %v", err)
 		}
 	}
-	measurements.Summary.AddContests(d.Dataset, ledger.ContestedCommits)
 }
 
 // AddHistoryResult adds the return values of a history check to measurements.

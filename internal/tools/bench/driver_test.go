@@ -91,7 +91,7 @@ func (s *memoryStore) executeRequest(request *txn.Request, isApplied func(key st
 }
 
 // runOnMemoryStore runs the small scenario without waiting for its arrival times.
-func runOnMemoryStore(t *testing.T, store *memoryStore) *report.Report {
+func runOnMemoryStore(t *testing.T, store *memoryStore, configure ...func(*Driver)) *report.Report {
 	description, err := scenario.ReadFile("testdata/small.toml")
 	require.NoError(t, err)
 	description.Client.Timeout = 1
@@ -104,7 +104,9 @@ func runOnMemoryStore(t *testing.T, store *memoryStore) *report.Report {
 		},
 		Session: bulk.NewSession(committers, timeline), Progress: NewProgress(io.Discard),
 	}
-	driver.Session.StallTimeout = 0
+	for _, edit := range configure {
+		edit(driver)
+	}
 	require.NoError(t, driver.LoadData(t.Context()))
 	driver.GenerateLoad(t.Context(), time.Now().Add(-time.Minute))
 	measurements := &report.Measurements{Summary: summary.New(description)}
@@ -180,13 +182,18 @@ func TestReadAfterLostCommitIsReportedWithoutTheHistory(t *testing.T) {
 	require.Contains(t, result.Invariants[0].Examples[0], "missed trade")
 }
 
-func TestRefusedFinalReadIsNotVerifiedAndFails(t *testing.T) {
-	result := runOnMemoryStore(t, &memoryStore{keys: map[string]txn.KeyState{}, refusesReads: true})
-	require.False(t, result.InvariantsOK)
-	for _, invariant := range result.Invariants {
-		require.Zero(t, invariant.ViolationCount, invariant.Name)
+func TestRefusedOrSkippedFinalReadIsNotVerifiedAndFails(t *testing.T) {
+	for reason, configure := range map[string]func(*Driver){
+		"the final read of the accounts failed": func(d *Driver) { d.Session.StallTimeout = 0 },
+		"skipped on request":                    func(d *Driver) { d.SkipVerification = true },
+	} {
+		result := runOnMemoryStore(t, &memoryStore{keys: map[string]txn.KeyState{}, refusesReads: true}, configure)
+		require.False(t, result.InvariantsOK)
+		for _, invariant := range result.Invariants {
+			require.Zero(t, invariant.ViolationCount, invariant.Name)
+		}
+		var text strings.Builder
+		require.NoError(t, result.WriteText(&text))
+		require.Regexp(t, "FAIL +"+audit.CommitsPresent+": not verified: "+reason, text.String())
 	}
-	var text strings.Builder
-	require.NoError(t, result.WriteText(&text))
-	require.Regexp(t, "FAIL +"+audit.CommitsPresent+": not verified", text.String())
 }

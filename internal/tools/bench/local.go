@@ -46,7 +46,11 @@ type LocalOptions struct {
 	StartCluster func(ctx context.Context, seed uint64, reportExit func(error)) (Cluster, error)
 	// HistoryPath, if not empty, receives the history; see GetRunPath.
 	HistoryPath string
-	Progress    *Progress
+	// HistoryBufferBytes is history.Options.BufferBytes.
+	HistoryBufferBytes int64
+	// SkipVerification ends a run with its load. Its report then fails.
+	SkipVerification bool
+	Progress         *Progress
 }
 
 // RunLocal runs each repetition of the scenario on a new cluster and returns
@@ -103,7 +107,7 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 			Dataset: <-datasets, Share: workload.Share{Count: 1}, EndpointGroups: cluster.GetEndpointGroups(),
 			Fractions: slices.Repeat([]float64{1}, len(measured)), Committers: measured, Timeline: timeline,
 		},
-		Session: bulk.NewSession(unmeasured, timeline), Progress: options.Progress,
+		Session: bulk.NewSession(unmeasured, timeline), Progress: options.Progress, SkipVerification: options.SkipVerification,
 	}
 	if err := driver.LoadData(ctx); err != nil {
 		return err
@@ -127,7 +131,7 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 		return err
 	}
 	driver.Conclude(ctx, []*Contribution{driver.GetContribution()}, measurements)
-	if parent.Err() != nil {
+	if parent.Err() != nil || options.SkipVerification {
 		return context.Cause(parent)
 	}
 	// The history is complete, so its check overlaps the work that remains for the servers.
@@ -138,7 +142,7 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 				return err
 			}
 		}
-		result, err := timeline.Recorder.Check(history.Options{})
+		result, err := timeline.Recorder.Check(history.Options{BufferBytes: options.HistoryBufferBytes})
 		AddHistoryResult(measurements, result, err)
 		options.Progress.Printf("checked the history")
 		return nil

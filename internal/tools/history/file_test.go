@@ -32,7 +32,9 @@ func encodeFile(t *testing.T, source Source, calls ...Call) []byte {
 func TestConcurrentStreamEqualsMemory(t *testing.T) {
 	t.Parallel()
 	var calls []Call
-	generateTrades(func(call Call) { calls = append(calls, call) }, 1000, 10000, 100)
+	generateTrades(func(call Call) { calls = append(calls, call) }, exchangeOptions{
+		accountCount: 1000, tradeCount: 10000, initialBalance: 1000, hotPeriod: 4, unknownPeriod: 100, readsReceipts: true,
+	})
 	var file bytes.Buffer
 	recorder := NewStreamRecorder(Source{Name: "stream"}, &file)
 	var group sync.WaitGroup

@@ -27,14 +27,23 @@ const (
 	exchangeEpoch = 1_800_000_000 * time.Second
 )
 
-// exchange generates the history of a benchmark run: a load, trades of which a
-// quarter involve one hot account, and a final read. Account i starts with item i.
+type exchangeOptions struct {
+	accountCount, tradeCount int
+	initialBalance           int64
+	// Every hotPeriod-th trade names the hot account.
+	hotPeriod int
+	// Every unknownPeriod-th trade has an unknown outcome; half of those apply.
+	unknownPeriod int
+	readsReceipts bool
+}
+
+// exchange generates the history of a benchmark run: a load, trades of which
+// some involve one hot account, and a final read. Account i starts with item i.
 type exchange struct {
 	random *rand.Rand
 	record func(Call)
 	now    time.Duration
-	// Every unknownPeriod-th trade has an unknown outcome; half of those apply.
-	unknownPeriod int
+	exchangeOptions
 
 	padding                       []byte
 	balances                      []int64
@@ -73,14 +82,14 @@ func (x *exchange) recordCall(request *txn.Request, result *txn.Result) {
 	x.record(Call{Request: request, Result: result, Start: start, End: exchangeEpoch + x.now + tradeLatency + time.Duration(x.random.IntN(1e6))})
 }
 
-func generateTrades(record func(Call), accountCount, tradeCount, unknownPeriod int) {
-	x := &exchange{random: rand.New(rand.NewPCG(1, 2)), record: record, unknownPeriod: unknownPeriod, padding: make([]byte, 8<<20)}
+func generateTrades(record func(Call), options exchangeOptions) {
+	x := &exchange{random: rand.New(rand.NewPCG(1, 2)), record: record, exchangeOptions: options, padding: make([]byte, 8<<20)}
 	for i := range x.padding {
 		x.padding[i] = byte('A' + x.random.IntN(58))
 	}
-	x.loadAccounts(accountCount)
+	x.loadAccounts(x.accountCount)
 	x.now += time.Second
-	for trade := range tradeCount {
+	for trade := range x.tradeCount {
 		x.runTrade(trade)
 	}
 	x.now += time.Second
@@ -90,7 +99,7 @@ func generateTrades(record func(Call), accountCount, tradeCount, unknownPeriod i
 func (x *exchange) loadAccounts(accountCount int) {
 	request, result := &txn.Request{}, &txn.Result{}
 	for account := range int32(accountCount) {
-		x.balances, x.owners = append(x.balances, 1000), append(x.owners, account)
+		x.balances, x.owners = append(x.balances, x.initialBalance), append(x.owners, account)
 		x.balanceVersions, x.itemVersions = append(x.balanceVersions, 1), append(x.itemVersions, 1)
 		for key, value := range map[string][]byte{x.getPrefix(account) + "b": x.getBalance(account), x.getItemKey(account, int(account)): x.getPadding(int(account))} {
 			request.Operations = append(request.Operations, txn.Operation{Kind: txn.Put, Key: key, Value: value})
@@ -106,7 +115,7 @@ func (x *exchange) loadAccounts(accountCount int) {
 func (x *exchange) runTrade(trade int) {
 	item, price := x.random.IntN(len(x.owners)), int64(1+x.random.IntN(100))
 	seller, buyer := x.owners[item], int32(0)
-	if trade%4 == 0 && seller != 0 {
+	if trade%x.hotPeriod == 0 && seller != 0 {
 		price = 0
 	}
 	for price != 0 && buyer == 0 || buyer == seller {
@@ -144,7 +153,9 @@ func (x *exchange) runTrade(trade int) {
 	if isUnknown {
 		result = nil
 	}
-	x.receiptCounts = append(x.receiptCounts, uint8(receiptCount))
+	if x.readsReceipts {
+		x.receiptCounts = append(x.receiptCounts, uint8(receiptCount))
+	}
 	x.recordCall(request, result)
 }
 
@@ -186,7 +197,9 @@ func (x *exchange) readAll() {
 func TestTradeHistory(t *testing.T) {
 	t.Parallel()
 	var calls []Call
-	generateTrades(func(call Call) { calls = append(calls, call) }, 3000, 30000, 100)
+	generateTrades(func(call Call) { calls = append(calls, call) }, exchangeOptions{
+		accountCount: 3000, tradeCount: 30000, initialBalance: 1000, hotPeriod: 4, unknownPeriod: 100, readsReceipts: true,
+	})
 	report := checkCalls(t, calls, Options{})
 	require.Nil(t, report.Violation)
 	require.Equal(t, len(calls), report.CommittedCount+report.RejectedCount+report.ReadCount+report.UnknownCount)
@@ -201,6 +214,7 @@ func TestTradeHistory(t *testing.T) {
 	require.Contains(t, violation.Message, final.Versions[0].Key)
 }
 
+// BenchmarkCheckTrades checks a history like that of scenarios/cluster/mission.toml.
 func BenchmarkCheckTrades(b *testing.B) {
 	path := *benchmarkPath
 	if path == "" {
@@ -209,7 +223,9 @@ func BenchmarkCheckTrades(b *testing.B) {
 	file, err := os.Create(path)
 	require.NoError(b, err)
 	recorder := NewStreamRecorder(Source{Name: "benchmark"}, file)
-	generateTrades(recorder.Record, 600_000, *benchmarkTradeCount, max(100, *benchmarkTradeCount/50_000))
+	generateTrades(recorder.Record, exchangeOptions{
+		accountCount: 2_000_000, tradeCount: *benchmarkTradeCount, initialBalance: 1_000_000, hotPeriod: 36, unknownPeriod: max(100, *benchmarkTradeCount/50_000),
+	})
 	require.NoError(b, recorder.Close())
 	info, err := file.Stat()
 	require.NoError(b, err)
@@ -224,7 +240,7 @@ func BenchmarkCheckTrades(b *testing.B) {
 
 func BenchmarkRecordTrade(b *testing.B) {
 	var calls []Call
-	generateTrades(func(call Call) { calls = append(calls, call) }, 500, 1000, 100)
+	generateTrades(func(call Call) { calls = append(calls, call) }, exchangeOptions{accountCount: 500, tradeCount: 1000, initialBalance: 1000, hotPeriod: 4, unknownPeriod: 100})
 	recorder := NewRecorder(Source{})
 	for i := 0; b.Loop(); i++ {
 		recorder.Record(calls[1+i%1000])

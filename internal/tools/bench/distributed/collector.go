@@ -115,7 +115,7 @@ func (c *collector) agreeOnPlan(ctx context.Context) (*plan, error) {
 	}
 	agreed := &plan{
 		Namespace: strings.ToLower(rand.Text()[:namespaceLength]) + ".", Layout: c.Layout,
-		GeneratorCounts: make([]int, len(c.Clients)), HistoryDuration: c.HistoryDuration,
+		GeneratorCounts: make([]int, len(c.Clients)), HistoryDuration: c.HistoryDuration, SkipVerification: c.SkipVerification,
 	}
 	c.updateRoster(func(r *roster) {
 		for index := range r.peers {
@@ -203,7 +203,7 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) (err erro
 		}
 		servers.CheckProcesses(ctx, &c.measurements.Findings)
 	}
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || c.SkipVerification {
 		return context.Cause(ctx)
 	}
 	if err := closeHistory(); err != nil {
@@ -234,9 +234,9 @@ func (c *collector) checkHistory(directory string, others []peer) {
 			inputs = append(inputs, history.Input{Path: getHistoryPath(directory, other.Index), ExtraUncertainty: other.delivery.ClockUncertainty})
 		}
 	}
-	c.Progress.Printf("checking the history")
+	c.Progress.Printf("checking the history; the cluster and the other generators are no longer needed")
 	defer debug.SetGCPercent(debug.SetGCPercent(checkGCPercent))
-	result, err := history.CheckFiles(inputs, history.Options{AllowMissingCalls: len(inputs) < c.Share.Count})
+	result, err := history.CheckFiles(inputs, history.Options{AllowMissingCalls: len(inputs) < c.Share.Count, BufferBytes: c.HistoryBufferBytes})
 	bench.AddHistoryResult(c.measurements, result, err)
 }
 

@@ -55,6 +55,10 @@ type Options struct {
 	HistoryPath string
 	// HistoryDuration, if not 0, limits the history to this much of the load.
 	HistoryDuration time.Duration
+	// HistoryBufferBytes is history.Options.BufferBytes.
+	HistoryBufferBytes int64
+	// SkipVerification ends a run with its load, on all generators. Its report then fails.
+	SkipVerification bool
 	// CompareReplicas enables audit.EqualReplicas, for which every server of Cluster reads all its data.
 	CompareReplicas bool
 	// SaveReport, if set, receives the report before each history check, which may
@@ -139,7 +143,7 @@ func (g *generator) newDriver(agreed *plan, repetition int, origin time.Time, di
 			Dataset: workload.NewDataset(g.scenario, g.scenario.Seed+uint64(repetition), agreed.Layout, agreed.Namespace),
 			Share:   g.Share, Fractions: fractions, Committers: g.connections.Measured, Timeline: timeline,
 		},
-		Session: bulk.NewSession(unmeasured, timeline), Progress: g.Progress,
+		Session: bulk.NewSession(unmeasured, timeline), Progress: g.Progress, SkipVerification: agreed.SkipVerification,
 	}
 	if g.Cluster != nil {
 		driver.EndpointGroups = monitor.GetEndpointGroups(g.Cluster)

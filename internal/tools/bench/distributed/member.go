@@ -139,6 +139,9 @@ func (m *member) runRepetition(ctx context.Context) error {
 	m.mutex.Unlock()
 	var upload sync.WaitGroup
 	upload.Go(func() {
+		if driver.SkipVerification {
+			return
+		}
 		m.Progress.Printf("sending the history, whose times are within %v of the collector's", result.ClockUncertainty.Round(time.Microsecond))
 		err := closeHistory()
 		if err == nil {

@@ -71,8 +71,9 @@ type plan struct {
 	Namespace string
 	Layout    topology.Layout
 	// GeneratorCounts is indexed by region.
-	GeneratorCounts []int
-	HistoryDuration time.Duration
+	GeneratorCounts  []int
+	HistoryDuration  time.Duration
+	SkipVerification bool
 }
 
 // delivery is the result of one generator.
