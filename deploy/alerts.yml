@@ -64,6 +64,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is still rebuilding. Do not restart or replace other replicas of its group."
+      - alert: ForestampReplicasDiffer
+        expr: forestamp_mismatched_shards > 0 or increase(forestamp_scrub_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Replicas in the group of {{ $labels.instance }} differ. Its log and `forestamp status` name the shard and the replica."
+      - alert: ForestampErasureLate
+        expr: forestamp_erasure_lag_seconds > 0.75 * forestamp_erasure_bound_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} may keep deleted values for longer than erasure_bound_s."
       - alert: ForestampReplicaLagging
         expr: forestamp_decision_lag_seconds + forestamp_execution_lag_seconds > 2
         for: 2m

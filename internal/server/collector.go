@@ -30,6 +30,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 			count, prometheus.Labels{"action": action})
 	}
 	c.collectNode(writer)
+	c.collectMaintenance(writer)
 
 	disk := s.storageMetrics.Load()
 	writer.writeFlag("disk_full", "A write is waiting for free space.", disk.DiskFull, nil)

@@ -17,8 +17,10 @@ import (
 type streamKind byte
 
 const (
-	snapshotStream streamKind = 1
+	// Kind 1 was the file transfer of storage format 1.
 	statusStream   streamKind = 2
+	snapshotStream streamKind = 3
+	scrubStream    streamKind = 4
 )
 
 // streamIdleTimeout ends a stream whose other end is paused or has a stalled disk.
@@ -64,8 +66,9 @@ func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
 	var err error
 	switch streamKind(kind[0]) {
 	case snapshotStream:
-		s.logger.Info("serving snapshot", "peer", s.getName(from))
-		err = s.storage.Store.ServeSnapshot(s.ctx, stream)
+		err = s.serveSnapshot(from, stream)
+	case scrubStream:
+		err = s.followScrubRound(stream)
 	case statusStream:
 		_, err = protodelim.MarshalTo(stream, s.getMemberStatus())
 	default:

@@ -78,6 +78,8 @@ type Server struct {
 	durableSlot       atomic.Uint64
 	draining          atomic.Bool
 	receivingSnapshot atomic.Bool
+	catchUp           catchUpState
+	scrub             scrubState
 	nextPeerWarningAt []atomic.Int64 // By NodeID, in monotonic time.
 }
 
@@ -147,6 +149,9 @@ func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 			return err
 		},
 		RecordBytes:            int64(cluster.RecordRetentionMiB) << 20,
+		RecordDiskPercent:      cluster.RecordRetentionPercent,
+		RecordAge:              time.Duration(cluster.RecordRetentionSeconds) * time.Second,
+		ErasureBound:           time.Duration(cluster.ErasureBoundSeconds) * time.Second,
 		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
 		OpenTableCount:         s.descriptors.tableCount,
 		Logger:                 s.logger,

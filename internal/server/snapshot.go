@@ -2,25 +2,21 @@ package server
 
 import (
 	"context"
-	"errors"
+	"io"
 	"net"
-	"os"
-	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
-)
-
-const (
-	// A failed transfer resumes only from the same peer, so that peer is retried
-	// first, unless it has stalled.
-	snapshotAttemptsPerSource = 3
-	snapshotRetryDelay        = 500 * time.Millisecond
 )
 
 // runReplicas runs one replica after another, with a snapshot installed between
 // them, until ctx ends.
 func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
+	s.background.Go(s.monitorCatchUp)
+	s.background.Go(s.runScrubber)
 	for {
 		r, err := newReplica(s, trusted)
 		if err != nil {
@@ -45,41 +41,43 @@ func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
 	}
 }
 
-// startSnapshotFetch copies the store of one of sources in the background,
-// unless a transfer is running, and then stops r so that the copy is installed.
+// startSnapshotFetch copies the state from sources in the background, unless a
+// transfer is running, and then stops r so that the copy is installed. After a
+// failure the Node's next request resumes the copy.
 func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 	if s.receivingSnapshot.Swap(true) {
 		return
 	}
-	sources = slices.Clone(sources)
+	s.catchUp.markBehind()
+	var names []string
+	var peers []storage.SnapshotSource
+	for _, source := range sources {
+		names = append(names, s.getName(source))
+		peers = append(peers, storage.SnapshotSource{Name: s.getName(source), UseStream: func(ctx context.Context, use func(io.ReadWriter) error) error {
+			return s.useStream(ctx, source, snapshotStream, func(stream net.Conn) error { return use(stream) })
+		}})
+	}
 	s.background.Go(func() {
-		for _, source := range sources {
-			for range snapshotAttemptsPerSource {
-				s.logger.Info("requesting snapshot", "peer", s.getName(source))
-				err := s.receiveSnapshot(source)
-				if err == nil {
-					r.requestStop()
-					return
-				}
-				s.logger.Warn("snapshot transfer failed", "peer", s.getName(source), "error", err)
-				if !sleepContext(s.ctx, snapshotRetryDelay) {
-					return
-				}
-				if errors.Is(err, os.ErrDeadlineExceeded) {
-					break
-				}
-			}
+		s.logger.Info("requesting snapshot", "peers", names)
+		if _, err := s.storage.Store.ReceiveSnapshot(s.ctx, peers, s.chooseCutSlot); err != nil {
+			s.logger.Warn("snapshot transfer failed", "error", err)
+			s.receivingSnapshot.Store(false)
+		} else {
+			r.requestStop()
 		}
-		s.receivingSnapshot.Store(false)
 	})
 }
 
-func (s *Server) receiveSnapshot(source topology.NodeID) error {
-	return s.useStream(s.ctx, source, snapshotStream, func(stream net.Conn) error {
-		_, err := s.storage.Store.ReceiveSnapshot(s.ctx, stream)
-		return err
+func (s *Server) serveSnapshot(peer topology.NodeID, stream net.Conn) error {
+	return s.storage.Store.ServeSnapshot(s.ctx, int(peer), stream, func(ctx context.Context, slot state.Slot) (*storage.View, error) {
+		ctx, cancel := context.WithTimeout(ctx, streamIdleTimeout)
+		defer cancel()
+		return s.CutState(ctx, slot, func() {})
 	})
 }
+
+// chooseCutSlot returns a slot for a cut of this group. It is odd, and so never that of an operator's command.
+func (s *Server) chooseCutSlot() state.Slot { return admin.ChooseCutSlot(s.GetNodeStatus()) | 1 }
 
 // sleepContext returns true after duration, or false as soon as ctx ends.
 func sleepContext(ctx context.Context, duration time.Duration) bool {

@@ -67,6 +67,8 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		Rebuilding:        published.Rebuilding,
 		Draining:          draining,
 		ReceivingSnapshot: s.receivingSnapshot.Load(),
+		CatchUp:           s.catchUp.progress.Load(),
+		ShardMismatches:   s.listShardMismatches(),
 		DiskFull:          s.storageMetrics.Load().DiskFull,
 		ClockSynchronized: published.Synchronized,
 		ClusterTimeNs:     int64(s.GetClusterTime()),

@@ -16,8 +16,9 @@ const cutLead = 2 * time.Second
 
 // ChooseCutSlot returns a slot that no node will have executed when a request
 // reaches it, given statuses that were just received. Nil elements are ignored.
+// The slot is even; the nodes use odd ones for their own cuts.
 func ChooseCutSlot(statuses ...*adminv1.NodeStatus) state.Slot {
-	return state.GetEndedSlot(GetMedianClusterTime(statuses...) + cutLead)
+	return state.GetEndedSlot(GetMedianClusterTime(statuses...)+cutLead) &^ 1
 }
 
 // GetMedianClusterTime returns the cluster time that statuses report, or 0 if

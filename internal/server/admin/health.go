@@ -67,11 +67,12 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 		}
 	}
 	cluster.Problems = append(cluster.Problems, diagnoseClocks(cluster)...)
+	cluster.Problems = append(cluster.Problems, diagnoseShards(cluster)...)
 	for _, member := range cluster.Members {
 		if member.State == StateUnreachable {
 			addProblem("node %s is unreachable from %s: %s", member.Name, cluster.Reporter, member.Error)
 		} else if member.State != StateHealthy {
-			addProblem("node %s is %s", member.Name, member.State)
+			addProblem("node %s is %s%s", member.Name, member.State, describeCatchUp(member.Status.CatchUp))
 		}
 		var silentPeers []string
 		for _, link := range member.Status.GetLinks() {

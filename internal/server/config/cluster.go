@@ -36,8 +36,15 @@ type Settings struct {
 	// MemoryBudgetMiB is the resident memory that each server process stays within.
 	MemoryBudgetMiB int `toml:"memory_budget_mib"`
 	// RecordRetentionMiB is the disk space for slot records, from which a replica
-	// catches up without a snapshot.
-	RecordRetentionMiB int `toml:"record_retention_mib"`
+	// catches up without a snapshot. 0 selects RecordRetentionPercent of the disk.
+	RecordRetentionMiB     int `toml:"record_retention_mib"`
+	RecordRetentionPercent int `toml:"record_retention_percent"`
+	// RecordRetentionSeconds is the age at which slot records are deleted.
+	RecordRetentionSeconds int `toml:"record_retention_s"`
+	// ErasureBoundSeconds is the time after which no file holds a deleted or overwritten value.
+	ErasureBoundSeconds int `toml:"erasure_bound_s"`
+	// ScrubRateMiB is the MiB per second that a node hashes to compare replicas. 0 disables that.
+	ScrubRateMiB int `toml:"scrub_rate_mib_per_s"`
 	// SnapshotRateMiB limits the MiB per second at which a node serves snapshots.
 	SnapshotRateMiB int `toml:"snapshot_rate_mib_per_s"`
 	// TLSDirectory holds the files of `forestamp cert`. Empty disables TLS. Load
@@ -59,11 +66,14 @@ type Node struct {
 // NewCluster returns a Cluster with the default settings and no regions or nodes.
 func NewCluster() *Cluster {
 	return &Cluster{Settings: Settings{
-		ShardCount:           topology.DefaultShardCount,
-		RequestWindowSeconds: int(node.DefaultRequestWindow.Seconds()),
-		MemoryBudgetMiB:      1024,
-		RecordRetentionMiB:   storage.DefaultRecordBytes >> 20,
-		SnapshotRateMiB:      storage.DefaultSnapshotBytesPerSecond >> 20,
+		ShardCount:             topology.DefaultShardCount,
+		RequestWindowSeconds:   int(node.DefaultRequestWindow.Seconds()),
+		MemoryBudgetMiB:        1024,
+		RecordRetentionPercent: storage.DefaultRecordDiskPercent,
+		RecordRetentionSeconds: int(storage.DefaultRecordAge.Seconds()),
+		ErasureBoundSeconds:    int(storage.DefaultErasureBound.Seconds()),
+		ScrubRateMiB:           4,
+		SnapshotRateMiB:        storage.DefaultSnapshotBytesPerSecond >> 20,
 	}}
 }
 

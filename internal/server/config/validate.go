@@ -44,7 +44,11 @@ func (c *Cluster) validateFields() *fieldError {
 		{"shard_count", c.ShardCount, c.GetLayout().GroupCount, 1 << 20},
 		{"request_window_s", c.RequestWindowSeconds, 5, 24 * 60 * 60},
 		{"memory_budget_mib", c.MemoryBudgetMiB, 128, 1 << 24},
-		{"record_retention_mib", c.RecordRetentionMiB, 1, 1 << 24},
+		{"record_retention_mib", c.RecordRetentionMiB, 0, 1 << 24},
+		{"record_retention_percent", c.RecordRetentionPercent, 1, 80},
+		{"record_retention_s", c.RecordRetentionSeconds, 10, 1 << 30},
+		{"erasure_bound_s", c.ErasureBoundSeconds, max(4*c.RequestWindowSeconds, 120), 1 << 30},
+		{"scrub_rate_mib_per_s", c.ScrubRateMiB, 0, 256},
 		{"snapshot_rate_mib_per_s", c.SnapshotRateMiB, 1, 1 << 20},
 	} {
 		if setting.value < setting.minimum || setting.value > setting.maximum {

@@ -164,7 +164,7 @@ func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
 // writeDeferredTables writes the job's entries, and deletes those whose records are deleted.
 func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) error {
 	start, end := []byte{deferredPrefix}, getDeferredBound(job.metadata.CompactedSlot)
-	exist, err := e.checkKeysExist(start, end)
+	exist, err := checkKeysExist(e.database, start, end)
 	if exist && err == nil {
 		err = tables.writeRangeDeletion(start, end)
 	}

@@ -46,12 +46,15 @@ type engine struct {
 	durable           metadata
 	firstResultPeriod uint64 // The earlier ones are deleted.
 	references        []rowReference
-	exports           []*snapshotExport
+
+	leases           leaseTable
+	tablesErasedSlot atomic.Uint64
 
 	viewMutex sync.Mutex
 	views     map[*View]struct{}
 
 	flushRequested chan struct{}
+	flushed        chan struct{} // Wakes the eraser.
 	stopping       chan struct{}
 	workers        sync.WaitGroup
 }
@@ -60,7 +63,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	budget := newMemoryBudget(options.MemoryBytes)
 	e := &engine{
 		disk: disk, directory: directory, options: options, keys: keyCodec{options.ShardCount}, databaseOptions: newDatabaseOptions(disk, budget),
-		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), stopping: make(chan struct{}),
+		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1), stopping: make(chan struct{}),
 	}
 	e.pacer = newCompactionPacer(disk, e.stopping)
 	e.databaseOptions.FS = e.pacer
@@ -76,7 +79,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
 	if e.durable, err = readMetadata(e.database); err == nil {
-		e.records, err = openRecordStore(disk, disk.PathJoin(directory, recordDirectoryName), options.RecordBytes, &e.durable)
+		e.records, err = openRecordStore(disk, disk.PathJoin(directory, recordDirectoryName), options, &e.durable)
 	}
 	if err != nil {
 		close(e.stopping)
@@ -95,12 +98,15 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 		e.startFilterScan(state.Space(space), e.rows.filters[space].startBuild())
 	}
 	e.workers.Go(e.runFlusher)
+	e.workers.Go(e.runEraser)
 	return e, nil
 }
 
+const scratchDirectoryName = "scratch"
+
 // getScratchPath returns a path in the directory of files that no restart needs.
 func (e *engine) getScratchPath(elements ...string) string {
-	return e.disk.PathJoin(append([]string{e.directory, "scratch"}, elements...)...)
+	return e.disk.PathJoin(append([]string{e.directory, scratchDirectoryName}, elements...)...)
 }
 
 func validateBatch(batch *state.WriteBatch, appliedSlot state.Slot) error {
@@ -156,7 +162,7 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 		view.job = e.sealJob()
 		view.job.view = view
 	}
-	if view != nil || batch.Sync || e.rows.unflushedBytes.Load() >= e.rows.getFlushBytes() {
+	if batch.Sync || e.rows.unflushedBytes.Load() >= e.rows.getFlushBytes() {
 		sendSignal(e.flushRequested)
 	}
 	return nil

@@ -21,7 +21,7 @@ const (
 	minFlushGap = 50 * time.Millisecond
 	// Flushes wait while level 0 holds maxFillFactor times its compaction threshold.
 	maxFillFactor = 3
-	// maxIngestedTableBytes splits a flush, to bound the files that a snapshot transfer resumes at.
+	// maxIngestedTableBytes splits a flush into tables of the size that compactions expect.
 	maxIngestedTableBytes = 64 << 20
 )
 
@@ -77,17 +77,20 @@ func (e *engine) runFlusher() {
 	for {
 		// The jitter keeps servers that share a disk from flushing together.
 		interval := e.options.FlushInterval*3/4 + rand.N(e.options.FlushInterval/2+1)
+		isRequested := false
 		select {
 		case <-e.stopping:
 			return
 		case <-e.flushRequested:
+			isRequested = true
 		case <-time.After(interval):
 		}
 		started := time.Now()
 		e.applyMutex.Lock()
+		// A cut only moves the end of a periodic flush, and so adds none.
 		if e.modified && len(e.sealedJobs) == 0 {
 			e.sealJob()
-		} else if e.modified {
+		} else if e.modified && isRequested {
 			sendSignal(e.flushRequested)
 		}
 		jobs := e.sealedJobs
@@ -150,14 +153,12 @@ func (e *engine) runJob(job *flushJob) error {
 		job.view.pinState()
 	}
 	job.ranges, job.deferred = nil, nil
-	pinnedAfter, err := e.expireExports()
-	if err == nil {
-		err = e.records.deleteOverBudget(min(job.metadata.RecordsNeededAfter, job.metadata.AppliedSlot, pinnedAfter))
+	if err := e.applyRetention(&job.metadata); err != nil {
+		return err
 	}
-	if err == nil {
-		close(job.done)
-	}
-	return err
+	close(job.done)
+	sendSignal(e.flushed)
+	return nil
 }
 
 // writeTables writes separate tables for the metadata, the data, the deletion of

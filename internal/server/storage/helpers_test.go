@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"net"
 	"slices"
 	"strings"
 	"testing"
@@ -219,24 +218,6 @@ func (m *model) requireEqual(t testing.TB, store *Store) {
 	for after := state.Slot(0); m.requireRecords(t, store, state.RecordRead{After: after, Through: m.last.AppliedSlot, MaxBytes: 1 << 30}); {
 		after++
 	}
-}
-
-// transferSnapshot runs one transfer, with the receiver's end of the stream passed through wrap.
-func transferSnapshot(t testing.TB, source, target *Store, wrap func(net.Conn) net.Conn) (state.Slot, error) {
-	sourceEnd, targetEnd := net.Pipe()
-	served := make(chan struct{})
-	go func() {
-		defer close(served)
-		_ = source.ServeSnapshot(t.Context(), sourceEnd) // The receiver observes any failure.
-		_ = sourceEnd.Close()
-	}()
-	if wrap != nil {
-		targetEnd = wrap(targetEnd)
-	}
-	slot, err := target.ReceiveSnapshot(t.Context(), targetEnd)
-	require.NoError(t, targetEnd.Close())
-	<-served
-	return slot, err
 }
 
 func listPaths(t testing.TB, fileSystem vfs.FS, directory, suffix string) (paths []string) {

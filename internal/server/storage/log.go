@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/klauspost/compress/s2"
 
@@ -42,8 +43,8 @@ type chunkLocation struct {
 
 func (c *chunkLocation) getEnd() int64 { return c.offset + c.size }
 
-func openLog(disk *guardedFS, directory string) (*Log, error) {
-	pool, err := openSegmentPool(disk, directory)
+func openLog(disk *guardedFS, directory string, maxSegmentAge time.Duration) (*Log, error) {
+	pool, err := openSegmentPool(disk, directory, maxSegmentAge)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +133,7 @@ func (l *Log) chooseLocation(size int64) (*logSegment, int64) {
 		return l.pool.acquireSegment(), segmentHeaderBytes
 	}
 	last := &l.chunks[len(l.chunks)-1]
-	if last.getEnd()+size > last.segment.size {
+	if last.getEnd()+size > last.segment.size || l.pool.isExpired(last.segment) {
 		if segment := l.pool.acquireSegment(); segment != nil {
 			return segment, segmentHeaderBytes
 		}

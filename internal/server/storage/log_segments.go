@@ -35,6 +35,7 @@ type logSegment struct {
 	file       vfs.File
 	salt       uint32
 	size       int64
+	createdAt  time.Time
 	releasedAt time.Time
 }
 
@@ -47,8 +48,10 @@ func (s *logSegment) writeDurably(frame []byte, offset int64) error {
 
 // segmentPool owns the log's files, and creates and deletes them in the background.
 type segmentPool struct {
-	disk       *guardedFS
-	directory  string
+	disk      *guardedFS
+	directory string
+	// An older segment is replaced, because bytes that no later chunk overwrites would stay for good.
+	maxAge     time.Duration
 	totalBytes atomic.Int64
 	acquired   chan struct{}
 	stopping   chan struct{}
@@ -59,8 +62,8 @@ type segmentPool struct {
 	free     []*logSegment // A stack, so that the surplus stays unused.
 }
 
-func openSegmentPool(disk *guardedFS, directory string) (*segmentPool, error) {
-	p := &segmentPool{disk: disk, directory: directory, acquired: make(chan struct{}, 1), stopping: make(chan struct{})}
+func openSegmentPool(disk *guardedFS, directory string, maxAge time.Duration) (*segmentPool, error) {
+	p := &segmentPool{disk: disk, directory: directory, maxAge: maxAge, acquired: make(chan struct{}, 1), stopping: make(chan struct{})}
 	if err := p.openFiles(); err != nil {
 		return nil, errors.Join(err, p.closeFiles())
 	}
@@ -104,6 +107,11 @@ func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error)
 		return nil, err
 	}
 	segment := &logSegment{path: path, file: file, salt: salt, size: info.Size()}
+	// A name of format 1 has no creation time, and the segment counts as expired.
+	var seconds int64
+	if _, err := fmt.Sscanf(p.disk.PathBase(path), "%d-", &seconds); err == nil {
+		segment.createdAt = time.Unix(seconds, 0)
+	}
 	p.totalBytes.Add(segment.size)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -112,7 +120,7 @@ func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error)
 }
 
 func (p *segmentPool) createSegment() (*logSegment, error) {
-	path, salt := p.disk.PathJoin(p.directory, fmt.Sprintf("%016x.log", rand.Uint64())), rand.Uint32()
+	path, salt := p.disk.PathJoin(p.directory, fmt.Sprintf("%d-%016x.log", time.Now().Unix(), rand.Uint64())), rand.Uint32()
 	size := min(max(p.totalBytes.Load()/2, minLogSegmentBytes), maxLogSegmentBytes)
 	err := p.disk.replaceFile(path, func(writer io.Writer) error {
 		block := make([]byte, preallocationStepBytes)
@@ -146,7 +154,7 @@ func (p *segmentPool) startWorker(retained []chunkLocation) {
 		for p.disk.recordFailure(p.adjustFreeSegments()) == nil {
 			select {
 			case <-p.acquired:
-			case <-time.After(freeSegmentTimeout):
+			case <-time.After(min(freeSegmentTimeout, p.maxAge/4)):
 			case <-p.stopping:
 				return
 			}
@@ -159,8 +167,14 @@ func (p *segmentPool) adjustFreeSegments() error {
 		p.mutex.Lock()
 		freeCount := len(p.free)
 		var surplus *logSegment
-		if freeCount > spareSegmentCount && time.Since(p.free[0].releasedAt) >= freeSegmentTimeout {
-			surplus, p.free = p.free[0], p.free[1:]
+		index := slices.IndexFunc(p.free, p.isExpired)
+		hasExpired := index >= 0
+		if !hasExpired && freeCount > 0 && time.Since(p.free[0].releasedAt) >= freeSegmentTimeout {
+			index = 0
+		}
+		if freeCount > spareSegmentCount && index >= 0 {
+			surplus = p.free[index]
+			p.free = slices.Delete(p.free, index, index+1)
 			p.segments = slices.DeleteFunc(p.segments, func(s *logSegment) bool { return s == surplus })
 		}
 		p.mutex.Unlock()
@@ -170,7 +184,7 @@ func (p *segmentPool) adjustFreeSegments() error {
 			if err := errors.Join(surplus.file.Close(), p.disk.Remove(surplus.path)); err != nil {
 				return err
 			}
-		case freeCount < spareSegmentCount:
+		case freeCount < spareSegmentCount || hasExpired:
 			segment, err := p.createSegment()
 			if err != nil {
 				return err
@@ -180,6 +194,11 @@ func (p *segmentPool) adjustFreeSegments() error {
 			return nil
 		}
 	}
+}
+
+// isExpired is also true if the wall clock was set back by that age. Creation times are rounded down to seconds.
+func (p *segmentPool) isExpired(segment *logSegment) bool {
+	return time.Since(segment.createdAt).Abs() > p.maxAge+time.Second
 }
 
 // acquireSegment returns a free segment, or nil if there is none.

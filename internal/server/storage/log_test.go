@@ -126,7 +126,7 @@ func FuzzDecodeRecordBlock(f *testing.F) {
 	f.Add([]byte("\x01\x02ab\x03\x00"))
 	f.Add([]byte("\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"))
 	f.Fuzz(func(t *testing.T, plain []byte) {
-		records, err := decodeRecordBlock(encodeFrame(appendCompressed(make([]byte, 8), plain)))
+		records, err := appendDecodedBlock(nil, encodeFrame(appendCompressed(make([]byte, 8), plain)), 0)
 		if err != nil {
 			require.ErrorIs(t, err, errRecordBlock)
 		}

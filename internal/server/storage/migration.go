@@ -17,7 +17,7 @@ import (
 // which also deletes the old keys, so after a crash the remaining ones are moved.
 // The first step writes the new version, which earlier releases refuse.
 func (e *engine) upgradeFormat() error {
-	hasLegacyEntries, err := e.checkKeysExist([]byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
+	hasLegacyEntries, err := checkKeysExist(e.database, []byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
 	if err != nil {
 		return err
 	}
@@ -60,15 +60,15 @@ func (e *engine) checkShardCount(hasLegacyEntries bool) error {
 			return err
 		}
 	}
-	hasEntries, err := e.checkKeysExist([]byte{dataPrefix}, []byte{resultPrefix + 1})
+	hasEntries, err := checkKeysExist(e.database, []byte{dataPrefix}, []byte{resultPrefix + 1})
 	if hasEntries {
 		return fmt.Errorf("the store has shard count %d, but the configured shard count is %d", e.applied.ShardCount, e.options.ShardCount)
 	}
 	return err
 }
 
-func (e *engine) checkKeysExist(start, end []byte) (bool, error) {
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+func checkKeysExist(database *pebble.DB, start, end []byte) (bool, error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return false, err
 	}

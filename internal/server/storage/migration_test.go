@@ -55,7 +55,7 @@ func TestMigrationSurvivesCrashAtEveryWrite(t *testing.T) {
 	expected.requireEqual(t, storage.Store)
 	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) {
 		expected.requireEqual(t, recovered.Store)
-		hasLegacyEntries, err := recovered.Store.engine.Load().checkKeysExist([]byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
+		hasLegacyEntries, err := checkKeysExist(recovered.Store.engine.Load().database, []byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
 		require.NoError(t, err)
 		require.False(t, hasLegacyEntries)
 	})

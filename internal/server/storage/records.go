@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -14,175 +15,181 @@ import (
 
 const (
 	recordDirectoryName   = "records"
-	recordBlockBytes      = 64 << 10 // A block ends with the record that reaches this size.
-	maxRecordSegmentBytes = 16 << 20
-	// Deleted segments are reused, up to this count, because overwriting blocks
-	// is cheaper than allocating them, above all on thinly provisioned disks.
-	maxFreeSegmentCount = 8
+	recordBlockBytes      = 32 << 10 // A block ends with the record that reaches this size.
+	maxRecordSegmentBytes = 64 << 20
+	pageBytes             = 4 << 10
 )
 
-// recordExtent is the valid prefix of a record segment file. Bytes after it
-// belong to batches that a crash discarded, or to an earlier use of the file.
-type recordExtent struct {
-	FirstSlot state.Slot `json:"first_slot"`
-	LastSlot  state.Slot `json:"last_slot"`
-	Bytes     int64      `json:"bytes"`
-}
-
-func (e recordExtent) getFileName() string { return fmt.Sprintf("%020d.rec", e.FirstSlot) }
-
-type recordBlock struct {
-	lastSlot     state.Slot
-	offset, size int64
-}
-
+// recordSegment is one record file. It is finished when it receives no further block.
 type recordSegment struct {
 	recordExtent
-	blocks []recordBlock // Nil until the first read of a segment of an earlier process.
+	blocks  []recordBlock // Of an indexed segment, nil unless it was recently written or read.
+	indexed bool          // It is finished and synced, and its index file exists.
+	// No byte of the file, those of an earlier use included, is older than residueSlot.
+	residueSlot state.Slot
 }
 
 // recordStore keeps the slot records in append-only files of compressed blocks.
-// The extents in the store's metadata are its only manifest, so records and
-// entries become durable together.
+// The store's metadata holds the extent of the last file, so records and entries
+// become durable together. The names of the index files hold the earlier extents.
 type recordStore struct {
-	disk                      *guardedFS
-	directory                 string
-	budgetBytes, segmentBytes int64
+	disk      *guardedFS
+	directory string
+	retention recordRetention
 
 	// The writer's state, guarded by engine.applyMutex.
-	file            vfs.File
-	fileBytes       int64
-	unsynced        recordSync
-	plain, frame    []byte
-	compressor      compressor
-	writebackOffset int64
+	current       *openSegment
+	unsynced      recordSync
+	plain, frames []byte
+	compressor    compressor
 
 	mutex         sync.Mutex
 	segments      []*recordSegment
-	freePaths     []string
+	cachedIndexes []*recordSegment // The indexed segments that have blocks, oldest first.
+	freeFiles     []freeRecordFile
+	totalBytes    int64
 	compactedSlot state.Slot // The highest slot of a deleted record.
+}
+
+type openSegment struct {
+	*recordSegment
+	file            vfs.File
+	reused          bool
+	writebackOffset int64
 }
 
 // recordSync is the work that makes the records written so far durable.
 type recordSync struct {
-	finishedFiles []vfs.File
-	currentFile   vfs.File
-	fileCreated   bool
+	finished    []*openSegment
+	currentFile vfs.File
+	fileCreated bool
 }
 
-func openRecordStore(disk *guardedFS, directory string, budgetBytes int64, stored *metadata) (*recordStore, error) {
-	r := &recordStore{
-		disk: disk, directory: directory, compactedSlot: stored.CompactedSlot,
-		budgetBytes: budgetBytes, segmentBytes: min(max(budgetBytes/8, recordBlockBytes), maxRecordSegmentBytes),
-	}
+func openRecordStore(disk *guardedFS, directory string, options Options, stored *metadata) (*recordStore, error) {
 	if err := disk.createDirectory(directory); err != nil {
 		return nil, err
 	}
-	names, err := disk.List(directory)
-	if err != nil {
-		return nil, err
-	}
-	for _, extent := range stored.RecordExtents {
-		switch {
-		case slices.Contains(names, extent.getFileName()):
-			r.segments = append(r.segments, &recordSegment{recordExtent: extent})
-		case extent.LastSlot <= stored.RecordsNeededAfter: // Deleted, or omitted from a snapshot.
-			r.segments, r.compactedSlot = nil, extent.LastSlot
-		default:
-			return nil, fmt.Errorf("file %s with the records of slots %d to %d is missing", r.getPath(extent), extent.FirstSlot, extent.LastSlot)
-		}
-	}
-	for _, name := range names {
-		if !slices.ContainsFunc(r.segments, func(s *recordSegment) bool { return s.getFileName() == name }) {
-			if err := disk.Remove(disk.PathJoin(directory, name)); err != nil {
-				return nil, err
-			}
-		}
-	}
-	return r, nil
+	r := &recordStore{disk: disk, directory: directory, compactedSlot: stored.CompactedSlot}
+	r.retention = newRecordRetention(options, r.getDiskUsage())
+	return r, r.recoverSegments(stored)
 }
 
-func (r *recordStore) getPath(extent recordExtent) string {
-	return r.disk.PathJoin(r.directory, extent.getFileName())
-}
+func (r *recordStore) getPath(name string) string { return r.disk.PathJoin(r.directory, name) }
 
 func (r *recordStore) appendRecords(records []state.SlotRecord) error {
 	for len(records) > 0 {
-		count, plain := 0, r.plain[:0]
-		for ; count < len(records) && len(plain) < recordBlockBytes; count++ {
-			plain = binary.AppendUvarint(plain, uint64(records[count].Slot))
-			plain = append(binary.AppendUvarint(plain, uint64(len(records[count].Data))), records[count].Data...)
+		if r.current == nil {
+			if err := r.startSegment(records[0].Slot); err != nil {
+				return err
+			}
 		}
-		firstSlot, lastSlot := records[0].Slot, records[count-1].Slot
-		frame := finishFrame(r.compressor.appendBlock(byteOrder.AppendUint64(startFrame(r.frame), uint64(lastSlot)), plain), 0)
-		if cap(frame) <= maxRetainedBufferBytes {
-			r.plain, r.frame = plain, frame
+		blocks, frames := r.current.blocks, r.frames[:0]
+		for len(records) > 0 && len(frames) < writebackBytes && r.current.Bytes+int64(len(frames)) < r.retention.segmentBytes {
+			var count int
+			frames, count = r.appendFrame(frames, records)
+			blocks = append(blocks, recordBlock{records[count-1].Slot, r.current.Bytes + int64(len(frames))})
+			records = records[count:]
 		}
-		if err := r.writeBlock(frame, firstSlot, lastSlot); err != nil {
+		if err := r.writeFrames(frames, blocks); err != nil {
 			return err
 		}
-		records = records[count:]
 	}
 	return nil
 }
 
-func (r *recordStore) writeBlock(frame []byte, firstSlot, lastSlot state.Slot) error {
-	var created *recordSegment
-	if r.file == nil || r.fileBytes >= r.segmentBytes {
-		created = &recordSegment{recordExtent: recordExtent{FirstSlot: firstSlot}}
-		file, err := r.createFile(r.getPath(created.recordExtent))
-		if err != nil {
-			return err
-		}
-		if r.file != nil {
-			r.unsynced.finishedFiles = append(r.unsynced.finishedFiles, r.file)
-		}
-		r.file, r.fileBytes, r.writebackOffset, r.unsynced.fileCreated = file, 0, 0, true
+// appendFrame appends a block of the first count records.
+func (r *recordStore) appendFrame(frames []byte, records []state.SlotRecord) (_ []byte, count int) {
+	plain := r.plain[:0]
+	for ; count < len(records) && len(plain) < recordBlockBytes; count++ {
+		plain = appendSlotRecord(plain, records[count])
 	}
-	block := recordBlock{lastSlot, r.fileBytes, int64(len(frame))}
-	if _, err := r.file.Write(frame); err != nil {
+	if cap(plain) <= maxRetainedBufferBytes {
+		r.plain = plain
+	}
+	start := len(frames)
+	frames = byteOrder.AppendUint64(append(frames, make([]byte, frameHeaderBytes)...), uint64(records[count-1].Slot))
+	frames = r.compressor.appendBlock(frames, plain)
+	startFrame(frames[start:])
+	finishFrame(frames[start:], 0)
+	return frames, count
+}
+
+func appendSlotRecord(buffer []byte, record state.SlotRecord) []byte {
+	return appendLengthPrefixed(binary.AppendUvarint(buffer, uint64(record.Slot)), record.Data)
+}
+
+// writeFrames extends the current segment, whose index is then blocks.
+func (r *recordStore) writeFrames(frames []byte, blocks []recordBlock) error {
+	segment, last := r.current, blocks[len(blocks)-1]
+	if segment.reused {
+		// The kernel would read a partly overwritten page from the disk.
+		frames = append(frames, make([]byte, -last.end&(pageBytes-1))...)
+	}
+	if cap(frames) <= maxRetainedBufferBytes {
+		r.frames = frames
+	}
+	if _, err := segment.file.WriteAt(frames, segment.Bytes); err != nil {
 		return err
 	}
-	r.fileBytes += block.size
-	r.unsynced.currentFile = r.file
-	if r.fileBytes-r.writebackOffset >= writebackBytes {
-		r.writebackOffset = r.fileBytes
-		if _, err := r.file.SyncTo(r.fileBytes); err != nil {
+	r.unsynced.currentFile = segment.file
+	if last.end-segment.writebackOffset >= writebackBytes {
+		segment.writebackOffset = last.end
+		if _, err := segment.file.SyncTo(last.end &^ (pageBytes - 1)); err != nil {
 			return err
 		}
 	}
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if created != nil {
-		r.segments = append(r.segments, created)
+	if segment.Bytes == 0 {
+		segment.AfterSlot = r.getLastSlot()
+		r.segments = append(r.segments, segment.recordSegment)
 	}
-	segment := r.segments[len(r.segments)-1]
-	segment.LastSlot, segment.Bytes, segment.blocks = lastSlot, r.fileBytes, append(segment.blocks, block)
+	r.totalBytes += last.end - segment.Bytes
+	segment.LastSlot, segment.Bytes, segment.blocks = last.lastSlot, last.end, blocks
+	r.mutex.Unlock()
+	if last.end >= r.retention.segmentBytes {
+		r.finishSegment()
+	}
 	return nil
 }
 
-func (r *recordStore) createFile(path string) (vfs.File, error) {
-	r.mutex.Lock()
-	if len(r.freePaths) == 0 {
-		r.mutex.Unlock()
-		return r.disk.Create(path, vfs.WriteCategoryUnspecified)
+// getLastSlot returns the slot of the last record, deleted or not. The caller holds the mutex.
+func (r *recordStore) getLastSlot() state.Slot {
+	if len(r.segments) == 0 {
+		return r.compactedSlot
 	}
-	freePath := r.freePaths[0]
-	r.freePaths = r.freePaths[1:]
-	r.mutex.Unlock()
-	if err := r.disk.Rename(freePath, path); err != nil {
-		return nil, err
+	return r.segments[len(r.segments)-1].LastSlot
+}
+
+func (r *recordStore) startSegment(firstSlot state.Slot) (err error) {
+	segment := &openSegment{recordSegment: &recordSegment{recordExtent: recordExtent{FirstSlot: firstSlot}, residueSlot: firstSlot}}
+	path := r.getPath(segment.getFileName())
+	if free, ok := r.takeFreeFile(); !ok {
+		segment.file, err = r.disk.Create(path, vfs.WriteCategoryUnspecified)
+	} else if err = r.disk.Rename(free.path, path); err == nil {
+		segment.reused, segment.residueSlot = true, free.residueSlot
+		segment.file, err = r.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	}
-	return r.disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		r.current, r.unsynced.fileCreated = segment, true
+	}
+	return err
+}
+
+func (r *recordStore) finishSegment() {
+	r.unsynced.finished = append(r.unsynced.finished, r.current)
+	r.current, r.unsynced.currentFile = nil, nil
 }
 
 // sealRecords describes the records written so far in target and returns the work that makes them durable.
 func (r *recordStore) sealRecords(target *metadata) recordSync {
+	if r.current != nil && getSlotAge(r.current.FirstSlot, target.AppliedSlot) >= r.retention.segmentAge {
+		r.finishSegment()
+	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	target.CompactedSlot, target.RecordExtents = r.compactedSlot, nil
-	for _, segment := range r.segments {
-		target.RecordExtents = append(target.RecordExtents, segment.recordExtent)
+	if len(r.segments) > 0 {
+		target.RecordExtents = []recordExtent{r.segments[len(r.segments)-1].recordExtent}
 	}
 	work := r.unsynced
 	r.unsynced = recordSync{}
@@ -190,51 +197,85 @@ func (r *recordStore) sealRecords(target *metadata) recordSync {
 }
 
 func (r *recordStore) syncRecords(work recordSync) (err error) {
-	for _, file := range work.finishedFiles {
-		err = errors.Join(err, file.SyncData(), file.Close())
+	for _, segment := range work.finished {
+		err = errors.Join(err, segment.file.SyncData())
+		// Only a peer that was down reads the file again.
+		dropCachedPages(segment.file)
+		err = errors.Join(err, segment.file.Close(), r.writeIndex(segment.recordExtent, segment.blocks))
 	}
 	if work.currentFile != nil {
 		err = errors.Join(err, work.currentFile.SyncData())
 	}
-	if work.fileCreated {
+	if work.fileCreated || len(work.finished) > 0 {
 		err = errors.Join(err, r.disk.syncDirectory(r.directory))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, segment := range work.finished {
+		segment.indexed = true
+		r.cacheIndex(segment.recordSegment, segment.blocks)
 	}
 	return err
 }
 
-// deleteOverBudget deletes the oldest segments that end at or before
-// neededAfter, which must be durable, while the total exceeds the budget.
-func (r *recordStore) deleteOverBudget(neededAfter state.Slot) error {
-	r.mutex.Lock()
-	// Every restart begins a segment; the minimum charge bounds their number.
-	getCharge := func(segment *recordSegment) int64 { return max(segment.Bytes, r.segmentBytes/4) }
-	excessBytes := -r.budgetBytes
+// recoverSegments finds the segments that stored covers and removes all other files.
+func (r *recordStore) recoverSegments(stored *metadata) error {
+	names, err := r.disk.List(r.directory)
+	if err != nil {
+		return err
+	}
+	unused := make(map[string]bool, len(names))
+	for _, name := range names {
+		unused[name] = true
+	}
+	for _, extent := range listExtents(names, stored) {
+		missingSlot := extent.AfterSlot
+		if !unused[extent.getFileName()] {
+			missingSlot = extent.LastSlot
+		}
+		if missingSlot > max(r.getLastSlot(), stored.RecordsNeededAfter) {
+			return fmt.Errorf("the records of slots %d to %d are missing, at or before file %s", r.getLastSlot()+1, missingSlot, r.getPath(extent.getFileName()))
+		}
+		if missingSlot > r.getLastSlot() { // They were deleted after the last flush.
+			r.segments, r.compactedSlot = nil, missingSlot
+		}
+		if missingSlot < extent.LastSlot {
+			r.segments = append(r.segments, &recordSegment{recordExtent: extent, indexed: true, residueSlot: r.retention.getOldestResidue(extent.FirstSlot)})
+		}
+	}
 	for _, segment := range r.segments {
-		excessBytes += getCharge(segment)
+		if !unused[segment.getIndexName()] {
+			err = cmp.Or(err, r.writeIndex(segment.recordExtent, nil))
+		}
+		delete(unused, segment.getFileName())
+		delete(unused, segment.getIndexName())
+		r.totalBytes += segment.Bytes
 	}
-	var paths []string
-	for excessBytes > 0 && len(r.segments) > 1 && r.segments[0].LastSlot <= neededAfter {
-		excessBytes -= getCharge(r.segments[0])
-		paths = append(paths, r.getPath(r.segments[0].recordExtent))
-		r.compactedSlot, r.segments = r.segments[0].LastSlot, r.segments[1:]
+	for name := range unused {
+		err = cmp.Or(err, r.disk.Remove(r.getPath(name)))
 	}
-	reusedCount := min(len(paths), maxFreeSegmentCount-len(r.freePaths))
-	r.mutex.Unlock()
-	for _, path := range paths[reusedCount:] {
-		if err := r.disk.Remove(path); err != nil {
-			return err
+	// The index file of a discarded batch must not reappear once its slots are written again.
+	return cmp.Or(err, r.disk.syncDirectory(r.directory))
+}
+
+// listExtents returns the durable extents in order: those of the index files, then those of the metadata.
+func listExtents(names []string, stored *metadata) (extents []recordExtent) {
+	if len(stored.RecordExtents) == 0 {
+		return nil
+	}
+	for _, name := range names {
+		if extent, ok := parseIndexName(name); ok && extent.LastSlot > stored.CompactedSlot && extent.FirstSlot < stored.RecordExtents[0].FirstSlot {
+			extents = append(extents, extent)
 		}
 	}
-	for _, path := range paths[:reusedCount] {
-		// The old name must be durably gone before the contents change.
-		if err := r.disk.renameDurably(path, path+".free"); err != nil {
-			return err
-		}
-		r.mutex.Lock()
-		r.freePaths = append(r.freePaths, path+".free")
-		r.mutex.Unlock()
+	slices.SortFunc(extents, func(a, b recordExtent) int { return cmp.Compare(a.FirstSlot, b.FirstSlot) })
+	// Format 1 lists every extent in the metadata, without AfterSlot.
+	after := stored.CompactedSlot
+	for _, extent := range stored.RecordExtents {
+		extent.AfterSlot = max(extent.AfterSlot, after)
+		extents, after = append(extents, extent), extent.LastSlot
 	}
-	return nil
+	return extents
 }
 
 // getCompactedSlot returns the highest slot whose record may have been deleted.
@@ -244,21 +285,18 @@ func (r *recordStore) getCompactedSlot() state.Slot {
 	return r.compactedSlot
 }
 
-func (r *recordStore) getTotalBytes() (total int64) {
+func (r *recordStore) getTotalBytes() int64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, segment := range r.segments {
-		total += segment.Bytes
-	}
-	return total
+	return r.totalBytes
 }
 
 func (r *recordStore) close() (err error) {
-	if r.file == nil {
-		return nil
+	if r.current != nil {
+		r.finishSegment()
 	}
-	for _, file := range append(r.unsynced.finishedFiles, r.file) {
-		err = errors.Join(err, file.Close())
+	for _, segment := range r.unsynced.finished {
+		err = errors.Join(err, segment.file.Close())
 	}
 	return err
 }

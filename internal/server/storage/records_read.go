@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sort"
 
 	"github.com/klauspost/compress/s2"
@@ -19,11 +20,11 @@ func (r *recordStore) readRecords(read *state.RecordRead) error {
 	var err error
 	through, byteCount := read.Through, 0
 	for after := read.After; after < through; {
-		var block []state.SlotRecord
-		if block, err = r.readBlockAfter(after); len(block) == 0 {
+		var span []state.SlotRecord
+		if span, err = r.readSpan(after, through, read.MaxBytes-byteCount); len(span) == 0 {
 			break
 		}
-		for _, record := range block {
+		for _, record := range span {
 			if record.Slot > after && record.Slot <= through {
 				records = append(records, record)
 				if byteCount += len(record.Data); byteCount >= read.MaxBytes {
@@ -31,11 +32,9 @@ func (r *recordStore) readRecords(read *state.RecordRead) error {
 				}
 			}
 		}
-		after = block[len(block)-1].Slot
+		after = span[len(span)-1].Slot
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if read.Compacted = read.After < r.compactedSlot; read.Compacted {
+	if read.Compacted = read.After < r.getCompactedSlot(); read.Compacted {
 		return nil
 	}
 	if err == nil {
@@ -44,59 +43,67 @@ func (r *recordStore) readRecords(read *state.RecordRead) error {
 	return err
 }
 
-// readBlockAfter returns the block with the first retained record above after,
-// or nothing if there is none or if after is compacted.
-func (r *recordStore) readBlockAfter(after state.Slot) ([]state.SlotRecord, error) {
+// findSegment returns a copy of the segment with the first retained record above
+// after, with its blocks. They are nil if there is none or if after is compacted.
+func (r *recordStore) findSegment(after state.Slot) (found recordSegment, err error) {
 	r.mutex.Lock()
 	index := sort.Search(len(r.segments), func(i int) bool { return r.segments[i].LastSlot > after })
 	if index == len(r.segments) || after < r.compactedSlot {
 		r.mutex.Unlock()
-		return nil, nil
+		return found, nil
 	}
 	segment := r.segments[index]
-	extent, blocks := segment.recordExtent, segment.blocks
+	found = *segment
 	r.mutex.Unlock()
-
-	if blocks == nil {
-		var err error
-		if blocks, err = r.indexSegment(extent); err != nil {
-			return nil, err
-		}
+	if found.blocks != nil {
+		return found, nil
+	}
+	if found.blocks, err = r.loadIndex(found.recordExtent); err == nil {
 		r.mutex.Lock()
-		segment.blocks = blocks
+		r.cacheIndex(segment, found.blocks)
 		r.mutex.Unlock()
 	}
-	block := blocks[sort.Search(len(blocks), func(i int) bool { return blocks[i].lastSlot > after })]
-	frame, err := r.disk.readFileRange(r.getPath(extent), block.offset, block.size)
-	if err != nil {
-		return nil, err
-	}
-	records, err := decodeRecordBlock(frame)
-	if err != nil {
-		return nil, newCorruptionError(r.getPath(extent), block.offset, err)
-	}
-	return records, nil
+	return found, err
 }
 
-func (r *recordStore) indexSegment(extent recordExtent) ([]recordBlock, error) {
-	data, err := r.disk.readFileRange(r.getPath(extent), 0, extent.Bytes)
+// readSpan returns the records of consecutive blocks of one file, with one read. It begins
+// with the first retained record above after, and ends once it reaches through or maxBytes.
+func (r *recordStore) readSpan(after, through state.Slot, maxBytes int) (records []state.SlotRecord, err error) {
+	segment, err := r.findSegment(after)
+	blocks := segment.blocks
+	if blocks == nil {
+		return nil, err
+	}
+	first := sort.Search(len(blocks), func(i int) bool { return blocks[i].lastSlot > after })
+	var start int64
+	if first > 0 {
+		start = blocks[first-1].end
+	}
+	last := first
+	for last+1 < len(blocks) && blocks[last].lastSlot < through && blocks[last].end-start < int64(maxBytes) {
+		last++
+	}
+	path, data := r.getPath(segment.getFileName()), make([]byte, blocks[last].end-start)
+	file, err := r.disk.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	var blocks []recordBlock
-	var block recordBlock
-	for offset := int64(0); offset < extent.Bytes; offset += block.size {
-		body, err := decodeRecordFrame(data[offset:])
-		if err != nil {
-			return nil, newCorruptionError(r.getPath(extent), offset, err)
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if count, err := file.ReadAt(data, start); count < len(data) {
+		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", len(data), start, path, err)
+	}
+	if segment.indexed && last == len(blocks)-1 {
+		// A catch-up has read to the end. Dropping each span would also discard the readahead.
+		dropCachedPages(file)
+	}
+	offset := start
+	for _, block := range blocks[first : last+1] {
+		if records, err = appendDecodedBlock(records, data[offset-start:block.end-start], block.lastSlot); err != nil {
+			return nil, newCorruptionError(path, offset, err)
 		}
-		block = recordBlock{state.Slot(byteOrder.Uint64(body)), offset, int64(frameHeaderBytes + len(body))}
-		blocks = append(blocks, block)
+		offset = block.end
 	}
-	if block.lastSlot != extent.LastSlot {
-		return nil, newCorruptionError(r.getPath(extent), block.offset, errRecordBlock)
-	}
-	return blocks, nil
+	return records, nil
 }
 
 // decodeRecordFrame returns a block's body: its last slot, then the compressed records.
@@ -108,28 +115,46 @@ func decodeRecordFrame(data []byte) ([]byte, error) {
 	return body, err
 }
 
-func decodeRecordBlock(frame []byte) ([]state.SlotRecord, error) {
+func appendDecodedBlock(records []state.SlotRecord, frame []byte, lastSlot state.Slot) ([]state.SlotRecord, error) {
 	body, err := decodeRecordFrame(frame)
 	if err != nil {
 		return nil, err
+	}
+	if state.Slot(byteOrder.Uint64(body)) != lastSlot {
+		return nil, errRecordBlock
 	}
 	plain, err := s2.Decode(nil, body[8:])
 	if err != nil {
 		return nil, err
 	}
-	var records []state.SlotRecord
+	return appendDecodedRecords(records, plain)
+}
+
+// appendDecodedRecords decodes the output of appendSlotRecord. The records alias plain.
+func appendDecodedRecords(records []state.SlotRecord, plain []byte) ([]state.SlotRecord, error) {
 	for len(plain) > 0 {
 		slot, slotBytes := binary.Uvarint(plain)
 		if slotBytes <= 0 {
 			return nil, errRecordBlock
 		}
-		length, lengthBytes := binary.Uvarint(plain[slotBytes:])
-		if lengthBytes <= 0 || length > uint64(len(plain)-slotBytes-lengthBytes) {
+		data, rest, ok := cutLengthPrefixed(plain[slotBytes:])
+		if !ok {
 			return nil, errRecordBlock
 		}
-		plain = plain[slotBytes+lengthBytes:]
-		records = append(records, state.SlotRecord{Slot: state.Slot(slot), Data: plain[:length:length]})
-		plain = plain[length:]
+		records, plain = append(records, state.SlotRecord{Slot: state.Slot(slot), Data: data}), rest
 	}
 	return records, nil
+}
+
+func appendLengthPrefixed(buffer, field []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
+}
+
+func cutLengthPrefixed(data []byte) (field, rest []byte, ok bool) {
+	length, lengthBytes := binary.Uvarint(data)
+	if lengthBytes <= 0 || length > uint64(len(data)-lengthBytes) {
+		return nil, nil, false
+	}
+	data = data[lengthBytes:]
+	return data[:length:length], data[length:], true
 }

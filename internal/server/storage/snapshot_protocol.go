@@ -1,50 +1,88 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"regexp"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// A snapshot transfer is a sequence of frames:
-//
-//	receiver: snapshotRequest with the ID of its incomplete copy, if it has one
-//	source:   snapshotManifest, with that ID if it still holds that snapshot
-//	receiver: snapshotRequest with the index of the first file that it lacks
-//	source:   the contents of that file and of all later ones, in chunks
+// A snapshot stream carries any number of exchanges: a snapshotRequest, a
+// snapshotResponse, and for some kinds sequences of chunks. A chunk is a frame
+// with an S2 block, and an empty frame ends a sequence.
+type requestKind string
+
 const (
-	snapshotChunkBytes      = 256 << 10
-	maxSnapshotMessageBytes = 64 << 20
+	createRequest   requestKind = "create"   // Answered with a manifest.
+	rowsRequest     requestKind = "rows"     // Answered with the rows of one key range.
+	recordsRequest  requestKind = "records"  // Answered with the metadata, the needed records and the deferred entries.
+	progressRequest requestKind = "progress" // Renews the sender's lease.
 )
 
+const (
+	// snapshotChunkBytes is the size at which a chunk ends.
+	snapshotChunkBytes = 1 << 20
+	// maxSnapshotFrameBytes exceeds every manifest, row and record.
+	maxSnapshotFrameBytes = 1 << 30
+)
+
+var errSnapshotRows = errors.New("snapshot chunk has malformed rows")
+
 type snapshotRequest struct {
-	ID        uint64 `json:"id"`
-	FileIndex int    `json:"file_index"`
+	Kind requestKind `json:"kind"`
+	// CutSlot is the future slot of the snapshot to create, or 0 for the source's applied slot.
+	CutSlot  state.Slot     `json:"cut_slot,omitzero"`
+	ID       uint64         `json:"id,omitzero"`
+	Range    keyRange       `json:"range,omitzero"`
+	Progress progressReport `json:"progress,omitzero"`
+}
+
+type snapshotResponse struct {
+	Error    string           `json:"error,omitzero"`
+	Manifest snapshotManifest `json:"manifest,omitzero"`
+	Metadata metadata         `json:"metadata,omitzero"`
 }
 
 type snapshotManifest struct {
-	ID          uint64         `json:"id"`
-	AppliedSlot state.Slot     `json:"applied_slot"`
-	Files       []snapshotFile `json:"files"`
+	// ID is equal on all sources that cut at the same slot, whose rows are interchangeable.
+	ID          uint64       `json:"id"`
+	AppliedSlot state.Slot   `json:"applied_slot"`
+	Ranges      []sizedRange `json:"ranges"`
+	// Complete is set by the receiver once it holds all of the snapshot.
+	Complete bool `json:"complete,omitzero"`
 }
 
-type snapshotFile struct {
-	Directory string `json:"directory"`
-	Name      string `json:"name"`
-	Bytes     int64  `json:"bytes"`
+// keyRange holds the Pebble keys in [Start, End).
+type keyRange struct {
+	Start []byte `json:"start"`
+	End   []byte `json:"end"`
 }
 
-var fileNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
+type sizedRange struct {
+	keyRange
+	Bytes int64 `json:"bytes"` // An estimate of the size on disk.
+}
 
-func (m *snapshotManifest) validateFiles() error {
-	for _, file := range m.Files {
-		if file.Directory != databaseDirectoryName && file.Directory != recordDirectoryName ||
-			!fileNamePattern.MatchString(file.Name) || file.Bytes < 0 {
-			return fmt.Errorf("snapshot manifest has the invalid file %q in %q of %d bytes", file.Name, file.Directory, file.Bytes)
+func (r keyRange) containsKey(key []byte) bool {
+	return bytes.Compare(r.Start, key) <= 0 && bytes.Compare(key, r.End) < 0
+}
+
+// validateRanges checks that the ranges cover replicatedKeys in order.
+func (m *snapshotManifest) validateRanges() error {
+	end := replicatedKeys.Start
+	for index, next := range m.Ranges {
+		if !bytes.Equal(next.Start, end) || !next.containsKey(next.Start) {
+			return fmt.Errorf("range %d of the snapshot is [%q, %q), expected keys from %q", index, next.Start, next.End, end)
 		}
+		end = next.End
+	}
+	if !bytes.Equal(end, replicatedKeys.End) {
+		return fmt.Errorf("the ranges of the snapshot end at %q, expected %q", end, replicatedKeys.End)
 	}
 	return nil
 }
@@ -58,9 +96,36 @@ func writeMessage(writer io.Writer, message any) error {
 }
 
 func readMessage(reader io.Reader, message any) error {
-	body, err := readFrame(reader, maxSnapshotMessageBytes)
+	body, err := readFrame(reader, maxSnapshotFrameBytes)
 	if err != nil {
 		return err
 	}
 	return json.Unmarshal(body, message)
+}
+
+func exchangeMessages(stream io.ReadWriter, request snapshotRequest) (response snapshotResponse, err error) {
+	if err = writeMessage(stream, request); err == nil {
+		err = readMessage(stream, &response)
+	}
+	if err == nil && response.Error != "" {
+		err = errors.New(response.Error)
+	}
+	return response, err
+}
+
+// readChunks passes each chunk of a sequence to use, which must not retain it.
+func readChunks(stream io.Reader, use func(chunk []byte) error) error {
+	var chunk []byte
+	for {
+		block, err := readFrame(stream, maxSnapshotFrameBytes)
+		if err != nil || len(block) == 0 {
+			return err
+		}
+		if chunk, err = s2.Decode(chunk[:cap(chunk)], block); err != nil {
+			return err
+		}
+		if err := use(chunk); err != nil {
+			return err
+		}
+	}
 }

@@ -2,178 +2,270 @@ package storage
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// A copy is received into the incoming directory. Renaming that to the
-// installing directory commits it: from then on every start discards the old store.
 const (
-	incomingDirectoryName   = "incoming"
-	installingDirectoryName = "installing"
-	manifestFileName        = "SNAPSHOT"
+	// cutTimeout ends the wait for a common cut, which a group without a quorum never reaches.
+	cutTimeout = 10 * time.Second
+	// streamBytesPerSecond is what one stream is expected to carry: a TCP window of
+	// 4 MiB in 190 ms, less the pauses between ranges. It sets the number of streams.
+	streamBytesPerSecond = 12 << 20
+	maxStreamsPerSource  = 32
+	// A source that failed is retried after a delay that doubles between these.
+	minSourceRetryDelay = 250 * time.Millisecond
+	maxSourceRetryDelay = 30 * time.Second
 )
 
-func (s *Store) getIncomingPath(elements ...string) string {
-	return s.disk.PathJoin(append([]string{s.directory, incomingDirectoryName}, elements...)...)
+// SnapshotSource is a peer of the same group.
+type SnapshotSource struct {
+	Name string
+	// UseStream passes use a new stream to the peer's ServeSnapshot, and closes it afterwards or when ctx ends.
+	UseStream func(ctx context.Context, use func(io.ReadWriter) error) error
 }
 
-// ReceiveSnapshot copies a peer's store beside this one and returns the copy's applied slot.
-// After an error, a call with a stream to the same peer resumes the transfer.
-func (s *Store) ReceiveSnapshot(ctx context.Context, stream io.ReadWriter) (state.Slot, error) {
+// SnapshotProgress describes a transfer, by the sources' estimate of the size on disk.
+type SnapshotProgress struct {
+	CopiedBytes, TotalBytes int64
+}
+
+// snapshotTransfer is the receiver's state of one snapshot, kept across calls of ReceiveSnapshot.
+type snapshotTransfer struct {
+	manifest      snapshotManifest
+	receivedBytes atomic.Int64
+	copiedBytes   atomic.Int64
+	progressAt    atomic.Pointer[time.Time]
+}
+
+func (t *snapshotTransfer) recordProgress(byteCount int) {
+	t.receivedBytes.Add(int64(byteCount))
+	t.progressAt.Store(new(time.Now()))
+}
+
+// GetSnapshotProgress returns zeros unless a snapshot is being received or awaits installation.
+func (s *Store) GetSnapshotProgress() (progress SnapshotProgress) {
+	if transfer := s.transfer.Load(); transfer != nil {
+		progress.CopiedBytes = transfer.copiedBytes.Load()
+		for _, next := range transfer.manifest.Ranges {
+			progress.TotalBytes += next.Bytes
+		}
+	}
+	return progress
+}
+
+// ReceiveSnapshot copies the state of a group beside this store and returns the copy's applied slot.
+// All sources that can cut at the result of chooseCutSlot serve parts of it; if none can, the first
+// that answers serves its current state. After an error or a restart, another call resumes the copy.
+func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, chooseCutSlot func() state.Slot) (state.Slot, error) {
 	s.receiveMutex.Lock()
 	defer s.receiveMutex.Unlock()
-	// Without a readable manifest the ID is 0, and the transfer starts over.
-	staged, _ := s.readIncomingManifest()
-	if err := writeMessage(stream, snapshotRequest{ID: staged.ID}); err != nil {
-		return 0, fmt.Errorf("send snapshot request: %w", err)
-	}
-	var manifest snapshotManifest
-	if err := readMessage(stream, &manifest); err != nil {
-		return 0, fmt.Errorf("read snapshot manifest: %w", err)
-	}
-	if err := manifest.validateFiles(); err != nil {
-		return 0, err
-	}
-	if manifest.ID != staged.ID {
-		if err := s.resetIncoming(&manifest); err != nil {
-			return 0, err
+	if transfer := s.transfer.Load(); transfer != nil {
+		err := s.copySnapshot(ctx, transfer, sources)
+		// The sources may return, so wait for them as long as copying again would take.
+		copyTime := time.Duration(float64(transfer.copiedBytes.Load()) / float64(s.options.SnapshotBytesPerSecond) * float64(time.Second))
+		if err == nil || ctx.Err() != nil || time.Since(*transfer.progressAt.Load()) < min(copyTime, leaseTimeout) {
+			return transfer.manifest.AppliedSlot, err
 		}
+		s.options.Logger.Warn("no peer serves the partly copied snapshot; requesting a new one", "error", err)
 	}
-	fileIndex, err := s.countReceivedFiles(&manifest)
-	if err != nil {
-		return 0, err
-	}
-	if err := writeMessage(stream, snapshotRequest{manifest.ID, fileIndex}); err != nil {
-		return 0, fmt.Errorf("send snapshot request: %w", err)
-	}
-	for _, file := range manifest.Files[fileIndex:] {
-		err := s.disk.replaceFile(s.getIncomingPath(file.Directory, file.Name), func(writer io.Writer) error {
-			return copyChunks(ctx, writer, stream, file.Bytes)
-		})
-		if err != nil {
-			return 0, fmt.Errorf("receive snapshot file %s: %w", file.Name, err)
-		}
-	}
-	return manifest.AppliedSlot, nil
-}
-
-func copyChunks(ctx context.Context, writer io.Writer, stream io.Reader, byteCount int64) error {
-	for byteCount > 0 {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		chunk, err := readFrame(stream, int(min(byteCount, snapshotChunkBytes)))
-		if err != nil {
-			return err
-		}
-		if _, err := writer.Write(chunk); err != nil {
-			return err
-		}
-		byteCount -= int64(len(chunk))
-	}
-	return nil
-}
-
-func (s *Store) readIncomingManifest() (manifest snapshotManifest, err error) {
-	body, err := s.disk.readFrameFile(s.getIncomingPath(manifestFileName))
+	// Sources that cut later than the first join the copy when they are ready.
+	var cuts sync.WaitGroup
+	defer cuts.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	manifest, err := s.createSnapshot(ctx, sources, chooseCutSlot, &cuts)
 	if err == nil {
-		err = json.Unmarshal(body, &manifest)
+		err = manifest.validateRanges()
 	}
-	return manifest, err
+	if err == nil {
+		err = s.resetIncoming(manifest)
+	}
+	if err == nil {
+		err = s.copySnapshot(ctx, s.transfer.Load(), sources)
+	}
+	return manifest.AppliedSlot, err
 }
 
-// removeIncoming is durable, so files of an old copy never reappear under a new manifest.
-func (s *Store) removeIncoming() error {
-	if err := s.disk.RemoveAll(s.getIncomingPath()); err != nil {
+func (source SnapshotSource) requestManifest(ctx context.Context, cutSlot state.Slot) (manifest snapshotManifest, err error) {
+	err = source.UseStream(ctx, func(stream io.ReadWriter) error {
+		response, err := exchangeMessages(stream, snapshotRequest{Kind: createRequest, CutSlot: cutSlot})
+		manifest = response.Manifest
 		return err
-	}
-	return s.disk.syncDirectory(s.directory)
-}
-
-func (s *Store) resetIncoming(manifest *snapshotManifest) error {
-	if err := s.removeIncoming(); err != nil {
-		return err
-	}
-	for _, name := range []string{databaseDirectoryName, recordDirectoryName} {
-		if err := s.disk.createDirectory(s.getIncomingPath(name)); err != nil {
-			return err
-		}
-	}
-	return s.disk.replaceFile(s.getIncomingPath(manifestFileName), func(writer io.Writer) error {
-		return writeMessage(writer, manifest)
 	})
+	return manifest, source.describeError(err)
 }
 
-func (s *Store) countReceivedFiles(manifest *snapshotManifest) (int, error) {
-	for index, file := range manifest.Files {
-		if exists, err := s.disk.checkExists(s.getIncomingPath(file.Directory, file.Name)); !exists {
-			return index, err
+func (source SnapshotSource) describeError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("peer %s: %w", source.Name, err)
+}
+
+func (s *Store) createSnapshot(ctx context.Context, sources []SnapshotSource, chooseCutSlot func() state.Slot, cuts *sync.WaitGroup) (snapshotManifest, error) {
+	if len(sources) > 1 {
+		manifest, err := requestCommonCut(ctx, sources, chooseCutSlot(), cuts)
+		if err == nil || ctx.Err() != nil {
+			return manifest, err
+		}
+		s.options.Logger.Warn("no peer can cut its state at a common slot; copying from one peer", "error", err)
+	}
+	failures := []error{errors.New("no peer created a snapshot")}
+	for _, source := range sources {
+		manifest, err := source.requestManifest(ctx, 0)
+		if err == nil {
+			return manifest, nil
+		}
+		failures = append(failures, err)
+	}
+	return snapshotManifest{}, errors.Join(failures...)
+}
+
+// requestCommonCut returns the first manifest that a source sends, and leaves the other requests running in cuts.
+func requestCommonCut(ctx context.Context, sources []SnapshotSource, cutSlot state.Slot, cuts *sync.WaitGroup) (snapshotManifest, error) {
+	manifests, errs := make(chan snapshotManifest, len(sources)), make(chan error, len(sources))
+	for _, source := range sources {
+		cuts.Go(func() {
+			if manifest, err := source.requestManifest(ctx, cutSlot); err != nil {
+				errs <- err
+			} else {
+				manifests <- manifest
+			}
+		})
+	}
+	var failures []error
+	for timeout := time.After(cutTimeout); len(failures) < len(sources); {
+		select {
+		case manifest := <-manifests:
+			return manifest, nil
+		case err := <-errs:
+			failures = append(failures, err)
+		case <-timeout:
+			return snapshotManifest{}, errors.Join(append(failures, fmt.Errorf("no cut within %v", cutTimeout))...)
 		}
 	}
-	return len(manifest.Files), nil
+	return snapshotManifest{}, errors.Join(failures...)
 }
 
-// InstallSnapshot atomically replaces the store with the received copy if that is ahead, and reports
-// whether it was. Either way the applied slot is durable afterwards. No Apply may be outstanding.
-func (s *Store) InstallSnapshot() (bool, error) {
-	s.receiveMutex.Lock()
-	defer s.receiveMutex.Unlock()
-	if err := s.Flush(); err != nil {
-		return false, err
+// copySnapshot copies what the incoming directory lacks: the ranges, and then the records from one source.
+func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, sources []SnapshotSource) error {
+	if s.isIncomingComplete() {
+		return nil
 	}
-	manifest, err := s.readIncomingManifest()
+	staged, err := s.openStagedStore(transfer)
 	if err != nil {
-		return false, fmt.Errorf("read the received snapshot: %w", err)
-	}
-	if count, err := s.countReceivedFiles(&manifest); count < len(manifest.Files) {
-		return false, errors.Join(fmt.Errorf("snapshot is incomplete: received %d of %d files", count, len(manifest.Files)), err)
-	}
-	if manifest.AppliedSlot <= s.GetAppliedSlot() {
-		return false, s.removeIncoming()
-	}
-	if err := s.disk.runUntilFailed(s.replaceEngine); err != nil {
-		return false, s.disk.recordFailure(fmt.Errorf("install snapshot of slot %d: %w", manifest.AppliedSlot, err))
-	}
-	return true, nil
-}
-
-func (s *Store) replaceEngine() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.closed {
-		return errClosed
-	}
-	if err := s.closeEngine(); err != nil {
 		return err
 	}
-	// A process that exited during the transfer may have left its last rename unsynced.
-	for _, name := range []string{databaseDirectoryName, recordDirectoryName} {
-		if err := s.disk.syncDirectory(s.getIncomingPath(name)); err != nil {
-			return err
+	tasks, err := staged.listRangeTasks()
+	if err == nil {
+		streamCount := int(min(s.options.SnapshotBytesPerSecond/streamBytesPerSecond+1, maxStreamsPerSource))
+		err = runCopyTasks(ctx, sources, streamCount, tasks)
+	}
+	if err == nil {
+		err = runCopyTasks(ctx, sources, 1, []copyTask{staged.copyRecords})
+	}
+	if err := errors.Join(err, staged.database.Close()); err != nil {
+		return err
+	}
+	manifest := transfer.manifest
+	manifest.Complete = true
+	return s.writeIncomingManifest(manifest)
+}
+
+// copyTask is one exchange, which any source can serve.
+type copyTask func(stream io.ReadWriter) error
+
+// copyQueue hands tasks to whichever stream is free, so each source serves as much as its speed allows.
+type copyQueue struct {
+	tasks  chan copyTask
+	finish context.CancelCauseFunc
+
+	mutex          sync.Mutex
+	remainingCount int
+	failures       []error // By source, since the last completed task.
+}
+
+// runCopyTasks fails once every source has failed with no task completed in between.
+func runCopyTasks(ctx context.Context, sources []SnapshotSource, streamCount int, tasks []copyTask) error {
+	if len(tasks) == 0 {
+		return nil
+	}
+	if len(sources) == 0 {
+		return errors.New("the snapshot has no source")
+	}
+	q := &copyQueue{tasks: make(chan copyTask, len(tasks)), remainingCount: len(tasks), failures: make([]error, len(sources))}
+	for _, task := range tasks {
+		q.tasks <- task
+	}
+	ctx, q.finish = context.WithCancelCause(ctx)
+	defer q.finish(nil)
+	var workers sync.WaitGroup
+	for index, source := range sources {
+		for range min(streamCount, len(tasks)) {
+			workers.Go(func() { q.runWorker(ctx, index, source) })
 		}
 	}
-	if err := s.disk.Rename(s.getIncomingPath(), s.disk.PathJoin(s.directory, installingDirectoryName)); err != nil {
-		return err
+	workers.Wait()
+	if q.remainingCount == 0 {
+		return nil
 	}
-	return s.openEngine()
+	return context.Cause(ctx)
 }
 
-// finishInstallation makes a committed copy the store. It is idempotent.
-func (s *Store) finishInstallation() error {
-	if err := s.disk.syncDirectory(s.directory); err != nil {
-		return err
+func (q *copyQueue) runWorker(ctx context.Context, index int, source SnapshotSource) {
+	for delay := minSourceRetryDelay; ; delay = min(2*delay, maxSourceRetryDelay) {
+		var task copyTask
+		select {
+		case task = <-q.tasks:
+		case <-ctx.Done():
+			return
+		}
+		// The stream is closed when no task waits, because the source times out an idle one.
+		err := source.UseStream(ctx, func(stream io.ReadWriter) error {
+			for task != nil {
+				if err := task(stream); err != nil {
+					return err
+				}
+				q.recordOutcome(index, nil)
+				select {
+				case task = <-q.tasks:
+				default:
+					task = nil
+				}
+				delay = minSourceRetryDelay
+			}
+			return nil
+		})
+		if task == nil {
+			continue
+		}
+		q.tasks <- task
+		q.recordOutcome(index, source.describeError(err))
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return
+		}
 	}
-	installing, store := s.disk.PathJoin(s.directory, installingDirectoryName), s.disk.PathJoin(s.directory, storeDirectoryName)
-	if exists, err := s.disk.checkExists(installing); !exists {
-		return err
+}
+
+func (q *copyQueue) recordOutcome(index int, err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.failures[index] = err; err == nil {
+		clear(q.failures)
+		if q.remainingCount--; q.remainingCount == 0 {
+			q.finish(nil)
+		}
+	} else if !slices.Contains(q.failures, nil) {
+		q.finish(errors.Join(q.failures...))
 	}
-	if err := s.disk.RemoveAll(store); err != nil {
-		return err
-	}
-	return s.disk.renameDurably(installing, store)
 }

@@ -1,177 +1,210 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"math/rand/v2"
-	"slices"
-	"sync/atomic"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-const (
-	// exportTimeout is how long an export outlives its last use, so that the
-	// receiver can resume, and can then catch up from the records that it pins.
-	exportTimeout  = time.Minute
-	maxExportCount = 8
-)
+// CutFunc returns a View of this replica as of a future slot.
+type CutFunc func(ctx context.Context, slot state.Slot) (*View, error)
 
-// snapshotExport is a Pebble checkpoint and the records that were needed at its slot.
-type snapshotExport struct {
-	manifest    snapshotManifest
-	directory   string
-	neededAfter state.Slot
-	lastUse     atomic.Pointer[time.Time]
-	removed     atomic.Bool // Its record files may since have been reused.
+// snapshotSender answers the requests of one stream.
+type snapshotSender struct {
+	ctx        context.Context
+	store      *Store
+	engine     *engine
+	peer       int
+	stream     io.ReadWriter
+	compressor compressor
+	frame      []byte
 }
 
-func (x *snapshotExport) recordUse() { x.lastUse.Store(new(time.Now())) }
-
-// ServeSnapshot answers one ReceiveSnapshot on the other end of stream. To interrupt a blocked transfer, close the stream.
-func (s *Store) ServeSnapshot(ctx context.Context, stream io.ReadWriter) error {
-	var request snapshotRequest
-	if err := readMessage(stream, &request); err != nil {
-		return fmt.Errorf("read snapshot request: %w", err)
-	}
-	var export *snapshotExport
-	e := s.engine.Load()
-	err := s.useSameEngine(e, func() (err error) {
-		if err = e.flushBatches(); err == nil {
-			export, err = e.findOrCreateExport(request.ID)
+// ServeSnapshot answers the ReceiveSnapshot or ReportProgress of peer on the other end of stream,
+// until that closes it. The store holds one snapshot per peer. To interrupt a blocked transfer, close the stream.
+func (s *Store) ServeSnapshot(ctx context.Context, peer int, stream io.ReadWriter, cutState CutFunc) error {
+	sender := &snapshotSender{ctx: ctx, store: s, engine: s.engine.Load(), peer: peer, stream: stream}
+	for {
+		var request snapshotRequest
+		err := readMessage(stream, &request)
+		if errors.Is(err, io.EOF) {
+			return nil
 		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	if err := writeMessage(stream, &export.manifest); err != nil {
-		return fmt.Errorf("send snapshot manifest: %w", err)
-	}
-	if err := readMessage(stream, &request); err != nil {
-		return fmt.Errorf("read snapshot request: %w", err)
-	}
-	files := export.manifest.Files
-	if request.FileIndex < 0 || request.FileIndex > len(files) {
-		return fmt.Errorf("snapshot request has file index %d, expected 0 to %d", request.FileIndex, len(files))
-	}
-	for _, file := range files[request.FileIndex:] {
-		if err := s.sendFile(ctx, stream, e, export, file); err != nil {
-			return fmt.Errorf("send snapshot file %s: %w", file.Name, err)
+		if err == nil {
+			err = sender.serveRequest(request, cutState)
 		}
-	}
-	return nil
-}
-
-func (s *Store) sendFile(ctx context.Context, stream io.Writer, e *engine, export *snapshotExport, file snapshotFile) (err error) {
-	directory := export.directory
-	if file.Directory == recordDirectoryName {
-		directory = e.records.directory
-	}
-	var source vfs.File
-	err = s.useSameEngine(e, func() (err error) {
-		source, err = s.disk.Open(s.disk.PathJoin(directory, file.Name))
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, source.Close()) }()
-	buffer := make([]byte, frameHeaderBytes+snapshotChunkBytes)
-	for remaining := file.Bytes; remaining > 0; remaining -= snapshotChunkBytes {
-		chunkBytes := int(min(remaining, snapshotChunkBytes))
-		if err := s.snapshotLimiter.WaitN(ctx, chunkBytes); err != nil {
-			return err
-		}
-		frame := startFrame(buffer)[:frameHeaderBytes+chunkBytes]
-		if _, err := io.ReadFull(source, frame[frameHeaderBytes:]); err != nil {
-			return err
-		}
-		if export.removed.Load() {
-			return errors.New("the snapshot has expired")
-		}
-		if _, err := stream.Write(finishFrame(frame, 0)); err != nil {
-			return err
-		}
-		export.recordUse()
-	}
-	return nil
-}
-
-func (e *engine) findOrCreateExport(id uint64) (*snapshotExport, error) {
-	e.flushMutex.Lock()
-	defer e.flushMutex.Unlock()
-	for _, export := range e.exports {
-		if export.manifest.ID == id {
-			export.recordUse()
-			return export, nil
-		}
-	}
-	if len(e.exports) == maxExportCount {
-		slices.SortFunc(e.exports, func(a, b *snapshotExport) int { return a.lastUse.Load().Compare(*b.lastUse.Load()) })
-		if err := e.removeExport(0); err != nil {
-			return nil, err
-		}
-	}
-	export, err := e.createExport()
-	if err != nil {
-		return nil, e.disk.recordFailure(fmt.Errorf("create snapshot: %w", err))
-	}
-	e.exports = append(e.exports, export)
-	return export, nil
-}
-
-func (e *engine) createExport() (*snapshotExport, error) {
-	export := &snapshotExport{
-		manifest:    snapshotManifest{ID: rand.Uint64() | 1, AppliedSlot: e.durable.AppliedSlot},
-		neededAfter: min(e.durable.RecordsNeededAfter, e.durable.AppliedSlot),
-	}
-	export.directory = e.getScratchPath(fmt.Sprintf("%016x", export.manifest.ID))
-	export.recordUse()
-	if err := e.database.Checkpoint(export.directory); err != nil {
-		return nil, err
-	}
-	names, err := e.disk.List(export.directory)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		info, err := e.disk.Stat(e.disk.PathJoin(export.directory, name))
 		if err != nil {
-			return nil, err
-		}
-		export.manifest.Files = append(export.manifest.Files, snapshotFile{databaseDirectoryName, name, info.Size()})
-	}
-	for _, extent := range e.durable.RecordExtents {
-		if extent.LastSlot > export.neededAfter {
-			export.manifest.Files = append(export.manifest.Files, snapshotFile{recordDirectoryName, extent.getFileName(), extent.Bytes})
+			return fmt.Errorf("serve snapshot request %q: %w", request.Kind, err)
 		}
 	}
-	return export, nil
 }
 
-func (e *engine) removeExport(index int) error {
-	directory := e.exports[index].directory
-	e.exports[index].removed.Store(true)
-	e.exports = slices.Delete(e.exports, index, index+1)
-	return e.disk.RemoveAll(directory)
+func (w *snapshotSender) serveRequest(request snapshotRequest, cutState CutFunc) error {
+	var response snapshotResponse
+	var export *snapshotExport
+	var err error
+	switch request.Kind {
+	case createRequest:
+		response.Manifest, err = w.createExport(request.CutSlot, cutState)
+	case progressRequest:
+		err = w.updateLease(func(lease *peerLease) { lease.applyReport(request.Progress, w.engine.records.getCompactedSlot()) })
+	case rowsRequest, recordsRequest:
+		if export, err = w.engine.leases.useExport(w.peer, request.ID); err == nil {
+			response.Metadata = export.view.job.metadata
+			response.Metadata.CompactedSlot, response.Metadata.RecordExtents = export.neededAfter, nil
+		}
+	default:
+		err = errors.New("unknown request kind")
+	}
+	if err != nil {
+		return writeMessage(w.stream, snapshotResponse{Error: err.Error()})
+	}
+	if err := writeMessage(w.stream, response); err != nil || export == nil {
+		return err
+	}
+	if request.Kind == rowsRequest {
+		return w.sendRows(export, request.Range)
+	}
+	if err := w.sendRecords(export); err != nil {
+		return err
+	}
+	return w.sendRows(export, getDeferredRange(export.neededAfter))
 }
 
-// expireExports removes the unused exports and returns the slot after which the others need records.
-func (e *engine) expireExports() (state.Slot, error) {
-	pinnedAfter := state.Slot(math.MaxUint64)
-	for index := len(e.exports) - 1; index >= 0; index-- {
-		if export := e.exports[index]; time.Since(*export.lastUse.Load()) < exportTimeout {
-			pinnedAfter = min(pinnedAfter, export.neededAfter)
-		} else if err := e.removeExport(index); err != nil {
-			return 0, err
+func getDeferredRange(after state.Slot) keyRange {
+	return keyRange{getDeferredBound(after), getDeferredBound(math.MaxUint64)}
+}
+
+func (w *snapshotSender) updateLease(update func(lease *peerLease)) error {
+	return w.store.useSameEngine(w.engine, func() error {
+		w.engine.leases.updateLease(w.peer, update)
+		return nil
+	})
+}
+
+func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (manifest snapshotManifest, err error) {
+	// The slot from which the snapshot needs records is known only after the cut.
+	export := &snapshotExport{id: uint64(cutSlot)}
+	if err := w.updateLease(func(lease *peerLease) { lease.pinRecords(0); lease.requested = export }); err != nil {
+		return manifest, err
+	}
+	if cutSlot != 0 {
+		export.view, err = cutState(w.ctx, cutSlot)
+	} else {
+		export.id = rand.Uint64() | 1<<63
+		export.view, err = w.store.cutAppliedState()
+	}
+	if err != nil {
+		return manifest, err
+	}
+	cut := &export.view.job.metadata
+	manifest = snapshotManifest{ID: export.id, AppliedSlot: cut.AppliedSlot}
+	if err = export.view.waitForFlush(w.ctx); err == nil {
+		err = w.store.useSameEngine(w.engine, func() (err error) {
+			manifest.Ranges, err = w.engine.splitKeys(getSnapshotRangeBytes)
+			return err
+		})
+	}
+	export.neededAfter = min(cut.RecordsNeededAfter, cut.AppliedSlot)
+	isAdopted := false
+	if err == nil {
+		err = w.updateLease(func(lease *peerLease) {
+			// A cut that the peer has given up on must not replace the snapshot that it asked for next.
+			if isAdopted = lease.requested == export; isAdopted {
+				lease.replaceExport(export)
+				lease.pinRecords(export.neededAfter)
+			}
+		})
+	}
+	if !isAdopted {
+		export.view.Close()
+		return manifest, cmp.Or(err, errors.New("a later request has replaced this one"))
+	}
+	w.store.options.Logger.Info("serving snapshot", "peer_id", w.peer, "slot", manifest.AppliedSlot, "range_count", len(manifest.Ranges))
+	return manifest, nil
+}
+
+// cutAppliedState returns a View as of the last batch.
+func (s *Store) cutAppliedState() (view *View, err error) {
+	err = s.useEngine(func(e *engine) error {
+		e.applyMutex.Lock()
+		defer e.applyMutex.Unlock()
+		view = &View{store: s, engine: e, job: e.sealJob()}
+		view.job.view = view
+		return nil
+	})
+	return view, err
+}
+
+func (w *snapshotSender) sendRows(export *snapshotExport, keys keyRange) (err error) {
+	if !keys.containsKey(keys.Start) {
+		return fmt.Errorf("key range [%q, %q) is empty", keys.Start, keys.End)
+	}
+	var chunk []byte
+	for keys.Start != nil {
+		if chunk, keys.Start, err = export.view.readChunk(chunk[:0], keys, snapshotChunkBytes); err != nil {
+			return err
+		}
+		if err := w.sendChunk(chunk); err != nil {
+			return err
 		}
 	}
-	return pinnedAfter, nil
+	return w.endChunks()
+}
+
+func (w *snapshotSender) sendRecords(export *snapshotExport) error {
+	var chunk []byte
+	for after := export.neededAfter; after < export.view.GetSlot(); {
+		read := state.RecordRead{After: after, Through: export.view.GetSlot(), MaxBytes: snapshotChunkBytes}
+		if err := w.store.useSameEngine(w.engine, func() error { return w.store.disk.recordFailure(w.engine.records.readRecords(&read)) }); err != nil {
+			return err
+		}
+		if read.Compacted {
+			return fmt.Errorf("the records after slot %d are deleted", after)
+		}
+		chunk, after = chunk[:0], read.Through
+		for _, record := range read.Records {
+			chunk = appendSlotRecord(chunk, record)
+		}
+		if err := w.sendChunk(chunk); err != nil {
+			return err
+		}
+	}
+	return w.endChunks()
+}
+
+// sendChunk paces by the uncompressed size, which the source's CPU time and reads follow.
+func (w *snapshotSender) sendChunk(chunk []byte) error {
+	if len(chunk) == 0 {
+		return nil
+	}
+	if err := waitForBytes(w.ctx, w.store.snapshotLimiter, len(chunk)); err != nil {
+		return err
+	}
+	w.frame = finishFrame(w.compressor.appendBlock(startFrame(w.frame), chunk), 0)
+	_, err := w.stream.Write(w.frame)
+	return err
+}
+
+func (w *snapshotSender) endChunks() error {
+	_, err := w.stream.Write(encodeFrame(nil))
+	return err
+}
+
+// waitForBytes is limiter.WaitN for counts that may exceed the burst.
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) error {
+	for ; byteCount > 0; byteCount -= limiter.Burst() {
+		if err := limiter.WaitN(ctx, min(byteCount, limiter.Burst())); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -1,9 +1,15 @@
 package storage
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"io"
+	"math"
 	"net"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -26,7 +32,7 @@ func openLoadedStorage(t *testing.T, options Options, batchCount, maxValueBytes 
 
 func installSnapshot(t *testing.T, source, target *Store) {
 	t.Helper()
-	slot, err := transferSnapshot(t, source, target, nil)
+	slot, err := receiveSnapshot(t, target, &testSource{store: source})
 	require.NoError(t, err)
 	installed, err := target.InstallSnapshot()
 	require.NoError(t, err)
@@ -34,74 +40,245 @@ func installSnapshot(t *testing.T, source, target *Store) {
 	require.Equal(t, slot, target.GetDurableSlot())
 }
 
-// faultyConnection counts the bytes read, and ends or damages the stream at an offset.
-type faultyConnection struct {
+// testSource connects a receiver to a store, counts the bytes that it reads, and injects faults.
+type testSource struct {
+	store     *Store
+	readBytes atomic.Int64
+	// If not 0, every read fails from endOffset on, and the byte at damagedOffset is changed.
+	endOffset, damagedOffset int64
+	cutError                 error
+	beforeRead               func(readBytes int64)
+}
+
+type testStream struct {
 	net.Conn
-	readBytes, endOffset, damagedOffset int
+	source *testSource
 }
 
-func (c *faultyConnection) wrapConnection(connection net.Conn) net.Conn {
-	c.Conn = connection
-	return c
-}
-
-func (c *faultyConnection) Read(buffer []byte) (int, error) {
-	if c.endOffset > 0 && c.readBytes >= c.endOffset {
+func (s testStream) Read(buffer []byte) (int, error) {
+	if s.source.beforeRead != nil {
+		s.source.beforeRead(s.source.readBytes.Load())
+	}
+	if s.source.endOffset > 0 && s.source.readBytes.Load() >= s.source.endOffset {
 		return 0, io.ErrUnexpectedEOF
 	}
-	count, err := c.Conn.Read(buffer)
-	if index := c.damagedOffset - c.readBytes; c.damagedOffset > 0 && index >= 0 && index < count {
+	count, err := s.Conn.Read(buffer)
+	if index := s.source.damagedOffset - s.source.readBytes.Add(int64(count)) + int64(count); s.source.damagedOffset > 0 && index >= 0 && index < int64(count) {
 		buffer[index] ^= 1
 	}
-	c.readBytes += count
 	return count, err
 }
 
-func TestSnapshotResumesWhileSourceAdvances(t *testing.T) {
-	sourceOptions, targetOptions := newTestOptions(vfs.NewMem()), newTestOptions(vfs.NewMem())
-	sourceOptions.RecordBytes = 1
-	source, batches := openLoadedStorage(t, sourceOptions, 18, 20_000)
-	var complete faultyConnection
-	_, err := transferSnapshot(t, source.Store, openTestStorage(t, newTestOptions(vfs.NewMem())).Store, complete.wrapConnection)
-	require.NoError(t, err)
+func (s *testSource) cutState(_ context.Context, slot state.Slot) (*View, error) {
+	if s.cutError != nil {
+		return nil, s.cutError
+	}
+	return s.store.Apply(&state.WriteBatch{AppliedSlot: slot, Cut: true})
+}
 
-	target := openTestStorage(t, targetOptions)
-	_, err = transferSnapshot(t, source.Store, target.Store, (&faultyConnection{endOffset: complete.readBytes * 3 / 4}).wrapConnection)
+func (s *testSource) useStream(ctx context.Context, use func(io.ReadWriter) error) error {
+	sourceEnd, targetEnd := net.Pipe()
+	served := make(chan struct{})
+	go func() {
+		defer close(served)
+		_ = s.store.ServeSnapshot(ctx, 0, sourceEnd, s.cutState) // The receiver observes any failure.
+		_ = sourceEnd.Close()
+	}()
+	defer context.AfterFunc(ctx, func() { _ = targetEnd.Close() })()
+	defer func() { _ = targetEnd.Close(); <-served }()
+	return use(testStream{targetEnd, s})
+}
+
+// receiveSnapshot has the sources cut at the applied slot of the first.
+func receiveSnapshot(t testing.TB, target *Store, sources ...*testSource) (state.Slot, error) {
+	var peers []SnapshotSource
+	for index, source := range sources {
+		peers = append(peers, SnapshotSource{fmt.Sprint(index), source.useStream})
+	}
+	return target.ReceiveSnapshot(t.Context(), peers, sources[0].store.GetAppliedSlot)
+}
+
+func reportProgress(t *testing.T, target, source *Store, isCaughtUp bool) {
+	require.NoError(t, (&testSource{store: source}).useStream(t.Context(), func(stream io.ReadWriter) error { return target.ReportProgress(stream, isCaughtUp) }))
+}
+
+func requireInstallation(t *testing.T, target *Store, expected *model) {
+	t.Helper()
+	installed, err := target.InstallSnapshot()
+	require.NoError(t, err)
+	require.True(t, installed)
+	expected.requireEqual(t, target)
+}
+
+// openReplicas returns stores with the same batches, flushed at different slots.
+func openReplicas(t *testing.T, replicaCount int) (sources []*testSource, expected *model) {
+	for replica := range replicaCount {
+		options, random := newTestOptions(vfs.NewMem()), newRandom(5)
+		options.RecordBytes, options.SnapshotBytesPerSecond = 1, 1<<30
+		store := openTestStorage(t, options).Store
+		expected = newModel()
+		for index := 1; index <= 18; index++ {
+			batch := generateBatch(random, index, 20_000)
+			for row := range 100 {
+				batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("row/%d/%d", index, row), Value: generateBytes(random, 5000), Version: 1})
+			}
+			applyBatch(t, store, batch)
+			if expected.applyBatch(batch); index%(replica+3) == 0 {
+				require.NoError(t, store.Flush())
+			}
+		}
+		sources = append(sources, &testSource{store: store})
+	}
+	return sources, expected
+}
+
+// advanceStore applies and flushes batchCount further batches, each of which exceeds a budget of 1 byte.
+func advanceStore(t *testing.T, store *Store, batchCount int) (batches []*state.WriteBatch) {
+	for range batchCount {
+		index := int(store.GetAppliedSlot())/10 + 1
+		batches = append(batches, generateBatch(newRandom(uint64(index)), index, 100))
+		applyBatch(t, store, batches[len(batches)-1])
+		require.NoError(t, store.Flush())
+	}
+	return batches
+}
+
+func isCompacted(t *testing.T, store *Store, after state.Slot) bool {
+	read := state.RecordRead{After: after, Through: store.GetAppliedSlot(), MaxBytes: 1}
+	require.NoError(t, store.ReadRecords(&read))
+	return read.Compacted
+}
+
+func TestSnapshotComesFromAllSourcesAndSurvivesLossOfOne(t *testing.T) {
+	sources, expected := openReplicas(t, 3)
+	// No source gets far before all have begun, so the shares do not depend on scheduling.
+	for _, source := range sources {
+		source.beforeRead = func(readBytes int64) {
+			for _, other := range sources {
+				for readBytes > 600_000 && other.readBytes.Load() < 100_000 {
+					time.Sleep(time.Millisecond)
+				}
+			}
+		}
+	}
+	sources[0].endOffset = 500_000
+	options := newTestOptions(vfs.NewMem())
+	options.SnapshotBytesPerSecond = streamBytesPerSecond
+	target := openTestStorage(t, options).Store
+	_, err := receiveSnapshot(t, target, sources...)
+	require.NoError(t, err)
+	progress := target.GetSnapshotProgress()
+	require.Equal(t, progress.TotalBytes, progress.CopiedBytes)
+	require.InEpsilon(t, progress.TotalBytes, sources[1].readBytes.Load()+sources[2].readBytes.Load(), 0.3)
+	requireInstallation(t, target, expected)
+	require.Zero(t, target.GetSnapshotProgress())
+	require.Equal(t, 1, target.engine.Load().database.Metrics().ReadAmp(), "the copy needs no compaction")
+}
+
+func TestSnapshotComesFromOneSourceIfNoneCanCut(t *testing.T) {
+	sources, expected := openReplicas(t, 2)
+	advanceStore(t, sources[1].store, 1)
+	for _, source := range sources {
+		source.cutError = errors.New("an attempt is deferred")
+	}
+	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	_, err := receiveSnapshot(t, target, sources...)
+	require.NoError(t, err)
+	requireInstallation(t, target, expected)
+}
+
+func TestSnapshotResumesFromAnotherSourceAfterRestart(t *testing.T) {
+	sources, expected := openReplicas(t, 2)
+	options := newTestOptions(vfs.NewMem())
+	options.SnapshotBytesPerSecond = streamBytesPerSecond
+	target := openTestStorage(t, options)
+	sources[0].endOffset, sources[1].endOffset = 4<<20, 4<<20
+	_, err := receiveSnapshot(t, target.Store, sources...)
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	_, err = target.Store.InstallSnapshot()
 	require.ErrorContains(t, err, "incomplete")
 	require.NoError(t, target.Close())
 
-	random, current := newRandom(6), newModel(batches...)
-	for index := 19; index <= 30; index++ {
-		batch := generateBatch(random, index, 100)
-		applyBatch(t, source.Store, batch)
-		current.applyBatch(batch)
-		require.NoError(t, source.Store.Flush())
-	}
-
-	target = openTestStorage(t, targetOptions)
+	source := &testSource{store: sources[1].store}
+	advanceStore(t, source.store, 12)
+	target = openTestStorage(t, options)
 	view := cutStore(t, target.Store)
-	var resumed faultyConnection
-	slot, err := transferSnapshot(t, source.Store, target.Store, resumed.wrapConnection)
+	slot, err := receiveSnapshot(t, target.Store, source)
 	require.NoError(t, err)
 	require.Equal(t, state.Slot(180), slot)
-	require.Less(t, resumed.readBytes, complete.readBytes*3/4)
-	installed, err := target.Store.InstallSnapshot()
-	require.NoError(t, err)
-	require.True(t, installed)
-	newModel(batches...).requireEqual(t, target.Store)
+	require.Less(t, source.readBytes.Load(), target.Store.GetSnapshotProgress().TotalBytes*2/3)
+	requireInstallation(t, target.Store, expected)
 	_, err = view.ComputeChecksum(t.Context())
 	require.ErrorIs(t, err, errStoreReplaced)
+}
 
-	compacted := current.requireRecords(t, source.Store, state.RecordRead{After: slot, Through: 300, MaxBytes: 1 << 30})
-	require.False(t, compacted, "the source keeps the records that follow its snapshot")
+func TestSnapshotRestartsIfNoSourceHoldsIt(t *testing.T) {
+	sources, expected := openReplicas(t, 2)
+	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	sources[0].endOffset = 4 << 20
+	_, err := receiveSnapshot(t, target, sources[0])
+	require.Error(t, err)
+	expected.applyBatch(advanceStore(t, sources[1].store, 1)[0])
+	target.transfer.Load().progressAt.Store(new(time.Now().Add(-leaseTimeout)))
+	_, err = receiveSnapshot(t, target, sources[1])
+	require.NoError(t, err)
+	requireInstallation(t, target, expected)
+}
+
+// ageLeases moves the leases of store into the past by duration.
+func ageLeases(store *Store, duration time.Duration) {
+	store.engine.Load().leases.updateLease(0, func(lease *peerLease) {
+		lease.exportExpiresAt, lease.pinExpiresAt = lease.exportExpiresAt.Add(-duration), lease.pinExpiresAt.Add(-duration)
+	})
+}
+
+func TestRecordsStayPinnedWhileThePeerMakesProgress(t *testing.T) {
+	sources, _ := openReplicas(t, 1)
+	source, target := sources[0].store, openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	installSnapshot(t, source, target)
+	batches := advanceStore(t, source, 20)
+	for _, batch := range batches[:10] {
+		reportProgress(t, target, source, false)
+		ageLeases(source, leaseTimeout*3/4)
+		advanceStore(t, source, 1)
+		require.False(t, isCompacted(t, source, target.GetDurableSlot()))
+		applyBatch(t, target, batch)
+		require.NoError(t, target.Flush())
+	}
+	require.True(t, isCompacted(t, source, 180), "the pin follows the peer")
+	require.Empty(t, source.engine.Load().views, "the snapshot is released")
+
+	for _, expected := range []bool{false, true} {
+		reportProgress(t, target, source, false)
+		ageLeases(source, leaseTimeout*3/4)
+		advanceStore(t, source, 1)
+		require.Equal(t, expected, isCompacted(t, source, target.GetDurableSlot()), "reports without progress renew nothing")
+	}
+}
+
+func TestLeaseEndsWhenThePeerIsSilentOrHasCaughtUp(t *testing.T) {
+	for _, isCaughtUp := range []bool{false, true} {
+		sources, _ := openReplicas(t, 1)
+		source, target := sources[0].store, openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+		installSnapshot(t, source, target)
+		if isCaughtUp {
+			reportProgress(t, target, source, true)
+		} else {
+			ageLeases(source, leaseTimeout)
+		}
+		advanceStore(t, source, 10)
+		require.True(t, isCompacted(t, source, 180))
+		require.Empty(t, source.engine.Load().views)
+		require.Equal(t, state.Slot(math.MaxUint64), source.engine.Load().leases.expireLeases(time.Now()))
+	}
 }
 
 func TestDamagedSnapshotChunkIsRejected(t *testing.T) {
 	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 8, 20_000)
-	target := openTestStorage(t, newTestOptions(vfs.NewMem()))
-	_, err := transferSnapshot(t, source.Store, target.Store, (&faultyConnection{damagedOffset: 100_000}).wrapConnection)
+	options := newTestOptions(vfs.NewMem())
+	options.SnapshotBytesPerSecond = 1 << 20 // One stream, so that the offset is within a chunk.
+	target := openTestStorage(t, options)
+	_, err := receiveSnapshot(t, target.Store, &testSource{store: source.Store, damagedOffset: 100_000})
 	require.ErrorIs(t, err, errFrameChecksum)
 	installSnapshot(t, source.Store, target.Store)
 	newModel(batches...).requireEqual(t, target.Store)
@@ -110,7 +287,7 @@ func TestDamagedSnapshotChunkIsRejected(t *testing.T) {
 func TestOlderSnapshotIsNotInstalled(t *testing.T) {
 	source, _ := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 2, 100)
 	target, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 3, 100)
-	_, err := transferSnapshot(t, source.Store, target.Store, nil)
+	_, err := receiveSnapshot(t, target.Store, &testSource{store: source.Store})
 	require.NoError(t, err)
 	installed, err := target.Store.InstallSnapshot()
 	require.NoError(t, err)
@@ -123,7 +300,7 @@ func TestOvertakenCopyIsRemovedAtStart(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	source, _ := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 2, 100)
 	target, _ := openLoadedStorage(t, options, 3, 100)
-	_, err := transferSnapshot(t, source.Store, target.Store, nil)
+	_, err := receiveSnapshot(t, target.Store, &testSource{store: source.Store})
 	require.NoError(t, err)
 	require.NoError(t, target.Close())
 	require.Len(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName), 1)
@@ -131,8 +308,26 @@ func TestOvertakenCopyIsRemovedAtStart(t *testing.T) {
 	require.Empty(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName))
 }
 
-func TestManifestRejectsPathsOutsideTheStore(t *testing.T) {
-	for _, file := range []snapshotFile{{"state", "../IDENTITY", 1}, {"..", "IDENTITY", 1}, {"state", "..", 1}, {"state", "a", -1}} {
-		require.Error(t, (&snapshotManifest{Files: []snapshotFile{file}}).validateFiles())
+func TestOvertakenCopyIsRemovedWhileRunning(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	source, _ := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 2, 100)
+	target := openTestStorage(t, options).Store
+	_, err := receiveSnapshot(t, target, &testSource{store: source.Store})
+	require.NoError(t, err)
+	for _, expectedCount := range []int{1, 0} {
+		advanceStore(t, target, 1)
+		require.NoError(t, target.RemoveOvertakenSnapshot())
+		require.Len(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName), expectedCount)
+	}
+}
+
+func TestManifestMustCoverAllKeys(t *testing.T) {
+	start, middle, end := replicatedKeys.Start, getShardStart(7), replicatedKeys.End
+	for _, ranges := range [][]keyRange{nil, {{start, middle}}, {{middle, end}}, {{start, end}, {end, middle}, {middle, end}}} {
+		var manifest snapshotManifest
+		for _, keys := range ranges {
+			manifest.Ranges = append(manifest.Ranges, sizedRange{keyRange: keys})
+		}
+		require.Error(t, manifest.validateRanges())
 	}
 }

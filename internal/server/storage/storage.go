@@ -23,7 +23,9 @@ import (
 const (
 	DefaultMemoryBytes            = 320 << 20
 	MinMemoryBytes                = 16 << 20
-	DefaultRecordBytes            = 256 << 20
+	DefaultRecordDiskPercent      = 10
+	DefaultRecordAge              = 24 * time.Hour
+	DefaultErasureBound           = 30 * 24 * time.Hour
 	DefaultSnapshotBytesPerSecond = 64 << 20
 	DefaultOpenTableCount         = 8192
 	MinOpenTableCount             = 64 // Pebble raises a lower value to this.
@@ -42,7 +44,14 @@ type Options struct {
 	// is migrated. An error, such as for a wrong ShardCount, leaves the store as it is.
 	BeforeMigration func(identity []byte) error
 	// RecordBytes is the disk budget of slot records that are kept only for catch-up.
-	RecordBytes int64
+	// The default is RecordDiskPercent of the file system.
+	RecordBytes       int64
+	RecordDiskPercent int
+	// RecordAge is the age at which those records are deleted, within the budget too.
+	RecordAge time.Duration
+	// ErasureBound is the time after which no file holds a deleted or overwritten value.
+	// It must be at least four request windows.
+	ErasureBound time.Duration
 	// SnapshotBytesPerSecond limits the total rate at which snapshots are served.
 	SnapshotBytesPerSecond int64
 	// FlushInterval is the mean time for which an applied batch is not durable.
@@ -91,7 +100,7 @@ func Open(directory string, options Options) (*Storage, error) {
 	}
 	s := &Storage{disk: disk, directory: directory, lock: lock}
 	err = disk.runUntilFailed(func() (err error) {
-		if s.Log, err = openLog(disk, disk.PathJoin(directory, "log")); err != nil {
+		if s.Log, err = openLog(disk, disk.PathJoin(directory, "log"), options.getErasureQuarter()); err != nil {
 			return err
 		}
 		if s.Store, err = openStore(disk, directory, options); err != nil {
@@ -110,7 +119,9 @@ func (o *Options) applyDefaults() error {
 	o.FS = cmp.Or(o.FS, vfs.Default)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
 	o.ShardCount = cmp.Or(o.ShardCount, topology.DefaultShardCount)
-	o.RecordBytes = cmp.Or(o.RecordBytes, DefaultRecordBytes)
+	o.RecordDiskPercent = cmp.Or(o.RecordDiskPercent, DefaultRecordDiskPercent)
+	o.RecordAge = cmp.Or(o.RecordAge, DefaultRecordAge)
+	o.ErasureBound = cmp.Or(o.ErasureBound, DefaultErasureBound)
 	o.SnapshotBytesPerSecond = cmp.Or(o.SnapshotBytesPerSecond, DefaultSnapshotBytesPerSecond)
 	o.FlushInterval = cmp.Or(o.FlushInterval, DefaultFlushInterval)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
@@ -126,6 +137,10 @@ func (o *Options) applyDefaults() error {
 	if o.RecordBytes < 0 || o.SnapshotBytesPerSecond < 0 || o.FlushInterval < 0 {
 		return fmt.Errorf("record budget %d, snapshot rate %d and flush interval %v must not be negative",
 			o.RecordBytes, o.SnapshotBytesPerSecond, o.FlushInterval)
+	}
+	if o.RecordDiskPercent < 0 || o.RecordAge < 0 || o.ErasureBound < time.Second {
+		return fmt.Errorf("record share %d%% and record age %v must not be negative, and erasure bound %v must be at least 1s",
+			o.RecordDiskPercent, o.RecordAge, o.ErasureBound)
 	}
 	return nil
 }
@@ -160,6 +175,8 @@ type Metrics struct {
 	CompactionDebtBytes               int64
 	WrittenBytes                      int64 // To all files since Open.
 	ReadCount, StateReadCount         int64 // Point reads; those of them that reached Pebble.
+	// The store has the records above CompactedSlot, and has erased what was deleted up to ErasedSlot.
+	CompactedSlot, ErasedSlot state.Slot
 }
 
 // GetMetrics returns the current metrics. It may block on the disk.
@@ -178,6 +195,7 @@ func (s *Storage) GetMetrics() Metrics {
 		metrics.CompactionDebtBytes = int64(database.Compact.EstimatedDebt)
 		metrics.UnflushedBytes = e.rows.unflushedBytes.Load()
 		metrics.RecordBytes = e.records.getTotalBytes()
+		metrics.CompactedSlot, metrics.ErasedSlot = e.records.getCompactedSlot(), e.getErasedSlot()
 		return nil
 	})
 	return metrics

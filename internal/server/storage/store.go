@@ -21,7 +21,8 @@ type Store struct {
 
 	readCount, stateReadCount atomic.Int64
 	snapshotLimiter           *rate.Limiter
-	receiveMutex              sync.Mutex // Guards the incoming directory.
+	receiveMutex              sync.Mutex                       // Guards the incoming directory.
+	transfer                  atomic.Pointer[snapshotTransfer] // Describes the incoming directory, if it exists.
 
 	// mutex is held exclusively to close or replace the engine.
 	mutex  sync.RWMutex
@@ -37,11 +38,7 @@ func openStore(disk *guardedFS, directory string, options Options) (*Store, erro
 	if err := s.openEngine(); err != nil {
 		return nil, err
 	}
-	// A copy that the store has since overtaken can never be installed.
-	if staged, err := s.readIncomingManifest(); err == nil && staged.AppliedSlot <= s.GetAppliedSlot() {
-		return s, disk.recordFailure(s.removeIncoming())
-	}
-	return s, nil
+	return s, disk.recordFailure(s.recoverIncoming())
 }
 
 func (s *Store) openEngine() error {

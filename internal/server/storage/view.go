@@ -43,6 +43,16 @@ func (v *View) pinState() {
 	}
 }
 
+// waitForFlush makes the view readable without waiting for the periodic flush.
+func (v *View) waitForFlush(ctx context.Context) error {
+	select {
+	case <-v.job.done:
+	default:
+		sendSignal(v.engine.flushRequested)
+	}
+	return v.engine.waitForJob(ctx, v.job)
+}
+
 // GetSlot returns the slot of the view.
 func (v *View) GetSlot() state.Slot { return v.job.metadata.AppliedSlot }
 
@@ -92,7 +102,7 @@ func (v *View) VisitRequestIDs(ctx context.Context, visit func(txn.RequestID)) e
 // VisitShards is like VisitRows for the shards in [firstShard, endShard) of
 // DataSpace or ResultSpace. It omits the expired results.
 func (v *View) VisitShards(ctx context.Context, space state.Space, firstShard, endShard int, visit func([]txn.Row) error) error {
-	if err := v.engine.waitForJob(ctx, v.job); err != nil {
+	if err := v.waitForFlush(ctx); err != nil {
 		return err
 	}
 	for position := []byte{getSpacePrefix(space)}; position != nil && ctx.Err() == nil; {
@@ -152,15 +162,20 @@ func (v *View) readRows(start []byte, firstShard, endShard int) (rows []txn.Row,
 func (v *View) Close() {
 	// An engine that is closed has already released its views.
 	_ = v.store.useSameEngine(v.engine, func() error {
-		v.engine.viewMutex.Lock()
-		defer v.engine.viewMutex.Unlock()
-		v.closed = true
-		if _, pinned := v.engine.views[v]; !pinned {
-			return nil
-		}
-		delete(v.engine.views, v)
-		return v.engine.disk.recordFailure(v.snapshot.Close())
+		v.releaseState()
+		return nil
 	})
+}
+
+// releaseState is Close for a caller that keeps the engine open.
+func (v *View) releaseState() {
+	v.engine.viewMutex.Lock()
+	defer v.engine.viewMutex.Unlock()
+	v.closed = true
+	if _, pinned := v.engine.views[v]; pinned {
+		delete(v.engine.views, v)
+		_ = v.engine.disk.recordFailure(v.snapshot.Close())
+	}
 }
 
 // useSameEngine is like useEngine, but fails if the engine is no longer expected.

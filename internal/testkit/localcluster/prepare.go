@@ -85,6 +85,7 @@ func (c *Cluster) prepareDirectory() (err error) {
 
 func (c *Cluster) writeClusterFile() (err error) {
 	file := config.NewCluster()
+	file.RecordRetentionMiB = 256 // The default is a share of the disk, which these nodes have in common.
 	file.Regions = c.options.RegionNames
 	for region := len(file.Regions); region < c.layout.RegionCount; region++ {
 		file.Regions = append(file.Regions, "r"+strconv.Itoa(region))

@@ -706,9 +706,13 @@ type NodeStatus struct {
 	Links         []*Link         `protobuf:"bytes,21,rep,name=links,proto3" json:"links,omitempty"`
 	HotPartitions []*HotPartition `protobuf:"bytes,22,rep,name=hot_partitions,json=hotPartitions,proto3" json:"hot_partitions,omitempty"`
 	// Protocol events since the process started. Omitted from a ClusterStatus.
-	Counters      map[string]uint64 `protobuf:"bytes,23,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counters map[string]uint64 `protobuf:"bytes,23,rep,name=counters,proto3" json:"counters,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Absent unless the replica is copying a snapshot or is over 5 seconds behind.
+	CatchUp *CatchUpProgress `protobuf:"bytes,24,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// The shards of this node's group whose replicas differ.
+	ShardMismatches []*ShardMismatch `protobuf:"bytes,25,rep,name=shard_mismatches,json=shardMismatches,proto3" json:"shard_mismatches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -902,6 +906,153 @@ func (x *NodeStatus) GetCounters() map[string]uint64 {
 	return nil
 }
 
+func (x *NodeStatus) GetCatchUp() *CatchUpProgress {
+	if x != nil {
+		return x.CatchUp
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetShardMismatches() []*ShardMismatch {
+	if x != nil {
+		return x.ShardMismatches
+	}
+	return nil
+}
+
+type CatchUpProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// During a snapshot copy, estimates of the size on disk.
+	SnapshotBytes uint64 `protobuf:"varint,1,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	CopiedBytes   uint64 `protobuf:"varint,2,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
+	// Otherwise, the age of the applied slot.
+	LagS float64 `protobuf:"fixed64,3,opt,name=lag_s,json=lagS,proto3" json:"lag_s,omitempty"`
+	// Estimated time left of the copy, or else of the catch-up; 0 without recent progress.
+	RemainingS    float64 `protobuf:"fixed64,4,opt,name=remaining_s,json=remainingS,proto3" json:"remaining_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatchUpProgress) Reset() {
+	*x = CatchUpProgress{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatchUpProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatchUpProgress) ProtoMessage() {}
+
+func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
+func (*CatchUpProgress) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *CatchUpProgress) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
+func (x *CatchUpProgress) GetCopiedBytes() uint64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
+}
+
+func (x *CatchUpProgress) GetLagS() float64 {
+	if x != nil {
+		return x.LagS
+	}
+	return 0
+}
+
+func (x *CatchUpProgress) GetRemainingS() float64 {
+	if x != nil {
+		return x.RemainingS
+	}
+	return 0
+}
+
+type ShardMismatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The replicas that differ from the majority of those compared, or all of those if there is none.
+	Replicas []string `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The slot of the last comparison.
+	Slot          uint64 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardMismatch) Reset() {
+	*x = ShardMismatch{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardMismatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardMismatch) ProtoMessage() {}
+
+func (x *ShardMismatch) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardMismatch.ProtoReflect.Descriptor instead.
+func (*ShardMismatch) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ShardMismatch) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardMismatch) GetReplicas() []string {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *ShardMismatch) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 // Latency describes the results that a coordinator returned in the last 10 seconds.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -915,7 +1066,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1078,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1091,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Latency) GetResultsPerS() float64 {
@@ -982,7 +1133,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1145,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1158,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Link) GetPeer() string {
@@ -1042,7 +1193,7 @@ type HotPartition struct {
 
 func (x *HotPartition) Reset() {
 	*x = HotPartition{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1205,7 @@ func (x *HotPartition) String() string {
 func (*HotPartition) ProtoMessage() {}
 
 func (x *HotPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1218,7 @@ func (x *HotPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPartition.ProtoReflect.Descriptor instead.
 func (*HotPartition) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HotPartition) GetPartition() string {
@@ -1094,7 +1245,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1257,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1270,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1137,7 +1288,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1300,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1313,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 type ComputeChecksumRequest struct {
@@ -1174,7 +1325,7 @@ type ComputeChecksumRequest struct {
 
 func (x *ComputeChecksumRequest) Reset() {
 	*x = ComputeChecksumRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1337,7 @@ func (x *ComputeChecksumRequest) String() string {
 func (*ComputeChecksumRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1350,7 @@ func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ComputeChecksumRequest) GetSlot() uint64 {
@@ -1218,7 +1369,7 @@ type ComputeChecksumResponse struct {
 
 func (x *ComputeChecksumResponse) Reset() {
 	*x = ComputeChecksumResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1381,7 @@ func (x *ComputeChecksumResponse) String() string {
 func (*ComputeChecksumResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1394,7 @@ func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ComputeChecksumResponse) GetChecksum() uint64 {
@@ -1262,7 +1413,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1425,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1438,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -1308,7 +1459,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1471,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1484,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -1360,7 +1511,7 @@ type ExpireRequestsRequest struct {
 
 func (x *ExpireRequestsRequest) Reset() {
 	*x = ExpireRequestsRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1523,7 @@ func (x *ExpireRequestsRequest) String() string {
 func (*ExpireRequestsRequest) ProtoMessage() {}
 
 func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1536,7 @@ func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpireRequestsRequest) GetClusterId() string {
@@ -1410,7 +1561,7 @@ type ExpireRequestsResponse struct {
 
 func (x *ExpireRequestsResponse) Reset() {
 	*x = ExpireRequestsResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1573,7 @@ func (x *ExpireRequestsResponse) String() string {
 func (*ExpireRequestsResponse) ProtoMessage() {}
 
 func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1586,7 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 type Row struct {
@@ -1449,7 +1600,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1612,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1625,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1550,7 +1701,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x04 \x01(\tR\rclientAddress\x126\n" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
-	"\x05state\x18\a \x01(\tR\x05state\"\xc9\a\n" +
+	"\x05state\x18\a \x01(\tR\x05state\"\xd7\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1580,10 +1731,22 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\alatency\x18\x14 \x01(\v2\x1b.forestamp.admin.v1.LatencyR\alatency\x12.\n" +
 	"\x05links\x18\x15 \x03(\v2\x18.forestamp.admin.v1.LinkR\x05links\x12G\n" +
 	"\x0ehot_partitions\x18\x16 \x03(\v2 .forestamp.admin.v1.HotPartitionR\rhotPartitions\x12H\n" +
-	"\bcounters\x18\x17 \x03(\v2,.forestamp.admin.v1.NodeStatus.CountersEntryR\bcounters\x1a;\n" +
+	"\bcounters\x18\x17 \x03(\v2,.forestamp.admin.v1.NodeStatus.CountersEntryR\bcounters\x12>\n" +
+	"\bcatch_up\x18\x18 \x01(\v2#.forestamp.admin.v1.CatchUpProgressR\acatchUp\x12L\n" +
+	"\x10shard_mismatches\x18\x19 \x03(\v2!.forestamp.admin.v1.ShardMismatchR\x0fshardMismatches\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"v\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\x0fCatchUpProgress\x12%\n" +
+	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12!\n" +
+	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x13\n" +
+	"\x05lag_s\x18\x03 \x01(\x01R\x04lagS\x12\x1f\n" +
+	"\vremaining_s\x18\x04 \x01(\x01R\n" +
+	"remainingS\"U\n" +
+	"\rShardMismatch\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
+	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x12\n" +
+	"\x04slot\x18\x03 \x01(\x04R\x04slot\"v\n" +
 	"\aLatency\x12\"\n" +
 	"\rresults_per_s\x18\x01 \x01(\x01R\vresultsPerS\x12\x15\n" +
 	"\x06p50_ms\x18\x02 \x01(\x01R\x05p50Ms\x12\x15\n" +
@@ -1641,7 +1804,7 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_forestamp_admin_v1_admin_proto_rawDescData
 }
 
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(*Identity)(nil),                // 0: forestamp.admin.v1.Identity
 	(*RequestSet)(nil),              // 1: forestamp.admin.v1.RequestSet
@@ -1655,19 +1818,21 @@ var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(*ClusterStatus)(nil),           // 9: forestamp.admin.v1.ClusterStatus
 	(*Member)(nil),                  // 10: forestamp.admin.v1.Member
 	(*NodeStatus)(nil),              // 11: forestamp.admin.v1.NodeStatus
-	(*Latency)(nil),                 // 12: forestamp.admin.v1.Latency
-	(*Link)(nil),                    // 13: forestamp.admin.v1.Link
-	(*HotPartition)(nil),            // 14: forestamp.admin.v1.HotPartition
-	(*DrainRequest)(nil),            // 15: forestamp.admin.v1.DrainRequest
-	(*DrainResponse)(nil),           // 16: forestamp.admin.v1.DrainResponse
-	(*ComputeChecksumRequest)(nil),  // 17: forestamp.admin.v1.ComputeChecksumRequest
-	(*ComputeChecksumResponse)(nil), // 18: forestamp.admin.v1.ComputeChecksumResponse
-	(*ExportRequest)(nil),           // 19: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),          // 20: forestamp.admin.v1.ExportResponse
-	(*ExpireRequestsRequest)(nil),   // 21: forestamp.admin.v1.ExpireRequestsRequest
-	(*ExpireRequestsResponse)(nil),  // 22: forestamp.admin.v1.ExpireRequestsResponse
-	(*Row)(nil),                     // 23: forestamp.admin.v1.Row
-	nil,                             // 24: forestamp.admin.v1.NodeStatus.CountersEntry
+	(*CatchUpProgress)(nil),         // 12: forestamp.admin.v1.CatchUpProgress
+	(*ShardMismatch)(nil),           // 13: forestamp.admin.v1.ShardMismatch
+	(*Latency)(nil),                 // 14: forestamp.admin.v1.Latency
+	(*Link)(nil),                    // 15: forestamp.admin.v1.Link
+	(*HotPartition)(nil),            // 16: forestamp.admin.v1.HotPartition
+	(*DrainRequest)(nil),            // 17: forestamp.admin.v1.DrainRequest
+	(*DrainResponse)(nil),           // 18: forestamp.admin.v1.DrainResponse
+	(*ComputeChecksumRequest)(nil),  // 19: forestamp.admin.v1.ComputeChecksumRequest
+	(*ComputeChecksumResponse)(nil), // 20: forestamp.admin.v1.ComputeChecksumResponse
+	(*ExportRequest)(nil),           // 21: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),          // 22: forestamp.admin.v1.ExportResponse
+	(*ExpireRequestsRequest)(nil),   // 23: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),  // 24: forestamp.admin.v1.ExpireRequestsResponse
+	(*Row)(nil),                     // 25: forestamp.admin.v1.Row
+	nil,                             // 26: forestamp.admin.v1.NodeStatus.CountersEntry
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	1,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
@@ -1676,34 +1841,36 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	0,  // 3: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
 	10, // 4: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
 	11, // 5: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
-	12, // 6: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
-	13, // 7: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
-	14, // 8: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	24, // 9: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
-	23, // 10: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	1,  // 11: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	1,  // 12: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
-	3,  // 13: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	5,  // 14: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	7,  // 15: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	8,  // 16: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	15, // 17: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	17, // 18: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	19, // 19: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	21, // 20: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	4,  // 21: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	6,  // 22: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	11, // 23: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	9,  // 24: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	16, // 25: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	18, // 26: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	20, // 27: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	22, // 28: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	21, // [21:29] is the sub-list for method output_type
-	13, // [13:21] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 6: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
+	15, // 7: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
+	16, // 8: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
+	26, // 9: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	12, // 10: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
+	13, // 11: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
+	25, // 12: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	1,  // 13: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	1,  // 14: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	3,  // 15: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	5,  // 16: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	7,  // 17: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	8,  // 18: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	17, // 19: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	19, // 20: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	21, // 21: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	23, // 22: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	4,  // 23: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	6,  // 24: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	11, // 25: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	9,  // 26: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	18, // 27: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	20, // 28: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	22, // 29: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	24, // 30: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
@@ -1717,7 +1884,7 @@ func file_forestamp_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

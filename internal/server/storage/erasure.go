@@ -1,0 +1,175 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// Options.ErasureBound is spent as follows, in quarters. For one quarter, the
+// request window, a stored result may repeat the value. After that:
+//
+//	record files: kept for one quarter, and then reused for at most one more
+//	vote log:     a segment is replaced after one quarter
+//	tables:       a pass starts every third of the bound and must finish within another
+func (o *Options) getErasureQuarter() time.Duration { return o.ErasureBound / 4 }
+
+func (o *Options) getErasurePeriod() time.Duration { return o.ErasureBound / 3 }
+
+const (
+	erasureFileName = "ERASURE"
+	// A step of a pass is one compaction per level. Close waits for the one that runs.
+	minErasureStepBytes = 64 << 20
+	maxErasureStepBytes = 1 << 30
+)
+
+// erasureProgress is durable, so a pass finishes however often the node restarts.
+type erasureProgress struct {
+	// No table holds a value that was deleted or overwritten up to ErasedSlot.
+	ErasedSlot state.Slot `json:"erased_slot"`
+	// PassSlot is the durable slot at the start of the last pass.
+	PassSlot state.Slot `json:"pass_slot"`
+	// NextKey is the position of that pass, or nil if it has finished.
+	NextKey []byte `json:"next_key"`
+}
+
+// getErasedSlot returns a slot such that no record file or table holds what was
+// deleted up to it, or 0 before the first flush.
+func (e *engine) getErasedSlot() state.Slot {
+	return e.records.getOldestSlot(state.Slot(e.tablesErasedSlot.Load()))
+}
+
+// runEraser compacts all tables once per period, because ordinary compactions never
+// reach a key range that receives no writes. It is driven by flushes, which an idle node also has.
+func (e *engine) runEraser() {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		<-e.stopping
+		cancel()
+	}()
+	path := e.disk.PathJoin(e.directory, erasureFileName)
+	var progress erasureProgress
+	body, err := e.disk.readFrameFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	} else if err == nil {
+		err = json.Unmarshal(body, &progress)
+	}
+	for err == nil && ctx.Err() == nil {
+		e.tablesErasedSlot.Store(uint64(progress.ErasedSlot))
+		var hasAdvanced bool
+		if hasAdvanced, err = e.advanceErasure(ctx, &progress); err == nil && hasAdvanced {
+			if body, err = json.Marshal(progress); err == nil {
+				err = e.disk.writeFrameFile(path, body)
+			}
+		} else if err == nil {
+			select {
+			case <-e.flushed:
+			case <-ctx.Done():
+			}
+		}
+	}
+	if ctx.Err() == nil {
+		_ = e.disk.recordFailure(fmt.Errorf("erase deleted values: %w", err))
+	}
+}
+
+// advanceErasure takes the next step, and reports whether one was due.
+func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) (bool, error) {
+	durableSlot, period := state.Slot(e.durableSlot.Load()), e.options.getErasurePeriod()
+	switch {
+	case progress.ErasedSlot == 0:
+		// The jitter keeps the replicas of a group from compacting together.
+		progress.ErasedSlot, progress.PassSlot = durableSlot, state.GetEndedSlot(durableSlot.GetEndTime()-rand.N(period/2))
+		return durableSlot > 0, nil
+	case progress.NextKey == nil:
+		if getSlotAge(progress.PassSlot, durableSlot) < period {
+			return false, nil
+		}
+		progress.PassSlot, progress.NextKey = durableSlot, metadataKey
+		return true, nil
+	case e.hasViewBefore(progress.PassSlot): // Compactions would keep its values.
+		return false, nil
+	}
+	ranges, err := e.splitKeys(func(totalBytes int64) int64 {
+		return min(max(totalBytes/256, minErasureStepBytes), maxErasureStepBytes)
+	})
+	if err != nil {
+		return false, err
+	}
+	step := keyRange{progress.NextKey, replicatedKeys.Start}
+	if index := slices.IndexFunc(ranges, func(r sizedRange) bool { return r.containsKey(step.Start) }); index >= 0 {
+		step.End = ranges[index].End
+	}
+	if err := e.rewriteTables(ctx, step); err != nil {
+		return false, err
+	}
+	if progress.NextKey = step.End; bytes.Equal(step.End, replicatedKeys.End) {
+		progress.ErasedSlot, progress.NextKey = progress.PassSlot, nil
+	}
+	return true, nil
+}
+
+func (e *engine) hasViewBefore(slot state.Slot) bool {
+	e.viewMutex.Lock()
+	defer e.viewMutex.Unlock()
+	for view := range e.views {
+		if view.GetSlot() < slot {
+			return true
+		}
+	}
+	return false
+}
+
+// rewriteTables merges all tables in keys into the bottom level, unless they hold only live values.
+func (e *engine) rewriteTables(ctx context.Context, keys keyRange) error {
+	// Compact descends to one level below the last that holds tables of the range.
+	for range bottomLevel + 1 {
+		levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))
+		if err != nil {
+			return err
+		}
+		// Pebble zeroes the sequence number of a key that has no older version and no tombstone.
+		if len(slices.Concat(levels[:bottomLevel]...)) == 0 &&
+			!slices.ContainsFunc(levels[bottomLevel], func(table pebble.SSTableInfo) bool { return table.LargestSeqNum > 0 || table.Virtual }) {
+			return nil
+		}
+		if err := e.ingestEmptySpan(ctx, keys); err != nil {
+			return err
+		}
+		if err := e.database.Compact(ctx, keys.Start, keys.End, false); err != nil || len(levels[bottomLevel]) > 0 {
+			return err
+		}
+	}
+	return nil
+}
+
+// ingestEmptySpan adds a table that overlaps all of keys and changes nothing: it deletes
+// Pebble range keys, of which the store has none. Without it Compact would skip a bottom
+// table with nothing above it, or move a table whole, with the versions that a View once pinned.
+func (e *engine) ingestEmptySpan(ctx context.Context, keys keyRange) error {
+	path := e.getScratchPath("erasure.sst")
+	file, err := e.disk.createBulkFile(path)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat()))
+	if err := cmp.Or(writer.RangeKeyDelete(keys.Start, keys.End), writer.Close()); err != nil {
+		return err
+	}
+	return e.database.Ingest(ctx, []string{path})
+}

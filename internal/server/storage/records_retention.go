@@ -1,0 +1,184 @@
+package storage
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+const (
+	// The budget shrinks to keep budgetReservePercent of the disk free, but not below
+	// minRecordBudgetBytes. Pinned records are deleted below pinReservePercent,
+	// because a full disk would stop this replica's votes.
+	budgetReservePercent = 10
+	pinReservePercent    = 3
+	minRecordBudgetBytes = 256 << 20
+
+	// maxDeletedBytesPerFlush bounds the delay of the next flush when a large pin ends.
+	maxDeletedBytesPerFlush = 1 << 30
+	// Deleted files are reused, up to this count, because overwriting blocks is
+	// cheaper than allocating them, above all on thinly provisioned disks.
+	maxFreeFileCount = 8
+)
+
+// recordRetention holds the limits of the records that are kept only for catch-up.
+// Ages are distances from the applied slot.
+type recordRetention struct {
+	budgetBytes int64
+	maxAge      time.Duration
+	// A segment is finished at either of these.
+	segmentBytes int64
+	segmentAge   time.Duration
+	// A file is not reused if it may hold bytes older than maxResidueAge.
+	maxResidueAge time.Duration
+}
+
+type freeRecordFile struct {
+	path        string
+	residueSlot state.Slot
+}
+
+func newRecordRetention(options Options, usage vfs.DiskUsage) recordRetention {
+	r := recordRetention{
+		budgetBytes:   cmp.Or(options.RecordBytes, int64(usage.TotalBytes)/100*int64(options.RecordDiskPercent), minRecordBudgetBytes),
+		maxAge:        min(options.RecordAge, options.getErasureQuarter()),
+		maxResidueAge: options.getErasureQuarter(),
+	}
+	r.segmentBytes, r.segmentAge = min(max(r.budgetBytes/16, recordBlockBytes), maxRecordSegmentBytes), r.maxAge/8
+	return r
+}
+
+func getSlotAge(slot, appliedSlot state.Slot) time.Duration {
+	return appliedSlot.GetEndTime() - slot.GetEndTime()
+}
+
+// getOldestResidue returns the residueSlot to assume for a file of an earlier process.
+func (r *recordRetention) getOldestResidue(firstSlot state.Slot) state.Slot {
+	return state.GetEndedSlot(firstSlot.GetEndTime() - r.maxResidueAge)
+}
+
+// getDiskUsage returns zeros if the file system does not report its size.
+func (r *recordStore) getDiskUsage() vfs.DiskUsage {
+	usage, _ := r.disk.GetDiskUsage(r.directory)
+	return usage
+}
+
+// applyRetention runs after each flush.
+func (e *engine) applyRetention(durable *metadata) error {
+	r, pinnedAfter := e.records, e.leases.expireLeases(time.Now())
+	if err := r.deleteRecords(durable, pinnedAfter); err != nil {
+		return err
+	}
+	// Deferred entries are deleted up to the compacted slot, which must also pass those that no record follows.
+	expiredSlot := min(durable.RecordsNeededAfter, pinnedAfter, state.GetEndedSlot(durable.AppliedSlot.GetEndTime()-r.retention.maxAge))
+	r.mutex.Lock()
+	if len(r.segments) > 0 {
+		expiredSlot = min(expiredSlot, r.segments[0].FirstSlot-1)
+	}
+	compactedSlot := r.compactedSlot
+	r.mutex.Unlock()
+	err := e.visitDeferred(compactedSlot, expiredSlot, func(entry state.Entry) bool {
+		compactedSlot = getDeferredSlot(entry.Key)
+		return true
+	})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.compactedSlot = compactedSlot
+	return err
+}
+
+// deleteRecords deletes the oldest segments while they exceed the retention. It keeps
+// the slots that durable needs, and those above pinnedAfter unless the disk is nearly full.
+func (r *recordStore) deleteRecords(durable *metadata, pinnedAfter state.Slot) error {
+	usage := r.getDiskUsage()
+	getShortage := func(percent int64) int64 { return int64(usage.TotalBytes)/100*percent - int64(usage.AvailBytes) }
+	isReusable := func(residueSlot state.Slot) bool {
+		return getSlotAge(residueSlot, durable.AppliedSlot) < r.retention.maxResidueAge
+	}
+	r.mutex.Lock()
+	budgetBytes := r.retention.budgetBytes
+	if usage.TotalBytes > 0 {
+		budgetBytes = min(budgetBytes, max(r.totalBytes-getShortage(budgetReservePercent), minRecordBudgetBytes))
+	}
+	var deleted []*recordSegment
+	for deletedBytes := int64(0); len(r.segments) > 0 && deletedBytes < maxDeletedBytesPerFlush; {
+		oldest := r.segments[0]
+		isRetained := r.totalBytes <= budgetBytes && getSlotAge(oldest.LastSlot, durable.AppliedSlot) < r.retention.maxAge
+		isPinned := oldest.LastSlot > pinnedAfter && deletedBytes >= getShortage(pinReservePercent)
+		if isRetained || isPinned || !oldest.indexed || oldest.LastSlot > min(durable.RecordsNeededAfter, durable.AppliedSlot) {
+			break
+		}
+		deleted, deletedBytes = append(deleted, oldest), deletedBytes+oldest.Bytes
+		r.segments, r.compactedSlot, r.totalBytes = r.segments[1:], oldest.LastSlot, r.totalBytes-oldest.Bytes
+	}
+	var removedPaths []string
+	r.freeFiles = slices.DeleteFunc(r.freeFiles, func(free freeRecordFile) bool {
+		if !isReusable(free.residueSlot) {
+			removedPaths = append(removedPaths, free.path)
+		}
+		return !isReusable(free.residueSlot)
+	})
+	maxFreedCount := maxFreeFileCount - len(r.freeFiles)
+	r.mutex.Unlock()
+
+	if len(deleted) > 0 && deleted[len(deleted)-1].LastSlot > pinnedAfter {
+		r.disk.logger.Warn("the disk is nearly full; deleting slot records that a peer needs to catch up",
+			"available_bytes", usage.AvailBytes, "compacted_slot", deleted[len(deleted)-1].LastSlot)
+	}
+	var freed []*recordSegment
+	for _, segment := range deleted {
+		removedPaths = append(removedPaths, r.getPath(segment.getIndexName()))
+		if len(freed) < maxFreedCount && isReusable(segment.residueSlot) && getShortage(pinReservePercent) <= 0 {
+			freed = append(freed, segment)
+		} else {
+			removedPaths = append(removedPaths, r.getPath(segment.getFileName()))
+		}
+	}
+	for _, path := range removedPaths {
+		if err := r.disk.Remove(path); err != nil {
+			return err
+		}
+	}
+	return r.addFreeFiles(freed)
+}
+
+func (r *recordStore) addFreeFiles(segments []*recordSegment) error {
+	for _, segment := range segments {
+		path := r.getPath(segment.getFileName())
+		// The old name must be durably gone before the contents change.
+		if err := r.disk.renameDurably(path, path+".free"); err != nil {
+			return err
+		}
+		r.mutex.Lock()
+		r.freeFiles = append(r.freeFiles, freeRecordFile{path + ".free", segment.residueSlot})
+		r.mutex.Unlock()
+	}
+	return nil
+}
+
+func (r *recordStore) takeFreeFile() (free freeRecordFile, ok bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if ok = len(r.freeFiles) > 0; ok {
+		free, r.freeFiles = r.freeFiles[0], r.freeFiles[1:]
+	}
+	return free, ok
+}
+
+// getOldestSlot returns a slot, at most appliedSlot, that no byte of a record file is older than.
+func (r *recordStore) getOldestSlot(appliedSlot state.Slot) state.Slot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	oldest := appliedSlot
+	for _, segment := range r.segments {
+		oldest = min(oldest, segment.residueSlot)
+	}
+	for _, free := range r.freeFiles {
+		oldest = min(oldest, free.residueSlot)
+	}
+	return oldest
+}

@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+const testRecordDirectory = "/data/store/records"
+
+// applyRecord applies and flushes one record, after elapsed cluster time.
+func applyRecord(t testing.TB, store *Store, elapsed time.Duration, data []byte) *state.WriteBatch {
+	slot := store.GetAppliedSlot() + state.Slot(elapsed/state.SlotWidth)
+	batch := &state.WriteBatch{AppliedSlot: slot, RecordsNeededAfter: slot - 1, Records: []state.SlotRecord{{Slot: slot, Data: data}}}
+	applyBatch(t, store, batch)
+	require.NoError(t, store.Flush())
+	return batch
+}
+
+// An hour at 15,000 trades/s is 24 GB. The test divides that, and a disk of 1 TB, by 1,000.
+func TestDefaultRetentionIsAShareOfTheDisk(t *testing.T) {
+	const diskBytes, bytesPerHour = 1e9, 24e6
+	fileSystem := vfs.NewMem()
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes / 2})
+	options := newTestOptions(fileSystem)
+	options.FlushInterval = time.Millisecond
+	storage, data := openTestStorage(t, options), generateBytes(newRandom(1), bytesPerHour/10)
+	for range 60 {
+		applyRecord(t, storage.Store, time.Hour/10, data)
+	}
+	metrics := storage.GetMetrics()
+	require.LessOrEqual(t, metrics.RecordBytes, int64(diskBytes/10))
+	require.Greater(t, getSlotAge(metrics.CompactedSlot, storage.Store.GetAppliedSlot()), 3*time.Hour)
+}
+
+func TestRecordsAreDeletedByAge(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.FlushInterval = time.Millisecond
+	storage, expected := openTestStorage(t, options), newModel()
+	for range 60 {
+		expected.applyBatch(applyRecord(t, storage.Store, time.Hour, []byte("record")))
+	}
+	read := state.RecordRead{After: storage.GetMetrics().CompactedSlot, Through: storage.Store.GetAppliedSlot(), MaxBytes: math.MaxInt}
+	require.False(t, expected.requireRecords(t, storage.Store, read))
+	age := getSlotAge(read.After, read.Through)
+	require.GreaterOrEqual(t, age, DefaultRecordAge)
+	require.LessOrEqual(t, age, DefaultRecordAge*5/4)
+}
+
+func TestNearlyFullDiskOverridesPinsButNotNeededRecords(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	options := newTestOptions(fileSystem)
+	options.RecordBytes = 1
+	store, data := openTestStorage(t, options).Store, generateBytes(newRandom(1), recordBlockBytes)
+	store.engine.Load().leases.updateLease(0, func(lease *peerLease) { lease.pinRecords(0) })
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1e9, AvailBytes: 5e7})
+	for range 3 {
+		applyRecord(t, store, time.Second, data)
+	}
+	require.False(t, isCompacted(t, store, 0))
+	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1e9, AvailBytes: 1e7})
+	batch := applyRecord(t, store, time.Second, data)
+	require.True(t, isCompacted(t, store, 0))
+	require.False(t, isCompacted(t, store, batch.RecordsNeededAfter))
+}
+
+// writeRecordFiles returns a closed store with fileCount record files, all of them needed.
+func writeRecordFiles(t *testing.T, fileCount int) (Options, *model) {
+	options, random, expected := newTestOptions(vfs.NewMem()), newRandom(1), newModel()
+	options.RecordBytes = 1
+	storage := openTestStorage(t, options)
+	for index := range state.Slot(fileCount) {
+		batch := &state.WriteBatch{AppliedSlot: 10*index + 9, Records: []state.SlotRecord{
+			{Slot: 10*index + 3, Data: []byte("first")}, {Slot: 10*index + 5, Data: generateBytes(random, recordBlockBytes)}}}
+		applyBatch(t, storage.Store, batch)
+		expected.applyBatch(batch)
+	}
+	require.NoError(t, storage.Close())
+	require.Len(t, listPaths(t, options.FS, testRecordDirectory, ".rec"), fileCount)
+	return options, expected
+}
+
+func TestMetadataAndMemoryDoNotGrowWithRecordFiles(t *testing.T) {
+	options, expected := writeRecordFiles(t, 500)
+	store := openTestStorage(t, options).Store
+	expected.requireEqual(t, store)
+	require.Len(t, store.engine.Load().durable.RecordExtents, 1)
+	indexCount := 0
+	for _, segment := range store.engine.Load().records.segments {
+		indexCount += min(len(segment.blocks), 1)
+	}
+	require.Equal(t, maxCachedIndexCount, indexCount)
+}
+
+func TestGapInNeededRecordsIsAnError(t *testing.T) {
+	for _, index := range []int{0, 2} {
+		options, _ := writeRecordFiles(t, 4)
+		for _, suffix := range []string{".rec", ".idx"} {
+			require.NoError(t, options.FS.Remove(listPaths(t, options.FS, testRecordDirectory, suffix)[index]))
+		}
+		_, err := Open(testDirectory, options)
+		require.ErrorContains(t, err, fmt.Sprintf("to %d are missing", 10*index+5))
+	}
+}
+
+func TestDamagedIndexIsRecomputed(t *testing.T) {
+	options, expected := writeRecordFiles(t, 3)
+	flipBit(t, options.FS.(*vfs.MemFS), listPaths(t, options.FS, testRecordDirectory, ".idx")[1], frameHeaderBytes)
+	expected.requireEqual(t, openTestStorage(t, options).Store)
+}
+
+// Format 1 has no index files, and lists every extent in the metadata.
+func TestRecordsOfFormat1AreKept(t *testing.T) {
+	options, expected := writeRecordFiles(t, 4)
+	var extents []recordExtent
+	for _, path := range listPaths(t, options.FS, testRecordDirectory, ".idx") {
+		extent, _ := parseIndexName(options.FS.PathBase(path))
+		extent.AfterSlot = 0
+		extents = append(extents, extent)
+		require.NoError(t, options.FS.Remove(path))
+	}
+	useDatabase(t, options.FS, func(database *pebble.DB) {
+		value, err := json.Marshal(metadata{Version: 1, AppliedSlot: expected.last.AppliedSlot, RecordExtents: extents})
+		require.NoError(t, errors.Join(err, database.Set(metadataKey, value, pebble.NoSync)))
+	})
+	for range 2 {
+		storage := openTestStorage(t, options)
+		require.False(t, expected.requireRecords(t, storage.Store, state.RecordRead{Through: expected.last.AppliedSlot, MaxBytes: math.MaxInt}))
+		require.NoError(t, storage.Close())
+	}
+}

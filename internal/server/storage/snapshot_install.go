@@ -1,0 +1,156 @@
+package storage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// A copy is received into the incoming directory. Renaming that to the
+// installing directory commits it: from then on every start discards the old store.
+const (
+	incomingDirectoryName   = "incoming"
+	installingDirectoryName = "installing"
+	manifestFileName        = "SNAPSHOT"
+)
+
+func (s *Store) getIncomingPath(elements ...string) string {
+	return s.disk.PathJoin(append([]string{s.directory, incomingDirectoryName}, elements...)...)
+}
+
+func (s *Store) readIncomingManifest() (manifest snapshotManifest, err error) {
+	body, err := s.disk.readFrameFile(s.getIncomingPath(manifestFileName))
+	if err == nil {
+		err = json.Unmarshal(body, &manifest)
+	}
+	return manifest, err
+}
+
+func (s *Store) writeIncomingManifest(manifest snapshotManifest) error {
+	return s.disk.replaceFile(s.getIncomingPath(manifestFileName), func(writer io.Writer) error { return writeMessage(writer, manifest) })
+}
+
+func (s *Store) isIncomingComplete() bool {
+	manifest, err := s.readIncomingManifest()
+	return err == nil && manifest.Complete
+}
+
+func (s *Store) startTransfer(manifest snapshotManifest) {
+	transfer := &snapshotTransfer{manifest: manifest}
+	transfer.recordProgress(0)
+	s.transfer.Store(transfer)
+}
+
+// recoverIncoming prepares to resume the copy of an earlier process, or removes it if that is impossible.
+func (s *Store) recoverIncoming() error {
+	if manifest, err := s.readIncomingManifest(); err == nil && manifest.validateRanges() == nil && manifest.AppliedSlot > s.GetAppliedSlot() {
+		s.startTransfer(manifest)
+		return nil
+	}
+	return s.removeIncoming()
+}
+
+// RemoveOvertakenSnapshot removes an incomplete copy if the store has since caught up without it.
+func (s *Store) RemoveOvertakenSnapshot() error {
+	if !s.receiveMutex.TryLock() {
+		return nil
+	}
+	defer s.receiveMutex.Unlock()
+	if transfer := s.transfer.Load(); transfer == nil || transfer.manifest.AppliedSlot > s.GetDurableSlot() {
+		return nil
+	}
+	return s.disk.recordFailure(s.removeIncoming())
+}
+
+// removeIncoming removes the manifest first, and is durable, so a manifest never outlives or precedes its files.
+func (s *Store) removeIncoming() error {
+	s.transfer.Store(nil)
+	if exists, err := s.disk.checkExists(s.getIncomingPath()); !exists {
+		return err
+	}
+	if err := s.disk.RemoveAll(s.getIncomingPath(manifestFileName)); err != nil {
+		return err
+	}
+	if err := s.disk.syncDirectory(s.getIncomingPath()); err != nil {
+		return err
+	}
+	if err := s.disk.RemoveAll(s.getIncomingPath()); err != nil {
+		return err
+	}
+	return s.disk.syncDirectory(s.directory)
+}
+
+func (s *Store) resetIncoming(manifest snapshotManifest) error {
+	if err := s.removeIncoming(); err != nil {
+		return err
+	}
+	if err := s.disk.createDirectory(s.getIncomingPath()); err != nil {
+		return err
+	}
+	manifest.Complete = false
+	if err := s.writeIncomingManifest(manifest); err != nil {
+		return err
+	}
+	s.startTransfer(manifest)
+	return nil
+}
+
+// InstallSnapshot atomically replaces the store with the received copy if that is ahead, and reports
+// whether it was. Either way the applied slot is durable afterwards. No Apply may be outstanding.
+func (s *Store) InstallSnapshot() (bool, error) {
+	s.receiveMutex.Lock()
+	defer s.receiveMutex.Unlock()
+	if err := s.Flush(); err != nil {
+		return false, err
+	}
+	transfer := s.transfer.Load()
+	if transfer == nil { // RemoveOvertakenSnapshot has run.
+		return false, nil
+	}
+	if transfer.manifest.AppliedSlot <= s.GetAppliedSlot() {
+		return false, s.removeIncoming()
+	}
+	if !s.isIncomingComplete() {
+		return false, errors.New("the received snapshot is incomplete")
+	}
+	if err := s.disk.runUntilFailed(s.replaceEngine); err != nil {
+		return false, s.disk.recordFailure(fmt.Errorf("install snapshot of slot %d: %w", transfer.manifest.AppliedSlot, err))
+	}
+	return true, nil
+}
+
+func (s *Store) replaceEngine() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed {
+		return errClosed
+	}
+	if err := s.closeEngine(); err != nil {
+		return err
+	}
+	// A process that exited during the transfer may have left the manifest's rename unsynced.
+	if err := s.disk.syncDirectory(s.getIncomingPath()); err != nil {
+		return err
+	}
+	s.transfer.Store(nil)
+	if err := s.disk.Rename(s.getIncomingPath(), s.disk.PathJoin(s.directory, installingDirectoryName)); err != nil {
+		return err
+	}
+	return s.openEngine()
+}
+
+// finishInstallation makes a committed copy the store. It is idempotent.
+func (s *Store) finishInstallation() error {
+	if err := s.disk.syncDirectory(s.directory); err != nil {
+		return err
+	}
+	installing, store := s.disk.PathJoin(s.directory, installingDirectoryName), s.disk.PathJoin(s.directory, storeDirectoryName)
+	if exists, err := s.disk.checkExists(installing); !exists {
+		return err
+	}
+	if err := s.disk.RemoveAll(store); err != nil {
+		return err
+	}
+	return s.disk.renameDurably(installing, store)
+}
