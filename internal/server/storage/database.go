@@ -64,21 +64,6 @@ func readMetadata(database *pebble.DB) (metadata, error) {
 	return stored, nil
 }
 
-// memoryBudget divides Options.MemoryBytes. The remainder covers a filter that
-// is being rebuilt and the buffers of flushes and compactions.
-type memoryBudget struct {
-	rowBytes, blockCacheBytes int
-	filterBytes               [spaceCount]int
-}
-
-func newMemoryBudget(totalBytes int64) memoryBudget {
-	percent := int(totalBytes / 100)
-	return memoryBudget{
-		rowBytes: 65 * percent, blockCacheBytes: 15 * percent,
-		filterBytes: [spaceCount]int{state.DataSpace: 7 * percent, state.ResultSpace: 3 * percent},
-	}
-}
-
 func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options := &pebble.Options{
 		FS:     disk,
@@ -93,7 +78,7 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 		// Few levels and rare, wide compactions keep write amplification low.
 		L0CompactionThreshold: 24,
 		// The tables of 24 flushes, which bounds the sublevels if few of them overlap.
-		L0CompactionFileThreshold:  24 * (3 + budget.rowBytes/3/maxIngestedTableBytes),
+		L0CompactionFileThreshold:  1000,
 		L0StopWritesThreshold:      1000,
 		LBaseMaxBytes:              1 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },

@@ -21,7 +21,7 @@ const slotKeyBytes = 8
 type deferredGeneration map[string]state.Entry
 
 // deferredBuffer holds the unflushed DeferredSpace entries. They are rare, large
-// and read only by slot range, so they stay out of the row cache.
+// and read only by slot range, so they stay out of the write buffer.
 type deferredBuffer struct {
 	mutex       sync.Mutex
 	generations []deferredGeneration // Oldest first; all but the last are sealed.
@@ -48,7 +48,7 @@ func (g deferredGeneration) getBytes() (total int64) {
 
 // putEntry copies entry and returns the change of the buffer's size.
 func (b *deferredBuffer) putEntry(entry *state.Entry) (addedBytes int) {
-	stored := state.Entry{Space: state.DeferredSpace, Key: strings.Clone(entry.Key), Value: bytes.Clone(getStoredValue(entry)), Version: entry.Version}
+	stored := state.Entry{Space: state.DeferredSpace, Key: strings.Clone(entry.Key), Value: bytes.Clone(entry.Value), Version: entry.Version}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	newest := b.generations[len(b.generations)-1]
@@ -166,7 +166,7 @@ func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) erro
 	start, end := []byte{deferredPrefix}, getDeferredBound(job.metadata.CompactedSlot)
 	exist, err := checkKeysExist(e.database, start, end)
 	if exist && err == nil {
-		err = tables.writeRangeDeletion(start, end)
+		err = tables.writeRangeDeletions(pebble.KeyRange{Start: start, End: end})
 	}
 	if err != nil {
 		return err

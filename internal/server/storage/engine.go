@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/maphash"
 	"sync"
 	"sync/atomic"
 
@@ -13,10 +12,7 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// maxFilteredBytesPerKey estimates from a space's size on disk that its keys cannot fit the filter.
-const maxFilteredBytesPerKey = 256
-
-// engine is one open store directory. Apply writes to the row cache and the
+// engine is one open store directory. Apply writes to memory and to the
 // record files. The flusher periodically seals both, syncs the records, and
 // ingests the rows and the metadata into Pebble in one atomic step. The vote log
 // covers everything later, so Pebble needs no write-ahead log.
@@ -28,7 +24,7 @@ type engine struct {
 	database        *pebble.DB
 	databaseOptions *pebble.Options
 	pacer           *compactionPacer
-	rows            *rowCache
+	memory          *memoryStore
 	deferred        deferredBuffer
 	records         *recordStore
 
@@ -45,7 +41,7 @@ type engine struct {
 	flushMutex        sync.Mutex
 	durable           metadata
 	firstResultPeriod uint64 // The earlier ones are deleted.
-	references        []rowReference
+	sorter            rowSorter
 
 	leases           leaseTable
 	tablesErasedSlot atomic.Uint64
@@ -88,15 +84,18 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.applied = e.durable
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
-	e.rows, e.deferred.generations = newRowCache(budget, e.keys), []deferredGeneration{{}}
+	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys), []deferredGeneration{{}}
 	if err := e.upgradeFormat(); err != nil {
 		close(e.stopping)
-		e.rows.releaseMemory()
+		e.memory.releaseMemory()
 		return nil, errors.Join(err, e.database.Close(), e.records.close())
 	}
-	for space := range e.rows.filters {
-		e.startFilterScan(state.Space(space), e.rows.filters[space].startBuild())
-	}
+	appliedTime := e.applied.AppliedSlot.GetEndTime()
+	e.memory.keyFilter.startBuild()
+	e.workers.Go(func() {
+		e.buildResultFilter(appliedTime)
+		e.buildKeyFilter()
+	})
 	e.workers.Go(e.runFlusher)
 	e.workers.Go(e.runEraser)
 	return e, nil
@@ -132,10 +131,8 @@ func validateBatch(batch *state.WriteBatch, appliedSlot state.Slot) error {
 }
 
 func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
-	if e.rows.unflushedBytes.Load() >= 2*e.rows.getFlushBytes() {
-		if err := e.flushBatches(); err != nil {
-			return err
-		}
+	if err := e.waitForRoom(); err != nil {
+		return err
 	}
 	e.applyMutex.Lock()
 	defer e.applyMutex.Unlock()
@@ -145,10 +142,10 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 	if err := e.records.appendRecords(batch.Records); err != nil {
 		return err
 	}
-	e.rows.writeEntries(batch.Entries)
+	e.memory.writeEntries(batch.Entries)
 	for i := range batch.Entries {
 		if entry := &batch.Entries[i]; entry.Space == state.DeferredSpace {
-			e.rows.unflushedBytes.Add(int64(e.deferred.putEntry(entry)))
+			e.memory.buffer.unflushedBytes.Add(int64(e.deferred.putEntry(entry)))
 		}
 	}
 	e.modified = true
@@ -162,50 +159,10 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 		view.job = e.sealJob()
 		view.job.view = view
 	}
-	if batch.Sync || e.rows.unflushedBytes.Load() >= e.rows.getFlushBytes() {
+	if batch.Sync || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes() {
 		sendSignal(e.flushRequested)
 	}
 	return nil
-}
-
-// startFilterScan adds the keys in Pebble to filter in the background, so restart time does not depend on it.
-func (e *engine) startFilterScan(space state.Space, filter *bloomFilter) {
-	e.workers.Go(func() {
-		complete, err := e.scanKeys(space, filter)
-		e.rows.mutex.Lock()
-		defer e.rows.mutex.Unlock()
-		e.rows.filters[space].finishBuild(e.disk.recordFailure(err) == nil && complete)
-	})
-}
-
-func (e *engine) scanKeys(space state.Space, filter *bloomFilter) (complete bool, err error) {
-	// A filter that starts fuller than this would be rebuilt too often.
-	maxKeyCount := e.rows.filters[space].getCapacity() * 3 / 4
-	bounds := &pebble.IterOptions{LowerBound: []byte{getSpacePrefix(space)}, UpperBound: []byte{getSpacePrefix(space) + 1}}
-	diskBytes, err := e.database.EstimateDiskUsage(bounds.LowerBound, bounds.UpperBound)
-	if err != nil || diskBytes > uint64(maxKeyCount)*maxFilteredBytesPerKey {
-		return false, err
-	}
-	iterator, err := e.database.NewIter(bounds)
-	if err != nil {
-		return false, err
-	}
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		filter.addKey(maphash.Bytes(hashSeed, getEntryKey(iterator.Key())))
-		if filter.keyCount.Load() > maxKeyCount || e.isStopping() {
-			return false, iterator.Close()
-		}
-	}
-	return true, iterator.Close()
-}
-
-func (e *engine) isStopping() bool {
-	select {
-	case <-e.stopping:
-		return true
-	default:
-		return false
-	}
 }
 
 // close makes the applied batches durable and releases all resources. No other method may be running.
@@ -216,6 +173,6 @@ func (e *engine) close() error {
 	for view := range e.views {
 		err = cmp.Or(err, view.snapshot.Close())
 	}
-	e.rows.releaseMemory()
+	e.memory.releaseMemory()
 	return cmp.Or(err, e.database.Close(), e.records.close())
 }

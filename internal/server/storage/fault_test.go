@@ -23,7 +23,10 @@ func TestWritesResumeAfterDiskFull(t *testing.T) {
 		func() error {
 			return storage.Store.engine.Load().database.Compact(t.Context(), nil, []byte{0xff}, false)
 		},
-		func() error { _, err := receiveSnapshot(t, storage.Store, &testSource{store: source.Store}); return err },
+		func() error {
+			_, err := receiveSnapshot(t, storage.Store, &testSource{store: source.Store})
+			return err
+		},
 		func() error { _, err := storage.Store.InstallSnapshot(); return err },
 	} {
 		if storage.Store.GetDurableSlot() == 10 { // A second table gives the compaction work.

@@ -1,19 +1,12 @@
 package storage
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-
-	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
@@ -21,27 +14,25 @@ const (
 	minFlushGap = 50 * time.Millisecond
 	// Flushes wait while level 0 holds maxFillFactor times its compaction threshold.
 	maxFillFactor = 3
-	// maxIngestedTableBytes splits a flush into tables of the size that compactions expect.
-	maxIngestedTableBytes = 64 << 20
 )
 
 // flushJob makes the batches between two seals durable.
 type flushJob struct {
-	metadata      metadata
-	ranges        []rowRange
-	deferred      deferredGeneration
-	deletedRanges []pebble.KeyRange // None overlaps a row of the job.
-	recordSync    recordSync
-	filterBuilds  [spaceCount]*bloomFilter
-	view          *View
-	done          chan struct{} // Closed on success; a failure is fatal.
+	metadata        metadata
+	ranges          []rowRange
+	deferred        deferredGeneration
+	deletedRanges   []pebble.KeyRange // None overlaps a row of the job.
+	recordSync      recordSync
+	buildsKeyFilter bool
+	view            *View
+	done            chan struct{} // Closed on success; a failure is fatal.
 }
 
 // sealJob queues the flush of the batches since the last seal. The caller holds applyMutex.
 func (e *engine) sealJob() *flushJob {
 	job := &flushJob{metadata: e.applied, done: make(chan struct{})}
 	job.recordSync = e.records.sealRecords(&job.metadata)
-	job.ranges, job.filterBuilds = e.rows.sealRows()
+	job.ranges, job.buildsKeyFilter = e.memory.sealRows(&job.metadata)
 	job.deferred = e.deferred.sealGeneration()
 	e.sealedJobs, e.lastJob, e.modified = append(e.sealedJobs, job), job, false
 	return job
@@ -60,6 +51,23 @@ func (e *engine) flushBatches() error {
 	}
 	sendSignal(e.flushRequested)
 	return e.waitForJob(context.Background(), job)
+}
+
+// waitForRoom waits while the write buffer is full: for the flush in progress, and only then for a new one.
+func (e *engine) waitForRoom() error {
+	buffer := e.memory.buffer
+	if buffer.unflushedBytes.Load() < buffer.getMaxBytes() {
+		return nil
+	}
+	e.applyMutex.Lock()
+	job := e.lastJob
+	e.applyMutex.Unlock()
+	if job != nil {
+		if err := e.waitForJob(context.Background(), job); err != nil || buffer.unflushedBytes.Load() < buffer.getMaxBytes() {
+			return err
+		}
+	}
+	return e.flushBatches()
 }
 
 func (e *engine) waitForJob(ctx context.Context, job *flushJob) error {
@@ -130,24 +138,18 @@ func (e *engine) runJob(job *flushJob) error {
 	if err := e.records.syncRecords(job.recordSync); err != nil {
 		return err
 	}
-	tables := tableSetWriter{engine: e}
-	if err := errors.Join(e.writeTables(job, &tables), tables.finishTable()); err != nil {
+	if err := e.ingestTables(func(tables *tableSetWriter) error { return e.writeTables(job, tables) }); err != nil {
 		return err
 	}
-	if err := e.database.Ingest(context.Background(), tables.paths); err != nil {
-		return err
-	}
-	e.rows.markFlushed(job.ranges)
+	e.memory.markFlushed(job.ranges)
 	e.deferred.dropOldestGeneration()
-	e.rows.unflushedBytes.Add(-job.deferred.getBytes())
+	e.memory.buffer.unflushedBytes.Add(-job.deferred.getBytes())
 	e.durable = job.metadata
 	if slot := job.metadata.AppliedSlot; e.durableSlot.Swap(uint64(slot)) < uint64(slot) {
 		e.options.OnDurable(slot)
 	}
-	for space, filter := range job.filterBuilds {
-		if filter != nil {
-			e.startFilterScan(state.Space(space), filter)
-		}
+	if job.buildsKeyFilter {
+		e.workers.Go(e.buildKeyFilter)
 	}
 	if job.view != nil {
 		job.view.pinState()
@@ -159,101 +161,4 @@ func (e *engine) runJob(job *flushJob) error {
 	close(job.done)
 	sendSignal(e.flushed)
 	return nil
-}
-
-// writeTables writes separate tables for the metadata, the data, the deletion of
-// expired results and the new results, because each compacts differently.
-func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
-	value, err := json.Marshal(job.metadata)
-	if err != nil {
-		return err
-	}
-	if err := tables.writeKey(metadataKey, value); err != nil {
-		return err
-	}
-	firstPeriod := getResultPeriod(job.metadata.ResultsExpireBefore)
-	expiredEnd := appendPeriodStart(nil, firstPeriod)
-	if firstPeriod > e.firstResultPeriod {
-		job.deletedRanges = append(job.deletedRanges, pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: expiredEnd})
-		e.firstResultPeriod = firstPeriod
-	}
-	for _, deleted := range job.deletedRanges {
-		if err := tables.writeRangeDeletion(deleted.Start, deleted.End); err != nil {
-			return err
-		}
-	}
-	references, sources := e.references[:0], make([]*rowTable, len(job.ranges))
-	for index, sealed := range job.ranges {
-		sources[index] = sealed.table
-		for offset := sealed.start; offset < sealed.end; offset += sealed.table.getRow(offset).getSize() {
-			sealed.table.prefetchRow(offset + sequentialPrefetchBytes)
-			r := sealed.table.getRow(offset)
-			if r.isDirty() && (r[rowHeaderBytes] != resultPrefix || bytes.Compare(r.getDatabaseKey(), expiredEnd) >= 0) {
-				references = append(references, newRowReference(r, index, offset))
-			}
-		}
-	}
-	e.references = references
-	for r := range sortNewestRows(references, sources) {
-		value = appendValue(value[:0], r.getVersion(), r.getValue())
-		if err := tables.writeKey(r.getDatabaseKey(), value); err != nil {
-			return err
-		}
-	}
-	return e.writeDeferredTables(job, tables)
-}
-
-// tableSetWriter writes ascending keys to tables, none of which spans two key prefixes.
-type tableSetWriter struct {
-	engine     *engine
-	paths      []string
-	writer     *sstable.Writer
-	prefix     byte
-	tableBytes int
-}
-
-// writeKey writes a deletion if value is empty.
-func (w *tableSetWriter) writeKey(key, value []byte) error {
-	if w.writer == nil || w.prefix != key[0] || w.tableBytes >= maxIngestedTableBytes {
-		if err := w.startTable(key[0]); err != nil {
-			return err
-		}
-	}
-	w.tableBytes += len(key) + len(value)
-	if len(value) == 0 {
-		return w.writer.Delete(key)
-	}
-	return w.writer.Set(key, value)
-}
-
-func (w *tableSetWriter) writeRangeDeletion(start, end []byte) error {
-	if err := w.startTable(start[0]); err != nil {
-		return err
-	}
-	return errors.Join(w.writer.DeleteRange(start, end), w.finishTable())
-}
-
-func (w *tableSetWriter) startTable(prefix byte) error {
-	if err := w.finishTable(); err != nil {
-		return err
-	}
-	e := w.engine
-	path := e.getScratchPath(fmt.Sprintf("%d.sst", len(w.paths)))
-	file, err := e.disk.createBulkFile(path)
-	if err != nil {
-		return err
-	}
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat()))
-	w.paths, w.prefix, w.tableBytes = append(w.paths, path), prefix, 0
-	return nil
-}
-
-// finishTable syncs and closes the current table, if there is one.
-func (w *tableSetWriter) finishTable() error {
-	if w.writer == nil {
-		return nil
-	}
-	writer := w.writer
-	w.writer = nil
-	return writer.Close()
 }

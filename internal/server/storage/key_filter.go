@@ -1,8 +1,6 @@
 package storage
 
-import (
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // filterBitsPerKey is the density at which a filter is rebuilt. About 12% of the
 // absent keys pass it then, and 2% at half that density.
@@ -12,50 +10,61 @@ const filterBitsPerKey = 5
 type bloomFilter struct {
 	memory   mappedMemory
 	words    []uint64
-	keyCount atomic.Int64
+	keyCount int
 }
 
 func newBloomFilter(size int) *bloomFilter {
-	memory := mapMemory(size)
-	return &bloomFilter{memory: memory, words: memory.getWords(size / 8)}
+	b := &bloomFilter{memory: mapMemory(size)}
+	b.words, _ = splitWords[uint64](b.memory, size/wordBytes)
+	return b
 }
 
-func (b *bloomFilter) locateBits(hash uint64) (*uint64, uint64) {
-	return &b.words[reduceHash(hash, len(b.words))], 1<<(hash>>32&63) | 1<<(hash>>38&63) | 1<<(hash>>44&63) | 1<<(hash>>50&63)
-}
+func (b *bloomFilter) getWord(hash uint64) *uint64 { return &b.words[reduceHash(hash, len(b.words))] }
 
-func (b *bloomFilter) mayContain(hash uint64) bool {
-	word, mask := b.locateBits(hash)
-	return atomic.LoadUint64(word)&mask == mask
+func getFilterMask(hash uint64) uint64 {
+	return 1<<(hash>>32&63) | 1<<(hash>>38&63) | 1<<(hash>>44&63) | 1<<(hash>>50&63)
 }
 
 func (b *bloomFilter) addKey(hash uint64) {
-	if word, mask := b.locateBits(hash); atomic.LoadUint64(word)&mask != mask {
-		atomic.OrUint64(word, mask)
-		b.keyCount.Add(1)
+	if word, mask := b.getWord(hash), getFilterMask(hash); *word&mask != mask {
+		*word |= mask
+		b.keyCount++
 	}
 }
 
-// keyFilter answers most reads of absent keys of one space without Pebble, whose
-// own filters cost a table lookup per level. Deleted and expired keys stay in
-// it until it is rebuilt from a scan. rowCache.mutex guards its fields.
+// keyFilter answers most reads of absent DataSpace keys without Pebble, whose own
+// filters cost a table lookup per level. Deleted keys stay in it until it is
+// rebuilt from a scan. It is not safe for concurrent use, except for preloadKey.
 type keyFilter struct {
-	size    int
-	current *bloomFilter // Nil before the first build, and while the keys do not fit.
-	next    *bloomFilter // Not nil during a build.
+	// A build uses the one that is not current. Both stay mapped, for preloadKey.
+	filters [2]*bloomFilter
+	current atomic.Pointer[bloomFilter] // Nil before the first build, and while the keys do not fit.
+	next    *bloomFilter                // Not nil during a build.
 	// skippedCount counts the writes without a filter, to pace further builds.
-	skippedCount int64
+	skippedCount int
 }
 
-func (f *keyFilter) getCapacity() int64 { return int64(f.size) * 8 / filterBitsPerKey }
+func newKeyFilter(size int) *keyFilter {
+	return &keyFilter{filters: [2]*bloomFilter{newBloomFilter(size), newBloomFilter(size)}}
+}
+
+func (f *keyFilter) getCapacity() int { return len(f.filters[0].memory) * 8 / filterBitsPerKey }
+
+func (f *keyFilter) preloadKey(hash uint64) uint64 {
+	if current := f.current.Load(); current != nil {
+		return *current.getWord(hash)
+	}
+	return 0
+}
 
 func (f *keyFilter) mayContain(hash uint64) bool {
-	return f.current == nil || f.current.mayContain(hash)
+	current := f.current.Load()
+	return current == nil || *current.getWord(hash)&getFilterMask(hash) == getFilterMask(hash)
 }
 
 func (f *keyFilter) addKey(hash uint64) {
-	if f.current != nil {
-		f.current.addKey(hash)
+	if current := f.current.Load(); current != nil {
+		current.addKey(hash)
 	} else {
 		f.skippedCount++
 	}
@@ -65,26 +74,36 @@ func (f *keyFilter) addKey(hash uint64) {
 }
 
 func (f *keyFilter) isBuildDue() bool {
-	if f.current == nil {
-		return f.next == nil && f.skippedCount > f.getCapacity()
+	if current := f.current.Load(); current != nil {
+		return f.next == nil && current.keyCount > f.getCapacity()
 	}
-	return f.next == nil && f.current.keyCount.Load() > f.getCapacity()
+	return f.next == nil && f.skippedCount > f.getCapacity()
 }
 
-// startBuild returns a filter that receives all later writes. The caller adds the existing keys.
-func (f *keyFilter) startBuild() *bloomFilter {
-	f.next = newBloomFilter(f.size)
-	return f.next
+// startBuild makes next receive all later writes. The caller adds the existing keys to it.
+func (f *keyFilter) startBuild() {
+	if f.next = f.filters[0]; f.next == f.current.Load() {
+		f.next = f.filters[1]
+	}
 }
 
 // finishBuild adopts the new filter if it is complete, and otherwise leaves none.
 func (f *keyFilter) finishBuild(complete bool) {
-	if f.current != nil {
-		f.current.memory.unmapPages()
+	if !complete {
+		f.next = nil
 	}
-	f.current, f.next, f.skippedCount = f.next, nil, 0
-	if !complete && f.current != nil {
-		f.current.memory.unmapPages()
-		f.current = nil
+	f.current.Store(f.next)
+	for _, unused := range f.filters {
+		if unused != f.next {
+			unused.memory.discardPages()
+			unused.keyCount = 0
+		}
+	}
+	f.next, f.skippedCount = nil, 0
+}
+
+func (f *keyFilter) releaseMemory() {
+	for _, filter := range f.filters {
+		filter.memory.unmapPages()
 	}
 }

@@ -3,6 +3,8 @@ package storage
 import (
 	"encoding/binary"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -80,15 +82,36 @@ func appendShard(buffer []byte, shard int) []byte {
 	return append(buffer, byte(shard>>16), byte(shard>>8), byte(shard))
 }
 
-// appendKey appends the Pebble key of a DataSpace or ResultSpace entry.
-func (c keyCodec) appendKey(buffer []byte, space state.Space, key string) []byte {
+// getPartitionHash returns the hash from which topology.Layout derives the shard of an entry.
+func getPartitionHash(space state.Space, key string) uint64 {
 	if space == state.DataSpace {
-		return append(appendShard(append(buffer, dataPrefix), topology.Layout{ShardCount: c.shardCount}.GetShard(key)), key...)
+		return xxhash.Sum64String(topology.GetPartition(key))
 	}
 	var homeHash [8]byte
 	copy(homeHash[:], key[min(requestIDBytes, len(key)):])
-	shard := int(binary.BigEndian.Uint64(homeHash[:]) % uint64(c.shardCount))
-	return append(appendShard(appendPeriodStart(buffer, getResultPeriod(key)), shard), key...)
+	return binary.BigEndian.Uint64(homeHash[:])
+}
+
+// appendKey appends the Pebble key of a DataSpace or ResultSpace entry.
+func (c keyCodec) appendKey(buffer []byte, space state.Space, key string) []byte {
+	return c.appendHashedKey(buffer, space, key, getPartitionHash(space, key))
+}
+
+func (c keyCodec) appendHashedKey(buffer []byte, space state.Space, key string, partitionHash uint64) []byte {
+	if space == state.DataSpace {
+		buffer = append(buffer, dataPrefix)
+	} else {
+		buffer = appendPeriodStart(buffer, getResultPeriod(key))
+	}
+	return append(appendShard(buffer, int(partitionHash%uint64(c.shardCount))), key...)
+}
+
+// getSection returns the first byte of a Pebble key, and of a result also the period.
+func getSection(databaseKey []byte) []byte {
+	if databaseKey[0] == resultPrefix {
+		return databaseKey[:1+periodBytes]
+	}
+	return databaseKey[:1]
 }
 
 // getPrefixEnd turns a Pebble key prefix into the least key above all keys that have it.

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const cacheLineBytes = 64
+
 // mappedMemory is zeroed memory outside the Go heap, so it neither raises the
 // collector's heap target nor becomes resident before it is touched.
 type mappedMemory []byte
@@ -16,7 +18,6 @@ func mapMemory(size int) mappedMemory {
 	if err != nil {
 		panic(fmt.Sprintf("storage: map %d bytes of memory: %v", size, err))
 	}
-	mappedMemory(memory).adviseHugePages()
 	return memory
 }
 
@@ -26,10 +27,35 @@ func (m mappedMemory) unmapPages() {
 	}
 }
 
-// getWords returns the first count 64-bit words of the memory.
-func (m mappedMemory) getWords(count int) []uint64 {
-	return unsafe.Slice((*uint64)(unsafe.Pointer(&m[:count*8][0])), count)
+// discardPages zeroes the memory and makes it non-resident. It stays readable throughout.
+func (m mappedMemory) discardPages() {
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&m[0]), uintptr(len(m)), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE|unix.MAP_FIXED)
+	if err != nil {
+		panic(fmt.Sprintf("storage: remap %d bytes of memory: %v", len(m), err))
+	}
+}
+
+// splitWords returns the first count words of memory, and the remainder.
+func splitWords[Word uint32 | uint64](memory []byte, count int) ([]Word, []byte) {
+	size := count * int(unsafe.Sizeof(Word(0)))
+	return unsafe.Slice((*Word)(unsafe.Pointer(&memory[:size][0])), count), memory[size:]
 }
 
 // reduceHash maps the low 32 bits of hash to [0, count).
 func reduceHash(hash uint64, count int) int { return int(uint64(uint32(hash)) * uint64(count) >> 32) }
+
+// preloadBytes loads the first cache lines of data. Loops of such independent
+// loads overlap their cache misses, which makes each about 15 times cheaper. The
+// result goes to keepLoads.
+func preloadBytes[Data string | []byte](data Data) uint64 {
+	if len(data) == 0 {
+		return 0
+	}
+	last := len(data) - 1
+	return uint64(data[0] + data[min(cacheLineBytes, last)] + data[min(2*cacheLineBytes, last)] + data[min(3*cacheLineBytes, last)])
+}
+
+// keepLoads prevents the compiler from removing the loads of which its argument is the sum.
+//
+//go:noinline
+func keepLoads(uint64) {}

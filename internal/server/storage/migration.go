@@ -37,6 +37,7 @@ func (e *engine) upgradeFormat() error {
 		if err != nil {
 			return err
 		}
+		e.memory.keyFilter.skippedCount = 0 // The first build starts after the migration.
 		job := e.sealJob()
 		if e.sealedJobs = nil; hasLegacyEntries {
 			job.deletedRanges = append(job.deletedRanges, pebble.KeyRange{Start: start, End: end})
@@ -85,13 +86,13 @@ func (e *engine) bufferLegacyEntries(start []byte) (end []byte, err error) {
 		return nil, err
 	}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		if e.rows.unflushedBytes.Load() >= e.rows.getFlushBytes() {
+		if e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes() {
 			end = bytes.Clone(iterator.Key())
 			break
 		}
 		entry := state.Entry{Space: state.Space(iterator.Key()[0] - legacyDataPrefix), Key: string(iterator.Key()[1:])}
 		entry.Version, entry.Value, err = readIteratorValue(iterator)
-		e.rows.writeEntries([]state.Entry{entry})
+		e.memory.writeEntries([]state.Entry{entry})
 	}
 	return end, cmp.Or(err, iterator.Close())
 }

@@ -1,227 +1,187 @@
 package storage
 
-import (
-	"slices"
-	"sync"
-	"sync/atomic"
+import "hash/maphash"
 
-	"github.com/forestamp/forestamp/internal/state"
+// Offsets of the fields of a cached row. The key follows the header and the value follows the key.
+const (
+	cachedVersionOffset    = 0 // Version 0 caches the absence of the key.
+	cachedHashOffset       = 8
+	cachedValueBytesOffset = 12
+	cachedWordCountOffset  = 16
+	cachedKeyBytesOffset   = 18
+	cachedStatusOffset     = 20
+	cachedHeaderBytes      = 21
+)
+
+// The status of a cached row.
+const (
+	rowRemoved = iota
+	rowUnreferenced
+	rowReferenced // Used since it was added or last survived an eviction.
 )
 
 const (
-	rowTableCount      = 8
-	maxTableArenaBytes = 1 << 30
-	// prefetchCount keys have their cache misses overlapped.
-	prefetchCount = 64
-	// lockedEntryCount entries are written under one lock, which bounds the wait of a read.
-	lockedEntryCount = 64
-	spaceCount       = int(state.ResultSpace) + 1
+	wordBytes         = 8
+	segmentBytes      = 256 << 10
+	maxCachedRowBytes = segmentBytes / 2
+	// An index word has 32 bits for the offset of a row, in words.
+	maxCacheArenaBytes = wordBytes<<32 - segmentBytes
+	cacheBytesPerSlot  = 96
 )
 
-// rowCache is both the write buffer and the read cache: a queue of tables, of
-// which the newest receives all rows and the oldest is recycled once it is
-// flushed. A key's newest row is its current state; a key without a row has its
-// current state in Pebble. Pebble's memtable is unused because it cannot coalesce
-// writes and costs a skip list search per access (journal/storage.md).
-type rowCache struct {
-	keys           keyCodec
-	arenaBytes     int
-	unflushedBytes atomic.Int64
+var hashSeed = maphash.MakeSeed()
 
-	mutex         sync.RWMutex
-	tables        []*rowTable // Oldest first; more than rowTableCount only while the oldest is unflushed.
-	rotationCount uint64
-	filters       [spaceCount]keyFilter
+func hashKey(key string) uint64 { return maphash.String(hashSeed, key) }
+
+// cachedRow is the memory of the row cache from the start of one row.
+type cachedRow []byte
+
+func (r cachedRow) getVersion() uint64 { return byteOrder.Uint64(r[cachedVersionOffset:]) }
+func (r cachedRow) getHash() uint64    { return uint64(byteOrder.Uint32(r[cachedHashOffset:])) }
+func (r cachedRow) getSize() int       { return wordBytes * int(byteOrder.Uint16(r[cachedWordCountOffset:])) }
+
+func (r cachedRow) getKeyEnd() int {
+	return cachedHeaderBytes + int(byteOrder.Uint16(r[cachedKeyBytesOffset:]))
 }
 
-// rowRange is a sealed part of a table.
-type rowRange struct {
-	table      *rowTable
-	start, end int
+func (r cachedRow) getValue() []byte {
+	return r[r.getKeyEnd():][:byteOrder.Uint32(r[cachedValueBytesOffset:])]
 }
 
-func newRowCache(budget memoryBudget, keys keyCodec) *rowCache {
-	// The index and the chains add a sixth to the arena.
-	c := &rowCache{keys: keys, arenaBytes: min(budget.rowBytes/rowTableCount*6/7, maxTableArenaBytes)}
-	c.tables = []*rowTable{newRowTable(c.arenaBytes)}
-	for space := range c.filters {
-		c.filters[space].size = budget.filterBytes[space]
+func (r cachedRow) setValue(version uint64, value []byte) {
+	byteOrder.PutUint64(r[cachedVersionOffset:], version)
+	byteOrder.PutUint32(r[cachedValueBytesOffset:], uint32(copy(r[r.getKeyEnd():], value)))
+}
+
+func (r cachedRow) markReferenced() {
+	if r[cachedStatusOffset] != rowReferenced {
+		r[cachedStatusOffset] = rowReferenced
 	}
+}
+
+func getCachedRowSize(key string, value []byte) int {
+	return (cachedHeaderBytes + len(key) + len(value) + wordBytes - 1) &^ (wordBytes - 1)
+}
+
+// rowCache holds copies of DataSpace rows, each in its current state. Rows are
+// appended to segments and updated in place. It is not safe for concurrent use,
+// except for the preload methods, whose results are only hints.
+type rowCache struct {
+	memory   mappedMemory
+	index    []uint64 // Linear probing; the low half of the hash above the row's word offset plus 1.
+	arena    []byte
+	rowCount int
+
+	segments        []cacheSegment // Those used so far.
+	active          int            // The segment that receives new rows.
+	activationCount int64
+	sampleStart     int
+}
+
+func newRowCache(size int) *rowCache {
+	slotCount := min(size, maxCacheArenaBytes) / cacheBytesPerSlot
+	arenaBytes := min(size-slotCount*wordBytes, maxCacheArenaBytes) / segmentBytes * segmentBytes
+	c := &rowCache{memory: mapMemory(slotCount*wordBytes + arenaBytes), segments: make([]cacheSegment, 1, arenaBytes/segmentBytes)}
+	c.index, c.arena = splitWords[uint64](c.memory, slotCount)
 	return c
 }
 
-func (c *rowCache) getNewestTable() *rowTable { return c.tables[len(c.tables)-1] }
+func encodeCacheSlot(hash uint64, offset int) uint64 { return hash<<32 | uint64(offset/wordBytes+1) }
+func getSlotOffset(word uint64) int                  { return int(uint32(word)-1) * wordBytes }
 
-// getFlushBytes returns the unflushed size that starts a flush. Apply blocks at twice this size.
-func (c *rowCache) getFlushBytes() int64 { return int64(c.arenaBytes) * rowTableCount * 3 / 8 }
-
-func (c *rowCache) canEvictOldest() bool { return c.tables[0].flushedEnd == c.tables[0].end }
-
-// putRow adds a row. A clean one is dropped if it would exceed the memory budget.
-func (c *rowCache) putRow(entry *state.Entry, hash uint64, dirty bool) (addedBytes int) {
-	for {
-		table := c.getNewestTable()
-		if end := table.end; table.putRow(c.keys, entry, hash, dirty) {
-			return table.end - end
-		}
-		if !dirty && len(c.tables) >= rowTableCount && !c.canEvictOldest() {
-			return 0
-		}
-		c.rotateTables(max(c.arenaBytes, firstRowOffset+getRowSize(entry)))
+func (c *rowCache) getNextPosition(position int) int {
+	if position++; position == len(c.index) {
+		return 0
 	}
+	return position
 }
 
-func (c *rowCache) rotateTables(arenaBytes int) {
-	c.rotationCount++
-	var table *rowTable
-	for len(c.tables) >= rowTableCount && c.canEvictOldest() {
-		if oldest := c.tables[0]; table == nil && len(oldest.arena) == arenaBytes {
-			table = oldest
-			table.removeAllRows()
-		} else {
-			oldest.memory.unmapPages()
+func (c *rowCache) preloadIndex(hash uint64) uint64 { return c.index[reduceHash(hash, len(c.index))] }
+
+// preloadRow loads the row that findRow would examine first, and reports whether there is one.
+func (c *rowCache) preloadRow(hash uint64, byteCount int) (sum uint64, found bool) {
+	for _, word := range c.index[reduceHash(hash, len(c.index)):] {
+		if word == 0 {
+			break
 		}
-		c.tables = slices.Delete(c.tables, 0, 1)
+		if uint32(word>>32) == uint32(hash) {
+			offset := min(getSlotOffset(word), len(c.arena)-byteCount)
+			return preloadBytes(c.arena[offset : offset+byteCount]), true
+		}
 	}
-	if table == nil {
-		table = newRowTable(arenaBytes)
-	}
-	c.tables = append(c.tables, table)
+	return 0, false
 }
 
-func (c *rowCache) writeEntries(entries []state.Entry) {
-	for group := range slices.Chunk(entries, lockedEntryCount) {
-		addedBytes := 0
-		c.mutex.Lock()
-		for i := range group {
-			entry := &group[i]
-			if entry.Space == state.DeferredSpace {
-				continue
+// findRow returns the key's row and its position in the index, or nil and a free position.
+func (c *rowCache) findRow(key string, hash uint64) (cachedRow, int) {
+	for position := reduceHash(hash, len(c.index)); ; position = c.getNextPosition(position) {
+		word := c.index[position]
+		if word == 0 {
+			return nil, position
+		}
+		if uint32(word>>32) == uint32(hash) {
+			if r := cachedRow(c.arena[getSlotOffset(word):]); string(r[cachedHeaderBytes:r.getKeyEnd()]) == key {
+				return r, position
 			}
-			hash := hashKey(entry.Key)
-			if entry.Version != 0 {
-				c.filters[entry.Space].addKey(hash)
-			}
-			addedBytes += c.putRow(entry, hash, true)
-		}
-		c.mutex.Unlock()
-		c.unflushedBytes.Add(int64(addedBytes))
-	}
-}
-
-// readEntries fills in the entries that the cache can answer. It returns the
-// others, and the rotation count for admitEntries.
-func (c *rowCache) readEntries(entries []state.Entry, copier *valueCopier) (missed []*state.Entry, rotationCount uint64) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for i := range entries {
-		entry := &entries[i]
-		entry.Value, entry.Version, entry.OmittedBytes = nil, 0, 0
-		if r, known := c.findRow(entry); !known {
-			missed = append(missed, entry)
-		} else if r != nil && r.getVersion() != 0 {
-			copier.setValue(entry, r.getVersion(), r.getValue())
-		}
-	}
-	return missed, c.rotationCount
-}
-
-// findMissing is like readEntries for DataSpace keys whose values are not needed yet.
-func (c *rowCache) findMissing(keys []string) (missed []*state.Entry, rotationCount uint64) {
-	c.mutex.RLock()
-	defer c.mutex.RUnlock()
-	for _, key := range keys {
-		if _, known := c.findRow(&state.Entry{Key: key}); !known {
-			missed = append(missed, &state.Entry{Key: key})
-		}
-	}
-	return missed, c.rotationCount
-}
-
-// findRow returns the newest row of the entry's key, or nil if the filter excludes the key.
-func (c *rowCache) findRow(entry *state.Entry) (r row, known bool) {
-	hash := hashKey(entry.Key)
-	if !c.filters[entry.Space].mayContain(hash) {
-		return nil, true
-	}
-	for _, table := range slices.Backward(c.tables) {
-		if _, offset := table.findRow(entry, hash); offset != 0 {
-			return table.getRow(offset), true
-		}
-	}
-	return nil, false
-}
-
-// admitEntries caches entries that were read from Pebble. If the tables have not
-// rotated since the miss, any write since then is in the newest table.
-func (c *rowCache) admitEntries(entries []*state.Entry, rotationCount uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, entry := range entries {
-		if c.rotationCount != rotationCount {
-			return
-		}
-		if entry.OmittedBytes > 0 || getRowSize(entry) > c.arenaBytes/16 {
-			continue
-		}
-		hash := hashKey(entry.Key)
-		if _, offset := c.getNewestTable().findRow(entry, hash); offset == 0 {
-			c.unflushedBytes.Add(int64(c.putRow(entry, hash, false)))
 		}
 	}
 }
 
-// collectUnflushed returns the newest unflushed row of each key that read
-// selects, deletions included, in key order. The caller holds the mutex.
-func (c *rowCache) collectUnflushed(read *state.RangeRead) []row {
-	var references []rowReference
-	for tableIndex, table := range c.tables {
-		table.visitUnflushedRows(getScanGroup(read.Prefix), func(offset int) {
-			r := table.getRow(offset)
-			if key := r.getKey(); len(key) >= len(read.Prefix) &&
-				string(key[:len(read.Prefix)]) == read.Prefix && string(key) > read.After {
-				references = append(references, newRowReference(r, tableIndex, offset))
-			}
-		})
+// updateRow brings the key's row up to date, or removes it, and reports whether the key had a cached value.
+func (c *rowCache) updateRow(key string, hash, version uint64, value []byte) bool {
+	r, position := c.findRow(key, hash)
+	if r == nil {
+		return false
 	}
-	return slices.Collect(sortNewestRows(references, c.tables))
+	hadValue, size := r.getVersion() != 0, getCachedRowSize(key, value)
+	if hadValue && version != 0 && size <= r.getSize() && 2*size > r.getSize() {
+		r.setValue(version, value)
+		r.markReferenced()
+		return true
+	}
+	c.removeRow(position)
+	if hadValue && version != 0 {
+		c.addRow(key, hash, version, value)
+	}
+	return hadValue
 }
 
-// sealRows makes the rows written so far immutable and returns those that were
-// not sealed before. It also starts the filter builds that are due, so that the
-// keys of the returned ranges are the last ones that a build must scan.
-func (c *rowCache) sealRows() (ranges []rowRange, builds [spaceCount]*bloomFilter) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, table := range c.tables {
-		if table.sealedEnd < table.end {
-			ranges = append(ranges, rowRange{table, table.sealedEnd, table.end})
-			table.sealedEnd = table.end
+// addRow caches the key's current state, unless the key has a row or the value is too large.
+func (c *rowCache) addRow(key string, hash, version uint64, value []byte) {
+	size := getCachedRowSize(key, value)
+	r, position := c.findRow(key, hash)
+	if r != nil || size > maxCachedRowBytes {
+		return
+	}
+	if !c.hasRoom(size) {
+		c.makeRoom(size)
+		_, position = c.findRow(key, hash)
+	}
+	segment := &c.segments[c.active]
+	offset := c.active*segmentBytes + segment.end
+	r = c.arena[offset:]
+	byteOrder.PutUint32(r[cachedHashOffset:], uint32(hash))
+	byteOrder.PutUint16(r[cachedWordCountOffset:], uint16(size/wordBytes))
+	byteOrder.PutUint16(r[cachedKeyBytesOffset:], uint16(copy(r[cachedHeaderBytes:], key)))
+	r[cachedStatusOffset] = rowUnreferenced
+	r.setValue(version, value)
+	c.index[position] = encodeCacheSlot(hash, offset)
+	segment.end, segment.liveBytes = segment.end+size, segment.liveBytes+size
+	c.rowCount++
+}
+
+// removeRow removes the row at a position of the index, and moves later words back so that no probe ends early.
+func (c *rowCache) removeRow(position int) {
+	offset := getSlotOffset(c.index[position])
+	r := cachedRow(c.arena[offset:])
+	r[cachedStatusOffset] = rowRemoved
+	c.segments[offset/segmentBytes].liveBytes -= r.getSize()
+	c.rowCount--
+	for next := c.getNextPosition(position); c.index[next] != 0; next = c.getNextPosition(next) {
+		// The unsigned differences order the positions as a probe that wraps around visits them.
+		if home := reduceHash(c.index[next]>>32, len(c.index)); uint(next-home) >= uint(next-position) {
+			c.index[position], position = c.index[next], next
 		}
 	}
-	for space := range c.filters {
-		if c.filters[space].isBuildDue() {
-			builds[space] = c.filters[space].startBuild()
-		}
-	}
-	return ranges, builds
-}
-
-func (c *rowCache) markFlushed(ranges []rowRange) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, flushed := range ranges {
-		flushed.table.flushedEnd = flushed.end
-		c.unflushedBytes.Add(int64(flushed.start - flushed.end))
-	}
-}
-
-func (c *rowCache) releaseMemory() {
-	for _, table := range c.tables {
-		table.memory.unmapPages()
-	}
-	c.tables = nil
-	for space := range c.filters {
-		c.filters[space].finishBuild(false)
-	}
+	c.index[position] = 0
 }

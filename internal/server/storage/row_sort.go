@@ -8,22 +8,29 @@ import (
 	"slices"
 )
 
-// rowReference locates a row. It holds the first 16 bytes of the Pebble key, so
-// that most comparisons do not touch the row.
+// rowLocation is the index of a rowRange above the offset of a row in its table; higher is newer.
+type rowLocation uint64
+
+func newRowLocation(rangeIndex, offset int) rowLocation { return rowLocation(rangeIndex<<32 | offset) }
+
+func (l rowLocation) getOffset() int                       { return int(uint32(l)) }
+func (l rowLocation) getTable(ranges []rowRange) *rowTable { return ranges[l>>32].table }
+func (l rowLocation) getRow(ranges []rowRange) row         { return l.getTable(ranges).getRow(l.getOffset()) }
+
+// rowReference holds the first 16 bytes of a row's Pebble key, so that most comparisons do not touch the row.
 type rowReference struct {
 	keyHigh, keyLow uint64
-	location        uint64 // The table's index above the offset; higher is newer.
+	location        rowLocation
 }
 
-func newRowReference(r row, tableIndex, offset int) rowReference {
+func newRowReference(databaseKey []byte, location rowLocation) rowReference {
 	var prefix [16]byte
-	copy(prefix[:], r.getDatabaseKey())
-	return rowReference{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), uint64(tableIndex)<<32 | uint64(offset)}
+	copy(prefix[:], databaseKey)
+	return rowReference{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:]), location}
 }
 
 // sortNewestRows sorts references and yields the newest row of each key in key order.
-func sortNewestRows(references []rowReference, tables []*rowTable) iter.Seq[row] {
-	getRow := func(r rowReference) row { return tables[r.location>>32].getRow(int(uint32(r.location))) }
+func sortNewestRows(references []rowReference, ranges []rowRange) iter.Seq[row] {
 	compareKeys := func(a, b rowReference) int {
 		switch {
 		case a.keyHigh != b.keyHigh:
@@ -31,7 +38,7 @@ func sortNewestRows(references []rowReference, tables []*rowTable) iter.Seq[row]
 		case a.keyLow != b.keyLow:
 			return cmp.Compare(a.keyLow, b.keyLow)
 		}
-		return bytes.Compare(getRow(a).getDatabaseKey(), getRow(b).getDatabaseKey())
+		return bytes.Compare(a.location.getRow(ranges).getDatabaseKey(), b.location.getRow(ranges).getDatabaseKey())
 	}
 	slices.SortFunc(references, func(a, b rowReference) int {
 		if order := compareKeys(a, b); order != 0 {
@@ -41,14 +48,94 @@ func sortNewestRows(references []rowReference, tables []*rowTable) iter.Seq[row]
 	})
 	return func(yield func(row) bool) {
 		for i, reference := range references {
-			if i%prefetchCount == 0 {
-				for _, next := range references[i:min(i+prefetchCount, len(references))] {
-					tables[next.location>>32].prefetchRow(int(uint32(next.location)))
-				}
-			}
-			if (i == 0 || compareKeys(references[i-1], reference) != 0) && !yield(getRow(reference)) {
+			if (i == 0 || compareKeys(references[i-1], reference) != 0) && !yield(reference.location.getRow(ranges)) {
 				return
 			}
 		}
 	}
+}
+
+// A flush first distributes its rows to bins, which are consecutive key ranges.
+// One bin's rows then stay in the processor's cache while they are sorted and written.
+const (
+	dataBinCount = 1 << 12
+	// The results of recentPeriodCount periods around the applied slot have periodBinCount
+	// bins each. All earlier results share one bin, and so do all later ones.
+	recentPeriodCount = 3
+	periodBinCount    = 1 << 10
+	binCount          = dataBinCount + 1 + recentPeriodCount*periodBinCount + 1
+)
+
+// rowSorter orders the rows of a flush, and keeps its buffers for the next.
+type rowSorter struct {
+	ranges     []rowRange
+	bins       []uint16      // Of the rows in the order of ranges.
+	unsorted   []rowLocation // In the same order.
+	locations  []rowLocation // By bin.
+	references []rowReference
+	// The rows of a bin end at its binEnds. binOffsets is the size of the rows in all earlier bins.
+	binEnds    [binCount]int
+	binOffsets [binCount + 1]int
+}
+
+func getBin(databaseKey []byte, shardCount int, firstRecentPeriod uint64) int {
+	shard := getKeyShard(databaseKey)
+	if databaseKey[0] == dataPrefix {
+		return shard * dataBinCount / shardCount
+	}
+	switch period := getResultPeriod(getEntryKey(databaseKey)); {
+	case period < firstRecentPeriod:
+		return dataBinCount
+	case period < firstRecentPeriod+recentPeriodCount:
+		return dataBinCount + 1 + int(period-firstRecentPeriod)*periodBinCount + shard*periodBinCount/shardCount
+	}
+	return binCount - 1
+}
+
+func (s *rowSorter) distributeRows(ranges []rowRange, applied *metadata) {
+	s.ranges, s.bins, s.unsorted = ranges, s.bins[:0], s.unsorted[:0]
+	clear(s.binEnds[:])
+	clear(s.binOffsets[:])
+	firstRecentPeriod := max(uint64(applied.AppliedSlot.GetEndTime().Milliseconds())>>periodShift, 1) - 1
+	var sum uint64
+	for index, sealed := range ranges {
+		for offset, size := sealed.start, 0; offset < sealed.end; offset += size {
+			// The offset of each row depends on the one before, so without this load the misses would not overlap.
+			sum += sealed.table.preloadRowAt(min(offset+32*typicalRowBytes, sealed.end))
+			r := sealed.table.getRow(offset)
+			bin := getBin(r.getDatabaseKey(), applied.ShardCount, firstRecentPeriod)
+			s.bins, s.unsorted, size = append(s.bins, uint16(bin)), append(s.unsorted, newRowLocation(index, offset)), r.getSize()
+			s.binEnds[bin]++
+			s.binOffsets[bin+1] += size
+		}
+	}
+	keepLoads(sum)
+	start := 0
+	for bin, rowCount := range s.binEnds {
+		s.binEnds[bin], start = start, start+rowCount
+		s.binOffsets[bin+1] += s.binOffsets[bin]
+	}
+	s.locations = slices.Grow(s.locations[:0], start)[:start]
+	for i, bin := range s.bins {
+		s.locations[s.binEnds[bin]] = s.unsorted[i]
+		s.binEnds[bin]++
+	}
+}
+
+// sortBin yields the newest row of each key of a bin in key order.
+func (s *rowSorter) sortBin(bin int) iter.Seq[row] {
+	locations := s.locations[:s.binEnds[bin]]
+	if bin > 0 {
+		locations = locations[s.binEnds[bin-1]:]
+	}
+	var sum uint64
+	for _, location := range locations {
+		sum += location.getTable(s.ranges).preloadRowAt(location.getOffset())
+	}
+	keepLoads(sum)
+	s.references = s.references[:0]
+	for _, location := range locations {
+		s.references = append(s.references, newRowReference(location.getRow(s.ranges).getDatabaseKey(), location))
+	}
+	return sortNewestRows(s.references, s.ranges)
 }

@@ -21,7 +21,7 @@ import (
 
 // Defaults of Options.
 const (
-	DefaultMemoryBytes            = 320 << 20
+	DefaultMemoryBytes            = 512 << 20
 	MinMemoryBytes                = 16 << 20
 	DefaultRecordDiskPercent      = 10
 	DefaultRecordAge              = 24 * time.Hour
@@ -36,7 +36,7 @@ const (
 type Options struct {
 	// FS is the file system; the default is the operating system's.
 	FS vfs.FS
-	// MemoryBytes is the budget of all buffers, caches and filters. They are outside the Go heap.
+	// MemoryBytes is the budget of all buffers, caches and filters. GetHeapBytes of it are on the Go heap.
 	MemoryBytes int64
 	// ShardCount is the cluster's shard count. A store that has entries keeps it for good.
 	ShardCount int
@@ -193,7 +193,7 @@ func (s *Storage) GetMetrics() Metrics {
 		database := e.database.Metrics()
 		metrics.StateBytes = int64(database.DiskSpaceUsage())
 		metrics.CompactionDebtBytes = int64(database.Compact.EstimatedDebt)
-		metrics.UnflushedBytes = e.rows.unflushedBytes.Load()
+		metrics.UnflushedBytes = e.memory.buffer.unflushedBytes.Load()
 		metrics.RecordBytes = e.records.getTotalBytes()
 		metrics.CompactedSlot, metrics.ErasedSlot = e.records.getCompactedSlot(), e.getErasedSlot()
 		return nil

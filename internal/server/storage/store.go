@@ -101,7 +101,7 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 	if s.closed {
 		return false
 	}
-	if missed, _ := s.engine.Load().rows.readEntries(batch.Entries, newValueCopier(len(batch.Entries))); len(missed) > 0 {
+	if !s.engine.Load().memory.readEntries(batch.Entries, newValueCopier(len(batch.Entries)), false, func(cacheMiss) bool { return false }) {
 		return false
 	}
 	s.readCount.Add(int64(len(batch.Entries)))
@@ -112,9 +112,9 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 // to find them or their absence. It retains none of the strings.
 func (s *Store) Prefetch(keys []string) error {
 	return s.useEngine(func(e *engine) error {
-		missCount, err := e.prefetchKeys(keys)
-		s.stateReadCount.Add(int64(missCount))
-		return s.disk.recordFailure(err)
+		misses := e.memory.findMisses(keys)
+		s.stateReadCount.Add(int64(len(misses)))
+		return s.disk.recordFailure(e.readMisses(misses, nil))
 	})
 }
 

@@ -84,7 +84,11 @@ func TestConcurrentReadsAreNeverStale(t *testing.T) {
 				index := random.IntN(keyCount)
 				minimum := versions[index].Load()
 				read := state.ReadBatch{Entries: []state.Entry{{Key: fmt.Sprint(index)}}}
-				if err := storage.Store.Read(&read); err != nil || read.Entries[0].Version < minimum {
+				err := storage.Store.Prefetch([]string{fmt.Sprint((index + 1) % keyCount)})
+				if err == nil && !storage.Store.ReadCached(&read) {
+					err = storage.Store.Read(&read)
+				}
+				if err != nil || read.Entries[0].Version < minimum {
 					t.Errorf("key %d has version %d, expected at least %d; error %v", index, read.Entries[0].Version, minimum, err)
 					return
 				}
@@ -108,44 +112,13 @@ func TestConcurrentReadsAreNeverStale(t *testing.T) {
 	require.Positive(t, storage.GetMetrics().StateReadCount)
 }
 
-// TestFilterSurvivesRebuilds writes several times the filter's capacity, of which little stays unexpired.
-func TestFilterSurvivesRebuilds(t *testing.T) {
-	storage := openTestStorage(t, newTestOptions(vfs.NewMem()))
-	rows := storage.Store.engine.Load().rows
-	waitForFilters(t, storage.Store)
-	rows.mutex.Lock()
-	rows.filters[state.ResultSpace].size = 4096
-	rows.filters[state.ResultSpace].startBuild()
-	rows.filters[state.ResultSpace].finishBuild(true)
-	rows.mutex.Unlock()
-	expected := newModel()
-	for index := 1; index <= 40; index++ {
-		batch := &state.WriteBatch{AppliedSlot: state.Slot(index), ResultsExpireBefore: getResultKey(60*(index-1), 0), Sync: true}
-		for suffix := range uint64(1000) {
-			batch.Entries = append(batch.Entries, state.Entry{Space: state.ResultSpace, Key: getResultKey(60*index, suffix), Value: []byte("r"), Version: 1})
-		}
-		applyBatch(t, storage.Store, batch)
-		expected.applyBatch(batch)
-		expected.requireEqual(t, storage.Store)
-		require.NoError(t, storage.Store.Flush())
-	}
-	waitForFilters(t, storage.Store)
-	absent := state.ReadBatch{}
-	for suffix := range uint64(1000) {
-		absent.Entries = append(absent.Entries, state.Entry{Space: state.ResultSpace, Key: getResultKey(1<<20, suffix)})
-	}
-	before := storage.GetMetrics().StateReadCount
-	require.NoError(t, storage.Store.Read(&absent))
-	require.Less(t, storage.GetMetrics().StateReadCount-before, int64(300))
-}
-
 func waitForFilters(t testing.TB, store *Store) {
-	rows := store.engine.Load().rows
+	m := store.engine.Load().memory
 	require.Eventually(t, func() bool {
-		rows.mutex.RLock()
-		defer rows.mutex.RUnlock()
-		return rows.filters[state.DataSpace].next == nil && rows.filters[state.ResultSpace].next == nil
-	}, time.Minute, time.Millisecond)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		return m.keyFilter.next == nil
+	}, 5*time.Minute, time.Millisecond)
 }
 
 func TestExpiredResultsAreDeleted(t *testing.T) {

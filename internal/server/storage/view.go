@@ -135,7 +135,7 @@ func (v *View) readRows(start []byte, firstShard, endShard int) (rows []txn.Row,
 		key := iterator.Key()
 		if shard := getKeyShard(key); shard < firstShard || shard >= endShard {
 			// The shards are one range in DataSpace, and one in each period of ResultSpace.
-			section := bytes.Clone(key[:getHeaderBytes(key[0])-shardBytes])
+			section := bytes.Clone(getSection(key))
 			if shard < firstShard {
 				iterator.SeekGE(appendShard(section, firstShard))
 			} else {

@@ -1,0 +1,156 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	// The data of a flush is halved by shard until each part has at most
+	// targetTableBytes. All flushes thus end their tables at the same keys, which
+	// lets Pebble compact one part of level 0 at a time, and in a load in shard order
+	// puts most tables straight into the bottom level.
+	targetTableBytes = 12 << 20
+	// maxIngestedTableBytes splits a shard that has more data.
+	maxIngestedTableBytes = 64 << 20
+	// After maxSeparateTableCount tables, periods share one. The IDs of callers with wrong clocks can fall in thousands.
+	maxSeparateTableCount = 16
+)
+
+// ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
+func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
+	tables := tableSetWriter{engine: e}
+	if err := errors.Join(write(&tables), tables.finishTable()); err != nil || len(tables.paths) == 0 {
+		return err
+	}
+	return e.database.Ingest(context.Background(), tables.paths)
+}
+
+// writeTables writes the job's metadata, deletions, rows and deferred entries.
+func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
+	value, err := json.Marshal(job.metadata)
+	if err != nil {
+		return err
+	}
+	if err := tables.writeKey(metadataKey, value); err != nil {
+		return err
+	}
+	if firstPeriod := getResultPeriod(job.metadata.ResultsExpireBefore); firstPeriod > e.firstResultPeriod {
+		job.deletedRanges = append(job.deletedRanges, pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: appendPeriodStart(nil, firstPeriod)})
+		e.firstResultPeriod = firstPeriod
+	}
+	for _, deleted := range job.deletedRanges {
+		if err := tables.writeRangeDeletions(deleted); err != nil {
+			return err
+		}
+	}
+	e.sorter.distributeRows(job.ranges, &job.metadata)
+	if err := e.writeDataBins(tables, 0, dataBinCount); err != nil {
+		return err
+	}
+	if err := e.writeBins(tables, dataBinCount, binCount); err != nil {
+		return err
+	}
+	return e.writeDeferredTables(job, tables)
+}
+
+func (e *engine) writeDataBins(tables *tableSetWriter, start, end int) error {
+	if end-start == 1 || e.sorter.binOffsets[end]-e.sorter.binOffsets[start] <= targetTableBytes {
+		return e.writeBins(tables, start, end)
+	}
+	if err := e.writeDataBins(tables, start, (start+end)/2); err != nil {
+		return err
+	}
+	return e.writeDataBins(tables, (start+end)/2, end)
+}
+
+// writeBins writes the rows of the bins in [start, end), except expired results, and ends the table.
+func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
+	for bin := start; bin < end; bin++ {
+		if e.sorter.binOffsets[bin] == e.sorter.binOffsets[bin+1] {
+			continue
+		}
+		for r := range e.sorter.sortBin(bin) {
+			key := r.getDatabaseKey()
+			if key[0] == resultPrefix && getResultPeriod(getEntryKey(key)) < e.firstResultPeriod {
+				continue
+			}
+			if err := tables.writeKey(key, r.getDatabaseValue()); err != nil {
+				return err
+			}
+		}
+	}
+	return tables.finishTable()
+}
+
+// tableSetWriter writes ascending keys to tables.
+type tableSetWriter struct {
+	engine     *engine
+	paths      []string
+	writer     *sstable.Writer
+	section    []byte // Of the last key.
+	tableBytes int
+}
+
+// writeKey writes a deletion if value is empty. A table ends with its section,
+// because each key prefix compacts differently and each period expires by itself.
+func (w *tableSetWriter) writeKey(key, value []byte) error {
+	if w.writer == nil || !bytes.HasPrefix(key, w.section) || w.tableBytes >= maxIngestedTableBytes {
+		staysInTable := w.writer != nil && key[0] == w.section[0] && w.tableBytes < maxIngestedTableBytes && len(w.paths) >= maxSeparateTableCount
+		if w.section = append(w.section[:0], getSection(key)...); !staysInTable {
+			if err := w.startTable(); err != nil {
+				return err
+			}
+		}
+	}
+	w.tableBytes += len(key) + len(value)
+	if len(value) == 0 {
+		return w.writer.Delete(key)
+	}
+	return w.writer.Set(key, value)
+}
+
+// writeRangeDeletions writes one table of ascending, disjoint ranges.
+func (w *tableSetWriter) writeRangeDeletions(ranges ...pebble.KeyRange) error {
+	if err := w.startTable(); err != nil {
+		return err
+	}
+	for _, deleted := range ranges {
+		if err := w.writer.DeleteRange(deleted.Start, deleted.End); err != nil {
+			return err
+		}
+	}
+	return w.finishTable()
+}
+
+func (w *tableSetWriter) startTable() error {
+	if err := w.finishTable(); err != nil {
+		return err
+	}
+	e := w.engine
+	path := e.getScratchPath(fmt.Sprintf("%d.sst", len(w.paths)))
+	file, err := e.disk.createBulkFile(path)
+	if err != nil {
+		return err
+	}
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat()))
+	w.paths, w.tableBytes = append(w.paths, path), 0
+	return nil
+}
+
+// finishTable syncs and closes the current table, if there is one.
+func (w *tableSetWriter) finishTable() error {
+	if w.writer == nil {
+		return nil
+	}
+	writer := w.writer
+	w.writer = nil
+	return writer.Close()
+}

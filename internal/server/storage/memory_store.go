@@ -1,0 +1,319 @@
+package storage
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+const (
+	// groupEntryCount entries have their cache misses overlapped before the mutex is
+	// taken for them, so that it is held for a few microseconds at a time.
+	groupEntryCount = 64
+	// The mutex is also released after each value of largeValueBytes that is written.
+	largeValueBytes = 16 << 10
+	// Of a row that is read, typicalRowBytes are preloaded; of one that is only looked up, typicalKeyBytes.
+	typicalRowBytes = 3 * cacheLineBytes
+	typicalKeyBytes = cachedHeaderBytes + 24
+
+	spaceCount = int(state.ResultSpace) + 1
+)
+
+// memoryStore is what a store keeps in memory of DataSpace and ResultSpace. A key's
+// current state is in the row cache if that has the key, else in the write buffer
+// if that has it, else in Pebble. The filters contain every existing key.
+type memoryStore struct {
+	mutex        sync.Mutex
+	cache        *rowCache
+	buffer       *writeBuffer
+	keyFilter    *keyFilter
+	resultFilter *resultFilter
+
+	// The state of writeEntries, which has one caller at a time.
+	insertions     []insertion
+	usedPartitions partitionSet
+}
+
+// insertion is a written DataSpace entry that had no cached value.
+type insertion struct {
+	index  int
+	hashes keyHashes
+}
+
+// partitionSet is a Bloom filter of the partitions of one batch.
+type partitionSet [1 << 12]uint64
+
+func (s *partitionSet) addPartition(hash uint64) { s[hash>>52] |= getFilterMask(hash << 8) }
+
+func (s *partitionSet) mayContain(hash uint64) bool {
+	return s[hash>>52]&getFilterMask(hash<<8) == getFilterMask(hash<<8)
+}
+
+func newMemoryStore(budget memoryBudget, keys keyCodec) *memoryStore {
+	return &memoryStore{
+		cache: newRowCache(budget.rowCacheBytes), buffer: newWriteBuffer(budget.writeBufferBytes, keys),
+		keyFilter: newKeyFilter(budget.keyFilterBytes), resultFilter: newResultFilter(budget.resultFilterBytes),
+	}
+}
+
+// keyGroup is up to groupEntryCount keys that are accessed together.
+type keyGroup struct {
+	hashes   [groupEntryCount]uint64
+	dataKeys uint64 // The bits of the DataSpace keys.
+}
+
+func (g *keyGroup) setKeys(entries []state.Entry) {
+	var sum uint64
+	for i := range entries {
+		sum += preloadBytes(entries[i].Key)
+	}
+	keepLoads(sum)
+	g.dataKeys = 0
+	for i := range entries {
+		if g.hashes[i] = hashKey(entries[i].Key); entries[i].Space == state.DataSpace {
+			g.dataKeys |= 1 << i
+		}
+	}
+}
+
+// lockGroup takes the mutex, having loaded what lookups of the entries will touch.
+func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, rowBytes int) {
+	var sum uint64
+	for i := range entries {
+		if g.dataKeys>>i&1 != 0 {
+			sum += m.cache.preloadIndex(g.hashes[i])
+		}
+	}
+	for i := range entries {
+		if g.dataKeys>>i&1 != 0 {
+			rowSum, found := m.cache.preloadRow(g.hashes[i], rowBytes)
+			if sum += rowSum; !found {
+				sum += m.keyFilter.preloadKey(g.hashes[i])
+			}
+		}
+	}
+	m.mutex.Lock()
+	for i := range entries {
+		if entries[i].Space == state.ResultSpace {
+			sum += m.resultFilter.preloadKey(getResultInterval(entries[i].Key), g.hashes[i])
+		}
+	}
+	keepLoads(sum)
+}
+
+// findEntry returns the key's state, valid while the mutex is held, unless only Pebble knows it.
+func (m *memoryStore) findEntry(entry *state.Entry, hash uint64, markUsed bool) (version uint64, value []byte, known bool) {
+	if entry.Space == state.ResultSpace {
+		if !m.resultFilter.mayContain(getResultInterval(entry.Key), hash) {
+			return 0, nil, true
+		}
+	} else if r, _ := m.cache.findRow(entry.Key, hash); r != nil {
+		if markUsed {
+			r.markReferenced()
+		}
+		return r.getVersion(), r.getValue(), true
+	} else if !m.keyFilter.mayContain(hash) {
+		return 0, nil, true
+	}
+	r := m.buffer.findRow(entry.Space, entry.Key, hash)
+	if r == nil {
+		return 0, nil, false
+	}
+	if version, value = r.getValue(); markUsed && entry.Space == state.DataSpace {
+		m.cache.addRow(entry.Key, hash, version, value)
+	}
+	return version, value, true
+}
+
+// readEntries fills in the entries whose state is in memory, and calls addMiss
+// with the others until it returns false. With markUsed the read counts for the
+// eviction order, and may add rows to the cache, which can take longer.
+func (m *memoryStore) readEntries(entries []state.Entry, copier *valueCopier, markUsed bool, addMiss func(cacheMiss) bool) bool {
+	var g keyGroup
+	for group := range slices.Chunk(entries, groupEntryCount) {
+		g.setKeys(group)
+		m.lockGroup(&g, group, typicalRowBytes)
+		for i := range group {
+			version, value, known := m.findEntry(&group[i], g.hashes[i], markUsed)
+			if copier.setValue(&group[i], version, value); !known && !addMiss(cacheMiss{group[i].Space, group[i].Key, &group[i], m.buffer.removalCount}) {
+				m.mutex.Unlock()
+				return false
+			}
+		}
+		m.mutex.Unlock()
+	}
+	return true
+}
+
+// findMisses marks the DataSpace keys as used, and returns those whose state is not in memory.
+func (m *memoryStore) findMisses(keys []string) (misses []cacheMiss) {
+	var g keyGroup
+	var entries [groupEntryCount]state.Entry
+	for groupKeys := range slices.Chunk(keys, groupEntryCount) {
+		group := entries[:len(groupKeys)]
+		for i, key := range groupKeys {
+			group[i].Key = key
+		}
+		g.setKeys(group)
+		m.lockGroup(&g, group, typicalKeyBytes)
+		for i, key := range groupKeys {
+			if _, _, known := m.findEntry(&group[i], g.hashes[i], true); !known {
+				misses = append(misses, cacheMiss{state.DataSpace, key, nil, m.buffer.removalCount})
+			}
+		}
+		m.mutex.Unlock()
+	}
+	return misses
+}
+
+// cacheMiss is a key that must be read from Pebble.
+type cacheMiss struct {
+	space        state.Space
+	key          string
+	entry        *state.Entry // Nil in a prefetch.
+	removalCount uint64       // The write buffer's, at the miss.
+}
+
+// admitRow caches the state that Pebble held after the miss, unless a write may have replaced it.
+func (m *memoryStore) admitRow(miss *cacheMiss, version uint64, value []byte) {
+	hash := hashKey(miss.key)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.buffer.removalCount == miss.removalCount && m.buffer.findRow(state.DataSpace, miss.key, hash) == nil {
+		m.cache.addRow(miss.key, hash, version, value)
+	}
+}
+
+// writeEntries writes the DataSpace and ResultSpace entries.
+func (m *memoryStore) writeEntries(entries []state.Entry) {
+	var g keyGroup
+	var partitionHashes [groupEntryCount]uint64
+	m.insertions = m.insertions[:0]
+	updatedCache := false
+	m.mutex.Lock()
+	table := m.buffer.getNewestTable() // Only this method makes another table the newest, and so lets this one be released.
+	m.mutex.Unlock()
+	for start := 0; start < len(entries); start += groupEntryCount {
+		group := entries[start:min(start+groupEntryCount, len(entries))]
+		g.setKeys(group)
+		for i := range group {
+			partitionHashes[i] = getPartitionHash(group[i].Space, group[i].Key)
+		}
+		preloadWrites(table, group, &g, &partitionHashes)
+		m.lockGroup(&g, group, typicalRowBytes)
+		addedBytes := 0
+		for i := range group {
+			entry, hashes := &group[i], keyHashes{g.hashes[i], partitionHashes[i]}
+			switch {
+			case entry.Space == state.DeferredSpace:
+				continue
+			case entry.Space == state.ResultSpace:
+				m.resultFilter.addKey(getResultInterval(entry.Key), hashes.key)
+			case m.cache.updateRow(entry.Key, hashes.key, entry.Version, entry.Value):
+				m.usedPartitions.addPartition(hashes.partition)
+				updatedCache = true
+			case entry.Version != 0:
+				m.keyFilter.addKey(hashes.key)
+				m.insertions = append(m.insertions, insertion{start + i, hashes})
+			}
+			if addedBytes += m.buffer.putRow(entry, hashes); len(entry.Value) >= largeValueBytes {
+				m.mutex.Unlock()
+				runtime.Gosched()
+				m.mutex.Lock()
+			}
+		}
+		table = m.buffer.getNewestTable()
+		m.buffer.unflushedBytes.Add(int64(addedBytes))
+		m.mutex.Unlock()
+	}
+	if updatedCache {
+		// A key that is new in a partition in use, such as a moved item, is likely to be read.
+		// One in any other partition, such as a receipt, is not.
+		m.insertions = slices.DeleteFunc(m.insertions, func(i insertion) bool { return !m.usedPartitions.mayContain(i.hashes.partition) })
+		clear(m.usedPartitions[:])
+	}
+	m.admitInsertions(entries, updatedCache)
+}
+
+func preloadWrites(table *rowTable, group []state.Entry, g *keyGroup, partitionHashes *[groupEntryCount]uint64) {
+	var sum uint64
+	for i := range group {
+		sum += table.preloadIndex(g.hashes[i]) + uint64(*table.getChain(partitionHashes[i]))
+	}
+	for i := range group {
+		sum += preloadBytes(group[i].Value)
+	}
+	for i := range group {
+		sum += table.preloadRow(g.hashes[i])
+	}
+	keepLoads(sum)
+}
+
+// admitInsertions caches the insertions. Without mayEvict, as in a bulk load, it stops once the cache has been full.
+func (m *memoryStore) admitInsertions(entries []state.Entry, mayEvict bool) {
+	for group := range slices.Chunk(m.insertions, groupEntryCount) {
+		var sum uint64
+		for _, inserted := range group {
+			sum += m.cache.preloadIndex(inserted.hashes.key)
+		}
+		keepLoads(sum)
+		m.mutex.Lock()
+		for _, inserted := range group {
+			if entry := &entries[inserted.index]; mayEvict || m.cache.hasUnusedSegments() {
+				// The buffer's row is current even if the batch wrote the key twice.
+				version, value := m.buffer.findRow(state.DataSpace, entry.Key, inserted.hashes.key).getValue()
+				m.cache.addRow(entry.Key, inserted.hashes.key, version, value)
+			}
+		}
+		m.mutex.Unlock()
+	}
+}
+
+// sealRows makes the rows written so far immutable and returns those that were
+// not sealed before. It also starts a build of the key filter if one is due, so that
+// the keys of the returned ranges are the last ones that the build must scan.
+func (m *memoryStore) sealRows(applied *metadata) (ranges []rowRange, startedBuild bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.resultFilter.advanceTime(applied.AppliedSlot.GetEndTime())
+	m.resultFilter.removeExpired(getResultInterval(applied.ResultsExpireBefore))
+	if startedBuild = m.keyFilter.isBuildDue(); startedBuild {
+		m.keyFilter.startBuild()
+	}
+	return m.buffer.sealRows(), startedBuild
+}
+
+func (m *memoryStore) markFlushed(ranges []rowRange) {
+	m.mutex.Lock()
+	removed := m.buffer.markFlushed(ranges)
+	m.mutex.Unlock()
+	for _, table := range removed {
+		m.releaseTable(table)
+	}
+}
+
+// releaseTable drops one reference. The slow work after the last one happens without the mutex.
+func (m *memoryStore) releaseTable(table *rowTable) {
+	m.mutex.Lock()
+	table.referenceCount--
+	isUnused := table.referenceCount == 0
+	m.mutex.Unlock()
+	if !isUnused {
+		return
+	}
+	table.removeAllRows()
+	m.mutex.Lock()
+	kept := m.buffer.keepTable(table)
+	m.mutex.Unlock()
+	if !kept {
+		table.memory.unmapPages()
+	}
+}
+
+func (m *memoryStore) releaseMemory() {
+	m.cache.memory.unmapPages()
+	m.buffer.releaseMemory()
+	m.keyFilter.releaseMemory()
+}

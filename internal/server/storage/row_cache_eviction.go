@@ -1,0 +1,95 @@
+package storage
+
+const (
+	sampledSegmentCount = 32
+	// minReclaimedBytes of removed rows make a segment worth compacting. Moving
+	// seven rows to gain room for one costs far less than one read from Pebble.
+	minReclaimedBytes = segmentBytes / 8
+	// After maxSecondChanceCount segments that yield no room, one is emptied. That bounds the time of an insertion.
+	maxSecondChanceCount = 3
+)
+
+type cacheSegment struct {
+	end, liveBytes int
+	activatedAt    int64 // The cache's activationCount when it last became the active one.
+}
+
+// hasUnusedSegments reports whether the cache has never been full.
+func (c *rowCache) hasUnusedSegments() bool { return len(c.segments) < cap(c.segments) }
+
+func (c *rowCache) isIndexFull() bool { return c.rowCount >= len(c.index)*3/4 }
+
+func (c *rowCache) hasRoom(size int) bool {
+	return c.segments[c.active].end+size <= segmentBytes && !c.isIndexFull()
+}
+
+// makeRoom activates a segment with room for size bytes. It prefers one that
+// needs no eviction, and otherwise evicts the unreferenced rows of an old one.
+func (c *rowCache) makeRoom(size int) {
+	for evictionCount := 0; !c.hasRoom(size); {
+		if c.hasUnusedSegments() && !c.isIndexFull() {
+			c.active, c.segments = len(c.segments), append(c.segments, cacheSegment{})
+		} else if emptiest, oldest := c.sampleSegments(); !c.isIndexFull() && segmentBytes-c.segments[emptiest].liveBytes >= max(size, minReclaimedBytes) {
+			c.compactSegment(emptiest, rowUnreferenced)
+		} else if evictionCount++; evictionCount <= maxSecondChanceCount {
+			c.compactSegment(oldest, rowReferenced)
+		} else {
+			c.compactSegment(oldest, rowReferenced+1)
+		}
+		c.activationCount++
+		c.segments[c.active].activatedAt = c.activationCount
+	}
+}
+
+func (c *rowCache) sampleSegments() (emptiest, oldest int) {
+	// A stride spreads the sample over all ages, because segments are first filled in order.
+	stride := len(c.segments)/sampledSegmentCount + 1
+	c.sampleStart = (c.sampleStart + 1) % stride
+	emptiest, oldest = c.sampleStart, c.sampleStart
+	for index := c.sampleStart; index < len(c.segments); index += stride {
+		if c.segments[index].liveBytes < c.segments[emptiest].liveBytes {
+			emptiest = index
+		}
+		if c.segments[index].activatedAt < c.segments[oldest].activatedAt {
+			oldest = index
+		}
+	}
+	return emptiest, oldest
+}
+
+// compactSegment moves the rows of at least minStatus to the start of the
+// segment, evicts the others, and makes the segment the active one.
+func (c *rowCache) compactSegment(index int, minStatus byte) {
+	start := index * segmentBytes
+	end, target := start+c.segments[index].end, start
+	var sum uint64
+	for offset := start; offset < end; offset += cacheLineBytes {
+		sum += uint64(c.arena[offset])
+	}
+	for offset := start; offset < end; offset += cachedRow(c.arena[offset:]).getSize() {
+		sum += c.preloadIndex(cachedRow(c.arena[offset:]).getHash())
+	}
+	keepLoads(sum)
+	for offset, size := start, 0; offset < end; offset += size {
+		r := cachedRow(c.arena[offset:])
+		if size = r.getSize(); r[cachedStatusOffset] == rowRemoved {
+			continue
+		}
+		hash := r.getHash()
+		position := reduceHash(hash, len(c.index))
+		for c.index[position] != encodeCacheSlot(hash, offset) {
+			position = c.getNextPosition(position)
+		}
+		if r[cachedStatusOffset] < minStatus {
+			c.removeRow(position)
+			continue
+		}
+		if minStatus == rowReferenced {
+			r[cachedStatusOffset] = rowUnreferenced
+		}
+		copy(c.arena[target:], r[:size])
+		c.index[position] = encodeCacheSlot(hash, target)
+		target += size
+	}
+	c.active, c.segments[index].end = index, target-start
+}

@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// Small values fill the index first, and large ones the segments. Few hash bits
+// make keys collide, in runs that wrap around the end of the index.
+func TestRowCacheHoldsOnlyCurrentRows(t *testing.T) {
+	for _, maxValueBytes := range []int{8, 400, maxCachedRowBytes + 1000} {
+		random, cache := newRandom(1), newRowCache(5*segmentBytes)
+		noise, expected, hitCount := generateBytes(random, maxValueBytes+100), map[string]txn.Row{}, 0
+		keyCount := 16 * segmentBytes / (maxValueBytes + 64)
+		for step := range uint64(100_000) {
+			key := fmt.Sprint(random.IntN(1 + random.IntN(keyCount)))
+			hash := hashKey(key) | 0x3ffff
+			switch current := expected[key]; random.IntN(4) {
+			case 0:
+				current = txn.Row{}
+				if random.IntN(3) > 0 {
+					current = txn.Row{Version: step + 1, Value: noise[random.IntN(100):][:random.IntN(maxValueBytes)]}
+				}
+				expected[key] = current
+				cache.updateRow(key, hash, current.Version, current.Value)
+			case 1:
+				if r, _ := cache.findRow(key, hash); r != nil {
+					require.Equal(t, current.Version, r.getVersion())
+					require.True(t, bytes.Equal(current.Value, r.getValue()))
+					hitCount++
+				}
+			default:
+				cache.addRow(key, hash, current.Version, current.Value)
+				r, _ := cache.findRow(key, hash)
+				require.Equal(t, getCachedRowSize(key, current.Value) <= maxCachedRowBytes, r != nil)
+			}
+		}
+		require.Greater(t, hitCount, 1000)
+		require.Greater(t, cache.activationCount, int64(cap(cache.segments)))
+		indexedCount := 0
+		for key := range keyCount {
+			if r, _ := cache.findRow(fmt.Sprint(key), hashKey(fmt.Sprint(key))|0x3ffff); r != nil {
+				indexedCount++
+			}
+		}
+		require.Equal(t, cache.rowCount, indexedCount)
+		cache.memory.unmapPages()
+	}
+}
+
+func TestRowCacheKeepsReferencedRows(t *testing.T) {
+	cache, value := newRowCache(20*segmentBytes), make([]byte, 200)
+	defer cache.memory.unmapPages()
+	cache.addRow("hot", hashKey("hot"), 1, value)
+	for index := range 100_000 {
+		r, _ := cache.findRow("hot", hashKey("hot"))
+		require.NotNil(t, r)
+		r.markReferenced()
+		cache.addRow(fmt.Sprint(index), hashKey(fmt.Sprint(index)), 1, value)
+	}
+}
