@@ -23,8 +23,67 @@ Each row is one run of a 4 s burst of 250,000 trades/s against 15 servers, on 32
 also had the mutex profiler and an execution trace on; without them, `overload.toml` had p99 831 ms and max 1,169 ms. The two changes
 were measured only together.
 
-`time.Timer` can be up to 1 ms late. At 10,000 to 15,000 trades/s the median lateness was 0.11 to 0.14 ms, so a precise timer, which
-would add wake-ups, was not tried.
+## Cost per trade
+
+The generator shares 32 cores with 15 servers, so at 120,000 to 300,000 trades/s it must cost about 15 µs per trade or less. It had
+been measured at 92 µs at 20,000/s, with the client. `BenchmarkGenerator` runs it in real time against a stub that answers after
+170 ms, and showed that figure to be mostly fixed cost: wake-ups for single arrivals, and the client's timers and heartbeats.
+
+    go test ./internal/tools/bench/load -run '^$' -bench Generator -benchtime 1x -cpu 10
+
+| µs per trade, two alternating runs | 20,000/s | 150,000/s | 300,000/s | median lateness at 150,000/s |
+| --- | --- | --- | --- | --- |
+| before | 24.5, 21.1 | 14.0, 13.4 | 11.1, 11.0 | 0.11 ms |
+| after | 21.8, 20.0 | 9.9, 8.9 | 8.2, 7.1 | 0.59 ms |
+
+The host had a load average of about 30, and the stub's own share is about 1.7 µs. Four changes were timed only together; the
+figures are what the profile of the old version at 150,000/s charged to each.
+
+| change | cost before |
+| --- | --- |
+| A goroutine sends several streams and wakes at most every 0.5 ms. The arrival times are unchanged, and the delay counts as lateness. | 2.1 µs in the scheduler |
+| An account's lock, head and tail share a cache line. | 2.3 µs in the inventory |
+| The history's blocks are mapped before the load, or reused after writing. Their page faults had happened under the recorder's mutex. | 0.8 µs |
+| Four keys share one allocation: 2.3 allocations per trade instead of 5.3. | 0.3 µs |
+
+What remains is mostly cache misses, since the data is large and a call is cold when its result arrives. With the real client, the
+emulated local round trip and 15 stub servers in another process, one run each:
+
+| rate | generator and client | lateness p99.99, max | collections in 20 s, total pause |
+| --- | --- | --- | --- |
+| 150,000/s | 18.3 µs | 3.4 ms, 4.7 ms | 2, 1.1 ms |
+| 300,000/s | 15.6 µs | 9.9 ms, 14.8 ms | 4, 8.4 ms |
+
+Running the generator at nice -15 did not change its p99.99 lateness (3.7, 3.4 and 2.7 ms against 4.1, 3.3 and 2.6), so it keeps
+the default priority.
+
+The emulator in the servers took a closure and a heap element per frame, and computed the jitter's quantile each time. It now keeps a
+list per connection, a heap of connections and the jitter of the current interval: 96 ns per frame instead of 337, and no allocation.
+
+## Throttling
+
+A `throttle` event runs a server for as little as 1 ms. A goroutine of the generator would wait for a processor, for its collector
+and for the host's scheduler, so a separate process with real-time priority sends the signals, on absolute deadlines. On a host with a
+load average above 20, 1,247 cycles of 1 and 7 ms had means of 0.988 and 7.017 ms and maxima of 4.0 and 7.8 ms.
+
+## Attributing late trades
+
+The longest part of a latency says nothing, since headroom and votes are long in every trade. The cause is therefore the largest
+excess over a baseline. That is the 10th percentile and not the median, which a fault that lasts most of a run would move. With one
+throttled server of 20, that server had been the first coordinator of 100% of the late trades and 5% of all.
+
+Lags come from the status, which is cheap; CPU, allocations, frames and disk bytes from `/metrics`, which is not, and is read every
+10 s. Both work the same on one host and on separate machines.
+
+## The final read
+
+On separate machines a final read once failed, because an overloaded cluster refused one batch for 90 s, and the report called that a
+missing commit. Ten machines each kept 128 batches in flight, whatever happened. Now a batch has the keys of one group, a window
+follows latency and refusals, and a batch is retried as long as any other succeeds. A read that still fails is "not verified".
+
+The history check overlaps the reading of receipts and the checksums. The scan of the accounts remains the longest step, and its
+time is the servers': 40 s for a million accounts. An export from one replica per group would avoid it, but would not show that a
+client can read the data, and could not be part of the history.
 
 ## Summaries instead of samples
 

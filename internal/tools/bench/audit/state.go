@@ -127,7 +127,7 @@ func (a *Auditor) readState(ctx context.Context, ledger *Ledger) (*finalState, e
 			byteCounts[expected] += len(a.Dataset.GetItemValue(workload.Item(item))) + keyBytes
 		}
 	}
-	batcher := bulk.NewBatcher(ctx, maxScanCount, txn.MaxScanBytes, func(ctx context.Context, scans []scan) error { return a.readAccounts(ctx, scans, state) })
+	batcher := bulk.NewBatcher(ctx, maxScanCount, bulk.MaxBatchBytes, func(ctx context.Context, scans []scan) error { return a.readAccounts(ctx, scans, state) })
 	for account, rowCount := range rowCounts {
 		// The limit includes the balance, and a spare row that shows the end.
 		page := scan{account: workload.Account(account), limit: min(rowCount+2, txn.MaxScanRows)}

@@ -28,7 +28,7 @@ const (
 // sampleMetrics scrapes a server and returns the increase of each counter since
 // the previous scrape, or none after the first.
 func (m *Monitor) sampleMetrics(ctx context.Context, t *target) (increases map[string]float64, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, scrapeTimeout)
 	defer cancel()
 	err = m.fetchPath(ctx, t, "/metrics", func(body io.Reader) error {
 		values, err := parseMetrics(body)

@@ -24,7 +24,9 @@ const (
 	// scrapeInterval is long because a scrape costs a server milliseconds of CPU.
 	// It bounds the counts that are lost with a killed process.
 	scrapeInterval = 10 * time.Second
-	requestTimeout = 2 * time.Second
+	statusTimeout  = 2 * time.Second
+	// scrapeTimeout waits for an overloaded server, whose last counts would otherwise be missing.
+	scrapeTimeout = 10 * time.Second
 	// leadTime keeps handshakes and the start of profilers out of the measured load.
 	leadTime = time.Second
 )
@@ -117,7 +119,7 @@ func (m *Monitor) pollPeriodically(ctx context.Context, start time.Time, interva
 }
 
 func (t *target) sampleStatus(ctx context.Context, o *Observation, instant time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := t.admin.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
 	if instant > 0 {
