@@ -17,7 +17,7 @@ import (
 // which also deletes the old keys, so after a crash the remaining ones are moved.
 // The first step writes the new version, which earlier releases refuse.
 func (e *engine) upgradeFormat() error {
-	hasLegacyEntries, err := e.checkKeysExist([]byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
+	hasLegacyEntries, err := checkKeysExist(e.database, []byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
 	if err != nil {
 		return err
 	}
@@ -37,6 +37,7 @@ func (e *engine) upgradeFormat() error {
 		if err != nil {
 			return err
 		}
+		e.memory.keyFilter.skippedCount = 0 // The first build starts after the migration.
 		job := e.sealJob()
 		if e.sealedJobs = nil; hasLegacyEntries {
 			job.deletedRanges = append(job.deletedRanges, pebble.KeyRange{Start: start, End: end})
@@ -60,15 +61,15 @@ func (e *engine) checkShardCount(hasLegacyEntries bool) error {
 			return err
 		}
 	}
-	hasEntries, err := e.checkKeysExist([]byte{dataPrefix}, []byte{resultPrefix + 1})
+	hasEntries, err := checkKeysExist(e.database, []byte{dataPrefix}, []byte{resultPrefix + 1})
 	if hasEntries {
 		return fmt.Errorf("the store has shard count %d, but the configured shard count is %d", e.applied.ShardCount, e.options.ShardCount)
 	}
 	return err
 }
 
-func (e *engine) checkKeysExist(start, end []byte) (bool, error) {
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+func checkKeysExist(database *pebble.DB, start, end []byte) (bool, error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return false, err
 	}
@@ -85,13 +86,13 @@ func (e *engine) bufferLegacyEntries(start []byte) (end []byte, err error) {
 		return nil, err
 	}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		if e.rows.unflushedBytes.Load() >= e.rows.getFlushBytes() {
+		if e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes() {
 			end = bytes.Clone(iterator.Key())
 			break
 		}
 		entry := state.Entry{Space: state.Space(iterator.Key()[0] - legacyDataPrefix), Key: string(iterator.Key()[1:])}
 		entry.Version, entry.Value, err = readIteratorValue(iterator)
-		e.rows.writeEntries([]state.Entry{entry})
+		e.memory.writeEntries([]state.Entry{entry})
 	}
 	return end, cmp.Or(err, iterator.Close())
 }

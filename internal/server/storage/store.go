@@ -21,7 +21,8 @@ type Store struct {
 
 	readCount, stateReadCount atomic.Int64
 	snapshotLimiter           *rate.Limiter
-	receiveMutex              sync.Mutex // Guards the incoming directory.
+	receiveMutex              sync.Mutex                       // Guards the incoming directory.
+	transfer                  atomic.Pointer[snapshotTransfer] // Describes the incoming directory, if it exists.
 
 	// mutex is held exclusively to close or replace the engine.
 	mutex  sync.RWMutex
@@ -37,11 +38,7 @@ func openStore(disk *guardedFS, directory string, options Options) (*Store, erro
 	if err := s.openEngine(); err != nil {
 		return nil, err
 	}
-	// A copy that the store has since overtaken can never be installed.
-	if staged, err := s.readIncomingManifest(); err == nil && staged.AppliedSlot <= s.GetAppliedSlot() {
-		return s, disk.recordFailure(s.removeIncoming())
-	}
-	return s, nil
+	return s, disk.recordFailure(s.recoverIncoming())
 }
 
 func (s *Store) openEngine() error {
@@ -104,7 +101,7 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 	if s.closed {
 		return false
 	}
-	if missed, _ := s.engine.Load().rows.readEntries(batch.Entries, newValueCopier(len(batch.Entries))); len(missed) > 0 {
+	if !s.engine.Load().memory.readEntries(batch.Entries, newValueCopier(len(batch.Entries)), false, func(cacheMiss) bool { return false }) {
 		return false
 	}
 	s.readCount.Add(int64(len(batch.Entries)))
@@ -115,9 +112,9 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 // to find them or their absence. It retains none of the strings.
 func (s *Store) Prefetch(keys []string) error {
 	return s.useEngine(func(e *engine) error {
-		missCount, err := e.prefetchKeys(keys)
-		s.stateReadCount.Add(int64(missCount))
-		return s.disk.recordFailure(err)
+		misses := e.memory.findMisses(keys)
+		s.stateReadCount.Add(int64(len(misses)))
+		return s.disk.recordFailure(e.readMisses(misses, nil))
 	})
 }
 
