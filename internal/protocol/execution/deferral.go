@@ -88,11 +88,11 @@ func (e *Executor) collectDeferred(t *task) {
 	} else {
 		e.storeDeferred(t.Ref, e.describeEffects(t), state.DeferredResolved)
 	}
-	// While its slot is retained, pulls are answered from there and not from the store.
-	if retained, index := e.slots.findAttempt(t.Ref); retained != nil {
+	// While its slot is retained, pulls are answered from there.
+	if original, index := e.slots.findAttempt(t.Ref); original != nil {
 		known := t.getAnswer()
-		retained.answers[index] = *known
-		e.chargeAnswer(retained, len(known.report)+len(known.result))
+		size := len(known.report) + len(known.result)
+		original.answers[index], original.answerSize, e.answerSize = *known, original.answerSize+size, e.answerSize+size
 	}
 	s := t.slot
 	if s.tasks[t.index] = nil; s.unresolvedCount == 0 {
