@@ -165,7 +165,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 	mergeStatus(c.Group, own)
 	for group := range m.row {
 		switch peer := &m.row[group]; {
-		case group == c.Group:
+		case group == c.Group && len(lags) > len(m.column)/2: // A replica that has just started knows only its own.
 			view.Groups[group].Lag = getLowerMedian(lags)
 		case m.isHeard(peer):
 			mergeStatus(group, peer.heartbeat.Groups[0])
