@@ -25,7 +25,7 @@ type ledger struct {
 
 type ledgerAttempt struct {
 	versionIndex int
-	effects      []byte // An encoded wire.RecordEntry, or nil while no replica has resolved it.
+	effects      string // The summary of a wire.RecordEntry, or empty while no replica has resolved it.
 }
 
 // storedAttempt is an entry of a slot record or of state.DeferredSpace.
@@ -195,10 +195,10 @@ func (l *ledger) checkAttempt(p *process, attempt storedAttempt) {
 		}
 		return
 	}
-	effects := wire.AppendRecordEntry(nil, attempt.entry)
-	if known.effects == nil {
+	effects := summarizeBytes(wire.AppendRecordEntry(nil, attempt.entry))
+	if known.effects == "" {
 		l.attempts[attempt.Ref] = ledgerAttempt{known.versionIndex, effects}
-	} else if !bytes.Equal(known.effects, effects) {
+	} else if known.effects != effects {
 		p.failf("replicas diverge: node %d records the effects %.200q of attempt %v, expected %.200q", p.id, effects, attempt.Ref, known.effects)
 	}
 }

@@ -1,7 +1,9 @@
 package simulation
 
 import (
-	"bytes"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -10,8 +12,8 @@ import (
 // messageLedger verifies that all copies of a report or of a result are equal, whether a
 // replica, a slot record or the evaluator produced them, and whether or not they arrive.
 type messageLedger struct {
-	reports map[reportKey]txn.Report
-	results map[wire.Ref][]byte
+	reports map[reportKey]string
+	results map[wire.Ref]string
 	isWrite map[wire.Ref]bool
 	program txn.Program // Scratch.
 }
@@ -22,7 +24,16 @@ type reportKey struct {
 }
 
 func newMessageLedger() *messageLedger {
-	return &messageLedger{reports: map[reportKey]txn.Report{}, results: map[wire.Ref][]byte{}, isWrite: map[wire.Ref]bool{}}
+	return &messageLedger{reports: map[reportKey]string{}, results: map[wire.Ref]string{}, isWrite: map[wire.Ref]bool{}}
+}
+
+// summarizeBytes returns a copy of data for comparisons, in which a hash replaces a long tail.
+func summarizeBytes(data []byte) string {
+	const maxCopiedBytes = 200
+	if len(data) <= maxCopiedBytes {
+		return string(data)
+	}
+	return fmt.Sprintf("%s%x", data[:maxCopiedBytes], xxhash.Sum64(data))
 }
 
 // checkMessage examines the body of an output of sender.
@@ -44,8 +55,8 @@ func (l *messageLedger) checkMessage(sender *process, body any) {
 		var result wire.Result
 		for reader := wire.NewReader(message.Data); reader.ReadResult(&result); {
 			if expected, ok := l.results[result.Ref]; result.HasData() && !ok {
-				l.results[result.Ref] = result.Data
-			} else if result.HasData() && !bytes.Equal(expected, result.Data) {
+				l.results[result.Ref] = summarizeBytes(result.Data)
+			} else if result.HasData() && expected != summarizeBytes(result.Data) {
 				sender.failf("replicas diverge: node %d has result %.200x for %v, expected %.200x", sender.id, result.Data, result.Ref, expected)
 			}
 		}
@@ -59,8 +70,8 @@ func (l *messageLedger) checkReport(sender *process, report *wire.Report) {
 	}
 	key := reportKey{report.Ref, report.Group}
 	if expected, ok := l.reports[key]; !ok {
-		l.reports[key] = report.Data
-	} else if !bytes.Equal(expected, report.Data) {
+		l.reports[key] = summarizeBytes(report.Data)
+	} else if expected != summarizeBytes(report.Data) {
 		sender.failf("replicas diverge: node %d has report %.200x for %+v, expected %.200x", sender.id, report.Data, key, expected)
 	}
 }

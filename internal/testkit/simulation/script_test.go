@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"flag"
 	"slices"
 	"strconv"
 	"testing"
@@ -11,6 +12,8 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
+
+var logsScripts = flag.Bool("log-scripts", false, "print every call, reply and message of the scripted tests")
 
 // script is an initialized cluster whose faults a test chooses.
 type script struct {
@@ -28,7 +31,11 @@ func newScriptProfile(regionCount, groupCount int) profile {
 // runScript runs body, heals the cluster and applies the checks of a random run.
 func runScript(t *testing.T, scriptProfile profile, body func(s *script)) {
 	t.Helper()
-	c := newCluster(newScheduler(1), scriptProfile, Options{})
+	var options Options
+	if *logsScripts {
+		options = Options{Log: t.Output(), LogFrames: true}
+	}
+	c := newCluster(newScheduler(1), scriptProfile, options)
 	require.NoError(t, c.catchFailure(func() {
 		c.initializeCluster()
 		body(&script{c, t})
