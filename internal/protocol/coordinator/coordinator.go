@@ -217,6 +217,12 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 			return
 		}
 		if pending.attemptCount < maxAttemptCount {
+			// The local replica's verdict can precede the second notice of its group.
+			for _, notices := range answered.batch.notices {
+				if slices.Contains(pending.plan.Groups, notices.group) {
+					pending.lead = max(pending.lead, notices.lead)
+				}
+			}
 			c.enqueueCall(pending)
 		} else {
 			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
