@@ -71,6 +71,8 @@ func (e *Executor) storeDeferred(ref wire.Ref, entry *wire.RecordEntry, version 
 	if version != 0 {
 		stored.Value = wire.AppendRecordEntry([]byte{wire.FormatVersion}, entry)
 	}
+	size := len(stored.Value)
+	next.size, e.backlogSize, e.resolvedSize = next.size+size, e.backlogSize+size, e.resolvedSize+size
 	if index, found := next.deferredIndexes[ref]; found {
 		next.batch.Entries[index] = stored
 		return

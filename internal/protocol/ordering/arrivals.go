@@ -5,6 +5,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -76,7 +77,18 @@ func (r *Replica) hasRoom(batch *wire.Batch) bool {
 		return true
 	}
 	set := r.bodies.findSet(batch.Slot)
-	return set != nil && containsID(set.missing, batch.ID)
+	return set != nil && containsID(set.missing, batch.ID) && r.mayFetchBatches(batch.Slot)
+}
+
+// mayFetchBatches reports whether there is memory for the missing batches of slot. At the
+// limit, only those are fetched that execution needs next, or that recovery needs.
+func (r *Replica) mayFetchBatches(slot state.Slot) bool {
+	const instanceCount = 16
+	if r.bodies.heldSize <= r.getMaxHeldSize() || !r.recovery.voting && slot > r.decided {
+		return true
+	}
+	next := r.timeline.getAfter(min(r.getSettledSlot(), r.bodies.consumed))
+	return len(next) < instanceCount || slot <= next[instanceCount-1].last
 }
 
 // emitPrefetch lets the store read the keys of held batches while their slots are decided.

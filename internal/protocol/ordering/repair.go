@@ -101,13 +101,8 @@ func (r *Replica) requestBodies() {
 	}
 	interval := r.context.View.GetMaxRoundTrip() + retryMargin
 	peers := r.context.AppendNearestReplicas(nil, r.context.Group, wire.Slow)
-	// At the memory limit, only the batches that block progress are fetched.
-	limit := state.Slot(1<<63 - 1)
-	if next := r.timeline.getAfter(r.getSettledSlot()); r.bodies.heldSize > r.getMaxHeldSize() && len(next) > 0 && r.recovery.voting {
-		limit = next[min(len(next), 16)-1].last
-	}
 	for _, set := range r.bodies.incomplete {
-		if len(peers) == 0 || set.slot > limit {
+		if len(peers) == 0 || !r.mayFetchBatches(set.slot) {
 			continue
 		}
 		if set.requestCount == 0 || r.context.Now-set.requestedAt >= interval {
