@@ -7,7 +7,8 @@ import "unsafe"
 
 const chunkBytes = 32 << 10
 
-// Arena allocates slices of T. The zero value is ready for use.
+// Arena allocates slices of T. The zero value is ready for use. A chunk keeps alive all that
+// its elements point to, so those must not refer to data of unbounded size.
 type Arena[T any] struct{ free []T }
 
 // Allocate returns length zero elements, with no spare capacity.

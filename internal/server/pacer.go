@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -37,9 +36,6 @@ type pacer struct {
 	tickAt      atomic.Int64
 	mutex       sync.Mutex
 	windowStart time.Duration
-
-	frameMutex sync.Mutex
-	frames     arena.Arena[protocol.Frame]
 }
 
 // getPollTime returns polledAt, unless frames are handled as they arrive.
@@ -67,11 +63,8 @@ func (p *pacer) setAlarm(deadline time.Duration) {
 // receiveFrame is called by the transport, during a tick or in the background.
 func (r *replica) receiveFrame(from topology.NodeID, data []byte) {
 	p := &r.pacer
-	p.frameMutex.Lock()
-	frame := &p.frames.Allocate(1)[0]
-	p.frameMutex.Unlock()
 	now := p.clock.GetMonotonic()
-	*frame = protocol.Frame{Data: data, ReceivedAt: now, Delayed: now-time.Duration(p.tickAt.Load()) > stallThreshold}
+	frame := &protocol.Frame{Data: data, ReceivedAt: now, Delayed: now-time.Duration(p.tickAt.Load()) > stallThreshold}
 	r.pushEnvelopes(r.runners[protocol.RoleNetwork], []protocol.Envelope{{To: protocol.RoleNetwork, Peer: from, Size: int32(len(data)), Body: frame}})
 	if p.frameCount.Add(1); !p.isBusy.Load() {
 		r.runNetwork()

@@ -40,6 +40,10 @@ type ResultDecoder struct {
 
 // DecodeResult parses the encoded result of plan. The Result aliases data.
 func (d *ResultDecoder) DecodeResult(plan *Plan, data []byte) (*Result, error) {
+	const maxSharedBytes = 32 << 10
+	if len(data)+plan.Size > maxSharedBytes { // A shared chunk would keep hundreds of these alive.
+		d = new(ResultDecoder)
+	}
 	c, r := codec.NewDecoder(data), &d.results.Allocate(1)[0]
 	r.Failure, r.FailedIndex = Failure(c.ReadIndex(int(FailureReadTooLarge)+1)), c.ReadIndex(max(MaxConditionCount, MaxOperationCount))
 	r.Versions = d.versions.Allocate(len(plan.Keys))

@@ -51,7 +51,6 @@ type stamper struct {
 	program []byte  // Scratch.
 	memory  arena.Arena[byte]
 	calls   arena.Arena[*call]
-	batches arena.Arena[wire.Batch]
 }
 
 // share is one group's part of the batch that is being built.
@@ -166,8 +165,7 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 	resultRegions := c.chooseResultRegions()
 	for group := range s.shares {
 		if built := &s.shares[group]; built.count > 0 {
-			message := &s.batches.Allocate(1)[0]
-			*message = wire.Batch{Ref: b.Ref, ResultRegions: resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
+			message := &wire.Batch{Ref: b.Ref, ResultRegions: resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
 			context.Broadcast(group, message)
 			built.count = 0
 		}

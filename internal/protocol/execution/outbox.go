@@ -23,9 +23,7 @@ type outbox struct {
 	results []resultBuffer // By NodeID, twice: for the coordinator alone, and also for its standbys.
 	pending []int          // The indexes of the non-empty elements of results.
 
-	memory         arena.Arena[byte]
-	reportMessages arena.Arena[wire.Reports]
-	resultMessages arena.Arena[wire.Results]
+	memory arena.Arena[byte]
 }
 
 type reportBuffer struct {
@@ -41,9 +39,7 @@ func newOutbox(layout topology.Layout) outbox {
 
 // takeReports returns a message with the entries in buffer, and empties it.
 func (o *outbox) takeReports(buffer *[]byte, route wire.ReportRoute) *wire.Reports {
-	message := &o.reportMessages.Allocate(1)[0]
-	*message = wire.Reports{Route: route, Data: o.memory.Take(buffer)}
-	return message
+	return &wire.Reports{Route: route, Data: o.memory.Take(buffer)}
 }
 
 // sendReport sends this group's report to the local replica of group and to its subscribers.
@@ -89,8 +85,7 @@ func (e *Executor) flushResults(index int) {
 	if len(o.results[index].data) == 0 {
 		return
 	}
-	message := &o.resultMessages.Allocate(1)[0]
-	*message = wire.Results{Coordinator: layout.GetGroup(receiver), Data: o.memory.Take(&o.results[index].data)}
+	message := &wire.Results{Coordinator: layout.GetGroup(receiver), Data: o.memory.Take(&o.results[index].data)}
 	for range min(1+index%2*standbyCount, layout.GroupCount) {
 		e.context.Send(receiver, protocol.RoutePaced, message)
 		receiver = layout.GetStandby(receiver)

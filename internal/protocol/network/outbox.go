@@ -3,7 +3,6 @@ package network
 import (
 	"time"
 
-	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -21,7 +20,6 @@ type outbox struct {
 	// that order, which broadcastBatch relies on.
 	buffers []peerBuffer
 	forward wire.Forward // Scratch.
-	frames  arena.Arena[protocol.Frame]
 }
 
 type peerBuffer struct {
@@ -89,9 +87,7 @@ func (o *outbox) finishFrame(buffer *peerBuffer) {
 }
 
 func (o *outbox) emitFrame(to topology.NodeID, route protocol.Route, data []byte) {
-	frame := &o.frames.Allocate(1)[0]
-	frame.Data = data
-	o.context.Emit(protocol.Envelope{To: protocol.RoleDriver, Peer: to, Route: route, Body: frame})
+	o.context.Emit(protocol.Envelope{To: protocol.RoleDriver, Peer: to, Route: route, Body: &protocol.Frame{Data: data}})
 }
 
 func (o *outbox) flushBuffers() {
