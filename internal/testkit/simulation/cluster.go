@@ -128,7 +128,7 @@ func (c *cluster) startProcess(h *host, trusted bool) {
 	h.recordDurableState(h.disk)
 	h.process = &process{
 		cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, view: &protocol.View{ClockOffset: now.Wall - now.Monotonic},
-		mailboxBytes: settings.QueueBytes / 8, processor: processor{attemptCost: c.profile.AttemptCost},
+		queueBytes: settings.QueueBytes, processor: processor{attemptCost: c.profile.AttemptCost},
 	}
 	h.process.startRoles()
 }

@@ -25,12 +25,12 @@ type process struct {
 	clock *hostClock
 	view  *protocol.View // The latest.
 
-	runners      [protocol.RoleCount]roleRunner
-	mailboxBytes int           // Bounds a role's queued input from other nodes.
-	tickTime     time.Duration // True time at which the latest batch of external inputs is due.
-	processor    processor
-	pausedUntil  time.Duration
-	stopped      bool
+	runners     [protocol.RoleCount]roleRunner
+	queueBytes  int           // See protocol.Parameters.
+	tickTime    time.Duration // True time at which the latest batch of external inputs is due.
+	processor   processor
+	pausedUntil time.Duration
+	stopped     bool
 
 	calls           []*call // Not yet passed to the coordinator.
 	openCallCount   int

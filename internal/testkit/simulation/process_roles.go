@@ -55,7 +55,7 @@ func (p *process) startRoles() {
 // pushInput queues input, unless it is from another node and the mailbox is full.
 func (p *process) pushInput(input protocol.Envelope) {
 	runner := &p.runners[input.To]
-	if input.Size > 0 && runner.peerBytes >= p.mailboxBytes {
+	if input.Size > 0 && runner.peerBytes >= p.queueBytes/8 { // The ratio of a server.
 		p.countEvent("mailbox_full")
 		return
 	}

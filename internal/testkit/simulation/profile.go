@@ -35,10 +35,11 @@ type profile struct {
 	CompactionRate      float64 // Share of batches that delete all that they permit.
 	UnrequestedSyncRate float64 // Share of batches that become durable without Sync.
 
-	FaultDuration time.Duration
-	FaultInterval time.Duration // Mean time between faults.
-	FaultKinds    []string
-	FrameFaults   frameFaults
+	OutageDuration time.Duration // Of the outage phase, or 0.
+	FaultDuration  time.Duration
+	FaultInterval  time.Duration // Mean time between faults.
+	FaultKinds     []string
+	FrameFaults    frameFaults
 	// WrongClockRegion is the only region whose clocks become hours wrong, or -1
 	// for all.
 	WrongClockRegion int
@@ -85,6 +86,9 @@ func newCalmProfile(regionCount, groupCount int) profile {
 func drawProfile(s *scheduler) profile {
 	// The cost of a run grows with the node count, so large clusters are rarer.
 	p := newCalmProfile(drawElement(s, 1, 3, 3, 3, 5, 5, 5, 5, 5), drawElement(s, 1, 1, 1, 1, 2, 2, 2, 2, 2, 3, 3, 4))
+	if s.drawBool(0.03) {
+		p.Layout.GroupCount = 5 + s.IntN(8)
+	}
 	p.RequestWindow = drawElement(s, node.DefaultRequestWindow, node.DefaultRequestWindow, 2*time.Second)
 	p.Settings, p.NodeVariation = drawSettings(s, defaultSettings, drawElement(s, 0, 0.3, 0.6, 0.9)), drawElement(s, 0, 0, 0.1, 0.5)
 
@@ -146,6 +150,9 @@ func drawProfile(s *scheduler) profile {
 	p.RequestInterval = p.FaultDuration / time.Duration(15+s.IntN(120))
 	p.TradeShare = drawElement(s, 0, 0.3, 0.8)
 	p.UsesRegisters = s.drawBool(0.3)
-	p.AccountCount, p.PartitionCount = 2+s.IntN(5), 1+s.IntN(6)
+	p.AccountCount, p.PartitionCount = 2+s.IntN(max(5, 2*p.Layout.GroupCount)), 1+s.IntN(max(6, p.Layout.GroupCount))
+	if p.Layout.GroupCount > 1 && s.drawBool(0.15) {
+		p.OutageDuration = min(drawElement[time.Duration](s, 1, 1, 2, 5)*time.Second, 300*p.RequestInterval)
+	}
 	return p
 }

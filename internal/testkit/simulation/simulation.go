@@ -34,14 +34,17 @@ type Report struct {
 	SimulatedTime time.Duration
 }
 
-// Run simulates one seed: initialization, requests under faults, progress with
-// only a quorum, progress with everything healed, and the final checks.
+// Run simulates one seed: initialization, perhaps the outage of a group, requests under
+// faults, progress with only a quorum, progress with everything healed, and the final checks.
 func Run(seed uint64, options Options) Report {
 	s := newScheduler(seed)
 	c := newCluster(s, drawProfile(s), options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {
 		c.initializeCluster()
+		if c.profile.OutageDuration > 0 {
+			c.runOutagePhase()
+		}
 		c.runFaultPhase()
 		c.runQuorumPhase()
 		c.healCluster()

@@ -25,7 +25,8 @@ func TestFixedSeeds(t *testing.T) {
 	}
 	for _, name := range []string{
 		"partial_broadcast", "snapshot_installed", "quorum_trusted", "quorum_intact", "quorum_all",
-		"retry", "hedge", "concurrent_duplicate", "trade_burst", "cut_written", "cut_withdrawn", "mailbox_full", "result", "no_effect", "unknown", "expired", "id_reused",
+		"retry", "hedge", "concurrent_duplicate", "trade_burst", "cut_written", "cut_withdrawn", "mailbox_full", "restart_in_outage", "commit_in_outage",
+		"result", "no_effect", "unknown", "expired", "id_reused",
 	} {
 		counters["simulator_"+name] = 0
 	}
