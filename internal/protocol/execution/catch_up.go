@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -108,7 +109,11 @@ func (e *Executor) fetchRecords(after state.Slot, isForDeferred bool, isUseful f
 		if isForDeferred {
 			c.snapshotUntil = context.Now + 2*catchUpPollInterval
 		}
-		if c.snapshotTimer.Fire(context, snapshotInterval) {
+		// A copy that is not ahead would only restart this replica, and with it the group's recovery.
+		snapshotSources = slices.DeleteFunc(snapshotSources, func(peer topology.NodeID) bool {
+			return context.View.Peers[context.Layout.GetRegion(peer)].Applied <= e.writer.collected
+		})
+		if len(snapshotSources) > 0 && c.snapshotTimer.Fire(context, snapshotInterval) {
 			context.Counters[protocol.SnapshotRequests]++
 			context.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: snapshotSources})
 		}
