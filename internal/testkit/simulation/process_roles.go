@@ -52,10 +52,12 @@ func (p *process) startRoles() {
 	}
 }
 
-// pushInput queues input, unless it is from another node and the mailbox is full.
+// pushInput queues input. It may drop one from another node if the mailbox is full.
 func (p *process) pushInput(input protocol.Envelope) {
 	runner := &p.runners[input.To]
-	if input.Size > 0 && runner.peerBytes >= p.queueBytes/8 { // The ratio of a server.
+	// The ratio is that of a server. A small queue is full after one large message, so to
+	// drop every later one would lose the same periodic message forever.
+	if input.Size > 0 && runner.peerBytes >= p.queueBytes/8 && p.drawBool(0.5) {
 		p.countEvent("mailbox_full")
 		return
 	}

@@ -48,6 +48,7 @@ func drawSettings(s *scheduler, base nodeSettings, probability float64) nodeSett
 	varyValue(s, probability, &execution.StepAttempts, 1, 1, 3, 1024)
 	varyDuration(&execution.WriteInterval, 100*microsecond, 300*millisecond)
 	varyDuration(&execution.ShareSpan, millisecond, 10*time.Second)
+	varyDuration(&execution.ShareDelay, 10*microsecond, 100*millisecond)
 	varyDuration(&execution.PullDelay, 10*millisecond, time.Second)
 	varyValue(s, probability, &execution.DeferDelay, 0, 5*millisecond, 50*millisecond, 300*millisecond, 10*time.Second)
 	return base
