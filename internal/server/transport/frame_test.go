@@ -55,9 +55,9 @@ func TestReaderResumesAtEveryOffset(t *testing.T) {
 
 func TestHelloOfAnotherVersionIsRejected(t *testing.T) {
 	encoded := hello{}.encodePayload()
-	encoded[len(helloMagic)] = 2
+	encoded[len(helloMagic)] = 1
 	_, err := readHello(bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "format version is 2, expected 1")
+	require.ErrorContains(t, err, "format version is 1, expected 2")
 }
 
 func FuzzReadFrame(f *testing.F) {

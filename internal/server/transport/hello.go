@@ -7,14 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // A hello is the magic, the format version (2 bytes, little endian) and a frame
-// with the payload: kind (1) | from (2) | to (2) | identity.
+// with the payload: kind (1) | from (2) | to (2) | identity. The version is that of
+// the frames, so nodes that cannot decode each other's never connect.
 const (
 	helloMagic      = "FSTP"
-	formatVersion   = 1
+	formatVersion   = wire.FormatVersion
 	helloFixedBytes = 5
 )
 
