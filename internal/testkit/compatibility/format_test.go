@@ -82,6 +82,10 @@ func TestWriteArchive(t *testing.T) {
 		require.NoError(t, node.Crash())
 		require.NoError(t, os.CopyFS(filepath.Join(directory, node.GetName()), os.DirFS(node.GetDataDirectory())))
 	}
+	writeArchive(t, directory)
+}
+
+func writeArchive(t *testing.T, directory string) {
 	file, err := os.OpenFile(*outputArchive, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
@@ -102,11 +106,15 @@ func TestFormatVersion1OfTheYear2227IsWritable(t *testing.T) {
 	requireArchiveOpens(t, "testdata/format-1-year-2227.zip")
 }
 
-func requireArchiveOpens(t *testing.T, path string) {
+func openArchive(t *testing.T, path string) fs.FS {
 	archive, err := zip.OpenReader(path)
 	require.NoError(t, err)
-	defer func() { require.NoError(t, archive.Close()) }()
-	cluster := startCluster(t)
+	t.Cleanup(func() { require.NoError(t, archive.Close()) })
+	return archive
+}
+
+// restartFromArchive replaces the data directory of every node.
+func restartFromArchive(t *testing.T, cluster *localcluster.Cluster, archive fs.FS) {
 	for _, node := range cluster.GetNodes() {
 		files, err := fs.Sub(archive, node.GetName())
 		require.NoError(t, err)
@@ -116,6 +124,11 @@ func requireArchiveOpens(t *testing.T, path string) {
 	for _, node := range cluster.GetNodes() {
 		require.NoError(t, node.Restart())
 	}
+}
+
+func requireArchiveOpens(t *testing.T, path string) {
+	cluster := startCluster(t)
+	restartFromArchive(t, cluster, openArchive(t, path))
 	c := connectClient(t, cluster)
 
 	expected := map[string]string{getBalanceKey(0): strconv.Itoa(initialBalance - accountCount*(accountCount-1)/2)}

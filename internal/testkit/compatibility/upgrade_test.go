@@ -1,0 +1,196 @@
+package compatibility
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+var crashArchive = flag.String("crash-archive", "testdata/format-1-crash.zip", "result of TestWriteCrashArchive to open")
+
+func readCrashArchive(t *testing.T) (archive fs.FS, history crashHistory) {
+	archive = openArchive(t, *crashArchive)
+	data, err := fs.ReadFile(archive, historyFile)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(data, &history))
+	return archive, history
+}
+
+// readAccounts returns all rows by key.
+func readAccounts(cluster *localclustertest.Cluster) map[string]client.Row {
+	rows, regionClient := map[string]client.Row{}, cluster.ConnectClient(0)
+	for account := range accountCount {
+		for row, err := range regionClient.Scan(cluster.NewTimeoutContext(), fmt.Sprintf("{account%d}/", account), "", 0) {
+			require.NoError(cluster.T, err)
+			rows[row.Key] = row
+		}
+	}
+	return rows
+}
+
+func (c *recordedCall) getReceiptKey() string { return c.Txn.Operations[len(c.Txn.Operations)-1].Key }
+
+// requireBalancesMatchReceipts requires that each payment has all of its effects or none, once.
+func requireBalancesMatchReceipts(t *testing.T, calls []recordedCall, rows map[string]client.Row) {
+	expected, actual := map[string]int64{}, map[string]int64{}
+	for _, call := range calls {
+		for _, operation := range call.Txn.Operations {
+			if _, isApplied := rows[call.getReceiptKey()]; isApplied && operation.Kind == txn.Add {
+				expected[operation.Key] += operation.Delta
+			}
+		}
+	}
+	for key, row := range rows {
+		if balance, err := strconv.ParseInt(string(row.Value), 10, 64); strings.HasSuffix(key, "/balance") {
+			require.NoError(t, err)
+			actual[key] = balance
+		}
+	}
+	require.Equal(t, expected, actual)
+}
+
+// requireVersionChains requires that the writes of each key lead from absent to its
+// current version, each beginning at the version that the previous one produced.
+func requireVersionChains(t *testing.T, calls []recordedCall, rows map[string]client.Row) {
+	successors := map[txn.KeyVersion]uint64{}
+	for _, call := range calls {
+		for _, version := range call.Result.Versions {
+			if start := (txn.KeyVersion{Key: version.Key, Before: version.Before}); version.After != version.Before {
+				require.Greater(t, version.After, version.Before)
+				require.Zero(t, successors[start], "two writes follow %+v", start)
+				successors[start] = version.After
+			}
+		}
+	}
+	for key, row := range rows {
+		last := txn.KeyVersion{Key: key}
+		for next := successors[last]; next != 0; next = successors[last] {
+			delete(successors, last)
+			last.Before = next
+		}
+		require.Equal(t, last.Before, row.Version, "key %q", key)
+	}
+	require.Empty(t, successors, "these writes are lost")
+}
+
+// retryCalls requires that each acknowledged call returns its result again, and sets those of the others.
+func retryCalls(cluster *localclustertest.Cluster, calls []recordedCall) {
+	const workerCount = 64
+	regionClient, ctx := cluster.ConnectClient(1), cluster.NewTimeoutContext()
+	var workers sync.WaitGroup
+	for chunk := range slices.Chunk(calls, 1+len(calls)/workerCount) {
+		workers.Go(func() {
+			for i := range chunk {
+				result, err := regionClient.Commit(ctx, chunk[i].Txn)
+				if !assert.NoError(cluster.T, err) || chunk[i].Result != nil && !assert.Equal(cluster.T, fmt.Sprintf("%+v", *chunk[i].Result), fmt.Sprintf("%+v", result.Result)) {
+					return
+				}
+				chunk[i].Result = &result.Result
+			}
+		})
+	}
+	if workers.Wait(); cluster.T.Failed() {
+		cluster.T.FailNow()
+	}
+}
+
+func TestFormatVersion1KilledUnderLoadKeepsEveryCommitAndResult(t *testing.T) {
+	for name, interrupt := range map[string]func(*localclustertest.Cluster){
+		"one start": func(*localclustertest.Cluster) {},
+		// The logs and records then hold both formats.
+		"crash after the first commit": func(cluster *localclustertest.Cluster) {
+			cluster.WaitUntil("a commit", func() bool {
+				_, err := cluster.ConnectClient(0).Put(cluster.NewTimeoutContext(), "key", nil)
+				return err == nil
+			})
+			for _, action := range []func(*localcluster.Node) error{(*localcluster.Node).Crash, (*localcluster.Node).Restart} {
+				for _, node := range cluster.GetNodes() {
+					require.NoError(cluster.T, action(node))
+				}
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			archive, history := readCrashArchive(t)
+			options := newCrashOptions()
+			// The clocks continue from the crash, so the requests are within their window.
+			options.Emulation.Clocks = slices.Repeat([]emulation.ClockError{{Offset: time.Until(history.CrashedAt)}}, crashRegionCount*crashGroupCount)
+			cluster := localclustertest.StartParallel(t, options)
+			restartFromArchive(t, cluster.Cluster, archive)
+			interrupt(cluster)
+			cluster.RequireReady()
+
+			rows, unknownCount := readAccounts(cluster), 0
+			for _, call := range history.Calls {
+				if receipt := rows[call.getReceiptKey()]; call.Result == nil {
+					unknownCount++
+				} else {
+					require.Equal(t, call.Result.Versions[len(call.Result.Versions)-1].After, receipt.Version, "receipt %q", call.getReceiptKey())
+				}
+			}
+			require.True(t, 0 < unknownCount && unknownCount < len(history.Calls), "%d of %d calls have no result", unknownCount, len(history.Calls))
+			requireBalancesMatchReceipts(t, history.Calls, rows)
+
+			retryCalls(cluster, history.Calls)
+			rows = readAccounts(cluster)
+			requireBalancesMatchReceipts(t, history.Calls, rows)
+			requireVersionChains(t, history.Calls, rows)
+			require.NoError(t, cluster.CompareChecksums(cluster.NewTimeoutContext()))
+		})
+	}
+}
+
+func TestBackupOfFormatVersion1Restores(t *testing.T) {
+	archive, history := readCrashArchive(t)
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 2})
+	files, err := fs.Sub(archive, backupDirectory)
+	require.NoError(t, err)
+	directory := filepath.Join(t.TempDir(), backupDirectory)
+	require.NoError(t, os.CopyFS(directory, files))
+	output, err := exec.CommandContext(cluster.NewTimeoutContext(), localclustertest.BuildBinary(t), "restore", directory, "--endpoint", cluster.GetEndpoints(0)[0]).CombinedOutput()
+	require.NoError(t, err, string(output))
+
+	rows := readAccounts(cluster)
+	require.NotEmpty(t, rows)
+	for _, call := range history.Calls {
+		if _, isPresent := rows[call.getReceiptKey()]; call.BeforeBackup {
+			require.Equal(t, call.Result.IsCommitted(), isPresent, "receipt %q", call.getReceiptKey())
+		}
+	}
+	requireBalancesMatchReceipts(t, history.Calls, rows)
+}
+
+// A node of format 1 makes the same test of the version, so neither accepts the other.
+func TestPeerOfFormatVersion1IsRefusedInTheHandshake(t *testing.T) {
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 1})
+	connection, err := net.Dial("tcp", cluster.GetConfig().Nodes[0].PeerAddress)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, connection.Close()) }()
+	_, err = connection.Write([]byte("FSTP\x01\x00"))
+	require.NoError(t, err)
+	reply, err := io.ReadAll(connection)
+	require.NoError(t, err)
+	require.Empty(t, reply)
+	cluster.WaitUntil("the warning", func() bool { return strings.Contains(cluster.ReadLog(0), "format version is 1, expected 2") })
+}
