@@ -79,7 +79,8 @@ func newRandomRun(t *testing.T, seed uint64, eventCounts map[string]uint64) *ran
 		r := newReplica(t, layout, node)
 		r.tuning = execution.Tuning{
 			StepAttempts: pickOne(random, 1, 1024), WriteInterval: pickOne(random, 0, 16*time.Millisecond), ShareSpan: pickOne(random, 120*time.Millisecond, time.Hour),
-			PullDelay: pickOne[time.Duration](random, 10, 100) * time.Millisecond, DeferDelay: pickOne(random, 0, 50*time.Millisecond, 3*time.Second),
+			ShareDelay: pickOne(random, 0, 8*time.Millisecond),
+			PullDelay:  pickOne[time.Duration](random, 10, 100) * time.Millisecond, DeferDelay: pickOne(random, 0, 50*time.Millisecond, 3*time.Second),
 		}
 		r.context.QueueBytes = pickOne(random, 128<<10, protocol.MaxQueueBytes, protocol.MaxQueueBytes)
 		r.restartExecutor()

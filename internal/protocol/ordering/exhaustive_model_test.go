@@ -23,7 +23,8 @@ import (
 //     and of later phases one vote or nothing.
 //
 // A replica keeps casting ballots after the ID is decided, as it does while
-// another ID keeps the slot open.
+// another ID keeps the slot open. The ID stands for any batch, also one that the replica
+// which delivers the slot has never heard of.
 
 const modelAttemptID wire.AttemptID = 7
 
@@ -204,6 +205,20 @@ func findModelDecision(q quorums, heard history) symbol {
 		return symbolNone
 	}
 	return getSymbol(&wire.Ballot{Kind: wire.Confirm, IDs: decision})
+}
+
+// findModelDelivery returns what execution is told of the attempt: symbolOut if the slot
+// is delivered without it, or else its own decision, or else symbolNone.
+func findModelDelivery(q quorums, heard history) symbol {
+	in := buildInstance(modelReplica{}, heard)
+	candidates, isBounded, _ := in.findCandidates(q)
+	switch included, isDecided := in.findIDDecision(q, modelAttemptID); {
+	case isBounded && !slices.Contains(candidates, modelAttemptID) || isDecided && !included:
+		return symbolOut
+	case isDecided:
+		return symbolIn
+	}
+	return symbolNone
 }
 
 // findModelAdoption returns the first vote of a new generation that follows from

@@ -15,6 +15,9 @@ func TestCheckerDetectsShortcuts(t *testing.T) {
 		instanceFile = "internal/protocol/ordering/instance.go"
 		recoveryFile = "internal/protocol/ordering/recovery.go"
 		nextVote     = "vote := current.buildNextVote(q)\n"
+		listed       = "listed = in.phases[i].mergeListedIDs(listed)"
+		bound        = "if _, ok := in.findIDDecision(q, unlistedID); !ok {"
+		candidate    = "if included || !ok {"
 		confirm      = "confirm := current.buildConfirm(q)\n"
 	)
 	for _, test := range []struct{ name, file, old, new, property string }{
@@ -63,6 +66,18 @@ func TestCheckerDetectsShortcuts(t *testing.T) {
 		{"phases are never skipped", instanceFile, "vote != nil && hasBodies(vote.IDs)", "vote != nil && false", "progress"},
 		{"UNSURE waits for all votes", instanceFile, " || mayBeUnsure()", "", "progress"},
 		{"recovery ignores confirms", recoveryFile, "t.in > 0 || t.out == 0 && t.yes > t.no", "t.yes > t.no", "recovery"},
+		{
+			"a majority of votes bounds a slot", instanceFile, bound,
+			"if !slices.ContainsFunc(in.phases, func(p phase) bool { return p.voteCount >= q.majority || p.confirmCount >= q.majority }) {",
+			"delivery",
+		},
+		{"one confirm bounds a slot", instanceFile, bound, "if !slices.ContainsFunc(in.phases, func(p phase) bool { return p.confirmCount > 0 }) {", "delivery"},
+		{"an undecided batch is no candidate", instanceFile, candidate, "if included {", "delivery"},
+		{"a batch with a majority of NO is no candidate", instanceFile, candidate, "if included || !ok && in.phases[0].countBallots(id).no < q.majority {", "delivery"},
+		{"candidates come from the first phase", instanceFile, listed, "listed = in.phases[0*i].mergeListedIDs(listed)", "delivery"},
+		{"candidates come from votes", instanceFile, listed, "listed = (&phase{votes: in.phases[i].votes}).mergeListedIDs(listed)", "delivery"},
+		{"a majority of YES includes a batch", instanceFile, "if t.yes >= q.fast ||", "if t.yes >= q.majority ||", "delivery"},
+		{"a new generation forgets an exclusion", recoveryFile, "t.in > 0 || t.out == 0 && t.yes > t.no", "t.in > 0 || t.out == 0 && t.yes > 0", "delivery"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

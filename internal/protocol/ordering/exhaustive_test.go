@@ -16,7 +16,7 @@ import (
 
 var (
 	exhaustivePhaseCount = flag.Int("exhaustive.phases", 3, fmt.Sprintf("phases that the exhaustive checker explores, at most %d", maxModelPhaseCount))
-	exhaustiveProperty   = flag.String("exhaustive.property", "", "check only this property: agreement, durability, recovery or progress")
+	exhaustiveProperty   = flag.String("exhaustive.property", "", "check only this property: agreement, durability, recovery, delivery or progress")
 )
 
 func isChecked(property string) bool {
@@ -27,17 +27,22 @@ func isChecked(property string) bool {
 type explorer struct {
 	quorums    quorums
 	phaseCount int
+	majorities []uint // Bit sets.
 
 	findStep     func(stepInput) step
 	listSteps    func(stepSource) []step
 	findDecision func(history) symbol
 	// listDecisions returns the decisions that follow from subsets of one phase.
 	listDecisions func(ballotCounts) [symbolCount]bool
-	findAdoption  func([topology.MaxRegionCount]modelReplica) symbol
-	isDeadlocked  func(survivors) bool
+	// listDeliveries is the same for findModelDelivery.
+	listDeliveries func(ballotCounts) [symbolCount]bool
+	findAdoption   func([topology.MaxRegionCount]modelReplica) symbol
+	isDeadlocked   func(survivors) bool
 
 	// Coverage: the numbers of states that allow each decision, and of steps by symbol.
 	decisionCounts, stepCounts [symbolCount]int
+	// undecidedDeliveryCount counts the sets of ballots that bound the slot but leave the attempt undecided.
+	undecidedDeliveryCount int
 }
 
 // stepSource determines the steps of a replica.
@@ -71,6 +76,11 @@ type survivors struct {
 func newExplorer(replicaCount, phaseCount int) *explorer {
 	q := newQuorums(replicaCount)
 	e := &explorer{quorums: q, phaseCount: phaseCount, findAdoption: memoizeFunction(findModelAdoption)}
+	for set := range uint(1) << q.total {
+		if bits.OnesCount(set) > q.total/2 {
+			e.majorities = append(e.majorities, set)
+		}
+	}
 	e.findStep = memoizeFunction(func(input stepInput) step { return findStep(q, input) })
 	e.findDecision = memoizeFunction(func(heard history) symbol { return findModelDecision(q, heard) })
 	e.listSteps, e.isDeadlocked = memoizeFunction(e.computeSteps), memoizeFunction(e.computeDeadlock)
@@ -80,7 +90,63 @@ func newExplorer(replicaCount, phaseCount int) *explorer {
 		}
 		return decisions
 	})
+	e.listDeliveries = memoizeFunction(e.computeDeliveries)
 	return e
+}
+
+// computeDeliveries combines each subset of one phase with each way in which another phase
+// can matter without deciding the attempt: not at all, by a vote that lists it or does not,
+// and by confirms that bound the slot.
+func (e *explorer) computeDeliveries(sent ballotCounts) (deliveries [symbolCount]bool) {
+	for _, heard := range sent.listSubsets(ballotCounts{}) {
+		for _, other := range []ballotCounts{{}, {symbolYes: 1}, {symbolNo: 1}, {symbolUnsure: uint8(e.quorums.majority)}} {
+			deliveries[findModelDelivery(e.quorums, history{1: other, 2: heard})] = true
+			deliveries[findModelDelivery(e.quorums, history{1: heard, 2: other})] = true
+		}
+		if _, isBounded, isDecided := buildInstance(modelReplica{}, history{1: heard}).findCandidates(e.quorums); isBounded && !isDecided {
+			e.undecidedDeliveryCount++
+		}
+	}
+	return deliveries
+}
+
+// checkDelivery checks the gate, which tells execution of single batches before their slot
+// is decided. Ballots are never withdrawn, so whatever a replica may be told in s, it may
+// also have been told in every later state. No replica may then be told, or decide, the
+// opposite, and every new generation must begin with unanimous votes for it.
+func (e *explorer) checkDelivery(s *modelState, canDecide [symbolCount]bool) error {
+	var canDeliver [symbolCount]bool
+	for _, sent := range s.sent {
+		for delivery, isPossible := range e.listDeliveries(sent) {
+			canDeliver[delivery] = canDeliver[delivery] || isPossible
+		}
+	}
+	for _, outcome := range [...]struct{ delivery, opposite, vote symbol }{{symbolIn, symbolOut, symbolYes}, {symbolOut, symbolIn, symbolNo}} {
+		if !canDeliver[outcome.delivery] {
+			continue
+		}
+		if canDeliver[outcome.opposite] || canDecide[outcome.opposite] {
+			return fmt.Errorf("delivery is violated: the attempt can be delivered as %v and decided as %v", outcome.delivery, outcome.opposite)
+		}
+		for _, set := range e.majorities {
+			group := selectReplicas(s, set)
+			if vote := e.findAdoption(group.replicas); vote != outcome.vote {
+				return fmt.Errorf("delivery is violated: the attempt can be delivered as %v, but the states %v yield vote %v", outcome.delivery, slices.Clone(group.replicas[:group.count]), vote)
+			}
+		}
+	}
+	return nil
+}
+
+// selectReplicas returns the replicas in the bit set.
+func selectReplicas(s *modelState, set uint) (group survivors) {
+	for index, r := range s.replicas {
+		if set>>index&1 != 0 {
+			group.replicas[group.count] = r
+			group.count++
+		}
+	}
+	return group
 }
 
 func (e *explorer) computeSteps(source stepSource) (steps []step) {
@@ -176,26 +242,21 @@ func (e *explorer) checkState(s *modelState) error {
 		expectedVote = symbolNo
 		e.decisionCounts[symbolOut]++
 	}
-	for set := range uint(1) << q.total {
-		if bits.OnesCount(set) > q.total/2 {
-			if err := e.checkMajority(s, set, expectedVote); err != nil {
-				return err
-			}
+	for _, set := range e.majorities {
+		if err := e.checkMajority(s, set, expectedVote); err != nil {
+			return err
 		}
 	}
-	return nil
+	if !isChecked("delivery") {
+		return nil
+	}
+	return e.checkDelivery(s, canDecide)
 }
 
 // checkMajority checks that the replicas in the bit set make progress on their
 // own, and that their states carry a decision into a new generation.
 func (e *explorer) checkMajority(s *modelState, set uint, expectedVote symbol) error {
-	var group survivors
-	for index, r := range s.replicas {
-		if set>>index&1 != 0 {
-			group.replicas[group.count] = r
-			group.count++
-		}
-	}
+	group := selectReplicas(s, set)
 	members := group.replicas[:group.count]
 	if expectedVote != symbolNone && isChecked("recovery") {
 		if vote := e.findAdoption(group.replicas); vote != expectedVote {
@@ -259,7 +320,7 @@ func (e *explorer) exploreStates() (int, error) {
 
 func TestExhaustiveConsensus(t *testing.T) {
 	require.True(t, 1 <= *exhaustivePhaseCount && *exhaustivePhaseCount <= maxModelPhaseCount, "-exhaustive.phases is out of range")
-	require.Contains(t, []string{"", "agreement", "durability", "recovery", "progress"}, *exhaustiveProperty)
+	require.Contains(t, []string{"", "agreement", "durability", "recovery", "delivery", "progress"}, *exhaustiveProperty)
 	for _, replicaCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("replicas=%d", replicaCount), func(t *testing.T) {
 			e := newExplorer(replicaCount, *exhaustivePhaseCount)
@@ -270,6 +331,7 @@ func TestExhaustiveConsensus(t *testing.T) {
 			t.Logf("%d states; IN can be decided in %d, OUT in %d", stateCount, e.decisionCounts[symbolIn], e.decisionCounts[symbolOut])
 			require.NotContains(t, e.stepCounts[symbolYes:], 0, "a kind of ballot is never cast")
 			require.NotContains(t, e.decisionCounts[symbolIn:symbolUnsure], 0, "a decision is never reached")
+			require.True(t, e.undecidedDeliveryCount > 0 || !isChecked("delivery"), "no slot is delivered before its decision")
 		})
 	}
 }

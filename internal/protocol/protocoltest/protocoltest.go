@@ -4,6 +4,7 @@ package protocoltest
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,9 +58,13 @@ func AdvanceTime(context *protocol.Context, duration time.Duration) {
 	}
 }
 
+// encoders saves the allocation of an arena for each frame.
+var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
+
 // EncodeFrame returns the frame that holds messages.
 func EncodeFrame(sendTime time.Duration, messages ...wire.Message) []byte {
-	var encoder wire.Encoder
+	encoder := encoders.Get().(*wire.Encoder)
+	defer encoders.Put(encoder)
 	for _, message := range messages {
 		encoder.Append(message)
 	}
