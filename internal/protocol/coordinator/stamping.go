@@ -162,6 +162,7 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 		c.answers.Stamps = append(c.answers.Stamps, txn.Stamp{Token: pending.token, ResultDueIn: dueIn})
 		pending.attempts, b.pollAt = append(pending.attempts, attempt{b, index}), min(b.pollAt, pending.deadline)
 	}
+	context.WakeAt(b.pollAt)
 	context.Counters[protocol.AttemptsStamped] += uint64(len(calls))
 	resultRegions := c.chooseResultRegions()
 	for group := range s.shares {
