@@ -37,7 +37,7 @@ var resultFormat = entryFormat[wire.Result]{
 var dependencyFormat = entryFormat[wire.Dependency]{
 	[]wire.Dependency{
 		{
-			Ref: ref, Program: newPlan(1).AppendProgram(nil, 0), WriteVersion: 8, StoredResult: []byte{9}, Predecessors: []wire.Ref{ref, {Slot: 1, ID: 2}}, Reported: true,
+			Ref: ref, Program: newPlan(1).AppendProgram(nil, 0), WriteVersion: 8, Excluded: true, Predecessors: []wire.Ref{ref, {Slot: 1, ID: 2}}, Reported: true,
 			Keys: []wire.KeySource{{Writer: ref, WriterIndex: 3071}, {State: txn.KeyState{Value: []byte("v"), Version: 3}}, {}},
 		},
 		{Ref: ref, Program: []byte{1}, OmitsValues: true},

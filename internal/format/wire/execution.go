@@ -35,6 +35,7 @@ type ReportRoute uint8
 // The report routes.
 const (
 	RouteDirect    ReportRoute = iota // From a replica of the reporting group.
+	RoutePulled                       // The same, in answer to a Pull.
 	RouteDerived                      // From the regional evaluator.
 	RouteEvaluator                    // To a regional evaluator.
 )
@@ -195,17 +196,19 @@ type Dependency struct {
 	Ref
 	Program      []byte
 	WriteVersion uint64
-	StoredResult []byte      // See txn.ReportInput.
 	Predecessors []Ref       // The unresolved attempts directly ahead in the sender's queues.
-	Keys         []KeySource // For the local elements of Program.Keys.
+	Keys         []KeySource // For the local elements of Program.Keys and, for a write in the home group, the stored result.
 	// Reported is set if the sender has already sent its report, and OmitsValues if
 	// that report is txn.ExcludedReport because nobody needs the values of this read.
 	Reported, OmitsValues bool
+	// Excluded is set if the attempt is not in the slot, and only waits to leave the queues.
+	Excluded bool
 }
 
 const (
 	reportedFlag = 1 << iota
 	omitsValuesFlag
+	excludedFlag
 )
 
 // AppendDependency appends d to the Data of Dependencies.
@@ -217,7 +220,10 @@ func AppendDependency(data []byte, d *Dependency) []byte {
 	if d.OmitsValues {
 		flags |= omitsValuesFlag
 	}
-	data = codec.AppendBytes(codec.AppendBytes(appendRef(data, d.Ref, flags), d.Program), d.StoredResult)
+	if d.Excluded {
+		flags |= excludedFlag
+	}
+	data = codec.AppendBytes(appendRef(data, d.Ref, flags), d.Program)
 	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, d.WriteVersion), uint64(len(d.Predecessors)))
 	for _, ref := range d.Predecessors {
 		data = appendRef(data, ref, 0)
@@ -241,8 +247,8 @@ func (r *Reader) ReadDependency(d *Dependency) bool {
 		return false
 	}
 	ref, flags := r.readRef()
-	d.Ref, d.Reported, d.OmitsValues = ref, flags&reportedFlag != 0, flags&omitsValuesFlag != 0
-	d.Program, d.StoredResult, d.WriteVersion = c.ReadBytes(), c.ReadBytes(), c.ReadFixed64()
+	d.Ref, d.Reported, d.OmitsValues, d.Excluded = ref, flags&reportedFlag != 0, flags&omitsValuesFlag != 0, flags&excludedFlag != 0
+	d.Program, d.WriteVersion = c.ReadBytes(), c.ReadFixed64()
 	d.Predecessors, d.Keys = d.Predecessors[:0], d.Keys[:0]
 	for range c.ReadIndex(len(c.Data) + 1) {
 		ref, _ := r.readRef()

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
@@ -128,6 +130,17 @@ type PartitionDelay struct {
 // its group, as the sender sees them, and to its region, as most replicas do.
 type Congestion struct {
 	Partitions []PartitionDelay // By ascending hash.
+}
+
+// FindDelay returns the delay of partition, or 0 if it is not listed or m is nil.
+func (m *Congestion) FindDelay(partition uint64) time.Duration {
+	if m != nil {
+		compare := func(entry PartitionDelay, partition uint64) int { return cmp.Compare(entry.Partition, partition) }
+		if index, found := slices.BinarySearchFunc(m.Partitions, partition, compare); found {
+			return m.Partitions[index].Delay
+		}
+	}
+	return 0
 }
 
 func (*Congestion) getKind() messageKind { return kindCongestion }

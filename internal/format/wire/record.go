@@ -132,9 +132,9 @@ func ListDeferredRecords(entries []state.Entry) []state.SlotRecord {
 	return records
 }
 
-// RecordRequest asks a peer of the same group for the slot records above After.
+// RecordRequest asks a peer of the same group for the slot records in (After, Through].
 type RecordRequest struct {
-	After state.Slot
+	After, Through state.Slot
 	// MaxBytes is the size at which the answer accepts no further slot.
 	MaxBytes int
 }
@@ -143,6 +143,7 @@ func (*RecordRequest) getKind() messageKind { return kindRecordRequest }
 
 func (m *RecordRequest) code(c *coder) {
 	c.codeSlot(&m.After)
+	c.codeSlot(&m.Through)
 	codec.Uvarint(&c.Coder, &m.MaxBytes)
 }
 

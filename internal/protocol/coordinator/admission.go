@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -47,6 +48,10 @@ func newRefusal(code txn.ErrorCode, cause string, retryAfter time.Duration) *txn
 type admission struct {
 	groups     []window
 	partitions map[uint64]*window
+	// congestion is the View.Congestion from which partitions was made. hasBlocked is set if it has a
+	// blocked partition; those are too many for windows.
+	congestion []*wire.Congestion
+	hasBlocked bool
 	adjustedAt time.Duration
 }
 
@@ -58,11 +63,16 @@ type window struct {
 	// completed holds the cost answered in the current and in the previous interval.
 	completed      [2]int
 	congestedUntil time.Duration
-	isBlocked      bool
 }
 
 func newAdmission(context *protocol.Context, tuning Tuning) admission {
-	return admission{groups: slices.Repeat([]window{{limit: tuning.BaseWindow}}, context.Layout.GroupCount), adjustedAt: context.Now}
+	return admission{groups: slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount), adjustedAt: context.Now}
+}
+
+// getBaseWindow returns the least window of a group that is not congested. A request touches about
+// three groups, so with more each needs less for the same burst.
+func getBaseWindow(context *protocol.Context, tuning Tuning) int {
+	return max(tuning.BaseWindow*3/max(context.Layout.GroupCount, 3), minGroupWindow)
 }
 
 // getCost returns 1 for a small request.
@@ -103,8 +113,6 @@ func (a *admission) removeCall(pending *call, isAnswered bool) {
 func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) {
 		switch {
-		case w.isBlocked:
-			err = errPartitionBlocked
 		case err != nil || w.inFlight < w.limit || isHedge && w.inFlight < 2*w.limit: // A hedge replaces a call in another node's window.
 		case isGroup:
 			err = errGroupOverloaded
@@ -112,6 +120,9 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 			err = errPartitionOverloaded
 		}
 	})
+	if c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) {
+		err = errPartitionBlocked
+	}
 	if index := slices.IndexFunc(pending.plan.Groups, c.context.IsGroupBlocked); index >= 0 {
 		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("replica group %d has no reachable quorum or is backlogged", pending.plan.Groups[index]), unavailableRetryAfter)
 	}
@@ -126,6 +137,28 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	return err
 }
 
+func (c *Coordinator) hasBlockedPartition(plan *txn.Plan) bool {
+	isBlocked := func(use txn.KeyUse) bool {
+		return c.admission.congestion[plan.Groups[use.Participant]].FindDelay(use.Partition) > c.context.View.GetBlockedLag()
+	}
+	return slices.ContainsFunc(plan.Keys, isBlocked) || slices.ContainsFunc(plan.Scans, isBlocked)
+}
+
+// getSlowPathDelay returns how much later than usual group decides for lack of a fast quorum. No
+// smaller window would shorten that.
+func (c *Coordinator) getSlowPathDelay(group int) time.Duration {
+	layout, unhealthyCount := c.context.Layout, 0
+	for region := range layout.RegionCount {
+		if c.context.View.Health[layout.GetNode(region, group)] != wire.Healthy {
+			unhealthyCount++
+		}
+	}
+	if unhealthyCount > layout.RegionCount/4 {
+		return c.context.View.GetMaxRoundTrip() * 3 / 4
+	}
+	return 0
+}
+
 // getCongestedLag returns the lag from which a group or partition counts as congested.
 func (c *Coordinator) getCongestedLag() time.Duration {
 	return c.tuning.QueueAllowance * 3 / 4
@@ -135,7 +168,7 @@ func (c *Coordinator) getCongestedLag() time.Duration {
 func (c *Coordinator) isBacklogged(pending *call) (isBacklogged bool) {
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) { isBacklogged = isBacklogged || !isGroup })
 	return isBacklogged || slices.ContainsFunc(pending.plan.Groups, func(group int) bool {
-		return c.context.View.Groups[group].Lag > c.getCongestedLag() || c.context.IsGroupBlocked(group)
+		return c.context.View.Groups[group].Lag-c.getSlowPathDelay(group) > c.getCongestedLag() || c.context.IsGroupBlocked(group)
 	})
 }
 
@@ -146,36 +179,44 @@ func (c *Coordinator) adjustWindows() {
 		return
 	}
 	a.adjustedAt = context.Now
-	latency := context.View.Headroom + context.View.GetDecisionDelay() + c.tuning.QueueAllowance
-	adjust := func(w *window, lag time.Duration, minLimit int) {
-		if lag > c.getCongestedLag() {
+	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()
+	adjust := func(w *window, lag, excused time.Duration, minLimit int) {
+		if lag-excused > c.getCongestedLag() {
 			w.congestedUntil = context.Now + congestionHold
 		}
-		sustainable := int(float64(w.completed[0]+w.completed[1]) * float64(latency) / float64(elapsed+adjustInterval))
+		sustainable := int(float64(w.completed[0]+w.completed[1]) * float64(usualLatency+excused+c.tuning.QueueAllowance) / float64(elapsed+adjustInterval))
 		if w.completed = [2]int{0, w.completed[0]}; context.Now < w.congestedUntil {
 			// The rate is a poor measure just after a stall, so the limit falls gradually.
 			w.limit = max(minLimit+sustainable, min(w.limit, w.inFlight)*3/4)
 		} else {
-			w.limit = max(c.tuning.BaseWindow, 2*sustainable)
+			w.limit = max(baseWindow, 2*sustainable)
 		}
 	}
+	var maxExcused time.Duration
 	for group := range a.groups {
-		adjust(&a.groups[group], context.View.Groups[group].Lag, minGroupWindow)
+		excused := c.getSlowPathDelay(group)
+		adjust(&a.groups[group], context.View.Groups[group].Lag, excused, minGroupWindow)
+		maxExcused = max(maxExcused, excused)
 	}
 	partitions, hasNewWindow := map[uint64]*window(nil), false
-	for _, congestion := range context.View.Congestion {
+	a.congestion, a.hasBlocked = context.View.Congestion, false
+	for _, congestion := range a.congestion {
 		for i := 0; congestion != nil && i < len(congestion.Partitions); i++ {
 			entry := congestion.Partitions[i]
+			if entry.Delay > context.View.GetBlockedLag() {
+				a.hasBlocked = true
+				continue
+			}
 			w := a.partitions[entry.Partition]
 			if w == nil {
-				w, hasNewWindow = &window{limit: c.tuning.BaseWindow}, true
-			} else {
-				adjust(w, entry.Delay-context.View.GetDecisionDelay(), minPartitionWindow)
+				w, hasNewWindow = &window{limit: baseWindow}, true
+			} else { // A hot queue waits for the slowest of the groups.
+				adjust(w, entry.Delay-context.View.GetDecisionDelay(), maxExcused, minPartitionWindow)
 			}
 			if partitions == nil {
-				partitions = make(map[uint64]*window, len(congestion.Partitions))
+				partitions = map[uint64]*window{}
 			}
-			w.isBlocked, partitions[entry.Partition] = entry.Delay > context.View.GetBlockedLag(), w
+			partitions[entry.Partition] = w
 		}
 	}
 	if a.partitions = partitions; hasNewWindow {

@@ -35,6 +35,8 @@ type task struct {
 	next          *task
 }
 
+func (t *task) storesResult() bool { return t.program.Participant == 0 && !t.program.ReadOnly }
+
 // Evaluator is the state machine of protocol.RoleEvaluator.
 type Evaluator struct {
 	context      *protocol.Context
@@ -136,6 +138,10 @@ func (v *Evaluator) advanceTask(t *task) {
 	}
 	v.reports = v.reports[:0]
 	for participant, group := range t.program.Groups {
+		if t.dependency.Excluded { // No other report matters.
+			v.reports = append(v.reports, txn.ExcludedReport)
+			continue
+		}
 		p := own
 		if participant != t.program.Participant {
 			p = v.getOrCreatePart(t.dependency.Ref, int(group))
@@ -186,13 +192,17 @@ func (v *Evaluator) collectState(t *task) bool {
 func (v *Evaluator) deriveReport(t *task) txn.Report {
 	d, report := &t.dependency, txn.ExcludedReport
 	switch {
-	case d.OmitsValues:
+	case d.OmitsValues || d.Excluded:
 	case v.context.IsExpired(&t.program, d.Slot):
 		report = txn.ExpiredReport
 	default:
-		report = v.evaluation.BuildReport(&t.program, &txn.ReportInput{WriteVersion: d.WriteVersion, Keys: t.before, StoredResult: d.StoredResult})
+		input := txn.ReportInput{WriteVersion: d.WriteVersion, Keys: t.before}
+		if t.storesResult() {
+			input.StoredResult = t.before[len(t.before)-1].Value
+		}
+		report = v.evaluation.BuildReport(&t.program, &input)
 	}
-	if d.Reported {
+	if d.Reported || d.Excluded {
 		return report
 	}
 	v.context.Counters[protocol.ReportsDerived]++
@@ -207,7 +217,7 @@ func (v *Evaluator) deriveReport(t *task) txn.Report {
 }
 
 func (v *Evaluator) computeEffects(t *task, own *part) {
-	v.evaluation.Run(&t.program, v.reports, t.before)
+	verdict := v.evaluation.Run(&t.program, v.reports, t.before)
 	own.after = own.slot.keyStates.Allocate(len(t.before), chunkLength+2*len(own.slot.parts))
 	copy(own.after, t.before)
 	local := 0
@@ -219,6 +229,10 @@ func (v *Evaluator) computeEffects(t *task, own *part) {
 			v.addSize(own, len(own.after[local].Value))
 			local++
 		}
+	}
+	if t.storesResult() && verdict == txn.VerdictEvaluated {
+		own.after[local] = txn.KeyState{Value: v.evaluation.EncodeStoredResult(), Version: 1}
+		v.addSize(own, len(own.after[local].Value))
 	}
 }
 

@@ -18,26 +18,30 @@ const (
 
 	catchUpPollInterval = 100 * time.Millisecond
 	fetchTimeout        = time.Second
+	// maxFetchCount answers may be in flight or wait in memory. One at a time would not even keep
+	// up with the writes, because each takes a round trip.
+	maxFetchCount = 8
 	// compactedTimeout is how long a peer's "compacted" answer is believed.
 	compactedTimeout = 10 * time.Second
 	snapshotInterval = 3 * time.Second
 )
 
-// catchUp fetches slot records from the replica's own group.
+// catchUp fetches slot records from the replica's own group, from all peers at once.
 type catchUp struct {
+	// fetches holds adjacent ranges of slots in order. Each moves to answers once it and all before
+	// it are answered.
+	fetches []fetch
 	// answers holds the fetched records that are not processed. The first answer is processed
 	// through its After, and all slots through recorded have been.
 	answers           []wire.Records
 	answerSize        int
 	fetched, recorded state.Slot
-	// continuing is set if the last answer left the replica far behind.
+	// span is the number of slots that are expected to fill an answer, or 0.
+	span state.Slot
+	// continuing is set if an answer has arrived since the last poll.
 	continuing bool
+	sentCount  int // Rotates the choice of peer.
 
-	fetching       bool
-	requestedAfter state.Slot
-	deadline       time.Duration
-	// failureCount rotates the choice of peer after a timeout.
-	failureCount int
 	// A peer has deleted the records above compactedAfter, as believed until compactedUntil.
 	compactedAfter [topology.MaxRegionCount]state.Slot
 	compactedUntil [topology.MaxRegionCount]time.Duration
@@ -48,152 +52,161 @@ type catchUp struct {
 	pollTimer, snapshotTimer protocol.Timer
 }
 
+// fetch is a request for the records in (after, through].
+type fetch struct {
+	after, through state.Slot
+	// isForDeferred is set if only a peer that has resolved the first slot is useful.
+	isForDeferred bool
+	deadline      time.Duration
+	sendCount     int
+	answer        *wire.Records
+}
+
 func (c *catchUp) hasRecords() bool { return len(c.answers) > 0 }
 
 func (c *catchUp) isWaitingForSnapshot(now time.Duration) bool { return now < c.snapshotUntil }
 
+// isBehind reports whether a peer's records will supply the slots that this replica works on, so
+// that asking other groups for their reports would only add to their load.
+func (e *Executor) isBehind() bool { return e.getPeerSlot() > e.delivered+2*catchUpLag }
+
+// getPeerSlot returns the highest slot that a peer has applied.
+func (e *Executor) getPeerSlot() (slot state.Slot) {
+	for i := range e.context.View.Peers {
+		slot = max(slot, e.context.View.Peers[i].Applied)
+	}
+	return slot
+}
+
+// getFetchBytes returns the size of one answer.
+func (e *Executor) getFetchBytes() int {
+	return e.context.GetQueueBytes(protocol.EarlyReportShare) / (2 * maxFetchCount)
+}
+
 // pollCatchUp requests records if the replica is behind, or a snapshot if no peer has them.
 func (e *Executor) pollCatchUp() {
 	c, now := &e.catchUp, e.context.Now
-	if !c.pollTimer.Fire(e.context, catchUpPollInterval) && !c.continuing || c.fetching && now < c.deadline {
+	if !c.pollTimer.Fire(e.context, catchUpPollInterval) && !c.continuing {
 		return
 	}
-	if c.fetching {
-		c.fetching = false
-		c.failureCount++
-	}
-	isUrgent := c.continuing || now-e.executedAt >= stallTimeout
 	c.continuing, c.snapshotUntil = false, 0
-	// Fetched records may be waiting for the memory that the deferred attempts hold.
-	if deferred := e.deferred.slots; len(deferred) > 0 && (!c.hasRecords() || !e.hasCapacity()) {
-		oldest := deferred[0].slot
-		if e.fetchRecords(oldest-1, true, func(peer *wire.Progress) bool { return peer.Resolved >= oldest }) {
-			return
+	if !e.planDeferredFetch() {
+		e.planFetches()
+	}
+	for index := range c.fetches {
+		if f := &c.fetches[index]; f.answer == nil && now >= f.deadline && !e.sendFetch(f, index == 0) {
+			c.fetches = slices.Delete(c.fetches, index, len(c.fetches))
+			break
 		}
 	}
-	if c.answerSize > e.getFetchBytes() {
-		c.continuing = isUrgent
-		return
-	}
-	after, awaited := max(c.fetched, e.executed), e.GetProgress().Awaited
-	e.fetchRecords(after, false, func(peer *wire.Progress) bool {
-		return peer.Applied > after && (isUrgent || peer.Applied > awaited+catchUpLag)
-	})
 }
 
-// getFetchBytes returns the size of one answer. The next is fetched while it is processed.
-func (e *Executor) getFetchBytes() int { return e.context.GetQueueBytes(protocol.EarlyReportShare) / 4 }
+// planDeferredFetch replaces all fetches by one for the oldest deferred attempt, and returns true,
+// if a peer has resolved it. Fetched records may be waiting for the memory that it holds.
+func (e *Executor) planDeferredFetch() bool {
+	c := &e.catchUp
+	if len(e.deferred.slots) == 0 || c.hasRecords() && e.hasCapacity() {
+		return false
+	}
+	oldest := e.deferred.slots[0].slot
+	if !slices.ContainsFunc(e.context.View.Peers[:], func(peer wire.Progress) bool { return peer.Resolved >= oldest }) {
+		return false
+	}
+	if len(c.fetches) == 0 || !c.fetches[0].isForDeferred {
+		c.fetches = []fetch{{after: oldest - 1, through: e.getPeerSlot(), isForDeferred: true}}
+	}
+	return true
+}
 
-// fetchRecords asks the nearest useful peer for the records above after, and reports whether
-// any peer is useful.
-func (e *Executor) fetchRecords(after state.Slot, isForDeferred bool, isUseful func(*wire.Progress) bool) bool {
+func (e *Executor) planFetches() {
+	c, peerSlot := &e.catchUp, e.getPeerSlot()
+	after := max(c.fetched, e.executed)
+	if len(c.fetches) > 0 {
+		after = c.fetches[len(c.fetches)-1].through
+	}
+	isStalled := e.context.Now-e.executedAt >= stallTimeout && len(c.fetches) == 0
+	if !isStalled && peerSlot <= max(after, e.GetProgress().Awaited)+catchUpLag {
+		return
+	}
+	for after < peerSlot && len(c.fetches)+c.answerSize/(e.getFetchBytes()+1) < maxFetchCount {
+		through := peerSlot
+		if c.span > 0 {
+			through = min(through, after+c.span)
+		}
+		c.fetches, after = append(c.fetches, fetch{after: after, through: through}), through
+	}
+}
+
+// sendFetch asks the next useful peer, and reports whether there is one. Otherwise the first fetch
+// asks for a snapshot.
+func (e *Executor) sendFetch(f *fetch, isFirst bool) bool {
 	c, context := &e.catchUp, e.context
 	var sources, snapshotSources []topology.NodeID
-	for _, region := range context.View.NearestRegions {
-		switch peer := context.GetGroupPeer(region); {
-		case context.View.Health[peer] == wire.Silent || !isUseful(&context.View.Peers[region]):
-		case context.Now < c.compactedUntil[region] && after <= c.compactedAfter[region]:
-			snapshotSources = append(snapshotSources, peer)
-		default:
-			sources = append(sources, peer)
+	for _, worst := range [...]wire.Health{wire.Healthy, wire.Slow} {
+		snapshotSources = nil
+		for _, peer := range context.AppendNearestReplicas(nil, context.Group, worst) {
+			switch region := context.Layout.GetRegion(peer); {
+			case context.View.Peers[region].Applied <= f.after || f.isForDeferred && context.View.Peers[region].Resolved <= f.after:
+			case context.Now >= c.compactedUntil[region] || f.after > c.compactedAfter[region]:
+				sources = append(sources, peer)
+			// A copy that is not ahead would only restart this replica, and with it the group's recovery.
+			case context.View.Peers[region].Applied > e.writer.collected:
+				snapshotSources = append(snapshotSources, peer)
+			case f.isForDeferred:
+				c.snapshotUntil = context.Now + 2*catchUpPollInterval
+			}
+		}
+		if len(sources) > 0 && f.sendCount == 0 {
+			break
 		}
 	}
-	switch {
-	case len(sources) > 0:
+	if len(sources) > 0 {
+		if c.sentCount++; len(c.fetches) == 1 && f.sendCount == 0 { // A short gap is closed fastest by the nearest.
+			c.sentCount = 0
+		}
 		context.Counters[protocol.RecordFetches]++
-		context.Send(sources[c.failureCount%len(sources)], protocol.RoutePaced, &wire.RecordRequest{After: after, MaxBytes: e.getFetchBytes()})
-		c.fetching, c.requestedAfter, c.deadline = true, after, context.Now+(fetchTimeout+2*context.View.GetMaxRoundTrip())<<min(c.failureCount, 2)
-	case len(snapshotSources) == 0:
-		return false
-	default:
-		if isForDeferred {
+		context.Send(sources[c.sentCount%len(sources)], protocol.RoutePaced, &wire.RecordRequest{After: f.after, Through: f.through, MaxBytes: e.getFetchBytes()})
+		c.snapshotUntil, f.deadline = 0, context.Now+(fetchTimeout+2*context.View.GetMaxRoundTrip())<<min(f.sendCount, 2)
+		f.sendCount++
+		return true
+	}
+	if len(snapshotSources) > 0 && isFirst {
+		if f.isForDeferred {
 			c.snapshotUntil = context.Now + 2*catchUpPollInterval
 		}
-		// A copy that is not ahead would only restart this replica, and with it the group's recovery.
-		snapshotSources = slices.DeleteFunc(snapshotSources, func(peer topology.NodeID) bool {
-			return context.View.Peers[context.Layout.GetRegion(peer)].Applied <= e.writer.collected
-		})
-		if len(snapshotSources) > 0 && c.snapshotTimer.Fire(context, snapshotInterval) {
+		if c.snapshotTimer.Fire(context, snapshotInterval) {
 			context.Counters[protocol.SnapshotRequests]++
 			context.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: snapshotSources})
 		}
 	}
-	return true
+	return false
 }
 
 // handleRecords accepts a peer's answer.
 func (e *Executor) handleRecords(from topology.NodeID, message *wire.Records) {
 	c, context := &e.catchUp, e.context
-	if !c.fetching || message.After != c.requestedAfter || context.Layout.GetGroup(from) != context.Group {
+	index := slices.IndexFunc(c.fetches, func(f fetch) bool { return f.after == message.After && f.answer == nil })
+	if index < 0 || message.Through > c.fetches[index].through || context.Layout.GetGroup(from) != context.Group {
 		return
 	}
-	region := context.Layout.GetRegion(from)
-	if c.fetching = false; message.Compacted {
-		c.compactedAfter[region], c.compactedUntil[region], c.continuing = message.After, context.Now+compactedTimeout, true
+	f, region := &c.fetches[index], context.Layout.GetRegion(from)
+	if c.continuing = true; message.Compacted {
+		c.compactedAfter[region], c.compactedUntil[region], f.deadline, f.sendCount = message.After, context.Now+compactedTimeout, 0, 0
 		return
 	}
-	if c.hasRecords() && message.After < c.answers[0].After { // It is for deferred attempts and must not wait.
-		c.answers, c.answerSize, c.fetched = nil, 0, c.recorded
+	// The span may at most double, because an idle period says little about the slots after it.
+	slotCount := message.Through - message.After
+	c.span = 1 + min(2*max(slotCount, c.span), state.Slot(float64(slotCount)*0.75*float64(e.getFetchBytes())/float64(1+getRecordsSize(message.Records))))
+	rest := fetch{after: message.Through, through: f.through}
+	if f.answer, f.through = message, message.Through; rest.after < rest.through && index+1 < len(c.fetches) {
+		c.fetches = slices.Insert(c.fetches, index+1, rest)
 	}
-	c.continuing = message.Through > c.fetched && (message.Through-message.After > catchUpLag || context.View.Peers[region].Applied > message.Through+catchUpLag)
-	c.answers, c.answerSize, c.fetched = append(c.answers, *message), c.answerSize+getRecordsSize(message.Records), max(c.fetched, message.Through)
-	if c.failureCount >= len(context.View.NearestRegions) {
-		c.failureCount %= len(context.View.NearestRegions)
-	}
-}
-
-// supplyQueuedSlots processes the records of slots that are queued already. That frees
-// memory, so it must not wait for any.
-func (e *Executor) supplyQueuedSlots() {
-	for c := &e.catchUp; c.hasRecords() && c.answers[0].After < e.delivered; {
-		answer := &c.answers[0]
-		if len(answer.Records) > 0 && answer.Records[0].Slot > e.delivered {
-			e.supplySlots(e.delivered, nil)
-		} else {
-			e.takeRecord()
+	for len(c.fetches) > 0 && c.fetches[0].answer != nil {
+		answer := c.fetches[0].answer
+		if c.fetches[0].isForDeferred { // It must not wait.
+			c.answers, c.answerSize, c.fetched = nil, 0, c.recorded
 		}
-	}
-}
-
-// takeRecord processes the first answer through its next slot, and returns the number of entries.
-func (e *Executor) takeRecord() int {
-	c := &e.catchUp
-	answer := &c.answers[0]
-	slot, count := answer.Through, 0
-	if len(answer.Records) > 0 {
-		slot = answer.Records[0].Slot
-	}
-	for count < len(answer.Records) && answer.Records[count].Slot == slot {
-		count++
-	}
-	entries := e.decodeRecords(answer.Records[:count])
-	c.answerSize -= getRecordsSize(answer.Records[:count])
-	answer.Records = answer.Records[count:]
-	e.supplySlots(slot, entries)
-	return len(entries)
-}
-
-// supplySlots completes or queues the first answer's slots through slot, of which only the
-// last has attempts on record: those in entries.
-func (e *Executor) supplySlots(slot state.Slot, entries []wire.RecordEntry) {
-	c := &e.catchUp
-	answer := &c.answers[0]
-	for _, list := range [...]*slotList{&e.deferred, &e.slots} {
-		for _, s := range list.getRange(answer.After, min(slot, e.delivered)) {
-			if s.slot == slot {
-				e.supplySlot(s, entries)
-			} else {
-				e.supplySlot(s, nil)
-			}
-		}
-	}
-	if slot > e.delivered {
-		if len(entries) > 0 {
-			e.queueRecordEntries(e.slots.getOrCreate(slot), entries)
-		}
-		e.advanceDelivered(slot)
-	}
-	if answer.After, c.recorded = slot, max(c.recorded, slot); slot >= answer.Through {
-		c.answers[0], c.answers = wire.Records{}, c.answers[1:]
+		c.answers, c.answerSize, c.fetched = append(c.answers, *answer), c.answerSize+getRecordsSize(answer.Records), max(c.fetched, answer.Through)
+		c.fetches = slices.Delete(c.fetches, 0, 1)
 	}
 }

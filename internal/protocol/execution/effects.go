@@ -96,3 +96,59 @@ func (e *Executor) applyEffects(t *task) {
 		e.broadcastReport(t.Ref, &t.program, report)
 	}
 }
+
+// supplyQueuedSlots processes the records of slots that are queued already. That frees
+// memory, so it must not wait for any.
+func (e *Executor) supplyQueuedSlots() {
+	for c := &e.catchUp; c.hasRecords() && c.answers[0].After < e.delivered; {
+		answer := &c.answers[0]
+		if len(answer.Records) > 0 && answer.Records[0].Slot > e.delivered {
+			e.supplySlots(e.delivered, nil)
+		} else {
+			e.takeRecord()
+		}
+	}
+}
+
+// takeRecord processes the first answer through its next slot, and returns the number of entries.
+func (e *Executor) takeRecord() int {
+	c := &e.catchUp
+	answer := &c.answers[0]
+	slot, count := answer.Through, 0
+	if len(answer.Records) > 0 {
+		slot = answer.Records[0].Slot
+	}
+	for count < len(answer.Records) && answer.Records[count].Slot == slot {
+		count++
+	}
+	entries := e.decodeRecords(answer.Records[:count])
+	c.answerSize -= getRecordsSize(answer.Records[:count])
+	answer.Records = answer.Records[count:]
+	e.supplySlots(slot, entries)
+	return len(entries)
+}
+
+// supplySlots completes or queues the first answer's slots through slot, of which only the
+// last has attempts on record: those in entries.
+func (e *Executor) supplySlots(slot state.Slot, entries []wire.RecordEntry) {
+	c := &e.catchUp
+	answer := &c.answers[0]
+	for _, list := range [...]*slotList{&e.deferred, &e.slots} {
+		for _, s := range list.getRange(answer.After, min(slot, e.delivered)) {
+			if s.slot == slot {
+				e.supplySlot(s, entries)
+			} else {
+				e.supplySlot(s, nil)
+			}
+		}
+	}
+	if slot > e.delivered {
+		if len(entries) > 0 {
+			e.queueRecordEntries(e.slots.getOrCreate(slot), entries)
+		}
+		e.advanceDelivered(slot)
+	}
+	if answer.After, c.recorded = slot, max(c.recorded, slot); slot >= answer.Through {
+		c.answers[0], c.answers = wire.Records{}, c.answers[1:]
+	}
+}

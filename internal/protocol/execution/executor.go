@@ -82,7 +82,7 @@ type Executor struct {
 	catchUp      catchUp
 	congestion   congestion
 	hot          hotPartitions
-	pullTimer    protocol.Timer
+	puller       puller
 
 	progress       protocol.Progress // As last posted.
 	progressMemory arena.Arena[protocol.Progress]
@@ -97,6 +97,7 @@ func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending [
 		outbox:       newOutbox(context.Layout),
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
 		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
+		puller:       puller{extraSlots: make([]int, context.Layout.GroupCount)},
 		records:      recordServer{outstanding: map[uint64]recordQuery{}},
 	}
 	if err := e.restoreDeferred(pending); err != nil {

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -14,8 +15,11 @@ import (
 const (
 	pullPollInterval = 10 * time.Millisecond
 	maxPullInterval  = 2 * time.Second
-	// maxPulledSlots bounds the pulls of one poll to those of the oldest slots.
-	maxPulledSlots = 64
+	// A missing report may be lost, or not made yet because its group has a backlog, to which pulls
+	// would add. So each group is asked only about its oldest slots: minPulledSlots, and more while
+	// its answers supply something.
+	minPulledSlots = 2
+	maxPulledSlots = 512
 	// staleSlotAge is the age of a slot at its delivery from which its reports were sent long ago.
 	staleSlotAge = time.Second
 )
@@ -26,10 +30,8 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 	if pull.Slot > e.delivered {
 		return
 	}
-	if pull.Slot <= e.retained && !pull.Results { // A coordinator that gets no answer stamps a new attempt.
-		e.readRecords(recordQuery{peer: from, pull: pull}, max(pull.Slot, 1)-1, pull.Slot, 1)
-	}
 	var reports []byte
+	var recorded []wire.AttemptID
 	for _, id := range pull.IDs {
 		ref, known := wire.Ref{Slot: pull.Slot, ID: id}, answer{report: txn.ExcludedReport, verdict: txn.VerdictExcluded, hasResult: true}
 		if s, index := e.findAttempt(ref); s != nil {
@@ -37,6 +39,7 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 				s.tasks[index].resultRegions |= 1 << e.context.Region
 			}
 		} else if !e.isRetained(pull.Slot) {
+			recorded = append(recorded, id)
 			continue
 		}
 		switch {
@@ -47,6 +50,9 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 		}
 	}
 	e.sendPulledReports(from, reports)
+	if len(recorded) > 0 && !pull.Results { // A coordinator that gets no answer stamps a new attempt.
+		e.readRecords(recordQuery{peer: from, pull: &wire.Pull{Slot: pull.Slot, IDs: recorded}}, max(pull.Slot, 1)-1, pull.Slot, 1)
+	}
 }
 
 func (e *Executor) appendPulledReport(to topology.NodeID, reports []byte, ref wire.Ref, data txn.Report) []byte {
@@ -59,70 +65,119 @@ func (e *Executor) appendPulledReport(to topology.NodeID, reports []byte, ref wi
 
 func (e *Executor) sendPulledReports(to topology.NodeID, reports []byte) {
 	if len(reports) > 0 {
-		e.context.Send(to, protocol.RoutePaced, &wire.Reports{Data: reports})
+		e.context.Send(to, protocol.RoutePaced, &wire.Reports{Route: wire.RoutePulled, Data: reports})
 	}
 }
 
-// pullReports asks for the missing reports of overdue slots: first the local replicas, then
-// all. It asks for whole slots, queued tasks included, so that a chain of dependent attempts
-// costs one round trip and not one each.
+// puller holds the state of asking for reports.
+type puller struct {
+	timer protocol.Timer
+	// extraSlots is, by group, the number of slots beyond minPulledSlots about which it is asked.
+	extraSlots []int
+	decayedAt  time.Duration
+}
+
+// pullReports asks for the missing reports of overdue slots. It asks for whole slots, queued tasks
+// included, so that a chain of dependent attempts costs one round trip and not one each.
 func (e *Executor) pullReports() {
-	c := e.context
-	if e.executed == e.delivered && len(e.deferred.slots) == 0 {
+	c, p := e.context, &e.puller
+	if e.executed == e.delivered && len(e.deferred.slots) == 0 || e.isBehind() {
 		return
 	}
 	interval := pullPollInterval
 	if e.executed == e.delivered {
 		interval = e.tuning.PullDelay
 	}
-	if !e.pullTimer.Fire(c, interval) {
+	if !p.timer.Fire(c, interval) {
 		return
 	}
-	pulledCount := 0
+	if c.Now-p.decayedAt >= 2*(e.tuning.PullDelay+c.View.GetMaxRoundTrip()) {
+		p.decayedAt = c.Now
+		for group := range p.extraSlots {
+			p.extraSlots[group] /= 4
+		}
+	}
+	var slotCounts []int
 	for s := range e.listUnresolvedSlots() {
 		age := c.Now - s.deliveredAt
-		if age < e.tuning.PullDelay && c.ClusterTime-age-s.slot.GetEndTime() < staleSlotAge || pulledCount == maxPulledSlots {
+		if age < e.tuning.PullDelay && c.ClusterTime-age-s.slot.GetEndTime() < staleSlotAge {
 			break
 		}
-		if s.pullCount == 0 || c.Now >= s.nextPullAt {
-			pulledCount++
-			e.pullSlot(s)
-			s.nextPullAt = c.Now + e.tuning.PullDelay
-			if s.pullCount++; s.pullCount > 1 {
-				s.nextPullAt += min(max(c.View.GetMaxRoundTrip(), age/2), maxPullInterval)
+		if slotCounts == nil {
+			slotCounts = make([]int, c.Layout.GroupCount)
+		}
+		e.pullSlot(s, slotCounts)
+	}
+}
+
+// pullSlot asks each group whose reports s lacks, unless it has too many older slots: first its
+// local replica, then all. slotCounts holds the number of those by group.
+func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
+	c := e.context
+	if c.Now >= s.nextScanAt { // A backlog has thousands of slots, so each is examined rarely.
+		s.nextScanAt = c.Now + min(max(e.tuning.PullDelay, (c.Now-s.deliveredAt)/2), maxPullInterval)
+		e.listMissingReports(s)
+	}
+	for i := range s.pulls {
+		pull := &s.pulls[i]
+		if slotCounts[pull.group]++; slotCounts[pull.group] > minPulledSlots+e.puller.extraSlots[pull.group] || c.Now < pull.repeatAt {
+			continue
+		}
+		message, local := &wire.Pull{Slot: s.slot}, c.GetLocalReplica(pull.group)
+		for t := range s.listUnresolvedTasks() {
+			if participant := t.program.GetParticipant(pull.group); participant >= 0 && t.reports[participant] == nil && t.acceptsReports() {
+				message.IDs = append(message.IDs, t.ID)
+			}
+		}
+		if pull.repeatAt = c.Now + e.tuning.PullDelay; len(message.IDs) == 0 {
+			slotCounts[pull.group]--
+			s.nextScanAt = c.Now
+			continue
+		}
+		c.Counters[protocol.ReportPulls]++
+		c.Send(local, protocol.RoutePaced, message)
+		if pull.count++; pull.count > 1 || c.View.Health[local] != wire.Healthy {
+			pull.repeatAt += min(max(c.View.GetMaxRoundTrip(), (c.Now-s.deliveredAt)/4), maxPullInterval)
+			for _, region := range c.View.NearestRegions {
+				c.Send(c.Layout.GetNode(region, pull.group), protocol.RoutePaced, message)
 			}
 		}
 	}
 }
 
-func (e *Executor) pullSlot(s *slotState) {
-	c := e.context
-	ids := make([][]wire.AttemptID, c.Layout.GroupCount)
+// groupPull is the state of asking one group for the reports of one slot.
+type groupPull struct {
+	group, count int
+	repeatAt     time.Duration
+}
+
+// acceptsReports is false for a task that needs none, or is throttled and would drop them.
+func (t *task) acceptsReports() bool {
+	return !t.isExcluded && t.effects == nil && (t.stage != stageQueued || t.waitCount > 0)
+}
+
+// listMissingReports makes s.pulls hold exactly the groups whose reports s lacks.
+func (e *Executor) listMissingReports(s *slotState) {
+	isMissing := make([]bool, e.context.Layout.GroupCount)
 	for t := range s.listUnresolvedTasks() {
-		// A throttled task would drop the answer.
-		if t.isExcluded || t.effects != nil || t.stage == stageQueued && t.waitCount == 0 {
-			continue
-		}
-		for participant, report := range t.reports {
-			if group := t.program.Groups[participant]; report == nil && participant != t.program.Participant {
-				ids[group] = append(ids[group], t.ID)
+		for participant := 0; participant < len(t.reports) && t.acceptsReports(); participant++ {
+			if t.reports[participant] == nil && participant != t.program.Participant {
+				isMissing[t.program.Groups[participant]] = true
 			}
 		}
 	}
-	for group := range ids {
-		// The reports of a group that is behind everywhere are not lost, only not made yet.
-		if len(ids[group]) == 0 || c.Now-s.deliveredAt < e.tuning.PullDelay+2*c.View.Groups[group].Lag && c.View.Groups[group].Lag > 0 && s.pullCount < 3 {
-			continue
-		}
-		c.Counters[protocol.ReportPulls]++
-		pull, local := &wire.Pull{Slot: s.slot, IDs: ids[group]}, c.GetLocalReplica(group)
-		c.Send(local, protocol.RoutePaced, pull)
-		if s.pullCount > 0 || c.View.Health[local] == wire.Silent {
-			for region := range c.Layout.RegionCount {
-				if region != c.Region {
-					c.Send(c.Layout.GetNode(region, group), protocol.RoutePaced, pull)
-				}
-			}
+	s.pulls = slices.DeleteFunc(s.pulls, func(pull groupPull) bool { return !isMissing[pull.group] })
+	for _, pull := range s.pulls {
+		isMissing[pull.group] = false
+	}
+	for group := range isMissing {
+		if isMissing[group] {
+			s.pulls = append(s.pulls, groupPull{group: group})
 		}
 	}
+}
+
+// widenPulls follows an answer of group that supplied a missing report.
+func (e *Executor) widenPulls(group int) {
+	e.puller.extraSlots[group] = min(e.puller.extraSlots[group]+8, maxPulledSlots)
 }

@@ -41,8 +41,8 @@ func (e *Executor) readRecords(query recordQuery, after, through state.Slot, max
 
 // handleRecordRequest starts to serve a peer that catches up.
 func (e *Executor) handleRecordRequest(peer topology.NodeID, request *wire.RecordRequest) {
-	if request.After < e.writer.applied && e.context.Layout.GetGroup(peer) == e.context.Group {
-		e.readRecords(recordQuery{peer: peer}, request.After, e.writer.applied, min(max(request.MaxBytes, 1), maxRecordAnswerBytes))
+	if through := min(request.Through, e.writer.applied); request.After < through && e.context.Layout.GetGroup(peer) == e.context.Group {
+		e.readRecords(recordQuery{peer: peer}, request.After, through, min(max(request.MaxBytes, 1), maxRecordAnswerBytes))
 	}
 }
 

@@ -41,41 +41,48 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 
 func (e *Executor) handleReports(reports *wire.Reports) {
 	var report wire.Report
+	isUseful := false
 	for reader := wire.NewReader(reports.Data); reader.ReadReport(&report) && report.Group < e.context.Layout.GroupCount; {
 		if reported := &e.sharing.watched[report.Group].reportedSlot; reports.Route == wire.RouteDirect {
 			*reported = max(*reported, report.Slot)
 		}
 		if report.Slot <= e.delivered {
-			e.handleReport(&report, reports.Route)
+			isUseful = e.handleReport(&report, reports.Route) || isUseful
 		} else if e.hasEarlyRoom() {
 			s := e.holdSlot(report.Slot, len(report.Data))
 			s.earlyReports = append(s.earlyReports, earlyReport{report, reports.Route})
 		}
 	}
+	if isUseful && reports.Route == wire.RoutePulled && report.Group < e.context.Layout.GroupCount {
+		e.widenPulls(report.Group)
+	}
 }
 
-// handleReport accepts another group's report for a delivered slot. All copies of it are equal.
-func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) {
+// handleReport accepts another group's report for a delivered slot, and returns whether it was
+// missing. All copies of it are equal.
+func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) bool {
 	s, index := e.findAttempt(report.Ref)
 	if s == nil {
 		if e.isRetained(report.Slot) && report.Data.GetVerdict() != txn.VerdictExcluded && report.Group != e.context.Group {
 			e.sendReport(report.Group, report.Ref, txn.ExcludedReport)
 		}
-		return
+		return false
 	}
 	t := s.tasks[index]
 	// A large report that cannot be used yet is pulled again when there is memory for it.
 	if t == nil || len(report.Data) >= largeReadBytes && t.stage == stageQueued && !t.isLarge && !e.hasCapacity() {
-		return
+		return false
 	}
-	if !e.addReport(t, report.Group, report.Data) || !e.sharing.isShared(t) {
-		return
-	}
-	if route == wire.RouteDerived {
+	switch {
+	case !e.addReport(t, report.Group, report.Data):
+		return false
+	case !e.sharing.isShared(t):
+	case route == wire.RouteDerived:
 		e.sharing.advancedAt, e.sharing.reshareCount = e.context.Now, 0
-	} else {
+	default:
 		e.forwardReport(t, report.Group, report.Data)
 	}
+	return true
 }
 
 // addReport stores a report and returns whether it was missing.

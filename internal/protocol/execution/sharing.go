@@ -16,7 +16,7 @@ const (
 	// everything is shared again, unless derived reports are still arriving. Progress alone
 	// proves nothing: a chain that the evaluator lost advances too.
 	reshareInterval = 200 * time.Millisecond
-	maxReshareShift = 4
+	maxReshareShift = 6
 	// maxSharedBytes bounds the program and the values that one task shares.
 	maxSharedBytes = 32 << 10
 )
@@ -139,7 +139,7 @@ func (e *Executor) shareTasks() {
 
 // countFinishedShares returns the length of the prefix of shared that is no longer queued.
 func (e *Executor) countFinishedShares() (count int) {
-	for shared := e.sharing.shared; count < len(shared) && (!shared[count].isBefore(stageReported) || shared[count].task.isDeferred); {
+	for shared := e.sharing.shared; count < len(shared) && !shared[count].isBefore(stageReported); {
 		count++
 	}
 	return count
@@ -179,7 +179,7 @@ func (e *Executor) shareTask(t *task) bool {
 		return s.isShared(t)
 	}
 	t.isUnsharable = true
-	if t.isUndecided || t.loadCount > 0 || t.isExcluded || t.isDeferred || t.effects != nil || len(t.program.Scans) > 0 {
+	if t.isUndecided || t.loadCount > 0 || t.effects != nil || len(t.program.Scans) > 0 {
 		return false
 	}
 	start := len(s.blockers)
@@ -191,13 +191,6 @@ func (e *Executor) shareTask(t *task) bool {
 	for _, blocker := range blockers {
 		if !s.isShared(blocker) && ((t.Slot-blocker.Slot).GetEndTime() >= e.tuning.ShareSpan || !e.shareTask(blocker)) {
 			t.nextWaiter, blocker.firstWaiter = blocker.firstWaiter, t
-			return false
-		}
-	}
-	// The evaluator does not track stored results.
-	if t.storesResult {
-		if earlier := t.keys[len(t.keys)-1].previousUser; earlier.isBefore(stageResolved) {
-			t.nextWaiter, earlier.task.firstWaiter = earlier.task.firstWaiter, t
 			return false
 		}
 	}
@@ -220,16 +213,18 @@ func (e *Executor) shareTask(t *task) bool {
 
 // describeTask sets sharing.dependency to the sources of the task's report, unless it is large.
 func (e *Executor) describeTask(t *task, blockers []*task) bool {
-	e.assignVersion(t)
+	if !t.isExcluded {
+		e.assignVersion(t)
+	}
 	d, size := &e.sharing.dependency, len(t.body)
 	*d = wire.Dependency{
 		Ref: t.Ref, Program: t.body, WriteVersion: t.version, Predecessors: d.Predecessors[:0], Keys: d.Keys[:0],
-		Reported: t.stage == stageReported, OmitsValues: t.omitsValues,
+		Reported: t.stage == stageReported, OmitsValues: t.omitsValues, Excluded: t.isExcluded,
 	}
 	for _, blocker := range blockers {
 		d.Predecessors = append(d.Predecessors, blocker.Ref)
 	}
-	for i := range t.getDataKeys() {
+	for i := range t.keys {
 		switch key := &t.keys[i]; {
 		case key.previousUser.isBefore(stageResolved):
 			d.Keys = append(d.Keys, wire.KeySource{Writer: key.previousUser.ref, WriterIndex: key.previousUser.index})
@@ -239,8 +234,7 @@ func (e *Executor) describeTask(t *task, blockers []*task) bool {
 			d.Keys, size = append(d.Keys, wire.KeySource{State: key.getCurrent().KeyState}), size+len(key.getCurrent().Value)
 		}
 	}
-	d.StoredResult = t.getStoredResult()
-	return size+len(d.StoredResult) <= maxSharedBytes
+	return size <= maxSharedBytes
 }
 
 func (e *Executor) forwardReport(t *task, group int, data txn.Report) {

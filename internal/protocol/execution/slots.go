@@ -50,8 +50,8 @@ type slotState struct {
 	unresolvedCount, undecidedCount int
 	deliveredAt                     time.Duration
 	trace                           txn.Trace
-	pullCount                       int
-	nextPullAt                      time.Duration
+	pulls                           []groupPull // As of nextScanAt.
+	nextScanAt                      time.Duration
 }
 
 func (s *slotState) addTask(t *task, known answer) {

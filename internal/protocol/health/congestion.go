@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -42,7 +41,7 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 		delays := append(buffer[:0], entry.Delay)
 		for region := range m.column {
 			if peer := &m.column[region]; m.isHeard(peer) {
-				delays = append(delays, findDelay(m.getCongestion(peer), entry.Partition))
+				delays = append(delays, m.getCongestion(peer).FindDelay(entry.Partition))
 			}
 		}
 		if entry.Delay = getLowerMedian(delays); entry.Delay > 0 {
@@ -60,16 +59,6 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 		}
 	}
 	m.row[c.Group].congestion, m.row[c.Group].congestionUntil, m.congestionChanged = agreed, c.Now+congestionLifetime, false
-}
-
-func findDelay(congestion *wire.Congestion, partition uint64) time.Duration {
-	if congestion != nil {
-		compare := func(entry wire.PartitionDelay, partition uint64) int { return cmp.Compare(entry.Partition, partition) }
-		if index, found := slices.BinarySearchFunc(congestion.Partitions, partition, compare); found {
-			return congestion.Partitions[index].Delay
-		}
-	}
-	return 0
 }
 
 func (m *Monitor) updateCongestion(view *protocol.View) {

@@ -36,7 +36,8 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 			nearest = append(nearest, region)
 		}
 		switch peer := &m.column[region]; {
-		case m.isResponsive(peer) && peer.heartbeat.HasDelay:
+		// A peer that has just started measures frames that have waited for its connections.
+		case m.isResponsive(peer) && peer.heartbeat.HasDelay && peer.heartbeat.Lag < view.GetBlockedLag()/4:
 			delays[region], jitters[region] = peer.heartbeat.Delay, peer.heartbeat.Jitter
 		case m.isRegionReachable(view, region):
 			delays[region], jitters[region] = view.RoundTrips[region]/2, view.RoundTrips[region]/32

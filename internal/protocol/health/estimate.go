@@ -15,6 +15,10 @@ import (
 // evaluator faster than it can be used.
 const evaluatorProposalInterval = 200 * time.Millisecond
 
+// maxRegionLag bounds the lag that a node's region can excuse. A region that is far behind while its
+// groups are not, as after an outage, consists of slow nodes.
+const maxRegionLag = 100 * time.Millisecond
+
 // getLowerMedian sorts values, which must not be empty.
 func getLowerMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
@@ -60,7 +64,7 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 			lags = append(lags, lag)
 		}
 	}
-	regionLag := getLowerMedian(lags)
+	regionLag := min(getLowerMedian(lags), maxRegionLag)
 	for group := range m.row {
 		if lag, ok := getLag(group); ok {
 			// Lags scatter in proportion to an overload, and substitution would add to it.

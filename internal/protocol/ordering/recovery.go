@@ -33,9 +33,9 @@ const (
 // majority with no lost write. That majority intersects every quorum of an older
 // generation, so the first votes repeat whatever was or may yet be decided there.
 type recovery struct {
-	generation wire.Generation
-	changedAt  time.Duration
-	states     [topology.MaxRegionCount]*wire.State // Of this generation, without History.
+	generation, previous wire.Generation
+	changedAt            time.Duration
+	states               [topology.MaxRegionCount]*wire.State // Of this generation, without History.
 
 	voting   bool
 	adopting bool // The first votes of a generation are not durable yet.
@@ -114,7 +114,7 @@ func (r *Replica) mergeGeneration(other wire.Generation) {
 func (r *Replica) enterGeneration(generation wire.Generation) {
 	r.context.Counters[protocol.GenerationChanges]++
 	recovery := &r.recovery
-	recovery.generation, recovery.changedAt, recovery.voting = generation, r.context.Now, false
+	recovery.previous, recovery.generation, recovery.changedAt, recovery.voting = recovery.generation, generation, r.context.Now, false
 	recovery.stateTimer = protocol.Timer{}
 	clear(recovery.states[:])
 	clear(r.peerClosed[:])
@@ -124,7 +124,7 @@ func (r *Replica) enterGeneration(generation wire.Generation) {
 		clear(in.lastVotes[:])
 		clear(in.lastConfirms[:])
 		in.lastVotes[self], in.lastConfirms[self] = vote, confirm
-		in.phases, in.ownPhase, in.ownConfirmed = nil, 0, false
+		in.previousPhases, in.phases, in.ownPhase, in.ownConfirmed = in.phases, nil, 0, false
 	}
 }
 

@@ -116,6 +116,8 @@ func (r *Replica) handleConsensus(region int, message *wire.Consensus) {
 			if ballot.Kind == wire.Vote && ballot.Phase == 1 && ballot.Replica == region {
 				r.pushBodies(ballot)
 			}
+		} else if message.Generation == r.recovery.previous {
+			r.countPreviousBallot(ballot)
 		}
 	}
 }
@@ -144,6 +146,25 @@ func (r *Replica) countBallot(ballot *wire.Ballot) {
 			} else if len(decision) > 0 {
 				r.context.Counters[protocol.SlotsDecidedSlow]++
 			}
+		}
+	}
+	r.advanceDecided()
+}
+
+// countPreviousBallot adds a ballot that was in flight when the generation changed. The replica
+// decides as it would have if it had learned of the change later, so a peer's restart delays only
+// the slots that had no votes yet.
+func (r *Replica) countPreviousBallot(ballot *wire.Ballot) {
+	for _, in := range r.coverUndecided(ballot) {
+		if in.decided {
+			continue
+		}
+		previous := instance{phases: in.previousPhases}
+		previous.addBallot(ballot)
+		if decision, ok := previous.findDecision(r.quorums); ok {
+			r.decideInstance(in, decision)
+		} else {
+			in.previousPhases = previous.phases
 		}
 	}
 	r.advanceDecided()
