@@ -77,7 +77,7 @@ func (c *call) newError(failure *txn.Error, cause error) *Error {
 func (c *Client) startAttempt(call *call, now time.Duration) {
 	e := c.selectEndpoint(call, now)
 	if e == nil {
-		c.unrouted = append(c.unrouted, attempt{call: call, deadline: now + c.options.AttemptTimeout})
+		c.unrouted = append(c.unrouted, attempt{call: call, sentAt: now})
 		return
 	}
 	c.enqueueCall(e, call, false, now)
@@ -93,10 +93,11 @@ func (c *Client) endAttempt(e *endpoint, call *call, failure *txn.Error, now tim
 	call.outstanding[slices.Index(call.outstanding[:], e)] = nil
 	call.hasUnknownAttempt = call.hasUnknownAttempt || failure.IsOutcomeUnknown()
 	call.lastEndpoint = e
+	c.wakeMonitor()
 	if failure.Code == CodeUnavailable {
 		e.penalizedUntil = now + unavailablePenalty
 	}
-	if call.isFinished || slices.ContainsFunc(call.outstanding[:], func(other *endpoint) bool { return other != nil && !other.isSilent }) {
+	if call.isFinished || slices.ContainsFunc(call.outstanding[:], func(other *endpoint) bool { return other != nil && !other.isOverdue() }) {
 		return
 	}
 	if failure.Code == CodeUnavailable && call.redirectCount < maxRedirectCount {
@@ -171,8 +172,10 @@ func newBudget(tokensPerRequest, maxTokens float64) budget {
 
 func (b *budget) addRequest() { b.tokens = min(b.tokens+b.tokensPerRequest, b.maxTokens) }
 
+func (b *budget) hasToken() bool { return b.tokens >= 1 }
+
 func (b *budget) takeToken() bool {
-	if b.tokens < 1 {
+	if !b.hasToken() {
 		return false
 	}
 	b.tokens--

@@ -9,7 +9,7 @@
 //		Move("{bob}/item/7", "{alice}/item/7"))
 //
 // A Client batches concurrent transactions on one stream per node, retries with
-// the same request ID, and hedges when a node pauses. A transaction applies at
+// the same request ID, and avoids and hedges around a slow or paused node. A transaction applies at
 // most once, and an *Error tells whether it may have applied.
 package client
 
@@ -44,13 +44,16 @@ type Client struct {
 	endpoints     []*endpoint
 	currentIndex  int           // Of the endpoint that collects the current batch.
 	lastFlushAt   time.Duration // Of a batch on any endpoint.
+	lastTickAt    time.Duration
+	references    [stepCount]time.Duration
+	requestCount  int
 	inFlightCount int
 	retries       retryHeap
 	unrouted      []attempt // Wait for a connection, oldest first.
 	finished      []*call   // Their callbacks run when the mutex is released.
 	retryBudget   budget
 	hedgeBudget   budget
-	isMonitorIdle bool
+	isMonitorIdle bool // Its next tick is more than tickInterval away.
 	isClosed      bool
 	// connectionChanged is closed and replaced when a connection opens or fails.
 	connectionChanged chan struct{}
@@ -176,6 +179,7 @@ func (c *Client) startCall(call *call, transaction *Txn) {
 	case c.inFlightCount > c.options.MaxInFlight:
 		c.failCall(call, errTooManyInFlight, nil)
 	default:
+		c.requestCount++
 		c.retryBudget.addRequest()
 		c.hedgeBudget.addRequest()
 		c.startAttempt(call, call.submittedAt)

@@ -114,7 +114,7 @@ func (c *Client) recordConnection(e *endpoint, header apicodec.Header, disconnec
 	e.connectionErr = nil
 	e.connectionState = connectionState{isConnected: true, disconnect: disconnect, node: *header.Node}
 	c.handleMessage(e, header, nil, now)
-	e.sendPing(now)
+	e.sendPing(c.requestCount, now)
 	c.discoverStandby(e)
 	c.announceConnectionChange()
 }
@@ -199,19 +199,39 @@ func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 }
 
 func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []receivedReply, now time.Duration) {
-	// A node that resumes has a backlog of about the length of its pause.
-	if silence := now - e.suspectedAt; e.isSilent && silence >= maxShortSilence {
-		e.penalizedUntil = max(e.penalizedUntil, now+min(silence, maxResumePenalty))
+	e.lastHeardAt, e.clockOffset, e.isLagging = now, header.ClusterTime-now, header.IsLagging
+	if header.Pong && e.isPongAwaited {
+		c.recordPong(e, now)
 	}
-	e.recordMessage(header.Pong, now)
-	e.clockOffset = header.ClusterTime - now
+	// A message adds at most one sample to each mean.
+	var stampWait time.Duration
+	transferTime := e.getTransferTime()
+	for _, acknowledgement := range header.Acknowledgements {
+		stampWait = max(stampWait, e.markStamped(acknowledgement, now))
+	}
+	resultDelay, hasNextResult := time.Duration(0), false
 	for _, reply := range replies {
-		switch call := e.takeAttempt(reply.tag); {
-		case call == nil: // The attempt has timed out.
+		switch answered := e.getAttempt(reply.tag); {
+		case answered == nil: // The attempt has timed out.
 		case reply.err != nil:
-			c.endAttempt(e, call, reply.err, now)
+			c.endAttempt(e, e.takeAttempt(reply.tag), reply.err, now)
 		default:
-			c.completeCall(call, reply.result)
+			// The result of a hedge may be a copy, which says nothing about earlier calls.
+			if !answered.isHedge && !answered.isStamped {
+				stampWait = max(stampWait, now-answered.sentAt)
+			} else if !answered.isHedge && reply.tag >= e.nextResultTag {
+				e.nextResultTag, resultDelay, hasNextResult = reply.tag+1, now-answered.dueAt, true
+			}
+			c.completeCall(e.takeAttempt(reply.tag), reply.result)
 		}
+	}
+	if stampWait > 0 {
+		c.addSample(e, stepStamp, stampWait-transferTime)
+	}
+	if hasNextResult {
+		c.addSample(e, stepResult, resultDelay)
+	}
+	if e.lag > 0 {
+		e.lag = min(e.lag, c.measureLag(e, now))
 	}
 }

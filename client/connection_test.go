@@ -60,6 +60,39 @@ func TestConcurrentTransactionsGetTheirOwnResults(t *testing.T) {
 	require.NoError(t, group.Wait())
 }
 
+func TestBurstGetsNoRefusal(t *testing.T) {
+	const callCount = 10000
+	calls, errs := make(chan txn.Call, callCount), make(chan error, callCount)
+	server := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: func(call txn.Call) { calls <- call }})
+	c := connectClient(t, client.Options{Endpoints: []string{server.Address}, MaxAttempts: 1, AttemptTimeout: time.Minute})
+	for range callCount {
+		c.CommitAsync(newTrade(client.NewTxn()), func(_ *client.Result, err error) { errs <- err })
+	}
+	var outstanding []txn.Call
+	for len(outstanding) < callCount {
+		select {
+		case call := <-calls:
+			outstanding = append(outstanding, call)
+		case err := <-errs:
+			require.FailNow(t, "a call ended before the backend answered", "%v", err)
+		}
+	}
+	for _, call := range outstanding {
+		apitest.CommitCall(call)
+	}
+	for range callCount {
+		require.NoError(t, <-errs)
+	}
+}
+
+var receipt = make([]byte, 64)
+
+func newTrade(transaction *client.Txn) *client.Txn {
+	return transaction.IfAtLeast("{a123456}/balance", 30).IfExists("{a654321}/item/1234567").
+		Add("{a123456}/balance", -30).Add("{a654321}/balance", 30).
+		Move("{a654321}/item/1234567", "{a123456}/item/1234567").Put("{a123456}/receipt/123456789", receipt)
+}
+
 func TestHedgeReachesAStandbyThatIsNotListed(t *testing.T) {
 	var hedgeCount atomic.Int32
 	standby := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: api.Identity{Name: "b"}, Handle: func(call txn.Call) {

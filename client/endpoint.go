@@ -16,13 +16,11 @@ const (
 	maxBatchCount = 256
 	// maxIDSkew is the distance from the cluster time at which an ID is replaced.
 	maxIDSkew = 10 * time.Second
+	// Pings measure a node's delay, also while it gets no calls. A client sends at
+	// most one per requestsPerProbe requests, so that many idle clients cost nothing.
+	minProbeInterval = 25 * time.Millisecond
+	requestsPerProbe = 4
 )
-
-// attempt is one send of a call. Its call is nil once it has ended.
-type attempt struct {
-	call     *call
-	deadline time.Duration
-}
 
 // outgoingCall is an attempt that awaits the sending goroutine.
 type outgoingCall struct {
@@ -52,14 +50,14 @@ type connectionState struct {
 	clockOffset    time.Duration
 	penalizedUntil time.Duration
 
-	// attempts[i] has tag firstTag+i. All have the same timeout, so they are also
-	// in order of deadline.
-	attempts         []attempt
-	firstTag         uint64
-	outstandingCount int
-	unsent           []outgoingCall
+	attemptQueue
+	unsent []outgoingCall
+	delays
 
-	liveness
+	lastHeardAt                 time.Duration
+	isPingUnsent, isPongAwaited bool
+	lastPingAt                  time.Duration
+	requestCountAtPing          int // Client.requestCount at lastPingAt.
 }
 
 func newEndpoint(address string) *endpoint {
@@ -78,7 +76,9 @@ func (c *Client) selectEndpoint(call *call, now time.Duration) *endpoint {
 			continue
 		}
 		cost := 0
-		for _, isAvoided := range [...]bool{e.isSilent, e == call.lastEndpoint, now < e.penalizedUntil, e.isDiscovered} {
+		for _, isAvoided := range [...]bool{
+			e.isOverdue(), e == call.lastEndpoint, now < e.penalizedUntil, e.isLagging, e.isStalled(), e.isSlow, e.isDiscovered,
+		} {
 			if cost *= 2; isAvoided {
 				cost++
 			}
@@ -112,47 +112,38 @@ func (c *Client) enqueueCall(e *endpoint, call *call, isHedge bool, now time.Dur
 		call.FirstEndpoint = e.address
 	}
 	call.outstanding[slices.Index(call.outstanding[:], nil)] = e
-	tag := e.firstTag + uint64(len(e.attempts))
-	e.attempts = append(e.attempts, attempt{call: call, deadline: now + c.options.AttemptTimeout})
+	tag := e.addAttempt(call, isHedge, now)
 	e.unsent = append(e.unsent, outgoingCall{apicodec.Call{Tag: tag, Hedge: isHedge, Request: call.body}, call.RequestID})
-	e.outstandingCount++
-	e.unacknowledgedBytes += len(call.body)
 }
 
 // flushEndpoint sends the batch of e and moves on to the next endpoint.
 func (c *Client) flushEndpoint(e *endpoint, now time.Duration) {
+	c.probeEndpoint(e, now)
 	sendSignal(e.senderSignal)
-	if !e.isAwaited {
-		e.isAwaited, e.awaitedAt = true, now
-	}
 	c.lastFlushAt = now
 	if c.endpoints[c.currentIndex] == e {
 		c.currentIndex = (c.currentIndex + 1) % len(c.endpoints)
 	}
 }
 
-// takeAttempt ends the attempt with tag and returns its call, or nil if it has
-// already ended.
-func (e *endpoint) takeAttempt(tag uint64) *call {
-	index := tag - e.firstTag
-	if index >= uint64(len(e.attempts)) || e.attempts[index].call == nil {
-		return nil
+// probeEndpoint pings e if its delay is due to be measured again.
+func (c *Client) probeEndpoint(e *endpoint, now time.Duration) {
+	if now-e.lastPingAt >= minProbeInterval && c.requestCount-e.requestCountAtPing >= requestsPerProbe*len(c.endpoints) {
+		e.sendPing(c.requestCount, now)
 	}
-	call := e.attempts[index].call
-	e.attempts[index].call = nil
-	e.outstandingCount--
-	for len(e.attempts) > 0 && e.attempts[0].call == nil {
-		e.attempts = e.attempts[1:]
-		e.firstTag++
-	}
-	return call
 }
 
-// endAttempts ends the attempts on e whose deadline is at most maxDeadline, with
-// an unknown outcome.
-func (c *Client) endAttempts(e *endpoint, maxDeadline time.Duration, message string, now time.Duration) {
+func (e *endpoint) sendPing(requestCount int, now time.Duration) {
+	if e.isConnected && !e.isPongAwaited {
+		e.isPingUnsent, e.isPongAwaited, e.lastPingAt, e.requestCountAtPing = true, true, now, requestCount
+		sendSignal(e.senderSignal)
+	}
+}
+
+// endAttempts ends the attempts on e that were sent by maxSentAt, with an unknown outcome.
+func (c *Client) endAttempts(e *endpoint, maxSentAt time.Duration, message string, now time.Duration) {
 	failure := &txn.Error{Code: CodeUnknown, Message: message}
-	for len(e.attempts) > 0 && e.attempts[0].deadline <= maxDeadline {
+	for len(e.attempts) > 0 && e.attempts[0].sentAt <= maxSentAt {
 		c.endAttempt(e, e.takeAttempt(e.firstTag), failure, now)
 	}
 }

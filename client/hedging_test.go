@@ -1,7 +1,7 @@
 package client
 
 import (
-	"slices"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,51 +10,84 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-func TestSilentNodeIsHedgedToItsStandbyAndAvoided(t *testing.T) {
+// maxLatency is 1.5 round trips of 150 ms, of which a healthy call takes 1.1.
+const maxLatency = 225 * time.Millisecond
+
+// summarizeOutcomes requires a result for each transaction.
+func summarizeOutcomes(t *testing.T, outcomes []*outcome) (longestLatency time.Duration, hedgedShare float64) {
+	for _, o := range outcomes {
+		require.NoError(t, o.err)
+		if longestLatency = max(longestLatency, o.latency); o.result.HedgeDelay > 0 {
+			hedgedShare += 1 / float64(len(outcomes))
+		}
+	}
+	t.Logf("longest latency %v, %.2f%% hedged", longestLatency, 100*hedgedShare)
+	return longestLatency, hedgedShare
+}
+
+func TestUnstampedCallIsHedgedToTheStandby(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
 	region.nodes[0].isPaused = true
 	o := region.submitWrite()
-	region.advanceTime(7 * time.Millisecond)
+	region.advanceTime(hedgeLag)
 	require.Equal(t, []int{1, 0, 0}, region.getCallCounts())
-	region.advanceTime(3 * time.Millisecond)
+	region.advanceTime(10 * time.Millisecond)
 	require.Equal(t, []int{1, 1, 0}, region.getCallCounts())
 
 	hedge := region.answerCall(1, nil)
 	require.True(t, hedge.Hedge)
 	require.Equal(t, region.nodes[0].calls[0].id, hedge.id)
-	require.InDelta(t, 9*time.Millisecond, o.result.HedgeDelay, float64(time.Millisecond))
+	require.Greater(t, o.result.HedgeDelay, hedgeLag)
 	require.Zero(t, o.result.RetryCount)
-
-	submitWrites := func() {
-		for range 6 {
-			region.submitWrite()
-			region.advanceTime(2 * time.Millisecond)
-		}
-	}
-	submitWrites()
-	require.Equal(t, []int{1, 3, 3}, region.getCallCounts())
-	region.nodes[0].isPaused = false
 	region.answerCall(0, nil)
 	require.Equal(t, 1, o.callbackCount, "the first result wins")
-	submitWrites()
-	require.Equal(t, []int{2, 5, 5}, region.getCallCounts())
 }
 
-func TestHedgeMovesOnFromAPausedStandby(t *testing.T) {
+func TestStampedWriteIsHedgedWhenDueAndAReadAtOnce(t *testing.T) {
+	region := newScriptedRegion(t, 2, Options{})
+	for _, transaction := range []*Txn{NewTxn().Delete("a"), NewTxn().Get("a"), NewTxn().Delete("unstamped")} {
+		region.advanceTime(2 * tickInterval)
+		region.currentIndex, region.nodes[0].isPaused = 0, transaction.Operations[0].Key == "unstamped"
+		region.submitTransaction(transaction)
+	}
+	region.advanceTime(testLatency - 20*time.Millisecond)
+	require.Equal(t, []int{3, 2}, region.getCallCounts())
+	region.advanceTime(20 * time.Millisecond)
+	require.Equal(t, []int{3, 3}, region.getCallCounts())
+}
+
+func TestLoneCallIsAtTheStandbyBeforeTheCopyOfItsResult(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
-	region.nodes[0].isPaused, region.nodes[1].isPaused = true, true
+	region.answersWhenDue = true
 	o := region.submitWrite()
-	region.advanceTime(22 * time.Millisecond)
-	require.Equal(t, []int{1, 1, 1}, region.getCallCounts())
-	region.answerCall(2, nil)
-	require.NotNil(t, o.result)
+	region.advanceTime(testLatency - time.Millisecond)
+	region.nodes[0].isPaused = true
+	region.advanceTime(300 * time.Millisecond)
+	require.InDelta(t, testLatency+copyDelay, o.latency, float64(2*tickInterval))
+}
+
+func TestPausesCostAtMostTheDetection(t *testing.T) {
+	for name, pausedCount := range map[string]int{"one node": 1, "a node and its standby": 2} {
+		t.Run(name, func(t *testing.T) {
+			region := newScriptedRegion(t, 4, Options{})
+			region.hedgeBudget.tokens = 0 // The requests must pay for the hedges.
+			const period = 2001 * time.Millisecond
+			longestLatency, hedgedShare := summarizeOutcomes(t, region.runLoad(8*period, func(elapsed time.Duration) {
+				for i := range region.nodes {
+					region.nodes[i].isPaused = elapsed%period > period-300*time.Millisecond && (i+int(elapsed/period))%4 < pausedCount
+				}
+			}))
+			require.Less(t, longestLatency, maxLatency)
+			require.Less(t, hedgedShare, 0.025*float64(pausedCount))
+		})
+	}
 }
 
 func TestHedgeMovesOnFromADrainingStandby(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
 	region.nodes[0].isPaused = true
 	region.submitWrite()
-	region.advanceTime(10 * time.Millisecond)
+	region.advanceTime(30 * time.Millisecond)
 	region.answerCall(1, &txn.Error{Code: CodeUnavailable})
 	region.advanceTime(tickInterval)
 	require.Equal(t, []int{1, 0, 1}, region.getCallCounts())
@@ -62,7 +95,7 @@ func TestHedgeMovesOnFromADrainingStandby(t *testing.T) {
 
 func TestNoHedgeWithoutEvidenceAgainstTheNode(t *testing.T) {
 	for name, prepare := range map[string]func(*scriptedRegion){
-		"node sends heartbeats": func(*scriptedRegion) {},
+		"result is not due": func(*scriptedRegion) {},
 		"client receives from no node": func(region *scriptedRegion) {
 			for i := range region.nodes {
 				region.nodes[i].isPaused = true
@@ -73,11 +106,9 @@ func TestNoHedgeWithoutEvidenceAgainstTheNode(t *testing.T) {
 			region.endpoints[0].isReceiving.Store(true)
 		},
 		"client was descheduled": func(region *scriptedRegion) {
-			region.now += 300 * time.Millisecond
-			region.sendMessage(1)
-			region.runLocked(func() { region.runTick(300*time.Millisecond, region.now) })
-			region.now += tickInterval
-			region.sendMessage(1)
+			region.now += 50 * time.Millisecond
+			region.endpoints[1].lastHeardAt = region.now
+			region.runMonitorStep()
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -90,68 +121,88 @@ func TestNoHedgeWithoutEvidenceAgainstTheNode(t *testing.T) {
 	}
 }
 
-func TestShortSilencesRaiseTheThresholdForAWhile(t *testing.T) {
+func TestLargeRequestHasTimeForItsTransfer(t *testing.T) {
 	region := newScriptedRegion(t, 2, Options{})
-	isHedgedWithin := func(pause time.Duration) bool {
-		region.currentIndex, region.nodes[0].isPaused = 0, true
-		o := region.submitWrite()
-		region.advanceTime(pause)
-		region.nodes[0].isPaused = false
-		for region.findBusyNode() >= 0 {
-			region.answerCall(region.findBusyNode(), nil)
-		}
-		region.advanceTime(100 * time.Millisecond)
-		return o.result.HedgeDelay > 0
-	}
-	hedgedCount := 0
-	for range 10 {
-		if isHedgedWithin(15 * time.Millisecond) {
-			hedgedCount++
-		}
-	}
-	require.Equal(t, 2, hedgedCount)
-	require.True(t, isHedgedWithin(300*time.Millisecond))
-	region.advanceTime(15 * time.Second)
-	require.True(t, isHedgedWithin(11*time.Millisecond))
+	region.nodes[0].stampDelay = 2 * hedgeLag
+	value := make([]byte, txn.MaxValueBytes)
+	region.submitTransaction(NewTxn().Put("a", value).Put("b", value).Put("c", value))
+	region.advanceTime(100 * time.Millisecond)
+	require.Equal(t, []int{1, 0}, region.getCallCounts())
 }
 
-func TestHedgeBudgetCoversRepeatedPauses(t *testing.T) {
-	region := newScriptedRegion(t, 3, Options{})
-	region.hedgeBudget.tokens = 0
-	const latency, requestsPerStep = 170, 5
-	var outcomes []*outcome
-	sentAt := map[RequestID]int{}
-	for step := range 8000 {
-		for i := range region.nodes {
-			region.nodes[i].isPaused = step%2000 >= 1500 && step%2000 < 1800 && i == step/2000%3
-		}
-		for range requestsPerStep {
-			outcomes = append(outcomes, region.submitWrite())
-		}
-		region.advanceTime(time.Millisecond)
-		for i := range region.nodes {
-			node := &region.nodes[i]
-			for _, call := range node.calls {
-				if _, ok := sentAt[call.id]; !ok {
-					sentAt[call.id] = step
+// TestBriefSilencesAmongManyNodesCauseFewHedges has one of 12 nodes silent at
+// every moment, for 15 ms on average.
+func TestBriefSilencesAmongManyNodesCauseFewHedges(t *testing.T) {
+	const nodeCount = 12
+	var random *rand.Rand
+	for name, test := range map[string]struct {
+		drawMilliseconds func() float64
+		maxShare         float64
+	}{
+		"10 to 20 ms": {func() float64 { return 10 + 10*random.Float64() }, 0.001},
+		// Only calls that a silence delays are hedged, not all calls of the node.
+		"exponential": {func() float64 { return 15 * random.ExpFloat64() }, 1.0 / nodeCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			region := newScriptedRegion(t, nodeCount, Options{})
+			random = rand.New(rand.NewPCG(1, 1))
+			silentIndex, resumeAt := 0, time.Duration(0)
+			_, hedgedShare := summarizeOutcomes(t, region.runLoad(20*time.Second, func(elapsed time.Duration) {
+				if elapsed >= resumeAt {
+					region.nodes[silentIndex].isPaused = false
+					silentIndex = (silentIndex + 1 + random.IntN(nodeCount-1)) % nodeCount
+					region.nodes[silentIndex].isPaused, resumeAt = true, elapsed+time.Duration(test.drawMilliseconds())*time.Millisecond
 				}
-			}
-			slices.SortStableFunc(node.calls, func(a, b outgoingCall) int { return sentAt[a.id] - sentAt[b.id] })
-			for !node.isPaused && len(node.calls) > 0 && step-sentAt[node.calls[0].id] >= latency {
-				region.answerCall(i, nil)
-			}
-		}
-		if dueStep := step - latency - 13; dueStep >= 0 {
-			for _, o := range outcomes[dueStep*requestsPerStep:][:requestsPerStep] {
-				require.NotNil(t, o.result, "a request of step %d waited for the paused node", dueStep)
-			}
-		}
+			}))
+			require.Less(t, hedgedShare, test.maxShare)
+		})
 	}
+}
+
+func TestDelayThatEveryNodeSharesCausesNoHedges(t *testing.T) {
+	for name, prepare := range map[string]func(*scriptedRegion){
+		"hot keys": func(region *scriptedRegion) {
+			region.getKeyDelay = func(id RequestID) time.Duration {
+				return time.Duration(max(int(id[15])-230, 0)) * 10 * time.Millisecond
+			}
+		},
+		"late results": func(region *scriptedRegion) {
+			region.getKeyDelay = func(id RequestID) time.Duration { return time.Duration(60+id[15]/8) * time.Millisecond }
+		},
+		"late stamps": func(region *scriptedRegion) {
+			for i := range region.nodes {
+				region.nodes[i].stampDelay = time.Duration(30+3*i) * time.Millisecond
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			region := newScriptedRegion(t, 3, Options{})
+			prepare(region)
+			region.runLoad(time.Second, nil)
+			_, hedgedShare := summarizeOutcomes(t, region.runLoad(5*time.Second, nil))
+			require.Less(t, hedgedShare, 0.005)
+			for _, node := range region.nodes {
+				require.Greater(t, node.callCount, 1500)
+			}
+		})
+	}
+}
+
+func TestHedgeBudgetBoundsDuplicates(t *testing.T) {
+	region := newScriptedRegion(t, 2, Options{})
+	region.hedgeBudget.tokens, region.nodes[0].isPaused = 0, true
+	for range 100 {
+		region.currentIndex = 0
+		region.submitWrite()
+	}
+	region.advanceTime(100 * time.Millisecond)
+	require.InDelta(t, 100*hedgeTokensPerRequest, region.nodes[1].hedgeCount, 1)
 }
 
 func TestBrokenStreamIsHedgedAtOnce(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{MaxAttempts: 1})
 	o := region.submitWrite()
+	region.advanceTime(50 * time.Millisecond)
 	region.disconnectNode(0)
 	region.advanceTime(tickInterval)
 	require.True(t, region.answerCall(1, &txn.Error{Code: CodeOverloaded}).Hedge)

@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// tickInterval is the resolution of batching, timeouts and silence detection.
+	// tickInterval is the resolution of batching, timeouts and hedging.
 	// Each message costs several thread wake-ups at both ends; see journal/interfaces.md.
 	tickInterval     = 2 * time.Millisecond
 	idleTickInterval = time.Second
 
-	// Pings measure the round trip, find dead connections and, on an idle stream,
-	// refresh the cluster time.
+	// A stream that has been quiet for this long gets a ping, which finds a paused
+	// node or a dead connection and refreshes the cluster time.
 	busyPingInterval = 250 * time.Millisecond
 	idlePingInterval = 10 * time.Second
 	// connectionTimeout bounds the opening of a stream and the wait for a pong.
@@ -26,24 +26,14 @@ const (
 func (c *Client) runMonitor() {
 	timer := time.NewTimer(idleTickInterval)
 	defer timer.Stop()
-	var lastTickAt time.Duration
 	for {
 		c.mutex.Lock()
-		now := c.getTime()
-		c.runTick(now-lastTickAt, now)
-		lastTickAt = now
-		c.isMonitorIdle = c.inFlightCount == 0
-		if c.isMonitorIdle {
-			timer.Reset(idleTickInterval)
-		} else {
-			timer.Reset(tickInterval)
-		}
+		timer.Reset(c.runTick(c.getTime()))
 		c.unlockAndNotify()
 
 		select {
 		case <-timer.C:
 		case <-c.monitorSignal:
-			lastTickAt = c.getTime()
 		case <-c.ctx.Done():
 			return
 		}
@@ -57,13 +47,22 @@ func (c *Client) wakeMonitor() {
 	}
 }
 
-// runTick advances to now; elapsed is the time since the last tick.
-func (c *Client) runTick(elapsed, now time.Duration) {
-	// A late tick means that this process was not running, which says nothing about the nodes.
-	elapsed = min(elapsed, 2*tickInterval)
+// runTick advances to now and returns the time until the next tick.
+func (c *Client) runTick(now time.Duration) time.Duration {
+	c.isMonitorIdle = false
+	c.updateReferences()
+	for _, e := range c.endpoints {
+		// Lag is measured as of the previous tick. If this process was not running
+		// before that, the receivers have since had time to read what had arrived.
+		if !e.isReceiving.Load() {
+			e.lag = c.measureLag(e, c.lastTickAt)
+		}
+		c.updateSlowness(e)
+	}
+	c.lastTickAt = now
 	for _, e := range c.endpoints {
 		if e.isConnected {
-			c.checkEndpoint(e, elapsed, now)
+			c.checkEndpoint(e, now)
 		}
 	}
 	for len(c.retries) > 0 && c.retries[0].retryAt <= now {
@@ -73,31 +72,58 @@ func (c *Client) runTick(elapsed, now time.Duration) {
 		}
 	}
 	c.routeWaitingCalls(now)
-	c.flushEndpoints(now)
-}
-
-func (c *Client) flushEndpoints(now time.Duration) {
 	for _, e := range c.endpoints {
-		// A ping can take a batch along before it is flushed.
-		if len(e.unsent) > 0 || e.outstandingCount > 0 && !e.isAwaited {
+		if len(e.unsent) > 0 {
 			c.flushEndpoint(e, now)
 		}
 	}
+	interval := max(c.getNextEventTime(now)-now, tickInterval)
+	c.isMonitorIdle = interval > tickInterval
+	return interval
 }
 
-func (c *Client) checkEndpoint(e *endpoint, elapsed, now time.Duration) {
-	if len(e.attempts) > 0 && e.attempts[0].deadline <= now {
-		c.endAttempts(e, now, fmt.Sprintf("no reply from %s within %v", e.address, c.options.AttemptTimeout), now)
+// getNextEventTime returns when the monitor may next have work, unless a new call
+// or an error wakes it. Calls that only wait for their results need no ticks.
+func (c *Client) getNextEventTime(now time.Duration) time.Duration {
+	switch {
+	case c.inFlightCount == 0:
+		return now + idleTickInterval
+	case len(c.unrouted) > 0:
+		return now
 	}
-	c.detectSilence(e, elapsed, now)
-	if e.isSilent && !c.options.DisableHedging {
+	next := now + busyPingInterval/2
+	if len(c.retries) > 0 {
+		next = min(next, c.retries[0].retryAt)
+	}
+	for _, e := range c.endpoints {
+		if e.outstandingCount == 0 {
+			continue
+		}
+		if e.isPongAwaited || e.findUnstampedAttempt() != nil {
+			return now
+		}
+		next = min(next, e.attempts[0].sentAt+c.options.AttemptTimeout)
+		if attempt := e.findNextResult(); attempt != nil {
+			next = min(next, attempt.dueAt+avoidLag)
+		}
+	}
+	return next
+}
+
+func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
+	if maxSentAt := now - c.options.AttemptTimeout; len(e.attempts) > 0 && e.attempts[0].sentAt <= maxSentAt {
+		c.endAttempts(e, maxSentAt, fmt.Sprintf("no reply from %s within %v", e.address, c.options.AttemptTimeout), now)
+	}
+	if e.isOverdue() && !c.options.DisableHedging {
 		c.hedgeAttempts(e, now)
 	}
-	switch sincePing := now - e.lastPingAt; {
-	case e.isPongAwaited && min(sincePing, now-e.lastHeardAt) >= connectionTimeout && !e.isReceiving.Load():
+	switch quietTime := now - max(e.lastPingAt, e.lastHeardAt); {
+	case e.isPongAwaited && quietTime >= connectionTimeout && !e.isReceiving.Load():
 		e.disconnect(errConnectionTimeout)
-	case sincePing >= idlePingInterval, sincePing >= busyPingInterval && e.outstandingCount > 0:
-		e.sendPing(now)
+	case quietTime >= idlePingInterval, e.outstandingCount > 0 && min(quietTime, now-e.attempts[0].sentAt) >= busyPingInterval:
+		e.sendPing(c.requestCount, now)
+	case e.isAvoided() || e.isDiscovered:
+		c.probeEndpoint(e, now)
 	}
 }
 
@@ -115,7 +141,7 @@ func (c *Client) routeWaitingCalls(now time.Duration) {
 			if len(e.unsent) >= maxBatchCount {
 				c.flushEndpoint(e, now)
 			}
-		case oldest.deadline > now:
+		case now-oldest.sentAt < c.options.AttemptTimeout:
 			return
 		default:
 			if failure == nil {

@@ -43,7 +43,7 @@ type Options struct {
 	// MaxInFlight bounds the unfinished requests. Further ones fail at once with
 	// CodeOverloaded.
 	MaxInFlight int
-	// DisableHedging makes requests wait for a silent node until AttemptTimeout.
+	// DisableHedging makes requests wait for an overdue node until AttemptTimeout.
 	// That saves duplicate work, but a pause of that node reaches their latency;
 	// see journal/hedging.md. Set it for bulk jobs, whose latency is irrelevant.
 	DisableHedging bool

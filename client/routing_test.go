@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -115,7 +114,10 @@ func TestNotCommittedIsNeverWrong(t *testing.T) {
 		var outcomes []*outcome
 		mayHaveApplied := map[RequestID]bool{}
 		recordUnanswered := func(index int) {
-			for _, call := range slices.Concat(region.nodes[index].calls, region.endpoints[index].unsent) {
+			for _, call := range region.nodes[index].calls {
+				mayHaveApplied[call.id] = true
+			}
+			for _, call := range region.endpoints[index].unsent {
 				mayHaveApplied[call.id] = true
 			}
 		}

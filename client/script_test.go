@@ -12,19 +12,41 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-const testClusterTime = 1_500_000_000 * time.Second
+const (
+	testClusterTime = 1_500_000_000 * time.Second
+	// A result is due testLatency after its stamp, and its copy reaches the
+	// standbys copyDelay later.
+	testLatency = 164 * time.Millisecond
+	copyDelay   = 25 * time.Millisecond
+)
 
 // scriptedRegion drives the routing state of a Client without goroutines or
 // sockets, on a clock that it controls. The standby of node i is node i+1.
 type scriptedRegion struct {
 	*Client
-	now   time.Duration
-	nodes []scriptedNode
+	now, nextTickAt time.Duration
+	tickCount       int
+	nodes           []scriptedNode
+	// answersWhenDue makes the nodes send results without answerCall.
+	answersWhenDue bool
+	// getKeyDelay, if set, returns the extra latency of a request on every node.
+	getKeyDelay func(id RequestID) time.Duration
+	copyTimes   map[RequestID]time.Duration
 }
 
 type scriptedNode struct {
-	isPaused bool
-	calls    []outgoingCall // Sent to the node and not answered.
+	isPaused, isLagging bool
+	// The coordinator takes this long to stamp a call, and to pass on a result.
+	stampDelay, resultDelay time.Duration
+	calls                   []scriptedCall // Sent to the node and not answered.
+	hasPing                 bool
+
+	callCount, hedgeCount, pingCount int
+}
+
+type scriptedCall struct {
+	outgoingCall
+	receivedAt, stampedAt time.Duration
 }
 
 // outcome records the callbacks of one transaction.
@@ -32,10 +54,11 @@ type outcome struct {
 	callbackCount int
 	result        *Result
 	err           error
+	latency       time.Duration
 }
 
 func newScriptedRegion(t require.TestingT, nodeCount int, options Options) *scriptedRegion {
-	region := &scriptedRegion{nodes: make([]scriptedNode, nodeCount)}
+	region := &scriptedRegion{nodes: make([]scriptedNode, nodeCount), copyTimes: map[RequestID]time.Duration{}}
 	for i := range nodeCount {
 		options.Endpoints = append(options.Endpoints, fmt.Sprintf("n%d:1", i))
 	}
@@ -57,11 +80,24 @@ func (r *scriptedRegion) runLocked(step func()) {
 	for i, e := range r.endpoints {
 		select {
 		case <-e.senderSignal:
-			r.nodes[i].calls, e.unsent = append(r.nodes[i].calls, e.unsent...), nil
+			r.nodes[i].receiveMessage(e.unsent, e.isPingUnsent, r.now)
+			e.unsent, e.isPingUnsent = nil, false
 		default:
 		}
 	}
 	r.unlockAndNotify()
+}
+
+func (n *scriptedNode) receiveMessage(calls []outgoingCall, hasPing bool, now time.Duration) {
+	for _, call := range calls {
+		n.calls = append(n.calls, scriptedCall{outgoingCall: call, receivedAt: now})
+		if n.callCount++; call.Hedge {
+			n.hedgeCount++
+		}
+	}
+	if hasPing {
+		n.hasPing, n.pingCount = true, n.pingCount+1
+	}
 }
 
 func (r *scriptedRegion) connectNode(index int) {
@@ -72,28 +108,84 @@ func (r *scriptedRegion) connectNode(index int) {
 }
 
 func (r *scriptedRegion) disconnectNode(index int) {
-	r.nodes[index].calls = nil
+	r.nodes[index].calls, r.nodes[index].hasPing = nil, false
 	r.runLocked(func() { r.recordDisconnection(r.endpoints[index], errors.New("connection reset"), r.now) })
 }
 
-func (r *scriptedRegion) sendMessage(index int, replies ...receivedReply) {
-	header := apicodec.Header{ClusterTime: testClusterTime + r.now, Pong: true}
+func (r *scriptedRegion) sendMessage(index int, header apicodec.Header, replies ...receivedReply) {
+	header.ClusterTime, header.IsLagging = testClusterTime+r.now, r.nodes[index].isLagging
 	r.runLocked(func() { r.handleMessage(r.endpoints[index], header, replies, r.now) })
 }
 
-// advanceTime runs ticks, between which each running node sends the heartbeats and pongs that it owes.
+// advanceTime runs the monitor and the nodes in steps of a millisecond.
 func (r *scriptedRegion) advanceTime(duration time.Duration) {
 	for range duration / time.Millisecond {
-		if r.now += time.Millisecond; r.now%tickInterval == 0 {
-			r.runLocked(func() { r.runTick(tickInterval, r.now) })
-		}
+		r.now += time.Millisecond
+		r.runMonitorStep()
 		for i, e := range r.endpoints {
-			isHeartbeatDue := len(r.nodes[i].calls) > 0 && r.now-e.lastHeardAt >= apicodec.HeartbeatInterval
-			if e.isConnected && !r.nodes[i].isPaused && (e.isPongAwaited || isHeartbeatDue) {
-				r.sendMessage(i)
+			if e.isConnected && !r.nodes[i].isPaused {
+				r.runNode(i)
 			}
 		}
 	}
+}
+
+func (r *scriptedRegion) runMonitorStep() {
+	select {
+	case <-r.monitorSignal:
+		r.nextTickAt = r.now
+	default:
+	}
+	if r.now >= r.nextTickAt {
+		r.tickCount++
+		r.runLocked(func() { r.nextTickAt = r.now + r.runTick(r.now) })
+	}
+}
+
+// runNode sends the pong, acknowledgements and results that a node owes.
+func (r *scriptedRegion) runNode(index int) {
+	node := &r.nodes[index]
+	header := apicodec.Header{Pong: node.hasPing}
+	var replies []receivedReply
+	node.hasPing = false
+	remaining := node.calls[:0]
+	for _, call := range node.calls {
+		latency := testLatency
+		if r.getKeyDelay != nil {
+			latency += r.getKeyDelay(call.id)
+		}
+		if call.stampedAt == 0 && r.now > call.receivedAt+node.stampDelay {
+			call.stampedAt = r.now
+			header.Acknowledgements = append(header.Acknowledgements, apicodec.Acknowledgement{FirstTag: call.Tag, CallCount: 1, ResultDueIn: testLatency})
+			if r.copyTimes[call.id] == 0 {
+				r.copyTimes[call.id] = r.now + latency + copyDelay
+			}
+		}
+		if r.answersWhenDue && call.stampedAt != 0 && (r.now >= call.stampedAt+latency+node.resultDelay || call.Hedge && r.now >= r.copyTimes[call.id]) {
+			replies = append(replies, receivedReply{tag: call.Tag, result: new(Result)})
+		} else {
+			remaining = append(remaining, call)
+		}
+	}
+	if node.calls = remaining; header.Pong || len(header.Acknowledgements)+len(replies) > 0 {
+		r.sendMessage(index, header, replies...)
+	}
+}
+
+// runLoad submits one write per millisecond, each after calling prepare if it is
+// not nil, and returns their outcomes once all have finished.
+func (r *scriptedRegion) runLoad(duration time.Duration, prepare func(elapsed time.Duration)) (outcomes []*outcome) {
+	r.answersWhenDue = true
+	for elapsed := time.Duration(0); elapsed < duration || r.inFlightCount > 0; elapsed += time.Millisecond {
+		if prepare != nil {
+			prepare(elapsed)
+		}
+		if elapsed < duration {
+			outcomes = append(outcomes, r.submitWrite())
+		}
+		r.advanceTime(time.Millisecond)
+	}
+	return outcomes
 }
 
 // answerCall replies to the oldest call of a node with failure, or with a result if that is nil.
@@ -104,13 +196,13 @@ func (r *scriptedRegion) answerCall(index int, failure *txn.Error) outgoingCall 
 	if failure == nil {
 		reply.result = new(Result)
 	}
-	r.sendMessage(index, reply)
-	return call
+	r.sendMessage(index, apicodec.Header{}, reply)
+	return call.outgoingCall
 }
 
 func (r *scriptedRegion) submitTransaction(transaction *Txn) *outcome {
-	o := new(outcome)
-	r.CommitAsync(transaction, func(result *Result, err error) { *o = outcome{o.callbackCount + 1, result, err} })
+	o, submittedAt := new(outcome), r.now
+	r.CommitAsync(transaction, func(result *Result, err error) { *o = outcome{o.callbackCount + 1, result, err, r.now - submittedAt} })
 	r.runLocked(func() {})
 	return o
 }

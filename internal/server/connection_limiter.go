@@ -120,6 +120,17 @@ func (c *connectionLimiter) closeConnection(connection *net.TCPConn) {
 	delete(c.connections, connection)
 }
 
+// closeConnectionFrom closes the connection whose RemoteAddr returned remote.
+func (c *connectionLimiter) closeConnectionFrom(remote net.Addr) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for connection := range c.connections {
+		if connection.RemoteAddr() == remote {
+			c.closeConnection(connection)
+		}
+	}
+}
+
 // closeConnections closes all connections, or only those that have sent nothing.
 func (c *connectionLimiter) closeConnections(onlyUnused bool) {
 	c.mutex.Lock()

@@ -60,6 +60,25 @@ func TestConnectionLimiterReservesRoomAndReusesClosedConnections(t *testing.T) {
 	require.Len(t, limiter.connections, maxCount)
 }
 
+func TestConnectionLimiterClosesAConnectionByItsAddress(t *testing.T) {
+	limiter := newConnectionLimiter(16)
+	defer limiter.closeConnections(false)
+	listener, err := limiter.openListener("127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+	var accepted [2]net.Conn
+	for index := range accepted {
+		dialed, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = dialed.Close() })
+		accepted[index], err = listener.Accept()
+		require.NoError(t, err)
+	}
+	limiter.closeConnectionFrom(accepted[1].RemoteAddr())
+	require.NoError(t, accepted[0].Close())
+	require.ErrorIs(t, accepted[1].Close(), net.ErrClosed)
+}
+
 func TestLogWriterDropsRecordsWhileItsOutputBlocks(t *testing.T) {
 	reader, output := io.Pipe()
 	writer, record := NewLogWriter(output), strings.Repeat("x", 1023)

@@ -44,7 +44,9 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 		options = append(options, admin.GetAuthorizationOptions()...)
 		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
 	}
-	l := &listeners{clients: s.clients, service: api.NewService(expiringBackend{s}), grpcServer: grpc.NewServer(options...)}
+	_, runtimeBytes := splitMemoryBudget(s.cluster.Load().MemoryBudgetMiB)
+	service := api.NewService(expiringBackend{s}, api.Options{MemoryBytes: int(runtimeBytes / 4), CloseConnection: s.clients.closeConnectionFrom})
+	l := &listeners{clients: s.clients, service: service, grpcServer: grpc.NewServer(options...)}
 	admin.NewService(s).Register(l.grpcServer)
 	l.service.Register(l.grpcServer)
 	l.httpServer = &http.Server{

@@ -30,17 +30,19 @@ type Identity struct {
 	StandbyAddress string // The standby's client address.
 }
 
-// completer is the type of Call.Token in the calls of a Service.
-type completer interface{ deliverReply(reply txn.Reply) }
-
 // Acknowledge tells the clients that their calls have been stamped. The Backend
 // calls it once the attempts' frames are handed to the network, and before it
 // passes their replies to Complete. It never blocks and does not retain stamps.
 func Acknowledge(stamps []txn.Stamp) {
+	if len(stamps) == 0 {
+		return
+	}
 	now := time.Now()
-	for _, stamp := range stamps {
-		if call, ok := stamp.Token.(*streamCall); ok {
-			call.stream.addAcknowledgement(call.tag, now.Add(stamp.ResultDueIn))
+	for len(stamps) > 0 {
+		if stream := stamps[0].Token.(*call).batch.caller.stream; stream != nil {
+			stamps = stream.addStamps(stamps, now)
+		} else {
+			stamps = stamps[1:]
 		}
 	}
 }
@@ -48,4 +50,4 @@ func Acknowledge(stamps []txn.Stamp) {
 // Complete delivers the reply to a call that a Service submitted. It never
 // blocks, and encoding happens on another goroutine, so reply.Result and
 // reply.Err must not be modified afterwards.
-func Complete(reply txn.Reply) { reply.Token.(completer).deliverReply(reply) }
+func Complete(reply txn.Reply) { reply.Token.(*call).deliverReply(reply) }

@@ -1,8 +1,17 @@
 package api
 
-// The bounds that the external tests check.
-const (
-	MaxStreamCallCount   = maxStreamCallCount
-	MaxStreamResultBytes = maxStreamResultBytes
-	MaxSubmitCount       = maxSubmitCount
-)
+import "time"
+
+// SetTransferTimeout must precede the first request.
+func (s *Service) SetTransferTimeout(timeout time.Duration) { s.transferTimeout = timeout }
+
+// IsMemoryFree reports whether the Service has no reservation.
+func (s *Service) IsMemoryFree() bool {
+	for _, pool := range []*memoryPool{s.memory.largeMessages, s.memory.calls, s.memory.results, s.memory.waiting} {
+		reserved, ok := pool.tryReserve(pool.capacity)
+		if reserved.releaseMemory(); !ok {
+			return false
+		}
+	}
+	return true
+}

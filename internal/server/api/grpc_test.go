@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"io"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -138,42 +139,105 @@ func TestStreamAnswersEachCallOfABatch(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 }
 
-func TestSheddingEndsWithTheOverloadAndExemptsHedges(t *testing.T) {
-	backend := &apitest.Backend{Handle: apitest.CommitCall}
+func TestStreamAcknowledgesStampsAndIsOtherwiseSilent(t *testing.T) {
+	calls := make(chan txn.Call, 4)
+	backend := &apitest.Backend{Handle: func(call txn.Call) { calls <- call }}
 	client, _ := startClient(t, backend)
 	stream := openStream(t, client)
-	batch := &pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newRead("a")}, {Tag: 1, Hedge: true, Request: newRead("a")}}}
-	backend.Refusal.Store(&txn.Error{Code: txn.CodeOverloaded})
+	batch := new(pb.CommitStreamRequest)
+	for _, tag := range []uint64{7, 8, 9, 20} {
+		batch.Calls = append(batch.Calls, &pb.Call{Tag: tag, Request: newRead("a")})
+	}
 	require.NoError(t, stream.Send(batch))
-	receiveReplies(t, stream, 2)
-
-	backend.Refusal.Store(nil)
-	for isShedding := true; isShedding; {
-		require.NoError(t, stream.Send(batch))
-		replies := receiveReplies(t, stream, 2)
-		require.True(t, replies[1].GetResponse().GetCommitted())
-		isShedding = replies[0].GetError() != nil
+	var stamps []txn.Stamp
+	for _, dueIn := range []time.Duration{time.Hour, time.Hour, 0, 0} {
+		stamps = append(stamps, txn.Stamp{Token: (<-calls).Token, ResultDueIn: dueIn})
 	}
-}
-
-func TestStreamSendsHeartbeatsOnlyWhileCallsAreOutstanding(t *testing.T) {
-	calls := make(chan txn.Call, 1)
-	client, _ := startClient(t, &apitest.Backend{Handle: func(call txn.Call) { calls <- call }})
-	stream := openStream(t, client)
-	require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newRead("a")}}}))
-	for range 5 {
-		heartbeat, err := stream.Recv()
-		require.NoError(t, err)
-		require.Empty(t, heartbeat.Replies)
-	}
-	apitest.CommitCall(<-calls)
-	receiveReplies(t, stream, 1)
-
-	time.Sleep(10 * apicodec.HeartbeatInterval)
+	time.Sleep(30 * time.Millisecond)
 	require.NoError(t, stream.Send(&pb.CommitStreamRequest{Ping: true}))
 	message, err := stream.Recv()
 	require.NoError(t, err)
-	require.True(t, message.Pong, "an idle stream sent a message before the pong")
+	require.True(t, message.Pong, "a stream whose calls wait sent a message before the pong")
+	require.False(t, message.Lagging)
+
+	backend.Lagging.Store(true)
+	api.Acknowledge(stamps)
+	message, err = stream.Recv()
+	require.NoError(t, err)
+	require.True(t, message.Lagging)
+	node, err := client.GetNode(t.Context(), new(pb.GetNodeRequest))
+	require.NoError(t, err)
+	require.True(t, node.Lagging)
+	var ranges [][3]uint64
+	for _, acknowledgement := range message.Acknowledgements {
+		dueIn := (time.Duration(acknowledgement.ResultDueInUs) * time.Microsecond).Round(time.Hour)
+		ranges = append(ranges, [3]uint64{acknowledgement.FirstTag, acknowledgement.CallCount, uint64(dueIn.Hours())})
+	}
+	require.Equal(t, [][3]uint64{{7, 2, 1}, {9, 1, 0}, {20, 1, 0}}, ranges)
+
+	// The stream has other calls outstanding, so only its timer can send the second reply.
+	for _, stamp := range stamps[:2] {
+		api.Complete(txn.Reply{Token: stamp.Token, Result: new(txn.Result)})
+		receiveReplies(t, stream, 1)
+	}
+}
+
+func TestTenThousandStreamsHaveACallOutstanding(t *testing.T) {
+	const connectionCount, streamCount = 10, 10000
+	calls := make(chan txn.Call, streamCount)
+	server := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: func(call txn.Call) { calls <- call }})
+	var streams []pb.Forestamp_CommitStreamClient
+	for range connectionCount {
+		client := pb.NewForestampClient(dialServer(t, server, insecure.NewCredentials()))
+		for range streamCount / connectionCount {
+			stream, err := client.CommitStream(t.Context())
+			require.NoError(t, err)
+			require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newWrite("a")}}}))
+			streams = append(streams, stream)
+		}
+	}
+	outstanding := make([]txn.Call, streamCount)
+	for i := range outstanding {
+		outstanding[i] = <-calls
+	}
+	for _, call := range outstanding {
+		apitest.CommitCall(call)
+	}
+	for _, stream := range streams {
+		_, err := stream.Recv()
+		require.NoError(t, err)
+		message, err := stream.Recv()
+		require.NoError(t, err)
+		require.Len(t, message.Replies, 1, "the stream had a message while its call waited")
+	}
+}
+
+// TestLargestWriteResponseReachesADefaultClient also has small replies pending,
+// which must not share its message.
+func TestLargestWriteResponseReachesADefaultClient(t *testing.T) {
+	client, _ := startClient(t, &apitest.Backend{Handle: func(call txn.Call) {
+		apitest.AcknowledgeCall(call, time.Second)
+		result := &txn.Result{Operations: []txn.OperationResult{{Found: true, Value: make([]byte, 100)}}}
+		if !call.Request.IsReadOnly() {
+			result.Operations[0].Value = make([]byte, call.Request.GetOutputBudget()-txn.GetValueCost(0))
+		}
+		api.Complete(txn.Reply{Token: call.Token, Result: result})
+	}})
+	_, err := client.Commit(t.Context(), newWrite("a"))
+	require.NoError(t, err)
+	stream, batch := openStream(t, client), new(pb.CommitStreamRequest)
+	for tag := range uint64(200) {
+		batch.Calls = append(batch.Calls, &pb.Call{Tag: tag, Request: newRead("a")})
+	}
+	batch.Calls[50].Request, batch.Calls[150].Request = newWrite("a"), newWrite("a")
+	require.NoError(t, stream.Send(batch))
+	receiveReplies(t, stream, len(batch.Calls))
+}
+
+func TestOversizedMessageIsRefused(t *testing.T) {
+	client, _ := startClient(t, new(apitest.Backend))
+	_, err := client.Commit(t.Context(), newRead(strings.Repeat("k", 8<<20)))
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 }
 
 func TestCloseEndsAStreamAfterItsReplies(t *testing.T) {
@@ -210,34 +274,9 @@ func TestStreamStopsReadingFromAClientThatDoesNotRead(t *testing.T) {
 			}
 		}
 	}()
-	for previousCount := int64(0); previousCount < api.MaxStreamCallCount || previousCount != submittedCount.Load(); time.Sleep(100 * time.Millisecond) {
+	for previousCount := int64(0); previousCount == 0 || previousCount != submittedCount.Load(); time.Sleep(100 * time.Millisecond) {
 		previousCount = submittedCount.Load()
 	}
-	const bufferedCount = 10000 // An upper bound on the replies that gRPC holds.
-	require.Less(t, submittedCount.Load(), int64(api.MaxStreamCallCount+api.MaxSubmitCount+bufferedCount))
+	require.Less(t, submittedCount.Load(), int64(batchCount*batchSize/5))
 	receiveReplies(t, stream, batchCount*batchSize)
-}
-
-func TestStreamDropsResultsBeyondItsMemoryBound(t *testing.T) {
-	const callCount = api.MaxStreamResultBytes/txn.MaxValueBytes + 20
-	calls := make(chan txn.Call, callCount)
-	client, _ := startClient(t, &apitest.Backend{Handle: func(call txn.Call) { calls <- call }})
-	stream := openStream(t, client)
-	batch := new(pb.CommitStreamRequest)
-	for tag := range uint64(callCount) {
-		batch.Calls = append(batch.Calls, &pb.Call{Tag: tag, Request: newRead("a")})
-	}
-	require.NoError(t, stream.Send(batch))
-	result := &txn.Result{Operations: []txn.OperationResult{{Found: true, Value: make([]byte, txn.MaxValueBytes)}}}
-	for range callCount {
-		api.Complete(txn.Reply{Token: (<-calls).Token, Result: result})
-	}
-	droppedCount := 0
-	for _, reply := range receiveReplies(t, stream, callCount) {
-		if failure := reply.GetError(); failure != nil {
-			require.Equal(t, pb.Error_UNKNOWN, failure.Outcome)
-			droppedCount++
-		}
-	}
-	require.InDelta(t, 18, droppedCount, 2)
 }

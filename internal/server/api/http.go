@@ -1,12 +1,14 @@
 package api
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"mime"
 	"net/http"
 	"strconv"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -49,39 +51,83 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 		writeError(w, apicodec.CodePermissionDenied, err)
 		return
 	}
-	request, err := readCommitRequest(w, r)
-	if err != nil {
-		writeError(w, txn.CodeInvalid, err)
+	request, refusal := s.readCommitRequest(w, r)
+	if refusal != nil {
+		writeFailure(w, apicodec.NewErrorMessage(refusal, txn.RequestID{}))
 		return
 	}
-	encoded, failure := s.commitRequest(r.Context(), request, canWrite)
+	finished, failure := (&caller{service: s, ctx: r.Context(), canWrite: canWrite}).runCall(request)
 	if failure != nil {
 		writeFailure(w, failure)
 		return
 	}
-	response := new(pb.CommitResponse)
-	if err := proto.Unmarshal(encoded, response); err != nil {
-		writeError(w, txn.CodeUnknown, fmt.Errorf("encode response: %w", err))
-		return
-	}
-	writeMessage(w, http.StatusOK, response)
+	defer finished.releaseCall()
+	// The server closes the connection after a failed write, and clears the deadline after the request.
+	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.getTransferTimeout(finished.estimateReplyBytes())))
+	setJSONHeaders(w)
+	_ = apicodec.WriteJSONResponse(w, finished.request.ID, finished.reply.Result, &finished.reply.Trace) // The caller has gone if this fails.
 }
 
 // readCommitRequest returns the body in the protobuf encoding.
-func readCommitRequest(w http.ResponseWriter, r *http.Request) ([]byte, error) {
+func (s *Service) readCommitRequest(w http.ResponseWriter, r *http.Request) (request message, refusal *txn.Error) {
 	// A page of another origin cannot send this type without a CORS preflight,
 	// which the handler never grants.
 	contentType := r.Header.Get("Content-Type")
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != "application/json" {
-		return nil, fmt.Errorf("header Content-Type is %.100q, expected application/json", contentType)
+		return message{}, newInvalidError(fmt.Errorf("header Content-Type is %.100q, expected application/json", contentType))
 	}
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxMessageBytes))
+	body, memory, refusal := s.readBody(w, r)
+	if refusal != nil {
+		return message{}, refusal
+	}
+	data, err := apicodec.ConvertJSONRequest(body)
+	if err != nil {
+		memory.releaseMemory()
+		return message{}, newInvalidError(err)
+	}
+	if memory.shrinkTo(len(data)); memory.pool == nil {
+		return message{data: data}, nil
+	}
+	return message{data, newSharedReservation(memory)}, nil
+}
+
+// readBody returns the body and, unless it is small, the memory to convert it.
+func (s *Service) readBody(w http.ResponseWriter, r *http.Request) (body []byte, memory reservation, refusal *txn.Error) {
+	// The body, its generated message and its encoding exist at the same time.
+	const maxSmallBodyBytes, copyCount = 16 << 10, 3
+	reader := http.MaxBytesReader(w, r.Body, maxMessageBytes)
+	buffer := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxSmallBodyBytes)+bytes.MinRead))
+	_, err := buffer.ReadFrom(io.LimitReader(reader, maxSmallBodyBytes+1))
+	if err == nil && buffer.Len() > maxSmallBodyBytes {
+		byteCount := maxMessageBytes
+		if r.ContentLength >= 0 {
+			byteCount = int(min(r.ContentLength, maxMessageBytes))
+		}
+		var ok bool
+		if memory, ok = s.memory.reserveInput(r.Context(), s.memory.largeMessages, copyCount*byteCount, buffer.Cap()); !ok {
+			return nil, memory, errNoMemory
+		}
+		if r.ContentLength >= 0 {
+			buffer.Grow(byteCount - buffer.Len() + bytes.MinRead)
+		}
+		controller := http.NewResponseController(w) // If it fails, so does the read.
+		_ = controller.SetReadDeadline(time.Now().Add(s.getTransferTimeout(byteCount)))
+		if _, err = buffer.ReadFrom(reader); err == nil {
+			_ = controller.SetReadDeadline(time.Time{})
+		}
+	}
+	if err == nil {
+		return buffer.Bytes(), memory, nil
+	}
+	memory.releaseMemory()
 	if tooLarge := new(http.MaxBytesError); errors.As(err, &tooLarge) {
-		return nil, fmt.Errorf("body exceeds the limit of %d bytes", tooLarge.Limit)
-	} else if err != nil {
-		return nil, fmt.Errorf("read body: %w", err)
+		return nil, memory, newInvalidError(fmt.Errorf("body exceeds the limit of %d bytes", tooLarge.Limit))
 	}
-	return apicodec.ConvertJSONRequest(body)
+	return nil, memory, newInvalidError(fmt.Errorf("read body: %w", err))
+}
+
+func newInvalidError(err error) *txn.Error {
+	return &txn.Error{Code: txn.CodeInvalid, Message: err.Error()}
 }
 
 func writeError(w http.ResponseWriter, code txn.ErrorCode, err error) {
@@ -101,12 +147,14 @@ func writeMessage(w http.ResponseWriter, statusCode int, message proto.Message) 
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	body = append(body, '\n')
+	setJSONHeaders(w)
+	w.WriteHeader(statusCode)
+	_, _ = w.Write(append(body, '\n')) // The caller has gone if this fails.
+}
+
+func setJSONHeaders(w http.ResponseWriter) {
 	header := w.Header()
 	header.Set("Content-Type", "application/json")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
 	header.Set("X-Content-Type-Options", "nosniff")
 	header.Set("Cache-Control", "no-store")
-	w.WriteHeader(statusCode)
-	_, _ = w.Write(body) // The caller has gone if this fails.
 }

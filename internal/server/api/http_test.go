@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -38,7 +37,7 @@ func postCommit(t *testing.T, client *http.Client, url, body string, headers ...
 }
 
 func startHTTPServer(t *testing.T, backend *apitest.Backend) *httptest.Server {
-	server := httptest.NewServer(api.NewService(backend).NewHTTPHandler())
+	server := httptest.NewServer(apitest.StartServer(t, apitest.Listen(t), backend).Service.NewHTTPHandler())
 	t.Cleanup(server.Close)
 	return server
 }

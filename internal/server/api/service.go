@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
+	"net"
 	"time"
 
 	"google.golang.org/grpc"
@@ -22,27 +22,48 @@ const (
 	// rpcWorkerCount goroutines keep their grown stacks from one RPC to the next.
 	// Further concurrent RPCs get new goroutines.
 	rpcWorkerCount = 256
-	// maxTimeout bounds how long one call can hold the node's resources.
-	maxTimeout = time.Minute
-)
-
-var (
-	errReadOnlyRole = &txn.Error{Code: apicodec.CodePermissionDenied, Message: "the request writes, and the caller's role is read-only"}
-	errClosed       = &txn.Error{Code: txn.CodeUnavailable, Message: "node is shutting down"}
+	// streamWindowBytes is the HTTP/2 window of one RPC: what gRPC buffers while the
+	// RPC waits for memory. The window of a connection buffers nothing.
+	streamWindowBytes = 128 << 10
+	// readBufferBytes is allocated for each TLS connection, also an idle one.
+	readBufferBytes = 8 << 10
+	// A client that takes longer than baseTransferTimeout, plus that much for each
+	// transferUnitBytes, to send or receive a message loses its connection.
+	baseTransferTimeout = 5 * time.Second
+	transferUnitBytes   = 1 << 20
 )
 
 // Service implements the public API. Decoding, validation and encoding run on
 // the goroutines of the RPCs, so the Backend handles only txn types.
 type Service struct {
 	pb.UnimplementedForestampServer
-	backend   Backend
-	closed    chan struct{}
-	closeOnce sync.Once
+	backend         Backend
+	memory          memoryBudget
+	closeConnection func(remote net.Addr)
+	transferTimeout time.Duration
+	startedAt       time.Time
+	ctx             context.Context // Ends in Close.
+	cancel          context.CancelFunc
+}
+
+// Options holds the parameters of a Service. All are required.
+type Options struct {
+	// MemoryBytes bounds the requests and responses that the Service holds.
+	MemoryBytes int
+	// CloseConnection closes the gRPC connection whose RemoteAddr returned remote.
+	// gRPC releases unread responses only with their connection, and gives a handler
+	// no way to close that.
+	CloseConnection func(remote net.Addr)
 }
 
 // NewService returns the Service of backend.
-func NewService(backend Backend) *Service {
-	return &Service{backend: backend, closed: make(chan struct{})}
+func NewService(backend Backend, options Options) *Service {
+	s := &Service{
+		backend: backend, memory: newMemoryBudget(options.MemoryBytes), closeConnection: options.CloseConnection,
+		transferTimeout: baseTransferTimeout, startedAt: time.Now(),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
 }
 
 // GetServerOptions returns the options that a grpc.Server needs for a Service.
@@ -52,7 +73,8 @@ func GetServerOptions() []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.MaxConcurrentStreams(maxRPCCount),
 		grpc.NumStreamWorkers(rpcWorkerCount),
-		grpc.StaticStreamWindowSize(apicodec.WindowBytes),
+		grpc.ReadBufferSize(readBufferBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(apicodec.WindowBytes),
 	}
 }
@@ -65,7 +87,7 @@ func (s *Service) Register(server *grpc.Server) {
 
 // Close refuses further calls and ends each stream after its outstanding
 // replies, so that GracefulStop returns.
-func (s *Service) Close() { s.closeOnce.Do(func() { close(s.closed) }) }
+func (s *Service) Close() { s.cancel() }
 
 // GetNode implements the RPC.
 func (s *Service) GetNode(ctx context.Context, _ *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
@@ -81,6 +103,7 @@ func (s *Service) describeNode() *pb.GetNodeResponse {
 		Node:          &pb.Node{Name: identity.Name, StandbyName: identity.StandbyName, StandbyAddress: identity.StandbyAddress},
 		ClusterTimeUs: s.backend.GetClusterTime().Microseconds(),
 		RequestId:     s.newRequestID().String(),
+		Lagging:       s.backend.IsLagging(),
 	}
 }
 
@@ -88,31 +111,6 @@ func (s *Service) newRequestID() txn.RequestID {
 	return txn.NewRequestID(time.Unix(0, int64(s.backend.GetClusterTime())), rand.Uint64(), rand.Uint64())
 }
 
-// prepareCall decodes a CommitRequest into call.Request and call.Timeout, and
-// returns an error unless the call may be submitted.
-func (s *Service) prepareCall(message []byte, canWrite bool, call *txn.Call) *txn.Error {
-	timeout, err := apicodec.DecodeRequest(message, call.Request)
-	if err != nil {
-		return &txn.Error{Code: txn.CodeInvalid, Message: err.Error()}
-	}
-	if err := call.Request.Validate(); err != nil {
-		return err
-	}
-	if !canWrite && !call.Request.IsReadOnly() {
-		return errReadOnlyRole
-	}
-	if call.Request.ID == (txn.RequestID{}) {
-		call.Request.ID = s.newRequestID()
-	}
-	call.Timeout = min(timeout, maxTimeout)
-	return nil
-}
-
-func (s *Service) submitCalls(calls []txn.Call) *txn.Error {
-	select {
-	case <-s.closed:
-		return errClosed
-	default:
-		return s.backend.Submit(calls)
-	}
+func (s *Service) getTransferTimeout(byteCount int) time.Duration {
+	return s.transferTimeout + s.transferTimeout/transferUnitBytes*time.Duration(byteCount)
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,103 +13,167 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// runSender sends replies and heartbeats until the stream fails, or until no
-// call is outstanding after the client or the Service has closed it.
+// minReplyInterval paces the replies of a busy stream, because each message costs
+// several thread wake-ups at both ends. It is just under a slot, so that the
+// replies of consecutive slots never wait. See journal/interfaces.md.
+const minReplyInterval = 1800 * time.Microsecond
+
+// output is what a stream has to send.
+type output struct {
+	replies []*call
+	// The ResultDueIn of these counts from Service.startedAt.
+	acknowledgements []apicodec.Acknowledgement
+	isPongDue        bool
+}
+
+// signalSender wakes the sender. The caller holds the mutex.
+func (s *stream) signalSender() {
+	if !s.isSenderSignaled {
+		s.isSenderSignaled = true
+		sendSignal(s.senderSignal)
+	}
+}
+
+// addStamps acknowledges the leading stamps that belong to s, and returns the rest.
+func (s *stream) addStamps(stamps []txn.Stamp, now time.Time) []txn.Stamp {
+	elapsed := now.Sub(s.service.startedAt)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	list := s.pending.acknowledgements
+	for ; len(stamps) > 0 && stamps[0].Token.(*call).batch.caller.stream == s; stamps = stamps[1:] {
+		tag, dueIn, last := stamps[0].Token.(*call).tag, elapsed+stamps[0].ResultDueIn, len(list)-1
+		if last >= 0 && list[last].ResultDueIn == dueIn && list[last].FirstTag+list[last].CallCount == tag && tag > 0 {
+			list[last].CallCount++
+		} else {
+			list = append(list, apicodec.Acknowledgement{FirstTag: tag, CallCount: 1, ResultDueIn: dueIn})
+		}
+	}
+	s.pending.acknowledgements = list
+	s.signalSender()
+	return stamps
+}
+
+func (s *stream) addReply(finished *call) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.hasSenderReturned {
+		finished.releaseCall()
+		return
+	}
+	s.pending.replies = append(s.pending.replies, finished)
+	switch {
+	case s.isSenderSignaled:
+	case len(s.pending.replies) >= min(s.callCount, maxBatchCallCount) || finished.resultBytes > maxCopiedBytes:
+		s.signalSender()
+	case !s.isReplyTimerSet:
+		if delay := minReplyInterval - time.Since(s.repliesTakenAt); delay > 0 {
+			s.isReplyTimerSet = true
+			s.replyTimer.Reset(delay)
+		} else {
+			s.signalSender()
+		}
+	}
+}
+
+// runSender sends the output until the stream fails, or until no call is
+// outstanding after the client or the Service has closed it.
 func (s *stream) runSender() error {
-	heartbeat := time.NewTimer(time.Hour)
-	defer heartbeat.Stop()
-	var (
-		replies    []txn.Reply
-		closed     = s.service.closed
-		heartbeatC <-chan time.Time // Nil while no call is outstanding.
-	)
-	for {
-		isHeartbeatDue := false
+	defer s.discardReplies()
+	for taken := (output{}); ; taken = (output{replies: taken.replies[:0], acknowledgements: taken.acknowledgements[:0]}) {
 		select {
 		case <-s.senderSignal:
-		case <-heartbeatC:
-			isHeartbeatDue = true
-		case <-closed:
-			closed = nil
-		case <-s.rpc.Context().Done():
-			return s.rpc.Context().Err()
+		case <-s.replyTimer.C:
+		}
+		s.takeOutput(&taken)
+		if err := s.sendOutput(&taken); err != nil {
+			return err
 		}
 		s.mutex.Lock()
-		replies, s.replies = s.replies, replies[:0]
-		header := apicodec.Header{Pong: s.isPongDue}
-		for _, stamp := range s.stamps {
-			header.Acknowledgements = append(header.Acknowledgements,
-				apicodec.Acknowledgement{FirstTag: stamp.firstTag, CallCount: stamp.count, ResultDueIn: time.Until(stamp.dueAt)})
-		}
-		s.stamps = s.stamps[:0]
-		s.isPongDue, s.isSenderSignaled = false, false
-		if len(replies) > 0 {
-			s.repliesTakenAt = time.Now()
-		}
+		isIdle, receiveErr := s.callCount == 0, s.receiveErr
 		s.mutex.Unlock()
-
-		if len(replies) > 0 || header.Pong || len(header.Acknowledgements) > 0 || isHeartbeatDue {
-			if err := s.sendReplies(replies, header); err != nil {
-				return err
-			}
-			heartbeatC = nil
-		}
-		isIdle, receiveErr := s.releaseCalls(replies)
 		switch {
-		case !isIdle && heartbeatC == nil:
-			heartbeat.Reset(apicodec.HeartbeatInterval)
-			heartbeatC = heartbeat.C
+		case s.ctx.Err() != nil:
+			return s.ctx.Err()
 		case !isIdle:
 		case errors.Is(receiveErr, io.EOF):
 			return nil
 		case receiveErr != nil:
 			return receiveErr
-		case closed == nil:
+		case s.service.ctx.Err() != nil:
 			return status.Error(codes.Unavailable, errClosed.Message)
 		}
 	}
 }
 
-// sendReplies sends at least one message.
-func (s *stream) sendReplies(replies []txn.Reply, header apicodec.Header) error {
-	defer s.output.Reset()
-	header.ClusterTime, header.IsLagging = s.service.backend.GetClusterTime(), s.service.backend.IsLagging()
-	for index := 0; ; header.Pong, header.Acknowledgements = false, nil {
-		s.output.Data = apicodec.AppendHeader(s.output.Data[:0], header)
-		for firstIndex := index; index < len(replies); index++ {
-			// A large reply has its own message, so that no message exceeds the bound on a response.
-			if index > firstIndex && len(s.output.Data)+getResultBytes(replies[index].Result) > apicodec.BatchBytes {
-				break
-			}
-			call := replies[index].Token.(*streamCall)
-			s.output.Data = apicodec.AppendReply(s.output.Data, call.tag, call.request.ID, &replies[index])
-		}
-		if err := s.rpc.SendMsg(&s.output); err != nil || index == len(replies) {
-			return err
-		}
+// takeOutput exchanges the pending output with an empty one.
+func (s *stream) takeOutput(taken *output) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*taken, s.pending = s.pending, *taken
+	if s.isReplyTimerSet {
+		s.replyTimer.Stop()
+	}
+	s.isSenderSignaled, s.isReplyTimerSet = false, false
+	if s.callCount -= len(taken.replies); len(taken.replies) > 0 {
+		s.repliesTakenAt = time.Now()
+	}
+	if len(taken.replies) >= maxUnsentReplyCount {
+		sendSignal(s.receiverSignal)
 	}
 }
 
-// releaseCalls ends the calls whose replies were sent.
-func (s *stream) releaseCalls(replies []txn.Reply) (isIdle bool, receiveErr error) {
-	requestBytes, resultBytes, overloadErr := 0, 0, (*txn.Error)(nil)
-	for i := range replies {
-		call := replies[i].Token.(*streamCall)
-		requestBytes += call.requestBytes
-		resultBytes += call.resultBytes
-		if err := replies[i].Err; err != nil && err.Code == txn.CodeOverloaded && !call.isShed {
-			overloadErr = err
+// sendOutput releases the calls of taken, also after an error.
+func (s *stream) sendOutput(taken *output) (err error) {
+	// The acknowledgements of one message take at most half of it.
+	const maxAcknowledgementCount = apicodec.BatchBytes / 64
+	elapsed := time.Since(s.service.startedAt)
+	for i := range taken.acknowledgements {
+		taken.acknowledgements[i].ResultDueIn -= elapsed
+	}
+	replies, acknowledgements, pong := taken.replies, taken.acknowledgements, taken.isPongDue
+	for ; err == nil && (len(replies) > 0 || len(acknowledgements) > 0 || pong); pong = false {
+		count := min(len(acknowledgements), maxAcknowledgementCount)
+		message := s.service.newStreamMessage(apicodec.Header{Pong: pong, Acknowledgements: acknowledgements[:count]})
+		acknowledgements = acknowledgements[count:]
+		replyCount := 0
+		for ; replyCount < len(replies) && len(acknowledgements) == 0; replyCount++ {
+			// A large reply has its own message, which is thus within the bound on a response.
+			finished := replies[replyCount]
+			byteCount := finished.estimateReplyBytes()
+			if replyCount+count > 0 && len(message.Data)+byteCount > apicodec.BatchBytes {
+				break
+			}
+			message.Data = apicodec.AppendReply(slices.Grow(message.Data, byteCount), finished.tag, finished.request.ID, &finished.reply)
+			finished.reply = txn.Reply{}
 		}
+		err = s.sendMessage(message)
+		releaseCalls(replies[:replyCount])
+		replies = replies[replyCount:]
 	}
-	if overloadErr != nil {
-		s.latestOverload.Store(&overload{overloadErr, time.Now()})
-	}
-	clear(replies)
+	releaseCalls(replies)
+	return err
+}
+
+func (s *Service) newStreamMessage(header apicodec.Header) *apicodec.Message {
+	header.ClusterTime, header.IsLagging = s.backend.GetClusterTime(), s.backend.IsLagging()
+	message := outputBuffers.Get().(*apicodec.Message)
+	message.Data = apicodec.AppendHeader(message.Data, header)
+	return message
+}
+
+// discardReplies releases the pending replies, and makes addReply release later ones.
+func (s *stream) discardReplies() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.callCount -= len(replies)
-	s.requestBytes -= requestBytes
-	s.resultBytes -= resultBytes
+	s.replyTimer.Stop()
+	releaseCalls(s.pending.replies)
+	s.pending, s.hasSenderReturned = output{}, true
 	sendSignal(s.receiverSignal)
-	return s.callCount == 0, s.receiveErr
+}
+
+func releaseCalls(calls []*call) {
+	for _, finished := range calls {
+		finished.releaseCall()
+	}
+	clear(calls)
 }

@@ -1,7 +1,8 @@
 package api
 
 import (
-	"context"
+	"errors"
+	"io"
 	"slices"
 
 	"google.golang.org/grpc"
@@ -24,69 +25,72 @@ var statusCodes = map[pb.Error_Code]codes.Code{
 	pb.Error_PERMISSION_DENIED: codes.PermissionDenied,
 }
 
-// unaryCall receives the reply to one call. Its capacity is 1.
-type unaryCall chan txn.Reply
-
-func (c unaryCall) deliverReply(reply txn.Reply) { c <- reply }
-
 // getServiceDescription returns the generated description with a handler of
-// Commit that, like the stream, bypasses the generated messages.
+// Commit that, like the stream, receives and sends its messages itself. The
+// protocol is that of a unary method.
 func (s *Service) getServiceDescription() *grpc.ServiceDesc {
 	description := pb.Forestamp_ServiceDesc
-	description.Methods = slices.Clone(description.Methods)
-	index := slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Commit" })
-	info := &grpc.UnaryServerInfo{Server: s, FullMethod: pb.Forestamp_Commit_FullMethodName}
-	description.Methods[index].Handler = func(_ any, ctx context.Context, decode func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		request := new(apicodec.Message)
-		if err := decode(request); err != nil {
-			return nil, err
-		}
-		if interceptor != nil {
-			return interceptor(ctx, request, info, s.handleCommit)
-		}
-		return s.handleCommit(ctx, request)
-	}
+	description.Methods = slices.DeleteFunc(slices.Clone(description.Methods), func(method grpc.MethodDesc) bool { return method.MethodName == "Commit" })
+	description.Streams = append(slices.Clip(description.Streams), grpc.StreamDesc{
+		StreamName: "Commit",
+		Handler:    func(_ any, serverStream grpc.ServerStream) error { return s.handleCommit(serverStream) },
+	})
 	return &description
 }
 
-func (s *Service) handleCommit(ctx context.Context, request any) (any, error) {
-	canWrite, err := authorizeCaller(ctx)
+func (s *Service) handleCommit(serverStream grpc.ServerStream) error {
+	rpc, err := s.newRPC(serverStream)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	response, failure := s.commitRequest(ctx, request.(*apicodec.Message).Data, canWrite)
-	if failure == nil {
-		return &apicodec.Message{Data: response}, nil
+	request, err := rpc.receiveMessage()
+	switch {
+	case err == errNoMemory:
+		return newStatusError(apicodec.NewErrorMessage(errNoMemory, txn.RequestID{}))
+	case errors.Is(err, io.EOF):
+		return status.Error(codes.Internal, "the RPC has no request message")
+	case err != nil:
+		return err
 	}
-	failureStatus, err := status.New(statusCodes[failure.Code], failure.Message).WithDetails(failure)
-	if err != nil {
-		return nil, err
+	finished, failure := rpc.runCall(request)
+	if failure != nil {
+		return newStatusError(failure)
 	}
-	return nil, failureStatus.Err()
+	defer finished.releaseCall()
+	response := outputBuffers.Get().(*apicodec.Message)
+	response.Data = slices.Grow(response.Data, finished.estimateReplyBytes())
+	response.Data = apicodec.AppendResponse(response.Data, finished.request.ID, finished.reply.Result, &finished.reply.Trace)
+	finished.reply = txn.Reply{}
+	return rpc.sendMessage(response)
 }
 
-// commitRequest runs an encoded CommitRequest for the unary RPC or for HTTP, and
-// returns an encoded CommitResponse or an error.
-func (s *Service) commitRequest(ctx context.Context, request []byte, canWrite bool) ([]byte, *pb.Error) {
-	replies := make(unaryCall, 1)
-	call := txn.Call{Token: replies, Request: new(txn.Request)}
-	if err := s.prepareCall(request, canWrite, &call); err != nil {
-		return nil, apicodec.NewErrorMessage(err, call.Request.ID)
+func newStatusError(failure *pb.Error) error {
+	failureStatus, err := status.New(statusCodes[failure.Code], failure.Message).WithDetails(failure)
+	if err != nil {
+		return err
 	}
-	id := call.Request.ID
-	if err := s.submitCalls([]txn.Call{call}); err != nil {
-		return nil, apicodec.NewErrorMessage(err, id)
-	}
-	var reply txn.Reply
+	return failureStatus.Err()
+}
+
+// runCall runs the only call of a unary RPC or an HTTP request, and takes over the
+// reference to the memory of request. It returns an error, or a call that has a
+// result and must be released.
+func (c *caller) runCall(request message) (*call, *pb.Error) {
+	c.finished = make(chan struct{})
+	only := &c.startCalls(request, []encodedCall{newEncodedCall(apicodec.Call{Request: request.data})}, nil)[0]
+	request.memory.dropReference()
 	select {
-	case reply = <-replies:
-	case <-ctx.Done():
-		reply.Err = &txn.Error{Code: txn.CodeUnknown, Message: ctx.Err().Error()}
+	case <-c.finished:
+	case <-c.ctx.Done():
+		go func() {
+			<-c.finished
+			only.releaseCall()
+		}()
+		return nil, apicodec.NewErrorMessage(&txn.Error{Code: txn.CodeUnknown, Message: c.ctx.Err().Error()}, only.request.ID)
 	}
-	if reply.Err != nil {
-		return nil, apicodec.NewErrorMessage(reply.Err, id)
+	if only.reply.Err != nil {
+		defer only.releaseCall()
+		return nil, apicodec.NewErrorMessage(only.reply.Err, only.request.ID)
 	}
-	const fixedResponseBytes = 256
-	buffer := make([]byte, 0, fixedResponseBytes+getResultBytes(reply.Result))
-	return apicodec.AppendResponse(buffer, id, reply.Result, &reply.Trace), nil
+	return only, nil
 }

@@ -1318,7 +1318,7 @@ func (x *Call) GetRequest() *CommitRequest {
 }
 
 // CommitStreamResponse is a batch of replies. The server sends one when the
-// stream opens, and one at least every 3 ms while calls are outstanding.
+// stream opens, and then only for replies, acknowledgements and pongs.
 type CommitStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -1407,7 +1407,7 @@ func (x *CommitStreamResponse) GetLagging() bool {
 }
 
 // Acknowledgement states that the node has stamped calls and sent them to the
-// replicas. They now take effect even if the node stops. A call is acknowledged
+// replicas. They can now take effect even if the node stops. A call is acknowledged
 // again if it is stamped again, and may get its reply without an acknowledgement.
 type Acknowledgement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1666,7 +1666,9 @@ type GetNodeResponse struct {
 	// Microseconds since the Unix epoch.
 	ClusterTimeUs int64 `protobuf:"varint,2,opt,name=cluster_time_us,json=clusterTimeUs,proto3" json:"cluster_time_us,omitempty"`
 	// A fresh request ID that carries the cluster time.
-	RequestId     string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The node is behind its peers: send new calls to another node.
+	Lagging       bool `protobuf:"varint,4,opt,name=lagging,proto3" json:"lagging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1720,6 +1722,13 @@ func (x *GetNodeResponse) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *GetNodeResponse) GetLagging() bool {
+	if x != nil {
+		return x.Lagging
+	}
+	return false
 }
 
 // Get reads a key, including the effects of earlier operations.
@@ -2230,12 +2239,13 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstandby_name\x18\x02 \x01(\tR\vstandbyName\x12'\n" +
 	"\x0fstandby_address\x18\x03 \x01(\tR\x0estandbyAddress\"\x10\n" +
-	"\x0eGetNodeRequest\"\x80\x01\n" +
+	"\x0eGetNodeRequest\"\x9a\x01\n" +
 	"\x0fGetNodeResponse\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.forestamp.v1.NodeR\x04node\x12&\n" +
 	"\x0fcluster_time_us\x18\x02 \x01(\x03R\rclusterTimeUs\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x03 \x01(\tR\trequestId2\xf3\x01\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12\x18\n" +
+	"\alagging\x18\x04 \x01(\bR\alagging2\xf3\x01\n" +
 	"\tForestamp\x12C\n" +
 	"\x06Commit\x12\x1b.forestamp.v1.CommitRequest\x1a\x1c.forestamp.v1.CommitResponse\x12Y\n" +
 	"\fCommitStream\x12!.forestamp.v1.CommitStreamRequest\x1a\".forestamp.v1.CommitStreamResponse(\x010\x01\x12F\n" +

@@ -117,6 +117,35 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 	require.Equal(t, replies, decoded)
 }
 
+func TestJSONResponseMatchesGeneratedCode(t *testing.T) {
+	values := rapid.Custom(func(t *rapid.T) []byte {
+		piece := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) })).Draw(t, "piece")
+		return bytes.Repeat(piece, rapid.SampledFrom([]int{1, 1, 1, 5001}).Draw(t, "repeatCount"))
+	})
+	rows := rapid.Custom(func(t *rapid.T) txn.Row {
+		return txn.Row{Key: rapid.StringN(1, 9, -1).Draw(t, "key"), Value: values.Draw(t, "value"), Version: rapid.Uint64().Draw(t, "version")}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		result := txn.Result{Failure: txn.Failure(rapid.IntRange(0, int(txn.FailureReadTooLarge)).Draw(t, "failure")), FailedIndex: rapid.IntRange(0, 9).Draw(t, "index")}
+		for _, row := range rapid.SliceOfN(rows, 0, 3).Draw(t, "keys") {
+			result.Versions = append(result.Versions, txn.KeyVersion{Key: row.Key, Before: row.Version, After: rapid.Uint64().Draw(t, "after")})
+			result.Operations = append(result.Operations, txn.OperationResult{
+				Found: rapid.Bool().Draw(t, "found"), Value: row.Value, Integer: rapid.Int64().Draw(t, "integer"),
+				Rows: rapid.SliceOfN(rows, 0, 2).Draw(t, "rows"), More: rapid.Bool().Draw(t, "more"),
+			})
+		}
+		trace := rapid.Make[txn.Trace]().Draw(t, "trace")
+		trace.AttemptCount &= 7
+		message, err := NewResponseMessage(testID, &result, &trace)
+		require.NoError(t, err)
+		expected, err := protojson.Marshal(message)
+		require.NoError(t, err)
+		var text bytes.Buffer
+		require.NoError(t, WriteJSONResponse(&text, testID, &result, &trace))
+		require.JSONEq(t, string(expected), text.String())
+	})
+}
+
 func TestEnumValuesEqualTxnValues(t *testing.T) {
 	require.Equal(t,
 		[]pb.Error_Code{pb.Error_INVALID, pb.Error_OVERLOADED, pb.Error_UNAVAILABLE, pb.Error_ID_REUSED, pb.Error_NO_RESULT, pb.Error_EXPIRED},
@@ -163,7 +192,7 @@ func TestDecodeRequestNamesTheError(t *testing.T) {
 		"operation 0: key is not valid":    AppendRequest(nil, &txn.Request{Operations: []txn.Operation{{Kind: txn.Get, Key: "\xff"}}}),
 		"field number 9 is unknown":        appendVarint(nil, 9, 1),
 		"operation 0: field number 7 is":   {operationTag, 2, 7<<3 | bytesField, 0},
-		"2000 operations, the limits are ": bytes.Repeat([]byte{operationTag, 0}, 2000),
+		"2000 operations, the limits are ": bytes.Repeat([]byte{operationTag, 2, 1<<3 | bytesField, 0}, 2000),
 		"malformed":                        {operationTag, 5, 0},
 	} {
 		_, err := DecodeRequest(message, new(txn.Request))

@@ -22,14 +22,18 @@ func (m *Message) Reset() {
 	}
 }
 
-// Codec is the standard protobuf codec of gRPC, extended to *Message.
+// Codec is the standard protobuf codec of gRPC, extended to *Message. It also
+// sends a mem.Buffer that holds an encoded message, without a copy.
 var Codec encoding.CodecV2 = codec{encoding.GetCodecV2(proto.Name)}
 
 type codec struct{ encoding.CodecV2 }
 
 func (c codec) Marshal(value any) (mem.BufferSlice, error) {
-	if message, ok := value.(*Message); ok {
+	switch message := value.(type) {
+	case *Message:
 		return mem.BufferSlice{mem.Copy(message.Data, mem.DefaultBufferPool())}, nil
+	case mem.Buffer:
+		return mem.BufferSlice{message}, nil
 	}
 	return c.CodecV2.Marshal(value)
 }

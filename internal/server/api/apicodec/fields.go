@@ -115,6 +115,14 @@ func countFields(message []byte, firstTag, secondTag byte) (firstCount, secondCo
 	return firstCount, secondCount
 }
 
+// TakeElements removes count elements from slab, and returns an empty slice with
+// that capacity. Many small slices thus share one allocation.
+func TakeElements[T any](slab *[]T, count int) []T {
+	taken := (*slab)[:0:count]
+	*slab = (*slab)[count:]
+	return taken
+}
+
 func appendVarint(data []byte, number byte, value uint64) []byte {
 	return protowire.AppendVarint(append(data, number<<3|varintField), value)
 }

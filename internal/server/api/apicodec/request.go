@@ -1,7 +1,6 @@
 package apicodec
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -31,7 +30,10 @@ func ParseRequestID(text string) (txn.RequestID, error) {
 
 // appendRequestID appends field 1 of a CommitRequest or CommitResponse.
 func appendRequestID(data []byte, id txn.RequestID) []byte {
-	data = append(data, 1<<3|bytesField, 36)
+	return appendIDText(append(data, 1<<3|bytesField, 36), id)
+}
+
+func appendIDText(data []byte, id txn.RequestID) []byte {
 	for _, part := range [...][]byte{id[:4], id[4:6], id[6:8], id[8:10]} {
 		data = append(hex.AppendEncode(data, part), '-')
 	}
@@ -100,31 +102,36 @@ func appendOperation(data []byte, operation *txn.Operation) []byte {
 	return endMessage(endMessage(data, innerOffset), outerOffset)
 }
 
-// DecodeRequest fills request from a copy of an encoded CommitRequest and
-// returns its timeout. The ID stays zero if the message has none. An unknown
-// field is an error, because ignoring it could change what the request means.
+// CountElements returns the capacities with which DecodeRequest allocates nothing.
+func CountElements(message []byte) (conditionCount, operationCount int) {
+	conditionCount, operationCount = countFields(message, conditionTag, operationTag)
+	return min(conditionCount, txn.MaxConditionCount), min(operationCount, txn.MaxOperationCount)
+}
+
+// DecodeRequest appends an encoded CommitRequest to request, which then aliases
+// it, and returns its timeout. The ID stays zero if the message has none. An
+// unknown field is an error, because ignoring it could change what the request means.
 func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration, err error) {
-	conditionCount, operationCount := countFields(message, conditionTag, operationTag)
-	if conditionCount > txn.MaxConditionCount || operationCount > txn.MaxOperationCount {
-		return 0, fmt.Errorf("request has %d conditions and %d operations, the limits are %d and %d",
-			conditionCount, operationCount, txn.MaxConditionCount, txn.MaxOperationCount)
-	}
-	request.Conditions = make([]txn.Condition, 0, conditionCount)
-	request.Operations = make([]txn.Operation, 0, operationCount)
-	r, id := fieldReader{data: bytes.Clone(message)}, ""
+	r, id := fieldReader{data: message}, ""
 	for r.readField() {
 		switch r.tag {
 		case 1<<3 | bytesField:
 			id = r.getText("request_id")
 		case conditionTag:
 			index := len(request.Conditions)
-			request.Conditions = request.Conditions[:index+1]
+			if index == txn.MaxConditionCount {
+				return 0, newCountError(message)
+			}
+			request.Conditions = append(request.Conditions, txn.Condition{})
 			if err := decodeCondition(r.bytes, &request.Conditions[index]); err != nil {
 				return 0, fmt.Errorf("condition %d: %w", index, err)
 			}
 		case operationTag:
 			index := len(request.Operations)
-			request.Operations = request.Operations[:index+1]
+			if index == txn.MaxOperationCount {
+				return 0, newCountError(message)
+			}
+			request.Operations = append(request.Operations, txn.Operation{})
 			if err := decodeOperation(r.bytes, &request.Operations[index]); err != nil {
 				return 0, fmt.Errorf("operation %d: %w", index, err)
 			}
@@ -138,6 +145,12 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 		request.ID, r.err = ParseRequestID(id)
 	}
 	return timeout, r.err
+}
+
+func newCountError(message []byte) error {
+	conditionCount, operationCount := countFields(message, conditionTag, operationTag)
+	return fmt.Errorf("request has %d conditions and %d operations, the limits are %d and %d",
+		conditionCount, operationCount, txn.MaxConditionCount, txn.MaxOperationCount)
 }
 
 func (r *fieldReader) rejectField() { r.err = fmt.Errorf("field number %d is unknown", r.number) }

@@ -65,10 +65,15 @@ func getDurations(trace *txn.Trace) [5]*time.Duration {
 	return [...]*time.Duration{&trace.Headroom, &trace.Fsync, &trace.VoteWait, &trace.ExecutionQueue, &trace.ReportWait}
 }
 
+// convertToMicroseconds limits duration to a value of an int32 field.
+func convertToMicroseconds(duration time.Duration) int64 {
+	return max(math.MinInt32, min(duration.Microseconds(), math.MaxInt32))
+}
+
 func appendTrace(data []byte, trace *txn.Trace) []byte {
 	data, offset := beginMessage(data, 6)
 	for i, duration := range getDurations(trace) {
-		data = appendNonzero(data, byte(i+1), uint64(max(math.MinInt32, min(duration.Microseconds(), math.MaxInt32))))
+		data = appendNonzero(data, byte(i+1), uint64(convertToMicroseconds(*duration)))
 	}
 	data = appendFlag(appendFlag(data, 6, trace.FastPath), 7, trace.Remote)
 	return endMessage(appendNonzero(data, 8, uint64(trace.AttemptCount)), offset)

@@ -8,12 +8,10 @@ import (
 
 // Parameters of a stream that both ends use.
 const (
-	// HeartbeatInterval is the longest that a server stays silent on a stream
-	// that has calls outstanding.
-	HeartbeatInterval = 3 * time.Millisecond
 	// BatchBytes is the size after which a sender starts another message.
-	BatchBytes = 128 << 10
-	// WindowBytes is the HTTP/2 flow-control window. A fixed window turns off
+	BatchBytes = 64 << 10
+	// WindowBytes is the HTTP/2 window of a connection and of responses. A
+	// fixed window turns off
 	// gRPC's bandwidth probes, which would double the system calls per message.
 	WindowBytes = 4 << 20
 )

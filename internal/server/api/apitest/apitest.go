@@ -3,6 +3,7 @@ package apitest
 
 import (
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -16,6 +17,9 @@ import (
 
 // ClusterTime is the constant cluster time of a Backend, years from the wall clock.
 const ClusterTime = 1_500_000_000 * time.Second
+
+// MemoryBytes is about the share of a node with the default memory budget.
+const MemoryBytes = 88 << 20
 
 // Backend passes each call to a function.
 type Backend struct {
@@ -48,6 +52,11 @@ func (b *Backend) GetIdentity() api.Identity { return b.Identity }
 // IsLagging implements api.Backend.
 func (b *Backend) IsLagging() bool { return b.Lagging.Load() }
 
+// AcknowledgeCall reports that call is stamped and that its result is due in dueIn.
+func AcknowledgeCall(call txn.Call, dueIn time.Duration) {
+	api.Acknowledge([]txn.Stamp{{Token: call.Token, ResultDueIn: dueIn}})
+}
+
 // CommitCall replies that call has committed. Each operation's key goes from
 // version 1 to 2, and a Get finds its key as the value.
 func CommitCall(call txn.Call) {
@@ -78,15 +87,40 @@ func Listen(t testing.TB) net.Listener {
 	return listener
 }
 
+// trackingListener remembers its connections by their remote addresses.
+type trackingListener struct {
+	net.Listener
+	connections sync.Map
+}
+
+func (l *trackingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		l.connections.Store(conn.RemoteAddr(), conn)
+	}
+	return conn, err
+}
+
+func (l *trackingListener) closeConnection(remote net.Addr) {
+	conn, _ := l.connections.Load(remote)
+	_ = conn.(net.Conn).Close() // It may be closed already.
+}
+
 // StartServer serves backend on listener until the end of the test.
 func StartServer(t testing.TB, listener net.Listener, backend api.Backend, options ...grpc.ServerOption) *Server {
+	return StartServerWithMemory(t, listener, backend, MemoryBytes, options...)
+}
+
+// StartServerWithMemory is StartServer with a choice of api.Options.MemoryBytes.
+func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Backend, memoryBytes int, options ...grpc.ServerOption) *Server {
+	tracker := &trackingListener{Listener: listener}
 	server := &Server{
 		Server:  grpc.NewServer(append(api.GetServerOptions(), options...)...),
-		Service: api.NewService(backend),
+		Service: api.NewService(backend, api.Options{MemoryBytes: memoryBytes, CloseConnection: tracker.closeConnection}),
 		Address: listener.Addr().String(),
 	}
 	server.Service.Register(server.Server)
-	go func() { _ = server.Serve(listener) }() // Returns when the server stops.
+	go func() { _ = server.Serve(tracker) }() // Returns when the server stops.
 	t.Cleanup(server.Stop)
 	return server
 }

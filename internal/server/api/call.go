@@ -1,0 +1,233 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// defaultTimeout and maxTimeout bound how long one call can hold the node's resources.
+	defaultTimeout = 10 * time.Second
+	maxTimeout     = time.Minute
+)
+
+var (
+	errReadOnlyRole = &txn.Error{Code: apicodec.CodePermissionDenied, Message: "the request writes, and the caller's role is read-only"}
+	errClosed       = &txn.Error{Code: txn.CodeUnavailable, Message: "node is shutting down"}
+	errNoMemory     = &txn.Error{Code: txn.CodeOverloaded, RetryAfter: 50 * time.Millisecond,
+		Message: "the node's memory for clients is exhausted; the call had no effect"}
+	errResultDropped = &txn.Error{Code: txn.CodeUnknown,
+		Message: "the result was dropped because the node's memory for clients is exhausted; retry with the same request ID"}
+)
+
+// caller is the RPC or HTTP request that calls belong to.
+type caller struct {
+	service  *Service
+	ctx      context.Context
+	canWrite bool
+	// The finished calls go to stream, or to finished if stream is nil.
+	stream   *stream
+	finished chan struct{}
+}
+
+// message is an encoded request or batch of them, which their calls alias.
+type message struct {
+	data []byte
+	// memory is nil for a small message, which is charged with its calls.
+	memory *sharedReservation
+}
+
+// batch holds calls that share their allocations, and thus their reservation.
+type batch struct {
+	caller        *caller
+	receivedAt    time.Time
+	memory        sharedReservation // One reference per call.
+	messageMemory *sharedReservation
+	calls         []call
+}
+
+// call is the Token of a txn.Call. From its submission to its reply, only the
+// Backend's calls of Complete write to it.
+type call struct {
+	batch   *batch
+	tag     uint64
+	timeout time.Duration
+	request txn.Request
+	reply   txn.Reply
+
+	resultBytes  int
+	resultMemory reservation
+	// wasDropped is set once a result has been discarded for lack of memory.
+	wasDropped bool
+}
+
+// encodedCall is a call that has not been decoded.
+type encodedCall struct {
+	apicodec.Call
+	conditionCount, operationCount int
+}
+
+func newEncodedCall(call apicodec.Call) encodedCall {
+	conditionCount, operationCount := apicodec.CountElements(call.Request)
+	return encodedCall{call, conditionCount, operationCount}
+}
+
+// startCalls decodes and submits calls of source, after waiting for their memory.
+// Each call finishes once and must then be released. buffer is scratch space.
+func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.Call) []call {
+	conditionCount, operationCount := 0, 0
+	for i := range encoded {
+		conditionCount += encoded[i].conditionCount
+		operationCount += encoded[i].operationCount
+	}
+	byteCount, bufferedBytes := len(encoded)*callBytes+(conditionCount+operationCount)*elementBytes, 0
+	if source.memory == nil {
+		byteCount += len(source.data)
+		bufferedBytes = len(source.data)
+	} else {
+		source.memory.referenceCount.Add(1)
+	}
+	if c.stream != nil {
+		bufferedBytes += streamWindowBytes
+	}
+	budget := &c.service.memory
+	reserved, ok := budget.reserveInput(c.ctx, budget.calls, byteCount, bufferedBytes)
+
+	b := &batch{caller: c, receivedAt: time.Now(), messageMemory: source.memory, calls: make([]call, len(encoded))}
+	b.memory.reservation = reserved
+	b.memory.referenceCount.Store(int32(len(encoded)))
+	for i := range b.calls {
+		b.calls[i].batch, b.calls[i].tag = b, encoded[i].Tag
+	}
+	if !ok {
+		for i := range b.calls {
+			b.calls[i].deliverReply(txn.Reply{Err: errNoMemory})
+		}
+		return b.calls
+	}
+	conditions, operations := make([]txn.Condition, conditionCount), make([]txn.Operation, operationCount)
+	for i := range encoded {
+		call := &b.calls[i]
+		call.request.Conditions = apicodec.TakeElements(&conditions, encoded[i].conditionCount)
+		call.request.Operations = apicodec.TakeElements(&operations, encoded[i].operationCount)
+		if err := call.decodeRequest(encoded[i].Request); err != nil {
+			call.deliverReply(txn.Reply{Err: err})
+		} else {
+			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout})
+		}
+	}
+	c.service.submitCalls(buffer)
+	clear(buffer)
+	return b.calls
+}
+
+// decodeRequest returns an error unless the call may be submitted.
+func (c *call) decodeRequest(message []byte) *txn.Error {
+	timeout, err := apicodec.DecodeRequest(message, &c.request)
+	if err != nil {
+		return newInvalidError(err)
+	}
+	if err := c.request.Validate(); err != nil {
+		return err
+	}
+	if !c.batch.caller.canWrite && !c.request.IsReadOnly() {
+		return errReadOnlyRole
+	}
+	if c.request.ID == (txn.RequestID{}) {
+		c.request.ID = c.batch.caller.service.newRequestID()
+	}
+	c.timeout = min(cmp.Or(timeout, defaultTimeout), maxTimeout)
+	return nil
+}
+
+func (s *Service) submitCalls(calls []txn.Call) {
+	if len(calls) == 0 {
+		return
+	}
+	err := errClosed
+	if s.ctx.Err() == nil {
+		err = s.backend.Submit(calls)
+	}
+	for i := 0; err != nil && i < len(calls); i++ {
+		Complete(txn.Reply{Token: calls[i].Token, Err: err})
+	}
+}
+
+// deliverReply finishes the call, unless its result does not fit in memory.
+func (c *call) deliverReply(reply txn.Reply) {
+	caller := c.batch.caller
+	if c.resultBytes = getResultBytes(reply.Result); c.resultBytes > inlineResultBytes && !c.resultMemory.coversBytes(c.resultBytes) {
+		c.resultMemory.releaseMemory()
+		var ok bool
+		if c.resultMemory, ok = caller.service.memory.results.tryReserve(c.resultBytes); !ok {
+			c.wasDropped = true
+			go c.repeatCall()
+			return
+		}
+	}
+	if c.wasDropped && reply.Err != nil && !c.request.IsReadOnly() {
+		reply.Err = errResultDropped // The first submission has had its effect.
+	}
+	if c.reply = reply; caller.stream != nil {
+		caller.stream.addReply(c)
+	} else {
+		close(caller.finished)
+	}
+}
+
+// repeatCall submits the call again once there is memory for its result, whose
+// size was unknown before. A read runs anew, and a write gets its stored result.
+func (c *call) repeatCall() {
+	caller, deadline := c.batch.caller, c.batch.receivedAt.Add(c.timeout)
+	ctx, cancel := context.WithDeadline(caller.ctx, deadline)
+	defer cancel()
+	var ok bool
+	if c.resultMemory, ok = caller.service.memory.results.waitToReserve(ctx, c.resultBytes); !ok {
+		c.deliverReply(txn.Reply{Err: errNoMemory})
+		return
+	}
+	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond)}})
+}
+
+// releaseCall returns the memory of a finished call whose reply is sent or discarded.
+func (c *call) releaseCall() {
+	c.reply = txn.Reply{}
+	c.resultMemory.releaseMemory()
+	if c.batch.memory.dropReference() {
+		c.batch.messageMemory.dropReference()
+	}
+}
+
+// getResultBytes estimates the memory of the data that a request has read.
+func getResultBytes(result *txn.Result) int {
+	const rowBytes = 48
+	if result == nil {
+		return 0
+	}
+	byteCount := 0
+	for i := range result.Operations {
+		operation := &result.Operations[i]
+		byteCount += len(operation.Value)
+		for _, row := range operation.Rows {
+			byteCount += len(row.Key) + len(row.Value) + rowBytes
+		}
+	}
+	return byteCount
+}
+
+// estimateReplyBytes returns about the size of the encoded reply of a finished call.
+func (c *call) estimateReplyBytes() int {
+	const replyOverheadBytes, elementOverheadBytes = 128, 32
+	byteCount := replyOverheadBytes + c.resultBytes
+	if c.reply.Result == nil {
+		return byteCount + len(c.reply.Err.Message)
+	}
+	for i := range c.reply.Result.Versions {
+		byteCount += len(c.reply.Result.Versions[i].Key) + elementOverheadBytes
+	}
+	return byteCount + len(c.reply.Result.Operations)*elementOverheadBytes
+}

@@ -1,0 +1,119 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Estimates of the memory that a call occupies, apart from its message.
+const (
+	// inlineResultBytes of values and rows are charged to every call in advance,
+	// so a small result never waits for memory.
+	inlineResultBytes = 512
+	callBytes         = 256 + inlineResultBytes
+	// elementBytes is a decoded condition or operation with its part of the result.
+	elementBytes = 160
+	// rpcBytes is the goroutine and the transport's state of one RPC.
+	rpcBytes = 8 << 10
+)
+
+// memoryBudget bounds the bytes that a node holds for all its clients. The pools
+// are separate so that large values never delay small transactions. To exclude
+// deadlock, the holder of one pool waits only for those declared below it.
+type memoryBudget struct {
+	largeMessages *memoryPool // Messages that exceed the stream window.
+	calls         *memoryPool // Other messages, and decoded calls until their replies are sent.
+	results       *memoryPool // Results beyond inlineResultBytes, until they are sent.
+	// waiting holds what the RPCs that wait for the first two pools have buffered.
+	// Nothing waits for it: a request that does not fit is refused.
+	waiting *memoryPool
+}
+
+func newMemoryBudget(byteCount int) memoryBudget {
+	return memoryBudget{
+		largeMessages: newMemoryPool(byteCount / 8), calls: newMemoryPool(byteCount * 3 / 8),
+		results: newMemoryPool(byteCount / 4), waiting: newMemoryPool(byteCount / 4),
+	}
+}
+
+// reserveInput reserves byteCount bytes of pool for an RPC that occupies
+// bufferedBytes while it waits. It fails if too many wait, or when ctx ends.
+func (b *memoryBudget) reserveInput(ctx context.Context, pool *memoryPool, byteCount, bufferedBytes int) (reservation, bool) {
+	if reserved, ok := pool.tryReserve(byteCount); ok {
+		return reserved, true
+	}
+	buffered, ok := b.waiting.tryReserve(rpcBytes + bufferedBytes)
+	if !ok {
+		return reservation{}, false
+	}
+	defer buffered.releaseMemory()
+	return pool.waitToReserve(ctx, byteCount)
+}
+
+// memoryPool grants reservations in order of arrival. One that exceeds the
+// capacity takes the whole pool.
+type memoryPool struct {
+	semaphore *semaphore.Weighted
+	capacity  int
+}
+
+func newMemoryPool(capacity int) *memoryPool {
+	return &memoryPool{semaphore: semaphore.NewWeighted(int64(capacity)), capacity: capacity}
+}
+
+func (p *memoryPool) tryReserve(byteCount int) (reservation, bool) {
+	if byteCount = min(byteCount, p.capacity); p.semaphore.TryAcquire(int64(byteCount)) {
+		return reservation{p, byteCount}, true
+	}
+	return reservation{}, false
+}
+
+func (p *memoryPool) waitToReserve(ctx context.Context, byteCount int) (reservation, bool) {
+	if byteCount = min(byteCount, p.capacity); p.semaphore.Acquire(ctx, int64(byteCount)) == nil {
+		return reservation{p, byteCount}, true
+	}
+	return reservation{}, false
+}
+
+// reservation is a part of a memoryPool. The zero value is empty.
+type reservation struct {
+	pool      *memoryPool
+	byteCount int
+}
+
+func (r *reservation) coversBytes(byteCount int) bool {
+	return r.pool != nil && r.byteCount >= min(byteCount, r.pool.capacity)
+}
+
+// shrinkTo releases all but byteCount bytes.
+func (r *reservation) shrinkTo(byteCount int) {
+	if r.byteCount > byteCount {
+		r.pool.semaphore.Release(int64(r.byteCount - byteCount))
+		r.byteCount = byteCount
+	}
+}
+
+func (r *reservation) releaseMemory() { r.shrinkTo(0) }
+
+// sharedReservation is released with its last reference.
+type sharedReservation struct {
+	reservation
+	referenceCount atomic.Int32
+}
+
+func newSharedReservation(reserved reservation) *sharedReservation {
+	shared := &sharedReservation{reservation: reserved}
+	shared.referenceCount.Store(1)
+	return shared
+}
+
+// dropReference reports whether the reference was the last. r may be nil.
+func (r *sharedReservation) dropReference() bool {
+	if r == nil || r.referenceCount.Add(-1) > 0 {
+		return false
+	}
+	r.releaseMemory()
+	return true
+}
