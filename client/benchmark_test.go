@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -81,6 +82,12 @@ func useHTTP(address string) prepareFunc {
 	}
 }
 
+const smallWorkerCount, largeWorkerCount = 256, 8
+
+var smallValue, largeValue = bytes.Repeat([]byte("v"), 64), bytes.Repeat([]byte("v"), txn.MaxValueBytes)
+
+func getKey(worker int, name string) string { return fmt.Sprintf("{account%d}/%s", worker, name) }
+
 // BenchmarkInterfaces times each kind of request through each interface of a
 // one-node cluster. With one worker, ns/op is the latency; with many, it is the
 // inverse of the throughput. server-µs/op is the CPU time of the whole node.
@@ -88,13 +95,6 @@ func BenchmarkInterfaces(b *testing.B) {
 	cluster := localclustertest.Start(b, localcluster.Options{RegionCount: 1, GroupCount: 1})
 	node := cluster.GetConfig().Nodes[0]
 	c := connectClient(b, client.Options{Endpoints: []string{node.ClientAddress}, AttemptTimeout: time.Minute})
-	channel, err := grpc.NewClient(node.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(b, err)
-	defer func() { require.NoError(b, channel.Close()) }()
-
-	const smallWorkerCount, largeWorkerCount = 256, 8
-	smallValue, largeValue := bytes.Repeat([]byte("v"), 64), bytes.Repeat([]byte("v"), txn.MaxValueBytes)
-	getKey := func(worker int, name string) string { return fmt.Sprintf("{account%d}/%s", worker, name) }
 	for worker := range smallWorkerCount {
 		itemCount, load := 10, client.NewTxn().Put(getKey(worker, "small"), smallValue)
 		if worker < largeWorkerCount {
@@ -107,6 +107,62 @@ func BenchmarkInterfaces(b *testing.B) {
 		require.NoError(b, useStream(c)(b, load)(b.Context()))
 	}
 
+	runInterfaces(b, node.ClientAddress, node.HTTPAddress, func(b *testing.B, load func()) {
+		initialCPUTime := cluster.GetNode(0).GetUsage().CPUTime
+		load()
+		b.ReportMetric(float64((cluster.GetNode(0).GetUsage().CPUTime-initialCPUTime).Microseconds())/float64(b.N), "server-µs/op")
+	})
+}
+
+// BenchmarkAPILayer is BenchmarkInterfaces with a scripted backend.
+func BenchmarkAPILayer(b *testing.B) {
+	server := startScriptedServer(b, 0)
+	runInterfaces(b, server.Endpoints[0], server.HTTPAddress, server.measureCost)
+}
+
+// BenchmarkTrades sends trades at a fixed rate to three nodes with a scripted
+// backend. Each client has a stream to every node.
+func BenchmarkTrades(b *testing.B) {
+	for _, load := range []struct{ rate, clientCount int }{{3000, 1}, {24000, 1}, {200000, 1}, {3000, 3400}} {
+		b.Run(fmt.Sprintf("rate=%d/clients=%d", load.rate, load.clientCount), func(b *testing.B) {
+			server := startScriptedServer(b, 150*time.Millisecond)
+			clients := make([]*client.Client, load.clientCount)
+			for i := range clients {
+				clients[i] = connectClient(b, client.Options{Endpoints: server.Endpoints})
+			}
+			var (
+				pending                  sync.WaitGroup
+				hedgedCount, failedCount atomic.Int64
+			)
+			callback := func(result *client.Result, err error) {
+				if err != nil {
+					failedCount.Add(1)
+				} else if result.HedgeDelay > 0 {
+					hedgedCount.Add(1)
+				}
+				pending.Done()
+			}
+			pending.Add(b.N)
+			server.measureCost(b, func() {
+				start, trade := time.Now(), newTrade(client.NewTxn())
+				for sentCount := 0; sentCount < b.N; time.Sleep(time.Millisecond) {
+					for dueCount := min(b.N, int(time.Since(start).Seconds()*float64(load.rate))); sentCount < dueCount; sentCount++ {
+						clients[sentCount%len(clients)].CommitAsync(trade, callback)
+					}
+				}
+				pending.Wait()
+			})
+			b.ReportMetric(float64(hedgedCount.Load())/float64(b.N), "hedges/op")
+			b.ReportMetric(float64(failedCount.Load())/float64(b.N), "errors/op")
+		})
+	}
+}
+
+func runInterfaces(b *testing.B, clientAddress, httpAddress string, measureCost func(b *testing.B, load func())) {
+	c := connectClient(b, client.Options{Endpoints: []string{clientAddress}, AttemptTimeout: time.Minute})
+	channel, err := grpc.NewClient(clientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(b, err)
+	defer func() { require.NoError(b, channel.Close()) }()
 	for _, workload := range []struct {
 		name           string
 		maxWorkerCount int
@@ -125,7 +181,7 @@ func BenchmarkInterfaces(b *testing.B) {
 		for _, transport := range []struct {
 			name    string
 			prepare prepareFunc
-		}{{"stream", useStream(c)}, {"unary", useUnary(channel)}, {"http", useHTTP(node.HTTPAddress)}} {
+		}{{"stream", useStream(c)}, {"unary", useUnary(channel)}, {"http", useHTTP(httpAddress)}} {
 			for _, workerCount := range []int{1, workload.maxWorkerCount} {
 				b.Run(fmt.Sprintf("%s/%s/workers=%d", workload.name, transport.name, workerCount), func(b *testing.B) {
 					commits := make([]func(context.Context) error, workerCount)
@@ -134,7 +190,7 @@ func BenchmarkInterfaces(b *testing.B) {
 						workload.build(worker, transaction)
 						commits[worker] = transport.prepare(b, transaction)
 					}
-					runWorkers(b, cluster.GetNode(0), commits)
+					measureCost(b, func() { runWorkers(b, commits) })
 				})
 			}
 		}
@@ -142,12 +198,11 @@ func BenchmarkInterfaces(b *testing.B) {
 }
 
 // runWorkers makes b.N calls, with one goroutine per element of commits.
-func runWorkers(b *testing.B, node *localcluster.Node, commits []func(context.Context) error) {
+func runWorkers(b *testing.B, commits []func(context.Context) error) {
 	var (
 		group        errgroup.Group
 		startedCount atomic.Int64
 	)
-	initialCPUTime := node.GetUsage().CPUTime
 	b.ResetTimer()
 	for _, commit := range commits {
 		group.Go(func() (err error) {
@@ -158,5 +213,4 @@ func runWorkers(b *testing.B, node *localcluster.Node, commits []func(context.Co
 		})
 	}
 	require.NoError(b, group.Wait())
-	b.ReportMetric(float64((node.GetUsage().CPUTime-initialCPUTime).Microseconds())/float64(b.N), "server-µs/op")
 }
