@@ -31,11 +31,12 @@ type engine struct {
 	appliedSlot, durableSlot atomic.Uint64
 
 	// applyMutex makes every seal fall between two batches.
-	applyMutex sync.Mutex
-	applied    metadata    // Without the fields that sealRecords sets.
-	sealedJobs []*flushJob // Not yet started.
-	lastJob    *flushJob
-	modified   bool // A batch was applied after the last seal.
+	applyMutex    sync.Mutex
+	applied       metadata    // Without the fields that sealRecords sets.
+	sealedJobs    []*flushJob // Not yet started.
+	lastJob       *flushJob
+	modified      bool // A batch was applied after the last seal.
+	syncRequested bool // One of those batches set Sync.
 
 	// flushMutex is held during a flush, and guards the fields below it.
 	flushMutex        sync.Mutex
@@ -159,10 +160,15 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 		view.job = e.sealJob()
 		view.job.view = view
 	}
-	if batch.Sync || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes() {
+	if e.syncRequested = e.syncRequested || batch.Sync; e.isFlushDue() {
 		sendSignal(e.flushRequested)
 	}
 	return nil
+}
+
+// isFlushDue reports whether the next flush must not wait for its interval. The caller holds applyMutex.
+func (e *engine) isFlushDue() bool {
+	return e.syncRequested || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes()
 }
 
 // close makes the applied batches durable and releases all resources. No other method may be running.

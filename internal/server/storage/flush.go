@@ -34,7 +34,7 @@ func (e *engine) sealJob() *flushJob {
 	job.recordSync = e.records.sealRecords(&job.metadata)
 	job.ranges, job.buildsKeyFilter = e.memory.sealRows(&job.metadata)
 	job.deferred = e.deferred.sealGeneration()
-	e.sealedJobs, e.lastJob, e.modified = append(e.sealedJobs, job), job, false
+	e.sealedJobs, e.lastJob, e.modified, e.syncRequested = append(e.sealedJobs, job), job, false, false
 	return job
 }
 
@@ -95,10 +95,11 @@ func (e *engine) runFlusher() {
 		}
 		started := time.Now()
 		e.applyMutex.Lock()
-		// A cut only moves the end of a periodic flush, and so adds none.
-		if e.modified && len(e.sealedJobs) == 0 {
+		// A cut only moves the end of the next flush. A request that a full buffer
+		// made during the last flush is obsolete.
+		if e.modified && len(e.sealedJobs) == 0 && (!isRequested || e.isFlushDue()) {
 			e.sealJob()
-		} else if e.modified && isRequested {
+		} else if e.syncRequested {
 			sendSignal(e.flushRequested)
 		}
 		jobs := e.sealedJobs

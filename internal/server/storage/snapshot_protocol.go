@@ -27,8 +27,9 @@ const (
 const (
 	// snapshotChunkBytes is the size at which a chunk ends.
 	snapshotChunkBytes = 1 << 20
-	// maxSnapshotFrameBytes exceeds every manifest, row and record.
-	maxSnapshotFrameBytes = 1 << 30
+	// A chunk may exceed that by the record of one slot.
+	maxSnapshotChunkBytes   = 1 << 30
+	maxSnapshotMessageBytes = 64 << 20
 )
 
 var errSnapshotRows = errors.New("snapshot chunk has malformed rows")
@@ -96,7 +97,7 @@ func writeMessage(writer io.Writer, message any) error {
 }
 
 func readMessage(reader io.Reader, message any) error {
-	body, err := readFrame(reader, maxSnapshotFrameBytes)
+	body, err := readFrame(reader, maxSnapshotMessageBytes)
 	if err != nil {
 		return err
 	}
@@ -117,7 +118,7 @@ func exchangeMessages(stream io.ReadWriter, request snapshotRequest) (response s
 func readChunks(stream io.Reader, use func(chunk []byte) error) error {
 	var chunk []byte
 	for {
-		block, err := readFrame(stream, maxSnapshotFrameBytes)
+		block, err := readFrame(stream, maxSnapshotChunkBytes)
 		if err != nil || len(block) == 0 {
 			return err
 		}

@@ -88,7 +88,12 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, c
 	if err == nil {
 		err = s.resetIncoming(manifest)
 	}
-	if err == nil {
+	if err != nil {
+		return 0, err
+	}
+	if err = s.copySnapshot(ctx, s.transfer.Load(), sources); err != nil && len(sources) > 1 {
+		// The first source may have failed before any other was ready.
+		cuts.Wait()
 		err = s.copySnapshot(ctx, s.transfer.Load(), sources)
 	}
 	return manifest.AppliedSlot, err

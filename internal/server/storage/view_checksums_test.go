@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -56,30 +58,39 @@ func TestSpanChecksumsLocateEveryKindOfDifference(t *testing.T) {
 	}
 }
 
-// Time is simulated, so the counts do not depend on the machine.
-func TestFrequentCutsAddNoFlush(t *testing.T) {
+// countFlushes applies two minutes of batches, with a cut every 5 s if hasCuts. Time is simulated.
+func countFlushes(t *testing.T, batchBytes int, hasCuts bool) (flushCount int) {
 	synctest.Test(t, func(t *testing.T) {
-		const duration, batchInterval, batchesPerCut = 10 * time.Minute, 100 * time.Millisecond, 50
-		options, flushCount := newTestOptions(vfs.NewMem()), 0
+		const batchCount, batchInterval, batchesPerCut = 1200, 100 * time.Millisecond, 50
+		options := newTestOptions(vfs.NewMem())
 		options.FlushInterval, options.OnDurable = DefaultFlushInterval, func(state.Slot) { flushCount++ }
-		storage := openTestStorage(t, options)
-		errs := make(chan error, duration/batchInterval/batchesPerCut)
-		for slot := range state.Slot(duration / batchInterval) {
+		storage, value := openTestStorage(t, options), make([]byte, batchBytes)
+		var readers errgroup.Group
+		for slot := range state.Slot(batchCount) {
 			time.Sleep(batchInterval)
-			view, err := storage.Store.Apply(&state.WriteBatch{AppliedSlot: slot + 1, Cut: slot%batchesPerCut == 0})
+			view, err := storage.Store.Apply(&state.WriteBatch{
+				AppliedSlot: slot + 1, Cut: hasCuts && slot%batchesPerCut == 0, Entries: []state.Entry{{Key: fmt.Sprint(slot % 100), Value: value, Version: 1}}})
 			require.NoError(t, err)
 			if view != nil {
-				go func() {
+				readers.Go(func() error {
 					defer view.Close()
 					_, _, err := view.ComputeSpanChecksums(t.Context(), SpanStart{}, 1<<20, time.Second)
-					errs <- err
-				}()
+					return err
+				})
 			}
 		}
-		for range cap(errs) {
-			require.NoError(t, <-errs)
-		}
-		require.NoError(t, storage.Close())
-		require.InEpsilon(t, float64(duration/DefaultFlushInterval), flushCount, 0.1)
+		require.NoError(t, errors.Join(readers.Wait(), storage.Close()))
 	})
+	return flushCount
+}
+
+func TestFrequentCutsAddNoPeriodicFlush(t *testing.T) {
+	require.InEpsilon(t, countFlushes(t, 10, false), countFlushes(t, 10, true), 0.15)
+}
+
+// Here a full write buffer starts the flushes. A cut shortens one, by half on average.
+func TestCutAddsLessThanOneFlushUnderLoad(t *testing.T) {
+	const cutCount = 24
+	withoutCuts, withCuts := countFlushes(t, 80_000, false), countFlushes(t, 80_000, true)
+	require.Less(t, withCuts, withoutCuts+cutCount*3/4)
 }
