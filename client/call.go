@@ -4,8 +4,10 @@ import (
 	"container/heap"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -45,19 +47,56 @@ type call struct {
 	redirectCount     int
 	retryAt           time.Duration
 
-	isFinished bool
-	result     *Result
-	err        error
+	isFinished   bool
+	result       *Result
+	err          error
+	nextFinished *call
 }
 
-func newCall(transaction *Txn, callback func(*Result, error)) *call {
-	request := txn.Request{Operations: transaction.Operations}
-	call := &call{callback: callback, isReadOnly: request.IsReadOnly()}
-	if !call.isReadOnly && transaction.ID != (RequestID{}) {
-		// The sends of an earlier commit with this ID may have had an effect.
-		call.RequestID, call.hasUnknownAttempt = transaction.ID, true
+// callSlab is memory for the next calls and their bodies. It is never reused, so
+// an attempt may refer to its call for any time after that has finished.
+type callSlab struct {
+	calls  []call
+	bodies []byte
+}
+
+var callSlabs = sync.Pool{New: func() any { return new(callSlab) }}
+
+// newCall returns the call of transaction, and an error if that is invalid.
+func newCall(transaction *Txn) (*call, *txn.Error) {
+	const slabCallCount, slabBodyBytes = 32, 8 << 10
+	slab := callSlabs.Get().(*callSlab)
+	defer callSlabs.Put(slab)
+	if len(slab.calls) == 0 {
+		slab.calls = make([]call, slabCallCount)
 	}
-	return call
+	created, request := &slab.calls[0], txn.Request{Conditions: transaction.Conditions, Operations: transaction.Operations}
+	slab.calls, created.isReadOnly = slab.calls[1:], request.IsReadOnly()
+	if !created.isReadOnly && transaction.ID != (RequestID{}) {
+		// The sends of an earlier commit with this ID may have had an effect.
+		created.RequestID, created.hasUnknownAttempt = transaction.ID, true
+	}
+	if err := request.Validate(); err != nil {
+		return created, err
+	}
+	if byteCount := apicodec.EstimateRequestBytes(&request); byteCount > slabBodyBytes/4 {
+		created.body = make([]byte, 0, byteCount)
+	} else {
+		if len(slab.bodies) < byteCount {
+			slab.bodies = make([]byte, slabBodyBytes)
+		}
+		created.body = apicodec.TakeElements(&slab.bodies, byteCount)
+	}
+	created.body = apicodec.AppendRequest(created.body, &request)
+	return created, nil
+}
+
+// notifyCaller passes on the outcome. The call drops it, because its slab may
+// stay in memory much longer.
+func (c *call) notifyCaller() {
+	callback, result, err := c.callback, c.result, c.err
+	c.callback, c.result, c.err, c.nextFinished = nil, nil, nil, nil
+	callback(result, err)
 }
 
 func (c *call) isOutstanding() bool { return c.outstanding != [maxParallelCount]*endpoint{} }
@@ -144,7 +183,12 @@ func (c *Client) failCall(call *call, failure *txn.Error, cause error) {
 func (c *Client) finishCall(call *call) {
 	call.isFinished, call.body = true, nil
 	c.inFlightCount--
-	c.finished = append(c.finished, call)
+	if c.firstFinished == nil {
+		c.firstFinished = call
+	} else {
+		c.lastFinished.nextFinished = call
+	}
+	c.lastFinished = call
 }
 
 // retryHeap orders calls by retryAt.

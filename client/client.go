@@ -19,7 +19,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -50,11 +49,12 @@ type Client struct {
 	inFlightCount int
 	retries       retryHeap
 	unrouted      []attempt // Wait for a connection, oldest first.
-	finished      []*call   // Their callbacks run when the mutex is released.
-	retryBudget   budget
-	hedgeBudget   budget
-	isMonitorIdle bool // Its next tick is more than tickInterval away.
-	isClosed      bool
+	// The callbacks of this list run when the mutex is released.
+	firstFinished, lastFinished *call
+	retryBudget                 budget
+	hedgeBudget                 budget
+	isMonitorIdle               bool // Its next tick is more than tickInterval away.
+	isClosed                    bool
 	// connectionChanged is closed and replaced when a connection opens or fails.
 	connectionChanged chan struct{}
 }
@@ -132,23 +132,44 @@ func (c *Client) getConnectionState() (isConnected bool, err error) {
 	return false, errors.Join(failures...)
 }
 
+// waiter receives the outcome of one Commit at a time.
+type waiter struct {
+	done     chan struct{}
+	callback func(*Result, error)
+	result   *Result
+	err      error
+}
+
+var waiters = sync.Pool{New: func() any {
+	w := &waiter{done: make(chan struct{}, 1)}
+	w.callback = func(result *Result, err error) {
+		w.result, w.err = result, err
+		w.done <- struct{}{}
+	}
+	return w
+}}
+
 // Commit runs the transaction and returns its Result or an *Error.
-func (c *Client) Commit(ctx context.Context, transaction *Txn) (*Result, error) {
-	done := make(chan struct{})
-	call := newCall(transaction, func(*Result, error) { close(done) })
+func (c *Client) Commit(ctx context.Context, transaction *Txn) (result *Result, err error) {
+	call, invalid := newCall(transaction)
 	if err := ctx.Err(); err != nil {
 		return nil, call.newError(&txn.Error{Code: CodeUnknown, Message: err.Error()}, err)
+	} else if invalid != nil {
+		return nil, call.newError(invalid, nil)
 	}
-	c.startCall(call, transaction)
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	c.startCall(call, w.callback)
 	select {
-	case <-done:
+	case <-w.done:
 	case <-ctx.Done():
 		c.mutex.Lock()
 		c.failCall(call, &txn.Error{Code: CodeUnknown, Message: ctx.Err().Error()}, ctx.Err())
 		c.unlockAndNotify()
-		<-done
+		<-w.done
 	}
-	return call.result, call.err
+	result, err, w.result, w.err = w.result, w.err, nil, nil
+	return result, err
 }
 
 // CommitAsync starts the transaction without blocking; transaction and its
@@ -157,19 +178,15 @@ func (c *Client) Commit(ctx context.Context, transaction *Txn) (*Result, error) 
 // callbacks. It delays other results while it runs, so it must not block. It may
 // call CommitAsync, but not Close.
 func (c *Client) CommitAsync(transaction *Txn, callback func(*Result, error)) {
-	c.startCall(newCall(transaction, callback), transaction)
+	if call, invalid := newCall(transaction); invalid != nil {
+		callback(nil, call.newError(invalid, nil))
+	} else {
+		c.startCall(call, callback)
+	}
 }
 
-func (c *Client) startCall(call *call, transaction *Txn) {
-	request := txn.Request{Conditions: transaction.Conditions, Operations: transaction.Operations}
-	if err := request.Validate(); err != nil {
-		call.err = call.newError(err, nil)
-		call.callback(nil, call.err)
-		return
-	}
-	call.body = apicodec.AppendRequest(make([]byte, 0, apicodec.EstimateRequestBytes(&request)), &request)
-	call.submittedAt = c.getTime()
-
+func (c *Client) startCall(call *call, callback func(*Result, error)) {
+	call.callback, call.submittedAt = callback, c.getTime()
 	c.mutex.Lock()
 	defer c.unlockAndNotify()
 	c.inFlightCount++
@@ -215,11 +232,13 @@ func (c *Client) getTime() time.Duration { return c.options.Clock().Sub(c.origin
 
 // unlockAndNotify releases the mutex and runs the callbacks of the finished calls.
 func (c *Client) unlockAndNotify() {
-	finished := c.finished
-	c.finished = nil
+	next := c.firstFinished
+	c.firstFinished, c.lastFinished = nil, nil
 	c.mutex.Unlock()
-	for _, call := range finished {
-		call.callback(call.result, call.err)
+	for next != nil {
+		finished := next
+		next = finished.nextFinished
+		finished.notifyCaller()
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/server/api/apicodec"
-	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
@@ -24,13 +23,6 @@ import (
 const reconnectDelay = 100 * time.Millisecond
 
 var errConnectionTimeout = fmt.Errorf("no message within %v", connectionTimeout)
-
-// receivedReply is a decoded reply. Exactly one of result and err is set.
-type receivedReply struct {
-	tag    uint64
-	result *Result
-	err    *txn.Error
-}
 
 // maintainConnection keeps a stream open to e until the Client is closed.
 func (c *Client) maintainConnection(e *endpoint) {
@@ -168,24 +160,13 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 
 func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 	defer e.isReceiving.Store(false)
-	var replies []receivedReply
-	addReply := func(encoded apicodec.Reply) (err error) {
-		reply := receivedReply{tag: encoded.Tag}
-		if encoded.IsError {
-			reply.err, err = apicodec.DecodeError(encoded.Outcome)
-		} else {
-			reply.result = new(Result)
-			err = apicodec.DecodeResponse(encoded.Outcome, &reply.result.Result, &reply.result.Trace)
-		}
-		replies = append(replies, reply)
-		return err
-	}
+	var decoder replyDecoder
 	for message := new(apicodec.Message); ; message.Reset() {
 		if err := stream.RecvMsg(message); err != nil {
 			return err
 		}
 		e.isReceiving.Store(true)
-		header, err := apicodec.VisitReplies(message.Data, addReply)
+		header, replies, err := decoder.decodeMessage(message)
 		if err != nil {
 			return err
 		}
@@ -194,7 +175,6 @@ func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 		c.unlockAndNotify()
 		e.isReceiving.Store(false)
 		clear(replies)
-		replies = replies[:0]
 	}
 }
 

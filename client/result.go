@@ -48,7 +48,9 @@ type Delivery struct {
 }
 
 // Result is the final outcome of a transaction. A false condition is a Result,
-// not an error: test IsCommitted.
+// not an error: test IsCommitted. It shares its allocations with the results that
+// arrived with it, so copy the parts that a long-lived structure needs; the value
+// of a get is already a copy or is large.
 type Result struct {
 	txn.Result
 	Delivery

@@ -41,6 +41,8 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 	options := api.GetServerOptions()
 	if s.credentials != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.GetServerConfig())))
+		// TLS has its own buffer, and keeps gRPC from releasing this one while a connection is idle.
+		options = append(options, grpc.ReadBufferSize(2<<10))
 		options = append(options, admin.GetAuthorizationOptions()...)
 		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
 	}

@@ -25,8 +25,6 @@ const (
 	// streamWindowBytes is the HTTP/2 window of one RPC: what gRPC buffers while the
 	// RPC waits for memory. The window of a connection buffers nothing.
 	streamWindowBytes = 128 << 10
-	// readBufferBytes is allocated for each TLS connection, also an idle one.
-	readBufferBytes = 8 << 10
 	// A client that takes longer than baseTransferTimeout, plus that much for each
 	// transferUnitBytes, to send or receive a message loses its connection.
 	baseTransferTimeout = 5 * time.Second
@@ -73,7 +71,6 @@ func GetServerOptions() []grpc.ServerOption {
 		grpc.MaxRecvMsgSize(maxMessageBytes),
 		grpc.MaxConcurrentStreams(maxRPCCount),
 		grpc.NumStreamWorkers(rpcWorkerCount),
-		grpc.ReadBufferSize(readBufferBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(apicodec.WindowBytes),
 	}

@@ -84,7 +84,7 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 			},
 			Trace: txn.Trace{Headroom: 1000, Fsync: 2000, VoteWait: -3000, ExecutionQueue: 4000, ReportWait: 5000, FastPath: true, Remote: true, AttemptCount: 2},
 		},
-		{Result: &txn.Result{Failure: txn.FailureCondition, Versions: []txn.KeyVersion{}, Operations: []txn.OperationResult{}}},
+		{Result: &txn.Result{Failure: txn.FailureCondition}},
 		{Err: &txn.Error{Code: txn.CodeOverloaded, Message: "busy", RetryAfter: 20 * time.Millisecond}},
 	}
 	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1"},

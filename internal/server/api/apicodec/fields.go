@@ -43,6 +43,17 @@ func (r *fieldReader) readField() bool {
 	if len(r.data) == 0 || r.err != nil {
 		return false
 	}
+	// Nearly every field has a tag of one byte, and a length or value of one byte.
+	if data := r.data; len(data) >= 2 && data[0] >= 1<<3 && data[0]|data[1] < 0x80 {
+		r.tag, r.number = data[0], protowire.Number(data[0]>>3)
+		if end := 2 + int(data[1]); r.tag&7 == bytesField && end <= len(data) {
+			r.bytes, r.data = data[2:end:end], data[end:]
+			return true
+		} else if r.tag&7 == varintField {
+			r.varint, r.data = uint64(data[1]), data[2:]
+			return true
+		}
+	}
 	number, wireType, tagLength := protowire.ConsumeTag(r.data)
 	length := tagLength
 	if tagLength > 0 {

@@ -79,13 +79,21 @@ func appendTrace(data []byte, trace *txn.Trace) []byte {
 	return endMessage(appendNonzero(data, 8, uint64(trace.AttemptCount)), offset)
 }
 
-// DecodeResponse fills result and trace from a copy of an encoded CommitResponse.
+// maxCopiedValueBytes is the size up to which the value of a get is copied, so
+// that keeping it does not keep a whole batch of responses in memory.
+const maxCopiedValueBytes = 4 << 10
+
+// CountResults returns the capacities with which DecodeResponse allocates only
+// rows and values.
+func CountResults(message []byte) (versionCount, operationCount int) {
+	return countFields(message, versionTag, resultTag)
+}
+
+// DecodeResponse appends an encoded CommitResponse to result, which then aliases
+// it, and fills trace.
 func DecodeResponse(message []byte, result *txn.Result, trace *txn.Trace) error {
-	versionCount, operationCount := countFields(message, versionTag, resultTag)
-	result.Versions = make([]txn.KeyVersion, 0, versionCount)
-	result.Operations = make([]txn.OperationResult, 0, operationCount)
 	isCommitted := false
-	r := fieldReader{data: bytes.Clone(message)}
+	r := fieldReader{data: message}
 	for r.readField() {
 		switch r.tag {
 		case 2<<3 | varintField:
@@ -145,7 +153,9 @@ func decodeOperationResult(message []byte, result *txn.OperationResult) error {
 		case 2<<3 | varintField:
 			result.Integer = r.getSigned()
 		case valueTextTag, valueBytesTag:
-			result.Value = r.bytes
+			if result.Value = r.bytes; len(r.bytes) <= maxCopiedValueBytes {
+				result.Value = bytes.Clone(r.bytes)
+			}
 		case rowTag:
 			if result.Rows == nil {
 				rowCount, _ := countFields(message, rowTag, 0)
