@@ -3,8 +3,10 @@ package distributed
 import (
 	"context"
 	"net"
+	"net/http"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -132,6 +134,16 @@ func TestRosterRefusesMismatchedGenerators(t *testing.T) {
 		_, err := r.addHeartbeat(state)
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func TestRosterServesTheScenarioTimeOnceItIsKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &roster{origin: time.Now()}
+		require.HTTPStatusCode(t, r.newHandler().ServeHTTP, http.MethodGet, pathTime, nil, http.StatusServiceUnavailable)
+		r.start = 10 * time.Second
+		time.Sleep(7500 * time.Millisecond)
+		require.HTTPBodyContains(t, r.newHandler().ServeHTTP, http.MethodGet, pathTime, nil, "-2.500000")
+	})
 }
 
 func TestUncertaintyCoversAsymmetricDelayAndDrift(t *testing.T) {
