@@ -82,6 +82,12 @@ func TestIdleStoreErasesValuesWithinTheBound(t *testing.T) {
 			for _, name := range []string{"deleted", "overwritten", "result", "record", "deferred", "live"} {
 				secrets[name] = generateBytes(random, valueBytes)
 			}
+			// Among these rows one tombstone is too few for Pebble to compact a table by itself.
+			var others state.WriteBatch
+			for index := range 100 {
+				others.Entries = append(others.Entries, state.Entry{Key: fmt.Sprint(index), Value: []byte("other"), Version: 1})
+			}
+			test.applyAfter(time.Second, others)
 			test.applyAfter(time.Second, state.WriteBatch{Records: []state.SlotRecord{{Data: secrets["record"]}}, Entries: []state.Entry{
 				{Key: "deleted", Value: secrets["deleted"], Version: 1},
 				{Key: "overwritten", Value: secrets["overwritten"], Version: 1},

@@ -47,6 +47,7 @@ type testSource struct {
 	// If not 0, every read fails from endOffset on, and the byte at damagedOffset is changed.
 	endOffset, damagedOffset int64
 	cutError                 error
+	beforeCut                func()
 	beforeRead               func(readBytes int64)
 }
 
@@ -70,6 +71,9 @@ func (s testStream) Read(buffer []byte) (int, error) {
 }
 
 func (s *testSource) cutState(_ context.Context, slot state.Slot) (*View, error) {
+	if s.beforeCut != nil {
+		s.beforeCut()
+	}
 	if s.cutError != nil {
 		return nil, s.cutError
 	}
@@ -143,6 +147,13 @@ func advanceStore(t *testing.T, store *Store, batchCount int) (batches []*state.
 	return batches
 }
 
+// waitUntil is for goroutines that cannot fail the test.
+func waitUntil(condition func() bool) {
+	for !condition() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
 func isCompacted(t *testing.T, store *Store, after state.Slot) bool {
 	read := state.RecordRead{After: after, Through: store.GetAppliedSlot(), MaxBytes: 1}
 	require.NoError(t, store.ReadRecords(&read))
@@ -155,9 +166,7 @@ func TestSnapshotComesFromAllSourcesAndSurvivesLossOfOne(t *testing.T) {
 	for _, source := range sources {
 		source.beforeRead = func(readBytes int64) {
 			for _, other := range sources {
-				for readBytes > 600_000 && other.readBytes.Load() < 100_000 {
-					time.Sleep(time.Millisecond)
-				}
+				waitUntil(func() bool { return readBytes < 600_000 || other.readBytes.Load() > 100_000 })
 			}
 		}
 	}
@@ -184,6 +193,34 @@ func TestSnapshotComesFromOneSourceIfNoneCanCut(t *testing.T) {
 	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
 	_, err := receiveSnapshot(t, target, sources...)
 	require.NoError(t, err)
+	requireInstallation(t, target, expected)
+}
+
+func TestSnapshotWaitsForLaterCutIfFirstSourceFails(t *testing.T) {
+	sources, expected := openReplicas(t, 2)
+	sources[0].endOffset = 500_000
+	sources[1].beforeCut = func() {
+		waitUntil(func() bool { return sources[0].readBytes.Load() >= sources[0].endOffset })
+		time.Sleep(minSourceRetryDelay)
+	}
+	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	_, err := receiveSnapshot(t, target, sources...)
+	require.NoError(t, err)
+	requireInstallation(t, target, expected)
+}
+
+// The cuts are reached after cutTimeout, during the copy of one source's state, as when a group regains its quorum.
+func TestLateCutDoesNotReplaceTheSnapshotBeingCopied(t *testing.T) {
+	t.Parallel()
+	sources, expected := openReplicas(t, 2)
+	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	for _, source := range sources {
+		source.beforeCut = func() { waitUntil(func() bool { return target.transfer.Load() != nil }) }
+		source.store.snapshotLimiter.SetLimit(4 << 20)
+	}
+	_, err := receiveSnapshot(t, target, sources...)
+	require.NoError(t, err)
+	require.Len(t, sources[0].store.engine.Load().views, 1)
 	requireInstallation(t, target, expected)
 }
 

@@ -1,16 +1,14 @@
 package storage
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -58,39 +56,35 @@ func TestSpanChecksumsLocateEveryKindOfDifference(t *testing.T) {
 	}
 }
 
-// countFlushes applies two minutes of batches, with a cut every 5 s if hasCuts. Time is simulated.
-func countFlushes(t *testing.T, batchBytes int, hasCuts bool) (flushCount int) {
-	synctest.Test(t, func(t *testing.T) {
-		const batchCount, batchInterval, batchesPerCut = 1200, 100 * time.Millisecond, 50
-		options := newTestOptions(vfs.NewMem())
-		options.FlushInterval, options.OnDurable = DefaultFlushInterval, func(state.Slot) { flushCount++ }
-		storage, value := openTestStorage(t, options), make([]byte, batchBytes)
-		var readers errgroup.Group
-		for slot := range state.Slot(batchCount) {
-			time.Sleep(batchInterval)
-			view, err := storage.Store.Apply(&state.WriteBatch{
-				AppliedSlot: slot + 1, Cut: hasCuts && slot%batchesPerCut == 0, Entries: []state.Entry{{Key: fmt.Sprint(slot % 100), Value: value, Version: 1}}})
-			require.NoError(t, err)
-			if view != nil {
-				readers.Go(func() error {
-					defer view.Close()
-					_, _, err := view.ComputeSpanChecksums(t.Context(), SpanStart{}, 1<<20, time.Second)
-					return err
-				})
-			}
+func TestCutAndItsChecksumsRequestNoFlush(t *testing.T) {
+	store := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	view, err := store.Apply(&state.WriteBatch{AppliedSlot: 1, Cut: true})
+	require.NoError(t, err)
+	defer view.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 4*minFlushGap)
+	defer cancel()
+	_, _, err = view.ComputeSpanChecksums(ctx, SpanStart{}, 1<<20, time.Millisecond)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Zero(t, store.GetDurableSlot())
+}
+
+// A full write buffer starts the flushes, and each ends before the next batch.
+func TestCutMovesTheEndOfAFlushAndAddsNone(t *testing.T) {
+	var durableSlots []state.Slot
+	options := newTestOptions(vfs.NewMem())
+	options.OnDurable = func(slot state.Slot) { durableSlots = append(durableSlots, slot) }
+	storage := openTestStorage(t, options)
+	buffer := storage.Store.engine.Load().memory.buffer
+	for slot := state.Slot(1); slot <= 30; slot++ {
+		view, err := storage.Store.Apply(&state.WriteBatch{AppliedSlot: slot, Cut: slot == 15, Entries: []state.Entry{
+			{Key: fmt.Sprint(slot), Value: make([]byte, buffer.getFlushBytes()/10), Version: 1}}})
+		require.NoError(t, err)
+		if view != nil {
+			view.Close()
 		}
-		require.NoError(t, errors.Join(readers.Wait(), storage.Close()))
-	})
-	return flushCount
-}
-
-func TestFrequentCutsAddNoPeriodicFlush(t *testing.T) {
-	require.InEpsilon(t, countFlushes(t, 10, false), countFlushes(t, 10, true), 0.15)
-}
-
-// Here a full write buffer starts the flushes. A cut shortens one, by half on average.
-func TestCutAddsLessThanOneFlushUnderLoad(t *testing.T) {
-	const cutCount = 24
-	withoutCuts, withCuts := countFlushes(t, 80_000, false), countFlushes(t, 80_000, true)
-	require.Less(t, withCuts, withoutCuts+cutCount*3/4)
+		require.Eventually(t, func() bool { return buffer.unflushedBytes.Load() < buffer.getFlushBytes() }, time.Minute, time.Millisecond)
+	}
+	require.NoError(t, storage.Close())
+	period := durableSlots[0]
+	require.Equal(t, []state.Slot{period, 15, 15 + period, 30}, durableSlots)
 }

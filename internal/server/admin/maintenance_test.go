@@ -1,0 +1,28 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+func TestDiagnoseClusterShowsCatchUpAndEachMismatchOnce(t *testing.T) {
+	cluster := &adminv1.ClusterStatus{ClusterId: "id", Regions: []string{"a", "b", "c"}, GroupCount: 1}
+	for index, progress := range []*adminv1.CatchUpProgress{
+		{SnapshotBytes: 1000 << 20, CopiedBytes: 375 << 20, RemainingS: 2772.4}, {LagS: 2463, RemainingS: 0.2}, {LagS: 6},
+	} {
+		cluster.Members = append(cluster.Members, &adminv1.Member{Name: cluster.Regions[index], Status: &adminv1.NodeStatus{
+			ClusterId: "id", Voting: true, Rebuilding: true, CatchUp: progress,
+			ShardMismatches: []*adminv1.ShardMismatch{{Shard: 17, Replicas: []string{"b"}}},
+		}})
+	}
+	DiagnoseCluster(cluster)
+	require.Equal(t, []string{
+		"shard 17 of group 0 is corrupt: the checksum on b is not that of a majority of the replicas compared",
+		"node a is rebuilding: copied 37% of a snapshot of 1000 MiB, about 46m12s left",
+		"node b is rebuilding: 41m3s behind, about 1s left",
+		"node c is rebuilding: 6s behind",
+	}, cluster.Problems)
+}
