@@ -38,6 +38,13 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		writer.writeGauge("disk_usage_bytes", "Size of the data directory.", float64(byteCount), prometheus.Labels{"kind": kind})
 	}
 	writer.writeGauge("compaction_debt_bytes", "Estimated compaction work outstanding.", float64(disk.CompactionDebtBytes), nil)
+	writer.writeGauge("state_levels", "Levels that an uncached read may search.", float64(disk.LevelCount), nil)
+	for cause, byteCount := range map[string]int64{"flush": disk.FlushedBytes, "compaction": disk.CompactedBytes} {
+		writer.writeCounter("state_written_bytes_total", "Bytes written to tables.", uint64(byteCount), prometheus.Labels{"cause": cause})
+	}
+	writer.writeCounter("state_reads_total", "Keys read.", uint64(disk.ReadCount), nil)
+	writer.writeCounter("state_uncached_reads_total", "Keys read or prefetched from tables.", uint64(disk.StateReadCount), nil)
+	writer.writeCounter("disk_read_bytes_total", "Bytes read from disks, not from the page cache.", uint64(disk.DiskReadBytes), nil)
 	writer.writeCounter("disk_written_bytes_total", "Bytes written to all files.", uint64(disk.WrittenBytes), nil)
 
 	network := s.transport.GetStats()

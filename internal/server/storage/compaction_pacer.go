@@ -2,33 +2,110 @@ package storage
 
 import (
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 )
 
 const (
-	minCompactionBytesPerSecond = 8 << 20
+	// Pebble may compact level 0 from minCompactedDepth sublevels on. How deep it
+	// gets is decided by the rate, which doubles with every depthPerDoubling of them.
+	minCompactedDepth           = 4
+	depthPerDoubling            = 6
+	minCompactionBytesPerSecond = 1 << 20
+	// Flushes wait while maxDepth sublevels overlap and are not being compacted.
+	maxDepth = 60
+	// One more compaction may run for each bytesPerSecondPerCompaction of the rate.
+	bytesPerSecondPerCompaction = 128 << 20
+	maxCompactionCount          = 4
+
+	// Compacting these many bytes takes about the CPU time that one sublevel adds to a read.
+	pointReadCompactionBytes = 512
+	rangeReadCompactionBytes = 2048
+	// Reads raise the rate by at most this much.
+	maxReadDrivenBytesPerSecond = 100 << 20
+
+	// The rate falls in proportion as the vote log's syncs take longer than
+	// targetSyncDuration, but at most maxSlowdown times, so that depth soon makes up for it.
+	targetSyncDuration = 2 * time.Millisecond
+	maxSlowdown        = 8
+
+	pacingInterval = 500 * time.Millisecond
 
 	compactionWriteCategory vfs.DiskWriteCategory = "pebble-compaction"
 )
 
-// compactionPacer is Pebble's file system. It spreads compactions over time,
-// because at full speed they delay the vote log's syncs and uncached reads.
+// compactionPacer is Pebble's file system. It runs compactions no faster than
+// writes and reads require, because at full speed they delay the vote log's syncs
+// and uncached reads, and because a later compaction merges more flushes at once.
 type compactionPacer struct {
 	vfs.FS
 	limiter  *rate.Limiter
 	stopping <-chan struct{} // Ends the pacing, so that the database can close.
+	// readCost sums the CompactionBytes constants of the reads since the last update.
+	readCost atomic.Int64
 }
 
 func newCompactionPacer(fileSystem vfs.FS, stopping <-chan struct{}) *compactionPacer {
-	return &compactionPacer{fileSystem, rate.NewLimiter(minCompactionBytesPerSecond, tableBufferBytes), stopping}
+	return &compactionPacer{FS: fileSystem, limiter: rate.NewLimiter(minCompactionBytesPerSecond, tableBufferBytes), stopping: stopping}
 }
 
-// setFillFactor quadruples the rate for each multiple of its compaction threshold that level 0 holds.
-func (p *compactionPacer) setFillFactor(fillFactor float64) {
-	p.limiter.SetLimit(rate.Limit(minCompactionBytesPerSecond * math.Pow(4, min(fillFactor, maxFillFactor))))
+// getCompactionRate returns bytes per second for a depth of level 0, the readCost
+// of one second and the vote log's recent sync duration.
+func getCompactionRate(depth int, readCost float64, syncDuration time.Duration) float64 {
+	writeRate := minCompactionBytesPerSecond * math.Exp2(float64(min(depth, 2*maxDepth))/depthPerDoubling)
+	readRate := min(readCost*float64(depth), maxReadDrivenBytesPerSecond)
+	return (writeRate + readRate) / min(max(float64(syncDuration)/float64(targetSyncDuration), 1), maxSlowdown)
+}
+
+// syncTimer measures the syncs of the vote log.
+type syncTimer struct {
+	mutex          sync.Mutex
+	sum, squareSum float64
+}
+
+func (t *syncTimer) addDuration(duration time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sum, t.squareSum = t.sum+float64(duration), t.squareSum+float64(duration)*float64(duration)
+}
+
+// decayDuration returns the recent mean, weighted by duration because a long sync
+// delays more votes, and halves the weight of the syncs so far.
+func (t *syncTimer) decayDuration() time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.sum, t.squareSum = t.sum/2, t.squareSum/2
+	return time.Duration(t.squareSum / max(t.sum, float64(targetSyncDuration)))
+}
+
+func (p *compactionPacer) getConcurrencyRange() (lower, upper int) {
+	return 1, min(1+int(p.limiter.Limit()/bytesPerSecondPerCompaction), maxCompactionCount)
+}
+
+func (e *engine) runPacer() {
+	for waitUnlessStopping(pacingInterval, e.stopping) {
+		metrics := e.database.Metrics()
+		erasureRate := 2 * float64(metrics.DiskSpaceUsage()) / e.options.getErasurePeriod().Seconds()
+		readCost := float64(e.pacer.readCost.Swap(0)) / pacingInterval.Seconds()
+		bytesPerSecond := getCompactionRate(int(metrics.Levels[0].Sublevels), readCost, e.disk.logSyncs.decayDuration())
+		e.pacer.limiter.SetLimit(rate.Limit(max(bytesPerSecond, erasureRate, minCompactionBytesPerSecond)))
+	}
+}
+
+// waitForCompactions waits while level 0 is too full. It uses the measure by which Pebble starts
+// compactions, not the sublevel count: a load in key order raises that without ever causing one.
+func (e *engine) waitForCompactions() {
+	isFull := func(metrics *pebble.Metrics) bool {
+		return metrics.Levels[0].FillFactor >= maxDepth/minCompactedDepth && metrics.Compact.NumInProgress > 0
+	}
+	for e.disk.getFailure() == nil && isFull(e.database.Metrics()) {
+		time.Sleep(minFlushGap)
+	}
 }
 
 func (p *compactionPacer) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -49,10 +126,7 @@ type pacedFile struct {
 
 func (f *pacedFile) Write(data []byte) (int, error) {
 	for f.unpacedBytes += len(data); f.unpacedBytes >= tableBufferBytes; f.unpacedBytes -= tableBufferBytes {
-		select {
-		case <-time.After(f.pacer.limiter.ReserveN(time.Now(), tableBufferBytes).Delay()):
-		case <-f.pacer.stopping:
-		}
+		waitUnlessStopping(f.pacer.limiter.ReserveN(time.Now(), tableBufferBytes).Delay(), f.pacer.stopping)
 	}
 	return f.File.Write(data)
 }

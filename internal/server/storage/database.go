@@ -72,17 +72,16 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		CacheSize:          int64(budget.blockCacheBytes),
 		// All writes arrive as ingested tables.
-		DisableWAL:   true,
-		MemTableSize: 256 << 10,
-		BytesPerSync: writebackBytes,
-		// Few levels and rare, wide compactions keep write amplification low.
-		L0CompactionThreshold: 24,
-		// The tables of 24 flushes, which bounds the sublevels if few of them overlap.
-		L0CompactionFileThreshold:  1000,
-		L0StopWritesThreshold:      1000,
-		LBaseMaxBytes:              1 << 30,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-		MaxManifestFileSize:        4 << 20,
+		DisableWAL:            true,
+		MemTableSize:          256 << 10,
+		BytesPerSync:          writebackBytes,
+		L0CompactionThreshold: 2 * minCompactedDepth,
+		// Bounds the tables of level 0 if few of them overlap.
+		L0CompactionFileThreshold: 500,
+		L0StopWritesThreshold:     1000,
+		// Few levels keep write amplification low.
+		LBaseMaxBytes:       1 << 30,
+		MaxManifestFileSize: 4 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) {

@@ -50,6 +50,7 @@ type engine struct {
 	viewMutex sync.Mutex
 	views     map[*View]struct{}
 
+	sparseRanges   chan pebble.KeyRange
 	flushRequested chan struct{}
 	flushed        chan struct{} // Wakes the eraser.
 	stopping       chan struct{}
@@ -61,9 +62,10 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e := &engine{
 		disk: disk, directory: directory, options: options, keys: keyCodec{options.ShardCount}, databaseOptions: newDatabaseOptions(disk, budget),
 		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1), stopping: make(chan struct{}),
+		sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
 	}
 	e.pacer = newCompactionPacer(disk, e.stopping)
-	e.databaseOptions.FS = e.pacer
+	e.databaseOptions.FS, e.databaseOptions.CompactionConcurrencyRange = e.pacer, e.pacer.getConcurrencyRange
 	e.databaseOptions.MaxOpenFiles = options.OpenTableCount
 	if err := disk.RemoveAll(e.getScratchPath()); err != nil {
 		return nil, err
@@ -86,8 +88,10 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys), []deferredGeneration{{}}
+	e.workers.Go(e.runPacer)
 	if err := e.upgradeFormat(); err != nil {
 		close(e.stopping)
+		e.workers.Wait()
 		e.memory.releaseMemory()
 		return nil, errors.Join(err, e.database.Close(), e.records.close())
 	}
@@ -99,6 +103,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	})
 	e.workers.Go(e.runFlusher)
 	e.workers.Go(e.runEraser)
+	e.workers.Go(e.runGapDeleter)
 	return e, nil
 }
 

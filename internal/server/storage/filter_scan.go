@@ -34,7 +34,7 @@ func (e *engine) buildKeyFilter() {
 		complete, err = e.scanKeys(start, end, func(keys []scannedKey) bool {
 			var sum uint64
 			for _, key := range keys {
-				sum += *m.keyFilter.next.getWord(key.hash)
+				sum += m.keyFilter.next.getBlock(key.hash)[0]
 			}
 			keepLoads(sum)
 			for _, key := range keys {

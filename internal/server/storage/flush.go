@@ -9,12 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// minFlushGap bounds the rate of small tables when many batches set Sync.
-	minFlushGap = 50 * time.Millisecond
-	// Flushes wait while level 0 holds maxFillFactor times its compaction threshold.
-	maxFillFactor = 3
-)
+// minFlushGap bounds the rate of small tables when many batches set Sync.
+const minFlushGap = 50 * time.Millisecond
 
 // flushJob makes the batches between two seals durable.
 type flushJob struct {
@@ -115,20 +111,6 @@ func (e *engine) runFlusher() {
 		case <-e.stopping:
 		case <-time.After(min(minFlushGap, e.options.FlushInterval) - time.Since(started)):
 		}
-	}
-}
-
-// waitForCompactions paces compactions by the state of level 0, and waits while
-// it is too full. It uses the measure by which Pebble starts compactions, not the
-// sublevel count: a load in key order raises that without ever causing one.
-func (e *engine) waitForCompactions() {
-	for e.disk.getFailure() == nil {
-		metrics := e.database.Metrics()
-		fillFactor := metrics.Levels[0].FillFactor
-		if e.pacer.setFillFactor(fillFactor); fillFactor < maxFillFactor || metrics.Compact.NumInProgress == 0 {
-			return
-		}
-		time.Sleep(minFlushGap)
 	}
 }
 

@@ -26,7 +26,7 @@ const (
 
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
-	tables := tableSetWriter{engine: e}
+	tables := tableSetWriter{engine: e, options: e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat())}
 	if err := errors.Join(write(&tables), tables.finishTable()); err != nil || len(tables.paths) == 0 {
 		return err
 	}
@@ -51,7 +51,9 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 			return err
 		}
 	}
-	e.sorter.distributeRows(job.ranges, &job.metadata)
+	if e.sorter.distributeRows(job.ranges, &job.metadata); !e.sorter.isCompressible() {
+		tables.options.Compression = sstable.NoCompression
+	}
 	if err := e.writeDataBins(tables, 0, dataBinCount); err != nil {
 		return err
 	}
@@ -93,6 +95,7 @@ func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
 // tableSetWriter writes ascending keys to tables.
 type tableSetWriter struct {
 	engine     *engine
+	options    sstable.WriterOptions
 	paths      []string
 	writer     *sstable.Writer
 	section    []byte // Of the last key.
@@ -140,7 +143,7 @@ func (w *tableSetWriter) startTable() error {
 	if err != nil {
 		return err
 	}
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat()))
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.options)
 	w.paths, w.tableBytes = append(w.paths, path), 0
 	return nil
 }

@@ -15,7 +15,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const diskFullRetryInterval = 100 * time.Millisecond
+// The interval between the retries of a write to a full disk doubles within these bounds.
+const minDiskFullRetryInterval, maxDiskFullRetryInterval = time.Millisecond, 100 * time.Millisecond
 
 // guardedFS applies one error policy to all files, Pebble's included. A write
 // that finds the disk full waits for space, so a full disk behaves as a stalled
@@ -32,6 +33,7 @@ type guardedFS struct {
 	failure  error
 
 	blockedWriterCount, writtenBytes atomic.Int64
+	logSyncs                         syncTimer
 }
 
 func newGuardedFS(base vfs.FS, logger *slog.Logger) *guardedFS {
@@ -83,9 +85,10 @@ func (g *guardedFS) retryWhileFull(path string, operation func() error) error {
 		g.logger.Error("disk is full; writes are blocked until space is freed", "path", path, "error", err)
 	}
 	defer g.blockedWriterCount.Add(-1)
-	for ; isDiskFull(err); err = operation() {
+	for interval := minDiskFullRetryInterval; isDiskFull(err); err = operation() {
 		select {
-		case <-time.After(diskFullRetryInterval):
+		case <-time.After(interval):
+			interval = min(2*interval, maxDiskFullRetryInterval)
 		case <-g.failed:
 			return g.failure
 		case <-g.closing:

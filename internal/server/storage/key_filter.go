@@ -2,11 +2,13 @@ package storage
 
 import "sync/atomic"
 
-// filterBitsPerKey is the density at which a filter is rebuilt. About 12% of the
-// absent keys pass it then, and 2% at half that density.
-const filterBitsPerKey = 5
+// filterBitsPerKey is the density at which a filter is rebuilt. About 5% of the
+// absent keys pass it then, and 0.2% at half that density.
+const filterBitsPerKey = 7
 
-// bloomFilter sets four bits of one word per key, so an access is one cache miss.
+const filterBlockWordCount = cacheLineBytes / wordBytes
+
+// bloomFilter sets one bit in each word of one cache line per key, so an access is one cache miss.
 type bloomFilter struct {
 	memory   mappedMemory
 	words    []uint64
@@ -19,24 +21,38 @@ func newBloomFilter(size int) *bloomFilter {
 	return b
 }
 
-func (b *bloomFilter) getWord(hash uint64) *uint64 { return &b.words[reduceHash(hash, len(b.words))] }
+func (b *bloomFilter) getBlock(hash uint64) *[filterBlockWordCount]uint64 {
+	return (*[filterBlockWordCount]uint64)(b.words[reduceHash(hash, len(b.words)/filterBlockWordCount)*filterBlockWordCount:])
+}
 
-func getFilterMask(hash uint64) uint64 {
-	return 1<<(hash>>32&63) | 1<<(hash>>38&63) | 1<<(hash>>44&63) | 1<<(hash>>50&63)
+// getBitNumbers returns six bits for each word of a block, independent of the choice of the block.
+func getBitNumbers(hash uint64) uint64 { return (hash ^ hash>>32) * 0x9e3779b97f4a7c15 >> 16 }
+
+func (b *bloomFilter) mayContain(hash uint64) bool {
+	allSet, bitNumbers := uint64(1), getBitNumbers(hash)
+	for _, word := range b.getBlock(hash) {
+		allSet, bitNumbers = allSet&(word>>(bitNumbers&63)), bitNumbers>>6
+	}
+	return allSet != 0
 }
 
 func (b *bloomFilter) addKey(hash uint64) {
-	if word, mask := b.getWord(hash), getFilterMask(hash); *word&mask != mask {
-		*word |= mask
-		b.keyCount++
+	if b.mayContain(hash) {
+		return
 	}
+	block, bitNumbers := b.getBlock(hash), getBitNumbers(hash)
+	for i := range block {
+		block[i], bitNumbers = block[i]|1<<(bitNumbers&63), bitNumbers>>6
+	}
+	b.keyCount++
 }
 
 // keyFilter answers most reads of absent DataSpace keys without Pebble, whose own
 // filters cost a table lookup per level. Deleted keys stay in it until it is
-// rebuilt from a scan. It is not safe for concurrent use, except for preloadKey.
+// rebuilt from a scan. It is not safe for concurrent use, except for preloadKey and
+// mayContain, whose results are then only hints.
 type keyFilter struct {
-	// A build uses the one that is not current. Both stay mapped, for preloadKey.
+	// A build uses the one that is not current. Both stay mapped, for concurrent readers.
 	filters [2]*bloomFilter
 	current atomic.Pointer[bloomFilter] // Nil before the first build, and while the keys do not fit.
 	next    *bloomFilter                // Not nil during a build.
@@ -52,14 +68,14 @@ func (f *keyFilter) getCapacity() int { return len(f.filters[0].memory) * 8 / fi
 
 func (f *keyFilter) preloadKey(hash uint64) uint64 {
 	if current := f.current.Load(); current != nil {
-		return *current.getWord(hash)
+		return current.getBlock(hash)[0]
 	}
 	return 0
 }
 
 func (f *keyFilter) mayContain(hash uint64) bool {
 	current := f.current.Load()
-	return current == nil || *current.getWord(hash)&getFilterMask(hash) == getFilterMask(hash)
+	return current == nil || current.mayContain(hash)
 }
 
 func (f *keyFilter) addKey(hash uint64) {

@@ -106,15 +106,19 @@ func (l *Log) Append(write *state.LogWrite) error {
 		maxSlot:        write.MaxSlot,
 	}}
 	frame := l.compressor.appendBlock(chunk.appendTo(startFrame(l.buffer)), write.Data)
+	chunk.size = int64(len(frame))
+	chunk.segment, chunk.offset = l.chooseLocation(chunk.size)
+	// A write that ends within a page must first read it, unless the page cache still has it.
+	frame = append(finishFrame(frame, chunk.segment.salt), make([]byte, -chunk.getEnd()&(pageBytes-1))...)
 	if cap(frame) <= maxRetainedBufferBytes {
 		l.buffer = frame
 	}
-	chunk.size = int64(len(frame))
-	chunk.segment, chunk.offset = l.chooseLocation(chunk.size)
-	if err := chunk.segment.writeDurably(finishFrame(frame, chunk.segment.salt), chunk.offset); err != nil {
+	start := time.Now()
+	if err := chunk.segment.writeDurably(frame, chunk.offset); err != nil {
 		return err
 	}
-	l.pool.recordGrowth(chunk.segment, chunk.getEnd())
+	l.disk.logSyncs.addDuration(time.Since(start))
+	l.pool.recordGrowth(chunk.segment, chunk.offset+int64(len(frame)))
 	l.nextSequence++
 	l.chunks = append(l.chunks, chunk)
 	for i := range deletedCount {

@@ -7,7 +7,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const cacheLineBytes = 64
+const (
+	cacheLineBytes        = 64
+	maxPreloadedLineCount = 4
+)
 
 // mappedMemory is zeroed memory outside the Go heap, so it neither raises the
 // collector's heap target nor becomes resident before it is touched.
@@ -44,7 +47,7 @@ func splitWords[Word uint32 | uint64](memory []byte, count int) ([]Word, []byte)
 // reduceHash maps the low 32 bits of hash to [0, count).
 func reduceHash(hash uint64, count int) int { return int(uint64(uint32(hash)) * uint64(count) >> 32) }
 
-// preloadBytes loads the first cache lines of data. Loops of such independent
+// preloadBytes loads the first maxPreloadedLineCount cache lines of data. Loops of such independent
 // loads overlap their cache misses, which makes each about 15 times cheaper. The
 // result goes to keepLoads.
 func preloadBytes[Data string | []byte](data Data) uint64 {

@@ -14,9 +14,6 @@ const (
 	groupEntryCount = 64
 	// The mutex is also released after each value of largeValueBytes that is written.
 	largeValueBytes = 16 << 10
-	// Of a row that is read, typicalRowBytes are preloaded; of one that is only looked up, typicalKeyBytes.
-	typicalRowBytes = 3 * cacheLineBytes
-	typicalKeyBytes = cachedHeaderBytes + 24
 
 	spaceCount = int(state.ResultSpace) + 1
 )
@@ -45,10 +42,14 @@ type insertion struct {
 // partitionSet is a Bloom filter of the partitions of one batch.
 type partitionSet [1 << 12]uint64
 
-func (s *partitionSet) addPartition(hash uint64) { s[hash>>52] |= getFilterMask(hash << 8) }
+func getPartitionMask(hash uint64) uint64 {
+	return 1<<(hash>>46&63) | 1<<(hash>>40&63) | 1<<(hash>>34&63)
+}
+
+func (s *partitionSet) addPartition(hash uint64) { s[hash>>52] |= getPartitionMask(hash) }
 
 func (s *partitionSet) mayContain(hash uint64) bool {
-	return s[hash>>52]&getFilterMask(hash<<8) == getFilterMask(hash<<8)
+	return s[hash>>52]&getPartitionMask(hash) == getPartitionMask(hash)
 }
 
 func newMemoryStore(budget memoryBudget, keys keyCodec) *memoryStore {
@@ -79,7 +80,8 @@ func (g *keyGroup) setKeys(entries []state.Entry) {
 }
 
 // lockGroup takes the mutex, having loaded what lookups of the entries will touch.
-func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, rowBytes int) {
+// Of the cached row of a deletion that is only the key.
+func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, isWrite bool) {
 	var sum uint64
 	for i := range entries {
 		if g.dataKeys>>i&1 != 0 {
@@ -87,11 +89,15 @@ func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, rowBytes int
 		}
 	}
 	for i := range entries {
-		if g.dataKeys>>i&1 != 0 {
-			rowSum, found := m.cache.preloadRow(g.hashes[i], rowBytes)
-			if sum += rowSum; !found {
-				sum += m.keyFilter.preloadKey(g.hashes[i])
-			}
+		if g.dataKeys>>i&1 == 0 {
+			continue
+		}
+		if word := m.cache.findSlot(g.hashes[i]); word == 0 {
+			sum += m.keyFilter.preloadKey(g.hashes[i])
+		} else if isWrite && entries[i].Version == 0 {
+			sum += m.cache.preloadRow(word, cachedHeaderBytes+len(entries[i].Key))
+		} else {
+			sum += m.cache.preloadRow(word, maxCachedRowBytes)
 		}
 	}
 	m.mutex.Lock()
@@ -104,66 +110,86 @@ func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, rowBytes int
 }
 
 // findEntry returns the key's state, valid while the mutex is held, unless only Pebble knows it.
-func (m *memoryStore) findEntry(entry *state.Entry, hash uint64, markUsed bool) (version uint64, value []byte, known bool) {
-	if entry.Space == state.ResultSpace {
-		if !m.resultFilter.mayContain(getResultInterval(entry.Key), hash) {
+func (m *memoryStore) findEntry(space state.Space, key string, hash uint64, mode lookupMode) (version uint64, value []byte, known bool) {
+	if space == state.ResultSpace {
+		if !m.resultFilter.mayContain(getResultInterval(key), hash) {
 			return 0, nil, true
 		}
-	} else if r, _ := m.cache.findRow(entry.Key, hash); r != nil {
-		if markUsed {
-			r.markReferenced()
-		}
+	} else if r, _ := m.cache.findRow(key, hash); r != nil {
+		r.recordRead()
 		return r.getVersion(), r.getValue(), true
 	} else if !m.keyFilter.mayContain(hash) {
 		return 0, nil, true
 	}
-	r := m.buffer.findRow(entry.Space, entry.Key, hash)
+	r := m.buffer.findRow(space, key, hash)
 	if r == nil {
 		return 0, nil, false
 	}
-	if version, value = r.getValue(); markUsed && entry.Space == state.DataSpace {
-		m.cache.addRow(entry.Key, hash, version, value)
+	if version, value = r.getValue(); mode == workerLookup && space == state.DataSpace {
+		m.cache.addRow(key, hash, version, value)
 	}
 	return version, value, true
 }
 
-// readEntries fills in the entries whose state is in memory, and calls addMiss
-// with the others until it returns false. With markUsed the read counts for the
-// eviction order, and may add rows to the cache, which can take longer.
-func (m *memoryStore) readEntries(entries []state.Entry, copier *valueCopier, markUsed bool, addMiss func(cacheMiss) bool) bool {
+type lookupMode int
+
+const (
+	// inlineLookup ends at the first miss, and adds no row to the cache, which may have to make room.
+	inlineLookup lookupMode = iota
+	workerLookup
+)
+
+// readEntries fills in the entries whose state is in memory. It reports whether
+// that was all of them, and a workerLookup returns the others.
+func (m *memoryStore) readEntries(entries []state.Entry, copier *valueCopier, mode lookupMode) (misses []cacheMiss, isComplete bool) {
 	var g keyGroup
 	for group := range slices.Chunk(entries, groupEntryCount) {
 		g.setKeys(group)
-		m.lockGroup(&g, group, typicalRowBytes)
+		m.lockGroup(&g, group, false)
 		for i := range group {
-			version, value, known := m.findEntry(&group[i], g.hashes[i], markUsed)
-			if copier.setValue(&group[i], version, value); !known && !addMiss(cacheMiss{group[i].Space, group[i].Key, &group[i], m.buffer.removalCount}) {
+			entry := &group[i]
+			if version, value, known := m.findEntry(entry.Space, entry.Key, g.hashes[i], mode); known {
+				copier.setValue(entry, version, value)
+			} else if mode == workerLookup {
+				misses = append(misses, cacheMiss{entry.Space, entry.Key, entry, m.buffer.removalCount})
+			} else {
 				m.mutex.Unlock()
-				return false
+				return nil, false
 			}
 		}
 		m.mutex.Unlock()
 	}
-	return true
+	return misses, len(misses) == 0
 }
 
-// findMisses marks the DataSpace keys as used, and returns those whose state is not in memory.
+// findMisses returns the DataSpace keys whose state is not in memory. Its result
+// is a hint, so a key that is cached or absent needs neither the mutex nor its row.
 func (m *memoryStore) findMisses(keys []string) (misses []cacheMiss) {
-	var g keyGroup
-	var entries [groupEntryCount]state.Entry
-	for groupKeys := range slices.Chunk(keys, groupEntryCount) {
-		group := entries[:len(groupKeys)]
-		for i, key := range groupKeys {
-			group[i].Key = key
+	var hashes [groupEntryCount]uint64
+	for group := range slices.Chunk(keys, groupEntryCount) {
+		var sum, uncachedKeys uint64
+		for i, key := range group {
+			hashes[i] = hashKey(key)
 		}
-		g.setKeys(group)
-		m.lockGroup(&g, group, typicalKeyBytes)
-		for i, key := range groupKeys {
-			if _, _, known := m.findEntry(&group[i], g.hashes[i], true); !known {
-				misses = append(misses, cacheMiss{state.DataSpace, key, nil, m.buffer.removalCount})
+		for i := range group {
+			sum += m.cache.preloadIndex(hashes[i])
+		}
+		for i := range group {
+			if m.cache.findSlot(hashes[i]) == 0 {
+				sum, uncachedKeys = sum+m.keyFilter.preloadKey(hashes[i]), uncachedKeys|1<<i
 			}
 		}
-		m.mutex.Unlock()
+		keepLoads(sum)
+		for i, key := range group {
+			if uncachedKeys>>i&1 == 0 || !m.keyFilter.mayContain(hashes[i]) {
+				continue
+			}
+			m.mutex.Lock()
+			if _, _, known := m.findEntry(state.DataSpace, key, hashes[i], workerLookup); !known {
+				misses = append(misses, cacheMiss{state.DataSpace, key, nil, m.buffer.removalCount})
+			}
+			m.mutex.Unlock()
+		}
 	}
 	return misses
 }
@@ -202,7 +228,7 @@ func (m *memoryStore) writeEntries(entries []state.Entry) {
 			partitionHashes[i] = getPartitionHash(group[i].Space, group[i].Key)
 		}
 		preloadWrites(table, group, &g, &partitionHashes)
-		m.lockGroup(&g, group, typicalRowBytes)
+		m.lockGroup(&g, group, true)
 		addedBytes := 0
 		for i := range group {
 			entry, hashes := &group[i], keyHashes{g.hashes[i], partitionHashes[i]}

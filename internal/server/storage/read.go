@@ -56,13 +56,8 @@ func (c *valueCopier) setValue(entry *state.Entry, version uint64, value []byte)
 
 // readEntries fills in entries and returns how many of them it read from Pebble.
 func (e *engine) readEntries(entries []state.Entry) (int, error) {
-	var misses []cacheMiss
 	copier := newValueCopier(len(entries))
-	e.memory.readEntries(entries, copier, true, func(miss cacheMiss) bool {
-		misses = append(misses, miss)
-		return true
-	})
-	copier.remainingCount = len(misses)
+	misses, _ := e.memory.readEntries(entries, copier, workerLookup)
 	return len(misses), e.readMisses(misses, copier)
 }
 
@@ -71,6 +66,7 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 	if len(misses) == 0 {
 		return nil
 	}
+	e.pacer.readCost.Add(pointReadCompactionBytes * int64(len(misses)))
 	// The bottom level's filters are not used: they would not fit the block cache
 	// of a large store, and the key filter has excluded most absent keys.
 	iterator, err := e.database.NewIter(nil)

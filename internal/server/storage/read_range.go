@@ -37,7 +37,9 @@ func (e *engine) readRange(read *state.RangeRead) error {
 	if err != nil {
 		return err
 	}
+	e.pacer.readCost.Add(rangeReadCompactionBytes)
 	err = e.mergeRows(read, unflushed, iterator)
+	e.reportSparseRange(iterator, pebble.KeyRange{Start: lower, End: upper}, len(read.Rows))
 	return cmp.Or(err, iterator.Close())
 }
 

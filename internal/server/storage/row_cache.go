@@ -13,11 +13,13 @@ const (
 	cachedHeaderBytes      = 21
 )
 
-// The status of a cached row.
+// The status of a cached row rises with each read. The first read counts for
+// nothing, because it is the one for which the row was prefetched.
 const (
 	rowRemoved = iota
+	rowUnread
 	rowUnreferenced
-	rowReferenced // Used since it was added or last survived an eviction.
+	rowReferenced // Read again since then, or since it last survived an eviction.
 )
 
 const (
@@ -53,9 +55,9 @@ func (r cachedRow) setValue(version uint64, value []byte) {
 	byteOrder.PutUint32(r[cachedValueBytesOffset:], uint32(copy(r[r.getKeyEnd():], value)))
 }
 
-func (r cachedRow) markReferenced() {
+func (r cachedRow) recordRead() {
 	if r[cachedStatusOffset] != rowReferenced {
-		r[cachedStatusOffset] = rowReferenced
+		r[cachedStatusOffset]++
 	}
 }
 
@@ -65,10 +67,10 @@ func getCachedRowSize(key string, value []byte) int {
 
 // rowCache holds copies of DataSpace rows, each in its current state. Rows are
 // appended to segments and updated in place. It is not safe for concurrent use,
-// except for the preload methods, whose results are only hints.
+// except for findSlot and the preload methods, whose results are then only hints.
 type rowCache struct {
 	memory   mappedMemory
-	index    []uint64 // Linear probing; the low half of the hash above the row's word offset plus 1.
+	index    []uint64 // Linear probing; see encodeCacheSlot.
 	arena    []byte
 	rowCount int
 
@@ -79,15 +81,29 @@ type rowCache struct {
 }
 
 func newRowCache(size int) *rowCache {
-	slotCount := min(size, maxCacheArenaBytes) / cacheBytesPerSlot
+	// A multiple of the words per cache line keeps the arena aligned.
+	slotCount := min(size, maxCacheArenaBytes) / cacheBytesPerSlot &^ (cacheLineBytes/wordBytes - 1)
 	arenaBytes := min(size-slotCount*wordBytes, maxCacheArenaBytes) / segmentBytes * segmentBytes
 	c := &rowCache{memory: mapMemory(slotCount*wordBytes + arenaBytes), segments: make([]cacheSegment, 1, arenaBytes/segmentBytes)}
 	c.index, c.arena = splitWords[uint64](c.memory, slotCount)
 	return c
 }
 
-func encodeCacheSlot(hash uint64, offset int) uint64 { return hash<<32 | uint64(offset/wordBytes+1) }
-func getSlotOffset(word uint64) int                  { return int(uint32(word)-1) * wordBytes }
+// getCacheHash returns the 30 bits of a key's hash that the index uses.
+func getCacheHash(hash uint64) uint64 { return hash & (1<<32 - maxPreloadedLineCount) }
+
+// encodeCacheSlot returns the index word of a row: its getCacheHash, two bits for the
+// number of cache lines that it touches, and its offset in words plus 1.
+func encodeCacheSlot(hash uint64, offset, size int) uint64 {
+	furtherLineCount := min((offset%cacheLineBytes+size-1)/cacheLineBytes, maxPreloadedLineCount-1)
+	return (getCacheHash(hash)|uint64(furtherLineCount))<<32 | uint64(offset/wordBytes+1)
+}
+
+func getSlotOffset(word uint64) int { return int(uint32(word)-1) * wordBytes }
+
+func (c *rowCache) getHomePosition(hash uint64) int {
+	return reduceHash(getCacheHash(hash), len(c.index))
+}
 
 func (c *rowCache) getNextPosition(position int) int {
 	if position++; position == len(c.index) {
@@ -96,30 +112,33 @@ func (c *rowCache) getNextPosition(position int) int {
 	return position
 }
 
-func (c *rowCache) preloadIndex(hash uint64) uint64 { return c.index[reduceHash(hash, len(c.index))] }
+func (c *rowCache) preloadIndex(hash uint64) uint64 { return c.index[c.getHomePosition(hash)] }
 
-// preloadRow loads the row that findRow would examine first, and reports whether there is one.
-func (c *rowCache) preloadRow(hash uint64, byteCount int) (sum uint64, found bool) {
-	for _, word := range c.index[reduceHash(hash, len(c.index)):] {
-		if word == 0 {
-			break
-		}
-		if uint32(word>>32) == uint32(hash) {
-			offset := min(getSlotOffset(word), len(c.arena)-byteCount)
-			return preloadBytes(c.arena[offset : offset+byteCount]), true
+// findSlot returns the index word of the row that findRow would examine first, or 0.
+func (c *rowCache) findSlot(hash uint64) uint64 {
+	for _, word := range c.index[c.getHomePosition(hash):] {
+		if word == 0 || getCacheHash(word>>32) == getCacheHash(hash) {
+			return word
 		}
 	}
-	return 0, false
+	return 0
+}
+
+// preloadRow loads up to maxBytes of the row of an index word.
+func (c *rowCache) preloadRow(word uint64, maxBytes int) uint64 {
+	offset := getSlotOffset(word)
+	rowEnd := (offset/cacheLineBytes + 1 + int(word>>32%maxPreloadedLineCount)) * cacheLineBytes
+	return preloadBytes(c.arena[offset:min(offset+maxBytes, rowEnd)])
 }
 
 // findRow returns the key's row and its position in the index, or nil and a free position.
 func (c *rowCache) findRow(key string, hash uint64) (cachedRow, int) {
-	for position := reduceHash(hash, len(c.index)); ; position = c.getNextPosition(position) {
+	for position := c.getHomePosition(hash); ; position = c.getNextPosition(position) {
 		word := c.index[position]
 		if word == 0 {
 			return nil, position
 		}
-		if uint32(word>>32) == uint32(hash) {
+		if getCacheHash(word>>32) == getCacheHash(hash) {
 			if r := cachedRow(c.arena[getSlotOffset(word):]); string(r[cachedHeaderBytes:r.getKeyEnd()]) == key {
 				return r, position
 			}
@@ -136,7 +155,6 @@ func (c *rowCache) updateRow(key string, hash, version uint64, value []byte) boo
 	hadValue, size := r.getVersion() != 0, getCachedRowSize(key, value)
 	if hadValue && version != 0 && size <= r.getSize() && 2*size > r.getSize() {
 		r.setValue(version, value)
-		r.markReferenced()
 		return true
 	}
 	c.removeRow(position)
@@ -163,9 +181,9 @@ func (c *rowCache) addRow(key string, hash, version uint64, value []byte) {
 	byteOrder.PutUint32(r[cachedHashOffset:], uint32(hash))
 	byteOrder.PutUint16(r[cachedWordCountOffset:], uint16(size/wordBytes))
 	byteOrder.PutUint16(r[cachedKeyBytesOffset:], uint16(copy(r[cachedHeaderBytes:], key)))
-	r[cachedStatusOffset] = rowUnreferenced
+	r[cachedStatusOffset] = rowUnread
 	r.setValue(version, value)
-	c.index[position] = encodeCacheSlot(hash, offset)
+	c.index[position] = encodeCacheSlot(hash, offset, size)
 	segment.end, segment.liveBytes = segment.end+size, segment.liveBytes+size
 	c.rowCount++
 }
@@ -179,7 +197,7 @@ func (c *rowCache) removeRow(position int) {
 	c.rowCount--
 	for next := c.getNextPosition(position); c.index[next] != 0; next = c.getNextPosition(next) {
 		// The unsigned differences order the positions as a probe that wraps around visits them.
-		if home := reduceHash(c.index[next]>>32, len(c.index)); uint(next-home) >= uint(next-position) {
+		if home := c.getHomePosition(c.index[next] >> 32); uint(next-home) >= uint(next-position) {
 			c.index[position], position = c.index[next], next
 		}
 	}

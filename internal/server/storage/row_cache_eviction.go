@@ -1,5 +1,7 @@
 package storage
 
+import "math/rand/v2"
+
 const (
 	sampledSegmentCount = 32
 	// minReclaimedBytes of removed rows make a segment worth compacting. Moving
@@ -30,7 +32,7 @@ func (c *rowCache) makeRoom(size int) {
 		if c.hasUnusedSegments() && !c.isIndexFull() {
 			c.active, c.segments = len(c.segments), append(c.segments, cacheSegment{})
 		} else if emptiest, oldest := c.sampleSegments(); !c.isIndexFull() && segmentBytes-c.segments[emptiest].liveBytes >= max(size, minReclaimedBytes) {
-			c.compactSegment(emptiest, rowUnreferenced)
+			c.compactSegment(emptiest, rowUnread)
 		} else if evictionCount++; evictionCount <= maxSecondChanceCount {
 			c.compactSegment(oldest, rowReferenced)
 		} else {
@@ -66,21 +68,30 @@ func (c *rowCache) compactSegment(index int, minStatus byte) {
 	for offset := start; offset < end; offset += cacheLineBytes {
 		sum += uint64(c.arena[offset])
 	}
-	for offset := start; offset < end; offset += cachedRow(c.arena[offset:]).getSize() {
-		sum += c.preloadIndex(cachedRow(c.arena[offset:]).getHash())
+	squareSum := 0
+	for offset, size := start, 0; offset < end; offset += size {
+		r := cachedRow(c.arena[offset:])
+		size = r.getSize()
+		sum, squareSum = sum+c.preloadIndex(r.getHash()), squareSum+size*size
 	}
 	keepLoads(sum)
+	// A miss costs the same whatever the size, so a row that is much smaller than those
+	// that fill the segment is evicted with a probability in proportion to its size.
+	smallRowBytes := 1
+	if minStatus == rowReferenced {
+		smallRowBytes += squareSum / max(end-start, 1) / 2
+	}
 	for offset, size := start, 0; offset < end; offset += size {
 		r := cachedRow(c.arena[offset:])
 		if size = r.getSize(); r[cachedStatusOffset] == rowRemoved {
 			continue
 		}
 		hash := r.getHash()
-		position := reduceHash(hash, len(c.index))
-		for c.index[position] != encodeCacheSlot(hash, offset) {
+		position := c.getHomePosition(hash)
+		for c.index[position] != encodeCacheSlot(hash, offset, size) {
 			position = c.getNextPosition(position)
 		}
-		if r[cachedStatusOffset] < minStatus {
+		if r[cachedStatusOffset] < minStatus && rand.IntN(smallRowBytes) < size {
 			c.removeRow(position)
 			continue
 		}
@@ -88,7 +99,7 @@ func (c *rowCache) compactSegment(index int, minStatus byte) {
 			r[cachedStatusOffset] = rowUnreferenced
 		}
 		copy(c.arena[target:], r[:size])
-		c.index[position] = encodeCacheSlot(hash, target)
+		c.index[position] = encodeCacheSlot(hash, target, size)
 		target += size
 	}
 	c.active, c.segments[index].end = index, target-start

@@ -60,7 +60,24 @@ func TestRowCacheKeepsReferencedRows(t *testing.T) {
 	for index := range 100_000 {
 		r, _ := cache.findRow("hot", hashKey("hot"))
 		require.NotNil(t, r)
-		r.markReferenced()
+		r.recordRead()
 		cache.addRow(fmt.Sprint(index), hashKey(fmt.Sprint(index)), 1, value)
 	}
+}
+
+func TestRowCachePrefersSmallRows(t *testing.T) {
+	cache, value := newRowCache(20*segmentBytes), make([]byte, 2000)
+	defer cache.memory.unmapPages()
+	const rowCount = 5000 // Twice what fits.
+	for index := range rowCount {
+		cache.addRow(fmt.Sprint("small", index), hashKey(fmt.Sprint("small", index)), 1, nil)
+		cache.addRow(fmt.Sprint("large", index), hashKey(fmt.Sprint("large", index)), 1, value)
+	}
+	smallCount := 0
+	for index := range rowCount {
+		if r, _ := cache.findRow(fmt.Sprint("small", index), hashKey(fmt.Sprint("small", index))); r != nil {
+			smallCount++
+		}
+	}
+	require.Greater(t, smallCount, rowCount*9/10)
 }

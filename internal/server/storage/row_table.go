@@ -16,6 +16,7 @@ const (
 
 	firstRowOffset = 1 // Offset 0 means no row.
 
+	typicalRowBytes    = 160
 	arenaBytesPerSlot  = 80
 	arenaBytesPerChain = 256
 )

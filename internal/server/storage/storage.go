@@ -174,7 +174,11 @@ type Metrics struct {
 	UnflushedBytes                    int64
 	CompactionDebtBytes               int64
 	WrittenBytes                      int64 // To all files since Open.
-	ReadCount, StateReadCount         int64 // Point reads; those of them that reached Pebble.
+	// Written to tables since the store was opened or replaced. Write amplification is their sum over FlushedBytes.
+	FlushedBytes, CompactedBytes int64
+	LevelCount                   int64 // The levels and sublevels that a read from Pebble may search.
+	DiskReadBytes                int64 // Read by the process from disks, not from the page cache.
+	ReadCount, StateReadCount    int64 // Point reads; those of them that reached Pebble.
 	// The store has the records above CompactedSlot, and has erased what was deleted up to ErasedSlot.
 	CompactedSlot, ErasedSlot state.Slot
 }
@@ -188,11 +192,20 @@ func (s *Storage) GetMetrics() Metrics {
 		ReadCount:      s.Store.readCount.Load(),
 		StateReadCount: s.Store.stateReadCount.Load(),
 	}
+	var usage syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
+		metrics.DiskReadBytes = 512 * int64(usage.Inblock) //nolint:unconvert // The field has 32 bits on some platforms.
+	}
 	// A closed or failed store has no sizes to add.
 	_ = s.Store.useEngine(func(e *engine) error {
 		database := e.database.Metrics()
 		metrics.StateBytes = int64(database.DiskSpaceUsage())
 		metrics.CompactionDebtBytes = int64(database.Compact.EstimatedDebt)
+		for _, level := range database.Levels {
+			metrics.FlushedBytes += int64(level.TableBytesIngested)
+			metrics.CompactedBytes += int64(level.TableBytesCompacted)
+		}
+		metrics.LevelCount = int64(database.ReadAmp())
 		metrics.UnflushedBytes = e.memory.buffer.unflushedBytes.Load()
 		metrics.RecordBytes = e.records.getTotalBytes()
 		metrics.CompactedSlot, metrics.ErasedSlot = e.records.getCompactedSlot(), e.getErasedSlot()

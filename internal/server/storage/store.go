@@ -101,7 +101,7 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 	if s.closed {
 		return false
 	}
-	if !s.engine.Load().memory.readEntries(batch.Entries, newValueCopier(len(batch.Entries)), false, func(cacheMiss) bool { return false }) {
+	if _, isComplete := s.engine.Load().memory.readEntries(batch.Entries, newValueCopier(len(batch.Entries)), inlineLookup); !isComplete {
 		return false
 	}
 	s.readCount.Add(int64(len(batch.Entries)))

@@ -165,14 +165,19 @@ type Share struct {
 func (s Share) Contains(index int) bool { return index%s.Count == s.Index }
 
 // ListInitialKeys returns the balance and the items of each account of share.
-// They are in order of account, so that few batches of them conflict on a partition.
+// They are in order of shard, as in a backup, which leaves the servers little to
+// compact, and then of account, so that few batches of them conflict on a partition.
 func (d *Dataset) ListInitialKeys(share Share) iter.Seq[Key] {
 	return func(yield func(Key) bool) {
 		first, next := slices.Repeat([]Item{NoItem}, len(d.InitialBalances)), make([]Item, len(d.InitialOwners))
 		for item, owner := range slices.Backward(d.InitialOwners) {
 			first[owner], next[item] = Item(item), first[owner]
 		}
+		byShard := make([][]Account, d.layout.ShardCount)
 		for account := Account(share.Index); int(account) < len(first); account += Account(share.Count) {
+			byShard[d.shards[account]] = append(byShard[d.shards[account]], account)
+		}
+		for _, account := range slices.Concat(byShard...) {
 			if !yield(Key{account, NoItem}) {
 				return
 			}
