@@ -16,7 +16,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/server/api/apicodec"
-	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
@@ -24,13 +23,6 @@ import (
 const reconnectDelay = 100 * time.Millisecond
 
 var errConnectionTimeout = fmt.Errorf("no message within %v", connectionTimeout)
-
-// receivedReply is a decoded reply. Exactly one of result and err is set.
-type receivedReply struct {
-	tag    uint64
-	result *Result
-	err    *txn.Error
-}
 
 // maintainConnection keeps a stream open to e until the Client is closed.
 func (c *Client) maintainConnection(e *endpoint) {
@@ -114,7 +106,7 @@ func (c *Client) recordConnection(e *endpoint, header apicodec.Header, disconnec
 	e.connectionErr = nil
 	e.connectionState = connectionState{isConnected: true, disconnect: disconnect, node: *header.Node}
 	c.handleMessage(e, header, nil, now)
-	e.sendPing(now)
+	e.sendPing(c.requestCount, now)
 	c.discoverStandby(e)
 	c.announceConnectionChange()
 }
@@ -168,24 +160,13 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 
 func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 	defer e.isReceiving.Store(false)
-	var replies []receivedReply
-	addReply := func(encoded apicodec.Reply) (err error) {
-		reply := receivedReply{tag: encoded.Tag}
-		if encoded.IsError {
-			reply.err, err = apicodec.DecodeError(encoded.Outcome)
-		} else {
-			reply.result = new(Result)
-			err = apicodec.DecodeResponse(encoded.Outcome, &reply.result.Result, &reply.result.Trace)
-		}
-		replies = append(replies, reply)
-		return err
-	}
+	var decoder replyDecoder
 	for message := new(apicodec.Message); ; message.Reset() {
 		if err := stream.RecvMsg(message); err != nil {
 			return err
 		}
 		e.isReceiving.Store(true)
-		header, err := apicodec.VisitReplies(message.Data, addReply)
+		header, replies, err := decoder.decodeMessage(message)
 		if err != nil {
 			return err
 		}
@@ -194,24 +175,43 @@ func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 		c.unlockAndNotify()
 		e.isReceiving.Store(false)
 		clear(replies)
-		replies = replies[:0]
 	}
 }
 
 func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []receivedReply, now time.Duration) {
-	// A node that resumes has a backlog of about the length of its pause.
-	if silence := now - e.suspectedAt; e.isSilent && silence >= maxShortSilence {
-		e.penalizedUntil = max(e.penalizedUntil, now+min(silence, maxResumePenalty))
+	e.lastHeardAt, e.clockOffset, e.isLagging = now, header.ClusterTime-now, header.IsLagging
+	if header.Pong && e.isPongAwaited {
+		c.recordPong(e, now)
 	}
-	e.recordMessage(header.Pong, now)
-	e.clockOffset = header.ClusterTime - now
+	// A message adds at most one sample to each mean.
+	var stampWait time.Duration
+	transferTime := e.getTransferTime()
+	for _, acknowledgement := range header.Acknowledgements {
+		stampWait = max(stampWait, e.markStamped(acknowledgement, now))
+	}
+	resultDelay, hasNextResult := time.Duration(0), false
 	for _, reply := range replies {
-		switch call := e.takeAttempt(reply.tag); {
-		case call == nil: // The attempt has timed out.
+		switch answered := e.getAttempt(reply.tag); {
+		case answered == nil: // The attempt has timed out.
 		case reply.err != nil:
-			c.endAttempt(e, call, reply.err, now)
+			c.endAttempt(e, e.takeAttempt(reply.tag), reply.err, now)
 		default:
-			c.completeCall(call, reply.result)
+			// The result of a hedge may be a copy, which says nothing about earlier calls.
+			if !answered.isHedge && !answered.isStamped {
+				stampWait = max(stampWait, now-answered.sentAt)
+			} else if !answered.isHedge && reply.tag >= e.nextResultTag {
+				e.nextResultTag, resultDelay, hasNextResult = reply.tag+1, now-answered.dueAt, true
+			}
+			c.completeCall(e.takeAttempt(reply.tag), reply.result)
 		}
+	}
+	if stampWait > 0 {
+		c.addSample(e, stepStamp, stampWait-transferTime)
+	}
+	if hasNextResult {
+		c.addSample(e, stepResult, resultDelay)
+	}
+	if e.lag > 0 {
+		e.lag = min(e.lag, c.measureLag(e, now))
 	}
 }
