@@ -6,45 +6,47 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/mutation"
 )
 
+const simulationPackage = "./internal/testkit/simulation"
+
 // safetyFailure matches the failures that prove a wrong answer or a lost write,
 // as opposed to a stall or a broken contract with the driver.
 const safetyFailure = `not strictly serializable|lost commit|replicas diverge|applied twice|an audit reads|has two decisions`
+
+// newEdits returns an edit of file, below internal/protocol, for each pair of old and new text.
+func newEdits(file string, pairs ...string) (edits []mutation.Edit) {
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		edits = append(edits, mutation.Edit{File: "internal/protocol/" + file, Old: pairs[0], New: pairs[1]})
+	}
+	return edits
+}
 
 var plantedBugs = []struct {
 	name            string
 	edits           []mutation.Edit
 	expectedFailure string
 }{
-	{"vote counts before fsync", []mutation.Edit{{
-		File: "internal/protocol/ordering/log.go",
-		Old:  "\treturn write\n",
-		New: `r.context.Outbox.SendToGroupPeers(&wire.Consensus{Generation: header.Generation, Ballots: log.ballots})
-			for i := range log.ballots { r.countBallot(&log.ballots[i]) }
-			return write`,
-	}}, safetyFailure},
-	{"report precedes the resolution of an earlier read", []mutation.Edit{{
-		File: "internal/protocol/execution/executor.go",
-		Old:  "e.emitReport(t)\n",
-		New: `e.emitReport(t)
-			for i := 0; i < len(t.links) && t.plan.ReadOnly; i++ {
-				e.removeLink(&t.links[i])
-			}
-			`,
-	}, {
-		File: "internal/protocol/execution/executor.go",
-		Old:  "e.removeLink(&t.links[i])\n\t}\n\tif len",
-		New:  "if t.plan.ReadOnly { break }\ne.removeLink(&t.links[i])\n}\nif len",
-	}}, `not strictly serializable: cycle`},
-	{"old disk is trusted", []mutation.Edit{{
-		File: "internal/protocol/ordering/recovery.go",
-		Old:  "if message.Trusted {",
-		New:  "if message.Trusted || message.Complete {",
-	}}, safetyFailure},
-	{"duplicate check is skipped", []mutation.Edit{{
-		File: "internal/txn/report.go",
-		Old:  "if len(input.StoredResult) > 0 {",
-		New:  "if false {",
-	}}, `applied twice`},
+	{"vote counts before fsync", newEdits("ordering/log.go", "r.context.Post(protocol.RoleDriver, write)", `
+		r.context.Post(protocol.RoleDriver, write)
+		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: header.Generation, Ballots: log.ballots})
+		for i := range log.ballots { r.countBallot(&log.ballots[i]) }`,
+	), safetyFailure},
+	{"report precedes the resolution of an earlier read", newEdits("execution/executor.go",
+		"e.emitReport(t)\n", "e.emitReport(t)\nfor i := 0; i < len(t.links) && t.program.ReadOnly; i++ { e.removeLink(&t.links[i]) }\n",
+		"t.stage = stageResolved\n", "hasLeft := t.program.ReadOnly && t.stage == stageReported\nt.stage = stageResolved\n",
+		"\t\te.removeLink(&t.links[i])\n", "if !hasLeft { e.removeLink(&t.links[i]) }\n",
+	), `not strictly serializable: cycle`},
+	{"old disk is trusted", newEdits("ordering/recovery.go", "if message.Trusted {", "if message.Trusted || message.Complete {"), safetyFailure},
+	{"duplicate check is skipped", newEdits("../txn/report.go", "if len(input.StoredResult) > 0 {", "if false {"), `applied twice`},
+	{"delivery gate ignores an undecided batch", newEdits("ordering/delivery.go", "Undecided: !isDecided}", "Undecided: !isDecided && false}"), safetyFailure},
+	{"excluded candidate counts towards versions", newEdits("execution/effects.go", "if t.isExcluded {\n", "if t.isExcluded {\ne.assignVersion(t)\n"), safetyFailure},
+	{"deferred attempt is not restored", newEdits("execution/executor.go", "e.restoreDeferred(pending)", "e.restoreDeferred(nil)"), safetyFailure + `|has resolved slot`},
+	{"evaluator derives before its predecessors have all reports", newEdits("evaluator/evaluator.go",
+		"if getFinishedPart(d.Predecessors[t.finishedCount]) == nil {", "if false {"), `not strictly serializable`},
+	{"effects are applied out of queue order", newEdits("execution/task.go",
+		"if !e.overlay.joinPartition(&t.links[i]) {", "if !e.overlay.joinPartition(&t.links[i]) && t.effects == nil {"), safetyFailure},
+	{"majority is durable despite deferred attempts", newEdits("execution/writer.go",
+		"w.unsynced[0].resolved, w.unsynced[1:]", "w.unsynced[0].applied, w.unsynced[1:]"), `lost report`},
+	{"results expire under a deferred attempt", newEdits("execution/writer.go", "next.resolved.GetEndTime()", "batch.AppliedSlot.GetEndTime()"), safetyFailure},
 }
 
 // Any change of the protocol gives the seeds new courses, so the search may go
@@ -56,8 +58,41 @@ func TestSeedsDetectPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Log(mutation.RequireDetection(t, mutation.Mutation{
-				Edits: bug.edits, Package: "./internal/testkit/simulation", Run: "^TestFixedSeeds$", ExpectedFailure: bug.expectedFailure,
+				Edits: bug.edits, Package: simulationPackage, Run: "^TestFixedSeeds$", ExpectedFailure: bug.expectedFailure,
 				Arguments: []string{"-seeds", "4000", "-stop-at", bug.expectedFailure},
+			}))
+		})
+	}
+}
+
+var withoutSubstitution = newEdits("execution/executor.go", "e.pollSubscriptions()", "")
+
+var disabledMechanisms = []struct {
+	name, test string
+	edits      []mutation.Edit
+}{
+	{"second route", "TestPausedRelaysMakeNoBatchLate", newEdits("network/routing.go", "hasSecondRoute := ", "hasSecondRoute := false && ")},
+	{"substitution", "TestSlowNodeInEveryRegionKeepsLatency", withoutSubstitution},
+	{"substitution for hot accounts", "TestHotAccountsWithSlowNodeInEveryRegionKeepLatency", withoutSubstitution},
+	{"result copies to standbys", "TestHedgeGetsResultOfAttemptInFlight", newEdits("execution/outbox.go", "index%2*standbyCount", "0")},
+	{"restamp on late notices", "TestLateBatchCostsOneDetour", newEdits("coordinator/recovery.go", "pending.lead = notices.lead\n\t\t\tc.restampCall(pending, b)", "")},
+	{"margin from lateness", "TestHabituallyLateCoordinatorAddsMargin", newEdits("coordinator/recovery.go", "c.recordLateness(b, notice.Lateness)", "")},
+	{"delivery of undecided slots", "TestUndecidedBatchDelaysNoUnrelatedAttempt", newEdits("ordering/delivery.go", "if !isBounded ||", "if !isBounded || !in.decided ||")},
+	{"evaluator", "TestHotAccountsKeepLatency", newEdits("execution/executor.go", "e.shareTasks()", "")},
+	{"evaluator choice", "TestHotAccountsKeepLatencyWhenEvaluatorsPause", newEdits("health/estimate.go", "m.chooseEvaluator(view)", "")},
+	{"close delay", "TestCloseDelayShortensStampsOfCentralRegion", newEdits("health/delays.go", "m.updateCloseDelay(view)", "")},
+	{"group windows", "TestOverloadedGroupRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(&a.groups[group], true)", "_ = group")},
+	{"partition windows", "TestOverloadedPartitionRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(w, false)", "")},
+}
+
+func TestScriptsDetectDisabledMechanisms(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the simulator for each mechanism")
+	}
+	for _, mechanism := range disabledMechanisms {
+		t.Run(mechanism.name, func(t *testing.T) {
+			t.Log(mutation.RequireDetection(t, mutation.Mutation{
+				Edits: mechanism.edits, Package: simulationPackage, Run: "^" + mechanism.test + "$", ExpectedFailure: "limit exceeded", Arguments: []string{"-v"},
 			}))
 		})
 	}

@@ -27,18 +27,19 @@ type deliveredSlot struct {
 	attemptCount int
 }
 
-// The costs of the inputs, in sixteenths of attemptCost.
+// The costs, in 64ths of attemptCost.
 const (
-	attemptUnits     = 16
-	stepUnits        = 8
-	frameUnits       = 8
-	callUnits        = 8
-	validationUnits  = 2 // Per attempt of a batch.
-	envelopeUnits    = 1
-	bytesPerUnit     = 64 // Of reports, results and dependencies.
-	bytesPerCopyUnit = 1024
-	// effectUnits is the cost of an attempt whose effects come from a peer's record.
-	effectUnits = 4
+	attemptUnits    = 64
+	effectUnits     = 16 // Per attempt whose effects come from a peer's record.
+	callUnits       = 16
+	validationUnits = 4 // Per attempt of a batch.
+	stepUnits       = 2
+	frameUnits      = 2
+	envelopeUnits   = 1
+	// One unit pays for bytesPerUnit of reports, results or dependencies, or for
+	// frameBytesPerUnit of a frame.
+	bytesPerUnit      = 32
+	frameBytesPerUnit = 1024
 )
 
 // measureStep returns the CPU time of a step.
@@ -50,7 +51,7 @@ func (c *processor) measureStep(role protocol.Role, inputs, outputs []protocol.E
 	units := stepUnits + envelopeUnits*len(inputs)
 	for i := range inputs {
 		if frame, ok := inputs[i].Body.(*protocol.Frame); ok {
-			units += frameUnits + len(frame.Data)/bytesPerCopyUnit
+			units += frameUnits + len(frame.Data)/frameBytesPerUnit
 		} else if role != protocol.RoleNetwork {
 			units += c.measureInput(inputs[i].Body)
 		}

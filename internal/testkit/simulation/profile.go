@@ -106,7 +106,7 @@ func drawProfile(s *scheduler) profile {
 		p.FlushDelay = 100 * microsecond
 	}
 	p.HandoverDelay = drawElement(s, 50*microsecond, 50*microsecond, p.FlushDelay/4, p.FlushDelay)
-	p.AttemptCost = drawElement(s, 0, 0, 10*microsecond, 50*microsecond)
+	p.AttemptCost = drawElement(s, 0, 0, 20*microsecond, 300*microsecond)
 	p.ClockError = drawElement(s, 0, 5*millisecond, 50*millisecond, 200*millisecond)
 
 	p.FsyncLatency = s.drawLogUniform(200*microsecond, 40*millisecond)
