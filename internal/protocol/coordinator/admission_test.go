@@ -104,6 +104,7 @@ func TestOnlyRequestsForTheCongestedPartitionAreRefused(t *testing.T) {
 	for delay, expected := range map[time.Duration]txn.ErrorCode{500 * time.Millisecond: txn.CodeOverloaded, time.Minute: txn.CodeUnavailable} {
 		h := newHarness(t)
 		h.reportCongestion(otherKey, delay)
+		require.True(t, h.isAdmitted(homeKey))
 		h.runFor(time.Second)
 		for h.isAdmitted(homeKey, otherKey+"/item") {
 			require.Less(t, h.GetCallCount(), 100)

@@ -36,6 +36,7 @@ type harness struct {
 	*coordinator.Coordinator
 	t       *testing.T
 	context *protocol.Context
+	wakeAt  time.Duration // The coordinator steps only for an input or at this time.
 
 	requestCount uint64
 	plans        map[txn.RequestID]*txn.Plan
@@ -56,6 +57,7 @@ func newHarness(t *testing.T) *harness {
 
 func (h *harness) handleInput(from topology.NodeID, body any) {
 	h.HandleInput(&protocol.Envelope{Peer: from, Body: body})
+	h.wakeAt = 0
 }
 
 func (h *harness) submitCall(call txn.Call) {
@@ -77,13 +79,16 @@ func (h *harness) newRequest(kind txn.OperationKind) *txn.Request {
 }
 
 func (h *harness) runTick() {
-	protocoltest.AdvanceTime(h.context, time.Millisecond)
-	h.flushOutput()
+	if protocoltest.AdvanceTime(h.context, time.Millisecond); h.context.Now >= h.wakeAt {
+		h.flushOutput()
+	}
 }
 
 func (h *harness) flushOutput() {
 	h.Flush()
-	for _, envelope := range protocoltest.TakeOutput(h.t, h.context) {
+	output, wakeAt := protocoltest.TakeOutput(h.t, h.context)
+	h.wakeAt = wakeAt
+	for _, envelope := range output {
 		if answers, ok := envelope.Body.(*protocol.Answers); ok {
 			h.stamps, h.replies = append(h.stamps, answers.Stamps...), append(h.replies, answers.Replies...)
 			continue

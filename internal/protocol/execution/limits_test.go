@@ -22,10 +22,14 @@ type sentAttempt struct {
 	plan *txn.Plan
 }
 
-// newNextAttempt returns an attempt for the first slot that has not been delivered to r.
 func (r *replica) newNextAttempt(operations ...txn.Operation) sentAttempt {
-	ref := wire.Ref{Slot: r.orderedSlot + 1, ID: wire.NewAttemptID(0, wire.MaxBatchLength)}
-	plan := protocoltest.NewPlan(r.context.Layout, &txn.Request{ID: protocoltest.NewRequestID(ref.Slot.GetEndTime(), uint64(ref.Slot)), Operations: operations})
+	return r.newAttempt(0, operations)
+}
+
+// newAttempt returns batch index of the first slot that has not been delivered to r.
+func (r *replica) newAttempt(index int, operations []txn.Operation) sentAttempt {
+	ref := wire.Ref{Slot: r.orderedSlot + 1, ID: wire.NewAttemptID(0, uint64(1+index)*wire.MaxBatchLength)}
+	plan := protocoltest.NewPlan(r.context.Layout, &txn.Request{ID: protocoltest.NewRequestID(ref.Slot.GetEndTime(), uint64(index)), Operations: operations})
 	return sentAttempt{protocoltest.NewBatch(r.context.Layout, r.context.Group, ref, plan), plan}
 }
 

@@ -26,6 +26,7 @@ type replica struct {
 	context   *protocol.Context
 	tuning    execution.Tuning
 	evaluator *evaluator.Evaluator
+	wakeAt    time.Duration // The roles step only for an input or at this time.
 
 	// orderedSlot is that of the last protocol.Delivery, and decisions holds those that are due.
 	orderedSlot state.Slot
@@ -61,12 +62,13 @@ func (r *replica) restartExecutor() {
 	var err error
 	r.Executor, err = execution.New(r.context, r.tuning, r.appliedSlot, r.listPending())
 	require.NoError(r.t, err)
-	r.evaluator, r.orderedSlot = evaluator.New(r.context), r.appliedSlot
+	r.evaluator, r.orderedSlot, r.wakeAt = evaluator.New(r.context), r.appliedSlot, 0
 	r.write, r.isWriteApplied, r.reads, r.recordReads, r.decisions, r.cutAnswers = nil, false, nil, nil, nil, nil
 }
 
 func (r *replica) postInput(body any) {
 	r.HandleInput(&protocol.Envelope{Peer: r.context.Self, Body: body})
+	r.wakeAt = 0
 }
 
 func (r *replica) deliverBatches(slot state.Slot, batches ...protocol.Candidate) {
@@ -75,6 +77,7 @@ func (r *replica) deliverBatches(slot state.Slot, batches ...protocol.Candidate)
 }
 
 func (r *replica) handleMessage(from topology.NodeID, body wire.Message) {
+	r.wakeAt = 0
 	switch input := (&protocol.Envelope{Peer: from, Body: body}); protocol.GetHandler(body) {
 	case protocol.RoleEvaluator:
 		r.evaluator.HandleInput(input)
@@ -83,11 +86,16 @@ func (r *replica) handleMessage(from topology.NodeID, body wire.Message) {
 	}
 }
 
-// runOnce ends a step of both roles and returns the outgoing messages.
+// runOnce ends a step of both roles, if one is due, and returns the outgoing messages.
 func (r *replica) runOnce() (messages []message) {
+	if r.context.Now < r.wakeAt {
+		return nil
+	}
 	r.Flush()
 	r.evaluator.Flush()
-	for _, envelope := range protocoltest.TakeOutput(r.t, r.context) {
+	output, wakeAt := protocoltest.TakeOutput(r.t, r.context)
+	r.wakeAt = wakeAt
+	for _, envelope := range output {
 		switch body := envelope.Body.(type) {
 		case *state.WriteBatch:
 			require.Nil(r.t, r.write, "a second WriteBatch is outstanding")

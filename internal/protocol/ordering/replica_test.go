@@ -32,6 +32,7 @@ type member struct {
 	chunks       [][]byte
 	pendingWrite *state.LogWrite
 	diskStalled  bool
+	wakeAt       time.Duration                     // The replica steps only for an input or at this time.
 	deliveries   map[state.Slot]*protocol.Delivery // Those with batches.
 	deliveredTo  state.Slot
 	// undecided holds the candidates without a Decision; included has the outcome of the others.
@@ -55,6 +56,9 @@ type group struct {
 	inFlight []delayedMessage
 	now      time.Duration
 	sequence uint64
+	// Each message is lost with probability lossRate, and delayed by up to jitter.
+	lossRate float64
+	jitter   time.Duration
 }
 
 func startGroup(t testing.TB, regionCount int) *group {
@@ -88,6 +92,7 @@ func (g *group) stopMembers(regions ...int) {
 
 func (m *member) handleInput(from topology.NodeID, body any) {
 	m.HandleInput(&protocol.Envelope{Peer: from, Body: body})
+	m.wakeAt = 0
 }
 
 func (m *member) receiveBatch(batch *wire.Batch) { m.handleInput(batch.ID.GetCoordinator(), batch) }
@@ -98,11 +103,12 @@ func (m *member) hasDecided(batch *wire.Batch) bool {
 
 func (g *group) runTick() {
 	g.now += time.Millisecond
-	for ; len(g.inFlight) > 0 && g.inFlight[0].arrivalAt <= g.now; g.inFlight = g.inFlight[1:] {
-		if m := g.members[g.inFlight[0].to]; m.Replica != nil {
-			m.handleInput(g.inFlight[0].from, g.inFlight[0].message)
+	g.inFlight = slices.DeleteFunc(g.inFlight, func(sent delayedMessage) bool {
+		if m := g.members[sent.to]; sent.arrivalAt <= g.now && m.Replica != nil {
+			m.handleInput(sent.from, sent.message)
 		}
-	}
+		return sent.arrivalAt <= g.now
+	})
 	for _, m := range g.members {
 		if m.Replica != nil {
 			g.runMember(m)
@@ -116,9 +122,15 @@ func (g *group) runMember(m *member) {
 		m.handleInput(m.context.Self, m.pendingWrite)
 		m.chunks, m.pendingWrite = append(m.chunks, m.pendingWrite.Data), nil
 	}
+	if m.context.Now < m.wakeAt {
+		return
+	}
 	m.handleInput(m.context.Self, &protocol.Progress{Progress: wire.Progress{Delivered: m.deliveredTo}, Synced: m.deliveredTo})
 	m.Flush()
-	for _, envelope := range protocoltest.TakeOutput(g.t, m.context) {
+	output, wakeAt := protocoltest.TakeOutput(g.t, m.context)
+	require.Greater(g.t, wakeAt, m.context.Now, "the replica spins")
+	m.wakeAt = wakeAt
+	for _, envelope := range output {
 		switch body := envelope.Body.(type) {
 		case *state.LogWrite:
 			require.Nil(g.t, m.pendingWrite, "a second LogWrite is outstanding")
@@ -135,8 +147,14 @@ func (g *group) runMember(m *member) {
 			require.Equal(g.t, body.ID.GetCoordinator(), envelope.Peer)
 			m.notices = append(m.notices, body)
 		case wire.Message:
-			g.inFlight = append(g.inFlight, delayedMessage{m.context.Self, envelope.Peer, body, g.now + oneWayDelay})
+			g.sendMessage(m.context.Self, envelope.Peer, body)
 		}
+	}
+}
+
+func (g *group) sendMessage(from, to topology.NodeID, message wire.Message) {
+	if g.random.Float64() >= g.lossRate {
+		g.inFlight = append(g.inFlight, delayedMessage{from, to, message, g.now + oneWayDelay + time.Duration(g.random.Int64N(int64(g.jitter)+1))})
 	}
 }
 

@@ -71,10 +71,10 @@ func EncodeFrame(sendTime time.Duration, messages ...wire.Message) []byte {
 	return encoder.Finish(sendTime)
 }
 
-// TakeOutput returns the envelopes that the role of context has emitted. A message
-// for another node has passed through its encoding.
-func TakeOutput(t testing.TB, context *protocol.Context) []protocol.Envelope {
-	output, _ := context.TakeOutput()
+// TakeOutput is Context.TakeOutput, but a message for another node has passed through
+// its encoding.
+func TakeOutput(t testing.TB, context *protocol.Context) (output []protocol.Envelope, wakeAt time.Duration) {
+	output, wakeAt = context.TakeOutput()
 	output = slices.Clone(output)
 	for i := range output {
 		if message, ok := output[i].Body.(wire.Message); ok && output[i].To == protocol.RoleNetwork {
@@ -83,7 +83,7 @@ func TakeOutput(t testing.TB, context *protocol.Context) []protocol.Envelope {
 			output[i].Body = frame.Messages[0]
 		}
 	}
-	return output
+	return output, wakeAt
 }
 
 // ListBodies returns the bodies of type T.
