@@ -94,7 +94,8 @@ func (v *Evaluator) wakeWaiters(p *part, list **task) {
 	*list = nil
 }
 
-// discardSlots forgets the slots that are unused, and the oldest while the memory is full.
+// discardSlots forgets the slots that are unused. While the memory is full, it also forgets those for
+// which nothing waits, oldest first, and then the newest, on which the others do not depend.
 func (v *Evaluator) discardSlots() {
 	isFull := func() bool { return v.size > v.context.GetQueueBytes(protocol.EvaluatorShare) }
 	if len(v.slots) == 0 || !v.discardTimer.Fire(v.context, idleRetention/8) && !isFull() {
@@ -102,12 +103,16 @@ func (v *Evaluator) discardSlots() {
 	}
 	v.lastSlot = nil
 	v.slots = slices.DeleteFunc(v.slots, func(s *slotParts) bool {
-		if age := v.context.Now - s.usedAt; !isFull() && (age < idleRetention || s.waiterCount > 0 && age < waitingRetention) {
+		if age := v.context.Now - s.usedAt; s.waiterCount > 0 && age < waitingRetention || age < idleRetention && !isFull() {
 			return false
 		}
 		v.releaseSlot(s)
 		return true
 	})
+	for last := len(v.slots) - 1; last >= 0 && isFull(); last-- {
+		v.releaseSlot(v.slots[last])
+		v.slots = slices.Delete(v.slots, last, last+1)
+	}
 }
 
 func (v *Evaluator) releaseSlot(s *slotParts) {

@@ -68,7 +68,9 @@ func (c *catchUp) isWaitingForSnapshot(now time.Duration) bool { return now < c.
 
 // isBehind reports whether a peer's records will supply the slots that this replica works on, so
 // that asking other groups for their reports would only add to their load.
-func (e *Executor) isBehind() bool { return e.getPeerSlot() > e.delivered+2*catchUpLag }
+func (e *Executor) isBehind() bool {
+	return slices.ContainsFunc(e.context.View.Peers[:], func(peer wire.Progress) bool { return peer.Resolved > e.delivered+2*catchUpLag })
+}
 
 // getPeerSlot returns the highest slot that a peer has applied.
 func (e *Executor) getPeerSlot() (slot state.Slot) {

@@ -17,6 +17,11 @@ const (
 	// proves nothing: a chain that the evaluator lost advances too.
 	reshareInterval = 200 * time.Millisecond
 	maxReshareShift = 6
+	// The evaluator would forget a backlog that exceeds its memory, so a replica shares its oldest
+	// tasks first, within a window. One that stays blocked for windowTimeout no longer counts.
+	maxWindowLength = 4096
+	sharedTaskBytes = 1536
+	windowTimeout   = time.Second
 	// maxSharedBytes bounds the program and the values that one task shares.
 	maxSharedBytes = 32 << 10
 )
@@ -30,9 +35,12 @@ const (
 // the evaluator's input grow beyond the traffic of the busy partitions. The second leaves out the
 // queue of a hot account whose counterparties are free, which costs no hop in series.
 type sharing struct {
-	watched    []watchList  // By group.
-	candidates []taskHandle // To be examined.
-	shared     []taskHandle // Shared in this epoch and perhaps still queued, predecessors first.
+	watched    []watchList // By group.
+	candidates handleHeap  // To be examined.
+	// shared holds the tasks that were shared in this epoch, from the first that is still queued.
+	// Those from windowStart on count against the window.
+	shared      []sharedTask
+	windowStart int
 
 	evaluators []topology.NodeID
 	// epoch changes whenever an evaluator may not know what was shared.
@@ -43,6 +51,11 @@ type sharing struct {
 	dependency            wire.Dependency // Scratch.
 	blockers              []*task         // Scratch, used as a stack.
 	dependencies, reports []byte          // For the evaluators.
+}
+
+type sharedTask struct {
+	taskHandle
+	sharedAt time.Duration
 }
 
 // watchList holds the blocked tasks that await the first reports of one group for their slots.
@@ -66,7 +79,8 @@ func (s *sharing) isShared(t *task) bool { return t.sharedEpoch == s.epoch }
 // retrySharing follows an event for which sharing t may have waited.
 func (e *Executor) retrySharing(t *task) {
 	if t.isUnsharable && !t.isUndecided && t.loadCount == 0 {
-		t.isUnsharable, e.sharing.candidates = false, append(e.sharing.candidates, t.getHandle())
+		t.isUnsharable = false
+		e.sharing.candidates.pushHandle(t.getHandle())
 	}
 }
 
@@ -100,7 +114,7 @@ func (e *Executor) findChainedTasks(group int) {
 			c.WakeAt(deadline)
 			break
 		}
-		s.candidates = append(s.candidates, h)
+		s.candidates.pushHandle(h)
 	}
 	if 2*list.start >= len(list.tasks) {
 		list.tasks, list.start = slices.Delete(list.tasks, 0, list.start), 0
@@ -112,13 +126,13 @@ func (e *Executor) shareTasks() {
 	for group := range s.watched {
 		e.findChainedTasks(group)
 	}
-	s.shared = s.shared[e.countFinishedShares():]
+	e.advanceShareWindow()
 	if len(s.candidates)+len(s.shared) == 0 {
 		return
 	}
 	isStalled := false
 	if len(s.shared) > 0 {
-		deadline := max(s.shared[0].task.slot.deliveredAt, s.advancedAt) + reshareInterval<<min(s.reshareCount, maxReshareShift)
+		deadline := max(s.shared[0].sharedAt, s.advancedAt) + reshareInterval<<min(s.reshareCount, maxReshareShift)
 		if isStalled = now >= deadline; isStalled {
 			s.reshareCount++
 		}
@@ -126,23 +140,28 @@ func (e *Executor) shareTasks() {
 	}
 	if e.updateEvaluators() || isStalled {
 		e.context.Counters[protocol.Reshares]++
-		s.advancedAt, s.candidates, s.shared = now, append(s.shared, s.candidates...), nil
+		for _, shared := range s.shared {
+			s.candidates.pushHandle(shared.taskHandle)
+		}
+		s.advancedAt, s.shared, s.windowStart = now, nil, 0
 		s.epoch++
 	}
-	for index := 0; index < len(s.candidates); index++ {
-		if h := s.candidates[index]; h.isBefore(stageReported) && h.task.isBlocked() || h.isBefore(stageResolved) && h.task.firstWaiter != nil {
+	windowLength := min(e.context.GetQueueBytes(protocol.EvaluatorShare)/sharedTaskBytes/e.context.Layout.GroupCount, maxWindowLength)
+	for len(s.candidates) > 0 && len(s.shared)-s.windowStart <= windowLength {
+		if h := s.candidates.popHandle(); h.isBefore(stageReported) && h.task.isBlocked() || h.isBefore(stageResolved) && h.task.firstWaiter != nil {
 			e.shareTask(h.task)
 		}
 	}
-	s.candidates = s.candidates[:0]
 }
 
-// countFinishedShares returns the length of the prefix of shared that is no longer queued.
-func (e *Executor) countFinishedShares() (count int) {
-	for shared := e.sharing.shared; count < len(shared) && !shared[count].isBefore(stageReported); {
-		count++
+func (e *Executor) advanceShareWindow() {
+	s := &e.sharing
+	for len(s.shared) > 0 && !s.shared[0].isBefore(stageReported) {
+		s.shared, s.windowStart = s.shared[1:], max(s.windowStart-1, 0)
 	}
-	return count
+	for s.windowStart < len(s.shared) && (!s.shared[s.windowStart].isBefore(stageReported) || e.context.Now-s.shared[s.windowStart].sharedAt >= windowTimeout) {
+		s.windowStart++
+	}
 }
 
 func (t *task) isBlocked() bool {
@@ -198,7 +217,7 @@ func (e *Executor) shareTask(t *task) bool {
 		return false
 	}
 	e.context.Counters[protocol.AttemptsShared]++
-	t.sharedEpoch, t.isUnsharable, s.shared = s.epoch, false, append(s.shared, t.getHandle())
+	t.sharedEpoch, t.isUnsharable, s.shared = s.epoch, false, append(s.shared, sharedTask{t.getHandle(), e.context.Now})
 	s.dependencies = wire.AppendDependency(s.dependencies, &s.dependency)
 	for participant, report := range t.reports {
 		if report != nil && participant != t.program.Participant {
