@@ -24,7 +24,7 @@ type Tuning struct {
 	// ShareSpan is the distance between two attempts of a partition below which they count
 	// as a chain.
 	ShareSpan time.Duration
-	// ShareDelay is how long a blocked task waits for a sign that another group blocks it too.
+	// ShareDelay is how long a task may be blocked before it counts as part of a chain.
 	ShareDelay time.Duration
 	// PullDelay is how long a report may be missing before it is requested.
 	PullDelay time.Duration

@@ -30,8 +30,8 @@ const (
 // subscribers. It is only an accelerator: the replica carries on regardless and uses the
 // first copy of each report.
 //
-// A task is shared if it is blocked by an attempt that was stamped shortly before it, and lacks a
-// report that is blocked too. The first depends on the partition's rate, so a backlog cannot make
+// A task is shared if it is blocked by an attempt that was stamped shortly before it, and either
+// lacks a report that is blocked too or stays blocked for several hops. The first depends on the partition's rate, so a backlog cannot make
 // the evaluator's input grow beyond the traffic of the busy partitions. The second leaves out the
 // queue of a hot account whose counterparties are free, which costs no hop in series.
 type sharing struct {
@@ -93,24 +93,22 @@ func (e *Executor) wakeShareWaiters(t *task) {
 }
 
 func (e *Executor) watchBlockedTask(t *task) {
-	for participant, group := range t.program.Groups {
-		if participant != t.program.Participant {
-			e.sharing.watched[group].tasks = append(e.sharing.watched[group].tasks, t.getHandle())
-		}
+	for _, group := range t.program.Groups {
+		e.sharing.watched[group].tasks = append(e.sharing.watched[group].tasks, t.getHandle())
 	}
 }
 
-// findChainedTasks makes a candidate of each watched task whose report from group is blocked too:
-// the group has reported for its slot, or should have, but not for the task.
-func (e *Executor) findChainedTasks(group int) {
+// findChainedTasks makes a candidate of each watched task that is still blocked when group has
+// reported for its slot but not for it. In the own group's list that is after delay.
+func (e *Executor) findChainedTasks(group int, delay time.Duration) {
 	s, c := &e.sharing, e.context
 	list := &s.watched[group]
 	for ; list.start < len(list.tasks); list.start++ {
 		h := list.tasks[list.start]
-		if !h.isBefore(stageReported) || h.task.reports[h.task.program.GetParticipant(group)] != nil {
+		if !h.isBefore(stageReported) || s.isShared(h.task) || h.task.reports[h.task.program.GetParticipant(group)] != nil {
 			continue
 		}
-		if deadline := h.task.slot.deliveredAt + e.tuning.ShareDelay + 2*c.View.Groups[group].Lag; h.ref.Slot > list.reportedSlot && c.Now < deadline {
+		if deadline := h.task.slot.deliveredAt + delay; h.ref.Slot > list.reportedSlot && c.Now < deadline {
 			c.WakeAt(deadline)
 			break
 		}
@@ -123,8 +121,12 @@ func (e *Executor) findChainedTasks(group int) {
 
 func (e *Executor) shareTasks() {
 	s, now := &e.sharing, e.context.Now
+	var maxLag time.Duration // A task that waits for a group with a backlog is in no chain.
+	for _, group := range e.context.View.Groups {
+		maxLag = max(maxLag, group.Lag)
+	}
 	for group := range s.watched {
-		e.findChainedTasks(group)
+		e.findChainedTasks(group, e.tuning.ShareDelay+2*min(maxLag, e.tuning.ShareSpan))
 	}
 	e.advanceShareWindow()
 	if len(s.candidates)+len(s.shared) == 0 {
