@@ -197,21 +197,16 @@ func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []re
 			c.endAttempt(e, e.takeAttempt(reply.tag), reply.err, now)
 		default:
 			// The result of a hedge may be a copy, which says nothing about earlier calls.
-			if !answered.isHedge && !answered.isStamped {
-				stampWait = max(stampWait, now-answered.sentAt)
-			} else if !answered.isHedge && reply.tag >= e.nextResultTag {
+			if answered.isStamped && !answered.isHedge && reply.tag >= e.nextResultTag {
 				e.nextResultTag, resultDelay, hasNextResult = reply.tag+1, now-answered.dueAt, true
 			}
 			c.completeCall(e.takeAttempt(reply.tag), reply.result)
 		}
 	}
 	if stampWait > 0 {
-		c.addSample(e, stepStamp, stampWait-transferTime)
+		e.addSample(stepStamp, stampWait-transferTime)
 	}
 	if hasNextResult {
-		c.addSample(e, stepResult, resultDelay)
-	}
-	if e.lag > 0 {
-		e.lag = min(e.lag, c.measureLag(e, now))
+		e.addSample(stepResult, resultDelay)
 	}
 }

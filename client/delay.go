@@ -45,24 +45,21 @@ func (d *delays) isStalled() bool { return d.lag >= avoidLag }
 func (d *delays) isOverdue() bool { return d.lag >= hedgeLag }
 func (d *delays) isAvoided() bool { return d.isStalled() || d.isSlow || d.isLagging }
 
-// addSample limits the sample, so that one pause of a node or of this process
-// does not distort the means for long.
-func (c *Client) addSample(e *endpoint, step step, sample time.Duration) {
-	sample = max(sample, 0)
-	if e.hasSample[step] {
-		e.means[step] += (min(sample, 2*max(c.references[step], e.means[step])+hedgeLag) - e.means[step]) / sampleWeight
+func (d *delays) addSample(step step, sample time.Duration) {
+	if sample = max(sample, 0); d.hasSample[step] {
+		d.means[step] += (sample - d.means[step]) / sampleWeight
 	} else {
-		e.means[step], e.hasSample[step] = sample, true
+		d.means[step], d.hasSample[step] = sample, true
 	}
 }
 
 func (c *Client) recordPong(e *endpoint, now time.Duration) {
 	e.isPongAwaited = false
-	c.addSample(e, stepPong, now-e.lastPingAt-e.getTransferTime())
+	e.addSample(stepPong, now-e.lastPingAt-e.getTransferTime())
 	// A slow node gets no calls that could correct its other means.
 	for step := stepStamp; e.isSlow && !e.isStalled() && step < stepCount; step++ {
 		if e.means[step] > c.references[step] {
-			c.addSample(e, step, c.references[step])
+			e.addSample(step, c.references[step])
 		}
 	}
 }

@@ -21,6 +21,7 @@ func TestSlowNodeGetsAlmostNoCallsUntilItRecovers(t *testing.T) {
 		"says that it lags":   {func(node *scriptedNode, _ time.Duration) { node.isLagging = true }, 0.001},
 		"stamps 600 ms late":  {func(node *scriptedNode, _ time.Duration) { node.stampDelay = 600 * time.Millisecond }, 0.01},
 		"stamps 9 ms late":    {func(node *scriptedNode, _ time.Duration) { node.stampDelay = 9 * time.Millisecond }, 0.1},
+		"answers 15 ms late":  {func(node *scriptedNode, _ time.Duration) { node.resultDelay = 15 * time.Millisecond }, 0.125},
 		"answers 600 ms late": {func(node *scriptedNode, _ time.Duration) { node.resultDelay = 600 * time.Millisecond }, 0.06},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -40,6 +41,13 @@ func TestSlowNodeGetsAlmostNoCallsUntilItRecovers(t *testing.T) {
 			require.Greater(t, node.callCount, 4000/5)
 		})
 	}
+}
+
+func TestNodeGetsNoNewCallsWellBeforeItsCallsAreHedged(t *testing.T) {
+	region := newScriptedRegion(t, 2, Options{})
+	region.nodes[0].isPaused = true
+	region.runLoad(100*time.Millisecond, nil)
+	require.Less(t, region.nodes[0].callCount, int(hedgeLag/time.Millisecond)/2)
 }
 
 func TestSlowNodesAreUsedIfNoOtherIsLeft(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 const (
 	// One of three nodes that pauses every 2 s needs hedges for 3% of the requests.
-	// The burst covers the outstanding requests of several very busy nodes.
-	hedgeTokensPerRequest = 0.2
-	maxHedgeTokens        = 30000
+	// The burst covers the outstanding requests of a node at 50,000 per second.
+	hedgeTokensPerRequest = 0.1
+	maxHedgeTokens        = 10000
 )
 
 // hedgeAttempts sends calls of e, which is overdue or has lost its connection, to

@@ -2,11 +2,13 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -83,6 +85,83 @@ func TestPausesCostAtMostTheDetection(t *testing.T) {
 	}
 }
 
+func TestPauseIsDetectedWhileAllNodesStampLate(t *testing.T) {
+	const stampDelay = 40 * time.Millisecond
+	region := newScriptedRegion(t, 3, Options{})
+	for i := range region.nodes {
+		region.nodes[i].stampDelay = stampDelay
+	}
+	longestLatency, _ := summarizeOutcomes(t, region.runLoad(3*time.Second, func(elapsed time.Duration) {
+		region.nodes[0].isPaused = elapsed > 2*time.Second && elapsed < 2600*time.Millisecond
+	}))
+	require.Less(t, longestLatency, maxLatency+3*stampDelay)
+}
+
+func TestFirstCallOfADistantClientIsNotHedged(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	region := newScriptedRegion(t, 2, Options{})
+	for i, e := range region.endpoints {
+		e.means[stepPong], region.nodes[i].stampDelay = roundTrip, roundTrip
+	}
+	region.submitWrite()
+	region.advanceTime(2 * roundTrip)
+	require.Equal(t, []int{1, 0}, region.getCallCounts())
+}
+
+func TestLaggingStandbyGetsOnlyHedgesThatItHasACopyFor(t *testing.T) {
+	region := newScriptedRegion(t, 4, Options{})
+	for _, index := range []int{1, 2} {
+		region.nodes[index].isLagging = true
+		region.sendMessage(index, apicodec.Header{})
+	}
+	region.submitWrite()
+	region.advanceTime(3 * tickInterval)
+	region.currentIndex, region.nodes[0].isPaused = 0, true
+	region.submitWrite()
+	region.advanceTime(testLatency / 2)
+	require.Equal(t, []int{2, 0, 0, 1}, region.getCallCounts())
+	region.advanceTime(testLatency / 2)
+	require.Equal(t, []int{2, 1, 0, 1}, region.getCallCounts())
+}
+
+func TestHedgeLeavesAStandbyThatPausesAfterStampingIt(t *testing.T) {
+	region := newScriptedRegion(t, 3, Options{})
+	longestLatency, _ := summarizeOutcomes(t, region.runLoad(time.Second, func(elapsed time.Duration) {
+		region.nodes[0].isPaused = elapsed > 300*time.Millisecond && elapsed < 600*time.Millisecond
+		region.nodes[1].isPaused = elapsed > 400*time.Millisecond && elapsed < 700*time.Millisecond
+	}))
+	require.Less(t, longestLatency, maxLatency+hedgeLag)
+}
+
+func TestCopiedResultDoesNotHideAnEarlierOverdueOne(t *testing.T) {
+	region := newScriptedRegion(t, 3, Options{})
+	region.currentIndex = 1
+	region.submitWrite()
+	region.advanceTime(3 * tickInterval)
+	region.currentIndex, region.nodes[0].isPaused = 0, true
+	region.submitWrite()
+	region.advanceTime(2 * hedgeLag)
+	slices.Reverse(region.nodes[1].calls)
+	require.True(t, region.answerCall(1, nil).Hedge)
+	region.nodes[1].isPaused = true
+	region.advanceTime(testLatency)
+	require.Equal(t, []int{1, 1, 1}, region.getCallCounts())
+}
+
+func TestPingFindsAPauseThatOnlyAnOvertakenCallWaitsFor(t *testing.T) {
+	region := newScriptedRegion(t, 2, Options{})
+	for range 2 {
+		region.currentIndex = 0
+		region.submitWrite()
+		region.advanceTime(testLatency / 2)
+	}
+	slices.Reverse(region.nodes[0].calls)
+	region.answerCall(0, nil)
+	region.nodes[0].isPaused = true
+	region.advanceTime(2 * busyPingInterval)
+	require.Equal(t, []int{1, 1}, region.getCallCounts())
+}
+
 func TestHedgeMovesOnFromADrainingStandby(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
 	region.nodes[0].isPaused = true
@@ -126,7 +205,7 @@ func TestLargeRequestHasTimeForItsTransfer(t *testing.T) {
 	region.nodes[0].stampDelay = 2 * hedgeLag
 	value := make([]byte, txn.MaxValueBytes)
 	region.submitTransaction(NewTxn().Put("a", value).Put("b", value).Put("c", value))
-	region.advanceTime(100 * time.Millisecond)
+	region.advanceTime(2*hedgeLag + testLatency + 2*hedgeLag)
 	require.Equal(t, []int{1, 0}, region.getCallCounts())
 }
 

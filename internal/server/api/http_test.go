@@ -70,6 +70,8 @@ func TestHTTPRefusalsNeverReachTheBackend(t *testing.T) {
 	}{
 		{"misspelled field", `{"condition": []}`, nil, http.StatusBadRequest, "unknown field"},
 		{"long key", `{"operations": [{"get": {"key": "` + strings.Repeat("k", 5000) + `"}}]}`, nil, http.StatusBadRequest, "the limit is 4096"},
+		{"many operations", `{"operations": [` + strings.Repeat("{},", 1<<20) + `{}]}`, nil, http.StatusBadRequest, "more than 1024"},
+		{"braces in a key", `{"operations": [{"get": {"key": "` + strings.Repeat(`\"{`, 5000) + `"}}]}`, nil, http.StatusBadRequest, "the limit is 4096"},
 		{"long body", strings.Repeat(" ", 8<<20+1), nil, http.StatusBadRequest, "body exceeds the limit"},
 		{"form content type", writeJSON, []string{"Content-Type", "text/plain"}, http.StatusBadRequest, "expected application/json"},
 		{"cross-site fetch", writeJSON, []string{"Sec-Fetch-Site", "cross-site"}, http.StatusForbidden, "cross-origin"},

@@ -1,6 +1,7 @@
 package apicodec
 
 import (
+	"bytes"
 	"fmt"
 
 	"google.golang.org/protobuf/encoding/protojson"
@@ -12,11 +13,31 @@ import (
 
 // ConvertJSONRequest returns the protobuf encoding of a CommitRequest in JSON.
 func ConvertJSONRequest(text []byte) ([]byte, error) {
+	// The parser allocates some 100 bytes for an object of two, before any limit applies.
+	const maxObjectCount = 1 + txn.MaxConditionCount + 2*txn.MaxOperationCount
+	if bytes.Count(text, []byte("{")) > maxObjectCount && countJSONObjects(text) > maxObjectCount {
+		return nil, fmt.Errorf("request has more than %d conditions or %d operations", txn.MaxConditionCount, txn.MaxOperationCount)
+	}
 	message := new(pb.CommitRequest)
 	if err := protojson.Unmarshal(text, message); err != nil {
 		return nil, fmt.Errorf("parse JSON: %w", err)
 	}
 	return proto.Marshal(message)
+}
+
+// countJSONObjects counts the opening braces outside strings.
+func countJSONObjects(text []byte) (count int) {
+	for index, isInString := 0, false; index < len(text); index++ {
+		switch character := text[index]; {
+		case character == '\\':
+			index++
+		case character == '"':
+			isInString = !isInString
+		case character == '{' && !isInString:
+			count++
+		}
+	}
+	return count
 }
 
 // NewResponseMessage returns the generated message for a result. It converts
