@@ -111,18 +111,18 @@ func (m *model) evaluateRequest(request *txn.Request, rows map[string]txn.Row) *
 	return result
 }
 
-var integerPattern = regexp.MustCompile(`^([-+]?[0-9]+)( .*)?$`)
+var integerPattern = regexp.MustCompile(`^([-+]?[0-9]+)( |$)`)
 
 func parseInteger(row txn.Row) (integer *big.Int, payload string, ok bool) {
 	if row.Version == 0 {
 		return new(big.Int), "", true
 	}
-	match := integerPattern.FindStringSubmatch(string(row.Value))
+	match := integerPattern.FindSubmatch(row.Value)
 	if match == nil {
 		return nil, "", false
 	}
-	integer, _ = new(big.Int).SetString(match[1], 10)
-	return integer, match[2], integer.IsInt64()
+	integer, _ = new(big.Int).SetString(string(match[1]), 10)
+	return integer, string(row.Value[len(match[1]):]), integer.IsInt64()
 }
 
 func (m *model) isSatisfied(condition txn.Condition) bool {

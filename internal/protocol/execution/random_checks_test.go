@@ -1,7 +1,9 @@
 package execution_test
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -132,7 +134,12 @@ func (run *randomRun) checkFinalState() {
 	for _, r := range run.replicas {
 		first := run.replicas[r.context.GetGroupPeer(0)]
 		require.Empty(run.t, r.listPending())
-		require.Equal(run.t, fmt.Sprint(first.spaces[state.DataSpace]), fmt.Sprint(r.spaces[state.DataSpace]), "replicas differ")
+		for name, size := range r.ListHeldSizes() {
+			require.Zero(run.t, size, "node %d leaks: %s", r.context.Self, name)
+		}
+		require.True(run.t, maps.EqualFunc(first.spaces[state.DataSpace], r.spaces[state.DataSpace], func(a, b txn.Row) bool {
+			return a.Version == b.Version && bytes.Equal(a.Value, b.Value)
+		}), "replicas differ")
 		if first.appliedSlot == r.appliedSlot { // Or else other results have expired.
 			require.Equal(run.t, first.spaces[state.ResultSpace], r.spaces[state.ResultSpace], "replicas differ")
 		}

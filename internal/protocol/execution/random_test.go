@@ -60,7 +60,7 @@ func TestExecutionMatchesSerialModel(t *testing.T) {
 		"attempts_evaluated", "attempts_excluded", "attempts_duplicate", "attempts_expired", "attempts_id_reused",
 		"attempts_deferred", "attempts_from_effects", "report_pulls", "pulls_from_records", "pulls_compacted", "record_fetches",
 		"scan_continuations", "subscriptions", "attempts_shared", "reshares", "reports_derived",
-		"included later", "excluded later", "omitted read", "restart with deferred attempts", "snapshot", "dependency from another region",
+		"included later", "excluded later", "omitted read", "restart with deferred attempts", "lost disk", "snapshot", "dependency from another region",
 		"cut", "cut of a deferred attempt", "failure 0", "failure 1", "failure 2", "failure 3", "failure 4", "failure 5",
 	} {
 		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
@@ -146,6 +146,11 @@ func (run *randomRun) injectRareEvent(r *replica) {
 			if attempt.plan.Groups[0] == r.context.Group {
 				r.handleMessage(attempt.ID.GetCoordinator(), &wire.Pull{Slot: attempt.Slot, IDs: []wire.AttemptID{attempt.ID}, Results: true})
 			}
+		}
+	case 21: // One replica of a group may lose its disk.
+		if r.context.Region == 2 {
+			run.eventCounts["lost disk"]++
+			run.restartReplica(r, newReplica(run.t, run.layout, self).store)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -58,7 +59,7 @@ type workload struct {
 	random                   *rand.Rand
 	layout                   topology.Layout
 	partitionCount, keyCount int
-	hasScans                 bool
+	hasScans, hasLargeValues bool
 
 	model     *model
 	slots     []decidedSlot
@@ -71,7 +72,7 @@ type workload struct {
 func newWorkload(random *rand.Rand, layout topology.Layout) *workload {
 	return &workload{
 		random: random, layout: layout, model: newModel(),
-		partitionCount: pickOne(random, 2, 5, 20), keyCount: pickOne(random, 2, 4, 12), hasScans: random.IntN(2) == 0,
+		partitionCount: pickOne(random, 2, 5, 20), keyCount: pickOne(random, 2, 4, 12), hasScans: random.IntN(2) == 0, hasLargeValues: random.IntN(8) == 0,
 		slots:   []decidedSlot{{slot: state.GetEndedSlot(protocoltest.StartTime)}},
 		batches: map[wire.Ref]*decidedBatch{}, attempts: map[wire.Ref]*decidedAttempt{}, lastUsers: map[string][]*decidedAttempt{},
 	}
@@ -87,7 +88,13 @@ func (w *workload) generateKey() string {
 	return fmt.Sprint(w.generatePrefix(), w.random.IntN(w.keyCount))
 }
 
+// largeValue is an integer whose readers are throttled, and not shared with an evaluator.
+var largeValue = []byte("4 " + strings.Repeat("x", 64<<10))
+
 func (w *workload) generateValue() []byte {
+	if w.hasLargeValues && w.random.IntN(4) == 0 {
+		return largeValue
+	}
 	return []byte(pickOne(w.random, "0", "1", "2", "3", "-2", "+1", "5 payload", "7 ", "", "text", "9223372036854775807", "9223372036854775808"))
 }
 

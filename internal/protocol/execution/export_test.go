@@ -1,0 +1,13 @@
+package execution
+
+// ListHeldSizes returns the accounts that must be 0 once every attempt is applied.
+func (e *Executor) ListHeldSizes() map[string]int {
+	answerSize := e.answerSize
+	for _, s := range e.slots.slots {
+		answerSize -= s.answerSize
+	}
+	return map[string]int{
+		"backlog": e.backlogSize, "resolved": e.resolvedSize, "early": e.earlySize, "answers of no slot": answerSize,
+		"partitions": e.overlay.table.count, "deferred slots": len(e.deferred.slots),
+	}
+}
