@@ -41,10 +41,14 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 	options := api.GetServerOptions()
 	if s.credentials != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.GetServerConfig())))
+		// TLS has its own buffer, and keeps gRPC from releasing this one while a connection is idle.
+		options = append(options, grpc.ReadBufferSize(2<<10))
 		options = append(options, admin.GetAuthorizationOptions()...)
 		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
 	}
-	l := &listeners{clients: s.clients, service: api.NewService(expiringBackend{s}), grpcServer: grpc.NewServer(options...)}
+	_, runtimeBytes := splitMemoryBudget(s.cluster.Load().MemoryBudgetMiB)
+	service := api.NewService(expiringBackend{s}, api.Options{MemoryBytes: int(runtimeBytes / 4), CloseConnection: s.clients.closeConnectionFrom})
+	l := &listeners{clients: s.clients, service: service, grpcServer: grpc.NewServer(options...)}
 	admin.NewService(s).Register(l.grpcServer)
 	l.service.Register(l.grpcServer)
 	l.httpServer = &http.Server{

@@ -31,11 +31,12 @@ type engine struct {
 	appliedSlot, durableSlot atomic.Uint64
 
 	// applyMutex makes every seal fall between two batches.
-	applyMutex sync.Mutex
-	applied    metadata    // Without the fields that sealRecords sets.
-	sealedJobs []*flushJob // Not yet started.
-	lastJob    *flushJob
-	modified   bool // A batch was applied after the last seal.
+	applyMutex    sync.Mutex
+	applied       metadata    // Without the fields that sealRecords sets.
+	sealedJobs    []*flushJob // Not yet started.
+	lastJob       *flushJob
+	modified      bool // A batch was applied after the last seal.
+	syncRequested bool // One of those batches set Sync.
 
 	// flushMutex is held during a flush, and guards the fields below it.
 	flushMutex        sync.Mutex
@@ -49,6 +50,7 @@ type engine struct {
 	viewMutex sync.Mutex
 	views     map[*View]struct{}
 
+	sparseRanges   chan pebble.KeyRange
 	flushRequested chan struct{}
 	flushed        chan struct{} // Wakes the eraser.
 	stopping       chan struct{}
@@ -60,9 +62,10 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e := &engine{
 		disk: disk, directory: directory, options: options, keys: keyCodec{options.ShardCount}, databaseOptions: newDatabaseOptions(disk, budget),
 		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1), stopping: make(chan struct{}),
+		sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
 	}
 	e.pacer = newCompactionPacer(disk, e.stopping)
-	e.databaseOptions.FS = e.pacer
+	e.databaseOptions.FS, e.databaseOptions.CompactionConcurrencyRange = e.pacer, e.pacer.getConcurrencyRange
 	e.databaseOptions.MaxOpenFiles = options.OpenTableCount
 	if err := disk.RemoveAll(e.getScratchPath()); err != nil {
 		return nil, err
@@ -85,8 +88,10 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys), []deferredGeneration{{}}
+	e.workers.Go(e.runPacer)
 	if err := e.upgradeFormat(); err != nil {
 		close(e.stopping)
+		e.workers.Wait()
 		e.memory.releaseMemory()
 		return nil, errors.Join(err, e.database.Close(), e.records.close())
 	}
@@ -98,6 +103,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	})
 	e.workers.Go(e.runFlusher)
 	e.workers.Go(e.runEraser)
+	e.workers.Go(e.runGapDeleter)
 	return e, nil
 }
 
@@ -159,10 +165,15 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 		view.job = e.sealJob()
 		view.job.view = view
 	}
-	if batch.Sync || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes() {
+	if e.syncRequested = e.syncRequested || batch.Sync; e.isFlushDue() {
 		sendSignal(e.flushRequested)
 	}
 	return nil
+}
+
+// isFlushDue reports whether the next flush must not wait for its interval. The caller holds applyMutex.
+func (e *engine) isFlushDue() bool {
+	return e.syncRequested || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes()
 }
 
 // close makes the applied batches durable and releases all resources. No other method may be running.

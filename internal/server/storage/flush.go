@@ -9,12 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-const (
-	// minFlushGap bounds the rate of small tables when many batches set Sync.
-	minFlushGap = 50 * time.Millisecond
-	// Flushes wait while level 0 holds maxFillFactor times its compaction threshold.
-	maxFillFactor = 3
-)
+// minFlushGap bounds the rate of small tables when many batches set Sync.
+const minFlushGap = 50 * time.Millisecond
 
 // flushJob makes the batches between two seals durable.
 type flushJob struct {
@@ -34,7 +30,7 @@ func (e *engine) sealJob() *flushJob {
 	job.recordSync = e.records.sealRecords(&job.metadata)
 	job.ranges, job.buildsKeyFilter = e.memory.sealRows(&job.metadata)
 	job.deferred = e.deferred.sealGeneration()
-	e.sealedJobs, e.lastJob, e.modified = append(e.sealedJobs, job), job, false
+	e.sealedJobs, e.lastJob, e.modified, e.syncRequested = append(e.sealedJobs, job), job, false, false
 	return job
 }
 
@@ -95,10 +91,11 @@ func (e *engine) runFlusher() {
 		}
 		started := time.Now()
 		e.applyMutex.Lock()
-		// A cut only moves the end of a periodic flush, and so adds none.
-		if e.modified && len(e.sealedJobs) == 0 {
+		// A cut only moves the end of the next flush. A request that a full buffer
+		// made during the last flush is obsolete.
+		if e.modified && len(e.sealedJobs) == 0 && (!isRequested || e.isFlushDue()) {
 			e.sealJob()
-		} else if e.modified && isRequested {
+		} else if e.syncRequested {
 			sendSignal(e.flushRequested)
 		}
 		jobs := e.sealedJobs
@@ -114,20 +111,6 @@ func (e *engine) runFlusher() {
 		case <-e.stopping:
 		case <-time.After(min(minFlushGap, e.options.FlushInterval) - time.Since(started)):
 		}
-	}
-}
-
-// waitForCompactions paces compactions by the state of level 0, and waits while
-// it is too full. It uses the measure by which Pebble starts compactions, not the
-// sublevel count: a load in key order raises that without ever causing one.
-func (e *engine) waitForCompactions() {
-	for e.disk.getFailure() == nil {
-		metrics := e.database.Metrics()
-		fillFactor := metrics.Levels[0].FillFactor
-		if e.pacer.setFillFactor(fillFactor); fillFactor < maxFillFactor || metrics.Compact.NumInProgress == 0 {
-			return
-		}
-		time.Sleep(minFlushGap)
 	}
 }
 
