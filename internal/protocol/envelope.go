@@ -141,6 +141,10 @@ type SyncRequest state.Slot
 // to at least this applied slot.
 type DurableSlot state.Slot
 
+// SendBacklog, from the driver to RoleExecution, is the size of the frames that wait for the
+// slowest connection that is not stalled. It holds until the next one.
+type SendBacklog int
+
 // Progress goes from RoleExecution to RoleNetwork and RoleOrdering.
 type Progress struct {
 	wire.Progress

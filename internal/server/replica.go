@@ -36,8 +36,9 @@ type replica struct {
 	stopping  atomic.Bool
 	isLagging atomic.Bool
 
-	calls callTable // Of the coordinator role.
-	cuts  cutTable
+	calls       callTable // Of the coordinator role.
+	cuts        cutTable
+	sendBacklog protocol.SendBacklog // As last reported to the execution role.
 
 	logWriter    *workerPool[*state.LogWrite]
 	prefetchers  *workerPool[[]string]

@@ -69,6 +69,10 @@ func (r *replica) stepRole(runner *roleRunner) (isDue bool) {
 		now.Wall = clock.GetWall()
 	case protocol.RoleCoordinator:
 		r.addCalls(batch, start)
+	case protocol.RoleExecution:
+		if backlog := protocol.SendBacklog(r.server.transport.GetSendBacklog()); backlog != r.sendBacklog {
+			r.sendBacklog, batch.envelopes = backlog, append(batch.envelopes, protocol.Envelope{To: runner.role, Body: backlog})
+		}
 	case protocol.RoleOrdering:
 		if isPolled { // After a stall, batches that were on time are still in the sockets.
 			now.Monotonic = polledAt

@@ -131,6 +131,12 @@ type RecordRead struct {
 	// key order, as of the last applied batch or a later one. Their values count
 	// towards MaxBytes; the entries of one slot are never split.
 	Deferred []Entry
+	// A driver may omit the entries that are not among DeferredKeys, which is sorted, unless
+	// that is empty. Once the values total MaxDeferredBytes, unless that is 0, it may omit all
+	// further entries and set IsTruncated.
+	DeferredKeys     []string
+	MaxDeferredBytes int
+	IsTruncated      bool
 }
 
 // LogWrite is one chunk of the vote log, to be appended atomically and synced.

@@ -36,13 +36,16 @@ type ResultDecoder struct {
 	results    arena.Arena[Result]
 	versions   arena.Arena[KeyVersion]
 	operations arena.Arena[OperationResult]
+	data       arena.Arena[byte]
 }
 
-// DecodeResult parses the encoded result of plan. The Result aliases data.
+// DecodeResult parses the encoded result of plan. The Result may alias data.
 func (d *ResultDecoder) DecodeResult(plan *Plan, data []byte) (*Result, error) {
 	const maxSharedBytes = 32 << 10
 	if len(data)+plan.Size > maxSharedBytes { // A shared chunk would keep hundreds of these alive.
 		d = new(ResultDecoder)
+	} else { // It would also keep alive the frame of each.
+		data = d.data.Clone(data)
 	}
 	c, r := codec.NewDecoder(data), &d.results.Allocate(1)[0]
 	r.Failure, r.FailedIndex = Failure(c.ReadIndex(int(FailureReadTooLarge)+1)), c.ReadIndex(max(MaxConditionCount, MaxOperationCount))

@@ -19,12 +19,15 @@ import (
 // getMaxResolvedSize is the memory of resolved tasks from which a full backlog defers the rest.
 func (e *Executor) getMaxResolvedSize() int { return e.getMaxBacklogSize() / 4 }
 
+// isFull reports whether a slot or a large task may be waiting for memory.
+func (e *Executor) isFull() bool { return !e.hasCapacity() || e.isThrottleFull() }
+
 // findDeferrableSlot returns the highest slot that should be applied, resolved or not.
 func (e *Executor) findDeferrableSlot() (through state.Slot) {
 	if e.executed == e.delivered {
 		return 0
 	}
-	isFull := !e.hasCapacity() && e.resolvedSize > e.getMaxResolvedSize() && e.writer.outstanding == nil && e.writer.next == nil
+	isFull := e.isFull() && e.resolvedSize > e.getMaxResolvedSize() && e.writer.outstanding == nil && e.writer.next == nil
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
 			return s.slot - 1
@@ -97,7 +100,7 @@ func (e *Executor) collectDeferred(t *task) {
 		original.answers[index], original.answerSize, e.answerSize = *known, original.answerSize+size, e.answerSize+size
 	}
 	s := t.slot
-	if s.tasks[t.index] = nil; s.unresolvedCount == 0 {
+	if s.tasks[t.index], s.answers[t.index] = nil, (answer{}); s.unresolvedCount == 0 {
 		index := e.deferred.findIndexAfter(s.slot) - 1
 		e.deferred.slots, e.deferred.lastHit = slices.Delete(e.deferred.slots, index, index+1), nil
 	}

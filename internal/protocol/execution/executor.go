@@ -98,7 +98,7 @@ func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending [
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
 		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
 		puller:       puller{extraSlots: make([]int, context.Layout.GroupCount)},
-		records:      recordServer{outstanding: map[uint64]recordQuery{}},
+		records:      recordServer{outstanding: map[uint64]recordQuery{}, keys: map[recordKey]bool{}},
 	}
 	if err := e.restoreDeferred(pending); err != nil {
 		return nil, fmt.Errorf("deferred attempts: %w", err)
@@ -133,6 +133,8 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 		e.completeWrite()
 	case protocol.DurableSlot:
 		e.setDurableSlot(state.Slot(body))
+	case protocol.SendBacklog:
+		e.throttle.queuedBytes = int(body)
 	case protocol.SyncRequest:
 		e.writer.syncSlot = state.Slot(body)
 	case protocol.CutRequest:
@@ -152,6 +154,7 @@ func (e *Executor) Flush() {
 	e.emitWrite()
 	e.pollCatchUp()
 	e.reportCongestion()
+	e.throttle.emittedBytes = 0
 	e.hot.rotateWindow(e.context.Now)
 	if progress := e.GetProgress(); progress != e.progress {
 		e.progress = progress
@@ -219,7 +222,7 @@ func (e *Executor) scheduleTask(t *task) {
 }
 
 func (e *Executor) runTasks() {
-	for index := 0; index < len(e.ready); index++ {
+	for index := 0; index < len(e.ready) || e.startLargeTask(); index++ {
 		t := e.ready[index]
 		t.isReady = false
 		switch {
@@ -292,7 +295,7 @@ func (e *Executor) buildReport(t *task) txn.Report {
 	case e.context.IsExpired(&t.program, t.Slot):
 		return txn.ExpiredReport
 	}
-	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: t.omittedBytes, StoredResult: t.getStoredResult()}
+	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: int(t.omittedBytes), StoredResult: t.getStoredResult()}
 	return e.evaluation.BuildReport(&t.program, &input)
 }
 
@@ -344,11 +347,10 @@ func (e *Executor) finishTask(t *task) {
 		e.removeLink(&t.links[i])
 	}
 	e.wakeShareWaiters(t)
-	e.resolvedSize += t.size
 	if t.slot.unresolvedCount--; t.isLarge {
-		e.wakeThrottled()
+		e.finishLargeTask(t)
 	}
-	if t.isDeferred {
+	if e.resolvedSize += t.size; t.isDeferred {
 		e.collectDeferred(t)
 	}
 }

@@ -8,6 +8,6 @@ func (e *Executor) ListHeldSizes() map[string]int {
 	}
 	return map[string]int{
 		"backlog": e.backlogSize, "resolved": e.resolvedSize, "early": e.earlySize, "answers of no slot": answerSize,
-		"partitions": e.overlay.table.count, "deferred slots": len(e.deferred.slots),
+		"large": e.throttle.size, "reading": e.throttle.readingBytes, "partitions": e.overlay.table.count, "deferred slots": len(e.deferred.slots),
 	}
 }

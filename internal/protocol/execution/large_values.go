@@ -2,87 +2,174 @@ package execution
 
 import (
 	"slices"
+	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // A request of a few bytes can read megabytes, so the size of its attempt does not bound
 // the memory of its execution. The store may therefore omit a value from an entry's first
-// load, and a task gets its large values and builds its report only while the backlog has
-// room.
+// load, and a task gets its large values and builds its report only while there is memory
+// for them and the connections have room for its messages. journal/memory.md has the figures.
 
-// largeReadBytes is the size of the values from which a task can be throttled.
-const largeReadBytes = 64 << 10
+const (
+	// largeReadBytes is the size of the values from which a task can be throttled.
+	largeReadBytes = 64 << 10
+	// No large task starts while maxUnsentBytes are on their way to a socket. Twice as much fits
+	// the transport's queue; the second half is for the answers to pulls.
+	maxUnsentBytes = 6 << 20
+	// sendPollInterval is the period at which the driver reports a send backlog that is too long.
+	sendPollInterval = time.Millisecond
+)
 
 // throttle holds the large tasks.
 type throttle struct {
-	waiting []taskHandle // Granted, but for the size of the backlog.
-	started []taskHandle // Including some that are resolved.
+	// waiting holds the granted tasks that have not started, and started those that have. Both are
+	// ascending, and include tasks that have since advanced.
+	waiting, started []taskHandle
+	// size is the part of Executor.backlogSize that started tasks have reserved.
+	size int
+	// The bytes for other nodes that started tasks are reading, that this step has emitted, and
+	// that the driver has queued.
+	readingBytes, emittedBytes, queuedBytes int
+}
+
+// throttleState is a task's part of the throttle.
+type throttleState struct {
+	omittedBytes int32 // Of the values that it needs.
+	readBytes    int32 // What it may read once it is large.
+	// isWaiting is set while it is in throttle.waiting, and isReading from then until its report.
+	isWaiting, isReading, isLarge bool
+}
+
+// getReservedSize allows for the report, the frame that carries it and the result, which are copies.
+func (s *throttleState) getReservedSize() int { return 3 * int(s.readBytes) }
+
+func (t *throttle) getUnsentBytes() int { return t.readingBytes + t.emittedBytes + t.queuedBytes }
+
+// maySendAnswer reports whether a pulled report or result of size bytes may be sent, and counts it.
+// The requester of one that may not asks again.
+func (t *throttle) maySendAnswer(size int) bool {
+	if size >= largeReadBytes && t.emittedBytes+t.queuedBytes >= 2*maxUnsentBytes {
+		return false
+	}
+	t.emittedBytes += size
+	return true
 }
 
 // prepareReport reports whether a task that is granted its queues has all that its report
 // needs. Otherwise the task becomes ready again later.
 func (e *Executor) prepareReport(t *task) bool {
-	if t.omitsValues {
+	if t.omitsValues || len(t.getStoredResult()) > 0 || e.context.IsExpired(&t.program, t.Slot) { // The report holds no values.
 		return true
 	}
-	readBytes := 0
-	t.omittedBytes = 0
+	readBytes, omittedBytes := 0, 0
 	for i := range t.keys {
 		if key := &t.keys[i]; key.needsValue {
 			current := key.getCurrent()
 			readBytes += len(current.Value) + int(current.omittedBytes)
-			t.omittedBytes += int(current.omittedBytes)
+			omittedBytes += int(current.omittedBytes)
 		}
 	}
-	hasScans := len(t.program.Scans) > 0
-	if (readBytes >= largeReadBytes || hasScans) && !t.isLarge {
-		if !e.mayStartLargeTask(t) {
-			e.throttle.waiting = append(e.throttle.waiting, t.getHandle())
-			return false
-		}
-		t.isLarge, e.throttle.started = true, append(e.throttle.started, t.getHandle())
-		// The report, the frames that carry it and the result are copies. The first page of a
-		// scan stands for the rest.
-		if e.addBacklog(t, 2*min(readBytes, txn.MaxReadBytes)); hasScans {
-			e.addBacklog(t, largeReadBytes)
-		}
+	if t.omittedBytes = int32(omittedBytes); readBytes > txn.MaxReadBytes { // The report holds no values.
+		return len(t.program.Scans) == 0 || e.advanceScans(t, 0)
 	}
-	if t.omittedBytes > 0 && readBytes <= txn.MaxReadBytes {
-		e.loadOmittedValues(t)
+	if readBytes >= largeReadBytes && len(t.program.Scans) == 0 && !t.isLarge {
+		e.throttleTask(t, readBytes)
 		return false
 	}
-	return !hasScans || !e.startNextScans(t)
-}
-
-// mayStartLargeTask reports whether there is memory for t. The oldest large task of the
-// cluster must run in all its groups, or they would deadlock. So t may also exceed the
-// limit if no older one runs here and little memory is about to be written and freed.
-func (e *Executor) mayStartLargeTask(t *task) bool {
-	started := &e.throttle.started
-	for len(*started) > 0 && !(*started)[0].isBefore(stageResolved) {
-		*started = (*started)[1:]
+	if len(t.program.Scans) > 0 && !e.advanceScans(t, readBytes) {
+		return false
 	}
-	return e.hasCapacity() || e.resolvedSize <= e.getMaxResolvedSize() &&
-		!slices.ContainsFunc(*started, func(h taskHandle) bool { return h.isBefore(stageResolved) && h.ref.Compare(t.Ref) < 0 })
+	if omittedBytes > 0 {
+		e.loadOmittedValues(t)
+	}
+	return omittedBytes == 0
 }
 
-// wakeThrottled lets the waiting tasks try again, oldest first.
-func (e *Executor) wakeThrottled() {
-	waiting := e.throttle.waiting
-	slices.SortFunc(waiting, func(a, b taskHandle) int { return a.ref.Compare(b.ref) })
-	for _, h := range waiting {
-		if h.isBefore(stageReported) {
-			e.scheduleTask(h.task)
+func insertHandle(handles []taskHandle, t *task) []taskHandle {
+	index, _ := slices.BinarySearchFunc(handles, t.Ref, func(h taskHandle, ref wire.Ref) int { return h.ref.Compare(ref) })
+	return slices.Insert(handles, index, t.getHandle())
+}
+
+// skipAdvanced returns handles without the prefix of those that have reached limit.
+func skipAdvanced(handles []taskHandle, limit stage) []taskHandle {
+	for len(handles) > 0 && !handles[0].isBefore(limit) {
+		handles[0], handles = taskHandle{}, handles[1:]
+	}
+	return handles
+}
+
+// throttleTask makes t wait until it may read up to readBytes.
+func (e *Executor) throttleTask(t *task, readBytes int) {
+	if !t.isWaiting {
+		t.isWaiting, t.readBytes, e.throttle.waiting = true, int32(min(readBytes, txn.MaxReadBytes)), insertHandle(e.throttle.waiting, t)
+	}
+}
+
+// isThrottleFull reports whether a large task waits for memory. Large tasks get half of the
+// backlog, so that they do not keep the slots of other partitions from being queued.
+func (e *Executor) isThrottleFull() bool {
+	return len(e.throttle.waiting) > 0 && (!e.hasCapacity() || e.throttle.size >= e.getMaxBacklogSize()/2)
+}
+
+// startLargeTask schedules the oldest waiting task if it may start, and reports whether it did.
+//
+// The oldest large task of the cluster must run in all its groups, or they would deadlock. So it
+// may exceed the limit if no older one runs here and little memory is about to be written and
+// freed. The unsent bytes cannot deadlock, because they wait for no other task.
+func (e *Executor) startLargeTask() bool {
+	th := &e.throttle
+	th.waiting, th.started = skipAdvanced(th.waiting, stageReported), skipAdvanced(th.started, stageResolved)
+	if len(th.waiting) == 0 {
+		return false
+	}
+	t := th.waiting[0].task
+	if e.isThrottleFull() && (e.resolvedSize > e.getMaxResolvedSize() || len(th.started) > 0 && th.started[0].ref.Compare(t.Ref) < 0) {
+		return false
+	}
+	if th.getUnsentBytes() >= maxUnsentBytes {
+		e.context.WakeAt(e.context.Now + sendPollInterval)
+		return false
+	}
+	th.waiting[0], th.waiting, th.started = taskHandle{}, th.waiting[1:], insertHandle(th.started, t)
+	t.isWaiting, t.isReading, t.isLarge = false, true, true
+	th.size, th.readingBytes = th.size+t.getReservedSize(), th.readingBytes+int(t.readBytes)
+	e.addBacklog(t, t.getReservedSize())
+	e.scheduleTask(t)
+	return true
+}
+
+// finishReading follows the report of a large task, which has size bytes, or its resolution without
+// one. It returns the part of the reservation that its scans have not needed.
+func (e *Executor) finishReading(t *task, size int) {
+	if th := &e.throttle; t.isReading {
+		th.readingBytes, th.emittedBytes = th.readingBytes-int(t.readBytes), th.emittedBytes+size
+		reservedSize := t.getReservedSize()
+		if t.isReading = false; len(t.program.Scans) > 0 {
+			t.readBytes = min(t.readBytes, int32(size))
 		}
+		th.size -= reservedSize - t.getReservedSize()
+		e.addBacklog(t, t.getReservedSize()-reservedSize)
 	}
-	e.throttle.waiting = waiting[:0]
+}
+
+// finishLargeTask follows the resolution of t. Its slot is advancing, so the next pull is neither
+// needed at once nor a repetition.
+func (e *Executor) finishLargeTask(t *task) {
+	e.finishReading(t, 0)
+	s, pullAt := t.slot, e.context.Now+e.tuning.PullDelay
+	s.nextScanAt = min(s.nextScanAt, pullAt)
+	for i := range s.pulls {
+		s.pulls[i].repeatAt = pullAt
+	}
 }
 
 // loadOmittedValues reads values again. The store is still current for them, because a
 // write replaces an omitted value and t is granted their partitions.
 func (e *Executor) loadOmittedValues(t *task) {
-	e.addBacklog(t, t.omittedBytes)
+	e.addBacklog(t, int(t.omittedBytes))
 	for i := range t.keys {
 		if key := &t.keys[i]; key.needsValue && key.getCurrent().omittedBytes > 0 {
 			key.getCurrent().loaded = false

@@ -45,6 +45,9 @@ func (o *outbox) takeReports(buffer *[]byte, route wire.ReportRoute) *wire.Repor
 // sendReport sends this group's report to the local replica of group and to its subscribers.
 func (e *Executor) sendReport(group int, ref wire.Ref, data txn.Report) {
 	buffer := &e.outbox.reports[group]
+	if len(data) >= largeReadBytes { // An entry keeps its whole frame alive.
+		e.flushReports(group)
+	}
 	buffer.data, buffer.maxSlot = wire.AppendReport(buffer.data, wire.Report{Ref: ref, Group: e.context.Group, Data: data}), max(buffer.maxSlot, ref.Slot)
 	if len(buffer.data) >= maxMessageBytes {
 		e.flushReports(group)

@@ -43,7 +43,7 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 			continue
 		}
 		switch {
-		case pull.Results && known.hasResult:
+		case pull.Results && known.hasResult && e.throttle.maySendAnswer(len(known.result)):
 			e.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, Data: known.result}, false)
 		case !pull.Results && known.report != nil:
 			reports = e.appendPulledReport(from, reports, ref, known.report)
@@ -51,11 +51,14 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 	}
 	e.sendPulledReports(from, reports)
 	if len(recorded) > 0 && !pull.Results { // A coordinator that gets no answer stamps a new attempt.
-		e.readRecords(recordQuery{peer: from, pull: &wire.Pull{Slot: pull.Slot, IDs: recorded}}, max(pull.Slot, 1)-1, pull.Slot, 1)
+		e.readPulledRecords(from, &wire.Pull{Slot: pull.Slot, IDs: recorded})
 	}
 }
 
 func (e *Executor) appendPulledReport(to topology.NodeID, reports []byte, ref wire.Ref, data txn.Report) []byte {
+	if !e.throttle.maySendAnswer(len(data)) {
+		return reports
+	}
 	if reports = wire.AppendReport(reports, wire.Report{Ref: ref, Group: e.context.Group, Data: data}); len(reports) < maxMessageBytes {
 		return reports
 	}

@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"slices"
+
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -8,6 +10,7 @@ import (
 // emitReport sends a task's report to the other participants in this region.
 func (e *Executor) emitReport(t *task) {
 	report := e.buildReport(t)
+	e.finishReading(t, len(report))
 	t.stage, t.reports[t.program.Participant], t.reportedAt, t.scans = stageReported, report, e.context.Now, nil
 	if len(t.reports) == 1 { // No other group can ask for it.
 		e.addBacklog(t, len(report))
@@ -34,9 +37,25 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	if e.addAnswerSize(t, len(data)); t.resultRegions>>e.context.Region&1 == 0 {
 		return
 	}
+	if len(data) >= largeReadBytes {
+		if e.isServedByCoordinatorRegion(t) {
+			return
+		}
+		e.throttle.emittedBytes += len(data)
+	}
 	result := wire.Result{Ref: t.Ref, Verdict: verdict, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
 	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-t.slot.deliveredAt, e.context.Now-t.reportedAt
 	e.sendResult(&result, !t.program.ReadOnly)
+}
+
+// isServedByCoordinatorRegion reports whether the task's coordinator is in another region in which all
+// its participants are healthy. The copy of a large result would delay the votes between the regions.
+func (e *Executor) isServedByCoordinatorRegion(t *task) bool {
+	c := e.context
+	region := c.Layout.GetRegion(t.ID.GetCoordinator())
+	return region != c.Region && region < c.Layout.RegionCount && !slices.ContainsFunc(t.program.Groups, func(group uint16) bool {
+		return c.View.Health[c.Layout.GetNode(region, int(group))] != wire.Healthy
+	})
 }
 
 func (e *Executor) handleReports(reports *wire.Reports) {

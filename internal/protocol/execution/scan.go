@@ -30,12 +30,17 @@ type scan struct {
 	size        int
 }
 
-// startNextScans starts the task's next local scans, and reports whether there is any.
-func (e *Executor) startNextScans(t *task) bool {
-	// The report of a duplicate or expired attempt holds no rows.
-	if len(t.getStoredResult()) > 0 || e.context.IsExpired(&t.program, t.Slot) {
+// advanceScans reports whether the scans of t, whose keys have readBytes of values, are complete.
+func (e *Executor) advanceScans(t *task, readBytes int) bool {
+	if !t.isLarge {
+		e.throttleTask(t, readBytes+largeReadBytes)
 		return false
 	}
+	return !e.startNextScans(t)
+}
+
+// startNextScans starts the task's next local scans, and reports whether there is any.
+func (e *Executor) startNextScans(t *task) bool {
 	program, finishedCount, size := &t.program, len(t.scans), 0
 	for i := range t.scans {
 		size += t.scans[i].GetSize()

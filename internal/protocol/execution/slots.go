@@ -140,7 +140,7 @@ func (l *slotList) discardSlots(through state.Slot) {
 // findAttempt returns the slot and the index of a delivered or deferred attempt, or nil.
 func (e *Executor) findAttempt(ref wire.Ref) (*slotState, int) {
 	if len(e.deferred.slots) > 0 {
-		if s, index := e.deferred.findAttempt(ref); s != nil {
+		if s, index := e.deferred.findAttempt(ref); s != nil && s.tasks[index] != nil {
 			return s, index
 		}
 	}

@@ -43,13 +43,12 @@ type task struct {
 	omitsValues bool
 	// A task of an undecided batch is queued like any other, and waits for the decision. If
 	// it is excluded, it leaves the queues when they are granted.
-	isUndecided, isExcluded      bool
-	isReady, isLarge, isDeferred bool
+	isUndecided, isExcluded bool
+	isReady, isDeferred     bool
 
 	waitCount    int32 // Queues that it is not granted, pending loads and scans, and its decision.
 	loadCount    int32 // The loads among those.
 	missingCount int32 // Of other groups' reports.
-	omittedBytes int   // Of the values that it needs.
 	size         int   // Its share of Executor.backlogSize.
 	version      uint64
 	batchNumber  uint64 // Of the write batch that has collected it.
@@ -67,6 +66,7 @@ type task struct {
 	body    []byte // The encoding of program.
 	scans   []txn.ScanResult
 	shareState
+	throttleState
 }
 
 // taskMemory holds the tasks of one slot. A cache miss costs as much as fifty sequential reads,

@@ -50,7 +50,8 @@ type pendingWrite struct {
 	// memory is used only by those tasks. hasUnlistedMemory is set if some are in other memory.
 	memory            []*taskMemory
 	hasUnlistedMemory bool
-	size              int // Of its tasks.
+	// Its tasks' shares of Executor.backlogSize and throttle.size.
+	size, reservedSize int
 	// recordData holds the data of batch.Records, each of which begins at its element of recordStarts.
 	recordData   []byte
 	recordStarts []int
@@ -189,6 +190,9 @@ func (e *Executor) collectTask(t *task) {
 		}
 	}
 	t.batchNumber, next.tasks, next.size = w.batchNumber, append(next.tasks, t), next.size+t.size
+	if t.isLarge {
+		next.reservedSize += t.getReservedSize()
+	}
 }
 
 func (e *Executor) emitWrite() {
@@ -202,7 +206,7 @@ func (e *Executor) emitWrite() {
 	if next.size == 0 && len(batch.Entries) == 0 {
 		deadline = w.emittedAt + idleWriteInterval
 	}
-	if e.context.Now < deadline && !batch.Cut && !batch.Sync && next.size < maxBatchSize && (e.hasCapacity() || next.size == 0) {
+	if e.context.Now < deadline && !batch.Cut && !batch.Sync && next.size < maxBatchSize && (!e.isFull() || next.size == 0) {
 		e.context.WakeAt(deadline)
 		return
 	}
@@ -237,9 +241,9 @@ func (e *Executor) completeWrite() {
 	w.outstanding, w.applied, w.resolved = nil, write.batch.AppliedSlot, write.resolved
 	e.backlogSize -= write.size
 	e.resolvedSize -= write.size
+	e.throttle.size -= write.reservedSize
 	e.setDurableSlot(w.synced)
 	e.discardAnswers()
-	e.wakeThrottled()
 	if write.size <= maxReusedBatchSize && cap(write.recordData) <= maxReusedBatchSize/4 {
 		clear(write.batch.Entries)
 		clear(write.tasks)

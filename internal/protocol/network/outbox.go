@@ -57,6 +57,9 @@ func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wi
 	if region := c.Layout.GetRegion(to); region != c.Region {
 		buffer = &o.buffers[c.Layout.GroupCount+region]
 	}
+	if buffer.encoder.GetSize() > 0 && isLarge(message) {
+		o.finishFrame(buffer)
+	}
 	dueAt := c.Now
 	switch route {
 	case protocol.RoutePaced:
@@ -68,6 +71,22 @@ func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wi
 	if buffer.encoder.Append(message); buffer.encoder.GetSize() >= frameSplitBytes {
 		o.finishFrame(buffer)
 	}
+}
+
+// isLarge reports whether message needs a frame of its own, because a small message that the
+// receiver retains would keep its data alive.
+func isLarge(message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Forward:
+		return isLarge(message.Message)
+	case *wire.Batch:
+		return len(message.Data) >= frameSplitBytes
+	case *wire.Reports:
+		return len(message.Data) >= frameSplitBytes
+	case *wire.Results:
+		return len(message.Data) >= frameSplitBytes
+	}
+	return false
 }
 
 // emitMessage sends message to any node, at once and in a frame of its own.

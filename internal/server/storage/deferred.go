@@ -72,16 +72,21 @@ func (b *deferredBuffer) dropOldestGeneration() {
 }
 
 // visitDeferred calls visit with the entries of the slots in (after, through] in key
-// order until it returns false. A value is valid only during the call.
-func (e *engine) visitDeferred(after, through state.Slot, visit func(state.Entry) bool) error {
+// order until it returns false; only with those of the sorted keys, if there are any.
+// A value is valid only during the call.
+func (e *engine) visitDeferred(after, through state.Slot, keys []string, visit func(state.Entry) bool) error {
 	if after >= through {
 		return nil
+	}
+	isListed := func(key string) bool {
+		_, found := slices.BinarySearch(keys, key)
+		return found || len(keys) == 0
 	}
 	newest := deferredGeneration{}
 	e.deferred.mutex.Lock()
 	for _, generation := range e.deferred.generations {
 		for key, entry := range generation {
-			if slot := getDeferredSlot(key); slot > after && slot <= through {
+			if slot := getDeferredSlot(key); slot > after && slot <= through && isListed(key) {
 				newest[key] = entry
 			}
 		}
@@ -98,7 +103,9 @@ func (e *engine) visitDeferred(after, through state.Slot, visit func(state.Entry
 			entry, unflushed = newest[unflushed[0]], unflushed[1:]
 		} else {
 			entry.Key = string(iterator.Key()[1:])
-			entry.Version, entry.Value, err = readIteratorValue(iterator)
+			if isListed(entry.Key) {
+				entry.Version, entry.Value, err = readIteratorValue(iterator)
+			}
 		}
 		if err != nil || entry.Version != 0 && !visit(entry) {
 			break
@@ -129,16 +136,17 @@ func (e *engine) addDeferred(read *state.RecordRead) error {
 		}
 		return true
 	}
-	full := false
-	err := e.visitDeferred(read.After, read.Through, func(entry state.Entry) bool {
+	full, deferredBytes := false, 0
+	err := e.visitDeferred(read.After, read.Through, read.DeferredKeys, func(entry state.Entry) bool {
 		if next := getDeferredSlot(entry.Key); next != slot {
 			full = advanceSlot(next)
 		}
-		if !full {
-			entry.Value = bytes.Clone(entry.Value)
-			read.Deferred, byteCount = append(read.Deferred, entry), byteCount+len(entry.Value)
+		if read.IsTruncated = !full && read.MaxDeferredBytes > 0 && deferredBytes >= read.MaxDeferredBytes; full || read.IsTruncated {
+			return false
 		}
-		return !full
+		entry.Value = bytes.Clone(entry.Value)
+		read.Deferred, byteCount, deferredBytes = append(read.Deferred, entry), byteCount+len(entry.Value), deferredBytes+len(entry.Value)
+		return true
 	})
 	if full || slot < read.Through && advanceSlot(read.Through) {
 		read.Records, read.Through = read.Records[:recordCount], slot
@@ -151,7 +159,7 @@ func (e *engine) addDeferred(read *state.RecordRead) error {
 }
 
 func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
-	err = e.visitDeferred(e.records.getCompactedSlot(), math.MaxUint64, func(entry state.Entry) bool {
+	err = e.visitDeferred(e.records.getCompactedSlot(), math.MaxUint64, nil, func(entry state.Entry) bool {
 		if entry.Version == state.DeferredPending {
 			entry.Value = bytes.Clone(entry.Value)
 			pending = append(pending, entry)

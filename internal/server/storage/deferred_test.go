@@ -97,7 +97,7 @@ func TestDeferredEntriesAreCopiedAndDeletedWithRecords(t *testing.T) {
 	require.Equal(t, emptyChecksum, computeChecksum())
 
 	var storedSlots []state.Slot
-	require.NoError(t, source.engine.Load().visitDeferred(0, 8, func(entry state.Entry) bool {
+	require.NoError(t, source.engine.Load().visitDeferred(0, 8, nil, func(entry state.Entry) bool {
 		storedSlots = append(storedSlots, getDeferredSlot(entry.Key))
 		return true
 	}))

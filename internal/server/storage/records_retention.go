@@ -81,7 +81,7 @@ func (e *engine) applyRetention(durable *metadata) error {
 	}
 	compactedSlot := r.compactedSlot
 	r.mutex.Unlock()
-	err := e.visitDeferred(compactedSlot, expiredSlot, func(entry state.Entry) bool {
+	err := e.visitDeferred(compactedSlot, expiredSlot, nil, func(entry state.Entry) bool {
 		compactedSlot = getDeferredSlot(entry.Key)
 		return true
 	})

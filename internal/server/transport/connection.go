@@ -61,7 +61,7 @@ func (c *connection) sendFrame(f frame, now time.Duration) {
 		return
 	}
 	c.queue = append(c.queue, queuedFrame{f, now})
-	c.queuedBytes += f.getWireBytes()
+	c.addQueuedBytes(f.getWireBytes())
 	c.startWriter()
 }
 
@@ -77,11 +77,16 @@ func (c *connection) appendFrame(socket *socket, f frame) error {
 	return err
 }
 
+func (c *connection) addQueuedBytes(count int) {
+	c.queuedBytes += count
+	c.peer.transport.counters.queuedBytes.Add(int64(count))
+}
+
 func (c *connection) popFrame() frame {
 	first := c.queue[0].frame
 	c.queue[0] = queuedFrame{}
 	c.queue = c.queue[1:]
-	c.queuedBytes -= first.getWireBytes()
+	c.addQueuedBytes(-first.getWireBytes())
 	return first
 }
 
@@ -115,7 +120,8 @@ func (c *connection) runConnection() {
 	mutex.Lock()
 	defer mutex.Unlock()
 	transport.counters.droppedFrames.Add(uint64(len(c.queue)))
-	c.socket, c.isDialing, c.isWriting, c.queue, c.queuedBytes = nil, false, false, nil, 0
+	c.addQueuedBytes(-c.queuedBytes)
+	c.socket, c.isDialing, c.isWriting, c.queue = nil, false, false, nil
 	c.redialDelay = min(max(2*c.redialDelay, minRedialDelay), maxRedialDelay)
 	c.redialAt = hrtimer.Now() + c.redialDelay
 }

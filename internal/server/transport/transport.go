@@ -45,7 +45,7 @@ type Transport struct {
 type counters struct {
 	sentFrames, sentBytes, receivedFrames, receivedBytes            atomic.Uint64
 	droppedFrames, duplicateFrames, corruptFrames, failedHandshakes atomic.Uint64
-	connectionCount                                                 atomic.Int64
+	connectionCount, queuedBytes                                    atomic.Int64
 }
 
 // New starts accepting connections on config.Listener. The functions in config
@@ -91,6 +91,25 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 		return
 	}
 	t.peers[to].sendFrame(newFrame(data), bulk)
+}
+
+// GetSendBacklog returns the size of the longest queue of frames that are not bulk, or 0 if all are
+// short. It ignores a stalled connection, for which no sender should wait.
+func (t *Transport) GetSendBacklog() (backlogBytes int) {
+	if t.counters.queuedBytes.Load() < maxBatchBytes {
+		return 0
+	}
+	now := hrtimer.Now()
+	for _, p := range t.peers {
+		p.mutex.Lock()
+		for _, c := range p.rotation.connections {
+			if c.socket != nil && len(c.queue) > 0 && now-c.queue[0].queuedAt < maxQueueAge/2 {
+				backlogBytes = max(backlogBytes, c.queuedBytes)
+			}
+		}
+		p.mutex.Unlock()
+	}
+	return backlogBytes
 }
 
 // SetManualPolling selects whether the caller undertakes to call Poll at short
