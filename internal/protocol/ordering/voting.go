@@ -135,12 +135,12 @@ func (r *Replica) advanceInstances() {
 }
 
 // hasVoteWaitEnded reports whether no further vote of the instance's current
-// phase is expected from a responsive replica. Otherwise it schedules a retry.
+// phase is expected from a healthy replica. Otherwise it schedules a retry.
 func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 	deadline := in.votedAt + time.Duration(min(in.ownPhase, maxUnsureWaitPhase))*(r.context.View.GetMaxRoundTrip()/2+unsureWaitMargin)
 	index, _ := in.findPhase(in.ownPhase)
 	for region, vote := range in.phases[index].votes[:r.quorums.total] {
-		if vote == nil && r.context.Now < deadline && r.context.View.Health[r.context.GetGroupPeer(region)] != wire.Silent {
+		if vote == nil && r.context.Now < deadline && r.context.View.Health[r.context.GetGroupPeer(region)] == wire.Healthy {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
 			return false
 		}
