@@ -39,6 +39,7 @@ var faultKinds = []faultKind{
 	{"slow_links", (*faultInjector).injectSlowLinks},
 	{"clock_drift", (*faultInjector).injectClockDrift},
 	{"group_clock_rate", (*faultInjector).injectGroupClockRate},
+	{inversionKind, (*faultInjector).injectTimestampInversion},
 	{"clock_step", (*faultInjector).injectClockStep},
 	{"large_clock_error", (*faultInjector).injectLargeClockError},
 	{"drain", (*faultInjector).injectDrain},
@@ -67,7 +68,7 @@ func startFaults(c *cluster) *faultInjector {
 // stopFaults ends every fault but crashes and wrong wall clocks.
 func (f *faultInjector) stopFaults() {
 	f.stopped = true
-	f.network.frameFaults, f.network.linkFaults, f.recorder.onResult = frameFaults{}, nil, nil
+	f.network.frameFaults, f.network.linkFaults, f.network.uninformedHosts, f.recorder.onResult = frameFaults{}, nil, nil, nil
 	for _, h := range f.hosts {
 		f.stopReplacedProcess(h)
 		h.disk.stalledUntil = 0

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,6 +16,7 @@ type messageLedger struct {
 	reports map[reportKey]string
 	results map[wire.Ref]string
 	isWrite map[wire.Ref]bool
+	parts   map[reportKey]*attemptPart
 	program txn.Program // Scratch.
 }
 
@@ -23,8 +25,15 @@ type reportKey struct {
 	group int
 }
 
+func (k reportKey) compare(other reportKey) int {
+	return cmp.Or(k.Compare(other.Ref), k.group-other.group)
+}
+
 func newMessageLedger() *messageLedger {
-	return &messageLedger{reports: map[reportKey]string{}, results: map[wire.Ref]string{}, isWrite: map[wire.Ref]bool{}}
+	return &messageLedger{
+		reports: map[reportKey]string{}, results: map[wire.Ref]string{}, isWrite: map[wire.Ref]bool{},
+		parts: map[reportKey]*attemptPart{},
+	}
 }
 
 // summarizeBytes returns a copy of data for comparisons, in which a hash replaces a long tail.
@@ -44,7 +53,10 @@ func (l *messageLedger) checkMessage(sender *process, body any) {
 			if err := l.program.Decode(data, sender.layout.GroupCount); err != nil {
 				sender.failf("node %d sends the malformed attempt %d: %v", sender.id, id, err)
 			}
-			l.isWrite[wire.Ref{Slot: message.Slot, ID: id}] = !l.program.ReadOnly
+			key := reportKey{wire.Ref{Slot: message.Slot, ID: id}, int(l.program.Groups[l.program.Participant])}
+			if l.isWrite[key.Ref] = !l.program.ReadOnly; len(l.program.Groups) > 1 && l.parts[key] == nil {
+				l.parts[key] = newAttemptPart(&l.program)
+			}
 		}
 	case *wire.Reports:
 		var report wire.Report
@@ -64,11 +76,14 @@ func (l *messageLedger) checkMessage(sender *process, body any) {
 }
 
 func (l *messageLedger) checkReport(sender *process, report *wire.Report) {
+	key := reportKey{report.Ref, report.Group}
+	if part := l.parts[key]; part != nil {
+		part.recordReport(sender.now, report.Data)
+	}
 	// A read is "excluded" in a region that does not answer it, and once its slot is a record.
 	if report.Data.GetVerdict() == txn.VerdictExcluded && !l.isWrite[report.Ref] {
 		return
 	}
-	key := reportKey{report.Ref, report.Group}
 	if expected, ok := l.reports[key]; !ok {
 		l.reports[key] = summarizeBytes(report.Data)
 	} else if expected != summarizeBytes(report.Data) {

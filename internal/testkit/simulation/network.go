@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/topology"
@@ -28,6 +29,8 @@ type network struct {
 	cluster     *cluster
 	frameFaults frameFaults
 	linkFaults  []*linkFault
+	// uninformedHosts get no heartbeats from any other host.
+	uninformedHosts []*host
 	// observeFrame, if set, is called for every frame that a process sends.
 	observeFrame func(from, to topology.NodeID, data []byte)
 }
@@ -77,6 +80,11 @@ func (n *network) sendFrame(from, to topology.NodeID, data []byte) {
 	open, delay := n.getLinkState(from, to)
 	if !open || c.drawBool(n.frameFaults.Loss) {
 		return
+	}
+	if slices.Contains(n.uninformedHosts, c.hosts[to]) && !slices.Contains(n.uninformedHosts, c.hosts[from]) {
+		if data = c.removeHeartbeats(data); data == nil {
+			return
+		}
 	}
 	delay += c.profile.Delays[c.layout.GetRegion(from)][c.layout.GetRegion(to)]
 	n.scheduleDelivery(from, to, data, delay, n.frameFaults.LongDelay)

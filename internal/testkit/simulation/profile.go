@@ -145,7 +145,9 @@ func drawProfile(s *scheduler) profile {
 		p.WrongClockRegion = -1
 	}
 
-	p.UsesClusterTime = p.WrongClockRegion < 0 || slices.Contains(p.FaultKinds, "clock_drift") || slices.Contains(p.FaultKinds, "group_clock_rate")
+	p.UsesClusterTime = p.WrongClockRegion < 0 || slices.ContainsFunc(p.FaultKinds, func(kind string) bool {
+		return kind == "clock_drift" || kind == "group_clock_rate" || kind == inversionKind
+	})
 
 	p.RequestInterval = p.FaultDuration / time.Duration(15+s.IntN(120))
 	p.TradeShare = drawElement(s, 0, 0.3, 0.8)

@@ -147,4 +147,5 @@ func (c *cluster) checkRecovery() {
 		c.stopProcess(h.process)
 	}
 	c.recorder.checkHistory()
+	c.messages.checkReportOrder(c)
 }
