@@ -64,7 +64,7 @@ var errDiscarded = &txn.Error{Code: txn.CodeUnknown,
 func (r *replica) submitCalls(calls []txn.Call) *txn.Error {
 	runner := r.runners[protocol.RoleCoordinator]
 	err := runner.mailbox.pushCalls(calls)
-	runner.wakeRole()
+	r.notifyRole(runner)
 	return err
 }
 

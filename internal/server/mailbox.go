@@ -2,14 +2,20 @@ package server
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// maxQueuedCalls bounds the calls in a mailbox. Further ones are refused.
-const maxQueuedCalls = 1 << 15
+const (
+	// maxQueuedCalls bounds the calls in a mailbox. Further ones are refused.
+	maxQueuedCalls = 1 << 15
+	// callBytes is the size of the messages that take as long to handle as a call.
+	callBytes = 256
+)
 
 var (
 	errMailboxFull = &txn.Error{Code: txn.CodeOverloaded, RetryAfter: 50 * time.Millisecond,
@@ -23,14 +29,15 @@ type inputs struct {
 	envelopes []protocol.Envelope
 	peerBytes int // The sum of the envelopes' sizes.
 	calls     []txn.Call
-	isUrgent  bool // An input is not lazy.
+	frames    []protocol.Frame // The bodies of some envelopes.
 }
 
 // resetInputs empties the batch and keeps its capacity.
 func (i *inputs) resetInputs() {
 	clear(i.envelopes)
 	clear(i.calls)
-	*i = inputs{envelopes: i.envelopes[:0], calls: i.calls[:0]}
+	clear(i.frames)
+	*i = inputs{envelopes: i.envelopes[:0], calls: i.calls[:0], frames: i.frames[:0]}
 }
 
 // mailbox is a role's only queue. Producers append under a mutex and the role swaps the
@@ -38,6 +45,9 @@ func (i *inputs) resetInputs() {
 // nodes is dropped beyond maxPeerBytes; the rest is bounded by its producers.
 type mailbox struct {
 	maxPeerBytes int
+
+	// hasUrgent is set while an input is not lazy. It changes under mutex.
+	hasUrgent atomic.Bool
 
 	mutex    sync.Mutex
 	pending  inputs
@@ -49,7 +59,7 @@ type mailbox struct {
 func (m *mailbox) pushEnvelopes(role protocol.Role, envelopes []protocol.Envelope) (droppedCount int, isNewlyUrgent bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	wasUrgent := m.pending.isUrgent
+	isUrgent := false
 	for i := range envelopes {
 		switch envelope := &envelopes[i]; {
 		case envelope.To != role || m.isClosed:
@@ -59,10 +69,25 @@ func (m *mailbox) pushEnvelopes(role protocol.Role, envelopes []protocol.Envelop
 			m.pending.envelopes = append(m.pending.envelopes, *envelope)
 			m.pending.peerBytes += int(envelope.Size)
 			// The network role must see a lazy message at once, to know when it is due.
-			m.pending.isUrgent = m.pending.isUrgent || envelope.Route != protocol.RouteLazy || role == protocol.RoleNetwork
+			isUrgent = isUrgent || envelope.Route != protocol.RouteLazy || role == protocol.RoleNetwork
 		}
 	}
-	return droppedCount, m.pending.isUrgent && !wasUrgent
+	return droppedCount, isUrgent && !m.hasUrgent.Swap(true)
+}
+
+// pushFrame queues a frame for the network role, and reports whether there was room.
+func (m *mailbox) pushFrame(from topology.NodeID, frame protocol.Frame) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	pending := &m.pending
+	if m.isClosed || pending.peerBytes >= m.maxPeerBytes {
+		return m.isClosed
+	}
+	pending.frames, pending.peerBytes = append(pending.frames, frame), pending.peerBytes+len(frame.Data)
+	pending.envelopes = append(pending.envelopes,
+		protocol.Envelope{To: protocol.RoleNetwork, Peer: from, Size: int32(len(frame.Data)), Body: &pending.frames[len(pending.frames)-1]})
+	m.hasUrgent.Store(true)
+	return true
 }
 
 // pushCalls queues all calls or none.
@@ -76,13 +101,17 @@ func (m *mailbox) pushCalls(calls []txn.Call) *txn.Error {
 		return errMailboxFull
 	}
 	m.pending.calls = append(m.pending.calls, calls...)
+	m.hasUrgent.Store(true)
 	return nil
 }
 
-func (m *mailbox) isUrgent() bool {
+func (m *mailbox) isUrgent() bool { return m.hasUrgent.Load() }
+
+// getInputBytes estimates the work in the pending inputs.
+func (m *mailbox) getInputBytes() int {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.pending.isUrgent
+	return m.pending.peerBytes + callBytes*len(m.pending.calls)
 }
 
 // swapInputs exchanges the pending inputs with the empty batch.
@@ -90,6 +119,7 @@ func (m *mailbox) swapInputs(batch *inputs) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	*batch, m.pending = m.pending, *batch
+	m.hasUrgent.Store(false)
 }
 
 // rejectInputs makes all later pushes fail.

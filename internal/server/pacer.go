@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -31,15 +30,13 @@ type pacer struct {
 	alarm *hrtimer.Alarm
 
 	isBusy     atomic.Bool
+	isTicking  atomic.Bool  // The end of the tick will wake the roles that have input.
 	polledAt   atomic.Int64 // Every frame that had arrived by then is with its role.
 	frameCount atomic.Int64 // Since windowStart.
 	// tickAt is the deadline of the alarm, or of the tick in progress. mutex orders its changes.
 	tickAt      atomic.Int64
 	mutex       sync.Mutex
 	windowStart time.Duration
-
-	frameMutex sync.Mutex
-	frames     arena.Arena[protocol.Frame]
 }
 
 // getPollTime returns polledAt, unless frames are handled as they arrive.
@@ -67,12 +64,11 @@ func (p *pacer) setAlarm(deadline time.Duration) {
 // receiveFrame is called by the transport, during a tick or in the background.
 func (r *replica) receiveFrame(from topology.NodeID, data []byte) {
 	p := &r.pacer
-	p.frameMutex.Lock()
-	frame := &p.frames.Allocate(1)[0]
-	p.frameMutex.Unlock()
 	now := p.clock.GetMonotonic()
-	*frame = protocol.Frame{Data: data, ReceivedAt: now, Delayed: now-time.Duration(p.tickAt.Load()) > stallThreshold}
-	r.pushEnvelopes(r.runners[protocol.RoleNetwork], []protocol.Envelope{{To: protocol.RoleNetwork, Peer: from, Size: int32(len(data)), Body: frame}})
+	frame := protocol.Frame{Data: data, ReceivedAt: now, Delayed: now-time.Duration(p.tickAt.Load()) > stallThreshold}
+	if !r.runners[protocol.RoleNetwork].mailbox.pushFrame(from, frame) {
+		r.server.metrics.droppedFrames.Inc()
+	}
 	if p.frameCount.Add(1); !p.isBusy.Load() {
 		r.runNetwork()
 	}
@@ -80,30 +76,46 @@ func (r *replica) receiveFrame(from topology.NodeID, data []byte) {
 
 // runPacer ticks until the replica stops.
 func (r *replica) runPacer() {
-	p, transport, network := &r.pacer, r.server.transport, r.runners[protocol.RoleNetwork]
+	p, transport := &r.pacer, r.server.transport
 	defer transport.SetManualPolling(false)
 	for isRunning := true; isRunning && !r.stopping.Load(); isRunning = p.alarm.Wait() {
 		start := p.clock.GetMonotonic()
+		p.isTicking.Store(true)
 		transport.Poll()
-		network.stepMutex.Lock()
-		if network.mailbox.isUrgent() || start >= time.Duration(network.wakeAt.Load()) {
-			r.stepRole(network)
-		}
-		network.stepMutex.Unlock()
-		p.polledAt.Store(int64(start))
-		r.runNetwork()
+		r.stepDueRoles(start)
 		if isBusy := p.measureLoad(start); isBusy != p.isBusy.Swap(isBusy) {
 			transport.SetManualPolling(isBusy)
 		}
+		p.isTicking.Store(false)
 		r.scheduleTick(start)
 	}
 }
 
-// scheduleTick wakes the roles that are due and sets the alarm.
+// stepDueRoles runs the short steps of the tick that began at start.
+func (r *replica) stepDueRoles(start time.Duration) {
+	network, coordinator, ordering := r.runners[protocol.RoleNetwork], r.runners[protocol.RoleCoordinator], r.runners[protocol.RoleOrdering]
+	if start >= time.Duration(coordinator.wakeAt.Load()) { // Its batches share frames with those that are relayed.
+		r.runInline(coordinator, start)
+	}
+	network.stepMutex.Lock()
+	if network.isDue(start) {
+		r.stepRole(network)
+	}
+	network.stepMutex.Unlock()
+	r.pacer.polledAt.Store(int64(start))
+	if ordering.isDue(start) {
+		r.runInline(ordering, start)
+	}
+	if coordinator.mailbox.isUrgent() {
+		r.runInline(coordinator, start)
+	}
+	r.runNetwork()
+}
+
+// scheduleTick sets the alarm and wakes the roles that are due.
 func (r *replica) scheduleTick(start time.Duration) {
 	p := &r.pacer
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	isBusy, next := p.isBusy.Load(), start+loadWindow
 	if isBusy {
 		next = start + tickInterval
@@ -111,7 +123,6 @@ func (r *replica) scheduleTick(start time.Duration) {
 	for _, runner := range r.runners {
 		switch wakeAt := time.Duration(runner.wakeAt.Load()); {
 		case wakeAt <= start && runner.role != protocol.RoleNetwork:
-			runner.wakeRole()
 		case !isBusy:
 			next = min(next, wakeAt)
 		case runner.role == protocol.RoleOrdering && wakeAt < start+tickInterval*3/2: // Align the ticks with the ends of slots.
@@ -119,6 +130,12 @@ func (r *replica) scheduleTick(start time.Duration) {
 		}
 	}
 	p.setAlarm(next)
+	p.mutex.Unlock()
+	for _, runner := range r.runners[protocol.RoleNetwork+1:] {
+		if runner.isDue(start) {
+			r.notifyRole(runner)
+		}
+	}
 }
 
 func (p *pacer) measureLoad(now time.Duration) (isBusy bool) {

@@ -132,8 +132,13 @@ func (r *replica) startWork(body any) (isCompleted bool) {
 
 func (r *replica) appendLog(write *state.LogWrite) {
 	start := time.Now()
-	r.completeRequest(protocol.RoleOrdering, write, r.server.storage.Log.Append(write))
-	r.server.metrics.logSyncSeconds.Observe(time.Since(start).Seconds())
+	err := r.server.storage.Log.Append(write)
+	duration := time.Since(start)
+	if runner := r.runners[protocol.RoleOrdering]; r.checkStorage(err) { // The votes leave from this goroutine.
+		r.pushEnvelopes(runner, []protocol.Envelope{{To: protocol.RoleOrdering, Peer: r.server.self, Body: write}})
+		r.runInline(runner, r.server.clock.GetMonotonic())
+	}
+	r.server.metrics.logSyncSeconds.Observe(duration.Seconds())
 }
 
 func (r *replica) applyWrite(batch *state.WriteBatch) {
@@ -180,6 +185,9 @@ func (r *replica) runLoop(ctx context.Context) error {
 		runner.wakeRole()
 	}
 	goroutines.Wait()
+	ordering := r.runners[protocol.RoleOrdering]
+	ordering.stepMutex.Lock() // The log writer may still be in a step, which submits to the workers.
+	defer ordering.stepMutex.Unlock()
 	return nil
 }
 

@@ -11,9 +11,20 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol/node"
 )
 
-// roleRunner steps one role. Each role has a goroutine of its own, so a saturated one delays no
-// other. The network role's goroutine is the pacer's; and since that role never waits, another
-// that has a message for it steps it directly, which saves a wake-up on every hop.
+// maxInlineBytes is, by role, the input up to which a step runs on the goroutine that has the
+// input. It is 0 for the roles in which a small input can release a large backlog.
+var maxInlineBytes = [protocol.RoleCount]int{protocol.RoleCoordinator: 48 << 10, protocol.RoleOrdering: 512 << 10}
+
+// After a step of longStepDuration, a role stays on its own goroutine for offloadDuration.
+const (
+	longStepDuration = time.Millisecond
+	offloadDuration  = 50 * time.Millisecond
+)
+
+// roleRunner steps one role. Waking a thread costs more than a typical step, so the network role
+// always runs on the goroutine that has input for it, and ordering and the coordinator do while
+// their steps are short. All other steps run on the role's own goroutine, so a saturated role
+// delays no other.
 type roleRunner struct {
 	role    protocol.Role
 	mailbox mailbox
@@ -21,10 +32,16 @@ type roleRunner struct {
 	signal chan struct{}
 	wakeAt atomic.Int64 // Requested by the last step.
 
-	stepMutex   sync.Mutex // Guards the role's state machine and the fields below.
-	batch       inputs
-	steppedAt   time.Duration
-	stepSeconds prometheus.Observer
+	stepMutex    sync.Mutex // Guards the role's state machine and the fields below.
+	batch        inputs
+	steppedAt    time.Duration
+	offloadUntil time.Duration
+	stepSeconds  prometheus.Observer
+}
+
+// isDue reports whether the role has urgent input, or has requested a step by now.
+func (runner *roleRunner) isDue(now time.Duration) bool {
+	return runner.mailbox.isUrgent() || now >= time.Duration(runner.wakeAt.Load())
 }
 
 func (runner *roleRunner) wakeRole() {
@@ -56,6 +73,27 @@ func (r *replica) runNetwork() {
 	}
 }
 
+// runInline steps a role on the calling goroutine, or wakes its own if the step may be long.
+func (r *replica) runInline(runner *roleRunner, now time.Duration) {
+	isDue := true
+	if runner.mailbox.getInputBytes() <= maxInlineBytes[runner.role] && runner.stepMutex.TryLock() {
+		if now >= runner.offloadUntil && !r.stopping.Load() {
+			isDue = r.stepRole(runner)
+		}
+		runner.stepMutex.Unlock()
+	}
+	if isDue {
+		runner.wakeRole()
+	}
+}
+
+// notifyRole makes a role with urgent input run, unless a tick will soon enough.
+func (r *replica) notifyRole(runner *roleRunner) {
+	if maxInlineBytes[runner.role] == 0 || !r.pacer.isBusy.Load() {
+		runner.wakeRole()
+	}
+}
+
 // stepRole passes the pending inputs to a role and dispatches its outputs. It reports whether the
 // role should step again at once. The caller holds runner.stepMutex.
 func (r *replica) stepRole(runner *roleRunner) (isDue bool) {
@@ -81,7 +119,10 @@ func (r *replica) stepRole(runner *roleRunner) (isDue bool) {
 	isDue = r.dispatchOutputs(runner, outputs) || wakeAt <= now.Monotonic
 	clear(outputs)
 	r.pacer.requestTick(wakeAt)
-	runner.stepSeconds.Observe((clock.GetMonotonic() - start).Seconds())
+	end := clock.GetMonotonic()
+	if runner.stepSeconds.Observe((end - start).Seconds()); end-start > longStepDuration {
+		runner.offloadUntil = end + offloadDuration
+	}
 	return isDue
 }
 
@@ -90,19 +131,28 @@ func (r *replica) stepRole(runner *roleRunner) (isDue bool) {
 // completed a request of the role.
 func (r *replica) dispatchOutputs(runner *roleRunner, outputs []protocol.Envelope) (hasCompletion bool) {
 	var receivers [protocol.RoleCount + 1]bool
+	needsNetwork := false // On a busy node, the next tick is soon enough for lazy input.
 	for i := range outputs {
-		if receivers[outputs[i].To] = true; outputs[i].To == protocol.RoleDriver {
-			r.startUrgentWork(&outputs[i])
+		output := &outputs[i]
+		switch receivers[output.To] = true; output.To {
+		case protocol.RoleDriver:
+			r.startUrgentWork(output)
+		case protocol.RoleNetwork:
+			_, isProgress := output.Body.(*protocol.Progress)
+			needsNetwork = needsNetwork || output.Route != protocol.RouteLazy && !isProgress
 		}
 	}
 	for _, receiver := range r.runners {
 		if !receivers[receiver.role] {
 			continue
 		}
-		if isNewlyUrgent := r.pushEnvelopes(receiver, outputs); receiver.role == protocol.RoleNetwork {
-			r.runNetwork()
-		} else if isNewlyUrgent {
-			receiver.wakeRole()
+		switch isNewlyUrgent := r.pushEnvelopes(receiver, outputs); {
+		case receiver.role == protocol.RoleNetwork:
+			if needsNetwork || !r.pacer.isBusy.Load() {
+				r.runNetwork()
+			}
+		case isNewlyUrgent && (runner.role >= protocol.RoleExecution || !r.pacer.isTicking.Load()):
+			r.notifyRole(receiver)
 		}
 	}
 	for i := 0; receivers[protocol.RoleDriver] && i < len(outputs); i++ {
@@ -126,6 +176,6 @@ func (r *replica) pushEnvelopes(receiver *roleRunner, envelopes []protocol.Envel
 // postInput passes body to a role other than the network, from any goroutine.
 func (r *replica) postInput(role protocol.Role, body any) {
 	if runner := r.runners[role]; r.pushEnvelopes(runner, []protocol.Envelope{{To: role, Peer: r.server.self, Body: body}}) {
-		runner.wakeRole()
+		r.notifyRole(runner)
 	}
 }
