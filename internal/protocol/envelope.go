@@ -79,7 +79,8 @@ func GetHandler(message wire.Message) Role {
 }
 
 // Frame is an encoded wire.Frame, between RoleNetwork and the driver. The network may
-// lose, delay, reorder or duplicate it.
+// lose, delay, reorder or duplicate it. One that RoleNetwork emits is valid, with its Data,
+// until that role's next step.
 type Frame struct {
 	Data []byte
 	// ReceivedAt is the monotonic time at which the driver read it. Delayed is set if

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -88,10 +87,7 @@ var messageFactories = [...]func() Message{
 }
 
 // Encoder builds frames in a buffer that it reuses.
-type Encoder struct {
-	coder  coder
-	frames arena.Arena[byte]
-}
+type Encoder struct{ coder coder }
 
 // Append adds message to the frame.
 func (e *Encoder) Append(message Message) {
@@ -108,18 +104,27 @@ func (e *Encoder) Append(message Message) {
 // GetSize returns the size of the frame so far, 0 if it has no messages.
 func (e *Encoder) GetSize() int { return len(e.coder.Data) }
 
-// Finish returns the frame, which must have a message, and starts a new one.
-func (e *Encoder) Finish(sendTime time.Duration) []byte {
-	const maxRetainedBytes = 1 << 20
+// SetBuffer makes an empty Encoder overwrite buffer.
+func (e *Encoder) SetBuffer(buffer []byte) { e.coder.Data = buffer[:0] }
+
+// TakeFrame returns the frame, which must have a message, and gives up the buffer that holds it.
+func (e *Encoder) TakeFrame(sendTime time.Duration) []byte {
 	data := e.coder.Data
 	header := codec.NewEncoder(append(data[:0], FormatVersion))
 	codec.Fixed64(&header, &sendTime)
+	e.coder.Data = nil
+	return data
+}
+
+// Finish returns the frame, which must have a message, in memory of its own.
+func (e *Encoder) Finish(sendTime time.Duration) []byte {
+	const maxRetainedBytes = 1 << 20
+	data := e.TakeFrame(sendTime)
 	if cap(data) > maxRetainedBytes {
-		e.coder.Data = nil
 		return data
 	}
-	e.coder.Data = data[:0]
-	return e.frames.Clone(data)
+	e.SetBuffer(data)
+	return slices.Clone(data)
 }
 
 // Decoder parses frames.

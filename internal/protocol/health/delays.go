@@ -50,14 +50,18 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 	longest := max(sorted[len(sorted)-1], 0)
 	view.NearestRegions, view.Headroom, view.MaxMargin = nearest, 0, max(longest/3, maxLocalMargin)
 	for region, delay := range delays[:len(m.column)] {
-		if delay <= longest {
-			margin := time.Duration(m.tuning.JitterFactor * float64(jitters[region]))
+		margin := time.Duration(m.tuning.JitterFactor * float64(jitters[region]))
+		if m.headrooms[region] = delay + margin + m.tuning.MinMargin + m.localInterval; delay <= longest {
 			view.Headroom = max(view.Headroom, delay+min(margin, view.MaxMargin))
 		}
 	}
 	view.Headroom += m.tuning.MinMargin + m.localInterval // For the relay's hop.
 	m.updateCloseDelay(view)
 }
+
+// GetHeadroom returns the time from sending a batch towards region until the end of a slot
+// for which it nearly always arrives in time.
+func (m *Monitor) GetHeadroom(region int) time.Duration { return m.headrooms[region] }
 
 // findRoundTrip returns the round trip to region, or 0 if it is unknown.
 func (m *Monitor) findRoundTrip(region int) time.Duration {

@@ -60,7 +60,8 @@ type Monitor struct {
 	// row holds the nodes of the region by group, and column the replicas of the group by
 	// region. The elements for this node are unused, but for their congestion and slowUntil.
 	row, column []neighbor
-	delays      [topology.MaxRegionCount]delayWindow // Of the frames from column.
+	delays      [topology.MaxRegionCount]delayWindow   // Of the frames from column.
+	headrooms   [topology.MaxRegionCount]time.Duration // See GetHeadroom.
 
 	progress        wire.Progress
 	progressChanged bool
@@ -235,7 +236,7 @@ func (m *Monitor) getLag(progress *wire.Progress) time.Duration {
 func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.NodeID, interval time.Duration, send SendFunc) {
 	c, view := m.context, m.context.View
 	heartbeat := wire.Heartbeat{
-		Progress: m.progress, Lag: m.getLag(&m.progress), Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
+		Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
 		Evaluator: m.evaluator, Groups: view.Groups,
 	}
 	isColumn := &peers[0] == &m.column[0]
@@ -249,7 +250,6 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 			heartbeat.Health = append(heartbeat.Health, m.judgeGroupPeer(region))
 		}
 	}
-	// Under load, frames are frequent enough that some clock samples wait for none.
 	route := protocol.RouteLazy
 	if c.Now >= m.activeUntil {
 		route = protocol.RouteUrgent
@@ -259,12 +259,18 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 		if node == c.Self {
 			continue
 		}
-		heartbeat.Clock, heartbeat.HearsReceiver = m.clock.NewSample(node), m.isHeard(&peers[index])
+		m.RefreshHeartbeat(node, &heartbeat)
+		heartbeat.HearsReceiver = m.isHeard(&peers[index])
 		if heartbeat.HasDelay = isColumn && m.delays[index].count > 0; heartbeat.HasDelay {
 			heartbeat.Delay, heartbeat.Jitter = m.delays[index].delay-view.CloseDelay, m.delays[index].jitter
 		}
 		send(node, route, &heartbeat)
 	}
+}
+
+// RefreshHeartbeat updates the fields of a heartbeat for node that age while it waits for a frame.
+func (m *Monitor) RefreshHeartbeat(node topology.NodeID, heartbeat *wire.Heartbeat) {
+	heartbeat.Clock, heartbeat.Progress, heartbeat.Lag = m.clock.NewSample(node), m.progress, m.getLag(&m.progress)
 }
 
 // PeerStatus describes the link to one neighbor.

@@ -23,14 +23,16 @@ type Tuning struct {
 	RemoteInterval time.Duration
 	// LazyDelay is how long a lazy message waits for another frame.
 	LazyDelay time.Duration
+	// LazySlack is how early a batch must be to travel lazily. It exceeds LazyDelay.
+	LazySlack time.Duration
 	// SecondRouteBytesPerSecond limits the batches that take a second route.
 	SecondRouteBytesPerSecond float64
 }
 
 // DefaultTuning is the Tuning of a server.
 var DefaultTuning = Tuning{
-	LocalFramesPerSecond: 4000, RemoteInterval: time.Millisecond, LazyDelay: 4 * time.Millisecond,
-	SecondRouteBytesPerSecond: 16 << 20,
+	LocalFramesPerSecond: 4000, RemoteInterval: 2 * time.Millisecond, LazyDelay: 5 * time.Millisecond,
+	LazySlack: 12 * time.Millisecond, SecondRouteBytesPerSecond: 16 << 20,
 }
 
 // GetLocalInterval returns the least time between paced frames to a node of the region.
@@ -53,7 +55,7 @@ type Network struct {
 // New returns a Network that passes heartbeats to monitor, which uses the same context.
 func New(context *protocol.Context, tuning Tuning, monitor *health.Monitor) *Network {
 	n := &Network{context: context, tuning: tuning, monitor: monitor}
-	n.outbox.initBuffers(context, tuning)
+	n.outbox.initBuffers(context, tuning, monitor)
 	return n
 }
 
@@ -75,7 +77,7 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 	}
 }
 
-// Flush emits the frames that are due.
+// Flush emits the frames that are due. They are valid until the role's next step.
 func (n *Network) Flush() {
 	n.monitor.Poll(n.outbox.addMessage)
 	n.outbox.flushBuffers()

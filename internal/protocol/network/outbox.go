@@ -3,25 +3,34 @@ package network
 import (
 	"time"
 
-	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/health"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// frameSplitBytes is the size at which a frame accepts no further message.
-const frameSplitBytes = 256 << 10
+const (
+	// frameSplitBytes is the size at which a frame accepts no further message.
+	frameSplitBytes = 256 << 10
+	// Up to maxFreeBufferCount buffers of up to maxFreeBufferBytes are reused.
+	maxFreeBufferCount = 64
+	maxFreeBufferBytes = 2 * frameSplitBytes
+)
 
 // outbox merges the messages of all roles into one frame per neighbor. A frame costs
 // far more than a message in it, so the frames to each neighbor are paced.
 type outbox struct {
 	context   *protocol.Context
+	monitor   *health.Monitor
 	lazyDelay time.Duration
 	// buffers holds the nodes of the region, then those of the group. Frames leave in
 	// that order, which broadcastBatch relies on.
 	buffers []peerBuffer
 	forward wire.Forward // Scratch.
-	frames  arena.Arena[protocol.Frame]
+	// frames holds the frames of this step, and sent those of the previous one. Their
+	// buffers then move to free, and so are still in the processor's cache when reused.
+	frames, sent []protocol.Frame
+	free         [][]byte
 }
 
 type peerBuffer struct {
@@ -30,10 +39,13 @@ type peerBuffer struct {
 	encoder  wire.Encoder
 	dueAt    time.Duration // protocol.Never while empty.
 	sentAt   time.Duration
+	// heartbeat joins the frame when it leaves, so that its clock sample has not waited.
+	heartbeat    wire.Heartbeat
+	hasHeartbeat bool
 }
 
-func (o *outbox) initBuffers(c *protocol.Context, tuning Tuning) {
-	o.context, o.lazyDelay = c, tuning.LazyDelay
+func (o *outbox) initBuffers(c *protocol.Context, tuning Tuning, monitor *health.Monitor) {
+	o.context, o.monitor, o.lazyDelay = c, monitor, tuning.LazyDelay
 	for group := range c.Layout.GroupCount {
 		o.buffers = append(o.buffers, peerBuffer{peer: c.GetLocalReplica(group), interval: tuning.GetLocalInterval(c.Layout), dueAt: protocol.Never})
 	}
@@ -67,16 +79,26 @@ func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wi
 		dueAt += max(o.lazyDelay, buffer.interval)
 	}
 	buffer.dueAt = min(buffer.dueAt, dueAt)
-	if buffer.encoder.Append(message); buffer.encoder.GetSize() >= frameSplitBytes {
+	if heartbeat, ok := message.(*wire.Heartbeat); ok {
+		buffer.heartbeat, buffer.hasHeartbeat = *heartbeat, true
+	} else if o.encodeMessage(buffer, message); buffer.encoder.GetSize() >= frameSplitBytes {
 		o.finishFrame(buffer)
 	}
+}
+
+func (o *outbox) encodeMessage(buffer *peerBuffer, message wire.Message) {
+	if last := len(o.free) - 1; last >= 0 && buffer.encoder.GetSize() == 0 {
+		buffer.encoder.SetBuffer(o.free[last])
+		o.free[last], o.free = nil, o.free[:last]
+	}
+	buffer.encoder.Append(message)
 }
 
 // emitMessage sends message to any node, at once and in a frame of its own.
 func (o *outbox) emitMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	var encoder wire.Encoder
 	encoder.Append(message)
-	o.emitFrame(to, route, encoder.Finish(0))
+	o.emitFrame(to, route, encoder.TakeFrame(0))
 }
 
 func (o *outbox) finishFrame(buffer *peerBuffer) {
@@ -84,14 +106,17 @@ func (o *outbox) finishFrame(buffer *peerBuffer) {
 	if o.context.View.Synchronized {
 		sendTime = o.context.ClusterTime
 	}
-	buffer.dueAt, buffer.sentAt = protocol.Never, o.context.Now
-	o.emitFrame(buffer.peer, protocol.RoutePaced, buffer.encoder.Finish(sendTime))
+	if buffer.hasHeartbeat {
+		o.monitor.RefreshHeartbeat(buffer.peer, &buffer.heartbeat)
+		o.encodeMessage(buffer, &buffer.heartbeat)
+	}
+	buffer.dueAt, buffer.sentAt, buffer.hasHeartbeat = protocol.Never, o.context.Now, false
+	o.emitFrame(buffer.peer, protocol.RoutePaced, buffer.encoder.TakeFrame(sendTime))
 }
 
 func (o *outbox) emitFrame(to topology.NodeID, route protocol.Route, data []byte) {
-	frame := &o.frames.Allocate(1)[0]
-	frame.Data = data
-	o.context.Emit(protocol.Envelope{To: protocol.RoleDriver, Peer: to, Route: route, Body: frame})
+	o.frames = append(o.frames, protocol.Frame{Data: data})
+	o.context.Emit(protocol.Envelope{To: protocol.RoleDriver, Peer: to, Route: route, Body: &o.frames[len(o.frames)-1]})
 }
 
 func (o *outbox) flushBuffers() {
@@ -102,4 +127,11 @@ func (o *outbox) flushBuffers() {
 			o.context.WakeAt(buffer.dueAt)
 		}
 	}
+	for i := range o.sent {
+		if data := o.sent[i].Data; cap(data) <= maxFreeBufferBytes && len(o.free) < maxFreeBufferCount {
+			o.free = append(o.free, data)
+		}
+	}
+	clear(o.sent)
+	o.frames, o.sent = o.sent[:0], o.frames
 }

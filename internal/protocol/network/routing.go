@@ -99,8 +99,30 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 		}
 	}
 	for i := range forwards {
-		n.startForward(&forwards[i], protocol.RouteUrgent)
+		// Only the second route makes it harmless to pause with the batch in a buffer.
+		if forward := &forwards[i]; forward.Column == c.Group && hasSecondRoute && len(forwards) > 1 {
+			n.distributeForward(forward, protocol.RouteLazy, 0)
+		} else {
+			n.startForward(forward, protocol.RouteUrgent)
+		}
 	}
+}
+
+// chooseRoute returns the route of a hop towards region. A batch that may be lazy is so only
+// while it is early for its slot there, as it is in all but the farthest regions.
+func (n *Network) chooseRoute(message wire.Message, region int, route protocol.Route) protocol.Route {
+	c := n.context
+	batch, isBatch := message.(*wire.Batch)
+	switch {
+	case isBatch && route == protocol.RouteLazy && c.View.Synchronized &&
+		batch.Slot.GetEndTime()-c.ClusterTime-n.monitor.GetHeadroom(region) >= n.tuning.LazySlack:
+		return protocol.RouteLazy
+	case region == c.Region:
+		return protocol.RoutePaced
+	case isBatch:
+		return protocol.RouteUrgent
+	}
+	return route
 }
 
 func (n *Network) startForward(forward *wire.Forward, route protocol.Route) {
@@ -115,7 +137,11 @@ func (n *Network) relayMessage(forward *wire.Forward, size int32) {
 	c := n.context
 	switch {
 	case forward.Column == c.Group:
-		n.distributeForward(forward, protocol.RoutePaced, size)
+		route := protocol.RoutePaced
+		if _, isBatch := forward.Message.(*wire.Batch); isBatch {
+			route = protocol.RouteLazy
+		}
+		n.distributeForward(forward, route, size)
 	case forward.Group == c.Group && forward.Regions == 1<<c.Region:
 		n.deliverMessage(forward.From, forward.Message, size)
 	}
@@ -130,9 +156,9 @@ func (n *Network) distributeForward(forward *wire.Forward, route protocol.Route,
 		}
 		switch {
 		case region != c.Region:
-			n.outbox.addForward(c.GetGroupPeer(region), route, &single)
+			n.outbox.addForward(c.GetGroupPeer(region), n.chooseRoute(forward.Message, region, route), &single)
 		case forward.Group != c.Group:
-			n.outbox.addForward(c.GetLocalReplica(forward.Group), protocol.RoutePaced, &single)
+			n.outbox.addForward(c.GetLocalReplica(forward.Group), n.chooseRoute(forward.Message, region, route), &single)
 		default:
 			n.deliverMessage(forward.From, forward.Message, size)
 			continue

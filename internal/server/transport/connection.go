@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
@@ -50,7 +51,7 @@ func (c *connection) sendFrame(f frame, now time.Duration) {
 	c.lastUsedAt = now
 	c.startDial(now)
 	if c.socket != nil && !c.isWriting && c.kind == kindFrames && len(f.payload) <= maxBatchBytes {
-		if c.appendFrame(c.socket, f) == nil && !c.socket.tryFlush() {
+		if c.countFrame(f); !c.socket.tryWriteFrame(f) {
 			c.startWriter()
 		}
 		return
@@ -60,21 +61,16 @@ func (c *connection) sendFrame(f frame, now time.Duration) {
 		c.peer.transport.counters.droppedFrames.Add(1)
 		return
 	}
+	f.payload = slices.Clone(f.payload)
 	c.queue = append(c.queue, queuedFrame{f, now})
 	c.queuedBytes += f.getWireBytes()
 	c.startWriter()
 }
 
-// appendFrame counts f and buffers it in socket, which it closes on error.
-func (c *connection) appendFrame(socket *socket, f frame) error {
+func (c *connection) countFrame(f frame) {
 	counters := &c.peer.transport.counters
 	counters.sentFrames.Add(1)
 	counters.sentBytes.Add(uint64(f.getWireBytes()))
-	err := socket.appendFrame(f)
-	if err != nil {
-		socket.close()
-	}
-	return err
 }
 
 func (c *connection) popFrame() frame {
@@ -149,7 +145,8 @@ func (c *connection) writeBacklog(socket *socket) {
 			return
 		}
 		for _, f := range batch {
-			if c.appendFrame(socket, f) != nil {
+			if c.countFrame(f); socket.appendFrame(f) != nil {
+				socket.close()
 				return
 			}
 		}

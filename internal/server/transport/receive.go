@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	readBufferBytes = 16 << 10
+	readBufferBytes = 64 << 10
 	// acceptRetryDelay follows a failed accept, as when descriptors are exhausted.
 	acceptRetryDelay = 50 * time.Millisecond
 )

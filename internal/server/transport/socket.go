@@ -39,11 +39,13 @@ type socket struct {
 	progressTimeout time.Duration
 	pending         *bytes.Buffer // From bufferPool; nil while nothing is buffered.
 	header          [headerBytes]byte
+	// unwritten holds the parts that writeDescriptor sends, and afterwards their remainders.
+	unwritten [2][]byte
 }
 
 func (t *Transport) newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: conn, source: conn}
-	s.stream, s.writeDescriptor = s, s.writePending
+	s.stream, s.writeDescriptor = s, s.writeParts
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		s.descriptor, _ = tcp.SyscallConn()
 	}
@@ -96,8 +98,7 @@ func (s *socket) Close() error {
 // appendFrame stamps f and buffers it. It blocks only if the payload exceeds
 // maxBatchBytes.
 func (s *socket) appendFrame(f frame) error {
-	f.sentAt = hrtimer.Now()
-	f.encodeHeader(&s.header)
+	s.stampHeader(&f)
 	if err := s.appendData(s.header[:]); err != nil {
 		return err
 	}
@@ -120,18 +121,48 @@ func (s *socket) appendData(data []byte) error {
 	return err
 }
 
-// tryFlush writes what the kernel accepts at once, and reports whether that was
-// everything. It leaves errors to flush.
-func (s *socket) tryFlush() bool {
-	if s.descriptor == nil || s.descriptor.Control(s.writeDescriptor) != nil || s.pending.Len() > 0 {
-		return false
+// tryWriteFrame writes as much of f as the kernel accepts at once, and reports whether that was
+// everything. It buffers the rest for flushPending. Nothing may be buffered before, and the
+// payload must not exceed maxBatchBytes.
+func (s *socket) tryWriteFrame(f frame) bool {
+	if s.stream != net.Conn(s) { // Encrypted.
+		if s.appendFrame(f) != nil {
+			s.close()
+			return false
+		}
+		s.unwritten[0] = s.pending.Bytes()
+	} else {
+		s.stampHeader(&f)
+		s.unwritten = [2][]byte{s.header[:], f.payload}
 	}
-	s.releaseBuffer()
-	return true
+	if s.descriptor != nil {
+		_ = s.descriptor.Control(s.writeDescriptor) // flushPending meets any error again.
+	}
+	first, second := s.unwritten[0], s.unwritten[1]
+	s.unwritten = [2][]byte{}
+	isWritten := len(first)+len(second) == 0
+	switch {
+	case s.pending != nil && isWritten:
+		s.releaseBuffer()
+	case s.pending != nil:
+		s.pending.Next(s.pending.Len() - len(first))
+	case !isWritten:
+		_, _ = s.appendData(first), s.appendData(second) // A buffer accepts everything.
+	}
+	return isWritten
 }
 
-func (s *socket) writePending(fd uintptr) {
-	s.pending.Next(writeWithoutBlocking(fd, s.pending.Bytes()))
+func (s *socket) writeParts(fd uintptr) {
+	byteCount := writeWithoutBlocking(fd, &s.unwritten)
+	for i, part := range s.unwritten {
+		writtenCount := min(byteCount, len(part))
+		s.unwritten[i], byteCount = part[writtenCount:], byteCount-writtenCount
+	}
+}
+
+func (s *socket) stampHeader(f *frame) {
+	f.sentAt = hrtimer.Now()
+	f.encodeHeader(&s.header)
 }
 
 // flushPending blocks until the kernel has accepted the buffered data.

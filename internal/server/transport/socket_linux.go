@@ -29,9 +29,15 @@ func setSocketOptions(fd uintptr, progressTimeout time.Duration, isRemote bool) 
 
 // writeWithoutBlocking returns the number of bytes written, 0 on any error. The
 // call cannot block, so it is raw: the runtime need not hand off the processor.
-func writeWithoutBlocking(fd uintptr, data []byte) int {
-	byteCount, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, fd,
-		uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
+func writeWithoutBlocking(fd uintptr, parts *[2][]byte) int {
+	var vectors [len(parts)]unix.Iovec
+	for i, part := range parts {
+		vectors[i].Base = unsafe.SliceData(part)
+		vectors[i].SetLen(len(part))
+	}
+	message := unix.Msghdr{Iov: &vectors[0]}
+	message.SetIovlen(len(vectors))
+	byteCount, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, fd, uintptr(unsafe.Pointer(&message)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 	if errno != 0 {
 		return 0
 	}

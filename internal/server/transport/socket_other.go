@@ -8,4 +8,4 @@ import "time"
 func setSocketOptions(uintptr, time.Duration, bool) {}
 
 // writeWithoutBlocking leaves every write to the writer goroutine.
-func writeWithoutBlocking(uintptr, []byte) int { return 0 }
+func writeWithoutBlocking(uintptr, *[2][]byte) int { return 0 }

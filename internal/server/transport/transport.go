@@ -82,7 +82,7 @@ func New(config Config) (*Transport, error) {
 }
 
 // Send transmits a frame or drops it, and never blocks. It usually writes to the
-// socket before it returns. data must not be modified afterwards. Bulk frames
+// socket before it returns, and otherwise copies data. Bulk frames
 // use their own connection, so they delay no others.
 func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 	if len(data) > wire.MaxFrameBytes {

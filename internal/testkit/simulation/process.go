@@ -93,7 +93,7 @@ func (p *process) takeCalls() protocol.Envelope {
 func (p *process) performOutput(output *protocol.Envelope) {
 	switch body := output.Body.(type) {
 	case *protocol.Frame:
-		p.sendFrame(output.Peer, body.Data)
+		p.sendFrame(output.Peer, slices.Clone(body.Data))
 	case *protocol.View:
 		p.view = body
 	case *protocol.Answers:
