@@ -8,7 +8,7 @@ import (
 )
 
 // RunProcess runs a Server as the only work of this process: it also configures
-// the garbage collector and reloads the cluster file on SIGHUP.
+// the Go runtime and reloads the cluster file on SIGHUP.
 func RunProcess(ctx context.Context, options Options) error {
 	// By default the runtime exits when it writes to a standard stream that has no reader.
 	signal.Ignore(syscall.SIGPIPE)
@@ -19,6 +19,7 @@ func RunProcess(ctx context.Context, options Options) error {
 		return err
 	}
 	configureGC(s.cluster.Load().MemoryBudgetMiB)
+	go s.throttleSysmon()
 	if options.OnOpen != nil {
 		options.OnOpen(s)
 	}

@@ -29,12 +29,13 @@ const (
 // replica drives one node.Node until the process stops or a snapshot replaces the store. No
 // step of a role waits for a disk, a peer or a client.
 type replica struct {
-	server    *Server
-	node      *node.Node
-	runners   [protocol.RoleCount]*roleRunner
-	pacer     pacer
-	stopping  atomic.Bool
-	isLagging atomic.Bool
+	server     *Server
+	node       *node.Node
+	runners    [protocol.RoleCount]*roleRunner
+	pacer      pacer
+	stopping   atomic.Bool
+	isLagging  atomic.Bool
+	slowReadAt atomic.Int64 // See observeRead.
 
 	calls callTable // Of the coordinator role.
 	cuts  cutTable
@@ -81,8 +82,12 @@ func newReplica(s *Server, trusted bool) (_ *replica, err error) {
 	}
 	r.logWriter = newWorkerPool(1, r.appendLog)
 	r.storeWriter = newWorkerPool(1, r.applyWrite)
-	r.prefetchers = newWorkerPool(readWorkerCount, func(keys []string) { r.checkStorage(store.Prefetch(keys)) })
+	r.prefetchers = newWorkerPool(readWorkerCount, func(keys []string) {
+		defer r.observeRead(hrtimer.Now())
+		r.checkStorage(store.Prefetch(keys))
+	})
 	r.readers = newWorkerPool(readWorkerCount, func(batch *state.ReadBatch) {
+		defer r.observeRead(hrtimer.Now())
 		r.completeRequest(protocol.RoleExecution, batch, store.Read(batch))
 	})
 	r.recordReader = newWorkerPool(recordWorkerCount, func(read *state.RecordRead) {

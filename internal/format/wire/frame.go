@@ -41,6 +41,7 @@ type Message interface {
 type coder struct {
 	codec.Coder
 	layout topology.Layout
+	memory allocator
 }
 
 type messageKind uint8
@@ -146,6 +147,7 @@ func (d *Decoder) DecodeFrame(data []byte, layout topology.Layout) (*Frame, erro
 		frame.Messages = append(frame.Messages, nil)
 		c.codeMessage(&frame.Messages[len(frame.Messages)-1])
 	}
+	c.memory.finishFrame(len(data))
 	if err := c.Finish(); err != nil {
 		return nil, fmt.Errorf("frame is malformed in message %d: %w", len(frame.Messages), err)
 	}
@@ -175,7 +177,7 @@ func (c *coder) codeMessage(message *Message) {
 		c.Fail(fmt.Errorf("unknown kind %d", kind))
 		return
 	} else {
-		*message = messageFactories[kind]()
+		*message = c.memory.newMessage(kind)
 	}
 	(*message).code(c)
 }

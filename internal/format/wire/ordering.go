@@ -63,6 +63,7 @@ func (b *Ballot) code(c *coder) {
 		b.Last = b.First + span
 	}
 	if span == 0 {
+		c.memory.ids.reserveSlice(c, &b.IDs)
 		codec.SortedSet(&c.Coder, &b.IDs)
 		if b.Kind == Confirm {
 			codec.SortedSet(&c.Coder, &b.Unsure)
@@ -81,6 +82,7 @@ func (*Consensus) getKind() messageKind { return kindConsensus }
 
 func (m *Consensus) code(c *coder) {
 	m.Generation.code(c)
+	c.memory.ballots.reserveSlice(c, &m.Ballots)
 	codec.Length(&c.Coder, &m.Ballots)
 	for i := range m.Ballots {
 		m.Ballots[i].code(c)

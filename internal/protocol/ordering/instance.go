@@ -268,5 +268,8 @@ func appendBallot(ballots []wire.Ballot, ballot wire.Ballot) []wire.Ballot {
 			return ballots
 		}
 	}
+	if ballots == nil { // A vote and a confirm, each for a slot and the empty ones before it.
+		ballots = make([]wire.Ballot, 0, 4)
+	}
 	return append(ballots, ballot)
 }

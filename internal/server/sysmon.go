@@ -1,0 +1,42 @@
+package server
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
+)
+
+// The Go runtime's monitor thread, sysmon, sleeps while all processors are idle. The next system
+// call wakes it, and it then polls every 20 µs, throughout every fsync of the vote log. That is up
+// to half of a busy node's context switches. While one processor never becomes idle, sysmon backs
+// off to one poll per 10 ms instead. journal/wakeups.md has the figures.
+const (
+	// processorHoldDuration is below the 10 ms after which sysmon takes a processor back.
+	processorHoldDuration = 8 * time.Millisecond
+	// reservedProcessorCount makes up for that processor, and for the one that the vote log's
+	// fsync then keeps.
+	reservedProcessorCount = 2
+	// Reads that wait for the disk need sysmon to take their processors. So it is left alone for
+	// slowReadTimeout after a storage read that took slowReadDuration.
+	slowReadDuration = 2 * time.Millisecond
+	slowReadTimeout  = 200 * time.Millisecond
+)
+
+// throttleSysmon holds a processor while the node is busy, until the server stops.
+func (s *Server) throttleSysmon() {
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + reservedProcessorCount)
+	for sleepContext(s.ctx, statusInterval) {
+		for r := s.replica.Load(); r != nil && !r.stopping.Load() && r.pacer.isBusy.Load() &&
+			hrtimer.Now()-time.Duration(r.slowReadAt.Load()) > slowReadTimeout; runtime.Gosched() {
+			hrtimer.SleepInSystemCall(processorHoldDuration)
+		}
+	}
+}
+
+// observeRead ends a storage read that began at start, an hrtimer.Now.
+func (r *replica) observeRead(start time.Duration) {
+	if now := hrtimer.Now(); now-start >= slowReadDuration {
+		r.slowReadAt.Store(int64(now))
+	}
+}
