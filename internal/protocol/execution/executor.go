@@ -24,7 +24,7 @@ type Tuning struct {
 	// ShareSpan is the distance between two attempts of a partition below which they count
 	// as a chain.
 	ShareSpan time.Duration
-	// ShareDelay is how long a blocked task waits for a sign that another group blocks it too.
+	// ShareDelay is how long a task may be blocked before it counts as part of a chain.
 	ShareDelay time.Duration
 	// PullDelay is how long a report may be missing before it is requested.
 	PullDelay time.Duration
@@ -82,7 +82,7 @@ type Executor struct {
 	catchUp      catchUp
 	congestion   congestion
 	hot          hotPartitions
-	pullTimer    protocol.Timer
+	puller       puller
 
 	progress       protocol.Progress // As last posted.
 	progressMemory arena.Arena[protocol.Progress]
@@ -97,6 +97,7 @@ func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending [
 		outbox:       newOutbox(context.Layout),
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
 		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
+		puller:       puller{extraSlots: make([]int, context.Layout.GroupCount)},
 		records:      recordServer{outstanding: map[uint64]recordQuery{}},
 	}
 	if err := e.restoreDeferred(pending); err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -38,7 +37,7 @@ func postCommit(t *testing.T, client *http.Client, url, body string, headers ...
 }
 
 func startHTTPServer(t *testing.T, backend *apitest.Backend) *httptest.Server {
-	server := httptest.NewServer(api.NewService(backend).NewHTTPHandler())
+	server := httptest.NewServer(apitest.StartServer(t, apitest.Listen(t), backend).Service.NewHTTPHandler())
 	t.Cleanup(server.Close)
 	return server
 }
@@ -71,6 +70,8 @@ func TestHTTPRefusalsNeverReachTheBackend(t *testing.T) {
 	}{
 		{"misspelled field", `{"condition": []}`, nil, http.StatusBadRequest, "unknown field"},
 		{"long key", `{"operations": [{"get": {"key": "` + strings.Repeat("k", 5000) + `"}}]}`, nil, http.StatusBadRequest, "the limit is 4096"},
+		{"many operations", `{"operations": [` + strings.Repeat("{},", 1<<20) + `{}]}`, nil, http.StatusBadRequest, "more than 1024"},
+		{"braces in a key", `{"operations": [{"get": {"key": "` + strings.Repeat(`\"{`, 5000) + `"}}]}`, nil, http.StatusBadRequest, "the limit is 4096"},
 		{"long body", strings.Repeat(" ", 8<<20+1), nil, http.StatusBadRequest, "body exceeds the limit"},
 		{"form content type", writeJSON, []string{"Content-Type", "text/plain"}, http.StatusBadRequest, "expected application/json"},
 		{"cross-site fetch", writeJSON, []string{"Sec-Fetch-Site", "cross-site"}, http.StatusForbidden, "cross-origin"},

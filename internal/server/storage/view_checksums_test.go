@@ -1,10 +1,10 @@
 package storage
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,30 +56,35 @@ func TestSpanChecksumsLocateEveryKindOfDifference(t *testing.T) {
 	}
 }
 
-// Time is simulated, so the counts do not depend on the machine.
-func TestFrequentCutsAddNoFlush(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const duration, batchInterval, batchesPerCut = 10 * time.Minute, 100 * time.Millisecond, 50
-		options, flushCount := newTestOptions(vfs.NewMem()), 0
-		options.FlushInterval, options.OnDurable = DefaultFlushInterval, func(state.Slot) { flushCount++ }
-		storage := openTestStorage(t, options)
-		errs := make(chan error, duration/batchInterval/batchesPerCut)
-		for slot := range state.Slot(duration / batchInterval) {
-			time.Sleep(batchInterval)
-			view, err := storage.Store.Apply(&state.WriteBatch{AppliedSlot: slot + 1, Cut: slot%batchesPerCut == 0})
-			require.NoError(t, err)
-			if view != nil {
-				go func() {
-					defer view.Close()
-					_, _, err := view.ComputeSpanChecksums(t.Context(), SpanStart{}, 1<<20, time.Second)
-					errs <- err
-				}()
-			}
+func TestCutAndItsChecksumsRequestNoFlush(t *testing.T) {
+	store := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	view, err := store.Apply(&state.WriteBatch{AppliedSlot: 1, Cut: true})
+	require.NoError(t, err)
+	defer view.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 4*minFlushGap)
+	defer cancel()
+	_, _, err = view.ComputeSpanChecksums(ctx, SpanStart{}, 1<<20, time.Millisecond)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Zero(t, store.GetDurableSlot())
+}
+
+// A full write buffer starts the flushes, and each ends before the next batch.
+func TestCutMovesTheEndOfAFlushAndAddsNone(t *testing.T) {
+	var durableSlots []state.Slot
+	options := newTestOptions(vfs.NewMem())
+	options.OnDurable = func(slot state.Slot) { durableSlots = append(durableSlots, slot) }
+	storage := openTestStorage(t, options)
+	buffer := storage.Store.engine.Load().memory.buffer
+	for slot := state.Slot(1); slot <= 30; slot++ {
+		view, err := storage.Store.Apply(&state.WriteBatch{AppliedSlot: slot, Cut: slot == 15, Entries: []state.Entry{
+			{Key: fmt.Sprint(slot), Value: make([]byte, buffer.getFlushBytes()/10), Version: 1}}})
+		require.NoError(t, err)
+		if view != nil {
+			view.Close()
 		}
-		for range cap(errs) {
-			require.NoError(t, <-errs)
-		}
-		require.NoError(t, storage.Close())
-		require.InEpsilon(t, float64(duration/DefaultFlushInterval), flushCount, 0.1)
-	})
+		require.Eventually(t, func() bool { return buffer.unflushedBytes.Load() < buffer.getFlushBytes() }, time.Minute, time.Millisecond)
+	}
+	require.NoError(t, storage.Close())
+	period := durableSlots[0]
+	require.Equal(t, []state.Slot{period, 15, 15 + period, 30}, durableSlots)
 }
