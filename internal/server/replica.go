@@ -29,12 +29,13 @@ const (
 // replica drives one node.Node until the process stops or a snapshot replaces the store. No
 // step of a role waits for a disk, a peer or a client.
 type replica struct {
-	server    *Server
-	node      *node.Node
-	runners   [protocol.RoleCount]*roleRunner
-	pacer     pacer
-	stopping  atomic.Bool
-	isLagging atomic.Bool
+	server     *Server
+	node       *node.Node
+	runners    [protocol.RoleCount]*roleRunner
+	pacer      pacer
+	stopping   atomic.Bool
+	isLagging  atomic.Bool
+	slowReadAt atomic.Int64 // See observeRead.
 
 	calls callTable // Of the coordinator role.
 	cuts  cutTable
@@ -81,8 +82,12 @@ func newReplica(s *Server, trusted bool) (_ *replica, err error) {
 	}
 	r.logWriter = newWorkerPool(1, r.appendLog)
 	r.storeWriter = newWorkerPool(1, r.applyWrite)
-	r.prefetchers = newWorkerPool(readWorkerCount, func(keys []string) { r.checkStorage(store.Prefetch(keys)) })
+	r.prefetchers = newWorkerPool(readWorkerCount, func(keys []string) {
+		defer r.observeRead(hrtimer.Now())
+		r.checkStorage(store.Prefetch(keys))
+	})
 	r.readers = newWorkerPool(readWorkerCount, func(batch *state.ReadBatch) {
+		defer r.observeRead(hrtimer.Now())
 		r.completeRequest(protocol.RoleExecution, batch, store.Read(batch))
 	})
 	r.recordReader = newWorkerPool(recordWorkerCount, func(read *state.RecordRead) {
@@ -132,8 +137,13 @@ func (r *replica) startWork(body any) (isCompleted bool) {
 
 func (r *replica) appendLog(write *state.LogWrite) {
 	start := time.Now()
-	r.completeRequest(protocol.RoleOrdering, write, r.server.storage.Log.Append(write))
-	r.server.metrics.logSyncSeconds.Observe(time.Since(start).Seconds())
+	err := r.server.storage.Log.Append(write)
+	duration := time.Since(start)
+	if runner := r.runners[protocol.RoleOrdering]; r.checkStorage(err) { // The votes leave from this goroutine.
+		r.pushEnvelopes(runner, []protocol.Envelope{{To: protocol.RoleOrdering, Peer: r.server.self, Body: write}})
+		r.runInline(runner, r.server.clock.GetMonotonic())
+	}
+	r.server.metrics.logSyncSeconds.Observe(duration.Seconds())
 }
 
 func (r *replica) applyWrite(batch *state.WriteBatch) {
@@ -180,6 +190,9 @@ func (r *replica) runLoop(ctx context.Context) error {
 		runner.wakeRole()
 	}
 	goroutines.Wait()
+	ordering := r.runners[protocol.RoleOrdering]
+	ordering.stepMutex.Lock() // The log writer may still be in a step, which submits to the workers.
+	defer ordering.stepMutex.Unlock()
 	return nil
 }
 
