@@ -32,6 +32,7 @@ const (
 var (
 	errGroupOverloaded     = newRefusal(txn.CodeOverloaded, "a replica group of the request is overloaded", overloadRetryAfter)
 	errPartitionOverloaded = newRefusal(txn.CodeOverloaded, "a partition of the request is overloaded", overloadRetryAfter)
+	errResponsesOverloaded = newRefusal(txn.CodeOverloaded, "the node awaits too many large responses", overloadRetryAfter)
 	errPartitionBlocked    = newRefusal(txn.CodeUnavailable, "a partition of the request waits for a transaction whose other group is unavailable", unavailableRetryAfter)
 	errDraining            = newRefusal(txn.CodeUnavailable, "the node is draining", 0)
 	errStarting            = newRefusal(txn.CodeUnavailable, "the node has not synchronized its clock", unavailableRetryAfter)
@@ -52,7 +53,10 @@ type admission struct {
 	// blocked partition; those are too many for windows.
 	congestion []*wire.Congestion
 	hasBlocked bool
-	adjustedAt time.Duration
+	// responses limits the calls with large responses, which thus cause no refusal of others.
+	responses     window
+	responseSizes responseSizes
+	adjustedAt    time.Duration
 }
 
 // window limits one resource. By Little's law, the limit of a congested one is its
@@ -66,7 +70,7 @@ type window struct {
 }
 
 func newAdmission(context *protocol.Context, tuning Tuning) admission {
-	return admission{groups: slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount), adjustedAt: context.Now}
+	return admission{groups: slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount), responses: window{limit: baseResponseWindow}, adjustedAt: context.Now}
 }
 
 // getBaseWindow returns the least window of a group that is not congested. A request touches about
@@ -76,7 +80,7 @@ func getBaseWindow(context *protocol.Context, tuning Tuning) int {
 }
 
 // getCost returns 1 for a small request.
-func getCost(plan *txn.Plan) int { return 1 + plan.Size/4096 + len(plan.Keys)/16 }
+func getCost(plan *txn.Plan) int { return 1 + plan.Size/costUnitBytes + len(plan.Keys)/16 }
 
 // visitWindows calls visit with each window that limits plan; twice with that of a
 // partition that has two of its keys.
@@ -101,11 +105,18 @@ func (a *admission) addCall(pending *call) {
 }
 
 func (a *admission) removeCall(pending *call, isAnswered bool) {
+	a.responses.inFlight -= pending.responseCost
 	a.visitWindows(&pending.plan, func(w *window, _ bool) {
 		if w.inFlight -= pending.cost; isAnswered {
 			w.completed[0] += pending.cost
 		}
 	})
+}
+
+// recordResponse follows the result of pending, which has size bytes.
+func (a *admission) recordResponse(pending *call, size int) {
+	a.responses.completed[0] += size / costUnitBytes
+	a.responseSizes.recordResponse(pending.shape, size)
 }
 
 // admitCall counts a call as in flight, or returns the reason to refuse it. A request for
@@ -120,6 +131,9 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 			err = errPartitionOverloaded
 		}
 	})
+	if w := &c.admission.responses; err == nil && pending.responseCost > 0 && w.inFlight >= w.limit {
+		err = errResponsesOverloaded
+	}
 	if c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) {
 		err = errPartitionBlocked
 	}
@@ -129,6 +143,7 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	switch {
 	case err == nil:
 		c.admission.addCall(pending)
+		c.admission.responses.inFlight += pending.responseCost
 	case err.Code == txn.CodeOverloaded:
 		c.context.Counters[protocol.CallsRefusedOverloaded]++
 	default:
@@ -167,7 +182,7 @@ func (c *Coordinator) getCongestedLag() time.Duration {
 // isBacklogged reports whether a participant of the call is known to be behind.
 func (c *Coordinator) isBacklogged(pending *call) (isBacklogged bool) {
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) { isBacklogged = isBacklogged || !isGroup })
-	return isBacklogged || slices.ContainsFunc(pending.plan.Groups, func(group int) bool {
+	return isBacklogged || c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) || slices.ContainsFunc(pending.plan.Groups, func(group int) bool {
 		return c.context.View.Groups[group].Lag-c.getSlowPathDelay(group) > c.getCongestedLag() || c.context.IsGroupBlocked(group)
 	})
 }
@@ -180,12 +195,16 @@ func (c *Coordinator) adjustWindows() {
 	}
 	a.adjustedAt = context.Now
 	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()
+	takeSustainable := func(w *window, excused time.Duration) int {
+		completed := w.completed[0] + w.completed[1]
+		w.completed = [2]int{0, w.completed[0]}
+		return int(float64(completed) * float64(usualLatency+excused+c.tuning.QueueAllowance) / float64(elapsed+adjustInterval))
+	}
 	adjust := func(w *window, lag, excused time.Duration, minLimit int) {
 		if lag-excused > c.getCongestedLag() {
 			w.congestedUntil = context.Now + congestionHold
 		}
-		sustainable := int(float64(w.completed[0]+w.completed[1]) * float64(usualLatency+excused+c.tuning.QueueAllowance) / float64(elapsed+adjustInterval))
-		if w.completed = [2]int{0, w.completed[0]}; context.Now < w.congestedUntil {
+		if sustainable := takeSustainable(w, excused); context.Now < w.congestedUntil {
 			// The rate is a poor measure just after a stall, so the limit falls gradually.
 			w.limit = max(minLimit+sustainable, min(w.limit, w.inFlight)*3/4)
 		} else {
@@ -198,6 +217,7 @@ func (c *Coordinator) adjustWindows() {
 		adjust(&a.groups[group], context.View.Groups[group].Lag, excused, minGroupWindow)
 		maxExcused = max(maxExcused, excused)
 	}
+	a.responses.limit = baseResponseWindow + takeSustainable(&a.responses, maxExcused)
 	partitions, hasNewWindow := map[uint64]*window(nil), false
 	a.congestion, a.hasBlocked = context.View.Congestion, false
 	for _, congestion := range a.congestion {

@@ -58,7 +58,8 @@ type call struct {
 // callState is the part of a call that is zeroed for reuse.
 type callState struct {
 	token                 any
-	cost                  int
+	shape                 outputShape
+	cost, responseCost    int
 	submittedAt, deadline time.Duration
 	attemptCount          int
 	// lead is how far a participant's closed slots were found to be ahead of this node's clock.
@@ -154,7 +155,9 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	}
 	now, pending := c.context.Now, c.freeCalls.Get()
 	c.planner.BuildPlan(&pending.plan, submitted.Request, c.context.Layout)
+	shape := getOutputShape(&pending.plan)
 	pending.callState = callState{
+		shape: shape, responseCost: c.admission.responseSizes.estimateCost(shape),
 		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan),
 		submittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
 	}
@@ -244,6 +247,7 @@ func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom ti
 	trace := result.Trace
 	trace.Headroom, trace.Remote, trace.AttemptCount = headroom, remote, pending.attemptCount
 	c.context.Counters[protocol.CallsAnswered]++
+	c.admission.recordResponse(pending, len(result.Data))
 	c.finishCall(pending, txn.Reply{Result: decoded, Trace: trace})
 }
 

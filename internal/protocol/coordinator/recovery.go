@@ -30,6 +30,14 @@ const (
 type recovery struct {
 	pollTimer               protocol.Timer
 	retryBudget, pullBudget protocol.TokenBucket
+	responseBudget          protocol.TokenBucket // For both, if the response is large.
+}
+
+// takeBudget reports whether the work for pending may be duplicated.
+func (c *Coordinator) takeBudget(budget *protocol.TokenBucket, pending *call) bool {
+	cost := c.admission.responseSizes.estimateCost(pending.shape)
+	return (cost == 0 || c.recovery.responseBudget.Take(c.context.Now, cost, baseResponseWindow, baseResponseWindow)) &&
+		budget.Take(c.context.Now, pending.cost, duplicateCostPerSecond, duplicateBurstCost)
 }
 
 // groupNotices records which replicas of a group found a batch late.
@@ -74,7 +82,7 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 // restampCall adds an attempt beside that in b, unless there is a later one.
 func (c *Coordinator) restampCall(pending *call, b *batch) {
 	if !pending.queued && pending.attempts[len(pending.attempts)-1].batch == b && pending.attemptCount < maxAttemptCount &&
-		c.recovery.retryBudget.Take(c.context.Now, pending.cost, duplicateCostPerSecond, duplicateBurstCost) {
+		c.takeBudget(&c.recovery.retryBudget, pending) {
 		c.enqueueCall(pending)
 	}
 }
@@ -123,7 +131,7 @@ func (c *Coordinator) pollBatch(b *batch) {
 		if overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) {
 			c.restampCall(pending, b)
 		}
-		if c.recovery.pullBudget.Take(now, pending.cost, duplicateCostPerSecond, duplicateBurstCost) {
+		if c.takeBudget(&c.recovery.pullBudget, pending) {
 			context.Counters[protocol.ResultPulls]++
 			if pulls == nil {
 				pulls = map[int]*wire.Pull{}

@@ -348,7 +348,7 @@ func (e *Executor) finishTask(t *task) {
 	}
 	e.wakeShareWaiters(t)
 	if t.slot.unresolvedCount--; t.isLarge {
-		e.finishLargeTask(t)
+		e.finishReading(t, 0)
 	}
 	if e.resolvedSize += t.size; t.isDeferred {
 		e.collectDeferred(t)

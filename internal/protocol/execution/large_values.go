@@ -137,8 +137,18 @@ func (e *Executor) startLargeTask() bool {
 	t.isWaiting, t.isReading, t.isLarge = false, true, true
 	th.size, th.readingBytes = th.size+t.getReservedSize(), th.readingBytes+int(t.readBytes)
 	e.addBacklog(t, t.getReservedSize())
+	e.expeditePulls(t.slot)
 	e.scheduleTask(t)
 	return true
+}
+
+// mayHoldLargeReport reports whether t should keep another group's large report. Otherwise it is
+// pulled again when t starts. A replica that is ahead must not fill the backlog for later tasks.
+func (e *Executor) mayHoldLargeReport(t *task) bool {
+	const nextTaskCount = 8
+	waiting := e.throttle.waiting
+	isNext := t.isWaiting && (len(waiting) <= nextTaskCount || t.Ref.Compare(waiting[nextTaskCount].ref) < 0)
+	return t.stage != stageQueued || t.isLarge || isNext && e.hasCapacity() || e.backlogSize < e.getMaxBacklogSize()/2
 }
 
 // finishReading follows the report of a large task, which has size bytes, or its resolution without
@@ -155,14 +165,12 @@ func (e *Executor) finishReading(t *task, size int) {
 	}
 }
 
-// finishLargeTask follows the resolution of t. Its slot is advancing, so the next pull is neither
-// needed at once nor a repetition.
-func (e *Executor) finishLargeTask(t *task) {
-	e.finishReading(t, 0)
-	s, pullAt := t.slot, e.context.Now+e.tuning.PullDelay
+// expeditePulls ends the backoff of the pulls for a slot in which a large task has started.
+func (e *Executor) expeditePulls(s *slotState) {
+	pullAt := e.context.Now + e.tuning.PullDelay
 	s.nextScanAt = min(s.nextScanAt, pullAt)
 	for i := range s.pulls {
-		s.pulls[i].repeatAt = pullAt
+		s.pulls[i].repeatAt = min(s.pulls[i].repeatAt, pullAt)
 	}
 }
 

@@ -126,9 +126,17 @@ func (run *randomRun) applyWrite(r *replica) {
 	})
 }
 
+func hasLargeOutput(result *txn.Result) bool {
+	return result != nil && slices.ContainsFunc(result.Operations, func(output txn.OperationResult) bool {
+		return len(output.Value) >= len(largeValue) || (&txn.ScanResult{Rows: output.Rows}).GetSize() >= len(largeValue)
+	})
+}
+
 func (run *randomRun) checkFinalState() {
 	for _, attempt := range run.attempts {
 		isResultDue := attempt.isIncluded(attempt.plan.Groups[0]) && attempt.batch.hasAllResultRegions && !attempt.wasDeferred
+		// Only the coordinator's own region sends a large result unasked, and that may take effects instead.
+		isResultDue = isResultDue && !hasLargeOutput(attempt.result)
 		require.True(run.t, attempt.answered || !isResultDue, "attempt %v has no result", attempt.Ref)
 	}
 	for _, r := range run.replicas {

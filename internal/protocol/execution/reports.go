@@ -88,8 +88,7 @@ func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) boo
 		return false
 	}
 	t := s.tasks[index]
-	// A large report that cannot be used yet is pulled again when there is memory for it.
-	if t == nil || len(report.Data) >= largeReadBytes && t.stage == stageQueued && !t.isLarge && !e.hasCapacity() {
+	if t == nil || len(report.Data) >= largeReadBytes && !e.mayHoldLargeReport(t) {
 		return false
 	}
 	switch {
