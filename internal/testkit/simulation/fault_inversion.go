@@ -29,7 +29,7 @@ func (f *faultInjector) injectTimestampInversion(h *host) bool {
 		f.sendCall(coordinator, &call{request: f.newRequest(txn.Request{Operations: operations}, coordinator), onReply: onReply})
 	}
 	f.scheduleUnlessStopped(f.drawUniform(400*millisecond, 800*millisecond), func() {
-		send(otherGroup, nil, txn.Operation{Kind: txn.Get, Key: otherKey}, txn.Operation{Kind: txn.Get, Key: lateKey})
+		send(otherGroup, nil, txn.Operation{Kind: txn.Get, Key: lateKey}, txn.Operation{Kind: txn.Get, Key: otherKey})
 		f.scheduleUnlessStopped(50*millisecond, func() {
 			send(otherGroup, func() { send(lateGroup, nil, txn.Operation{Kind: txn.Add, Key: lateKey, Delta: 1}) }, txn.Operation{Kind: txn.Add, Key: otherKey, Delta: 1})
 		})

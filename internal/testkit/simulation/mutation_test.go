@@ -30,16 +30,17 @@ var plantedBugs = []struct {
 		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: header.Generation, Ballots: log.ballots})
 		for i := range log.ballots { r.countBallot(&log.ballots[i]) }`,
 	), safetyFailure},
-	{"report precedes the resolution of an earlier read", newEdits("execution/executor.go",
-		"e.emitReport(t)\n", "e.emitReport(t)\nfor i := 0; i < len(t.links) && t.program.ReadOnly; i++ { e.removeLink(&t.links[i]) }\n",
-		"t.stage = stageResolved\n", "hasLeft := t.program.ReadOnly && t.stage == stageReported\nt.stage = stageResolved\n",
-		"\t\te.removeLink(&t.links[i])\n", "if !hasLeft { e.removeLink(&t.links[i]) }\n",
+	{"report precedes the resolution of an earlier read", newEdits("execution/queue.go", "\tp.tail = link\n", `
+		ahead := p.tail
+		for ahead != nil && ahead.readOnly && ahead.task.stage == stageReported && ahead.task.program.Participant != 0 { ahead = ahead.previous }
+		link.granted, p.tail = link.granted || ahead == nil, link
+		`,
 	), `not strictly serializable: cycle`},
 	{"old disk is trusted", newEdits("ordering/recovery.go", "if message.Trusted {", "if message.Trusted || message.Complete {"), safetyFailure},
 	{"duplicate check is skipped", newEdits("../txn/report.go", "if len(input.StoredResult) > 0 {", "if false {"), `applied twice`},
 	{"delivery gate ignores an undecided batch", newEdits("ordering/delivery.go", "Undecided: !isDecided}", "Undecided: !isDecided && false}"), safetyFailure},
 	{"excluded candidate counts towards versions", newEdits("execution/effects.go", "if t.isExcluded {\n", "if t.isExcluded {\ne.assignVersion(t)\n"), safetyFailure},
-	{"deferred attempt is not restored", newEdits("execution/executor.go", "e.restoreDeferred(pending)", "e.restoreDeferred(nil)"), safetyFailure + `|has resolved slot`},
+	{"deferred attempt is not restored", newEdits("execution/executor.go", "e.restoreDeferred(pending)", "e.restoreDeferred(nil)"), safetyFailure},
 	{"evaluator derives before its predecessors have all reports", newEdits("evaluator/evaluator.go",
 		"if getFinishedPart(d.Predecessors[t.finishedCount]) == nil {", "if false {"), `premature report`},
 	{"effects are applied out of queue order", newEdits("execution/task.go",
