@@ -1,0 +1,96 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// crashMajority crashes the replicas of group in the last three of five regions.
+func (s *script) crashMajority(group int) {
+	for _, h := range s.getReplicas(group)[2:] {
+		s.crashHost(h, 0)
+	}
+}
+
+// The writes of each round are many times what the execution queue holds.
+func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
+	t.Parallel()
+	smallProfile := newWorldProfile(2)
+	smallProfile.Settings.QueueBytes = 2 << 20
+	runScript(t, smallProfile, func(s *script) {
+		healthy, inFlight := s.getReplicas(0), s.newIncrement()
+		s.warmUp()
+		s.runFor(time.Second) // No other attempt is in flight.
+		s.sendCall(healthy[0], &call{request: inFlight})
+		s.runFor(20 * millisecond)
+		s.crashMajority(1)
+		for range 2 {
+			writes := s.startLoad(healthy, 1000, 4*time.Second, func() txn.Request { return newTransfer(s.drawAccount(0)) })
+			s.requireWithin(contractRatio, writes.summarizeCalls())
+			for _, h := range healthy {
+				require.Len(t, h.disk.visible.pending, 1)
+			}
+			blocked := s.sendCall(healthy[1], &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), healthy[1])})
+			require.Equal(t, txn.CodeUnavailable, s.waitForReply(blocked).Err.Code)
+
+			for _, h := range healthy {
+				s.crashHost(h, 0)
+			}
+			for _, h := range healthy {
+				s.restartHost(h)
+			}
+			s.runFor(3 * time.Second)
+		}
+		s.healCluster()
+		s.waitUntilReady()
+		s.runFor(3 * time.Second)
+		s.commitOnce(healthy[0], inFlight)
+		require.Equal(t, 1, s.readCounter(healthy[0]))
+	})
+}
+
+func TestGroupWithoutQuorumIsRefusedByEveryNode(t *testing.T) {
+	runWorldScript(t, 3, func(s *script) {
+		s.crashMajority(1)
+		s.runFor(2 * time.Second)
+		for range 10 {
+			for _, h := range s.excludeHosts(s.getReplicas(1)[2:]...) {
+				refused := s.sendCall(h, &call{request: s.newIncrement()})
+				require.Equal(t, txn.CodeUnavailable, s.waitForReply(refused).Err.Code)
+				require.Less(t, refused.replyTime-refused.request.invokeTime, 5*millisecond, "node %d stamps the call", h.id)
+			}
+			s.runFor(300 * millisecond)
+		}
+	})
+}
+
+func TestNodeThatCannotSendIsNotReady(t *testing.T) {
+	runWorldScript(t, 2, func(s *script) {
+		s.network.blockLinks(func(from, _ topology.NodeID) bool { return from == 0 })
+		s.runFor(time.Second)
+		for range 10 {
+			for _, h := range s.hosts {
+				require.Equal(t, h.id != 0, h.process.node.GetStatus().Ready, "node %d", h.id)
+			}
+			s.runFor(300 * millisecond)
+		}
+	})
+}
+
+// No group has a running replica in both of the regions 0 and 2.
+func TestMajoritiesWithoutCommonColumnCommit(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		crashed := []*host{s.getHost(2, 0), s.getHost(0, 1)}
+		for _, h := range crashed {
+			s.crashHost(h, 0)
+		}
+		s.runFor(time.Second)
+		require.Less(t, s.measureMaxLatency(s.excludeHosts(crashed...), 50*millisecond, 2*time.Second), maxLatency)
+	})
+}
