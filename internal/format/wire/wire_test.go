@@ -85,7 +85,7 @@ func listMessages() []wire.Message {
 			Evaluator: wire.EvaluatorChoice{Epoch: 9, Group: 1}, Health: []wire.Health{wire.Slow, wire.Silent},
 			Groups: []wire.GroupStatus{{MajorityDurable: 1}, {Frontier: 2, Lag: 3}},
 		},
-		&wire.RecordRequest{After: 4, MaxBytes: 5}, &wire.Records{After: 4, Compacted: true},
+		&wire.RecordRequest{After: 4, Through: 6, MaxBytes: 5}, &wire.Records{After: 4, Compacted: true},
 		&wire.Records{After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: encodeRecord(newRecordEntries())}}},
 		&wire.LateNotice{Ref: ref, Lateness: -1, Closed: 2}, &wire.Subscription{After: 3, EvaluatorGroup: 1},
 		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1 << 63, Delay: 4}}},

@@ -4,7 +4,6 @@ package protocoltest
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
@@ -58,13 +57,9 @@ func AdvanceTime(context *protocol.Context, duration time.Duration) {
 	}
 }
 
-// encoders saves the allocation of an arena for each frame.
-var encoders = sync.Pool{New: func() any { return new(wire.Encoder) }}
-
 // EncodeFrame returns the frame that holds messages.
 func EncodeFrame(sendTime time.Duration, messages ...wire.Message) []byte {
-	encoder := encoders.Get().(*wire.Encoder)
-	defer encoders.Put(encoder)
+	var encoder wire.Encoder
 	for _, message := range messages {
 		encoder.Append(message)
 	}
