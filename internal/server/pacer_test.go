@@ -61,11 +61,12 @@ func TestTicksFollowTheDeadlines(t *testing.T) {
 		"slot ends just after a tick": {true, protocol.RoleOrdering, tickInterval + 1, tickInterval + 1},
 		"slot ends at a later tick":   {true, protocol.RoleOrdering, 2 * tickInterval, tickInterval},
 	} {
-		r := newPacedReplica(t, test.isBusy, map[protocol.Role]time.Duration{test.role: test.deadline, protocol.RoleCoordinator: 0})
+		r := newPacedReplica(t, test.isBusy, map[protocol.Role]time.Duration{test.role: test.deadline, protocol.RoleCoordinator: 0, protocol.RoleEvaluator: 0})
 		r.scheduleTick(0)
 		require.Equal(t, test.expected, time.Duration(r.pacer.tickAt.Load()), name)
 		for _, runner := range r.runners {
-			require.Equal(t, runner.role == protocol.RoleCoordinator, len(runner.signal) == 1, "%s: only a role that is due is woken", name)
+			isWoken := runner.role == protocol.RoleEvaluator || runner.role == protocol.RoleCoordinator && !test.isBusy
+			require.Equal(t, isWoken, len(runner.signal) == 1, "%s: only a role that is due, and that no tick steps, is woken", name)
 		}
 	}
 }
@@ -78,5 +79,23 @@ func TestOnlyAnIdlePacerAdvancesItsTickForADeadline(t *testing.T) {
 		r.pacer.requestTick(tickInterval / 2)
 		require.Equal(t, expected, time.Duration(r.pacer.tickAt.Load()))
 		require.True(t, r.pacer.alarm.Wait())
+	}
+}
+
+// The replica has no Node, so a step on the calling goroutine would panic.
+func TestStepThatMayBeLongRunsOnTheGoroutineOfItsRole(t *testing.T) {
+	const role = protocol.RoleOrdering
+	for name, prepare := range map[string]func(*roleRunner){
+		"large input": func(runner *roleRunner) {
+			runner.mailbox.maxPeerBytes = 1
+			runner.mailbox.pushEnvelopes(role, []protocol.Envelope{{To: role, Size: int32(maxInlineBytes[role] + 1)}})
+		},
+		"recent long step": func(runner *roleRunner) { runner.offloadUntil = 1 },
+		"step in progress": func(runner *roleRunner) { runner.stepMutex.Lock() },
+	} {
+		r := newPacedReplica(t, true, nil)
+		prepare(r.runners[role])
+		r.runInline(r.runners[role], 0)
+		require.Len(t, r.runners[role].signal, 1, name)
 	}
 }

@@ -3,8 +3,8 @@ package wire
 import "encoding/binary"
 
 const (
-	// maxSlabBatchCount is the number of allocations of one size that a chunk serves at most.
-	maxSlabBatchCount = 32
+	// maxAllocationCount is the number of allocations of one size that a chunk serves at most.
+	maxAllocationCount = 32
 	// maxSlabLength bounds the elements of a chunk that serves several allocations.
 	maxSlabLength = 1024
 	// maxSharedBytes is the size of the frames whose messages may share a chunk. One live
@@ -14,14 +14,14 @@ const (
 
 // slab allocates from chunks that start small, so that a Decoder of one frame wastes little.
 type slab[T any] struct {
-	free       []T
-	batchCount int
+	free            []T
+	allocationCount int
 }
 
 func (s *slab[T]) allocate(length int) []T {
 	if length > len(s.free) {
-		s.batchCount = min(2*s.batchCount+1, maxSlabBatchCount)
-		s.free = make([]T, max(length, min(length*s.batchCount, maxSlabLength)))
+		s.allocationCount = min(2*s.allocationCount+1, maxAllocationCount)
+		s.free = make([]T, max(length, min(length*s.allocationCount, maxSlabLength)))
 	}
 	elements := s.free[:length:length]
 	s.free = s.free[length:]

@@ -110,3 +110,15 @@ func TestOnlySynchronizedOrdinaryFramesCarryASendTime(t *testing.T) {
 		}
 	}
 }
+
+// A sample that had waited for its frame would make the link seem longer in one direction.
+func TestHeartbeatCarriesTheTimeAtWhichItsFrameLeaves(t *testing.T) {
+	g, _ := startSender(t, 2)
+	g.RunFor(100 * time.Millisecond)
+	require.NotEmpty(t, g.Frames)
+	for _, sent := range g.Frames {
+		frame, err := wire.DecodeFrame(sent.Data, g.Layout)
+		require.NoError(t, err)
+		require.Equal(t, sent.SentAt, frame.Messages[0].(*wire.Heartbeat).Clock.Monotonic)
+	}
+}

@@ -75,7 +75,8 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 	rate := n.tuning.SecondRouteBytesPerSecond
 	hasSecondRoute := c.Layout.RegionCount > 1 && n.secondRouteBudget.Take(c.Now, len(batch.Data), rate, rate/16)
 	var buffer [2 * topology.MaxRegionCount]wire.Forward
-	forwards := buffer[:0]
+	// Only a second route makes it harmless to pause with the batch in a buffer.
+	forwards, ownRoute := buffer[:0], protocol.RouteLazy
 	addRoute := func(column, region int) {
 		for i := range forwards {
 			if forwards[i].Column == column {
@@ -96,14 +97,15 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 		addRoute(first, region)
 		if second := n.chooseColumn(to, c.Group, first); hasSecondRoute && second != noColumn && to != c.Self {
 			addRoute(second, region)
+		} else if to != c.Self {
+			ownRoute = protocol.RouteUrgent
 		}
 	}
 	for i := range forwards {
-		// Only the second route makes it harmless to pause with the batch in a buffer.
-		if forward := &forwards[i]; forward.Column == c.Group && hasSecondRoute && len(forwards) > 1 {
-			n.distributeForward(forward, protocol.RouteLazy, 0)
+		if forwards[i].Column == c.Group {
+			n.distributeForward(&forwards[i], ownRoute, 0)
 		} else {
-			n.startForward(forward, protocol.RouteUrgent)
+			n.startForward(&forwards[i], protocol.RouteUrgent)
 		}
 	}
 }

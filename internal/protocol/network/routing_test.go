@@ -11,6 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/network"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -198,4 +199,25 @@ func TestMalformedFrameIsCountedAndDeliversNothing(t *testing.T) {
 	g.RunFor(transitTime)
 	require.Empty(t, n.Received)
 	require.EqualValues(t, 3, n.Counters[protocol.MalformedFrames])
+}
+
+func TestBatchWaitsForAnotherFrameOnlyWithSlackAndASecondRoute(t *testing.T) {
+	for groupCount, expected := range map[int][]int{1: {1, 2}, 2: {0, 2}} {
+		g := protocoltest.StartGrid(t, 3, groupCount)
+		from := g.GetNode(0, 0)
+		g.Frames = []protocoltest.SentFrame{}
+		ref := wire.Ref{Slot: state.GetEndedSlot(from.ClusterTime+from.View.Headroom) + 1, ID: wire.NewAttemptID(from.Self, 1)}
+		sendMessage(from, from.Self, protocol.RouteBroadcast, &wire.Batch{Ref: ref})
+		g.FlushNode(from)
+		var regions []int
+		for _, sent := range g.Frames {
+			regions = append(regions, g.Layout.GetRegion(sent.To))
+		}
+		require.Equal(t, expected, regions, "regions of the first frames with %d groups", groupCount)
+
+		g.RunUntil("the end of the slot", time.Second, func() bool { return from.GetEndedSlot() >= ref.Slot })
+		for region := 1; region < g.Layout.RegionCount; region++ {
+			require.Len(t, protocoltest.ListBodies[*wire.Batch](g.GetNode(region, 0).Received), groupCount, "region %d", region)
+		}
+	}
 }

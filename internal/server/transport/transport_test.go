@@ -115,6 +115,26 @@ func receiveOtherText(cluster *testCluster, index int, skipped string) string {
 	}
 }
 
+// The frames pass through the dial's queue, partial writes and the backlog.
+func TestSendDoesNotRetainData(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, cluster *testCluster) {
+		const frameCount, frameBytes = 60, 200_000
+		transports, data := cluster.startNodes(), make([]byte, frameBytes)
+		for range 2 {
+			transports[1].SetManualPolling(true)
+			for index := range frameCount {
+				data[0], data[frameBytes-1] = byte(index), byte(index)
+				transports[0].Send(1, data, false)
+			}
+			transports[1].SetManualPolling(false)
+			for index := range frameCount {
+				received := cluster.receiveFrame(1).data
+				require.Equal(t, []byte{byte(index), byte(index)}, []byte{received[0], received[frameBytes-1]})
+			}
+		}
+	})
+}
+
 func TestQueuedFramesExpire(t *testing.T) {
 	transport := newTestCluster(t, 3, 1).startNode(0)
 	c := &connection{peer: transport.peers[1], isDialing: true}
