@@ -69,15 +69,20 @@ func (s *socket) configureOptions(kind connectionKind, isDialer, isRemote bool) 
 		s.progressTimeout = frameProgressTimeout
 	}
 	// The sender of frames detects a dead connection by its unacknowledged data.
-	// The receiver needs keepalives only to free the socket at some point.
+	// The receiver needs keepalives only to free the socket at some point. It has
+	// no user timeout, with which Linux would ignore their count.
 	keepAlive := net.KeepAliveConfig{Enable: !isDialer, Idle: 5 * time.Minute, Interval: time.Second, Count: 10}
+	userTimeout := s.progressTimeout
 	if kind == kindStream {
-		keepAlive.Enable, keepAlive.Idle = true, 5*time.Second
+		const idle = 5 * time.Second
+		keepAlive.Enable, keepAlive.Idle, keepAlive.Count = true, idle, int((userTimeout-idle)/keepAlive.Interval)
+	} else if !isDialer {
+		userTimeout = 0
 	}
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
 		// The options affect only speed, so the connection proceeds without them.
 		_ = tcp.SetKeepAliveConfig(keepAlive)
-		_ = s.descriptor.Control(func(fd uintptr) { setSocketOptions(fd, s.progressTimeout, isRemote) })
+		_ = s.descriptor.Control(func(fd uintptr) { setSocketOptions(fd, userTimeout, isRemote) })
 	}
 }
 

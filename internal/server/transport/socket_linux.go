@@ -11,8 +11,8 @@ import (
 // remoteSendBufferBytes exceeds the bandwidth-delay product of 30 MB/s and 190 ms.
 const remoteSendBufferBytes = 8 << 20
 
-func setSocketOptions(fd uintptr, progressTimeout time.Duration, isRemote bool) {
-	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(progressTimeout.Milliseconds()))
+func setSocketOptions(fd uintptr, userTimeout time.Duration, isRemote bool) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
 	// Every 10 s, BBR limits a connection to 4 packets in flight, which delays a
 	// stream of small frames by up to a round trip. Every process may select Reno.
 	if algorithm, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(algorithm, "bbr") &&

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -22,4 +23,21 @@ func TestBlackHoledConnectionIsReplaced(t *testing.T) {
 	}))
 	cluster.startNode(1)
 	cluster.sendUntilReceived(sender, 1, "x")
+}
+
+// With a user timeout, one lost keepalive would close an idle connection.
+func TestOnlyAnEndThatSendsDataHasAUserTimeout(t *testing.T) {
+	transport := newTestCluster(t, 3, 1).startNode(0)
+	for isDialer, expected := range map[bool]time.Duration{true: frameProgressTimeout, false: 0} {
+		conn, err := net.Dial("tcp", openListener(t).Addr().String())
+		require.NoError(t, err)
+		socket := transport.newSocket(conn)
+		t.Cleanup(socket.close)
+		socket.configureOptions(kindFrames, isDialer, false)
+		require.NoError(t, socket.descriptor.Control(func(fd uintptr) {
+			milliseconds, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+			require.NoError(t, err)
+			require.Equal(t, expected, time.Duration(milliseconds)*time.Millisecond)
+		}))
+	}
 }
