@@ -36,7 +36,7 @@ type recovery struct {
 // takeBudget reports whether the work for pending may be duplicated.
 func (c *Coordinator) takeBudget(budget *protocol.TokenBucket, pending *call) bool {
 	cost := c.admission.responseSizes.estimateCost(pending.shape)
-	return (cost == 0 || c.recovery.responseBudget.Take(c.context.Now, cost, baseResponseWindow, baseResponseWindow)) &&
+	return (cost == 0 || c.recovery.responseBudget.Take(c.context.Now, cost, 2*baseResponseWindow, baseResponseWindow)) &&
 		budget.Take(c.context.Now, pending.cost, duplicateCostPerSecond, duplicateBurstCost)
 }
 
@@ -131,7 +131,11 @@ func (c *Coordinator) pollBatch(b *batch) {
 		if overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) {
 			c.restampCall(pending, b)
 		}
-		if c.takeBudget(&c.recovery.pullBudget, pending) {
+		// Every region would answer, and a replica keeps a large result only briefly.
+		if c.admission.responseSizes.estimateCost(pending.shape) > 0 && overdue >= lostAttemptTimeout+roundTrip {
+			b.pullAt = min(b.pullAt, now+lostAttemptTimeout)
+			b.pollAt = min(b.pollAt, b.pullAt)
+		} else if c.takeBudget(&c.recovery.pullBudget, pending) {
 			context.Counters[protocol.ResultPulls]++
 			if pulls == nil {
 				pulls = map[int]*wire.Pull{}

@@ -107,7 +107,7 @@ func (e *Executor) pollCatchUp() {
 // if a peer has resolved it. Fetched records may be waiting for the memory that it holds.
 func (e *Executor) planDeferredFetch() bool {
 	c := &e.catchUp
-	if len(e.deferred.slots) == 0 || c.hasRecords() && e.hasCapacity() {
+	if len(e.deferred.slots) == 0 || c.hasRecords() && e.hasCapacity() || e.isServingLargeReads() {
 		return false
 	}
 	oldest := e.deferred.slots[0].slot
@@ -126,7 +126,7 @@ func (e *Executor) planFetches() {
 	if len(c.fetches) > 0 {
 		after = c.fetches[len(c.fetches)-1].through
 	}
-	isStalled := e.context.Now-e.executedAt >= stallTimeout && len(c.fetches) == 0
+	isStalled := e.context.Now-e.executedAt >= stallTimeout && len(c.fetches) == 0 && !e.isServingLargeReads()
 	if !isStalled && peerSlot <= max(after, e.GetProgress().Awaited)+catchUpLag {
 		return
 	}

@@ -49,7 +49,7 @@ func (e *Executor) deferTask(t *task) {
 	e.context.Counters[protocol.AttemptsDeferred]++
 	s := e.deferred.getOrCreate(t.Slot)
 	e.writer.next.hasUnlistedMemory = true
-	s.deliveredAt, s.trace = t.slot.deliveredAt, t.slot.trace
+	s.deliveredAt, s.trace, s.readStartedAt = t.slot.deliveredAt, t.slot.trace, t.slot.readStartedAt
 	s.addTask(t, *t.getAnswer())
 	if t.isDeferred = true; t.isExcluded {
 		return

@@ -57,6 +57,10 @@ func (e *Executor) supplySlot(s *slotState, entries []wire.RecordEntry) {
 		case entry != nil:
 			e.supplyTask(t, entry)
 		case t.isUndecided || t.program.ReadOnly:
+			// No other region sends the result of a large read, so its coordinator needs another attempt.
+			if (t.isWaiting || t.isLarge) && e.context.Layout.GetRegion(t.ID.GetCoordinator()) == e.context.Region {
+				e.sendResult(&wire.Result{Ref: t.Ref, Verdict: txn.VerdictExcluded}, false)
+			}
 			e.decideTask(t, false)
 		default:
 			panic(fmt.Sprintf("replicas diverge: a peer's record lacks the write %v", t.Ref))

@@ -137,9 +137,20 @@ func (e *Executor) startLargeTask() bool {
 	t.isWaiting, t.isReading, t.isLarge = false, true, true
 	th.size, th.readingBytes = th.size+t.getReservedSize(), th.readingBytes+int(t.readBytes)
 	e.addBacklog(t, t.getReservedSize())
-	e.expeditePulls(t.slot)
+	if e.expeditePulls(t.slot); t.program.ReadOnly {
+		t.slot.readStartedAt = e.context.Now
+	}
 	e.scheduleTask(t)
 	return true
+}
+
+// isServingLargeReads reports whether the oldest unresolved slot advances through its large reads.
+// A peer's records would only discard those, so it is no reason to catch up.
+func (e *Executor) isServingLargeReads() bool {
+	for s := range e.listUnresolvedSlots() {
+		return s.readStartedAt > 0 && e.context.Now-s.readStartedAt < 2*stallTimeout
+	}
+	return false
 }
 
 // mayHoldLargeReport reports whether t should keep another group's large report. Otherwise it is

@@ -63,7 +63,7 @@ func (e *Executor) readPulledRecords(peer topology.NodeID, pull *wire.Pull) {
 func (e *Executor) handleRecordRequest(peer topology.NodeID, request *wire.RecordRequest) {
 	if through := min(request.Through, e.writer.applied); request.After < through && e.context.Layout.GetGroup(peer) == e.context.Group {
 		e.readRecords(recordQuery{peer: peer}, &state.RecordRead{
-			After: request.After, Through: through, MaxBytes: min(max(request.MaxBytes, 1), maxRecordAnswerBytes), MaxDeferredBytes: maxRecordsBytes,
+			After: request.After, Through: through, MaxBytes: min(max(request.MaxBytes, 1), maxRecordAnswerBytes), MaxDeferredBytes: 2 * maxRecordAnswerBytes,
 		})
 	}
 }

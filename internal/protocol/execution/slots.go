@@ -51,7 +51,9 @@ type slotState struct {
 	deliveredAt                     time.Duration
 	trace                           txn.Trace
 	pulls                           []groupPull // As of nextScanAt.
-	nextScanAt                      time.Duration
+	// readStartedAt is when a large read last started, which a peer may have skipped.
+	readStartedAt time.Duration
+	nextScanAt    time.Duration
 }
 
 func (s *slotState) addTask(t *task, known answer) {

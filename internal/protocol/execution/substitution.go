@@ -93,6 +93,9 @@ func (e *Executor) handleSubscription(from topology.NodeID, subscription *wire.S
 // group, and keeps it for future ones.
 func (e *Executor) serveSubscribers(group int, maxSlot state.Slot, message *wire.Reports) {
 	c, s := e.context, &e.substitution
+	if len(message.Data) >= 2*maxMessageBytes { // It would delay the votes between the regions; a subscriber pulls it.
+		return
+	}
 	for _, sub := range s.subscribers {
 		if c.Layout.GetGroup(sub.node) == group {
 			c.Send(sub.node, protocol.RoutePaced, message)
