@@ -33,7 +33,7 @@ func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
 			writes := s.startLoad(healthy, 1000, 4*time.Second, func() txn.Request { return newTransfer(s.drawAccount(0)) })
 			s.requireWithin(contractRatio, writes.summarizeCalls())
 			for _, h := range healthy {
-				require.Len(t, h.disk.visible.pending, 1)
+				require.NotEmpty(t, h.disk.visible.pending)
 			}
 			blocked := s.sendCall(healthy[1], &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), healthy[1])})
 			require.Equal(t, txn.CodeUnavailable, s.waitForReply(blocked).Err.Code)

@@ -30,6 +30,7 @@ func drawSettings(s *scheduler, base nodeSettings, probability float64) nodeSett
 	varyValue(s, probability, &network.LocalFramesPerSecond, 100, 1000, 100_000)
 	varyDuration(&network.RemoteInterval, 100*microsecond, 20*millisecond)
 	varyDuration(&network.LazyDelay, 100*microsecond, 50*millisecond)
+	varyDuration(&network.LazySlack, 10*microsecond, 50*millisecond)
 	varyValue(s, probability, &network.SecondRouteBytesPerSecond, 0, 2000, 1<<30)
 
 	varyDuration(&health.UpdateInterval, 8*millisecond, 100*millisecond)
