@@ -61,12 +61,43 @@ func TestTicksFollowTheDeadlines(t *testing.T) {
 		"slot ends just after a tick": {true, protocol.RoleOrdering, tickInterval + 1, tickInterval + 1},
 		"slot ends at a later tick":   {true, protocol.RoleOrdering, 2 * tickInterval, tickInterval},
 	} {
-		r := newPacedReplica(t, test.isBusy, map[protocol.Role]time.Duration{test.role: test.deadline, protocol.RoleCoordinator: 0})
+		r := newPacedReplica(t, test.isBusy, map[protocol.Role]time.Duration{test.role: test.deadline, protocol.RoleEvaluator: 0})
 		r.scheduleTick(0)
 		require.Equal(t, test.expected, time.Duration(r.pacer.tickAt.Load()), name)
 		for _, runner := range r.runners {
-			require.Equal(t, runner.role == protocol.RoleCoordinator, len(runner.signal) == 1, "%s: only a role that is due is woken", name)
+			require.Equal(t, runner.role == protocol.RoleEvaluator, len(runner.signal) == 1, "%s: only a role that is due is woken", name)
 		}
+	}
+}
+
+func TestBusyPacerLeavesShortStepsToItsNextTick(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		r := newPacedReplica(t, isBusy, nil)
+		for _, runner := range r.runners {
+			runner.mailbox.pushEnvelopes(runner.role, []protocol.Envelope{{To: runner.role}})
+		}
+		r.scheduleTick(0)
+		for role, expected := range []bool{protocol.RoleCoordinator: !isBusy, protocol.RoleOrdering: !isBusy, protocol.RoleExecution: true, protocol.RoleEvaluator: true} {
+			require.Equal(t, expected, len(r.runners[role].signal) == 1, "role %v, busy: %v", protocol.Role(role), isBusy)
+		}
+	}
+}
+
+// The replica has no Node, so a step on the calling goroutine would panic.
+func TestStepThatMayBeLongRunsOnItsOwnGoroutine(t *testing.T) {
+	const role = protocol.RoleOrdering
+	for name, prepare := range map[string]func(*roleRunner){
+		"large input": func(runner *roleRunner) {
+			runner.mailbox.maxPeerBytes = 1
+			runner.mailbox.pushEnvelopes(role, []protocol.Envelope{{To: role, Size: int32(maxInlineBytes[role] + 1)}})
+		},
+		"recent long step": func(runner *roleRunner) { runner.offloadUntil = offloadDuration },
+		"step in progress": func(runner *roleRunner) { runner.stepMutex.Lock() },
+	} {
+		r := newPacedReplica(t, true, nil)
+		prepare(r.runners[role])
+		r.runInline(r.runners[role], 0)
+		require.Len(t, r.runners[role].signal, 1, name)
 	}
 }
 

@@ -38,6 +38,21 @@ func TestMailboxBoundsPeerInputAndCallsButNotCompletions(t *testing.T) {
 	require.Empty(t, batch.calls)
 }
 
+func TestMailboxKeepsFramesInOrderUpToItsBound(t *testing.T) {
+	const frameCount = 100
+	m := mailbox{maxPeerBytes: frameCount}
+	for i := range frameCount + 1 {
+		require.Equal(t, i < frameCount, m.pushFrame(1, protocol.Frame{Data: []byte{byte(i)}}))
+	}
+	require.True(t, m.isUrgent())
+	var batch inputs
+	m.swapInputs(&batch)
+	require.Len(t, batch.envelopes, frameCount)
+	for i, envelope := range batch.envelopes {
+		require.Equal(t, []byte{byte(i)}, envelope.Body.(*protocol.Frame).Data)
+	}
+}
+
 func TestOnlyTheFirstInputThatIsNotLazyWakesARole(t *testing.T) {
 	var m mailbox
 	isNewlyUrgent := func(role protocol.Role, route protocol.Route) bool {
@@ -62,6 +77,7 @@ func TestInputPathDoesNotAllocate(t *testing.T) {
 	var table callTable
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		m.pushEnvelopes(protocol.RoleNetwork, envelopes)
+		m.pushFrame(1, protocol.Frame{})
 		_ = m.pushCalls(calls)
 		m.swapInputs(&batch)
 		reply := txn.Reply{Token: table.addCall(batch.calls[0], 0).Token}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/protocol/network"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -30,9 +29,7 @@ func requireBaseEstimates(t *testing.T, g *protocoltest.Grid) {
 	t.Helper()
 	for _, n := range g.Nodes {
 		for region := range g.Layout.RegionCount {
-			// No other frames pass in a Grid, so each heartbeat waits as long as a lazy message can.
-			expected := 2 * (g.GetBaseDelay(n.Self, n.GetGroupPeer(region)) + network.DefaultTuning.LazyDelay)
-			require.InDelta(t, expected, n.View.RoundTrips[region], float64(3*time.Millisecond), "node %d, region %d", n.Self, region)
+			require.InDelta(t, 2*g.GetBaseDelay(n.Self, n.GetGroupPeer(region)), n.View.RoundTrips[region], float64(3*time.Millisecond), "node %d, region %d", n.Self, region)
 		}
 		requireHeadroom(t, g, n, 0, 1, 2, 3, 4)
 	}

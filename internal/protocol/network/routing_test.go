@@ -11,6 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/network"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -136,6 +137,28 @@ func TestBatchPassesAnyOneNodeThatPausesUndetected(t *testing.T) {
 			for _, n := range g.Nodes {
 				n.Received = nil
 			}
+		}
+	}
+}
+
+// A batch with slack may wait for other frames at each hop, but never so long that it is late.
+func TestBothCopiesOfABatchWithTheHeadroomArriveBeforeItsSlotCloses(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 3)
+	for _, from := range g.Nodes {
+		group := (from.Group + 1) % g.Layout.GroupCount
+		batch := &wire.Batch{Ref: wire.Ref{Slot: state.GetEndedSlot(from.ClusterTime+from.View.Headroom) + 1, ID: wire.NewAttemptID(from.Self, 1)}}
+		sendMessage(from, from.GetLocalReplica(group), protocol.RouteBroadcast, batch)
+		g.FlushNode(from)
+		for waiting := []int{0, 1, 2, 3, 4}; len(waiting) > 0; g.RunFor(protocoltest.Tick) {
+			waiting = slices.DeleteFunc(waiting, func(region int) bool {
+				n := g.GetNode(region, group)
+				if n.ClusterTime < batch.Slot.GetEndTime()+n.View.CloseDelay {
+					return false
+				}
+				require.Len(t, n.Received, 2, "node %d to node %d", from.Self, n.Self)
+				n.Received = nil
+				return true
+			})
 		}
 	}
 }

@@ -146,7 +146,7 @@ func (g *Grid) FlushNode(n *GridNode) (wakeAt time.Duration) {
 	for _, envelope := range output {
 		switch body := envelope.Body.(type) {
 		case *protocol.Frame:
-			frame, delay := SentFrame{From: n.Self, To: envelope.Peer, Route: envelope.Route, Data: body.Data, SentAt: g.Now}, g.GetDelay(n.Self, envelope.Peer)
+			frame, delay := SentFrame{From: n.Self, To: envelope.Peer, Route: envelope.Route, Data: slices.Clone(body.Data), SentAt: g.Now}, g.GetDelay(n.Self, envelope.Peer)
 			if delay != protocol.Never {
 				frame.ArrivalAt = g.Now + delay
 				g.Nodes[frame.To].inFlight = append(g.Nodes[frame.To].inFlight, frame)
