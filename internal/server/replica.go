@@ -37,8 +37,9 @@ type replica struct {
 	isLagging  atomic.Bool
 	slowReadAt atomic.Int64 // See observeRead.
 
-	calls callTable // Of the coordinator role.
-	cuts  cutTable
+	calls       callTable // Of the coordinator role.
+	cuts        cutTable
+	sendBacklog protocol.SendBacklog // As last reported to the execution role.
 
 	logWriter    *workerPool[*state.LogWrite]
 	prefetchers  *workerPool[[]string]

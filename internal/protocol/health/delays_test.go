@@ -29,7 +29,8 @@ func requireBaseEstimates(t *testing.T, g *protocoltest.Grid) {
 	t.Helper()
 	for _, n := range g.Nodes {
 		for region := range g.Layout.RegionCount {
-			require.InDelta(t, 2*g.GetBaseDelay(n.Self, n.GetGroupPeer(region)), n.View.RoundTrips[region], float64(3*time.Millisecond), "node %d, region %d", n.Self, region)
+			expected := 2 * g.GetBaseDelay(n.Self, n.GetGroupPeer(region))
+			require.InDelta(t, expected, n.View.RoundTrips[region], float64(3*time.Millisecond), "node %d, region %d", n.Self, region)
 		}
 		requireHeadroom(t, g, n, 0, 1, 2, 3, 4)
 	}
