@@ -13,8 +13,8 @@ func TestSerialModelDetectsShortcuts(t *testing.T) {
 		t.Skip("recompiles the package once per mutation")
 	}
 	// Which of these checks fails first depends on the seeds.
-	const violation = `precedes its decision|precedes the resolution|rows are|result is|has version|reports of group \d+ .* differ|` +
-		`replicas diverge|attempt \{.*\}: \{ID|ahead of a deferred|has stalled|nil pointer dereference`
+	const violation = `(precedes|contradicts) its decision|precedes the resolution|rows are|result is|has version|reports of group \d+ .* differ|` +
+		`replicas diverge|attempt \{.*\}: \{ID|ahead of a deferred|replicas differ|has stalled|nil pointer dereference`
 	for _, test := range []struct{ name, file, old, new string }{
 		{"an undecided attempt is executed", "delivery.go", "candidate.Undecided;", "false;"},
 		{"an excluded candidate is executed", "delivery.go", "e.decideTask(t, decision.Included)", "e.decideTask(t, true)"},

@@ -62,7 +62,7 @@ func (run *randomRun) checkReport(report *wire.Report) {
 		return
 	}
 	run.reports[key] = report.Data
-	require.Equal(run.t, attempt.isIncluded(report.Group), report.Data.GetVerdict() != txn.VerdictExcluded, "attempt %v", attempt.Ref)
+	require.Equal(run.t, attempt.isIncluded(report.Group), report.Data.GetVerdict() != txn.VerdictExcluded, "the report for %v contradicts its decision", attempt.Ref)
 	for _, predecessor := range attempt.predecessors[report.Group] {
 		for _, group := range predecessor.plan.Groups {
 			require.True(run.t, predecessor.batch.isDecided[group], "the report for %v precedes the resolution of %v", attempt.Ref, predecessor.Ref)
@@ -126,9 +126,19 @@ func (run *randomRun) applyWrite(r *replica) {
 	})
 }
 
+// hasLargeResult reports whether only the coordinator's region sends the result unasked. Its
+// replica may have taken the attempt's effects from a peer instead.
+func (a *decidedAttempt) hasLargeResult() bool {
+	isLarge := func(row txn.Row) bool { return len(row.Value) > len(largeValue)/2 }
+	return a.result != nil && slices.ContainsFunc(a.result.Operations, func(output txn.OperationResult) bool {
+		return isLarge(txn.Row{Value: output.Value}) || slices.ContainsFunc(output.Rows, isLarge)
+	})
+}
+
 func (run *randomRun) checkFinalState() {
 	for _, attempt := range run.attempts {
-		isResultDue := attempt.isIncluded(attempt.plan.Groups[0]) && attempt.batch.hasAllResultRegions && !attempt.wasDeferred
+		isResultDue := attempt.isIncluded(attempt.plan.Groups[0]) && attempt.batch.hasAllResultRegions && !attempt.wasDeferred &&
+			(!attempt.hasLargeResult() || run.layout.RegionCount == 1)
 		require.True(run.t, attempt.answered || !isResultDue, "attempt %v has no result", attempt.Ref)
 	}
 	for _, r := range run.replicas {

@@ -81,7 +81,8 @@ func (s *store) fillRead(batch *state.ReadBatch) (loadedBytes int) {
 	return loadedBytes
 }
 
-// fillRecordRead answers with at most maxCount records.
+// fillRecordRead answers with at most maxCount records. For a pull, maxCount deferred entries
+// stand for MaxDeferredBytes.
 func (s *store) fillRecordRead(read *state.RecordRead, maxCount int) {
 	if read.Compacted = read.After < s.compactedSlot; read.Compacted {
 		return
@@ -93,5 +94,8 @@ func (s *store) fillRecordRead(read *state.RecordRead, maxCount int) {
 			}
 		}
 	}
-	read.Deferred = s.listDeferred(read.After, read.Through)
+	if read.Deferred = s.listDeferred(read.After, read.Through); len(read.DeferredKeys) > 0 {
+		read.Deferred = slices.DeleteFunc(read.Deferred, func(entry state.Entry) bool { return !slices.Contains(read.DeferredKeys, entry.Key) })
+		read.Deferred, read.IsTruncated = read.Deferred[:min(len(read.Deferred), maxCount)], len(read.Deferred) > maxCount
+	}
 }
