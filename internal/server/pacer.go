@@ -95,7 +95,7 @@ func (r *replica) runPacer() {
 func (r *replica) stepDueRoles(start time.Duration) {
 	network, coordinator, ordering := r.runners[protocol.RoleNetwork], r.runners[protocol.RoleCoordinator], r.runners[protocol.RoleOrdering]
 	if start >= time.Duration(coordinator.wakeAt.Load()) { // Its batches share frames with those that are relayed.
-		r.runInline(coordinator, start)
+		r.runInline(coordinator)
 	}
 	network.stepMutex.Lock()
 	if network.isDue(start) {
@@ -104,10 +104,10 @@ func (r *replica) stepDueRoles(start time.Duration) {
 	network.stepMutex.Unlock()
 	r.pacer.polledAt.Store(int64(start))
 	if ordering.isDue(start) {
-		r.runInline(ordering, start)
+		r.runInline(ordering)
 	}
 	if coordinator.mailbox.isUrgent() {
-		r.runInline(coordinator, start)
+		r.runInline(coordinator)
 	}
 	r.runNetwork()
 }

@@ -90,12 +90,28 @@ func TestStepThatMayBeLongRunsOnTheGoroutineOfItsRole(t *testing.T) {
 			runner.mailbox.maxPeerBytes = 1
 			runner.mailbox.pushEnvelopes(role, []protocol.Envelope{{To: role, Size: int32(maxInlineBytes[role] + 1)}})
 		},
-		"recent long step": func(runner *roleRunner) { runner.offloadUntil = 1 },
+		"every fourth step is long": func(runner *roleRunner) {
+			for index := range 100 {
+				runner.longSteps.observeOperation(index%4 == 0)
+			}
+		},
 		"step in progress": func(runner *roleRunner) { runner.stepMutex.Lock() },
 	} {
 		r := newPacedReplica(t, true, nil)
 		prepare(r.runners[role])
-		r.runInline(r.runners[role], 0)
+		r.runInline(r.runners[role])
 		require.Len(t, r.runners[role].signal, 1, name)
 	}
+}
+
+func TestOccasionalSlowOperationIsIgnored(t *testing.T) {
+	var filter slownessFilter
+	for index := range 1000 {
+		filter.observeOperation(index%20 < 2)
+		require.False(t, filter.isOftenSlow())
+	}
+	for index := range 1000 + maxSlowScore {
+		filter.observeOperation(index < 1000)
+	}
+	require.False(t, filter.isOftenSlow(), "after the slow operations have ended")
 }

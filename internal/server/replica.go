@@ -29,13 +29,13 @@ const (
 // replica drives one node.Node until the process stops or a snapshot replaces the store. No
 // step of a role waits for a disk, a peer or a client.
 type replica struct {
-	server     *Server
-	node       *node.Node
-	runners    [protocol.RoleCount]*roleRunner
-	pacer      pacer
-	stopping   atomic.Bool
-	isLagging  atomic.Bool
-	slowReadAt atomic.Int64 // See observeRead.
+	server    *Server
+	node      *node.Node
+	runners   [protocol.RoleCount]*roleRunner
+	pacer     pacer
+	stopping  atomic.Bool
+	isLagging atomic.Bool
+	slowReads slownessFilter // See observeRead.
 
 	calls       callTable // Of the coordinator role.
 	cuts        cutTable
@@ -142,7 +142,7 @@ func (r *replica) appendLog(write *state.LogWrite) {
 	duration := time.Since(start)
 	if runner := r.runners[protocol.RoleOrdering]; r.checkStorage(err) { // The votes leave from this goroutine.
 		r.pushEnvelopes(runner, []protocol.Envelope{{To: protocol.RoleOrdering, Peer: r.server.self, Body: write}})
-		r.runInline(runner, r.server.clock.GetMonotonic())
+		r.runInline(runner)
 	}
 	r.server.metrics.logSyncSeconds.Observe(duration.Seconds())
 }

@@ -15,11 +15,8 @@ import (
 // input. It is 0 for the roles in which a small input can release a large backlog.
 var maxInlineBytes = [protocol.RoleCount]int{protocol.RoleCoordinator: 48 << 10, protocol.RoleOrdering: 512 << 10}
 
-// After a step of longStepDuration, a role stays on its own goroutine for offloadDuration.
-const (
-	longStepDuration = time.Millisecond
-	offloadDuration  = 50 * time.Millisecond
-)
+// longStepDuration is the length of steps that, if frequent, keep a role on its own goroutine.
+const longStepDuration = 500 * time.Microsecond
 
 // roleRunner steps one role. Waking a thread costs more than a typical step, so the network role
 // always runs on the goroutine that has input for it, and ordering and the coordinator do while
@@ -29,14 +26,14 @@ type roleRunner struct {
 	role    protocol.Role
 	mailbox mailbox
 	// signal holds a value if the role has a reason to run. It may be spurious.
-	signal chan struct{}
-	wakeAt atomic.Int64 // Requested by the last step.
+	signal    chan struct{}
+	wakeAt    atomic.Int64 // Requested by the last step.
+	longSteps slownessFilter
 
-	stepMutex    sync.Mutex // Guards the role's state machine and the fields below.
-	batch        inputs
-	steppedAt    time.Duration
-	offloadUntil time.Duration
-	stepSeconds  prometheus.Observer
+	stepMutex   sync.Mutex // Guards the role's state machine and the fields below.
+	batch       inputs
+	steppedAt   time.Duration
+	stepSeconds prometheus.Observer
 }
 
 // isDue reports whether the role has urgent input, or has requested a step by now.
@@ -74,10 +71,10 @@ func (r *replica) runNetwork() {
 }
 
 // runInline steps a role on the calling goroutine, or wakes its own if the step may be long.
-func (r *replica) runInline(runner *roleRunner, now time.Duration) {
+func (r *replica) runInline(runner *roleRunner) {
 	isDue := true
-	if runner.mailbox.getInputBytes() <= maxInlineBytes[runner.role] && runner.stepMutex.TryLock() {
-		if now >= runner.offloadUntil && !r.stopping.Load() {
+	if !runner.longSteps.isOftenSlow() && runner.mailbox.getInputBytes() <= maxInlineBytes[runner.role] && runner.stepMutex.TryLock() {
+		if !r.stopping.Load() {
 			isDue = r.stepRole(runner)
 		}
 		runner.stepMutex.Unlock()
@@ -117,16 +114,14 @@ func (r *replica) stepRole(runner *roleRunner) (isDue bool) {
 		}
 	}
 	outputs, wakeAt := r.node.Step(runner.role, now, batch.envelopes)
+	runner.longSteps.observeOperation(clock.GetMonotonic()-start > longStepDuration)
 	batch.resetInputs()
 	runner.steppedAt = start
 	runner.wakeAt.Store(int64(wakeAt))
 	isDue = r.dispatchOutputs(runner, outputs) || wakeAt <= now.Monotonic
 	clear(outputs)
 	r.pacer.requestTick(wakeAt)
-	end := clock.GetMonotonic()
-	if runner.stepSeconds.Observe((end - start).Seconds()); end-start > longStepDuration {
-		runner.offloadUntil = end + offloadDuration
-	}
+	runner.stepSeconds.Observe((clock.GetMonotonic() - start).Seconds())
 	return isDue
 }
 

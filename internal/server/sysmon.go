@@ -17,18 +17,16 @@ const (
 	// reservedProcessorCount makes up for that processor, and for the one that the vote log's
 	// fsync then keeps.
 	reservedProcessorCount = 2
-	// Reads that wait for the disk need sysmon to take their processors. So it is left alone for
-	// slowReadTimeout after a storage read that took slowReadDuration.
-	slowReadDuration = 2 * time.Millisecond
-	slowReadTimeout  = 200 * time.Millisecond
+	// Reads that wait for the disk need sysmon to take their processors. So it is left alone while
+	// storage reads often take slowReadDuration.
+	slowReadDuration = time.Millisecond
 )
 
 // throttleSysmon holds a processor while the node is busy, until the server stops.
 func (s *Server) throttleSysmon() {
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + reservedProcessorCount)
 	for sleepContext(s.ctx, statusInterval) {
-		for r := s.replica.Load(); r != nil && !r.stopping.Load() && r.pacer.isBusy.Load() &&
-			hrtimer.Now()-time.Duration(r.slowReadAt.Load()) > slowReadTimeout; runtime.Gosched() {
+		for r := s.replica.Load(); r != nil && !r.stopping.Load() && r.pacer.isBusy.Load() && !r.slowReads.isOftenSlow(); runtime.Gosched() {
 			hrtimer.SleepInSystemCall(processorHoldDuration)
 		}
 	}
@@ -36,7 +34,5 @@ func (s *Server) throttleSysmon() {
 
 // observeRead ends a storage read that began at start, an hrtimer.Now.
 func (r *replica) observeRead(start time.Duration) {
-	if now := hrtimer.Now(); now-start >= slowReadDuration {
-		r.slowReadAt.Store(int64(now))
-	}
+	r.slowReads.observeOperation(hrtimer.Now()-start >= slowReadDuration)
 }
