@@ -71,6 +71,37 @@ func TestTicksFollowTheDeadlines(t *testing.T) {
 	}
 }
 
+func TestBusyPacerLeavesShortStepsToItsNextTick(t *testing.T) {
+	for _, isBusy := range []bool{false, true} {
+		r := newPacedReplica(t, isBusy, nil)
+		for _, runner := range r.runners {
+			runner.mailbox.pushEnvelopes(runner.role, []protocol.Envelope{{To: runner.role}})
+		}
+		r.scheduleTick(0)
+		for role, expected := range []bool{protocol.RoleCoordinator: !isBusy, protocol.RoleOrdering: !isBusy, protocol.RoleExecution: true, protocol.RoleEvaluator: true} {
+			require.Equal(t, expected, len(r.runners[role].signal) == 1, "role %v, busy: %v", protocol.Role(role), isBusy)
+		}
+	}
+}
+
+// The replica has no Node, so a step on the calling goroutine would panic.
+func TestStepThatMayBeLongRunsOnItsOwnGoroutine(t *testing.T) {
+	const role = protocol.RoleOrdering
+	for name, prepare := range map[string]func(*roleRunner){
+		"large input": func(runner *roleRunner) {
+			runner.mailbox.maxPeerBytes = 1
+			runner.mailbox.pushEnvelopes(role, []protocol.Envelope{{To: role, Size: int32(maxInlineBytes[role] + 1)}})
+		},
+		"recent long step": func(runner *roleRunner) { runner.offloadUntil = offloadDuration },
+		"step in progress": func(runner *roleRunner) { runner.stepMutex.Lock() },
+	} {
+		r := newPacedReplica(t, true, nil)
+		prepare(r.runners[role])
+		r.runInline(r.runners[role], 0)
+		require.Len(t, r.runners[role].signal, 1, name)
+	}
+}
+
 func TestOnlyAnIdlePacerAdvancesItsTickForADeadline(t *testing.T) {
 	for isBusy, expected := range map[bool]time.Duration{false: tickInterval / 4, true: tickInterval} {
 		r := newPacedReplica(t, isBusy, nil)
@@ -90,12 +121,28 @@ func TestStepThatMayBeLongRunsOnTheGoroutineOfItsRole(t *testing.T) {
 			runner.mailbox.maxPeerBytes = 1
 			runner.mailbox.pushEnvelopes(role, []protocol.Envelope{{To: role, Size: int32(maxInlineBytes[role] + 1)}})
 		},
-		"recent long step": func(runner *roleRunner) { runner.offloadUntil = 1 },
+		"every fourth step is long": func(runner *roleRunner) {
+			for index := range 100 {
+				runner.longSteps.observeOperation(index%4 == 0)
+			}
+		},
 		"step in progress": func(runner *roleRunner) { runner.stepMutex.Lock() },
 	} {
 		r := newPacedReplica(t, true, nil)
 		prepare(r.runners[role])
-		r.runInline(r.runners[role], 0)
+		r.runInline(r.runners[role])
 		require.Len(t, r.runners[role].signal, 1, name)
 	}
+}
+
+func TestOccasionalSlowOperationIsIgnored(t *testing.T) {
+	var filter slownessFilter
+	for index := range 1000 {
+		filter.observeOperation(index%20 < 2)
+		require.False(t, filter.isOftenSlow())
+	}
+	for index := range 1000 + maxSlowScore {
+		filter.observeOperation(index < 1000)
+	}
+	require.False(t, filter.isOftenSlow(), "after the slow operations have ended")
 }

@@ -141,6 +141,28 @@ func TestBatchPassesAnyOneNodeThatPausesUndetected(t *testing.T) {
 	}
 }
 
+// A batch with slack may wait for other frames at each hop, but never so long that it is late.
+func TestBothCopiesOfABatchWithTheHeadroomArriveBeforeItsSlotCloses(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 3)
+	for _, from := range g.Nodes {
+		group := (from.Group + 1) % g.Layout.GroupCount
+		batch := &wire.Batch{Ref: wire.Ref{Slot: state.GetEndedSlot(from.ClusterTime+from.View.Headroom) + 1, ID: wire.NewAttemptID(from.Self, 1)}}
+		sendMessage(from, from.GetLocalReplica(group), protocol.RouteBroadcast, batch)
+		g.FlushNode(from)
+		for waiting := []int{0, 1, 2, 3, 4}; len(waiting) > 0; g.RunFor(protocoltest.Tick) {
+			waiting = slices.DeleteFunc(waiting, func(region int) bool {
+				n := g.GetNode(region, group)
+				if n.ClusterTime < batch.Slot.GetEndTime()+n.View.CloseDelay {
+					return false
+				}
+				require.Len(t, n.Received, 2, "node %d to node %d", from.Self, n.Self)
+				n.Received = nil
+				return true
+			})
+		}
+	}
+}
+
 func TestRoutesAvoidTheColumnOfASlowRelay(t *testing.T) {
 	g := protocoltest.StartGrid(t, 3, 4)
 	from, to := g.GetNode(0, 0), g.GetNode(1, 3)
