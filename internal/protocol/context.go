@@ -17,6 +17,10 @@ import (
 // keeps the attempts of one slot below the 2^20 that a version can number.
 const MaxQueueBytes = 512 << 20
 
+// MaxRangeReads bounds the outstanding state.ReadBatch requests that have ranges. A driver runs
+// them all at once, and apart from the others.
+const MaxRangeReads = 32
+
 // Never is the time of a deadline that does not exist.
 const Never = time.Duration(math.MaxInt64)
 
@@ -34,7 +38,8 @@ type Parameters struct {
 // The shares of Parameters.QueueBytes, in sixteenths.
 const (
 	HeldBatchShare   = 4 // Ordering: batches that execution has not queued.
-	BacklogShare     = 6 // Execution: attempts that are not applied.
+	BacklogShare     = 4 // Execution: attempts that are not applied.
+	LargeReadShare   = 2 // Execution: those among them that read large values.
 	EarlyReportShare = 2 // Execution: reports for slots that it has not queued.
 	AnswerShare      = 2 // Execution: reports and results of applied slots.
 	EvaluatorShare   = 2

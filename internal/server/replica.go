@@ -23,19 +23,22 @@ const (
 	recordWorkerCount = 2
 	// maxPrefetchKeys splits a prefetch, so that its disk reads overlap.
 	maxPrefetchKeys = 256
-	statusInterval  = 100 * time.Millisecond
+	// maxPrefetchBacklog is the number of uncached read batches from which prefetches are dropped.
+	maxPrefetchBacklog = 12
+	statusInterval     = 100 * time.Millisecond
 )
 
 // replica drives one node.Node until the process stops or a snapshot replaces the store. No
 // step of a role waits for a disk, a peer or a client.
 type replica struct {
-	server    *Server
-	node      *node.Node
-	runners   [protocol.RoleCount]*roleRunner
-	pacer     pacer
-	stopping  atomic.Bool
-	isLagging atomic.Bool
-	slowReads slownessFilter // See observeRead.
+	server        *Server
+	node          *node.Node
+	runners       [protocol.RoleCount]*roleRunner
+	pacer         pacer
+	stopping      atomic.Bool
+	isLagging     atomic.Bool
+	diskReadCount atomic.Int32   // Of the batches that the readers have not completed.
+	slowReads     slownessFilter // See observeRead.
 
 	calls       callTable // Of the coordinator role.
 	cuts        cutTable
@@ -45,6 +48,7 @@ type replica struct {
 	prefetchers  *workerPool[[]string]
 	storeWriter  *workerPool[*state.WriteBatch]
 	readers      *workerPool[*state.ReadBatch]
+	scanners     *workerPool[*state.ReadBatch]
 	recordReader *workerPool[*state.RecordRead]
 
 	durableSlot  state.Slot // As last reported to the Node.
@@ -84,11 +88,18 @@ func newReplica(s *Server, trusted bool) (_ *replica, err error) {
 	r.logWriter = newWorkerPool(1, r.appendLog)
 	r.storeWriter = newWorkerPool(1, r.applyWrite)
 	r.prefetchers = newWorkerPool(readWorkerCount, func(keys []string) {
-		defer r.observeRead(hrtimer.Now())
-		r.checkStorage(store.Prefetch(keys))
+		// While execution waits for the disk, a prefetch would delay it, and be evicted before its use.
+		if r.diskReadCount.Load() < maxPrefetchBacklog {
+			defer r.observeRead(hrtimer.Now())
+			r.checkStorage(store.Prefetch(keys))
+		}
 	})
 	r.readers = newWorkerPool(readWorkerCount, func(batch *state.ReadBatch) {
 		defer r.observeRead(hrtimer.Now())
+		defer r.diskReadCount.Add(-1)
+		r.completeRequest(protocol.RoleExecution, batch, store.Read(batch))
+	})
+	r.scanners = newWorkerPool(protocol.MaxRangeReads, func(batch *state.ReadBatch) {
 		r.completeRequest(protocol.RoleExecution, batch, store.Read(batch))
 	})
 	r.recordReader = newWorkerPool(recordWorkerCount, func(read *state.RecordRead) {
@@ -121,7 +132,10 @@ func (r *replica) startWork(body any) (isCompleted bool) {
 	case *state.ReadBatch:
 		if isCompleted = r.server.storage.Store.ReadCached(body); isCompleted {
 			r.pushEnvelopes(r.runners[protocol.RoleExecution], []protocol.Envelope{{To: protocol.RoleExecution, Route: protocol.RouteLazy, Body: body}})
+		} else if len(body.Ranges) > 0 {
+			r.scanners.submitItems(body)
 		} else {
+			r.diskReadCount.Add(1)
 			r.readers.submitItems(body)
 		}
 	case *state.RecordRead:
@@ -224,6 +238,7 @@ func (r *replica) stopWorkers() {
 	r.prefetchers.stopWorkers()
 	r.storeWriter.stopWorkers()
 	r.readers.stopWorkers()
+	r.scanners.stopWorkers()
 	r.recordReader.stopWorkers()
 	r.cuts.failCuts()
 }

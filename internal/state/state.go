@@ -45,6 +45,9 @@ const (
 	DeferredResolved = 2
 )
 
+// MaxOptionalBytes bounds the values in a completed ReadBatch that the driver could have omitted.
+const MaxOptionalBytes = 1 << 20
+
 // Entry is the state of one key. Version 0 means absent.
 type Entry struct {
 	Space Space

@@ -53,6 +53,7 @@ type Executor struct {
 	tuning  Tuning
 	overlay overlay
 	loader  loader
+	scanner scanner
 	// Every attempt of a slot in (retained, delivered] is listed in slots, except for reads
 	// that a peer's record omitted. deferred lists those that outlast their slot's write.
 	slots, deferred slotList
@@ -94,6 +95,7 @@ func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending [
 	e := &Executor{
 		context: context, tuning: tuning, overlay: overlay{table: newPartitionTable(rand.Uint64())},
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
+		scanner:      scanner{partitions: map[uint64]*scanQueue{}},
 		outbox:       newOutbox(context.Layout),
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
 		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
@@ -149,6 +151,7 @@ func (e *Executor) Flush() {
 	e.shareTasks()
 	e.flushOutbox()
 	e.emitRead()
+	e.startScans()
 	e.pollSubscriptions()
 	e.pullReports()
 	e.emitWrite()
@@ -196,17 +199,21 @@ func (e *Executor) GetLag() time.Duration {
 	return 0
 }
 
-// getMaxBacklogSize bounds the memory of the tasks that are not applied.
+// getMaxBacklogSize bounds the memory of the tasks that are not applied, apart from the large ones.
 func (e *Executor) getMaxBacklogSize() int { return e.context.GetQueueBytes(protocol.BacklogShare) }
 
 // hasCapacity reports whether another slot may be queued. The oldest unresolved slot of
 // the cluster never waits for a later one, so a full backlog cannot deadlock with another
 // group's.
-func (e *Executor) hasCapacity() bool { return e.backlogSize < e.getMaxBacklogSize() }
+func (e *Executor) hasCapacity() bool { return e.getSmallBacklogSize() < e.getMaxBacklogSize() }
+
+func (e *Executor) getSmallBacklogSize() int { return e.backlogSize - e.throttle.size }
 
 func (e *Executor) addBacklog(t *task, size int) {
 	t.size += size
-	e.backlogSize += size
+	if e.backlogSize += size; t.isLarge {
+		e.throttle.size += size
+	}
 }
 
 func (e *Executor) decrementWaitCount(t *task) {
@@ -348,7 +355,7 @@ func (e *Executor) finishTask(t *task) {
 	}
 	e.wakeShareWaiters(t)
 	if t.slot.unresolvedCount--; t.isLarge {
-		e.finishReading(t, 0)
+		e.finishReading(t)
 	}
 	if e.resolvedSize += t.size; t.isDeferred {
 		e.collectDeferred(t)

@@ -8,6 +8,6 @@ func (e *Executor) ListHeldSizes() map[string]int {
 	}
 	return map[string]int{
 		"backlog": e.backlogSize, "resolved": e.resolvedSize, "early": e.earlySize, "answers of no slot": answerSize,
-		"large": e.throttle.size, "reading": e.throttle.readingBytes, "partitions": e.overlay.table.count, "deferred slots": len(e.deferred.slots),
+		"scans": len(e.scanner.partitions) + e.scanner.readCount, "large": e.throttle.size, "reading": e.throttle.readingBytes, "partitions": e.overlay.table.count, "deferred slots": len(e.deferred.slots),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -14,8 +15,10 @@ import (
 // for them and the connections have room for its messages. journal/memory.md has the figures.
 
 const (
-	// largeReadBytes is the size of the values from which a task can be throttled.
-	largeReadBytes = 64 << 10
+	// largeReadBytes is the size of the values from which a task is always throttled, and
+	// minThrottledBytes that below which it never is.
+	largeReadBytes    = 64 << 10
+	minThrottledBytes = 1 << 10
 	// No large task starts while maxUnsentBytes are on their way to a socket. Twice as much fits
 	// the transport's queue; the second half is for the answers to pulls.
 	maxUnsentBytes = 6 << 20
@@ -28,7 +31,7 @@ type throttle struct {
 	// waiting holds the granted tasks that have not started, and started those that have. Both are
 	// ascending, and include tasks that have since advanced.
 	waiting, started []taskHandle
-	// size is the part of Executor.backlogSize that started tasks have reserved.
+	// size is the part of Executor.backlogSize that belongs to the started tasks.
 	size int
 	// The bytes for other nodes that started tasks are reading, that this step has emitted, and
 	// that the driver has queued.
@@ -43,7 +46,8 @@ type throttleState struct {
 	isWaiting, isReading, isLarge bool
 }
 
-// getReservedSize allows for the report, the frame that carries it and the result, which are copies.
+// getReservedSize allows, until the report is built, for the values and for their copies in the
+// report and the result.
 func (s *throttleState) getReservedSize() int { return 3 * int(s.readBytes) }
 
 func (t *throttle) getUnsentBytes() int { return t.readingBytes + t.emittedBytes + t.queuedBytes }
@@ -73,19 +77,27 @@ func (e *Executor) prepareReport(t *task) bool {
 		}
 	}
 	if t.omittedBytes = int32(omittedBytes); readBytes > txn.MaxReadBytes { // The report holds no values.
-		return len(t.program.Scans) == 0 || e.advanceScans(t, 0)
+		readBytes, omittedBytes = 0, 0
 	}
-	if readBytes >= largeReadBytes && len(t.program.Scans) == 0 && !t.isLarge {
+	switch {
+	case len(t.program.Scans) > 0 && !e.advanceScans(t, readBytes):
+	case readBytes >= minThrottledBytes && !t.isLarge && (t.isWaiting || readBytes >= e.getThrottledBytes()):
 		e.throttleTask(t, readBytes)
-		return false
-	}
-	if len(t.program.Scans) > 0 && !e.advanceScans(t, readBytes) {
-		return false
-	}
-	if omittedBytes > 0 {
+	case omittedBytes > 0:
 		e.loadOmittedValues(t)
+	default:
+		return true
 	}
-	return omittedBytes == 0
+	return false
+}
+
+// getThrottledBytes returns the size of the values from which a task is throttled. Thousands of
+// smaller reads can be granted at once, so it falls if they fill the memory or the connections.
+func (e *Executor) getThrottledBytes() int {
+	if e.getSmallBacklogSize() > e.getMaxBacklogSize()*9/8 || e.throttle.emittedBytes+e.throttle.queuedBytes >= 2*maxUnsentBytes {
+		return minThrottledBytes
+	}
+	return largeReadBytes
 }
 
 func insertHandle(handles []taskHandle, t *task) []taskHandle {
@@ -108,10 +120,10 @@ func (e *Executor) throttleTask(t *task, readBytes int) {
 	}
 }
 
-// isThrottleFull reports whether a large task waits for memory. Large tasks get half of the
-// backlog, so that they do not keep the slots of other partitions from being queued.
+// isThrottleFull reports whether a large task waits for memory. Large tasks have a share of
+// their own, so that they do not keep the slots of other partitions from being queued.
 func (e *Executor) isThrottleFull() bool {
-	return len(e.throttle.waiting) > 0 && (!e.hasCapacity() || e.throttle.size >= e.getMaxBacklogSize()/2)
+	return len(e.throttle.waiting) > 0 && e.throttle.size >= e.context.GetQueueBytes(protocol.LargeReadShare)
 }
 
 // startLargeTask schedules the oldest waiting task if it may start, and reports whether it did.
@@ -135,7 +147,7 @@ func (e *Executor) startLargeTask() bool {
 	}
 	th.waiting[0], th.waiting, th.started = taskHandle{}, th.waiting[1:], insertHandle(th.started, t)
 	t.isWaiting, t.isReading, t.isLarge = false, true, true
-	th.size, th.readingBytes = th.size+t.getReservedSize(), th.readingBytes+int(t.readBytes)
+	th.size, th.readingBytes = th.size+t.size, th.readingBytes+int(t.readBytes)
 	e.addBacklog(t, t.getReservedSize())
 	if e.expeditePulls(t.slot); t.program.ReadOnly {
 		t.slot.readStartedAt = e.context.Now
@@ -159,20 +171,18 @@ func (e *Executor) mayHoldLargeReport(t *task) bool {
 	const nextTaskCount = 8
 	waiting := e.throttle.waiting
 	isNext := t.isWaiting && (len(waiting) <= nextTaskCount || t.Ref.Compare(waiting[nextTaskCount].ref) < 0)
-	return t.stage != stageQueued || t.isLarge || isNext && e.hasCapacity() || e.backlogSize < e.getMaxBacklogSize()/2
+	return t.stage != stageQueued || t.isLarge || isNext && e.hasCapacity() || e.getSmallBacklogSize() < e.getMaxBacklogSize()/2
 }
 
-// finishReading follows the report of a large task, which has size bytes, or its resolution without
-// one. It returns the part of the reservation that its scans have not needed.
-func (e *Executor) finishReading(t *task, size int) {
-	if th := &e.throttle; t.isReading {
-		th.readingBytes, th.emittedBytes = th.readingBytes-int(t.readBytes), th.emittedBytes+size
-		reservedSize := t.getReservedSize()
-		if t.isReading = false; len(t.program.Scans) > 0 {
-			t.readBytes = min(t.readBytes, int32(size))
-		}
-		th.size -= reservedSize - t.getReservedSize()
-		e.addBacklog(t, t.getReservedSize()-reservedSize)
+// finishReading follows the report of a large task, or its resolution without one. From then on the
+// task is charged what it holds; a write also keeps a third of its reservation for its record.
+func (e *Executor) finishReading(t *task) {
+	if !t.isReading {
+		return
+	}
+	t.isReading, e.throttle.readingBytes = false, e.throttle.readingBytes-int(t.readBytes)
+	if e.addBacklog(t, -t.getReservedSize()); !t.program.ReadOnly {
+		e.addBacklog(t, int(t.readBytes))
 	}
 }
 
@@ -188,11 +198,13 @@ func (e *Executor) expeditePulls(s *slotState) {
 // loadOmittedValues reads values again. The store is still current for them, because a
 // write replaces an omitted value and t is granted their partitions.
 func (e *Executor) loadOmittedValues(t *task) {
-	e.addBacklog(t, int(t.omittedBytes))
 	for i := range t.keys {
 		if key := &t.keys[i]; key.needsValue && key.getCurrent().omittedBytes > 0 {
 			key.getCurrent().loaded = false
 			e.loadKey(t, key)
 		}
+	}
+	if t.omittedBytes >= largeReadBytes { // Such reads run in parallel.
+		e.emitRead()
 	}
 }

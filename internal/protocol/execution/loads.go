@@ -14,17 +14,18 @@ const maxReadBatchEntries = 256
 
 // loader batches the reads of the store.
 type loader struct {
-	next        *pendingRead
-	outstanding []*pendingRead
-	readCount   uint64
-	freeReads   arena.Pool[pendingRead]
+	next           *pendingRead
+	outstanding    []*pendingRead
+	readCount      uint64
+	firstLoadCount int // Of the outstanding batches that have a slot.
+	freeReads      arena.Pool[pendingRead]
 }
 
 // pendingRead is a ReadBatch with the receivers of its results.
 type pendingRead struct {
 	batch   state.ReadBatch
 	targets []loadTarget // Parallel to batch.Entries.
-	scans   []*scan
+	scan    *scan        // Of batch.Ranges, if any.
 	// slot is that of the first task that it loads for, or 0 if it only serves granted ones.
 	slot state.Slot
 }
@@ -68,12 +69,27 @@ func (e *Executor) loadKey(t *task, key *localKey) {
 }
 
 func (e *Executor) emitRead() {
-	l := &e.loader
-	if read := l.next; read != nil {
-		l.readCount++
-		read.batch.ID, l.next, l.outstanding = l.readCount, nil, append(l.outstanding, read)
-		e.context.Post(protocol.RoleDriver, &read.batch)
+	if read := e.loader.next; read != nil {
+		e.loader.next = nil
+		e.postRead(read)
 	}
+}
+
+func (e *Executor) postRead(read *pendingRead) {
+	l := &e.loader
+	if l.readCount++; read.slot != 0 {
+		l.firstLoadCount++
+	}
+	read.batch.ID, l.outstanding = l.readCount, append(l.outstanding, read)
+	e.context.Post(protocol.RoleDriver, &read.batch)
+}
+
+// mayLoad reports whether the keys of another slot may be loaded. A batch brings up to
+// state.MaxOptionalBytes, which are charged only when it completes. So a disk that is the limit keeps
+// attempts in their encoded form, and shows in Progress.Awaited.
+func (e *Executor) mayLoad() bool {
+	const minBatchCount, maxBatchCount = 16, 64
+	return e.loader.firstLoadCount < min(max(e.getMaxBacklogSize()/2/state.MaxOptionalBytes, minBatchCount), maxBatchCount)
 }
 
 // completeRead accepts the result of a ReadBatch, which it then reuses.
@@ -82,13 +98,17 @@ func (e *Executor) completeRead(batch *state.ReadBatch) {
 	index := slices.IndexFunc(l.outstanding, func(read *pendingRead) bool { return &read.batch == batch })
 	read := l.outstanding[index]
 	l.outstanding = slices.Delete(l.outstanding, index, index+1)
+	if read.slot != 0 {
+		l.firstLoadCount--
+	}
 	for i, target := range read.targets {
 		// A key is loaded already if an earlier task has written its supplied effects.
 		if current, result := target.key.getCurrent(), &batch.Entries[i]; !current.loaded {
-			*current = keyValue{txn.KeyState{Value: result.Value, Version: result.Version}, result.OmittedBytes, true}
-			if result.MayOmit { // A second load is charged in advance.
-				e.addBacklog(target.task, len(result.Value))
+			if result.MayOmit && len(result.Value) >= largeReadBytes && (!target.key.needsValue || e.isThrottleFull()) { // It would wait in memory.
+				result.Value, result.OmittedBytes = nil, int32(len(result.Value))
 			}
+			*current = keyValue{KeyState: txn.KeyState{Value: result.Value, Version: result.Version}, omittedBytes: result.OmittedBytes, loaded: true}
+			e.addBacklog(target.task, len(result.Value))
 		}
 		e.completeLoad(target.task)
 		if shared := target.key.entry; shared != nil {
@@ -99,8 +119,8 @@ func (e *Executor) completeRead(batch *state.ReadBatch) {
 			shared.isLoading, shared.waiters = false, shared.waiters[:0]
 		}
 	}
-	for i, s := range read.scans {
-		e.continueScan(s, &batch.Ranges[i])
+	if read.scan != nil {
+		e.continueScan(read.scan, &batch.Ranges[0])
 	}
 	const maxPooledOutstanding = 64
 	if len(l.outstanding) < maxPooledOutstanding {

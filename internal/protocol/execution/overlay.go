@@ -22,6 +22,7 @@ type keyValue struct {
 	// omittedBytes, if not 0, is the length of a value that is only in the store.
 	omittedBytes int32
 	loaded       bool
+	isWritten    bool // The store may not have this state yet.
 }
 
 // localKey is a task's use of one key.
@@ -53,7 +54,7 @@ func (k *localKey) getCurrent() *keyValue {
 }
 
 func (k *localKey) writeState(after txn.KeyState) {
-	if k.own, k.written = (keyValue{KeyState: after, loaded: true}), true; k.entry != nil {
+	if k.own, k.written = (keyValue{KeyState: after, loaded: true, isWritten: true}), true; k.entry != nil {
 		k.entry.keyValue = k.own
 	}
 }

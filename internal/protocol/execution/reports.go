@@ -10,13 +10,14 @@ import (
 // emitReport sends a task's report to the other participants in this region.
 func (e *Executor) emitReport(t *task) {
 	report := e.buildReport(t)
-	e.finishReading(t, len(report))
+	e.finishReading(t)
 	t.stage, t.reports[t.program.Participant], t.reportedAt, t.scans = stageReported, report, e.context.Now, nil
 	if len(t.reports) == 1 { // No other group can ask for it.
 		e.addBacklog(t, len(report))
 		return
 	}
 	t.getAnswer().report = report
+	e.throttle.emittedBytes += len(report)
 	e.addAnswerSize(t, len(report))
 	e.broadcastReport(t.Ref, &t.program, report)
 }
@@ -37,12 +38,10 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	if e.addAnswerSize(t, len(data)); t.resultRegions>>e.context.Region&1 == 0 {
 		return
 	}
-	if len(data) >= largeReadBytes {
-		if e.isServedByCoordinatorRegion(t) {
-			return
-		}
-		e.throttle.emittedBytes += len(data)
+	if len(data) >= largeReadBytes && e.isServedByCoordinatorRegion(t) {
+		return
 	}
+	e.throttle.emittedBytes += len(data)
 	result := wire.Result{Ref: t.Ref, Verdict: verdict, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
 	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-t.slot.deliveredAt, e.context.Now-t.reportedAt
 	e.sendResult(&result, !t.program.ReadOnly)

@@ -51,7 +51,7 @@ type pendingWrite struct {
 	memory            []*taskMemory
 	hasUnlistedMemory bool
 	// Its tasks' shares of Executor.backlogSize and throttle.size.
-	size, reservedSize int
+	size, largeSize int
 	// recordData holds the data of batch.Records, each of which begins at its element of recordStarts.
 	recordData   []byte
 	recordStarts []int
@@ -191,7 +191,7 @@ func (e *Executor) collectTask(t *task) {
 	}
 	t.batchNumber, next.tasks, next.size = w.batchNumber, append(next.tasks, t), next.size+t.size
 	if t.isLarge {
-		next.reservedSize += t.getReservedSize()
+		next.largeSize += t.size
 	}
 }
 
@@ -241,7 +241,7 @@ func (e *Executor) completeWrite() {
 	w.outstanding, w.applied, w.resolved = nil, write.batch.AppliedSlot, write.resolved
 	e.backlogSize -= write.size
 	e.resolvedSize -= write.size
-	e.throttle.size -= write.reservedSize
+	e.throttle.size -= write.largeSize
 	e.setDurableSlot(w.synced)
 	e.discardAnswers()
 	if write.size <= maxReusedBatchSize && cap(write.recordData) <= maxReusedBatchSize/4 {

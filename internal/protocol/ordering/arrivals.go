@@ -43,8 +43,9 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 		if isSettled || program.ReadOnly && batch.ResultRegions>>c.Region&1 == 0 {
 			return
 		}
+		isOmitted := program.ReadOnly && batch.ResultRegions>>c.Region&1 == 0
 		for i := range program.Keys {
-			if program.IsLocal(i) {
+			if program.IsLocal(i) && !isOmitted {
 				r.arrivals.keys = append(r.arrivals.keys, program.Keys[i].Key)
 			}
 		}

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// A batch omits the values that it may once it has copied maxOptionalBytes of them.
-	maxOptionalBytes = 1 << 20
 	// maxValueChunkBytes bounds the memory that one retained value keeps alive.
 	maxValueChunkBytes = 32 << 10
 	// A chunk has room for chunkBytesPerValue for each value that may follow.
@@ -21,11 +19,11 @@ const (
 type valueCopier struct {
 	chunk          []byte
 	remainingCount int // An upper bound of the values still to be copied.
-	optionalBytes  int // The part of maxOptionalBytes that is left.
+	optionalBytes  int // The part of state.MaxOptionalBytes that is left.
 }
 
 func newValueCopier(valueCount int) *valueCopier {
-	return &valueCopier{remainingCount: valueCount, optionalBytes: maxOptionalBytes}
+	return &valueCopier{remainingCount: valueCount, optionalBytes: state.MaxOptionalBytes}
 }
 
 func (c *valueCopier) copyValue(value []byte) []byte {

@@ -234,7 +234,7 @@ func TestIdentityIsDurableAndChecksummed(t *testing.T) {
 }
 
 func TestReadOmitsOnlyOptionalValuesBeyondItsBudget(t *testing.T) {
-	options, value := newTestOptions(vfs.NewMem()), generateBytes(newRandom(1), maxOptionalBytes*2/3)
+	options, value := newTestOptions(vfs.NewMem()), generateBytes(newRandom(1), state.MaxOptionalBytes*2/3)
 	storage := openTestStorage(t, options)
 	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{
 		{Key: "a", Value: value, Version: 1}, {Key: "b", Value: value, Version: 2}, {Key: "c", Value: value, Version: 3},
