@@ -200,7 +200,10 @@ func (e *Executor) GetLag() time.Duration {
 }
 
 // getMaxBacklogSize bounds the memory of the tasks that are not applied, apart from the large ones.
-func (e *Executor) getMaxBacklogSize() int { return e.context.GetQueueBytes(protocol.BacklogShare) }
+// It includes the part of their share that those do not use.
+func (e *Executor) getMaxBacklogSize() int {
+	return e.context.GetQueueBytes(protocol.BacklogShare) + max(e.context.GetQueueBytes(protocol.LargeReadShare)-e.throttle.size, 0)
+}
 
 // hasCapacity reports whether another slot may be queued. The oldest unresolved slot of
 // the cluster never waits for a later one, so a full backlog cannot deadlock with another

@@ -13,10 +13,12 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// The memory of a task with its buffers, and of one key with its share of a partition.
+// The memory of a task with the spare capacity of its slot, of a local key with its share of a
+// partition, and of any key of its program. BenchmarkBacklogMemory compares them with the heap.
 const (
-	taskMemoryBytes = 640
-	keyMemoryBytes  = 256
+	taskMemoryBytes       = 1408
+	keyMemoryBytes        = 352
+	programKeyMemoryBytes = 48
 )
 
 // stage is the progress of a task.
@@ -183,7 +185,7 @@ func (e *Executor) startKeys(t *task, keyCount int) {
 
 func (e *Executor) finishKeys(t *task, size int) {
 	t.keys, t.links = t.slot.memory.keys.Commit(t.keys), t.slot.memory.links.Commit(t.links)
-	e.addBacklog(t, size+taskMemoryBytes+keyMemoryBytes*max(len(t.keys), len(t.links)))
+	e.addBacklog(t, size+taskMemoryBytes+keyMemoryBytes*max(len(t.keys), len(t.links))+programKeyMemoryBytes*len(t.program.Keys))
 }
 
 // addLink returns the index of the task's link to the partition with hash.

@@ -145,6 +145,18 @@ func TestQueuedFramesExpire(t *testing.T) {
 	require.Zero(t, c.queuedBytes)
 }
 
+func TestSendBacklogIgnoresAStalledConnection(t *testing.T) {
+	transport := newTestCluster(t, 3, 1).startNode(0)
+	c := &transport.peers[1].primary
+	c.socket, c.isWriting = new(socket), true
+	defer func() { c.socket = nil }()
+	c.sendFrame(newFrame(make([]byte, 1<<20)), 0)
+	c.queue[0].queuedAt = hrtimer.Now() + time.Hour
+	require.Greater(t, transport.GetSendBacklog(), 1<<20)
+	c.queue[0].queuedAt = hrtimer.Now() - maxQueueAge
+	require.Zero(t, transport.GetSendBacklog())
+}
+
 func TestTrafficResumesAfterRestartAtNewAddress(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, cluster *testCluster) {
 		sender, receiver := cluster.startNode(0), cluster.startNode(1)

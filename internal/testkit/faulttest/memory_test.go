@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -88,6 +89,28 @@ func TestLargeReadsStayWithinMemoryBudget(t *testing.T) {
 		}
 		return len(result.Operations) == keysPerRead
 	})
+	load.requireMemoryWithinBudget()
+	load.checkInvariants()
+}
+
+func TestLargeScansStayWithinASmallMemoryBudget(t *testing.T) {
+	if testing.Short() {
+		t.Skip("reads more than the memory budget")
+	}
+	const partitionCount, rowCount, scanCount, valueBytes = 8, 256, 600, 4000
+	load := startLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 2, Configure: func(file *config.Cluster) { file.MemoryBudgetMiB = 225 }})
+	for partition := range partitionCount {
+		puts := client.NewTxn()
+		for row := range rowCount {
+			puts.Put(fmt.Sprintf("{scanned%d}/%d", partition, row), make([]byte, valueBytes))
+		}
+		require.NotNil(t, load.retryUnrecorded(0, puts))
+	}
+	scans := make([]*client.Txn, scanCount)
+	for index := range scans {
+		scans[index] = client.NewTxn().Scan(fmt.Sprintf("{scanned%d}/", index%partitionCount), "", rowCount)
+	}
+	load.commitConcurrently(scans, func(result *client.Result) bool { return len(result.Operations[0].Rows) == rowCount })
 	load.requireMemoryWithinBudget()
 	load.checkInvariants()
 }

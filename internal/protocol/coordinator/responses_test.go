@@ -1,0 +1,44 @@
+package coordinator_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// isGetAdmitted submits a Get of key, and reports whether it was not refused.
+func (h *harness) isGetAdmitted(key string) bool {
+	request, callCount := h.newRequest(txn.Get), h.GetCallCount()
+	request.Operations = []txn.Operation{{Kind: txn.Get, Key: key}}
+	h.submitCall(txn.Call{Request: request})
+	return h.GetCallCount() > callCount
+}
+
+// completeGet runs a Get of key that finds a value of size bytes.
+func (h *harness) completeGet(key string, size int) {
+	require.True(h.t, h.isGetAdmitted(key))
+	var evaluation txn.Evaluation
+	program, keys := protocoltest.NewProgram(layout, h.plans[txn.RequestID{}], 0), []txn.KeyState{{Value: make([]byte, size), Version: 1}}
+	evaluation.Run(program, []txn.Report{evaluation.BuildReport(program, &txn.ReportInput{Keys: keys})}, keys)
+	h.receiveResult(0, &wire.Result{Ref: h.takeAttempt().Ref, Data: txn.GetResult(evaluation.EncodeStoredResult())})
+	require.Len(h.t, h.takeReply().Result.Operations[0].Value, size)
+}
+
+func TestOnlyCallsWithLargeResponsesAreRefusedForThem(t *testing.T) {
+	h := newHarness(t)
+	h.completeGet(homeKey, txn.MaxValueBytes)
+	for range 500 {
+		h.completeGet(otherKey, 10)
+	}
+	for h.isGetAdmitted(homeKey) {
+		require.Less(t, h.GetCallCount(), 64)
+	}
+	require.Contains(t, h.requireError(txn.CodeOverloaded).Err.Message, "large responses")
+	for range 1000 {
+		require.True(t, h.isGetAdmitted(otherKey) && h.isAdmitted(homeKey, otherKey))
+	}
+}
