@@ -30,6 +30,7 @@ var (
 	benchmarkItemBytes    = flag.Int("item-bytes", 160, "size of an item's value")
 	benchmarkRate         = flag.Int("rate", 40_000, "trades per second")
 	benchmarkDuration     = flag.Duration("duration", 90*time.Second, "duration of the trades")
+	benchmarkScanDuration = flag.Duration("scan-duration", 0, "duration of further scans after the trades, which speed up compactions")
 	benchmarkMemoryMiB    = flag.Int64("memory-mib", DefaultMemoryBytes>>20, "storage memory budget")
 	benchmarkSortedLoad   = flag.Bool("sorted-load", true, "load the accounts in shard order")
 	benchmarkProfile      = flag.String("trade-profile", "", "write a CPU profile of the trades, without the load, to `file`")
@@ -286,8 +287,11 @@ func BenchmarkTrades(b *testing.B) {
 	b.ReportMetric(float64(after.LevelCount), "final-levels")
 	b.ReportMetric(float64(after.DiskReadBytes-before.DiskReadBytes)/tradeCount, "disk-read-B/trade")
 	b.ReportMetric(float64(workload.scanAccounts(b, storage.Store, 5000).Microseconds()), "scan-µs")
-	b.ReportMetric(float64(before.CompactionDebtBytes+before.CompactedBytes)/float64(before.FlushedBytes), "load-compaction-ratio")
+	b.ReportMetric(float64(before.CompactionDebtBytes+before.CompactedBytes)/float64(before.FlushedBytes), "load-debt-ratio")
 	b.ReportMetric(float64(after.StateBytes>>20), "state-MiB")
+	for start := time.Now(); time.Since(start) < *benchmarkScanDuration; {
+		b.ReportMetric(float64(workload.scanAccounts(b, storage.Store, 5000).Microseconds()), "last-scan-µs")
+	}
 	var usage unix.Rusage
 	require.NoError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	b.ReportMetric(float64(usage.Maxrss)/1024, "peak-MiB")

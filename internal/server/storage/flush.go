@@ -118,9 +118,6 @@ func (e *engine) runJob(job *flushJob) error {
 	e.waitForCompactions()
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
-	if err := e.records.syncRecords(job.recordSync); err != nil {
-		return err
-	}
 	if err := e.ingestTables(func(tables *tableSetWriter) error { return e.writeTables(job, tables) }); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -22,19 +23,25 @@ const (
 	maxIngestedTableBytes = 64 << 20
 	// After maxSeparateTableCount tables, periods share one. The IDs of callers with wrong clocks can fall in thousands.
 	maxSeparateTableCount = 16
+	// The files of a flush are synced concurrently, so that a busy disk delays it once and not once per file.
+	maxConcurrentSyncCount = 16
 )
 
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 	tables := tableSetWriter{engine: e, options: e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat())}
-	if err := errors.Join(write(&tables), tables.finishTable()); err != nil || len(tables.paths) == 0 {
+	tables.syncs.SetLimit(maxConcurrentSyncCount)
+	err := write(&tables)
+	tables.finishTable()
+	if err := errors.Join(err, tables.syncs.Wait()); err != nil || len(tables.paths) == 0 {
 		return err
 	}
 	return e.database.Ingest(context.Background(), tables.paths)
 }
 
-// writeTables writes the job's metadata, deletions, rows and deferred entries.
+// writeTables writes the job's metadata, deletions, rows and deferred entries, and syncs its records.
 func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
+	tables.syncs.Go(func() error { return e.records.syncRecords(job.recordSync) })
 	value, err := json.Marshal(job.metadata)
 	if err != nil {
 		return err
@@ -89,7 +96,8 @@ func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
 			}
 		}
 	}
-	return tables.finishTable()
+	tables.finishTable()
+	return nil
 }
 
 // tableSetWriter writes ascending keys to tables.
@@ -100,6 +108,7 @@ type tableSetWriter struct {
 	writer     *sstable.Writer
 	section    []byte // Of the last key.
 	tableBytes int
+	syncs      errgroup.Group // Must succeed before the tables are ingested.
 }
 
 // writeKey writes a deletion if value is empty. A table ends with its section,
@@ -130,13 +139,12 @@ func (w *tableSetWriter) writeRangeDeletions(ranges ...pebble.KeyRange) error {
 			return err
 		}
 	}
-	return w.finishTable()
+	w.finishTable()
+	return nil
 }
 
 func (w *tableSetWriter) startTable() error {
-	if err := w.finishTable(); err != nil {
-		return err
-	}
+	w.finishTable()
 	e := w.engine
 	path := e.getScratchPath(fmt.Sprintf("%d.sst", len(w.paths)))
 	file, err := e.disk.createBulkFile(path)
@@ -148,12 +156,10 @@ func (w *tableSetWriter) startTable() error {
 	return nil
 }
 
-// finishTable syncs and closes the current table, if there is one.
-func (w *tableSetWriter) finishTable() error {
-	if w.writer == nil {
-		return nil
+// finishTable starts to sync and close the current table, if there is one.
+func (w *tableSetWriter) finishTable() {
+	if w.writer != nil {
+		w.syncs.Go(w.writer.Close)
+		w.writer = nil
 	}
-	writer := w.writer
-	w.writer = nil
-	return writer.Close()
 }
