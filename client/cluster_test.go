@@ -145,8 +145,10 @@ func TestIncrementsApplyOnceThroughFaults(t *testing.T) {
 	node := cluster.GetNode(0)
 
 	const incrementCount = 200
-	for index, fault := range []struct{ inject, revert func() error }{{node.Pause, node.Resume}, {node.Crash, node.Restart}} {
-		// The previous client avoids the resumed node, so it might have no call to hedge.
+	faults := []struct{ inject, revert func() error }{{node.Pause, node.Resume}, {node.Crash, node.Restart}}
+	for index := 0; len(faults) > 0; index++ {
+		require.Less(t, index, 30, "no call was hedged")
+		fault := faults[0]
 		c := connectClient(t, client.Options{Endpoints: cluster.GetEndpoints(0), AttemptTimeout: 20 * time.Second})
 		keys := []string{fmt.Sprint("a", index), fmt.Sprint("b", index), fmt.Sprint("c", index)}
 		var (
@@ -158,7 +160,7 @@ func TestIncrementsApplyOnceThroughFaults(t *testing.T) {
 			c.CommitAsync(client.NewTxn().Add(keys[0], 1).Add(keys[1], 1).Add(keys[2], 1), func(result *client.Result, err error) {
 				if err != nil {
 					failedCount.Add(1)
-				} else if result.HedgeDelay > 0 {
+				} else if result.HedgeDelay > 0 && result.FirstEndpoint == cluster.GetEndpoints(0)[0] {
 					hedgedCount.Add(1)
 				}
 				pending.Done()
@@ -171,7 +173,10 @@ func TestIncrementsApplyOnceThroughFaults(t *testing.T) {
 		require.NoError(t, fault.revert())
 		require.NoError(t, cluster.WaitUntilReady(t.Context()))
 		require.Zero(t, failedCount.Load())
-		require.Positive(t, hedgedCount.Load())
+		// A client avoids a node that answers slowly, and then has no call to hedge.
+		if hedgedCount.Load() > 0 {
+			faults = faults[1:]
+		}
 		rows, err := c.GetMany(t.Context(), keys...)
 		require.NoError(t, err)
 		for _, row := range rows {
