@@ -41,6 +41,7 @@ func dialServer(t *testing.T, server *apitest.Server, transport credentials.Tran
 
 func startClient(t *testing.T, backend *apitest.Backend) (pb.ForestampClient, *apitest.Server) {
 	server := apitest.StartServer(t, apitest.Listen(t), backend)
+	server.Service.SetTransferTimeout(time.Hour)
 	return pb.NewForestampClient(dialServer(t, server, insecure.NewCredentials())), server
 }
 
@@ -185,7 +186,7 @@ func TestStreamAcknowledgesStampsAndIsOtherwiseSilent(t *testing.T) {
 func TestTenThousandStreamsHaveACallOutstanding(t *testing.T) {
 	const connectionCount, streamCount = 10, 10000
 	calls := make(chan txn.Call, streamCount)
-	server := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: func(call txn.Call) { calls <- call }})
+	_, server := startClient(t, &apitest.Backend{Handle: func(call txn.Call) { calls <- call }})
 	var streams []pb.Forestamp_CommitStreamClient
 	for range connectionCount {
 		client := pb.NewForestampClient(dialServer(t, server, insecure.NewCredentials()))
