@@ -92,12 +92,12 @@ func TestStepThatMayBeLongRunsOnItsOwnGoroutine(t *testing.T) {
 			runner.mailbox.maxPeerBytes = 1
 			runner.mailbox.pushEnvelopes(role, []protocol.Envelope{{To: role, Size: int32(maxInlineBytes[role] + 1)}})
 		},
-		"recent long step": func(runner *roleRunner) { runner.offloadUntil = offloadDuration },
+		"often long steps": func(runner *roleRunner) { runner.longSteps.score.Store(slowThreshold) },
 		"step in progress": func(runner *roleRunner) { runner.stepMutex.Lock() },
 	} {
 		r := newPacedReplica(t, true, nil)
 		prepare(r.runners[role])
-		r.runInline(r.runners[role], 0)
+		r.runInline(r.runners[role])
 		require.Len(t, r.runners[role].signal, 1, name)
 	}
 }
