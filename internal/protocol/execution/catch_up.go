@@ -49,7 +49,9 @@ type catchUp struct {
 	// would otherwise overtake the copy and make it useless.
 	snapshotUntil time.Duration
 
-	pollTimer, snapshotTimer protocol.Timer
+	probedSlot state.Slot // See probeDeferredSlot.
+
+	pollTimer, snapshotTimer, probeTimer protocol.Timer
 }
 
 // fetch is a request for the records in (after, through].
@@ -93,6 +95,7 @@ func (e *Executor) pollCatchUp() {
 	}
 	c.continuing, c.snapshotUntil = false, 0
 	if !e.planDeferredFetch() {
+		e.probeDeferredSlot()
 		e.planFetches()
 	}
 	for index := range c.fetches {
@@ -118,6 +121,27 @@ func (e *Executor) planDeferredFetch() bool {
 		c.fetches = []fetch{{after: oldest - 1, through: e.getPeerSlot(), isForDeferred: true}}
 	}
 	return true
+}
+
+// probeDeferredSlot asks the peers for the record of the next deferred slot, in rotation, in which an
+// attempt is at the head of its queues. They may have received a report just before its group went
+// down. They then keep using the attempt's partitions, which fills this replica's backlog, and
+// their Resolved does not show it while another attempt is deferred there.
+func (e *Executor) probeDeferredSlot() {
+	c, context := &e.catchUp, e.context
+	if len(e.deferred.slots) == 0 || !c.probeTimer.Fire(context, catchUpPollInterval) {
+		return
+	}
+	for _, s := range e.deferred.getRange(c.probedSlot, e.getPeerSlot()) {
+		for t := range s.listUnresolvedTasks() {
+			if t.stage == stageReported {
+				c.probedSlot = s.slot
+				context.SendToGroupPeers(protocol.RoutePaced, &wire.RecordRequest{After: s.slot - 1, Through: s.slot, MaxBytes: 1})
+				return
+			}
+		}
+	}
+	c.probedSlot = 0
 }
 
 func (e *Executor) planFetches() {
@@ -187,8 +211,14 @@ func (e *Executor) sendFetch(f *fetch, isFirst bool) bool {
 // handleRecords accepts a peer's answer.
 func (e *Executor) handleRecords(from topology.NodeID, message *wire.Records) {
 	c, context := &e.catchUp, e.context
+	if context.Layout.GetGroup(from) != context.Group {
+		return
+	}
+	if s := e.deferred.findSlot(message.Through); s != nil && message.After+1 == message.Through && !message.Compacted {
+		e.supplySlot(s, e.decodeRecords(message.Records))
+	}
 	index := slices.IndexFunc(c.fetches, func(f fetch) bool { return f.after == message.After && f.answer == nil })
-	if index < 0 || message.Through > c.fetches[index].through || context.Layout.GetGroup(from) != context.Group {
+	if index < 0 || message.Through > c.fetches[index].through {
 		return
 	}
 	f, region := &c.fetches[index], context.Layout.GetRegion(from)

@@ -188,10 +188,17 @@ func (e *Executor) GetProgress() protocol.Progress {
 	}
 }
 
-// GetLag returns how long the oldest unresolved attempt has been queued.
+// GetLag returns how long the oldest unresolved attempt has been queued. While a group is
+// blocked, deferred attempts wait on every replica, so they do not count.
 func (e *Executor) GetLag() time.Duration {
+	hasBlockedGroup := false
+	for group := range e.context.Layout.GroupCount {
+		hasBlockedGroup = hasBlockedGroup || e.context.IsGroupBlocked(group)
+	}
 	for s := range e.listUnresolvedSlots() {
-		return e.context.Now - s.deliveredAt
+		if s.slot > e.writer.collected || !hasBlockedGroup {
+			return e.context.Now - s.deliveredAt
+		}
 	}
 	return 0
 }

@@ -17,7 +17,8 @@ const (
 	maxPullInterval  = 2 * time.Second
 	// A missing report may be lost, or not made yet because its group has a backlog, to which pulls
 	// would add. So each group is asked only about its oldest slots: minPulledSlots, and more while
-	// its answers supply something.
+	// its answers supply something. Deferred slots are exempt: a group may owe their reports for as
+	// long as a third one is down, and they must not keep the later slots from being asked about.
 	minPulledSlots = 2
 	maxPulledSlots = 512
 	// staleSlotAge is the age of a slot at its delivery from which its reports were sent long ago.
@@ -109,7 +110,9 @@ func (e *Executor) pullReports() {
 		if slotCounts == nil {
 			slotCounts = make([]int, c.Layout.GroupCount)
 		}
-		e.pullSlot(s, slotCounts)
+		if e.pullSlot(s, slotCounts); s.slot <= e.writer.collected {
+			clear(slotCounts)
+		}
 	}
 }
 

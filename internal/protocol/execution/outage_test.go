@@ -1,0 +1,76 @@
+package execution_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// Group 1 owes the first reports for as long as they wait there for a third group.
+func TestLostReportIsPulledBehindDeferredAttempts(t *testing.T) {
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(t, layout, 0)
+	for range 20 {
+		r.deliverOperations(newAdds(layout, 0, 1)...)
+	}
+	r.runFor(2 * r.tuning.DeferDelay)
+	lost := r.deliverOperations(newAdds(layout, 0, 1)...)
+	for range 2 {
+		var pulledSlots []state.Slot
+		for _, m := range r.runFor(settlingTime) {
+			if pull, ok := m.body.(*wire.Pull); ok {
+				pulledSlots = append(pulledSlots, pull.Slot)
+			}
+		}
+		require.Contains(t, pulledSlots, lost.Slot)
+		r.runFor(r.tuning.DeferDelay)
+		r.restartExecutor()
+	}
+}
+
+func TestDeferredAttemptCountsAsLagOnlyWhileNoGroupIsBlocked(t *testing.T) {
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(t, layout, 0)
+	r.deliverOperations(newAdds(layout, 0, 1)...)
+	r.runFor(2 * r.tuning.DeferDelay)
+	r.context.View.Groups[0].Frontier, r.context.View.Groups[1].Frontier = r.context.GetEndedSlot(), r.appliedSlot
+	require.Zero(t, r.GetLag())
+	r.context.View.Groups[1].Frontier = r.context.GetEndedSlot()
+	require.Greater(t, r.GetLag(), r.tuning.DeferDelay)
+}
+
+// Group 1 goes down when only the peer has its report for the second attempt, and nobody that for the first.
+func TestDeferredAttemptTakesItsEffectsFromAPeerThatHasAnOlderOneDeferred(t *testing.T) {
+	layout := protocoltest.NewLayout(3, 2)
+	r, peer := newReplica(t, layout, 0), newReplica(t, layout, layout.GetNode(1, 0))
+	key := "free"
+	for layout.GetKeyGroup(key) != 0 {
+		key += "x"
+	}
+	var second sentAttempt
+	for _, replica := range []*replica{r, peer} {
+		replica.deliverOperations(newAdds(layout, 0, 1)...)
+		second = replica.deliverOperations(append(newAdds(layout, 1), txn.Operation{Kind: txn.Add, Key: key, Delta: 7})...)
+	}
+	peer.receiveEmptyReport(second, 1)
+	r.runFor(2 * r.tuning.DeferDelay)
+	peer.runFor(2 * r.tuning.DeferDelay)
+	r.context.View.Peers[1] = peer.GetProgress().Progress
+	for end := r.context.Now + time.Second; r.context.Now < end; {
+		for _, m := range append(r.runTick(), peer.runTick()...) {
+			for _, replica := range []*replica{r, peer} {
+				if m.to == replica.context.Self {
+					replica.handleMessage(m.from, m.body)
+				}
+			}
+		}
+	}
+	require.Equal(t, "7", string(r.spaces[state.DataSpace][key].Value))
+	require.Equal(t, peer.spaces[state.DataSpace], r.spaces[state.DataSpace])
+}
