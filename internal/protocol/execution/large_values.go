@@ -158,7 +158,7 @@ func (e *Executor) isServingLargeReads() bool {
 func (e *Executor) mayHoldLargeReport(t *task) bool {
 	const nextTaskCount = 8
 	waiting := e.throttle.waiting
-	isNext := t.isWaiting && (len(waiting) <= nextTaskCount || t.Ref.Compare(waiting[nextTaskCount].ref) < 0)
+	isNext := t.isWaiting && (len(waiting) <= nextTaskCount || t.Compare(waiting[nextTaskCount].ref) < 0)
 	return t.stage != stageQueued || t.isLarge || isNext && e.hasCapacity() || e.backlogSize < e.getMaxBacklogSize()/2
 }
 
