@@ -15,6 +15,13 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
+)
+
+// A planted bug may loop or allocate without end, so its test process has limits.
+const (
+	testTimeout    = 5 * time.Minute
+	maxMemoryBytes = 8 << 30
 )
 
 // Edit replaces Old, which must occur exactly once in File, with New.
@@ -61,7 +68,10 @@ func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string) (outp
 	if err != nil {
 		return "", err
 	}
-	arguments := []string{"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-run", m.Run, m.Package}
+	arguments := []string{
+		"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-timeout", testTimeout.String(),
+		"-exec", fmt.Sprintf(`sh -c 'ulimit -S -d %d; exec "$0" "$@"'`, maxMemoryBytes>>10), "-run", m.Run, m.Package,
+	}
 	command := exec.CommandContext(ctx, "go", append(arguments, m.Arguments...)...)
 	command.Dir = root
 	combined, err := command.CombinedOutput()

@@ -31,3 +31,17 @@ func TestMutationOutcomes(t *testing.T) {
 		})
 	}
 }
+
+func TestMutatedProcessHasLimits(t *testing.T) {
+	const file = "internal/testkit/mutation/testdata/sample/sample_test.go"
+	for expectedFailure, expression := range map[string]string{
+		"out of memory|cannot allocate memory": "func() int { block := make([]byte, a<<33); return int(block[b]) }()",
+		"test timed out":                       "func() int { for { a += b } }()",
+	} {
+		m := Mutation{
+			Edits: []Edit{{file, "a + b", expression}}, Package: "./internal/testkit/mutation/testdata/sample", Run: "TestSum",
+			Arguments: []string{"-timeout", "2s"}, ExpectedFailure: expectedFailure,
+		}
+		RequireDetection(t, m)
+	}
+}
