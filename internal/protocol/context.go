@@ -17,6 +17,10 @@ import (
 // keeps the attempts of one slot below the 2^20 that a version can number.
 const MaxQueueBytes = 512 << 20
 
+// LargeResultBytes is the size from which only the coordinator's own region sends a result unasked,
+// while it is healthy.
+const LargeResultBytes = 64 << 10
+
 // MaxRangeReads bounds the outstanding state.ReadBatch requests that have ranges. A driver runs
 // them all at once, and apart from the others.
 const MaxRangeReads = 32

@@ -54,9 +54,10 @@ type admission struct {
 	congestion []*wire.Congestion
 	hasBlocked bool
 	// responses limits the calls with large responses, which thus cause no refusal of others.
-	responses     window
-	responseSizes responseSizes
-	adjustedAt    time.Duration
+	responses       window
+	responseSizes   responseSizes
+	responseLatency time.Duration // The recent maximum among those calls.
+	adjustedAt      time.Duration
 }
 
 // window limits one resource. By Little's law, the limit of a congested one is its
@@ -67,6 +68,7 @@ type window struct {
 	// completed holds the cost answered in the current and in the previous interval.
 	completed      [2]int
 	congestedUntil time.Duration
+	hasRefused     bool // In the current interval.
 }
 
 func newAdmission(context *protocol.Context, tuning Tuning) admission {
@@ -80,7 +82,7 @@ func getBaseWindow(context *protocol.Context, tuning Tuning) int {
 }
 
 // getCost returns 1 for a small request.
-func getCost(plan *txn.Plan) int { return 1 + plan.Size/costUnitBytes + len(plan.Keys)/16 }
+func getCost(plan *txn.Plan) int { return 1 + plan.Size/costUnitBytes + len(plan.Keys)/8 }
 
 // visitWindows calls visit with each window that limits plan; twice with that of a
 // partition that has two of its keys.
@@ -126,9 +128,9 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 		switch {
 		case err != nil || w.inFlight < w.limit || isHedge && w.inFlight < 2*w.limit: // A hedge replaces a call in another node's window.
 		case isGroup:
-			err = errGroupOverloaded
+			w.hasRefused, err = true, errGroupOverloaded
 		default:
-			err = errPartitionOverloaded
+			w.hasRefused, err = true, errPartitionOverloaded
 		}
 	})
 	if w := &c.admission.responses; err == nil && pending.responseCost > 0 && w.inFlight >= w.limit {
@@ -207,9 +209,12 @@ func (c *Coordinator) adjustWindows() {
 		if sustainable := takeSustainable(w, excused); context.Now < w.congestedUntil {
 			// The rate is a poor measure just after a stall, so the limit falls gradually.
 			w.limit = max(minLimit+sustainable, min(w.limit, w.inFlight)*3/4)
+		} else if w.hasRefused { // The overload may persist, and would fill the whole base window at once.
+			w.limit = max(min(baseWindow, 2*w.limit+minLimit), 2*sustainable)
 		} else {
 			w.limit = max(baseWindow, 2*sustainable)
 		}
+		w.hasRefused = false
 	}
 	var maxExcused time.Duration
 	for group := range a.groups {
@@ -217,7 +222,13 @@ func (c *Coordinator) adjustWindows() {
 		adjust(&a.groups[group], context.View.Groups[group].Lag, excused, minGroupWindow)
 		maxExcused = max(maxExcused, excused)
 	}
-	a.responses.limit = baseResponseWindow + takeSustainable(&a.responses, maxExcused)
+	// A read loads only some regions, so its group's lag may not show it. Its latency does.
+	if w, sustainable := &a.responses, takeSustainable(&a.responses, maxExcused); a.responseLatency > usualLatency+maxExcused+c.tuning.QueueAllowance {
+		w.limit = max(minResponseWindow+sustainable, min(w.limit, w.inFlight)*3/4)
+	} else {
+		w.limit = min(baseResponseWindow+sustainable, w.limit+w.limit/4)
+	}
+	a.responseLatency /= 2
 	partitions, hasNewWindow := map[uint64]*window(nil), false
 	a.congestion, a.hasBlocked = context.View.Congestion, false
 	for _, congestion := range a.congestion {

@@ -271,7 +271,9 @@ func (c *Coordinator) finishCall(pending *call, reply txn.Reply) {
 	}
 	reply.Token, pending.attempts, pending.done = pending.token, pending.attempts[:0], true
 	c.answers.Replies = append(c.answers.Replies, reply)
-	c.admission.removeCall(pending, reply.Result != nil)
+	if c.admission.removeCall(pending, reply.Result != nil); pending.responseCost > 0 {
+		c.admission.responseLatency = max(c.admission.responseLatency, c.context.Now-pending.submittedAt)
+	}
 	if c.callCount--; !pending.queued {
 		c.releaseCall(pending)
 	}

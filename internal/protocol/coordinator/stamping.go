@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -129,9 +130,12 @@ func (c *Coordinator) sendBatches(queue []*call, slot state.Slot) []*call {
 		}
 		return isDone
 	})
+	if c.admission.responses.inFlight > 0 { // Large reads get batches of their own.
+		slices.SortStableFunc(queue, func(a, b *call) int { return cmp.Compare(a.getBatchClass(), b.getBatchClass()) })
+	}
 	for remaining := queue; len(remaining) > 0; {
-		count := 0
-		for size := 0; count < min(len(remaining), wire.MaxBatchLength) && size < maxBatchBytes; count++ {
+		count, class := 0, remaining[0].getBatchClass()
+		for size := 0; count < min(len(remaining), wire.MaxBatchLength) && size < maxBatchBytes && remaining[count].getBatchClass() == class; count++ {
 			size += remaining[count].plan.Size
 		}
 		c.sendBatch(c.stamper.calls.Clone(remaining[:count]), slot)
@@ -141,8 +145,23 @@ func (c *Coordinator) sendBatches(queue []*call, slot state.Slot) []*call {
 	return queue[:0]
 }
 
+// batchClass separates the calls that need different result regions.
+type batchClass int
+
+const (
+	classOrdinary batchClass = iota
+	classLargeRead
+)
+
+func (pending *call) getBatchClass() batchClass {
+	if pending.responseCost >= protocol.LargeResultBytes/costUnitBytes && pending.plan.ReadOnly && pending.attemptCount == 0 {
+		return classLargeRead
+	}
+	return classOrdinary
+}
+
 func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
-	s, context := &c.stamper, c.context
+	s, context, class := &c.stamper, c.context, calls[0].getBatchClass()
 	b := &batch{
 		Ref: wire.Ref{Slot: slot, ID: s.nextID}, calls: calls, openCount: len(calls),
 		stampedAt: context.Now, headroom: slot.GetEndTime() - context.ClusterTime,
@@ -163,7 +182,7 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 	}
 	context.WakeAt(b.pollAt)
 	context.Counters[protocol.AttemptsStamped] += uint64(len(calls))
-	resultRegions := c.chooseResultRegions()
+	resultRegions := c.chooseResultRegions(class)
 	for group := range s.shares {
 		if built := &s.shares[group]; built.count > 0 {
 			message := &wire.Batch{Ref: b.Ref, ResultRegions: resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
@@ -174,19 +193,27 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 }
 
 // chooseResultRegions returns this region and the nearest others, up to one in which every
-// node is healthy. A pause here then costs no detection, because a copy is on its way.
-func (c *Coordinator) chooseResultRegions() uint8 {
+// node is healthy. A pause here then costs no detection, because a copy is on its way. No copy of a
+// large result would be sent, so another region would only load its disk.
+func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 	context := c.context
 	regions := uint8(1) << context.Region
+	if class == classLargeRead && c.isRegionHealthy(context.Region) {
+		return regions
+	}
 	for _, region := range context.View.NearestRegions {
-		regions |= 1 << region
-		worst := wire.Healthy
-		for group := range context.Layout.GroupCount {
-			worst = max(worst, context.View.Health[context.Layout.GetNode(region, group)])
-		}
-		if worst == wire.Healthy {
+		if regions |= 1 << region; c.isRegionHealthy(region) {
 			break
 		}
 	}
 	return regions
+}
+
+func (c *Coordinator) isRegionHealthy(region int) bool {
+	for group := range c.context.Layout.GroupCount {
+		if c.context.View.Health[c.context.Layout.GetNode(region, group)] != wire.Healthy {
+			return false
+		}
+	}
+	return true
 }

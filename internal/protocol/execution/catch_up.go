@@ -94,7 +94,7 @@ func (e *Executor) pollCatchUp() {
 		return
 	}
 	c.continuing, c.snapshotUntil = false, 0
-	if !e.planDeferredFetch() {
+	if !e.isLoadingLocalReads() && !e.planDeferredFetch() {
 		e.probeDeferredSlot()
 		e.planFetches()
 	}

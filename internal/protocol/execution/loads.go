@@ -2,6 +2,7 @@ package execution
 
 import (
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -28,6 +29,9 @@ type pendingRead struct {
 	scan    *scan        // Of batch.Ranges, if any.
 	// slot is that of the first task that it loads for, or 0 if it only serves granted ones.
 	slot state.Slot
+	// hasLocalRead is set if it loads for a read whose coordinator is in this region.
+	hasLocalRead bool
+	postedAt     time.Duration
 }
 
 type loadTarget struct {
@@ -66,6 +70,9 @@ func (e *Executor) loadKey(t *task, key *localKey) {
 	if read.slot == 0 && current.omittedBytes == 0 {
 		read.slot = t.Slot
 	}
+	if t.program.ReadOnly && !read.hasLocalRead {
+		read.hasLocalRead = e.context.Layout.GetRegion(t.ID.GetCoordinator()) == e.context.Region
+	}
 }
 
 func (e *Executor) emitRead() {
@@ -80,7 +87,7 @@ func (e *Executor) postRead(read *pendingRead) {
 	if l.readCount++; read.slot != 0 {
 		l.firstLoadCount++
 	}
-	read.batch.ID, l.outstanding = l.readCount, append(l.outstanding, read)
+	read.batch.ID, read.postedAt, l.outstanding = l.readCount, e.context.Now, append(l.outstanding, read)
 	e.context.Post(protocol.RoleDriver, &read.batch)
 }
 
@@ -90,6 +97,15 @@ func (e *Executor) postRead(read *pendingRead) {
 func (e *Executor) mayLoad() bool {
 	const minBatchCount, maxBatchCount = 16, 64
 	return e.loader.firstLoadCount < min(max(e.getMaxBacklogSize()/2/state.MaxOptionalBytes, minBatchCount), maxBatchCount)
+}
+
+// isLoadingLocalReads reports whether reads of this region wait for the disk, and admission may still
+// bring the lag down. Peers that skip those reads are ahead, but catching up would discard them.
+func (e *Executor) isLoadingLocalReads() bool {
+	const minDiskDelay = 10 * time.Millisecond
+	c := e.context
+	return slices.ContainsFunc(e.loader.outstanding, func(read *pendingRead) bool { return read.hasLocalRead && c.Now-read.postedAt >= minDiskDelay }) &&
+		c.ClusterTime-e.GetProgress().Awaited.GetEndTime() < c.View.GetBlockedLag()
 }
 
 // completeRead accepts the result of a ReadBatch, which it then reuses.

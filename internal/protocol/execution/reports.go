@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -38,7 +39,7 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	if e.addAnswerSize(t, len(data)); t.resultRegions>>e.context.Region&1 == 0 {
 		return
 	}
-	if len(data) >= largeReadBytes && e.isServedByCoordinatorRegion(t) {
+	if len(data) >= protocol.LargeResultBytes && e.isServedByCoordinatorRegion(t) {
 		return
 	}
 	e.throttle.emittedBytes += len(data)
