@@ -132,6 +132,9 @@ type Congestion struct {
 	Partitions []PartitionDelay // By ascending hash.
 }
 
+// WholeGroup is the Partition of an entry for a backlog that has spread over many partitions.
+const WholeGroup = 0
+
 // FindDelay returns the delay of partition, or 0 if it is not listed or m is nil.
 func (m *Congestion) FindDelay(partition uint64) time.Duration {
 	if m != nil {

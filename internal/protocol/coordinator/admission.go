@@ -124,6 +124,8 @@ func (a *admission) recordResponse(pending *call, size int) {
 func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) {
 		switch {
+		case isHedge && isGroup && c.context.Now < w.congestedUntil: // It would join its original in the same backlog.
+			err = errGroupOverloaded
 		case err != nil || w.inFlight < w.limit || isHedge && w.inFlight < 2*w.limit: // A hedge replaces a call in another node's window.
 		case isGroup:
 			err = errGroupOverloaded
@@ -174,6 +176,13 @@ func (c *Coordinator) getSlowPathDelay(group int) time.Duration {
 	return 0
 }
 
+// getGroupLag returns how long most replicas of group take to queue a decided slot, or to resolve it
+// if their backlog is not confined to hot partitions.
+func (c *Coordinator) getGroupLag(group int) time.Duration {
+	view := c.context.View
+	return max(view.Groups[group].Lag, view.Congestion[group].FindDelay(wire.WholeGroup)-view.GetDecisionDelay())
+}
+
 // getCongestedLag returns the lag from which a group or partition counts as congested.
 func (c *Coordinator) getCongestedLag() time.Duration {
 	return c.tuning.QueueAllowance * 3 / 4
@@ -183,7 +192,7 @@ func (c *Coordinator) getCongestedLag() time.Duration {
 func (c *Coordinator) isBacklogged(pending *call) (isBacklogged bool) {
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) { isBacklogged = isBacklogged || !isGroup })
 	return isBacklogged || c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) || slices.ContainsFunc(pending.plan.Groups, func(group int) bool {
-		return c.context.View.Groups[group].Lag-c.getSlowPathDelay(group) > c.getCongestedLag() || c.context.IsGroupBlocked(group)
+		return c.getGroupLag(group)-c.getSlowPathDelay(group) > c.getCongestedLag() || c.context.IsGroupBlocked(group)
 	})
 }
 
@@ -214,7 +223,7 @@ func (c *Coordinator) adjustWindows() {
 	var maxExcused time.Duration
 	for group := range a.groups {
 		excused := c.getSlowPathDelay(group)
-		adjust(&a.groups[group], context.View.Groups[group].Lag, excused, minGroupWindow)
+		adjust(&a.groups[group], c.getGroupLag(group), excused, minGroupWindow)
 		maxExcused = max(maxExcused, excused)
 	}
 	a.responses.limit = baseResponseWindow + takeSustainable(&a.responses, maxExcused)
@@ -223,6 +232,9 @@ func (c *Coordinator) adjustWindows() {
 	for _, congestion := range a.congestion {
 		for i := 0; congestion != nil && i < len(congestion.Partitions); i++ {
 			entry := congestion.Partitions[i]
+			if entry.Partition == wire.WholeGroup {
+				continue
+			}
 			if entry.Delay > context.View.GetBlockedLag() {
 				a.hasBlocked = true
 				continue

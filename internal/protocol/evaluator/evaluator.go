@@ -27,6 +27,7 @@ type task struct {
 	dependency wire.Dependency
 	program    txn.Program
 	size       int
+	slot       *slotParts // Of the attempt. It holds the forwarded reports, so it outlasts the task.
 	// finishedCount predecessors are known to be finished. Once all are, before holds the
 	// state of the group's keys.
 	finishedCount int
@@ -102,12 +103,16 @@ func (v *Evaluator) addTask(reader *wire.Reader, group int) bool {
 	for i := range t.dependency.Keys {
 		t.size += len(t.dependency.Keys[i].State.Value)
 	}
+	t.slot = v.getOrCreatePart(t.dependency.Ref, group).slot
+	t.slot.taskCount++
 	v.size, v.ready = v.size+t.size, append(v.ready, t)
 	return true
 }
 
 func (v *Evaluator) releaseTask(t *task) {
-	v.size -= t.size
+	if v.size -= t.size; t.slot != nil && t.slot.slot == t.dependency.Slot {
+		t.slot.taskCount--
+	}
 	t.program.Reset()
 	clear(t.dependency.Keys)
 	clear(t.before)

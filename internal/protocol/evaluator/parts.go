@@ -14,7 +14,7 @@ import (
 
 const (
 	// A slot is remembered for idleRetention after its last use, or for waitingRetention while a
-	// task waits for one of its parts, unless the share of memory fills sooner.
+	// task is of it or waits for one of its parts, unless the share of memory fills sooner.
 	idleRetention    = 250 * time.Millisecond
 	waitingRetention = 4 * time.Second
 	partMemoryBytes  = 192
@@ -48,6 +48,7 @@ type slotParts struct {
 	usedAt      time.Duration
 	size        int
 	waiterCount int
+	taskCount   int
 
 	memory    arena.Region[part]
 	keyStates arena.Region[txn.KeyState]
@@ -103,7 +104,7 @@ func (v *Evaluator) discardSlots() {
 	}
 	v.lastSlot = nil
 	v.slots = slices.DeleteFunc(v.slots, func(s *slotParts) bool {
-		if age := v.context.Now - s.usedAt; s.waiterCount > 0 && age < waitingRetention || age < idleRetention && !isFull() {
+		if age := v.context.Now - s.usedAt; (s.waiterCount > 0 || s.taskCount > 0) && age < waitingRetention || age < idleRetention && !isFull() {
 			return false
 		}
 		v.releaseSlot(s)
@@ -127,11 +128,11 @@ func (v *Evaluator) releaseSlot(s *slotParts) {
 		}
 		v.ready = v.ready[:0]
 	}
-	if v.size -= s.size; v.freeSlots.GetLength() < maxFreeSlots && len(s.parts) <= maxReusedPartCount {
+	if v.size, s.slot = v.size-s.size, 0; v.freeSlots.GetLength() < maxFreeSlots && len(s.parts) <= maxReusedPartCount {
 		clear(s.parts)
 		s.memory.Reset()
 		s.keyStates.Reset()
-		s.size = 0
+		s.size, s.taskCount = 0, 0
 		v.freeSlots.Put(s)
 	}
 }

@@ -16,11 +16,16 @@ const (
 	maxCongestedCount    = 16 << 10
 	// overdueDelay is how long after its decision an attempt in a hot queue is overdue.
 	overdueDelay = 100 * time.Millisecond
+	// A backlog has spread if at least minSpreadCount overdue tasks, and one in spreadRatio, wait in
+	// queues that are not hot.
+	minSpreadCount = 256
+	spreadRatio    = 16
 )
 
 // congestion tells the coordinators which partitions cannot take more requests: hot ones whose
 // queues are overdue, and any that is blocked. A request that joined a blocked queue would block
-// its other partitions too, until the whole group stood still.
+// its other partitions too, until the whole group stood still. If that has begun, it lists
+// wire.WholeGroup.
 type congestion struct {
 	timer     protocol.Timer
 	lastCount int
@@ -33,6 +38,10 @@ func (e *Executor) reportCongestion() {
 		return
 	}
 	var partitions []wire.PartitionDelay
+	var taskCount, spreadCount int
+	var spreadDelay time.Duration
+	// A later slot waits for a group that is behind, which is the one to limit.
+	frontier := slices.MinFunc(context.View.Groups, func(a, b wire.GroupStatus) int { return cmp.Compare(a.Frontier, b.Frontier) }).Frontier
 	for s := range e.listUnresolvedSlots() {
 		delay := context.ClusterTime - s.slot.GetEndTime()
 		if delay < context.View.GetDecisionDelay()+overdueDelay || len(partitions) >= maxCongestedCount {
@@ -43,13 +52,26 @@ func (e *Executor) reportCongestion() {
 		if !isBlocked {
 			delay = min(delay, context.View.GetBlockedLag())
 		}
+		coldCount := 0
 		for t := range s.listUnresolvedTasks() {
+			isCold := t.stage == stageQueued
 			for i := range t.links {
-				if link := &t.links[i]; link.previous == nil && (isBlocked || link.partition != nil && link.partition.queueLength >= hotQueueLength) {
+				link := &t.links[i]
+				isHot := link.partition != nil && link.partition.queueLength >= hotQueueLength
+				if isCold = isCold && !isHot; link.previous == nil && (isBlocked || isHot) {
 					partitions = append(partitions, wire.PartitionDelay{Partition: link.hash, Delay: delay})
 				}
 			}
+			if isCold {
+				coldCount++
+			}
 		}
+		if s.slot > e.executed && s.slot <= frontier {
+			taskCount, spreadCount, spreadDelay = taskCount+len(s.ids), spreadCount+coldCount, max(spreadDelay, delay)
+		}
+	}
+	if spreadCount >= max(minSpreadCount, taskCount/spreadRatio) {
+		partitions = append(partitions, wire.PartitionDelay{Partition: wire.WholeGroup, Delay: spreadDelay})
 	}
 	if len(partitions) > 0 || c.lastCount > 0 {
 		slices.SortFunc(partitions, func(a, b wire.PartitionDelay) int { return cmp.Compare(a.Partition, b.Partition) })

@@ -116,7 +116,7 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 	case protocol.Decision, protocol.UnlistedBatch:
 		e.handleBatchEvent(body)
 	case *wire.Reports:
-		e.handleReports(body)
+		e.handleReports(input.Peer, body)
 	case *wire.Pull:
 		e.handlePull(input.Peer, body)
 	case *wire.Subscription:
@@ -353,7 +353,7 @@ func (e *Executor) finishTask(t *task) {
 	for i := range t.links {
 		e.removeLink(&t.links[i])
 	}
-	e.wakeShareWaiters(t)
+	e.finishSharing(t)
 	if t.slot.unresolvedCount--; t.isLarge {
 		e.finishReading(t, 0)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -58,18 +59,21 @@ func (e *Executor) isServedByCoordinatorRegion(t *task) bool {
 	})
 }
 
-func (e *Executor) handleReports(reports *wire.Reports) {
+func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	var report wire.Report
-	isUseful := false
+	route, isUseful := reports.Route, false
+	if evaluators := e.sharing.evaluators; route == wire.RouteDerived && len(evaluators) > 0 && from != evaluators[0] {
+		route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
+	}
 	for reader := wire.NewReader(reports.Data); reader.ReadReport(&report) && report.Group < e.context.Layout.GroupCount; {
 		if reported := &e.sharing.watched[report.Group].reportedSlot; reports.Route == wire.RouteDirect {
 			*reported = max(*reported, report.Slot)
 		}
 		if report.Slot <= e.delivered {
-			isUseful = e.handleReport(&report, reports.Route) || isUseful
+			isUseful = e.handleReport(&report, route) || isUseful
 		} else if e.hasEarlyRoom() {
 			s := e.holdSlot(report.Slot, len(report.Data))
-			s.earlyReports = append(s.earlyReports, earlyReport{report, reports.Route})
+			s.earlyReports = append(s.earlyReports, earlyReport{report, route})
 		}
 	}
 	if isUseful && reports.Route == wire.RoutePulled && report.Group < e.context.Layout.GroupCount {
@@ -94,10 +98,9 @@ func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) boo
 	switch {
 	case !e.addReport(t, report.Group, report.Data):
 		return false
-	case !e.sharing.isShared(t):
 	case route == wire.RouteDerived:
-		e.sharing.advancedAt, e.sharing.reshareCount = e.context.Now, 0
-	default:
+		t.hasDerivedReport = true
+	case e.sharing.isShared(t):
 		e.forwardReport(t, report.Group, report.Data)
 	}
 	return true

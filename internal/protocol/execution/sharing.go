@@ -13,14 +13,17 @@ import (
 
 const (
 	// If the oldest shared task stays blocked for reshareInterval, a message may be lost, so
-	// everything is shared again, unless derived reports are still arriving. Progress alone
-	// proves nothing: a chain that the evaluator lost advances too.
-	reshareInterval = 200 * time.Millisecond
+	// everything is shared again, unless derived reports still resolve tasks of the oldest
+	// frontSlotCount slots. Other progress proves nothing: a chain that the evaluator lost advances
+	// too, and so do the chains beside it.
+	reshareInterval = 120 * time.Millisecond
+	frontSlotCount  = 8
 	maxReshareShift = 6
 	// The evaluator would forget a backlog that exceeds its memory, so a replica shares its oldest
 	// tasks first, within a window. One that stays blocked for windowTimeout no longer counts.
+	// A task that is older than another in the window is always shared: that one may wait for it.
 	maxWindowLength = 4096
-	sharedTaskBytes = 1536
+	sharedTaskBytes = 3072
 	windowTimeout   = time.Second
 	// maxSharedBytes bounds the program and the values that one task shares.
 	maxSharedBytes = 32 << 10
@@ -41,11 +44,12 @@ type sharing struct {
 	// Those from windowStart on count against the window.
 	shared      []sharedTask
 	windowStart int
+	newestSlot  state.Slot // Of shared.
 
 	evaluators []topology.NodeID
 	// epoch changes whenever an evaluator may not know what was shared.
 	epoch        uint64
-	advancedAt   time.Duration // The epoch's start, or when a derived report last came first.
+	advancedAt   time.Duration // The epoch's start, or when a derived report last advanced the oldest slots.
 	reshareCount int           // Since then.
 
 	dependency            wire.Dependency // Scratch.
@@ -71,6 +75,7 @@ type shareState struct {
 	// isUnsharable is set while the task waits for its own loads or decision, while it is in
 	// another task's list of waiters, and for good if it cannot be described.
 	isUnsharable            bool
+	hasDerivedReport        bool
 	firstWaiter, nextWaiter *task
 }
 
@@ -82,6 +87,14 @@ func (e *Executor) retrySharing(t *task) {
 		t.isUnsharable = false
 		e.sharing.candidates.pushHandle(t.getHandle())
 	}
+}
+
+// finishSharing follows the resolution of t.
+func (e *Executor) finishSharing(t *task) {
+	if s := &e.sharing; t.hasDerivedReport && t.Slot <= e.executed+frontSlotCount {
+		s.advancedAt, s.reshareCount = e.context.Now, 0
+	}
+	e.wakeShareWaiters(t)
 }
 
 // wakeShareWaiters follows the sharing or the resolution of t.
@@ -145,11 +158,11 @@ func (e *Executor) shareTasks() {
 		for _, shared := range s.shared {
 			s.candidates.pushHandle(shared.taskHandle)
 		}
-		s.advancedAt, s.shared, s.windowStart = now, nil, 0
+		s.advancedAt, s.shared, s.windowStart, s.newestSlot = now, nil, 0, 0
 		s.epoch++
 	}
 	windowLength := min(e.context.GetQueueBytes(protocol.EvaluatorShare)/sharedTaskBytes/e.context.Layout.GroupCount, maxWindowLength)
-	for len(s.candidates) > 0 && len(s.shared)-s.windowStart <= windowLength {
+	for len(s.candidates) > 0 && (len(s.shared)-s.windowStart <= windowLength || s.candidates[0].ref.Slot <= s.newestSlot) {
 		if h := s.candidates.popHandle(); h.isBefore(stageReported) && h.task.isBlocked() || h.isBefore(stageResolved) && h.task.firstWaiter != nil {
 			e.shareTask(h.task)
 		}
@@ -220,7 +233,7 @@ func (e *Executor) shareTask(t *task) bool {
 	}
 	e.context.Counters[protocol.AttemptsShared]++
 	t.sharedEpoch, t.isUnsharable, s.shared = s.epoch, false, append(s.shared, sharedTask{t.getHandle(), e.context.Now})
-	s.dependencies = wire.AppendDependency(s.dependencies, &s.dependency)
+	s.dependencies, s.newestSlot = wire.AppendDependency(s.dependencies, &s.dependency), max(s.newestSlot, t.Slot)
 	for participant, report := range t.reports {
 		if report != nil && participant != t.program.Participant {
 			e.forwardReport(t, int(t.program.Groups[participant]), report)
