@@ -50,11 +50,12 @@ type engine struct {
 	viewMutex sync.Mutex
 	views     map[*View]struct{}
 
-	sparseRanges   chan pebble.KeyRange
-	flushRequested chan struct{}
-	flushed        chan struct{} // Wakes the eraser.
-	stopping       chan struct{}
-	workers        sync.WaitGroup
+	rangeReadIsSlow atomic.Bool // It found many rows that were written since the last seal.
+	sparseRanges    chan pebble.KeyRange
+	flushRequested  chan struct{}
+	flushed         chan struct{} // Wakes the eraser.
+	stopping        chan struct{}
+	workers         sync.WaitGroup
 }
 
 func openEngine(disk *guardedFS, directory string, options Options) (*engine, error) {
@@ -173,7 +174,7 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 
 // isFlushDue reports whether the next flush must not wait for its interval. The caller holds applyMutex.
 func (e *engine) isFlushDue() bool {
-	return e.syncRequested || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes()
+	return e.syncRequested || e.rangeReadIsSlow.Load() || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes()
 }
 
 // close makes the applied batches durable and releases all resources. No other method may be running.

@@ -30,6 +30,7 @@ func (e *engine) sealJob() *flushJob {
 	job.recordSync = e.records.sealRecords(&job.metadata)
 	job.ranges, job.buildsKeyFilter = e.memory.sealRows(&job.metadata)
 	job.deferred = e.deferred.sealGeneration()
+	e.rangeReadIsSlow.Store(false)
 	e.sealedJobs, e.lastJob, e.modified, e.syncRequested = append(e.sealedJobs, job), job, false, false
 	return job
 }
@@ -78,16 +79,16 @@ func (e *engine) waitForJob(ctx context.Context, job *flushJob) error {
 }
 
 func (e *engine) runFlusher() {
-	for {
-		// The jitter keeps servers that share a disk from flushing together.
-		interval := e.options.FlushInterval*3/4 + rand.N(e.options.FlushInterval/2+1)
+	// The jitter keeps servers that share a disk from flushing together.
+	drawInterval := func() time.Duration { return e.options.FlushInterval*3/4 + rand.N(e.options.FlushInterval/2+1) }
+	for timer := time.NewTimer(drawInterval()); ; {
 		isRequested := false
 		select {
 		case <-e.stopping:
 			return
 		case <-e.flushRequested:
 			isRequested = true
-		case <-time.After(interval):
+		case <-timer.C:
 		}
 		started := time.Now()
 		e.applyMutex.Lock()
@@ -106,6 +107,10 @@ func (e *engine) runFlusher() {
 				_ = e.disk.recordFailure(fmt.Errorf("flush the store at slot %d: %w", job.metadata.AppliedSlot, err))
 				return
 			}
+		}
+		// An obsolete request must not postpone the periodic flush.
+		if len(jobs) > 0 || !isRequested {
+			timer.Reset(drawInterval())
 		}
 		select {
 		case <-e.stopping:

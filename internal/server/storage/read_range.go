@@ -11,7 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// A range read that must sort more than maxUnflushedRangeRows requests a flush.
+// A range read that passes more than maxUnflushedRangeRows which no flush has yet taken requests a flush.
 const maxUnflushedRangeRows = 4096
 
 // readRange merges the unflushed rows with Pebble's. It holds no lock while it
@@ -23,14 +23,15 @@ func (e *engine) readRange(read *state.RangeRead) error {
 		return nil
 	}
 	// The iterator is opened afterwards, so it has the rows of every flush that the chains lack.
-	chains := e.memory.acquireChains(getPartitionHash(state.DataSpace, read.Prefix))
+	chains, sealedEnds := e.memory.acquireChains(getPartitionHash(state.DataSpace, read.Prefix))
 	defer func() {
 		for _, chain := range chains {
 			e.memory.releaseTable(chain.table)
 		}
 	}()
-	unflushed := collectRows(chains, lower, upper)
-	if len(unflushed) > maxUnflushedRangeRows {
+	unflushed, unsealedCount := collectRows(chains, sealedEnds, lower, upper)
+	if unsealedCount > maxUnflushedRangeRows {
+		e.rangeReadIsSlow.Store(true)
 		sendSignal(e.flushRequested)
 	}
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
@@ -39,7 +40,7 @@ func (e *engine) readRange(read *state.RangeRead) error {
 	}
 	e.pacer.readCost.Add(rangeReadCompactionBytes)
 	err = e.mergeRows(read, unflushed, iterator)
-	e.reportSparseRange(iterator, pebble.KeyRange{Start: lower, End: upper}, len(read.Rows))
+	e.reportSparseRange(iterator, pebble.KeyRange{Start: lower, End: upper}, len(read.Rows), len(unflushed))
 	return cmp.Or(err, iterator.Close())
 }
 
@@ -76,29 +77,39 @@ func (e *engine) mergeRows(read *state.RangeRead, unflushed []row, iterator *peb
 }
 
 // acquireChains returns, for each table, the range from its first unflushed row to
-// the head of the partition's scan chain. The caller releases the tables.
-func (m *memoryStore) acquireChains(partitionHash uint64) []rowRange {
-	chains := make([]rowRange, 0, rowTableCount)
+// the head of the partition's scan chain, and the end of its sealed rows. The caller releases the tables.
+func (m *memoryStore) acquireChains(partitionHash uint64) (chains []rowRange, sealedEnds []int) {
+	chains, sealedEnds = make([]rowRange, 0, rowTableCount), make([]int, 0, rowTableCount)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, table := range m.buffer.tables {
 		table.referenceCount++
 		chains = append(chains, rowRange{table, table.flushedEnd, int(*table.getChain(partitionHash))})
+		sealedEnds = append(sealedEnds, table.sealedEnd)
 	}
-	return chains
+	return chains, sealedEnds
 }
 
-// collectRows returns the newest row of each key in [lower, upper), deletions included, in key order.
-func collectRows(chains []rowRange, lower, upper []byte) []row {
+// collectRows returns the newest row of each key in [lower, upper), deletions included,
+// in key order, and the number of unsealed rows in the chains.
+func collectRows(chains []rowRange, sealedEnds []int, lower, upper []byte) (rows []row, unsealedCount int) {
+	// All keys in the range begin with the bytes that the bounds share, so the references skip those.
+	sharedBytes := 0
+	for sharedBytes < min(len(lower), len(upper)) && lower[sharedBytes] == upper[sharedBytes] {
+		sharedBytes++
+	}
 	var references []rowReference
 	for index, chain := range chains {
 		for offset := chain.end; offset >= chain.start; offset = chain.table.getRow(offset).getNext() {
 			if key := chain.table.getRow(offset).getDatabaseKey(); bytes.Compare(key, lower) >= 0 && bytes.Compare(key, upper) < 0 {
-				references = append(references, newRowReference(key, newRowLocation(index, offset)))
+				references = append(references, newRowReference(key[sharedBytes:], newRowLocation(index, offset)))
+			}
+			if offset >= sealedEnds[index] {
+				unsealedCount++
 			}
 		}
 	}
-	return slices.Collect(sortNewestRows(references, chains))
+	return slices.AppendSeq(make([]row, 0, len(references)), sortNewestRows(references, chains)), unsealedCount
 }
 
 // copyRow returns the zero Row for a deletion.

@@ -17,7 +17,7 @@ func (l rowLocation) getOffset() int                       { return int(uint32(l
 func (l rowLocation) getTable(ranges []rowRange) *rowTable { return ranges[l>>32].table }
 func (l rowLocation) getRow(ranges []rowRange) row         { return l.getTable(ranges).getRow(l.getOffset()) }
 
-// rowReference holds the first 16 bytes of a row's Pebble key, so that most comparisons do not touch the row.
+// rowReference holds 16 bytes of a row's Pebble key, so that most comparisons do not touch the row.
 type rowReference struct {
 	keyHigh, keyLow uint64
 	location        rowLocation

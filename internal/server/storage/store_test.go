@@ -150,6 +150,17 @@ func TestDurableSlotIsReported(t *testing.T) {
 	}
 }
 
+func TestObsoleteRequestsDoNotPostponeThePeriodicFlush(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.FlushInterval = 4 * minFlushGap
+	store := openTestStorage(t, options).Store
+	applyBatch(t, store, &state.WriteBatch{AppliedSlot: 7})
+	require.Eventually(t, func() bool {
+		sendSignal(store.engine.Load().flushRequested)
+		return store.GetDurableSlot() == 7
+	}, time.Minute, time.Millisecond)
+}
+
 func TestViewIgnoresLaterBatches(t *testing.T) {
 	random, expected := newRandom(1), newModel()
 	storage := openTestStorage(t, newTestOptions(vfs.NewMem()))

@@ -21,9 +21,10 @@ func getStepCount(iterator *pebble.Iterator) int {
 	return iterator.Stats().ForwardStepCount[pebble.InternalIterCall]
 }
 
-// reportSparseRange queues the keys that the iterator of a range read has passed, if most of them were deleted.
-func (e *engine) reportSparseRange(iterator *pebble.Iterator, bounds pebble.KeyRange, rowCount int) {
-	if getStepCount(iterator) < minGapStepCount+stepsPerRow*rowCount {
+// reportSparseRange queues the keys that the iterator of a range read has passed, if most of them were
+// deleted in Pebble. Each unflushed row may hide one that is not.
+func (e *engine) reportSparseRange(iterator *pebble.Iterator, bounds pebble.KeyRange, rowCount, unflushedCount int) {
+	if getStepCount(iterator) < minGapStepCount+stepsPerRow*rowCount+unflushedCount {
 		return
 	}
 	if iterator.Valid() {

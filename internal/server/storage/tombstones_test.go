@@ -63,6 +63,14 @@ func TestRangeReadsStopPassingTombstones(t *testing.T) {
 	require.Len(t, readQueueKeys(t, openTestStorage(t, options).Store, end), 2+end-head)
 }
 
+func TestSlowRangeReadCausesFlush(t *testing.T) {
+	store := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	writeQueue(t, store, 0, 2*maxUnflushedRangeRows, 1)
+	applyBatch(t, store, &state.WriteBatch{AppliedSlot: 1})
+	require.Equal(t, []string{getQueueKey(0)}, readQueueKeys(t, store, 1))
+	require.Eventually(t, func() bool { return store.GetDurableSlot() == 1 }, time.Minute, time.Millisecond)
+}
+
 // Keys are written into the gaps while those are being deleted.
 func TestGapDeletionLosesNoKey(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
