@@ -17,8 +17,6 @@ const (
 	maxTurnBytes = 256 << 10
 	// maxPollRounds bounds the turns of a connection in one pollSockets call.
 	maxPollRounds = 8
-	// delayedAckPeriod is the number of reads after which delayed acknowledgments are requested again.
-	delayedAckPeriod = 64
 )
 
 // errWouldBlock is a temporary net.Error, so a tls.Conn stays usable after it.
@@ -150,7 +148,6 @@ type polledSocket struct {
 	fd             int
 	receiver       *receiver
 	remainingBytes int
-	readCount      int
 	isDrained      bool // A read of this turn was short, so another would fail.
 	// outOfOrderCount is the kernel's count of such packets at the last confirmLoss.
 	outOfOrderCount uint32
@@ -172,11 +169,6 @@ func (s *polledSocket) confirmLoss() bool {
 func (s *polledSocket) Read(buffer []byte) (int, error) {
 	if s.isDrained || s.remainingBytes <= 0 {
 		return 0, errWouldBlock
-	}
-	// On a connection with data in one direction, Linux acknowledges at every read, which costs
-	// as much as the read. This makes it every second frame, until the connection is idle.
-	if s.readCount++; s.readCount%delayedAckPeriod == 0 {
-		_ = unix.SetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
 	}
 	buffer = buffer[:min(len(buffer), s.remainingBytes)]
 	result, _, errno := unix.RawSyscall(unix.SYS_READ, uintptr(s.fd), uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
