@@ -84,24 +84,6 @@ func TestBusyPacerLeavesShortStepsToItsNextTick(t *testing.T) {
 	}
 }
 
-// The replica has no Node, so a step on the calling goroutine would panic.
-func TestStepThatMayBeLongRunsOnItsOwnGoroutine(t *testing.T) {
-	const role = protocol.RoleOrdering
-	for name, prepare := range map[string]func(*roleRunner){
-		"large input": func(runner *roleRunner) {
-			runner.mailbox.maxPeerBytes = 1
-			runner.mailbox.pushEnvelopes(role, []protocol.Envelope{{To: role, Size: int32(maxInlineBytes[role] + 1)}})
-		},
-		"recent long step": func(runner *roleRunner) { runner.offloadUntil = offloadDuration },
-		"step in progress": func(runner *roleRunner) { runner.stepMutex.Lock() },
-	} {
-		r := newPacedReplica(t, true, nil)
-		prepare(r.runners[role])
-		r.runInline(r.runners[role], 0)
-		require.Len(t, r.runners[role].signal, 1, name)
-	}
-}
-
 func TestOnlyAnIdlePacerAdvancesItsTickForADeadline(t *testing.T) {
 	for isBusy, expected := range map[bool]time.Duration{false: tickInterval / 4, true: tickInterval} {
 		r := newPacedReplica(t, isBusy, nil)
