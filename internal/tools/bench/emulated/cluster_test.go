@@ -3,6 +3,7 @@ package emulated
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,14 +96,21 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	description, err := scenario.Parse(append(text, everyEvent...))
 	require.NoError(t, err)
 	progress, historyPath := bench.NewProgress(t.Output()), filepath.Join(t.TempDir(), "history")
-	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), DataDirectory: t.TempDir(), Progress: progress}
 	launcher.Profile = bench.ProfileOptions{Directory: t.TempDir(), Servers: []string{"r0n1"}}
 	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, HistoryPath: historyPath, Progress: progress})
 	require.NoError(t, err)
 	require.NoError(t, result.WriteText(t.Output()))
 	require.True(t, result.InvariantsOK)
 	require.Greater(t, result.Trades.CommittedCount, int64(100))
-	require.Positive(t, result.ServerCounters["generation_changes"], "the events restarted a process")
+	// The counters end with the measurement, which a restart on a slow disk may outlast.
+	logs, err := filepath.Glob(filepath.Join(launcher.DataDirectory, "*", "r2n0.log"))
+	require.NoError(t, err)
+	require.Len(t, logs, 1)
+	log, err := os.ReadFile(logs[0])
+	require.NoError(t, err)
+	require.Greater(t, strings.Count(string(log), `"msg":"server started"`), 1, "the events restarted a process")
+	require.Positive(t, result.ServerCounters["attempts_stamped"])
 	require.Positive(t, *result.ServerCPUPerTrade)
 	require.Len(t, result.Servers, 6)
 	coordinatedShare := 0.0
