@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -13,6 +14,8 @@ type scheduler struct {
 	now        time.Duration
 	heap       []event
 	eventCount uint64
+	// maxEventCount ends a run in which events multiply or time stands still. 0 is no limit.
+	maxEventCount uint64
 }
 
 type event struct {
@@ -32,7 +35,9 @@ func newScheduler(seed uint64) *scheduler {
 // scheduleEvent runs action after delay. The heap is typed because container/heap
 // would allocate for each of the millions of events.
 func (s *scheduler) scheduleEvent(delay time.Duration, action func()) {
-	s.eventCount++
+	if s.eventCount++; s.eventCount == s.maxEventCount {
+		panic(violation(fmt.Sprintf("no progress: the run has scheduled %d events", s.eventCount)))
+	}
 	added := event{s.now + max(delay, 0), s.eventCount, action}
 	index := len(s.heap)
 	s.heap = append(s.heap, added)

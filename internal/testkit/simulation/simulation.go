@@ -16,6 +16,9 @@ import (
 // progressTimeout bounds the simulated time of each step that requires progress.
 const progressTimeout = 30 * time.Second
 
+// maxSeedEventCount is about 50 times the events of a long seed.
+const maxSeedEventCount = 20_000_000
+
 // A replica with less than minFullSpeedQueueBytes holds about three attempts and catches up by
 // a few per round trip. Once a seed has had one, its steps get slowProgressTimeout.
 const (
@@ -45,6 +48,7 @@ type Report struct {
 // faults, progress with only a quorum, progress with everything healed, and the final checks.
 func Run(seed uint64, options Options) Report {
 	s := newScheduler(seed)
+	s.maxEventCount = maxSeedEventCount
 	c := newCluster(s, drawProfile(s), options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {
