@@ -12,7 +12,7 @@ keeps running. Tests with real processes take seconds per schedule and do not re
   175 ms per seed, with no hot spot (60% in `Flush`, 22% decoding frames). Fewer requests, fewer four-group clusters and longer
   batches together gave 83 ms. A fifth of the clusters of up to five nodes still flush within 0.1 ms.
 - **Observe at the node.** Intervals measured there are tighter than a client's, and replies that a client loses are still checked.
-- **Compare replicas continuously.** Batches end at different slots, so checksums are keyed by the last slot with a record.
+- **Compare replicas continuously.** Batches end at different slots, so checksums are keyed by the number of writes.
   A divergence is reported when it is written, and usually before any client could see it.
 - **Plant bugs through source overlays**, so that product code has no switches.
 
@@ -84,8 +84,57 @@ The same 100,000 seeds then all passed on d8c668f, in 7 minutes on 32 cores and 
 Bounds that a seed never reaches were tested by overlaying tiny values (24 KiB of backlog, 16 undecided instances, 200-byte
 record chunks, and so on): 8,506 seeds, no failure. Fault phases of 10 to 400 s: 503 seeds, 15 simulated hours, no failure.
 
+## Five roles
+
+The node became five roles with envelopes between them, and the simulator got a mailbox, a delay and a CPU cost per role. The
+roles of a process share its ticks, which keeps a seed at 0.144 s of CPU (12,406 seeds on a loaded host; 0.083 s before), although 3% of
+the seeds now have up to 12 groups.
+
+A store with deferred attempts is no longer a function of its applied slot, so the comparison of record slots and checksums was not
+enough. The ledger now compares each attempt's version and effects, and rebuilds every batch's entries from them.
+
+### Bugs found
+
+All were in the new code, before its release. Random constants found most: with the defaults, a deferral needs 3 s and a backlog 192 MiB.
+
+| found by | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 3 of 1,000 seeds | **a request applied twice on one replica** | results expired by the applied slot, and a deferred duplicate that was restored later found none | they expire by the resolved slot |
+| 16 of 200 | no commit although each group had a majority | every column between two regions had a dead node, so batches reached too few replicas | a direct frame when no column is intact |
+| 4 of 1,000 | a replica never caught up | fetched records waited for memory, and blocked the fetch for the deferred attempts that held it | that fetch goes first |
+| 9 of 1,500 | groups deadlocked with full backlogs | a pull for a resolved deferred attempt got its slot's empty answer from before the deferral | the answer is copied back |
+| 4 of 4,000 | a call never ended | the coordinator asked for no wake-up after stamping, and no message followed | it asks |
+| 1 of 4,000 | a group never recovered | a replica copied an equal store again and again, and each restart reset the recovery | snapshots only from a peer that is ahead |
+| script | 1.6 GB of heap, limit 0.5 | a stalled replica fetched every decided batch; arena chunks kept up to 800 dead 1 MiB messages alive; deferred copies were not charged | 1.6 to 0.65 GB by the first and third fix, to 0.38 GB by the second |
+| script | refusals after a restart | a replica that had heard no peer reported its own lag as its group's | it takes a majority |
+| script | six attempts excluded in 40 ms | the local verdict came before the second late notice, so the group's lead was not applied | an exclusion applies it |
+
+Two stalls were the simulator's own. A 2 KiB mailbox that dropped everything once full lost the same periodic answer forever; it now drops
+half. A replica with 16 KiB queues, which hold three attempts, was still catching up after 30 s, with the group waiting for its vote at the
+memory limit; such seeds get 120 s.
+
+### Planted bugs that the history missed
+
+An evaluator that ignores its predecessors passed 4,000 seeds, because the wrong order shows only under a timestamp inversion
+across three groups. The simulator now checks the rule itself from the times of all reports, which fails 155 of 600 seeds.
+Cluster time also corrects a slow group so fast that inversions hardly occur; a fault now withholds that group's heartbeats and sends the three
+requests of the cycle. With it the early release of a read gives a cycle in 15 of 1,000 seeds, and a premature report in 157 more.
+
+### What each latency mechanism gains
+
+`docs/simulator.md` has the table. Two gain little:
+
+- **Restamping on late notices** saves about 0.15 round trips, and the worst case is 2.3 after the stall ends, not the intended 2.1. When only far
+  replicas find a batch late, their notice takes a whole round trip, and the new attempt another 1.1 plus two margins.
+- **The close delay** takes 0.12 round trips off the median in us-east and 0.07 in us-west, and nothing elsewhere. The worst case with a paused
+  local replica falls from 1.42 to 1.34, far below the contract either way.
+
+### Runs
+
+On 1f865af, seeds 20,000 to 32,405 passed. So did 3,234 seeds with tiny bounds overlaid (50-byte messages, 300-byte frames, 12-byte "large" values).
+
 ## Scale
 
-The figures are in `docs/simulator.md`. They were taken at 194b6da. From 100 to 1,000 nodes, frames per loaded node grow by 21% and bytes by 15%.
-An idle node sends about 400 frames a second at any size above 100, a reference clock about 1,200. The peers of a loaded node grow
-linearly, so the connections of the cluster grow quadratically; that was left as it is. The 1,000-node run takes about ten minutes and 9 GB.
+The figures are in `docs/simulator.md`. With a full mesh, a loaded node of 1,000 had 969 peers and sent 12,515 frames and 1,174 kB a second.
+On the grid it has only the nodes of its region and its group as peers. The relays cost bytes: 1,786 kB/s against 1,021 at 100 nodes, for
+half the frames (5,453 against 10,348). Idle heartbeats now grow with the region, where they used to level off at 400 a second.
