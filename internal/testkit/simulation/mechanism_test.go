@@ -84,13 +84,15 @@ func TestHotAccountsKeepLatencyWhenEvaluatorsPause(t *testing.T) {
 		for region := range s.layout.RegionCount {
 			evaluators = append(evaluators, s.getHost(region, s.getHost(region, 0).process.view.EvaluatorGroup))
 		}
-		require.Equal(t, s.getReplicas(3), evaluators)
-		trades := s.startLoad(s.excludeHosts(evaluators...), 2000, 2*time.Second, s.newHotTrades(3))
+		// The evaluators start in group 3, which thus loses its majority.
+		trades := s.startLoad(s.excludeHosts(slices.Concat(evaluators, s.getReplicas(3))...), 2000, 2*time.Second, s.newHotTrades(3))
 		s.runFor(500 * millisecond)
 		for _, h := range evaluators {
 			h.process.pausedUntil = s.now + 2*time.Second
 		}
-		s.requireWithin(contractRatio, trades.summarizeCalls())
+		summary := trades.summarizeCalls()
+		s.requireWithin(contractRatio, summary)
+		require.Less(t, summary.MedianRatio, 1.25, "limit exceeded: median latency")
 	})
 }
 
@@ -133,12 +135,14 @@ func TestLateBatchCostsOneDetour(t *testing.T) {
 	})
 }
 
-// The coordinator's batches leave up to 24 ms after their stamps, which no link delay shows.
+// The coordinator's batches often leave up to 25 ms after their stamps, which no link delay shows.
 func TestHabituallyLateCoordinatorAddsMargin(t *testing.T) {
 	runWorldScript(t, 2, func(s *script) {
 		coordinator := s.getHost(3, 0)
-		coordinator.process.throttleProcess(16*millisecond, 5*time.Second)
-		coordinator.process.processor.attemptCost *= 4
+		s.startLoad(s.getReplicas(1), 500, 4*time.Second, s.drawTrade) // Idle slots would close later.
+		for delay := 100 * millisecond; delay < 4*time.Second; delay += 100 * millisecond {
+			s.scheduleEvent(delay, func() { coordinator.process.runners[protocol.RoleNetwork].starvedUntil = s.now + 25*millisecond })
+		}
 		trades := s.startLoad([]*host{coordinator}, 200, 4*time.Second, func() txn.Request { return newTransfer(s.drawAccount(1)) })
 		summary := trades.summarizeInterval(s.now+time.Second, trades.endTime)
 		require.Less(t, summary.RestampedCount, summary.ResultCount/50, "limit exceeded: restamped calls")
@@ -162,7 +166,7 @@ func TestCloseDelayShortensStampsOfCentralRegion(t *testing.T) {
 		s.getHost(0, 1).process.pausedUntil = s.now + 300*millisecond
 		summary := trades.summarizeCalls()
 		s.requireWithin(1.5, summary)
-		require.Less(t, summary.MedianRatio, 1.05, "limit exceeded: median latency")
+		require.Less(t, summary.MedianRatio, 1.0, "limit exceeded: median latency")
 	})
 }
 
