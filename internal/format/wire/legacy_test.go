@@ -1,0 +1,52 @@
+package wire_test
+
+import (
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/codec"
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// Format 1 had no bound on a response, and may have acknowledged the write that is replayed.
+func TestWriteOfFormat1CommitsBeyondTheResponseBound(t *testing.T) {
+	const getCount, refAndRegionsBytes = 5, 15
+	key := protocoltest.FindGroupKey(layout, 0)
+	request := txn.Request{ID: protocoltest.NewRequestID(protocoltest.StartTime, 1)}
+	body := append(slices.Clone(request.ID[:]), 0, getCount+1)
+	for _, kind := range append(slices.Repeat([]txn.OperationKind{txn.Get}, getCount), txn.Delete) {
+		request.Operations = append(request.Operations, txn.Operation{Kind: kind, Key: key})
+		body = codec.AppendBytes(append(body, byte(kind)), []byte(key))
+	}
+	chunk, err := hex.DecodeString(legacyChunk)
+	require.NoError(t, err)
+	header := chunk[:headerBytes+1]
+	attempt := codec.AppendBytes(slices.Clone(chunk[len(header):][:refAndRegionsBytes]), body)
+
+	isWritten := func(data []byte) bool {
+		var program txn.Program
+		var evaluation txn.Evaluation
+		require.NoError(t, program.Decode(data, layout.GroupCount))
+		input := txn.ReportInput{WriteVersion: 2, Keys: []txn.KeyState{{Value: make([]byte, txn.MaxValueBytes), Version: 1}}}
+		require.Equal(t, txn.VerdictEvaluated, evaluation.Run(&program, []txn.Report{evaluation.BuildReport(&program, &input)}, input.Keys))
+		return evaluation.Written[0]
+	}
+	require.False(t, isWritten(protocoltest.NewPlan(layout, &request).AppendProgram(nil, 0)), "a new attempt has the bound")
+
+	frame, err := wire.DecodeLogChunk(slices.Concat(header, attempt), layout, 0)
+	require.NoError(t, err)
+	var logged []bool
+	for _, program := range frame.Messages[0].(*wire.Batch).ListAttempts() {
+		logged = append(logged, isWritten(program))
+	}
+	require.Equal(t, []bool{true}, logged)
+
+	entries, err := wire.DecodeRecord(nil, slices.Concat([]byte{1, 1}, attempt, []byte{0}), layout, 0)
+	require.NoError(t, err)
+	require.True(t, isWritten(entries[0].Program))
+}
