@@ -36,7 +36,7 @@ No variant beat the plain 1 ms tick by more than the noise, and it adds the leas
 separate batching rules of the transport and the emulator. Earlier runs at 20,000 trades per second with 14 to 21 foreign cores
 collapsed with every variant and say nothing.
 
-## What remains
+## What the tick left
 
 The tick did not remove most of the fixed cost. From 8,000 to 20,000 trades per second (624 µs per trade) the servers went from
 about 10.5 to 12.5 cores, so roughly 0.6 core per node does not depend on the rate. Shares of one node's profile:
@@ -59,7 +59,54 @@ Further attempts, none kept:
 - Reading emulated links only every few milliseconds would save most reads, but a real deployment could not do the same.
 - Cache-hit reads stay on the workers. They are 2% of the profile, and on the loop a miss would block it.
 
-The loop now also reads and decodes frames, about a quarter of its time. A node that saturates one core has no second path for that.
+## Roles on several goroutines
+
+With a goroutine per role, a node at 20,000 trades per second (`calm.toml`) used 0.6 to 0.75 cores, sent 4,400 frames per second and
+switched context 7,300 to 7,700 times per second. A switch costs 20 to 28 µs of CPU time on an idle core of the test VM, most of which
+a sampling profile misses, because interrupts are off. `/proc/PID/task/*/schedstat` shows it. Sampling one process instead of the host
+adds to every switch, and made `finish_task_switch` look like 14%.
+
+Other work used 8 to 24 of the host's 32 cores during these runs. That moved the CPU time of one binary by more than most changes
+did, and downwards: a busy core wakes cheaply, and a starved node batches more. So variants were compared within one run, each on three
+of the 15 nodes, and otherwise by counts.
+
+| change | gain by itself |
+| --- | --- |
+| Ordering and the coordinator step on the tick, and votes leave from the log writer | context switches other than sysmon's: 5,300 to 4,200 per second |
+| A batch with 12 ms of slack waits for the next frame; paced frames to other regions are 2 ms apart | 3.38 to 2.46 frames per trade |
+| Frames are encoded in reused buffers and sent with one `sendmsg`; reads take 64 KiB | 31 to 23 KB allocated per trade; `BenchmarkMesh` with 0.2 to 4 KB frames: 54 to 60 µs per frame before, 47 to 53 after; no change at 1 KB |
+| Decoded messages come from slabs | 42 to 24 allocations per trade |
+| One processor is held, so that sysmon backs off | see below |
+
+A heartbeat takes its clock sample when its frame leaves. With fewer frames, every sample would otherwise wait, and by a different
+time in each direction.
+
+The first rule for inline steps moved a role to its own goroutine for 50 ms after one step of 1 ms. On a saturated host the kernel's
+preemptions met it all the time, which added wake-ups when CPU time was shortest. Now more than one step in five must be long.
+
+### sysmon
+
+The runtime's monitor thread used up to 0.12 cores and caused half of the context switches. It sleeps while all processors are idle, any
+ordinary system call wakes it, and it then polls every 20 µs until they are idle again, which they are not during an fsync. If they are
+never all idle, it backs off to 10 ms. Per node, in two runs:
+
+| variant | CPU, ms/s | context switches per second |
+| --- | --- | --- |
+| none | 522, 588 | 6,300, 6,500 |
+| **a goroutine sleeps 8 ms at a time in a system call** | 502, 546 | 5,400, 5,000 |
+| the tick sleeps in that system call | 518, 553 | 5,900, 5,100 |
+| the tick, the log writer and execution each keep a thread, woken by a futex | 504, 570 | 5,800, 5,900 |
+| the chosen variant, with execution on the tick too | 531 (second run) | 4,700 |
+
+Execution stays on its own goroutine: 15 ms/s do not pay for a vote that waits behind a released backlog. A slow sysmon no longer takes
+processors from blocked threads. Hence two more processors, and none is held while storage reads are slow.
+
+### No gain
+
+- Clearing `TCP_QUICKACK` every 64 reads: 49 to 53 µs per frame against 47 to 53 without. Pure acknowledgments still cost about 2% of a node.
+  One connection for both directions might save them, and was not built.
+- The log's system calls, for 16 KiB, in two rounds: write and `fdatasync` 112 and 210 µs of CPU; `O_DSYNC` 117 and 197; `O_DIRECT` and
+  `fdatasync` 114 and 209; both flags 129 and 183. The two waits for the virtual disk dominate.
 
 ## Timer precision
 
