@@ -130,9 +130,13 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 			continue
 		}
 		message, local := &wire.Pull{Slot: s.slot}, c.GetLocalReplica(pull.group)
+		// A region that skips a read answers "excluded", which would waste the local replica's work.
+		remoteMessage, hasRemoteReads := &wire.Pull{Slot: s.slot}, c.View.Health[local] == wire.Silent || c.Now-s.deliveredAt > 2*c.View.GetBlockedLag()
 		for t := range s.listUnresolvedTasks() {
 			if participant := t.program.GetParticipant(pull.group); participant >= 0 && t.reports[participant] == nil && t.acceptsReports() {
-				message.IDs = append(message.IDs, t.ID)
+				if message.IDs = append(message.IDs, t.ID); hasRemoteReads || !t.program.ReadOnly || t.resultRegions != 1<<c.Region && !t.isLarge {
+					remoteMessage.IDs = append(remoteMessage.IDs, t.ID)
+				}
 			}
 		}
 		if pull.repeatAt = c.Now + e.tuning.PullDelay; len(message.IDs) == 0 {
@@ -145,7 +149,9 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 		if pull.count++; pull.count > 1 || c.View.Health[local] != wire.Healthy {
 			pull.repeatAt += min(max(c.View.GetMaxRoundTrip(), (c.Now-s.deliveredAt)/4), maxPullInterval)
 			for _, region := range c.View.NearestRegions {
-				c.Send(c.Layout.GetNode(region, pull.group), protocol.RoutePaced, message)
+				if len(remoteMessage.IDs) > 0 {
+					c.Send(c.Layout.GetNode(region, pull.group), protocol.RoutePaced, remoteMessage)
+				}
 			}
 		}
 	}
