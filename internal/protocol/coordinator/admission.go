@@ -231,8 +231,9 @@ func (c *Coordinator) adjustWindows() {
 		adjust(&a.groups[group], c.getGroupLag(group), excused, minGroupWindow)
 		maxExcused = max(maxExcused, excused)
 	}
-	// A read loads only some regions, so its group's lag may not show it. Its latency does.
-	if w, sustainable := &a.responses, takeSustainable(&a.responses, maxExcused); a.responseLatency > usualLatency+maxExcused+c.tuning.QueueAllowance {
+	// A read loads only some regions, so its group's lag may not show it. Its latency does. It gets
+	// twice the allowance, because the transfers take time of their own.
+	if w, sustainable := &a.responses, takeSustainable(&a.responses, maxExcused+c.tuning.QueueAllowance); a.responseLatency > usualLatency+maxExcused+2*c.tuning.QueueAllowance {
 		w.limit = max(minResponseWindow+sustainable, min(w.limit, w.inFlight)*3/4)
 	} else {
 		w.limit = min(baseResponseWindow+sustainable, w.limit+w.limit/4)

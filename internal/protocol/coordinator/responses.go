@@ -10,7 +10,7 @@ const (
 	// baseResponseWindow is the cost of the responses that may be awaited without evidence that
 	// the cluster can supply them.
 	baseResponseWindow = 16 << 20 / costUnitBytes
-	minResponseWindow  = 256 << 10 / costUnitBytes
+	minResponseWindow  = 1 << 20 / costUnitBytes
 	sizeCacheLength    = 1024
 	// averageWeight is the number of responses that the average mostly consists of.
 	averageWeight = 64

@@ -367,6 +367,9 @@ func (e *Executor) finishTask(t *task) {
 	if t.slot.unresolvedCount--; t.isLarge {
 		e.finishReading(t)
 	}
+	if t.program.ReadOnly {
+		e.releaseReadData(t)
+	}
 	if e.resolvedSize += t.size; t.isDeferred {
 		e.collectDeferred(t)
 	}

@@ -78,9 +78,13 @@ func TestReadsThatAreGrantedAtOnceStayWithinTheBacklog(t *testing.T) {
 		}
 		require.Empty(t, r.runWithoutWrites(selectAllReads).listResults())
 		r.receiveEmptyReport(blocker, 1)
-		resultCount := len(r.runWithoutWrites(selectAllReads).listResults())
-		require.Less(t, resultCount*valueBytes, r.context.QueueBytes/2)
-		require.Equal(t, 1+readCount, resultCount+len(r.runFor(10*settlingTime).listResults()))
+		resultCount := 0
+		for range 2 * readCount {
+			stepCount := len(traffic(r.runTick()).listResults())
+			require.Less(t, max(stepCount*valueBytes, r.ListHeldSizes()["backlog"]), r.context.QueueBytes/2)
+			resultCount += stepCount
+		}
+		require.Equal(t, 1+readCount, resultCount)
 	}
 }
 

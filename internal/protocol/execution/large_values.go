@@ -186,6 +186,28 @@ func (e *Executor) finishReading(t *task) {
 	}
 }
 
+// releaseReadData frees what a resolved read no longer needs, so that the next ones wait neither for
+// the rest of its slot nor for the store's writes. Other groups may still pull its report.
+func (e *Executor) releaseReadData(t *task) {
+	size := 0
+	for i := range t.keys {
+		if key := &t.keys[i]; key.entry == nil && len(key.own.Value) >= minThrottledBytes {
+			size += len(key.own.Value)
+			key.own.Value, key.own.omittedBytes = nil, int32(len(key.own.Value))
+		}
+	}
+	for participant, report := range t.reports {
+		if participant != t.program.Participant || len(t.reports) == 1 {
+			size, t.reports[participant] = size+len(report), nil
+		}
+	}
+	if known := t.getAnswer(); t.isLarge && len(e.throttle.waiting) > 0 && len(known.result) > 0 { // A coordinator that lacks it stamps a new attempt.
+		e.addAnswerSize(t, -len(known.result))
+		known.result, known.hasResult = nil, false
+	}
+	e.addBacklog(t, -size)
+}
+
 // expeditePulls ends the backoff of the pulls for a slot in which a large task has started.
 func (e *Executor) expeditePulls(s *slotState) {
 	pullAt := e.context.Now + e.tuning.PullDelay

@@ -194,7 +194,7 @@ func TestLargeReadsWaitForRoomInTheBacklog(t *testing.T) {
 		txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 0)}, txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 1)})
 	gets := slices.DeleteFunc(r.storeLargeValues(4*readCount), func(get txn.Operation) bool { return layout.GetKeyGroup(get.Key) != 0 })
 	for _, get := range gets[:readCount] {
-		r.deliverOperations(get)
+		r.deliverOperations(get, txn.Operation{Kind: txn.Delete, Key: get.Key}) // A read-only task would free its values at once.
 	}
 	// The store applies nothing meanwhile, so no memory is freed.
 	resultCount := 0
