@@ -126,8 +126,8 @@ requests of the cycle. With it the early release of a read gives a cycle in 15 o
 
 - **Restamping on late notices** saves about 0.15 round trips, and the worst case is 2.3 after the stall ends, not the intended 2.1. When only far
   replicas find a batch late, their notice takes a whole round trip, and the new attempt another 1.1 plus two margins.
-- **The close delay** takes 0.12 round trips off the median in us-east and 0.07 in us-west, and nothing elsewhere. The worst case with a paused
-  local replica falls from 1.42 to 1.34, far below the contract either way.
+- **The close delay** takes about 0.1 round trips off the median in us-east, less in us-west, and nothing elsewhere. The worst case with a paused
+  local replica falls from 1.41 to 1.32, far below the contract either way.
 
 ### Runs
 
@@ -135,6 +135,6 @@ On 1f865af, seeds 20,000 to 32,405 passed. So did 3,234 seeds with tiny bounds o
 
 ## Scale
 
-The figures are in `docs/simulator.md`. With a full mesh, a loaded node of 1,000 had 969 peers and sent 12,515 frames and 1,174 kB a second.
+The figures are in `docs/simulator.md`. They were taken at 1f865af. With a full mesh, a loaded node of 1,000 had 969 peers and sent 12,515 frames and 1,174 kB a second.
 On the grid it has only the nodes of its region and its group as peers. The relays cost bytes: 1,786 kB/s against 1,021 at 100 nodes, for
 half the frames (5,453 against 10,348). Idle heartbeats now grow with the region, where they used to level off at 400 a second.
