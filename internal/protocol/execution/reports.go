@@ -4,19 +4,21 @@ import (
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // emitReport sends a task's report to the other participants in this region.
 func (e *Executor) emitReport(t *task) {
 	report := e.buildReport(t)
-	e.finishReading(t, len(report))
+	e.finishReading(t)
 	t.stage, t.reports[t.program.Participant], t.reportedAt, t.scans = stageReported, report, e.context.Now, nil
 	if len(t.reports) == 1 { // No other group can ask for it.
 		e.addBacklog(t, len(report))
 		return
 	}
 	t.getAnswer().report = report
+	e.throttle.emittedBytes += len(report)
 	e.addAnswerSize(t, len(report))
 	e.broadcastReport(t.Ref, &t.program, report)
 }
@@ -37,12 +39,10 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	if e.addAnswerSize(t, len(data)); t.resultRegions>>e.context.Region&1 == 0 {
 		return
 	}
-	if len(data) >= largeReadBytes {
-		if e.isServedByCoordinatorRegion(t) {
-			return
-		}
-		e.throttle.emittedBytes += len(data)
+	if len(data) >= largeReadBytes && e.isServedByCoordinatorRegion(t) {
+		return
 	}
+	e.throttle.emittedBytes += len(data)
 	result := wire.Result{Ref: t.Ref, Verdict: verdict, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
 	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-t.slot.deliveredAt, e.context.Now-t.reportedAt
 	e.sendResult(&result, !t.program.ReadOnly)
@@ -58,18 +58,21 @@ func (e *Executor) isServedByCoordinatorRegion(t *task) bool {
 	})
 }
 
-func (e *Executor) handleReports(reports *wire.Reports) {
+func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	var report wire.Report
-	isUseful := false
+	route, isUseful := reports.Route, false
+	if evaluators := e.sharing.evaluators; route == wire.RouteDerived && len(evaluators) > 0 && from != evaluators[0] {
+		route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
+	}
 	for reader := wire.NewReader(reports.Data); reader.ReadReport(&report) && report.Group < e.context.Layout.GroupCount; {
 		if reported := &e.sharing.watched[report.Group].reportedSlot; reports.Route == wire.RouteDirect {
 			*reported = max(*reported, report.Slot)
 		}
 		if report.Slot <= e.delivered {
-			isUseful = e.handleReport(&report, reports.Route) || isUseful
+			isUseful = e.handleReport(&report, route) || isUseful
 		} else if e.hasEarlyRoom() {
 			s := e.holdSlot(report.Slot, len(report.Data))
-			s.earlyReports = append(s.earlyReports, earlyReport{report, reports.Route})
+			s.earlyReports = append(s.earlyReports, earlyReport{report, route})
 		}
 	}
 	if isUseful && reports.Route == wire.RoutePulled && report.Group < e.context.Layout.GroupCount {
@@ -94,10 +97,9 @@ func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) boo
 	switch {
 	case !e.addReport(t, report.Group, report.Data):
 		return false
-	case !e.sharing.isShared(t):
 	case route == wire.RouteDerived:
-		e.sharing.advancedAt, e.sharing.reshareCount = e.context.Now, 0
-	default:
+		t.hasDerivedReport = true
+	case e.sharing.isShared(t):
 		e.forwardReport(t, report.Group, report.Data)
 	}
 	return true
