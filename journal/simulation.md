@@ -131,7 +131,7 @@ requests of the cycle. With it the early release of a read gives a cycle in 15 o
 
 ### Runs
 
-On 1f865af, seeds 20,000 to 32,405 passed. So did 3,234 seeds with tiny bounds overlaid (50-byte messages, 300-byte frames, 12-byte "large" values).
+Seeds 20,000 to 32,405 passed on 1f865af, and 40,000 to 49,158 on f6b23c5. So did 3,234 seeds with tiny bounds overlaid (50-byte messages, 300-byte frames, 12-byte "large" values).
 
 ## Scale
 
