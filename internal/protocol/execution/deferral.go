@@ -51,7 +51,7 @@ func (e *Executor) deferTask(t *task) {
 	e.writer.next.hasUnlistedMemory = true
 	s.deliveredAt, s.trace = t.slot.deliveredAt, t.slot.trace
 	s.addTask(t, *t.getAnswer())
-	if t.isDeferred = true; t.isExcluded {
+	if e.markDeferred(t); t.isExcluded {
 		return
 	}
 	entry := t.effects
@@ -66,6 +66,11 @@ func (e *Executor) deferTask(t *task) {
 		}
 	}
 	e.storeDeferred(t.Ref, entry, state.DeferredPending)
+}
+
+func (e *Executor) markDeferred(t *task) {
+	t.isDeferred = true
+	e.deferredSize += t.size
 }
 
 // storeDeferred sets an entry of state.DeferredSpace in the next batch; version 0 deletes it.
@@ -88,7 +93,7 @@ func (e *Executor) storeDeferred(ref wire.Ref, entry *wire.RecordEntry, version 
 
 // collectDeferred adds a deferred task that has resolved to the next batch.
 func (e *Executor) collectDeferred(t *task) {
-	if t.program.ReadOnly || t.isExcluded {
+	if e.deferredSize -= t.size; t.program.ReadOnly || t.isExcluded {
 		e.storeDeferred(t.Ref, nil, 0)
 	} else {
 		e.storeDeferred(t.Ref, e.describeEffects(t), state.DeferredResolved)
@@ -118,7 +123,7 @@ func (e *Executor) restoreDeferred(pending []state.Entry) error {
 		s := e.deferred.getOrCreate(record.Slot)
 		s.deliveredAt = e.context.Now
 		e.queueRecordEntries(s, entries)
-		s.tasks[len(s.tasks)-1].isDeferred = true
+		e.markDeferred(s.tasks[len(s.tasks)-1])
 	}
 	return nil
 }

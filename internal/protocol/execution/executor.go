@@ -63,8 +63,8 @@ type Executor struct {
 	deliveries []*protocol.Delivery
 	nextSlot   state.Slot
 	// The memory of messages for undelivered slots, of all tasks that are not applied, of
-	// the resolved ones among those, and of the answers.
-	earlySize, backlogSize, resolvedSize, answerSize int
+	// the resolved and of the deferred ones among those, and of the answers.
+	earlySize, backlogSize, resolvedSize, deferredSize, answerSize int
 
 	ready      []*task
 	freeMemory arena.Pool[taskMemory]
@@ -191,16 +191,21 @@ func (e *Executor) GetProgress() protocol.Progress {
 // GetLag returns how long the oldest unresolved attempt has been queued. While a group is
 // blocked, deferred attempts wait on every replica, so they do not count.
 func (e *Executor) GetLag() time.Duration {
-	hasBlockedGroup := false
-	for group := range e.context.Layout.GroupCount {
-		hasBlockedGroup = hasBlockedGroup || e.context.IsGroupBlocked(group)
-	}
 	for s := range e.listUnresolvedSlots() {
-		if s.slot > e.writer.collected || !hasBlockedGroup {
+		if s.slot > e.writer.collected || !e.hasBlockedGroup() {
 			return e.context.Now - s.deliveredAt
 		}
 	}
 	return 0
+}
+
+func (e *Executor) hasBlockedGroup() bool {
+	for group := range e.context.Layout.GroupCount {
+		if e.context.IsGroupBlocked(group) {
+			return true
+		}
+	}
+	return false
 }
 
 // getMaxBacklogSize bounds the memory of the tasks that are not applied.
@@ -208,12 +213,18 @@ func (e *Executor) getMaxBacklogSize() int { return e.context.GetQueueBytes(prot
 
 // hasCapacity reports whether another slot may be queued. The oldest unresolved slot of
 // the cluster never waits for a later one, so a full backlog cannot deadlock with another
-// group's.
-func (e *Executor) hasCapacity() bool { return e.backlogSize < e.getMaxBacklogSize() }
+// group's. Deferred tasks may fill it for as long as a group is down, so the others have a
+// reserve beyond it.
+func (e *Executor) hasCapacity() bool {
+	limit := e.getMaxBacklogSize()
+	return e.backlogSize < min(max(limit, e.deferredSize+limit/4), 2*limit)
+}
 
 func (e *Executor) addBacklog(t *task, size int) {
 	t.size += size
-	e.backlogSize += size
+	if e.backlogSize += size; t.isDeferred {
+		e.deferredSize += size
+	}
 }
 
 func (e *Executor) decrementWaitCount(t *task) {

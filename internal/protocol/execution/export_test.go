@@ -7,7 +7,7 @@ func (e *Executor) ListHeldSizes() map[string]int {
 		answerSize -= s.answerSize
 	}
 	return map[string]int{
-		"backlog": e.backlogSize, "resolved": e.resolvedSize, "early": e.earlySize, "answers of no slot": answerSize,
+		"backlog": e.backlogSize, "resolved": e.resolvedSize, "deferred": e.deferredSize, "early": e.earlySize, "answers of no slot": answerSize,
 		"large": e.throttle.size, "reading": e.throttle.readingBytes, "partitions": e.overlay.table.count, "deferred slots": len(e.deferred.slots),
 	}
 }

@@ -125,20 +125,43 @@ func (e *Executor) startLargeTask() bool {
 	if len(th.waiting) == 0 {
 		return false
 	}
-	t := th.waiting[0].task
-	if e.isThrottleFull() && (e.resolvedSize > e.getMaxResolvedSize() || len(th.started) > 0 && th.started[0].ref.Compare(t.Ref) < 0) {
-		return false
+	index := 0
+	if e.isThrottleFull() && (e.resolvedSize > e.getMaxResolvedSize() || len(th.started) > 0 && th.started[0].ref.Compare(th.waiting[0].ref) < 0) {
+		if index = e.findUnblockedLargeTask(); index < 0 {
+			return false
+		}
 	}
 	if th.getUnsentBytes() >= maxUnsentBytes {
 		e.context.WakeAt(e.context.Now + sendPollInterval)
 		return false
 	}
+	t := th.waiting[index].task
+	copy(th.waiting[1:], th.waiting[:index])
 	th.waiting[0], th.waiting, th.started = taskHandle{}, th.waiting[1:], insertHandle(th.started, t)
 	t.isWaiting, t.isReading, t.isLarge = false, true, true
 	th.size, th.readingBytes = th.size+t.getReservedSize(), th.readingBytes+int(t.readBytes)
 	e.addBacklog(t, t.getReservedSize())
 	e.scheduleTask(t)
 	return true
+}
+
+// findUnblockedLargeTask returns the index of a waiting task that may pass those for a blocked group,
+// or -1. Those keep their memory until the group returns, so the rule for the oldest task applies
+// without them, up to a limit that leaves room for queuing slots.
+func (e *Executor) findUnblockedLargeTask() int {
+	th := &e.throttle
+	if e.deferredSize == 0 || e.backlogSize >= e.getMaxBacklogSize()*3/2 || !e.hasBlockedGroup() {
+		return -1
+	}
+	index := slices.IndexFunc(th.waiting, func(h taskHandle) bool {
+		return h.isBefore(stageReported) && !slices.ContainsFunc(h.task.program.Groups, func(group uint16) bool { return e.context.IsGroupBlocked(int(group)) })
+	})
+	if index < 0 || slices.ContainsFunc(th.started, func(h taskHandle) bool {
+		return h.isBefore(stageResolved) && !h.task.isDeferred && h.ref.Compare(th.waiting[index].ref) < 0
+	}) {
+		return -1
+	}
+	return index
 }
 
 // finishReading follows the report of a large task, which has size bytes, or its resolution without

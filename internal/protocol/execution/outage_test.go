@@ -1,6 +1,7 @@
 package execution_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -38,10 +39,11 @@ func TestDeferredAttemptCountsAsLagOnlyWhileNoGroupIsBlocked(t *testing.T) {
 	layout := protocoltest.NewLayout(1, 2)
 	r := newReplica(t, layout, 0)
 	r.deliverOperations(newAdds(layout, 0, 1)...)
+	r.downGroups = []int{1}
 	r.runFor(2 * r.tuning.DeferDelay)
-	r.context.View.Groups[0].Frontier, r.context.View.Groups[1].Frontier = r.context.GetEndedSlot(), r.appliedSlot
 	require.Zero(t, r.GetLag())
-	r.context.View.Groups[1].Frontier = r.context.GetEndedSlot()
+	r.downGroups = nil
+	r.runTick()
 	require.Greater(t, r.GetLag(), r.tuning.DeferDelay)
 }
 
@@ -73,4 +75,26 @@ func TestDeferredAttemptTakesItsEffectsFromAPeerThatHasAnOlderOneDeferred(t *tes
 	}
 	require.Equal(t, "7", string(r.spaces[state.DataSpace][key].Value))
 	require.Equal(t, peer.spaces[state.DataSpace], r.spaces[state.DataSpace])
+}
+
+func TestDeferredAttemptsThatFillTheBacklogBlockOnlyTheirPartitions(t *testing.T) {
+	const blockedCount, freeCount = 22, 20
+	for _, kind := range []txn.OperationKind{txn.Get, txn.Put} {
+		layout := protocoltest.NewLayout(1, 2)
+		r := newReplica(t, layout, 0)
+		r.context.QueueBytes = 48 << 20
+		gets := slices.DeleteFunc(r.storeLargeValues(4*(blockedCount+freeCount)), func(get txn.Operation) bool { return layout.GetKeyGroup(get.Key) != 0 })
+		for _, operation := range gets[:blockedCount] {
+			if operation.Kind = kind; kind == txn.Put {
+				operation.Value = make([]byte, txn.MaxValueBytes)
+			}
+			r.deliverOperations(append(newAdds(layout, 1), operation)...)
+		}
+		r.downGroups = []int{1}
+		r.runFor(3 * r.tuning.DeferDelay)
+		for _, get := range gets[blockedCount:][:freeCount] {
+			r.deliverOperations(get)
+		}
+		require.Len(t, r.runFor(settlingTime).listResults(), freeCount, "operation kind %d", kind)
+	}
 }

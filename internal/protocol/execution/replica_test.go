@@ -41,6 +41,7 @@ type replica struct {
 
 	snapshotSources []topology.NodeID
 	loadedBytes     int
+	downGroups      []int // Their frontiers do not advance in runTick.
 }
 
 // message is a wire.Message in transit.
@@ -149,6 +150,9 @@ func (r *replica) completeRecordReads(maxCount int) {
 // runTick advances the time by 10 ms with a prompt store, and returns the outgoing messages.
 func (r *replica) runTick() []message {
 	protocoltest.AdvanceTime(r.context, 10*time.Millisecond)
+	for _, group := range r.downGroups {
+		r.context.View.Groups[group].Frontier = 0
+	}
 	messages := r.runOnce()
 	for len(r.reads) > 0 {
 		r.completeRead(0)
