@@ -69,8 +69,9 @@ func (e *Executor) deferTask(t *task) {
 }
 
 func (e *Executor) markDeferred(t *task) {
-	t.isDeferred = true
-	e.deferredSize += t.size
+	if t.isDeferred = true; !t.isLarge {
+		e.deferredSize += t.size
+	}
 }
 
 // storeDeferred sets an entry of state.DeferredSpace in the next batch; version 0 deletes it.
@@ -93,7 +94,10 @@ func (e *Executor) storeDeferred(ref wire.Ref, entry *wire.RecordEntry, version 
 
 // collectDeferred adds a deferred task that has resolved to the next batch.
 func (e *Executor) collectDeferred(t *task) {
-	if e.deferredSize -= t.size; t.program.ReadOnly || t.isExcluded {
+	if !t.isLarge {
+		e.deferredSize -= t.size
+	}
+	if t.program.ReadOnly || t.isExcluded {
 		e.storeDeferred(t.Ref, nil, 0)
 	} else {
 		e.storeDeferred(t.Ref, e.describeEffects(t), state.DeferredResolved)

@@ -53,6 +53,7 @@ type Executor struct {
 	tuning  Tuning
 	overlay overlay
 	loader  loader
+	scanner scanner
 	// Every attempt of a slot in (retained, delivered] is listed in slots, except for reads
 	// that a peer's record omitted. deferred lists those that outlast their slot's write.
 	slots, deferred slotList
@@ -63,7 +64,7 @@ type Executor struct {
 	deliveries []*protocol.Delivery
 	nextSlot   state.Slot
 	// The memory of messages for undelivered slots, of all tasks that are not applied, of
-	// the resolved and of the deferred ones among those, and of the answers.
+	// the resolved ones among those, of the deferred ones that are not large, and of the answers.
 	earlySize, backlogSize, resolvedSize, deferredSize, answerSize int
 
 	ready      []*task
@@ -94,6 +95,7 @@ func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending [
 	e := &Executor{
 		context: context, tuning: tuning, overlay: overlay{table: newPartitionTable(rand.Uint64())},
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
+		scanner:      scanner{partitions: map[uint64]*scanQueue{}},
 		outbox:       newOutbox(context.Layout),
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
 		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
@@ -116,7 +118,7 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 	case protocol.Decision, protocol.UnlistedBatch:
 		e.handleBatchEvent(body)
 	case *wire.Reports:
-		e.handleReports(body)
+		e.handleReports(input.Peer, body)
 	case *wire.Pull:
 		e.handlePull(input.Peer, body)
 	case *wire.Subscription:
@@ -149,6 +151,7 @@ func (e *Executor) Flush() {
 	e.shareTasks()
 	e.flushOutbox()
 	e.emitRead()
+	e.startScans()
 	e.pollSubscriptions()
 	e.pullReports()
 	e.emitWrite()
@@ -208,8 +211,11 @@ func (e *Executor) hasBlockedGroup() bool {
 	return false
 }
 
-// getMaxBacklogSize bounds the memory of the tasks that are not applied.
-func (e *Executor) getMaxBacklogSize() int { return e.context.GetQueueBytes(protocol.BacklogShare) }
+// getMaxBacklogSize bounds the memory of the tasks that are not applied, apart from the large ones.
+// It includes the part of their share that those do not use.
+func (e *Executor) getMaxBacklogSize() int {
+	return e.context.GetQueueBytes(protocol.BacklogShare) + max(e.context.GetQueueBytes(protocol.LargeReadShare)-e.throttle.size, 0)
+}
 
 // hasCapacity reports whether another slot may be queued. The oldest unresolved slot of
 // the cluster never waits for a later one, so a full backlog cannot deadlock with another
@@ -217,12 +223,16 @@ func (e *Executor) getMaxBacklogSize() int { return e.context.GetQueueBytes(prot
 // reserve beyond it.
 func (e *Executor) hasCapacity() bool {
 	limit := e.getMaxBacklogSize()
-	return e.backlogSize < min(max(limit, e.deferredSize+limit/4), 2*limit)
+	return e.getSmallBacklogSize() < min(max(limit, e.deferredSize+limit/4), limit*3/2)
 }
+
+func (e *Executor) getSmallBacklogSize() int { return e.backlogSize - e.throttle.size }
 
 func (e *Executor) addBacklog(t *task, size int) {
 	t.size += size
-	if e.backlogSize += size; t.isDeferred {
+	if e.backlogSize += size; t.isLarge {
+		e.throttle.size += size
+	} else if t.isDeferred {
 		e.deferredSize += size
 	}
 }
@@ -364,9 +374,9 @@ func (e *Executor) finishTask(t *task) {
 	for i := range t.links {
 		e.removeLink(&t.links[i])
 	}
-	e.wakeShareWaiters(t)
+	e.finishSharing(t)
 	if t.slot.unresolvedCount--; t.isLarge {
-		e.finishReading(t, 0)
+		e.finishReading(t)
 	}
 	if e.resolvedSize += t.size; t.isDeferred {
 		e.collectDeferred(t)

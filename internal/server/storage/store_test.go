@@ -150,6 +150,17 @@ func TestDurableSlotIsReported(t *testing.T) {
 	}
 }
 
+func TestObsoleteRequestsDoNotPostponeThePeriodicFlush(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.FlushInterval = 4 * minFlushGap
+	store := openTestStorage(t, options).Store
+	applyBatch(t, store, &state.WriteBatch{AppliedSlot: 7})
+	require.Eventually(t, func() bool {
+		sendSignal(store.engine.Load().flushRequested)
+		return store.GetDurableSlot() == 7
+	}, time.Minute, time.Millisecond)
+}
+
 func TestViewIgnoresLaterBatches(t *testing.T) {
 	random, expected := newRandom(1), newModel()
 	storage := openTestStorage(t, newTestOptions(vfs.NewMem()))
@@ -234,7 +245,7 @@ func TestIdentityIsDurableAndChecksummed(t *testing.T) {
 }
 
 func TestReadOmitsOnlyOptionalValuesBeyondItsBudget(t *testing.T) {
-	options, value := newTestOptions(vfs.NewMem()), generateBytes(newRandom(1), maxOptionalBytes*2/3)
+	options, value := newTestOptions(vfs.NewMem()), generateBytes(newRandom(1), state.MaxOptionalBytes*2/3)
 	storage := openTestStorage(t, options)
 	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{
 		{Key: "a", Value: value, Version: 1}, {Key: "b", Value: value, Version: 2}, {Key: "c", Value: value, Version: 3},
