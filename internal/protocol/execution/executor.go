@@ -64,8 +64,8 @@ type Executor struct {
 	deliveries []*protocol.Delivery
 	nextSlot   state.Slot
 	// The memory of messages for undelivered slots, of all tasks that are not applied, of
-	// the resolved ones among those, and of the answers.
-	earlySize, backlogSize, resolvedSize, answerSize int
+	// the resolved ones among those, of the deferred ones that are not large, and of the answers.
+	earlySize, backlogSize, resolvedSize, deferredSize, answerSize int
 
 	ready      []*task
 	freeMemory arena.Pool[taskMemory]
@@ -194,16 +194,21 @@ func (e *Executor) GetProgress() protocol.Progress {
 // GetLag returns how long the oldest unresolved attempt has been queued. While a group is
 // blocked, deferred attempts wait on every replica, so they do not count.
 func (e *Executor) GetLag() time.Duration {
-	hasBlockedGroup := false
-	for group := range e.context.Layout.GroupCount {
-		hasBlockedGroup = hasBlockedGroup || e.context.IsGroupBlocked(group)
-	}
 	for s := range e.listUnresolvedSlots() {
-		if s.slot > e.writer.collected || !hasBlockedGroup {
+		if s.slot > e.writer.collected || !e.hasBlockedGroup() {
 			return e.context.Now - s.deliveredAt
 		}
 	}
 	return 0
+}
+
+func (e *Executor) hasBlockedGroup() bool {
+	for group := range e.context.Layout.GroupCount {
+		if e.context.IsGroupBlocked(group) {
+			return true
+		}
+	}
+	return false
 }
 
 // getMaxBacklogSize bounds the memory of the tasks that are not applied, apart from the large ones.
@@ -214,8 +219,12 @@ func (e *Executor) getMaxBacklogSize() int {
 
 // hasCapacity reports whether another slot may be queued. The oldest unresolved slot of
 // the cluster never waits for a later one, so a full backlog cannot deadlock with another
-// group's.
-func (e *Executor) hasCapacity() bool { return e.getSmallBacklogSize() < e.getMaxBacklogSize() }
+// group's. Deferred tasks may fill it for as long as a group is down, so the others have a
+// reserve beyond it.
+func (e *Executor) hasCapacity() bool {
+	limit := e.getMaxBacklogSize()
+	return e.getSmallBacklogSize() < min(max(limit, e.deferredSize+limit/4), limit*3/2)
+}
 
 func (e *Executor) getSmallBacklogSize() int { return e.backlogSize - e.throttle.size }
 
@@ -223,6 +232,8 @@ func (e *Executor) addBacklog(t *task, size int) {
 	t.size += size
 	if e.backlogSize += size; t.isLarge {
 		e.throttle.size += size
+	} else if t.isDeferred {
+		e.deferredSize += size
 	}
 }
 
