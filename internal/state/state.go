@@ -65,7 +65,8 @@ type Entry struct {
 type RangeRead struct {
 	Prefix, After string
 	// The driver appends rows in key order until it has MaxRows of them or their
-	// keys and values total at least MaxBytes, and sets More if a key remains.
+	// keys and values total at least MaxBytes, and sets More if a key remains. It may
+	// stop sooner, after one row or more.
 	MaxRows, MaxBytes int
 	Rows              []txn.Row
 	More              bool

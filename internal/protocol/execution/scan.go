@@ -134,7 +134,7 @@ func (e *Executor) readRange(s *scan) {
 		}
 	}
 	read := e.loader.freeReads.Get()
-	read.scan, read.batch.Ranges = s, []state.RangeRead{{Prefix: s.prefix, After: s.after, MaxRows: rowCount, MaxBytes: s.maxBytes + 1}}
+	read.scan, read.batch.Ranges = s, []state.RangeRead{{Prefix: s.prefix, After: s.after, MaxRows: rowCount, MaxBytes: s.maxBytes}}
 	e.postRead(read)
 }
 
@@ -149,6 +149,9 @@ func (e *Executor) continueScan(s *scan, read *state.RangeRead) {
 			s.overlayRows = s.overlayRows[1:]
 		}
 		s.addRow(row)
+	}
+	if read.More && s.size >= s.maxBytes && len(s.overlayRows) == 0 {
+		s.result.More = true
 	}
 	if read.More && !s.result.More {
 		e.context.Counters[protocol.ScanContinuations]++

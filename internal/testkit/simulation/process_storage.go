@@ -46,6 +46,9 @@ func (p *process) startRead(batch *state.ReadBatch) {
 		p.pushInput(protocol.Envelope{To: protocol.RoleExecution, Peer: p.id, Body: batch})
 		return
 	}
+	for i := 0; batch.ID%4 == 0 && i < len(batch.Ranges); i++ { // These stand for ranges of large rows.
+		batch.Ranges[i].MaxBytes = 1
+	}
 	entryCount, rangeCount := p.IntN(len(batch.Entries)+1), p.IntN(len(batch.Ranges)+1)
 	p.disk.visible.readEntries(batch.Entries[:entryCount])
 	p.disk.visible.readRanges(batch.Ranges[:rangeCount])
