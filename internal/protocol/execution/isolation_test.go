@@ -50,6 +50,18 @@ func TestSlowScansDelayNoOtherPartition(t *testing.T) {
 	require.Len(t, r.runFor(settlingTime).listResults(), scanCount)
 }
 
+func TestLoadsOfManyKeysDelayNoOtherTask(t *testing.T) {
+	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
+	var deletes []txn.Operation
+	for i := range 1000 {
+		deletes = append(deletes, txn.Operation{Kind: txn.Delete, Key: fmt.Sprint("{queue}/", i)})
+	}
+	r.deliverOperations(txn.Operation{Kind: txn.Put, Key: "before"})
+	r.deliverOperations(deletes...)
+	r.deliverOperations(txn.Operation{Kind: txn.Put, Key: "after"})
+	require.Len(t, r.runWithoutWrites(func(batch *state.ReadBatch) bool { return len(batch.Entries) < 10 }).listResults(), 2)
+}
+
 func TestScanSkipsUnappliedDeletionsInOneRead(t *testing.T) {
 	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
 	var deletes []txn.Operation

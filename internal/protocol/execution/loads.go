@@ -75,6 +75,14 @@ func (e *Executor) loadKey(t *task, key *localKey) {
 	}
 }
 
+// separateLoads precedes and follows the first loads of t. One with many keys shares no batch, in
+// which other tasks would wait for all its cache misses.
+func (e *Executor) separateLoads(t *task) {
+	if len(t.keys) >= maxReadBatchEntries/2 {
+		e.emitRead()
+	}
+}
+
 func (e *Executor) emitRead() {
 	if read := e.loader.next; read != nil {
 		e.loader.next = nil

@@ -216,11 +216,13 @@ func (e *Executor) queueTasks(tasks []*task) {
 				e.hot.observeQueue(t.links[i].partition)
 			}
 		}
+		e.separateLoads(t)
 		for i := range t.keys {
 			if e.overlay.shareKey(t, i); t.effects == nil {
 				e.loadKey(t, &t.keys[i])
 			}
 		}
+		e.separateLoads(t)
 		if isBlocked && t.missingCount > 0 {
 			e.watchBlockedTask(t)
 		}

@@ -1,0 +1,95 @@
+# Memory, large reads and a disk that is the limit
+
+All figures are single runs on a 32-core machine that other work kept at a load of 50 to 180. Sizes repeat well there; times do not.
+
+## Problem
+
+A request of a few bytes can read 8 MiB, so neither its size nor the number of calls bounds the memory of its execution. With a
+budget of 1,024 MiB, 100 writes that each read 7 MiB (`TestWritesOfLargeReadsStayWithinMemoryBudget`) took a node to 1,324 MiB with
+conditions and to 2,692 MiB with moves, and 400 reads of 3 MiB did not all finish in two minutes.
+
+## Where the memory was
+
+| Live heap | Cause | Change |
+| --- | --- | --- |
+| 672 MiB | A pull or a catch-up read all deferred attempts of a slot. | A pull names its keys. Both reads have a byte limit. |
+| 309 MiB | A deferred slot kept the reports of its resolved attempts until the last one resolved. | They are dropped; a pull reads the store. |
+| 128 MiB | A pull was answered with every report that it named. | Large answers need room in the send queues. |
+| 449 MiB | Small results aliased frames of 3 MiB, and a chunk of decoded results kept hundreds of frames. | Small results are copied. A large message has a frame of its own. |
+| not measured | Reads just under 64 KiB were never throttled, and thousands can be granted at once. | The threshold falls to 1 KiB while the backlog or the send queues are full. |
+| not measured | Any number of read batches could be outstanding, each bringing 1 MiB. | 16 to 64 batches; further slots stay encoded. |
+
+| Peak resident MiB | conditions | moves | reads |
+| --- | --- | --- | --- |
+| Before | 1,324 | 2,692 | timeouts |
+| The first four rows, and the flow control below | 694 | 888 | 454 |
+| The rest, and a share of their own that counts all memory of large tasks | 525 | 615 | 430 |
+
+The changes within a row were made together. 600 concurrent scans of 1 MiB peak at 174 MiB under a budget of 225.
+
+`BenchmarkBacklogMemory` showed that a small task holds 2.1 KB where it was charged 1.1 to 1.4, mostly because its slot's arrays
+have spare capacity. The heap was 1.5 to 2.0 times the charge, and now is 0.8 to 1.2 times. The queues get half of the heap's
+limit, so the collector had lost much of its room. The same share now holds about half as many attempts: 30,000 at the default budget.
+
+## Large tasks
+
+They start oldest first, within an eighth of the queues' memory, so that they cannot keep other slots from being queued. The oldest may
+exceed that, which excludes a deadlock between groups. They also wait while 6 MiB are unsent, because the transport drops frames,
+votes included, from 16 MiB. That is measured at the sender and ignores a stalled connection. A window of unanswered reports was
+rejected: the outage of one group would hold it for good.
+
+Bounding memory did not make the reads finish. These mechanisms, each right for small requests, multiplied or discarded their work:
+
+- Catch-up. Regions that skip a read are ahead, so the replica that served it took their records, which omit reads. A replica now
+  does not catch up while its own region's reads advance, and reports a large read that it discards.
+- Copies of results and of reports for subscribers crossed regions. Large ones are now sent only if asked for, or, for a result, if
+  the coordinator's region is not healthy. A read that is predicted to be large runs in one region.
+- A pull reached a region that had skipped the read, and its answer excluded the attempt.
+- Pulls and new attempts were budgeted by the size of the request.
+
+## Admission
+
+The size of a response is predicted from the last one of its partition, or from the average of other partitions. Adding it to a call's
+cost was rejected, because ten large reads would fill a group's window and refuse trades. Those calls have one more window, which follows their
+completion rate and latency. The first burst has no prediction; the replicas' throttle bounds it. Uncached reads need no prediction: a
+slot whose keys are not loaded counts as lag, and the group's window follows that.
+
+`scenarios/extra/disk_bound.toml`, with a limit of 300 MiB per process and the disk reads of all servers limited to 200 MB/s by a
+cgroup, 8,000 requests/s offered:
+
+| Version | Answered per second | Admitted calls that timed out | Disk |
+| --- | --- | --- | --- |
+| Bounded loads and the response window (twice the data) | about 130 | 26% | saturated |
+| Large reads in one region, no catch-up over local reads, the window follows latency, a window that refused regrows gradually | about 600 | 0.8% | saturated |
+| Final version, windows regrow fourfold per interval instead of twofold | 180 rising to 800, mean 450 | 2.9% | saturated |
+| Two groups, before reads freed their values on resolution | about 230 | 9% | 60% |
+| Two groups, after | about 350 | 14%, over two thirds in the first 3 s | saturated |
+
+No process exceeded 250 MiB, and 3 s after the overload no call timed out. The share of the disk's work that ended in an answer was not
+measured directly; the share of admitted calls that were answered is the estimate. Trades are refused like reads while the disk is the
+limit: 5% completed in the final run and 33% in the one before it. Reserving a part of the window for them was rejected, because
+they alone could then starve the reads.
+
+## Scans
+
+A range read can skip any number of deleted keys. It used to share a batch with the loads of other tasks, which waited for it and
+counted as the replica's lag. Now it has its own batch and workers, at most four per partition. A scan first runs unthrottled up to 64 KiB,
+and starts again as a large task if it needs more. It also asks for as many extra rows as the overlay has deletions, where a
+scan with limit 1 behind 1,000 unapplied deletions took 500 reads.
+
+`BenchmarkQueuePartition` drains a million entries, with eight more clients scanning the head. Puts to another partition, in ms:
+
+| Version | Whole run | p50 idle | p50 draining | p99 idle | p99 draining |
+| --- | --- | --- | --- | --- | --- |
+| Before, with the earlier store too | 126 s | 8.1 | 8.1 | 113 | 78 |
+| Separate scans, two runs | 78 and 68 s | 7.5 and 7.7 | 9.9 and 10.3 | 16 and 112 | 31 and 41 |
+| A task with many keys shares no read batch | 71 s | 7.8 | 9.3 | 28 | 26 |
+
+The p99 is the machine's noise. The median still rises by 1.5 ms, probably because a step that handles 1,000 keys takes that long.
+`TestSlowScansDelayNoOtherPartition` shows the isolation without a clock.
+
+## Not solved
+
+- Catch-up transfers whole slots. One with over 32 MiB of deferred effects, or 63 MiB in all, makes a replica that needs it copy a snapshot.
+- A value that several tasks use is charged to the one that loaded it, and to none once that one is applied. A deferred task keeps the arrays of its whole slot.
+- Writes that read large values have small responses, so admission sees them only as lag or as blocked partitions.
