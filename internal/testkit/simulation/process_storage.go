@@ -46,6 +46,12 @@ func (p *process) startRead(batch *state.ReadBatch) {
 		p.pushInput(protocol.Envelope{To: protocol.RoleExecution, Peer: p.id, Body: batch})
 		return
 	}
+	// The workload's values are too small to end a range read at MaxBytes, as large ones do.
+	for i := range batch.Ranges {
+		if p.drawBool(0.2) {
+			batch.Ranges[i].MaxBytes = 1
+		}
+	}
 	entryCount, rangeCount := p.IntN(len(batch.Entries)+1), p.IntN(len(batch.Ranges)+1)
 	p.disk.visible.readEntries(batch.Entries[:entryCount])
 	p.disk.visible.readRanges(batch.Ranges[:rangeCount])
