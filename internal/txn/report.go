@@ -3,6 +3,7 @@ package txn
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/forestamp/forestamp/internal/codec"
 )
@@ -47,6 +48,10 @@ type ScanResult struct {
 }
 
 func (s *ScanResult) code(c *codec.Coder) {
+	if !c.IsDecoding() { // Growing row by row would leave four times the size as garbage.
+		const maxRowHeaderBytes = 15 // Two lengths and a version.
+		c.Data = slices.Grow(c.Data, s.GetSize()+(len(s.Rows)+1)*maxRowHeaderBytes)
+	}
 	codec.Bool(c, &s.More)
 	codec.Length(c, &s.Rows)
 	for i := range s.Rows {
