@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/txn"
@@ -64,6 +65,9 @@ func (c *cluster) runClients(endTime time.Duration) {
 			if c.drawBool(c.profile.TradeShare / 50) {
 				c.startTradeBurst()
 			}
+			if !c.profile.UsesRegisters && c.drawBool(0.002) {
+				c.startScanAfterDeletions()
+			}
 			c.runClients(endTime)
 		})
 	}
@@ -76,6 +80,24 @@ func (c *cluster) startTradeBurst() {
 		h := drawElement(c.scheduler, c.hosts...)
 		c.sendCall(h, &call{request: c.newRequest(c.workload.drawTrade(), h)})
 	}
+}
+
+// startScanAfterDeletions fills a partition, and then scans it right behind the deletion of
+// its first keys, so that the store's first page holds only deleted rows.
+func (c *cluster) startScanAfterDeletions() {
+	h, prefix := drawElement(c.scheduler, c.hosts...), getPartitionPrefix(c.IntN(c.profile.PartitionCount))
+	var puts, deletions txn.Request
+	for index := range keysPerPartition {
+		key := prefix + strconv.Itoa(index)
+		if puts.Operations = append(puts.Operations, txn.Operation{Kind: txn.Put, Key: key, Value: c.workload.drawValue()}); index < keysPerPartition-1 {
+			deletions.Operations = append(deletions.Operations, txn.Operation{Kind: txn.Delete, Key: key})
+		}
+	}
+	puts.Operations[0].Value = append(puts.Operations[0].Value, make([]byte, 65<<10)...) // It fills the first page.
+	c.sendCall(h, &call{request: c.newRequest(puts, h), onReply: func() {
+		c.sendCall(h, &call{request: c.newRequest(deletions, h)})
+		c.sendCall(h, &call{request: c.newRequest(txn.Request{Operations: []txn.Operation{{Kind: txn.Scan, Key: prefix, Limit: 1}}}, h)})
+	}})
 }
 
 // startRandomRequest starts a request and, as soon as it has a result, a chain
