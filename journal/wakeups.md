@@ -107,6 +107,23 @@ processors from blocked threads. Hence two more processors, and none is held whi
   One connection for both directions might save them, and was not built.
 - The log's system calls, for 16 KiB, in two rounds: write and `fdatasync` 112 and 210 µs of CPU; `O_DSYNC` 117 and 197; `O_DIRECT` and
   `fdatasync` 114 and 209; both flags 129 and 183. The two waits for the virtual disk dominate.
+- Profile-guided optimization, on half of the nodes of two runs: 443 to 440 and 411 to 408 ms/s. A clean build took 4 more minutes of CPU time.
+
+### What remains
+
+With old and new nodes in one cluster on a saturated host, the old used 0.49 cores and the new 0.45. On a host with idle cores a node used
+0.59, at 4,400 context switches per second and a median ratio of 1.097; an earlier run of the old code there gave 0.75. Each is one run.
+About 0.35 of the 0.59 is in the parts below, nearly all of it independent of the rate, so the target of 0.2 is missed.
+
+| part | ms/s | what would reduce it |
+| --- | --- | --- |
+| 3,500 frames per second each way | 125 | a longer stamp period; first-route batches that wait a tick for the relayed ones |
+| Go's scheduler and 1,800 futex wake-ups per second | 90 | threads that take turns at the tick and then append or execute themselves; acknowledgements to clients that wait for the next replies |
+| ordering and the network role | 70 | little: it is mostly cache misses on cold code and frames |
+| vote log | 35 | a longer stamp period |
+| dispatch, heartbeats and timers | 30 | fewer ticks |
+
+All but the second row would add latency, and the median has none to spare.
 
 ## Timer precision
 
