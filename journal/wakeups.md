@@ -112,7 +112,8 @@ processors from blocked threads. Hence two more processors, and none is held whi
 ### What remains
 
 With old and new nodes in one cluster on a saturated host, the old used 0.49 cores and the new 0.45. On a host with idle cores a node used
-0.59, at 4,400 context switches per second and a median ratio of 1.097; an earlier run of the old code there gave 0.75. Each is one run.
+0.59, at 4,400 context switches per second and a median ratio of 1.097; the old code gave 0.75 there, before changes to execution and storage as well.
+Each figure is one run.
 About 0.35 of the 0.59 is in the parts below, nearly all of it independent of the rate, so the target of 0.2 is missed.
 
 | part | ms/s | what would reduce it |
