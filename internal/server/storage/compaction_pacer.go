@@ -46,6 +46,8 @@ type compactionPacer struct {
 	vfs.FS
 	limiter  *rate.Limiter
 	stopping <-chan struct{} // Ends the pacing, so that the database can close.
+	// isPacing is set once the database is open. pebble.Open waits for the compactions that are due.
+	isPacing atomic.Bool
 	// readCost sums the CompactionBytes constants of the reads since the last update.
 	readCost atomic.Int64
 }
@@ -110,7 +112,7 @@ func (e *engine) waitForCompactions() {
 
 func (p *compactionPacer) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := p.FS.Create(path, category)
-	if err != nil || category != compactionWriteCategory {
+	if err != nil || category != compactionWriteCategory || !p.isPacing.Load() {
 		return file, err
 	}
 	return &pacedFile{File: file, pacer: p}, nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -25,4 +26,16 @@ func TestCompactionsYieldToTheLogUntilTheyFallBehind(t *testing.T) {
 		syncDuration = timer.decayDuration()
 	}
 	require.Equal(t, calmRate, getCompactionRate(20, 0, syncDuration))
+}
+
+func TestCompactionsThatOpenWaitsForAreNotPaced(t *testing.T) {
+	pacer := newCompactionPacer(vfs.NewMem(), nil)
+	for _, isOpen := range []bool{false, true} {
+		pacer.isPacing.Store(isOpen)
+		file, err := pacer.Create("table", compactionWriteCategory)
+		require.NoError(t, err)
+		_, isPaced := file.(*pacedFile)
+		require.Equal(t, isOpen, isPaced)
+		require.NoError(t, file.Close())
+	}
 }

@@ -124,18 +124,3 @@ func (l databaseLogger) Fatalf(format string, arguments ...any) {
 	_ = l.disk.recordFailure(fmt.Errorf("state database: %s", fmt.Sprintf(format, arguments...)))
 	select {}
 }
-
-// openDatabase opens Pebble without waiting for a compaction. Open flushes its write-ahead log,
-// and then waits for the compactions that the flush has started, so a first pass does only that.
-func openDatabase(path string, options *pebble.Options) (*pebble.DB, error) {
-	replayOptions := options.Clone()
-	replayOptions.DisableAutomaticCompactions = true
-	database, err := pebble.Open(path, replayOptions)
-	if err != nil {
-		return nil, err
-	}
-	if err := database.Close(); err != nil {
-		return nil, err
-	}
-	return pebble.Open(path, options)
-}
