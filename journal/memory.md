@@ -63,9 +63,9 @@ cgroup, 8,000 requests/s offered:
 | Large reads in one region, no catch-up over local reads, the window follows latency, a window that refused regrows gradually | about 600 | 0.8% | saturated |
 | Final version, windows regrow fourfold per interval instead of twofold | 180 rising to 800, mean 450 | 2.9% | saturated |
 | Two groups, before reads freed their values on resolution | about 230 | 9% | 60% |
-| Two groups, after | about 350 | 14%, over two thirds in the first 3 s | saturated |
+| Two groups, after, and with twice the latency allowance for large responses | about 350 | 14%, over two thirds in the first 3 s | saturated |
 
-No process exceeded 250 MiB, and 3 s after the overload no call timed out. The share of the disk's work that ended in an answer was not
+No process exceeded 250 MiB. Except in the first run, whose lower rate was also too high, no call timed out from 3 s after the overload. The share of the disk's work that ended in an answer was not
 measured directly; the share of admitted calls that were answered is the estimate. Trades are refused like reads while the disk is the
 limit: 5% completed in the final run and 33% in the one before it. Reserving a part of the window for them was rejected, because
 they alone could then starve the reads.
@@ -75,7 +75,7 @@ they alone could then starve the reads.
 A range read can skip any number of deleted keys. It used to share a batch with the loads of other tasks, which waited for it and
 counted as the replica's lag. Now it has its own batch and workers, at most four per partition. A scan first runs unthrottled up to 64 KiB,
 and starts again as a large task if it needs more. It also asks for as many extra rows as the overlay has deletions, where a
-scan with limit 1 behind 1,000 unapplied deletions took 500 reads.
+scan with limit 1 behind 1,000 unapplied deletions would have needed 500 reads.
 
 `BenchmarkQueuePartition` drains a million entries, with eight more clients scanning the head. Puts to another partition, in ms:
 
