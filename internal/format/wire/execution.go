@@ -176,11 +176,18 @@ func (r *Reader) ReadResult(result *Result) bool {
 }
 
 // Dependencies carries Dependency entries of the sender's group to an evaluator.
-type Dependencies struct{ Data []byte }
+type Dependencies struct {
+	// Executed is a slot up to which the sender waits for no report.
+	Executed state.Slot
+	Data     []byte
+}
 
 func (*Dependencies) getKind() messageKind { return kindDependencies }
 
-func (m *Dependencies) code(c *coder) { codec.Bytes(&c.Coder, &m.Data) }
+func (m *Dependencies) code(c *coder) {
+	codec.Uvarint(&c.Coder, &m.Executed)
+	codec.Bytes(&c.Coder, &m.Data)
+}
 
 // KeySource is the state of a key before an attempt: State, or else that of local
 // key WriterIndex after the unresolved attempt Writer.

@@ -8,6 +8,8 @@
 package evaluator
 
 import (
+	"slices"
+
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -45,6 +47,7 @@ type Evaluator struct {
 	lastSlot     *slotParts
 	discardTimer protocol.Timer
 	size         int
+	executed     []executedSlot // Of the region's replicas, by group.
 
 	ready      []*task
 	evaluation txn.Evaluation
@@ -58,13 +61,16 @@ type Evaluator struct {
 
 // New returns an evaluator that knows no attempt.
 func New(context *protocol.Context) *Evaluator {
-	return &Evaluator{context: context, derived: make([][]byte, context.Layout.GroupCount)}
+	return &Evaluator{context: context, derived: make([][]byte, context.Layout.GroupCount), executed: make([]executedSlot, context.Layout.GroupCount)}
 }
 
 // HandleInput accepts dependencies, or reports that a replica forwarded.
 func (v *Evaluator) HandleInput(input *protocol.Envelope) {
 	switch body := input.Body.(type) {
 	case *wire.Dependencies:
+		if layout := v.context.Layout; layout.GetRegion(input.Peer) == v.context.Region {
+			v.executed[layout.GetGroup(input.Peer)] = executedSlot{body.Executed, v.context.Now}
+		}
 		for reader := wire.NewReader(body.Data); v.addTask(&reader, v.context.Layout.GetGroup(input.Peer)); {
 			v.runTasks()
 		}
@@ -99,6 +105,7 @@ func (v *Evaluator) addTask(reader *wire.Reader, group int) bool {
 		v.releaseTask(t)
 		return false
 	}
+	slices.SortFunc(t.dependency.Predecessors, wire.Ref.Compare)
 	t.group, t.size = group, taskMemoryBytes+len(t.dependency.Program)
 	for i := range t.dependency.Keys {
 		t.size += len(t.dependency.Keys[i].State.Value)
@@ -165,31 +172,39 @@ func (v *Evaluator) advanceTask(t *task) {
 	v.releaseTask(t)
 }
 
-// collectState sets t.before and returns true if all attempts ahead of t are finished.
+// collectState sets t.before and returns true if all attempts ahead of t are finished. It waits for
+// the oldest first, because the evaluator forgets an attempt once the region has executed its slot.
 func (v *Evaluator) collectState(t *task) bool {
 	d := &t.dependency
-	getFinishedPart := func(ref wire.Ref) *part {
-		p := v.getOrCreatePart(ref, t.group)
+	for {
+		var oldest wire.Ref
+		if t.finishedCount < len(d.Predecessors) {
+			oldest = d.Predecessors[t.finishedCount]
+		}
+		for i := range d.Keys {
+			if writer := d.Keys[i].Writer; writer.ID != 0 && (oldest.ID == 0 || writer.Compare(oldest) < 0) {
+				oldest = writer
+			}
+		}
+		if oldest.ID == 0 {
+			break
+		}
+		p := v.getOrCreatePart(oldest, t.group)
 		if !p.isFinished {
 			p.addWaiter(&p.finishWaiters, t)
-			return nil
-		}
-		return p
-	}
-	for ; t.finishedCount < len(d.Predecessors); t.finishedCount++ {
-		if getFinishedPart(d.Predecessors[t.finishedCount]) == nil {
 			return false
 		}
-	}
-	for _, source := range d.Keys[len(t.before):] {
-		if source.Writer.ID != 0 {
-			writer := getFinishedPart(source.Writer)
-			if writer == nil {
-				return false
-			}
-			source.State = writer.after[source.WriterIndex]
+		for t.finishedCount < len(d.Predecessors) && d.Predecessors[t.finishedCount] == oldest {
+			t.finishedCount++
 		}
-		t.before = append(t.before, source.State)
+		for i := range d.Keys {
+			if source := &d.Keys[i]; source.Writer == oldest {
+				source.Writer, source.State = wire.Ref{}, p.after[source.WriterIndex]
+			}
+		}
+	}
+	for i := range d.Keys {
+		t.before = append(t.before, d.Keys[i].State)
 	}
 	return true
 }

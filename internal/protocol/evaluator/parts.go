@@ -13,11 +13,12 @@ import (
 )
 
 const (
-	// A slot is remembered for idleRetention after its last use, or for waitingRetention while a
-	// task is of it or waits for one of its parts, unless the share of memory fills sooner.
-	idleRetention    = 250 * time.Millisecond
-	waitingRetention = 4 * time.Second
-	partMemoryBytes  = 192
+	// A slot is remembered until the region has executed it, but for at most waitingRetention after its
+	// last use. While no replica shares tasks, one that nothing waits for lasts only for idleRetention.
+	idleRetention      = 250 * time.Millisecond
+	waitingRetention   = 4 * time.Second
+	obsoleteSlotMargin = state.Slot(40 * time.Millisecond / state.SlotWidth)
+	partMemoryBytes    = 192
 	// chunkLength is the least number of parts or key states that a slot allocates at once.
 	chunkLength  = 32
 	maxFreeSlots = 16
@@ -95,16 +96,36 @@ func (v *Evaluator) wakeWaiters(p *part, list **task) {
 	*list = nil
 }
 
-// discardSlots forgets the slots that are unused. While the memory is full, it also forgets those for
-// which nothing waits, oldest first, and then the newest, on which the others do not depend.
+// executedSlot is the Executed of a replica's last wire.Dependencies.
+type executedSlot struct {
+	slot       state.Slot
+	receivedAt time.Duration
+}
+
+// getObsoleteSlot returns a slot up to which no healthy replica that shares tasks needs anything.
+func (v *Evaluator) getObsoleteSlot() (obsolete state.Slot) {
+	c := v.context
+	for group, executed := range v.executed {
+		if c.Now-executed.receivedAt < idleRetention && c.View.Health[c.GetLocalReplica(group)] == wire.Healthy && executed.slot != 0 {
+			obsolete = min(cmp.Or(obsolete, executed.slot), executed.slot)
+		}
+	}
+	return obsolete
+}
+
+// discardSlots forgets the slots that are obsolete or unused. While the memory is full, it also forgets
+// those for which nothing waits, oldest first, and then the newest, on which the others do not depend.
 func (v *Evaluator) discardSlots() {
 	isFull := func() bool { return v.size > v.context.GetQueueBytes(protocol.EvaluatorShare) }
 	if len(v.slots) == 0 || !v.discardTimer.Fire(v.context, idleRetention/8) && !isFull() {
 		return
 	}
 	v.lastSlot = nil
+	// A replica of another region may still name a slightly older attempt as a predecessor.
+	obsolete := max(v.getObsoleteSlot(), obsoleteSlotMargin) - obsoleteSlotMargin
 	v.slots = slices.DeleteFunc(v.slots, func(s *slotParts) bool {
-		if age := v.context.Now - s.usedAt; (s.waiterCount > 0 || s.taskCount > 0) && age < waitingRetention || age < idleRetention && !isFull() {
+		age, isAwaited := v.context.Now-s.usedAt, s.waiterCount > 0 || s.taskCount > 0
+		if s.slot > obsolete && age < waitingRetention && (isAwaited || (obsolete != 0 || age < idleRetention) && !isFull()) {
 			return false
 		}
 		v.releaseSlot(s)

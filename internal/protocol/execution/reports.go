@@ -95,12 +95,11 @@ func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) boo
 	if t == nil || len(report.Data) >= largeReadBytes && !e.mayHoldLargeReport(t) {
 		return false
 	}
-	switch {
-	case !e.addReport(t, report.Group, report.Data):
+	if !e.addReport(t, report.Group, report.Data) {
 		return false
-	case route == wire.RouteDerived:
-		t.hasDerivedReport = true
-	case e.sharing.isShared(t):
+	}
+	isDerived := route == wire.RouteDerived
+	if t.hasDerivedReport = t.hasDerivedReport || isDerived; e.sharing.isShared(t) && (!isDerived || len(e.sharing.evaluators) > 1) {
 		e.forwardReport(t, report.Group, report.Data)
 	}
 	return true

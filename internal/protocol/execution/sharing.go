@@ -25,6 +25,10 @@ const (
 	maxWindowLength = 4096
 	sharedTaskBytes = 3072
 	windowTimeout   = time.Second
+	// The window of a group with a hot partition is up to hotWindowFactor times longer, to span
+	// the windowSlotCount slots by which the reports of a substitute may be late.
+	hotWindowFactor = 4
+	windowSlotCount = state.Slot(250 * time.Millisecond / state.SlotWidth)
 	// maxSharedBytes bounds the program and the values that one task shares.
 	maxSharedBytes = 32 << 10
 )
@@ -162,7 +166,11 @@ func (e *Executor) shareTasks() {
 		s.epoch++
 	}
 	windowLength := min(e.context.GetQueueBytes(protocol.EvaluatorShare)/sharedTaskBytes/e.context.Layout.GroupCount, maxWindowLength)
-	for len(s.candidates) > 0 && (len(s.shared)-s.windowStart <= windowLength || s.candidates[0].ref.Slot <= s.newestSlot) {
+	fitsWindow := func(slot state.Slot) bool {
+		length := len(s.shared) - s.windowStart
+		return length <= windowLength || slot <= s.newestSlot || length <= hotWindowFactor*windowLength && slot <= e.executed+windowSlotCount
+	}
+	for len(s.candidates) > 0 && fitsWindow(s.candidates[0].ref.Slot) {
 		if h := s.candidates.popHandle(); h.isBefore(stageReported) && h.task.isBlocked() || h.isBefore(stageResolved) && h.task.firstWaiter != nil {
 			e.shareTask(h.task)
 		}
@@ -286,7 +294,7 @@ func (e *Executor) flushShares() {
 		}
 	}
 	if len(s.dependencies) > 0 {
-		sendToEvaluators(&wire.Dependencies{Data: e.outbox.memory.Take(&s.dependencies)})
+		sendToEvaluators(&wire.Dependencies{Executed: e.getResolvedSlot(e.executed), Data: e.outbox.memory.Take(&s.dependencies)})
 	}
 	if len(s.reports) > 0 {
 		sendToEvaluators(e.outbox.takeReports(&s.reports, wire.RouteEvaluator))
