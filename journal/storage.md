@@ -60,8 +60,7 @@ What remains is spread out. Roughly: Apply 4 µs, flushes 3.5, compactions 3, re
 ## Keys
 
 Results begin with a period of 16 s and only then with the shard. With the shard first, expiry would take one range deletion per
-shard, and compactions to reclaim the space. The price is that a shard's results are about 20 ranges. Putting the shard first
-in users' keys cost 8% by itself (125 and 136 µs with 320 MiB, single runs at different times), as receipts no longer sort apart.
+shard, and compactions to reclaim the space. The price is that a shard's results are about 20 ranges.
 
 The migration from format 1 rewrites keys in place under new prefixes. A second database would need twice the disk and a restartable swap.
 
@@ -84,11 +83,25 @@ depth and with the reads that pay for it, and falls while the vote log's syncs a
   per byte loaded, not 1.7. At twice the rate for 180 s, write amplification reached 9, with level 5 at 1.6 GB above 2.4 GB.
 - Value separation gained nothing, probably because ingested tables cannot refer to blob files, so values are separated only when
   a compaction rewrites them anyway. A value log outside Pebble would avoid that, and needs its own garbage collection; not built.
-- A scan of one small partition reads a block from every sublevel: 370 to 620 µs directly after the default run, no better than
-  before. Scans speed up compactions, and after 30 s of them one takes 25 to 36 µs.
+- A scan of one small partition reads a block from every sublevel: 380 to 620 µs directly after the default run, which is **worse**
+  than the 170 to 290 before. Scans speed up compactions, and after 30 s of them one takes 25 to 36 µs.
 - `BenchmarkQueue` scans for the head of a million entries while they are deleted. Covering runs of tombstones with range deletions,
   and flushing when a scan passes many unflushed rows, took the median from 25 to 1.3 ms and p99 from 78 to 10 ms (single runs, busy host).
   A scan holds no lock while it searches.
+
+### In a cluster
+
+**Both acceptance scenarios failed**, in three runs each on one host with one disk, without the final verification.
+
+| scenario | trades without a result | course |
+| --- | --- | --- |
+| `skewed_data.toml`, of 1.8 million | 28,748; 96,592; 79,394 | Two runs had none in the first 26 s, with a median ratio near 1.08. The other lost CPU time to its host. |
+| `extra/larger_than_memory.toml`, of 270,000 | 1,579; 8,658; 1,821 | None before the node was destroyed, and about 1,300 in the seconds around that, while its region had no node. |
+
+The cause of the later failures was not established. The disk is the suspect: by the benchmark's figures 15 nodes would write 500 MB/s
+of tables alone. Point reads therefore now earn 128 bytes of compaction per sublevel, not the 512 of the tables above, and that part
+of the rate yields more to the vote log. With 800-byte items at 6,500 trades/s that cut compactions from 3,500 to 1,760 bytes per trade,
+for 4% more CPU and 23 levels in place of 13 (single runs).
 
 ## Memory
 

@@ -23,14 +23,16 @@ const (
 	bytesPerSecondPerCompaction = 128 << 20
 	maxCompactionCount          = 4
 
-	// Compacting these many bytes takes about the CPU time that one sublevel adds to a read.
-	pointReadCompactionBytes = 512
+	// A read earns these many bytes of compaction for each sublevel. For a range read that
+	// takes about the CPU time that the sublevel adds; a point read passes it without I/O.
+	pointReadCompactionBytes = 128
 	rangeReadCompactionBytes = 2048
 	// Reads raise the rate by at most this much.
 	maxReadDrivenBytesPerSecond = 100 << 20
 
 	// The rate falls in proportion as the vote log's syncs take longer than
 	// targetSyncDuration, but at most maxSlowdown times, so that depth soon makes up for it.
+	// The part that reads have earned is optional, and falls by the square without a limit.
 	targetSyncDuration = 2 * time.Millisecond
 	maxSlowdown        = 8
 
@@ -59,7 +61,8 @@ func newCompactionPacer(fileSystem vfs.FS, stopping <-chan struct{}) *compaction
 func getCompactionRate(depth int, readCost float64, syncDuration time.Duration) float64 {
 	writeRate := minCompactionBytesPerSecond * math.Exp2(float64(min(depth, 2*maxDepth))/depthPerDoubling)
 	readRate := min(readCost*float64(depth), maxReadDrivenBytesPerSecond)
-	return (writeRate + readRate) / min(max(float64(syncDuration)/float64(targetSyncDuration), 1), maxSlowdown)
+	slowdown := max(float64(syncDuration)/float64(targetSyncDuration), 1)
+	return writeRate/min(slowdown, maxSlowdown) + readRate/(slowdown*slowdown)
 }
 
 // syncTimer measures the syncs of the vote log.
