@@ -2,9 +2,12 @@ package server
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
+	runtimemetrics "runtime/metrics"
 
 	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	gcPercent = 800
 	// unaccountedBytes covers the executable's pages and the C allocator.
 	unaccountedBytes = 32 << 20
+	// minPacedReadBytes is the size from which a storage read waits for the collector.
+	minPacedReadBytes = 256 << 10
 )
 
 // splitMemoryBudget divides the budget between storage and the rest of the server,
@@ -40,5 +45,29 @@ func configureGC(budgetMiB int) {
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(getHeapLimit(budgetMiB))
+	}
+}
+
+// waitForCollector delays a large read while the heap exceeds its goal near the memory limit. The
+// read is copied several times on its way to a client, and the runtime does not slow that down
+// when its mark workers lack a CPU: the heap then grew by 120 MiB within one collection.
+func waitForCollector(batch *state.ReadBatch) {
+	size := 0
+	for i := range batch.Entries {
+		size += len(batch.Entries[i].Value)
+	}
+	for i := range batch.Ranges {
+		for _, row := range batch.Ranges[i].Rows {
+			size += len(row.Key) + len(row.Value)
+		}
+	}
+	if size < minPacedReadBytes {
+		return
+	}
+	samples := []runtimemetrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
+	runtimemetrics.Read(samples)
+	heapBytes, goalBytes, limitBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	if heapBytes > min(max(goalBytes, limitBytes/2), limitBytes) {
+		runtime.GC()
 	}
 }

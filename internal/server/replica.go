@@ -94,14 +94,17 @@ func newReplica(s *Server, trusted bool) (_ *replica, err error) {
 			r.checkStorage(store.Prefetch(keys))
 		}
 	})
+	readBatch := func(batch *state.ReadBatch) {
+		err := store.Read(batch)
+		waitForCollector(batch)
+		r.completeRequest(protocol.RoleExecution, batch, err)
+	}
 	r.readers = newWorkerPool(readWorkerCount, func(batch *state.ReadBatch) {
 		defer r.observeRead(hrtimer.Now())
 		defer r.diskReadCount.Add(-1)
-		r.completeRequest(protocol.RoleExecution, batch, store.Read(batch))
+		readBatch(batch)
 	})
-	r.scanners = newWorkerPool(protocol.MaxRangeReads, func(batch *state.ReadBatch) {
-		r.completeRequest(protocol.RoleExecution, batch, store.Read(batch))
-	})
+	r.scanners = newWorkerPool(protocol.MaxRangeReads, readBatch)
 	r.recordReader = newWorkerPool(recordWorkerCount, func(read *state.RecordRead) {
 		r.completeRequest(protocol.RoleExecution, read, store.ReadRecords(read))
 	})
