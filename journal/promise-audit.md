@@ -95,3 +95,53 @@ to spare (1,016 MiB, 2.2 s).
   `internal/coordinator` also pass with the old limit. The audit has no case for the new limit either.
 - **d8c668f, delay of a silent region.** It changes only delay estimates and headroom, on which safety does not depend. It adds
   no regression test.
+
+## After the redesign of the node
+
+A new driver and checker, by someone who did not write the node, found no wrong answer and no crash in 15 runs with 2.7 million
+transactions. They found two ways in which the outage of one group stopped the others; both are fixed.
+
+### Method
+
+Real `forestamp server` processes on loopback: 5 regions x 3 groups, 3 x 3 and 1 x 4. Proxies give the links between regions round
+trips of 30 to 60 ms, and can block them. Closed-loop callers make up to 3,000 transactions/s through the Go client, unary gRPC and
+HTTP, each call in a random region. They use all six conditions and all six operations, values of up to 1 MiB, up to 340 partitions
+per transaction, and scans over thousands of changing keys. Two thirds of the callers use hot accounts near a zero balance, which also trade
+with each other. One write in 25 is sent three times at once, and an unknown outcome is retried with its ID until it has a response.
+
+Each transaction names a marker key in each of its partitions. The checker sorts the transactions by the markers' versions and by real
+time, replays them on a model, and compares every output, failure and version. In each run it must reject its own history with a lost commit, a
+stale read or an altered output. For each group, a pool of partitions never occurs with that group; it must keep committing while the group is down.
+
+### Results on 4eb23f2
+
+Three runs with 721,224 transactions and 39 rounds of faults: crashes, pauses, empty and old disks (also amid further crashes), one and two lost
+regions, partitions, a whole group down while the other nodes restart, catch-up from records and snapshots, and a stop or crash of all nodes.
+
+| promise | volume | result |
+| --- | --- | --- |
+| Strict serializability, atomicity, versions, no wrong data in a partition | 721,224 transactions | Holds |
+| Durability | A final read of every account's keys, and equal replica checksums | Holds |
+| At most once; a retry returns the original response | 22,644 unknown outcomes, 74,485 repeated responses | Holds |
+| "Not committed" is final | 1,321 writes | Holds |
+| A reused or expired ID has no effect | 77 of each | Holds |
+| A backup is atomic and has every earlier commit; an old ID gets no response after the restore | 3 backups under load, restored into 1 x 2 | Holds |
+| Recovery needs no operator | Health and progress within 45 s of each round | Holds |
+| A group's outage blocks only the partitions of transactions in flight | 8 rounds | Holds, within the limits below |
+
+### Faults that it found
+
+| symptom while one group is down | cause | fix |
+| --- | --- | --- |
+| After a restart of the other groups, unrelated partitions stayed blocked: 3 of 5 rounds, and 0 of 5 after the fix | A replica pulled reports only for the two oldest slots per group. Deferred attempts that wait transitively for the lost group occupied both. This needs three groups. | Deferred slots do not count against that window. |
+| 30 reads of 1 MiB in flight stopped a healthy group | Deferred attempts filled the backlog, so no further slot was queued. | A reserve beside them; large reads and scans of other partitions may pass them. |
+| Every node was `lagging`, by the length of the outage | The lag included deferred attempts. | It excludes them while a group is blocked. |
+| From the code, reproduced in a unit test only: one replica's backlog fills | Its peers received a report just before the outage. It fetched their records only once they had no older deferred attempt. | It asks for the records of its deferred slots in rotation. |
+
+The regression tests are in `internal/protocol/execution/outage_test.go`.
+
+Two limits remain, both from reading the code and not reached at these rates. Blocked attempts stay in memory, so about 100 MiB of them stop a
+group with the default budget. And a store is durable only every 4 s: after a crash of all its replicas, a group executes those seconds again
+and needs the lost group's reports for them. At tens of thousands of trades per second and group, that alone can exceed the first limit.
+
+Not covered: power loss (a killed process keeps its unsynced writes), clock faults, disk errors, packet loss, TLS, latency and memory use.
