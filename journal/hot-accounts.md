@@ -44,3 +44,24 @@ the balance only through overflow, report without waiting for the queue; it need
 Sharing was repeated only when the oldest shared attempt made no progress. But a chain that the evaluator has lost still advances, one hop
 per trade. In one run of `exchange.toml` a single region was slow throughout (median 1.20, p99.99 2.28), which fits that, although the cause
 was not confirmed. Sharing now repeats unless derived reports arrive. The three runs since did not show the pattern.
+
+## Lost chains
+
+With the evaluator as a role of its own, 60 machines still collapsed: after a burst to 330,000 trades/s for 3 s, execution lag grew by
+0.75 s per second although little was admitted, and 1.6 million of 8 million trades were late. The first guess was the evaluator's CPU,
+but profiles showed it mostly idle. The rate gave the cause away: 1,000 trades a second between the hot accounts, at 4 ms a hop, is a quarter
+of real time. The chain was advancing hop by hop, so the evaluator had lost it. A dump of each replica's oldest task found five ways:
+
+| Cause | Remedy |
+| --- | --- |
+| A report derived by the previous evaluator was not forwarded to the new one | Only the current evaluator's own reports are not forwarded. |
+| Any derived report postponed resharing, also one of an unrelated short chain | Only those that resolve the oldest slots count. |
+| A full window of newer tasks kept out the older task that they waited for | A task older than the newest shared one is always shared. |
+| Substitutes' tasks waited for reports that nobody forwarded, stayed 4 s and displaced the live chain | Substitutes forward derived reports. Replicas say what they have executed, and the evaluator forgets exactly that. |
+| A task waited for one predecessor while the result of an older one expired | It waits for the oldest first. |
+
+The first three, with the limit on a spreading backlog (`overload.md`), took the same burst to no late trade and a maximum of 2.22. They were
+not measured apart. The last two were found with a node down, where a change of evaluator cured at once what resharing had not in 2 s.
+
+`fee_account.toml`, which the first release missed by half, passes since the roles were split: p99.99 1.30 at 50,000 trades/s, in one run.
+The commuting credit was therefore not built.

@@ -35,3 +35,19 @@ the first touch of a page costs 14 µs on those machines, and a large heap limit
 In `overload.toml` (250,000 trades/s for 4 s, about four times capacity) the cluster completed about 65,000 trades/s during the
 burst, which is more than the highest steady load that we ran, refused the rest, left no outcome unknown and met the check 3 s later. Admitted
 trades do not keep their latency during the burst: the slowest took 4.8 round trips.
+
+## Windows per resource
+
+One window per coordinator refused bursts that fit the contract, and refused everything when one partition was the limit. There is now one per
+group, and one per partition that most replicas report as overdue. Each is large until its resource is congested, and then follows Little's law.
+In the simulator, by mutation, the slowest admitted trade takes 2.80 round trips instead of 19.8 with an overloaded group, and 3.03 instead of 24.2
+with an overloaded partition, while requests for the other resources get no refusal.
+
+What failed on 60 machines:
+
+- **Lag as the only signal of a group.** A replica queues slots on time even while their attempts are blocked, so its lag stayed low while the
+  backlog spread from the hot partitions to cold ones and reached 4 s. A group now also counts as congested when one in 16 overdue attempts waits in
+  a cold queue.
+- **Hedges in a backlog.** Every overdue call was hedged, 89,000 in one second, into the same queues. A congested group refuses them.
+- **The slow path as congestion.** With two replicas of a group down, decisions take longer and no smaller window helps. That delay is excused.
+- **A window per blocked partition.** Thousands of them made the feedback itself the largest cost. Blocked partitions are looked up instead.

@@ -53,3 +53,26 @@ to the coordinator. That would take the paused case from 1.3 to 1.0, at the pric
 and the margin after a gap both followed the measured jitter, so on calm links they were shorter than a stall of the sender. The timeout now
 has a floor of a quarter of the delay, and the margin of half the timeout. Two runs then gave 1.17. Neither was the first on its machine, as
 both failures had been, and a run with only the first change failed at 2.45 on a shared host, so the gain is not established.
+
+## Without watermarks
+
+Everything above describes the first release. Watermarks let a busy coordinator stamp with a margin of 1.5 ms, because replicas waited
+for it. That made every slot depend on every busy coordinator, and with 60 of them one is always late. They are gone, with the standby's
+relay. In their place each batch takes two routes, and a coordinator that was late adds that lateness to its own margin.
+
+The comparison is between whole releases, since watermarks need a frame from every coordinator to every far replica, which grid routing
+no longer has. Worst region, single runs on a quiet 32-core host:
+
+| | with watermarks (fc8c833) | without |
+| --- | --- | --- |
+| `calm.toml` median | 1.07 to 1.09 | 1.095 |
+| `calm.toml` p99.99 | 1.17 in good runs, 2.57 in bad ones | 1.15 |
+| `exchange.toml` median | 1.09 to 1.11 | 1.13 |
+| `exchange.toml` p99.99 | about 1.45 in good runs, 1.8 to 2.8 in bad ones | 1.55 |
+| 60 machines | misses the contract from 60,000 trades/s | p99.99 1.65 at 180,000 |
+
+So the contract on slow machines cost up to 0.04 round trips at the median, and 0.1 in the tail of a quiet host with pauses.
+
+In the simulator, by mutation: the second route takes the slowest trade past a paused relay from 2.56 to 0.93, and the margin from
+lateness that of a habitually late coordinator from 2.30 to 1.53. Re-stamping on notices gains less than calculated, 2.49 to 2.33
+instead of 2.1, because the new attempt also pays its margins. The close delay gains 0.09 for one region.
