@@ -36,7 +36,7 @@ func (a *Arena[T]) Clone(elements []T) []T {
 // Take returns the contents of a reused buffer in memory of their own, and empties it.
 func (a *Arena[T]) Take(buffer *[]T) []T {
 	contents := *buffer
-	if uintptr(len(contents))*unsafe.Sizeof(contents[0]) > 2*chunkBytes {
+	if uintptr(len(contents))*unsafe.Sizeof(contents[0]) > 8*chunkBytes {
 		*buffer = nil
 		return contents
 	}

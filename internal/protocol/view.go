@@ -34,6 +34,8 @@ type View struct {
 	Groups []wire.GroupStatus // By group.
 	// Congestion holds, by group, its overdue partitions or nil.
 	Congestion []*wire.Congestion
+	// CoordinatorCount is the number of nodes from which this one has recently received a batch.
+	CoordinatorCount int
 	// Peers holds the progress of the group peers, by region.
 	Peers [topology.MaxRegionCount]wire.Progress
 	// EvaluatorGroup selects the evaluator among the nodes of the region.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -75,10 +76,10 @@ func newAdmission(context *protocol.Context, tuning Tuning) admission {
 	return admission{groups: slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount), responses: window{limit: baseResponseWindow}, adjustedAt: context.Now}
 }
 
-// getBaseWindow returns the least window of a group that is not congested. A request touches about
-// three groups, so with more each needs less for the same burst.
+// getBaseWindow returns the least window of a group that is not congested. Congestion shows only after
+// a round trip, so the coordinators that are in use divide what a group can queue meanwhile.
 func getBaseWindow(context *protocol.Context, tuning Tuning) int {
-	return max(tuning.BaseWindow*3/max(context.Layout.GroupCount, 3), minGroupWindow)
+	return max(tuning.BaseWindow*topology.MaxRegionCount/max(context.View.CoordinatorCount, topology.MaxRegionCount), minGroupWindow)
 }
 
 // getCost returns 1 for a small request.

@@ -36,7 +36,7 @@ type Tuning struct {
 // DefaultTuning is the Tuning of a server.
 var DefaultTuning = Tuning{
 	StampPeriod: 2, RestampMargin: 16 * time.Millisecond, LatenessHalfLife: time.Second,
-	QueueAllowance: 170 * time.Millisecond, BaseWindow: 8192,
+	QueueAllowance: 170 * time.Millisecond, BaseWindow: 6144,
 }
 
 const (

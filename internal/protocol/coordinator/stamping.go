@@ -77,7 +77,15 @@ func (c *Coordinator) enqueueCall(pending *call) {
 
 // GetHeadroom returns the least distance of a new stamp from cluster time. Replicas wait
 // for no coordinator, so one that has recently been late pays with a margin of its own.
-func (c *Coordinator) GetHeadroom() time.Duration { return c.context.View.Headroom + c.getLateness() }
+// A slow node will be late again, and a batch that is late at some replicas only delays every attempt
+// behind it by a round trip.
+func (c *Coordinator) GetHeadroom() time.Duration {
+	view := c.context.View
+	if view.Health[c.context.Self] == wire.Slow {
+		return view.Headroom + view.MaxMargin*3/2
+	}
+	return view.Headroom + c.getLateness()
+}
 
 func (c *Coordinator) getLateness() time.Duration {
 	s := &c.stamper

@@ -17,8 +17,10 @@ const (
 	idleWriteInterval = time.Second
 	// maxBatchSize ends a batch early, by the measure of Executor.backlogSize.
 	maxBatchSize = 16 << 20
-	// The memory of a batch up to maxReusedBatchSize is kept for a later one.
-	maxReusedBatchSize = 16 << 20
+	// The buffers of a batch are kept for a later one up to maxReusedBatchSize. Those of a backlog must
+	// fit, or growing them again would slow the replica when it can least afford that.
+	maxReusedBatchSize = 12 << 20
+	entryMemoryBytes   = 80
 )
 
 // writer collects executed slots into batches for the store. Tasks resolve out of slot
@@ -244,7 +246,7 @@ func (e *Executor) completeWrite() {
 	e.throttle.size -= write.largeSize
 	e.setDurableSlot(w.synced)
 	e.discardAnswers()
-	if write.size <= maxReusedBatchSize && cap(write.recordData) <= maxReusedBatchSize/4 {
+	if cap(write.recordData)+entryMemoryBytes*cap(write.batch.Entries) <= maxReusedBatchSize {
 		clear(write.batch.Entries)
 		clear(write.tasks)
 		clear(write.memory)

@@ -66,6 +66,7 @@ type Monitor struct {
 	progress        wire.Progress
 	progressChanged bool
 	activeUntil     time.Duration
+	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
 	evaluator       wire.EvaluatorChoice
 	proposedAt      time.Duration
 
@@ -95,7 +96,8 @@ func NewMonitor(context *protocol.Context, tuning Tuning, clock *clock.Clock, lo
 		row:       slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.GroupCount),
 		column:    slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.RegionCount),
 		evaluator: wire.EvaluatorChoice{Group: context.View.EvaluatorGroup}, proposedAt: context.Now,
-		activeUntil: past, updatedAt: past, groupSentAt: past, delaysUpdatedAt: past,
+		stampingUntil: slices.Repeat([]time.Duration{past}, context.Layout.NodeCount()),
+		activeUntil:   past, updatedAt: past, groupSentAt: past, delaysUpdatedAt: past,
 	}
 }
 
@@ -108,6 +110,21 @@ func (m *Monitor) AdvanceClock(monotonic, wall time.Duration) {
 
 // MarkActive reports that the node carries requests.
 func (m *Monitor) MarkActive() { m.activeUntil = m.context.Now + activeHold }
+
+// ObserveBatch reports that a batch of coordinator has arrived.
+func (m *Monitor) ObserveBatch(coordinator topology.NodeID) {
+	m.MarkActive()
+	m.stampingUntil[coordinator] = m.activeUntil
+}
+
+func (m *Monitor) countCoordinators() (count int) {
+	for _, until := range m.stampingUntil {
+		if m.context.Now < until {
+			count++
+		}
+	}
+	return count
+}
 
 // SetProgress reports the position of this node's execution.
 func (m *Monitor) SetProgress(progress wire.Progress) {
@@ -210,6 +227,7 @@ func (m *Monitor) publishView() {
 	m.updateGroups(&view)
 	m.updateHealth(&view)
 	m.updateCongestion(&view)
+	view.CoordinatorCount = m.countCoordinators()
 	if c.Now-m.delaysUpdatedAt >= idleInterval/2 {
 		m.delaysUpdatedAt = c.Now
 		m.updateDelays(&view)

@@ -107,7 +107,7 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 
 func (n *Network) deliverMessage(from topology.NodeID, message wire.Message, size int32) {
 	if _, isBatch := message.(*wire.Batch); isBatch {
-		n.monitor.MarkActive()
+		n.monitor.ObserveBatch(from)
 	}
 	n.context.Emit(protocol.Envelope{To: protocol.GetHandler(message), Peer: from, Size: size, Body: message})
 }
