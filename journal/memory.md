@@ -88,6 +88,20 @@ scan with limit 1 behind 1,000 unapplied deletions would have needed 500 reads.
 The p99 is the machine's noise. The median still rises by 1.5 ms, probably because a step that handles 1,000 keys takes that long.
 `TestSlowScansDelayNoOtherPartition` shows the isolation without a clock.
 
+## Allocation during a collection
+
+`TestLargeScansStayWithinASmallMemoryBudget` (225 MiB) passed alone and failed on an oversubscribed machine. The first guess was garbage: the encoding
+of a scan grew row by row, which made two thirds of all allocation. Removing that helped, but the test failed again. `GODEBUG=gctrace=1` then showed
+a heap that grew from 84 to 206 MiB within one mark phase of 156 ms, with no mark assists. What is allocated during marking counts as live, so the next goal
+was 155 MiB. Now a storage read of 256 KiB or more waits for a collection while the heap exceeds its goal near the limit. The wait is bounded, so it cannot deadlock.
+
+| Version | Copies of the test at once | Peak resident MiB of a node |
+| --- | --- | --- |
+| Before | 4 | 188 to 247 |
+| One allocation per scan | 4, twice | 135 to 210 |
+| One allocation per scan, with the trace | 6 | 189 to 285 |
+| Large reads also wait for the collector | 6, twice | 138 to 150 |
+
 ## Not solved
 
 - Catch-up transfers whole slots. One with over 32 MiB of deferred effects, or 63 MiB in all, makes a replica that needs it copy a snapshot.
