@@ -129,6 +129,8 @@ regions, partitions, a whole group down while the other nodes restart, catch-up 
 | Recovery needs no operator | Health and progress within 45 s of each round | Holds |
 | A group's outage blocks only the partitions of transactions in flight | 8 rounds | Holds, within the limits below |
 
+A repeat on eb2c523, with 642,443 transactions and the same 39 rounds, had the same result.
+
 ### Faults that it found
 
 | symptom while one group is down | cause | fix |
