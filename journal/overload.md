@@ -50,4 +50,9 @@ What failed on 60 machines:
   a cold queue.
 - **Hedges in a backlog.** Every overdue call was hedged, 89,000 in one second, into the same queues. A congested group refuses them.
 - **The slow path as congestion.** With two replicas of a group down, decisions take longer and no smaller window helps. That delay is excused.
+- **A stall as congestion.** When two replicas restart, their group decides nothing for 330 ms. At 8,000 trades/s the windows then fell below the calls
+  in flight, and `faults.toml` lost 549 trades to refusals. Up to 500 ms of lag are now excused while a group's frontier stands still.
+- **A burst window per coordinator.** 8,192 calls per group at each of 15 coordinators was three seconds of work, all admitted before any saw the
+  congestion. In `hot_overload.toml` it all timed out, nothing completed for 8 s, and recovery took 12 s. The coordinators in use now divide one
+  allowance: 48,000 trades/s completed during the burst, and no trade was late from 2 s after it (one run).
 - **A window per blocked partition.** Thousands of them made the feedback itself the largest cost. Blocked partitions are looked up instead.

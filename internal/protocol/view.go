@@ -72,6 +72,16 @@ func (v *View) GetDecisionDelay() time.Duration { return v.GetMaxRoundTrip() / 2
 // requests for it are refused outright.
 func (v *View) GetBlockedLag() time.Duration { return 800*time.Millisecond + 4*v.GetMaxRoundTrip() }
 
+// HasHealthyReplica reports whether group has a healthy replica in one of regions, which is a bit set.
+func (c *Context) HasHealthyReplica(group int, regions uint8) bool {
+	for region := range c.Layout.RegionCount {
+		if regions>>region&1 != 0 && c.View.Health[c.Layout.GetNode(region, group)] == wire.Healthy {
+			return true
+		}
+	}
+	return false
+}
+
 // IsGroupBlocked reports whether no replica of group is known to make progress.
 func (c *Context) IsGroupBlocked(group int) bool {
 	return c.ClusterTime-c.View.Groups[group].Frontier.GetEndTime() > c.View.GetBlockedLag()

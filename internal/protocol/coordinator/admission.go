@@ -7,6 +7,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -19,6 +20,8 @@ const (
 	minPartitionWindow = 4
 	// congestionHold is how long a resource counts as congested after its last excess delay.
 	congestionHold = 300 * time.Millisecond
+	// maxStallDelay is the lag that is excused while a group delivers no slot, and for congestionHold after.
+	maxStallDelay = 500 * time.Millisecond
 
 	// maxRequestLead bounds how long a stored result can outlast the request window.
 	// It is generous because an ID made while cluster time was wrongly ahead must
@@ -50,6 +53,7 @@ func newRefusal(code txn.ErrorCode, cause string, retryAfter time.Duration) *txn
 type admission struct {
 	groups     []window
 	partitions map[uint64]*window
+	stalls     []stall // By group.
 	// congestion is the View.Congestion from which partitions was made. hasBlocked is set if it has a
 	// blocked partition; those are too many for windows.
 	congestion []*wire.Congestion
@@ -72,8 +76,29 @@ type window struct {
 	hasRefused     bool // In the current interval.
 }
 
+// stall detects a group that decides nothing for a moment, as when a replica restarts. It works off
+// the calls of that time at once, so refusing them would gain nothing.
+type stall struct {
+	frontier     state.Slot
+	excusedUntil time.Duration
+}
+
+// updateExcuse takes the group's frontier once per adjustInterval, and returns the lag to excuse.
+func (s *stall) updateExcuse(frontier state.Slot, now time.Duration) time.Duration {
+	if frontier == s.frontier {
+		s.excusedUntil = now + congestionHold
+	}
+	if s.frontier = frontier; now < s.excusedUntil {
+		return maxStallDelay
+	}
+	return 0
+}
+
 func newAdmission(context *protocol.Context, tuning Tuning) admission {
-	return admission{groups: slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount), responses: window{limit: baseResponseWindow}, adjustedAt: context.Now}
+	return admission{
+		groups: slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
+		stalls: make([]stall, context.Layout.GroupCount), responses: window{limit: baseResponseWindow}, adjustedAt: context.Now,
+	}
 }
 
 // getBaseWindow returns the least window of a group that is not congested. Congestion shows only after
@@ -229,6 +254,7 @@ func (c *Coordinator) adjustWindows() {
 	var maxExcused time.Duration
 	for group := range a.groups {
 		excused := c.getSlowPathDelay(group)
+		excused = max(excused, a.stalls[group].updateExcuse(context.View.Groups[group].Frontier, context.Now))
 		adjust(&a.groups[group], c.getGroupLag(group), excused, minGroupWindow)
 		maxExcused = max(maxExcused, excused)
 	}

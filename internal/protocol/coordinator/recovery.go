@@ -98,11 +98,22 @@ func (c *Coordinator) pollBatches() {
 		return
 	}
 	for _, b := range c.batches {
+		if b.openCount > 0 && b.resultRegions != 0 && c.context.Now >= b.dueAt && c.lacksResultSource(b) {
+			b.pollAt, b.pullAt = c.context.Now, c.context.Now
+		}
 		if b.openCount > 0 && c.context.Now >= b.pollAt {
 			c.pollBatch(b)
 		}
 	}
 	c.batches = slices.DeleteFunc(c.batches, func(b *batch) bool { return b.openCount == 0 })
+}
+
+// lacksResultSource reports whether every replica that was asked for the result of some call of b has
+// since become slow.
+func (c *Coordinator) lacksResultSource(b *batch) bool {
+	return slices.ContainsFunc(b.calls, func(pending *call) bool {
+		return pending != nil && !c.context.HasHealthyReplica(pending.plan.Groups[0], b.resultRegions)
+	})
 }
 
 func (c *Coordinator) pollBatch(b *batch) {
@@ -111,7 +122,7 @@ func (c *Coordinator) pollBatch(b *batch) {
 	overdue := now - b.stampedAt - b.headroom - roundTrip
 	isPullDue := now >= b.pullAt
 	if isPullDue {
-		b.pullAt = now + max(c.getPullDelay(), overdue/2)
+		b.pullAt, b.resultRegions = now+max(c.getPullDelay(), overdue/2), 0
 	}
 	b.pollAt = b.pullAt
 	var pulls map[int]*wire.Pull

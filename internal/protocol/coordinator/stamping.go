@@ -31,6 +31,9 @@ type batch struct {
 	// pollAt is the earliest deadline of a call, or time to pull results.
 	pollAt, pullAt time.Duration
 	notices        []groupNotices
+	// resultRegions is 0 once the results have been pulled.
+	resultRegions uint8
+	dueAt         time.Duration
 }
 
 func (a attempt) removeCall() {
@@ -190,10 +193,10 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 	}
 	context.WakeAt(b.pollAt)
 	context.Counters[protocol.AttemptsStamped] += uint64(len(calls))
-	resultRegions := c.chooseResultRegions(class)
+	b.dueAt, b.resultRegions = context.Now+dueIn, c.chooseResultRegions(class)
 	for group := range s.shares {
 		if built := &s.shares[group]; built.count > 0 {
-			message := &wire.Batch{Ref: b.Ref, ResultRegions: resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
+			message := &wire.Batch{Ref: b.Ref, ResultRegions: b.resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
 			context.Broadcast(group, message)
 			built.count = 0
 		}

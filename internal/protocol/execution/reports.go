@@ -37,7 +37,7 @@ func (e *Executor) broadcastReport(ref wire.Ref, program *txn.Program, data txn.
 func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	known := t.getAnswer()
 	known.verdict, known.result, known.hasResult = verdict, data, true
-	if e.addAnswerSize(t, len(data)); t.resultRegions>>e.context.Region&1 == 0 {
+	if e.addAnswerSize(t, len(data)); t.resultRegions>>e.context.Region&1 == 0 && !e.isResultSubstitute(t, len(data)) {
 		return
 	}
 	if len(data) >= protocol.LargeResultBytes && e.isServedByCoordinatorRegion(t) {
@@ -47,6 +47,12 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	result := wire.Result{Ref: t.Ref, Verdict: verdict, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
 	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-t.slot.deliveredAt, e.context.Now-t.reportedAt
 	e.sendResult(&result, !t.program.ReadOnly)
+}
+
+// isResultSubstitute reports whether all replicas that were asked for the task's small result have
+// since become slow.
+func (e *Executor) isResultSubstitute(t *task, size int) bool {
+	return t.resultRegions != 0 && size < largeReadBytes && !e.context.HasHealthyReplica(e.context.Group, t.resultRegions)
 }
 
 // isServedByCoordinatorRegion reports whether the task's coordinator is in another region in which all

@@ -44,7 +44,7 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 				delays = append(delays, m.getCongestion(peer).FindDelay(entry.Partition))
 			}
 		}
-		if entry.Delay = getLowerMedian(delays); entry.Delay > 0 {
+		if entry.Delay = getLowerMedian(delays); entry.Delay > 0 && m.isRepresentative(len(delays)) {
 			agreed.Partitions = append(agreed.Partitions, entry)
 		}
 	}

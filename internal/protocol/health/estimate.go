@@ -107,19 +107,21 @@ func (m *Monitor) judgeGroupPeer(region int) wire.Health {
 // judgeRemoteRegion sets the health of the nodes of region, and reports whether any is
 // reachable. Each has up to two observers: the replica of its group in this region, who
 // knows whether it is reachable, and that of this group in its region, who knows its lag.
+// An observer that is slow itself hears everyone late, so a healthy one overrules it.
 func (m *Monitor) judgeRemoteRegion(view *protocol.View, region int) (isReachable bool) {
 	c, groupPeer := m.context, &m.column[region]
+	peerHealth := m.judgeGroupPeer(region)
 	for group := range m.row {
 		health := wire.Silent
-		switch local := &m.row[group]; {
+		switch local, localHealth := &m.row[group], view.Health[c.GetLocalReplica(group)]; {
 		case group == c.Group:
-			health = m.judgeGroupPeer(region)
+			health = peerHealth
+		case m.isResponsive(groupPeer) && (!m.isResponsive(local) || localHealth > peerHealth):
+			health = min(groupPeer.heartbeat.Health[group], wire.Silent)
 		case m.isResponsive(local):
-			if health = min(local.heartbeat.Health[region], wire.Silent); m.isResponsive(groupPeer) {
+			if health = min(local.heartbeat.Health[region], wire.Silent); m.isResponsive(groupPeer) && peerHealth == localHealth {
 				health = max(health, min(groupPeer.heartbeat.Health[group], wire.Slow))
 			}
-		case m.isResponsive(groupPeer):
-			health = min(groupPeer.heartbeat.Health[group], wire.Silent)
 		}
 		view.Health[c.Layout.GetNode(region, group)], isReachable = health, isReachable || health != wire.Silent
 	}
@@ -140,6 +142,12 @@ func (m *Monitor) chooseEvaluator(view *protocol.View) {
 		c.Counters[protocol.EvaluatorChanges]++
 	}
 	view.EvaluatorGroup = m.evaluator.Group
+}
+
+// isRepresentative reports whether the median of replicaCount replicas describes the group. One that has
+// just started may have heard only those that restarted with it.
+func (m *Monitor) isRepresentative(replicaCount int) bool {
+	return replicaCount == len(m.column) || replicaCount > len(m.column)/2 && m.context.Now-m.startedAt >= time.Second
 }
 
 // updateGroups derives the status of the own group from its replicas, and takes that of
@@ -169,7 +177,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 	mergeStatus(c.Group, own)
 	for group := range m.row {
 		switch peer := &m.row[group]; {
-		case group == c.Group && len(lags) > len(m.column)/2: // A replica that has just started knows only its own.
+		case group == c.Group && m.isRepresentative(len(lags)):
 			view.Groups[group].Lag = getLowerMedian(lags)
 		case m.isHeard(peer):
 			mergeStatus(group, peer.heartbeat.Groups[0])

@@ -65,6 +65,7 @@ type Monitor struct {
 
 	progress        wire.Progress
 	progressChanged bool
+	startedAt       time.Duration
 	activeUntil     time.Duration
 	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
 	evaluator       wire.EvaluatorChoice
@@ -95,7 +96,7 @@ func NewMonitor(context *protocol.Context, tuning Tuning, clock *clock.Clock, lo
 		context: context, tuning: tuning, clock: clock, localInterval: localInterval, progress: progress,
 		row:       slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.GroupCount),
 		column:    slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.RegionCount),
-		evaluator: wire.EvaluatorChoice{Group: context.View.EvaluatorGroup}, proposedAt: context.Now,
+		evaluator: wire.EvaluatorChoice{Group: context.View.EvaluatorGroup}, proposedAt: context.Now, startedAt: context.Now,
 		stampingUntil: slices.Repeat([]time.Duration{past}, context.Layout.NodeCount()),
 		activeUntil:   past, updatedAt: past, groupSentAt: past, delaysUpdatedAt: past,
 	}

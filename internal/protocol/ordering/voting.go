@@ -134,13 +134,18 @@ func (r *Replica) advanceInstances() {
 	}
 }
 
-// hasVoteWaitEnded reports whether no further vote of the instance's current
-// phase is expected from a healthy replica. Otherwise it schedules a retry.
+// hasVoteWaitEnded reports whether no further vote of the instance's current phase is expected.
+// Otherwise it schedules a retry. A slow replica usually votes nearly on time, so it gets a short wait.
 func (r *Replica) hasVoteWaitEnded(in *instance) bool {
-	deadline := in.votedAt + time.Duration(min(in.ownPhase, maxUnsureWaitPhase))*(r.context.View.GetMaxRoundTrip()/2+unsureWaitMargin)
+	view := r.context.View
 	index, _ := in.findPhase(in.ownPhase)
 	for region, vote := range in.phases[index].votes[:r.quorums.total] {
-		if vote == nil && r.context.Now < deadline && r.context.View.Health[r.context.GetGroupPeer(region)] == wire.Healthy {
+		health := view.Health[r.context.GetGroupPeer(region)]
+		wait := time.Duration(min(in.ownPhase, maxUnsureWaitPhase)) * (view.GetMaxRoundTrip()/2 + unsureWaitMargin)
+		if health == wire.Slow {
+			wait = view.RoundTrips[region]/2 + unsureWaitMargin
+		}
+		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline && health != wire.Silent {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
 			return false
 		}
