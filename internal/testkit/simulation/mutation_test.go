@@ -42,7 +42,7 @@ var plantedBugs = []struct {
 	{"excluded candidate counts towards versions", newEdits("execution/effects.go", "if t.isExcluded {\n", "if t.isExcluded {\ne.assignVersion(t)\n"), safetyFailure},
 	{"deferred attempt is not restored", newEdits("execution/executor.go", "e.restoreDeferred(pending)", "e.restoreDeferred(nil)"), safetyFailure},
 	{"evaluator derives before its predecessors have all reports", newEdits("evaluator/evaluator.go",
-		"if getFinishedPart(d.Predecessors[t.finishedCount]) == nil {", "if false {"), `premature report`},
+		"if t.finishedCount < len(d.Predecessors) {", "if false {"), `premature report`},
 	{"effects are applied out of queue order", newEdits("execution/task.go",
 		"if !e.overlay.joinPartition(&t.links[i]) {", "if !e.overlay.joinPartition(&t.links[i]) && t.effects == nil {"), safetyFailure},
 	{"majority is durable despite deferred attempts", newEdits("execution/writer.go",
