@@ -245,9 +245,9 @@ func (c *Coordinator) adjustWindows() {
 			// The rate is a poor measure just after a stall, so the limit falls gradually.
 			w.limit = max(minLimit+sustainable, min(w.limit, w.inFlight)*3/4)
 		} else if w.hasRefused { // The overload may persist, and would fill the whole base window at once.
-			w.limit = max(min(baseWindow, 4*w.limit), 2*sustainable)
+			w.limit = max(min(baseWindow, 4*w.limit), sustainable*3/2)
 		} else {
-			w.limit = max(baseWindow, 2*sustainable)
+			w.limit = max(baseWindow, sustainable*3/2)
 		}
 		w.hasRefused = false
 	}

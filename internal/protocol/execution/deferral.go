@@ -3,6 +3,7 @@ package execution
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -16,6 +17,9 @@ import (
 // writes join the next batch, and its effects replace it in that space. A restart queues the
 // pending attempts before any other.
 
+// minDeferredStall is how long the oldest unresolved slot must have stood still before any is deferred.
+const minDeferredStall = 400 * time.Millisecond
+
 // getMaxResolvedSize is the memory of resolved tasks from which a full backlog defers the rest.
 func (e *Executor) getMaxResolvedSize() int { return e.getMaxBacklogSize() / 4 }
 
@@ -25,6 +29,11 @@ func (e *Executor) isFull() bool { return !e.hasCapacity() || e.isThrottleFull()
 // findDeferrableSlot returns the highest slot that should be applied, resolved or not.
 func (e *Executor) findDeferrableSlot() (through state.Slot) {
 	if e.executed == e.delivered {
+		return 0
+	}
+	// A backlog that advances needs backpressure. Deferring it would multiply its cost.
+	if stalledAt := e.executedAt + min(minDeferredStall, e.tuning.DeferDelay); e.context.Now < stalledAt {
+		e.context.WakeAt(stalledAt)
 		return 0
 	}
 	isFull := e.isFull() && e.resolvedSize > e.getMaxResolvedSize() && e.writer.outstanding == nil && e.writer.next == nil
