@@ -17,7 +17,8 @@ import (
 // writes join the next batch, and its effects replace it in that space. A restart queues the
 // pending attempts before any other.
 
-// minDeferredStall is how long the oldest unresolved slot must have stood still before any is deferred.
+// minDeferredStall is how long the oldest unresolved slot, deferred or not, must have stood
+// still before any is deferred.
 const minDeferredStall = 400 * time.Millisecond
 
 // getMaxResolvedSize is the memory of resolved tasks from which a full backlog defers the rest.
@@ -32,7 +33,7 @@ func (e *Executor) findDeferrableSlot() (through state.Slot) {
 		return 0
 	}
 	// A backlog that advances needs backpressure. Deferring it would multiply its cost.
-	if stalledAt := e.executedAt + min(minDeferredStall, e.tuning.DeferDelay); e.context.Now < stalledAt {
+	if stalledAt := e.oldestSince + min(minDeferredStall, e.tuning.DeferDelay); e.context.Now < stalledAt {
 		e.context.WakeAt(stalledAt)
 		return 0
 	}

@@ -60,6 +60,8 @@ type Executor struct {
 
 	retained, executed, delivered state.Slot
 	executedAt                    time.Duration // When executed last advanced.
+	oldest                        state.Slot    // The first slot that may have an unresolved attempt.
+	oldestSince                   time.Duration
 	// deliveries wait for memory. nextSlot is the Next of the last one that was queued.
 	deliveries []*protocol.Delivery
 	nextSlot   state.Slot
@@ -283,6 +285,9 @@ func (e *Executor) advanceExecuted() {
 	}
 	if executed > e.executed {
 		e.executed, e.executedAt = executed, e.context.Now
+	}
+	if oldest := e.getResolvedSlot(e.executed) + 1; oldest != e.oldest {
+		e.oldest, e.oldestSince = oldest, e.context.Now
 	}
 }
 
