@@ -2,27 +2,44 @@
 
 ## Problem
 
-The target for `scenarios/throughput.toml` (50,000 trades/s, 15 servers on 32 cores) is 333 µs of server CPU per trade.
-**It is missed: the last two runs took 390 and 418 µs.** On the test machines a miss beyond L2 costs 200 to 400 ns, the first touch of a 4 KiB
-page 14 µs, a loopback send 12 µs and a thread wake-up 30 to 50 µs. Every figure below is from a single run on a shared host.
+The target is 150 µs of server CPU per trade in `scenarios/capacity.toml` (120,000 trades/s, 15 servers on 32 cores), or 0.4 of what fc8c833
+needs. **It is missed: a trade takes about 200 µs at 90,000 trades/s, and the host saturates near 105,000.** On the test machines a miss beyond L2
+costs 150 to 400 ns, the first touch of a 4 KiB page 14 µs, a loopback send 12 µs and a thread wake-up 30 to 50 µs. Every figure below is from a
+single run on a shared host; `docs/performance.md` has the repeated ones.
 
 ## Roofline
 
-Per trade, summed over all 15 servers, from counters over 20 s of the first of them. A trade comes with 0.11 reads and hedges, and is
-evaluated 10.8 times: in about two groups, in five regions. Its request is about 330 bytes. The floors are estimates.
+Per trade, summed over all 15 servers, from 12 s of `capacity.toml` at 90,000 trades/s. A trade comes with 0.06 reads, and is evaluated 10.2
+times: in about two groups, in five regions. Its request is about 330 bytes. The floors are estimates.
 
-| resource | floor | measured |
+| resource | floor | fc8c833, at 50,000/s | now |
+| --- | --- | --- | --- |
+| CPU | about 55 µs: 22 for sends, 17 for one miss per key access in each region, 11 for evaluation, 5 for copies | 390 µs | 203 µs |
+| frames | 0.25 at one per stamping period and neighbor | 1.8 | 0.6 |
+| bytes to peers | 3.3 KB; 5.3 with the second route | 6.9 KB | 7.6 KB |
+| disk bytes | 4.2 KB: the request once per region, and the flushed state | 12.6 KB | 8.9 KB |
+| allocations | 0 | 155, 38 KB | 7.1, 21 KB |
+
+| share of the CPU | µs | what would remove it |
 | --- | --- | --- |
-| CPU | about 55 µs: 22 for sends, 17 for one miss per key access in each region, 11 for evaluation, 5 for copies | 390 µs |
-| frames, each at most one send | 2.1 at one frame per slot and peer; fewer only with longer slots | 1.8 |
-| other system calls | one read per frame, and the log's writes | 3.2 reads, table blocks included; 0.28 writes |
-| WAN bytes | 1.3 KB, the request once per region; 2.6 KB once per replica, as designed | 6.9 KB with LAN; not counted apart |
-| LAN bytes | about 2 KB: the request, and the values that other groups need | |
-| vote log syncs | 0.15 at one per slot and server; fewer if a sync outlasts a slot | 0.085 |
-| disk bytes | 4.2 KB: the request once per region, and the flushed state | 12.6 KB, of which 2.6 are state |
-| allocations | 0 | 155, 38 KB |
+| execution, of which 15 µs evaluate | 51 | Evaluating once per region instead of once per participant. |
+| the store's write buffer and row cache | 50 | Mostly cache misses: a key is looked up for its prefetch, its load and its write. A handle from the first would serve all three. |
+| sockets | 23 | Fewer bytes. Batches travel twice. |
+| flushes | 14 | |
+| vote log | 11 | |
+| scheduler | 10 | `wakeups.md` |
+| evaluator | 8 | |
+| ordering, coordinator, API and the rest | 36 | |
 
-The run ends as the first compactions start, so a longer one costs more CPU and disk.
+None of those remedies is tried. Two more limits appeared before the CPU's:
+
+- **The disk.** 15 servers on one virtual disk need 1 GB/s at 120,000 trades/s. On one benchmark machine it gave 650 MB/s, syncs took 61 ms, and
+  admission held the cluster at 76,000 trades/s. `skewed_data.toml` writes 22 KB per trade, and fails the same way after 32 clean seconds, with syncs of 74 ms.
+- **A backlog costs more per trade.** Its tasks are cold, its buffers outgrew the size that was reused, and the heap reached its limit, where the
+  collector took 47% of the CPU. The cluster then completed 25,000 of 120,000 trades/s. A heap of 4 GiB was the first guess and was worse, for its page
+  faults. Smaller burst windows (`overload.md`) and reuse of larger buffers, made together, raised that to 107,500.
+
+The sections below describe the first release. `roles.md`, `wakeups.md` and `storage.md` have the steps since.
 
 ## Earlier steps
 

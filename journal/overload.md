@@ -55,4 +55,7 @@ What failed on 60 machines:
 - **A burst window per coordinator.** 8,192 calls per group at each of 15 coordinators was three seconds of work, all admitted before any saw the
   congestion. In `hot_overload.toml` it all timed out, nothing completed for 8 s, and recovery took 12 s. The coordinators in use now divide one
   allowance: 48,000 trades/s completed during the burst, and no trade was late from 2 s after it (one run).
+- **Deferral under load.** Attempts that wait for an unavailable group are deferred to the store, and a full backlog triggered that too. After a burst to
+  700,000 trades/s, 2.4 million were deferred, their reports were pulled from records, and the backlog drained at 80,000 attempts a second.
+  Deferral now needs the oldest slot to stand still for 400 ms. `real-machines.md` has the runs.
 - **A window per blocked partition.** Thousands of them made the feedback itself the largest cost. Blocked partitions are looked up instead.

@@ -179,6 +179,8 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 		switch peer := &m.row[group]; {
 		case group == c.Group && m.isRepresentative(len(lags)):
 			view.Groups[group].Lag = getLowerMedian(lags)
+		case group == c.Group && len(lags) > len(m.column)/2:
+			view.Groups[group].Lag = slices.Min(lags)
 		case m.isHeard(peer):
 			mergeStatus(group, peer.heartbeat.Groups[0])
 			view.Groups[group].Lag = peer.heartbeat.Groups[0].Lag
