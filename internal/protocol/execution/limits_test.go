@@ -45,8 +45,12 @@ func (r *replica) receiveReport(attempt sentAttempt, group int, data txn.Report)
 
 // receiveEmptyReport passes the report of a group in which the attempt's only key is absent.
 func (r *replica) receiveEmptyReport(attempt sentAttempt, group int) {
+	r.receiveReport(attempt, group, r.buildEmptyReport(attempt, group))
+}
+
+func (r *replica) buildEmptyReport(attempt sentAttempt, group int) txn.Report {
 	program := protocoltest.NewProgram(r.context.Layout, attempt.plan, slices.Index(attempt.plan.Groups, group))
-	r.receiveReport(attempt, group, new(txn.Evaluation).BuildReport(program, &txn.ReportInput{WriteVersion: 1, Keys: make([]txn.KeyState, 1)}))
+	return new(txn.Evaluation).BuildReport(program, &txn.ReportInput{WriteVersion: 1, Keys: make([]txn.KeyState, 1)})
 }
 
 func (a sentAttempt) decodeResult(t *testing.T, results []wire.Result) *txn.Result {

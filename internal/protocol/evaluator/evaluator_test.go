@@ -1,0 +1,159 @@
+package evaluator_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/evaluator"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// sharingGroup sends the dependency of every attempt, and forwards the report of homeGroup.
+const sharingGroup, homeGroup = 0, 1
+
+var (
+	layout                      = protocoltest.NewLayout(2, 3)
+	sharingReplica, homeReplica = layout.GetNode(0, sharingGroup), layout.GetNode(0, homeGroup)
+	startSlot                   = state.GetEndedSlot(protocoltest.StartTime)
+)
+
+// harness drives the evaluator of region 0. Slots are relative to startSlot.
+type harness struct {
+	*evaluator.Evaluator
+	t       *testing.T
+	context *protocol.Context
+	// executed holds the slot that each replica announces in every step of runFor.
+	executed map[topology.NodeID]state.Slot
+	derived  map[wire.Ref]txn.Report
+}
+
+func newHarness(t *testing.T) *harness {
+	context := protocoltest.NewContext(layout, layout.GetNode(0, 2))
+	return &harness{Evaluator: evaluator.New(context), t: t, context: context, derived: map[wire.Ref]txn.Report{}}
+}
+
+func newRef(slot state.Slot) wire.Ref {
+	return wire.Ref{Slot: startSlot + slot, ID: wire.NewAttemptID(0, wire.MaxBatchLength)}
+}
+
+// newPlan returns an Add of 1 to one key of homeGroup and to keyCount keys of sharingGroup.
+func newPlan(slot state.Slot, keyCount int) *txn.Plan {
+	operations := []txn.Operation{{Kind: txn.Add, Key: protocoltest.FindGroupKey(layout, homeGroup), Delta: 1}}
+	for i := range keyCount {
+		operations = append(operations, txn.Operation{Kind: txn.Add, Key: protocoltest.FindGroupKey(layout, sharingGroup) + string(rune('a'+i)), Delta: 1})
+	}
+	return protocoltest.NewPlan(layout, &txn.Request{ID: protocoltest.NewRequestID(protocoltest.StartTime, uint64(slot)), Operations: operations})
+}
+
+func buildReport(plan *txn.Plan, group int, slot state.Slot, keys ...txn.KeyState) txn.Report {
+	program := protocoltest.NewProgram(layout, plan, slices.Index(plan.Groups, group))
+	return new(txn.Evaluation).BuildReport(program, &txn.ReportInput{WriteVersion: uint64(slot), Keys: keys})
+}
+
+// shareAttempt passes the dependency and the other report of the attempt in slot. Its WriteVersion is slot.
+func (h *harness) shareAttempt(slot state.Slot, keys ...wire.KeySource) {
+	plan := newPlan(slot, len(keys))
+	dependency := wire.Dependency{Ref: newRef(slot), Program: plan.AppendProgram(nil, slices.Index(plan.Groups, sharingGroup)), WriteVersion: uint64(slot), Keys: keys}
+	for _, key := range keys {
+		if key.Writer.ID != 0 {
+			dependency.Predecessors = append(dependency.Predecessors, key.Writer)
+		}
+	}
+	report := wire.Report{Ref: dependency.Ref, Group: homeGroup, Data: buildReport(plan, homeGroup, slot, txn.KeyState{})}
+	h.HandleInput(&protocol.Envelope{Peer: sharingReplica, Body: &wire.Dependencies{Data: wire.AppendDependency(nil, &dependency)}})
+	h.HandleInput(&protocol.Envelope{Peer: sharingReplica, Body: &wire.Reports{Route: wire.RouteEvaluator, Data: wire.AppendReport(nil, report)}})
+	h.flushOutput()
+}
+
+func (h *harness) flushOutput() {
+	h.Flush()
+	output, _ := protocoltest.TakeOutput(h.t, h.context)
+	for _, reports := range protocoltest.ListBodies[*wire.Reports](output) {
+		for _, report := range protocoltest.ListEntries(reports.Data, (*wire.Reader).ReadReport) {
+			h.derived[report.Ref] = report.Data
+		}
+	}
+}
+
+func (h *harness) runFor(duration time.Duration) {
+	const step = 50 * time.Millisecond
+	for range duration / step {
+		protocoltest.AdvanceTime(h.context, step)
+		for replica, slot := range h.executed {
+			h.HandleInput(&protocol.Envelope{Peer: replica, Body: &wire.Dependencies{Executed: startSlot + slot}})
+		}
+		h.flushOutput()
+	}
+}
+
+// listRetained returns those of slots whose attempts still let the evaluator derive the report of a successor.
+func (h *harness) listRetained(slots ...state.Slot) (retained []state.Slot) {
+	for _, slot := range slots {
+		successor := slot + 1000
+		if h.shareAttempt(successor, wire.KeySource{Writer: newRef(slot)}); h.derived[newRef(successor)] != nil {
+			retained = append(retained, slot)
+		}
+	}
+	return retained
+}
+
+func TestEvaluatorDiscardsExactlyTheSlotsThatHealthyLocalReplicasHaveExecuted(t *testing.T) {
+	type executedSlots = map[topology.NodeID]state.Slot
+	for name, test := range map[string]struct {
+		executed   executedSlots
+		homeHealth wire.Health
+		duration   time.Duration
+		expected   []state.Slot
+	}{
+		"before the idle retention": {executedSlots{sharingReplica: 250}, wire.Healthy, 100 * time.Millisecond, []state.Slot{300}},
+		"minimum of two replicas":   {executedSlots{sharingReplica: 250, homeReplica: 150}, wire.Healthy, time.Second, []state.Slot{200, 300}},
+		"within the margin":         {executedSlots{sharingReplica: 205}, wire.Healthy, time.Second, []state.Slot{200, 300}},
+		"slow replica":              {executedSlots{sharingReplica: 250, homeReplica: 150}, wire.Slow, time.Second, []state.Slot{300}},
+		"remote replica":            {executedSlots{sharingReplica: 250, layout.GetNode(1, homeGroup): 150}, wire.Healthy, time.Second, []state.Slot{300}},
+		"no replica shares tasks":   {nil, wire.Healthy, time.Second, nil},
+		"after the waiting timeout": {executedSlots{sharingReplica: 50}, wire.Healthy, 5 * time.Second, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, slots := newHarness(t), []state.Slot{100, 200, 300}
+			h.executed, h.context.View.Health[homeReplica] = test.executed, test.homeHealth
+			for _, slot := range slots {
+				h.shareAttempt(slot, wire.KeySource{})
+			}
+			h.runFor(test.duration)
+			require.Equal(t, test.expected, h.listRetained(slots...))
+		})
+	}
+}
+
+func TestTaskCopiesTheStateOfAnOlderPredecessorBeforeItWaitsForANewerOne(t *testing.T) {
+	const older, newer, successor = 100, 200, 300
+	h := newHarness(t)
+	h.shareAttempt(older, wire.KeySource{State: txn.KeyState{Value: []byte("10"), Version: 1}})
+	h.shareAttempt(successor, wire.KeySource{Writer: newRef(newer)}, wire.KeySource{Writer: newRef(older)})
+	h.executed = map[topology.NodeID]state.Slot{sharingReplica: 150}
+	h.runFor(time.Second)
+	require.Empty(t, h.listRetained(older))
+	require.NotContains(t, h.derived, newRef(successor))
+
+	h.shareAttempt(newer, wire.KeySource{State: txn.KeyState{Value: []byte("20"), Version: 1}})
+	keys := []txn.KeyState{{Value: []byte("21"), Version: newer}, {Value: []byte("11"), Version: older}}
+	require.Equal(t, buildReport(newPlan(successor, len(keys)), sharingGroup, successor, keys...), h.derived[newRef(successor)])
+}
+
+// The slot holds the forwarded report, which no replica sends again.
+func TestSlotWithAWaitingTaskOutlastsTheIdleRetention(t *testing.T) {
+	const predecessor, waiting = 100, 200
+	h := newHarness(t)
+	h.shareAttempt(waiting, wire.KeySource{Writer: newRef(predecessor)})
+	h.runFor(time.Second)
+	h.shareAttempt(predecessor, wire.KeySource{})
+	require.Equal(t, []state.Slot{waiting}, h.listRetained(waiting))
+}
