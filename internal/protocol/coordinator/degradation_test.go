@@ -1,0 +1,116 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/coordinator"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// congestedWindowLimit exceeds the window of a congested group that completes no call.
+const congestedWindowLimit = 100
+
+// countAdmitted submits congestedWindowLimit calls for key.
+func (h *harness) countAdmitted(key string) (count int) {
+	for range congestedWindowLimit {
+		if h.isAdmitted(key) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestBurstWindowIsDividedAmongTheCoordinators(t *testing.T) {
+	baseWindow := coordinator.DefaultTuning.BaseWindow
+	for coordinatorCount, expected := range map[int]int{1: baseWindow, 8 * topology.MaxRegionCount: baseWindow / 8} {
+		h := newHarness(t)
+		h.context.View.CoordinatorCount = coordinatorCount
+		h.runFor(time.Second)
+		require.Len(t, h.fillWindow(), expected, "CoordinatorCount=%d", coordinatorCount)
+	}
+}
+
+func TestCongestedGroupRefusesHedgesAlthoughItsWindowIsEmpty(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Groups[otherGroup].Lag = time.Second
+	h.runFor(time.Second)
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add), Hedge: true})
+	require.Zero(t, h.GetCallCount())
+	h.requireError(txn.CodeOverloaded)
+	require.True(t, h.isAdmitted(homeKey, otherKey))
+}
+
+func TestWholeGroupEntryCongestsOnlyItsGroup(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Congestion[otherGroup] = &wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: wire.WholeGroup, Delay: 500 * time.Millisecond}}}
+	h.runFor(time.Second)
+	require.Less(t, h.countAdmitted(otherKey), congestedWindowLimit)
+	require.Contains(t, h.requireError(txn.CodeOverloaded).Err.Message, "replica group")
+	require.Equal(t, congestedWindowLimit, h.countAdmitted(homeKey))
+}
+
+func TestLagOfAGroupIsExcusedOnlyDuringAShortStallOfItsFrontier(t *testing.T) {
+	for name, test := range map[string]struct {
+		lag, timeSinceStall time.Duration
+		isExcused           bool
+	}{
+		"during the stall":     {400 * time.Millisecond, 0, true},
+		"just after the stall": {400 * time.Millisecond, 100 * time.Millisecond, true},
+		"long after the stall": {400 * time.Millisecond, time.Second, false},
+		"lag above the limit":  {time.Second, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			status := &h.context.View.Groups[otherGroup]
+			// runIntervals submits a call for another group in each interval of the windows' feedback.
+			runIntervals := func(duration time.Duration, isStalled bool) {
+				const interval = 100 * time.Millisecond
+				for range duration / interval {
+					frontier := status.Frontier
+					if protocoltest.AdvanceTime(h.context, interval); isStalled {
+						status.Frontier = frontier
+					}
+					require.True(t, h.isAdmitted(homeKey))
+					h.flushOutput()
+				}
+			}
+			runIntervals(200*time.Millisecond, false)
+			status.Lag = test.lag
+			runIntervals(300*time.Millisecond, true)
+			runIntervals(test.timeSinceStall, false)
+			require.Equal(t, test.isExcused, h.countAdmitted(otherKey) == congestedWindowLimit)
+		})
+	}
+}
+
+func TestSlowCoordinatorStampsWithMoreThanTheMaximumMargin(t *testing.T) {
+	for health, isMarginExpected := range map[wire.Health]bool{wire.Healthy: false, wire.Slow: true} {
+		h := newHarness(t)
+		h.context.View.Health[h.context.Self] = health
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
+		require.Equal(t, isMarginExpected, h.getLead(h.takeAttempt()) >= headroom+maxMargin*3/2, "health=%v", health)
+	}
+}
+
+func TestResultIsPulledOnceWhenDueIfNoAskedReplicaIsHealthy(t *testing.T) {
+	askedRegions := []int{0, 2}
+	for slowCount, expectedPullCount := range []int{0, 0, layout.RegionCount} {
+		h := newHarness(t)
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
+		require.EqualValues(t, 0b101, h.takeAttempt().batch.ResultRegions)
+		for _, region := range askedRegions[:slowCount] {
+			h.context.View.Health[layout.GetNode(region, homeGroup)] = wire.Slow
+		}
+		h.flushOutput() // A View with a new Health causes a step.
+		h.runFor(h.stamps[0].ResultDueIn - 10*time.Millisecond)
+		require.Empty(t, listReceivers[*wire.Pull](h))
+		h.runFor(60 * time.Millisecond)
+		require.Len(t, listReceivers[*wire.Pull](h), expectedPullCount, "slowCount=%d", slowCount)
+	}
+}
