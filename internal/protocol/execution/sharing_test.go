@@ -10,6 +10,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -109,4 +110,16 @@ func TestOlderTaskIsSharedAlthoughTheWindowIsFull(t *testing.T) {
 
 	r.postInput(protocol.Decision{Batch: older[0].Batch, Included: true})
 	require.Equal(t, []wire.Ref{older[0].Ref, older[1].Ref}, r.runFor(30*time.Millisecond).listSharedRefs())
+}
+
+func TestWindowIsLongerForTasksOfTheOldestSlots(t *testing.T) {
+	countShared := func(slotGap state.Slot) int {
+		r := newReplica(t, sharingLayout, 0)
+		r.context.QueueBytes = 2 << 20
+		r.deliverChain("oldest", 1)
+		r.orderedSlot += slotGap
+		r.deliverChain("account", 120)
+		return len(r.runFor(50 * time.Millisecond).listSharedRefs())
+	}
+	require.Greater(t, countShared(0), 3*countShared(state.Slot(time.Second/state.SlotWidth)))
 }
