@@ -254,7 +254,10 @@ func (c *Coordinator) adjustWindows() {
 	var maxExcused time.Duration
 	for group := range a.groups {
 		excused := c.getSlowPathDelay(group)
-		excused = max(excused, a.stalls[group].updateExcuse(context.View.Groups[group].Frontier, context.Now))
+		// A blocked group admits no call, and would excuse the partitions of all groups for its whole outage.
+		if stallDelay := a.stalls[group].updateExcuse(context.View.Groups[group].Frontier, context.Now); !context.IsGroupBlocked(group) {
+			excused = max(excused, stallDelay)
+		}
 		adjust(&a.groups[group], c.getGroupLag(group), excused, minGroupWindow)
 		maxExcused = max(maxExcused, excused)
 	}

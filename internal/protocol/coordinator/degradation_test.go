@@ -114,3 +114,16 @@ func TestResultIsPulledOnceWhenDueIfNoAskedReplicaIsHealthy(t *testing.T) {
 		require.Len(t, listReceivers[*wire.Pull](h), expectedPullCount, "slowCount=%d", slowCount)
 	}
 }
+
+func TestBlockedGroupExcusesNoDelayOfAnotherGroupsPartition(t *testing.T) {
+	const blockedGroup = 0
+	h := newHarness(t)
+	h.reportCongestion(otherKey, 600*time.Millisecond)
+	for range 10 {
+		protocoltest.AdvanceTime(h.context, 100*time.Millisecond)
+		h.context.View.Groups[blockedGroup].Frontier = 0
+		h.flushOutput()
+	}
+	require.Less(t, h.countAdmitted(otherKey), congestedWindowLimit)
+	require.Contains(t, h.requireError(txn.CodeOverloaded).Err.Message, "partition")
+}
