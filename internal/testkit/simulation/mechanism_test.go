@@ -92,7 +92,7 @@ func TestHotAccountsKeepLatencyWhenEvaluatorsPause(t *testing.T) {
 		}
 		summary := trades.summarizeCalls()
 		s.requireWithin(contractRatio, summary)
-		require.Less(t, summary.MedianRatio, 1.25, "limit exceeded: median latency")
+		require.Less(t, summary.MedianRatio, 1.17, "limit exceeded: median latency")
 	})
 }
 
