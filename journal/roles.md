@@ -36,6 +36,10 @@ worst), at 1.3 cores per server. `real-machines.md` has the later runs, and `cpu
 - **A start-up that waited for a compaction.** Pebble's `Open` waits for the compactions that are due, and they were paced at 1 MiB/s.
   No unit test had enough data. `faults.toml` did: after its power loss, nodes stayed down for over 30 s. They are now unpaced until `Open`
   returns. Opening once with compactions disabled and then again did not help, because the second `Open` starts one too.
+- **Catch-up under load is slow, and waiting for records made it slower.** At 180,000 trades/s a node that was down for 5 s gains nothing for about
+  10 s, and has caught up after 13. The guess was that it wastes that time executing its own log with a cold cache, so 3ef2783 made it wait for its peers'
+  records instead. It then advanced at half of real time and never caught up (one run, with other changes), so that is reverted. The transfer of the
+  records over new connections is the next suspect.
 - **Each restart stalls its group** for about 110 ms, while the replicas exchange states for the new generation. Ballots of the previous
   generation still decide their slots, which keeps that to about 1.9 round trips in the simulator. A region that returns does it to
   all groups at once, and that is not solved.

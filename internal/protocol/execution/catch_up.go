@@ -74,13 +74,6 @@ func (e *Executor) isBehind() bool {
 	return slices.ContainsFunc(e.context.View.Peers[:], func(peer wire.Progress) bool { return peer.Resolved > e.delivered+2*catchUpLag })
 }
 
-// isAwaitingRecords reports whether records are on their way for a delivery that is long overdue, as
-// after a restart. Executing it would read cold keys, and take longer than its effects.
-func (e *Executor) isAwaitingRecords() bool {
-	c := e.context
-	return len(e.catchUp.fetches) > 0 && !e.catchUp.fetches[0].isForDeferred && c.ClusterTime-e.deliveries[0].Slot.GetEndTime() > c.View.GetBlockedLag() && e.isBehind()
-}
-
 // getPeerSlot returns the highest slot that a peer has applied.
 func (e *Executor) getPeerSlot() (slot state.Slot) {
 	for i := range e.context.View.Peers {

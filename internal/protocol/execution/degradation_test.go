@@ -41,25 +41,6 @@ func TestWholeGroupIsCongestedOnlyByABacklogInManyColdQueues(t *testing.T) {
 	}
 }
 
-func TestOverdueDeliveryIsNotExecutedWhileItsRecordsAreBeingFetched(t *testing.T) {
-	for _, isOverdue := range []bool{false, true} {
-		r := newReplica(t, protocoltest.NewLayout(3, 1), 0)
-		if isOverdue {
-			protocoltest.AdvanceTime(r.context, 2*r.context.View.GetBlockedLag())
-		}
-		peerSlot := r.appliedSlot + 500
-		r.context.View.Peers[1] = wire.Progress{Applied: peerSlot, Resolved: peerSlot}
-		require.NotEmpty(t, listReceivers[*wire.RecordRequest](r.runTick()))
-		attempt := r.deliverOperations(newAdds(r.context.Layout, 0)...)
-		messages := r.runFor(200 * time.Millisecond)
-		require.Equal(t, isOverdue, r.GetProgress().Delivered < attempt.Slot, "isOverdue=%v", isOverdue)
-
-		r.context.View.Peers[1] = wire.Progress{}
-		messages = append(messages, r.runFor(200*time.Millisecond)...)
-		require.True(t, attempt.decodeResult(t, messages.listResults()).IsCommitted(), "execution resumes once the peer is silent")
-	}
-}
-
 func TestUnaskedReplicaSendsTheResultOfAWriteIfNoAskedOneIsHealthy(t *testing.T) {
 	for name, test := range map[string]struct {
 		askedHealth   []wire.Health

@@ -18,7 +18,7 @@ func (e *Executor) addDelivery(delivery *protocol.Delivery) {
 }
 
 func (e *Executor) canQueueSlot() bool {
-	return (len(e.deliveries) > 0 && !e.isAwaitingRecords() || e.catchUp.hasRecords()) && e.hasCapacity() && e.mayLoad() && !e.catchUp.isWaitingForSnapshot(e.context.Now)
+	return (len(e.deliveries) > 0 || e.catchUp.hasRecords()) && e.hasCapacity() && e.mayLoad() && !e.catchUp.isWaitingForSnapshot(e.context.Now)
 }
 
 // queueSlots creates the tasks of the next slots, from a peer's records if it has any.
