@@ -71,7 +71,11 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	if evaluators := e.sharing.evaluators; route == wire.RouteDerived && len(evaluators) > 0 && from != evaluators[0] {
 		route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
 	}
-	for reader := wire.NewReader(reports.Data); reader.ReadReport(&report) && report.Group < e.context.Layout.GroupCount; {
+	data := reports.Data
+	if e.earlySize > e.context.GetQueueBytes(protocol.EarlyReportShare)/8 { // They will wait, and would keep their whole frame alive.
+		data = slices.Clone(data)
+	}
+	for reader := wire.NewReader(data); reader.ReadReport(&report) && report.Group < e.context.Layout.GroupCount; {
 		if reported := &e.sharing.watched[report.Group].reportedSlot; reports.Route == wire.RouteDirect {
 			*reported = max(*reported, report.Slot)
 		}

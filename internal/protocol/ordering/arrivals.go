@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -36,6 +37,10 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 	if r.bodies.findBatch(batch.Ref) != nil || !isSettled && !r.hasRoom(batch) {
 		return
 	}
+	if r.bodies.heldSize > r.getMaxHeldSize()/8 { // It will wait, and would keep the other groups' batches of its frame alive.
+		own := *batch
+		own.Data, batch = slices.Clone(batch.Data), &own
+	}
 	if len(r.arrivals.keys) == 0 {
 		r.arrivals.firstKeyAt = c.Now
 	}
@@ -43,9 +48,8 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 		if isSettled || program.ReadOnly && batch.ResultRegions>>c.Region&1 == 0 {
 			return
 		}
-		isOmitted := program.ReadOnly && batch.ResultRegions>>c.Region&1 == 0
 		for i := range program.Keys {
-			if program.IsLocal(i) && !isOmitted {
+			if program.IsLocal(i) {
 				r.arrivals.keys = append(r.arrivals.keys, program.Keys[i].Key)
 			}
 		}
