@@ -37,7 +37,9 @@ func (e *Executor) findDeferrableSlot() (through state.Slot) {
 		e.context.WakeAt(stalledAt)
 		return 0
 	}
-	isFull := e.isFull() && e.resolvedSize > e.getMaxResolvedSize() && e.writer.outstanding == nil && e.writer.next == nil
+	// A batch without tasks frees no memory, and may wait for idleWriteInterval.
+	isFreeingMemory := e.writer.outstanding != nil || e.writer.next != nil && e.writer.next.size > 0
+	isFull := e.isFull() && e.resolvedSize > e.getMaxResolvedSize() && !isFreeingMemory
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
 			return s.slot - 1

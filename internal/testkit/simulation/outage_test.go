@@ -17,6 +17,25 @@ func (s *script) crashMajority(group int) {
 	}
 }
 
+// An idle store writes once per second, so the outage begins in each part of that period.
+func TestOutageAfterIdleTimeDelaysNoOtherPartition(t *testing.T) {
+	t.Parallel()
+	smallProfile := newWorldProfile(2)
+	smallProfile.Settings.QueueBytes = 2 << 20
+	for idleTime := time.Second; idleTime < 2*time.Second; idleTime += 200 * millisecond {
+		runScript(t, smallProfile, func(s *script) {
+			healthy := s.getReplicas(0)
+			s.warmUp()
+			s.runFor(idleTime)
+			s.sendCall(healthy[0], &call{request: s.newIncrement()})
+			s.runFor(20 * millisecond)
+			s.crashMajority(1)
+			writes := s.startLoad(healthy, 1000, time.Second, func() txn.Request { return newTransfer(s.drawAccount(0)) })
+			s.requireWithin(contractRatio, writes.summarizeCalls())
+		})
+	}
+}
+
 // The writes of each round are many times what the execution queue holds.
 func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
 	t.Parallel()
