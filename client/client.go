@@ -39,16 +39,17 @@ type Client struct {
 	goroutines    sync.WaitGroup
 	monitorSignal chan struct{}
 
-	mutex         sync.Mutex
-	endpoints     []*endpoint
-	currentIndex  int           // Of the endpoint that collects the current batch.
-	lastFlushAt   time.Duration // Of a batch on any endpoint.
-	lastTickAt    time.Duration
-	references    [stepCount]time.Duration
-	requestCount  int
-	inFlightCount int
-	retries       retryHeap
-	unrouted      []attempt // Wait for a connection, oldest first.
+	mutex            sync.Mutex
+	endpoints        []*endpoint
+	currentIndex     int           // Of the endpoint that collects the current batch.
+	lastFlushAt      time.Duration // Of a batch on any endpoint.
+	lastTickAt       time.Duration
+	briefStallsUntil time.Duration // See briefStallMemory.
+	references       [stepCount]time.Duration
+	requestCount     int
+	inFlightCount    int
+	retries          retryHeap
+	unrouted         []attempt // Wait for a connection, oldest first.
 	// The callbacks of this list run when the mutex is released.
 	firstFinished, lastFinished *call
 	retryBudget                 budget

@@ -23,6 +23,8 @@ const (
 	// From avoidLag a node gets no new calls, and from hedgeLag its calls are hedged.
 	avoidLag = 8 * time.Millisecond
 	hedgeLag = 20 * time.Millisecond
+	// They are hedged from avoidLag, unless some node's stall has ended before hedgeLag within briefStallMemory.
+	briefStallMemory = time.Second
 	// transferTimePerByte, 100 MB/s, allows for large requests.
 	transferTimePerByte = 10 * time.Nanosecond
 	// A mean delay moves by 1/sampleWeight of its distance from each sample.

@@ -31,7 +31,7 @@ func TestUnstampedCallIsHedgedToTheStandby(t *testing.T) {
 	region := newScriptedRegion(t, 3, Options{})
 	region.nodes[0].isPaused = true
 	o := region.submitWrite()
-	region.advanceTime(hedgeLag)
+	region.advanceTime(avoidLag)
 	require.Equal(t, []int{1, 0, 0}, region.getCallCounts())
 	region.advanceTime(10 * time.Millisecond)
 	require.Equal(t, []int{1, 1, 0}, region.getCallCounts())
@@ -39,7 +39,8 @@ func TestUnstampedCallIsHedgedToTheStandby(t *testing.T) {
 	hedge := region.answerCall(1, nil)
 	require.True(t, hedge.Hedge)
 	require.Equal(t, region.nodes[0].calls[0].id, hedge.id)
-	require.Greater(t, o.result.HedgeDelay, hedgeLag)
+	require.Greater(t, o.result.HedgeDelay, avoidLag)
+	require.Less(t, o.result.HedgeDelay, hedgeLag)
 	require.Zero(t, o.result.RetryCount)
 	region.answerCall(0, nil)
 	require.Equal(t, 1, o.callbackCount, "the first result wins")

@@ -55,7 +55,10 @@ func (c *Client) runTick(now time.Duration) time.Duration {
 		// Lag is measured as of the previous tick. If this process was not running
 		// before that, the receivers have since had time to read what had arrived.
 		if !e.isReceiving.Load() {
-			e.lag = c.measureLag(e, c.lastTickAt)
+			wasBrief := e.isStalled() && !e.isOverdue()
+			if e.lag = c.measureLag(e, c.lastTickAt); wasBrief && !e.isStalled() {
+				c.briefStallsUntil = now + briefStallMemory
+			}
 		}
 		c.updateSlowness(e)
 	}
@@ -114,7 +117,7 @@ func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
 	if maxSentAt := now - c.options.AttemptTimeout; len(e.attempts) > 0 && e.attempts[0].sentAt <= maxSentAt {
 		c.endAttempts(e, maxSentAt, fmt.Sprintf("no reply from %s within %v", e.address, c.options.AttemptTimeout), now)
 	}
-	if e.isOverdue() && !c.options.DisableHedging {
+	if (e.isOverdue() || e.isStalled() && now >= c.briefStallsUntil) && !c.options.DisableHedging {
 		c.hedgeAttempts(e, now)
 	}
 	switch quietTime := now - max(e.lastPingAt, e.lastHeardAt); {

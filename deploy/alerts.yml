@@ -104,7 +104,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "The event loop of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy."
+          summary: "The {{ $labels.role }} role of {{ $labels.instance }} is {{ $value | humanizePercentage }} busy."
       - alert: ForestampClockOffsetLarge
         expr: abs(forestamp_clock_offset_seconds) > 1
         for: 10m

@@ -90,3 +90,10 @@ The standby matched copies by request ID and body. A read whose ID an earlier re
 began; `coordinator.TestHedgedReadIsAnsweredOnlyByItsOwnAttempt` reproduced that. A token issued per call by the first coordinator
 would keep the copies safe, but needs a field in attempts, results and calls. Reads now always start a new attempt. A pause then
 costs a stamped read up to one more commit latency, which is why reads are hedged without waiting until they are due.
+
+## Hedging early while stalls are rare
+
+With hedges from a lag of 20 ms, `exchange.toml` missed its 1.5 in four of four runs (1.55 to 1.59): the slowest trades had waited 29 to 34 ms for their
+hedge. Hedging from 8 ms always would duplicate calls wherever brief stalls are common, which `TestBriefSilencesAmongManyNodesCauseFewHedges` forbids. So
+the client hedges from 8 ms unless a stall has ended by itself within the last second. The wait fell to about 21 ms, and p99.99 from 1.68 to 1.51 in
+one run each on a host with 14 cores of other load. `TestUnstampedCallIsHedgedToTheStandby` now requires the earlier hedge.

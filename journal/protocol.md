@@ -41,7 +41,7 @@ slow path was also built and measured: `alternatives.md`.
 
 ## Baseline
 
-Tag `baseline`, commit 40c012311b6d, is the first that passed `scenarios/first_trades.toml`. Three runs on a quiet 32-core host:
+The baseline, commit 40c012311b6d, is the first that passed `scenarios/first_trades.toml`. Three runs on a quiet 32-core host:
 
 | Run | Worst median | Worst p99.99 | Server CPU per trade | Peak RSS |
 | --- | --- | --- | --- | --- |

@@ -9,7 +9,7 @@ import (
 )
 
 // statusCollector exports the state of the Node, the storage and the transport
-// at each scrape. It never waits for the event loop or the disk.
+// at each scrape. It never waits for a role or the disk.
 type statusCollector struct{ server *Server }
 
 // Describe sends nothing, which registers the collector as unchecked.

@@ -57,11 +57,11 @@ func (s *Server) newHTTPHandler(apiHandler http.Handler) http.Handler {
 	return mux
 }
 
-// serveLiveness fails only if the event loop is stuck, which a restart corrects.
+// serveLiveness fails only if a role is stuck, which a restart corrects.
 func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
 	status := s.published.Load()
 	if age := s.clock.GetMonotonic() - status.publishedAt; status.running && age > maxStatusAge {
-		http.Error(writer, fmt.Sprintf("the event loop has not run for %v", age), http.StatusServiceUnavailable)
+		http.Error(writer, fmt.Sprintf("a role has not run for %v", age), http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = fmt.Fprintln(writer, "ok")

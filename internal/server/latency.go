@@ -14,7 +14,7 @@ const (
 	maxRecordedLatency   = time.Minute
 )
 
-// latencyWindow summarizes the latency of recent results. Only the event loop uses it.
+// latencyWindow summarizes the latency of recent results. Only the coordinator's steps use it.
 type latencyWindow struct {
 	histogram *hdrhistogram.WindowedHistogram // In microseconds.
 	starts    []time.Duration                 // Of the intervals in histogram, oldest first.
