@@ -38,6 +38,7 @@ func TestReplicaThatHasJustStartedReportsAnOverloadOnlyIfItHearsAllOthers(t *tes
 		for region, n := range g.Nodes {
 			n.IsPaused, n.ExecutionLag = region >= runningCount, time.Second
 		}
+		g.Nodes[1].ExecutionLag = 0 // Without it, the others that lag are no majority unless all run.
 		for _, isOverloaded := range []bool{expected.atStart, expected.later} {
 			for range 16 {
 				for _, n := range g.Nodes[:runningCount] {
@@ -49,6 +50,18 @@ func TestReplicaThatHasJustStartedReportsAnOverloadOnlyIfItHearsAllOthers(t *tes
 			require.Equal(t, isOverloaded, view.Groups[0].Lag > 0, "lag at %v with runningCount=%d", g.Now, runningCount)
 			require.Equal(t, isOverloaded, view.Congestion[0] != nil, "congestion at %v with runningCount=%d", g.Now, runningCount)
 		}
+	}
+}
+
+// The lag that a majority shares is a lower bound on the median of the group.
+func TestReplicaThatHasJustStartedReportsTheLagOfAMajority(t *testing.T) {
+	for runningCount, expected := range map[int]bool{2: false, 3: true} {
+		g := protocoltest.NewGrid(t, protocoltest.NewLayout(5, 1))
+		for region, n := range g.Nodes {
+			n.IsPaused, n.ExecutionLag = region >= runningCount, time.Second
+		}
+		g.RunFor(800 * time.Millisecond)
+		require.Equal(t, expected, g.Nodes[0].View.Groups[0].Lag > 500*time.Millisecond, "runningCount=%d", runningCount)
 	}
 }
 
