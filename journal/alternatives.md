@@ -3,8 +3,8 @@
 ## Problem
 
 Three choices were first made by argument: one evaluator per region, a leaderless slow path, and delivery of whole slots. Each rival
-was built as one commit on e2295c6, measured, and removed. **The defaults stay, although per-attempt delivery measured clearly better
-under heavy jitter.**
+was built as one commit on e2295c6, measured, and removed. **The defaults stayed, although per-attempt delivery measured clearly better
+under heavy jitter.** The [redesign into roles](roles.md) later adopted per-attempt delivery; "default" below is the design before it.
 
 | variant | design | lines, without tests | added | removed |
 | --- | --- | --- | --- | --- |
@@ -57,4 +57,5 @@ Only the `hot_accounts` runs met their checks. One burst of 20 to 30 trades deci
 - **The leader** had the best p99.99 of its three runs, but the worst p99 and over four times the late trades. The simulator agrees on p99.
 - **Per-attempt delivery** cut p99 from 2.10 to 1.43 under jitter and pauses, and had the lower p99.99 in four of five regions there and in
   `exchange`. It did not improve the worst region's p99.99, which is the contract's measure. It costs 4 to 5% more CPU, its
-  conflict gate has no unit tests, and versions are no longer unique within a slot. It is the first design to revisit for links with heavy jitter.
+  conflict gate has no unit tests, and versions are no longer unique within a slot. It was the first design to revisit for links with heavy jitter, and is now
+  [the one in use](../docs/architecture.md#ordering).

@@ -99,7 +99,7 @@ Repetitions and load machines are then pooled by the same code. Only the history
 and stay complete, by recording the writes that start up to a second later with an unknown outcome.
 
 The history of 110 million trades was thought to be at the limit of 32 GiB, from a test history with a quarter of its trades on one
-account, whose accesses must be in memory together. With the user's skew it takes 18.5 GiB even with a buffer of 10 GiB, so the limit
+account, whose accesses must be in memory together. With the target workload's skew it takes 18.5 GiB even with a buffer of 10 GiB, so the limit
 is the collector's disk, 13.4 GB, and then time. At 8 million trades a third of the CPU time went to cache misses in the index of
 scans; that was left, because the check runs after the cluster is released.
 

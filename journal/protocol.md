@@ -12,7 +12,7 @@ and accounts that take 5,000 conflicting conditional trades a second. Two facts 
 ## Options
 
 The figures for other systems come from the project's initial survey and were not measured again, except etcd's
-(`docs/performance.md`).
+([Comparison with etcd](../docs/benchmarks.md#comparison-with-etcd)).
 
 | Design | Order comes from | What reaches the tail |
 | --- | --- | --- |
@@ -38,6 +38,9 @@ slow path was also built and measured: `alternatives.md`.
 | Recovery takes one set of states | It tries each quorum of them | The only holders of an attempt may fail after sending their states. |
 | A disk is non-empty after its first vote | Only once the slots from before its start are durable | Two rebuilt replicas and a power loss would otherwise make two old disks, outside the fault model. |
 | Late notices trigger a re-stamp | Only an exclusion does | Re-stamps stayed at 0 in the scenarios, and hedging covers a stalled coordinator. |
+
+Two rows of that table have since been reversed: the store now prefetches the keys of held batches, and two late
+notices from one group [trigger a re-stamp](../docs/architecture.md#stamping).
 
 ## Baseline
 

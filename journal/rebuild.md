@@ -45,7 +45,7 @@ it, so a large store under load never finished. And one TCP stream carries one w
 | each range at whatever slot its source has, then replay | Needs no cut, but the store is inconsistent until the last range's slot, and every record must be idempotent. Execution would need a mode for that. |
 | **rows as of a common cut** | Any peer can serve any range. A Pebble snapshot pins only the overwritten versions, and the copy arrives fully compacted. |
 
-Ranges come from table boundaries and shard boundaries, not from shards alone: one shard of the user's data is 10 GB. Records and
+Ranges come from table boundaries and shard boundaries, not from shards alone: one shard of the target data set is 10 GB. Records and
 deferred attempts differ between replicas, so one peer sends them all. A future cut needs a quorum and no deferred attempt, and a
 rebuild must not depend on either; hence the fallback to one peer's applied slot.
 
