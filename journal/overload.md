@@ -57,5 +57,8 @@ What failed on 60 machines:
   allowance: 48,000 trades/s completed during the burst, and no trade was late from 2 s after it (one run).
 - **Deferral under load.** Attempts that wait for an unavailable group are deferred to the store, and a full backlog triggered that too. After a burst to
   700,000 trades/s, 2.4 million were deferred, their reports were pulled from records, and the backlog drained at 80,000 attempts a second.
-  Deferral now needs the oldest slot to stand still for 400 ms. `real-machines.md` has the runs.
+  Deferral now needs the oldest slot to stand still for 400 ms. That alone still did not recover in 25 s.
+- **Frames kept alive by one message.** A lagging replica held its batches and reports as slices of their frames, which carry every group's traffic, so
+  its heap reached the limit and it lagged more. It now copies them. With that, and the revert of 3ef2783 (`roles.md`), p99.99 was 1.78 from 3 s
+  after the same burst, in one run. `real-machines.md` has the runs.
 - **A window per blocked partition.** Thousands of them made the feedback itself the largest cost. Blocked partitions are looked up instead.
