@@ -27,8 +27,6 @@ type Tuning struct {
 	LazySlack time.Duration
 	// SecondRouteBytesPerSecond limits the batches that take a second route.
 	SecondRouteBytesPerSecond float64
-	// Direct sends every message to its receiver, without a relay or a second route.
-	Direct bool
 }
 
 // DefaultTuning is the Tuning of a server.

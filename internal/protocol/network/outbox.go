@@ -52,11 +52,6 @@ func (o *outbox) initBuffers(c *protocol.Context, tuning Tuning, monitor *health
 	for region := range c.Layout.RegionCount {
 		o.buffers = append(o.buffers, peerBuffer{peer: c.GetGroupPeer(region), interval: tuning.RemoteInterval, dueAt: protocol.Never})
 	}
-	if tuning.Direct {
-		for node := range c.Layout.RegionCount * c.Layout.GroupCount {
-			o.buffers = append(o.buffers, peerBuffer{peer: topology.NodeID(node), interval: 2 * tuning.RemoteInterval, dueAt: protocol.Never})
-		}
-	}
 }
 
 // addForward is addMessage for a value that the caller reuses.
@@ -75,9 +70,6 @@ func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wi
 	buffer := &o.buffers[c.Layout.GetGroup(to)]
 	if region := c.Layout.GetRegion(to); region != c.Region {
 		buffer = &o.buffers[c.Layout.GroupCount+region]
-		if c.Layout.GetGroup(to) != c.Group {
-			buffer = &o.buffers[c.Layout.GroupCount+c.Layout.RegionCount+int(to)]
-		}
 	}
 	if buffer.encoder.GetSize() > 0 && isLarge(message) {
 		o.finishFrame(buffer)

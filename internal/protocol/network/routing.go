@@ -40,7 +40,7 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) int 
 func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := n.context
 	region, group := c.Layout.GetRegion(to), c.Layout.GetGroup(to)
-	if n.tuning.Direct || region == c.Region || group == c.Group {
+	if region == c.Region || group == c.Group {
 		n.outbox.addMessage(to, route, message)
 		return
 	}
@@ -72,16 +72,6 @@ func (n *Network) sendWithoutRelay(to topology.NodeID, message wire.Message) boo
 func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 	c := n.context
 	n.monitor.MarkActive()
-	if n.tuning.Direct {
-		for region := range c.Layout.RegionCount {
-			if to := c.Layout.GetNode(region, group); to == c.Self {
-				n.deliverMessage(to, batch, 0)
-			} else {
-				n.outbox.addMessage(to, protocol.RoutePaced, batch)
-			}
-		}
-		return
-	}
 	rate := n.tuning.SecondRouteBytesPerSecond
 	hasSecondRoute := c.Layout.RegionCount > 1 && n.secondRouteBudget.Take(c.Now, len(batch.Data), rate, rate/16)
 	var buffer [2 * topology.MaxRegionCount]wire.Forward
