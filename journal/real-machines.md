@@ -3,110 +3,95 @@
 ## Problem
 
 The goal is 180,000 trades/s for 10 minutes within the contract (p99.99 ratio at most 2.5, no refusals) on separate machines, then
-with pauses and a lost region, then 360,000. **It was missed.** Nine groups met the contract at 80,000 trades/s. Twenty-two
-completed 174,000 per second for 10 minutes, but refused 2.8% of the trades.
+with pauses and a lost region, then 360,000. **The first is met, in one run. A region's loss and return, 360,000 and the recovery
+from a large burst are missed.**
 
 ## Setup
 
-Virtual machines (AMD EPYC, 4 GiB per core) in five sites with the round trips of `scenarios/calm.toml`, the product's emulation
-off, and wall clocks set up to 47 ms wrong in either direction. Servers have 6 cores and a memory budget of 2 GiB (1.5 GiB with
-3 groups). There are 5 load machines, or 10 from 20 groups on, with 8 cores each (4 with 3 groups). Each row below is one run.
+Sixty servers (12 groups) and ten load machines, each a virtual machine with 8 AMD EPYC cores and 32 GiB, in five sites with the round
+trips of `scenarios/cluster/mission.toml`. The product's emulation is off, and wall clocks are set up to 47 ms wrong in either direction.
+The load is that scenario's at other rates and durations: Zipf 0.7, and two hot accounts with 9,000 trades/s (less in proportion if the
+run's peak is below 180,000). The memory budget is 2,048 MiB unless noted. Each row is one run, and ratios are those of the worst region.
 
-The machines limit these figures in three ways:
+- **Links are tunnelled** through user space on the machines' own cores. At 180,000 trades/s a machine has about 2.7 busy cores, half of them the server's.
+- **Machines are shared,** and were not selected. Over 20 s, the servers of one region each lost up to 1.4 cores to other tenants.
 
-- Links are tunnelled through user space on the machines' own cores. The tunnel takes about 2 cores, and its two busiest threads
-  reach 80 to 100% at about 9,000 frames per second. A local round trip is then 4 to 8 ms instead of 1.5.
-- Hosts are shared. At any time a few of 100 servers lose 0.5 to 3.3 of their 6 cores, and which ones changes within minutes.
-  The runs with 9 and with 20 to 24 groups used the machines that had lost least before: 45 of 60, and 100 to 120 of 140.
-- Speeds differ by up to a factor of 2 between machines.
+Only the runs that say so checked the invariants.
 
-Unless noted, accounts follow a Zipf exponent of 0.5, **less skewed than the 0.7 of the one-host scenarios**; see run 6.
+## Steady load
 
-## Runs
+| build | load | result |
+| --- | --- | --- |
+| 34103e0 | `mission.toml`: 180,000 for 10 minutes | **p99.99 1.65**, median 1.24, maximum 2.60; 56 of 109,219,381 trades late, none refused; 447 µs and 1.72 frames per trade; peak RSS 1,646 MiB |
+| 6110769 | 180,000 for 30 s, with the default budget of 1,024 MiB | p99.99 1.66, none late; peak RSS 755 MiB |
+@BUDGET@
 
-Two hot accounts means that 11% of their trades are with each other. Rates are in thousands of trades per second.
+In the 10-minute run, the history of the first minute (11.5 million calls) is strictly serializable, and the other seven invariants hold over the whole run.
+Of its late trades, 53 were re-stamped and 3 hedged. It was not repeated, on other machines or on a later build. On another set of 60
+machines, an earlier build held short steps from 60,000 to 270,000 with no late trade.
 
-| run | groups | change | load | result |
-| --- | --- | --- | --- | --- |
-| 1 | 12 | none | 15, 30, 50; Zipf 0.7; two hot, 5 | p99.99 up to 3.4 at 15; collapse at 30; 21,000 frames/s and 1,473 sockets per node |
-| 2 | 12 | kernel confirms losses; aligned stamps | 30, 45, 60; same | 6,400 frames/s; p99.99 up to 6.3 at 30; refusals at 60; two servers lost 2.5 and 3.3 cores |
-| 3 | 9 | selected machines; Zipf 0.5 | 30, 50 | p99.99 4.4; only 74% on the fast path |
-| 4 | 9 | **CUBIC instead of BBR**; no slow start after idle | 30, 50, 65, 80; two hot, 5 | **p99.99 1.71**, no refusals, 99.99% fast (`ramp_9_groups`) |
-| 5 | 3 | final constants | 20 to 46; two hot, 5 | p99.99 at most 1.95 up to 40; 4.2 at 46 (`ramp_3_groups`) |
-| 6 | 24 | | 120 to 220; Zipf 0.7; two hot, 10 | collapse during the warm-up, to under 10; the evaluator's loop was saturated |
-| 7 | 24 | Zipf 0.5 | 180 at once; two hot, 10 | collapse, 25 to 90; the evaluator's input was 2 s late |
-| 8 | 20 | period 32 ms | 60 to 180; two hot, 5 | refusals from about 120; hedges were up to 30% of the attempts; one server lost 3.3 cores |
-| 9 | 23 | hedging threshold; bounded sharing | 90 to 180; two hot, 9 | almost no hedges; collapse at 180, to 30 to 60, with no recovery in 20 s |
-| 10 | 22 | socket calls beside the loop | 180 for 600 s; one hot, 5 (`peak`) | 174 completed; p50 1.55; 7.9% above 2.5, including 2.8% refused |
-| 11 | 22 | the same cluster, afterwards | 180 for 66 s, with faults (`peak_faults`) | overloaded from the start: 92 completed |
-| 12 | 22 | period 40 ms, reports every 8 ms (not kept) | 90, 120, 150, 180, 360; one hot, 5 | worst second's p99.99 3.1, 4.1 and 4.7; 0.3% refused at 180; 241 completed of 360 (`ramp_22_groups`) |
+## Scaling
 
-The scenario files are in `scenarios/cluster/`. Runs 1 to 5 and 12 passed the six invariants that a client can check; the history
-of runs 2 to 4 covers only the first second, and that of run 12 five. Runs 6 to 9 were stopped before their checks.
+Steps of 8 s on eb0ae72, in thousands of trades per second, each with its p99.99.
 
-**Scaling.** Three groups met the contract at 40,000 and nine at 80,000, the highest rate offered to them, each for 6 s. That is
-at least 67% of linear; the target is 80%. A trade touches 2.0 of 3 groups but 2.6 of 9 by calculation, which alone gives 78%.
-Twenty-two groups met the contract at no rate tried, from 90,000 up. No cluster was sized for 360,000.
+| groups | within the contract | first step outside | per group |
+| --- | --- | --- | --- |
+| 3 | 60: 1.45, 75: 1.63, 90: 2.17, **105**: 1.92 | 120: 3.12 | 35.0 |
+| 6 | 120: 1.44, 145: 1.66, 170: 1.47, **195**: 1.93 | 220: refusals | 32.5 |
+| 12 | 210: 1.56, 250: 1.73, 280: 1.53, 310: 1.72, **335**: 1.82 | 360: refusals after 6 s | 27.9 |
 
-**Run 10** used 660 server cores and made 109 million trades. The history
-covers the first minute, 11.5 million calls, and is strictly serializable. Money, balances and item owners were exact over the whole
-run. **The receipts were not verified**, and the report counts that as a failed invariant: the final read sent batches of 500 keys
-across all groups, every participant receives a whole request, and the overloaded cluster refused a batch for 90 s. The read now
-batches by pair of groups; in run 12 it took 3 s for 5.8 million trades, against over 100 s for the 11.5 million of run 11.
+That is 93% of linear from 3 to 6 groups and 86% from 6 to 12; the target is 80% from 6 up. The steps are 7 to 14% apart, so the
+margin is within the resolution, and 8 s do not show a sustainable rate. Twenty-four groups were not run.
 
-**Run 11** paused one of ten nodes for 300 ms every 2 s from 26 s on, and killed one region's servers at 51 s. It says little about
-the pauses, because about half the trades were refused before the first. Run 10's final read overlapped its first 20 s; why the
-overload then lasted is unknown. After the region's loss the other four completed about 140,000 of their 144,000 trades per second,
-with medians of 1.6 to 2.1. All six invariants passed on the full history of 12.6 million calls.
+## Overload
 
-## What helped
+| build | load | result |
+| --- | --- | --- |
+| before the evaluator's repair | 330,000 for 3 s amid 180,000 | collapse, with no recovery in 15 s |
+| after it | the same | none late, maximum 2.22 |
+| eb0ae72 | 360,000 for 60 s | refusals from the second second on; 132,000 completed per second |
+| d11b076 | 360,000 for 30 s | 216,000 completed per second; late trades from the second second on |
+| eb0ae72 | 700,000 for 3 s amid 180,000 | most trades failed for 11 s after the burst; 25 s after it, 3% were still late |
+| d11b076 | the same | the median was back at 1.64 within 1 s, but 6 to 70% of each second's trades were late for the remaining 25 s |
+@BURST@
 
-- **BBR** was the hosts' default. Every 10 s it limits a connection to 4 packets in flight, and a link with a frame every few
-  milliseconds then stalls for up to a round trip. Runs 3 and 4 differ mainly in this; run 4 also had a newer build. The first guess, stolen CPU, was wrong for
-  these runs; `ss -ti` showed a window of 4. Peer sockets now replace BBR. Run 4 also changed the system's default, so the socket
-  option was not measured by itself.
-- **False losses.** Host stalls looked like retransmissions, so nodes sent every frame twice on many connections. A stall now counts
-  only if the kernel saw packets out of order. Run 7 had 240 sockets per node, the minimum for 120 nodes. Not tested with real loss.
-- **Aligned stamps.** All coordinators aim at multiples of a period that grows with the cluster, so a group votes, syncs and reports
-  once per period. Remote results travel with the stamps, and reports are paced. Runs 1 and 2 measure this together with the above.
-- **Hedging.** Among 20 nodes one is always silent for 15 ms, and each such silence repeated 200 ms of its calls. A threshold that
-  grows with the endpoints cut duplicates from 5,000 to 47,000 per second and region (run 8) to under 300 before the collapse (run 9).
-- **Socket calls beside the loop** lowered its median utilization from 0.41 to 0.25 at 90,000, for about 0.3 more cores.
-
-## What did not
-
-- Bounding what a replica shares with the evaluator, and resending only without progress, kept the evaluator's loop from staying
-  saturated but not the cluster from collapsing (run 9, with a bound of 1,024; it is now 4,096, which was not run with two hot accounts).
-- Longer intervals (run 12) refused less than run 10, but over 8 s on a new cluster that is within the noise.
-- Selecting machines removes the worst only for some minutes.
-
-## What remains
-
-- A replica that is slow but not silent delays its whole region, because its reports are pulled from elsewhere only after 150 ms
-  plus a round trip. With 110 servers there is nearly always one.
-- The evaluator is one event loop per region. Hot accounts that trade with each other, or a skew of 0.7, exceed it at 180,000
-  trades/s on these machines, and the backlog then sustains itself.
-- Frames still grow with the cluster. Relaying attempts through one node per region would remove most wide-area frames.
-- A request with many keys is copied whole to every participant.
+Above its capacity the cluster completes less than at it, because a lagging replica causes more work. Comparing the first 360,000 run with the
+10-minute run, per completed trade: 1,174 µs against 447, 1.16 report pulls against 0.0004, and 0.85 duplicate attempts against 0.02.
+d11b076 no longer defers the attempts of a backlog that still advances.
 
 ## Faults
 
-Three groups at 8,000 trades/s (`faults`). All six client-side invariants passed in each run.
+At 180,000 trades/s for 80 s: from 10 s, ten nodes in turn pause for 300 ms, one every 2 s; one node is killed at 32 s and started at 37 s;
+a whole region is killed at 45 s and started at 55 s. That region's own clients get no result meanwhile.
 
-| servers | faults | calls checked | latency |
-| --- | --- | --- | --- |
-| 15 of 4 cores, with BBR, an earlier build, 190 s | power loss of one node, of two regions' servers and of all; a 2:3 partition; a destroyed and replaced node | 1,659,444 | p99.99 4.8 in the last 15 s; the two restarted regions refused requests for 12 s more |
-| 15 of 6 cores, e98fcaf, 190 s | the same, but the power loss of all came just after the load, during the final read | 1,660,082 | refusals ended 4 s after the two regions' restart; p99.99 3.5 in the last 15 s |
-| 15 of 6 cores, fdce0f8, 50 s | power loss of all for 5 s, under load | 471,344 | refusals ended 5 s after the restart; p99.99 2.43 in the last 10 s |
+| build | p99.99, 0 to 44 s | p99.99 of the survivors, 47 to 55 s | late trades of the survivors | refused | the node caught up at | the region at |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7e334c2 | 2.54 | not evaluated | 61,419 | 10,096 | 50 s | 78 s |
+| f9ac118 | 2.23 | 3.22 | 121,289 | 10,459 | 50 s | 72 s |
+| eb172f1 | 2.34 | 2.84 | 509,879 | 192,716 | not by 61 s | not by 80 s |
+@FAULT@
 
-In the second run the tail stayed near 3.5 from the replaced node's start until the end; the cause was not found.
+- The run on eb172f1 passed all eight invariants, on the full history of 15,171,982 calls.
+- **The region's return is worse than its loss.** Most of the survivors' late trades follow it, and some get no result. On 7e334c2 and f9ac118
+  the largest cause of a late result was the headroom, which averaged 370 to 400 ms for those trades instead of 105.
+- **Taking effects instead of executing the own log** (3ef2783, in eb172f1) was meant to shorten catch-up, but the lag kept growing. 6110769 reverts it.
+- Before the [start-up fix](roles.md#what-went-wrong), killed nodes did not return during the run. With a region down, the survivors then fell 1 to 2 s behind.
 
-## Memory and idle cost
+**Power loss** of all 60 servers at 180,000 trades/s, on eb2c523, dropping unsynced writes: all eight invariants hold, on the full history of
+9,413,926 calls. The servers were started again within 3 s. Counted from the loss, results resumed after 12 s and the last late trade came after 18 s.
 
-There is no 30-minute result. One group of 4-core servers with a budget of 1,024 MiB, at 6,000 trades/s on 68c011a, stopped
-committing for good after 240 s, with 529 MB of state and as much compaction debt. That fits the blocked flushes that 248e368 fixed,
-although no stack was saved. On fdce0f8 at 9,000 trades/s it passed that point without a refusal and was ended after 230 s and
-2.1 million trades. Peak resident memory was 882 to 972 MiB, and still rose slowly on two of the five.
+## Lessons of the single event loop
 
-An idle node among 110 sends about 400 frames per second and uses 0.09 cores (median of 22, at most 0.18); among 60 it also used
-0.09 cores, and 53 MiB. After a load it has 222 sockets, two per peer.
+Before the [roles](roles.md), on servers of 6 cores and mostly with Zipf 0.5, nine groups met the contract at 80,000 trades/s for 6 s. Twenty-two
+completed 174,000 per second for 10 minutes, but refused 2.8%. Two hot accounts collapsed 23 groups at 180,000.
+
+- **BBR** was the hosts' default. Every 10 s it limits a connection to 4 packets in flight, and a link with a frame every few
+  milliseconds then stalls for up to a round trip. With CUBIC and a newer build, p99.99 fell from 4.4 to 1.71. The first guess, stolen CPU,
+  was wrong; `ss -ti` showed a window of 4. Peer sockets now replace BBR. All later runs also changed the system's default and disabled
+  slow start after idle, so the socket option was not measured by itself.
+- **False losses.** Host stalls looked like retransmissions, so nodes sent every frame twice, on 1,473 sockets each. A stall now counts
+  only if the kernel saw packets out of order. Some links [still get copies](grid-or-direct.md#measurement).
+- **Hedging.** Among 20 nodes one is always silent for 15 ms, and each such silence repeated 200 ms of its calls: up to 30% of all attempts.
+- **A slow replica** delayed its whole region, and among 110 servers there was nearly always one. Selecting machines helped only for minutes.
+- **Frames grew with the cluster,** and the tunnel saturated at about 9,000 per second. See [grid routing](grid-or-direct.md).
+- **The final read** sent batches of 500 keys across all groups, which an overloaded cluster refused for 90 s. By pair of groups it took 3 s for 5.8 million trades.
