@@ -3,6 +3,7 @@ package execution
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -16,6 +17,10 @@ import (
 // writes join the next batch, and its effects replace it in that space. A restart queues the
 // pending attempts before any other.
 
+// minDeferredStall is how long the oldest unresolved slot, deferred or not, must have stood
+// still before any is deferred.
+const minDeferredStall = 400 * time.Millisecond
+
 // getMaxResolvedSize is the memory of resolved tasks from which a full backlog defers the rest.
 func (e *Executor) getMaxResolvedSize() int { return e.getMaxBacklogSize() / 4 }
 
@@ -27,7 +32,14 @@ func (e *Executor) findDeferrableSlot() (through state.Slot) {
 	if e.executed == e.delivered {
 		return 0
 	}
-	isFull := e.isFull() && e.resolvedSize > e.getMaxResolvedSize() && e.writer.outstanding == nil && e.writer.next == nil
+	// A backlog that advances needs backpressure. Deferring it would multiply its cost.
+	if stalledAt := e.oldestSince + min(minDeferredStall, e.tuning.DeferDelay); e.context.Now < stalledAt {
+		e.context.WakeAt(stalledAt)
+		return 0
+	}
+	// A batch without tasks frees no memory, and may wait for idleWriteInterval.
+	isFreeingMemory := e.writer.outstanding != nil || e.writer.next != nil && e.writer.next.size > 0
+	isFull := e.isFull() && e.resolvedSize > e.getMaxResolvedSize() && !isFreeingMemory
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
 			return s.slot - 1
