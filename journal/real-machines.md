@@ -3,8 +3,8 @@
 ## Problem
 
 The goal is 180,000 trades/s for 10 minutes within the contract (p99.99 ratio at most 2.5, no refusals) on separate machines, then
-with pauses and a lost region, then 360,000. **The first is met, in one run. A region's loss and return, 360,000 and the recovery
-from a large burst are missed.**
+with pauses and a lost region, then 360,000. **The first is met, in one run. The contract with faults and
+at 360,000 is missed.**
 
 ## Setup
 
@@ -24,7 +24,8 @@ Only the runs that say so checked the invariants.
 | --- | --- | --- |
 | 34103e0 | `mission.toml`: 180,000 for 10 minutes | **p99.99 1.65**, median 1.24, maximum 2.60; 56 of 109,219,381 trades late, none refused; 447 µs and 1.72 frames per trade; peak RSS 1,646 MiB |
 | 6110769 | 180,000 for 30 s, with the default budget of 1,024 MiB | p99.99 1.66, none late; peak RSS 755 MiB |
-@BUDGET@
+| 0a31e29 | the same with 8,192 MiB | p99.99 1.57, none late; peak RSS 2,889 MiB; 463 µs per trade against 405 |
+| an earlier one | a ramp with 8,192 MiB | collapse at 135,000; first-touch page faults are an unconfirmed suspect |
 
 In the 10-minute run, the history of the first minute (11.5 million calls) is strictly serializable, and the other seven invariants hold over the whole run.
 Of its late trades, 53 were re-stamped and 3 hedged. It was not repeated, on other machines or on a later build. On another set of 60
@@ -49,15 +50,16 @@ margin is within the resolution, and 8 s do not show a sustainable rate. Twenty-
 | --- | --- | --- |
 | before the evaluator's repair | 330,000 for 3 s amid 180,000 | collapse, with no recovery in 15 s |
 | after it | the same | none late, maximum 2.22 |
-| eb0ae72 | 360,000 for 60 s | refusals from the second second on; 132,000 completed per second |
-| d11b076 | 360,000 for 30 s | 216,000 completed per second; late trades from the second second on |
+| eb0ae72 | 360,000 for 60 s | collapse after 1 s; 132,000 completed per second |
+| d11b076 | 360,000 for 30 s | collapse after 2 s; 216,000 completed per second |
 | eb0ae72 | 700,000 for 3 s amid 180,000 | most trades failed for 11 s after the burst; 25 s after it, 3% were still late |
 | d11b076 | the same | the median was back at 1.64 within 1 s, but 6 to 70% of each second's trades were late for the remaining 25 s |
-@BURST@
+| 0a31e29 | the same | **no late trade from 2 s after the burst**; p99.99 1.78 from 3 s after it |
 
 Above its capacity the cluster completes less than at it, because a lagging replica causes more work. Comparing the first 360,000 run with the
 10-minute run, per completed trade: 1,174 µs against 447, 1.16 report pulls against 0.0004, and 0.85 duplicate attempts against 0.02.
-d11b076 no longer defers the attempts of a backlog that still advances.
+d11b076 no longer defers the attempts of a backlog that still advances, and in 0a31e29 a lagging replica no longer keeps whole frames
+alive. Other changes lie between these builds, so neither gain is isolated. 360,000 was not run on 0a31e29.
 
 ## Faults
 
@@ -69,12 +71,13 @@ a whole region is killed at 45 s and started at 55 s. That region's own clients 
 | 7e334c2 | 2.54 | not evaluated | 61,419 | 10,096 | 50 s | 78 s |
 | f9ac118 | 2.23 | 3.22 | 121,289 | 10,459 | 50 s | 72 s |
 | eb172f1 | 2.34 | 2.84 | 509,879 | 192,716 | not by 61 s | not by 80 s |
-@FAULT@
+| 0a31e29 | 2.60 | 3.14 | 135,430 | 84,043 | 50 s | 71 s |
 
 - The run on eb172f1 passed all eight invariants, on the full history of 15,171,982 calls.
 - **The region's return is worse than its loss.** Most of the survivors' late trades follow it, and some get no result. On 7e334c2 and f9ac118
   the largest cause of a late result was the headroom, which averaged 370 to 400 ms for those trades instead of 105.
-- **Taking effects instead of executing the own log** (3ef2783, in eb172f1) was meant to shorten catch-up, but the lag kept growing. 6110769 reverts it.
+- A second, smaller episode of late and failed trades comes about 20 s after the region's restart, around the end of its catch-up. Its cause is unknown.
+- **Taking effects instead of executing the own log** (3ef2783, in eb172f1) was meant to shorten catch-up, but the lag kept growing. 6110769 reverts it, which restored the earlier times.
 - Before the [start-up fix](roles.md#what-went-wrong), killed nodes did not return during the run. With a region down, the survivors then fell 1 to 2 s behind.
 
 **Power loss** of all 60 servers at 180,000 trades/s, on eb2c523, dropping unsynced writes: all eight invariants hold, on the full history of

@@ -133,6 +133,9 @@ requests of the cycle. With it the early release of a read gives a cycle in 15 o
 
 Seeds 20,000 to 32,405 passed on 1f865af, and 40,000 to 49,158 on f6b23c5. So did 3,234 seeds with tiny bounds overlaid (50-byte messages, 300-byte frames, 12-byte "large" values).
 
+Seeds 500,000 to 600,029 on 0a31e29 gave no safety failure and two stalls, whose causes are unknown: 549824 and 584693 did not commit
+in time although a quorum was up.
+
 ## Scale
 
 The figures are in `docs/simulator.md`. They were taken at 1f865af. With a full mesh, a loaded node of 1,000 had 969 peers and sent 12,515 frames and 1,174 kB a second.
