@@ -133,8 +133,15 @@ requests of the cycle. With it the early release of a read gives a cycle in 15 o
 
 Seeds 20,000 to 32,405 passed on 1f865af, and 40,000 to 49,158 on f6b23c5. So did 3,234 seeds with tiny bounds overlaid (50-byte messages, 300-byte frames, 12-byte "large" values).
 
-Seeds 500,000 to 600,029 on 0a31e29 gave no safety failure and two stalls, whose causes are unknown: 549824 and 584693 did not commit
-in time although a quorum was up.
+Seeds 500,000 to 600,029 on 0a31e29 gave no safety failure and two stalls:
+
+- **584693, fixed.** With one of three regions down, the only peer was 116 ms away and counted as an outlier, so every stamp was too early for it.
+  A region is now an outlier only if a majority remains without it.
+- **549824, open.** One replica of three still had an attempt deferred that the other two had durably resolved, so the other group deleted its report.
+  Those two then lost their disks 0.5 s apart. The first had finished rebuilding by then, because that requires its slots to be applied, not
+  resolved. The attempt's effects were thus lost, and its partitions stay blocked. The simulator deletes records at once; a server keeps them for its
+  retention, which the attempt would have to outlast on that replica. The remedy is to count a replica as rebuilding until it has resolved what a
+  majority had. It must not require more, or no replica could finish while another group is down.
 
 ## Scale
 

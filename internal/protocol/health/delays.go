@@ -14,7 +14,7 @@ const (
 	// A margin is at most a third of the longest delay or maxLocalMargin, whichever is more.
 	maxLocalMargin = 10 * time.Millisecond
 	// A region that is outlierFactor times as far as a fast quorum, plus outlierMargin,
-	// does not delay the stamps; it is outvoted instead.
+	// does not delay the stamps; it is outvoted instead, if a majority remains without it.
 	outlierFactor = 2
 	outlierMargin = 100 * time.Millisecond
 
@@ -28,7 +28,7 @@ const (
 func (m *Monitor) updateDelays(view *protocol.View) {
 	c := m.context
 	var delays, jitters [topology.MaxRegionCount]time.Duration
-	nearest := make([]int, 0, len(m.column))
+	nearest, unreachableCount := make([]int, 0, len(m.column)), 0
 	for region := range m.column {
 		m.delays[region].updateEstimate()
 		view.RoundTrips[region] = cmp.Or(m.findRoundTrip(region), view.RoundTrips[region])
@@ -41,11 +41,13 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 			delays[region], jitters[region] = peer.heartbeat.Delay, peer.heartbeat.Jitter
 		case m.isRegionReachable(view, region):
 			delays[region], jitters[region] = view.RoundTrips[region]/2, view.RoundTrips[region]/32
+		default:
+			unreachableCount++
 		}
 	}
 	slices.SortStableFunc(nearest, func(a, b int) int { return cmp.Compare(view.RoundTrips[a], view.RoundTrips[b]) })
 	sorted := slices.Sorted(slices.Values(delays[:len(m.column)]))
-	if last := len(sorted) - 1; last > 0 && sorted[last] > outlierFactor*max(sorted[last-1], 0)+outlierMargin {
+	if last := len(sorted) - 1; last-unreachableCount > len(sorted)/2 && sorted[last] > outlierFactor*max(sorted[last-1], 0)+outlierMargin {
 		sorted = sorted[:last]
 	}
 	longest := max(sorted[len(sorted)-1], 0)

@@ -106,3 +106,16 @@ func TestLastDelayOfASilentRegionIsIgnored(t *testing.T) {
 	g.RunFor(silenceTime)
 	requireHeadroom(t, g, n, 0, 1, 2)
 }
+
+func TestOutlyingRegionThatTheMajorityNeedsDelaysTheStamps(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 2)
+	addDelay(g, func(fromRegion, toRegion int) time.Duration {
+		return 500 * time.Millisecond * time.Duration(max(fromRegion, toRegion)/4)
+	})
+	g.RunFor(10 * time.Second)
+	for _, other := range g.Nodes {
+		other.IsPaused = other.Region == 2 || other.Region == 3
+	}
+	g.RunFor(2 * silenceTime)
+	require.Greater(t, g.GetNode(0, 1).View.Headroom, 500*time.Millisecond)
+}
