@@ -147,3 +147,49 @@ group with the default budget. And a store is durable only every 4 s: after a cr
 and needs the lost group's reports for them. At tens of thousands of trades per second and group, that alone can exceed the first limit.
 
 Not covered: power loss (a killed process keeps its unsynced writes), clock faults, disk errors, packet loss, TLS, latency and memory use.
+
+## Review of the tests that changed with the redesign
+
+A review of 0a31e29, independent of the changes. Five of the eight are weaker than what they replaced, and one is not comparable.
+
+| test and commit | change | verdict |
+| --- | --- | --- |
+| `scenarios/extra/disk_bound.toml`, fdce7e0 | The share of trades that must complete fell from 0.1 to 0.025 after a run failed. | **Weaker**, by a factor of four. 45f870d restored 0.1, which the scenario misses. |
+| `TestExecutionMatchesSerialModel`, cd67857 and 224d3a2 | A result is no longer required for deferred attempts, large results, or batches that ask only one region. | **Weaker** for the delivery of results. |
+| Simulator seeds, d829ea3 | 120 s instead of 30 s for progress, once any replica has had 16 KiB queues. | **Weaker** for progress; the safety checks do not depend on it. |
+| `TestLargeReadsWaitForRoomInTheBacklog`, d2307fa | Each request also deletes the key that it reads. | As strict for writes, **weaker** for read-only requests. |
+| `TestInvariantsHoldThroughEveryEventKind`, 04c121e | A second `server started` in the log replaces `generation_changes > 0`. | **Slightly weaker**: it shows that the process started again, but no longer that its group changed generation. |
+| `TestHabituallyLateCoordinatorAddsMargin`, 084f2c4 | The network role stalls for 25 ms in every 100, under added load. Before, the whole process was throttled. | Not comparable: the same limits under another fault. It fails without the margin from lateness. |
+| `TestHotAccountsKeepLatencyWhenEvaluatorsPause`, 084f2c4 and de46585 | The evaluators need not all be in group 3, and the median is limited to 1.17. | Stricter. It pauses all five evaluators, of which four are in group 3, and fails without the choice of an evaluator. |
+| `TestCloseDelayShortensStampsOfCentralRegion`, 084f2c4 | The limit on the median fell from 1.05 to 1.0. | Stricter. The median is 0.95, and 1.03 without the close delay. |
+
+- **The disk-bound scenario.** The limit followed a regression: 33% of trades completed in one version and 5% in the next, as
+  [memory](memory.md) records. The basis of fdce7e0, "the same share of admission as reads", was not checked, because nothing compared the two
+  shares. The check for reads also fell from 0.1 to 0.025 (27593d5), after c649384 had halved the data and lowered the calm rate from 20 to 5.
+  That agrees with its basis, twice the calm rate, but also requires a quarter of the completions.
+- **The serial model.** The old test required a result for every included attempt. In the 400 default seeds the new one requires 28,247 of
+  66,133, or 43%. Of the others, 4,240 get none: 2,701 deferred, 1,532 that ask one region, and 7 large. The design permits that, because a
+  coordinator pulls the result and then stamps a new attempt, but this test checks neither step. It still compares every result that is
+  sent with the model, except that any read which asks one region may be reported as excluded. It also has more faults and a leak check.
+- **The simulator's timeout.** The old simulator had no queues below 64 KiB, so some allowance is reasonable. But it applies to 197 of the 600
+  default seeds, to every later step and node, and also after that replica has restarted with larger queues. With 30 s all 600 pass, so it hides
+  nothing in the default seeds today.
+- **Large reads.** The old test was wrong for the new code: it summed all bytes ever loaded, 40 MiB, while the backlog now holds 1.1 MiB of them
+  at the end. The new test fails if the throttle is disabled. But no case replaced the read-only one: with `releaseReadData` disabled, all short tests of
+  the package pass. `TestReadsThatAreGrantedAtOnceStayWithinTheBacklog` and `faulttest.TestLargeReadsStayWithinMemoryBudget` still bound the memory of reads.
+
+Two more tests changed before 45f870d, each with an intended change of behavior:
+
+- `TestUnstampedCallIsHedgedToTheStandby` (95baf50) expects the hedge between 8 and 20 ms instead of after 20 ms, and is as strict.
+  `TestBriefSilencesAmongManyNodesCauseFewHedges` fails if the early hedge is unconditional.
+- `TestReplicaThatHasJustStartedReportsAnOverloadOnlyIfItHearsAllOthers` (e21cf1e) now gives one replica no lag, and is as strict for that case.
+  Its old case has the opposite expectation in a new test: a replica that has just started reports a lag that a majority shares.
+
+## Repeats after the last fixes
+
+The driver, checker and 39 rounds of faults of "After the redesign of the node", on a shared host. Every run is listed. The list "Not covered" still applies.
+
+| commit | Go client of the driver | transactions | result |
+| --- | --- | --- | --- |
+| 0a31e29 | as in the earlier runs | 596,333 | No violation or stall |
+| 45f870d | rebuilt, with the earlier hedges | 663,296 | No violation or stall |
