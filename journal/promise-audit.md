@@ -158,7 +158,7 @@ A review of 0a31e29, independent of the changes. Five of the eight are weaker th
 | `TestExecutionMatchesSerialModel`, cd67857 and 224d3a2 | A result is no longer required for deferred attempts, large results, or batches that ask only one region. | **Weaker** for the delivery of results. |
 | Simulator seeds, d829ea3 | 120 s instead of 30 s for progress, once any replica has had 16 KiB queues. | **Weaker** for progress; the safety checks do not depend on it. |
 | `TestLargeReadsWaitForRoomInTheBacklog`, d2307fa | Each request also deletes the key that it reads. | As strict for writes, **weaker** for read-only requests. |
-| `TestInvariantsHoldThroughEveryEventKind`, 04c121e | A second `server started` in the log replaces `generation_changes > 0`. | **Slightly weaker**: it shows that the process started again, but no longer that its group changed generation. |
+| `TestInvariantsHoldThroughEveryEventKind`, 04c121e | A second `server started` in the log replaces `generation_changes > 0`. | **Slightly weaker**: it shows that the process started again, but no longer that its group changed generation. Since corrected: the test reads a peer's `generation_changes` before the load and after the final checks. |
 | `TestHabituallyLateCoordinatorAddsMargin`, 084f2c4 | The network role stalls for 25 ms in every 100, under added load. Before, the whole process was throttled. | Not comparable: the same limits under another fault. It fails without the margin from lateness. |
 | `TestHotAccountsKeepLatencyWhenEvaluatorsPause`, 084f2c4 and de46585 | The evaluators need not all be in group 3, and the median is limited to 1.17. | Stricter. It pauses all five evaluators, of which four are in group 3, and fails without the choice of an evaluator. |
 | `TestCloseDelayShortensStampsOfCentralRegion`, 084f2c4 | The limit on the median fell from 1.05 to 1.0. | Stricter. The median is 0.95, and 1.03 without the close delay. |

@@ -1,15 +1,17 @@
 package emulated
 
 import (
+	"context"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/bench"
+	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/history"
 )
@@ -90,26 +92,53 @@ at_s = 3
 targets = ["r1n1"]
 `
 
+// generationObserver reads the generation changes of r0n0, which never restarts, before the load and after it.
+type generationObserver struct {
+	*cluster
+	t                        *testing.T
+	initialCount, finalCount uint64
+}
+
+func (o *generationObserver) readChangeCount(ctx context.Context) uint64 {
+	c, err := admin.DialCluster(admin.ListMembers(o.processes.GetConfig())[:1], nil)
+	require.NoError(o.t, err)
+	defer c.Close()
+	statuses, err := c.GetStatuses(ctx)
+	require.NoError(o.t, err)
+	return statuses[0].Counters["generation_changes"]
+}
+
+func (o *generationObserver) PrepareLoad(ctx context.Context) error {
+	o.initialCount = o.readChangeCount(ctx)
+	return o.cluster.PrepareLoad(ctx)
+}
+
+func (o *generationObserver) CompareReplicas(ctx context.Context, findings *audit.Findings) {
+	o.cluster.CompareReplicas(ctx, findings)
+	o.finalCount = o.readChangeCount(ctx)
+}
+
 func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	text, err := os.ReadFile("../testdata/small.toml")
 	require.NoError(t, err)
 	description, err := scenario.Parse(append(text, everyEvent...))
 	require.NoError(t, err)
 	progress, historyPath := bench.NewProgress(t.Output()), filepath.Join(t.TempDir(), "history")
-	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), DataDirectory: t.TempDir(), Progress: progress}
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
 	launcher.Profile = bench.ProfileOptions{Directory: t.TempDir(), Servers: []string{"r0n1"}}
-	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, HistoryPath: historyPath, Progress: progress})
+	observer := &generationObserver{t: t}
+	startCluster := func(ctx context.Context, seed uint64, reportExit func(error)) (bench.Cluster, error) {
+		started, err := launcher.StartCluster(ctx, seed, reportExit)
+		observer.cluster, _ = started.(*cluster)
+		return observer, err
+	}
+	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: startCluster, HistoryPath: historyPath, Progress: progress})
 	require.NoError(t, err)
 	require.NoError(t, result.WriteText(t.Output()))
 	require.True(t, result.InvariantsOK)
 	require.Greater(t, result.Trades.CommittedCount, int64(100))
-	// The counters end with the measurement, which a restart on a slow disk may outlast.
-	logs, err := filepath.Glob(filepath.Join(launcher.DataDirectory, "*", "r2n0.log"))
-	require.NoError(t, err)
-	require.Len(t, logs, 1)
-	log, err := os.ReadFile(logs[0])
-	require.NoError(t, err)
-	require.Greater(t, strings.Count(string(log), `"msg":"server started"`), 1, "the events restarted a process")
+	// The report's counters end with the measurement, which a restart on a slow disk may outlast.
+	require.Greater(t, observer.finalCount, observer.initialCount, "the events restarted a process")
 	require.Positive(t, result.ServerCounters["attempts_stamped"])
 	require.Positive(t, *result.ServerCPUPerTrade)
 	require.Len(t, result.Servers, 6)
