@@ -193,3 +193,4 @@ The driver, checker and 39 rounds of faults of "After the redesign of the node",
 | --- | --- | --- | --- |
 | 0a31e29 | as in the earlier runs | 596,333 | No violation or stall |
 | 45f870d | rebuilt, with the earlier hedges | 663,296 | No violation or stall |
+| 4f05bc6 | the same build | 658,265 | No violation or stall |
