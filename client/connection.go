@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/server/api/apicodec"
@@ -55,7 +56,7 @@ func (c *Client) runConnection(e *endpoint) error {
 	}()
 
 	timeout := time.AfterFunc(connectionTimeout, func() { disconnect(errConnectionTimeout) })
-	stream, header, err := openStream(ctx, channel)
+	stream, header, err := openStream(metadata.NewOutgoingContext(ctx, metadata.New(c.options.Metadata)), channel)
 	timeout.Stop()
 	if err == nil {
 		c.mutex.Lock()

@@ -28,6 +28,8 @@ type Options struct {
 	TLS *tls.Config
 	// Dialer opens the connection to an address; nil selects TCP.
 	Dialer func(ctx context.Context, address string) (net.Conn, error)
+	// Metadata is sent as gRPC metadata on every stream.
+	Metadata map[string]string
 	// Clock is the local clock; nil selects time.Now. Only differences between
 	// its readings are used, so its offset is irrelevant.
 	Clock func() time.Time

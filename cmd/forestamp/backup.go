@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/tools/importer"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -52,7 +53,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Verify a backup and load it into a new, empty cluster",
 		Long: `Verify a backup's checksums and load it into a new, empty cluster, which may have any
-number of regions and groups. Keep clients away from the cluster until the command
+number of regions and groups. The cluster refuses clients until the command
 succeeds. After an interruption, the same command resumes it.
 
 Every node must be running. From then on the cluster answers EXPIRED to the request
@@ -105,12 +106,22 @@ func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, m
 	if cluster.TLS, err = flags.loadTLSConfig(); err != nil {
 		return err
 	}
-	if !checkpoint.IsResumed {
-		if err := cluster.CheckEmpty(command.Context()); err != nil {
+	restore, err := cluster.BeginRestore(command.Context(), manifest)
+	if err != nil {
+		return err
+	}
+	defer restore.Close()
+	if restore.IsLoaded() {
+		if err := restore.Finish(command.Context()); err != nil {
 			return err
 		}
+		command.Println("All records were already loaded; the restore is now complete.")
+		return checkpoint.RemoveFile()
 	}
-	lead, err := cluster.ExpireOldRequests(command.Context(), manifest, maxIDLead)
+	if !restore.IsResumed {
+		checkpoint.Position = importer.Position{} // The cluster is empty, whatever the file says.
+	}
+	lead, err := restore.ExpireOldRequests(command.Context(), maxIDLead)
 	if err != nil {
 		return err
 	}
@@ -125,5 +136,11 @@ func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, m
 		return err
 	}
 	defer reader.Close()
-	return flags.loadRecords(command, status, reader, checkpoint, bar)
+	if err := flags.loadRecords(command, status, reader, checkpoint, bar, restore.GetMetadata()); err != nil {
+		return err
+	}
+	if err := restore.Finish(command.Context()); err != nil {
+		return fmt.Errorf("all records are loaded, but the cluster still refuses clients; run the same command again: %w", err)
+	}
+	return checkpoint.RemoveFile()
 }

@@ -45,7 +45,10 @@ atomic. After a bad line or an interruption, the same command resumes it.`,
 			return err
 		}
 		bar := newByteProgress(command, "importing", size)
-		return flags.loadRecords(command, cluster, importer.NewJSONLines(io.TeeReader(input, bar)), checkpoint, bar)
+		if err := flags.loadRecords(command, cluster, importer.NewJSONLines(io.TeeReader(input, bar)), checkpoint, bar, nil); err != nil {
+			return err
+		}
+		return checkpoint.RemoveFile()
 	}
 	return command
 }

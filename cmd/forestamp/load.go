@@ -74,8 +74,8 @@ func (f *loadFlags) openCheckpoint(command *cobra.Command) (*adminv1.ClusterStat
 	return cluster, checkpoint, err
 }
 
-func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, bar *progressbar.ProgressBar) error {
-	c, err := f.connectClient(command.Context(), client.Options{AttemptTimeout: loadAttemptTimeout, DisableHedging: true})
+func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, bar *progressbar.ProgressBar, metadata map[string]string) error {
+	c, err := f.connectClient(command.Context(), client.Options{AttemptTimeout: loadAttemptTimeout, DisableHedging: true, Metadata: metadata})
 	if err != nil {
 		return err
 	}

@@ -11,11 +11,15 @@ import (
 
 // Submit implements api.Backend.
 func (s *Server) Submit(calls []txn.Call) *txn.Error {
-	err := errNotRunning
-	if r := s.replica.Load(); r != nil {
+	s.callBarrier.addCalls(len(calls)) // Before the check, so that AdvanceRestore sees every call that passes it.
+	err := s.checkRestore(calls)
+	if r := s.replica.Load(); r == nil {
+		err = errNotRunning
+	} else if err == nil {
 		err = r.submitCalls(calls)
 	}
 	if err != nil {
+		s.callBarrier.removeCalls(len(calls))
 		s.metrics.errorCounts[err.Code].Add(float64(len(calls)))
 	}
 	return err

@@ -88,8 +88,12 @@ func (r *replica) deliverAnswers(answers *protocol.Answers) {
 	for i := range answers.Replies {
 		reply := &answers.Replies[i]
 		r.server.metrics.recordReply(reply, now-r.calls.removeCall(reply))
+		if reply.Err != nil && reply.Err.IsOutcomeUnknown() {
+			r.server.callBarrier.recordUnknownOutcome(now)
+		}
 		api.Complete(*reply)
 	}
+	r.server.callBarrier.removeCalls(len(answers.Replies))
 }
 
 // failCalls answers the calls of a coordinator that has stopped.
@@ -99,7 +103,10 @@ func (r *replica) failCalls() {
 	for _, call := range unstarted.calls {
 		api.Complete(txn.Reply{Token: call.Token, Err: errNotRunning})
 	}
-	for _, token := range r.calls.listTokens() {
+	tokens := r.calls.listTokens()
+	for _, token := range tokens {
 		api.Complete(txn.Reply{Token: token, Err: errDiscarded})
 	}
+	r.server.callBarrier.recordUnknownOutcome(r.server.clock.GetMonotonic())
+	r.server.callBarrier.removeCalls(len(unstarted.calls) + len(tokens))
 }

@@ -37,7 +37,7 @@ type membership struct {
 
 	contacted []bool // By NodeID: the node's identity is merged into this one. Guarded by mutex.
 	// isCurrent is set once that holds for a majority of some group. One of those
-	// replicas has lost no write, so identity then lacks no expired request.
+	// replicas has lost no write, so identity then lacks no expired request and no restore.
 	isCurrent atomic.Bool
 }
 
@@ -49,6 +49,7 @@ type encodedIdentity struct {
 // loadIdentity reads the stored identity, if any, and checks it against the cluster file.
 func (s *Server) loadIdentity() error {
 	s.membership.nonce, s.membership.known = rand.Uint64(), make(chan struct{})
+	s.callBarrier.startedAt = s.clock.GetMonotonic()
 	s.membership.contacted = make([]bool, s.layout.NodeCount())
 	s.recordContact(s.self)
 	data, err := s.storage.ReadIdentity()
@@ -148,7 +149,7 @@ func (s *Server) AdoptIdentity(identity *adminv1.Identity) error {
 	s.membership.mutex.Lock()
 	defer s.membership.mutex.Unlock()
 	if s.getClusterID() != "" {
-		return s.mergeExpiredRequests(identity.GetClusterId(), identity.GetExpiredRequests())
+		return s.mergeIdentity(identity)
 	}
 	if err := admin.CheckIdentity(identity, s.cluster.Load()); err != nil {
 		return err
@@ -184,22 +185,26 @@ func (s *Server) GetExpiredRequests() *adminv1.RequestSet {
 func (s *Server) ExpireRequests(clusterID string, requests *adminv1.RequestSet) error {
 	s.membership.mutex.Lock()
 	defer s.membership.mutex.Unlock()
-	return s.mergeExpiredRequests(clusterID, requests)
+	return s.mergeIdentity(&adminv1.Identity{ClusterId: clusterID, ExpiredRequests: requests})
 }
 
-func (s *Server) mergeExpiredRequests(clusterID string, requests *adminv1.RequestSet) error {
-	if id := s.getClusterID(); id == "" || clusterID != id {
-		return fmt.Errorf("cluster ID %q differs from %s, the cluster of node %s", clusterID, cmp.Or(id, "none"), s.getName(s.self))
+// mergeIdentity durably merges the mutable fields of other. The caller holds membership.mutex.
+func (s *Server) mergeIdentity(other *adminv1.Identity) error {
+	if id := s.getClusterID(); id == "" || other.GetClusterId() != id {
+		return fmt.Errorf("cluster ID %q differs from %s, the cluster of node %s", other.GetClusterId(), cmp.Or(id, "none"), s.getName(s.self))
 	}
-	if err := admin.CheckRequestSet(requests); err != nil || requests == nil {
+	if err := admin.CheckRequestSet(other.ExpiredRequests); err != nil {
 		return err
 	}
-	identity := proto.CloneOf(s.membership.identity.Load().Identity)
-	identity.ExpiredRequests = admin.MergeRequestSets(identity.ExpiredRequests, requests)
-	if proto.Equal(identity.ExpiredRequests, s.GetExpiredRequests()) {
+	current := s.membership.identity.Load().Identity
+	merged := proto.CloneOf(current)
+	if merged.Restore = admin.MergeRestores(current.Restore, other.Restore); other.ExpiredRequests != nil {
+		merged.ExpiredRequests = admin.MergeRequestSets(current.ExpiredRequests, other.ExpiredRequests)
+	}
+	if proto.Equal(merged, current) {
 		return nil
 	}
-	return s.storeIdentity(identity)
+	return s.storeIdentity(merged)
 }
 
 // recordContact notes that the identity of peer is merged into this node's.
@@ -222,7 +227,7 @@ func (s *Server) recordContact(peer topology.NodeID) {
 }
 
 // checkPeerIdentity accepts the handshake of a peer of the same cluster. A node
-// without an identity adopts the peer's, and any other its expired requests.
+// without an identity adopts the peer's, and any other merges it.
 func (s *Server) checkPeerIdentity(peer topology.NodeID, data []byte) error {
 	if len(data) == 0 {
 		return errPeerUninitialized
@@ -242,6 +247,11 @@ func (s *Server) checkPeerIdentity(peer topology.NodeID, data []byte) error {
 	return nil
 }
 
+// isFirstProcess reports whether this process took part in init. The node must have an identity.
+func (s *Server) isFirstProcess() bool {
+	return s.membership.identity.Load().Nonces[s.self] == s.membership.nonce
+}
+
 // waitForIdentity asks the peers in turn, this node's group first, until the
 // node has an identity from them or from init. It returns whether the log is
 // trusted, which means that this process took part in init.
@@ -253,7 +263,7 @@ func (s *Server) waitForIdentity(ctx context.Context) (trusted bool, err error) 
 	for {
 		select {
 		case <-s.membership.known:
-			return s.membership.identity.Load().Nonces[s.self] == s.membership.nonce, nil
+			return s.isFirstProcess(), nil
 		case <-ctx.Done():
 			return false, ctx.Err()
 		case <-time.After(probeInterval):

@@ -70,6 +70,7 @@ type Server struct {
 	listeners   *listeners
 	metrics     *metrics
 	membership  membership
+	callBarrier callBarrier
 
 	replica           atomic.Pointer[replica] // Nil until the node has an identity.
 	published         atomic.Pointer[publishedStatus]

@@ -2,6 +2,9 @@ package txn
 
 import "time"
 
+// RestoreIDHeader is the gRPC metadata key that sets Call.RestoreID for all calls of an RPC.
+const RestoreIDHeader = "forestamp-restore-id"
+
 // Call is one submission of a request to a coordinator.
 type Call struct {
 	// Token is opaque to the coordinator and returned in the Reply.
@@ -15,6 +18,8 @@ type Call struct {
 	Hedge bool
 	// Timeout bounds the time until the Reply; 0 selects a default.
 	Timeout time.Duration
+	// RestoreID names the restore that the call belongs to, and is empty for a client's call.
+	RestoreID string
 }
 
 // Stamp states that an attempt of a Call has left its coordinator. A Call has one

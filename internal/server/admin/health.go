@@ -15,6 +15,7 @@ const (
 	StateDraining      = "draining"
 	StateRebuilding    = "rebuilding"
 	StateLagging       = "lagging"
+	StateRestoring     = "restoring"
 	StateUnavailable   = "unavailable"
 	StateHealthy       = "healthy"
 )
@@ -37,6 +38,8 @@ func GetState(status *adminv1.NodeStatus) string {
 		return StateRebuilding
 	case status.DecisionLagMs+status.ExecutionLagMs > maxLagMilliseconds:
 		return StateLagging
+	case IsRestoring(status.Restore) && status.Voting:
+		return StateRestoring
 	case !status.Ready:
 		return StateUnavailable
 	}
@@ -66,12 +69,13 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 			addProblem("group %d has %d voting replicas that %s reaches, and needs %d", group, voterCount, cluster.Reporter, majority)
 		}
 	}
+	cluster.Problems = append(cluster.Problems, diagnoseRestore(cluster)...)
 	cluster.Problems = append(cluster.Problems, diagnoseClocks(cluster)...)
 	cluster.Problems = append(cluster.Problems, diagnoseShards(cluster)...)
 	for _, member := range cluster.Members {
 		if member.State == StateUnreachable {
 			addProblem("node %s is unreachable from %s: %s", member.Name, cluster.Reporter, member.Error)
-		} else if member.State != StateHealthy {
+		} else if member.State != StateHealthy && member.State != StateRestoring {
 			addProblem("node %s is %s%s", member.Name, member.State, describeCatchUp(member.Status.CatchUp))
 		}
 		var silentPeers []string

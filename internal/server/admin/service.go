@@ -26,6 +26,8 @@ type Backend interface {
 	GetExpiredRequests() *adminv1.RequestSet
 	// ExpireRequests durably adds to that field, unless the node is not in cluster clusterID.
 	ExpireRequests(clusterID string, requests *adminv1.RequestSet) error
+	// AdvanceRestore performs that RPC.
+	AdvanceRestore(ctx context.Context, request *adminv1.AdvanceRestoreRequest) (*adminv1.AdvanceRestoreResponse, error)
 	GetNodeStatus() *adminv1.NodeStatus
 	GetClusterStatus() *adminv1.ClusterStatus
 	// Drain refuses new calls and waits until none is in flight.

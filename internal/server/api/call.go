@@ -26,9 +26,10 @@ var (
 
 // caller is the RPC or HTTP request that calls belong to.
 type caller struct {
-	service  *Service
-	ctx      context.Context
-	canWrite bool
+	service   *Service
+	ctx       context.Context
+	canWrite  bool
+	restoreID string
 	// The finished calls go to stream, or to finished if stream is nil.
 	stream   *stream
 	finished chan struct{}
@@ -117,7 +118,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		if err := call.decodeRequest(encoded[i].Request); err != nil {
 			call.deliverReply(txn.Reply{Err: err})
 		} else {
-			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout})
+			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout, RestoreID: c.restoreID})
 		}
 	}
 	c.service.submitCalls(buffer)
@@ -190,7 +191,7 @@ func (c *call) repeatCall() {
 		c.deliverReply(txn.Reply{Err: errNoMemory})
 		return
 	}
-	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond)}})
+	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond), RestoreID: caller.restoreID}})
 }
 
 // releaseCall returns the memory of a finished call whose reply is sent or discarded.

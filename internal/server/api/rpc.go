@@ -12,10 +12,12 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // maxCopiedBytes is the size up to which a message is copied into gRPC's queue,
@@ -52,7 +54,8 @@ func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	if !ok {
 		return nil, status.Error(codes.Internal, "gRPC's transport stream does not implement messageReader")
 	}
-	return &rpc{caller: caller{service: s, ctx: ctx, canWrite: canWrite}, serverStream: serverStream, reader: reader}, nil
+	restoreID := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.RestoreIDHeader)...)
+	return &rpc{caller: caller{service: s, ctx: ctx, canWrite: canWrite, restoreID: restoreID}, serverStream: serverStream, reader: reader}, nil
 }
 
 func (r *rpc) closeConnection() {

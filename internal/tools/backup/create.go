@@ -22,6 +22,9 @@ import (
 // Create writes a backup to directory, which must be absent or empty and is left
 // empty after an error. It copies the bytes that it writes to progress, concurrently.
 func (c Cluster) Create(ctx context.Context, directory string, progress io.Writer) (*Manifest, error) {
+	if restore := admin.GetClusterRestore(c.Status); admin.IsRestoring(restore) {
+		return nil, errors.New(admin.DescribeRestore(restore))
+	}
 	if err := storage.CreateDirectory(directory); err != nil {
 		return nil, err
 	}

@@ -13,24 +13,19 @@ import (
 const maxAdmittedLead = 24 * time.Hour
 
 // ExpireOldRequests makes every node refuse the request IDs from before now and
-// those that may have affected the backup m. It returns how far ahead of cluster
+// those that may have affected the backup. It returns how far ahead of cluster
 // time the expired range ends. maxLead, if not nil, bounds that.
-func (c Cluster) ExpireOldRequests(ctx context.Context, m *Manifest, maxLead *time.Duration) (time.Duration, error) {
-	clients, err := admin.DialCluster(c.Status.Members, c.TLS)
+func (r *Restore) ExpireOldRequests(ctx context.Context, maxLead *time.Duration) (time.Duration, error) {
+	statuses, err := r.getStatuses(ctx)
 	if err != nil {
 		return 0, err
-	}
-	defer clients.Close()
-	statuses, err := clients.GetStatuses(ctx)
-	if err != nil {
-		return 0, fmt.Errorf("restore needs every node running:\n%w", err)
 	}
 	now := admin.GetMedianClusterTime(statuses...)
-	expired, err := m.getOldRequests(now, maxLead)
+	expired, err := r.manifest.getOldRequests(now, maxLead)
 	if err != nil {
 		return 0, err
 	}
-	return time.Duration(expired.BeforeMs)*time.Millisecond - now, clients.ExpireRequests(ctx, c.Status.ClusterId, expired)
+	return time.Duration(expired.BeforeMs)*time.Millisecond - now, r.clients.ExpireRequests(ctx, r.cluster.Status.ClusterId, expired)
 }
 
 func (m *Manifest) getOldRequests(now time.Duration, maxLead *time.Duration) (*adminv1.RequestSet, error) {

@@ -49,7 +49,7 @@ func (c Cluster) chooseReplicas(ctx context.Context) ([]*adminv1.Member, error) 
 	replicas := make([]*adminv1.Member, c.Status.GroupCount)
 	for index, member := range c.Status.Members {
 		node := statuses[index]
-		if node.GetReady() && node.ClusterId == c.Status.ClusterId && node.Name == member.Name &&
+		if (node.GetReady() || admin.GetState(node) == admin.StateRestoring) && node.ClusterId == c.Status.ClusterId && node.Name == member.Name &&
 			(replicas[member.Group] == nil || member.Region == region) {
 			replicas[member.Group] = member
 		}
@@ -129,8 +129,10 @@ func (c Cluster) exportGroup(ctx context.Context, replica *adminv1.Member, slot 
 	}})
 }
 
-// CheckEmpty returns an error if the cluster holds a key.
-func (c Cluster) CheckEmpty(ctx context.Context) error {
+var errNotEmpty = errors.New("the cluster is not empty")
+
+// checkEmpty returns errNotEmpty if the cluster holds a key.
+func (c Cluster) checkEmpty(ctx context.Context) error {
 	_, err := c.exportGroups(ctx, func(source export) error {
 		for {
 			switch batch, err := source.receiveBatch(); {
@@ -139,7 +141,7 @@ func (c Cluster) CheckEmpty(ctx context.Context) error {
 			case err != nil:
 				return err
 			case len(batch.Rows) > 0:
-				return fmt.Errorf("the cluster is not empty: it holds the key %q", batch.Rows[0].Key)
+				return fmt.Errorf("%w: it holds the key %q", errNotEmpty, batch.Rows[0].Key)
 			}
 		}
 	})

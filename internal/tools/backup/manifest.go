@@ -48,6 +48,9 @@ func getGroupPath(directory string, group int) string {
 	return filepath.Join(directory, fmt.Sprintf("group-%04d.rows", group))
 }
 
+// getID returns a name that no other backup has, unless it holds the same rows.
+func (m *Manifest) getID() string { return fmt.Sprintf("%s@%d", m.ClusterID, m.Slot) }
+
 // GetTotals returns the number of rows and the size of the files.
 func (m *Manifest) GetTotals() (rowCount, byteCount int64) {
 	for _, group := range m.Groups {

@@ -33,8 +33,6 @@ type Checkpoint struct {
 	Version   int    `json:"version"`
 	ClusterID string `json:"cluster_id"`
 	Position
-	// IsResumed is set if an earlier Load left the file.
-	IsResumed bool `json:"-"`
 
 	path string
 }
@@ -48,7 +46,7 @@ func OpenCheckpoint(path, clusterID string) (*Checkpoint, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	c := &Checkpoint{IsResumed: true, path: path}
+	c := &Checkpoint{path: path}
 	if err := json.Unmarshal(data, c); err != nil || c.Version != checkpointVersion {
 		return nil, fmt.Errorf("%s is not a checkpoint of format version %d; choose another path with --checkpoint", path, checkpointVersion)
 	}
@@ -86,9 +84,10 @@ func (c *Checkpoint) savePosition(position Position) error {
 	return nil
 }
 
-func (c *Checkpoint) removeFile() error {
-	if c.path == "" {
-		return nil
+// RemoveFile deletes the stored checkpoint, if there is one.
+func (c *Checkpoint) RemoveFile() error {
+	if err := os.Remove(c.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
-	return os.Remove(c.path)
+	return nil
 }

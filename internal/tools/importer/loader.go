@@ -79,8 +79,7 @@ type loader struct {
 // Load writes the records of source that follow the checkpoint, and returns the
 // number of records up to which all are written. Of two records with the same key
 // the later one prevails. After an error of source, or when ctx ends, Load
-// finishes the records already read and saves the checkpoint; on success it
-// removes the checkpoint.
+// finishes the records already read and saves the checkpoint.
 func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Options) (int64, error) {
 	options.Concurrency = min(cmp.Or(options.Concurrency, DefaultConcurrency)*options.Layout.GroupCount, maxInFlightCount)
 	if options.Concurrency < 1 {
@@ -108,9 +107,7 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 		l.waitForBatch()
 	}
 	if sourceErr == io.EOF {
-		if sourceErr = nil; l.err == nil {
-			return l.position.RecordCount, checkpoint.removeFile()
-		}
+		sourceErr = nil
 	}
 	l.saveCheckpoint()
 	return checkpoint.RecordCount, errors.Join(sourceErr, l.err)

@@ -21,7 +21,69 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Identity is created by init. Only expired_requests changes, and it only grows.
+type Restore_Phase int32
+
+const (
+	Restore_PHASE_UNSPECIFIED Restore_Phase = 0
+	// All calls are refused while the command checks that the cluster is empty.
+	Restore_CHECKING Restore_Phase = 1
+	// The cluster was not empty, and serves clients again.
+	Restore_CANCELED Restore_Phase = 2
+	// Only the calls of this restore are admitted.
+	Restore_LOADING Restore_Phase = 3
+	// All rows are loaded. All calls are refused, so that no repeated batch follows a client's write.
+	Restore_FINISHING Restore_Phase = 4
+	Restore_COMPLETE  Restore_Phase = 5
+)
+
+// Enum value maps for Restore_Phase.
+var (
+	Restore_Phase_name = map[int32]string{
+		0: "PHASE_UNSPECIFIED",
+		1: "CHECKING",
+		2: "CANCELED",
+		3: "LOADING",
+		4: "FINISHING",
+		5: "COMPLETE",
+	}
+	Restore_Phase_value = map[string]int32{
+		"PHASE_UNSPECIFIED": 0,
+		"CHECKING":          1,
+		"CANCELED":          2,
+		"LOADING":           3,
+		"FINISHING":         4,
+		"COMPLETE":          5,
+	}
+)
+
+func (x Restore_Phase) Enum() *Restore_Phase {
+	p := new(Restore_Phase)
+	*p = x
+	return p
+}
+
+func (x Restore_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Restore_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_forestamp_admin_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Restore_Phase) Type() protoreflect.EnumType {
+	return &file_forestamp_admin_v1_admin_proto_enumTypes[0]
+}
+
+func (x Restore_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Restore_Phase.Descriptor instead.
+func (Restore_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{1, 0}
+}
+
+// Identity is created by init. Only expired_requests and restore change, and they only advance.
 type Identity struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
@@ -34,8 +96,10 @@ type Identity struct {
 	Nonces []uint64 `protobuf:"fixed64,7,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// The IDs that are refused because the source of a restored backup may have applied them.
 	ExpiredRequests *RequestSet `protobuf:"bytes,8,opt,name=expired_requests,json=expiredRequests,proto3" json:"expired_requests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The latest restore into this cluster, if any.
+	Restore       *Restore `protobuf:"bytes,9,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -124,6 +188,92 @@ func (x *Identity) GetExpiredRequests() *RequestSet {
 	return nil
 }
 
+func (x *Identity) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// Restore is the state of a restore. States are ordered by sequence, then by phase.
+type Restore struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Phase    Restore_Phase          `protobuf:"varint,2,opt,name=phase,proto3,enum=forestamp.admin.v1.Restore_Phase" json:"phase,omitempty"`
+	// The backup's cluster ID and slot.
+	BackupId string `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// The number of groups in the backup, and those that are loaded, in ascending order.
+	GroupCount    uint32   `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	LoadedGroups  []uint32 `protobuf:"varint,5,rep,packed,name=loaded_groups,json=loadedGroups,proto3" json:"loaded_groups,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Restore) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *Restore) GetPhase() Restore_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return Restore_PHASE_UNSPECIFIED
+}
+
+func (x *Restore) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *Restore) GetGroupCount() uint32 {
+	if x != nil {
+		return x.GroupCount
+	}
+	return 0
+}
+
+func (x *Restore) GetLoadedGroups() []uint32 {
+	if x != nil {
+		return x.LoadedGroups
+	}
+	return nil
+}
+
 // RequestSet is a set of request IDs.
 type RequestSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -137,7 +287,7 @@ type RequestSet struct {
 
 func (x *RequestSet) Reset() {
 	*x = RequestSet{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +299,7 @@ func (x *RequestSet) String() string {
 func (*RequestSet) ProtoMessage() {}
 
 func (x *RequestSet) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[1]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +312,7 @@ func (x *RequestSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestSet.ProtoReflect.Descriptor instead.
 func (*RequestSet) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RequestSet) GetBeforeMs() int64 {
@@ -191,7 +341,7 @@ type StoredIdentity struct {
 
 func (x *StoredIdentity) Reset() {
 	*x = StoredIdentity{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -203,7 +353,7 @@ func (x *StoredIdentity) String() string {
 func (*StoredIdentity) ProtoMessage() {}
 
 func (x *StoredIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[2]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -216,7 +366,7 @@ func (x *StoredIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredIdentity.ProtoReflect.Descriptor instead.
 func (*StoredIdentity) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredIdentity) GetIdentity() *Identity {
@@ -250,7 +400,7 @@ type PrepareInitRequest struct {
 
 func (x *PrepareInitRequest) Reset() {
 	*x = PrepareInitRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +412,7 @@ func (x *PrepareInitRequest) String() string {
 func (*PrepareInitRequest) ProtoMessage() {}
 
 func (x *PrepareInitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[3]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +425,7 @@ func (x *PrepareInitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareInitRequest.ProtoReflect.Descriptor instead.
 func (*PrepareInitRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PrepareInitRequest) GetProposal() *StoredIdentity {
@@ -294,7 +444,7 @@ type PrepareInitResponse struct {
 
 func (x *PrepareInitResponse) Reset() {
 	*x = PrepareInitResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -306,7 +456,7 @@ func (x *PrepareInitResponse) String() string {
 func (*PrepareInitResponse) ProtoMessage() {}
 
 func (x *PrepareInitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[4]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -319,7 +469,7 @@ func (x *PrepareInitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareInitResponse.ProtoReflect.Descriptor instead.
 func (*PrepareInitResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PrepareInitResponse) GetNonce() uint64 {
@@ -338,7 +488,7 @@ type InitRequest struct {
 
 func (x *InitRequest) Reset() {
 	*x = InitRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +500,7 @@ func (x *InitRequest) String() string {
 func (*InitRequest) ProtoMessage() {}
 
 func (x *InitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[5]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +513,7 @@ func (x *InitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitRequest.ProtoReflect.Descriptor instead.
 func (*InitRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InitRequest) GetIdentity() *Identity {
@@ -381,7 +531,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -393,7 +543,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[6]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -406,7 +556,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 type GetNodeStatusRequest struct {
@@ -417,7 +567,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +579,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[7]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +592,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 type GetClusterStatusRequest struct {
@@ -453,7 +603,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +615,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +628,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type ClusterStatus struct {
@@ -500,7 +650,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +662,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +675,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -587,7 +737,7 @@ type Member struct {
 	Status *NodeStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	// Why status is absent.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	// unreachable, uninitialized, disk-full, draining, rebuilding, lagging, unavailable or healthy.
+	// unreachable, uninitialized, disk-full, draining, rebuilding, lagging, restoring, unavailable or healthy.
 	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -595,7 +745,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +757,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +770,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Member) GetName() string {
@@ -711,13 +861,14 @@ type NodeStatus struct {
 	CatchUp *CatchUpProgress `protobuf:"bytes,24,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// The shards of this node's group whose replicas differ.
 	ShardMismatches []*ShardMismatch `protobuf:"bytes,25,rep,name=shard_mismatches,json=shardMismatches,proto3" json:"shard_mismatches,omitempty"`
+	Restore         *Restore         `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +880,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +893,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -920,6 +1071,13 @@ func (x *NodeStatus) GetShardMismatches() []*ShardMismatch {
 	return nil
 }
 
+func (x *NodeStatus) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
 type CatchUpProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// During a snapshot copy, estimates of the size on disk.
@@ -935,7 +1093,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1105,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1118,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CatchUpProgress) GetSnapshotBytes() uint64 {
@@ -1004,7 +1162,7 @@ type ShardMismatch struct {
 
 func (x *ShardMismatch) Reset() {
 	*x = ShardMismatch{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1174,7 @@ func (x *ShardMismatch) String() string {
 func (*ShardMismatch) ProtoMessage() {}
 
 func (x *ShardMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1187,7 @@ func (x *ShardMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMismatch.ProtoReflect.Descriptor instead.
 func (*ShardMismatch) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardMismatch) GetShard() uint32 {
@@ -1066,7 +1224,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1236,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1249,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Latency) GetResultsPerS() float64 {
@@ -1133,7 +1291,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1303,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1316,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Link) GetPeer() string {
@@ -1193,7 +1351,7 @@ type HotPartition struct {
 
 func (x *HotPartition) Reset() {
 	*x = HotPartition{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1363,7 @@ func (x *HotPartition) String() string {
 func (*HotPartition) ProtoMessage() {}
 
 func (x *HotPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1376,7 @@ func (x *HotPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPartition.ProtoReflect.Descriptor instead.
 func (*HotPartition) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HotPartition) GetPartition() string {
@@ -1245,7 +1403,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1415,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1428,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1288,7 +1446,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1458,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1471,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 type ComputeChecksumRequest struct {
@@ -1325,7 +1483,7 @@ type ComputeChecksumRequest struct {
 
 func (x *ComputeChecksumRequest) Reset() {
 	*x = ComputeChecksumRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1495,7 @@ func (x *ComputeChecksumRequest) String() string {
 func (*ComputeChecksumRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1508,7 @@ func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ComputeChecksumRequest) GetSlot() uint64 {
@@ -1369,7 +1527,7 @@ type ComputeChecksumResponse struct {
 
 func (x *ComputeChecksumResponse) Reset() {
 	*x = ComputeChecksumResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1539,7 @@ func (x *ComputeChecksumResponse) String() string {
 func (*ComputeChecksumResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1552,7 @@ func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ComputeChecksumResponse) GetChecksum() uint64 {
@@ -1413,7 +1571,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1425,7 +1583,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1438,7 +1596,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -1459,7 +1617,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1629,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1642,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -1511,7 +1669,7 @@ type ExpireRequestsRequest struct {
 
 func (x *ExpireRequestsRequest) Reset() {
 	*x = ExpireRequestsRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1681,7 @@ func (x *ExpireRequestsRequest) String() string {
 func (*ExpireRequestsRequest) ProtoMessage() {}
 
 func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1694,7 @@ func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExpireRequestsRequest) GetClusterId() string {
@@ -1561,7 +1719,7 @@ type ExpireRequestsResponse struct {
 
 func (x *ExpireRequestsResponse) Reset() {
 	*x = ExpireRequestsResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1731,7 @@ func (x *ExpireRequestsResponse) String() string {
 func (*ExpireRequestsResponse) ProtoMessage() {}
 
 func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1744,112 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+}
+
+type AdvanceRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Restore       *Restore               `protobuf:"bytes,2,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceRestoreRequest) Reset() {
+	*x = AdvanceRestoreRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceRestoreRequest) ProtoMessage() {}
+
+func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AdvanceRestoreRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *AdvanceRestoreRequest) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+type AdvanceRestoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node's state before and after the call. It is unchanged if the request contradicts it.
+	Previous      *Restore `protobuf:"bytes,1,opt,name=previous,proto3" json:"previous,omitempty"`
+	Current       *Restore `protobuf:"bytes,2,opt,name=current,proto3" json:"current,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceRestoreResponse) Reset() {
+	*x = AdvanceRestoreResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceRestoreResponse) ProtoMessage() {}
+
+func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
+func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AdvanceRestoreResponse) GetPrevious() *Restore {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
+func (x *AdvanceRestoreResponse) GetCurrent() *Restore {
+	if x != nil {
+		return x.Current
+	}
+	return nil
 }
 
 type Row struct {
@@ -1600,7 +1863,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1875,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1888,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1653,7 +1916,7 @@ var File_forestamp_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1eforestamp/admin/v1/admin.proto\x12\x12forestamp.admin.v1\"\xb9\x02\n" +
+	"\x1eforestamp/admin/v1/admin.proto\x12\x12forestamp.admin.v1\"\xf0\x02\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1665,7 +1928,22 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"shardCount\x12(\n" +
 	"\x10request_window_s\x18\x06 \x01(\rR\x0erequestWindowS\x12\x16\n" +
 	"\x06nonces\x18\a \x03(\x06R\x06nonces\x12I\n" +
-	"\x10expired_requests\x18\b \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fexpiredRequests\";\n" +
+	"\x10expired_requests\x18\b \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fexpiredRequests\x125\n" +
+	"\arestore\x18\t \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\"\xa7\x02\n" +
+	"\aRestore\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x127\n" +
+	"\x05phase\x18\x02 \x01(\x0e2!.forestamp.admin.v1.Restore.PhaseR\x05phase\x12\x1b\n" +
+	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x12\x1f\n" +
+	"\vgroup_count\x18\x04 \x01(\rR\n" +
+	"groupCount\x12#\n" +
+	"\rloaded_groups\x18\x05 \x03(\rR\floadedGroups\"d\n" +
+	"\x05Phase\x12\x15\n" +
+	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
+	"\bCHECKING\x10\x01\x12\f\n" +
+	"\bCANCELED\x10\x02\x12\v\n" +
+	"\aLOADING\x10\x03\x12\r\n" +
+	"\tFINISHING\x10\x04\x12\f\n" +
+	"\bCOMPLETE\x10\x05\";\n" +
 	"\n" +
 	"RequestSet\x12\x1b\n" +
 	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\x12\x10\n" +
@@ -1701,7 +1979,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x04 \x01(\tR\rclientAddress\x126\n" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
-	"\x05state\x18\a \x01(\tR\x05state\"\xd7\b\n" +
+	"\x05state\x18\a \x01(\tR\x05state\"\x8e\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1733,7 +2011,8 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x0ehot_partitions\x18\x16 \x03(\v2 .forestamp.admin.v1.HotPartitionR\rhotPartitions\x12H\n" +
 	"\bcounters\x18\x17 \x03(\v2,.forestamp.admin.v1.NodeStatus.CountersEntryR\bcounters\x12>\n" +
 	"\bcatch_up\x18\x18 \x01(\v2#.forestamp.admin.v1.CatchUpProgressR\acatchUp\x12L\n" +
-	"\x10shard_mismatches\x18\x19 \x03(\v2!.forestamp.admin.v1.ShardMismatchR\x0fshardMismatches\x1a;\n" +
+	"\x10shard_mismatches\x18\x19 \x03(\v2!.forestamp.admin.v1.ShardMismatchR\x0fshardMismatches\x125\n" +
+	"\arestore\x18( \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
@@ -1777,11 +2056,18 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
 	"\brequests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\brequests\"\x18\n" +
-	"\x16ExpireRequestsResponse\"G\n" +
+	"\x16ExpireRequestsResponse\"m\n" +
+	"\x15AdvanceRestoreRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
+	"\arestore\x18\x02 \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\"\x88\x01\n" +
+	"\x16AdvanceRestoreResponse\x127\n" +
+	"\bprevious\x18\x01 \x01(\v2\x1b.forestamp.admin.v1.RestoreR\bprevious\x125\n" +
+	"\acurrent\x18\x02 \x01(\v2\x1b.forestamp.admin.v1.RestoreR\acurrent\"G\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2\xe7\x05\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion2\xd0\x06\n" +
 	"\x05Admin\x12^\n" +
 	"\vPrepareInit\x12&.forestamp.admin.v1.PrepareInitRequest\x1a'.forestamp.admin.v1.PrepareInitResponse\x12I\n" +
 	"\x04Init\x12\x1f.forestamp.admin.v1.InitRequest\x1a .forestamp.admin.v1.InitResponse\x12Y\n" +
@@ -1790,7 +2076,8 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x05Drain\x12 .forestamp.admin.v1.DrainRequest\x1a!.forestamp.admin.v1.DrainResponse\x12j\n" +
 	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12Q\n" +
 	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01\x12g\n" +
-	"\x0eExpireRequests\x12).forestamp.admin.v1.ExpireRequestsRequest\x1a*.forestamp.admin.v1.ExpireRequestsResponseBAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
+	"\x0eExpireRequests\x12).forestamp.admin.v1.ExpireRequestsRequest\x1a*.forestamp.admin.v1.ExpireRequestsResponse\x12g\n" +
+	"\x0eAdvanceRestore\x12).forestamp.admin.v1.AdvanceRestoreRequest\x1a*.forestamp.admin.v1.AdvanceRestoreResponseBAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
 
 var (
 	file_forestamp_admin_v1_admin_proto_rawDescOnce sync.Once
@@ -1804,73 +2091,86 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_forestamp_admin_v1_admin_proto_rawDescData
 }
 
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
-	(*Identity)(nil),                // 0: forestamp.admin.v1.Identity
-	(*RequestSet)(nil),              // 1: forestamp.admin.v1.RequestSet
-	(*StoredIdentity)(nil),          // 2: forestamp.admin.v1.StoredIdentity
-	(*PrepareInitRequest)(nil),      // 3: forestamp.admin.v1.PrepareInitRequest
-	(*PrepareInitResponse)(nil),     // 4: forestamp.admin.v1.PrepareInitResponse
-	(*InitRequest)(nil),             // 5: forestamp.admin.v1.InitRequest
-	(*InitResponse)(nil),            // 6: forestamp.admin.v1.InitResponse
-	(*GetNodeStatusRequest)(nil),    // 7: forestamp.admin.v1.GetNodeStatusRequest
-	(*GetClusterStatusRequest)(nil), // 8: forestamp.admin.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 9: forestamp.admin.v1.ClusterStatus
-	(*Member)(nil),                  // 10: forestamp.admin.v1.Member
-	(*NodeStatus)(nil),              // 11: forestamp.admin.v1.NodeStatus
-	(*CatchUpProgress)(nil),         // 12: forestamp.admin.v1.CatchUpProgress
-	(*ShardMismatch)(nil),           // 13: forestamp.admin.v1.ShardMismatch
-	(*Latency)(nil),                 // 14: forestamp.admin.v1.Latency
-	(*Link)(nil),                    // 15: forestamp.admin.v1.Link
-	(*HotPartition)(nil),            // 16: forestamp.admin.v1.HotPartition
-	(*DrainRequest)(nil),            // 17: forestamp.admin.v1.DrainRequest
-	(*DrainResponse)(nil),           // 18: forestamp.admin.v1.DrainResponse
-	(*ComputeChecksumRequest)(nil),  // 19: forestamp.admin.v1.ComputeChecksumRequest
-	(*ComputeChecksumResponse)(nil), // 20: forestamp.admin.v1.ComputeChecksumResponse
-	(*ExportRequest)(nil),           // 21: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),          // 22: forestamp.admin.v1.ExportResponse
-	(*ExpireRequestsRequest)(nil),   // 23: forestamp.admin.v1.ExpireRequestsRequest
-	(*ExpireRequestsResponse)(nil),  // 24: forestamp.admin.v1.ExpireRequestsResponse
-	(*Row)(nil),                     // 25: forestamp.admin.v1.Row
-	nil,                             // 26: forestamp.admin.v1.NodeStatus.CountersEntry
+	(Restore_Phase)(0),              // 0: forestamp.admin.v1.Restore.Phase
+	(*Identity)(nil),                // 1: forestamp.admin.v1.Identity
+	(*Restore)(nil),                 // 2: forestamp.admin.v1.Restore
+	(*RequestSet)(nil),              // 3: forestamp.admin.v1.RequestSet
+	(*StoredIdentity)(nil),          // 4: forestamp.admin.v1.StoredIdentity
+	(*PrepareInitRequest)(nil),      // 5: forestamp.admin.v1.PrepareInitRequest
+	(*PrepareInitResponse)(nil),     // 6: forestamp.admin.v1.PrepareInitResponse
+	(*InitRequest)(nil),             // 7: forestamp.admin.v1.InitRequest
+	(*InitResponse)(nil),            // 8: forestamp.admin.v1.InitResponse
+	(*GetNodeStatusRequest)(nil),    // 9: forestamp.admin.v1.GetNodeStatusRequest
+	(*GetClusterStatusRequest)(nil), // 10: forestamp.admin.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 11: forestamp.admin.v1.ClusterStatus
+	(*Member)(nil),                  // 12: forestamp.admin.v1.Member
+	(*NodeStatus)(nil),              // 13: forestamp.admin.v1.NodeStatus
+	(*CatchUpProgress)(nil),         // 14: forestamp.admin.v1.CatchUpProgress
+	(*ShardMismatch)(nil),           // 15: forestamp.admin.v1.ShardMismatch
+	(*Latency)(nil),                 // 16: forestamp.admin.v1.Latency
+	(*Link)(nil),                    // 17: forestamp.admin.v1.Link
+	(*HotPartition)(nil),            // 18: forestamp.admin.v1.HotPartition
+	(*DrainRequest)(nil),            // 19: forestamp.admin.v1.DrainRequest
+	(*DrainResponse)(nil),           // 20: forestamp.admin.v1.DrainResponse
+	(*ComputeChecksumRequest)(nil),  // 21: forestamp.admin.v1.ComputeChecksumRequest
+	(*ComputeChecksumResponse)(nil), // 22: forestamp.admin.v1.ComputeChecksumResponse
+	(*ExportRequest)(nil),           // 23: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),          // 24: forestamp.admin.v1.ExportResponse
+	(*ExpireRequestsRequest)(nil),   // 25: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),  // 26: forestamp.admin.v1.ExpireRequestsResponse
+	(*AdvanceRestoreRequest)(nil),   // 27: forestamp.admin.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),  // 28: forestamp.admin.v1.AdvanceRestoreResponse
+	(*Row)(nil),                     // 29: forestamp.admin.v1.Row
+	nil,                             // 30: forestamp.admin.v1.NodeStatus.CountersEntry
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
-	1,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
-	0,  // 1: forestamp.admin.v1.StoredIdentity.identity:type_name -> forestamp.admin.v1.Identity
-	2,  // 2: forestamp.admin.v1.PrepareInitRequest.proposal:type_name -> forestamp.admin.v1.StoredIdentity
-	0,  // 3: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
-	10, // 4: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
-	11, // 5: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
-	14, // 6: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
-	15, // 7: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
-	16, // 8: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	26, // 9: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
-	12, // 10: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
-	13, // 11: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
-	25, // 12: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	1,  // 13: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	1,  // 14: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
-	3,  // 15: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	5,  // 16: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	7,  // 17: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	8,  // 18: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	17, // 19: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	19, // 20: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	21, // 21: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	23, // 22: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	4,  // 23: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	6,  // 24: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	11, // 25: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	9,  // 26: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	18, // 27: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	20, // 28: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	22, // 29: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	24, // 30: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
+	2,  // 1: forestamp.admin.v1.Identity.restore:type_name -> forestamp.admin.v1.Restore
+	0,  // 2: forestamp.admin.v1.Restore.phase:type_name -> forestamp.admin.v1.Restore.Phase
+	1,  // 3: forestamp.admin.v1.StoredIdentity.identity:type_name -> forestamp.admin.v1.Identity
+	4,  // 4: forestamp.admin.v1.PrepareInitRequest.proposal:type_name -> forestamp.admin.v1.StoredIdentity
+	1,  // 5: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
+	12, // 6: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
+	13, // 7: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
+	16, // 8: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
+	17, // 9: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
+	18, // 10: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
+	30, // 11: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	14, // 12: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
+	15, // 13: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
+	2,  // 14: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
+	29, // 15: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	3,  // 16: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	3,  // 17: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	2,  // 18: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
+	2,  // 19: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
+	2,  // 20: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
+	5,  // 21: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	7,  // 22: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	9,  // 23: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	10, // 24: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	19, // 25: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	21, // 26: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	23, // 27: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	25, // 28: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	27, // 29: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	6,  // 30: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	8,  // 31: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	13, // 32: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	11, // 33: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	20, // 34: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	22, // 35: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	24, // 36: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	26, // 37: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	28, // 38: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	30, // [30:39] is the sub-list for method output_type
+	21, // [21:30] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
@@ -1883,13 +2183,14 @@ func file_forestamp_admin_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   27,
+			NumEnums:      1,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_forestamp_admin_v1_admin_proto_goTypes,
 		DependencyIndexes: file_forestamp_admin_v1_admin_proto_depIdxs,
+		EnumInfos:         file_forestamp_admin_v1_admin_proto_enumTypes,
 		MessageInfos:      file_forestamp_admin_v1_admin_proto_msgTypes,
 	}.Build()
 	File_forestamp_admin_v1_admin_proto = out.File

@@ -27,6 +27,7 @@ const (
 	Admin_ComputeChecksum_FullMethodName  = "/forestamp.admin.v1.Admin/ComputeChecksum"
 	Admin_Export_FullMethodName           = "/forestamp.admin.v1.Admin/Export"
 	Admin_ExpireRequests_FullMethodName   = "/forestamp.admin.v1.Admin/ExpireRequests"
+	Admin_AdvanceRestore_FullMethodName   = "/forestamp.admin.v1.Admin/AdvanceRestore"
 )
 
 // AdminClient is the client API for Admin service.
@@ -53,6 +54,9 @@ type AdminClient interface {
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error)
 	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
 	ExpireRequests(ctx context.Context, in *ExpireRequestsRequest, opts ...grpc.CallOption) (*ExpireRequestsResponse, error)
+	// AdvanceRestore durably merges a state into this node's Identity.restore. If the
+	// result admits no call, it returns once no earlier call can still take effect.
+	AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequest, opts ...grpc.CallOption) (*AdvanceRestoreResponse, error)
 }
 
 type adminClient struct {
@@ -152,6 +156,16 @@ func (c *adminClient) ExpireRequests(ctx context.Context, in *ExpireRequestsRequ
 	return out, nil
 }
 
+func (c *adminClient) AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequest, opts ...grpc.CallOption) (*AdvanceRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AdvanceRestoreResponse)
+	err := c.cc.Invoke(ctx, Admin_AdvanceRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -176,6 +190,9 @@ type AdminServer interface {
 	Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error
 	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
 	ExpireRequests(context.Context, *ExpireRequestsRequest) (*ExpireRequestsResponse, error)
+	// AdvanceRestore durably merges a state into this node's Identity.restore. If the
+	// result admits no call, it returns once no earlier call can still take effect.
+	AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -209,6 +226,9 @@ func (UnimplementedAdminServer) Export(*ExportRequest, grpc.ServerStreamingServe
 }
 func (UnimplementedAdminServer) ExpireRequests(context.Context, *ExpireRequestsRequest) (*ExpireRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExpireRequests not implemented")
+}
+func (UnimplementedAdminServer) AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdvanceRestore not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -368,6 +388,24 @@ func _Admin_ExpireRequests_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AdvanceRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdvanceRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AdvanceRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AdvanceRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AdvanceRestore(ctx, req.(*AdvanceRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -402,6 +440,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ExpireRequests",
 			Handler:    _Admin_ExpireRequests_Handler,
+		},
+		{
+			MethodName: "AdvanceRestore",
+			Handler:    _Admin_AdvanceRestore_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

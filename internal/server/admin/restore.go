@@ -1,0 +1,110 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+// advanceTimeout exceeds the longest timeout of a call plus the longest lead of its stamp.
+const advanceTimeout = 90 * time.Second
+
+// IsRestoring reports whether a node refuses clients in state restore, which may be nil.
+func IsRestoring(restore *adminv1.Restore) bool {
+	phase := restore.GetPhase()
+	return phase == adminv1.Restore_CHECKING || phase == adminv1.Restore_LOADING || phase == adminv1.Restore_FINISHING
+}
+
+// GetRestoreID returns the txn.Call.RestoreID of the calls of restore.
+func GetRestoreID(restore *adminv1.Restore) string {
+	return fmt.Sprint(restore.GetSequence(), ":", restore.GetBackupId())
+}
+
+// MergeRestores returns the later of two states, which may be nil, or current if
+// neither is later. It modifies neither.
+func MergeRestores(current, other *adminv1.Restore) *adminv1.Restore {
+	if cmp.Or(cmp.Compare(other.GetSequence(), current.GetSequence()), cmp.Compare(other.GetPhase(), current.GetPhase())) > 0 {
+		current, other = other, current
+	}
+	if current == nil || GetRestoreID(current) != GetRestoreID(other) {
+		return current
+	}
+	merged := proto.CloneOf(current)
+	merged.LoadedGroups = append(merged.LoadedGroups, other.GetLoadedGroups()...)
+	slices.Sort(merged.LoadedGroups)
+	merged.LoadedGroups = slices.Compact(merged.LoadedGroups)
+	return merged
+}
+
+// CanAdvanceRestore reports whether a command may merge proposed into current. A command
+// loads only after every node has accepted its LOADING, so no other can then replace or cancel that.
+func CanAdvanceRestore(current, proposed *adminv1.Restore) bool {
+	if GetRestoreID(current) == GetRestoreID(proposed) {
+		return current.GetPhase() != adminv1.Restore_CANCELED
+	}
+	return proposed.GetSequence() > current.GetSequence() && (!IsRestoring(current) || current.Phase == adminv1.Restore_CHECKING)
+}
+
+// GetClusterRestore returns the latest state that a member of cluster has, or nil.
+func GetClusterRestore(cluster *adminv1.ClusterStatus) (restore *adminv1.Restore) {
+	for _, member := range cluster.Members {
+		restore = MergeRestores(restore, member.Status.GetRestore())
+	}
+	return restore
+}
+
+// DescribeRestore explains why a cluster in state restore refuses clients.
+func DescribeRestore(restore *adminv1.Restore) string {
+	return fmt.Sprintf("clients are refused until the restore of backup %s is complete (%d of its %d groups are loaded); "+
+		"if `forestamp restore` was interrupted, run it again", restore.GetBackupId(), len(restore.GetLoadedGroups()), restore.GetGroupCount())
+}
+
+func diagnoseRestore(cluster *adminv1.ClusterStatus) []string {
+	if slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return IsRestoring(member.Status.GetRestore()) }) {
+		return []string{DescribeRestore(GetClusterRestore(cluster))}
+	}
+	return nil
+}
+
+// AdvanceRestore implements adminv1.AdminServer.
+func (s *Service) AdvanceRestore(ctx context.Context, request *adminv1.AdvanceRestoreRequest) (*adminv1.AdvanceRestoreResponse, error) {
+	response, err := s.backend.AdvanceRestore(ctx, request)
+	return response, convertError(err)
+}
+
+// AdvanceRestore proposes a state to every node of cluster clusterID, and returns the
+// latest of their states. It fails unless all are then at that phase of that restore, or beyond.
+//
+// It repeats the proposal until that changes no phase. A node that returned with an old disk
+// during an earlier round may have taken its state from peers that the round had not reached.
+func (c *ClusterClient) AdvanceRestore(ctx context.Context, clusterID string, proposed *adminv1.Restore) (*adminv1.Restore, error) {
+	responses := make([]*adminv1.AdvanceRestoreResponse, len(c.clients))
+	for {
+		if err := c.callNodes(func(index int, client *Client) (err error) {
+			ctx, cancel := context.WithTimeout(ctx, advanceTimeout)
+			defer cancel()
+			responses[index], err = client.AdvanceRestore(ctx, &adminv1.AdvanceRestoreRequest{ClusterId: clusterID, Restore: proposed}, grpc.WaitForReady(true))
+			if current := responses[index].GetCurrent(); err == nil && (GetRestoreID(current) != GetRestoreID(proposed) || current.GetPhase() < proposed.Phase) {
+				return fmt.Errorf("another command has taken a restore of backup %s to phase %v", current.GetBackupId(), current.GetPhase())
+			}
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		latest, isChanged := proposed, false
+		for _, response := range responses {
+			latest = MergeRestores(latest, response.Current)
+			isChanged = isChanged || response.Previous.GetPhase() != response.Current.GetPhase()
+		}
+		if !isChanged {
+			return latest, nil
+		}
+	}
+}

@@ -1,0 +1,163 @@
+package backup_test
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/topology"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+// interruptRestore makes a restore fail after it has written the rows.
+func interruptRestore(target *localclustertest.Cluster, directory string) {
+	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].RowCount++ })
+	requireFailure(target.T, "differs from the manifest's", target.Cluster, "restore", directory)
+	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].RowCount-- })
+}
+
+func requireRefusals(c *localclustertest.Cluster) {
+	for region := range c.GetLayout().RegionCount {
+		c.WaitUntil("state restoring", func() bool {
+			output, _ := runCommand(c.T, c.Cluster, "status")
+			return countRestoringNodes(output) == c.GetLayout().NodeCount()
+		})
+		for _, transaction := range []*client.Txn{client.NewTxn().Put(counterKey, []byte("100")), client.NewTxn().Get(counterKey)} {
+			var failure *client.Error
+			_, err := c.ConnectClient(region).Commit(c.NewTimeoutContext(), transaction)
+			require.ErrorAs(c.T, err, &failure)
+			require.Equal(c.T, client.CodeUnavailable, failure.Code)
+			require.Contains(c.T, failure.Message, "restore")
+		}
+		statusCode, _ := c.GetPage(topology.NodeID(region), nil, "/readyz")
+		require.Equal(c.T, http.StatusServiceUnavailable, statusCode)
+	}
+	requireFailure(c.T, "clients are refused until the restore of backup", c.Cluster, "status")
+}
+
+func TestPartlyRestoredClusterRefusesClients(t *testing.T) {
+	t.Parallel()
+	directory, _ := createCounterBackup(t)
+	target := startCluster(t, 3, 1)
+	oldDisk, oldNode := t.TempDir(), target.GetNode(1)
+	require.NoError(t, oldNode.Stop())
+	require.NoError(t, os.CopyFS(oldDisk, os.DirFS(oldNode.GetDataDirectory())))
+	require.NoError(t, oldNode.Restart())
+	target.RequireReady()
+
+	interruptRestore(target, directory)
+	require.Error(t, incrementCounter(target, client.RequestID{}))
+	requireRefusals(target)
+	requireFailure(t, "until the restore of backup", target.Cluster, "backup", filepath.Join(t.TempDir(), "partial"))
+	editManifest(t, directory, func(m *backup.Manifest) { m.Slot++ })
+	requireFailure(t, "the cluster holds a part of backup", target.Cluster, "restore", directory)
+	editManifest(t, directory, func(m *backup.Manifest) { m.Slot-- })
+
+	require.NoError(t, oldNode.Destroy())
+	require.NoError(t, os.CopyFS(oldNode.GetDataDirectory(), os.DirFS(oldDisk)))
+	require.NoError(t, oldNode.Restart())
+	_, err := target.ConnectClient(1).Commit(target.NewTimeoutContext(), client.NewTxn().Add(counterKey, 1))
+	require.Error(t, err, "a write through a node with a disk from before the restore")
+	requireRefusals(target)
+
+	for node := range topology.NodeID(3) {
+		require.NoError(t, target.GetNode(node).Crash())
+	}
+	for node := range topology.NodeID(3) {
+		require.NoError(t, target.GetNode(node).Restart())
+	}
+	requireRefusals(target)
+
+	requireSuccess(t, target.Cluster, "restore", directory)
+	target.RequireReady()
+	require.NoError(t, incrementCounter(target, client.RequestID{}))
+	requireCounter(target, "4")
+}
+
+// TestRestoreKeepsWritesInFlight sends writes from just before the cluster closes, so the
+// first check for keys misses them, and some are in flight when it does.
+func TestRestoreKeepsWritesInFlight(t *testing.T) {
+	t.Parallel()
+	directory, _ := createCounterBackup(t)
+	options := localcluster.Options{RegionCount: 3, GroupCount: 1}
+	for _, pair := range [][2]int{{0, 1}, {0, 2}, {1, 2}} {
+		options.Emulation.Network.SetRTT(pair[0], pair[1], 300*time.Millisecond)
+	}
+	target := &localclustertest.Cluster{Cluster: localclustertest.Start(t, options), T: t}
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(t, err)
+	writer, cluster := target.ConnectClient(1), getBackupCluster(target)
+
+	var writes sync.WaitGroup
+	var hasBegun atomic.Bool
+	var commitCount atomic.Int64
+	writes.Go(func() {
+		for time.Sleep(1950 * time.Millisecond); !hasBegun.Load(); time.Sleep(10 * time.Millisecond) { // The first cut is 2 s ahead.
+			writes.Go(func() {
+				if _, err := writer.Commit(t.Context(), client.NewTxn().Add(counterKey, 1)); err == nil {
+					commitCount.Add(1)
+				}
+			})
+		}
+	})
+	restore, err := cluster.BeginRestore(target.NewTimeoutContext(), manifest)
+	hasBegun.Store(true)
+	if writes.Wait(); err == nil {
+		restore.Close()
+		require.Zero(t, commitCount.Load(), "writes that the restore would overwrite")
+		return
+	}
+	require.ErrorContains(t, err, "the cluster is not empty")
+	target.RequireReady()
+	result, err := writer.Commit(target.NewTimeoutContext(), client.NewTxn().IfAtLeast(counterKey, max(commitCount.Load(), 1)))
+	require.NoError(t, err)
+	require.True(t, result.IsCommitted())
+}
+
+func TestBatchOfFinishedRestoreIsRefused(t *testing.T) {
+	t.Parallel()
+	directory, _ := createCounterBackup(t)
+	target := startCluster(t, 1, 1)
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(t, err)
+	suspended, err := getBackupCluster(target).BeginRestore(target.NewTimeoutContext(), manifest)
+	require.NoError(t, err)
+	defer suspended.Close()
+	loader, err := client.New(client.Options{Endpoints: target.GetEndpoints(0), Metadata: suspended.GetMetadata()})
+	require.NoError(t, err)
+	defer loader.Close()
+	batch := client.NewTxn().Put(counterKey, []byte("3"))
+	_, err = loader.Commit(target.NewTimeoutContext(), batch)
+	require.NoError(t, err)
+
+	requireSuccess(t, target.Cluster, "restore", directory)
+	require.NoError(t, incrementCounter(target, client.RequestID{}))
+	_, err = loader.Commit(target.NewTimeoutContext(), batch)
+	require.ErrorContains(t, err, "a restore that is not loading")
+	requireCounter(target, "4")
+}
+
+func countRestoringNodes(statusOutput string) int {
+	return len(regexp.MustCompile(`\d +restoring `).FindAllString(statusOutput, -1))
+}
+
+func getBackupCluster(c *localclustertest.Cluster) backup.Cluster {
+	adminClient, err := admin.Dial(c.GetEndpoints(0)[0], nil)
+	require.NoError(c.T, err)
+	defer adminClient.Close()
+	status, err := adminClient.GetClusterStatus(c.NewTimeoutContext(), &adminv1.GetClusterStatusRequest{})
+	require.NoError(c.T, err)
+	return backup.Cluster{Status: status}
+}
