@@ -194,3 +194,11 @@ The driver, checker and 39 rounds of faults of "After the redesign of the node",
 | 0a31e29 | as in the earlier runs | 596,333 | No violation or stall |
 | 45f870d | rebuilt, with the earlier hedges | 663,296 | No violation or stall |
 | 4f05bc6 | the same build | 658,265 | No violation or stall |
+
+## Restoring the weaker tests
+
+| test | now |
+| --- | --- |
+| `TestExecutionMatchesSerialModel` | Every request that its home group includes must get a result again. If the first attempt may go unanswered, the test stamps the request anew, as a coordinator does, and compares that result with the model. Of the 4,240 such attempts in the default seeds, 4,237 need one new attempt and 3 need two. A read may be reported as excluded only after a region that was not asked has omitted it. |
+| Simulator seeds | Every step has 30 s for progress. |
+| `TestLargeReadsWaitForRoomInTheBacklog` | It has the read-only case again, which bounds the bytes that are loaded and not yet answered at every step. It fails with `releaseReadData` disabled. |

@@ -190,26 +190,41 @@ func TestReadAboveTheLimitLoadsNoValues(t *testing.T) {
 
 func TestLargeReadsWaitForRoomInTheBacklog(t *testing.T) {
 	const readCount = 40
-	layout := protocoltest.NewLayout(1, 2)
-	r := newReplica(t, layout, 0)
-	r.context.QueueBytes = 16 << 20
-	// The oldest slot waits for a report of the other group.
-	oldest := r.deliverOperations(
-		txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 0)}, txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 1)})
-	gets := slices.DeleteFunc(r.storeLargeValues(4*readCount), func(get txn.Operation) bool { return layout.GetKeyGroup(get.Key) != 0 })
-	for _, get := range gets[:readCount] {
-		r.deliverOperations(get, txn.Operation{Kind: txn.Delete, Key: get.Key}) // A read-only task would free its values at once.
-	}
-	// The store applies nothing meanwhile, so no memory is freed.
-	resultCount := 0
-	for range 200 {
-		protocoltest.AdvanceTime(r.context, 10*time.Millisecond)
-		for resultCount += len(traffic(r.runOnce()).listResults()); len(r.reads) > 0; {
-			r.completeRead(0)
-		}
-	}
-	require.Less(t, r.loadedBytes, r.context.QueueBytes)
+	for _, isReadOnly := range []bool{false, true} {
+		t.Run(fmt.Sprint("isReadOnly=", isReadOnly), func(t *testing.T) {
+			layout := protocoltest.NewLayout(1, 2)
+			r := newReplica(t, layout, 0)
+			r.context.QueueBytes = 16 << 20
+			// The oldest slot waits for a report of the other group.
+			oldest := r.deliverOperations(
+				txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 0)}, txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 1)})
+			gets := slices.DeleteFunc(r.storeLargeValues(4*readCount), func(get txn.Operation) bool { return layout.GetKeyGroup(get.Key) != 0 })
+			for _, get := range gets[:readCount] {
+				if isReadOnly {
+					r.deliverOperations(get)
+				} else {
+					r.deliverOperations(get, txn.Operation{Kind: txn.Delete, Key: get.Key})
+				}
+			}
+			// The store applies nothing meanwhile, so only an answered read-only request frees its value.
+			resultCount, freedBytes := 0, 0
+			for range 200 {
+				protocoltest.AdvanceTime(r.context, 10*time.Millisecond)
+				for resultCount += len(traffic(r.runOnce()).listResults()); len(r.reads) > 0; {
+					r.completeRead(0)
+				}
+				if isReadOnly {
+					freedBytes = resultCount * txn.MaxValueBytes
+				}
+				require.Less(t, r.loadedBytes-freedBytes, r.context.QueueBytes)
+				require.Less(t, r.ListHeldSizes()["backlog"], r.context.QueueBytes)
+			}
+			if isReadOnly {
+				require.Equal(t, readCount, resultCount, "a read waits for the unrelated oldest slot")
+			}
 
-	r.receiveReport(oldest, 1, txn.ExcludedReport)
-	require.Equal(t, readCount+1, resultCount+len(r.runFor(settlingTime).listResults()))
+			r.receiveReport(oldest, 1, txn.ExcludedReport)
+			require.Equal(t, readCount+1, resultCount+len(r.runFor(settlingTime).listResults()))
+		})
+	}
 }

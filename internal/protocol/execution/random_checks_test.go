@@ -20,23 +20,24 @@ type reportKey struct {
 	group int
 }
 
-// isSkippedRead reports whether verdict is the legal exclusion of a read: some region
-// need not execute it, or some store has passed it, and slot records omit reads.
-func (run *randomRun) isSkippedRead(attempt *decidedAttempt, verdict txn.Verdict) bool {
+// isSkippedRead reports whether verdict from sender is the legal exclusion of a read: it originates in
+// a region that need not execute the read, or some store has passed it, and slot records omit reads.
+func (run *randomRun) isSkippedRead(sender *replica, attempt *decidedAttempt, verdict txn.Verdict) bool {
 	if verdict != txn.VerdictExcluded || !attempt.plan.ReadOnly {
 		return false
 	}
-	if !attempt.isForgotten && !attempt.batch.hasAllResultRegions {
+	if !attempt.isForgotten && !attempt.batch.hasAllResultRegions && sender.context.Region != run.layout.GetRegion(attempt.ID.GetCoordinator()) {
 		run.eventCounts["omitted read"]++
+		attempt.isOmitted = true
 	}
-	return attempt.isForgotten || !attempt.batch.hasAllResultRegions
+	return attempt.isForgotten || attempt.isOmitted
 }
 
-func (run *randomRun) checkResult(message *wire.Result) {
+func (run *randomRun) checkResult(sender *replica, message *wire.Result) {
 	attempt := run.attempts[message.Ref]
 	attempt.answered = true
 	// A coordinator accepts an exclusion from any participant, and it must be true.
-	if message.Verdict == txn.VerdictExcluded && len(attempt.excludingGroups) > 0 || run.isSkippedRead(attempt, message.Verdict) {
+	if message.Verdict == txn.VerdictExcluded && len(attempt.excludingGroups) > 0 || run.isSkippedRead(sender, attempt, message.Verdict) {
 		return
 	}
 	require.Equal(run.t, attempt.verdict, message.Verdict, "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
@@ -51,10 +52,10 @@ func (run *randomRun) checkResult(message *wire.Result) {
 // checkReport requires that all copies of a report, derived ones included, are equal,
 // and that none leaves before its group has decided the attempt, and every participant
 // of every conflicting predecessor has decided that predecessor.
-func (run *randomRun) checkReport(report *wire.Report) {
+func (run *randomRun) checkReport(sender *replica, report *wire.Report) {
 	attempt, key := run.attempts[report.Ref], reportKey{report.Ref, report.Group}
 	require.True(run.t, attempt.batch.isDecided[report.Group], "the report for %v precedes its decision", attempt.Ref)
-	if run.isSkippedRead(attempt, report.Data.GetVerdict()) {
+	if run.isSkippedRead(sender, attempt, report.Data.GetVerdict()) {
 		return
 	}
 	if first, found := run.reports[key]; found {

@@ -61,7 +61,7 @@ func TestExecutionMatchesSerialModel(t *testing.T) {
 		"attempts_deferred", "attempts_from_effects", "report_pulls", "pulls_from_records", "pulls_compacted", "record_fetches",
 		"scan_continuations", "subscriptions", "attempts_shared", "reshares", "reports_derived",
 		"included later", "excluded later", "omitted read", "restart with deferred attempts", "lost disk", "snapshot", "dependency from another region",
-		"cut", "cut of a deferred attempt", "failure 0", "failure 1", "failure 2", "failure 3", "failure 4", "failure 5",
+		"restamp 1", "cut", "cut of a deferred attempt", "failure 0", "failure 1", "failure 2", "failure 3", "failure 4", "failure 5",
 	} {
 		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
 	}
@@ -90,7 +90,7 @@ func newRandomRun(t *testing.T, seed uint64, eventCounts map[string]uint64) *ran
 }
 
 func (run *randomRun) runSchedule() {
-	const slotCount, idleSlotSteps, maxFinalStepCount = 40, 5000, 500_000
+	const slotCount = 40
 	stepsPerSlot := pickOne(run.random, 2, 10, 40) * len(run.replicas)
 	for range slotCount {
 		run.decideSlot(pickOne(run.random, 0, 1, 2, 6))
@@ -104,6 +104,36 @@ func (run *randomRun) runSchedule() {
 		}
 	}
 	run.lossRate = 0
+	run.runUntilResolved()
+	run.recoverMissingResults()
+	run.checkFinalState()
+	for _, r := range run.replicas {
+		r.context.Counters.AddTo(run.eventCounts)
+	}
+}
+
+// recoverMissingResults acts as a coordinator whose result is overdue: it stamps the request again.
+// Every request that its home group has included must get a result in that way at the latest.
+func (run *randomRun) recoverMissingResults() {
+	const maxRestampCount = 3
+	var missing []*decidedAttempt
+	for _, decided := range run.slots {
+		missing = append(missing, decided.attempts...)
+	}
+	for restampCount := 0; ; restampCount++ {
+		missing = slices.DeleteFunc(missing, func(a *decidedAttempt) bool { return a.answered || !a.isIncluded(a.plan.Groups[0]) })
+		if len(missing) == 0 {
+			return
+		}
+		require.Less(run.t, restampCount, maxRestampCount, "the request of attempt %v has no result", missing[0].Ref)
+		run.eventCounts[fmt.Sprint("restamp ", restampCount+1)] += uint64(len(missing))
+		missing = slices.Clone(run.restampAttempts(missing))
+		run.runUntilResolved()
+	}
+}
+
+func (run *randomRun) runUntilResolved() {
+	const idleSlotSteps, maxFinalStepCount = 5000, 500_000
 	lastSlot := run.getLastSlot()
 	isBehind := func(r *replica) bool { return r.GetProgress().Resolved < lastSlot }
 	for step := 0; slices.ContainsFunc(run.replicas, isBehind); step++ {
@@ -115,10 +145,6 @@ func (run *randomRun) runSchedule() {
 			run.decideSlot(0)
 		}
 		run.runStep(pickOne(run.random, run.replicas...))
-	}
-	run.checkFinalState()
-	for _, r := range run.replicas {
-		r.context.Counters.AddTo(run.eventCounts)
 	}
 }
 
@@ -188,10 +214,10 @@ func (run *randomRun) runStep(r *replica) {
 	messages := traffic(r.runOnce())
 	run.recordCutAnswers(r)
 	for _, result := range messages.listResults() {
-		run.checkResult(&result)
+		run.checkResult(r, &result)
 	}
 	for _, report := range messages.listReports() {
-		run.checkReport(&report)
+		run.checkReport(r, &report)
 	}
 	for _, m := range messages {
 		if _, ok := m.body.(*wire.Dependencies); ok && run.layout.GetRegion(m.to) != r.context.Region {

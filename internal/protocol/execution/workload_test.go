@@ -40,6 +40,7 @@ type decidedAttempt struct {
 	// partitions, back to the last write.
 	predecessors map[int][]*decidedAttempt
 	answered     bool
+	isOmitted    bool // A region that was not asked for the result has reported the read as excluded.
 	isForgotten  bool // The store of some participant has passed it.
 	wasDeferred  bool // In the home group, which does not store who awaits the result.
 }
@@ -176,13 +177,34 @@ func (w *workload) decideBatch(decided *decidedSlot, id wire.AttemptID) {
 			batch.excludingGroups = append(batch.excludingGroups, group)
 		}
 	}
-	var plans []*txn.Plan
+	var attempts []*decidedAttempt
 	for index := range wire.AttemptID(1 + w.random.IntN(3)) {
-		attempt := w.decideAttempt(batch, id+index)
+		request := w.generateRequest(batch.Slot.GetEndTime() - pickOne(w.random, 0, 0, 0, requestWindow-state.SlotWidth, requestWindow))
+		attempts = append(attempts, w.decideAttempt(batch, id+index, request))
+	}
+	w.addBatch(decided, batch, attempts...)
+}
+
+// restampAttempts appends a slot with a new attempt of the request of each of attempts, which every group includes.
+func (w *workload) restampAttempts(attempts []*decidedAttempt) []*decidedAttempt {
+	decided := decidedSlot{slot: w.getLastSlot() + 1}
+	coordinator := attempts[0].ID.GetCoordinator()
+	for _, attempt := range attempts {
+		id := wire.NewAttemptID(coordinator, uint64(len(w.batches)+1)*wire.MaxBatchLength)
+		batch := &decidedBatch{Ref: wire.Ref{Slot: decided.slot, ID: id}, isDecided: map[int]bool{}}
+		w.addBatch(&decided, batch, w.decideAttempt(batch, id, &attempt.plan.Request))
+	}
+	w.slots = append(w.slots, decided)
+	return decided.attempts
+}
+
+func (w *workload) addBatch(decided *decidedSlot, batch *decidedBatch, attempts ...*decidedAttempt) {
+	var plans []*txn.Plan
+	for _, attempt := range attempts {
 		decided.attempts, plans = append(decided.attempts, attempt), append(plans, attempt.plan)
 	}
 	allRegions := uint8(1)<<w.layout.RegionCount - 1
-	resultRegions := pickOne(w.random, allRegions, allRegions, 1<<w.layout.GetRegion(id.GetCoordinator()))
+	resultRegions := pickOne(w.random, allRegions, allRegions, 1<<w.layout.GetRegion(batch.ID.GetCoordinator()))
 	for group := range w.layout.GroupCount {
 		batch.shares = append(batch.shares, protocoltest.NewBatch(w.layout, group, batch.Ref, plans...))
 		batch.shares[group].ResultRegions = resultRegions
@@ -190,9 +212,8 @@ func (w *workload) decideBatch(decided *decidedSlot, id wire.AttemptID) {
 	batch.hasAllResultRegions, decided.batches, w.batches[batch.Ref] = resultRegions == allRegions, append(decided.batches, batch), batch
 }
 
-func (w *workload) decideAttempt(batch *decidedBatch, id wire.AttemptID) *decidedAttempt {
+func (w *workload) decideAttempt(batch *decidedBatch, id wire.AttemptID, request *txn.Request) *decidedAttempt {
 	ref := wire.Ref{Slot: batch.Slot, ID: id}
-	request := w.generateRequest(ref.Slot.GetEndTime() - pickOne(w.random, 0, 0, 0, requestWindow-state.SlotWidth, requestWindow))
 	attempt := &decidedAttempt{Ref: ref, batch: batch, plan: protocoltest.NewPlan(w.layout, request), predecessors: map[int][]*decidedAttempt{}}
 	attempt.excludingGroups = slices.DeleteFunc(slices.Clone(batch.excludingGroups), func(group int) bool { return !slices.Contains(attempt.plan.Groups, group) })
 	keys, before := listKeys(request, true), w.model.rows

@@ -27,8 +27,7 @@ type cluster struct {
 	recorder *recorder
 	workload *workload
 
-	progressTimeout time.Duration
-	clientsStopped  bool // No further call is sent.
+	clientsStopped bool // No further call is sent.
 	// deletableSlot is the highest slot that a majority of every group is known to have resolved durably.
 	deletableSlot state.Slot
 
@@ -73,7 +72,7 @@ type violation string
 
 // newCluster starts every node as init does.
 func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
-	c := &cluster{scheduler: s, options: options, profile: runProfile, layout: runProfile.Layout, counters: map[string]uint64{}, progressTimeout: progressTimeout}
+	c := &cluster{scheduler: s, options: options, profile: runProfile, layout: runProfile.Layout, counters: map[string]uint64{}}
 	c.network = &network{cluster: c}
 	c.messages = newMessageLedger()
 	c.recorder = newRecorder(c)
@@ -119,9 +118,6 @@ func (c *cluster) hashFrame(data []byte) {
 func (c *cluster) startProcess(h *host, trusted bool) {
 	c.logf("node %d starts: trusted %v, applied slot %d, %d log chunks", h.id, trusted, h.disk.durable.appliedSlot, len(h.disk.log))
 	settings := drawSettings(c.scheduler, c.profile.Settings, c.profile.NodeVariation)
-	if settings.QueueBytes < minFullSpeedQueueBytes {
-		c.progressTimeout = slowProgressTimeout
-	}
 	parameters := protocol.Parameters{Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: settings.QueueBytes}
 	now := h.clock.getTime(c.now)
 	started, err := node.New(node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Trusted: trusted}, h.disk.getRecoveredState(), now)

@@ -61,7 +61,7 @@ func (c *cluster) startGroupOutage(group int) (end func()) {
 func (c *cluster) requireGroupCommit(group int) {
 	c.countEvent("commit_in_outage")
 	increment := txn.Request{Operations: []txn.Operation{{Kind: txn.Add, Key: c.getGroupKey(group), Delta: 1}}}
-	if h := drawElement(c.scheduler, c.getReplicas(group)...); c.commitWithRetries(increment, h, c.progressTimeout, true) == nil {
-		c.failf("no progress: expected a commit on group %d through node %d within %v while another group is down", group, h.id, c.progressTimeout)
+	if h := drawElement(c.scheduler, c.getReplicas(group)...); c.commitWithRetries(increment, h, progressTimeout, true) == nil {
+		c.failf("no progress: expected a commit on group %d through node %d within %v while another group is down", group, h.id, progressTimeout)
 	}
 }

@@ -19,13 +19,6 @@ const progressTimeout = 30 * time.Second
 // maxSeedEventCount is about 50 times the events of a long seed.
 const maxSeedEventCount = 20_000_000
 
-// A replica with less than minFullSpeedQueueBytes holds about three attempts and catches up by
-// a few per round trip. Once a seed has had one, its steps get slowProgressTimeout.
-const (
-	minFullSpeedQueueBytes = 64 << 10
-	slowProgressTimeout    = 4 * progressTimeout
-)
-
 // Options selects the diagnostics of a run. They do not change its course.
 type Options struct {
 	Log       io.Writer // Receives the faults, calls and replies, if not nil.
@@ -84,8 +77,8 @@ func (c *cluster) catchFailure(script func()) (err error) {
 }
 
 func (c *cluster) requireProgress(goal string, condition func() bool) {
-	if !c.runUntil(c.progressTimeout, condition) {
-		c.failf("no progress: expected %s within %v", goal, c.progressTimeout)
+	if !c.runUntil(progressTimeout, condition) {
+		c.failf("no progress: expected %s within %v", goal, progressTimeout)
 	}
 }
 
@@ -97,8 +90,8 @@ func (c *cluster) waitUntilReady() {
 
 func (c *cluster) initializeCluster() {
 	c.waitUntilReady()
-	if c.commitWithRetries(c.workload.newSetup(), c.hosts[0], c.progressTimeout, false) == nil {
-		c.failf("no progress: expected the first request to commit within %v", c.progressTimeout)
+	if c.commitWithRetries(c.workload.newSetup(), c.hosts[0], progressTimeout, false) == nil {
+		c.failf("no progress: expected the first request to commit within %v", progressTimeout)
 	}
 }
 
@@ -111,9 +104,9 @@ func (c *cluster) runFaultPhase() {
 }
 
 func (c *cluster) requireCommit(situation string, h *host) {
-	result := c.commitWithRetries(c.workload.newProbe(), h, c.progressTimeout, true)
+	result := c.commitWithRetries(c.workload.newProbe(), h, progressTimeout, true)
 	if result == nil || !result.IsCommitted() {
-		c.failf("no progress: expected a commit %s through node %d within %v, got %v", situation, h.id, c.progressTimeout, result)
+		c.failf("no progress: expected a commit %s through node %d within %v, got %v", situation, h.id, progressTimeout, result)
 	}
 	c.workload.checkAudit(result)
 }
