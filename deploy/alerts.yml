@@ -69,6 +69,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Replicas in the group of {{ $labels.instance }} differ. Its log and `forestamp status` name the shard and the replica."
+      - alert: ForestampReplicaQuarantined
+        expr: forestamp_quarantined == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has corrupt data and serves nothing. `forestamp status` says how to rebuild it."
       - alert: ForestampErasureLate
         expr: forestamp_erasure_lag_seconds > 0.75 * forestamp_erasure_bound_seconds
         for: 5m

@@ -13,7 +13,9 @@ import (
 func (s *Server) Submit(calls []txn.Call) *txn.Error {
 	s.callBarrier.addCalls(len(calls)) // Before the check, so that AdvanceRestore sees every call that passes it.
 	err := s.checkRestore(calls)
-	if r := s.replica.Load(); r == nil {
+	if r := s.replica.Load(); s.isQuarantined() {
+		err = errQuarantined
+	} else if r == nil {
 		err = errNotRunning
 	} else if err == nil {
 		err = r.submitCalls(calls)
@@ -36,7 +38,7 @@ func (s *Server) GetClusterTime() time.Duration {
 // IsLagging implements api.Backend.
 func (s *Server) IsLagging() bool {
 	r := s.replica.Load()
-	return r != nil && r.isLagging.Load()
+	return s.isQuarantined() || r != nil && r.isLagging.Load()
 }
 
 // GetIdentity implements api.Backend.

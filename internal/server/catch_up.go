@@ -33,7 +33,7 @@ func (c *catchUpState) markBehind() { c.behindAt.Store(new(time.Now())) }
 // it to the group's other replicas, which keep its snapshot and records in return.
 func (s *Server) monitorCatchUp() {
 	var copyEstimator, lagEstimator timeEstimator
-	for sleepContext(s.ctx, catchUpInterval) {
+	for sleepContext(s.replicaContext, catchUpInterval) {
 		store, now := s.storage.Store, time.Now()
 		if err := store.RemoveOvertakenSnapshot(); err != nil {
 			return // The failure is fatal, and Run reports it.

@@ -38,7 +38,7 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("http_address: %w", err), grpcListener.Close())
 	}
-	options := api.GetServerOptions()
+	options := append(api.GetServerOptions(), grpc.ChainStreamInterceptor(s.guardAdminStream))
 	if s.credentials != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.GetServerConfig())))
 		// TLS has its own buffer, and keeps gRPC from releasing this one while a connection is idle.

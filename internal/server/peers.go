@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -17,9 +18,10 @@ type streamKind byte
 
 const (
 	// Kind 1 was the file transfer of storage format 1.
-	statusStream   streamKind = 2
-	snapshotStream streamKind = 3
-	scrubStream    streamKind = 4
+	statusStream     streamKind = 2
+	snapshotStream   streamKind = 3
+	scrubStream      streamKind = 4
+	quarantineStream streamKind = 5
 )
 
 // streamIdleTimeout ends a stream whose other end is paused or has a stalled disk.
@@ -57,12 +59,21 @@ func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
 	if _, err := io.ReadFull(stream, kind[:]); err != nil {
 		return
 	}
+	// Every other kind carries data, which a quarantined replica must not serve.
+	if !slices.Contains([]streamKind{statusStream, scrubStream, quarantineStream}, streamKind(kind[0])) {
+		if s.replicaContext.Err() != nil {
+			return
+		}
+		defer context.AfterFunc(s.replicaContext, func() { _ = stream.Close() })()
+	}
 	var err error
 	switch streamKind(kind[0]) {
 	case snapshotStream:
 		err = s.serveSnapshot(from, stream)
 	case scrubStream:
 		err = s.followScrubRound(stream)
+	case quarantineStream:
+		err = s.receiveQuarantineNotice(stream)
 	case statusStream:
 		_, err = protodelim.MarshalTo(stream, s.getMemberStatus())
 	default:

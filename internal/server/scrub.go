@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,10 +28,12 @@ const (
 	// scrubTimeout is below streamIdleTimeout, for which a follower waits for the verdict.
 	scrubTimeout         = 25 * time.Second
 	maxScrubMessageBytes = 64 << 20
+	// scrubPollInterval is also the period of quarantine notices, for a replica that missed the first.
+	scrubPollInterval = 500 * time.Millisecond
 )
 
 // A scrub stream carries three JSON values: the leader's scrubRequest, the
-// follower's checksums, and the leader's scrubVerdict.
+// follower's scrubAnswer, and the leader's scrubVerdict.
 type scrubRequest struct {
 	Slot     state.Slot        `json:"slot"`
 	Start    storage.SpanStart `json:"start"`
@@ -39,14 +42,21 @@ type scrubRequest struct {
 
 // scrubVerdict is the group's state after a round, from which any replica can lead the next.
 type scrubVerdict struct {
+	Position   scrubPosition   `json:"position"`
+	Mismatches []shardMismatch `json:"mismatches"`
+}
+
+type scrubPosition struct {
 	Next       storage.SpanStart `json:"next"`
-	Mismatches []shardMismatch   `json:"mismatches"`
 	RoundCount int               `json:"round_count"`
 }
 
 // scrubState is read by the status and the metrics.
 type scrubState struct {
-	verdict             atomic.Pointer[scrubVerdict]
+	file                    atomic.Pointer[scrubFile]
+	updateMutex, writeMutex sync.Mutex // See updateScrubFile.
+
+	position            atomic.Pointer[scrubPosition]
 	joinedAt            atomic.Pointer[time.Time]
 	cutSlot             atomic.Uint64
 	comparedRoundCount  atomic.Uint64
@@ -55,21 +65,24 @@ type scrubState struct {
 
 // runScrubber compares the group's replicas, a few shards per round, at a bounded rate.
 func (s *Server) runScrubber() {
-	maxBytes := int64(s.cluster.Load().ScrubRateMiB) << 20 * int64(scrubInterval/time.Second)
-	if maxBytes == 0 || s.layout.RegionCount == 1 {
+	if s.layout.RegionCount == 1 {
 		return
 	}
+	maxBytes := int64(s.cluster.Load().ScrubRateMiB) << 20 * int64(scrubInterval/time.Second)
 	// A restarted replica waits an extra interval, to learn the group's position.
 	s.scrub.joinedAt.Store(new(time.Now().Add(scrubInterval)))
-	for s.ctx.Err() == nil {
-		dueAt := s.scrub.joinedAt.Load().Add(scrubInterval + scrubStagger*time.Duration(s.layout.GetRegion(s.self)))
-		if delay := time.Until(dueAt); delay > 0 {
-			sleepContext(s.ctx, min(delay, scrubInterval))
-			continue
+	for sleepContext(s.replicaContext, scrubPollInterval) {
+		file, status := s.scrub.file.Load(), s.published.Load()
+		s.sendQuarantineNotices(file.Mismatches)
+		if file.FirstSlot == 0 && status.Ready && !status.Rebuilding {
+			if s.updateScrubFile(func(file *scrubFile) { file.FirstSlot = status.AppliedSlot + 1 }) != nil {
+				return
+			}
 		}
-		s.scrub.joinedAt.Store(new(time.Now()))
-		if s.published.Load().Ready {
-			s.leadScrubRound(maxBytes)
+		if maxBytes > 0 && time.Since(*s.scrub.joinedAt.Load()) >= scrubInterval+scrubStagger*time.Duration(s.layout.GetRegion(s.self)) {
+			if s.scrub.joinedAt.Store(new(time.Now())); status.Ready {
+				s.leadScrubRound(maxBytes)
+			}
 		}
 	}
 }
@@ -77,17 +90,18 @@ func (s *Server) runScrubber() {
 func (s *Server) leadScrubRound(maxBytes int64) {
 	ctx, cancel := context.WithTimeout(s.ctx, scrubTimeout)
 	defer cancel()
-	verdict := scrubVerdict{Next: storage.SpanStart{Shard: rand.IntN(s.layout.ShardCount)}}
-	if previous := s.scrub.verdict.Load(); previous != nil {
-		verdict = *previous
+	verdict := scrubVerdict{Position: scrubPosition{Next: storage.SpanStart{Shard: rand.IntN(s.layout.ShardCount)}}}
+	if previous := s.scrub.position.Load(); previous != nil {
+		verdict.Position = *previous
 	}
 	// Every other round repeats a mismatch, so that a repair soon clears it.
-	request := scrubRequest{Slot: s.chooseCutSlot(), Start: verdict.Next, MaxBytes: maxBytes}
-	isRepeat := len(verdict.Mismatches) > 0 && verdict.RoundCount%2 == 1
+	request := scrubRequest{Slot: s.chooseCutSlot(), Start: verdict.Position.Next, MaxBytes: maxBytes}
+	known := s.scrub.file.Load().Mismatches
+	isRepeat := len(known) > 0 && verdict.Position.RoundCount%2 == 1
 	if isRepeat {
-		request.Start = verdict.Mismatches[verdict.RoundCount/2%len(verdict.Mismatches)].Start
+		request.Start = known[verdict.Position.RoundCount/2%len(known)].Start
 	}
-	checksums := make([]replicaChecksums, s.layout.RegionCount)
+	round := scrubRound{request.Slot, s.layout.RegionCount/2 + 1, make([]scrubAnswer, s.layout.RegionCount)}
 	var answers, streams sync.WaitGroup
 	decided := make(chan struct{})
 	for _, peer := range s.listGroupPeers() {
@@ -98,32 +112,33 @@ func (s *Server) leadScrubRound(maxBytes int64) {
 			// A replica that is down, behind or unable to cut misses this round.
 			_ = s.useStream(s.ctx, peer, scrubStream, func(stream net.Conn) error {
 				stopTimeout := context.AfterFunc(ctx, func() { _ = stream.Close() })
-				var spans []storage.SpanChecksum
+				answer := scrubAnswer{name: s.getName(peer)}
 				err := json.NewEncoder(stream).Encode(request)
 				if err == nil {
-					err = newScrubDecoder(stream).Decode(&spans)
+					err = newScrubDecoder(stream).Decode(&answer)
 				}
 				if stopTimeout(); err != nil {
 					return err
 				}
-				checksums[s.layout.GetRegion(peer)] = replicaChecksums{s.getName(peer), spans}
+				round.answers[s.layout.GetRegion(peer)] = answer
 				markAnswered()
 				<-decided
 				return json.NewEncoder(stream).Encode(verdict)
 			})
 		})
 	}
-	spans, next, err := s.computeSpanChecksums(ctx, request)
-	checksums[s.layout.GetRegion(s.self)] = replicaChecksums{s.options.NodeName, spans}
+	answer, next := s.answerScrubRequest(ctx, request)
+	round.answers[s.layout.GetRegion(s.self)] = answer
 	answers.Wait()
-	checksums = slices.DeleteFunc(checksums, func(c replicaChecksums) bool { return len(c.spans) == 0 })
-	if len(checksums) > 1 {
-		if err == nil && !isRepeat {
-			verdict.Next = next
+	if len(slices.DeleteFunc(slices.Clone(round.answers), func(a scrubAnswer) bool { return len(a.Spans) == 0 })) > 1 {
+		if verdict.Position.RoundCount++; !isRepeat {
+			verdict.Position.Next = next
 		}
-		verdict.Mismatches, verdict.RoundCount = updateMismatches(verdict.Mismatches, checksums, request.Slot), verdict.RoundCount+1
-		s.adoptScrubVerdict(verdict)
 	}
+	verdict.Mismatches = round.listMismatches()
+	// No status blames a replica that still serves, unless that is unreachable.
+	s.sendQuarantineNotices(verdict.Mismatches)
+	_ = s.adoptScrubVerdict(verdict) // An error stops the server.
 	close(decided)
 	streams.Wait()
 }
@@ -142,23 +157,32 @@ func (s *Server) followScrubRound(stream net.Conn) error {
 	s.scrub.joinedAt.Store(new(time.Now()))
 	ctx, cancel := context.WithTimeout(s.ctx, scrubTimeout)
 	defer cancel()
-	// A replica that cannot take part sends no checksums, and still learns the verdict.
-	spans, _, _ := s.computeSpanChecksums(ctx, request)
-	if err := json.NewEncoder(stream).Encode(spans); err != nil {
+	answer, _ := s.answerScrubRequest(ctx, request)
+	if err := json.NewEncoder(stream).Encode(answer); err != nil {
 		return err
 	}
 	var verdict scrubVerdict
 	if err := decoder.Decode(&verdict); err != nil {
 		return err
 	}
-	s.adoptScrubVerdict(verdict)
-	return nil
+	return s.adoptScrubVerdict(verdict)
 }
 
-func (s *Server) computeSpanChecksums(ctx context.Context, request scrubRequest) ([]storage.SpanChecksum, storage.SpanStart, error) {
+// answerScrubRequest also returns where the next round starts. A replica that
+// cannot take part answers without checksums, and still learns the verdict.
+func (s *Server) answerScrubRequest(ctx context.Context, request scrubRequest) (scrubAnswer, storage.SpanStart) {
+	file := s.scrub.file.Load()
+	spans, next, err := s.computeSpanChecksums(ctx, request, file.FirstSlot)
+	if err != nil {
+		next = request.Start
+	}
+	return scrubAnswer{s.options.NodeName, file.FirstSlot, spans, file.Mismatches}, next
+}
+
+func (s *Server) computeSpanChecksums(ctx context.Context, request scrubRequest, firstSlot state.Slot) ([]storage.SpanChecksum, storage.SpanStart, error) {
 	// At most one cut is pending, so a stalled replica keeps room for those of backups.
 	status, pendingSlot := s.published.Load(), s.scrub.cutSlot.Load()
-	if !status.Ready || uint64(status.AppliedSlot) < pendingSlot {
+	if !status.Ready || uint64(status.AppliedSlot) < pendingSlot || firstSlot == 0 || request.Slot < firstSlot {
 		return nil, request.Start, errors.New("the replica is behind")
 	}
 	view, err := s.CutState(ctx, request.Slot, func() { s.scrub.cutSlot.Store(uint64(request.Slot)) })
@@ -169,32 +193,35 @@ func (s *Server) computeSpanChecksums(ctx context.Context, request scrubRequest)
 	return view.ComputeSpanChecksums(ctx, request.Start, request.MaxBytes, scrubHashTime)
 }
 
-func (s *Server) adoptScrubVerdict(verdict scrubVerdict) {
-	var previous scrubVerdict
-	if swapped := s.scrub.verdict.Swap(&verdict); swapped != nil {
-		previous = *swapped
+func (s *Server) adoptScrubVerdict(verdict scrubVerdict) error {
+	if err := s.applyQuarantine(verdict.Mismatches); err != nil {
+		return err
 	}
-	if verdict.RoundCount != previous.RoundCount {
+	if previous := cmp.Or(s.scrub.position.Swap(&verdict.Position), &scrubPosition{}); previous.RoundCount != verdict.Position.RoundCount {
 		s.scrub.comparedRoundCount.Add(1)
 	}
+	previous := s.scrub.file.Load().Mismatches
+	if slices.EqualFunc(previous, verdict.Mismatches, shardMismatch.isSameFault) {
+		return nil
+	}
 	for _, mismatch := range verdict.Mismatches {
-		if !slices.ContainsFunc(previous.Mismatches, mismatch.isSameFault) {
+		if !slices.ContainsFunc(previous, mismatch.isSameFault) {
 			s.scrub.mismatchReportCount.Add(1)
-			s.logger.Error("replicas of a shard differ", "shard", mismatch.Start.Shard, "differing_replicas", mismatch.Replicas, "slot", mismatch.Slot)
+			s.logger.Error("replicas of a shard differ",
+				"shard", mismatch.Start.Shard, "differing_replicas", mismatch.Replicas, "has_majority", mismatch.HasMajority, "slot", mismatch.Slot)
 		}
 	}
-	for _, mismatch := range previous.Mismatches {
-		if !slices.ContainsFunc(verdict.Mismatches, mismatch.isSameShard) {
+	for _, mismatch := range previous {
+		if !slices.ContainsFunc(verdict.Mismatches, func(m shardMismatch) bool { return m.Start.Shard == mismatch.Start.Shard }) {
 			s.logger.Info("replicas of a shard agree again", "shard", mismatch.Start.Shard)
 		}
 	}
+	return s.updateScrubFile(func(file *scrubFile) { file.Mismatches = verdict.Mismatches })
 }
 
 func (s *Server) listShardMismatches() (mismatches []*adminv1.ShardMismatch) {
-	if verdict := s.scrub.verdict.Load(); verdict != nil {
-		for _, mismatch := range verdict.Mismatches {
-			mismatches = append(mismatches, &adminv1.ShardMismatch{Shard: uint32(mismatch.Start.Shard), Replicas: mismatch.Replicas, Slot: uint64(mismatch.Slot)})
-		}
+	for _, mismatch := range s.scrub.file.Load().Mismatches {
+		mismatches = append(mismatches, mismatch.convertToMessage())
 	}
 	return mismatches
 }

@@ -58,9 +58,11 @@ type Server struct {
 	cluster atomic.Pointer[config.Cluster] // Replaced by ReloadClusterFile.
 	clock   Clock
 
-	ctx        context.Context // Ends when the replica must stop.
-	fail       context.CancelCauseFunc
-	background sync.WaitGroup
+	ctx            context.Context // Ends when the server must stop.
+	fail           context.CancelCauseFunc
+	replicaContext context.Context // Ends with ctx, or when the replica is quarantined.
+	stopReplica    context.CancelFunc
+	background     sync.WaitGroup
 
 	descriptors descriptorBudget
 	credentials *security.NodeCredentials // Nil without TLS.
@@ -117,6 +119,9 @@ func Open(options Options) (_ *Server, err error) {
 	if err := s.loadIdentity(); err != nil {
 		return nil, err
 	}
+	if err := s.loadScrubFile(); err != nil {
+		return nil, err
+	}
 	if err := s.openTransport(cluster); err != nil {
 		return nil, err
 	}
@@ -132,6 +137,8 @@ func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *
 		clock: cmp.Or(options.Clock, newSystemClock()), nextPeerWarningAt: make([]atomic.Int64, len(cluster.Nodes)),
 	}
 	s.ctx, s.fail = context.WithCancelCause(context.Background())
+	s.replicaContext, s.stopReplica = context.WithCancel(s.ctx)
+	s.scrub.file.Store(&scrubFile{})
 	s.cluster.Store(cluster)
 	s.published.Store(&publishedStatus{})
 	s.storageMetrics.Store(&storage.Metrics{})
@@ -196,8 +203,11 @@ func (s *Server) Run(ctx context.Context) error {
 		"max_client_connections", s.descriptors.clientCount)
 	s.background.Go(s.monitorHealth)
 	s.background.Go(func() {
-		if trusted, err := s.waitForIdentity(s.ctx); err == nil {
-			s.fail(s.runReplicas(s.ctx, trusted))
+		if trusted, err := s.waitForIdentity(s.ctx); err == nil && !s.isQuarantined() {
+			if err := s.runReplicas(s.replicaContext, trusted); err != nil {
+				s.fail(err)
+			}
+			s.published.Store(&publishedStatus{Status: node.Status{Counters: s.published.Load().Counters}})
 		}
 	})
 	select {

@@ -29,6 +29,9 @@ func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
+		if err := s.forgetStore(); err != nil {
+			return err
+		}
 		installed, err := s.storage.Store.InstallSnapshot()
 		if err != nil {
 			return s.describeStorageError(err)
@@ -59,7 +62,7 @@ func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 	}
 	s.background.Go(func() {
 		s.logger.Info("requesting snapshot", "peers", names)
-		if _, err := s.storage.Store.ReceiveSnapshot(s.ctx, peers, s.chooseCutSlot); err != nil {
+		if _, err := s.storage.Store.ReceiveSnapshot(s.replicaContext, peers, s.chooseCutSlot); err != nil {
 			s.logger.Warn("snapshot transfer failed", "error", err)
 			s.receivingSnapshot.Store(false)
 		} else {

@@ -65,12 +65,12 @@ func (p *publishedStatus) getDecisionLag() time.Duration {
 
 // GetNodeStatus implements admin.Backend.
 func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
-	published, draining := s.published.Load(), s.draining.Load()
+	published, draining, quarantine := s.published.Load(), s.draining.Load(), s.scrub.file.Load().Quarantine
 	status := &adminv1.NodeStatus{
 		Name:              s.options.NodeName,
 		Version:           config.GetVersion(),
 		ClusterId:         s.getClusterID(),
-		Ready:             published.Ready && !draining && !admin.IsRestoring(s.getRestore()),
+		Ready:             published.Ready && !draining && quarantine == nil && !admin.IsRestoring(s.getRestore()),
 		Restore:           s.getRestore(),
 		Voting:            published.Voting,
 		Rebuilding:        published.Rebuilding,
@@ -78,6 +78,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		ReceivingSnapshot: s.receivingSnapshot.Load(),
 		CatchUp:           s.catchUp.progress.Load(),
 		ShardMismatches:   s.listShardMismatches(),
+		Quarantine:        quarantine.convertToMessage(),
 		DiskFull:          s.storageMetrics.Load().DiskFull,
 		ClockSynchronized: published.Synchronized,
 		ClusterTimeNs:     int64(s.GetClusterTime()),

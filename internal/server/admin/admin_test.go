@@ -35,7 +35,14 @@ func TestCompareNamesOnlyTheGroupThatDiffers(t *testing.T) {
 	report := &ChecksumReport{Slot: 7, Replicas: []ReplicaChecksum{{"a0", 0, "11"}, {"b0", 0, "11"}, {"a1", 1, "22"}, {"b1", 1, "22"}}}
 	require.NoError(t, report.Compare())
 	report.Replicas[3].Checksum = "23"
-	require.EqualError(t, report.Compare(), "replicas have different checksums at slot 7:\ngroup 1, node a1: 22\ngroup 1, node b1: 23")
+	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
+group 1, node a1: 22 (no majority shows which replica is correct)
+group 1, node b1: 23 (no majority shows which replica is correct)`)
+	report.Replicas = append(report.Replicas, ReplicaChecksum{"c1", 1, "22"})
+	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
+group 1, node a1: 22
+group 1, node b1: 23 (a majority contradicts it: stop it now, and rebuild it)
+group 1, node c1: 22`)
 }
 
 func TestChooseCutSlotIgnoresOneWrongClock(t *testing.T) {

@@ -69,24 +69,32 @@ func (c *ClusterClient) ComputeChecksums(ctx context.Context) (*ChecksumReport, 
 	return report, nil
 }
 
-// Compare returns an error that lists the replicas of each group whose checksums differ.
+// Compare returns an error that lists the replicas of each group whose checksums differ,
+// and names those that a majority of the group contradicts.
 func (r *ChecksumReport) Compare() error {
-	first, differs := map[uint32]string{}, map[uint32]bool{}
+	counts, groupSizes := map[ReplicaChecksum]int{}, map[uint32]int{}
+	largestCounts := map[uint32]int{}
 	for _, replica := range r.Replicas {
-		if checksum, ok := first[replica.Group]; !ok {
-			first[replica.Group] = replica.Checksum
-		} else if checksum != replica.Checksum {
-			differs[replica.Group] = true
-		}
-	}
-	if len(differs) == 0 {
-		return nil
+		replica.Node = ""
+		counts[replica]++
+		groupSizes[replica.Group]++
+		largestCounts[replica.Group] = max(largestCounts[replica.Group], counts[replica])
 	}
 	var lines []string
 	for _, replica := range r.Replicas {
-		if differs[replica.Group] {
-			lines = append(lines, fmt.Sprintf("group %d, node %s: %s", replica.Group, replica.Node, replica.Checksum))
+		line := fmt.Sprintf("group %d, node %s: %s", replica.Group, replica.Node, replica.Checksum)
+		switch largestCount := largestCounts[replica.Group]; {
+		case largestCount == groupSizes[replica.Group]:
+			continue
+		case 2*largestCount <= groupSizes[replica.Group]:
+			line += " (no majority shows which replica is correct)"
+		case counts[ReplicaChecksum{Group: replica.Group, Checksum: replica.Checksum}] < largestCount:
+			line += " (a majority contradicts it: stop it now, and rebuild it)"
 		}
+		lines = append(lines, line)
+	}
+	if len(lines) == 0 {
+		return nil
 	}
 	return fmt.Errorf("replicas have different checksums at slot %d:\n%s", r.Slot, strings.Join(lines, "\n"))
 }

@@ -11,6 +11,7 @@ import (
 const (
 	StateUnreachable   = "unreachable"
 	StateUninitialized = "uninitialized"
+	StateQuarantined   = "quarantined"
 	StateDiskFull      = "disk-full"
 	StateDraining      = "draining"
 	StateRebuilding    = "rebuilding"
@@ -30,6 +31,8 @@ func GetState(status *adminv1.NodeStatus) string {
 		return StateUnreachable
 	case status.ClusterId == "":
 		return StateUninitialized
+	case status.Quarantine != nil:
+		return StateQuarantined
 	case status.DiskFull:
 		return StateDiskFull
 	case status.Draining:
@@ -55,7 +58,7 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 	voterCounts := make([]int, cluster.GroupCount)
 	for _, member := range cluster.Members {
 		member.State = GetState(member.Status)
-		answered[member.Name] = member.Status != nil
+		answered[member.Name] = member.Status != nil && member.State != StateQuarantined
 		if member.Status.GetVoting() {
 			voterCounts[member.Group]++
 		}
@@ -75,6 +78,8 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 	for _, member := range cluster.Members {
 		if member.State == StateUnreachable {
 			addProblem("node %s is unreachable from %s: %s", member.Name, cluster.Reporter, member.Error)
+		} else if member.State == StateQuarantined {
+			addProblem("node %s is quarantined: %s", member.Name, describeRepair(cluster, member))
 		} else if member.State != StateHealthy && member.State != StateRestoring {
 			addProblem("node %s is %s%s", member.Name, member.State, describeCatchUp(member.Status.CatchUp))
 		}

@@ -25,12 +25,39 @@ func describeCatchUp(progress *adminv1.CatchUpProgress) string {
 	return text
 }
 
+// describeRepair advises a rebuild of quarantined only while a majority of its
+// group is known to have lost no write, which is the limit of the fault model.
+func describeRepair(cluster *adminv1.ClusterStatus, quarantined *adminv1.Member) string {
+	var incomplete []string
+	for _, member := range cluster.Members {
+		status := member.Status
+		if member.Group == quarantined.Group && member != quarantined && (!status.GetVoting() || status.Rebuilding) {
+			incomplete = append(incomplete, member.Name)
+		}
+	}
+	cause := fmt.Sprintf("a majority contradicts its copy of shard %d", quarantined.Status.Quarantine.Shard)
+	if len(incomplete) >= len(cluster.Regions)/2 {
+		return fmt.Sprintf("%s. Replace its data directory only if %d other replicas of group %d have kept their disks; that is not confirmed for %s",
+			cause, len(cluster.Regions)/2+1, quarantined.Group, strings.Join(incomplete, ", "))
+	}
+	return cause + ". Stop it, move its data directory away and start it"
+}
+
 // diagnoseShards returns one problem for each mismatch, which all replicas of its group report.
 func diagnoseShards(cluster *adminv1.ClusterStatus) (problems []string) {
 	for _, member := range cluster.Members {
 		for _, mismatch := range member.Status.GetShardMismatches() {
-			problem := fmt.Sprintf("shard %d of group %d is corrupt: the checksum on %s is not that of a majority of the replicas compared",
+			problem := fmt.Sprintf("shard %d of group %d is corrupt: the checksum on %s is not that of a majority of the replicas",
 				mismatch.Shard, member.Group, strings.Join(mismatch.Replicas, ", "))
+			if !mismatch.HasMajority {
+				if slices.ContainsFunc(cluster.Members, func(m *adminv1.Member) bool {
+					return m.Status.GetQuarantine() != nil && slices.Contains(mismatch.Replicas, m.Name)
+				}) {
+					continue // A majority has since contradicted that replica on another shard.
+				}
+				problem = fmt.Sprintf("shard %d of group %d differs among %s, and no majority shows which is correct: rebuild none of them, and start any replica that is down",
+					mismatch.Shard, member.Group, strings.Join(mismatch.Replicas, ", "))
+			}
 			if !slices.Contains(problems, problem) {
 				problems = append(problems, problem)
 			}

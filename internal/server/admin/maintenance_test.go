@@ -15,14 +15,27 @@ func TestDiagnoseClusterShowsCatchUpAndEachMismatchOnce(t *testing.T) {
 	} {
 		cluster.Members = append(cluster.Members, &adminv1.Member{Name: cluster.Regions[index], Status: &adminv1.NodeStatus{
 			ClusterId: "id", Voting: true, Rebuilding: true, CatchUp: progress,
-			ShardMismatches: []*adminv1.ShardMismatch{{Shard: 17, Replicas: []string{"b"}}},
+			ShardMismatches: []*adminv1.ShardMismatch{{Shard: 17, Replicas: []string{"b"}, HasMajority: true}},
 		}})
 	}
 	DiagnoseCluster(cluster)
 	require.Equal(t, []string{
-		"shard 17 of group 0 is corrupt: the checksum on b is not that of a majority of the replicas compared",
+		"shard 17 of group 0 is corrupt: the checksum on b is not that of a majority of the replicas",
 		"node a is rebuilding: copied 37% of a snapshot of 1000 MiB, about 46m12s left",
 		"node b is rebuilding: 41m3s behind, about 1s left",
 		"node c is rebuilding: 6s behind",
 	}, cluster.Problems)
+}
+
+func TestRebuildIsAdvisedOnlyWithinTheLimitOnLostWrites(t *testing.T) {
+	cluster := &adminv1.ClusterStatus{Regions: []string{"a", "b", "c"}, Members: []*adminv1.Member{
+		{Name: "a", Status: &adminv1.NodeStatus{Quarantine: &adminv1.ShardMismatch{Shard: 17}}},
+		{Name: "b", Status: &adminv1.NodeStatus{Voting: true}},
+		{Name: "c", Status: &adminv1.NodeStatus{Voting: true}},
+	}}
+	require.Contains(t, describeRepair(cluster, cluster.Members[0]), "shard 17. Stop it, move its data directory away")
+	for _, status := range []*adminv1.NodeStatus{{Voting: true, Rebuilding: true}, nil} {
+		cluster.Members[2].Status = status
+		require.Contains(t, describeRepair(cluster, cluster.Members[0]), "only if 2 other replicas of group 0 have kept their disks; that is not confirmed for c")
+	}
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/config"
-	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
@@ -137,14 +136,7 @@ func TestScrubberNamesTheShardAndReplicaOfAnAlteredValue(t *testing.T) {
 	slot := getClusterStatus(cluster).Members[0].Status.GetDecidedSlot()
 	cluster.WaitUntil("the flush of the value", func() bool { return getClusterStatus(cluster).Members[1].Status.GetDurableSlot() >= slot })
 
-	// The value is written with valid block checksums, as after a fault in memory.
-	require.NoError(t, node.Stop())
-	disk, err := storage.Open(node.GetDataDirectory(), storage.Options{ShardCount: shardCount})
-	require.NoError(t, err)
-	_, err = disk.Store.Apply(&state.WriteBatch{AppliedSlot: disk.Store.GetAppliedSlot(), Entries: []state.Entry{{Key: key, Value: []byte("sworn"), Version: version}}})
-	require.NoError(t, err)
-	require.NoError(t, disk.Close())
-	require.NoError(t, node.Restart())
+	alterEntry(cluster, node, state.Entry{Key: key, Value: []byte("sworn"), Version: version})
 
 	waitForProblem(cluster, fmt.Sprintf("^shard %d of group 0 is corrupt: the checksum on r1n0 is not", shard))
 	for id := range topology.NodeID(3) {

@@ -737,7 +737,7 @@ type Member struct {
 	Status *NodeStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	// Why status is absent.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	// unreachable, uninitialized, disk-full, draining, rebuilding, lagging, restoring, unavailable or healthy.
+	// unreachable, uninitialized, quarantined, disk-full, draining, rebuilding, lagging, restoring, unavailable or healthy.
 	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -862,8 +862,10 @@ type NodeStatus struct {
 	// The shards of this node's group whose replicas differ.
 	ShardMismatches []*ShardMismatch `protobuf:"bytes,25,rep,name=shard_mismatches,json=shardMismatches,proto3" json:"shard_mismatches,omitempty"`
 	Restore         *Restore         `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Present if a majority of the group contradicts this replica, which then serves nothing.
+	Quarantine    *ShardMismatch `protobuf:"bytes,50,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1078,6 +1080,13 @@ func (x *NodeStatus) GetRestore() *Restore {
 	return nil
 }
 
+func (x *NodeStatus) GetQuarantine() *ShardMismatch {
+	if x != nil {
+		return x.Quarantine
+	}
+	return nil
+}
+
 type CatchUpProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// During a snapshot copy, estimates of the size on disk.
@@ -1152,10 +1161,12 @@ func (x *CatchUpProgress) GetRemainingS() float64 {
 type ShardMismatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The replicas that differ from the majority of those compared, or all of those if there is none.
+	// The replicas that the majority contradicts or, without one, all that were compared.
 	Replicas []string `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// The slot of the last comparison.
-	Slot          uint64 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The slot of the comparison that found the difference.
+	Slot uint64 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
+	// A majority of the group's replicas agree on the shard.
+	HasMajority   bool `protobuf:"varint,4,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1220,13 @@ func (x *ShardMismatch) GetSlot() uint64 {
 		return x.Slot
 	}
 	return 0
+}
+
+func (x *ShardMismatch) GetHasMajority() bool {
+	if x != nil {
+		return x.HasMajority
+	}
+	return false
 }
 
 // Latency describes the results that a coordinator returned in the last 10 seconds.
@@ -1979,7 +1997,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x04 \x01(\tR\rclientAddress\x126\n" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
-	"\x05state\x18\a \x01(\tR\x05state\"\x8e\t\n" +
+	"\x05state\x18\a \x01(\tR\x05state\"\xd1\t\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2012,7 +2030,10 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\bcounters\x18\x17 \x03(\v2,.forestamp.admin.v1.NodeStatus.CountersEntryR\bcounters\x12>\n" +
 	"\bcatch_up\x18\x18 \x01(\v2#.forestamp.admin.v1.CatchUpProgressR\acatchUp\x12L\n" +
 	"\x10shard_mismatches\x18\x19 \x03(\v2!.forestamp.admin.v1.ShardMismatchR\x0fshardMismatches\x125\n" +
-	"\arestore\x18( \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\x1a;\n" +
+	"\arestore\x18( \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\x12A\n" +
+	"\n" +
+	"quarantine\x182 \x01(\v2!.forestamp.admin.v1.ShardMismatchR\n" +
+	"quarantine\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
@@ -2021,11 +2042,12 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x13\n" +
 	"\x05lag_s\x18\x03 \x01(\x01R\x04lagS\x12\x1f\n" +
 	"\vremaining_s\x18\x04 \x01(\x01R\n" +
-	"remainingS\"U\n" +
+	"remainingS\"x\n" +
 	"\rShardMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x12\n" +
-	"\x04slot\x18\x03 \x01(\x04R\x04slot\"v\n" +
+	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12!\n" +
+	"\fhas_majority\x18\x04 \x01(\bR\vhasMajority\"v\n" +
 	"\aLatency\x12\"\n" +
 	"\rresults_per_s\x18\x01 \x01(\x01R\vresultsPerS\x12\x15\n" +
 	"\x06p50_ms\x18\x02 \x01(\x01R\x05p50Ms\x12\x15\n" +
@@ -2142,35 +2164,36 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	14, // 12: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
 	15, // 13: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
 	2,  // 14: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
-	29, // 15: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	3,  // 16: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	3,  // 17: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
-	2,  // 18: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
-	2,  // 19: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
-	2,  // 20: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
-	5,  // 21: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	7,  // 22: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	9,  // 23: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	10, // 24: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	19, // 25: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	21, // 26: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	23, // 27: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	25, // 28: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	27, // 29: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
-	6,  // 30: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	8,  // 31: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	13, // 32: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	11, // 33: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	20, // 34: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	22, // 35: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	24, // 36: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	26, // 37: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	28, // 38: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
-	30, // [30:39] is the sub-list for method output_type
-	21, // [21:30] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 15: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
+	29, // 16: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	3,  // 17: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	3,  // 18: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	2,  // 19: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
+	2,  // 20: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
+	2,  // 21: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
+	5,  // 22: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	7,  // 23: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	9,  // 24: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	10, // 25: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	19, // 26: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	21, // 27: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	23, // 28: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	25, // 29: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	27, // 30: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	6,  // 31: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	8,  // 32: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	13, // 33: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	11, // 34: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	20, // 35: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	22, // 36: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	24, // 37: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	26, // 38: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	28, // 39: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	31, // [31:40] is the sub-list for method output_type
+	22, // [22:31] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
