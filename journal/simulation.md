@@ -137,11 +137,22 @@ Seeds 500,000 to 600,029 on 0a31e29 gave no safety failure and two stalls:
 
 - **584693, fixed.** With one of three regions down, the only peer was 116 ms away and counted as an outlier, so every stamp was too early for it.
   A region is now an outlier only if a majority remains without it.
-- **549824, open.** One replica of three still had an attempt deferred that the other two had durably resolved, so the other group deleted its report.
+- **549824, fixed.** One replica of three still had an attempt deferred that the other two had durably resolved, so the other group deleted its report.
   Those two then lost their disks 0.5 s apart. The first had finished rebuilding by then, because that requires its slots to be applied, not
   resolved. The attempt's effects were thus lost, and its partitions stay blocked. The simulator deletes records at once; a server keeps them for its
-  retention, which the attempt would have to outlast on that replica. The remedy is to count a replica as rebuilding until it has resolved what a
-  majority had. It must not require more, or no replica could finish while another group is down.
+  retention, which the attempt would have to outlast on that replica.
+
+### Lost effects of a deferred attempt
+
+The first idea for 549824 was to keep a replica rebuilding until it has resolved the group's `MajorityDurable` slot. That has two holes:
+
+- The replica that computed the majority may be the lost one, or outside the recovery quorum. The target is therefore the highest
+  durable slot that any member of the quorum has announced or heard of. A peer has resolved that, so it is reachable while another group is down.
+- The majority came from heartbeats, which name no incarnation. A delayed heartbeat of a lost disk could complete a majority after its
+  replica was rebuilt without the slot. Ordering now counts the majority, from announcements of current incarnations only.
+
+One stall in 100,000 seeds was a weak signal, so the simulator now checks the rule itself whenever a rebuild ends. That check found the fault in 1 of 2,411 seeds. It also detects
+the planted early end of a rebuild, which no seed had found.
 
 ## Scale
 

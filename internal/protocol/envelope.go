@@ -64,7 +64,7 @@ type Envelope struct {
 // GetHandler returns the role that handles a message from another node.
 func GetHandler(message wire.Message) Role {
 	switch message := message.(type) {
-	case *wire.Batch, *wire.Consensus, *wire.State, *wire.ResendRequest, *wire.BodyRequest:
+	case *wire.Batch, *wire.Consensus, *wire.Announcement, *wire.State, *wire.ResendRequest, *wire.BodyRequest:
 		return RoleOrdering
 	case *wire.Results, *wire.LateNotice:
 		return RoleCoordinator
@@ -134,9 +134,12 @@ type UnlistedBatch struct{ Batch *wire.Batch }
 // their slot is decided.
 type Prefetch struct{ Keys []string }
 
-// SyncRequest, from RoleOrdering to RoleExecution, asks that the store make the slot
-// durable as soon as it is applied.
-type SyncRequest state.Slot
+// SyncRequest, from RoleOrdering to RoleExecution, asks that the store make its writes
+// durable as soon as its wire.Progress has reached both slots.
+type SyncRequest struct{ Applied, Resolved state.Slot }
+
+// MajorityDurable, from RoleOrdering to RoleNetwork, is that field of the group's wire.GroupStatus.
+type MajorityDurable state.Slot
 
 // DurableSlot, from the driver to RoleExecution, reports that the store would recover
 // to at least this applied slot.

@@ -65,6 +65,7 @@ const (
 	kindSubscription
 	kindCongestion
 	kindForward
+	kindAnnouncement
 )
 
 var messageFactories = [...]func() Message{
@@ -85,6 +86,7 @@ var messageFactories = [...]func() Message{
 	kindSubscription:  func() Message { return new(Subscription) },
 	kindCongestion:    func() Message { return new(Congestion) },
 	kindForward:       func() Message { return new(Forward) },
+	kindAnnouncement:  func() Message { return new(Announcement) },
 }
 
 // Encoder builds frames in a buffer that it reuses.

@@ -72,7 +72,6 @@ func (b *Ballot) code(c *coder) {
 }
 
 // Consensus carries ballots of one generation between the replicas of a group.
-// With no ballots, it only announces the generation.
 type Consensus struct {
 	Generation Generation
 	Ballots    []Ballot
@@ -113,6 +112,8 @@ type State struct {
 	NeedsReply bool // The sender does not vote yet.
 	// The sender has decided all slots up to Decided, and omits those up to Floor.
 	Floor, Decided state.Slot
+	// HighestDurable is the highest Announcement.Durable that the sender has heard of.
+	HighestDurable state.Slot
 	History        []Consensus
 }
 
@@ -125,10 +126,25 @@ func (m *State) code(c *coder) {
 	codec.Bool(&c.Coder, &m.NeedsReply)
 	c.codeSlot(&m.Floor)
 	c.codeSlot(&m.Decided)
+	c.codeSlot(&m.HighestDurable)
 	codec.Length(&c.Coder, &m.History)
 	for i := range m.History {
 		m.History[i].code(c)
 	}
+}
+
+// Announcement is sent periodically between the replicas of a group.
+type Announcement struct {
+	Generation Generation
+	// Durable is the sender's Progress.Durable, or 0 if it is not trusted.
+	Durable state.Slot
+}
+
+func (*Announcement) getKind() messageKind { return kindAnnouncement }
+
+func (m *Announcement) code(c *coder) {
+	m.Generation.code(c)
+	c.codeSlot(&m.Durable)
 }
 
 // ResendRequest asks a peer for the ballots that it holds for slots above After.

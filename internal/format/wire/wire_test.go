@@ -74,7 +74,8 @@ func newConsensus() *wire.Consensus {
 func listMessages() []wire.Message {
 	return []wire.Message{
 		newBatch(), newConsensus(), &wire.LogHeader{Generation: generation, Complete: true},
-		&wire.State{Generation: generation, Trusted: true, NeedsReply: true, Floor: 4, Decided: 5, History: []wire.Consensus{*newConsensus(), {}}},
+		&wire.State{Generation: generation, Trusted: true, NeedsReply: true, Floor: 4, Decided: 5, HighestDurable: 3, History: []wire.Consensus{*newConsensus(), {}}},
+		&wire.Announcement{Generation: generation, Durable: 3},
 		&wire.ResendRequest{After: 4}, &wire.BodyRequest{Slot: 5, IDs: ids},
 		&wire.Reports{Route: wire.RouteDerived, Data: []byte{1}}, &wire.Pull{Slot: 5, IDs: ids, Results: true},
 		&wire.Results{Coordinator: 1, Data: []byte{2}}, &wire.Dependencies{Data: []byte{3}},

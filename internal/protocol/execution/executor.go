@@ -140,7 +140,7 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 	case protocol.SendBacklog:
 		e.throttle.queuedBytes = int(body)
 	case protocol.SyncRequest:
-		e.writer.syncSlot = state.Slot(body)
+		e.writer.syncRequest = body
 	case protocol.CutRequest:
 		e.requestCut(state.Slot(body))
 	}

@@ -112,7 +112,7 @@ func TestRecordsAreNeededUntilAMajorityOfEveryGroupHasThem(t *testing.T) {
 	start := r.appliedSlot
 	r.context.View.Groups[0].MajorityDurable, r.context.View.Groups[1].MajorityDurable = start+50, start+20
 	r.deliverBatches(start + 100)
-	r.postInput(protocol.SyncRequest(start + 100))
+	r.postInput(protocol.SyncRequest{Applied: start + 100})
 	r.runOnce()
 	require.True(t, r.write.Sync)
 	require.Equal(t, start+20, r.write.RecordsNeededAfter)

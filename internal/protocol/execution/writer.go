@@ -36,9 +36,9 @@ type writer struct {
 	emittedAt         time.Duration
 	freeWrites        arena.Pool[pendingWrite]
 
-	cuts     []state.Slot     // Ascending, above collected.
-	syncSlot state.Slot       // If not 0, the first batch that covers it is synced.
-	entry    wire.RecordEntry // Scratch.
+	cuts        []state.Slot         // Ascending, above collected.
+	syncRequest protocol.SyncRequest // If not zero, the first batch that satisfies it is synced.
+	entry       wire.RecordEntry     // Scratch.
 }
 
 // writeMark is the progress that a batch makes.
@@ -203,7 +203,9 @@ func (e *Executor) emitWrite() {
 		return
 	}
 	next, batch := w.next, &w.next.batch
-	batch.Sync = w.syncSlot != 0 && batch.AppliedSlot >= w.syncSlot
+	next.resolved = e.getResolvedSlot(batch.AppliedSlot)
+	// protocol.DurableSlot identifies only a batch that advances the applied slot.
+	batch.Sync = w.syncRequest != protocol.SyncRequest{} && batch.AppliedSlot >= max(w.syncRequest.Applied, w.applied+1) && next.resolved >= w.syncRequest.Resolved
 	deadline := w.emittedAt + e.tuning.WriteInterval
 	if next.size == 0 && len(batch.Entries) == 0 {
 		deadline = w.emittedAt + idleWriteInterval
@@ -213,14 +215,13 @@ func (e *Executor) emitWrite() {
 		return
 	}
 	if batch.Sync {
-		w.syncSlot = 0
+		w.syncRequest = protocol.SyncRequest{}
 	}
 	for i, end := len(batch.Records)-1, len(next.recordData); i >= 0; i-- {
 		batch.Records[i].Data, end = next.recordData[next.recordStarts[i]:end:end], next.recordStarts[i]
 	}
 	// After a restart, a deferred attempt looks up the stored result of its request again.
 	const timestampBytes = 6
-	next.resolved = e.getResolvedSlot(batch.AppliedSlot)
 	oldest := txn.NewRequestID(time.Unix(0, int64(max(0, next.resolved.GetEndTime()-e.context.RequestWindow))), 0, 0)
 	batch.ResultsExpireBefore = string(oldest[:timestampBytes])
 	batch.RecordsNeededAfter = next.resolved

@@ -159,22 +159,17 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 		status := &view.Groups[group]
 		status.MajorityDurable, status.Frontier = max(status.MajorityDurable, other.MajorityDurable), max(status.Frontier, other.Frontier)
 	}
-	var durableBuffer [topology.MaxRegionCount]state.Slot
 	var lagBuffer [topology.MaxRegionCount]time.Duration
-	durable, lags := append(durableBuffer[:0], m.progress.Durable), append(lagBuffer[:0], m.getLag(&m.progress))
+	lags := append(lagBuffer[:0], m.getLag(&m.progress))
 	for region := range m.column {
 		if peer := &m.column[region]; m.isHeard(peer) {
-			durable, lags = append(durable, peer.heartbeat.Progress.Durable), append(lags, peer.heartbeat.Lag)
+			lags = append(lags, peer.heartbeat.Lag)
 			for group, status := range peer.heartbeat.Groups {
 				mergeStatus(group, status)
 			}
 		}
 	}
-	own := wire.GroupStatus{Frontier: m.progress.Delivered}
-	if slices.Sort(durable); len(durable) > len(m.column)/2 {
-		own.MajorityDurable = durable[len(durable)-len(m.column)/2-1]
-	}
-	mergeStatus(c.Group, own)
+	mergeStatus(c.Group, wire.GroupStatus{MajorityDurable: state.Slot(m.majorityDurable), Frontier: m.progress.Delivered})
 	for group := range m.row {
 		switch peer := &m.row[group]; {
 		case group == c.Group && m.isRepresentative(len(lags)):

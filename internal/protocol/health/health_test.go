@@ -167,10 +167,10 @@ func TestGroupWithoutAQuorumIsBlockedInEveryRegion(t *testing.T) {
 	requireBlocked(false)
 }
 
-func TestDurableSlotOfAGroupIsThatOfItsMajority(t *testing.T) {
+func TestMajorityDurableSlotOfAGroupReachesEveryNode(t *testing.T) {
 	g := protocoltest.StartGrid(t, 5, 2)
-	for region, durable := range []state.Slot{50, 10, 40, 20, 30} {
-		g.GetNode(region, 1).Progress.Durable = durable
+	for region, durable := range []protocol.MajorityDurable{0, 10, 0, 20, 30} {
+		g.GetNode(region, 1).HandleInput(protocol.Envelope{Body: durable})
 	}
 	requireDurable := func(expected state.Slot) {
 		t.Helper()

@@ -65,6 +65,7 @@ type Monitor struct {
 
 	progress        wire.Progress
 	progressChanged bool
+	majorityDurable protocol.MajorityDurable
 	startedAt       time.Duration
 	activeUntil     time.Duration
 	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
@@ -133,6 +134,9 @@ func (m *Monitor) SetProgress(progress wire.Progress) {
 	m.progress = progress
 	m.clock.RaiseFloor(progress.Delivered.GetEndTime())
 }
+
+// SetMajorityDurable reports the slot that a majority of the group has durably resolved.
+func (m *Monitor) SetMajorityDurable(slot protocol.MajorityDurable) { m.majorityDurable = slot }
 
 // findNeighbor returns nil for a node outside this one's region and group.
 func (m *Monitor) findNeighbor(node topology.NodeID) *neighbor {

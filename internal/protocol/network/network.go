@@ -66,6 +66,8 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 		n.receiveFrame(input.Peer, body)
 	case *protocol.Progress:
 		n.monitor.SetProgress(body.Progress)
+	case protocol.MajorityDurable:
+		n.monitor.SetMajorityDurable(body)
 	case *protocol.Congestion:
 		n.monitor.HandleCongestion(n.context.Self, (*wire.Congestion)(body))
 	case wire.Message:

@@ -91,5 +91,5 @@ func (r *Replica) handleProgress(progress *protocol.Progress) {
 	r.bodies.markConsumed(progress.Delivered)
 	r.timeline.raiseFloor(min(progress.Applied, max(settled, decisionRetention)-decisionRetention))
 	r.bodies.discardSlots(min(progress.Applied, max(settled, bodyRetention)-bodyRetention))
-	r.recovery.syncedSlot = progress.Synced
+	r.durability.stored = protocol.SyncRequest{Applied: progress.Synced, Resolved: progress.Durable}
 }

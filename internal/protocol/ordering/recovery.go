@@ -41,13 +41,6 @@ type recovery struct {
 	adopting bool // The first votes of a generation are not durable yet.
 	trusted  bool // The process holds all that its earlier incarnations ever cast.
 	complete bool // See wire.LogHeader.
-	// rebuildThrough bounds the slots in which a lost ballot may have counted. It
-	// is valid once trusted. rebuilt is set when the store durably has them.
-	rebuildThrough state.Slot
-	rebuilt        bool
-	syncRequested  state.Slot
-
-	syncedSlot state.Slot // To which the store would recover.
 
 	stateTimer, adoptionTimer, announceTimer protocol.Timer
 }
@@ -76,28 +69,11 @@ func (in *instance) recordBallot(ballot *pastBallot) {
 // IsVoting reports whether the replica votes in its current generation.
 func (r *Replica) IsVoting() bool { return r.recovery.voting }
 
-// IsRebuilding reports whether the replica may still lack, on disk, a slot from
-// before its start.
-func (r *Replica) IsRebuilding() bool { return !r.recovery.rebuilt || !r.log.durable.Complete }
-
-// trackRebuild makes the store sync the slots from before this start, and ends the
-// rebuild when it has.
-func (r *Replica) trackRebuild() {
-	switch recovery := &r.recovery; {
-	case !recovery.trusted || recovery.rebuilt:
-	case recovery.syncedSlot >= recovery.rebuildThrough:
-		recovery.rebuilt, recovery.complete = true, true
-	case recovery.syncRequested != recovery.rebuildThrough:
-		recovery.syncRequested = recovery.rebuildThrough
-		r.context.Post(protocol.RoleExecution, protocol.SyncRequest(recovery.rebuildThrough))
-	}
-}
-
 // startIncarnation enters generation with an own incarnation above the one in it.
 func (r *Replica) startIncarnation(generation wire.Generation) {
 	counter := generation[r.context.Region]>>incarnationRandomBits + 1
 	generation[r.context.Region] = counter<<incarnationRandomBits | r.random.Uint64N(1<<incarnationRandomBits)
-	r.recovery.trusted, r.recovery.adopting, r.recovery.rebuilt = false, false, false
+	r.recovery.trusted, r.recovery.adopting, r.durability.isRebuilt = false, false, false
 	r.enterGeneration(generation)
 }
 
@@ -118,6 +94,7 @@ func (r *Replica) enterGeneration(generation wire.Generation) {
 	recovery.stateTimer = protocol.Timer{}
 	clear(recovery.states[:])
 	clear(r.peerClosed[:])
+	clear(r.durability.announced[:])
 	self := r.context.Region
 	for _, in := range r.timeline.getAfter(r.decided) {
 		vote, confirm := in.lastVotes[self], in.lastConfirms[self]
@@ -141,10 +118,21 @@ func (r *Replica) isIncarnationDurable() bool {
 func (r *Replica) pollRecovery() {
 	r.trackRebuild()
 	if r.isIncarnationDurable() && r.recovery.announceTimer.Fire(r.context, announceInterval) {
-		r.context.SendToGroupPeers(protocol.RoutePaced, &wire.Consensus{Generation: r.recovery.generation})
+		announcement := &wire.Announcement{Generation: r.recovery.generation}
+		if r.recovery.trusted {
+			announcement.Durable = r.durability.stored.Resolved
+		}
+		r.context.SendToGroupPeers(protocol.RoutePaced, announcement)
+		r.handleAnnouncement(r.context.Region, announcement)
 	}
 	if !r.recovery.voting && r.isPromiseDurable() && r.recovery.stateTimer.Fire(r.context, stateInterval) {
 		r.broadcastState()
+	}
+}
+
+func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
+	if r.mergeGeneration(message.Generation); message.Generation == r.recovery.generation {
+		r.countDurableSlot(region, message.Durable)
 	}
 }
 
@@ -161,6 +149,7 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 	message := &wire.State{
 		Generation: r.recovery.generation, Trusted: r.recovery.trusted, Complete: r.log.durable.Complete,
 		NeedsReply: !r.recovery.voting, Floor: max(r.timeline.floor, min(r.decided, peerDecided)), Decided: r.decided,
+		HighestDurable: r.durability.highest,
 	}
 	add := func(generation wire.Generation, ballot wire.Ballot) {
 		if count := len(message.History); count == 0 || message.History[count-1].Generation != generation {
@@ -187,6 +176,7 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 func (r *Replica) handleState(region int, message *wire.State) {
 	r.mergeGeneration(message.Generation)
 	recovery := &r.recovery
+	r.durability.highest = max(r.durability.highest, message.HighestDurable)
 	switch {
 	case message.Generation != recovery.generation:
 	case recovery.voting:
@@ -239,7 +229,7 @@ func (r *Replica) adoptVotes() {
 			r.context.Counters[protocol.RecoveriesUntrusted]++
 		}
 		if !recovery.trusted {
-			recovery.rebuildThrough = r.timeline.getEnd()
+			r.startRebuild(r.timeline.getEnd())
 		}
 		recovery.voting, recovery.adopting, r.changed = true, true, true
 		return

@@ -42,10 +42,11 @@ type Replica struct {
 	// undecided holds the delivered candidates that still lack their Decision.
 	undecided []*wire.Batch
 
-	arrivals arrivals
-	log      voteLog
-	recovery recovery
-	repair   repair
+	arrivals   arrivals
+	log        voteLog
+	recovery   recovery
+	repair     repair
+	durability durability
 }
 
 // NewReplica returns a replica that resumes after the applied slot from the
@@ -60,10 +61,10 @@ func NewReplica(context *protocol.Context, random *rand.Rand, chunks [][]byte, a
 			return nil, fmt.Errorf("vote log chunk %d: %w", i, err)
 		}
 	}
-	r.newDecisions, r.log.decisions, r.recovery.syncedSlot = nil, nil, applied
+	r.newDecisions, r.log.decisions, r.durability.stored.Applied = nil, nil, applied
 	r.startIncarnation(r.recovery.generation)
 	if trusted {
-		r.recovery.trusted, r.recovery.complete, r.recovery.rebuilt = true, true, true
+		r.recovery.trusted, r.recovery.complete, r.durability.isRebuilt = true, true, true
 	}
 	return r, nil
 }
@@ -91,6 +92,8 @@ func (r *Replica) handleGroupMessage(from topology.NodeID, message wire.Message)
 	switch region := r.context.Layout.GetRegion(from); message := message.(type) {
 	case *wire.Consensus:
 		r.handleConsensus(region, message)
+	case *wire.Announcement:
+		r.handleAnnouncement(region, message)
 	case *wire.State:
 		r.handleState(region, message)
 	case *wire.ResendRequest:

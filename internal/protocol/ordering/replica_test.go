@@ -39,6 +39,8 @@ type member struct {
 	undecided, included map[wire.Ref]bool
 	unlisted            []wire.Ref
 	notices             []*wire.LateNotice
+	// durable is the store's wire.Progress.Durable, and majorityDurable the last output.
+	durable, majorityDurable state.Slot
 }
 
 type delayedMessage struct {
@@ -125,7 +127,7 @@ func (g *group) runMember(m *member) {
 	if m.context.Now < m.wakeAt {
 		return
 	}
-	m.handleInput(m.context.Self, &protocol.Progress{Progress: wire.Progress{Delivered: m.deliveredTo}, Synced: m.deliveredTo})
+	m.handleInput(m.context.Self, &protocol.Progress{Progress: wire.Progress{Delivered: m.deliveredTo, Durable: m.durable}, Synced: m.deliveredTo})
 	m.Flush()
 	output, wakeAt := protocoltest.TakeOutput(g.t, m.context)
 	require.Greater(g.t, wakeAt, m.context.Now, "the replica spins")
@@ -143,6 +145,8 @@ func (g *group) runMember(m *member) {
 		case protocol.UnlistedBatch:
 			require.LessOrEqual(g.t, body.Batch.Slot, m.deliveredTo)
 			m.unlisted = append(m.unlisted, body.Batch.Ref)
+		case protocol.MajorityDurable:
+			m.majorityDurable = state.Slot(body)
 		case *wire.LateNotice:
 			require.Equal(g.t, body.ID.GetCoordinator(), envelope.Peer)
 			m.notices = append(m.notices, body)

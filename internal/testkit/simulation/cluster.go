@@ -51,7 +51,7 @@ type host struct {
 	disk    *disk
 	process *process // Nil while down.
 
-	// resolvedSlot is the highest that any disk of the host has durably resolved.
+	// resolvedSlot is the highest that the host has durably resolved. A lost disk counts until the rebuild ends.
 	resolvedSlot state.Slot
 
 	backups []*disk // Earlier copies of disk.
@@ -152,17 +152,21 @@ func (h *host) recordDurableState(d *disk) {
 // group's deferred attempt needs their reports until a majority there has its effects.
 func (c *cluster) checkRecordDeletion(id topology.NodeID, slot state.Slot) {
 	for group := 0; slot > c.deletableSlot && group < c.layout.GroupCount; group++ {
-		resolvedCount := 0
-		for _, replica := range c.getReplicas(group) {
-			if replica.resolvedSlot >= slot {
-				resolvedCount++
-			}
-		}
-		if resolvedCount <= c.layout.RegionCount/2 {
-			c.failf("lost report: node %d may delete slot %d, which %d replicas of group %d have durably resolved", id, slot, resolvedCount, group)
+		if !c.hasMajorityResolved(group, slot) {
+			c.failf("lost report: node %d may delete slot %d, which no majority of group %d has durably resolved", id, slot, group)
 		}
 	}
 	c.deletableSlot = max(c.deletableSlot, slot)
+}
+
+func (c *cluster) hasMajorityResolved(group int, slot state.Slot) bool {
+	resolvedCount := 0
+	for _, replica := range c.getReplicas(group) {
+		if replica.resolvedSlot >= slot {
+			resolvedCount++
+		}
+	}
+	return resolvedCount > c.layout.RegionCount/2
 }
 
 // crashHost stops the process of h. Each unsynced write survives with
@@ -195,7 +199,10 @@ func (c *cluster) restartHost(h *host) {
 func (c *cluster) updateLoss(h *host) {
 	if h.loss != noLoss && h.process != nil && h.replaced == nil && h.disk.durable.appliedSlot >= h.lostThrough &&
 		!h.process.node.GetStatus().Rebuilding {
-		h.loss = noLoss
+		h.loss, h.resolvedSlot = noLoss, h.disk.durable.getResolvedSlot()
+		if !c.hasMajorityResolved(c.layout.GetGroup(h.id), c.deletableSlot) {
+			c.failf("lost effects: node %d is rebuilt, and no majority of its group has durably resolved the deletable slot %d", h.id, c.deletableSlot)
+		}
 	}
 }
 

@@ -47,6 +47,8 @@ var plantedBugs = []struct {
 		"if !e.overlay.joinPartition(&t.links[i]) {", "if !e.overlay.joinPartition(&t.links[i]) && t.effects == nil {"), safetyFailure},
 	{"majority is durable despite deferred attempts", newEdits("execution/writer.go",
 		"w.unsynced[0].resolved, w.unsynced[1:]", "w.unsynced[0].applied, w.unsynced[1:]"), `lost report`},
+	{"rebuild ends before the store is durable", newEdits("ordering/durability.go",
+		"case d.stored.Applied >= d.target.Applied &&", "case r.decided >= d.target.Applied ||"), `lost effects`},
 	{"results expire under a deferred attempt", newEdits("execution/writer.go", "next.resolved.GetEndTime()", "batch.AppliedSlot.GetEndTime()"), safetyFailure},
 }
 

@@ -107,6 +107,7 @@ func (p *process) startStoreSync() {
 	updateCount := len(p.disk.unsynced)
 	p.scheduleDiskOperation(p.profile.DurabilityLag, func() {
 		p.syncPending = false
+		p.updateLoss(p.hosts[p.id])
 		p.disk.syncStore(updateCount)
 		if p.profile.TruncatesLog {
 			p.disk.truncateLog()

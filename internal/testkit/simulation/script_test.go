@@ -13,7 +13,10 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-var logsScripts = flag.Bool("log-scripts", false, "print every call, reply and message of the scripted tests")
+var (
+	logsScripts = flag.Bool("log-scripts", false, "print every call, reply and message of the scripted tests")
+	scriptSeed  = flag.Uint64("script-seed", 1, "seed of the delays and the load of the scripted tests")
+)
 
 // script is an initialized cluster whose faults a test chooses.
 type script struct {
@@ -35,7 +38,7 @@ func runScript(t *testing.T, scriptProfile profile, body func(s *script)) {
 	if *logsScripts {
 		options = Options{Log: t.Output(), LogFrames: true}
 	}
-	c := newCluster(newScheduler(1), scriptProfile, options)
+	c := newCluster(newScheduler(*scriptSeed), scriptProfile, options)
 	require.NoError(t, c.catchFailure(func() {
 		c.initializeCluster()
 		body(&script{c, t})

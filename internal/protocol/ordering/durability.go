@@ -1,0 +1,63 @@
+package ordering
+
+import (
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// durability tracks what the stores of the group hold durably, and ends the rebuild.
+//
+// The other groups delete their reports for a slot once a majority of this group has durably
+// resolved it. That majority must outlast any sequence of disk losses. So a replica is rebuilding
+// until it has resolved whatever its peers had announced, and the announcement of an earlier
+// incarnation never counts together with one that was made after the rebuild began.
+type durability struct {
+	// stored is what the store would recover. The rebuild ends when it reaches target, which is
+	// valid once the replica is trusted.
+	stored, target, requested protocol.SyncRequest
+	isRebuilt                 bool
+
+	// announced holds wire.Announcement.Durable of the current incarnations, by region.
+	announced         [topology.MaxRegionCount]state.Slot
+	highest, majority state.Slot
+}
+
+// IsRebuilding reports whether the replica may still lack, on disk, a slot from
+// before its start or the effects of an attempt that a peer had resolved.
+func (r *Replica) IsRebuilding() bool { return !r.durability.isRebuilt || !r.log.durable.Complete }
+
+// startRebuild sets the target. through bounds the slots in which a lost ballot may have counted.
+// Those may hold attempts that no replica can resolve while another group is down.
+func (r *Replica) startRebuild(through state.Slot) {
+	r.durability.target = protocol.SyncRequest{Applied: through, Resolved: r.durability.highest}
+}
+
+// trackRebuild makes the store sync the target, and ends the rebuild when it has.
+func (r *Replica) trackRebuild() {
+	switch d := &r.durability; {
+	case !r.recovery.trusted || d.isRebuilt:
+	case d.stored.Applied >= d.target.Applied && d.stored.Resolved >= d.target.Resolved:
+		d.isRebuilt, r.recovery.complete = true, true
+	case d.requested != d.target:
+		d.requested = d.target
+		r.context.Post(protocol.RoleExecution, d.target)
+	}
+}
+
+func (r *Replica) countDurableSlot(region int, slot state.Slot) {
+	d := &r.durability
+	d.announced[region], d.highest = max(d.announced[region], slot), max(d.highest, slot)
+	if majority := r.quorums.getMajoritySlot(d.announced); majority > d.majority {
+		d.majority = majority
+		r.context.PostLazily(protocol.RoleNetwork, protocol.MajorityDurable(majority))
+	}
+}
+
+// getMajoritySlot returns the highest slot that a majority of slots, by region, has reached.
+func (q quorums) getMajoritySlot(slots [topology.MaxRegionCount]state.Slot) state.Slot {
+	slices.Sort(slots[:])
+	return slots[len(slots)-q.majority]
+}

@@ -1,0 +1,66 @@
+package ordering_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+func (g *group) requireMajorityDurable(expected state.Slot) {
+	g.t.Helper()
+	g.runFor(time.Second)
+	for region, m := range g.members {
+		require.Equal(g.t, expected, m.majorityDurable, "replica %d", region)
+	}
+}
+
+func TestDurableSlotOfAGroupIsThatOfItsMajority(t *testing.T) {
+	g := startGroup(t, 5)
+	for region, durable := range []state.Slot{50, 10, 40, 20, 30} {
+		g.members[region].durable = durable
+	}
+	g.requireMajorityDurable(30)
+}
+
+func TestRebuildLastsUntilTheStoreHasResolvedWhatAPeerHad(t *testing.T) {
+	for _, regionCount := range []int{3, 5} {
+		g := startGroup(t, regionCount)
+		g.members[1].durable = 20
+		g.runFor(time.Second)
+		g.members[0].chunks = nil
+		g.startMember(0, false)
+		rebuilt := g.members[0]
+		rebuilt.durable = 19
+		g.runFor(longTimeout)
+		require.True(t, rebuilt.IsVoting() && rebuilt.IsRebuilding())
+		rebuilt.durable = 20
+		g.runUntil("the end of the rebuild", func() bool { return !rebuilt.IsRebuilding() })
+	}
+}
+
+func TestDelayedAnnouncementOfALostDiskCompletesNoMajority(t *testing.T) {
+	g := startGroup(t, 3)
+	g.members[0].durable = 20
+	var delayed []delayedMessage
+	g.runUntil("an announcement of the slot", func() bool {
+		g.inFlight = slices.DeleteFunc(g.inFlight, func(sent delayedMessage) bool {
+			announcement, ok := sent.message.(*wire.Announcement)
+			if ok = ok && announcement.Durable == 20; ok {
+				delayed = append(delayed, sent)
+			}
+			return ok
+		})
+		return len(delayed) > 0
+	})
+	g.members[0].chunks = nil
+	g.startMember(0, false)
+	g.runUntil("the end of the rebuild", func() bool { return !g.members[0].IsRebuilding() })
+
+	g.members[1].durable, g.inFlight = 20, append(g.inFlight, delayed...)
+	g.requireMajorityDurable(0)
+}
