@@ -75,3 +75,26 @@ years behind. A large step now restarts the start-up period.
 
 The simulator passed 7,482 ordinary seeds, and 3,725 of a temporary profile with wall errors of up to 230 years in any number of nodes,
 combined with restarts, partitions and rate errors.
+
+## Steps of a monotonic clock
+
+In 236bde6, a step of one node's monotonic clock by an hour moved every node by an hour. All offsets are relative to that clock, so the
+stepped node extrapolated its peers' times by the same hour and found itself confirmed. It closed an hour of slots, and its peers
+followed it, because they assume that only a majority can have confirmed such a lead.
+
+| option | outcome |
+| --- | --- |
+| Count only the peers that are heard | Not enough. Ordering reads the stepped clock before the network role has published a new view. |
+| Stop following the highest peer | Not built. After a real, brief lead of a majority, that peer would vote NO until its closed slot. |
+| Compare with the time that a majority has *reported*, without extrapolation | Chosen. The check is made at each use, and the local clock is on one side of it only. A replica that hears no majority takes the confirmed time from a peer; without that, a star of regions stopped voting. |
+
+That left the stepped base clock as a vote. With three regions and one down it is not outvoted, and the returning replica adopts it.
+A node cannot tell a step from a pause, so after any gap of 2 s it takes a new boot ID, which voids the measurements at both ends of each
+link, and withholds its base clock until it has compared it with its peers'. It then has the right time after about one round trip.
+
+A step below 2 s is not detected. The node is ahead for up to 4 s, and then slews the last 250 ms at 2%. If it is the only source of
+the reference time for a group, or the only replica that a restarting one hears, cluster time can move by that step.
+
+The suspected omission in backups was real. The cut was two seconds after the chosen replica's clock, and a replica that had not yet
+seen a majority's step exported a state from before acknowledged writes (2 of 2 runs, with 1.9 s of inbound delay). Asking a majority for its time would
+have narrowed that only, since a status is up to 100 ms old. The cut now follows the slot of a read in every group, which needs no clock.

@@ -24,9 +24,9 @@ type View struct {
 	// ClockOffset is cluster time minus monotonic time.
 	ClockOffset  time.Duration
 	Synchronized bool
-	// ClockConfirmed is set if cluster time is at most MaxClockLead ahead of that of a
-	// majority of the group.
-	ClockConfirmed bool
+	// ConfirmedTime is the cluster time that a majority of the group has last reported. Unlike
+	// ClockOffset, it does not advance with the local monotonic clock, which may step.
+	ConfirmedTime time.Duration
 	// Connected is set if the node exchanges frames with a majority of the regions.
 	Connected bool
 
@@ -71,6 +71,11 @@ func (v *View) GetDecisionDelay() time.Duration { return v.GetMaxRoundTrip() / 2
 // GetBlockedLag returns how far a group or a partition may trail cluster time before
 // requests for it are refused outright.
 func (v *View) GetBlockedLag() time.Duration { return 800*time.Millisecond + 4*v.GetMaxRoundTrip() }
+
+// IsClockConfirmed reports whether cluster time is at most MaxClockLead ahead of a majority of the group.
+func (c *Context) IsClockConfirmed() bool {
+	return c.View.Synchronized && c.ClusterTime-MaxClockLead <= c.View.ConfirmedTime
+}
 
 // HasHealthyReplica reports whether group has a healthy replica in one of regions, which is a bit set.
 func (c *Context) HasHealthyReplica(group int, regions uint8) bool {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -60,6 +61,17 @@ func (t *callTable) listTokens() []any {
 var errDiscarded = &txn.Error{Code: txn.CodeUnknown,
 	Message: "the coordinator stopped before the outcome was known; retry with the same request ID"}
 
+// replyChannel is the token of a call that the server makes itself. It has room for the reply.
+type replyChannel chan txn.Reply
+
+func completeCall(reply txn.Reply) {
+	if replies, ok := reply.Token.(replyChannel); ok {
+		replies <- reply
+	} else {
+		api.Complete(reply)
+	}
+}
+
 // submitCalls queues all calls for the coordinator, or none.
 func (r *replica) submitCalls(calls []txn.Call) *txn.Error {
 	runner := r.runners[protocol.RoleCoordinator]
@@ -83,7 +95,10 @@ func (r *replica) deliverAnswers(answers *protocol.Answers) {
 	for i := range answers.Stamps {
 		answers.Stamps[i].Token = answers.Stamps[i].Token.(*pendingCall).token
 	}
-	api.Acknowledge(answers.Stamps)
+	api.Acknowledge(slices.DeleteFunc(answers.Stamps, func(stamp txn.Stamp) bool {
+		_, isOwnCall := stamp.Token.(replyChannel)
+		return isOwnCall
+	}))
 	now := r.server.clock.GetMonotonic()
 	for i := range answers.Replies {
 		reply := &answers.Replies[i]
@@ -91,7 +106,7 @@ func (r *replica) deliverAnswers(answers *protocol.Answers) {
 		if reply.Err != nil && reply.Err.IsOutcomeUnknown() {
 			r.server.callBarrier.recordUnknownOutcome(now)
 		}
-		api.Complete(*reply)
+		completeCall(*reply)
 	}
 	r.server.callBarrier.removeCalls(len(answers.Replies))
 }
@@ -101,11 +116,11 @@ func (r *replica) failCalls() {
 	var unstarted inputs
 	r.runners[protocol.RoleCoordinator].mailbox.swapInputs(&unstarted)
 	for _, call := range unstarted.calls {
-		api.Complete(txn.Reply{Token: call.Token, Err: errNotRunning})
+		completeCall(txn.Reply{Token: call.Token, Err: errNotRunning})
 	}
 	tokens := r.calls.listTokens()
 	for _, token := range tokens {
-		api.Complete(txn.Reply{Token: token, Err: errDiscarded})
+		completeCall(txn.Reply{Token: token, Err: errDiscarded})
 	}
 	r.server.callBarrier.recordUnknownOutcome(r.server.clock.GetMonotonic())
 	r.server.callBarrier.removeCalls(len(unstarted.calls) + len(tokens))

@@ -89,5 +89,6 @@ type Trace struct {
 	ReportWait     time.Duration // From then until the last report of another group.
 	FastPath       bool          // The slot was decided by a fast quorum of first-phase votes.
 	Remote         bool          // The result came from another region.
+	SlotEndTime    time.Duration // The cluster time at which the attempt's slot ends.
 	AttemptCount   int           // Attempts that this coordinator stamped for the call.
 }

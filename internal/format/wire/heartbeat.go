@@ -72,6 +72,8 @@ type Heartbeat struct {
 	Progress Progress
 	// Lag is how long ago Progress.Awaited would have been decided without faults.
 	Lag time.Duration
+	// ConfirmedTime is as in protocol.View. It is sent only within the group.
+	ConfirmedTime time.Duration
 	// Interval is the longest time until the next heartbeat.
 	Interval time.Duration
 	// HearsReceiver is set if the receiver's frames reach the sender.
@@ -100,7 +102,7 @@ func (m *Heartbeat) code(c *coder) {
 	}
 	codec.Bool(&c.Coder, &m.HearsReceiver)
 	codec.Bool(&c.Coder, &m.HasDelay)
-	for _, duration := range [...]*time.Duration{&m.Lag, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay} {
+	for _, duration := range [...]*time.Duration{&m.Lag, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay, &m.ConfirmedTime} {
 		codec.Varint(&c.Coder, duration)
 	}
 	for i := range m.RoundTrips {

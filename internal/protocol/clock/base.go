@@ -69,6 +69,9 @@ func (b *baseClock) deriveGroupOffset(now, elapsed time.Duration, group *groupOf
 		if !b.started {
 			return 0, false
 		}
+		if offset, ok := group.settledBases.getMedian(); ok && b.settled { // Its monotonic clock may have stepped.
+			b.offset = min(b.offset, offset)
+		}
 	}
 	if group.replicaCount >= group.majority {
 		if b.settled {

@@ -30,6 +30,8 @@ const (
 	maxSlewError       = 250 * time.Millisecond
 	settlingTime       = 1500 * time.Millisecond
 
+	// maxReadingGap is the longest time between two readings after which the measurements still count.
+	maxReadingGap = maxRoundTrip
 	// sampleTimeout is the age at which a peer's sample no longer counts.
 	sampleTimeout = 4 * time.Second
 	// fallbackDelay is how long a starting node waits for the reference time before
@@ -80,7 +82,9 @@ func New(layout topology.Layout, self topology.NodeID, boot uint64, monotonic, w
 // Advance moves to a new reading of the local clocks.
 func (c *Clock) Advance(monotonic, wall time.Duration) {
 	elapsed := monotonic - c.now
-	c.now, c.wall = monotonic, wall
+	if c.now, c.wall = monotonic, wall; elapsed > maxReadingGap {
+		c.discardMeasurements()
+	}
 	if monotonic-c.targetAt >= targetInterval {
 		c.updateTarget()
 	}
@@ -90,6 +94,14 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 	} else {
 		c.clusterOffset = slewOffset(c.clusterOffset, c.targetOffset, elapsed/clusterSlewDivisor)
 	}
+}
+
+// discardMeasurements follows a gap between two readings, which is either a pause or a step of the
+// monotonic clock. Only new measurements can tell, and until then no peer may use this node's offsets.
+func (c *Clock) discardMeasurements() {
+	c.boot = (c.boot + 2) | 1
+	clear(c.links)
+	c.base.started, c.base.startedAt = false, c.now
 }
 
 // slewOffset moves offset toward target by at most maxSlew.

@@ -331,14 +331,16 @@ func (c *Coordinator) checkRequest(request *txn.Request) *txn.Error {
 		}
 		return errDisconnected
 	}
-	age := c.context.ClusterTime - request.ID.GetCreationTime()
+	// An expiry is final, so this node's clock alone must not cause it. Execution checks again.
+	createdAt := request.ID.GetCreationTime()
+	age, lead := min(c.context.ClusterTime, c.context.View.ConfirmedTime)-createdAt, createdAt-c.context.ClusterTime
 	switch {
-	case age <= c.context.RequestWindow && -age <= maxRequestLead || request.IsReadOnly():
+	case age <= c.context.RequestWindow && lead <= maxRequestLead || request.IsReadOnly():
 		return nil
 	case age > 0:
 		return c.newExpiredError(request.ID)
 	}
-	return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", request.ID, -age, maxRequestLead)}
+	return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", request.ID, lead, maxRequestLead)}
 }
 
 func (c *Coordinator) newExpiredError(id txn.RequestID) *txn.Error {

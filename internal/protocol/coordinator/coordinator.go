@@ -246,6 +246,7 @@ func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom ti
 	}
 	trace := result.Trace
 	trace.Headroom, trace.Remote, trace.AttemptCount = headroom, remote, pending.attemptCount
+	trace.SlotEndTime = result.Slot.GetEndTime()
 	c.context.Counters[protocol.CallsAnswered]++
 	c.admission.recordResponse(pending, len(result.Data))
 	c.finishCall(pending, txn.Reply{Result: decoded, Trace: trace})

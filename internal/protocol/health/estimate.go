@@ -29,7 +29,7 @@ func (m *Monitor) updateHealth(view *protocol.View) {
 	c := m.context
 	view.Health = slices.Repeat([]wire.Health{wire.Silent}, len(view.Health))
 	m.judgeRegion(view)
-	connectedCount, confirmedCount := 1, 1
+	connectedCount := 1
 	for region := range m.column {
 		if region == c.Region {
 			continue
@@ -38,15 +38,28 @@ func (m *Monitor) updateHealth(view *protocol.View) {
 			connectedCount++
 		}
 		peer := &m.column[region]
-		if c.ClusterTime <= c.Now+peer.clockOffset+protocol.MaxClockLead {
-			confirmedCount++
-		}
 		if view.Peers[region] = (wire.Progress{}); m.isHeard(peer) {
 			view.Peers[region] = peer.heartbeat.Progress
 		}
 	}
-	view.Connected, view.ClockConfirmed = connectedCount > len(m.column)/2, confirmedCount > len(m.column)/2
+	view.Connected = connectedCount > len(m.column)/2
+	m.confirmTime(view)
 	m.chooseEvaluator(view)
+}
+
+// confirmTime sets View.ConfirmedTime from a majority that this node hears, or else from a peer's. The
+// last frame of a silent peer does not count, because it may date from a step of that peer's clock.
+func (m *Monitor) confirmTime(view *protocol.View) {
+	var buffer [topology.MaxRegionCount]time.Duration
+	times := append(buffer[:0], m.context.ClusterTime)
+	for region := range m.column {
+		if peer := &m.column[region]; m.isHeard(peer) && peer.sendTime != 0 {
+			times, view.ConfirmedTime = append(times, peer.sendTime), max(view.ConfirmedTime, peer.heartbeat.ConfirmedTime)
+		}
+	}
+	if slices.Sort(times); len(times) > len(m.column)/2 {
+		view.ConfirmedTime = times[len(times)-len(m.column)/2-1]
+	}
 }
 
 // judgeRegion sets the health of the nodes of this region, this one included.

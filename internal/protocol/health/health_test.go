@@ -240,19 +240,31 @@ func TestPartitionIsCongestedOnlyIfMostReplicasFindItSo(t *testing.T) {
 }
 
 func TestClockIsConfirmedOnlyByAMajority(t *testing.T) {
+	const interval = 100 * time.Millisecond
 	layout := protocoltest.NewLayout(5, 1)
 	context := protocol.NewContext(protocoltest.NewParameters(layout, 0), 0)
 	monitor := health.NewMonitor(context, health.DefaultTuning, clock.New(layout, 0, 1, 0, protocoltest.StartTime, 0), 0, wire.Progress{})
 	isConfirmed := func() bool {
-		monitor.AdvanceClock(context.Now+time.Second, protocoltest.StartTime+context.Now+time.Second)
+		monitor.AdvanceClock(context.Now+interval, protocoltest.StartTime+context.Now+interval)
 		monitor.Poll(func(topology.NodeID, protocol.Route, wire.Message) {})
-		return context.View.ClockConfirmed
+		context.View.Synchronized = true
+		return context.IsClockConfirmed()
 	}
-	for peer := topology.NodeID(1); peer <= 2; peer++ {
-		require.False(t, isConfirmed())
-		monitor.ObserveFrame(peer, context.ClusterTime-protocol.MaxClockLead, &protocol.Frame{ReceivedAt: context.Now})
+	reportTime := func(peer topology.NodeID, lag time.Duration) {
+		monitor.ObserveFrame(peer, context.ClusterTime+interval-lag, &protocol.Frame{ReceivedAt: context.Now})
+		monitor.HandleHeartbeat(peer, &wire.Heartbeat{Health: make([]wire.Health, 1), Groups: make([]wire.GroupStatus, 1)}, context.Now)
 	}
+	require.False(t, isConfirmed())
+	reportTime(1, 0)
+	require.False(t, isConfirmed())
+	reportTime(2, protocol.MaxClockLead)
 	require.True(t, isConfirmed())
-	monitor.ObserveFrame(2, context.ClusterTime-protocol.MaxClockLead-1, &protocol.Frame{ReceivedAt: context.Now})
+	reportTime(1, 0)
+	reportTime(2, protocol.MaxClockLead+1)
+	require.False(t, isConfirmed())
+	reportTime(2, 0)
+	require.True(t, isConfirmed())
+	context.SetTime(context.Now + time.Hour)
+	require.False(t, context.IsClockConfirmed(), "a step of the monotonic clock before the next view")
 	require.False(t, isConfirmed())
 }

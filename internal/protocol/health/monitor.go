@@ -80,10 +80,8 @@ type Monitor struct {
 type neighbor struct {
 	heardAt   time.Duration // The last frame of any kind; valid if heartbeat is set.
 	heartbeat *wire.Heartbeat
-	// clockOffset is the peer's cluster time minus the local monotonic time, as of its last
-	// synchronized frame, or 0.
-	clockOffset time.Duration
-	slowUntil   time.Duration
+	sendTime  time.Duration // The peer's cluster time in its last synchronized frame, or 0.
+	slowUntil time.Duration
 
 	congestion      *wire.Congestion
 	congestionUntil time.Duration
@@ -159,10 +157,10 @@ func (m *Monitor) ObserveFrame(from topology.NodeID, sendTime time.Duration, fra
 	if peer.heardAt = c.Now; sendTime == 0 {
 		return
 	}
-	peer.clockOffset = sendTime - frame.ReceivedAt
+	peer.sendTime = sendTime
 	// The receiver's own stalls make no batch late, because it reads before it votes.
 	if c.Layout.GetGroup(from) == c.Group && c.View.Synchronized && !frame.Delayed {
-		m.delays[c.Layout.GetRegion(from)].addDelay(c.ClusterTime-c.Now-peer.clockOffset, frame.ReceivedAt)
+		m.delays[c.Layout.GetRegion(from)].addDelay(c.ClusterTime-(c.Now-frame.ReceivedAt)-sendTime, frame.ReceivedAt)
 	}
 }
 
@@ -227,7 +225,7 @@ func (m *Monitor) Poll(send SendFunc) {
 
 func (m *Monitor) publishView() {
 	c := m.context
-	previous, view := c.View, *c.View
+	previous, view, wasConfirmed := c.View, *c.View, c.IsClockConfirmed()
 	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
 	m.updateGroups(&view)
 	m.updateHealth(&view)
@@ -241,7 +239,7 @@ func (m *Monitor) publishView() {
 	// An idle role must notice these. Otherwise its next step is soon enough.
 	const maxUnnoticedStep = 5 * time.Millisecond
 	route := protocol.RouteLazy
-	if view.Synchronized != previous.Synchronized || view.ClockConfirmed != previous.ClockConfirmed || view.EvaluatorGroup != previous.EvaluatorGroup ||
+	if view.Synchronized != previous.Synchronized || c.IsClockConfirmed() != wasConfirmed || view.EvaluatorGroup != previous.EvaluatorGroup ||
 		(view.ClockOffset-previous.ClockOffset).Abs() > maxUnnoticedStep || !slices.Equal(view.Health, previous.Health) {
 		route = protocol.RouteUrgent
 	}
@@ -264,6 +262,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {
+		heartbeat.ConfirmedTime = view.ConfirmedTime
 		for group := range m.row {
 			heartbeat.Health = append(heartbeat.Health, view.Health[c.GetLocalReplica(group)])
 		}

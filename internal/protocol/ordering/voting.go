@@ -24,7 +24,7 @@ const (
 // getClosableSlot returns the highest slot that the clock closes now.
 func (r *Replica) getClosableSlot() state.Slot {
 	view := r.context.View
-	if !view.Synchronized || !view.ClockConfirmed {
+	if !r.context.IsClockConfirmed() {
 		return r.closed
 	}
 	ended := state.GetEndedSlot(r.context.ClusterTime - view.CloseDelay)

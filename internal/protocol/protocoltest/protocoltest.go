@@ -38,7 +38,7 @@ func NewParameters(layout topology.Layout, self topology.NodeID) protocol.Parame
 func NewContext(layout topology.Layout, self topology.NodeID) *protocol.Context {
 	context := protocol.NewContext(NewParameters(layout, self), 0)
 	view := context.View
-	view.ClockOffset, view.Synchronized, view.ClockConfirmed, view.Connected = StartTime, true, true, true
+	view.ClockOffset, view.Synchronized, view.ConfirmedTime, view.Connected = StartTime, true, protocol.Never, true
 	clear(view.Health)
 	for region := range layout.RegionCount {
 		if region != context.Region {

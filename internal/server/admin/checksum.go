@@ -16,9 +16,29 @@ const cutLead = 2 * time.Second
 
 // ChooseCutSlot returns a slot that no node will have executed when a request
 // reaches it, given statuses that were just received. Nil elements are ignored.
-// The slot is even; the nodes use odd ones for their own cuts.
 func ChooseCutSlot(statuses ...*adminv1.NodeStatus) state.Slot {
-	return state.GetEndedSlot(GetMedianClusterTime(statuses...)+cutLead) &^ 1
+	return getCutSlot(GetMedianClusterTime(statuses...))
+}
+
+// getCutSlot returns an even slot; the nodes use odd ones for their own cuts.
+func getCutSlot(clusterTime time.Duration) state.Slot {
+	return state.GetEndedSlot(clusterTime+cutLead) &^ 1
+}
+
+// ChooseExportSlot returns a slot like ChooseCutSlot that also follows every transaction that the groups
+// of c's nodes have acknowledged. Clocks cannot ensure that: a node may not have seen a step of cluster time.
+func (c *ClusterClient) ChooseExportSlot(ctx context.Context) (state.Slot, error) {
+	readSlots := make([]state.Slot, len(c.members))
+	err := c.callNodes(func(index int, client *Client) error {
+		response, err := client.GetReadSlot(ctx, &adminv1.GetReadSlotRequest{})
+		readSlots[index] = state.Slot(response.GetSlot())
+		return err
+	})
+	if err != nil {
+		return 0, err
+	}
+	statuses, err := c.GetStatuses(ctx)
+	return max(getCutSlot(slices.Max(readSlots).GetEndTime()), ChooseCutSlot(statuses...)), err
 }
 
 // GetMedianClusterTime returns the cluster time that statuses report, or 0 if

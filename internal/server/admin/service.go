@@ -33,6 +33,8 @@ type Backend interface {
 	// Drain refuses new calls and waits until none is in flight.
 	Drain(ctx context.Context) error
 	CancelDrain()
+	// GetReadSlot returns the slot of a new read in this node's group.
+	GetReadSlot(ctx context.Context) (state.Slot, error)
 	// CutState calls onAccepted once the replica is certain to stop at slot, and
 	// later returns the state as of slot. The caller must close the View.
 	CutState(ctx context.Context, slot state.Slot, onAccepted func()) (*storage.View, error)
@@ -89,6 +91,12 @@ func (s *Service) ComputeChecksum(ctx context.Context, request *adminv1.ComputeC
 	defer view.Close()
 	checksum, err := view.ComputeChecksum(ctx)
 	return &adminv1.ComputeChecksumResponse{Checksum: checksum}, convertError(err)
+}
+
+// GetReadSlot implements adminv1.AdminServer.
+func (s *Service) GetReadSlot(ctx context.Context, _ *adminv1.GetReadSlotRequest) (*adminv1.GetReadSlotResponse, error) {
+	slot, err := s.backend.GetReadSlot(ctx)
+	return &adminv1.GetReadSlotResponse{Slot: uint64(slot)}, convertError(err)
 }
 
 // Export implements adminv1.AdminServer.

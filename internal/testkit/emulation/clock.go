@@ -16,6 +16,8 @@ const maxDriftPPM = 1_000_000
 type ClockError struct {
 	// Offset is the wall clock's error at Epoch. A clock step adds to it.
 	Offset time.Duration `json:"offset_ns"`
+	// MonotonicOffset is added to the monotonic clock. It must never decrease.
+	MonotonicOffset time.Duration `json:"monotonic_offset_ns,omitzero"`
 	// DriftPPM is the rate error of the wall and monotonic clocks.
 	DriftPPM float64 `json:"drift_ppm"`
 	// Epoch is the true time from which drift accumulates. If it is zero, drift
@@ -57,7 +59,7 @@ func NewClock(clockError ClockError) *Clock {
 	return clock
 }
 
-// SetError replaces the error. The monotonic clock changes only its rate.
+// SetError replaces the error. A change of the drift does not step the monotonic clock.
 func (c *Clock) SetError(clockError ClockError) {
 	if clockError.Epoch.IsZero() {
 		clockError.Epoch = c.createdAt
@@ -65,7 +67,7 @@ func (c *Clock) SetError(clockError ClockError) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := hrtimer.Now()
-	c.monotonicBase, c.hostBase = c.convertToMonotonic(now), now
+	c.monotonicBase, c.hostBase = c.convertToMonotonic(now)+clockError.MonotonicOffset-c.clockError.MonotonicOffset, now
 	c.clockError = clockError
 }
 

@@ -49,3 +49,17 @@ func TestMajorityOfClocksInTheYear2227BlocksNoWrite(t *testing.T) {
 	}
 	load.checkInvariants()
 }
+
+func TestMonotonicStepOfOneNodeExpiresNoRequest(t *testing.T) {
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	load.waitForTrades()
+	require.NoError(t, load.UpdateEmulation(func(settings *emulation.Settings) { settings.Clocks[0].MonotonicOffset += time.Hour }))
+	load.waitForTrades()
+	load.RequireReady()
+	for region := range 3 {
+		increment := client.NewTxn().Add("counter", 1)
+		increment.ID = txn.NewRequestID(time.Now(), 0, uint64(region))
+		require.NotNil(t, load.retryUnrecorded(region, increment))
+	}
+	load.checkInvariants()
+}

@@ -48,3 +48,9 @@ func (c *hostClock) resetMonotonic(now, monotonic time.Duration) {
 	c.wallOffset = c.getTime(now).Wall - monotonic
 	c.baseTime, c.baseMonotonic = now, monotonic
 }
+
+// stepMonotonic advances the monotonic clock by step, as the migration of a virtual machine can,
+// and keeps the wall clock.
+func (c *hostClock) stepMonotonic(now, step time.Duration) {
+	c.resetMonotonic(now, c.getMonotonic(now)+step)
+}

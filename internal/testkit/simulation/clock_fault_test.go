@@ -33,7 +33,7 @@ func (s *script) restartTogether(hosts ...*host) {
 func (s *script) requireClusterError(expected, tolerance time.Duration, hosts ...*host) {
 	s.t.Helper()
 	for _, h := range hosts {
-		require.InDelta(s.t, expected, h.process.node.GetStatus().ClusterTime-startTime-s.now, float64(tolerance), "node %d", h.id)
+		require.InDelta(s.t, expected, h.process.getClusterTime()-startTime-s.now, float64(tolerance), "node %d", h.id)
 	}
 }
 

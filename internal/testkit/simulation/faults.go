@@ -41,6 +41,7 @@ var faultKinds = []faultKind{
 	{"group_clock_rate", (*faultInjector).injectGroupClockRate},
 	{inversionKind, (*faultInjector).injectTimestampInversion},
 	{"clock_step", (*faultInjector).injectClockStep},
+	{monotonicStepKind, (*faultInjector).injectMonotonicStep},
 	{"large_clock_error", (*faultInjector).injectLargeClockError},
 	{"drain", (*faultInjector).injectDrain},
 	{"overload", (*faultInjector).injectOverload},

@@ -143,6 +143,7 @@ func (c *cluster) checkRecovery() {
 	for _, h := range c.hosts {
 		c.stopProcess(h.process)
 	}
+	c.checkDecidedTime()
 	c.recorder.checkHistory()
 	c.messages.checkReportOrder(c)
 }

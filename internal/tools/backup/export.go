@@ -80,12 +80,10 @@ func (c Cluster) exportGroups(ctx context.Context, consume func(export) error) (
 		return 0, err
 	}
 	defer clients.Close()
-	// The probe may have taken seconds, and the slot must still be ahead when the requests arrive.
-	statuses, err := clients.GetStatuses(ctx)
+	slot, err := clients.ChooseExportSlot(ctx)
 	if err != nil {
 		return 0, err
 	}
-	slot := admin.ChooseCutSlot(statuses...)
 	workers, ctx := errgroup.WithContext(ctx)
 	for group, replica := range replicas {
 		workers.Go(func() error {

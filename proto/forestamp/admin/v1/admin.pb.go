@@ -1580,6 +1580,86 @@ func (x *ComputeChecksumResponse) GetChecksum() uint64 {
 	return 0
 }
 
+type GetReadSlotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadSlotRequest) Reset() {
+	*x = GetReadSlotRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadSlotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadSlotRequest) ProtoMessage() {}
+
+func (x *GetReadSlotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadSlotRequest.ProtoReflect.Descriptor instead.
+func (*GetReadSlotRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+type GetReadSlotResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Slot          uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetReadSlotResponse) Reset() {
+	*x = GetReadSlotResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetReadSlotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetReadSlotResponse) ProtoMessage() {}
+
+func (x *GetReadSlotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetReadSlotResponse.ProtoReflect.Descriptor instead.
+func (*GetReadSlotResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetReadSlotResponse) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
 type ExportRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Slot          uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
@@ -1589,7 +1669,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1601,7 +1681,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1614,7 +1694,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -1635,7 +1715,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1727,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1740,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -1687,7 +1767,7 @@ type ExpireRequestsRequest struct {
 
 func (x *ExpireRequestsRequest) Reset() {
 	*x = ExpireRequestsRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1779,7 @@ func (x *ExpireRequestsRequest) String() string {
 func (*ExpireRequestsRequest) ProtoMessage() {}
 
 func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1792,7 @@ func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExpireRequestsRequest) GetClusterId() string {
@@ -1737,7 +1817,7 @@ type ExpireRequestsResponse struct {
 
 func (x *ExpireRequestsResponse) Reset() {
 	*x = ExpireRequestsResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1829,7 @@ func (x *ExpireRequestsResponse) String() string {
 func (*ExpireRequestsResponse) ProtoMessage() {}
 
 func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1842,7 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 type AdvanceRestoreRequest struct {
@@ -1775,7 +1855,7 @@ type AdvanceRestoreRequest struct {
 
 func (x *AdvanceRestoreRequest) Reset() {
 	*x = AdvanceRestoreRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1867,7 @@ func (x *AdvanceRestoreRequest) String() string {
 func (*AdvanceRestoreRequest) ProtoMessage() {}
 
 func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1880,7 @@ func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AdvanceRestoreRequest) GetClusterId() string {
@@ -1828,7 +1908,7 @@ type AdvanceRestoreResponse struct {
 
 func (x *AdvanceRestoreResponse) Reset() {
 	*x = AdvanceRestoreResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1920,7 @@ func (x *AdvanceRestoreResponse) String() string {
 func (*AdvanceRestoreResponse) ProtoMessage() {}
 
 func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1933,7 @@ func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AdvanceRestoreResponse) GetPrevious() *Restore {
@@ -1881,7 +1961,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1973,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1986,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2068,7 +2148,10 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x16ComputeChecksumRequest\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\"5\n" +
 	"\x17ComputeChecksumResponse\x12\x1a\n" +
-	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"#\n" +
+	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"\x14\n" +
+	"\x12GetReadSlotRequest\")\n" +
+	"\x13GetReadSlotResponse\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\"#\n" +
 	"\rExportRequest\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\"\x88\x01\n" +
 	"\x0eExportResponse\x12+\n" +
@@ -2089,14 +2172,15 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2\xd0\x06\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion2\xb0\a\n" +
 	"\x05Admin\x12^\n" +
 	"\vPrepareInit\x12&.forestamp.admin.v1.PrepareInitRequest\x1a'.forestamp.admin.v1.PrepareInitResponse\x12I\n" +
 	"\x04Init\x12\x1f.forestamp.admin.v1.InitRequest\x1a .forestamp.admin.v1.InitResponse\x12Y\n" +
 	"\rGetNodeStatus\x12(.forestamp.admin.v1.GetNodeStatusRequest\x1a\x1e.forestamp.admin.v1.NodeStatus\x12b\n" +
 	"\x10GetClusterStatus\x12+.forestamp.admin.v1.GetClusterStatusRequest\x1a!.forestamp.admin.v1.ClusterStatus\x12L\n" +
 	"\x05Drain\x12 .forestamp.admin.v1.DrainRequest\x1a!.forestamp.admin.v1.DrainResponse\x12j\n" +
-	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12Q\n" +
+	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12^\n" +
+	"\vGetReadSlot\x12&.forestamp.admin.v1.GetReadSlotRequest\x1a'.forestamp.admin.v1.GetReadSlotResponse\x12Q\n" +
 	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01\x12g\n" +
 	"\x0eExpireRequests\x12).forestamp.admin.v1.ExpireRequestsRequest\x1a*.forestamp.admin.v1.ExpireRequestsResponse\x12g\n" +
 	"\x0eAdvanceRestore\x12).forestamp.admin.v1.AdvanceRestoreRequest\x1a*.forestamp.admin.v1.AdvanceRestoreResponseBAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
@@ -2114,7 +2198,7 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(Restore_Phase)(0),              // 0: forestamp.admin.v1.Restore.Phase
 	(*Identity)(nil),                // 1: forestamp.admin.v1.Identity
@@ -2139,14 +2223,16 @@ var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(*DrainResponse)(nil),           // 20: forestamp.admin.v1.DrainResponse
 	(*ComputeChecksumRequest)(nil),  // 21: forestamp.admin.v1.ComputeChecksumRequest
 	(*ComputeChecksumResponse)(nil), // 22: forestamp.admin.v1.ComputeChecksumResponse
-	(*ExportRequest)(nil),           // 23: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),          // 24: forestamp.admin.v1.ExportResponse
-	(*ExpireRequestsRequest)(nil),   // 25: forestamp.admin.v1.ExpireRequestsRequest
-	(*ExpireRequestsResponse)(nil),  // 26: forestamp.admin.v1.ExpireRequestsResponse
-	(*AdvanceRestoreRequest)(nil),   // 27: forestamp.admin.v1.AdvanceRestoreRequest
-	(*AdvanceRestoreResponse)(nil),  // 28: forestamp.admin.v1.AdvanceRestoreResponse
-	(*Row)(nil),                     // 29: forestamp.admin.v1.Row
-	nil,                             // 30: forestamp.admin.v1.NodeStatus.CountersEntry
+	(*GetReadSlotRequest)(nil),      // 23: forestamp.admin.v1.GetReadSlotRequest
+	(*GetReadSlotResponse)(nil),     // 24: forestamp.admin.v1.GetReadSlotResponse
+	(*ExportRequest)(nil),           // 25: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),          // 26: forestamp.admin.v1.ExportResponse
+	(*ExpireRequestsRequest)(nil),   // 27: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),  // 28: forestamp.admin.v1.ExpireRequestsResponse
+	(*AdvanceRestoreRequest)(nil),   // 29: forestamp.admin.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),  // 30: forestamp.admin.v1.AdvanceRestoreResponse
+	(*Row)(nil),                     // 31: forestamp.admin.v1.Row
+	nil,                             // 32: forestamp.admin.v1.NodeStatus.CountersEntry
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
@@ -2160,12 +2246,12 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	16, // 8: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
 	17, // 9: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
 	18, // 10: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	30, // 11: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	32, // 11: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
 	14, // 12: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
 	15, // 13: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
 	2,  // 14: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
 	15, // 15: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
-	29, // 16: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	31, // 16: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
 	3,  // 17: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
 	3,  // 18: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
 	2,  // 19: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
@@ -2177,20 +2263,22 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	10, // 25: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
 	19, // 26: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
 	21, // 27: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	23, // 28: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	25, // 29: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	27, // 30: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
-	6,  // 31: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	8,  // 32: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	13, // 33: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	11, // 34: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	20, // 35: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	22, // 36: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	24, // 37: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	26, // 38: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	28, // 39: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
-	31, // [31:40] is the sub-list for method output_type
-	22, // [22:31] is the sub-list for method input_type
+	23, // 28: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
+	25, // 29: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	27, // 30: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	29, // 31: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	6,  // 32: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	8,  // 33: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	13, // 34: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	11, // 35: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	20, // 36: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	22, // 37: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	24, // 38: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
+	26, // 39: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	28, // 40: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	30, // 41: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name
@@ -2207,7 +2295,7 @@ func file_forestamp_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

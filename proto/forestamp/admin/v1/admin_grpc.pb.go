@@ -25,6 +25,7 @@ const (
 	Admin_GetClusterStatus_FullMethodName = "/forestamp.admin.v1.Admin/GetClusterStatus"
 	Admin_Drain_FullMethodName            = "/forestamp.admin.v1.Admin/Drain"
 	Admin_ComputeChecksum_FullMethodName  = "/forestamp.admin.v1.Admin/ComputeChecksum"
+	Admin_GetReadSlot_FullMethodName      = "/forestamp.admin.v1.Admin/GetReadSlot"
 	Admin_Export_FullMethodName           = "/forestamp.admin.v1.Admin/Export"
 	Admin_ExpireRequests_FullMethodName   = "/forestamp.admin.v1.Admin/ExpireRequests"
 	Admin_AdvanceRestore_FullMethodName   = "/forestamp.admin.v1.Admin/AdvanceRestore"
@@ -49,6 +50,9 @@ type AdminClient interface {
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(ctx context.Context, in *ComputeChecksumRequest, opts ...grpc.CallOption) (*ComputeChecksumResponse, error)
+	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
+	// the clocks, that follows every slot of the group that was decided before the call.
+	GetReadSlot(ctx context.Context, in *GetReadSlotRequest, opts ...grpc.CallOption) (*GetReadSlotResponse, error)
 	// Export streams this replica's rows as of a future slot. The first message
 	// is empty and confirms that the replica will stop at the slot.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error)
@@ -127,6 +131,16 @@ func (c *adminClient) ComputeChecksum(ctx context.Context, in *ComputeChecksumRe
 	return out, nil
 }
 
+func (c *adminClient) GetReadSlot(ctx context.Context, in *GetReadSlotRequest, opts ...grpc.CallOption) (*GetReadSlotResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetReadSlotResponse)
+	err := c.cc.Invoke(ctx, Admin_GetReadSlot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_Export_FullMethodName, cOpts...)
@@ -185,6 +199,9 @@ type AdminServer interface {
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(context.Context, *ComputeChecksumRequest) (*ComputeChecksumResponse, error)
+	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
+	// the clocks, that follows every slot of the group that was decided before the call.
+	GetReadSlot(context.Context, *GetReadSlotRequest) (*GetReadSlotResponse, error)
 	// Export streams this replica's rows as of a future slot. The first message
 	// is empty and confirms that the replica will stop at the slot.
 	Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error
@@ -220,6 +237,9 @@ func (UnimplementedAdminServer) Drain(context.Context, *DrainRequest) (*DrainRes
 }
 func (UnimplementedAdminServer) ComputeChecksum(context.Context, *ComputeChecksumRequest) (*ComputeChecksumResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComputeChecksum not implemented")
+}
+func (UnimplementedAdminServer) GetReadSlot(context.Context, *GetReadSlotRequest) (*GetReadSlotResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetReadSlot not implemented")
 }
 func (UnimplementedAdminServer) Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
@@ -359,6 +379,24 @@ func _Admin_ComputeChecksum_Handler(srv interface{}, ctx context.Context, dec fu
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_GetReadSlot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetReadSlotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).GetReadSlot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_GetReadSlot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).GetReadSlot(ctx, req.(*GetReadSlotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -436,6 +474,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ComputeChecksum",
 			Handler:    _Admin_ComputeChecksum_Handler,
+		},
+		{
+			MethodName: "GetReadSlot",
+			Handler:    _Admin_GetReadSlot_Handler,
 		},
 		{
 			MethodName: "ExpireRequests",

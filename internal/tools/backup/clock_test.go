@@ -1,0 +1,39 @@
+package backup_test
+
+import (
+	"io"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+)
+
+// Region 0 receives every frame 1.5 s late, so it is ready but has not seen the step when the backup starts.
+func TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete(t *testing.T) {
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	c, source := cluster.ConnectClient(1), getBackupCluster(cluster)
+	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) { settings.Network.ForwardDelayFraction = new(0.0) }))
+	// The delay grows in small steps, because a gap between frames would make the region silent.
+	for delay := 100 * time.Millisecond; delay <= 1500*time.Millisecond; delay += 100 * time.Millisecond {
+		require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) {
+			settings.Network.SetRTT(0, 1, delay)
+			settings.Network.SetRTT(0, 2, delay)
+		}))
+		time.Sleep(400 * time.Millisecond)
+	}
+	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) {
+		settings.Clocks[1].MonotonicOffset, settings.Clocks[2].MonotonicOffset = 20*time.Second, 20*time.Second
+	}))
+	_, err := c.Commit(t.Context(), client.NewTxn().Put("key", []byte("acknowledged")))
+	require.NoError(t, err)
+	directory := filepath.Join(t.TempDir(), "backup")
+	_, err = source.Create(t.Context(), directory, io.Discard)
+	require.NoError(t, err)
+	require.Equal(t, map[string]string{"key": "acknowledged"}, readBackup(t, directory))
+}
