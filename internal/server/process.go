@@ -14,8 +14,8 @@ func RunProcess(ctx context.Context, options Options) error {
 	signal.Ignore(syscall.SIGPIPE)
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
-	s, err := Open(options)
-	if err != nil {
+	s, err := openUntilCanceled(ctx, options)
+	if s == nil {
 		return err
 	}
 	configureGC(s.cluster.Load().MemoryBudgetMiB)

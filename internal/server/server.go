@@ -113,7 +113,9 @@ func Open(options Options) (_ *Server, err error) {
 			return nil, fmt.Errorf("tls_directory: %w", err)
 		}
 	}
-	if err := s.openStorage(cluster); err != nil {
+	stopServing := s.serveDuringStartup(cluster.Nodes[self].HTTPAddress)
+	err = s.openStorage(cluster)
+	if stopServing(); err != nil {
 		return nil, err
 	}
 	if err := s.loadIdentity(); err != nil {
@@ -256,7 +258,7 @@ func (s *Server) readClocks() node.Time {
 }
 
 func (s *Server) describeStorageError(err error) error {
-	if errors.Is(err, storage.ErrDirectoryInUse) {
+	if errors.Is(err, storage.ErrDirectoryInUse) || errors.Is(err, storage.ErrInsufficientSpace) {
 		return err
 	}
 	return fmt.Errorf("storage failure: %w. Correct the cause and restart. If the data is damaged, move %s away and "+

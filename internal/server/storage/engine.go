@@ -78,7 +78,6 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	if e.database, err = pebble.Open(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
-	e.pacer.isPacing.Store(true)
 	if e.durable, err = readMetadata(e.database); err == nil {
 		e.records, err = openRecordStore(disk, disk.PathJoin(directory, recordDirectoryName), options, &e.durable)
 	}
@@ -90,13 +89,14 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys), []deferredGeneration{{}}
-	e.workers.Go(e.runPacer)
 	if err := e.upgradeFormat(); err != nil {
 		close(e.stopping)
 		e.workers.Wait()
 		e.memory.releaseMemory()
 		return nil, errors.Join(err, e.database.Close(), e.records.close())
 	}
+	e.pacer.isPacing.Store(true)
+	e.workers.Go(e.runPacer)
 	appliedTime := e.applied.AppliedSlot.GetEndTime()
 	e.memory.keyFilter.startBuild()
 	e.workers.Go(func() {

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // minFlushGap bounds the rate of small tables when many batches set Sync.
@@ -17,7 +15,6 @@ type flushJob struct {
 	metadata        metadata
 	ranges          []rowRange
 	deferred        deferredGeneration
-	deletedRanges   []pebble.KeyRange // None overlaps a row of the job.
 	recordSync      recordSync
 	buildsKeyFilter bool
 	view            *View

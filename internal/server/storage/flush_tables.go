@@ -50,13 +50,10 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 		return err
 	}
 	if firstPeriod := getResultPeriod(job.metadata.ResultsExpireBefore); firstPeriod > e.firstResultPeriod {
-		job.deletedRanges = append(job.deletedRanges, pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: appendPeriodStart(nil, firstPeriod)})
-		e.firstResultPeriod = firstPeriod
-	}
-	for _, deleted := range job.deletedRanges {
-		if err := tables.writeRangeDeletions(deleted); err != nil {
+		if err := tables.writeRangeDeletions(pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: appendPeriodStart(nil, firstPeriod)}); err != nil {
 			return err
 		}
+		e.firstResultPeriod = firstPeriod
 	}
 	if e.sorter.distributeRows(job.ranges, &job.metadata); !e.sorter.isCompressible() {
 		tables.options.Compression = sstable.NoCompression

@@ -3,21 +3,36 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
 
+const (
+	// maxMigrationStepBytes bounds the entries that exist in both formats.
+	maxMigrationStepBytes = 64 << 20
+	// maxMigrationCompactionBytes bounds the output of a compaction.
+	maxMigrationCompactionBytes = 1 << 30
+	progressLogInterval         = 10 * time.Second
+)
+
+// ErrInsufficientSpace is the error of Open if a migration might fill the disk. The store is unchanged.
+var ErrInsufficientSpace = errors.New("insufficient disk space")
+
+// legacyKeys holds the entries of format 1.
+var legacyKeys = keyRange{[]byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1}}
+
 // upgradeFormat makes the store one of the current format and of the configured
-// shard count. It runs before the flusher starts.
-//
-// Entries of format 1 move to their new keys in place. Each step is one flush,
-// which also deletes the old keys, so after a crash the remaining ones are moved.
-// The first step writes the new version, which earlier releases refuse.
+// shard count. It runs before the flusher starts. Its first flush writes the new
+// version, which earlier releases refuse.
 func (e *engine) upgradeFormat() error {
-	hasLegacyEntries, err := checkKeysExist(e.database, []byte{legacyDataPrefix}, []byte{legacyResultPrefix + 1})
+	hasLegacyEntries, err := checkKeysExist(e.database, legacyKeys.Start, legacyKeys.End)
 	if err != nil {
 		return err
 	}
@@ -25,28 +40,82 @@ func (e *engine) upgradeFormat() error {
 		if err := e.checkShardCount(hasLegacyEntries); err != nil {
 			return err
 		}
+		if err := e.checkMigrationSpace(); err != nil {
+			return err
+		}
 		e.applied.Version, e.applied.ShardCount = storeFormatVersion, e.options.ShardCount
-	} else if !hasLegacyEntries {
-		return nil
+		err = e.flushBeforeStart()
 	}
-	if hasLegacyEntries {
-		e.options.Logger.Info("migrating the store", "format_version", storeFormatVersion)
+	if err == nil && hasLegacyEntries {
+		err = e.moveLegacyEntries()
 	}
-	for start := []byte{legacyDataPrefix}; start[0] <= legacyResultPrefix; {
-		end, err := e.bufferLegacyEntries(start)
+	if err != nil {
+		return fmt.Errorf("migrate the store to format version %d: %w", storeFormatVersion, err)
+	}
+	return nil
+}
+
+func (e *engine) flushBeforeStart() error {
+	e.memory.keyFilter.skippedCount = 0 // The first build starts after the migration.
+	job := e.sealJob()
+	e.sealedJobs = nil
+	return e.runJob(job)
+}
+
+// checkMigrationSpace returns ErrInsufficientSpace unless the disk has room for the peak of moveLegacyEntries.
+func (e *engine) checkMigrationSpace() error {
+	levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(legacyKeys.Start, legacyKeys.End))
+	if err != nil {
+		return err
+	}
+	// A table is deleted when its last entry has moved. Those of one level or sublevel do not overlap.
+	var totalBytes, partlyMovedBytes uint64
+	for level, tables := range levels {
+		var levelBytes, largestBytes uint64
+		for _, table := range tables {
+			levelBytes, largestBytes = min(levelBytes, largestBytes*uint64(e.database.Metrics().Levels[0].Sublevels))+table.Size, max(largestBytes, table.Size)
+		}
+		if totalBytes += levelBytes; level == 0 {
+			largestBytes = levelBytes
+		}
+		partlyMovedBytes += largestBytes
+	}
+	neededBytes := min(partlyMovedBytes+maxMigrationStepBytes, totalBytes) + min(maxMigrationCompactionBytes, totalBytes)
+	// A file system that does not report its size is assumed to have room.
+	if usage, err := e.disk.GetDiskUsage(e.directory); err == nil && usage.AvailBytes < neededBytes {
+		return fmt.Errorf("%w: the migration to format version %d needs %d MiB, and %d MiB are available; the store is unchanged",
+			ErrInsufficientSpace, storeFormatVersion, neededBytes>>20+1, usage.AvailBytes>>20)
+	}
+	return nil
+}
+
+// moveLegacyEntries gives the entries of format 1 their new keys. Each step flushes some and then excises
+// their old keys, which frees tables without a compaction. After a crash between the two, the step is repeated.
+func (e *engine) moveLegacyEntries() error {
+	progressLog := rate.Sometimes{Interval: progressLogInterval}
+	for end := legacyKeys.Start; !bytes.Equal(end, legacyKeys.End); {
+		remainingBytes, err := e.database.EstimateDiskUsage(legacyKeys.Start, legacyKeys.End)
 		if err != nil {
 			return err
 		}
-		e.memory.keyFilter.skippedCount = 0 // The first build starts after the migration.
-		job := e.sealJob()
-		if e.sealedJobs = nil; hasLegacyEntries {
-			job.deletedRanges = append(job.deletedRanges, pebble.KeyRange{Start: start, End: end})
+		progressLog.Do(func() {
+			e.options.Logger.Info("migrating the store", "format_version", storeFormatVersion, "remaining_mib", remainingBytes>>20)
+		})
+		if end, err = e.bufferLegacyEntries(); err != nil {
+			return err
 		}
-		if err := e.runJob(job); err != nil {
-			return fmt.Errorf("migrate the store to format version %d: %w", storeFormatVersion, err)
+		if err := e.flushBeforeStart(); err != nil {
+			return err
 		}
-		start = end
+		if err := e.database.Excise(context.Background(), pebble.KeyRange{Start: legacyKeys.Start, End: end}); err != nil {
+			return err
+		}
+		// A backlog would make compactions larger.
+		for e.database.Metrics().Compact.NumInProgress > 0 && e.disk.getFailure() == nil {
+			time.Sleep(time.Millisecond)
+		}
 	}
+	e.options.Logger.Info("store migrated", "format_version", storeFormatVersion)
 	return nil
 }
 
@@ -77,16 +146,16 @@ func checkKeysExist(database *pebble.DB, start, end []byte) (bool, error) {
 	return exist, iterator.Close()
 }
 
-// bufferLegacyEntries fills the write buffer with the entries of format 1 from
-// start on, and returns the Pebble key at which it stopped.
-func (e *engine) bufferLegacyEntries(start []byte) (end []byte, err error) {
-	end = []byte{legacyResultPrefix + 1}
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+// bufferLegacyEntries fills the write buffer with the first entries of format 1,
+// and returns the Pebble key at which it stopped.
+func (e *engine) bufferLegacyEntries() (end []byte, err error) {
+	end = legacyKeys.End
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: legacyKeys.Start, UpperBound: end})
 	if err != nil {
 		return nil, err
 	}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		if e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes() {
+		if e.memory.buffer.unflushedBytes.Load() >= min(e.memory.buffer.getFlushBytes(), maxMigrationStepBytes) {
 			end = bytes.Clone(iterator.Key())
 			break
 		}

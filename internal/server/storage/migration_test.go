@@ -4,6 +4,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -95,4 +98,68 @@ func TestWrongShardCountChangesNothing(t *testing.T) {
 	_, err = Open(testDirectory, wrongOptions)
 	require.ErrorContains(t, err, "the store has shard count 4000, but the configured shard count is 7")
 	expected.requireEqual(t, openTestStorage(t, options).Store)
+}
+
+// measuredFS reports a disk of capacityBytes, and records the peak size of the files below testDirectory.
+type measuredFS struct {
+	vfs.FS
+	capacityBytes uint64
+
+	mutex     sync.Mutex
+	peakBytes uint64
+}
+
+// getDirectoryBytes omits the scratch directory, whose files are links to tables by the time they are removed.
+func getDirectoryBytes(fileSystem vfs.FS, directory string) (totalBytes uint64) {
+	names, _ := fileSystem.List(directory) // Files come and go during the search.
+	for _, name := range names {
+		if info, err := fileSystem.Stat(fileSystem.PathJoin(directory, name)); err == nil && !info.IsDir() {
+			totalBytes += uint64(info.Size())
+		} else if err == nil && name != scratchDirectoryName {
+			totalBytes += getDirectoryBytes(fileSystem, fileSystem.PathJoin(directory, name))
+		}
+	}
+	return totalBytes
+}
+
+func (f *measuredFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	usedBytes := min(getDirectoryBytes(f.FS, "/data/store"), f.capacityBytes)
+	return vfs.DiskUsage{TotalBytes: f.capacityBytes, UsedBytes: usedBytes, AvailBytes: f.capacityBytes - usedBytes}, nil
+}
+
+func (f *measuredFS) updatePeak() uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.peakBytes = max(f.peakBytes, getDirectoryBytes(f.FS, "/data/store"))
+	return f.peakBytes
+}
+
+func (f *measuredFS) Remove(path string) error {
+	f.updatePeak()
+	return f.FS.Remove(path)
+}
+
+func TestMigrationFitsTheDiskOrChangesNothing(t *testing.T) {
+	t.Parallel()
+	fileSystem, refusalCount := &measuredFS{FS: vfs.NewMem()}, 0
+	expected, options := writeLegacyStore(t, fileSystem.FS, 200, 60_000), newTestOptions(fileSystem)
+	var log strings.Builder
+	options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	storeBytes := getDirectoryBytes(fileSystem, "/data/store")
+	fileSystem.capacityBytes = storeBytes * 4 / 3
+	storage, err := Open(testDirectory, options)
+	for ; err != nil; storage, err = Open(testDirectory, options) {
+		require.ErrorContains(t, err, "the store is unchanged")
+		useDatabase(t, fileSystem.FS, func(database *pebble.DB) {
+			stored, err := readMetadata(database)
+			require.NoError(t, err)
+			require.Equal(t, 1, stored.Version)
+		})
+		fileSystem.capacityBytes, refusalCount = fileSystem.capacityBytes+storeBytes/10, refusalCount+1
+	}
+	expected.requireEqual(t, storage.Store)
+	require.NoError(t, storage.Close())
+	require.Positive(t, refusalCount)
+	require.LessOrEqual(t, fileSystem.updatePeak(), fileSystem.capacityBytes)
+	require.Contains(t, log.String(), "remaining_mib=11")
 }

@@ -1,0 +1,62 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// blockingFS keeps storage.Open from returning, as a long migration does.
+type blockingFS struct {
+	vfs.FS
+	blocked  chan struct{}
+	released <-chan struct{}
+}
+
+func (f blockingFS) Lock(string) (io.Closer, error) {
+	close(f.blocked)
+	<-f.released
+	return nil, errors.New("the test has ended")
+}
+
+func TestStartingServerIsLiveAndStops(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	fileSystem := blockingFS{vfs.NewMem(), make(chan struct{}), t.Context().Done()}
+	options := Options{
+		ClusterFile: filepath.Join(t.TempDir(), "cluster.toml"), NodeName: "a0", DataDirectory: "/data", FS: fileSystem, Logger: slog.New(slog.DiscardHandler),
+	}
+	require.NoError(t, os.WriteFile(options.ClusterFile, fmt.Appendf(nil, `regions = ["a"]
+node = [{name = "a0", region = "a", group = 0, peer_address = "127.0.0.1:1", client_address = "127.0.0.1:2", http_address = "%s"}]`, listener.Addr()), 0o600))
+	require.NoError(t, listener.Close())
+
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stopped := make(chan error, 1)
+	go func() { stopped <- RunProcess(ctx, options) }()
+	select {
+	case err := <-stopped:
+		t.Fatalf("the server stopped before it opened storage: %v", err)
+	case <-fileSystem.blocked:
+	}
+	for path, expectedStatus := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+listener.Addr().String()+path, nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expectedStatus, response.StatusCode, path)
+	}
+	cancel()
+	require.NoError(t, <-stopped)
+}
