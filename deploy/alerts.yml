@@ -86,6 +86,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind."
+      - alert: ForestampNodeSlow
+        expr: avg_over_time(forestamp_slow[2m]) > 0.5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} stays slow. Check its CPU, its host and its disk; `forestamp status` gives the kind of delay."
+      - alert: ForestampConfigurationsDiffer
+        # A rolling upgrade ends sooner.
+        expr: max(forestamp_configuration_digest) != min(forestamp_configuration_digest)
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: "The nodes differ in their version, settings or addresses. `forestamp status` names them."
       - alert: ForestampLinkBroken
         expr: forestamp_link_responsive == 0
         for: 2m

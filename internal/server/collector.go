@@ -1,10 +1,13 @@
 package server
 
 import (
+	"fmt"
+	"hash/crc32"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/config"
 )
 
@@ -23,6 +26,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	if s.credentials != nil {
 		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(s.credentials.GetExpiry().Unix()), nil)
 	}
+	configuration := admin.DescribeConfiguration(s.cluster.Load(), s.self)
+	writer.writeGauge("configuration_digest", "A hash of the version, and of the settings and addresses in effect. It is equal on all nodes.",
+		float64(crc32.ChecksumIEEE(fmt.Append(nil, config.GetVersion(), configuration.Settings, configuration.AllAddressesDigest))), nil)
 	writer.writeGauge("cluster_groups", "Replica groups of the cluster.", float64(s.layout.GroupCount), nil)
 	writer.writeGauge("majority_replicas", "Replicas that a group needs to commit.", float64(s.layout.RegionCount/2+1), nil)
 	for action, count := range map[string]uint64{"refused": s.clients.refusedCount.Load(), "evicted": s.clients.evictedCount.Load()} {
@@ -65,6 +71,12 @@ func (c statusCollector) collectNode(writer metricWriter) {
 	writer.writeFlag("ready", "The node admits requests.", status.Ready && !s.draining.Load(), nil)
 	writer.writeFlag("voting", "The replica votes.", status.Voting, nil)
 	writer.writeFlag("rebuilding", "The replica has not durably applied every slot from before its start.", status.Rebuilding, nil)
+	slowness := s.slowness.Load()
+	writer.writeFlag("slow", "The node has been stalled or has trailed its peers for much of the last 10 seconds.", slowness.GetIsSlow(), nil)
+	for cause, share := range map[string]float64{"stalled": slowness.GetStalledShare(), "trailing": slowness.GetTrailingShare()} {
+		writer.writeGauge("slow_ratio", "Share of the last 10 seconds in which the process could not run (stalled), or its execution trailed its peers.",
+			share, prometheus.Labels{"cause": cause})
+	}
 	writer.writeFlag("clock_synchronized", "Cluster time follows a majority of reference clocks.", status.Synchronized, nil)
 	writer.writeGauge("clock_offset_seconds", "Cluster time minus the wall clock.", status.ClockOffset.Seconds(), nil)
 	writer.writeGauge("headroom_seconds", "Distance of a new timestamp from cluster time.", status.Headroom.Seconds(), nil)

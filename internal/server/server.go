@@ -22,6 +22,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/transport"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 // A stopping server waits drainTimeout for its calls in flight, and then
@@ -77,6 +78,7 @@ type Server struct {
 	replica           atomic.Pointer[replica] // Nil until the node has an identity.
 	published         atomic.Pointer[publishedStatus]
 	storageMetrics    atomic.Pointer[storage.Metrics]
+	slowness          atomic.Pointer[adminv1.Slowness]
 	clusterStatus     clusterStatusCache
 	durableSlot       atomic.Uint64
 	draining          atomic.Bool
@@ -204,6 +206,7 @@ func (s *Server) Run(ctx context.Context) error {
 		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress,
 		"max_client_connections", s.descriptors.clientCount)
 	s.background.Go(s.monitorHealth)
+	s.background.Go(s.monitorSlowness)
 	s.background.Go(func() {
 		if trusted, err := s.waitForIdentity(s.ctx); err == nil && !s.isQuarantined() {
 			if err := s.runReplicas(s.replicaContext, trusted); err != nil {

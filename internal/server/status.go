@@ -79,6 +79,8 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		CatchUp:           s.catchUp.progress.Load(),
 		ShardMismatches:   s.listShardMismatches(),
 		Quarantine:        quarantine.convertToMessage(),
+		Slowness:          s.slowness.Load(),
+		Configuration:     admin.DescribeConfiguration(s.cluster.Load(), s.self),
 		DiskFull:          s.storageMetrics.Load().DiskFull,
 		ClockSynchronized: published.Synchronized,
 		ClusterTimeNs:     int64(s.GetClusterTime()),
@@ -108,12 +110,17 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 // change of the node's state and of its links.
 func (s *Server) monitorHealth() {
 	var previousState string
+	var wasSlow bool
 	silentPeers := map[string]bool{}
 	for sleepContext(s.ctx, monitorInterval) {
 		status := s.GetNodeStatus()
 		if state := admin.GetState(status); state != previousState {
 			previousState = state
 			s.logger.Info("state changed", "state", state, "decided_slot", status.DecidedSlot, "durable_slot", status.DurableSlot)
+		}
+		if slowness := status.Slowness; slowness.GetIsSlow() != wasSlow {
+			wasSlow = slowness.IsSlow
+			s.logger.Warn("slowness changed", "is_slow", wasSlow, "stalled_share", slowness.StalledShare, "trailing_share", slowness.TrailingShare)
 		}
 		for _, link := range status.Links {
 			if silentPeers[link.Peer] == link.Responsive {

@@ -62,7 +62,7 @@ type ClusterClient struct {
 func ListMembers(cluster *config.Cluster) []*adminv1.Member {
 	members := make([]*adminv1.Member, len(cluster.Nodes))
 	for index, n := range cluster.Nodes {
-		members[index] = &adminv1.Member{Name: n.Name, Region: n.Region, Group: uint32(n.Group), ClientAddress: n.ClientAddress}
+		members[index] = &adminv1.Member{Name: n.Name, Region: n.Region, Group: uint32(n.Group), ClientAddress: n.ClientAddress, HttpAddress: n.HTTPAddress}
 	}
 	return members
 }

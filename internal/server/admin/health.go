@@ -2,6 +2,8 @@ package admin
 
 import (
 	"fmt"
+	"slices"
+	"strconv"
 	"strings"
 
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -18,6 +20,7 @@ const (
 	StateLagging       = "lagging"
 	StateRestoring     = "restoring"
 	StateUnavailable   = "unavailable"
+	StateSlow          = "slow" // Only of a Member: GetState gives such a node StateHealthy, since it serves.
 	StateHealthy       = "healthy"
 )
 
@@ -49,48 +52,133 @@ func GetState(status *adminv1.NodeStatus) string {
 	return StateHealthy
 }
 
-// DiagnoseCluster sets the state of each member and the list of problems.
+// DiagnoseCluster sets the state of each member, the availability, the findings and the problems.
 func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
-	addProblem := func(format string, arguments ...any) {
-		cluster.Problems = append(cluster.Problems, fmt.Sprintf(format, arguments...))
-	}
-	answered := map[string]bool{}
-	voterCounts := make([]int, cluster.GroupCount)
 	for _, member := range cluster.Members {
-		member.State = GetState(member.Status)
-		answered[member.Name] = member.Status != nil && member.State != StateQuarantined
-		if member.Status.GetVoting() {
-			voterCounts[member.Group]++
+		if member.State = GetState(member.Status); member.State == StateHealthy && member.Status.Slowness.GetIsSlow() {
+			member.State = StateSlow
 		}
 	}
+	cluster.Availability, cluster.Summary = summarizeAvailability(cluster)
 	if cluster.ClusterId == "" {
-		addProblem("node %s belongs to no cluster yet: run `forestamp init` for a new cluster, or check that it reaches its peers", cluster.Reporter)
-		return
+		cluster.Findings = []*adminv1.Finding{newFault(nil,
+			"node %s belongs to no cluster yet: run `forestamp init` for a new cluster, or check that it reaches its peers", cluster.Reporter)}
+	} else {
+		cluster.Findings = slices.Concat(diagnoseQuorums(cluster), diagnoseRestore(cluster), diagnoseClocks(cluster), diagnoseShards(cluster),
+			diagnoseMembers(cluster), diagnoseAddresses(cluster), diagnoseSettings(cluster))
 	}
-	for group, voterCount := range voterCounts {
-		if majority := len(cluster.Regions)/2 + 1; voterCount < majority {
-			addProblem("group %d has %d voting replicas that %s reaches, and needs %d", group, voterCount, cluster.Reporter, majority)
-		}
-	}
-	cluster.Problems = append(cluster.Problems, diagnoseRestore(cluster)...)
-	cluster.Problems = append(cluster.Problems, diagnoseClocks(cluster)...)
-	cluster.Problems = append(cluster.Problems, diagnoseShards(cluster)...)
+	cluster.Problems = Selection{}.listProblems(cluster.Findings)
+}
+
+// newFault returns a finding that concerns nodes, or the whole cluster if that is empty.
+func newFault(nodes []string, format string, arguments ...any) *adminv1.Finding {
+	return &adminv1.Finding{Kind: adminv1.Finding_KIND_FAULT, Text: fmt.Sprintf(format, arguments...), Nodes: nodes}
+}
+
+// listReplicas returns the names of the members of group whose status, which may be nil, matches.
+func listReplicas(cluster *adminv1.ClusterStatus, group uint32, matches func(*adminv1.NodeStatus) bool) (names []string) {
 	for _, member := range cluster.Members {
-		if member.State == StateUnreachable {
-			addProblem("node %s is unreachable from %s: %s", member.Name, cluster.Reporter, member.Error)
-		} else if member.State == StateQuarantined {
-			addProblem("node %s is quarantined: %s", member.Name, describeRepair(cluster, member))
-		} else if member.State != StateHealthy && member.State != StateRestoring {
-			addProblem("node %s is %s%s", member.Name, member.State, describeCatchUp(member.Status.CatchUp))
-		}
-		var silentPeers []string
-		for _, link := range member.Status.GetLinks() {
-			if !link.Responsive && answered[link.Peer] {
-				silentPeers = append(silentPeers, link.Peer)
-			}
-		}
-		if len(silentPeers) > 0 {
-			addProblem("node %s has broken links to %s", member.Name, strings.Join(silentPeers, ", "))
+		if member.Group == group && matches(member.Status) {
+			names = append(names, member.Name)
 		}
 	}
+	return names
+}
+
+func matchAnyStatus(*adminv1.NodeStatus) bool { return true }
+
+func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability, string) {
+	// A replica that is cut off still votes, so it counts only while it decides slots.
+	isWorking := func(status *adminv1.NodeStatus) bool {
+		return status.GetVoting() && !status.DiskFull && status.DecisionLagMs <= maxLagMilliseconds
+	}
+	var stoppedGroups, groupsAtRisk []string
+	for group := range cluster.GroupCount {
+		switch count, majority := len(listReplicas(cluster, group, isWorking)), len(cluster.Regions)/2+1; {
+		case count < majority:
+			stoppedGroups = append(stoppedGroups, strconv.Itoa(int(group)))
+		case count == majority && count < len(cluster.Regions):
+			groupsAtRisk = append(groupsAtRisk, strconv.Itoa(int(group)))
+		}
+	}
+	formatGroups := func(groups []string) string {
+		if len(groups) == 1 {
+			return "group " + groups[0]
+		}
+		return "groups " + formatNames(groups)
+	}
+	switch {
+	case cluster.ClusterId == "":
+		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through %s, which belongs to no cluster yet.", cluster.Reporter)
+	case len(diagnoseRestore(cluster)) > 0:
+		return adminv1.Availability_AVAILABILITY_NONE, "Clients are refused until the restore is complete."
+	case len(stoppedGroups) == int(cluster.GroupCount):
+		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Commits have stopped: %s reaches no working majority of any group.", cluster.Reporter)
+	case len(stoppedGroups) > 0:
+		return adminv1.Availability_AVAILABILITY_PARTIAL,
+			fmt.Sprintf("Commits have stopped for the keys of %s, of which %s reaches no working majority.", formatGroups(stoppedGroups), cluster.Reporter)
+	case len(groupsAtRisk) > 0:
+		return adminv1.Availability_AVAILABILITY_AT_RISK, fmt.Sprintf("Commits continue, but one more failure would stop %s.", formatGroups(groupsAtRisk))
+	}
+	return adminv1.Availability_AVAILABILITY_FULL, "Commits continue in every group."
+}
+
+func diagnoseQuorums(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding) {
+	for group := range cluster.GroupCount {
+		if voterCount, majority := len(listReplicas(cluster, group, (*adminv1.NodeStatus).GetVoting)), len(cluster.Regions)/2+1; voterCount < majority {
+			findings = append(findings, newFault(listReplicas(cluster, group, matchAnyStatus),
+				"group %d has %d voting replicas that %s reaches, and needs %d", group, voterCount, cluster.Reporter, majority))
+		}
+	}
+	return findings
+}
+
+func diagnoseMembers(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding) {
+	statuses := map[string]*adminv1.NodeStatus{}
+	for _, member := range cluster.Members {
+		statuses[member.Name] = member.Status
+	}
+	for _, member := range cluster.Members {
+		switch nodes := []string{member.Name}; member.State {
+		case StateHealthy, StateRestoring:
+		case StateUnreachable:
+			findings = append(findings, newFault(nodes, "node %s is unreachable from %s: %s", member.Name, cluster.Reporter, member.Error))
+		case StateQuarantined:
+			findings = append(findings, newFault(nodes, "node %s is quarantined: %s", member.Name, describeRepair(cluster, member)))
+		case StateSlow:
+			findings = append(findings, &adminv1.Finding{Kind: adminv1.Finding_KIND_SLOW, Nodes: nodes, Text: fmt.Sprintf(
+				"node %s is slow: its process could not run for %.0f%% of the last 10 s, and its execution trailed its peers for another %.0f%%",
+				member.Name, 100*member.Status.Slowness.StalledShare, 100*member.Status.Slowness.TrailingShare)})
+		default:
+			findings = append(findings, newFault(nodes, "node %s is %s%s", member.Name, member.State, describeCatchUp(member.Status.CatchUp)))
+		}
+		if finding := diagnoseLinks(member, statuses); finding != nil {
+			findings = append(findings, finding)
+		}
+	}
+	return findings
+}
+
+// diagnoseLinks returns a finding about the running peers that member does not hear, or nil. If only
+// one end of a link is ready, as while the other starts, the link concerns only the other.
+func diagnoseLinks(member *adminv1.Member, statuses map[string]*adminv1.NodeStatus) *adminv1.Finding {
+	var silentPeers, nodes []string
+	for _, link := range member.Status.GetLinks() {
+		peer := statuses[link.Peer]
+		if link.Responsive || peer == nil || peer.Quarantine != nil {
+			continue
+		}
+		silentPeers = append(silentPeers, link.Peer)
+		if peer.Ready || !member.Status.Ready {
+			nodes = append(nodes, member.Name)
+		}
+		if member.Status.Ready || !peer.Ready {
+			nodes = append(nodes, link.Peer)
+		}
+	}
+	if len(silentPeers) == 0 {
+		return nil
+	}
+	slices.Sort(nodes)
+	return newFault(slices.Compact(nodes), "node %s has broken links to %s", member.Name, strings.Join(silentPeers, ", "))
 }

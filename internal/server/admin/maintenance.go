@@ -43,8 +43,8 @@ func describeRepair(cluster *adminv1.ClusterStatus, quarantined *adminv1.Member)
 	return cause + ". Stop it, move its data directory away and start it"
 }
 
-// diagnoseShards returns one problem for each mismatch, which all replicas of its group report.
-func diagnoseShards(cluster *adminv1.ClusterStatus) (problems []string) {
+// diagnoseShards returns one finding for each mismatch, which all replicas of its group report.
+func diagnoseShards(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding) {
 	for _, member := range cluster.Members {
 		for _, mismatch := range member.Status.GetShardMismatches() {
 			problem := fmt.Sprintf("shard %d of group %d is corrupt: the checksum on %s is not that of a majority of the replicas",
@@ -58,10 +58,10 @@ func diagnoseShards(cluster *adminv1.ClusterStatus) (problems []string) {
 				problem = fmt.Sprintf("shard %d of group %d differs among %s, and no majority shows which is correct: rebuild none of them, and start any replica that is down",
 					mismatch.Shard, member.Group, strings.Join(mismatch.Replicas, ", "))
 			}
-			if !slices.Contains(problems, problem) {
-				problems = append(problems, problem)
+			if !slices.ContainsFunc(findings, func(finding *adminv1.Finding) bool { return finding.Text == problem }) {
+				findings = append(findings, newFault(listReplicas(cluster, member.Group, matchAnyStatus), "%s", problem))
 			}
 		}
 	}
-	return problems
+	return findings
 }

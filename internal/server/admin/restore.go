@@ -66,9 +66,9 @@ func DescribeRestore(restore *adminv1.Restore) string {
 		"if `forestamp restore` was interrupted, run it again", restore.GetBackupId(), len(restore.GetLoadedGroups()), restore.GetGroupCount())
 }
 
-func diagnoseRestore(cluster *adminv1.ClusterStatus) []string {
+func diagnoseRestore(cluster *adminv1.ClusterStatus) []*adminv1.Finding {
 	if slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return IsRestoring(member.Status.GetRestore()) }) {
-		return []string{DescribeRestore(GetClusterRestore(cluster))}
+		return []*adminv1.Finding{newFault(nil, "%s", DescribeRestore(GetClusterRestore(cluster)))}
 	}
 	return nil
 }

@@ -9,7 +9,9 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -50,6 +52,17 @@ type Settings struct {
 	// TLSDirectory holds the files of `forestamp cert`. Empty disables TLS. Load
 	// resolves a relative path against the directory of the cluster file.
 	TLSDirectory string `toml:"tls_directory,omitempty"`
+}
+
+// FormatSettings returns the values by field name, except that of the path, which may differ between machines.
+func (s Settings) FormatSettings() map[string]string {
+	values := map[string]string{}
+	for field, value := range reflect.ValueOf(s).Fields() {
+		name, _, _ := strings.Cut(field.Tag.Get("toml"), ",")
+		values[name] = fmt.Sprint(value)
+	}
+	delete(values, "tls_directory")
+	return values
 }
 
 // Node describes one server process. Each address is a host:port on which the

@@ -21,6 +21,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Availability says whether transactions commit, as far as the reporter reaches the nodes.
+type Availability int32
+
+const (
+	Availability_AVAILABILITY_UNSPECIFIED Availability = 0
+	// Every group commits.
+	Availability_AVAILABILITY_FULL Availability = 1
+	// Every group commits, but one has lost as many replicas as it can.
+	Availability_AVAILABILITY_AT_RISK Availability = 2
+	// Some groups do not commit.
+	Availability_AVAILABILITY_PARTIAL Availability = 3
+	Availability_AVAILABILITY_NONE    Availability = 4
+)
+
+// Enum value maps for Availability.
+var (
+	Availability_name = map[int32]string{
+		0: "AVAILABILITY_UNSPECIFIED",
+		1: "AVAILABILITY_FULL",
+		2: "AVAILABILITY_AT_RISK",
+		3: "AVAILABILITY_PARTIAL",
+		4: "AVAILABILITY_NONE",
+	}
+	Availability_value = map[string]int32{
+		"AVAILABILITY_UNSPECIFIED": 0,
+		"AVAILABILITY_FULL":        1,
+		"AVAILABILITY_AT_RISK":     2,
+		"AVAILABILITY_PARTIAL":     3,
+		"AVAILABILITY_NONE":        4,
+	}
+)
+
+func (x Availability) Enum() *Availability {
+	p := new(Availability)
+	*p = x
+	return p
+}
+
+func (x Availability) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Availability) Descriptor() protoreflect.EnumDescriptor {
+	return file_forestamp_admin_v1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (Availability) Type() protoreflect.EnumType {
+	return &file_forestamp_admin_v1_admin_proto_enumTypes[0]
+}
+
+func (x Availability) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Availability.Descriptor instead.
+func (Availability) EnumDescriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{0}
+}
+
 type Restore_Phase int32
 
 const (
@@ -67,11 +126,11 @@ func (x Restore_Phase) String() string {
 }
 
 func (Restore_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_forestamp_admin_v1_admin_proto_enumTypes[0].Descriptor()
+	return file_forestamp_admin_v1_admin_proto_enumTypes[1].Descriptor()
 }
 
 func (Restore_Phase) Type() protoreflect.EnumType {
-	return &file_forestamp_admin_v1_admin_proto_enumTypes[0]
+	return &file_forestamp_admin_v1_admin_proto_enumTypes[1]
 }
 
 func (x Restore_Phase) Number() protoreflect.EnumNumber {
@@ -81,6 +140,60 @@ func (x Restore_Phase) Number() protoreflect.EnumNumber {
 // Deprecated: Use Restore_Phase.Descriptor instead.
 func (Restore_Phase) EnumDescriptor() ([]byte, []int) {
 	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{1, 0}
+}
+
+type Finding_Kind int32
+
+const (
+	Finding_KIND_UNSPECIFIED Finding_Kind = 0
+	Finding_KIND_FAULT       Finding_Kind = 1
+	// A node serves, but stays slow.
+	Finding_KIND_SLOW Finding_Kind = 2
+	// The version or a setting differs between nodes, as during a rolling upgrade.
+	Finding_KIND_DIFFERENCE Finding_Kind = 3
+)
+
+// Enum value maps for Finding_Kind.
+var (
+	Finding_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "KIND_FAULT",
+		2: "KIND_SLOW",
+		3: "KIND_DIFFERENCE",
+	}
+	Finding_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"KIND_FAULT":       1,
+		"KIND_SLOW":        2,
+		"KIND_DIFFERENCE":  3,
+	}
+)
+
+func (x Finding_Kind) Enum() *Finding_Kind {
+	p := new(Finding_Kind)
+	*p = x
+	return p
+}
+
+func (x Finding_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Finding_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_forestamp_admin_v1_admin_proto_enumTypes[2].Descriptor()
+}
+
+func (Finding_Kind) Type() protoreflect.EnumType {
+	return &file_forestamp_admin_v1_admin_proto_enumTypes[2]
+}
+
+func (x Finding_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Finding_Kind.Descriptor instead.
+func (Finding_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Identity is created by init. Only expired_requests and restore change, and they only advance.
@@ -642,8 +755,12 @@ type ClusterStatus struct {
 	Reporter string `protobuf:"bytes,5,opt,name=reporter,proto3" json:"reporter,omitempty"`
 	// Indexed by node ID, which is group * len(regions) + region index.
 	Members []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
-	// One sentence for each broken link and each node that is not healthy.
-	Problems      []string `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	// The text of each finding other than a difference.
+	Problems     []string     `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
+	Findings     []*Finding   `protobuf:"bytes,8,rep,name=findings,proto3" json:"findings,omitempty"`
+	Availability Availability `protobuf:"varint,9,opt,name=availability,proto3,enum=forestamp.admin.v1.Availability" json:"availability,omitempty"`
+	// One sentence that explains availability.
+	Summary       string `protobuf:"bytes,10,opt,name=summary,proto3" json:"summary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +844,89 @@ func (x *ClusterStatus) GetProblems() []string {
 	return nil
 }
 
+func (x *ClusterStatus) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetAvailability() Availability {
+	if x != nil {
+		return x.Availability
+	}
+	return Availability_AVAILABILITY_UNSPECIFIED
+}
+
+func (x *ClusterStatus) GetSummary() string {
+	if x != nil {
+		return x.Summary
+	}
+	return ""
+}
+
+// Finding is something that an operator should know.
+type Finding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  Finding_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=forestamp.admin.v1.Finding_Kind" json:"kind,omitempty"`
+	Text  string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
+	// The nodes that it concerns; empty for the whole cluster.
+	Nodes         []string `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Finding) GetKind() Finding_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Finding_KIND_UNSPECIFIED
+}
+
+func (x *Finding) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Finding) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 type Member struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -737,15 +937,16 @@ type Member struct {
 	Status *NodeStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	// Why status is absent.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	// unreachable, uninitialized, quarantined, disk-full, draining, rebuilding, lagging, restoring, unavailable or healthy.
+	// unreachable, uninitialized, quarantined, disk-full, draining, rebuilding, lagging, restoring, unavailable, slow or healthy.
 	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
+	HttpAddress   string `protobuf:"bytes,8,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +958,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +971,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Member) GetName() string {
@@ -822,6 +1023,13 @@ func (x *Member) GetState() string {
 	return ""
 }
 
+func (x *Member) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -864,13 +1072,15 @@ type NodeStatus struct {
 	Restore         *Restore         `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Present if a majority of the group contradicts this replica, which then serves nothing.
 	Quarantine    *ShardMismatch `protobuf:"bytes,50,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
+	Slowness      *Slowness      `protobuf:"bytes,51,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	Configuration *Configuration `protobuf:"bytes,52,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1092,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1105,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1087,6 +1297,147 @@ func (x *NodeStatus) GetQuarantine() *ShardMismatch {
 	return nil
 }
 
+func (x *NodeStatus) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetConfiguration() *Configuration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+// Slowness describes about the last 10 seconds.
+type Slowness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The two shares together have reached 0.4, and not fallen to 0.2 since.
+	IsSlow bool `protobuf:"varint,1,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// The share of the time in which the process had to wait over 20 ms to run.
+	StalledShare float64 `protobuf:"fixed64,2,opt,name=stalled_share,json=stalledShare,proto3" json:"stalled_share,omitempty"`
+	// The share in which it ran, but its execution trailed that of its region and group.
+	TrailingShare float64 `protobuf:"fixed64,3,opt,name=trailing_share,json=trailingShare,proto3" json:"trailing_share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Slowness) Reset() {
+	*x = Slowness{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowness) ProtoMessage() {}
+
+func (x *Slowness) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
+func (*Slowness) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Slowness) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+func (x *Slowness) GetStalledShare() float64 {
+	if x != nil {
+		return x.StalledShare
+	}
+	return 0
+}
+
+func (x *Slowness) GetTrailingShare() float64 {
+	if x != nil {
+		return x.TrailingShare
+	}
+	return 0
+}
+
+// Configuration describes the cluster file that a node has in effect.
+type Configuration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By field name, defaults included.
+	Settings map[string]string `protobuf:"bytes,1,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// A hash of this node's name and addresses, and the sum of those of all nodes.
+	OwnAddressesDigest uint64 `protobuf:"fixed64,2,opt,name=own_addresses_digest,json=ownAddressesDigest,proto3" json:"own_addresses_digest,omitempty"`
+	AllAddressesDigest uint64 `protobuf:"fixed64,3,opt,name=all_addresses_digest,json=allAddressesDigest,proto3" json:"all_addresses_digest,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *Configuration) Reset() {
+	*x = Configuration{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Configuration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Configuration) ProtoMessage() {}
+
+func (x *Configuration) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
+func (*Configuration) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Configuration) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Configuration) GetOwnAddressesDigest() uint64 {
+	if x != nil {
+		return x.OwnAddressesDigest
+	}
+	return 0
+}
+
+func (x *Configuration) GetAllAddressesDigest() uint64 {
+	if x != nil {
+		return x.AllAddressesDigest
+	}
+	return 0
+}
+
 type CatchUpProgress struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// During a snapshot copy, estimates of the size on disk.
@@ -1102,7 +1453,7 @@ type CatchUpProgress struct {
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +1465,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +1478,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CatchUpProgress) GetSnapshotBytes() uint64 {
@@ -1173,7 +1524,7 @@ type ShardMismatch struct {
 
 func (x *ShardMismatch) Reset() {
 	*x = ShardMismatch{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1536,7 @@ func (x *ShardMismatch) String() string {
 func (*ShardMismatch) ProtoMessage() {}
 
 func (x *ShardMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1549,7 @@ func (x *ShardMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMismatch.ProtoReflect.Descriptor instead.
 func (*ShardMismatch) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardMismatch) GetShard() uint32 {
@@ -1242,7 +1593,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1605,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1618,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Latency) GetResultsPerS() float64 {
@@ -1309,7 +1660,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1672,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1685,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Link) GetPeer() string {
@@ -1369,7 +1720,7 @@ type HotPartition struct {
 
 func (x *HotPartition) Reset() {
 	*x = HotPartition{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1732,7 @@ func (x *HotPartition) String() string {
 func (*HotPartition) ProtoMessage() {}
 
 func (x *HotPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1745,7 @@ func (x *HotPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPartition.ProtoReflect.Descriptor instead.
 func (*HotPartition) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HotPartition) GetPartition() string {
@@ -1421,7 +1772,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1784,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1797,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1464,7 +1815,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1827,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1840,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 type ComputeChecksumRequest struct {
@@ -1501,7 +1852,7 @@ type ComputeChecksumRequest struct {
 
 func (x *ComputeChecksumRequest) Reset() {
 	*x = ComputeChecksumRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1864,7 @@ func (x *ComputeChecksumRequest) String() string {
 func (*ComputeChecksumRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1877,7 @@ func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ComputeChecksumRequest) GetSlot() uint64 {
@@ -1545,7 +1896,7 @@ type ComputeChecksumResponse struct {
 
 func (x *ComputeChecksumResponse) Reset() {
 	*x = ComputeChecksumResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1557,7 +1908,7 @@ func (x *ComputeChecksumResponse) String() string {
 func (*ComputeChecksumResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1570,7 +1921,7 @@ func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ComputeChecksumResponse) GetChecksum() uint64 {
@@ -1588,7 +1939,7 @@ type GetReadSlotRequest struct {
 
 func (x *GetReadSlotRequest) Reset() {
 	*x = GetReadSlotRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1951,7 @@ func (x *GetReadSlotRequest) String() string {
 func (*GetReadSlotRequest) ProtoMessage() {}
 
 func (x *GetReadSlotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1964,7 @@ func (x *GetReadSlotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadSlotRequest.ProtoReflect.Descriptor instead.
 func (*GetReadSlotRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 type GetReadSlotResponse struct {
@@ -1625,7 +1976,7 @@ type GetReadSlotResponse struct {
 
 func (x *GetReadSlotResponse) Reset() {
 	*x = GetReadSlotResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1988,7 @@ func (x *GetReadSlotResponse) String() string {
 func (*GetReadSlotResponse) ProtoMessage() {}
 
 func (x *GetReadSlotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +2001,7 @@ func (x *GetReadSlotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadSlotResponse.ProtoReflect.Descriptor instead.
 func (*GetReadSlotResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetReadSlotResponse) GetSlot() uint64 {
@@ -1669,7 +2020,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +2032,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +2045,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -1715,7 +2066,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +2078,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +2091,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -1767,7 +2118,7 @@ type ExpireRequestsRequest struct {
 
 func (x *ExpireRequestsRequest) Reset() {
 	*x = ExpireRequestsRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1779,7 +2130,7 @@ func (x *ExpireRequestsRequest) String() string {
 func (*ExpireRequestsRequest) ProtoMessage() {}
 
 func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1792,7 +2143,7 @@ func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpireRequestsRequest) GetClusterId() string {
@@ -1817,7 +2168,7 @@ type ExpireRequestsResponse struct {
 
 func (x *ExpireRequestsResponse) Reset() {
 	*x = ExpireRequestsResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2180,7 @@ func (x *ExpireRequestsResponse) String() string {
 func (*ExpireRequestsResponse) ProtoMessage() {}
 
 func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2193,7 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 type AdvanceRestoreRequest struct {
@@ -1855,7 +2206,7 @@ type AdvanceRestoreRequest struct {
 
 func (x *AdvanceRestoreRequest) Reset() {
 	*x = AdvanceRestoreRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2218,7 @@ func (x *AdvanceRestoreRequest) String() string {
 func (*AdvanceRestoreRequest) ProtoMessage() {}
 
 func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2231,7 @@ func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AdvanceRestoreRequest) GetClusterId() string {
@@ -1908,7 +2259,7 @@ type AdvanceRestoreResponse struct {
 
 func (x *AdvanceRestoreResponse) Reset() {
 	*x = AdvanceRestoreResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1920,7 +2271,7 @@ func (x *AdvanceRestoreResponse) String() string {
 func (*AdvanceRestoreResponse) ProtoMessage() {}
 
 func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1933,7 +2284,7 @@ func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *AdvanceRestoreResponse) GetPrevious() *Restore {
@@ -1961,7 +2312,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1973,7 +2324,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1986,7 +2337,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2058,7 +2409,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.forestamp.admin.v1.IdentityR\bidentity\"\x0e\n" +
 	"\fInitResponse\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xf8\x01\n" +
+	"\x17GetClusterStatusRequest\"\x91\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2069,7 +2420,21 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"shardCount\x12\x1a\n" +
 	"\breporter\x18\x05 \x01(\tR\breporter\x124\n" +
 	"\amembers\x18\x06 \x03(\v2\x1a.forestamp.admin.v1.MemberR\amembers\x12\x1a\n" +
-	"\bproblems\x18\a \x03(\tR\bproblems\"\xd5\x01\n" +
+	"\bproblems\x18\a \x03(\tR\bproblems\x127\n" +
+	"\bfindings\x18\b \x03(\v2\x1b.forestamp.admin.v1.FindingR\bfindings\x12D\n" +
+	"\favailability\x18\t \x01(\x0e2 .forestamp.admin.v1.AvailabilityR\favailability\x12\x18\n" +
+	"\asummary\x18\n" +
+	" \x01(\tR\asummary\"\xbb\x01\n" +
+	"\aFinding\x124\n" +
+	"\x04kind\x18\x01 \x01(\x0e2 .forestamp.admin.v1.Finding.KindR\x04kind\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
+	"\x05nodes\x18\x03 \x03(\tR\x05nodes\"P\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"KIND_FAULT\x10\x01\x12\r\n" +
+	"\tKIND_SLOW\x10\x02\x12\x13\n" +
+	"\x0fKIND_DIFFERENCE\x10\x03\"\xf8\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x14\n" +
@@ -2077,7 +2442,9 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x04 \x01(\tR\rclientAddress\x126\n" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
-	"\x05state\x18\a \x01(\tR\x05state\"\xd1\t\n" +
+	"\x05state\x18\a \x01(\tR\x05state\x12!\n" +
+	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xd4\n" +
+	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2113,10 +2480,23 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\arestore\x18( \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\x12A\n" +
 	"\n" +
 	"quarantine\x182 \x01(\v2!.forestamp.admin.v1.ShardMismatchR\n" +
-	"quarantine\x1a;\n" +
+	"quarantine\x128\n" +
+	"\bslowness\x183 \x01(\v2\x1c.forestamp.admin.v1.SlownessR\bslowness\x12G\n" +
+	"\rconfiguration\x184 \x01(\v2!.forestamp.admin.v1.ConfigurationR\rconfiguration\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x91\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"o\n" +
+	"\bSlowness\x12\x17\n" +
+	"\ais_slow\x18\x01 \x01(\bR\x06isSlow\x12#\n" +
+	"\rstalled_share\x18\x02 \x01(\x01R\fstalledShare\x12%\n" +
+	"\x0etrailing_share\x18\x03 \x01(\x01R\rtrailingShare\"\xfd\x01\n" +
+	"\rConfiguration\x12K\n" +
+	"\bsettings\x18\x01 \x03(\v2/.forestamp.admin.v1.Configuration.SettingsEntryR\bsettings\x120\n" +
+	"\x14own_addresses_digest\x18\x02 \x01(\x06R\x12ownAddressesDigest\x120\n" +
+	"\x14all_addresses_digest\x18\x03 \x01(\x06R\x12allAddressesDigest\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x01\n" +
 	"\x0fCatchUpProgress\x12%\n" +
 	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x13\n" +
@@ -2172,7 +2552,13 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion2\xb0\a\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion*\x8e\x01\n" +
+	"\fAvailability\x12\x1c\n" +
+	"\x18AVAILABILITY_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11AVAILABILITY_FULL\x10\x01\x12\x18\n" +
+	"\x14AVAILABILITY_AT_RISK\x10\x02\x12\x18\n" +
+	"\x14AVAILABILITY_PARTIAL\x10\x03\x12\x15\n" +
+	"\x11AVAILABILITY_NONE\x10\x042\xb0\a\n" +
 	"\x05Admin\x12^\n" +
 	"\vPrepareInit\x12&.forestamp.admin.v1.PrepareInitRequest\x1a'.forestamp.admin.v1.PrepareInitResponse\x12I\n" +
 	"\x04Init\x12\x1f.forestamp.admin.v1.InitRequest\x1a .forestamp.admin.v1.InitResponse\x12Y\n" +
@@ -2197,91 +2583,103 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_forestamp_admin_v1_admin_proto_rawDescData
 }
 
-var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
-	(Restore_Phase)(0),              // 0: forestamp.admin.v1.Restore.Phase
-	(*Identity)(nil),                // 1: forestamp.admin.v1.Identity
-	(*Restore)(nil),                 // 2: forestamp.admin.v1.Restore
-	(*RequestSet)(nil),              // 3: forestamp.admin.v1.RequestSet
-	(*StoredIdentity)(nil),          // 4: forestamp.admin.v1.StoredIdentity
-	(*PrepareInitRequest)(nil),      // 5: forestamp.admin.v1.PrepareInitRequest
-	(*PrepareInitResponse)(nil),     // 6: forestamp.admin.v1.PrepareInitResponse
-	(*InitRequest)(nil),             // 7: forestamp.admin.v1.InitRequest
-	(*InitResponse)(nil),            // 8: forestamp.admin.v1.InitResponse
-	(*GetNodeStatusRequest)(nil),    // 9: forestamp.admin.v1.GetNodeStatusRequest
-	(*GetClusterStatusRequest)(nil), // 10: forestamp.admin.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 11: forestamp.admin.v1.ClusterStatus
-	(*Member)(nil),                  // 12: forestamp.admin.v1.Member
-	(*NodeStatus)(nil),              // 13: forestamp.admin.v1.NodeStatus
-	(*CatchUpProgress)(nil),         // 14: forestamp.admin.v1.CatchUpProgress
-	(*ShardMismatch)(nil),           // 15: forestamp.admin.v1.ShardMismatch
-	(*Latency)(nil),                 // 16: forestamp.admin.v1.Latency
-	(*Link)(nil),                    // 17: forestamp.admin.v1.Link
-	(*HotPartition)(nil),            // 18: forestamp.admin.v1.HotPartition
-	(*DrainRequest)(nil),            // 19: forestamp.admin.v1.DrainRequest
-	(*DrainResponse)(nil),           // 20: forestamp.admin.v1.DrainResponse
-	(*ComputeChecksumRequest)(nil),  // 21: forestamp.admin.v1.ComputeChecksumRequest
-	(*ComputeChecksumResponse)(nil), // 22: forestamp.admin.v1.ComputeChecksumResponse
-	(*GetReadSlotRequest)(nil),      // 23: forestamp.admin.v1.GetReadSlotRequest
-	(*GetReadSlotResponse)(nil),     // 24: forestamp.admin.v1.GetReadSlotResponse
-	(*ExportRequest)(nil),           // 25: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),          // 26: forestamp.admin.v1.ExportResponse
-	(*ExpireRequestsRequest)(nil),   // 27: forestamp.admin.v1.ExpireRequestsRequest
-	(*ExpireRequestsResponse)(nil),  // 28: forestamp.admin.v1.ExpireRequestsResponse
-	(*AdvanceRestoreRequest)(nil),   // 29: forestamp.admin.v1.AdvanceRestoreRequest
-	(*AdvanceRestoreResponse)(nil),  // 30: forestamp.admin.v1.AdvanceRestoreResponse
-	(*Row)(nil),                     // 31: forestamp.admin.v1.Row
-	nil,                             // 32: forestamp.admin.v1.NodeStatus.CountersEntry
+	(Availability)(0),               // 0: forestamp.admin.v1.Availability
+	(Restore_Phase)(0),              // 1: forestamp.admin.v1.Restore.Phase
+	(Finding_Kind)(0),               // 2: forestamp.admin.v1.Finding.Kind
+	(*Identity)(nil),                // 3: forestamp.admin.v1.Identity
+	(*Restore)(nil),                 // 4: forestamp.admin.v1.Restore
+	(*RequestSet)(nil),              // 5: forestamp.admin.v1.RequestSet
+	(*StoredIdentity)(nil),          // 6: forestamp.admin.v1.StoredIdentity
+	(*PrepareInitRequest)(nil),      // 7: forestamp.admin.v1.PrepareInitRequest
+	(*PrepareInitResponse)(nil),     // 8: forestamp.admin.v1.PrepareInitResponse
+	(*InitRequest)(nil),             // 9: forestamp.admin.v1.InitRequest
+	(*InitResponse)(nil),            // 10: forestamp.admin.v1.InitResponse
+	(*GetNodeStatusRequest)(nil),    // 11: forestamp.admin.v1.GetNodeStatusRequest
+	(*GetClusterStatusRequest)(nil), // 12: forestamp.admin.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),           // 13: forestamp.admin.v1.ClusterStatus
+	(*Finding)(nil),                 // 14: forestamp.admin.v1.Finding
+	(*Member)(nil),                  // 15: forestamp.admin.v1.Member
+	(*NodeStatus)(nil),              // 16: forestamp.admin.v1.NodeStatus
+	(*Slowness)(nil),                // 17: forestamp.admin.v1.Slowness
+	(*Configuration)(nil),           // 18: forestamp.admin.v1.Configuration
+	(*CatchUpProgress)(nil),         // 19: forestamp.admin.v1.CatchUpProgress
+	(*ShardMismatch)(nil),           // 20: forestamp.admin.v1.ShardMismatch
+	(*Latency)(nil),                 // 21: forestamp.admin.v1.Latency
+	(*Link)(nil),                    // 22: forestamp.admin.v1.Link
+	(*HotPartition)(nil),            // 23: forestamp.admin.v1.HotPartition
+	(*DrainRequest)(nil),            // 24: forestamp.admin.v1.DrainRequest
+	(*DrainResponse)(nil),           // 25: forestamp.admin.v1.DrainResponse
+	(*ComputeChecksumRequest)(nil),  // 26: forestamp.admin.v1.ComputeChecksumRequest
+	(*ComputeChecksumResponse)(nil), // 27: forestamp.admin.v1.ComputeChecksumResponse
+	(*GetReadSlotRequest)(nil),      // 28: forestamp.admin.v1.GetReadSlotRequest
+	(*GetReadSlotResponse)(nil),     // 29: forestamp.admin.v1.GetReadSlotResponse
+	(*ExportRequest)(nil),           // 30: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),          // 31: forestamp.admin.v1.ExportResponse
+	(*ExpireRequestsRequest)(nil),   // 32: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),  // 33: forestamp.admin.v1.ExpireRequestsResponse
+	(*AdvanceRestoreRequest)(nil),   // 34: forestamp.admin.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),  // 35: forestamp.admin.v1.AdvanceRestoreResponse
+	(*Row)(nil),                     // 36: forestamp.admin.v1.Row
+	nil,                             // 37: forestamp.admin.v1.NodeStatus.CountersEntry
+	nil,                             // 38: forestamp.admin.v1.Configuration.SettingsEntry
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
-	3,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
-	2,  // 1: forestamp.admin.v1.Identity.restore:type_name -> forestamp.admin.v1.Restore
-	0,  // 2: forestamp.admin.v1.Restore.phase:type_name -> forestamp.admin.v1.Restore.Phase
-	1,  // 3: forestamp.admin.v1.StoredIdentity.identity:type_name -> forestamp.admin.v1.Identity
-	4,  // 4: forestamp.admin.v1.PrepareInitRequest.proposal:type_name -> forestamp.admin.v1.StoredIdentity
-	1,  // 5: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
-	12, // 6: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
-	13, // 7: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
-	16, // 8: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
-	17, // 9: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
-	18, // 10: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	32, // 11: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
-	14, // 12: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
-	15, // 13: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
-	2,  // 14: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
-	15, // 15: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
-	31, // 16: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	3,  // 17: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	3,  // 18: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
-	2,  // 19: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
-	2,  // 20: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
-	2,  // 21: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
-	5,  // 22: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	7,  // 23: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	9,  // 24: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	10, // 25: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	19, // 26: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	21, // 27: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	23, // 28: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
-	25, // 29: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	27, // 30: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	29, // 31: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
-	6,  // 32: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	8,  // 33: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	13, // 34: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	11, // 35: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	20, // 36: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	22, // 37: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	24, // 38: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
-	26, // 39: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	28, // 40: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	30, // 41: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
-	32, // [32:42] is the sub-list for method output_type
-	22, // [22:32] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	5,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
+	4,  // 1: forestamp.admin.v1.Identity.restore:type_name -> forestamp.admin.v1.Restore
+	1,  // 2: forestamp.admin.v1.Restore.phase:type_name -> forestamp.admin.v1.Restore.Phase
+	3,  // 3: forestamp.admin.v1.StoredIdentity.identity:type_name -> forestamp.admin.v1.Identity
+	6,  // 4: forestamp.admin.v1.PrepareInitRequest.proposal:type_name -> forestamp.admin.v1.StoredIdentity
+	3,  // 5: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
+	15, // 6: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
+	14, // 7: forestamp.admin.v1.ClusterStatus.findings:type_name -> forestamp.admin.v1.Finding
+	0,  // 8: forestamp.admin.v1.ClusterStatus.availability:type_name -> forestamp.admin.v1.Availability
+	2,  // 9: forestamp.admin.v1.Finding.kind:type_name -> forestamp.admin.v1.Finding.Kind
+	16, // 10: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
+	21, // 11: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
+	22, // 12: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
+	23, // 13: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
+	37, // 14: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	19, // 15: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
+	20, // 16: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
+	4,  // 17: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
+	20, // 18: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
+	17, // 19: forestamp.admin.v1.NodeStatus.slowness:type_name -> forestamp.admin.v1.Slowness
+	18, // 20: forestamp.admin.v1.NodeStatus.configuration:type_name -> forestamp.admin.v1.Configuration
+	38, // 21: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
+	36, // 22: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	5,  // 23: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	5,  // 24: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	4,  // 25: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
+	4,  // 26: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
+	4,  // 27: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
+	7,  // 28: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	9,  // 29: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	11, // 30: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	12, // 31: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	24, // 32: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	26, // 33: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	28, // 34: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
+	30, // 35: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	32, // 36: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	34, // 37: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	8,  // 38: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	10, // 39: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	16, // 40: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	13, // 41: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	25, // 42: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	27, // 43: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	29, // 44: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
+	31, // 45: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	33, // 46: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	35, // 47: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	38, // [38:48] is the sub-list for method output_type
+	28, // [28:38] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
@@ -2294,8 +2692,8 @@ func file_forestamp_admin_v1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   32,
+			NumEnums:      3,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
