@@ -43,6 +43,9 @@ the addresses of its peers from the cluster file.`,
 	flags.StringVar(&options.ClusterFile, "config", defaultClusterFile, "cluster `file`")
 	flags.StringVar(&options.NodeName, "node", "", "`name` of this node in the cluster file")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data `directory`, created if necessary")
+	flags.StringVar(&options.Listen.Peer, "listen-peer", "", "listen on `[host]:port` instead of the node's peer_address")
+	flags.StringVar(&options.Listen.Client, "listen-client", "", "listen on `[host]:port` instead of the node's client_address")
+	flags.StringVar(&options.Listen.HTTP, "listen-http", "", "listen on `[host]:port` instead of the node's http_address")
 	flags.BoolVar(&options.Insecure, "insecure", false, "allow addresses other than loopback without TLS or authentication")
 	flags.StringVar(&levelName, "log-level", "info", "lowest `level` to log: debug, info, warn or error")
 	for _, name := range []string{"node", "data-dir"} {

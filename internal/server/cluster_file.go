@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,10 @@ func loadClusterFile(options Options) (*config.Cluster, topology.NodeID, error) 
 	if err != nil {
 		return nil, 0, err
 	}
-	if err := cluster.RequireLoopback(); err != nil {
+	if err := options.Listen.Validate(); err != nil {
+		return nil, 0, err
+	}
+	if err := cmp.Or(cluster.RequireLoopback(), options.Listen.RequireLoopback()); err != nil {
 		if options.Clock != nil || options.FS != nil || options.Emulator != nil {
 			return nil, 0, fmt.Errorf("fault injection needs a cluster on loopback: %w", err)
 		}

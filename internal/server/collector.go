@@ -68,7 +68,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 func (c statusCollector) collectNode(writer metricWriter) {
 	s := c.server
 	status := s.published.Load()
-	writer.writeFlag("ready", "The node admits requests.", status.Ready && !s.draining.Load(), nil)
+	writer.writeFlag("ready", "The node admits requests.", s.isReady(), nil)
 	writer.writeFlag("voting", "The replica votes.", status.Voting, nil)
 	writer.writeFlag("rebuilding", "The replica has not durably applied every slot from before its start.", status.Rebuilding, nil)
 	slowness := s.slowness.Load()

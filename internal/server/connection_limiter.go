@@ -31,7 +31,7 @@ type connectionLimiter struct {
 
 // limitedListener is a listener whose connections count against a connectionLimiter.
 type limitedListener struct {
-	*net.TCPListener
+	net.Listener
 	limiter   *connectionLimiter
 	openCount int // Guarded by limiter.mutex.
 }
@@ -41,21 +41,21 @@ func newConnectionLimiter(maxCount int) *connectionLimiter {
 }
 
 func (c *connectionLimiter) openListener(address string) (net.Listener, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := listenOnAddress(address)
 	if err != nil {
 		return nil, err
 	}
-	return &limitedListener{TCPListener: listener.(*net.TCPListener), limiter: c}, nil
+	return &limitedListener{Listener: listener, limiter: c}, nil
 }
 
 // Accept implements net.Listener.
 func (l *limitedListener) Accept() (net.Conn, error) {
 	for {
-		connection, err := l.AcceptTCP()
+		connection, err := l.Listener.Accept()
 		if err != nil {
 			return nil, err
 		}
-		if l.limiter.admitConnection(connection, l) {
+		if l.limiter.admitConnection(connection.(*net.TCPConn), l) {
 			return connection, nil
 		}
 		l.limiter.refusedCount.Add(1)

@@ -30,8 +30,8 @@ func (s *Server) newHTTPHandler(apiHandler http.Handler) http.Handler {
 	monitoring.Handle("GET /", http.FileServerFS(page))
 	monitoring.Handle("GET /metrics", promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{}))
 	monitoring.HandleFunc("GET /status.json", s.serveClusterStatus)
-	monitoring.HandleFunc("GET /debug/pprof/", pprof.Index)
-	monitoring.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	monitoring.HandleFunc("GET /debug/pprof/", refuseCrossOrigin(pprof.Index))
+	monitoring.HandleFunc("GET /debug/pprof/profile", refuseCrossOrigin(pprof.Profile))
 
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", apiHandler)
@@ -57,11 +57,31 @@ func (s *Server) newHTTPHandler(apiHandler http.Handler) http.Handler {
 	return mux
 }
 
-// serveLiveness fails only if a role is stuck, which a restart corrects.
-func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
+// refuseCrossOrigin guards a GET that has side effects, as a profile has. api.CheckOrigin exempts that method.
+func refuseCrossOrigin(handler http.HandlerFunc) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		asPost := *request
+		asPost.Method = http.MethodPost
+		if err := api.CheckOrigin(&asPost); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		handler(writer, request)
+	}
+}
+
+// checkLiveness fails only if a role is stuck, which a restart corrects.
+func (s *Server) checkLiveness() error {
 	status := s.published.Load()
 	if age := s.clock.GetMonotonic() - status.publishedAt; status.running && age > maxStatusAge {
-		http.Error(writer, fmt.Sprintf("a role has not run for %v", age), http.StatusServiceUnavailable)
+		return fmt.Errorf("a role has not run for %v", age)
+	}
+	return nil
+}
+
+func (s *Server) serveLiveness(writer http.ResponseWriter, _ *http.Request) {
+	if err := s.checkLiveness(); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = fmt.Fprintln(writer, "ok")

@@ -37,7 +37,7 @@ func TestConnectionLimiterReservesRoomAndReusesClosedConnections(t *testing.T) {
 		dialed, err := net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { _ = dialed.Close() })
-		accepted, err := listener.AcceptTCP()
+		accepted, err := listener.Listener.(*net.TCPListener).AcceptTCP()
 		require.NoError(t, err)
 		if !limiter.admitConnection(accepted, listener) {
 			require.NoError(t, accepted.Close())

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -29,12 +30,19 @@ type listeners struct {
 	httpServer *http.Server
 }
 
-func startListeners(s *Server, self config.Node) (*listeners, error) {
-	grpcListener, err := s.clients.openListener(self.ClientAddress)
+func (s *Server) getListenAddresses() config.ListenAddresses {
+	self, listen := s.cluster.Load().Nodes[s.self], s.options.Listen
+	return config.ListenAddresses{
+		Peer: cmp.Or(listen.Peer, self.PeerAddress), Client: cmp.Or(listen.Client, self.ClientAddress), HTTP: cmp.Or(listen.HTTP, self.HTTPAddress),
+	}
+}
+
+func startListeners(s *Server) (*listeners, error) {
+	grpcListener, err := s.clients.openListener(s.getListenAddresses().Client)
 	if err != nil {
 		return nil, fmt.Errorf("client_address: %w", err)
 	}
-	httpListener, err := s.clients.openListener(self.HTTPAddress)
+	httpListener, err := s.clients.openListener(s.getListenAddresses().HTTP)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("http_address: %w", err), grpcListener.Close())
 	}
@@ -50,6 +58,7 @@ func startListeners(s *Server, self config.Node) (*listeners, error) {
 	service := api.NewService(expiringBackend{s}, api.Options{MemoryBytes: int(runtimeBytes / 4), CloseConnection: s.clients.closeConnectionFrom})
 	l := &listeners{clients: s.clients, service: service, grpcServer: grpc.NewServer(options...)}
 	admin.NewService(s).Register(l.grpcServer)
+	registerHealthService(s, l.grpcServer)
 	l.service.Register(l.grpcServer)
 	l.httpServer = &http.Server{
 		Handler:           s.newHTTPHandler(l.service.NewHTTPHandler()),

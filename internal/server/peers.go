@@ -108,3 +108,8 @@ func (s *Server) warnAboutPeer(peer topology.NodeID, message string, err error) 
 		s.logger.Warn(message, "peer", s.getName(peer), "error", err)
 	}
 }
+
+func (s *Server) logDuplicateProcess(peer topology.NodeID, remoteAddresses [2]string) {
+	s.logger.Error("two live processes have one node's identity; stop the one that is not at its peer_address",
+		"peer", s.getName(peer), "peer_address", s.cluster.Load().Nodes[peer].PeerAddress, "remote_addresses", remoteAddresses)
+}

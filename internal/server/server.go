@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,6 +36,8 @@ type Options struct {
 	ClusterFile   string
 	NodeName      string
 	DataDirectory string
+	// Listen replaces the node's addresses in the cluster file, at which others still reach it.
+	Listen config.ListenAddresses
 	// Insecure permits addresses other than loopback without TLS.
 	Insecure bool
 	Logger   *slog.Logger
@@ -115,7 +116,7 @@ func Open(options Options) (_ *Server, err error) {
 			return nil, fmt.Errorf("tls_directory: %w", err)
 		}
 	}
-	stopServing := s.serveDuringStartup(cluster.Nodes[self].HTTPAddress)
+	stopServing := s.serveDuringStartup(s.getListenAddresses().HTTP)
 	err = s.openStorage(cluster)
 	if stopServing(); err != nil {
 		return nil, err
@@ -129,7 +130,7 @@ func Open(options Options) (_ *Server, err error) {
 	if err := s.openTransport(cluster); err != nil {
 		return nil, err
 	}
-	if s.listeners, err = startListeners(s, cluster.Nodes[self]); err != nil {
+	if s.listeners, err = startListeners(s); err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -176,13 +177,13 @@ func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 }
 
 func (s *Server) openTransport(cluster *config.Cluster) error {
-	listener, err := net.Listen("tcp", cluster.Nodes[s.self].PeerAddress)
+	listener, err := listenOnAddress(s.getListenAddresses().Peer)
 	if err != nil {
 		return fmt.Errorf("peer_address: %w", err)
 	}
 	settings := transport.Config{
 		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger, Emulator: s.options.Emulator,
-		HandleFrame: s.handleFrame, HandleStream: s.handleStream,
+		HandleFrame: s.handleFrame, HandleStream: s.handleStream, HandleDuplicateProcess: s.logDuplicateProcess,
 		GetIdentity: s.getEncodedIdentity, CheckIdentity: s.checkPeerIdentity,
 		MaxHandshakeCount: s.descriptors.handshakeCount, Redundancy: transport.Redundancy{MaxConnectionCount: s.descriptors.rotationCount},
 	}

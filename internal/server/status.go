@@ -63,6 +63,11 @@ func (p *publishedStatus) getDecisionLag() time.Duration {
 	return max(p.ClusterTime-p.DecidedSlot.GetEndTime(), 0)
 }
 
+// isReady reports whether the node admits clients' requests.
+func (s *Server) isReady() bool {
+	return s.published.Load().Ready && !s.draining.Load() && !s.isQuarantined() && !admin.IsRestoring(s.getRestore())
+}
+
 // GetNodeStatus implements admin.Backend.
 func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 	published, draining, quarantine := s.published.Load(), s.draining.Load(), s.scrub.file.Load().Quarantine
@@ -70,7 +75,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		Name:              s.options.NodeName,
 		Version:           config.GetVersion(),
 		ClusterId:         s.getClusterID(),
-		Ready:             published.Ready && !draining && quarantine == nil && !admin.IsRestoring(s.getRestore()),
+		Ready:             published.Ready && s.isReady(),
 		Restore:           s.getRestore(),
 		Voting:            published.Voting,
 		Rebuilding:        published.Rebuilding,

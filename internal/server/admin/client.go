@@ -41,6 +41,8 @@ func Dial(address string, tlsConfig *tls.Config) (*Client, error) {
 	retry.BaseDelay, retry.MaxDelay = pollInterval/2, 5*pollInterval
 	connection, err := grpc.NewClient(address,
 		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithNoProxy(),
+		grpc.WithDisableServiceConfig(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: connectTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)))
 	if err != nil {

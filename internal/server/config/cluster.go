@@ -65,8 +65,8 @@ func (s Settings) FormatSettings() map[string]string {
 	return values
 }
 
-// Node describes one server process. Each address is a host:port on which the
-// node listens and at which others reach it.
+// Node describes one server process. Each address is a host:port at which others
+// reach it, and on which it listens unless it has ListenAddresses.
 type Node struct {
 	Name          string `toml:"name"`
 	Region        string `toml:"region"`
@@ -167,13 +167,18 @@ func (c *Cluster) ListEndpoints(region int) []string {
 func (c *Cluster) RequireLoopback() error {
 	for _, n := range c.Nodes {
 		for _, address := range n.listAddresses() {
-			host, _, _ := net.SplitHostPort(address.value)
-			if ip, err := netip.ParseAddr(host); host != "localhost" && (err != nil || !ip.IsLoopback()) {
+			if !isLoopbackAddress(address.value) {
 				return fmt.Errorf("%s %s of node %s is not a loopback address", address.field, address.value, n.Name)
 			}
 		}
 	}
 	return nil
+}
+
+func isLoopbackAddress(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	ip, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && ip.IsLoopback()
 }
 
 func (c *Cluster) getID(n Node) topology.NodeID {

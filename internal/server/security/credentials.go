@@ -27,8 +27,14 @@ func LoadNode(directory string, nodeNames []string, self topology.NodeID) (*Node
 			if err := verifyNodeName(leaf, name); err != nil {
 				return err
 			}
-			_, err := leaf.Verify(x509.VerifyOptions{Roots: material.authorities, DNSName: peerServerName})
-			return err
+			// Verify accepts any one of its KeyUsages, and a node both accepts and dials connections.
+			for usage, name := range map[x509.ExtKeyUsage]string{x509.ExtKeyUsageServerAuth: "server", x509.ExtKeyUsageClientAuth: "client"} {
+				options := x509.VerifyOptions{Roots: material.authorities, DNSName: peerServerName, KeyUsages: []x509.ExtKeyUsage{usage}}
+				if _, err := leaf.Verify(options); err != nil {
+					return fmt.Errorf("verify for %s authentication: %w", name, err)
+				}
+			}
+			return nil
 		})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package security
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"io/fs"
 	"log"
@@ -165,5 +166,22 @@ func TestNodeRefusesToStartWithWrongCertificate(t *testing.T) {
 		require.NoError(t, os.Rename(source.Key, target.Key))
 		_, err := LoadNode(authority.directory, testNodeNames, 0)
 		require.ErrorContains(t, err, expectedError)
+	}
+}
+
+func TestNodeCertificateNeedsBothUsages(t *testing.T) {
+	authority := newTestAuthority(t)
+	credentials := loadFirstNode(t, authority)
+	initialExpiry := credentials.GetExpiry()
+	for usage, missing := range map[x509.ExtKeyUsage]string{x509.ExtKeyUsageServerAuth: "client", x509.ExtKeyUsageClientAuth: "server"} {
+		template, err := newTemplate("first", nodeUnit)
+		require.NoError(t, err)
+		template.ExtKeyUsage, template.DNSNames = []x509.ExtKeyUsage{usage}, []string{peerServerName}
+		options := IssueOptions{Validity: 30 * time.Minute, Overwrite: true}
+		require.NoError(t, createCertificate(GetNodeFiles(authority.directory, "first"), template, &authority.signer, options))
+		credentials.reloader.loadedAt = time.Time{}
+		require.Equal(t, initialExpiry, credentials.GetExpiry(), "a reload keeps the previous certificate")
+		_, err = LoadNode(authority.directory, testNodeNames, 0)
+		require.ErrorContains(t, err, "verify for "+missing+" authentication")
 	}
 }

@@ -34,6 +34,8 @@ type Config struct {
 	// HandleStream, if set, serves a stream that a peer opened with OpenStream.
 	// The stream is closed when it returns.
 	HandleStream func(from topology.NodeID, stream net.Conn)
+	// HandleDuplicateProcess, if set, is called every few seconds while two processes send frames as one node.
+	HandleDuplicateProcess func(node topology.NodeID, remoteAddresses [2]string)
 
 	// GetIdentity returns the opaque identity of this node's cluster, or nil while
 	// the node has none.

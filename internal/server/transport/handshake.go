@@ -75,6 +75,7 @@ func (t *Transport) acceptHandshake(socket *socket) (request hello, err error) {
 		if err := t.verifyCertificate(socket, request.from); err != nil {
 			return err
 		}
+		socket.peerProcessID = request.processID
 		var rejection error
 		if request.to != t.config.Self {
 			rejection = fmt.Errorf("node %d dialed this address for node %d", request.from, request.to)
@@ -119,7 +120,7 @@ func (t *Transport) writeHello(socket *socket, kind connectionKind, to topology.
 	if len(identity) > MaxIdentityBytes {
 		return fmt.Errorf("identity has %d bytes, expected at most %d", len(identity), MaxIdentityBytes)
 	}
-	_, err := socket.stream.Write(hello{kind, t.config.Self, to, hrtimer.Now(), identity}.encodePayload())
+	_, err := socket.stream.Write(hello{kind, t.config.Self, to, hrtimer.Now(), identity, t.processID}.encodePayload())
 	return err
 }
 

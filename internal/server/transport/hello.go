@@ -12,12 +12,12 @@ import (
 )
 
 // A hello is the magic, the format version (2 bytes, little endian) and a frame
-// with the payload: kind (1) | from (2) | to (2) | identity. The version is that of
+// with the payload: kind (1) | from (2) | to (2) | process ID (8) | identity. The version is that of
 // the frames, so nodes that cannot decode each other's never connect.
 const (
 	helloMagic      = "FSTP"
 	formatVersion   = wire.FormatVersion
-	helloFixedBytes = 5
+	helloFixedBytes = 13
 )
 
 // connectionKind is the purpose of a connection.
@@ -33,15 +33,17 @@ const (
 
 // hello is the first message in each direction. The reply repeats the kind.
 type hello struct {
-	kind     connectionKind
-	from, to topology.NodeID
-	sentAt   time.Duration
-	identity []byte
+	kind      connectionKind
+	from, to  topology.NodeID
+	sentAt    time.Duration
+	identity  []byte
+	processID uint64 // Random, and equal for all connections of a Transport.
 }
 
 func (h hello) encodePayload() []byte {
 	payload := binary.LittleEndian.AppendUint16([]byte{byte(h.kind)}, uint16(h.from))
 	payload = binary.LittleEndian.AppendUint16(payload, uint16(h.to))
+	payload = binary.LittleEndian.AppendUint64(payload, h.processID)
 	body := newFrame(append(payload, h.identity...))
 	body.sentAt = h.sentAt
 	var header [headerBytes]byte
@@ -69,10 +71,11 @@ func readHello(source io.Reader) (hello, error) {
 		return hello{}, fmt.Errorf("%w: hello is truncated or has an unknown kind", errCorruptFrame)
 	}
 	return hello{
-		kind:     connectionKind(body.payload[0]),
-		from:     topology.NodeID(binary.LittleEndian.Uint16(body.payload[1:])),
-		to:       topology.NodeID(binary.LittleEndian.Uint16(body.payload[3:])),
-		sentAt:   body.sentAt,
-		identity: body.payload[helloFixedBytes:],
+		kind:      connectionKind(body.payload[0]),
+		from:      topology.NodeID(binary.LittleEndian.Uint16(body.payload[1:])),
+		to:        topology.NodeID(binary.LittleEndian.Uint16(body.payload[3:])),
+		processID: binary.LittleEndian.Uint64(body.payload[5:]),
+		sentAt:    body.sentAt,
+		identity:  body.payload[helloFixedBytes:],
 	}, nil
 }

@@ -20,6 +20,7 @@ type peer struct {
 	// redundantUntil is the hrtimer.Now until which frames are sent with copies.
 	redundantUntil atomic.Int64
 	duplicates     duplicateFilter
+	processes      processTracker
 	delays         delayHistory // Guarded by lossDetector.mutex.
 
 	mutex         sync.Mutex

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -64,6 +65,8 @@ type receiver struct {
 	// confirmLoss reports whether the kernel saw a gap in the stream since the last
 	// call. It is nil where that is unknown, or where losses are emulated.
 	confirmLoss func() bool
+
+	nextProcessCheckAt atomic.Int64
 }
 
 func (t *Transport) newReceiver(socket *socket, from *peer, kind connectionKind) *receiver {
@@ -109,6 +112,7 @@ func (r *receiver) deliverFrame(f frame) {
 	t.counters.receivedBytes.Add(uint64(f.getWireBytes()))
 	if r.kind == kindFrames {
 		t.lossDetector.observeFrame(from, f.sentAt, now, r.confirmLoss)
+		r.checkProcess(now)
 	}
 	if f.flags&flagRequestsRedundancy != 0 {
 		from.redundantUntil.Store(int64(now + redundancyLease))

@@ -33,6 +33,8 @@ type socket struct {
 	source io.Reader
 	// close is idempotent and also runs when the Transport closes.
 	close func()
+	// peerProcessID is that of the hello of an accepted connection.
+	peerProcessID uint64
 
 	descriptor      syscall.RawConn // Nil if Conn is not a TCP connection.
 	writeDescriptor func(fd uintptr)

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,6 +28,7 @@ const warningInterval = 5 * time.Second
 // Transport is one node's set of peer connections. It is safe for concurrent use.
 type Transport struct {
 	config       Config
+	processID    uint64
 	peers        []*peer // Indexed by NodeID.
 	poller       *poller
 	lossDetector lossDetector
@@ -64,7 +66,7 @@ func New(config Config) (*Transport, error) {
 	case redundancy.CopyCount < 1 || redundancy.CopyCount > redundancy.MaxConnectionCount:
 		return nil, fmt.Errorf("copy count is %d, expected 1 to %d", redundancy.CopyCount, redundancy.MaxConnectionCount)
 	}
-	t := &Transport{config: config}
+	t := &Transport{config: config, processID: rand.Uint64()}
 	for id := range config.Addresses {
 		t.peers = append(t.peers, newPeer(t, topology.NodeID(id)))
 	}
