@@ -57,7 +57,15 @@ groups:
         expr: forestamp_disk_full == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} waits for free disk space and does not vote."
+          summary: "{{ $labels.instance }} has a full or nearly full disk. If most replicas of its group have, writes are refused."
+      - alert: ForestampDiskFilling
+        expr: |
+          forestamp_disk_available_bytes < 0.15 * forestamp_disk_size_bytes
+            or forestamp_disk_available_bytes < 0.5 * forestamp_disk_size_bytes and predict_linear(forestamp_disk_available_bytes[15m], 4 * 3600) < 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has less than 15% free, or fills within 4 hours. A group that is down keeps the others from deleting records."
       - alert: ForestampReplicaRebuilding
         expr: forestamp_rebuilding == 1
         for: 1h

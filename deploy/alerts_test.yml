@@ -48,3 +48,16 @@ tests:
       - eval_time: 50m
         expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
         exp_samples: [{labels: '{alertname="ForestampClusterDown"}', value: 1}]
+  # Disks of 1,000 bytes: one is stable at 60% used, one at 90%, and one fills in 3 hours.
+  - interval: 1m
+    input_series:
+      - {series: 'forestamp_disk_size_bytes{instance="stable"}', values: '1000+0x20'}
+      - {series: 'forestamp_disk_available_bytes{instance="stable"}', values: '400+0x20'}
+      - {series: 'forestamp_disk_size_bytes{instance="low"}', values: '1000+0x20'}
+      - {series: 'forestamp_disk_available_bytes{instance="low"}', values: '100+0x20'}
+      - {series: 'forestamp_disk_size_bytes{instance="filling"}', values: '1000+0x20'}
+      - {series: 'forestamp_disk_available_bytes{instance="filling"}', values: '400-2x20'}
+    promql_expr_test:
+      - eval_time: 20m
+        expr: count by (instance) (ALERTS{alertstate="firing", alertname="ForestampDiskFilling"})
+        exp_samples: [{labels: '{instance="low"}', value: 1}, {labels: '{instance="filling"}', value: 1}]

@@ -92,6 +92,9 @@ type Frame struct {
 // Calls, for RoleCoordinator, starts calls. Each gets exactly one reply.
 type Calls []txn.Call
 
+// LowOnSpace, from the driver to RoleNetwork, states whether the disk is full or nearly so.
+type LowOnSpace bool
+
 // Draining, for RoleCoordinator, selects whether new calls are refused.
 type Draining bool
 

@@ -39,7 +39,9 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	c.collectMaintenance(writer)
 
 	disk := s.storageMetrics.Load()
-	writer.writeFlag("disk_full", "A write is waiting for free space.", disk.DiskFull, nil)
+	writer.writeFlag("disk_full", "The disk is full or nearly so.", s.storage.IsLowOnSpace(), nil)
+	writer.writeGauge("disk_size_bytes", "Size of the data directory's file system.", float64(disk.DiskBytes), nil)
+	writer.writeGauge("disk_available_bytes", "Free space of the data directory's file system.", float64(disk.AvailableBytes), nil)
 	for kind, byteCount := range map[string]int64{"log": disk.LogBytes, "records": disk.RecordBytes, "state": disk.StateBytes} {
 		writer.writeGauge("disk_usage_bytes", "Size of the data directory.", float64(byteCount), prometheus.Labels{"kind": kind})
 	}

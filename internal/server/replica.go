@@ -53,6 +53,7 @@ type replica struct {
 
 	durableSlot  state.Slot // As last reported to the Node.
 	draining     bool
+	isLowOnSpace bool
 	baseCounters map[string]uint64 // Of the earlier Nodes of this process.
 }
 
@@ -128,6 +129,7 @@ func (r *replica) startWork(body any) (isCompleted bool) {
 		r.deliverAnswers(body)
 	case *protocol.View:
 		r.isLagging.Store(body.Health[r.server.self] != wire.Healthy)
+		r.server.storage.SetPulledRecordsBound(body.GetPulledRecordsBound(r.server.layout.GetGroup(r.server.self)))
 	case *protocol.Prefetch:
 		for keys := range slices.Chunk(body.Keys, maxPrefetchKeys) {
 			r.prefetchers.offerItem(keys)
@@ -220,6 +222,10 @@ func (r *replica) reportServerState() {
 		r.durableSlot = slot
 		r.postInput(protocol.RoleExecution, protocol.DurableSlot(slot))
 		s.storage.Log.Truncate(slot)
+	}
+	if isLow := s.storage.IsLowOnSpace(); isLow != r.isLowOnSpace {
+		r.isLowOnSpace = isLow
+		r.postInput(protocol.RoleNetwork, protocol.LowOnSpace(isLow))
 	}
 	if draining := s.draining.Load(); draining != r.draining {
 		r.draining = draining

@@ -232,15 +232,23 @@ func (s *Server) Run(ctx context.Context) error {
 		return context.Cause(s.ctx)
 	}
 	s.listeners.stopServing()
+	s.storage.CancelSpaceWaits()
 	closed := make(chan error, 1)
 	go func() { closed <- s.closeResources() }()
+	var err error
 	select {
-	case err := <-closed:
-		s.logger.Info("server stopped")
-		return err
+	case err = <-closed:
+	case <-s.storage.Failed():
+		err = s.storage.Err()
 	case <-time.After(closeTimeout):
-		return fmt.Errorf("storage did not close within %v, so the disk is full or stalled; the next start recovers from the log", closeTimeout)
+		return fmt.Errorf("storage did not close within %v, so the disk is stalled; the next start recovers from the log", closeTimeout)
 	}
+	if storage.IsDiskFull(s.storage.Err()) {
+		s.logger.Warn("the store was not flushed, because the disk is full; the next start recovers from the log")
+		err = nil
+	}
+	s.logger.Info("server stopped")
+	return err
 }
 
 // closeResources releases what Open acquired, except the listeners. s.ctx must have ended.

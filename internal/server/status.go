@@ -86,7 +86,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		Quarantine:        quarantine.convertToMessage(),
 		Slowness:          s.slowness.Load(),
 		Configuration:     admin.DescribeConfiguration(s.cluster.Load(), s.self),
-		DiskFull:          s.storageMetrics.Load().DiskFull,
+		DiskFull:          s.storage.IsLowOnSpace(),
 		ClockSynchronized: published.Synchronized,
 		ClusterTimeNs:     int64(s.GetClusterTime()),
 		ClockOffsetMs:     convertToMilliseconds(published.ClockOffset),

@@ -3,6 +3,7 @@ package txn
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -103,6 +104,11 @@ type Request struct {
 	ID         RequestID
 	Conditions []Condition
 	Operations []Operation
+}
+
+// AddsData reports whether the request has an operation that sets a key.
+func (r *Request) AddsData() bool {
+	return slices.ContainsFunc(r.Operations, func(o Operation) bool { return o.Kind == Put || o.Kind == Add || o.Kind == Move })
 }
 
 // IsReadOnly reports whether the request has no operation that writes.

@@ -59,6 +59,8 @@ const (
 type GroupStatus struct {
 	MajorityDurable state.Slot // Progress.Durable of a majority of the replicas.
 	Frontier        state.Slot // The highest Progress.Delivered of any replica.
+	// LowSpaceSlot is the last Frontier at which a majority of the replicas was low on disk space.
+	LowSpaceSlot state.Slot
 	// Lag is the median Heartbeat.Lag of the replicas, or 0 if it is unknown.
 	Lag time.Duration
 }
@@ -76,6 +78,8 @@ type Heartbeat struct {
 	ConfirmedTime time.Duration
 	// Interval is the longest time until the next heartbeat.
 	Interval time.Duration
+	// IsLowOnSpace is set if the sender's disk is full or nearly so.
+	IsLowOnSpace bool
 	// HearsReceiver is set if the receiver's frames reach the sender.
 	HearsReceiver bool
 	// Delay and Jitter describe frames from the receiver to the sender, in cluster
@@ -102,6 +106,7 @@ func (m *Heartbeat) code(c *coder) {
 	}
 	codec.Bool(&c.Coder, &m.HearsReceiver)
 	codec.Bool(&c.Coder, &m.HasDelay)
+	codec.Bool(&c.Coder, &m.IsLowOnSpace)
 	for _, duration := range [...]*time.Duration{&m.Lag, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay, &m.ConfirmedTime} {
 		codec.Varint(&c.Coder, duration)
 	}
@@ -118,6 +123,7 @@ func (m *Heartbeat) code(c *coder) {
 	for i := range m.Groups {
 		c.codeSlot(&m.Groups[i].MajorityDurable)
 		c.codeSlot(&m.Groups[i].Frontier)
+		c.codeSlot(&m.Groups[i].LowSpaceSlot)
 		codec.Varint(&c.Coder, &m.Groups[i].Lag)
 	}
 }

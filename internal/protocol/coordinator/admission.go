@@ -167,6 +167,9 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	if c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) {
 		err = errPartitionBlocked
 	}
+	if index := slices.IndexFunc(pending.plan.Groups, c.context.View.IsLowOnSpace); index >= 0 && pending.plan.AddsData() {
+		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("the disks of replica group %d are nearly full, so it accepts only reads and deletions", pending.plan.Groups[index]), unavailableRetryAfter)
+	}
 	if index := slices.IndexFunc(pending.plan.Groups, c.context.IsGroupBlocked); index >= 0 {
 		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("replica group %d has no reachable quorum or is backlogged", pending.plan.Groups[index]), unavailableRetryAfter)
 	}

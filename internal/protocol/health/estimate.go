@@ -171,6 +171,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 	mergeStatus := func(group int, other wire.GroupStatus) {
 		status := &view.Groups[group]
 		status.MajorityDurable, status.Frontier = max(status.MajorityDurable, other.MajorityDurable), max(status.Frontier, other.Frontier)
+		status.LowSpaceSlot = max(status.LowSpaceSlot, other.LowSpaceSlot)
 	}
 	var lagBuffer [topology.MaxRegionCount]time.Duration
 	lags := append(lagBuffer[:0], m.getLag(&m.progress))
@@ -183,6 +184,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 		}
 	}
 	mergeStatus(c.Group, wire.GroupStatus{MajorityDurable: state.Slot(m.majorityDurable), Frontier: m.progress.Delivered})
+	m.updateLowSpaceSlot(&view.Groups[c.Group])
 	for group := range m.row {
 		switch peer := &m.row[group]; {
 		case group == c.Group && m.isRepresentative(len(lags)):

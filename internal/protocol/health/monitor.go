@@ -66,6 +66,7 @@ type Monitor struct {
 	progress        wire.Progress
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
+	isLowOnSpace    bool
 	startedAt       time.Duration
 	activeUntil     time.Duration
 	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
@@ -258,7 +259,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	c, view := m.context, m.context.View
 	heartbeat := wire.Heartbeat{
 		Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
-		Evaluator: m.evaluator, Groups: view.Groups,
+		Evaluator: m.evaluator, Groups: view.Groups, IsLowOnSpace: m.isLowOnSpace,
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {

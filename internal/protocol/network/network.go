@@ -68,6 +68,8 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 		n.monitor.SetProgress(body.Progress)
 	case protocol.MajorityDurable:
 		n.monitor.SetMajorityDurable(body)
+	case protocol.LowOnSpace:
+		n.monitor.SetLowOnSpace(bool(body))
 	case *protocol.Congestion:
 		n.monitor.HandleCongestion(n.context.Self, (*wire.Congestion)(body))
 	case wire.Message:

@@ -48,7 +48,7 @@ type compactionPacer struct {
 	vfs.FS
 	limiter  *rate.Limiter
 	stopping <-chan struct{} // Ends the pacing, so that the database can close.
-	// isPacing is set once the database is open. pebble.Open waits for the compactions that are due.
+	// isPacing is set once the database is open.
 	isPacing atomic.Bool
 	// readCost sums the CompactionBytes constants of the reads since the last update.
 	readCost atomic.Int64

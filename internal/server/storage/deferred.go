@@ -159,7 +159,7 @@ func (e *engine) addDeferred(read *state.RecordRead) error {
 }
 
 func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
-	err = e.visitDeferred(e.records.getCompactedSlot(), math.MaxUint64, nil, func(entry state.Entry) bool {
+	err = e.visitDeferred(0, math.MaxUint64, nil, func(entry state.Entry) bool {
 		if entry.Version == state.DeferredPending {
 			entry.Value = bytes.Clone(entry.Value)
 			pending = append(pending, entry)
@@ -169,9 +169,15 @@ func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
 	return pending, err
 }
 
+// getDeletedDeferredSlot returns the slot up to which the DeferredSpace entries are deleted. A full
+// disk also deletes the records of later slots, whose attempts may still be pending.
+func (m *metadata) getDeletedDeferredSlot() state.Slot {
+	return min(m.CompactedSlot, m.RecordsNeededAfter)
+}
+
 // writeDeferredTables writes the job's entries, and deletes those whose records are deleted.
 func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) error {
-	start, end := []byte{deferredPrefix}, getDeferredBound(job.metadata.CompactedSlot)
+	start, end := []byte{deferredPrefix}, getDeferredBound(job.metadata.getDeletedDeferredSlot())
 	exist, err := checkKeysExist(e.database, start, end)
 	if exist && err == nil {
 		err = tables.writeRangeDeletions(pebble.KeyRange{Start: start, End: end})
@@ -180,7 +186,7 @@ func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) erro
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(job.deferred)) {
-		if getDeferredSlot(key) <= job.metadata.CompactedSlot {
+		if getDeferredSlot(key) <= job.metadata.getDeletedDeferredSlot() {
 			continue
 		}
 		entry := job.deferred[key]

@@ -75,7 +75,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	if err != nil {
 		return nil, err
 	}
-	if e.database, err = pebble.Open(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
+	if e.database, err = openDatabase(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
 	if e.durable, err = readMetadata(e.database); err == nil {

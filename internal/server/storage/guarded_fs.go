@@ -34,6 +34,8 @@ type guardedFS struct {
 
 	blockedWriterCount, writtenBytes atomic.Int64
 	logSyncs                         syncTimer
+	reserve                          spaceReserve
+	wasLowOnSpace                    atomic.Bool // In the last sample.
 }
 
 func newGuardedFS(base vfs.FS, logger *slog.Logger) *guardedFS {
@@ -73,19 +75,19 @@ func (g *guardedFS) runUntilFailed(operation func() error) error {
 	}
 }
 
-func (g *guardedFS) retryWhileFull(path string, operation func() error) error {
+func (g *guardedFS) retryWhileFull(path string, mayUseReserve bool, operation func() error) error {
 	if err := g.getFailure(); err != nil {
 		return err
 	}
-	err := operation()
-	if !isDiskFull(err) {
+	err := g.attemptWrite(mayUseReserve, operation)
+	if !IsDiskFull(err) {
 		return err
 	}
 	if g.blockedWriterCount.Add(1) == 1 {
 		g.logger.Error("disk is full; writes are blocked until space is freed", "path", path, "error", err)
 	}
 	defer g.blockedWriterCount.Add(-1)
-	for interval := minDiskFullRetryInterval; isDiskFull(err); err = operation() {
+	for interval := minDiskFullRetryInterval; IsDiskFull(err); err = g.attemptWrite(mayUseReserve, operation) {
 		select {
 		case <-time.After(interval):
 			interval = min(2*interval, maxDiskFullRetryInterval)
@@ -98,13 +100,14 @@ func (g *guardedFS) retryWhileFull(path string, operation func() error) error {
 	return err
 }
 
-func isDiskFull(err error) bool {
+// IsDiskFull reports whether err is that of a write without free space or quota.
+func IsDiskFull(err error) bool {
 	return err != nil && (errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT))
 }
 
 func (g *guardedFS) openGuarded(path string, open func() (vfs.File, error)) (vfs.File, error) {
-	file := &guardedFile{disk: g, path: path}
-	err := g.retryWhileFull(path, func() (err error) {
+	file := &guardedFile{disk: g, path: path, mayUseReserve: g.isMetadataFile(path)}
+	err := g.retryWhileFull(path, true, func() (err error) {
 		file.File, err = open()
 		return err
 	})
@@ -138,27 +141,28 @@ func (g *guardedFS) OpenDir(path string) (vfs.File, error) {
 }
 
 func (g *guardedFS) Link(oldPath, newPath string) error {
-	return g.retryWhileFull(newPath, func() error { return g.FS.Link(oldPath, newPath) })
+	return g.retryWhileFull(newPath, true, func() error { return g.FS.Link(oldPath, newPath) })
 }
 
 func (g *guardedFS) Rename(oldPath, newPath string) error {
-	return g.retryWhileFull(newPath, func() error { return g.FS.Rename(oldPath, newPath) })
+	return g.retryWhileFull(newPath, true, func() error { return g.FS.Rename(oldPath, newPath) })
 }
 
 func (g *guardedFS) MkdirAll(path string, mode os.FileMode) error {
-	return g.retryWhileFull(path, func() error { return g.FS.MkdirAll(path, mode) })
+	return g.retryWhileFull(path, true, func() error { return g.FS.MkdirAll(path, mode) })
 }
 
 func (g *guardedFS) Remove(path string) error {
-	return g.retryWhileFull(path, func() error { return g.FS.Remove(path) })
+	return g.retryWhileFull(path, true, func() error { return g.FS.Remove(path) })
 }
 
 func (g *guardedFS) Unwrap() vfs.FS { return g.FS }
 
 type guardedFile struct {
 	vfs.File
-	disk *guardedFS
-	path string
+	disk          *guardedFS
+	path          string
+	mayUseReserve bool
 }
 
 func (f *guardedFile) Write(data []byte) (int, error) {
@@ -171,7 +175,7 @@ func (f *guardedFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func (f *guardedFile) writeAll(writeRemainder func(done int) (int, error)) (int, error) {
 	done := 0
-	err := f.disk.retryWhileFull(f.path, func() error {
+	err := f.disk.retryWhileFull(f.path, f.mayUseReserve, func() error {
 		count, err := writeRemainder(done)
 		done += count
 		return err

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -43,6 +44,12 @@ type recordStore struct {
 	plain, frames []byte
 	compressor    compressor
 
+	// deletionMutex is held while files are deleted, and guards the fields below it.
+	deletionMutex sync.Mutex
+	bounds        retentionBounds
+	markerSlot    state.Slot // Of the deletion marker, or 0 if there is none.
+	closed        bool
+
 	mutex         sync.Mutex
 	segments      []*recordSegment
 	cachedIndexes []*recordSegment // The indexed segments that have blocks, oldest first.
@@ -70,7 +77,8 @@ func openRecordStore(disk *guardedFS, directory string, options Options, stored 
 		return nil, err
 	}
 	r := &recordStore{disk: disk, directory: directory, compactedSlot: stored.CompactedSlot}
-	r.retention = newRecordRetention(options, r.getDiskUsage())
+	r.retention = newRecordRetention(options, disk.measureSpace(directory))
+	r.bounds = retentionBounds{stored.AppliedSlot, stored.RecordsNeededAfter, math.MaxUint64}
 	return r, r.recoverSegments(stored)
 }
 
@@ -226,14 +234,15 @@ func (r *recordStore) recoverSegments(stored *metadata) error {
 	}
 	unused := make(map[string]bool, len(names))
 	for _, name := range names {
-		unused[name] = true
+		unused[name], r.markerSlot = true, max(r.markerSlot, parseMarkerName(name))
 	}
+	delete(unused, getMarkerName(r.markerSlot))
 	for _, extent := range listExtents(names, stored) {
 		missingSlot := extent.AfterSlot
 		if !unused[extent.getFileName()] {
 			missingSlot = extent.LastSlot
 		}
-		if missingSlot > max(r.getLastSlot(), stored.RecordsNeededAfter) {
+		if missingSlot > max(r.getLastSlot(), stored.RecordsNeededAfter, r.markerSlot) {
 			return fmt.Errorf("the records of slots %d to %d are missing, at or before file %s", r.getLastSlot()+1, missingSlot, r.getPath(extent.getFileName()))
 		}
 		if missingSlot > r.getLastSlot() { // They were deleted after the last flush.
@@ -292,6 +301,9 @@ func (r *recordStore) getTotalBytes() int64 {
 }
 
 func (r *recordStore) close() (err error) {
+	r.deletionMutex.Lock()
+	r.closed = true
+	r.deletionMutex.Unlock()
 	if r.current != nil {
 		r.finishSegment()
 	}

@@ -12,6 +12,7 @@ import (
 
 const (
 	indexNameFormat     = "%020d-%d-%d-%d.idx"
+	markerNameFormat    = "%020d.deleted"
 	indexEntryBytes     = 16
 	maxCachedIndexCount = 16
 )
@@ -42,6 +43,34 @@ func (e recordExtent) getIndexName() string {
 func parseIndexName(name string) (e recordExtent, ok bool) {
 	_, err := fmt.Sscanf(name, indexNameFormat, &e.FirstSlot, &e.LastSlot, &e.AfterSlot, &e.Bytes)
 	return e, err == nil && name == e.getIndexName()
+}
+
+func getMarkerName(slot state.Slot) string { return fmt.Sprintf(markerNameFormat, slot) }
+
+// parseMarkerName returns 0 for the name of any other file.
+func parseMarkerName(name string) (slot state.Slot) {
+	if _, err := fmt.Sscanf(name, markerNameFormat, &slot); err != nil {
+		return 0
+	}
+	return slot
+}
+
+// writeMarker durably states that the records up to slot may be absent although the metadata needs
+// them. The marker is an empty file, so it takes no space.
+func (r *recordStore) writeMarker(slot state.Slot) error {
+	previous := r.markerSlot
+	if slot <= previous {
+		return nil
+	}
+	file, err := r.disk.Create(r.getPath(getMarkerName(slot)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	r.markerSlot = slot
+	if err := errors.Join(file.Close(), r.disk.syncDirectory(r.directory)); err != nil || previous == 0 {
+		return err
+	}
+	return r.disk.Remove(r.getPath(getMarkerName(previous)))
 }
 
 // writeIndex does not sync the file: only its name must be durable, and loadIndex recomputes lost contents.

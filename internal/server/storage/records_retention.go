@@ -5,17 +5,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
 	// The budget shrinks to keep budgetReservePercent of the disk free, but not below
-	// minRecordBudgetBytes. Pinned records are deleted below pinReservePercent,
+	// minRecordBudgetBytes. During a shortage neither that minimum nor pins apply,
 	// because a full disk would stop this replica's votes.
 	budgetReservePercent = 10
-	pinReservePercent    = 3
 	minRecordBudgetBytes = 256 << 20
 
 	// maxDeletedBytesPerFlush bounds the delay of the next flush when a large pin ends.
@@ -37,14 +34,18 @@ type recordRetention struct {
 	maxResidueAge time.Duration
 }
 
+// retentionBounds is what the last flush determined: the durable AppliedSlot and
+// RecordsNeededAfter, and the slot after which leases pin the records.
+type retentionBounds struct{ durableSlot, neededAfter, pinnedAfter state.Slot }
+
 type freeRecordFile struct {
 	path        string
 	residueSlot state.Slot
 }
 
-func newRecordRetention(options Options, usage vfs.DiskUsage) recordRetention {
+func newRecordRetention(options Options, space diskSpace) recordRetention {
 	r := recordRetention{
-		budgetBytes:   cmp.Or(options.RecordBytes, int64(usage.TotalBytes)/100*int64(options.RecordDiskPercent), minRecordBudgetBytes),
+		budgetBytes:   cmp.Or(options.RecordBytes, space.totalBytes/100*int64(options.RecordDiskPercent), minRecordBudgetBytes),
 		maxAge:        min(options.RecordAge, options.getErasureQuarter()),
 		maxResidueAge: options.getErasureQuarter(),
 	}
@@ -61,16 +62,13 @@ func (r *recordRetention) getOldestResidue(firstSlot state.Slot) state.Slot {
 	return state.GetEndedSlot(firstSlot.GetEndTime() - r.maxResidueAge)
 }
 
-// getDiskUsage returns zeros if the file system does not report its size.
-func (r *recordStore) getDiskUsage() vfs.DiskUsage {
-	usage, _ := r.disk.GetDiskUsage(r.directory)
-	return usage
-}
+// getShortage returns how many bytes must be freed whatever the retention. That begins before the disk is low on space.
+func (s diskSpace) getShortage() int64 { return s.getLowSpaceBytes()*5/4 - s.availableBytes }
 
 // applyRetention runs after each flush.
 func (e *engine) applyRetention(durable *metadata) error {
 	r, pinnedAfter := e.records, e.leases.expireLeases(time.Now())
-	if err := r.deleteRecords(durable, pinnedAfter); err != nil {
+	if err := r.applyBounds(retentionBounds{durable.AppliedSlot, durable.RecordsNeededAfter, pinnedAfter}); err != nil {
 		return err
 	}
 	// Deferred entries are deleted up to the compacted slot, which must also pass those that no record follows.
@@ -87,29 +85,45 @@ func (e *engine) applyRetention(durable *metadata) error {
 	})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.compactedSlot = compactedSlot
+	r.compactedSlot = max(r.compactedSlot, compactedSlot)
 	return err
 }
 
-// deleteRecords deletes the oldest segments while they exceed the retention. It keeps
-// the slots that durable needs, and those above pinnedAfter unless the disk is nearly full.
-func (r *recordStore) deleteRecords(durable *metadata, pinnedAfter state.Slot) error {
-	usage := r.getDiskUsage()
-	getShortage := func(percent int64) int64 { return int64(usage.TotalBytes)/100*percent - int64(usage.AvailBytes) }
+func (r *recordStore) applyBounds(bounds retentionBounds) error {
+	r.deletionMutex.Lock()
+	defer r.deletionMutex.Unlock()
+	r.bounds = bounds
+	return r.deleteRecords(r.disk.measureSpace(r.directory), bounds.neededAfter)
+}
+
+// reclaimSpace deletes records without a flush, and if necessary those up to unneededSlot that
+// the last flush still needed.
+func (r *recordStore) reclaimSpace(space diskSpace, unneededSlot state.Slot) error {
+	r.deletionMutex.Lock()
+	defer r.deletionMutex.Unlock()
+	if r.closed {
+		return nil
+	}
+	return r.deleteRecords(space, max(r.bounds.neededAfter, unneededSlot))
+}
+
+// deleteRecords deletes the oldest segments while they exceed the retention. It keeps the slots above
+// neededAfter, and the pinned ones unless the disk is nearly full. The caller holds deletionMutex.
+func (r *recordStore) deleteRecords(space diskSpace, neededAfter state.Slot) error {
+	durableSlot, pinnedAfter, shortage := r.bounds.durableSlot, r.bounds.pinnedAfter, space.getShortage()
 	isReusable := func(residueSlot state.Slot) bool {
-		return getSlotAge(residueSlot, durable.AppliedSlot) < r.retention.maxResidueAge
+		return shortage <= 0 && getSlotAge(residueSlot, durableSlot) < r.retention.maxResidueAge
 	}
 	r.mutex.Lock()
 	budgetBytes := r.retention.budgetBytes
-	if usage.TotalBytes > 0 {
-		budgetBytes = min(budgetBytes, max(r.totalBytes-getShortage(budgetReservePercent), minRecordBudgetBytes))
+	if space.totalBytes > 0 {
+		budgetBytes = min(budgetBytes, max(r.totalBytes+space.availableBytes-space.totalBytes/100*budgetReservePercent, minRecordBudgetBytes))
 	}
 	var deleted []*recordSegment
 	for deletedBytes := int64(0); len(r.segments) > 0 && deletedBytes < maxDeletedBytesPerFlush; {
 		oldest := r.segments[0]
-		isRetained := r.totalBytes <= budgetBytes && getSlotAge(oldest.LastSlot, durable.AppliedSlot) < r.retention.maxAge
-		isPinned := oldest.LastSlot > pinnedAfter && deletedBytes >= getShortage(pinReservePercent)
-		if isRetained || isPinned || !oldest.indexed || oldest.LastSlot > min(durable.RecordsNeededAfter, durable.AppliedSlot) {
+		isRetained := oldest.LastSlot > pinnedAfter || r.totalBytes <= budgetBytes && getSlotAge(oldest.LastSlot, durableSlot) < r.retention.maxAge
+		if isRetained && deletedBytes >= shortage || !oldest.indexed || oldest.LastSlot > min(neededAfter, durableSlot) {
 			break
 		}
 		deleted, deletedBytes = append(deleted, oldest), deletedBytes+oldest.Bytes
@@ -127,12 +141,17 @@ func (r *recordStore) deleteRecords(durable *metadata, pinnedAfter state.Slot) e
 
 	if len(deleted) > 0 && deleted[len(deleted)-1].LastSlot > pinnedAfter {
 		r.disk.logger.Warn("the disk is nearly full; deleting slot records that a peer needs to catch up",
-			"available_bytes", usage.AvailBytes, "compacted_slot", deleted[len(deleted)-1].LastSlot)
+			"available_bytes", space.availableBytes, "compacted_slot", deleted[len(deleted)-1].LastSlot)
+	}
+	if len(deleted) > 0 && deleted[len(deleted)-1].LastSlot > r.bounds.neededAfter {
+		if err := r.writeMarker(deleted[len(deleted)-1].LastSlot); err != nil {
+			return err
+		}
 	}
 	var freed []*recordSegment
 	for _, segment := range deleted {
 		removedPaths = append(removedPaths, r.getPath(segment.getIndexName()))
-		if len(freed) < maxFreedCount && isReusable(segment.residueSlot) && getShortage(pinReservePercent) <= 0 {
+		if len(freed) < maxFreedCount && isReusable(segment.residueSlot) {
 			freed = append(freed, segment)
 		} else {
 			removedPaths = append(removedPaths, r.getPath(segment.getFileName()))

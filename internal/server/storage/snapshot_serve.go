@@ -76,7 +76,7 @@ func (w *snapshotSender) serveRequest(request snapshotRequest, cutState CutFunc)
 	if err := w.sendRecords(export); err != nil {
 		return err
 	}
-	return w.sendRows(export, getDeferredRange(export.neededAfter))
+	return w.sendRows(export, getDeferredRange(response.Metadata.getDeletedDeferredSlot()))
 }
 
 func getDeferredRange(after state.Slot) keyRange {
@@ -113,7 +113,7 @@ func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (man
 			return err
 		})
 	}
-	export.neededAfter = min(cut.RecordsNeededAfter, cut.AppliedSlot)
+	export.neededAfter = min(max(cut.RecordsNeededAfter, cut.CompactedSlot), cut.AppliedSlot)
 	isAdopted := false
 	if err == nil {
 		err = w.updateLease(func(lease *peerLease) {

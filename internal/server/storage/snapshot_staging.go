@@ -96,7 +96,7 @@ func (t *stagedStore) copyRecords(stream io.ReadWriter) error {
 	}
 	tables := stagedTables{staged: t}
 	if err = cmp.Or(tables.writeRow(metadataKey, value), tables.finishTable()); err == nil {
-		err = tables.receiveRows(stream, getDeferredRange(stored.CompactedSlot))
+		err = tables.receiveRows(stream, getDeferredRange(stored.getDeletedDeferredSlot()))
 	}
 	return tables.ingestOrDiscard(err)
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -72,11 +73,13 @@ type Storage struct {
 	Log   *Log
 	Store *Store
 
-	disk      *guardedFS
-	directory string
-	lock      io.Closer
-	closeOnce sync.Once
-	closeErr  error
+	disk                *guardedFS
+	directory           string
+	lock                io.Closer
+	pulledRecordsBound  atomic.Uint64
+	spaceMonitor        sync.WaitGroup
+	stopOnce, closeOnce sync.Once
+	closeErr            error
 }
 
 // ErrDirectoryInUse is the error of Open if another process holds the directory's lock.
@@ -99,6 +102,7 @@ func Open(directory string, options Options) (*Storage, error) {
 		return nil, fmt.Errorf("lock data directory %s, which another server may be using: %w", directory, err)
 	}
 	s := &Storage{disk: disk, directory: directory, lock: lock}
+	disk.createReserve(directory)
 	err = disk.runUntilFailed(func() (err error) {
 		if s.Log, err = openLog(disk, disk.PathJoin(directory, "log"), options.getErasureQuarter()); err != nil {
 			return err
@@ -111,6 +115,7 @@ func Open(directory string, options Options) (*Storage, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", directory, err), lock.Close())
 	}
+	s.spaceMonitor.Go(s.runSpaceMonitor)
 	return s, nil
 }
 
@@ -169,7 +174,8 @@ func (s *Storage) Err() error { return s.disk.getFailure() }
 
 // Metrics describes a Storage.
 type Metrics struct {
-	DiskFull                          bool // A write is waiting for free space.
+	DiskFull                          bool  // As IsLowOnSpace.
+	DiskBytes, AvailableBytes         int64 // Of the file system.
 	LogBytes, RecordBytes, StateBytes int64
 	UnflushedBytes                    int64
 	CompactionDebtBytes               int64
@@ -186,12 +192,14 @@ type Metrics struct {
 // GetMetrics returns the current metrics. It may block on the disk.
 func (s *Storage) GetMetrics() Metrics {
 	metrics := Metrics{
-		DiskFull:       s.disk.blockedWriterCount.Load() > 0,
+		DiskFull:       s.IsLowOnSpace(),
 		WrittenBytes:   s.disk.writtenBytes.Load(),
 		LogBytes:       s.Log.pool.totalBytes.Load(),
 		ReadCount:      s.Store.readCount.Load(),
 		StateReadCount: s.Store.stateReadCount.Load(),
 	}
+	space := s.disk.measureSpace(s.directory)
+	metrics.DiskBytes, metrics.AvailableBytes = space.totalBytes, space.availableBytes
 	var usage syscall.Rusage
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
 		metrics.DiskReadBytes = 512 * int64(usage.Inblock) //nolint:unconvert // The field has 32 bits on some platforms.
@@ -214,10 +222,14 @@ func (s *Storage) GetMetrics() Metrics {
 	return metrics
 }
 
+// CancelSpaceWaits makes a write to a full disk a fatal error from now on, so that its caller can stop.
+func (s *Storage) CancelSpaceWaits() { s.stopOnce.Do(func() { close(s.disk.closing) }) }
+
 // Close makes the applied batches durable and releases the directory.
 func (s *Storage) Close() error {
 	s.closeOnce.Do(func() {
-		close(s.disk.closing)
+		s.CancelSpaceWaits()
+		s.spaceMonitor.Wait()
 		err := s.disk.runUntilFailed(func() error { return errors.Join(s.Store.close(), s.Log.close()) })
 		s.closeErr = errors.Join(err, s.lock.Close())
 	})

@@ -4,7 +4,6 @@ package faultfs
 import (
 	"io/fs"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -189,13 +188,5 @@ func (f *FS) Unwrap() vfs.FS { return f.FS }
 func (f *FS) moveInodes(oldPath, newPath string) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	oldPath = filepath.Clean(oldPath)
-	for path, node := range f.inodes {
-		if suffix, found := strings.CutPrefix(path, oldPath); found && (suffix == "" || suffix[0] == filepath.Separator) {
-			delete(f.inodes, path)
-			if newPath != "" {
-				f.inodes[filepath.Clean(newPath)+suffix] = node
-			}
-		}
-	}
+	movePaths(f.inodes, oldPath, newPath)
 }

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -32,6 +33,7 @@ type Faults struct {
 type StartRequest struct {
 	ClusterFile, NodeName, DataDirectory string
 	DiskFaults                           bool
+	DiskBytes                            int64
 	Faults                               Faults
 }
 
@@ -44,6 +46,7 @@ type Controller struct {
 	server       atomic.Pointer[server.Server]
 	emulator     atomic.Pointer[emulation.Emulator]
 	disk         atomic.Pointer[faultfs.FS]
+	limitedDisk  atomic.Pointer[faultfs.Limited]
 	throttleLoop atomic.Pointer[throttleLoop]
 }
 
@@ -89,6 +92,14 @@ func (c *Controller) StartServer(request StartRequest, _ *struct{}) error {
 		options.FS = c.disk.Load()
 		c.setDiskFaults(request.Faults)
 	}
+	if request.DiskBytes != 0 {
+		disk, err := faultfs.NewLimited(cmp.Or(options.FS, vfs.Default), request.DataDirectory, request.DiskBytes)
+		if err != nil {
+			return err
+		}
+		options.FS = disk
+		c.limitedDisk.Store(disk)
+	}
 	go func() { c.stopped <- server.RunProcess(c.ctx, options) }()
 	return nil
 }
@@ -105,6 +116,14 @@ func (c *Controller) setDiskFaults(faults Faults) {
 		disk.SetFull(faults.DiskFull)
 		disk.SetSyncFailing(faults.SyncFailing)
 	}
+}
+
+// FillDisk takes all free space of the emulated disk with a file in directory.
+func (c *Controller) FillDisk(directory string, _ *struct{}) error {
+	if disk := c.limitedDisk.Load(); disk != nil {
+		return disk.FillDisk(directory)
+	}
+	return errors.New("filling a disk needs Options.DiskMiB")
 }
 
 // GetCounters returns the protocol counters.

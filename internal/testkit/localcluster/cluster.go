@@ -43,6 +43,8 @@ type Options struct {
 	// DiskFaults holds unsynced writes in process memory, so that Node.Crash
 	// discards them, and enables the disk faults of Node.
 	DiskFaults bool
+	// DiskMiB, if not 0, gives each data directory an emulated disk of that size.
+	DiskMiB int
 	// MemoryLimitMiB, if not 0, limits each process, its page cache included.
 	MemoryLimitMiB int
 	// TLS enables mutual TLS on all addresses; see GetClientTLSConfig.

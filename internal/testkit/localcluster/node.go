@@ -73,7 +73,7 @@ func (n *Node) Restart() (err error) {
 	n.faults.Emulation = n.cluster.getSettings()
 	err = n.process.callChild("StartServer", StartRequest{
 		ClusterFile: n.cluster.GetClusterFile(), NodeName: n.name, DataDirectory: n.GetDataDirectory(),
-		DiskFaults: n.cluster.options.DiskFaults, Faults: n.faults,
+		DiskFaults: n.cluster.options.DiskFaults, DiskBytes: int64(n.cluster.options.DiskMiB) << 20, Faults: n.faults,
 	}, nil)
 	return errors.Join(err, n.startThrottling())
 }
@@ -164,6 +164,9 @@ func (n *Node) SetDiskStalled(stalled bool) error {
 func (n *Node) SetDiskFull(full bool) error {
 	return n.updateDiskFaults(func(faults *Faults) { faults.DiskFull = full })
 }
+
+// FillDisk takes all free space of the node's emulated disk, as another program would.
+func (n *Node) FillDisk() error { return n.callChild("FillDisk", n.GetDataDirectory(), nil) }
 
 // SetSyncFailing makes syncs fail with EIO, which stops the process; see ExpectExit.
 func (n *Node) SetSyncFailing(failing bool) error {

@@ -1,0 +1,19 @@
+package health
+
+import "github.com/forestamp/forestamp/internal/format/wire"
+
+// SetLowOnSpace reports whether this node's disk is full or nearly so.
+func (m *Monitor) SetLowOnSpace(isLow bool) { m.isLowOnSpace = isLow }
+
+// updateLowSpaceSlot marks the status of this node's group if no majority of it has disk space.
+func (m *Monitor) updateLowSpaceSlot(status *wire.GroupStatus) {
+	lowCount := 0
+	for region := range m.column {
+		if peer := &m.column[region]; region == m.context.Region && m.isLowOnSpace || m.isHeard(peer) && peer.heartbeat.IsLowOnSpace {
+			lowCount++
+		}
+	}
+	if lowCount > len(m.column)/2 {
+		status.LowSpaceSlot = status.Frontier
+	}
+}

@@ -1,0 +1,67 @@
+package storage
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// openDatabase is pebble.Open without compactions, which it would wait for and which need space.
+func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+	scheduler := &compactionScheduler{changed: make(chan struct{}, 1), unregistered: make(chan struct{})}
+	options = options.Clone()
+	options.Experimental.CompactionScheduler = scheduler
+	database, err := pebble.Open(directory, options)
+	if err == nil {
+		scheduler.granter.Go(scheduler.grantCompactions)
+	}
+	return database, err
+}
+
+// compactionScheduler permits as many compactions as Pebble's default does, but only while grantCompactions runs.
+type compactionScheduler struct {
+	database              pebble.DBForCompaction
+	runningCount          atomic.Int64
+	changed, unregistered chan struct{}
+	granter               sync.WaitGroup
+}
+
+func (s *compactionScheduler) grantCompactions() {
+	for {
+		select {
+		case <-s.unregistered:
+			return
+		case <-s.changed:
+		}
+		for s.runningCount.Load() < int64(s.database.GetAllowedWithoutPermission()) {
+			if isWaiting, _ := s.database.GetWaitingCompaction(); !isWaiting || !s.database.Schedule(s) {
+				break
+			}
+			s.runningCount.Add(1)
+		}
+	}
+}
+
+func (s *compactionScheduler) Register(_ int, database pebble.DBForCompaction) { s.database = database }
+
+func (s *compactionScheduler) Unregister() {
+	close(s.unregistered)
+	s.granter.Wait()
+}
+
+func (s *compactionScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	sendSignal(s.changed)
+	return false, nil
+}
+
+func (s *compactionScheduler) UpdateGetAllowedWithoutPermission() { sendSignal(s.changed) }
+
+func (s *compactionScheduler) Done() {
+	s.runningCount.Add(-1)
+	sendSignal(s.changed)
+}
+
+func (*compactionScheduler) Started()                                          {}
+func (*compactionScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactionScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -1,0 +1,74 @@
+package storage
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+const (
+	// A disk is low on space below lowSpacePercent of its size, or maxLowSpaceBytes if that is less.
+	// The rest is for the writes in flight, for deletions, and for the compactions that follow them.
+	lowSpacePercent  = 4
+	maxLowSpaceBytes = 1 << 30
+
+	spaceCheckInterval = 100 * time.Millisecond
+)
+
+// diskSpace is a sample of the data directory's file system. It is zero if that reports no size.
+type diskSpace struct{ totalBytes, availableBytes int64 }
+
+func (g *guardedFS) measureSpace(path string) diskSpace {
+	usage, _ := g.GetDiskUsage(path)
+	return diskSpace{int64(usage.TotalBytes), int64(usage.AvailBytes)}
+}
+
+func (s diskSpace) getLowSpaceBytes() int64 {
+	return min(s.totalBytes/100*lowSpacePercent, maxLowSpaceBytes)
+}
+
+// isLowOnSpace reports whether a write waits for space, or the last sample was below getLowSpaceBytes.
+func (g *guardedFS) isLowOnSpace() bool {
+	return g.wasLowOnSpace.Load() || g.blockedWriterCount.Load() > 0
+}
+
+// IsLowOnSpace reports whether the disk is full or nearly so. It never blocks.
+func (s *Storage) IsLowOnSpace() bool { return s.disk.isLowOnSpace() }
+
+// SetPulledRecordsBound states that no other group needs the records up to slot. Unlike
+// WriteBatch.RecordsNeededAfter, this reaches a store whose writes wait for space. It never blocks.
+func (s *Storage) SetPulledRecordsBound(slot state.Slot) { s.pulledRecordsBound.Store(uint64(slot)) }
+
+// runSpaceMonitor calls checkSpace until Close. It depends on no flush and takes no lock of a writer.
+func (s *Storage) runSpaceMonitor() {
+	for waitUnlessStopping(spaceCheckInterval, s.disk.closing) {
+		if s.disk.recordFailure(s.checkSpace()) != nil {
+			return
+		}
+	}
+}
+
+// checkSpace deletes records if space is short, and then updates the result of isLowOnSpace.
+func (s *Storage) checkSpace() error {
+	e := s.Store.engine.Load()
+	measureSpace := func() diskSpace {
+		space := s.disk.measureSpace(s.directory)
+		space.availableBytes = max(space.availableBytes-e.memory.buffer.unflushedBytes.Load(), 0)
+		return space
+	}
+	space, unneededSlot := measureSpace(), state.Slot(0)
+	if s.disk.blockedWriterCount.Load() > 0 { // A quota does not show in the sample.
+		space.availableBytes, unneededSlot = 0, state.Slot(s.pulledRecordsBound.Load())
+	}
+	if space.getShortage() > 0 {
+		if err := e.records.reclaimSpace(space, unneededSlot); err != nil {
+			return err
+		}
+		space = measureSpace()
+	}
+	s.disk.refillReserve()
+	if isLow := space.availableBytes < space.getLowSpaceBytes(); !s.disk.wasLowOnSpace.Swap(isLow) && isLow {
+		s.disk.logger.Warn("the disk is nearly full", "available_bytes", space.availableBytes, "total_bytes", space.totalBytes)
+	}
+	return nil
+}

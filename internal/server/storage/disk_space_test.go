@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+)
+
+var pendingAttempt = state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(wire.Ref{Slot: 1, ID: 1}), Value: []byte("attempt"), Version: state.DeferredPending}
+
+func newRecordBatch(slot state.Slot) *state.WriteBatch {
+	return &state.WriteBatch{
+		AppliedSlot: slot, Entries: []state.Entry{{Key: "key", Value: []byte("value"), Version: uint64(slot)}},
+		Records: []state.SlotRecord{{Slot: slot, Data: generateBytes(newRandom(uint64(slot)), 1<<20)}},
+	}
+}
+
+// openFullStorage returns a store on a full disk, with a pending attempt in slot 1 and needed records up to slot 20.
+func openFullStorage(t *testing.T) (*Storage, *faultfs.Limited, *vfs.MemFS) {
+	base := vfs.NewCrashableMem()
+	disk, err := faultfs.NewLimited(base, testDirectory, 32<<20)
+	require.NoError(t, err)
+	storage := openTestStorage(t, newTestOptions(disk))
+	require.NoError(t, storage.Log.Append(&state.LogWrite{Data: []byte("vote"), MaxSlot: 100}))
+	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{pendingAttempt}})
+	for slot := state.Slot(2); slot <= 20; slot++ {
+		applyBatch(t, storage.Store, newRecordBatch(slot))
+		require.NoError(t, storage.Store.Flush())
+	}
+	require.NoError(t, disk.FillDisk(testDirectory))
+	return storage, disk, base
+}
+
+func requirePendingAttempt(t *testing.T, store *Store) {
+	t.Helper()
+	pending, err := store.ReadPendingAttempts()
+	require.NoError(t, err)
+	require.Equal(t, []state.Entry{pendingAttempt}, pending)
+}
+
+func TestFullDiskDeletesRecordsOnceNoOtherGroupNeedsThem(t *testing.T) {
+	storage, _, base := openFullStorage(t)
+	result := make(chan error, 1)
+	go func() {
+		_, err := storage.Store.Apply(newRecordBatch(21))
+		result <- err
+	}()
+	require.Eventually(t, func() bool { return storage.disk.blockedWriterCount.Load() > 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, storage.checkSpace())
+	require.False(t, isCompacted(t, storage.Store, 0))
+	require.Empty(t, result)
+
+	storage.SetPulledRecordsBound(10)
+	require.NoError(t, <-result)
+	require.True(t, isCompacted(t, storage.Store, 0))
+	require.False(t, isCompacted(t, storage.Store, 10))
+
+	// The metadata of this image still needs the deleted records.
+	require.NoError(t, storage.disk.syncDirectory(testRecordDirectory))
+	recovered := openTestStorage(t, newTestOptions(base.CrashClone(vfs.CrashCloneCfg{}))).Store
+	require.True(t, isCompacted(t, recovered, 0))
+	require.False(t, isCompacted(t, recovered, 10))
+	applyBatch(t, recovered, newRecordBatch(21))
+	require.NoError(t, recovered.Flush())
+	requirePendingAttempt(t, recovered)
+
+	rebuilt := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	_, err := receiveSnapshot(t, rebuilt, &testSource{store: recovered})
+	require.NoError(t, err)
+	_, err = rebuilt.InstallSnapshot()
+	require.NoError(t, err)
+	requirePendingAttempt(t, rebuilt)
+	require.False(t, isCompacted(t, rebuilt, 10))
+}
+
+func TestStorageOpensRepeatedlyOnFullDisk(t *testing.T) {
+	storage, disk, _ := openFullStorage(t)
+	for range 20 {
+		_ = storage.Close()
+		require.NoError(t, disk.FillDisk(testDirectory))
+		storage = openTestStorage(t, newTestOptions(disk))
+		read := state.ReadBatch{Entries: []state.Entry{{Key: "key"}}}
+		require.NoError(t, storage.Store.Read(&read))
+		require.EqualValues(t, 20, read.Entries[0].Version)
+	}
+	storage.SetPulledRecordsBound(math.MaxUint64)
+	applyBatch(t, storage.Store, newRecordBatch(21))
+	require.NoError(t, storage.Store.Flush())
+}

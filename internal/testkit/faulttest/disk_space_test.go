@@ -1,0 +1,120 @@
+package faulttest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const smallDiskMiB = 96
+
+// putUntil puts incompressible values of valueBytes to the keys of getKey until isFinished
+// accepts the error of a put, and returns the number of puts that it sent.
+func (l *tradeLoad) putUntil(valueBytes int, getKey func(index int) string, isFinished func(error) bool) (putCount int) {
+	l.T.Helper()
+	source := rand.NewChaCha8([32]byte{})
+	l.WaitUntil("full disks", func() bool {
+		for range 16 {
+			value := make([]byte, valueBytes)
+			_, _ = source.Read(value)
+			putCount++
+			if _, err := l.commitUnrecorded(0, client.NewTxn().Put(getKey(putCount-1), value)); err != nil {
+				return isFinished(err)
+			}
+		}
+		return false
+	})
+	return putCount
+}
+
+func (l *tradeLoad) countFullDisks(nodes []topology.NodeID) (fullCount int) {
+	for _, node := range nodes {
+		fullCount += int(l.GetMetric(node, "forestamp_disk_full"))
+	}
+	return fullCount
+}
+
+// While a group is down, the others keep all records. The unresolved transfers also keep
+// their own durable slots from passing those records.
+func TestDisksFilledDuringGroupOutageAreFreed(t *testing.T) {
+	for name, hasNoFreeBlock := range map[string]bool{"writes refused": false, "no free block": true} {
+		t.Run(name, func(t *testing.T) {
+			load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2, DiskMiB: smallDiskMiB,
+				Configure: func(cluster *config.Cluster) { cluster.RequestWindowSeconds = 3600 }})
+			transfers, replicas := load.interruptTransfers(0, 1), load.listReplicas(0, 3)
+			getKey := func(index int) string { return load.findKey(fmt.Sprint("bulk", index%4), 0) }
+			load.putUntil(256<<10, getKey, func(error) bool { return load.countFullDisks(replicas) >= 2 })
+			for restartCount := 0; hasNoFreeBlock && restartCount < 2; restartCount++ {
+				for _, node := range replicas {
+					require.NoError(t, load.GetNode(node).FillDisk())
+				}
+				for _, node := range replicas {
+					load.WaitUntil("a blocked write", func() bool {
+						log := load.ReadLog(node)
+						return strings.LastIndex(log, "writes are blocked") > strings.LastIndex(log, "server stopped")
+					})
+				}
+				load.applyToNodes((*localcluster.Node).Stop, replicas...)
+				load.applyToNodes((*localcluster.Node).Restart, replicas...)
+				for _, node := range replicas {
+					load.waitForHTTPListener(node)
+					statusCode, _ := load.GetPage(node, nil, "/healthz")
+					require.Equal(t, http.StatusOK, statusCode)
+					load.WaitUntil("state disk-full", func() bool {
+						_, state := load.GetPage(node, nil, "/readyz")
+						return strings.Contains(state, "disk-full")
+					})
+				}
+			}
+
+			load.applyToNodes((*localcluster.Node).Restart, load.listReplicas(1, 2)...)
+			load.WaitUntil("free space on all disks", func() bool { return load.countFullDisks(replicas) == 0 })
+			for _, transfer := range transfers {
+				require.NotNil(t, load.retryUnrecorded(1, transfer))
+				result := load.retryUnrecorded(2, client.NewTxn().Get(transfer.Operations[0].Key).Get(transfer.Operations[1].Key))
+				require.NotNil(t, result)
+				require.Equal(t, []string{"1", "1"}, []string{string(result.Operations[0].Value), string(result.Operations[1].Value)})
+			}
+			load.checkInvariants()
+		})
+	}
+}
+
+func (l *tradeLoad) waitForHTTPListener(node topology.NodeID) {
+	l.T.Helper()
+	l.WaitUntil("the HTTP listener", func() bool {
+		connection, err := new(net.Dialer).DialContext(l.T.Context(), "tcp", l.GetConfig().Nodes[node].HTTPAddress)
+		return err == nil && connection.Close() == nil
+	})
+}
+
+func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
+	const valueBytes = 256 << 10
+	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB})
+	getKey := func(index int) string { return fmt.Sprint("bulk/", index) }
+	putCount := load.putUntil(valueBytes, getKey, func(err error) bool { return strings.Contains(err.Error(), "nearly full") })
+	require.Less(t, load.GetMetric(0, "forestamp_disk_available_bytes"), load.GetMetric(0, "forestamp_disk_size_bytes")/4)
+	result := load.retryUnrecorded(1, client.NewTxn().Get(getKey(0)))
+	require.NotNil(t, result)
+	require.Len(t, result.Operations[0].Value, valueBytes)
+
+	deletion := client.NewTxn()
+	for index := range putCount {
+		deletion.Delete(getKey(index))
+	}
+	require.NotNil(t, load.retryUnrecorded(2, deletion))
+	for node := range topology.NodeID(3) {
+		load.WaitUntil("the release of disk space", func() bool { return load.GetMetric(node, "forestamp_disk_available_bytes") > smallDiskMiB<<20/4 })
+	}
+	load.checkInvariants()
+}
