@@ -9,7 +9,7 @@ import (
 // attempt is one send of a call. Its call is nil once it has ended.
 type attempt struct {
 	call      *call
-	sentAt    time.Duration
+	startedAt time.Duration
 	dueAt     time.Duration // When its result is expected, if isStamped.
 	byteCount int32
 	isStamped bool
@@ -17,23 +17,23 @@ type attempt struct {
 	isHedged  bool // It has such a copy.
 }
 
-// attemptQueue holds the attempts on one stream, in order of tag and of sentAt.
+// attemptQueue holds the attempts on one stream, in order of tag and of startedAt.
 type attemptQueue struct {
 	// attempts[i] has tag firstTag+i, and the first has not ended.
 	attempts         []attempt
 	firstTag         uint64
 	outstandingCount int
 	unstampedBytes   int
-	// No attempt before these tags is unstamped, is later than every result so
-	// far, or may need a hedge.
-	unstampedTag, nextResultTag, unhedgedTag uint64
+	// No attempt before these tags is unsent, is unstamped, is later than every
+	// result so far, or may need a hedge.
+	unsentTag, unstampedTag, nextResultTag, unhedgedTag uint64
 }
 
 func (q *attemptQueue) addAttempt(call *call, isHedge bool, now time.Duration) (tag uint64) {
 	if len(q.attempts) == cap(q.attempts) { // Ended attempts leave at the front, so even a short queue needs room.
 		q.attempts = append(make([]attempt, 0, max(2*len(q.attempts), 64)), q.attempts...)
 	}
-	q.attempts = append(q.attempts, attempt{call: call, sentAt: now, byteCount: int32(len(call.body)), isHedge: isHedge})
+	q.attempts = append(q.attempts, attempt{call: call, startedAt: now, byteCount: int32(len(call.body)), isHedge: isHedge})
 	q.outstandingCount++
 	q.unstampedBytes += len(call.body)
 	return q.firstTag + uint64(len(q.attempts)-1)
@@ -71,7 +71,7 @@ func (q *attemptQueue) markStamped(acknowledgement apicodec.Acknowledgement, now
 		stamped := &q.attempts[tag-q.firstTag]
 		if stamped.call != nil && !stamped.isStamped {
 			q.unstampedBytes -= int(stamped.byteCount)
-			longestWait = max(longestWait, now-stamped.sentAt)
+			longestWait = max(longestWait, now-stamped.startedAt)
 		}
 		stamped.isStamped, stamped.dueAt = true, now+acknowledgement.ResultDueIn+time.Duration(stamped.byteCount)*transferTimePerByte
 	}
@@ -87,6 +87,15 @@ func (q *attemptQueue) findAttempt(tag *uint64, matches func(*attempt) bool) *at
 		}
 	}
 	return nil
+}
+
+// findUnsentAttempt returns the attempt that the sender takes next, which has unsentTag.
+func (q *attemptQueue) findUnsentAttempt() *attempt {
+	return q.findAttempt(&q.unsentTag, func(*attempt) bool { return true })
+}
+
+func (q *attemptQueue) countUnsent() int {
+	return len(q.attempts) - int(max(q.unsentTag, q.firstTag)-q.firstTag)
 }
 
 func (q *attemptQueue) findUnstampedAttempt() *attempt {

@@ -26,6 +26,7 @@ const (
 
 var (
 	errClosed          = &txn.Error{Code: CodeUnavailable, Message: ErrClosed.Error()}
+	errNotSent         = &txn.Error{Code: CodeOverloaded, Message: "the node did not accept the request within half of AttemptTimeout"}
 	errTooManyInFlight = &txn.Error{Code: CodeOverloaded, Message: "client has MaxInFlight unfinished transactions"}
 )
 
@@ -116,12 +117,12 @@ func (c *call) newError(failure *txn.Error, cause error) *Error {
 func (c *Client) startAttempt(call *call, now time.Duration) {
 	e := c.selectEndpoint(call, now)
 	if e == nil {
-		c.unrouted = append(c.unrouted, attempt{call: call, sentAt: now})
+		c.unrouted = append(c.unrouted, attempt{call: call, startedAt: now})
 		return
 	}
 	c.enqueueCall(e, call, false, now)
 	// A lone request leaves at once. In a steady flow the monitor flushes one batch per tick.
-	if c.inFlightCount == 1 || now-c.lastFlushAt >= 2*tickInterval || len(e.unsent) >= maxBatchCount {
+	if c.inFlightCount == 1 || now-c.lastFlushAt >= 2*tickInterval || e.countUnsent() >= maxBatchCount {
 		c.flushEndpoint(e, now)
 	}
 }

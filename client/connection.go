@@ -141,21 +141,22 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 			return
 		}
 		c.mutex.Lock()
-		batch, e.unsent = e.unsent, batch[:0]
+		batch = c.takeUnsent(e, batch[:0], c.getTime())
+		if e.countUnsent() > 0 {
+			sendSignal(e.senderSignal)
+		}
 		if e.isPingUnsent {
 			message.Data, e.isPingUnsent = apicodec.AppendPing(message.Data), false
 		}
-		c.mutex.Unlock()
+		c.unlockAndNotify()
 
-		for index := 0; index < len(batch) || len(message.Data) > 0; message.Reset() {
-			for ; index < len(batch) && len(message.Data) < apicodec.BatchBytes; index++ {
-				message.Data = apicodec.AppendCall(message.Data, batch[index].Call, batch[index].id, c.options.AttemptTimeout)
-			}
-			if stream.SendMsg(&message) != nil {
-				return
-			}
+		for _, call := range batch {
+			message.Data = apicodec.AppendCall(message.Data, call.Call, call.id, call.timeout)
 		}
-		clear(batch)
+		if clear(batch); len(message.Data) > 0 && stream.SendMsg(&message) != nil {
+			return
+		}
+		message.Reset()
 	}
 }
 

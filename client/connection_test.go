@@ -192,3 +192,42 @@ func TestNewNamesTheInvalidOption(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+// The node reads nothing while the calls time out or are canceled. Afterwards it must get only what
+// flow control had already let through.
+func TestAttemptsThatHaveEndedAreNotSent(t *testing.T) {
+	for name, timeouts := range map[string]struct{ attempt, context time.Duration }{
+		"timed out": {500 * time.Millisecond, time.Minute}, "canceled": {time.Minute, 500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const callCount = 500
+			var (
+				gate       sync.RWMutex
+				writeCount atomic.Int32
+				calls      sync.WaitGroup
+			)
+			server := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: func(call txn.Call) {
+				gate.RLock()
+				defer gate.RUnlock()
+				if !call.Request.IsReadOnly() {
+					writeCount.Add(1)
+				}
+				apitest.CommitCall(call)
+			}})
+			c := connectClient(t, client.Options{Endpoints: []string{server.Address}, AttemptTimeout: timeouts.attempt, MaxAttempts: 1})
+			ctx, cancel := context.WithTimeout(t.Context(), timeouts.context)
+			defer cancel()
+			gate.Lock()
+			for range callCount {
+				calls.Go(func() { _, _ = c.Put(ctx, "a", make([]byte, 8000)) })
+			}
+			calls.Wait()
+			gate.Unlock()
+			require.Eventually(t, func() bool {
+				_, err := c.Get(t.Context(), "a")
+				return err == nil
+			}, time.Minute, time.Millisecond)
+			require.Less(t, int(writeCount.Load()), callCount/5)
+		})
+	}
+}

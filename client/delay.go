@@ -108,7 +108,7 @@ func (c *Client) measureLag(e *endpoint, at time.Duration) (lag time.Duration) {
 		lag = at - e.lastPingAt - e.getTransferTime() - 2*c.references[stepPong]
 	}
 	if oldest := e.findUnstampedAttempt(); oldest != nil {
-		lag = max(lag, at-oldest.sentAt-e.getTransferTime()-2*c.references[stepStamp])
+		lag = max(lag, at-oldest.startedAt-e.getTransferTime()-2*c.references[stepStamp])
 	}
 	if next := e.findNextResult(); next != nil && next.isStamped {
 		lag = max(lag, at-next.dueAt-2*c.references[stepResult])

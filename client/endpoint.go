@@ -14,6 +14,8 @@ import (
 const (
 	// maxBatchCount is the size at which a batch is sent before the next tick.
 	maxBatchCount = 256
+	// callOverheadBytes is the tag, ID and timeout of an encoded call.
+	callOverheadBytes = 56
 	// maxIDSkew is the distance from the cluster time at which an ID is replaced.
 	maxIDSkew = 10 * time.Second
 	// Pings measure a node's delay, also while it gets no calls. A client sends at
@@ -22,10 +24,11 @@ const (
 	requestsPerProbe = 4
 )
 
-// outgoingCall is an attempt that awaits the sending goroutine.
+// outgoingCall is an attempt that the sending goroutine has taken.
 type outgoingCall struct {
 	apicodec.Call
-	id RequestID
+	id      RequestID
+	timeout time.Duration // What remains of Options.AttemptTimeout.
 }
 
 // endpoint is one node. Client.mutex guards all but its first three fields.
@@ -51,7 +54,6 @@ type connectionState struct {
 	penalizedUntil time.Duration
 
 	attemptQueue
-	unsent []outgoingCall
 	delays
 
 	lastHeardAt                 time.Duration
@@ -112,8 +114,35 @@ func (c *Client) enqueueCall(e *endpoint, call *call, isHedge bool, now time.Dur
 		call.FirstEndpoint = e.address
 	}
 	call.outstanding[slices.Index(call.outstanding[:], nil)] = e
-	tag := e.addAttempt(call, isHedge, now)
-	e.unsent = append(e.unsent, outgoingCall{apicodec.Call{Tag: tag, Hedge: isHedge, Request: call.body}, call.RequestID})
+	e.addAttempt(call, isHedge, now)
+}
+
+// takeUnsent appends the calls of the next message for e to batch.
+func (c *Client) takeUnsent(e *endpoint, batch []outgoingCall, now time.Duration) []outgoingCall {
+	for byteCount := 0; byteCount < apicodec.BatchBytes; e.unsentTag++ {
+		next := c.dropStaleAttempts(e, now)
+		if next == nil {
+			break
+		}
+		encoded := apicodec.Call{Tag: e.unsentTag, Hedge: next.isHedge, Request: next.call.body}
+		batch = append(batch, outgoingCall{encoded, next.call.RequestID, next.startedAt + c.options.AttemptTimeout - now})
+		byteCount += len(encoded.Request) + callOverheadBytes
+	}
+	return batch
+}
+
+// dropStaleAttempts returns the next attempt that is worth sending to e, or nil. It
+// ends those whose call has finished, and those that have waited for half of their
+// timeout. Under overload, a queue that sent each attempt just before its timeout
+// would keep the node busy and complete none.
+func (c *Client) dropStaleAttempts(e *endpoint, now time.Duration) *attempt {
+	for {
+		next := e.findUnsentAttempt()
+		if next == nil || !next.call.isFinished && now-next.startedAt < c.options.AttemptTimeout/2 {
+			return next
+		}
+		c.endAttempt(e, e.takeAttempt(e.unsentTag), errNotSent, now)
+	}
 }
 
 // flushEndpoint sends the batch of e and moves on to the next endpoint.
@@ -140,10 +169,10 @@ func (e *endpoint) sendPing(requestCount int, now time.Duration) {
 	}
 }
 
-// endAttempts ends the attempts on e that were sent by maxSentAt, with an unknown outcome.
-func (c *Client) endAttempts(e *endpoint, maxSentAt time.Duration, message string, now time.Duration) {
+// endAttempts ends the attempts on e that started by maxStartedAt, with an unknown outcome.
+func (c *Client) endAttempts(e *endpoint, maxStartedAt time.Duration, message string, now time.Duration) {
 	failure := &txn.Error{Code: CodeUnknown, Message: message}
-	for len(e.attempts) > 0 && e.attempts[0].sentAt <= maxSentAt {
+	for len(e.attempts) > 0 && e.attempts[0].startedAt <= maxStartedAt {
 		c.endAttempt(e, e.takeAttempt(e.firstTag), failure, now)
 	}
 }

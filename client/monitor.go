@@ -76,7 +76,7 @@ func (c *Client) runTick(now time.Duration) time.Duration {
 	}
 	c.routeWaitingCalls(now)
 	for _, e := range c.endpoints {
-		if len(e.unsent) > 0 {
+		if e.countUnsent() > 0 {
 			c.flushEndpoint(e, now)
 		}
 	}
@@ -105,7 +105,7 @@ func (c *Client) getNextEventTime(now time.Duration) time.Duration {
 		if e.isPongAwaited || e.findUnstampedAttempt() != nil {
 			return now
 		}
-		next = min(next, e.attempts[0].sentAt+c.options.AttemptTimeout)
+		next = min(next, e.attempts[0].startedAt+c.options.AttemptTimeout)
 		if attempt := e.findNextResult(); attempt != nil {
 			next = min(next, attempt.dueAt+avoidLag)
 		}
@@ -114,8 +114,8 @@ func (c *Client) getNextEventTime(now time.Duration) time.Duration {
 }
 
 func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
-	if maxSentAt := now - c.options.AttemptTimeout; len(e.attempts) > 0 && e.attempts[0].sentAt <= maxSentAt {
-		c.endAttempts(e, maxSentAt, fmt.Sprintf("no reply from %s within %v", e.address, c.options.AttemptTimeout), now)
+	if maxStartedAt := now - c.options.AttemptTimeout; len(e.attempts) > 0 && e.attempts[0].startedAt <= maxStartedAt {
+		c.endAttempts(e, maxStartedAt, fmt.Sprintf("no reply from %s within %v", e.address, c.options.AttemptTimeout), now)
 	}
 	if (e.isOverdue() || e.isStalled() && now >= c.briefStallsUntil) && !c.options.DisableHedging {
 		c.hedgeAttempts(e, now)
@@ -123,7 +123,7 @@ func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
 	switch quietTime := now - max(e.lastPingAt, e.lastHeardAt); {
 	case e.isPongAwaited && quietTime >= connectionTimeout && !e.isReceiving.Load():
 		e.disconnect(errConnectionTimeout)
-	case quietTime >= idlePingInterval, e.outstandingCount > 0 && min(quietTime, now-e.attempts[0].sentAt) >= busyPingInterval:
+	case quietTime >= idlePingInterval, e.outstandingCount > 0 && min(quietTime, now-e.attempts[0].startedAt) >= busyPingInterval:
 		e.sendPing(c.requestCount, now)
 	case e.isAvoided() || e.isDiscovered:
 		c.probeEndpoint(e, now)
@@ -141,10 +141,10 @@ func (c *Client) routeWaitingCalls(now time.Duration) {
 		case oldest.call.isFinished:
 		case e != nil:
 			c.enqueueCall(e, oldest.call, false, now)
-			if len(e.unsent) >= maxBatchCount {
+			if e.countUnsent() >= maxBatchCount {
 				c.flushEndpoint(e, now)
 			}
-		case now-oldest.sentAt < c.options.AttemptTimeout:
+		case now-oldest.startedAt < c.options.AttemptTimeout:
 			return
 		default:
 			if failure == nil {

@@ -34,7 +34,8 @@ type Options struct {
 	// its readings are used, so its offset is irrelevant.
 	Clock func() time.Time
 	// AttemptTimeout bounds the wait for one node's reply, and the wait for a
-	// connection while no node is reachable.
+	// connection while no node is reachable. An attempt that an overloaded node has
+	// not accepted within half of it is not sent, and ends with CodeOverloaded.
 	AttemptTimeout time.Duration
 	// MaxAttempts bounds the attempts of one request, the first included. Hedges
 	// and redirections from an unavailable node do not count.

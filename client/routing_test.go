@@ -117,8 +117,9 @@ func TestNotCommittedIsNeverWrong(t *testing.T) {
 			for _, call := range region.nodes[index].calls {
 				mayHaveApplied[call.id] = true
 			}
-			for _, call := range region.endpoints[index].unsent {
-				mayHaveApplied[call.id] = true
+			e := region.endpoints[index]
+			for _, unsent := range e.attempts[len(e.attempts)-e.countUnsent():] {
+				mayHaveApplied[unsent.call.RequestID] = true
 			}
 		}
 		for range rapid.IntRange(20, 200).Draw(t, "stepCount") {
@@ -130,6 +131,7 @@ func TestNotCommittedIsNeverWrong(t *testing.T) {
 				region.advanceTime(time.Duration(rapid.IntRange(1, 15).Draw(t, "milliseconds")) * time.Millisecond)
 			case step == 4:
 				region.nodes[index].isPaused = !region.nodes[index].isPaused
+				region.nodes[index].timePerCall = time.Duration(rapid.IntRange(0, 1).Draw(t, "isBlocking")) * 30 * time.Millisecond
 			case step == 5 && region.endpoints[index].isConnected:
 				recordUnanswered(index)
 				region.disconnectNode(index)

@@ -40,6 +40,8 @@ type scriptedNode struct {
 	stampDelay, resultDelay time.Duration
 	calls                   []scriptedCall // Sent to the node and not answered.
 	hasPing                 bool
+	// The node reads one call per timePerCall, so the sender waits until blockedUntil.
+	timePerCall, blockedUntil time.Duration
 
 	callCount, hedgeCount, pingCount int
 }
@@ -80,12 +82,24 @@ func (r *scriptedRegion) runLocked(step func()) {
 	for i, e := range r.endpoints {
 		select {
 		case <-e.senderSignal:
-			r.nodes[i].receiveMessage(e.unsent, e.isPingUnsent, r.now)
-			e.unsent, e.isPingUnsent = nil, false
+			r.runSenderStep(e, &r.nodes[i])
 		default:
 		}
 	}
 	r.unlockAndNotify()
+}
+
+// runSenderStep sends messages until none is left or flow control blocks.
+func (r *scriptedRegion) runSenderStep(e *endpoint, node *scriptedNode) {
+	for e.countUnsent() > 0 || e.isPingUnsent {
+		if r.now < node.blockedUntil {
+			sendSignal(e.senderSignal)
+			return
+		}
+		batch := r.takeUnsent(e, nil, r.now)
+		node.receiveMessage(batch, e.isPingUnsent, r.now)
+		node.blockedUntil, e.isPingUnsent = r.now+time.Duration(len(batch))*node.timePerCall, false
+	}
 }
 
 func (n *scriptedNode) receiveMessage(calls []outgoingCall, hasPing bool, now time.Duration) {

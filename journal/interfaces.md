@@ -98,9 +98,8 @@ each left 1 MiB of control characters unread took a node to 2,308 MiB. Now the n
 | gRPC keeps an unread response until the connection closes | | Keep the reservation until gRPC frees the buffer, and close the connection after a timeout. |
 | `protojson` holds three copies of a response, one up to six times as long | Charging for the worst case | Write JSON in chunks. |
 
-The reservation of a batch lasts until its last call is answered, because its calls share their allocations. Responses of up to 16 KiB
-are not charged once gRPC has queued them, which it does up to 64 KiB per RPC; nor are idle connections, or a message of up to 128 KiB
-that has only partly arrived.
+The reservation of a batch lasts until its last call is answered, because its calls share their allocations. A message of up to
+128 KiB that has only partly arrived is not charged. [Memory](memory.md#connections) covers connections and queued responses.
 
 A stream used to repeat a refusal for 5 ms without decoding (see above). That also refused requests for other partitions, so it is deleted.
 

@@ -102,6 +102,38 @@ was 155 MiB. Now a storage read of 256 KiB or more waits for a collection while 
 | One allocation per scan, with the trace | 6 | 189 to 285 |
 | Large reads also wait for the collector | 6, twice | 138 to 150 |
 
+## Connections
+
+10,000 Go clients with 1,000 puts/s of 20 KB saturated a node that serves 6,000 puts/s from one client. Each gRPC stream with its connection has five
+goroutines, and their stacks count against the heap's limit of 372 MiB. The collector thus ran continuously, also after the load had ended.
+
+| Per connection, after a 20 KB request | Stacks | Live heap | With fragmentation |
+| --- | --- | --- | --- |
+| Plaintext | 23 KB | 17 KB | 45 KB in all |
+| TLS, whose read buffer never shrinks | 23 KB | 48 to 60 KB | 85 to 105 KB in all |
+
+Three of the goroutines are gRPC's, so saving one of ours would gain a tenth. A fixed share for connections would cost every other node half of its
+cache. Instead the heap's limit rises until half of the runtime's share is free after a collection, and the row cache frees as much. The number of connections
+is bounded so that they take about half of the budget.
+
+| One node, default budget, `GOMAXPROCS=4` | Puts within 1 s | Cores | Peak resident MiB |
+| --- | --- | --- | --- |
+| 236bde6, 12 s | 4,723 of 11,971 | 5.8 | 913 |
+| The limit rises by an estimate per goroutine, 20 s | 19,958 of 19,958 | 1.9 | 785 |
+| The same with TLS, at 53 KB per connection | 4,831 of 18,967 | 4.4 | 1,362 |
+| The same with TLS, at 92 KB and with 5,300 clients | 15,116 of 19,946 | 5.4 | 1,020 |
+| **The limit follows the measured heap,** 20 s | 19,953 of 19,953 | 1.8 | 807 |
+| The same with TLS and 5,300 clients, 25 s | 24,952 of 24,952 | 1.6 | 835 |
+
+An estimate that is 15% too low leaves no room at all, so it now only bounds the rise.
+
+## Responses that outlive their RPC
+
+A handler kept a large response reserved until gRPC had written it or the RPC had ended. But gRPC discards the queue of an RPC on the goroutine that
+writes to the socket, which a client that does not read has blocked. Small responses were not reserved at all, and 4,096 finished RPCs of one
+connection could hold 64 MiB. Now every message keeps the reservations of its calls until gRPC frees its buffer or the connection ends. Waiting for
+that in the handler was rejected, because the trailers of a unary call would then need a second write.
+
 ## Not solved
 
 - Catch-up transfers whole slots. One with over 32 MiB of deferred effects, or 63 MiB in all, makes a replica that needs it copy a snapshot.

@@ -54,8 +54,7 @@ func startListeners(s *Server) (*listeners, error) {
 		options = append(options, admin.GetAuthorizationOptions()...)
 		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
 	}
-	_, runtimeBytes := splitMemoryBudget(s.cluster.Load().MemoryBudgetMiB)
-	service := api.NewService(expiringBackend{s}, api.Options{MemoryBytes: int(runtimeBytes / 4), CloseConnection: s.clients.closeConnectionFrom})
+	service := api.NewService(expiringBackend{s}, s.getAPIOptions())
 	l := &listeners{clients: s.clients, service: service, grpcServer: grpc.NewServer(options...)}
 	admin.NewService(s).Register(l.grpcServer)
 	registerHealthService(s, l.grpcServer)

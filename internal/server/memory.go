@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -18,6 +20,8 @@ const (
 	unaccountedBytes = 32 << 20
 	// minPacedReadBytes is the size from which a storage read waits for the collector.
 	minPacedReadBytes = 256 << 10
+	// handlersPerMiB of the budget bounds the streams and single calls in progress.
+	handlersPerMiB = 16
 )
 
 // splitMemoryBudget divides the budget between storage and the rest of the server,
@@ -37,15 +41,66 @@ func getHeapLimit(budgetMiB int) int64 {
 	return runtimeBytes + storage.GetHeapBytes(storageBytes)
 }
 
-// configureGC sets the process's garbage collector for a memory budget. GOGC and
+// connectionBudget keeps client connections to about half of the memory budget. One with a
+// gRPC stream has five goroutines and takes up to 45 KB, or about 100 with TLS; see journal/memory.md.
+type connectionBudget struct {
+	maxCount                 int
+	maxHeapBytesPerGoroutine uint64
+}
+
+func getConnectionBudget(cluster *config.Cluster) connectionBudget {
+	if cluster.TLSDirectory != "" {
+		return connectionBudget{maxCount: 6 * cluster.MemoryBudgetMiB, maxHeapBytesPerGoroutine: 20 << 10}
+	}
+	return connectionBudget{maxCount: 12 * cluster.MemoryBudgetMiB, maxHeapBytesPerGoroutine: 6 << 10}
+}
+
+func (s *Server) getAPIOptions() api.Options {
+	budgetMiB := s.cluster.Load().MemoryBudgetMiB
+	_, runtimeBytes := splitMemoryBudget(budgetMiB)
+	return api.Options{MemoryBytes: int(runtimeBytes / 4), MaxHandlerCount: handlersPerMiB * budgetMiB, CloseConnection: s.clients.closeConnectionFrom}
+}
+
+// configureGC sets the process's garbage collector for the memory budget. GOGC and
 // GOMEMLIMIT in the environment take precedence.
-func configureGC(budgetMiB int) {
+func (s *Server) configureGC() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
-	if os.Getenv("GOMEMLIMIT") == "" {
+	if budgetMiB := s.cluster.Load().MemoryBudgetMiB; os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(getHeapLimit(budgetMiB))
+		go s.balanceMemory(budgetMiB)
 	}
+}
+
+// balanceMemory moves memory from the row cache to the heap while connections need
+// it, until the server stops. Their stacks and buffers count against the heap's
+// limit, and the collector would run continuously without freeing any.
+func (s *Server) balanceMemory(budgetMiB int) {
+	for lentBytes := int64(0); sleepContext(s.ctx, statusInterval); {
+		if neededBytes := measureHeapShortage(s.cluster.Load()); neededBytes != lentBytes {
+			lentBytes = neededBytes
+			debug.SetMemoryLimit(getHeapLimit(budgetMiB) + lentBytes)
+		}
+		// The store of a snapshot starts without a loan. Run reports a failure of storage.
+		_ = s.storage.Store.LendMemory(lentBytes)
+	}
+}
+
+// measureHeapShortage returns by how much the heap's limit must rise to leave half of the runtime's
+// share free after a collection, but no more than the goroutines of connections can account for.
+func measureHeapShortage(cluster *config.Cluster) int64 {
+	const stepBytes = 4 << 20 // A change of the limit stops all goroutines briefly.
+	samples := []runtimemetrics.Sample{
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/sched/goroutines:goroutines"},
+	}
+	runtimemetrics.Read(samples)
+	stackBytes := samples[0].Value.Uint64()
+	retainedBytes := int64(stackBytes + samples[1].Value.Uint64() + samples[2].Value.Uint64())
+	maxConnectionBytes := int64(stackBytes + samples[3].Value.Uint64()*getConnectionBudget(cluster).maxHeapBytesPerGoroutine)
+	_, runtimeBytes := splitMemoryBudget(cluster.MemoryBudgetMiB)
+	shortageBytes := min(retainedBytes+runtimeBytes/2-getHeapLimit(cluster.MemoryBudgetMiB), maxConnectionBytes-runtimeBytes/4)
+	return max(shortageBytes, 0) / stepBytes * stepBytes
 }
 
 // waitForCollector delays a large read while the heap exceeds its goal near the memory limit. The

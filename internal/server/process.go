@@ -18,7 +18,7 @@ func RunProcess(ctx context.Context, options Options) error {
 	if s == nil {
 		return err
 	}
-	configureGC(s.cluster.Load().MemoryBudgetMiB)
+	s.configureGC()
 	go s.throttleSysmon()
 	if options.OnOpen != nil {
 		options.OnOpen(s)

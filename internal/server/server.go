@@ -110,7 +110,7 @@ func Open(options Options) (_ *Server, err error) {
 	if s.descriptors, err = newDescriptorBudget(descriptorLimit, s.layout); err != nil {
 		return nil, err
 	}
-	s.clients = newConnectionLimiter(s.descriptors.clientCount)
+	s.clients = newConnectionLimiter(min(s.descriptors.clientCount, getConnectionBudget(cluster).maxCount))
 	if cluster.TLSDirectory != "" {
 		if s.credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
 			return nil, fmt.Errorf("tls_directory: %w", err)
@@ -205,7 +205,7 @@ func (s *Server) Run(ctx context.Context) error {
 	n := s.cluster.Load().Nodes[s.self]
 	s.logger.Info("server started", "version", config.GetVersion(), "region", n.Region, "group", n.Group, "tls", s.credentials != nil,
 		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress,
-		"max_client_connections", s.descriptors.clientCount)
+		"max_client_connections", s.clients.maxCount)
 	s.background.Go(s.monitorHealth)
 	s.background.Go(s.monitorSlowness)
 	s.background.Go(func() {

@@ -94,11 +94,14 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	}
 	if c.stream != nil {
 		bufferedBytes += streamWindowBytes
+	} else {
+		byteCount += minOutputCapacity
 	}
-	budget := &c.service.memory
+	budget, receivedAt := &c.service.memory, time.Now()
 	reserved, ok := budget.reserveInput(c.ctx, budget.calls, byteCount, bufferedBytes)
+	waitTime := time.Since(receivedAt).Truncate(time.Millisecond)
 
-	b := &batch{caller: c, receivedAt: time.Now(), messageMemory: source.memory, calls: make([]call, len(encoded))}
+	b := &batch{caller: c, receivedAt: receivedAt, messageMemory: source.memory, calls: make([]call, len(encoded))}
 	b.memory.reservation = reserved
 	b.memory.referenceCount.Store(int32(len(encoded)))
 	for i := range b.calls {
@@ -117,8 +120,10 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		call.request.Operations = apicodec.TakeElements(&operations, encoded[i].operationCount)
 		if err := call.decodeRequest(encoded[i].Request); err != nil {
 			call.deliverReply(txn.Reply{Err: err})
+		} else if waitTime >= call.timeout { // Nobody awaits its result any more.
+			call.deliverReply(txn.Reply{Err: errNoMemory})
 		} else {
-			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout, RestoreID: c.restoreID})
+			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout - waitTime, RestoreID: c.restoreID})
 		}
 	}
 	c.service.submitCalls(buffer)

@@ -15,3 +15,12 @@ func (s *Service) IsMemoryFree() bool {
 	}
 	return true
 }
+
+// HasWaitingRequest reports whether a request waits for memory.
+func (s *Service) HasWaitingRequest() bool {
+	_, ok := s.memory.calls.tryReserve(0) // Fails only behind a waiter.
+	return !ok
+}
+
+// SetMaxHandlerCount must precede the first request.
+func (s *Service) SetMaxHandlerCount(count int64) { s.freeHandlerCount.Store(count) }

@@ -51,6 +51,11 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 		writeError(w, apicodec.CodePermissionDenied, err)
 		return
 	}
+	if !s.admitHandler() {
+		writeFailure(w, apicodec.NewErrorMessage(errNoMemory, txn.RequestID{}))
+		return
+	}
+	defer s.releaseHandler()
 	request, refusal := s.readCommitRequest(w, r)
 	if refusal != nil {
 		writeFailure(w, apicodec.NewErrorMessage(refusal, txn.RequestID{}))

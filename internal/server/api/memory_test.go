@@ -220,10 +220,7 @@ func TestWriteWhoseResultWasDroppedIsNeverReportedAsNotCommitted(t *testing.T) {
 	})
 }
 
-func newLargeWrite() *pb.CommitRequest {
-	put := &pb.Operation_Put{Key: "a", Data: &pb.Operation_Put_ValueBytes{ValueBytes: bytes.Repeat([]byte{1}, txn.MaxValueBytes)}}
-	return &pb.CommitRequest{Operations: []*pb.Operation{{Kind: &pb.Operation_Put_{Put: put}}}}
-}
+func newLargeWrite() *pb.CommitRequest { return newPut(bytes.Repeat([]byte{1}, txn.MaxValueBytes)) }
 
 func TestLargeRequestsWaitForMemory(t *testing.T) {
 	runOnEveryInterface(t, func(t *testing.T, name string) {

@@ -1,32 +1,24 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/gzip"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
-
-// maxCopiedBytes is the size up to which a message is copied into gRPC's queue,
-// which holds 64 KiB per RPC. The sender of a larger one keeps its memory reserved
-// until the connection has taken it.
-const maxCopiedBytes = 16 << 10
-
-// outputBuffers holds *apicodec.Message, so that an idle stream has no buffer.
-var outputBuffers = sync.Pool{New: func() any { return new(apicodec.Message) }}
 
 // messageReader is the part of gRPC's transport stream that RecvMsg uses. RecvMsg
 // buffers a whole message before it tells the size, too late to reserve memory.
@@ -38,10 +30,10 @@ type messageReader interface {
 // rpc receives and sends the messages of one RPC within the memory budget.
 type rpc struct {
 	caller
+	connection   *connection
 	serverStream grpc.ServerStream
 	reader       messageReader
 	header       [5]byte
-	sendTimer    *time.Timer
 }
 
 func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
@@ -54,15 +46,18 @@ func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	if !ok {
 		return nil, status.Error(codes.Internal, "gRPC's transport stream does not implement messageReader")
 	}
+	// By default gRPC answers a compressed request with a compressed copy, which would have no reservation.
+	if err := grpc.SetSendCompressor(ctx, encoding.Identity); err != nil {
+		return nil, err
+	}
 	restoreID := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.RestoreIDHeader)...)
-	return &rpc{caller: caller{service: s, ctx: ctx, canWrite: canWrite, restoreID: restoreID}, serverStream: serverStream, reader: reader}, nil
+	return &rpc{
+		caller:     caller{service: s, ctx: ctx, canWrite: canWrite, restoreID: restoreID},
+		connection: getConnection(ctx), serverStream: serverStream, reader: reader,
+	}, nil
 }
 
-func (r *rpc) closeConnection() {
-	if remote, ok := peer.FromContext(r.ctx); ok && r.ctx.Err() == nil {
-		r.service.closeConnection(remote.Addr)
-	}
-}
+func (r *rpc) closeConnection() { r.service.closeConnection(r.connection.remote) }
 
 // receiveMessage returns the next message, to whose memory the caller then has a
 // reference. Its errors are io.EOF, errNoMemory and those that end an RPC.
@@ -70,69 +65,87 @@ func (r *rpc) receiveMessage() (received message, err error) {
 	if err := r.reader.ReadMessageHeader(r.header[:]); err != nil {
 		return message{}, err
 	}
-	byteCount := int64(binary.BigEndian.Uint32(r.header[1:]))
-	switch {
-	case r.header[0] != 0:
-		return message{}, status.Error(codes.Unimplemented, "compressed messages are not supported")
-	case byteCount > maxMessageBytes:
-		return message{}, status.Errorf(codes.ResourceExhausted, "message has %d bytes, the limit is %d", byteCount, maxMessageBytes)
-	case byteCount > streamWindowBytes: // Flow control holds back the rest until Read.
-		budget := &r.service.memory
-		reserved, ok := budget.reserveInput(r.ctx, budget.largeMessages, int(byteCount), streamWindowBytes)
-		if !ok {
-			return message{}, errNoMemory
-		}
-		received.memory = newSharedReservation(reserved)
-		defer time.AfterFunc(r.service.getTransferTimeout(int(byteCount)), r.closeConnection).Stop()
+	isCompressed, byteCount := r.header[0] != 0, int64(binary.BigEndian.Uint32(r.header[1:]))
+	// A holder of this pool must not wait for it, so it reserves for the decompression now.
+	extraBytes := 0
+	if isCompressed {
+		extraBytes = maxMessageBytes
 	}
-	buffers, err := r.reader.Read(int(byteCount))
-	if err != nil {
-		received.memory.dropReference()
-		if errors.Is(err, io.EOF) {
-			err = io.ErrUnexpectedEOF
-		}
+	if received.memory, err = r.reserveMessage(byteCount, extraBytes); err != nil {
 		return message{}, err
 	}
-	defer buffers.Free()
-	received.data = buffers.Materialize()
+	if received.data, err = r.readBody(int(byteCount)); err == nil && isCompressed {
+		err = r.decompressMessage(&received)
+	}
+	if err != nil {
+		received.memory.dropReference()
+		return message{}, err
+	}
 	return received, nil
 }
 
-// sendMessage sends output, which comes from outputBuffers and returns there. It
-// closes the connection of a client that does not take it in time.
-func (r *rpc) sendMessage(output *apicodec.Message) error {
-	if timeout := r.service.getTransferTimeout(len(output.Data)); r.sendTimer == nil {
-		r.sendTimer = time.AfterFunc(timeout, r.closeConnection)
-	} else {
-		r.sendTimer.Reset(timeout)
+// reserveMessage returns nil for a message that fits the stream's window. Of a
+// larger one, flow control holds back the rest until it is read.
+func (r *rpc) reserveMessage(byteCount int64, extraBytes int) (*sharedReservation, error) {
+	switch {
+	case byteCount > maxMessageBytes:
+		return nil, status.Errorf(codes.ResourceExhausted, "message has %d bytes, the limit is %d", byteCount, maxMessageBytes)
+	case byteCount <= streamWindowBytes:
+		return nil, nil
 	}
-	defer r.sendTimer.Stop()
-	var err error
-	if len(output.Data) <= maxCopiedBytes {
-		err = r.serverStream.SendMsg(output)
-	} else {
-		written := make(writeNotifier)
-		err = cmp.Or(r.serverStream.SendMsg(mem.NewBuffer(&output.Data, written)), written.waitUntilWritten(r.ctx))
+	budget := &r.service.memory
+	reserved, ok := budget.reserveInput(r.ctx, budget.largeMessages, int(byteCount)+extraBytes, streamWindowBytes)
+	if !ok {
+		return nil, errNoMemory
 	}
-	if err == nil {
-		output.Reset()
-		outputBuffers.Put(output)
-	}
-	return err
+	return newSharedReservation(reserved), nil
 }
 
-// writeNotifier is the mem.BufferPool of one buffer, which gRPC returns to it
-// when it has written or discarded the data.
-type writeNotifier chan struct{}
-
-func (n writeNotifier) Get(length int) *[]byte { return new(make([]byte, length)) }
-func (n writeNotifier) Put(*[]byte)            { close(n) }
-
-func (n writeNotifier) waitUntilWritten(ctx context.Context) error {
-	select {
-	case <-n:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
+func (r *rpc) readBody(byteCount int) ([]byte, error) {
+	if byteCount > streamWindowBytes {
+		defer time.AfterFunc(r.service.getTransferTimeout(byteCount), r.closeConnection).Stop()
 	}
+	buffers, err := r.reader.Read(byteCount)
+	if errors.Is(err, io.EOF) {
+		return nil, io.ErrUnexpectedEOF
+	} else if err != nil {
+		return nil, err
+	}
+	defer buffers.Free()
+	return buffers.Materialize(), nil
+}
+
+// decompressMessage replaces gzip data by its content. gRPC refuses other encodings.
+func (r *rpc) decompressMessage(received *message) (err error) {
+	const sizeFieldBytes = 4 // The content's size ends the data.
+	compressed, byteCount := received.data, int64(0)
+	if len(compressed) >= sizeFieldBytes {
+		byteCount = int64(binary.LittleEndian.Uint32(compressed[len(compressed)-sizeFieldBytes:]))
+	}
+	if received.memory == nil || byteCount > maxMessageBytes {
+		received.memory.dropReference()
+		if received.memory, err = r.reserveMessage(byteCount, 0); err != nil {
+			return err
+		}
+	} else {
+		defer received.memory.shrinkTo(int(byteCount))
+	}
+	if received.data, err = decompressGzip(compressed, byteCount); err != nil {
+		return status.Errorf(codes.InvalidArgument, "decompress the message: %v", err)
+	}
+	return nil
+}
+
+func decompressGzip(compressed []byte, byteCount int64) ([]byte, error) {
+	reader, err := encoding.GetCompressor(gzip.Name).Decompress(bytes.NewReader(compressed))
+	if err != nil {
+		return nil, err
+	}
+	defer reader.(io.Closer).Close() //nolint:errcheck // It returns the decompressor to a pool; Read has reported any error.
+	content := bytes.NewBuffer(make([]byte, 0, byteCount+bytes.MinRead))
+	readCount, err := content.ReadFrom(io.LimitReader(reader, byteCount+1))
+	if err == nil && readCount != byteCount {
+		err = fmt.Errorf("the content exceeds the %d bytes that its trailer states", byteCount)
+	}
+	return content.Bytes(), err
 }

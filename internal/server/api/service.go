@@ -4,9 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
 	"github.com/forestamp/forestamp/internal/server/api/apicodec"
@@ -29,25 +31,32 @@ const (
 	// transferUnitBytes, to send or receive a message loses its connection.
 	baseTransferTimeout = 5 * time.Second
 	transferUnitBytes   = 1 << 20
+	// minPingInterval is below any keepalive setting in use. With gRPC's default of
+	// five minutes, a client that pings more often gets GOAWAY.
+	minPingInterval = 100 * time.Millisecond
 )
 
 // Service implements the public API. Decoding, validation and encoding run on
 // the goroutines of the RPCs, so the Backend handles only txn types.
 type Service struct {
 	pb.UnimplementedForestampServer
-	backend         Backend
-	memory          memoryBudget
-	closeConnection func(remote net.Addr)
-	transferTimeout time.Duration
-	startedAt       time.Time
-	ctx             context.Context // Ends in Close.
-	cancel          context.CancelFunc
+	backend          Backend
+	memory           memoryBudget
+	freeHandlerCount atomic.Int64
+	closeConnection  func(remote net.Addr)
+	transferTimeout  time.Duration
+	startedAt        time.Time
+	ctx              context.Context // Ends in Close.
+	cancel           context.CancelFunc
 }
 
 // Options holds the parameters of a Service. All are required.
 type Options struct {
 	// MemoryBytes bounds the requests and responses that the Service holds.
 	MemoryBytes int
+	// MaxHandlerCount bounds the streams, unary calls and HTTP requests in progress,
+	// each of which has goroutines that MemoryBytes does not cover.
+	MaxHandlerCount int
 	// CloseConnection closes the gRPC connection whose RemoteAddr returned remote.
 	// gRPC releases unread responses only with their connection, and gives a handler
 	// no way to close that.
@@ -60,6 +69,7 @@ func NewService(backend Backend, options Options) *Service {
 		backend: backend, memory: newMemoryBudget(options.MemoryBytes), closeConnection: options.CloseConnection,
 		transferTimeout: baseTransferTimeout, startedAt: time.Now(),
 	}
+	s.freeHandlerCount.Store(int64(options.MaxHandlerCount))
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -73,6 +83,8 @@ func GetServerOptions() []grpc.ServerOption {
 		grpc.NumStreamWorkers(rpcWorkerCount),
 		grpc.StaticStreamWindowSize(streamWindowBytes),
 		grpc.StaticConnWindowSize(apicodec.WindowBytes),
+		grpc.StatsHandler(connectionTracker{}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minPingInterval, PermitWithoutStream: true}),
 	}
 }
 
@@ -103,6 +115,17 @@ func (s *Service) describeNode() *pb.GetNodeResponse {
 		Lagging:       s.backend.IsLagging(),
 	}
 }
+
+// admitHandler reports whether a handler may run. It must then call releaseHandler.
+func (s *Service) admitHandler() bool {
+	if s.freeHandlerCount.Add(-1) < 0 {
+		s.releaseHandler()
+		return false
+	}
+	return true
+}
+
+func (s *Service) releaseHandler() { s.freeHandlerCount.Add(1) }
 
 func (s *Service) newRequestID() txn.RequestID {
 	return txn.NewRequestID(time.Unix(0, int64(s.backend.GetClusterTime())), rand.Uint64(), rand.Uint64())

@@ -57,6 +57,10 @@ func sendSignal(signal chan<- struct{}) {
 
 // CommitStream implements the RPC.
 func (s *Service) CommitStream(serverStream pb.Forestamp_CommitStreamServer) error {
+	if !s.admitHandler() {
+		return status.Error(codes.Unavailable, errNoMemory.Message)
+	}
+	defer s.releaseHandler()
 	rpc, err := s.newRPC(serverStream)
 	if err != nil {
 		return err

@@ -18,6 +18,9 @@ import (
 // replies of consecutive slots never wait. See journal/interfaces.md.
 const minReplyInterval = 1800 * time.Microsecond
 
+// maxPacedResultBytes is the size above which a result is worth a message of its own.
+const maxPacedResultBytes = 16 << 10
+
 // output is what a stream has to send.
 type output struct {
 	replies []*call
@@ -63,7 +66,7 @@ func (s *stream) addReply(finished *call) {
 	s.pending.replies = append(s.pending.replies, finished)
 	switch {
 	case s.isSenderSignaled:
-	case len(s.pending.replies) >= min(s.callCount, maxBatchCallCount) || finished.resultBytes > maxCopiedBytes:
+	case len(s.pending.replies) >= min(s.callCount, maxBatchCallCount) || finished.resultBytes > maxPacedResultBytes:
 		s.signalSender()
 	case !s.isReplyTimerSet:
 		if delay := minReplyInterval - time.Since(s.repliesTakenAt); delay > 0 {
@@ -122,7 +125,7 @@ func (s *stream) takeOutput(taken *output) {
 	}
 }
 
-// sendOutput releases the calls of taken, also after an error.
+// sendOutput takes over the calls of taken, also after an error.
 func (s *stream) sendOutput(taken *output) (err error) {
 	// The acknowledgements of one message take at most half of it.
 	const maxAcknowledgementCount = apicodec.BatchBytes / 64
@@ -146,17 +149,17 @@ func (s *stream) sendOutput(taken *output) (err error) {
 			message.Data = apicodec.AppendReply(slices.Grow(message.Data, byteCount), finished.tag, finished.request.ID, &finished.reply)
 			finished.reply = txn.Reply{}
 		}
+		message.calls, replies = append(message.calls, replies[:replyCount]...), replies[replyCount:]
 		err = s.sendMessage(message)
-		releaseCalls(replies[:replyCount])
-		replies = replies[replyCount:]
 	}
 	releaseCalls(replies)
+	clear(taken.replies)
 	return err
 }
 
-func (s *Service) newStreamMessage(header apicodec.Header) *apicodec.Message {
+func (s *Service) newStreamMessage(header apicodec.Header) *outputMessage {
 	header.ClusterTime, header.IsLagging = s.backend.GetClusterTime(), s.backend.IsLagging()
-	message := outputBuffers.Get().(*apicodec.Message)
+	message := newOutputMessage()
 	message.Data = apicodec.AppendHeader(message.Data, header)
 	return message
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -39,6 +40,10 @@ func (s *Service) getServiceDescription() *grpc.ServiceDesc {
 }
 
 func (s *Service) handleCommit(serverStream grpc.ServerStream) error {
+	if !s.admitHandler() {
+		return newStatusError(apicodec.NewErrorMessage(errNoMemory, txn.RequestID{}))
+	}
+	defer s.releaseHandler()
 	rpc, err := s.newRPC(serverStream)
 	if err != nil {
 		return err
@@ -56,15 +61,20 @@ func (s *Service) handleCommit(serverStream grpc.ServerStream) error {
 	if failure != nil {
 		return newStatusError(failure)
 	}
-	defer finished.releaseCall()
-	response := outputBuffers.Get().(*apicodec.Message)
+	response := newOutputMessage()
 	response.Data = slices.Grow(response.Data, finished.estimateReplyBytes())
 	response.Data = apicodec.AppendResponse(response.Data, finished.request.ID, finished.reply.Result, &finished.reply.Trace)
-	finished.reply = txn.Reply{}
+	finished.reply, response.calls = txn.Reply{}, append(response.calls, finished)
 	return rpc.sendMessage(response)
 }
 
+// newStatusError shortens a long message, which the trailers hold twice and at up to
+// three bytes per byte. Many clients reject trailers over 8 KiB, and the outcome with them.
 func newStatusError(failure *pb.Error) error {
+	const keptBytes = 400 // At each end, because a quoted key is in the middle.
+	if text := failure.Message; len(text) > 2*keptBytes {
+		failure.Message = strings.ToValidUTF8(text[:keptBytes]+"..."+text[len(text)-keptBytes:], "")
+	}
 	failureStatus, err := status.New(statusCodes[failure.Code], failure.Message).WithDetails(failure)
 	if err != nil {
 		return err

@@ -78,6 +78,8 @@ type rowCache struct {
 	active          int            // The segment that receives new rows.
 	activationCount int64
 	sampleStart     int
+
+	lentSegmentCount int // See Store.LendMemory.
 }
 
 func newRowCache(size int) *rowCache {

@@ -17,7 +17,9 @@ type cacheSegment struct {
 }
 
 // hasUnusedSegments reports whether the cache has never been full.
-func (c *rowCache) hasUnusedSegments() bool { return len(c.segments) < cap(c.segments) }
+func (c *rowCache) hasUnusedSegments() bool {
+	return len(c.segments) < cap(c.segments)-c.lentSegmentCount
+}
 
 func (c *rowCache) isIndexFull() bool { return c.rowCount >= len(c.index)*3/4 }
 

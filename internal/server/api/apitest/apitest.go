@@ -21,6 +21,9 @@ const ClusterTime = 1_500_000_000 * time.Second
 // MemoryBytes is about the share of a node with the default memory budget.
 const MemoryBytes = 88 << 20
 
+// maxHandlerCount is that of a node with the default memory budget.
+const maxHandlerCount = 16 << 10
+
 // Backend passes each call to a function.
 type Backend struct {
 	Identity api.Identity
@@ -116,7 +119,7 @@ func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Back
 	tracker := &trackingListener{Listener: listener}
 	server := &Server{
 		Server:  grpc.NewServer(append(api.GetServerOptions(), options...)...),
-		Service: api.NewService(backend, api.Options{MemoryBytes: memoryBytes, CloseConnection: tracker.closeConnection}),
+		Service: api.NewService(backend, api.Options{MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection}),
 		Address: listener.Addr().String(),
 	}
 	server.Service.Register(server.Server)

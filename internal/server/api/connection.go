@@ -1,0 +1,134 @@
+package api
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/stats"
+
+	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+)
+
+// minOutputCapacity exceeds the 1 KiB up to which gRPC returns no buffer to its pool.
+const minOutputCapacity = 1<<10 + 1
+
+// connection tracks the messages that gRPC has queued on one connection. They stay
+// in memory after their RPC has ended, until the client reads or the connection
+// closes. gRPC reports only the former, by freeing the message.
+type connection struct {
+	remote net.Addr
+
+	mutex    sync.Mutex
+	queued   map[*outputMessage]*rpc
+	isClosed bool
+}
+
+// connectionTracker is the stats.Handler that gives the context of each RPC its connection.
+type connectionTracker struct{}
+
+func (t connectionTracker) TagConn(ctx context.Context, info *stats.ConnTagInfo) context.Context {
+	return context.WithValue(ctx, t, &connection{remote: info.RemoteAddr, queued: map[*outputMessage]*rpc{}})
+}
+
+func (connectionTracker) HandleConn(ctx context.Context, event stats.ConnStats) {
+	if _, isEnd := event.(*stats.ConnEnd); !isEnd {
+		return
+	}
+	c := getConnection(ctx)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	for output := range c.queued {
+		c.releaseMessage(output)
+	}
+}
+
+func (connectionTracker) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+func (connectionTracker) HandleRPC(context.Context, stats.RPCStats)                       {}
+
+func getConnection(ctx context.Context) *connection {
+	return ctx.Value(connectionTracker{}).(*connection)
+}
+
+// releaseMessage releases the calls of a queued message, and reports whether its
+// timer was stopped in time for the message to be reused. The caller holds the mutex.
+func (c *connection) releaseMessage(output *outputMessage) bool {
+	delete(c.queued, output)
+	releaseCalls(output.calls)
+	output.calls = output.calls[:0]
+	return output.timer.Stop()
+}
+
+// outputMessage is an encoded message with the calls that it answers, whose memory
+// stays reserved while it is queued. It is the mem.BufferPool of its own buffer.
+type outputMessage struct {
+	apicodec.Message
+	calls      []*call
+	connection *connection
+	timer      *time.Timer
+}
+
+// outputMessages is shared, so that an idle stream has no buffer.
+var outputMessages = sync.Pool{New: func() any { return new(outputMessage) }}
+
+func newOutputMessage() *outputMessage {
+	output := outputMessages.Get().(*outputMessage)
+	if output.Data == nil {
+		output.Data = make([]byte, 0, minOutputCapacity)
+	}
+	return output
+}
+
+// Get implements mem.BufferPool.
+func (m *outputMessage) Get(length int) *[]byte { return new(make([]byte, length)) }
+
+// Put implements mem.BufferPool: gRPC has written or discarded the message.
+func (m *outputMessage) Put(*[]byte) {
+	c := m.connection
+	c.mutex.Lock()
+	isReusable := c.queued[m] != nil && c.releaseMessage(m)
+	c.mutex.Unlock()
+	if isReusable {
+		m.Reset()
+		outputMessages.Put(m)
+	}
+}
+
+// handleTimeout closes the connection of a client that has not taken m in time.
+func (m *outputMessage) handleTimeout() {
+	c := m.connection
+	c.mutex.Lock()
+	sender := c.queued[m]
+	c.mutex.Unlock()
+	if sender != nil {
+		sender.closeConnection()
+	}
+}
+
+// sendMessage takes over output and its calls, also after an error.
+func (r *rpc) sendMessage(output *outputMessage) error {
+	c, timeout := r.connection, r.service.getTransferTimeout(len(output.Data))
+	c.mutex.Lock()
+	output.connection, c.queued[output] = c, r
+	if output.timer == nil {
+		output.timer = time.AfterFunc(timeout, output.handleTimeout)
+	} else {
+		output.timer.Reset(timeout)
+	}
+	isClosed := c.isClosed
+	c.mutex.Unlock()
+
+	err := r.serverStream.SendMsg(mem.NewBuffer(&output.Data, output))
+	// If the RPC ends within SendMsg, gRPC may drop the message without freeing it.
+	if isClosed || r.ctx.Err() != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.queued[output] == r {
+			c.releaseMessage(output)
+		}
+	}
+	return err
+}
