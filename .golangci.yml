@@ -34,6 +34,13 @@ linters:
             - {pkg: github.com/forestamp/forestamp/internal/tools, desc: it is a higher layer}
             - {pkg: github.com/forestamp/forestamp/internal/testkit, desc: it is a higher layer}
             - {pkg: github.com/forestamp/forestamp/client, desc: it is a higher layer}
+        client:
+          files: ["${base-path}/client/**", "!$test"]
+          deny:
+            - {pkg: github.com/forestamp/forestamp/internal/protocol, desc: an application would link the server}
+            - {pkg: github.com/forestamp/forestamp/internal/server, desc: an application would link the server}
+            - {pkg: github.com/forestamp/forestamp/internal/tools, desc: it is a higher layer}
+            - {pkg: github.com/forestamp/forestamp/internal/testkit, desc: it is a higher layer}
         server:
           files: ["**/internal/server/**", "!$test"]
           deny:

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 )
 
 // attempt is one send of a call. Its call is nil once it has ended.

@@ -19,7 +19,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 	"github.com/forestamp/forestamp/internal/txn"

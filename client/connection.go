@@ -16,7 +16,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 

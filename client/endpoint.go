@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

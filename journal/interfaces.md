@@ -11,7 +11,7 @@ within a table.
 ## Encoding
 
 Generated code, vtprotobuf included, builds about four objects per operation, which must then be copied into `txn.Request`.
-`internal/server/api/apicodec` instead reads and writes the wire format directly. `go test ./internal/server/api/apicodec -bench Trade`,
+`internal/format/apicodec` instead reads and writes the wire format directly. `go test ./internal/server/api/apicodec -bench Trade`,
 three runs; vtprotobuf was not measured:
 
 | per trade | generated code: ns | allocations | apicodec: ns | with a fast path for one-byte fields | allocations |

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

@@ -8,7 +8,7 @@ import (
 	"unicode"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 

@@ -15,8 +15,8 @@ import (
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/server/api"
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
-	"github.com/forestamp/forestamp/internal/server/api/apicodec"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
