@@ -18,7 +18,9 @@ var errVarint = errors.New("varint is truncated or out of range")
 type Coder struct {
 	Data     []byte // The output so far, or the remaining input.
 	decoding bool
-	err      error
+	// inSection makes a value at the end of the input zero instead of truncated.
+	inSection bool
+	err       error
 }
 
 // NewEncoder returns a Coder that appends to buffer.
@@ -98,10 +100,13 @@ func Bool(c *Coder, value *bool) {
 
 // Array codes exactly len(value) bytes.
 func Array(c *Coder, value []byte) {
-	if c.decoding {
-		copy(value, c.takeBytes(len(value)))
-	} else {
+	switch {
+	case !c.decoding:
 		c.Data = append(c.Data, value...)
+	case c.isAbsent():
+		clear(value)
+	default:
+		copy(value, c.takeBytes(len(value)))
 	}
 }
 

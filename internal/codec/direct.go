@@ -21,7 +21,9 @@ func (c *Coder) ReadUvarint() uint64 {
 func (c *Coder) readLongUvarint() uint64 {
 	value, size := binary.Uvarint(c.Data)
 	if size <= 0 {
-		c.Fail(errVarint)
+		if !c.isAbsent() {
+			c.Fail(errVarint)
+		}
 		return 0
 	}
 	c.Data = c.Data[size:]
@@ -47,7 +49,9 @@ func (c *Coder) ReadIndex(limit int) int {
 // ReadFixed64 consumes what Fixed64 wrote.
 func (c *Coder) ReadFixed64() uint64 {
 	if len(c.Data) < 8 {
-		c.Fail(ErrTruncated)
+		if !c.isAbsent() {
+			c.Fail(ErrTruncated)
+		}
 		return 0
 	}
 	value := binary.LittleEndian.Uint64(c.Data)

@@ -29,6 +29,8 @@ type View struct {
 	ConfirmedTime time.Duration
 	// Connected is set if the node exchanges frames with a majority of the regions.
 	Connected bool
+	// Stage is that of this node.
+	Stage wire.Stage
 
 	Health []wire.Health      // By NodeID.
 	Groups []wire.GroupStatus // By group.

@@ -1,5 +1,10 @@
 // Package wire defines the messages between nodes and their encoding, which the
 // vote log and the slot records share.
+//
+// In a frame, a message is its kind and a codec.Section. A release may therefore add a kind, or a
+// field at the end of a message, without a new ProtocolVersion. While any node runs an earlier
+// release, even as a relay, such a message may be lost and such a field may arrive as zero. A
+// field of a nested type or of a list's elements also goes at the end of the message.
 package wire
 
 import (
@@ -13,7 +18,9 @@ import (
 )
 
 const (
-	// FormatVersion is the first byte of every frame, log chunk and slot record.
+	// ProtocolVersion is the first byte of every frame. Nodes that differ in it do not connect.
+	ProtocolVersion = 3
+	// FormatVersion is the first byte of every log chunk and slot record.
 	FormatVersion = 2
 	// MaxFrameBytes bounds the encoded size of a frame.
 	MaxFrameBytes = 64 << 20
@@ -42,6 +49,8 @@ type coder struct {
 	codec.Coder
 	layout topology.Layout
 	memory allocator
+	// isStored is set for the vote log, whose messages have no section and so a fixed set of fields.
+	isStored bool
 }
 
 type messageKind uint8
@@ -113,7 +122,7 @@ func (e *Encoder) SetBuffer(buffer []byte) { e.coder.Data = buffer[:0] }
 // TakeFrame returns the frame, which must have a message, and gives up the buffer that holds it.
 func (e *Encoder) TakeFrame(sendTime time.Duration) []byte {
 	data := e.coder.Data
-	header := codec.NewEncoder(append(data[:0], FormatVersion))
+	header := codec.NewEncoder(append(data[:0], ProtocolVersion))
 	codec.Fixed64(&header, &sendTime)
 	e.coder.Data = nil
 	return data
@@ -130,6 +139,22 @@ func (e *Encoder) Finish(sendTime time.Duration) []byte {
 	return slices.Clone(data)
 }
 
+// LogEncoder builds chunks of the vote log in a buffer that it reuses.
+type LogEncoder struct{ encoder Encoder }
+
+// Append adds a Batch, LogHeader or Consensus to the chunk.
+func (e *LogEncoder) Append(message Message) {
+	e.encoder.coder.isStored = true
+	e.encoder.Append(message)
+}
+
+// Finish returns the chunk, which must have a message, in memory of its own.
+func (e *LogEncoder) Finish() []byte {
+	data := e.encoder.Finish(0)
+	data[0] = FormatVersion
+	return data
+}
+
 // Decoder parses frames.
 type Decoder struct {
 	coder coder
@@ -137,17 +162,20 @@ type Decoder struct {
 }
 
 // DecodeFrame parses data, which the messages alias and which must never be modified
-// afterwards. The Frame is valid until the next call; its messages stay valid.
+// afterwards. The Frame is valid until the next call; its messages stay valid. It omits
+// messages of unknown kinds, and so may have none.
 func (d *Decoder) DecodeFrame(data []byte, layout topology.Layout) (*Frame, error) {
 	c, frame := &d.coder, &d.frame
-	if err := c.startDecoding(data, layout, FormatVersion); err != nil {
+	if err := c.startDecoding(data, layout, ProtocolVersion); err != nil {
 		return nil, err
 	}
 	clear(frame.Messages)
 	frame.Messages = frame.Messages[:0]
 	for codec.Fixed64(&c.Coder, &frame.SendTime); len(c.Data) > 0; {
-		frame.Messages = append(frame.Messages, nil)
-		c.codeMessage(&frame.Messages[len(frame.Messages)-1])
+		var message Message
+		if c.codeMessage(&message); message != nil || c.HasFailed() {
+			frame.Messages = append(frame.Messages, message)
+		}
 	}
 	c.memory.finishFrame(len(data))
 	if err := c.Finish(); err != nil {
@@ -172,16 +200,28 @@ func (c *coder) startDecoding(data []byte, layout topology.Layout, version byte)
 	return nil
 }
 
+// codeMessage decodes a message of an unknown kind, or a Forward of one, as nil.
 func (c *coder) codeMessage(message *Message) {
 	if !c.IsDecoding() {
 		c.Data = append(c.Data, byte((*message).getKind()))
-	} else if kind := c.readKind(); kind == 0 || int(kind) >= len(messageFactories) {
+	} else if kind := c.readKind(); int(kind) < len(messageFactories) && messageFactories[kind] != nil {
+		*message = c.memory.newMessage(kind)
+	} else if c.isStored {
 		c.Fail(fmt.Errorf("unknown kind %d", kind))
 		return
-	} else {
-		*message = c.memory.newMessage(kind)
 	}
-	(*message).code(c)
+	if c.isStored {
+		(*message).code(c)
+		return
+	}
+	section := c.StartSection()
+	if *message != nil {
+		(*message).code(c)
+	}
+	c.EndSection(section)
+	if forward, ok := (*message).(*Forward); ok && forward.Message == nil {
+		*message = nil
+	}
 }
 
 func (c *coder) readKind() messageKind {

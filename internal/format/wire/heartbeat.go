@@ -44,6 +44,17 @@ type Progress struct {
 	Durable   state.Slot // Resolved in what the store would recover.
 }
 
+// Stage is the position of a replica in its life cycle. Until it is Active, the other nodes treat
+// it as absent.
+type Stage uint8
+
+// The stages. A replica that starts passes through Joining and CatchingUp.
+const (
+	Active     Stage = iota // It votes, reports, coordinates and counts in estimates.
+	Joining                 // Its connections warm up and its clock settles.
+	CatchingUp              // It applies a snapshot or its peers' records.
+)
+
 // Health is one node's opinion of another.
 type Health uint8
 
@@ -95,6 +106,7 @@ type Heartbeat struct {
 	// the sender's group by region, and Groups has only that group.
 	Health []Health
 	Groups []GroupStatus
+	Stage  Stage
 }
 
 func (*Heartbeat) getKind() messageKind { return kindHeartbeat }
@@ -126,6 +138,7 @@ func (m *Heartbeat) code(c *coder) {
 		c.codeSlot(&m.Groups[i].LowSpaceSlot)
 		codec.Varint(&c.Coder, &m.Groups[i].Lag)
 	}
+	codec.Uvarint(&c.Coder, &m.Stage)
 }
 
 // PartitionDelay is the age of the oldest attempt in a partition's queue.

@@ -16,16 +16,16 @@ const legacyFormatVersion = 1
 
 // DecodeLogChunk parses a chunk of the vote log of group, in either format.
 func DecodeLogChunk(data []byte, layout topology.Layout, group int) (*Frame, error) {
-	if len(data) == 0 || data[0] != legacyFormatVersion {
-		return DecodeFrame(data, layout)
+	c, frame, version := &coder{isStored: true}, new(Frame), byte(FormatVersion)
+	if len(data) > 0 && data[0] == legacyFormatVersion {
+		version = legacyFormatVersion
 	}
-	c, frame := new(coder), new(Frame)
-	if err := c.startDecoding(data, layout, legacyFormatVersion); err != nil {
+	if err := c.startDecoding(data, layout, version); err != nil {
 		return nil, err
 	}
 	for codec.Fixed64(&c.Coder, &frame.SendTime); len(c.Data) > 0; {
 		var message Message
-		if messageKind(c.Data[0]) == kindBatch {
+		if version == legacyFormatVersion && messageKind(c.Data[0]) == kindBatch {
 			c.Data = c.Data[1:]
 			ref, program, _ := c.readLegacyAttempt(group)
 			message = &Batch{Ref: ref, Legacy: true, Count: 1, Data: AppendAttempt(nil, 0, program)}

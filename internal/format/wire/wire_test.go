@@ -84,7 +84,7 @@ func listMessages() []wire.Message {
 			Progress: wire.Progress{Awaited: 5, Delivered: 4, Applied: 3, Resolved: 2, Durable: 1},
 			Lag:      1, HearsReceiver: true, HasDelay: true, Delay: -6, Jitter: 7, RoundTrips: [5]time.Duration{1, 2, 3}, CloseDelay: 8,
 			Evaluator: wire.EvaluatorChoice{Epoch: 9, Group: 1}, Health: []wire.Health{wire.Slow, wire.Silent},
-			Groups: []wire.GroupStatus{{MajorityDurable: 1}, {Frontier: 2, Lag: 3}},
+			Groups: []wire.GroupStatus{{MajorityDurable: 1}, {Frontier: 2, Lag: 3}}, Stage: wire.CatchingUp,
 		},
 		&wire.RecordRequest{After: 4, Through: 6, MaxBytes: 5}, &wire.Records{After: 4, Compacted: true},
 		&wire.Records{After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: encodeRecord(newRecordEntries())}}},
@@ -96,13 +96,21 @@ func listMessages() []wire.Message {
 
 var encodeFrame = protocoltest.EncodeFrame
 
+func encodeLogChunk(messages ...wire.Message) []byte {
+	var encoder wire.LogEncoder
+	for _, message := range messages {
+		encoder.Append(message)
+	}
+	return encoder.Finish()
+}
+
 func TestEveryKindIsListed(t *testing.T) {
 	listed := map[byte]bool{}
 	for _, message := range listMessages() {
 		listed[encodeFrame(0, message)[headerBytes]] = true
 	}
 	for kind := range byte(0x80) {
-		_, err := wire.DecodeFrame(append(encodeFrame(0, &wire.ResendRequest{})[:headerBytes], kind), layout)
+		_, err := wire.DecodeLogChunk(append(encodeLogChunk(&wire.LogHeader{})[:headerBytes], kind), layout, 0)
 		require.Equal(t, !listed[kind], strings.Contains(err.Error(), fmt.Sprintf("unknown kind %d", kind)), "kind %d: %v", kind, err)
 	}
 }
@@ -162,14 +170,12 @@ func TestValuesOutsideTheLayoutAreRejected(t *testing.T) {
 	}
 }
 
-func TestOtherFormatVersionOrKindIsNamed(t *testing.T) {
+func TestOtherFormatVersionIsNamed(t *testing.T) {
 	data := encodeFrame(0, &wire.ResendRequest{})
-	_, err := wire.DecodeFrame(append(slices.Clone(data), 200), layout)
-	require.ErrorContains(t, err, "message 2: unknown kind 200")
 	data[0]++
+	_, err := wire.DecodeFrame(data, layout)
+	require.ErrorContains(t, err, fmt.Sprintf("format version is %d, expected %d", data[0], wire.ProtocolVersion))
 	expected := fmt.Sprintf("format version is %d, expected %d", data[0], wire.FormatVersion)
-	_, err = wire.DecodeFrame(data, layout)
-	require.ErrorContains(t, err, expected)
 	_, err = wire.DecodeRecord(nil, data, layout, 0)
 	require.ErrorContains(t, err, expected)
 	_, err = wire.DecodeLogChunk(data, layout, 0)
@@ -179,7 +185,7 @@ func TestOtherFormatVersionOrKindIsNamed(t *testing.T) {
 // The disk holds these encodings, so they change only with FormatVersion.
 func TestLogEncodingIsStable(t *testing.T) {
 	require.Equal(t, "0200000000000000000180d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e000103808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
-		hex.EncodeToString(encodeFrame(0, protocoltest.NewBatch(layout, 0, ref, newPlan(1)), &wire.LogHeader{Generation: generation, Complete: true}, newConsensus())))
+		hex.EncodeToString(encodeLogChunk(protocoltest.NewBatch(layout, 0, ref, newPlan(1)), &wire.LogHeader{Generation: generation, Complete: true}, newConsensus())))
 	require.Equal(t, "020100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000",
 		hex.EncodeToString(encodeRecord(newRecordEntries()[:1])))
 }
@@ -240,9 +246,9 @@ func FuzzDecodeLogChunk(f *testing.F) {
 		if err != nil || len(frame.Messages) == 0 {
 			return
 		}
-		decoded, err := wire.DecodeLogChunk(encodeFrame(frame.SendTime, frame.Messages...), layout, 1)
+		decoded, err := wire.DecodeLogChunk(encodeLogChunk(frame.Messages...), layout, 1)
 		require.NoError(t, err)
-		require.Equal(t, frame, decoded)
+		require.Equal(t, frame.Messages, decoded.Messages)
 	})
 }
 

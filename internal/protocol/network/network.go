@@ -89,12 +89,12 @@ func (n *Network) Flush() {
 
 func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 	frame, err := n.decoder.DecodeFrame(received.Data, n.context.Layout)
-	if err != nil || len(frame.Messages) == 0 {
+	if err != nil {
 		n.context.Counters[protocol.MalformedFrames]++
 		return
 	}
 	n.monitor.ObserveFrame(from, frame.SendTime, received)
-	size := int32(1 + len(received.Data)/len(frame.Messages))
+	size := int32(1 + len(received.Data)/max(len(frame.Messages), 1))
 	for _, message := range frame.Messages {
 		switch message := message.(type) {
 		case *wire.Heartbeat:

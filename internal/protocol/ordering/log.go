@@ -16,7 +16,7 @@ const maxUnloggedDecisions = 4096
 // voteLog assembles the next chunk of the log. Ballots are cast only while no
 // write is outstanding, so a stalled disk makes a replica a learner.
 type voteLog struct {
-	encoder   wire.Encoder
+	encoder   wire.LogEncoder
 	ballots   []wire.Ballot // Cast for the next or the outstanding write.
 	decisions []wire.Ballot
 
@@ -68,7 +68,7 @@ func (r *Replica) writeLog() {
 			write.MaxSlot = max(write.MaxSlot, ballots[i].Last)
 		}
 	}
-	write.Data, log.decisions = log.encoder.Finish(0), log.decisions[:0]
+	write.Data, log.decisions = log.encoder.Finish(), log.decisions[:0]
 	log.written, log.outstanding, log.writtenAt = header, true, r.context.Now
 	r.context.Post(protocol.RoleDriver, write)
 }

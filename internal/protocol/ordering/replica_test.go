@@ -407,9 +407,9 @@ func TestLateBatchIsReportedToItsCoordinatorAndToExecution(t *testing.T) {
 
 func TestInvalidLogChunkIsNamed(t *testing.T) {
 	g := startGroup(t, 1)
-	var encoder wire.Encoder
+	var encoder wire.LogEncoder
 	encoder.Append(&wire.ResendRequest{})
-	for _, invalid := range [][]byte{nil, encoder.Finish(0), g.members[0].chunks[0][:10]} {
+	for _, invalid := range [][]byte{nil, encoder.Finish(), g.members[0].chunks[0][:10]} {
 		_, err := ordering.NewReplica(g.members[0].context, g.random, [][]byte{g.members[0].chunks[0], invalid}, startSlot, false)
 		require.ErrorContains(t, err, "vote log chunk 1")
 	}

@@ -5,9 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"syscall"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -44,7 +47,9 @@ func (t *Transport) dialPeer(ctx context.Context, peer *peer, kind connectionKin
 			return err
 		}
 		reply, err := t.receiveHello(ctx, socket)
-		if err != nil {
+		if errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
+			return fmt.Errorf("no reply, as from a release whose peer protocol version is not %d; the peer's log has the reason: %w", wire.ProtocolVersion, err)
+		} else if err != nil {
 			return err
 		}
 		if reply.from != peer.id {

@@ -7,17 +7,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// A hello is the magic, the format version (2 bytes, little endian) and a frame
-// with the payload: kind (1) | from (2) | to (2) | process ID (8) | identity. The version is that of
-// the frames, so nodes that cannot decode each other's never connect.
+// A hello is the magic, wire.ProtocolVersion (2 bytes, little endian) and a frame whose payload is
+// a codec.Section. Nodes that cannot decode each other's frames thus never connect.
 const (
-	helloMagic      = "FSTP"
-	formatVersion   = wire.FormatVersion
-	helloFixedBytes = 13
+	helloMagic    = "FSTP"
+	maxHelloBytes = 2 * MaxIdentityBytes
 )
 
 // connectionKind is the purpose of a connection.
@@ -40,15 +39,24 @@ type hello struct {
 	processID uint64 // Random, and equal for all connections of a Transport.
 }
 
+func (h *hello) code(c *codec.Coder) {
+	section := c.StartSection()
+	codec.Uvarint(c, &h.kind)
+	codec.Uvarint(c, &h.from)
+	codec.Uvarint(c, &h.to)
+	codec.Bytes(c, &h.identity)
+	codec.Fixed64(c, &h.processID)
+	c.EndSection(section)
+}
+
 func (h hello) encodePayload() []byte {
-	payload := binary.LittleEndian.AppendUint16([]byte{byte(h.kind)}, uint16(h.from))
-	payload = binary.LittleEndian.AppendUint16(payload, uint16(h.to))
-	payload = binary.LittleEndian.AppendUint64(payload, h.processID)
-	body := newFrame(append(payload, h.identity...))
+	encoder := codec.NewEncoder(nil)
+	h.code(&encoder)
+	body := newFrame(encoder.Data)
 	body.sentAt = h.sentAt
 	var header [headerBytes]byte
 	body.encodeHeader(&header)
-	return slices.Concat(binary.LittleEndian.AppendUint16([]byte(helloMagic), formatVersion), header[:], body.payload)
+	return slices.Concat(binary.LittleEndian.AppendUint16([]byte(helloMagic), wire.ProtocolVersion), header[:], body.payload)
 }
 
 func readHello(source io.Reader) (hello, error) {
@@ -59,23 +67,18 @@ func readHello(source io.Reader) (hello, error) {
 	if magic := string(preamble[:len(helloMagic)]); magic != helloMagic {
 		return hello{}, fmt.Errorf("magic is %q, expected %q: the other end is no node or differs in its use of TLS", magic, helloMagic)
 	}
-	if version := binary.LittleEndian.Uint16(preamble[len(helloMagic):]); version != formatVersion {
-		return hello{}, fmt.Errorf("format version is %d, expected %d", version, formatVersion)
+	if version := binary.LittleEndian.Uint16(preamble[len(helloMagic):]); version != wire.ProtocolVersion {
+		return hello{}, fmt.Errorf("peer protocol version is %d, expected %d: the other end runs an incompatible release; "+
+			"follow the upgrade steps in CHANGELOG.md", version, wire.ProtocolVersion)
 	}
-	reader := frameReader{source: source, maxPayloadBytes: helloFixedBytes + MaxIdentityBytes}
+	reader := frameReader{source: source, maxPayloadBytes: maxHelloBytes}
 	body, err := reader.readFrame()
 	if err != nil {
 		return hello{}, err
 	}
-	if len(body.payload) < helloFixedBytes || connectionKind(body.payload[0]) > kindRejected {
+	received, decoder := hello{sentAt: body.sentAt}, codec.NewDecoder(body.payload)
+	if received.code(&decoder); decoder.Finish() != nil || received.kind > kindRejected {
 		return hello{}, fmt.Errorf("%w: hello is truncated or has an unknown kind", errCorruptFrame)
 	}
-	return hello{
-		kind:      connectionKind(body.payload[0]),
-		from:      topology.NodeID(binary.LittleEndian.Uint16(body.payload[1:])),
-		to:        topology.NodeID(binary.LittleEndian.Uint16(body.payload[3:])),
-		processID: binary.LittleEndian.Uint64(body.payload[5:]),
-		sentAt:    body.sentAt,
-		identity:  body.payload[helloFixedBytes:],
-	}, nil
+	return received, nil
 }

@@ -181,16 +181,21 @@ func TestBackupOfFormatVersion1Restores(t *testing.T) {
 	requireBalancesMatchReceipts(t, history.Calls, rows)
 }
 
-// A node of format 1 makes the same test of the version, so neither accepts the other.
-func TestPeerOfFormatVersion1IsRefusedInTheHandshake(t *testing.T) {
-	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 1})
-	connection, err := net.Dial("tcp", cluster.GetConfig().Nodes[0].PeerAddress)
-	require.NoError(t, err)
-	defer func() { require.NoError(t, connection.Close()) }()
-	_, err = connection.Write([]byte("FSTP\x01\x00"))
-	require.NoError(t, err)
-	reply, err := io.ReadAll(connection)
-	require.NoError(t, err)
-	require.Empty(t, reply)
-	cluster.WaitUntil("the warning", func() bool { return strings.Contains(cluster.ReadLog(0), "format version is 1, expected 2") })
+// Both earlier releases make the same test of the version, so neither end accepts the other.
+func TestPeerOfAnEarlierProtocolVersionIsRefusedInTheHandshake(t *testing.T) {
+	for _, version := range []byte{1, 2} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 1})
+			connection, err := net.Dial("tcp", cluster.GetConfig().Nodes[0].PeerAddress)
+			require.NoError(t, err)
+			defer func() { require.NoError(t, connection.Close()) }()
+			_, err = connection.Write(append([]byte("FSTP"), version, 0))
+			require.NoError(t, err)
+			reply, err := io.ReadAll(connection)
+			require.NoError(t, err)
+			require.Empty(t, reply)
+			expected := fmt.Sprintf("peer protocol version is %d, expected 3", version)
+			cluster.WaitUntil("the warning", func() bool { return strings.Contains(cluster.ReadLog(0), expected) })
+		})
+	}
 }
