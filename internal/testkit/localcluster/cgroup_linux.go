@@ -11,12 +11,16 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-const cgroupRoot = "/sys/fs/cgroup"
+const (
+	cgroupRoot = "/sys/fs/cgroup"
+	leafName   = "forestamp-parent"
+)
 
 // cgroupParent is this process's own memory cgroup, so its limits also bound the children.
 type cgroupParent struct {
-	directory string
-	limitFile string
+	directory    string
+	limitFile    string
+	ownDirectory string // Holds this process.
 }
 
 var getCgroupParent = sync.OnceValues(func() (cgroupParent, error) {
@@ -30,13 +34,14 @@ var getCgroupParent = sync.OnceValues(func() (cgroupParent, error) {
 	}
 	for _, cgroup := range cgroups {
 		if slices.Contains(cgroup.Controllers, "memory") {
-			return cgroupParent{filepath.Join(cgroupRoot, "memory", cgroup.Path), "memory.limit_in_bytes"}, nil
+			directory := filepath.Join(cgroupRoot, "memory", cgroup.Path)
+			return cgroupParent{directory, "memory.limit_in_bytes", directory}, nil
 		}
 	}
 	for _, cgroup := range cgroups {
 		if cgroup.HierarchyID == 0 {
 			directory := filepath.Join(cgroupRoot, cgroup.Path)
-			return cgroupParent{directory, "memory.max"}, enableMemoryController(directory)
+			return cgroupParent{directory, "memory.max", filepath.Join(directory, leafName)}, enableMemoryController(directory)
 		}
 	}
 	return cgroupParent{}, errors.New("this process is in no memory cgroup")
@@ -45,11 +50,11 @@ var getCgroupParent = sync.OnceValues(func() (cgroupParent, error) {
 // enableMemoryController prepares a version 2 cgroup for limited children. It
 // may then hold no process itself, so this process moves to a child without a limit.
 func enableMemoryController(directory string) error {
-	leaf := filepath.Join(directory, "forestamp-parent")
+	leaf := filepath.Join(directory, leafName)
 	if err := os.MkdirAll(leaf, 0o755); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(leaf, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0); err != nil {
+	if err := moveOwnProcess(leaf); err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(directory, "cgroup.subtree_control"), []byte("+memory"), 0)
@@ -69,4 +74,18 @@ func createMemoryCgroup(name string, limitBytes int64) (string, error) {
 		return "", errors.Join(err, os.Remove(directory))
 	}
 	return directory, nil
+}
+
+// LimitOwnMemory limits what this process allocates from now on, its page cache included.
+func LimitOwnMemory(limitBytes int64) (removeLimit func() error, err error) {
+	directory, err := createMemoryCgroup("self", limitBytes)
+	if err != nil {
+		return nil, err
+	}
+	parent, _ := getCgroupParent()
+	return func() error { return errors.Join(moveOwnProcess(parent.ownDirectory), os.Remove(directory)) }, moveOwnProcess(directory)
+}
+
+func moveOwnProcess(directory string) error {
+	return os.WriteFile(filepath.Join(directory, "cgroup.procs"), []byte(strconv.Itoa(os.Getpid())), 0)
 }
