@@ -9,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/tools/importer"
+	"github.com/forestamp/forestamp/internal/tools/progress"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -30,9 +31,9 @@ of each group, preferably in the region of --endpoint.`,
 		if cluster.TLS, err = connect.loadTLSConfig(); err != nil {
 			return err
 		}
-		bar := newByteProgress(command, "copying", -1)
-		manifest, err := cluster.Create(command.Context(), arguments[0], bar)
-		_ = bar.Finish() // It only erases the bar.
+		meter := progress.Start(command.ErrOrStderr(), "copying", 0)
+		manifest, err := cluster.Create(command.Context(), arguments[0], meter)
+		meter.Stop()
 		if err != nil {
 			return err
 		}
@@ -79,9 +80,9 @@ IDs from before the restore, so that no retry applies twice.`,
 			return err
 		}
 		_, byteCount := manifest.GetTotals()
-		bar := newByteProgress(command, "verifying", byteCount)
-		err = manifest.Verify(directory, bar)
-		_ = bar.Finish() // It only erases the bar.
+		meter := progress.Start(command.ErrOrStderr(), "verifying", byteCount)
+		err = manifest.Verify(directory, meter)
+		meter.Stop()
 		if err != nil {
 			return err
 		}
@@ -130,13 +131,14 @@ func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, m
 			"is EXPIRED; IDs from the Go client and the server are valid.\n", lead)
 	}
 	_, byteCount := manifest.GetTotals()
-	bar := newByteProgress(command, "restoring", byteCount)
-	reader, err := manifest.OpenReader(directory, bar)
+	meter := progress.Start(command.ErrOrStderr(), "restoring", byteCount)
+	defer meter.Stop()
+	reader, err := manifest.OpenReader(directory, meter)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	if err := flags.loadRecords(command, status, reader, checkpoint, bar, restore.GetMetadata()); err != nil {
+	if err := flags.loadRecords(command, status, reader, checkpoint, meter, restore.GetMetadata()); err != nil {
 		return err
 	}
 	if err := restore.Finish(command.Context()); err != nil {

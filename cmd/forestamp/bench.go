@@ -31,6 +31,7 @@ type benchFlags struct {
 	dataDirectory                   string
 	profile                         bench.ProfileOptions
 	useTLS, skipVerification        bool
+	reusesData                      bool
 	historyBufferMiB                uint32
 
 	*connectFlags
@@ -70,6 +71,7 @@ stay in the cluster. docs/benchmarks.md describes both modes and the file format
 	flags.StringSliceVar(&f.profile.Servers, "profile-servers", nil, "`names` of the servers to profile, or \"all\" (default: three)")
 	flags.Uint32Var(&f.historyBufferMiB, "history-buffer-mib", history.DefaultBufferBytes>>20, "memory for the key accesses of the history check; more needs fewer passes")
 	flags.BoolVar(&f.skipVerification, "no-verify", false, "end with the load, to measure sooner; the invariants are then not verified and the exit code is 1")
+	flags.BoolVar(&f.reusesData, "reuse-data", false, "with --generator 0/N or --data-directory: load the data only once, and start each later run where the last one ended")
 	flags.BoolVar(&f.useTLS, "tls", false, "start the cluster with mutual TLS")
 	flags.StringVar(&f.generator, "generator", "", "drive an existing cluster as generator `INDEX/COUNT`, counted from 0")
 	flags.IntVar(&f.region, "region", 0, "`index` of this generator's region")
@@ -109,10 +111,13 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 				return fmt.Errorf("--%s applies only to an existing cluster; add --generator 0/1 to drive one", name)
 			}
 		}
-		launcher := &emulated.Launcher{Scenario: description, DataDirectory: f.dataDirectory, Profile: f.profile, TLS: f.useTLS, Progress: progress}
+		if f.reusesData && f.dataDirectory == "" {
+			return errors.New("--reuse-data needs --data-directory or --generator")
+		}
+		launcher := &emulated.Launcher{ReusesData: f.reusesData, Scenario: description, DataDirectory: f.dataDirectory, Profile: f.profile, TLS: f.useTLS, Progress: progress}
 		result, err = bench.RunLocal(command.Context(), description, bench.LocalOptions{
 			StartCluster: launcher.StartCluster, HistoryPath: f.historyPath, HistoryBufferBytes: int64(f.historyBufferMiB) << 20,
-			SkipVerification: f.skipVerification, Progress: progress,
+			SkipVerification: f.skipVerification, ReusesData: f.reusesData, Progress: progress,
 		})
 	}
 	if result == nil {
@@ -175,7 +180,7 @@ func (f *benchFlags) driveExistingCluster(ctx context.Context, description *scen
 	options := distributed.Options{
 		Share: share, Region: f.region, Directory: f.dataDirectory, Progress: progress, CollectorAddress: f.collectorAddress,
 		Layout: description.GetLayout(), HistoryPath: f.historyPath, HistoryDuration: f.historyDuration, LostTimeout: distributed.DefaultLostTimeout,
-		Profile: f.profile, CompareReplicas: f.compareReplicas, SkipVerification: f.skipVerification, HistoryBufferBytes: int64(f.historyBufferMiB) << 20,
+		Profile: f.profile, CompareReplicas: f.compareReplicas, SkipVerification: f.skipVerification, ReusesData: f.reusesData, HistoryBufferBytes: int64(f.historyBufferMiB) << 20,
 		SaveReport: func(preliminary *report.Report) { _ = f.saveReport(preliminary) }, // The final report repeats any error.
 	}
 	if err := f.setEndpoints(&options); err != nil {

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/internal/tools/importer"
+	"github.com/forestamp/forestamp/internal/tools/progress"
 )
 
 func newImportCommand() *cobra.Command {
@@ -27,7 +28,7 @@ atomic. After a bad line or an interruption, the same command resumes it.`,
 	}
 	flags := addLoadFlags(command, "FILE.checkpoint; none for a pipe")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		input, size := command.InOrStdin(), int64(-1)
+		input, size := command.InOrStdin(), int64(0)
 		if path := arguments[0]; path != "-" {
 			file, err := os.Open(path)
 			if err != nil {
@@ -44,8 +45,9 @@ atomic. After a bad line or an interruption, the same command resumes it.`,
 		if err != nil {
 			return err
 		}
-		bar := newByteProgress(command, "importing", size)
-		if err := flags.loadRecords(command, cluster, importer.NewJSONLines(io.TeeReader(input, bar)), checkpoint, bar, nil); err != nil {
+		meter := progress.Start(command.ErrOrStderr(), "importing", size)
+		defer meter.Stop()
+		if err := flags.loadRecords(command, cluster, importer.NewJSONLines(io.TeeReader(input, meter)), checkpoint, meter, nil); err != nil {
 			return err
 		}
 		return checkpoint.RemoveFile()

@@ -39,7 +39,7 @@ const (
 	// RouteLazy waits some milliseconds for another frame. Between the roles of a node,
 	// it waits for the receiver's next step.
 	RouteLazy
-	// RouteBulk is for catch-up data within a group, which must not delay other frames.
+	// RouteBulk is for catch-up data and bulk batches, which must not delay other frames.
 	RouteBulk
 	// RouteBroadcast reaches every replica of the group of Envelope.Peer.
 	RouteBroadcast
@@ -66,7 +66,7 @@ func GetHandler(message wire.Message) Role {
 	switch message := message.(type) {
 	case *wire.Batch, *wire.Consensus, *wire.Announcement, *wire.State, *wire.ResendRequest, *wire.BodyRequest:
 		return RoleOrdering
-	case *wire.Results, *wire.LateNotice:
+	case *wire.Results, *wire.LateNotice, *wire.BulkAck:
 		return RoleCoordinator
 	case *wire.Dependencies:
 		return RoleEvaluator

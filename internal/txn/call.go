@@ -2,8 +2,12 @@ package txn
 
 import "time"
 
-// RestoreIDHeader is the gRPC metadata key that sets Call.RestoreID for all calls of an RPC.
-const RestoreIDHeader = "forestamp-restore-id"
+// The gRPC metadata that applies to all calls of an RPC.
+const (
+	RestoreIDHeader = "forestamp-restore-id" // Sets Call.RestoreID.
+	PriorityHeader  = "forestamp-priority"   // With the value BulkPriority, sets Call.IsBulk.
+	BulkPriority    = "bulk"
+)
 
 // Call is one submission of a request to a coordinator.
 type Call struct {
@@ -18,6 +22,9 @@ type Call struct {
 	Hedge bool
 	// Timeout bounds the time until the Reply; 0 selects a default.
 	Timeout time.Duration
+	// IsBulk trades latency for throughput: a write to one group then waits for capacity that
+	// other calls leave, and travels apart from them.
+	IsBulk bool
 	// RestoreID names the restore that the call belongs to, and is empty for a client's call.
 	RestoreID string
 }

@@ -61,6 +61,8 @@ type Batch struct {
 	// Legacy marks one attempt from a vote log of format 1, whose write version
 	// depends on all other attempts of its slot.
 	Legacy bool
+	// IsBulk marks the batch of a load. It travels apart from other frames, and gets a BulkAck.
+	IsBulk bool
 	Count  int
 	Data   []byte // Count results of AppendAttempt, by ascending index.
 }
@@ -116,7 +118,7 @@ func (m *Batch) code(c *coder) {
 	m.Ref.code(c)
 	c.Require(m.ID != 0, "batch ID is 0")
 	codec.Uvarint(&c.Coder, &m.ResultRegions)
-	codec.Bool(&c.Coder, &m.Legacy)
+	m.codeFlags(c)
 	codec.Uvarint(&c.Coder, &m.Count)
 	codec.Bytes(&c.Coder, &m.Data)
 }

@@ -75,6 +75,7 @@ const (
 	kindCongestion
 	kindForward
 	kindAnnouncement
+	kindBulkAck
 )
 
 var messageFactories = [...]func() Message{
@@ -96,6 +97,7 @@ var messageFactories = [...]func() Message{
 	kindCongestion:    func() Message { return new(Congestion) },
 	kindForward:       func() Message { return new(Forward) },
 	kindAnnouncement:  func() Message { return new(Announcement) },
+	kindBulkAck:       func() Message { return new(BulkAck) },
 }
 
 // Encoder builds frames in a buffer that it reuses.

@@ -65,6 +65,7 @@ type callState struct {
 	// lead is how far a participant's closed slots were found to be ahead of this node's clock.
 	lead                time.Duration
 	hedge, queued, done bool
+	isBulk              bool
 }
 
 // attempt is the position of a call in a batch.
@@ -87,6 +88,7 @@ type Coordinator struct {
 
 	batches   []*batch // By ascending ID, including some that are finished.
 	stamper   stamper
+	bulkFlows []*bulkFlow
 	recovery  recovery
 	admission admission
 	standby   standby
@@ -131,6 +133,8 @@ func (c *Coordinator) HandleInput(input *protocol.Envelope) {
 		c.handleResults(input.Peer, body)
 	case *wire.LateNotice:
 		c.handleLateNotice(input.Peer, body)
+	case *wire.BulkAck:
+		c.handleBulkAck(input.Peer, body)
 	}
 }
 
@@ -139,6 +143,7 @@ func (c *Coordinator) Flush() {
 	c.adjustWindows()
 	c.pollBatches()
 	c.stampCalls()
+	c.pollBulkFlows()
 	c.standby.expireCopies(c.context.Now)
 	if len(c.answers.Replies)+len(c.answers.Stamps) > 0 {
 		clear(c.emitted.Replies)
@@ -160,6 +165,9 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 		shape: shape, responseCost: c.admission.responseSizes.estimateCost(shape),
 		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan),
 		submittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
+	}
+	if submitted.IsBulk && !pending.plan.ReadOnly && len(pending.plan.Groups) == 1 {
+		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
 	}
 	if err := c.admitCall(pending, submitted.Hedge); err != nil {
 		c.answers.Replies = append(c.answers.Replies, txn.Reply{Token: submitted.Token, Err: err})

@@ -67,6 +67,8 @@ func (c *Coordinator) enqueueCall(pending *call) {
 	s := &c.stamper
 	switch {
 	case pending.queued:
+	case pending.isBulk:
+		c.enqueueBulkCall(pending)
 	case pending.attemptCount > 0:
 		s.repeated = append(s.repeated, pending)
 	default:
@@ -197,7 +199,11 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 	for group := range s.shares {
 		if built := &s.shares[group]; built.count > 0 {
 			message := &wire.Batch{Ref: b.Ref, ResultRegions: b.resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
-			context.Broadcast(group, message)
+			if message.IsBulk = calls[0].isBulk; message.IsBulk {
+				c.sendBulkBatch(group, message)
+			} else {
+				context.Broadcast(group, message)
+			}
 			built.count = 0
 		}
 	}

@@ -33,6 +33,9 @@ func (r *Replica) getMaxHeldSize() int { return r.context.GetQueueBytes(protocol
 // handleBatch holds a batch until its slot is decided.
 func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 	c := r.context
+	if batch.IsBulk && from == batch.ID.GetCoordinator() {
+		c.Send(from, protocol.RoutePaced, &wire.BulkAck{Ref: batch.Ref, LoadPercent: r.getBulkLoadPercent()})
+	}
 	isSettled := batch.Slot <= r.getSettledSlot()
 	if r.bodies.findBatch(batch.Ref) != nil || !isSettled && !r.hasRoom(batch) {
 		return
@@ -44,6 +47,7 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 	if len(r.arrivals.keys) == 0 {
 		r.arrivals.firstKeyAt = c.Now
 	}
+	earlierKeyCount := len(r.arrivals.keys)
 	collectKeys := func(program *txn.Program) {
 		if isSettled || program.ReadOnly && batch.ResultRegions>>c.Region&1 == 0 {
 			return
@@ -60,13 +64,14 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 	}
 	if !isSettled {
 		r.bodies.addBatch(r.bodies.getOrCreateSet(batch.Slot), batch, false)
+		r.bulk.recordBatch(c, batch, len(r.arrivals.keys)-earlierKeyCount)
 	}
 	if batch.Slot <= r.delivered {
 		c.Post(protocol.RoleExecution, protocol.UnlistedBatch{Batch: batch})
 	}
 	if batch.Slot <= r.closed {
 		c.Counters[protocol.LateBatches]++
-		if r.changed = true; from == batch.ID.GetCoordinator() {
+		if r.changed = true; from == batch.ID.GetCoordinator() && !batch.IsBulk {
 			lateness := c.ClusterTime - c.View.CloseDelay - batch.Slot.GetEndTime()
 			c.Send(from, protocol.RoutePaced, &wire.LateNotice{Ref: batch.Ref, Lateness: lateness, Closed: r.closed})
 		}

@@ -84,6 +84,9 @@ func (r *Replica) pushBodies(vote *wire.Ballot) {
 	for _, set := range r.bodies.getRange(max(vote.First, oldest+1)-1, vote.Last) {
 		for _, id := range subtractIDs(set.ids, vote.IDs) {
 			batch := set.findBody(id).batch
+			if batch.IsBulk {
+				continue
+			}
 			if !r.repair.pushBudget.Take(r.context.Now, len(batch.Data), pushBytesPerSecond, pushBurstBytes) {
 				return
 			}
@@ -123,7 +126,9 @@ func (r *Replica) requestBodies() {
 // handleBodyRequest sends the requested batches that this replica holds.
 func (r *Replica) handleBodyRequest(peer topology.NodeID, request *wire.BodyRequest) {
 	for _, id := range request.IDs {
-		if batch := r.bodies.findBatch(wire.Ref{Slot: request.Slot, ID: id}); batch != nil {
+		if batch := r.bodies.findBatch(wire.Ref{Slot: request.Slot, ID: id}); batch != nil && batch.IsBulk {
+			r.context.Send(peer, protocol.RouteBulk, batch)
+		} else if batch != nil {
 			r.context.Send(peer, protocol.RoutePaced, batch)
 		}
 	}

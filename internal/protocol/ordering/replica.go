@@ -47,6 +47,7 @@ type Replica struct {
 	recovery   recovery
 	repair     repair
 	durability durability
+	bulk       bulkLoad
 }
 
 // NewReplica returns a replica that resumes after the applied slot from the
@@ -81,6 +82,7 @@ func (r *Replica) HandleInput(input *protocol.Envelope) {
 		r.completeLogWrite()
 	case *protocol.Progress:
 		r.handleProgress(body)
+		r.bulk.recordProgress(r.context, &body.Progress)
 	case wire.Message:
 		if r.context.Layout.GetGroup(input.Peer) == r.context.Group {
 			r.handleGroupMessage(input.Peer, body)

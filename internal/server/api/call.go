@@ -29,10 +29,18 @@ type caller struct {
 	service   *Service
 	ctx       context.Context
 	canWrite  bool
+	isBulk    bool
 	restoreID string
 	// The finished calls go to stream, or to finished if stream is nil.
 	stream   *stream
 	finished chan struct{}
+}
+
+func (c *caller) getMemoryBudget() *memoryBudget {
+	if c.isBulk {
+		return &c.service.bulkMemory
+	}
+	return &c.service.memory
 }
 
 // message is an encoded request or batch of them, which their calls alias.
@@ -97,7 +105,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	} else {
 		byteCount += minOutputCapacity
 	}
-	budget, receivedAt := &c.service.memory, time.Now()
+	budget, receivedAt := c.getMemoryBudget(), time.Now()
 	reserved, ok := budget.reserveInput(c.ctx, budget.calls, byteCount, bufferedBytes)
 	waitTime := time.Since(receivedAt).Truncate(time.Millisecond)
 
@@ -123,7 +131,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		} else if waitTime >= call.timeout { // Nobody awaits its result any more.
 			call.deliverReply(txn.Reply{Err: errNoMemory})
 		} else {
-			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout - waitTime, RestoreID: c.restoreID})
+			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout - waitTime, IsBulk: c.isBulk, RestoreID: c.restoreID})
 		}
 	}
 	c.service.submitCalls(buffer)
@@ -196,7 +204,7 @@ func (c *call) repeatCall() {
 		c.deliverReply(txn.Reply{Err: errNoMemory})
 		return
 	}
-	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond), RestoreID: caller.restoreID}})
+	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond), IsBulk: caller.isBulk, RestoreID: caller.restoreID}})
 }
 
 // releaseCall returns the memory of a finished call whose reply is sent or discarded.

@@ -38,6 +38,14 @@ func newMemoryBudget(byteCount int) memoryBudget {
 	}
 }
 
+// newBulkBudget returns the budget of the bulk RPCs. A load keeps its pools for input full, so
+// no other call may wait for those.
+func (b *memoryBudget) newBulkBudget(byteCount int) memoryBudget {
+	bulk := *b
+	bulk.largeMessages, bulk.calls = newMemoryPool(byteCount*3/8), newMemoryPool(byteCount/8)
+	return bulk
+}
+
 // reserveInput reserves byteCount bytes of pool for an RPC that occupies
 // bufferedBytes while it waits. It fails if too many wait, or when ctx ends.
 func (b *memoryBudget) reserveInput(ctx context.Context, pool *memoryPool, byteCount, bufferedBytes int) (reservation, bool) {

@@ -50,9 +50,10 @@ func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	if err := grpc.SetSendCompressor(ctx, encoding.Identity); err != nil {
 		return nil, err
 	}
+	isBulk := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.PriorityHeader)...) == txn.BulkPriority
 	restoreID := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.RestoreIDHeader)...)
 	return &rpc{
-		caller:     caller{service: s, ctx: ctx, canWrite: canWrite, restoreID: restoreID},
+		caller:     caller{service: s, ctx: ctx, canWrite: canWrite, isBulk: isBulk, restoreID: restoreID},
 		connection: getConnection(ctx), serverStream: serverStream, reader: reader,
 	}, nil
 }
@@ -93,7 +94,7 @@ func (r *rpc) reserveMessage(byteCount int64, extraBytes int) (*sharedReservatio
 	case byteCount <= streamWindowBytes:
 		return nil, nil
 	}
-	budget := &r.service.memory
+	budget := r.getMemoryBudget()
 	reserved, ok := budget.reserveInput(r.ctx, budget.largeMessages, int(byteCount)+extraBytes, streamWindowBytes)
 	if !ok {
 		return nil, errNoMemory

@@ -42,6 +42,7 @@ type Service struct {
 	pb.UnimplementedForestampServer
 	backend          Backend
 	memory           memoryBudget
+	bulkMemory       memoryBudget
 	freeHandlerCount atomic.Int64
 	closeConnection  func(remote net.Addr)
 	transferTimeout  time.Duration
@@ -70,6 +71,7 @@ func NewService(backend Backend, options Options) *Service {
 		transferTimeout: baseTransferTimeout, startedAt: time.Now(),
 	}
 	s.freeHandlerCount.Store(int64(options.MaxHandlerCount))
+	s.bulkMemory = s.memory.newBulkBudget(options.MemoryBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }

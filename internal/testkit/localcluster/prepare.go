@@ -83,6 +83,16 @@ func (c *Cluster) prepareDirectory() (err error) {
 	return os.MkdirAll(c.options.Directory, 0o700)
 }
 
+// RemoveConfiguration deletes the cluster file and the certificates of the stopped cluster in
+// directory, so that Start with SkipInit runs on its data. It reports whether there was one.
+func RemoveConfiguration(directory string) (bool, error) {
+	err := os.Remove(filepath.Join(directory, "cluster.toml"))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return true, errors.Join(err, os.RemoveAll(filepath.Join(directory, "tls")))
+}
+
 func (c *Cluster) writeClusterFile() (err error) {
 	file := config.NewCluster()
 	file.RecordRetentionMiB = 256 // The default is a share of the disk, which these nodes have in common.

@@ -26,6 +26,7 @@ type request struct {
 type call struct {
 	request *request
 	hedge   bool
+	isBulk  bool
 	timeout time.Duration
 	onReply func()
 
@@ -126,7 +127,7 @@ type client struct {
 
 func (c *client) startCall(h *host) {
 	timeout := drawElement(c.scheduler, 0, 0, time.Second, c.drawLogUniform(5*millisecond, time.Second))
-	primary := &call{request: c.request, timeout: timeout}
+	primary := &call{request: c.request, timeout: timeout, isBulk: c.request.ID[15]%16 == 0}
 	abandoned := false
 	abandon := func() {
 		if !abandoned {

@@ -83,7 +83,7 @@ func (p *process) takeCalls() protocol.Envelope {
 	for i, submitted := range p.calls {
 		submitted.process = p
 		p.recorder.recordSubmission(submitted)
-		calls[i] = txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, Timeout: submitted.timeout}
+		calls[i] = txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, IsBulk: submitted.isBulk, Timeout: submitted.timeout}
 	}
 	p.calls = nil
 	return protocol.Envelope{To: protocol.RoleCoordinator, Peer: p.id, Body: calls}

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/tools/bench/bulk"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/importer"
 )
 
 const connectTimeout = 30 * time.Second
@@ -33,8 +33,7 @@ func Connect(ctx context.Context, settings scenario.Client, regions []client.Opt
 		if len(measured.Endpoints) == 0 {
 			continue
 		}
-		unmeasured := measured
-		unmeasured.AttemptTimeout, unmeasured.MaxAttempts, unmeasured.DisableHedging = bulk.AttemptTimeout, 1, true
+		unmeasured := importer.GetClientOptions(measured)
 		measured.AttemptTimeout, measured.MaxAttempts = settings.Timeout.ToDuration(), settings.MaxAttempts
 		// A backoff of 0 would select the client's default.
 		measured.MinBackoff, measured.MaxBackoff = max(settings.BackoffRange[0].ToDuration(), 1), max(settings.BackoffRange[1].ToDuration(), 1)

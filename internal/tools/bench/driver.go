@@ -20,15 +20,18 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/history"
 )
 
-// Driver performs the part of one run that falls to one process. Its methods
-// are called in the order in which they are declared.
+// Driver performs the part of one run that falls to one process. After LoadData and
+// BeginRun, its methods are called in the order in which they are declared.
 type Driver struct {
 	load.Config
 	Session  *bulk.Session
 	Progress *Progress
 	// SkipVerification omits the final read; the invariants are then not verified.
 	SkipVerification bool
+	// ReusesData starts from the state that earlier runs have left, and leaves one for later runs.
+	ReusesData bool
 
+	runCount  uint64 // On the reused data, this one included.
 	generator *load.Generator
 	cpuTime   time.Duration
 }
@@ -39,23 +42,6 @@ type Contribution struct {
 	Ledger     *audit.Ledger
 	Invariants []audit.Invariant
 	CPUTime    time.Duration
-}
-
-// LoadData writes the driver's share of the data and prepares the generator.
-func (d *Driver) LoadData(ctx context.Context) error {
-	keyCount := (len(d.Dataset.InitialBalances) + len(d.Dataset.InitialOwners)) / d.Share.Count
-	d.Progress.Printf("loading %d keys", keyCount)
-	var preparation sync.WaitGroup
-	preparation.Go(func() { d.generator = load.NewGenerator(d.Config) })
-	bar := d.Progress.newBar(int64(keyCount))
-	err := d.Session.LoadData(ctx, d.Dataset, d.Share, func(count int) { _ = bar.Add(count) })
-	_ = bar.Finish()
-	preparation.Wait()
-	if err != nil {
-		return fmt.Errorf("load data: %w", err)
-	}
-	growHeap(d.generator.GetPeakRate())
-	return nil
 }
 
 // GenerateLoad runs the warm-up and the load, whose time 0 is start, and waits
@@ -162,12 +148,18 @@ func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, me
 			ledger.Merge(contribution.Ledger)
 		}
 	}
+	isStateKnown := isShareLost == nil
 	if d.SkipVerification {
 		for _, name := range append(stateInvariants, audit.Serializable, audit.EqualReplicas) {
 			findings.SetNotVerified(name, "skipped on request")
 		}
 	} else {
-		d.checkState(ctx, ledger, isShareLost, findings)
+		isStateKnown = d.checkState(ctx, ledger, isShareLost, findings) && isStateKnown
+	}
+	if d.ReusesData && isStateKnown {
+		if err := d.saveState(ctx, ledger); err != nil {
+			d.Progress.Printf("the next run must read all accounts, because this one could not save its outcome: %v", err)
+		}
 	}
 	measurements.Summary.AddContests(d.Dataset, ledger.ContestedCommits)
 }
@@ -175,18 +167,20 @@ func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, me
 // stateInvariants depend on the final read of the accounts.
 var stateInvariants = []string{audit.MoneyConserved, audit.NonNegative, audit.SingleOwner, audit.AppliedOnce, audit.CommitsPresent}
 
-func (d *Driver) checkState(ctx context.Context, ledger *audit.Ledger, isShareLost func(workload.Item) bool, findings *audit.Findings) {
+// checkState reports whether it has read the whole state.
+func (d *Driver) checkState(ctx context.Context, ledger *audit.Ledger, isShareLost func(workload.Item) bool, findings *audit.Findings) bool {
 	d.Progress.Printf("reading the final state")
 	if len(ledger.UnknownTrades) > 0 || isShareLost != nil {
-		// The final read is many transactions, so no abandoned trade may still be in flight.
-		_ = load.SleepUntil(ctx, time.Now().Add(d.Dataset.Scenario.Client.Timeout.ToDuration()+time.Second))
+		d.waitForAbandonedTrades(ctx)
 	}
 	auditor := audit.Auditor{Session: d.Session, Dataset: d.Dataset, Findings: findings}
 	if err := auditor.CheckState(ctx, ledger, isShareLost); err != nil {
 		for _, name := range stateInvariants {
 			findings.SetNotVerified(name, "the final read of the accounts failed: %v", err)
 		}
+		return false
 	}
+	return true
 }
 
 // AddHistoryResult adds the return values of a history check to measurements.

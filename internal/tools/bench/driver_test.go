@@ -109,11 +109,12 @@ func runOnMemoryStore(t *testing.T, store *memoryStore, configure ...func(*Drive
 		edit(driver)
 	}
 	require.NoError(t, driver.LoadData(t.Context()))
+	require.NoError(t, driver.BeginRun(t.Context()))
 	driver.GenerateLoad(t.Context(), time.Now().Add(-time.Minute))
 	measurements := &report.Measurements{Summary: summary.New(description)}
 	driver.Conclude(t.Context(), []*Contribution{driver.GetContribution()}, measurements)
 	measurements.Findings.Merge(driver.CheckReceipts(t.Context())...)
-	result, err := timeline.Recorder.Check(history.Options{})
+	result, err := timeline.Recorder.Check(history.Options{AllowInitialData: driver.ReusesData})
 	AddHistoryResult(measurements, result, err)
 	return report.New(description, measurements)
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/history"
 )
 
-// Cluster is an empty store that was started on this host for one run.
+// Cluster is a store that was started on this host for one run.
 type Cluster interface {
 	// GetCommitters returns the clients of the load, by region, and those of the
 	// bulk requests, in order of preference.
@@ -50,7 +50,9 @@ type LocalOptions struct {
 	HistoryBufferBytes int64
 	// SkipVerification ends a run with its load. Its report then fails.
 	SkipVerification bool
-	Progress         *Progress
+	// ReusesData is Driver.ReusesData, for a cluster that keeps its data.
+	ReusesData bool
+	Progress   *Progress
 }
 
 // RunLocal runs each repetition of the scenario on a new cluster and returns
@@ -107,9 +109,12 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 			Dataset: <-datasets, Share: workload.Share{Count: 1}, EndpointGroups: cluster.GetEndpointGroups(),
 			Fractions: slices.Repeat([]float64{1}, len(measured)), Committers: measured, Timeline: timeline,
 		},
-		Session: bulk.NewSession(unmeasured, timeline), Progress: options.Progress, SkipVerification: options.SkipVerification,
+		Session: bulk.NewSession(unmeasured, timeline), Progress: options.Progress, SkipVerification: options.SkipVerification, ReusesData: options.ReusesData,
 	}
 	if err := driver.LoadData(ctx); err != nil {
+		return err
+	}
+	if err := driver.BeginRun(ctx); err != nil {
 		return err
 	}
 	if err := cluster.PrepareLoad(ctx); err != nil {
@@ -142,7 +147,7 @@ func runOnce(parent context.Context, description *scenario.Scenario, seed uint64
 				return err
 			}
 		}
-		result, err := timeline.Recorder.Check(history.Options{BufferBytes: options.HistoryBufferBytes})
+		result, err := timeline.Recorder.Check(history.Options{AllowInitialData: options.ReusesData, BufferBytes: options.HistoryBufferBytes})
 		AddHistoryResult(measurements, result, err)
 		options.Progress.Printf("checked the history")
 		return nil

@@ -1,4 +1,5 @@
-// Package importer writes a stream of records to a cluster through the public client.
+// Package importer writes a stream of records to a cluster through the public client. It is
+// the loader of import, restore and the benchmark.
 package importer
 
 import (
@@ -15,17 +16,15 @@ import (
 )
 
 // DefaultConcurrency is the default of Options.Concurrency.
-const DefaultConcurrency = 16
+const DefaultConcurrency = 256
 
 const (
 	// maxBatchBytes ends a batch, which its last record may take past this size.
 	maxBatchBytes    = 256 << 10
-	maxInFlightCount = 1024
+	maxInFlightCount = 2048
 	// maxBatchSpan sends the batch of a group that receives few of the records,
 	// after this many records per group, so that it does not delay the checkpoint.
 	maxBatchSpan       = 16 * txn.MaxOperationCount
-	retryTimeout       = time.Minute
-	retryInterval      = 100 * time.Millisecond
 	checkpointInterval = time.Second
 )
 
@@ -40,16 +39,12 @@ type Source interface {
 	ReadRecord() (Record, error)
 }
 
-// Committer is the part of client.Client that Load uses.
-type Committer interface {
-	Commit(context.Context, *client.Txn) (*client.Result, error)
-}
-
 // Options configures Load.
 type Options struct {
-	Client Committer
-	Layout topology.Layout
-	// Concurrency is the number of transactions in flight per replica group.
+	// Committer retries by itself, like a Session.
+	Committer Committer
+	Layout    topology.Layout
+	// Concurrency bounds the transactions in flight per replica group.
 	Concurrency int
 }
 
@@ -71,6 +66,7 @@ type loader struct {
 	// the same key cannot overtake it.
 	writers       map[string]*batch
 	finished      chan *batch
+	cancelBatches context.CancelFunc
 	inFlightCount int
 	savedAt       time.Time
 	err           error // The first failure of a batch or of the checkpoint.
@@ -78,8 +74,8 @@ type loader struct {
 
 // Load writes the records of source that follow the checkpoint, and returns the
 // number of records up to which all are written. Of two records with the same key
-// the later one prevails. After an error of source, or when ctx ends, Load
-// finishes the records already read and saves the checkpoint.
+// the later one prevails. After an error of source, Load finishes the records already
+// read. It always waits for the transactions in flight and saves the checkpoint.
 func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Options) (int64, error) {
 	options.Concurrency = min(cmp.Or(options.Concurrency, DefaultConcurrency)*options.Layout.GroupCount, maxInFlightCount)
 	if options.Concurrency < 1 {
@@ -93,13 +89,15 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 		open: make([]*batch, options.Layout.GroupCount), unfinished: map[*batch]struct{}{},
 		writers: map[string]*batch{}, finished: make(chan *batch, options.Concurrency),
 	}
+	ctx, l.cancelBatches = context.WithCancel(ctx)
+	defer l.cancelBatches()
 	l.saveCheckpoint()
 	var sourceErr error
 	for l.err == nil && sourceErr == nil {
 		var record Record
 		if record, sourceErr = source.ReadRecord(); sourceErr == nil {
 			l.addRecord(ctx, record)
-			sourceErr = context.Cause(ctx)
+			l.err = cmp.Or(l.err, context.Cause(ctx))
 		}
 	}
 	l.sendOpenBatches(ctx)
@@ -154,7 +152,7 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	l.open[group] = nil
 	l.inFlightCount++
 	go func() {
-		b.err = commitWithRetries(ctx, l.Client, &b.transaction)
+		_, b.err = l.Committer.Commit(ctx, &b.transaction)
 		l.finished <- b
 	}()
 }
@@ -164,6 +162,7 @@ func (l *loader) waitForBatch() {
 	l.inFlightCount--
 	if b.err != nil {
 		l.err = cmp.Or(l.err, fmt.Errorf("write the batch that begins with key %q: %w", b.transaction.Operations[0].Key, b.err))
+		l.cancelBatches()
 		return
 	}
 	delete(l.unfinished, b)
@@ -183,27 +182,4 @@ func (l *loader) saveCheckpoint() {
 		}
 	}
 	l.err, l.savedAt = cmp.Or(l.err, l.checkpoint.savePosition(position)), time.Now()
-}
-
-// commitWithRetries keeps the request ID while the outcome is unknown, so a
-// delayed attempt cannot overwrite a later batch. The end of ctx stops only the retries.
-func commitWithRetries(ctx context.Context, committer Committer, transaction *client.Txn) error {
-	for deadline := time.Now().Add(retryTimeout); ; {
-		result, err := committer.Commit(context.WithoutCancel(ctx), transaction)
-		if err == nil && !result.IsCommitted() {
-			return errors.New(transaction.DescribeFailure(result))
-		}
-		failure, ok := errors.AsType[*client.Error](err)
-		if !ok || !failure.IsRetryable() || time.Now().After(deadline) {
-			return err
-		}
-		if failure.OutcomeUnknown {
-			transaction.ID = failure.RequestID
-		}
-		select {
-		case <-time.After(max(retryInterval, failure.RetryAfter)):
-		case <-ctx.Done():
-			return err
-		}
-	}
 }

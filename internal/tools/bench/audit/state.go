@@ -40,6 +40,11 @@ func (a *Auditor) CheckState(ctx context.Context, ledger *Ledger, isShareLost fu
 	if err := a.resolveUnknownTrades(ctx, ledger, state); err != nil {
 		return err
 	}
+	a.compareState(state, ledger, isShareLost)
+	return nil
+}
+
+func (a *Auditor) compareState(state *finalState, ledger *Ledger, isShareLost func(workload.Item) bool) {
 	var difference int64
 	for index, balance := range state.balances {
 		account, initial := workload.Account(index), a.Dataset.InitialBalances[index]
@@ -66,7 +71,6 @@ func (a *Auditor) CheckState(ctx context.Context, ledger *Ledger, isShareLost fu
 			a.Findings.AddViolation(CommitsPresent, "item %d belongs to account index %d, expected %d", item, owner, expected)
 		}
 	}
-	return nil
 }
 
 // resolveUnknownTrades applies to ledger the unknown trades that took effect.

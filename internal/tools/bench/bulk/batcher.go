@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// maxBatchCount bounds the batches in progress.
+const maxBatchCount = 256
+
 // Batcher collects elements into batches and processes them concurrently. A
 // batch has the keys of one replica group, so that its replicas alone receive it
 // and need no other group's report.
@@ -24,7 +27,7 @@ type Batcher[T any] struct {
 // maxCount elements or at least maxBytes.
 func NewBatcher[T any](ctx context.Context, maxCount, maxBytes int, process func(context.Context, []T) error) *Batcher[T] {
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.SetLimit(maxWindowSize)
+	tasks.SetLimit(maxBatchCount)
 	return &Batcher[T]{ctx: ctx, tasks: tasks, process: process, maxCount: maxCount, maxBytes: maxBytes, batches: map[int][]T{}, byteCounts: map[int]int{}}
 }
 

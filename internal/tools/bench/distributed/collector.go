@@ -18,6 +18,7 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/report"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
+	"github.com/forestamp/forestamp/internal/tools/bench/workload"
 	"github.com/forestamp/forestamp/internal/tools/history"
 )
 
@@ -26,9 +27,6 @@ const (
 	DefaultLostTimeout = 30 * time.Second
 	// startDelay lets every generator learn time 0 before the warm-up begins.
 	startDelay = 6 * heartbeatInterval
-	// namespaceLength is the number of random base-32 characters that keep the
-	// keys of a run apart from all other data in the cluster.
-	namespaceLength = 6
 	// checkGCPercent keeps the heap close to the live data of a large history check.
 	checkGCPercent = 20
 )
@@ -106,7 +104,7 @@ func (c *collector) waitForPeers(ctx context.Context, isReady func(*peer) bool) 
 }
 
 // agreeOnPlan waits for the other generators to join the repetition and publishes its plan.
-func (c *collector) agreeOnPlan(ctx context.Context) (*plan, error) {
+func (c *collector) agreeOnPlan(ctx context.Context, seed uint64) (_ *plan, err error) {
 	if c.Listener != nil {
 		c.Progress.Printf("waiting on %s for %d generators", c.Listener.Addr(), c.Share.Count-1)
 	}
@@ -114,8 +112,13 @@ func (c *collector) agreeOnPlan(ctx context.Context) (*plan, error) {
 		return nil, err
 	}
 	agreed := &plan{
-		Namespace: strings.ToLower(rand.Text()[:namespaceLength]) + ".", Layout: c.Layout,
+		Namespace: strings.ToLower(rand.Text()[:workload.NamespaceLength]) + ".", Layout: c.Layout,
 		GeneratorCounts: make([]int, len(c.Clients)), HistoryDuration: c.HistoryDuration, SkipVerification: c.SkipVerification,
+	}
+	if agreed.ReusesData = c.ReusesData; c.ReusesData {
+		if agreed.Namespace, err = workload.GetReusableNamespace(c.scenario, seed, c.Layout); err != nil {
+			return nil, err
+		}
 	}
 	c.updateRoster(func(r *roster) {
 		for index := range r.peers {
@@ -154,7 +157,7 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) (err erro
 	if err != nil {
 		return err
 	}
-	agreed, err := c.agreeOnPlan(ctx)
+	agreed, err := c.agreeOnPlan(ctx, seed)
 	if err != nil {
 		return err
 	}
@@ -167,6 +170,9 @@ func (c *collector) runRepetition(ctx context.Context, repetition int) (err erro
 		return err
 	}
 	if err := c.waitForPeers(ctx, func(other *peer) bool { return other.Loaded }); err != nil {
+		return err
+	}
+	if err := driver.BeginRun(ctx); err != nil {
 		return err
 	}
 	start := time.Since(origin) + startDelay + scenario.WarmUp
@@ -236,7 +242,7 @@ func (c *collector) checkHistory(directory string, others []peer) {
 	}
 	c.Progress.Printf("checking the history; the cluster and the other generators are no longer needed")
 	defer debug.SetGCPercent(debug.SetGCPercent(checkGCPercent))
-	result, err := history.CheckFiles(inputs, history.Options{AllowMissingCalls: len(inputs) < c.Share.Count, BufferBytes: c.HistoryBufferBytes})
+	result, err := history.CheckFiles(inputs, history.Options{AllowInitialData: c.ReusesData, AllowMissingCalls: len(inputs) < c.Share.Count, BufferBytes: c.HistoryBufferBytes})
 	bench.AddHistoryResult(c.measurements, result, err)
 }
 

@@ -59,6 +59,8 @@ type Options struct {
 	HistoryBufferBytes int64
 	// SkipVerification ends a run with its load, on all generators. Its report then fails.
 	SkipVerification bool
+	// ReusesData is bench.Driver.ReusesData, on all generators.
+	ReusesData bool
 	// CompareReplicas enables audit.EqualReplicas, for which every server of Cluster reads all its data.
 	CompareReplicas bool
 	// SaveReport, if set, receives the report before each history check, which may
@@ -143,7 +145,7 @@ func (g *generator) newDriver(agreed *plan, repetition int, origin time.Time, di
 			Dataset: workload.NewDataset(g.scenario, g.scenario.Seed+uint64(repetition), agreed.Layout, agreed.Namespace),
 			Share:   g.Share, Fractions: fractions, Committers: g.connections.Measured, Timeline: timeline,
 		},
-		Session: bulk.NewSession(unmeasured, timeline), Progress: g.Progress, SkipVerification: agreed.SkipVerification,
+		Session: bulk.NewSession(unmeasured, timeline), Progress: g.Progress, SkipVerification: agreed.SkipVerification, ReusesData: agreed.ReusesData,
 	}
 	if g.Cluster != nil {
 		driver.EndpointGroups = monitor.GetEndpointGroups(g.Cluster)

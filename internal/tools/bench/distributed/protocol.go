@@ -26,7 +26,7 @@ import (
 )
 
 const (
-	protocolVersion = 2
+	protocolVersion = 3
 
 	pathTime         = "/time"
 	pathHeartbeat    = "/heartbeat"
@@ -74,6 +74,7 @@ type plan struct {
 	GeneratorCounts  []int
 	HistoryDuration  time.Duration
 	SkipVerification bool
+	ReusesData       bool
 }
 
 // delivery is the result of one generator.

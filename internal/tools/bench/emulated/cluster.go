@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/forestamp/forestamp/client"
@@ -18,6 +19,7 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
 	"github.com/forestamp/forestamp/internal/tools/bench/monitor"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/bench/workload"
 )
 
 // Launcher starts the clusters of one scenario.
@@ -28,9 +30,11 @@ type Launcher struct {
 	// DataDirectory, if not empty, receives a subdirectory with the data and logs
 	// of each run, which is kept.
 	DataDirectory string
-	Profile       bench.ProfileOptions
-	TLS           bool
-	Progress      *bench.Progress
+	// ReusesData gives all runs with the same initial data one subdirectory of DataDirectory.
+	ReusesData bool
+	Profile    bench.ProfileOptions
+	TLS        bool
+	Progress   *bench.Progress
 }
 
 // cluster implements bench.Cluster.
@@ -58,13 +62,18 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 		options.DiskFaults = options.DiskFaults || kind == scenario.EventCrash || kind == scenario.EventDiskStall
 	}
 	if l.DataDirectory != "" {
-		if options.Directory, err = os.MkdirTemp(l.DataDirectory, fmt.Sprint("seed-", seed, "-")); err != nil {
+		if err := l.chooseDirectory(&options, seed); err != nil {
 			return nil, err
 		}
 		l.Progress.Printf("data and logs are kept in %s", options.Directory)
 	}
 	if c.processes, err = localcluster.Start(ctx, options); err != nil {
 		return nil, err
+	}
+	if options.SkipInit {
+		if err := c.processes.WaitUntilReady(ctx); err != nil {
+			return nil, errors.Join(err, c.processes.Close())
+		}
 	}
 	if c.servers, err = monitor.New(l.Scenario, c.processes.GetConfig(), c.processes.GetClientTLSConfig()); err != nil {
 		return nil, errors.Join(err, c.processes.Close())
@@ -79,6 +88,22 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 	c.injector = newInjector(c.processes, environment, l.Progress)
 	c.watchProcesses(reportExit)
 	return c, nil
+}
+
+// chooseDirectory sets options.Directory, and options.SkipInit if that holds the data of an earlier run.
+func (l *Launcher) chooseDirectory(options *localcluster.Options, seed uint64) (err error) {
+	prefix := fmt.Sprint("seed-", seed, "-")
+	if !l.ReusesData {
+		options.Directory, err = os.MkdirTemp(l.DataDirectory, prefix)
+		return err
+	}
+	namespace, err := workload.GetReusableNamespace(l.Scenario, seed, l.Scenario.GetLayout())
+	if err != nil {
+		return err
+	}
+	options.Directory = filepath.Join(l.DataDirectory, prefix+namespace+"reused")
+	options.SkipInit, err = localcluster.RemoveConfiguration(options.Directory)
+	return err
 }
 
 func (c *cluster) connectClients(ctx context.Context) (*bench.Connections, error) {

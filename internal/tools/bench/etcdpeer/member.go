@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
-	"github.com/forestamp/forestamp/internal/tools/bench/bulk"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // maxMessageBytes bounds a request to etcd and its response.
@@ -88,7 +88,7 @@ func (c *cluster) startMember(m *member, directory string, longestRTT time.Durat
 		"--listen-client-urls", "http://"+m.clientAddress, "--advertise-client-urls", "http://"+m.clientAddress,
 		"--listen-peer-urls", "http://"+m.peerAddress, "--initial-advertise-peer-urls", m.getAdvertisedURL(),
 		"--initial-cluster", strings.Join(peers, ","), "--election-timeout", fmt.Sprint(max(10*longestRTT.Milliseconds(), 1000)),
-		"--max-txn-ops", fmt.Sprint(2*bulk.MaxBatchOperationCount), "--max-request-bytes", fmt.Sprint(maxMessageBytes/2),
+		"--max-txn-ops", fmt.Sprint(2*txn.MaxOperationCount), "--max-request-bytes", fmt.Sprint(maxMessageBytes/2),
 		"--quota-backend-bytes", fmt.Sprint(8<<30))
 	var log tailWriter
 	m.command.Stderr = &log

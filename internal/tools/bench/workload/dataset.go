@@ -35,6 +35,11 @@ type Dataset struct {
 	// InitialOwners is indexed by Item.
 	InitialOwners []Account
 
+	// loadedBalances and loadedOwners are the initial state of the first run on this data.
+	loadedBalances   []int64
+	loadedOwners     []Account
+	receiptNamespace string
+
 	layout     topology.Layout
 	namespace  string
 	names      []int32  // The number in the hash tag of each hot account.
@@ -88,8 +93,12 @@ func NewDataset(description *scenario.Scenario, seed uint64, layout topology.Lay
 	for item := range d.itemSizes {
 		d.itemSizes[item] = uint16(sizes.drawIndex(random))
 	}
+	d.loadedBalances, d.loadedOwners, d.receiptNamespace = d.InitialBalances, d.InitialOwners, namespace
 	return d
 }
+
+// GetLayout returns the layout for which the dataset was made.
+func (d *Dataset) GetLayout() topology.Layout { return d.layout }
 
 func (d *Dataset) addHotSet(random *rand.Rand, description *scenario.HotSet) {
 	set := hotSet{HotSet: description}
@@ -163,6 +172,17 @@ type Share struct {
 
 // Contains reports whether the share includes the item or account with this index.
 func (s Share) Contains(index int) bool { return index%s.Count == s.Index }
+
+// GetValueBytes returns about the total size of the values of ListInitialKeys.
+func (d *Dataset) GetValueBytes(share Share) int64 {
+	byteCount := int64(len(d.InitialBalances)/share.Count) * int64(d.Scenario.Data.AccountValueBytes)
+	for item, owner := range d.InitialOwners {
+		if share.Contains(int(owner)) {
+			byteCount += int64(len(d.GetItemValue(Item(item))))
+		}
+	}
+	return byteCount
+}
 
 // ListInitialKeys returns the balance and the items of each account of share.
 // They are in order of shard, as in a backup, which leaves the servers little to

@@ -91,7 +91,7 @@ func (d *Dataset) ParseItemKey(prefix, key string) Item {
 // number of digits.
 func (d *Dataset) GetBalanceValue(account Account, balance int64) []byte {
 	size := d.Scenario.Data.AccountValueBytes
-	paddingSize := size - len(strconv.FormatInt(d.InitialBalances[account], 10)) - 1
+	paddingSize := size - len(strconv.FormatInt(d.loadedBalances[account], 10)) - 1
 	value := strconv.AppendInt(make([]byte, 0, size), balance, 10)
 	if paddingSize <= 0 {
 		return value
@@ -117,7 +117,7 @@ func (d *Dataset) AppendReceiptKeys(keys []string, trade *Trade) []string {
 	if trade.FeeAccount != NoAccount {
 		shards = append(shards, d.shards[trade.FeeAccount])
 	}
-	prefix := append(append(append(make([]byte, 0, keyBufferBytes), '{'), d.namespace...), 'r')
+	prefix := append(append(append(make([]byte, 0, keyBufferBytes), '{'), d.receiptNamespace...), 'r')
 	prefix = append(strconv.AppendUint(prefix, trade.ID, 36), '.')
 	salt := int64(-1)
 	for receiptIndex := range trade.ReceiptCount {

@@ -1,4 +1,4 @@
-package bulk
+package importer
 
 import (
 	"math"
@@ -9,7 +9,6 @@ import (
 const (
 	minWindowSize     = 4
 	initialWindowSize = 64
-	maxWindowSize     = 256
 	// maxQueueingDelay is the latency above the lowest at which the window shrinks.
 	maxQueueingDelay = 600 * time.Millisecond
 )
@@ -22,6 +21,7 @@ type window struct {
 	released      sync.Cond
 	size          float64
 	inFlightCount int
+	peakCount     int // The highest inFlightCount so far.
 	minLatency    time.Duration
 	lastSuccessAt time.Time
 }
@@ -40,6 +40,7 @@ func (w *window) acquireSlot() time.Time {
 		w.released.Wait()
 	}
 	w.inFlightCount++
+	w.peakCount = max(w.peakCount, w.inFlightCount)
 	return time.Now()
 }
 
@@ -52,7 +53,7 @@ func (w *window) releaseSlot(sentAt time.Time, succeeded bool) time.Duration {
 		w.minLatency, w.lastSuccessAt = min(w.minLatency, latency), time.Now()
 	}
 	if succeeded && latency-w.minLatency <= maxQueueingDelay {
-		w.size = min(w.size+1, maxWindowSize)
+		w.size = min(w.size+1, max(w.size, 2*float64(w.peakCount)))
 	} else {
 		w.size = max(w.size-0.5, minWindowSize)
 	}

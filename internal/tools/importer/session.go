@@ -1,0 +1,97 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+const (
+	// attemptTimeout is long because a repeated batch only adds to the load that delayed it.
+	attemptTimeout      = 10 * time.Second
+	defaultStallTimeout = 90 * time.Second
+	// minStreamCount streams share a load, because each transfers one batch per round trip to its node.
+	minStreamCount = 8
+	retryDelay     = 200 * time.Millisecond
+)
+
+// GetClientOptions returns options with the settings that suit the clients of a Session.
+func GetClientOptions(options client.Options) client.Options {
+	metadata := map[string]string{txn.PriorityHeader: txn.BulkPriority}
+	maps.Copy(metadata, options.Metadata)
+	options.AttemptTimeout, options.MaxAttempts, options.DisableHedging, options.Metadata = attemptTimeout, 1, true, metadata
+	if count := len(options.Endpoints); count > 0 {
+		options.Endpoints = slices.Repeat(options.Endpoints, (minStreamCount+count-1)/count)
+	}
+	return options
+}
+
+// Committer is the part of client.Client that this package uses.
+type Committer interface {
+	Commit(context.Context, *client.Txn) (*client.Result, error)
+}
+
+// CommitterFunc adapts a function to Committer.
+type CommitterFunc func(context.Context, *client.Txn) (*client.Result, error)
+
+// Commit implements Committer.
+func (f CommitterFunc) Commit(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+	return f(ctx, transaction)
+}
+
+// Session commits large transactions with retries, as fast as the cluster takes them. It
+// is safe for concurrent use.
+type Session struct {
+	// StallTimeout is how long a transaction is retried while none succeeds.
+	StallTimeout time.Duration
+
+	committers []Committer
+	current    atomic.Int64 // Modulo len(committers), the one in use.
+	window     *window
+}
+
+// NewSession returns a session that uses the first committer, and the next one
+// whenever that is unavailable.
+func NewSession(committers ...Committer) *Session {
+	return &Session{StallTimeout: defaultStallTimeout, committers: committers, window: newWindow()}
+}
+
+// Commit retries transaction until it commits or the session has stalled. It keeps the request ID
+// while the outcome is unknown, so a delayed attempt cannot overwrite a later transaction. For the
+// same reason, the end of ctx does not abandon an attempt.
+func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+	for started := time.Now(); ; {
+		sentAt, current := s.window.acquireSlot(), s.current.Load()
+		result, err := (*client.Result)(nil), context.Cause(ctx)
+		if err == nil {
+			result, err = s.committers[current%int64(len(s.committers))].Commit(context.WithoutCancel(ctx), transaction)
+		}
+		stallTime := min(s.window.releaseSlot(sentAt, err == nil), time.Since(started))
+		if err == nil && !result.IsCommitted() {
+			return nil, errors.New(transaction.DescribeFailure(result))
+		}
+		failure, ok := errors.AsType[*client.Error](err)
+		if !ok {
+			return result, err
+		}
+		if failure.OutcomeUnknown {
+			transaction.ID = failure.RequestID
+		}
+		if !failure.IsRetryable() || stallTime > s.StallTimeout {
+			return nil, err
+		}
+		if failure.Code != client.CodeOverloaded {
+			s.current.CompareAndSwap(current, current+1)
+		}
+		select {
+		case <-time.After(max(retryDelay, failure.RetryAfter)):
+		case <-ctx.Done():
+		}
+	}
+}
