@@ -37,6 +37,8 @@ type call struct {
 	callback    func(*Result, error)
 	submittedAt time.Duration
 	isReadOnly  bool
+	// reportsLatency is false for a client's first request, after which it may send nothing more.
+	reportsLatency bool
 
 	Delivery
 	// outstanding holds the endpoints that have the request and have not replied.
@@ -177,6 +179,7 @@ func (c *Client) completeCall(call *call, result *Result) {
 func (c *Client) failCall(call *call, failure *txn.Error, cause error) {
 	if !call.isFinished {
 		call.err = call.newError(failure, cause)
+		c.recordFailure(call, failure.Code, cause)
 		c.finishCall(call)
 	}
 }

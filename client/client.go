@@ -58,6 +58,8 @@ type Client struct {
 	isClosed                    bool
 	// connectionChanged is closed and replaced when a connection opens or fails.
 	connectionChanged chan struct{}
+
+	unreportedFailureCount int
 }
 
 // New returns a Client that connects in the background.
@@ -198,6 +200,7 @@ func (c *Client) startCall(call *call, callback func(*Result, error)) {
 		c.failCall(call, errTooManyInFlight, nil)
 	default:
 		c.requestCount++
+		call.reportsLatency = c.requestCount > 1
 		c.retryBudget.addRequest()
 		c.hedgeBudget.addRequest()
 		c.startAttempt(call, call.submittedAt)

@@ -145,6 +145,7 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 		if e.countUnsent() > 0 {
 			sendSignal(e.senderSignal)
 		}
+		message.Data = c.appendLatencies(message.Data, e)
 		if e.isPingUnsent {
 			message.Data, e.isPingUnsent = apicodec.AppendPing(message.Data), false
 		}
@@ -202,6 +203,7 @@ func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []re
 			if answered.isStamped && !answered.isHedge && reply.tag >= e.nextResultTag {
 				e.nextResultTag, resultDelay, hasNextResult = reply.tag+1, now-answered.dueAt, true
 			}
+			e.recordLatency(answered.call, now)
 			c.completeCall(e.takeAttempt(reply.tag), reply.result)
 		}
 	}

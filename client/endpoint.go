@@ -42,6 +42,8 @@ type endpoint struct {
 	isDiscovered  bool
 	connectionErr error
 	connectionState
+
+	unreportedLatencies []time.Duration
 }
 
 // connectionState is the part of an endpoint that lasts for one stream.
@@ -124,7 +126,7 @@ func (c *Client) takeUnsent(e *endpoint, batch []outgoingCall, now time.Duration
 		if next == nil {
 			break
 		}
-		encoded := apicodec.Call{Tag: e.unsentTag, Hedge: next.isHedge, Request: next.call.body}
+		encoded := apicodec.Call{Tag: e.unsentTag, Hedge: next.isHedge, Request: next.call.body, ReportsLatency: next.call.reportsLatency}
 		batch = append(batch, outgoingCall{encoded, next.call.RequestID, next.startedAt + c.options.AttemptTimeout - now})
 		byteCount += len(encoded.Request) + callOverheadBytes
 	}

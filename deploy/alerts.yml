@@ -39,8 +39,9 @@ groups:
           summary: "Group {{ $labels.group }} has {{ $value }} working replicas, and stops if one more fails."
       - alert: ForestampTailLatencyHigh
         expr: |
-          histogram_quantile(0.9999, sum by (region, le) (rate(forestamp_request_duration_seconds_bucket[5m])))
+          histogram_quantile(0.9999, sum by (region, le) (rate(forestamp_client_latency_seconds_bucket[5m])))
             > 2.5 * max by (region) (min_over_time(forestamp_link_round_trip_seconds[5m]))
+            and on () max(forestamp_majority_replicas) > 1
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -9,42 +11,59 @@ import (
 )
 
 const (
+	// The window holds latencyIntervalCount complete intervals and the current one.
 	latencyIntervalCount = 10
 	latencyInterval      = time.Second
 	maxRecordedLatency   = time.Minute
 )
 
-// latencyWindow summarizes the latency of recent results. Only the coordinator's steps use it.
+// latencyWindow summarizes recent results. It is safe for concurrent use.
 type latencyWindow struct {
-	histogram *hdrhistogram.WindowedHistogram // In microseconds.
-	starts    []time.Duration                 // Of the intervals in histogram, oldest first.
-	summary   *adminv1.Latency
+	startedAt   time.Duration
+	resultCount atomic.Int64 // Of the current interval.
+
+	mutex         sync.Mutex
+	histogram     *hdrhistogram.WindowedHistogram // In microseconds.
+	resultCounts  [latencyIntervalCount]int64     // By interval index, modulo the length.
+	intervalIndex int64                           // Of the current interval, from startedAt.
+	summary       *adminv1.Latency                // Nil until it is requested in the current interval.
 }
 
-func newLatencyWindow() *latencyWindow {
-	return &latencyWindow{
-		histogram: hdrhistogram.NewWindowed(latencyIntervalCount, 1, maxRecordedLatency.Microseconds(), 2),
-		starts:    []time.Duration{0},
-		summary:   &adminv1.Latency{},
+func newLatencyWindow(now time.Duration) *latencyWindow {
+	return &latencyWindow{startedAt: now, histogram: hdrhistogram.NewWindowed(latencyIntervalCount+1, 1, maxRecordedLatency.Microseconds(), 2)}
+}
+
+// advanceWindow also expires the intervals in which the process did not run.
+func (w *latencyWindow) advanceWindow(now time.Duration) {
+	index := int64((now - w.startedAt) / latencyInterval)
+	for w.intervalIndex = max(w.intervalIndex, index-latencyIntervalCount-1); w.intervalIndex < index; w.intervalIndex++ {
+		w.resultCounts[w.intervalIndex%latencyIntervalCount], w.summary = w.resultCount.Swap(0), nil
+		w.histogram.Rotate()
 	}
 }
 
-func (w *latencyWindow) recordLatency(latency time.Duration) {
+func (w *latencyWindow) recordLatency(latency, now time.Duration) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.advanceWindow(now)
 	_ = w.histogram.Current.RecordValue(min(latency, maxRecordedLatency).Microseconds()) // Fails only out of range.
 }
 
-// getSummary returns the summary as of the end of the last interval.
+// getSummary returns a summary that is at most one interval old. It must be called at least that often.
 func (w *latencyWindow) getSummary(now time.Duration) *adminv1.Latency {
-	if now-w.starts[len(w.starts)-1] < latencyInterval {
-		return w.summary
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.advanceWindow(now); w.summary == nil {
+		merged := w.histogram.Merge()
+		getPercentile := func(percentile float64) float64 { return float64(merged.ValueAtPercentile(percentile)) / 1000 }
+		var resultCount int64
+		for _, count := range w.resultCounts {
+			resultCount += count
+		}
+		w.summary = &adminv1.Latency{
+			ResultsPerS: float64(resultCount) / (float64(min(max(w.intervalIndex, 1), latencyIntervalCount)) * latencyInterval.Seconds()),
+			P50Ms:       getPercentile(50), P99Ms: getPercentile(99), P9999Ms: getPercentile(99.99),
+		}
 	}
-	merged := w.histogram.Merge()
-	getPercentile := func(percentile float64) float64 { return float64(merged.ValueAtPercentile(percentile)) / 1000 }
-	w.summary = &adminv1.Latency{
-		ResultsPerS: float64(merged.TotalCount()) / (now - w.starts[0]).Seconds(),
-		P50Ms:       getPercentile(50), P99Ms: getPercentile(99), P9999Ms: getPercentile(99.99),
-	}
-	w.histogram.Rotate()
-	w.starts = append(w.starts[max(len(w.starts)+1-latencyIntervalCount, 0):], now)
 	return w.summary
 }

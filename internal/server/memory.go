@@ -58,7 +58,10 @@ func getConnectionBudget(cluster *config.Cluster) connectionBudget {
 func (s *Server) getAPIOptions() api.Options {
 	budgetMiB := s.cluster.Load().MemoryBudgetMiB
 	_, runtimeBytes := splitMemoryBudget(budgetMiB)
-	return api.Options{MemoryBytes: int(runtimeBytes / 4), MaxHandlerCount: handlersPerMiB * budgetMiB, CloseConnection: s.clients.closeConnectionFrom}
+	return api.Options{
+		MemoryBytes: int(runtimeBytes / 4), MaxHandlerCount: handlersPerMiB * budgetMiB, CloseConnection: s.clients.closeConnectionFrom,
+		ObserveLatency: s.observeClientLatency,
+	}
 }
 
 // configureGC sets the process's garbage collector for the memory budget. GOGC and

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -23,8 +24,8 @@ type metrics struct {
 	registry      *prometheus.Registry
 	recentLatency *latencyWindow
 
-	requestSeconds, logSyncSeconds prometheus.Histogram
-	stepSeconds                    *prometheus.HistogramVec
+	requestSeconds, clientSeconds, logSyncSeconds prometheus.Histogram
+	stepSeconds                                   *prometheus.HistogramVec
 
 	committedResults, failedResults, fastPathResults, restampedResults prometheus.Counter
 	errorCounts                                                        map[txn.ErrorCode]prometheus.Counter
@@ -32,7 +33,7 @@ type metrics struct {
 }
 
 func newMetrics(s *Server) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry(), recentLatency: newLatencyWindow(), errorCounts: map[txn.ErrorCode]prometheus.Counter{}}
+	m := &metrics{registry: prometheus.NewRegistry(), recentLatency: newLatencyWindow(hrtimer.Now()), errorCounts: map[txn.ErrorCode]prometheus.Counter{}}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), statusCollector{s})
 	factory := promauto.With(m.registry)
 	newHistogram := func(name, help string, buckets []float64) prometheus.Histogram {
@@ -45,6 +46,8 @@ func newMetrics(s *Server) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, []string{label})
 	}
 	m.requestSeconds = newHistogram("request_duration_seconds", "Time from a call's arrival at this coordinator to its result.", listLatencyBuckets())
+	m.clientSeconds = newHistogram("client_latency_seconds", "Latency of requests as clients report it, with retries and hedges; over an hour without a result. "+
+		"For other clients, the time that this node took.", listLatencyBuckets())
 	m.logSyncSeconds = newHistogram("log_sync_duration_seconds", "Time to append and sync one chunk of the vote log.", prometheus.ExponentialBuckets(125e-6, 2, 16))
 	m.stepSeconds = factory.NewHistogramVec(prometheus.HistogramOpts{Name: metricPrefix + "loop_iteration_duration_seconds",
 		Help: "Duration of one step of a role. The rate of the sum is the role's utilization.", Buckets: prometheus.ExponentialBuckets(125e-6, 2, 12)}, []string{"role"})
@@ -73,6 +76,11 @@ func listLatencyBuckets() []float64 {
 	return bounds
 }
 
+func (s *Server) observeClientLatency(latency time.Duration) {
+	s.metrics.clientSeconds.Observe(latency.Seconds())
+	s.metrics.recentLatency.recordLatency(latency, hrtimer.Now())
+}
+
 // recordReply runs in the coordinator role.
 func (m *metrics) recordReply(reply *txn.Reply, latency time.Duration) {
 	if reply.Err != nil {
@@ -80,7 +88,7 @@ func (m *metrics) recordReply(reply *txn.Reply, latency time.Duration) {
 		return
 	}
 	m.requestSeconds.Observe(latency.Seconds())
-	m.recentLatency.recordLatency(latency)
+	m.recentLatency.resultCount.Add(1)
 	if reply.Result.IsCommitted() {
 		m.committedResults.Inc()
 	} else {

@@ -112,19 +112,21 @@ func TestCallTableListsOnlyUnansweredCalls(t *testing.T) {
 }
 
 func TestLatencyWindowResolvesAndForgetsTheTail(t *testing.T) {
-	window := newLatencyWindow()
+	window := newLatencyWindow(0)
 	for range 99_980 {
-		window.recordLatency(100 * time.Millisecond)
+		window.recordLatency(100*time.Millisecond, 0)
 	}
 	for range 20 {
-		window.recordLatency(400 * time.Millisecond)
+		window.recordLatency(400*time.Millisecond, 0)
 	}
+	window.resultCount.Add(100_000)
 	summary := window.getSummary(latencyInterval)
 	require.InEpsilon(t, 100, summary.P99Ms, 0.01)
 	require.InEpsilon(t, 400, summary.P9999Ms, 0.01)
 	require.InEpsilon(t, 100_000, summary.ResultsPerS, 0.01)
 	for interval := range time.Duration(latencyIntervalCount) {
-		window.recordLatency(time.Millisecond)
+		window.recordLatency(time.Millisecond, (interval+1)*latencyInterval)
+		window.resultCount.Add(1)
 		summary = window.getSummary((interval + 2) * latencyInterval)
 	}
 	require.InEpsilon(t, 1, summary.P9999Ms, 0.01)

@@ -9,6 +9,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -23,7 +24,6 @@ type publishedStatus struct {
 	node.Status
 	publishedAt time.Duration // Monotonic.
 	running     bool          // The roles are running.
-	latency     *adminv1.Latency
 }
 
 func (r *replica) publishStatus() node.Status {
@@ -32,11 +32,8 @@ func (r *replica) publishStatus() node.Status {
 	for _, runner := range r.runners {
 		runner.stepMutex.Lock()
 		r.node.AddStatus(runner.role, &status.Status)
-		switch runner.role {
-		case protocol.RoleNetwork:
+		if runner.role == protocol.RoleNetwork {
 			status.publishedAt = runner.steppedAt
-		case protocol.RoleCoordinator:
-			status.latency = r.server.metrics.recentLatency.getSummary(r.server.clock.GetMonotonic())
 		}
 		runner.stepMutex.Unlock()
 	}
@@ -97,7 +94,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		ExecutionLagMs:    convertToMilliseconds(published.ExecutionLag),
 		HeadroomMs:        convertToMilliseconds(published.Headroom),
 		InFlightCount:     uint32(published.InFlightCount),
-		Latency:           published.latency,
+		Latency:           s.metrics.recentLatency.getSummary(hrtimer.Now()),
 		Counters:          published.Counters,
 	}
 	for _, peer := range published.Peers {

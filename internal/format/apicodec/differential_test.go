@@ -33,6 +33,9 @@ func decodeCalls(message []byte) (calls []decodedCall, ping bool, err error) {
 		calls = append(calls, call)
 		return err
 	})
+	if err == nil {
+		err = VisitLatencies(message, func(time.Duration) {})
+	}
 	return calls, ping, err
 }
 

@@ -21,6 +21,8 @@ type Call struct {
 	Tag     uint64
 	Hedge   bool
 	Request []byte // Fields of a CommitRequest.
+
+	ReportsLatency bool
 }
 
 // AppendCall appends call to a CommitStreamRequest and adds id and timeout to
@@ -31,7 +33,7 @@ func AppendCall(data []byte, call Call, id txn.RequestID, timeout time.Duration)
 	data, requestOffset := beginMessage(data, 3)
 	data = append(appendRequestID(data, id), call.Request...)
 	data = appendNonzero(data, 4, convertToMilliseconds(timeout))
-	return endMessage(endMessage(data, requestOffset), callOffset)
+	return endMessage(appendFlag(endMessage(data, requestOffset), 14, call.ReportsLatency), callOffset)
 }
 
 // AppendPing sets CommitStreamRequest.ping.
@@ -65,6 +67,8 @@ func decodeCall(message []byte, call *Call) error {
 			call.Hedge = r.varint != 0
 		case 3<<3 | bytesField:
 			call.Request = r.mergeMessage(call.Request)
+		case 14<<3 | varintField:
+			call.ReportsLatency = r.varint != 0
 		}
 	}
 	return r.err

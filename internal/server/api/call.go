@@ -71,7 +71,8 @@ type call struct {
 	resultBytes  int
 	resultMemory reservation
 	// wasDropped is set once a result has been discarded for lack of memory.
-	wasDropped bool
+	wasDropped     bool
+	reportsLatency bool
 }
 
 // encodedCall is a call that has not been decoded.
@@ -113,7 +114,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	b.memory.reservation = reserved
 	b.memory.referenceCount.Store(int32(len(encoded)))
 	for i := range b.calls {
-		b.calls[i].batch, b.calls[i].tag = b, encoded[i].Tag
+		b.calls[i].batch, b.calls[i].tag, b.calls[i].reportsLatency = b, encoded[i].Tag, encoded[i].ReportsLatency
 	}
 	if !ok {
 		for i := range b.calls {
@@ -186,10 +187,20 @@ func (c *call) deliverReply(reply txn.Reply) {
 	if c.wasDropped && reply.Err != nil && !c.request.IsReadOnly() {
 		reply.Err = errResultDropped // The first submission has had its effect.
 	}
+	if reply.Err == nil && !c.reportsLatency {
+		caller.recordLatency(time.Since(c.batch.receivedAt))
+	}
 	if c.reply = reply; caller.stream != nil {
 		caller.stream.addReply(c)
 	} else {
 		close(caller.finished)
+	}
+}
+
+// recordLatency leaves out the requests to which the latency contract does not apply.
+func (c *caller) recordLatency(latency time.Duration) {
+	if c.restoreID == "" {
+		c.service.observeLatency(latency)
 	}
 }
 

@@ -45,6 +45,7 @@ type Service struct {
 	bulkMemory       memoryBudget
 	freeHandlerCount atomic.Int64
 	closeConnection  func(remote net.Addr)
+	observeLatency   func(time.Duration)
 	transferTimeout  time.Duration
 	startedAt        time.Time
 	ctx              context.Context // Ends in Close.
@@ -62,13 +63,15 @@ type Options struct {
 	// gRPC releases unread responses only with their connection, and gives a handler
 	// no way to close that.
 	CloseConnection func(remote net.Addr)
+	// ObserveLatency receives the latency of each request: as its client reports it, or else as the Service measures it.
+	ObserveLatency func(time.Duration)
 }
 
 // NewService returns the Service of backend.
 func NewService(backend Backend, options Options) *Service {
 	s := &Service{
 		backend: backend, memory: newMemoryBudget(options.MemoryBytes), closeConnection: options.CloseConnection,
-		transferTimeout: baseTransferTimeout, startedAt: time.Now(),
+		transferTimeout: baseTransferTimeout, startedAt: time.Now(), observeLatency: options.ObserveLatency,
 	}
 	s.freeHandlerCount.Store(int64(options.MaxHandlerCount))
 	s.bulkMemory = s.memory.newBulkBudget(options.MemoryBytes)

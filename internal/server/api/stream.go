@@ -114,7 +114,10 @@ func (s *stream) receiveCalls() (err error) {
 		s.signalSender()
 		s.mutex.Unlock()
 	}
-	return s.startBatch()
+	if err := s.startBatch(); err != nil {
+		return err
+	}
+	return apicodec.VisitLatencies(s.source.data, s.recordLatency)
 }
 
 func (s *stream) addCall(call apicodec.Call) error {

@@ -1204,7 +1204,11 @@ type CommitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// Asks for an immediate message with pong set.
-	Ping          bool `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
+	Ping bool `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
+	// For the nodes' metrics: one element for each request with reports_latency that
+	// has ended, on any stream. It is the time from the request's start to its result,
+	// retries and hedges included, or 2^32 - 1 if the cluster gave it none.
+	LatenciesUs   []uint32 `protobuf:"varint,15,rep,packed,name=latencies_us,json=latenciesUs,proto3" json:"latencies_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1253,6 +1257,13 @@ func (x *CommitStreamRequest) GetPing() bool {
 	return false
 }
 
+func (x *CommitStreamRequest) GetLatenciesUs() []uint32 {
+	if x != nil {
+		return x.LatenciesUs
+	}
+	return nil
+}
+
 // Call is one submission of a transaction on a stream.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1260,10 +1271,12 @@ type Call struct {
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
 	// The caller still waits for the same request on the node whose standby this
 	// is, so a write may be answered with that call's result. A read is not.
-	Hedge         bool           `protobuf:"varint,2,opt,name=hedge,proto3" json:"hedge,omitempty"`
-	Request       *CommitRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Hedge   bool           `protobuf:"varint,2,opt,name=hedge,proto3" json:"hedge,omitempty"`
+	Request *CommitRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// The caller will send the request's latency in latencies_us, so the node does not measure it.
+	ReportsLatency bool `protobuf:"varint,14,opt,name=reports_latency,json=reportsLatency,proto3" json:"reports_latency,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Call) Reset() {
@@ -1315,6 +1328,13 @@ func (x *Call) GetRequest() *CommitRequest {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Call) GetReportsLatency() bool {
+	if x != nil {
+		return x.ReportsLatency
+	}
+	return false
 }
 
 // CommitStreamResponse is a batch of replies. The server sends one when the
@@ -2210,14 +2230,16 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rNOT_COMMITTED\x10\x01\x12\v\n" +
-	"\aUNKNOWN\x10\x02\"S\n" +
+	"\aUNKNOWN\x10\x02\"v\n" +
 	"\x13CommitStreamRequest\x12(\n" +
 	"\x05calls\x18\x01 \x03(\v2\x12.forestamp.v1.CallR\x05calls\x12\x12\n" +
-	"\x04ping\x18\x02 \x01(\bR\x04ping\"e\n" +
+	"\x04ping\x18\x02 \x01(\bR\x04ping\x12!\n" +
+	"\flatencies_us\x18\x0f \x03(\rR\vlatenciesUs\"\x8e\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05hedge\x18\x02 \x01(\bR\x05hedge\x125\n" +
-	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\"\x8e\x02\n" +
+	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\x12'\n" +
+	"\x0freports_latency\x18\x0e \x01(\bR\x0ereportsLatency\"\x8e\x02\n" +
 	"\x14CommitStreamResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.forestamp.v1.ReplyR\areplies\x12&\n" +
 	"\x0fcluster_time_us\x18\x02 \x01(\x03R\rclusterTimeUs\x12\x12\n" +

@@ -118,8 +118,10 @@ func StartServer(t testing.TB, listener net.Listener, backend api.Backend, optio
 func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Backend, memoryBytes int, options ...grpc.ServerOption) *Server {
 	tracker := &trackingListener{Listener: listener}
 	server := &Server{
-		Server:  grpc.NewServer(append(api.GetServerOptions(), options...)...),
-		Service: api.NewService(backend, api.Options{MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection}),
+		Server: grpc.NewServer(append(api.GetServerOptions(), options...)...),
+		Service: api.NewService(backend, api.Options{
+			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: func(time.Duration) {},
+		}),
 		Address: listener.Addr().String(),
 	}
 	server.Service.Register(server.Server)
