@@ -152,7 +152,11 @@ func inspectDirectory(t *testing.T, files fs.FS, layout topology.Layout, group i
 
 // The tests that open the archive prove little unless it has these properties.
 func TestCrashArchiveHasUndecidedSlotsAndUnequalStores(t *testing.T) {
-	archive, _ := readCrashArchive(t)
+	runForCrashArchives(t, requireUndecidedSlotsAndUnequalStores)
+}
+
+func requireUndecidedSlotsAndUnequalStores(t *testing.T, path string) {
+	archive, _ := readCrashArchive(t, path)
 	layout := topology.Layout{RegionCount: crashRegionCount, GroupCount: crashGroupCount, ShardCount: topology.DefaultShardCount}
 	var medianApplied []state.Slot // By group.
 	for group := range crashGroupCount {

@@ -100,6 +100,8 @@ func waitUntilDurable(t *testing.T, cluster *localcluster.Cluster) {
 
 func TestFormatVersion1Opens(t *testing.T) { requireArchiveOpens(t, "testdata/format-1.zip") }
 
+func TestFormatVersion2Opens(t *testing.T) { requireArchiveOpens(t, "testdata/format-2.zip") }
+
 // After the trades, the wall clock of this cluster read 2227 for three seconds. The
 // release that wrote the archive then answered every write with EXPIRED.
 func TestFormatVersion1OfTheYear2227IsWritable(t *testing.T) {

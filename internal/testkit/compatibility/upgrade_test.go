@@ -27,10 +27,18 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-var crashArchive = flag.String("crash-archive", "testdata/format-1-crash.zip", "result of TestWriteCrashArchive to open")
+var crashArchive = flag.String("crash-archive", "testdata/format-*-crash.zip", "pattern of the results of TestWriteCrashArchive to open")
 
-func readCrashArchive(t *testing.T) (archive fs.FS, history crashHistory) {
-	archive = openArchive(t, *crashArchive)
+func runForCrashArchives(t *testing.T, test func(t *testing.T, path string)) {
+	paths, err := filepath.Glob(*crashArchive)
+	require.NotEmpty(t, paths, err)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) { test(t, path) })
+	}
+}
+
+func readCrashArchive(t *testing.T, path string) (archive fs.FS, history crashHistory) {
+	archive = openArchive(t, path)
 	data, err := fs.ReadFile(archive, historyFile)
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &history))
@@ -115,7 +123,11 @@ func retryCalls(cluster *localclustertest.Cluster, calls []recordedCall) {
 	}
 }
 
-func TestFormatVersion1KilledUnderLoadKeepsEveryCommitAndResult(t *testing.T) {
+func TestEarlierReleaseKilledUnderLoadKeepsEveryCommitAndResult(t *testing.T) {
+	runForCrashArchives(t, requireCommitsAndResultsAreKept)
+}
+
+func requireCommitsAndResultsAreKept(t *testing.T, path string) {
 	for name, interrupt := range map[string]func(*localclustertest.Cluster){
 		"one start": func(*localclustertest.Cluster) {},
 		// The logs and records then hold both formats.
@@ -132,7 +144,7 @@ func TestFormatVersion1KilledUnderLoadKeepsEveryCommitAndResult(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			archive, history := readCrashArchive(t)
+			archive, history := readCrashArchive(t, path)
 			options := newCrashOptions()
 			// The clocks continue from the crash, so the requests are within their window.
 			options.Emulation.Clocks = slices.Repeat([]emulation.ClockError{{Offset: time.Until(history.CrashedAt)}}, crashRegionCount*crashGroupCount)
@@ -161,8 +173,10 @@ func TestFormatVersion1KilledUnderLoadKeepsEveryCommitAndResult(t *testing.T) {
 	}
 }
 
-func TestBackupOfFormatVersion1Restores(t *testing.T) {
-	archive, history := readCrashArchive(t)
+func TestBackupOfEarlierReleaseRestores(t *testing.T) { runForCrashArchives(t, requireBackupRestores) }
+
+func requireBackupRestores(t *testing.T, path string) {
+	archive, history := readCrashArchive(t, path)
 	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 2})
 	files, err := fs.Sub(archive, backupDirectory)
 	require.NoError(t, err)
