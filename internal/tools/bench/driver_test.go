@@ -173,6 +173,13 @@ func TestAuditDetectsPlantedFaults(t *testing.T) {
 			}
 			require.Subset(t, failed, test.expected)
 			require.Equal(t, test.expected == nil, result.InvariantsOK, "%+v", result.Invariants)
+
+			var page strings.Builder
+			require.NoError(t, result.WriteHTML(&page))
+			beforeTables, _, _ := strings.Cut(page.String(), "<h2>")
+			for _, name := range failed {
+				require.Contains(t, beforeTables, "“"+name+"” is violated")
+			}
 		})
 	}
 }

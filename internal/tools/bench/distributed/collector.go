@@ -49,7 +49,7 @@ func RunCollector(ctx context.Context, description *scenario.Scenario, options O
 	c := &collector{
 		generator:    g,
 		roster:       &roster{digest: getScenarioDigest(description), regionCount: description.GetRegionCount(), peers: make([]peer, options.Share.Count)},
-		measurements: &report.Measurements{Summary: summary.New(description)},
+		measurements: &report.Measurements{Summary: summary.New(description), GeneratorCount: options.Share.Count},
 	}
 	c.roster.peers[0].Region = options.Region
 	if !options.CompareReplicas || options.Cluster == nil {

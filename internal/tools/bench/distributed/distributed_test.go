@@ -73,6 +73,12 @@ func runGenerators(t *testing.T, cluster *localcluster.Cluster, isLastLost bool,
 	}
 	require.Equal(t, isLastLost, failureCount == 1)
 	require.NoError(t, result.WriteText(t.Output()))
+	var page strings.Builder
+	require.NoError(t, result.WriteHTML(&page))
+	beforeTables, _, _ := strings.Cut(page.String(), "<h2>")
+	require.Contains(t, beforeTables, "load machines: 4")
+	require.Equal(t, isLastLost, strings.Contains(beforeTables, "A load machine of region 2 delivered no samples"))
+	require.NotRegexp(t, "NaN|ZgotmplZ", page.String())
 	return result
 }
 

@@ -1,8 +1,10 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
@@ -10,8 +12,16 @@ import (
 
 // The plot area of a chart, in SVG units.
 const (
-	plotLeft, plotRight = 50.0, 940.0
-	plotTop, plotBottom = 12.0, 290.0
+	plotLeft, plotRight     = 50.0, 940.0
+	plotTop, plotBottom     = 12.0, 290.0
+	chartWidth, chartHeight = 970.0, 330.0
+)
+
+// The labels of events take up to maxLaneCount lines above the plot area. characterWidth is an upper estimate.
+const (
+	maxLaneCount               = 6
+	laneHeight, characterWidth = 14.0, 7.0
+	maxPeakLabelCount          = 3
 )
 
 // chart is the geometry of one SVG plot, in SVG units.
@@ -22,6 +32,45 @@ type chart struct {
 	Bands          []band
 	// Limit is the vertical position of summary.LateRatio, or 0 if it is out of range.
 	Limit float64
+	// Top is the position of the upper edge, which the labels of events move up.
+	Top    float64
+	Labels []label
+}
+
+// GetViewBox returns the value of that SVG attribute.
+func (c *chart) GetViewBox() string { return fmt.Sprint(0, c.Top, chartWidth, chartHeight-c.Top) }
+
+// label is a text from X to Right, with a vertical line at MarkX down to MarkY.
+type label struct {
+	X, Right, Y, MarkX, MarkY float64
+	Text                      string
+}
+
+// addLabel reports whether text fits beside the line, with its baseline at y, without overlapping another label.
+func (c *chart) addLabel(text string, markX, markY, y float64) bool {
+	const gap = 3
+	added, width := label{X: markX + gap, Y: y, MarkX: markX, MarkY: markY, Text: text}, characterWidth*float64(len(text))
+	if added.X+width > chartWidth {
+		added.X = max(markX-gap-width, 0)
+	}
+	added.Right = added.X + width
+	if slices.ContainsFunc(c.Labels, func(other label) bool {
+		return math.Abs(other.Y-y) < laneHeight && other.X < added.Right+gap && added.X < other.Right+gap
+	}) {
+		return false
+	}
+	c.Labels, c.Top = append(c.Labels, added), min(c.Top, y-laneHeight)
+	return true
+}
+
+// addEventLabel uses the lowest lane that has room, and reports whether there is one.
+func (c *chart) addEventLabel(text string, x float64) bool {
+	for lane := range maxLaneCount {
+		if c.addLabel(text, x, plotTop, plotTop-3-laneHeight*float64(lane)) {
+			return true
+		}
+	}
+	return false
 }
 
 type tick struct {
@@ -111,9 +160,21 @@ func (r *Report) getTimeChart() *chart {
 		"scheduled arrival in s; events are shaded, and bars at the top mark trades without a result")
 	x := axis{low: 0, high: r.Duration, start: plotLeft, end: plotRight}
 	c.XTicks = x.getTicks()
+	unlabeledCount := 0
 	for _, event := range r.Events {
 		left := x.getPosition(event.Start)
 		c.Bands = append(c.Bands, band{left, plotTop, max(x.getPosition(event.End)-left, 1.5), plotBottom - plotTop, "event", event.Label})
+		if !c.addEventLabel(event.Label, left) {
+			unlabeledCount++
+		}
+	}
+	if unlabeledCount > 0 {
+		c.XLabel += fmt.Sprintf("; %d events are named only in the table", unlabeledCount)
+	}
+	peaks := slices.SortedFunc(slices.Values(r.SlowEpisodes), func(a, b Episode) int { return cmp.Compare(b.MaxRatio, a.MaxRatio) })
+	for _, peak := range peaks[:min(len(peaks), maxPeakLabelCount)] {
+		top := y.getPosition(peak.MaxRatio)
+		c.addLabel(fmt.Sprintf("%.2f at %.2f s", peak.MaxRatio, peak.Peak), x.getPosition(peak.Peak), top, top)
 	}
 	for region := range r.summary.Intervals {
 		var points strings.Builder

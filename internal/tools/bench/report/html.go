@@ -46,7 +46,7 @@ func (r *Report) getBars() []bar {
 		addBar("mean of "+row.Label, row.Breakdown)
 	}
 	for _, episode := range r.SlowEpisodes {
-		addBar(fmt.Sprintf("slowest near %.1f s", episode.Start), episode.Slowest)
+		addBar(fmt.Sprintf("peak at %.2f s", episode.Peak), episode.Slowest)
 	}
 	for _, scaled := range bars {
 		for i := range scaled.Segments {
@@ -62,14 +62,14 @@ func (r *Report) WriteHTML(output io.Writer) error {
 	for _, event := range r.Events {
 		events.addRow(fmt.Sprintf("%.2f", event.Start), fmt.Sprintf("%.2f", event.End), event.Label)
 	}
-	tables := append(r.getDetailTables(), r.getInvariantTable(), r.getTotalTable())
+	tables := append(r.getDetailTables(), r.getTotalTable())
 	slices.Reverse(tables)
 	if len(r.Events) > 0 {
 		tables = append(tables, events)
 	}
 	return pageTemplate.Execute(output, map[string]any{
-		"Report": r, "Verdict": formatVerdict(r.OK),
-		"LeadingTables": []*table{r.getCheckTable(), r.getRegionTable()},
+		"Report": r, "Verdict": formatVerdict(r.OK), "Failures": r.listFailures(), "Disturbances": r.listDisturbances(), "LateRatio": summary.LateRatio,
+		"LeadingTables": []*table{r.getCheckTable(), r.getInvariantTable(), r.getRegionTable()},
 		"Charts":        []*chart{r.getPercentileChart(), r.getTimeChart()},
 		"Bars":          r.getBars(), "PartNames": partNames, "Tables": tables,
 		"Left": plotLeft, "Right": plotRight, "Top": plotTop, "Bottom": plotBottom,

@@ -30,17 +30,20 @@ type Measurements struct {
 	GeneratorCPUTime time.Duration
 	// HostCPUTime is the busy time of all cores in the same period, or 0 if it is not measured.
 	HostCPUTime time.Duration
+	// GeneratorCount is the number of load machines that drove an existing cluster, or else 0.
+	GeneratorCount int
 	// Servers is indexed by topology.NodeID, and nil if the servers were not observed.
 	Servers []monitor.Observation
 }
 
 // Report is the result of a benchmark. docs/benchmarks.md describes its fields.
 type Report struct {
-	FormatVersion int     `json:"format_version"`
-	Scenario      string  `json:"scenario"`
-	Seed          uint64  `json:"seed"`
-	Duration      float64 `json:"duration_s"`
-	RepeatCount   int     `json:"repeat_count"`
+	FormatVersion  int     `json:"format_version"`
+	Scenario       string  `json:"scenario"`
+	Seed           uint64  `json:"seed"`
+	Duration       float64 `json:"duration_s"`
+	RepeatCount    int     `json:"repeat_count"`
+	GeneratorCount int     `json:"generator_count,omitempty"`
 
 	OK                bool                  `json:"ok"`
 	InvariantsOK      bool                  `json:"invariants_ok"`
@@ -155,7 +158,7 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	s := measurements.Summary
 	r := &Report{
 		FormatVersion: FormatVersion, Scenario: description.Name, Seed: description.Seed,
-		Duration: float64(description.Duration), RepeatCount: description.RepeatCount,
+		Duration: float64(description.Duration), RepeatCount: description.RepeatCount, GeneratorCount: measurements.GeneratorCount,
 		Invariants: measurements.Findings.GetInvariants(), CheckedCallCount: measurements.CheckedCallCount, PartialCheckCount: measurements.PartialCheckCount,
 		Checks:      s.EvaluateChecks(description),
 		LostRegions: slices.Compact(slices.Sorted(slices.Values(s.LostRegions))), Events: []Event{}, summary: s,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,5 +66,28 @@ func TestReportFormats(t *testing.T) {
 	output.Reset()
 	require.NoError(t, result.WriteHTML(&output))
 	require.Contains(t, output.String(), "&lt;script&gt;")
+	for _, expected := range []string{"pause r0n1", "4.00 at 2.10 s", "contract: p99.99 at most 2.5"} {
+		require.Contains(t, output.String(), ">"+expected+"</text>")
+	}
+	require.NotContains(t, output.String(), "Disturbance")
 	require.NotRegexp(t, `<script|NaN|ZgotmplZ|https?:`, output.String())
+
+	output.Reset()
+	result.Host = &Host{CoreCount: 32, BusyCores: 20, OtherCores: 9}
+	require.NoError(t, result.WriteHTML(&output))
+	beforeTables, _, _ := strings.Cut(output.String(), "<h2>")
+	require.Regexp(t, `(?s)FAIL</span>.*“money is conserved” is violated.*Other work used 9.0 of`, beforeTables)
+}
+
+func TestPeakIsLabeledWithTheTimeOfItsSlowestTrade(t *testing.T) {
+	description, err := scenario.ReadFile("../testdata/small.toml")
+	require.NoError(t, err)
+	samples := []*load.Sample{{Scheduled: 1500 * time.Millisecond, Latency: 70_000}, {Scheduled: 2 * time.Second, Latency: 80_000}, {Latency: 20_000}, {Latency: 20_000}, {Latency: 20_000}}
+	for _, sample := range samples {
+		sample.Outcome = load.Committed
+	}
+	result := New(description, &Measurements{Summary: summary.Summarize(workload.NewDataset(description, 1, description.GetLayout(), ""), slices.Values(samples))})
+	require.Equal(t, 1.5, result.SlowEpisodes[1].Start)
+	bars := result.getBars()
+	require.Equal(t, "peak at 2.00 s", bars[len(bars)-1].Label)
 }

@@ -29,6 +29,7 @@ type BreakdownRow struct {
 type Episode struct {
 	Start    float64 `json:"start_s"`
 	End      float64 `json:"end_s"`
+	Peak     float64 `json:"peak_s"` // The scheduled arrival of the slowest trade.
 	Count    int64   `json:"count"`
 	MaxRatio float64 `json:"max_ratio"`
 	Regions  []int   `json:"regions"`
@@ -94,7 +95,7 @@ func (r *Report) findEpisodes(trades []summary.SlowTrade) []Episode {
 	for len(trades) > 0 && len(episodes) < maxEpisodeCount {
 		peak := trades[0]
 		peakTime := peak.Scheduled.Seconds()
-		episode := Episode{Start: peakTime, End: peakTime, MaxRatio: peak.Ratio, Slowest: summary.GetBreakdown(&peak.Sample)}
+		episode := Episode{Start: peakTime, End: peakTime, Peak: peakTime, MaxRatio: peak.Ratio, Slowest: summary.GetBreakdown(&peak.Sample)}
 		trades = slices.DeleteFunc(trades, func(trade summary.SlowTrade) bool {
 			isNear := (trade.Scheduled - peak.Scheduled).Abs() <= episodeRadius
 			if median := min(float64(r.Regions[trade.Region].P50Ratio), peak.Ratio); isNear && trade.Ratio >= (median+peak.Ratio)/2 {

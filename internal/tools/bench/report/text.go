@@ -122,11 +122,11 @@ func (r *Report) getBreakdownTable() *table {
 }
 
 func (r *Report) getEpisodeTable() *table {
-	header := append([]any{"scheduled s", "count", "regions", "max ratio"}, breakdownHeader...)
+	header := append([]any{"peak s", "extent s", "count", "regions", "max ratio"}, breakdownHeader...)
 	t := newTable("Highest peaks, each with the breakdown of its slowest trade", append(header, "event")...)
 	for _, episode := range r.SlowEpisodes {
 		regions := strings.ReplaceAll(strings.Trim(fmt.Sprint(episode.Regions), "[]"), " ", ",")
-		cells := []any{fmt.Sprintf("%.2f-%.2f", episode.Start, episode.End), episode.Count, regions, summary.Number(episode.MaxRatio)}
+		cells := []any{fmt.Sprintf("%.2f", episode.Peak), fmt.Sprintf("%.2f-%.2f", episode.Start, episode.End), episode.Count, regions, summary.Number(episode.MaxRatio)}
 		t.addRow(append(append(cells, formatBreakdown(episode.Slowest)...), episode.Event)...)
 	}
 	return t
@@ -135,15 +135,11 @@ func (r *Report) getEpisodeTable() *table {
 func (r *Report) getInvariantTable() *table {
 	t := &table{Title: fmt.Sprintf("Invariants (%d calls in the history; %d observations admit only a partial check)", r.CheckedCallCount, r.PartialCheckCount)}
 	for _, invariant := range r.Invariants {
-		verdict, text := formatVerdict(invariant.OK), invariant.Name
-		if invariant.ViolationCount > 0 {
-			text += fmt.Sprintf(": %d violations", invariant.ViolationCount)
-		} else if invariant.NotVerified != "" {
-			text += ": not verified: " + strings.ReplaceAll(invariant.NotVerified, "\n", "; ")
-		} else if invariant.Limitation != "" {
-			verdict, text = "note", text+": "+invariant.Limitation
+		verdict := formatVerdict(invariant.OK)
+		if invariant.OK && invariant.Limitation != "" {
+			verdict = "note"
 		}
-		t.addRow(verdict, text)
+		t.addRow(verdict, describeInvariant(invariant))
 		for _, example := range invariant.Examples {
 			for line := range strings.Lines(example) {
 				t.addRow("", "  "+strings.TrimRight(line, "\n"))
@@ -188,7 +184,7 @@ func writeTables(output io.Writer, tables []*table, lastLine string) error {
 // WriteText writes the report for a terminal.
 func (r *Report) WriteText(output io.Writer) error {
 	// The result comes last, where a terminal leaves it visible.
-	tables := append(r.getDetailTables(), r.getRegionTable(), r.getTotalTable(), r.getInvariantTable(), r.getCheckTable())
+	tables := append(r.getDetailTables(), r.getRegionTable(), r.getTotalTable(), r.getDisturbanceTable(), r.getInvariantTable(), r.getCheckTable())
 	return writeTables(output, tables, formatVerdict(r.OK)+" "+r.Scenario)
 }
 
