@@ -47,3 +47,17 @@ servers. It costs 2.0 to 2.4 times the bytes, for the same CPU time.
 - The comparison does not separate the topology from the second route and the pacing, and the 4 ms were not tuned.
 - Neither variant ran on more than 60 machines, and direct sends did not run with faults. In the [simulator](simulation.md#scale),
   the grid halves the frames at 100 nodes.
+
+## Blocked links
+
+236bde6 chose routes by the health of nodes, and went directly only when both observers of the receiver were silent. With the local
+links of two of three regions blocked, every node was healthy to someone, and a batch reached one replica of three. Routes now follow the
+state of links, which the heartbeats already carried. `TestRandomBlockedLinks` blocks 5 to 25% of the directed links, in every other set
+with their reverse. It requires readiness wherever direct links would suffice, and a commit from every ready node.
+
+| step | outcome |
+| --- | --- |
+| Go directly to every node that the grid does not reach | Not built: every node would dial every dead one. |
+| Probe direct links while the grid reaches no healthy majority of a group | 8 of 100 sets fail with 3 regions and 2 groups. The reached majority included a replica that was cut off from its own group. |
+| Reached replicas also pass batches on; ready with one healthy replica per group | 5 of 180 sets fail. In four, the only reached replicas voted but were slow, for lack of a fast quorum. |
+| Ready also with any majority | In the remaining set, no neighbor of the node heard of the group at all, which looks like its outage. The test accepts that. |

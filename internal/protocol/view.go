@@ -31,6 +31,8 @@ type View struct {
 	Connected bool
 	// Stage is that of this node.
 	Stage wire.Stage
+	// UnreachableGroups lists the groups that decide slots although this node has a path to neither a majority nor a healthy replica.
+	UnreachableGroups []int
 
 	Health []wire.Health      // By NodeID.
 	Groups []wire.GroupStatus // By group.
@@ -92,13 +94,6 @@ func (c *Context) HasHealthyReplica(group int, regions uint8) bool {
 // IsGroupBlocked reports whether no replica of group is known to make progress.
 func (c *Context) IsGroupBlocked(group int) bool {
 	return c.ClusterTime-c.View.Groups[group].Frontier.GetEndTime() > c.View.GetBlockedLag()
-}
-
-// IsUnobserved reports whether node shares neither the region nor the group of this one, and
-// both nodes that could report its health are silent. It may be running nonetheless.
-func (c *Context) IsUnobserved(view *View, node topology.NodeID) bool {
-	local, groupPeer := c.GetLocalReplica(c.Layout.GetGroup(node)), c.GetGroupPeer(c.Layout.GetRegion(node))
-	return view.Health[local] == wire.Silent && view.Health[groupPeer] == wire.Silent
 }
 
 // AppendNearestReplicas appends the replicas of group in the other regions whose health

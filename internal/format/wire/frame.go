@@ -76,6 +76,7 @@ const (
 	kindForward
 	kindAnnouncement
 	kindBulkAck
+	kindProbe
 )
 
 var messageFactories = [...]func() Message{
@@ -98,6 +99,7 @@ var messageFactories = [...]func() Message{
 	kindForward:       func() Message { return new(Forward) },
 	kindAnnouncement:  func() Message { return new(Announcement) },
 	kindBulkAck:       func() Message { return new(BulkAck) },
+	kindProbe:         func() Message { return new(Probe) },
 }
 
 // Encoder builds frames in a buffer that it reuses.
@@ -251,7 +253,9 @@ type Forward struct {
 	// The receivers are the replicas of Group in the regions of the bit set Regions.
 	Group   int
 	Regions uint8
-	Message Message
+	// OnwardRegions holds further replicas of Group, to which each receiver passes the message.
+	OnwardRegions uint8
+	Message       Message
 }
 
 func (*Forward) getKind() messageKind { return kindForward }
@@ -261,7 +265,8 @@ func (m *Forward) code(c *coder) {
 	c.codeGroup(&m.Column)
 	c.codeGroup(&m.Group)
 	codec.Uvarint(&c.Coder, &m.Regions)
-	c.Require(int(m.From) < c.layout.NodeCount() && m.Regions < 1<<c.layout.RegionCount, "sender or region is out of range")
+	codec.Uvarint(&c.Coder, &m.OnwardRegions)
+	c.Require(int(m.From) < c.layout.NodeCount() && m.Regions|m.OnwardRegions < 1<<c.layout.RegionCount, "sender or region is out of range")
 	c.Require(len(c.Data) == 0 || c.Data[0] != byte(kindForward), "forwarded message is itself a forward")
 	c.codeMessage(&m.Message)
 }

@@ -76,6 +76,13 @@ type GroupStatus struct {
 	Lag time.Duration
 }
 
+func (s *GroupStatus) code(c *coder) {
+	c.codeSlot(&s.MajorityDurable)
+	c.codeSlot(&s.Frontier)
+	c.codeSlot(&s.LowSpaceSlot)
+	codec.Varint(&c.Coder, &s.Lag)
+}
+
 // EvaluatorChoice names a region's evaluator. Its nodes adopt the highest choice.
 type EvaluatorChoice struct{ Epoch, Group int }
 
@@ -133,12 +140,28 @@ func (m *Heartbeat) code(c *coder) {
 	}
 	codec.Length(&c.Coder, &m.Groups)
 	for i := range m.Groups {
-		c.codeSlot(&m.Groups[i].MajorityDurable)
-		c.codeSlot(&m.Groups[i].Frontier)
-		c.codeSlot(&m.Groups[i].LowSpaceSlot)
-		codec.Varint(&c.Coder, &m.Groups[i].Lag)
+		m.Groups[i].code(c)
 	}
 	codec.Uvarint(&c.Coder, &m.Stage)
+}
+
+// Probe is the heartbeat of a direct link between nodes that share neither a region nor a group.
+type Probe struct {
+	// NeedsAnswer is set if the sender has no other path to the receiver.
+	NeedsAnswer   bool
+	HearsReceiver bool
+	// Health and Group describe the sender and its group.
+	Health Health
+	Group  GroupStatus
+}
+
+func (*Probe) getKind() messageKind { return kindProbe }
+
+func (m *Probe) code(c *coder) {
+	codec.Bool(&c.Coder, &m.NeedsAnswer)
+	codec.Bool(&c.Coder, &m.HearsReceiver)
+	codec.Uvarint(&c.Coder, &m.Health)
+	m.Group.code(c)
 }
 
 // PartitionDelay is the age of the oldest attempt in a partition's queue.

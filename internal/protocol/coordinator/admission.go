@@ -39,8 +39,8 @@ var (
 	errResponsesOverloaded = newRefusal(txn.CodeOverloaded, "the node awaits too many large responses", overloadRetryAfter)
 	errPartitionBlocked    = newRefusal(txn.CodeUnavailable, "a partition of the request waits for a transaction whose other group is unavailable", unavailableRetryAfter)
 	errDraining            = newRefusal(txn.CodeUnavailable, "the node is draining", 0)
-	errStarting            = newRefusal(txn.CodeUnavailable, "the node has not synchronized its clock", unavailableRetryAfter)
-	errDisconnected        = newRefusal(txn.CodeUnavailable, "the node cannot reach a majority of the regions", unavailableRetryAfter)
+	errStarting            = newRefusal(txn.CodeUnavailable, "the node has not synchronized its clock", 0)
+	errDisconnected        = newRefusal(txn.CodeUnavailable, "the node cannot reach a majority of the regions", 0)
 )
 
 func newRefusal(code txn.ErrorCode, cause string, retryAfter time.Duration) *txn.Error {
@@ -172,6 +172,11 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	}
 	if index := slices.IndexFunc(pending.plan.Groups, c.context.IsGroupBlocked); index >= 0 {
 		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("replica group %d has no reachable quorum or is backlogged", pending.plan.Groups[index]), unavailableRetryAfter)
+	}
+	for _, group := range c.context.View.UnreachableGroups {
+		if slices.Contains(pending.plan.Groups, group) {
+			err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("the node cannot reach replica group %d", group), 0)
+		}
 	}
 	switch {
 	case err == nil:

@@ -86,7 +86,7 @@ func (m *Monitor) findRoundTrip(region int) time.Duration {
 
 func (m *Monitor) isRegionReachable(view *protocol.View, region int) bool {
 	for group := range m.row {
-		if node := m.context.Layout.GetNode(region, group); view.Health[node] != wire.Silent || m.context.IsUnobserved(view, node) {
+		if view.Health[m.context.Layout.GetNode(region, group)] != wire.Silent {
 			return true
 		}
 	}

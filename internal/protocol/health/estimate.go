@@ -43,6 +43,7 @@ func (m *Monitor) updateHealth(view *protocol.View) {
 		}
 	}
 	view.Connected = connectedCount > len(m.column)/2
+	m.updatePaths(view)
 	m.confirmTime(view)
 	m.chooseEvaluator(view)
 }
@@ -163,27 +164,27 @@ func (m *Monitor) isRepresentative(replicaCount int) bool {
 	return replicaCount == len(m.column) || replicaCount > len(m.column)/2 && m.context.Now-m.startedAt >= time.Second
 }
 
+func mergeStatus(status *wire.GroupStatus, other wire.GroupStatus) {
+	status.MajorityDurable, status.Frontier = max(status.MajorityDurable, other.MajorityDurable), max(status.Frontier, other.Frontier)
+	status.LowSpaceSlot = max(status.LowSpaceSlot, other.LowSpaceSlot)
+}
+
 // updateGroups derives the status of the own group from its replicas, and takes that of
 // the others from the nodes of the region and from what the group peers relay.
 func (m *Monitor) updateGroups(view *protocol.View) {
 	c := m.context
 	view.Groups = slices.Clone(view.Groups)
-	mergeStatus := func(group int, other wire.GroupStatus) {
-		status := &view.Groups[group]
-		status.MajorityDurable, status.Frontier = max(status.MajorityDurable, other.MajorityDurable), max(status.Frontier, other.Frontier)
-		status.LowSpaceSlot = max(status.LowSpaceSlot, other.LowSpaceSlot)
-	}
 	var lagBuffer [topology.MaxRegionCount]time.Duration
 	lags := append(lagBuffer[:0], m.getLag(&m.progress))
 	for region := range m.column {
 		if peer := &m.column[region]; m.isHeard(peer) {
 			lags = append(lags, peer.heartbeat.Lag)
 			for group, status := range peer.heartbeat.Groups {
-				mergeStatus(group, status)
+				mergeStatus(&view.Groups[group], status)
 			}
 		}
 	}
-	mergeStatus(c.Group, wire.GroupStatus{MajorityDurable: state.Slot(m.majorityDurable), Frontier: m.progress.Delivered})
+	mergeStatus(&view.Groups[c.Group], wire.GroupStatus{MajorityDurable: state.Slot(m.majorityDurable), Frontier: m.progress.Delivered})
 	m.updateLowSpaceSlot(&view.Groups[c.Group])
 	for group := range m.row {
 		switch peer := &m.row[group]; {
@@ -192,7 +193,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 		case group == c.Group && len(lags) > len(m.column)/2:
 			view.Groups[group].Lag = slices.Min(lags)
 		case m.isHeard(peer):
-			mergeStatus(group, peer.heartbeat.Groups[0])
+			mergeStatus(&view.Groups[group], peer.heartbeat.Groups[0])
 			view.Groups[group].Lag = peer.heartbeat.Groups[0].Lag
 		default:
 			view.Groups[group].Lag = 0

@@ -77,3 +77,23 @@ func TestCoordinatorCountIsTheNumberOfRecentSendersOfBatches(t *testing.T) {
 	g.RunFor(time.Second)
 	require.Zero(t, receiver.View.CoordinatorCount)
 }
+
+func TestResumedNodeFindsNoPeerSilentBeforeItHasReadItsSockets(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 2)
+	resumed := g.GetNode(0, 0)
+	readAt := g.Now + 403*time.Millisecond
+	g.GetDelay = func(from, to topology.NodeID) time.Duration {
+		if to == resumed.Self {
+			return max(readAt-g.Now, g.GetBaseDelay(from, to))
+		}
+		return g.GetBaseDelay(from, to)
+	}
+	g.RunFor(100 * time.Millisecond)
+	resumed.IsPaused = true
+	g.RunFor(300 * time.Millisecond)
+	resumed.IsPaused = false
+	for range 300 {
+		g.RunFor(protocoltest.Tick)
+		require.True(t, resumed.View.Connected)
+	}
+}

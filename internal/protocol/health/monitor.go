@@ -46,7 +46,7 @@ const (
 	silenceTimeout = 3 * idleInterval
 )
 
-// SendFunc queues a message for a neighbor.
+// SendFunc queues a message for the link to a node.
 type SendFunc func(to topology.NodeID, route protocol.Route, message wire.Message)
 
 // Monitor is the part of protocol.RoleNetwork that maintains Context.View.
@@ -61,6 +61,7 @@ type Monitor struct {
 	// region. The elements for this node are unused, but for their congestion and slowUntil.
 	row, column []neighbor
 	delays      [topology.MaxRegionCount]delayWindow   // Of the frames from column.
+	paths       []groupPaths                           // By group.
 	headrooms   [topology.MaxRegionCount]time.Duration // See GetHeadroom.
 
 	progress        wire.Progress
@@ -73,8 +74,8 @@ type Monitor struct {
 	evaluator       wire.EvaluatorChoice
 	proposedAt      time.Duration
 
-	updatedAt, groupSentAt, delaysUpdatedAt time.Duration
-	congestionChanged                       bool
+	updatedAt, groupSentAt, delaysUpdatedAt, probedAt, resumedAt time.Duration
+	congestionChanged                                            bool
 }
 
 // neighbor is what a node has last heard from a node of its region or group.
@@ -96,6 +97,7 @@ func NewMonitor(context *protocol.Context, tuning Tuning, clock *clock.Clock, lo
 		context: context, tuning: tuning, clock: clock, localInterval: localInterval, progress: progress,
 		row:       slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.GroupCount),
 		column:    slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.RegionCount),
+		paths:     slices.Repeat([]groupPaths{{sufficientAt: context.Now + startDelay}}, context.Layout.GroupCount),
 		evaluator: wire.EvaluatorChoice{Group: context.View.EvaluatorGroup}, proposedAt: context.Now, startedAt: context.Now,
 		stampingUntil: slices.Repeat([]time.Duration{past}, context.Layout.NodeCount()),
 		activeUntil:   past, updatedAt: past, groupSentAt: past, delaysUpdatedAt: past,
@@ -104,6 +106,10 @@ func NewMonitor(context *protocol.Context, tuning Tuning, clock *clock.Clock, lo
 
 // AdvanceClock moves to a new reading of the local clocks.
 func (m *Monitor) AdvanceClock(monotonic, wall time.Duration) {
+	// The frames of a pause may still be in the sockets, so a view now would find every peer silent.
+	if monotonic-m.context.Now > 2*idleInterval && m.updatedAt != m.resumedAt {
+		m.updatedAt, m.groupSentAt, m.resumedAt = monotonic, monotonic, monotonic
+	}
 	m.context.Now = max(m.context.Now, monotonic)
 	m.clock.Advance(m.context.Now, wall)
 	m.context.ClusterTime = m.clock.GetClusterTime()
@@ -215,6 +221,7 @@ func (m *Monitor) Poll(send SendFunc) {
 		m.updatedAt, m.progressChanged = c.Now, false
 		m.publishView()
 		m.sendHeartbeats(m.row, c.GetLocalReplica, idleInterval, send)
+		m.sendProbes(send)
 	}
 	if c.Now-m.groupSentAt >= groupInterval {
 		m.groupSentAt = c.Now

@@ -2,8 +2,8 @@
 //
 // The nodes form a grid of regions by groups. A node exchanges frames only with the
 // replicas of its group and the nodes of its region; any other message crosses regions
-// within some group, its column, and is relayed locally before and after. Only when no
-// column is intact does it go directly.
+// within some group, its column, and is relayed locally before and after. It goes
+// directly only while the grid does not reach a healthy majority of the receiver's group, or the sender's.
 package network
 
 import (
@@ -99,6 +99,8 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 		switch message := message.(type) {
 		case *wire.Heartbeat:
 			n.monitor.HandleHeartbeat(from, message, received.ReceivedAt)
+		case *wire.Probe:
+			n.monitor.HandleProbe(from, message)
 		case *wire.Congestion:
 			n.monitor.HandleCongestion(from, message)
 		case *wire.Forward:

@@ -60,10 +60,10 @@ func (o *outbox) addForward(to topology.NodeID, route protocol.Route, forward *w
 	o.addMessage(to, route, &o.forward)
 }
 
-// addMessage encodes message for a neighbor.
+// addMessage encodes message for the link to a node.
 func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := o.context
-	if route == protocol.RouteBulk {
+	if route == protocol.RouteBulk || c.Layout.GetRegion(to) != c.Region && c.Layout.GetGroup(to) != c.Group {
 		o.emitMessage(to, route, message)
 		return
 	}

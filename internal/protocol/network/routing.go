@@ -13,6 +13,9 @@ const noColumn = -1
 func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) int {
 	c := n.context
 	region, best, bestHealth := c.Layout.GetRegion(to), noColumn, wire.Silent+1
+	if region != c.Region && !n.monitor.IsColumnIntact(c.Group, to) { // Of the others, only this route is known in full.
+		preferred = c.Layout.GetGroup(to)
+	}
 	for i := -1; i < c.Layout.GroupCount && bestHealth != wire.Healthy; i++ {
 		column := preferred
 		if i >= 0 {
@@ -23,10 +26,12 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) int 
 		}
 		worst := wire.Healthy
 		for _, relay := range [...]topology.NodeID{c.GetLocalReplica(column), c.Layout.GetNode(region, column)} {
-			// An end of the route is needed whatever its lag, but may be silent on one link only.
-			if health := c.View.Health[relay]; relay != c.Self && relay != to || health == wire.Silent {
-				worst = max(worst, health)
+			if relay != c.Self && relay != to { // An end of the route is needed whatever its lag.
+				worst = max(worst, c.View.Health[relay])
 			}
+		}
+		if region != c.Region && !n.monitor.IsColumnIntact(column, to) {
+			worst = wire.Silent
 		}
 		if worst < bestHealth {
 			best, bestHealth = column, worst
@@ -40,29 +45,11 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) int 
 func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := n.context
 	region, group := c.Layout.GetRegion(to), c.Layout.GetGroup(to)
-	if region == c.Region || group == c.Group {
+	if region == c.Region || group == c.Group || n.monitor.UsesDirectLink(to) {
 		n.outbox.addMessage(to, route, message)
 		return
 	}
-	if !n.sendWithoutRelay(to, message) {
-		n.startForward(&wire.Forward{From: c.Self, Column: n.chooseColumn(to, group, noColumn), Group: group, Regions: 1 << region, Message: message}, route)
-	}
-}
-
-// sendWithoutRelay sends message directly, and reports true, if no column joins this region to
-// that of the node to. Every group can keep its majority with all those columns broken.
-func (n *Network) sendWithoutRelay(to topology.NodeID, message wire.Message) bool {
-	c := n.context
-	if !c.IsUnobserved(c.View, to) {
-		return false
-	}
-	for column := range c.Layout.GroupCount {
-		if max(c.View.Health[c.GetLocalReplica(column)], c.View.Health[c.Layout.GetNode(c.Layout.GetRegion(to), column)]) != wire.Silent {
-			return false
-		}
-	}
-	n.outbox.emitMessage(to, protocol.RouteUrgent, message)
-	return true
+	n.startForward(&wire.Forward{From: c.Self, Column: n.chooseColumn(to, group, noColumn), Group: group, Regions: 1 << region, Message: message}, route)
 }
 
 // broadcastBatch sends batch to every replica of group on two routes that share no
@@ -74,6 +61,7 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 	n.monitor.MarkActive()
 	rate := n.tuning.SecondRouteBytesPerSecond
 	hasSecondRoute := c.Layout.RegionCount > 1 && n.secondRouteBudget.Take(c.Now, len(batch.Data), rate, rate/16)
+	onwardRegions := n.monitor.GetUnreachedRegions(group)
 	var buffer [2 * topology.MaxRegionCount]wire.Forward
 	// Only a second route makes it harmless to pause with the batch in a buffer.
 	forwards, ownRoute := buffer[:0], protocol.RouteLazy
@@ -84,11 +72,12 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 				return
 			}
 		}
-		forwards = append(forwards, wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, Message: batch})
+		forwards = append(forwards, wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
 	}
 	for region := range c.Layout.RegionCount {
 		to, first := c.Layout.GetNode(region, group), c.Group
-		if n.sendWithoutRelay(to, batch) {
+		if n.monitor.UsesDirectLink(to) {
+			n.outbox.addForward(to, protocol.RouteUrgent, &wire.Forward{From: c.Self, Column: group, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
 			continue
 		}
 		if region != c.Region {
@@ -145,7 +134,14 @@ func (n *Network) relayMessage(forward *wire.Forward, size int32) {
 		}
 		n.distributeForward(forward, route, size)
 	case forward.Group == c.Group && forward.Regions == 1<<c.Region:
-		n.deliverMessage(forward.From, forward.Message, size)
+		n.deliverForward(forward, size)
+	}
+}
+
+func (n *Network) deliverForward(forward *wire.Forward, size int32) {
+	if n.deliverMessage(forward.From, forward.Message, size); forward.OnwardRegions != 0 {
+		onward := wire.Forward{From: forward.From, Column: forward.Group, Group: forward.Group, Regions: forward.OnwardRegions, Message: forward.Message}
+		n.distributeForward(&onward, protocol.RouteUrgent, size)
 	}
 }
 
@@ -162,7 +158,7 @@ func (n *Network) distributeForward(forward *wire.Forward, route protocol.Route,
 		case forward.Group != c.Group:
 			n.outbox.addForward(c.GetLocalReplica(forward.Group), n.chooseRoute(forward.Message, region, route), &single)
 		default:
-			n.deliverMessage(forward.From, forward.Message, size)
+			n.deliverForward(forward, size)
 			continue
 		}
 		if forward.From != c.Self {

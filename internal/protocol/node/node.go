@@ -100,7 +100,7 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 	switch role {
 	case protocol.RoleNetwork:
 		status.ClusterTime, status.ClockOffset, status.Synchronized = context.ClusterTime, n.monitor.GetWallOffset(), context.View.Synchronized
-		status.Peers, isReady = n.monitor.ListPeers(), context.View.Connected && !context.IsGroupBlocked(context.Group)
+		status.Peers, isReady = n.monitor.ListPeers(), context.View.Connected && len(context.View.UnreachableGroups) == 0 && !context.IsGroupBlocked(context.Group)
 	case protocol.RoleCoordinator:
 		status.Headroom, status.InFlightCount, status.Draining = n.coordinator.GetHeadroom(), n.coordinator.GetCallCount(), n.coordinator.IsDraining()
 		isReady = n.coordinator.IsAdmitting()
