@@ -15,9 +15,9 @@ const (
 	// Retries add at most a tenth to a sustained load, after a burst of maxRetryTokens.
 	retryTokensPerRequest = 0.1
 	maxRetryTokens        = 2000
-	// maxRedirectCount bounds how often a request moves on from an unavailable
-	// node without a backoff, an attempt or a retry token.
-	maxRedirectCount = 2
+	// maxRefusalCount bounds the redirections of an attempt from nodes that admit other
+	// requests, because every node may have the same reason.
+	maxRefusalCount = 2
 	// unavailablePenalty is how long other nodes are preferred to one that was unavailable.
 	unavailablePenalty = 250 * time.Millisecond
 	// maxParallelCount bounds the nodes on which one request is outstanding.
@@ -48,6 +48,7 @@ type call struct {
 	// a statement that it had no effect.
 	hasUnknownAttempt bool
 	redirectCount     int
+	refusers          [maxRefusalCount]*endpoint
 	retryAt           time.Duration
 
 	isFinished   bool
@@ -117,7 +118,8 @@ func (c *call) newError(failure *txn.Error, cause error) *Error {
 
 // startAttempt sends call to the best endpoint, or makes it wait for one.
 func (c *Client) startAttempt(call *call, now time.Duration) {
-	e := c.selectEndpoint(call, now)
+	call.refusers = [maxRefusalCount]*endpoint{}
+	e := c.selectEndpoint(call, nil, now)
 	if e == nil {
 		c.unrouted = append(c.unrouted, attempt{call: call, startedAt: now})
 		return
@@ -142,16 +144,33 @@ func (c *Client) endAttempt(e *endpoint, call *call, failure *txn.Error, now tim
 	if call.isFinished || slices.ContainsFunc(call.outstanding[:], func(other *endpoint) bool { return other != nil && !other.isOverdue() }) {
 		return
 	}
-	if failure.Code == CodeUnavailable && call.redirectCount < maxRedirectCount {
-		if target := c.selectEndpoint(call, now); target != nil && target != e {
-			call.redirectCount++
-			call.RetryCount++
-			c.enqueueCall(target, call, false, now)
-			return
-		}
+	if failure.Code == CodeUnavailable {
+		c.redirectCall(call, e, now)
 	}
 	if !call.isOutstanding() {
 		c.scheduleRetry(call, failure, now)
+	}
+}
+
+// redirectCall sends a call that e has refused to another usable endpoint, if there is
+// one. That takes no backoff, attempt or retry token.
+func (c *Client) redirectCall(call *call, e *endpoint, now time.Duration) {
+	if call.redirectCount >= max(len(c.endpoints), maxRefusalCount) {
+		return
+	}
+	if !e.isUnavailable {
+		index := slices.Index(call.refusers[:], nil)
+		if index < 0 {
+			return
+		}
+		call.refusers[index] = e
+	}
+	isCandidate := func(other *endpoint) bool { return other.isUsable(now) && !slices.Contains(call.refusers[:], other) }
+	if target := c.selectEndpoint(call, isCandidate, now); target != nil {
+		call.redirectCount++
+		call.RetryCount++
+		c.enqueueCall(target, call, false, now)
+		sendSignal(target.senderSignal)
 	}
 }
 

@@ -9,13 +9,15 @@
 //		Move("{bob}/item/7", "{alice}/item/7"))
 //
 // A Client batches concurrent transactions on one stream per node, retries with
-// the same request ID, and avoids and hedges around a slow or paused node. A transaction applies at
-// most once, and an *Error tells whether it may have applied.
+// the same request ID, avoids and hedges around a slow or paused node, and can fall
+// back to other regions. A transaction applies at most once, and an *Error tells
+// whether it may have applied.
 package client
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +30,7 @@ var ErrClosed = errors.New("client is closed")
 // Client is safe for concurrent use. Use one per process and region.
 //
 // One mutex guards all routing state, and is held only for bookkeeping:
-// encoding, decoding, I/O and callbacks happen outside it. Each endpoint has a
+// encoding, decoding, I/O and callbacks happen outside it. Each stream has a
 // receiving and a sending goroutine, and one monitor goroutine replaces
 // per-request timers.
 type Client struct {
@@ -41,15 +43,18 @@ type Client struct {
 
 	mutex            sync.Mutex
 	endpoints        []*endpoint
+	regions          []*region     // In order of preference.
 	currentIndex     int           // Of the endpoint that collects the current batch.
 	lastFlushAt      time.Duration // Of a batch on any endpoint.
 	lastTickAt       time.Duration
 	briefStallsUntil time.Duration // See briefStallMemory.
-	references       [stepCount]time.Duration
 	requestCount     int
 	inFlightCount    int
-	retries          retryHeap
-	unrouted         []attempt // Wait for a connection, oldest first.
+	// recentRequestBytes counts from rateMeasuredAt.
+	recentRequestBytes int
+	rateMeasuredAt     time.Duration
+	retries            retryHeap
+	unrouted           []attempt // Wait for a connection, oldest first.
 	// The callbacks of this list run when the mutex is released.
 	firstFinished, lastFinished *call
 	retryBudget                 budget
@@ -91,7 +96,12 @@ func newDisconnectedClient(options Options) (*Client, error) {
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for _, address := range options.Endpoints {
-		c.endpoints = append(c.endpoints, newEndpoint(address))
+		c.endpoints = append(c.endpoints, newEndpoint(address, false))
+	}
+	for _, address := range options.FallbackEndpoints {
+		if !slices.Contains(options.Endpoints, address) {
+			c.endpoints = append(c.endpoints, newEndpoint(address, true))
+		}
 	}
 	return c, nil
 }
@@ -201,6 +211,7 @@ func (c *Client) startCall(call *call, callback func(*Result, error)) {
 	default:
 		c.requestCount++
 		call.reportsLatency = c.requestCount > 1
+		c.recentRequestBytes += len(call.body)
 		c.retryBudget.addRequest()
 		c.hedgeBudget.addRequest()
 		c.startAttempt(call, call.submittedAt)

@@ -2,8 +2,11 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -183,4 +187,56 @@ func TestIncrementsApplyOnceThroughFaults(t *testing.T) {
 			require.Equal(t, strconv.Itoa(incrementCount), string(row.Value))
 		}
 	}
+}
+
+func TestClientOutlivesTheServersOfItsRegion(t *testing.T) {
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
+	var fallbackDialCount atomic.Int32
+	c := connectClient(t, client.Options{
+		Endpoints: cluster.GetEndpoints(0), FallbackEndpoints: cluster.GetEndpoints(1), AttemptTimeout: 20 * time.Second, MaxAttempts: 100,
+		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+			if slices.Contains(cluster.GetEndpoints(0), address) {
+				return emulation.NewDialer(0)(ctx, address)
+			}
+			fallbackDialCount.Add(1)
+			return emulation.NewDialer(100*time.Millisecond)(ctx, address)
+		},
+	})
+	incrementCount := 0
+	// commitIncrements reports whether region got all of them. It calls fault while they are in flight.
+	commitIncrements := func(region int, fault func()) bool {
+		var (
+			increments errgroup.Group
+			otherCount atomic.Int32
+		)
+		for range 20 {
+			incrementCount++
+			increments.Go(func() error {
+				result, err := c.Commit(t.Context(), client.NewTxn().Add("count", 1).Put("padding", make([]byte, 20_000)))
+				if err == nil && !slices.Contains(cluster.GetEndpoints(region), result.FirstEndpoint) {
+					otherCount.Add(1)
+				}
+				return err
+			})
+		}
+		fault()
+		require.NoError(t, increments.Wait())
+		return otherCount.Load() == 0
+	}
+	cluster.WaitUntil("further connections to the fallback", func() bool { return commitIncrements(0, func() {}) && fallbackDialCount.Load() > 2 })
+	for _, step := range []struct {
+		apply          func(*localcluster.Node) error
+		expectedRegion int
+	}{{(*localcluster.Node).Stop, 1}, {(*localcluster.Node).Restart, 0}, {(*localcluster.Node).Crash, 1}, {(*localcluster.Node).Restart, 0}} {
+		commitIncrements(0, func() {
+			require.NoError(t, errors.Join(step.apply(cluster.GetNode(0)), step.apply(cluster.GetNode(cluster.GetLayout().GetNode(0, 1)))))
+		})
+		cluster.WaitUntil(fmt.Sprint("calls in region ", step.expectedRegion), func() bool { return commitIncrements(step.expectedRegion, func() {}) })
+		if step.expectedRegion == 0 {
+			cluster.RequireReady()
+		}
+	}
+	row, err := c.Get(t.Context(), "count")
+	require.NoError(t, err)
+	require.Equal(t, strconv.Itoa(incrementCount), string(row.Value))
 }

@@ -25,10 +25,10 @@ const reconnectDelay = 100 * time.Millisecond
 
 var errConnectionTimeout = fmt.Errorf("no message within %v", connectionTimeout)
 
-// maintainConnection keeps a stream open to e until the Client is closed.
+// maintainConnection keeps a session open to e until the Client is closed.
 func (c *Client) maintainConnection(e *endpoint) {
 	for {
-		err := c.runConnection(e)
+		err := c.runSession(e)
 		c.mutex.Lock()
 		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
 		c.unlockAndNotify()
@@ -40,28 +40,60 @@ func (c *Client) maintainConnection(e *endpoint) {
 	}
 }
 
-// runConnection opens one stream and returns why it ended. Each stream has its
+// session controls the streams to one node, which share its tags and end together.
+type session struct {
+	disconnect context.CancelCauseFunc
+	addStream  func()
+}
+
+// runSession connects to e and returns why the session has ended.
+func (c *Client) runSession(e *endpoint) error {
+	var streams sync.WaitGroup
+	defer streams.Wait()
+	ctx, disconnect := context.WithCancelCause(c.ctx)
+	requests := make(chan struct{}, maxStreamCount)
+	streams.Go(func() {
+		disconnect(c.runStream(ctx, e, func(header apicodec.Header) {
+			c.mutex.Lock()
+			c.recordConnection(e, header, session{disconnect, func() { sendSignal(requests) }}, c.getTime())
+			c.unlockAndNotify()
+		}))
+	})
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-requests:
+		}
+		streams.Go(func() {
+			wasOpen := false // If not, it has lost no call.
+			if err := c.runStream(ctx, e, func(apicodec.Header) { wasOpen = true }); wasOpen {
+				disconnect(err)
+			}
+		})
+	}
+}
+
+// runStream opens one stream and returns why it ended. Each stream has its
 // own gRPC channel, so that a connection whose peer has vanished is replaced.
-func (c *Client) runConnection(e *endpoint) error {
+func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicodec.Header)) error {
 	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions()...)
 	if err != nil {
 		return err
 	}
 	var sender sync.WaitGroup
-	ctx, disconnect := context.WithCancelCause(c.ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer func() {
-		disconnect(nil)
+		cancel(nil)
 		sender.Wait()
 		_ = channel.Close() // Fails only if already closed.
 	}()
 
-	timeout := time.AfterFunc(connectionTimeout, func() { disconnect(errConnectionTimeout) })
+	timeout := time.AfterFunc(connectionTimeout, func() { cancel(errConnectionTimeout) })
 	stream, header, err := openStream(metadata.NewOutgoingContext(ctx, metadata.New(c.options.Metadata)), channel)
 	timeout.Stop()
 	if err == nil {
-		c.mutex.Lock()
-		c.recordConnection(e, header, disconnect, c.getTime())
-		c.unlockAndNotify()
+		onOpen(header)
 		sender.Go(func() { c.runSender(ctx, e, stream) })
 		err = c.runReceiver(e, stream)
 	}
@@ -103,10 +135,11 @@ func openStream(ctx context.Context, channel *grpc.ClientConn) (grpc.ClientStrea
 	return stream, header, err
 }
 
-func (c *Client) recordConnection(e *endpoint, header apicodec.Header, disconnect context.CancelCauseFunc, now time.Duration) {
+func (c *Client) recordConnection(e *endpoint, header apicodec.Header, session session, now time.Duration) {
 	e.connectionErr = nil
-	e.connectionState = connectionState{isConnected: true, disconnect: disconnect, node: *header.Node}
+	e.connectionState = connectionState{isConnected: true, session: session, node: *header.Node}
 	c.handleMessage(e, header, nil, now)
+	c.assignRegion(e)
 	e.sendPing(c.requestCount, now)
 	c.discoverStandby(e)
 	c.announceConnectionChange()
@@ -162,29 +195,32 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 }
 
 func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
-	defer e.isReceiving.Store(false)
 	var decoder replyDecoder
 	for message := new(apicodec.Message); ; message.Reset() {
 		if err := stream.RecvMsg(message); err != nil {
 			return err
 		}
-		e.isReceiving.Store(true)
+		e.receivingCount.Add(1)
 		header, replies, err := decoder.decodeMessage(message)
-		if err != nil {
+		if err == nil {
+			c.mutex.Lock()
+			c.handleMessage(e, header, replies, c.getTime())
+			c.unlockAndNotify()
+		}
+		if e.receivingCount.Add(-1); err != nil {
 			return err
 		}
-		c.mutex.Lock()
-		c.handleMessage(e, header, replies, c.getTime())
-		c.unlockAndNotify()
-		e.isReceiving.Store(false)
 		clear(replies)
 	}
 }
 
 func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []receivedReply, now time.Duration) {
 	e.lastHeardAt, e.clockOffset, e.isLagging = now, header.ClusterTime-now, header.IsLagging
+	e.isUnavailable, e.commitLatency = header.IsUnavailable, header.CommitLatency
 	if header.Pong && e.isPongAwaited {
-		c.recordPong(e, now)
+		if e.recordPong(now); e.region.roundTrip == 0 {
+			c.updateRegions() // The next tick of an idle client may come after its first call.
+		}
 	}
 	// A message adds at most one sample to each mean.
 	var stampWait time.Duration
@@ -208,9 +244,9 @@ func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []re
 		}
 	}
 	if stampWait > 0 {
-		e.addSample(stepStamp, stampWait-transferTime)
+		c.recordDelay(e, stepStamp, stampWait-transferTime, now)
 	}
 	if hasNextResult {
-		e.addSample(stepResult, resultDelay)
+		c.recordDelay(e, stepResult, resultDelay, now)
 	}
 }

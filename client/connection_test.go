@@ -231,3 +231,21 @@ func TestAttemptsThatHaveEndedAreNotSent(t *testing.T) {
 		})
 	}
 }
+
+func TestFirstCallWaitsForALocalConnection(t *testing.T) {
+	local := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: apitest.CommitCall})
+	fallback := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: apitest.CommitCall})
+	submitted, results := make(chan struct{}), make(chan *client.Result, 1)
+	c := connectClient(t, client.Options{
+		Endpoints: []string{local.Address}, FallbackEndpoints: []string{fallback.Address}, Clock: func() time.Time { return time.Time{} },
+		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == local.Address {
+				<-submitted
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		},
+	})
+	c.CommitAsync(client.NewTxn().Delete("a"), func(result *client.Result, _ error) { results <- result })
+	close(submitted)
+	require.Equal(t, local.Address, (<-results).FirstEndpoint)
+}

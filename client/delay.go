@@ -15,7 +15,7 @@ const (
 	stepCount
 )
 
-// Every delay is judged against a reference, that of the fastest nodes, so neither
+// Every delay is judged against a reference, that of the fastest nodes of the region, so neither
 // a distant region nor a cluster-wide overload makes a node suspect. The lag of a
 // node is by how much its longest current wait exceeds twice the reference.
 // journal/hedging.md names the test that each constant serves.
@@ -39,8 +39,12 @@ type delays struct {
 	means     [stepCount]time.Duration
 	hasSample [stepCount]bool
 	lag       time.Duration
-	isSlow    bool // A mean is too high.
-	isLagging bool // The node says so.
+	roundTrip time.Duration // The recent minimum delay of a pong.
+	lateUntil time.Duration // See latePenalty.
+	isLate    bool          // See minLateDelay.
+	isSilent  bool          // It owes a pong or stamp, and has sent nothing for hedgeLag.
+	isSlow    bool          // A mean is too high.
+	isLagging bool          // The node says so.
 }
 
 func (d *delays) isStalled() bool { return d.lag >= avoidLag }
@@ -55,13 +59,21 @@ func (d *delays) addSample(step step, sample time.Duration) {
 	}
 }
 
-func (c *Client) recordPong(e *endpoint, now time.Duration) {
-	e.isPongAwaited = false
+// recordDelay adds a measured delay to the mean of e.
+func (c *Client) recordDelay(e *endpoint, step step, delay, now time.Duration) {
+	if e.addSample(step, delay); c.isLateDelay(e, step, min(delay, e.means[step])) {
+		e.lateUntil = now + latePenalty
+	}
+}
+
+func (e *endpoint) recordPong(now time.Duration) {
+	// The estimate can rise by a sixteenth per pong, so it follows a new route but not a pause.
+	e.isPongAwaited, e.roundTrip = false, getKnownMinimum(max(now-e.lastPingAt, 1), e.roundTrip+e.roundTrip/16)
 	e.addSample(stepPong, now-e.lastPingAt-e.getTransferTime())
 	// A slow node gets no calls that could correct its other means.
 	for step := stepStamp; e.isSlow && !e.isStalled() && step < stepCount; step++ {
-		if e.means[step] > c.references[step] {
-			e.addSample(step, c.references[step])
+		if reference := e.region.references[step]; e.means[step] > reference {
+			e.addSample(step, reference)
 		}
 	}
 }
@@ -70,30 +82,31 @@ func (e *endpoint) getTransferTime() time.Duration {
 	return time.Duration(e.unstampedBytes) * transferTimePerByte
 }
 
-// updateReferences sets each reference to the lower quartile of the nodes' means.
-func (c *Client) updateReferences() {
+// updateReferences sets each reference to the lower quartile of the members' means.
+func (r *region) updateReferences(members []*endpoint) {
 	var buffer [32]time.Duration
 	for step := range stepCount {
 		means := buffer[:0]
-		for _, e := range c.endpoints {
+		for _, e := range members {
 			if e.hasSample[step] {
 				means = append(means, e.means[step])
 			}
 		}
 		if slices.Sort(means); len(means) > 0 {
-			c.references[step] = means[(len(means)-1)/4]
+			r.references[step] = means[(len(means)-1)/4]
 		}
 	}
-	c.references[stepStamp] = max(c.references[stepStamp], c.references[stepPong])
+	r.references[stepStamp] = max(r.references[stepStamp], r.references[stepPong])
 }
 
 // updateSlowness sets e.isSlow, which stays set until the means are well within
 // their limits.
-func (c *Client) updateSlowness(e *endpoint) {
+func (e *endpoint) updateSlowness() {
 	wasSlow := e.isSlow
 	e.isSlow = false
-	for step, reference := range c.references {
-		tolerance := reference + slowMargins[step]
+	for step := range stepCount {
+		reference := e.region.references[step]
+		tolerance := reference - e.region.getDistance(step) + slowMargins[step]
 		if wasSlow {
 			tolerance /= 2
 		}
@@ -101,17 +114,23 @@ func (c *Client) updateSlowness(e *endpoint) {
 	}
 }
 
-// measureLag returns the lag of e at a time. A late result counts only while no
+// measureLag updates the lag of e as of a time. A late result counts only while no
 // later call has one: otherwise its keys delay it, and would on any other node.
-func (c *Client) measureLag(e *endpoint, at time.Duration) (lag time.Duration) {
+func (c *Client) measureLag(e *endpoint, at time.Duration) {
+	var waits [stepCount]time.Duration
 	if e.isPongAwaited {
-		lag = at - e.lastPingAt - e.getTransferTime() - 2*c.references[stepPong]
+		waits[stepPong] = at - e.lastPingAt - e.getTransferTime()
 	}
 	if oldest := e.findUnstampedAttempt(); oldest != nil {
-		lag = max(lag, at-oldest.startedAt-e.getTransferTime()-2*c.references[stepStamp])
+		waits[stepStamp] = at - oldest.startedAt - e.getTransferTime()
 	}
 	if next := e.findNextResult(); next != nil && next.isStamped {
-		lag = max(lag, at-next.dueAt-2*c.references[stepResult])
+		waits[stepResult] = at - next.dueAt
 	}
-	return lag
+	e.lag, e.isLate, e.isSilent = 0, false, false
+	for step := range stepCount {
+		lag := waits[step] - e.region.getAllowedWait(step)
+		e.lag, e.isLate = max(e.lag, lag), e.isLate || c.isLateDelay(e, step, waits[step])
+		e.isSilent = e.isSilent || step != stepResult && min(lag, at-e.lastHeardAt) >= hedgeLag
+	}
 }

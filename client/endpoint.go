@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -31,29 +30,35 @@ type outgoingCall struct {
 	timeout time.Duration // What remains of Options.AttemptTimeout.
 }
 
-// endpoint is one node. Client.mutex guards all but its first three fields.
+// endpoint is one node. Client.mutex guards all but its first four fields.
 type endpoint struct {
 	address      string
+	isFallback   bool
 	senderSignal chan struct{}
-	// isReceiving is set while a message is handled, during which none is read.
-	isReceiving atomic.Bool
+	// receivingCount counts the streams that handle a message, during which they read none.
+	receivingCount atomic.Int32
 
 	// isDiscovered marks a standby that Options.Endpoints does not list.
 	isDiscovered  bool
 	connectionErr error
+	region        *region // Nil until the first connection.
 	connectionState
 
 	unreportedLatencies []time.Duration
 }
 
-// connectionState is the part of an endpoint that lasts for one stream.
+// connectionState is the part of an endpoint that lasts for one session.
 type connectionState struct {
-	isConnected bool
-	disconnect  context.CancelCauseFunc
-	node        apicodec.Node
+	isConnected      bool
+	session          session
+	extraStreamCount int
+	node             apicodec.Node
 	// clockOffset is the node's cluster time minus Client.getTime.
 	clockOffset    time.Duration
 	penalizedUntil time.Duration
+	// These are what the node last said.
+	isUnavailable bool
+	commitLatency time.Duration
 
 	attemptQueue
 	delays
@@ -64,28 +69,26 @@ type connectionState struct {
 	requestCountAtPing          int // Client.requestCount at lastPingAt.
 }
 
-func newEndpoint(address string) *endpoint {
-	return &endpoint{address: address, senderSignal: make(chan struct{}, 1)}
+func newEndpoint(address string, isFallback bool) *endpoint {
+	return &endpoint{address: address, isFallback: isFallback, senderSignal: make(chan struct{}, 1)}
 }
 
-// selectEndpoint returns the connected endpoint that should get call next and
-// does not have it, or nil. Among equals it prefers the one that collects the
-// current batch, so that batches are few and large.
-func (c *Client) selectEndpoint(call *call, now time.Duration) *endpoint {
-	bestIndex, bestCost := -1, 0
+// selectEndpoint returns the connected endpoint that should get call next, does not
+// have it and passes the optional filter, or nil. Among equals it prefers the one
+// that collects the current batch, so that batches are few and large.
+func (c *Client) selectEndpoint(call *call, filter func(*endpoint) bool, now time.Duration) *endpoint {
+	bestIndex, bestCost, isStarting := -1, 0, c.isStarting(now)
 	for offset := range c.endpoints {
 		index := (c.currentIndex + offset) % len(c.endpoints)
 		e := c.endpoints[index]
-		if !e.isConnected || slices.Contains(call.outstanding[:], e) {
+		if !e.isConnected || e.isFallback && isStarting || slices.Contains(call.outstanding[:], e) || filter != nil && !filter(e) {
 			continue
 		}
-		cost := 0
+		cost := convertToBit(!e.isUsable(now))*len(c.regions) + e.region.rank
 		for _, isAvoided := range [...]bool{
 			e.isOverdue(), e == call.lastEndpoint, now < e.penalizedUntil, e.isLagging, e.isStalled(), e.isSlow, e.isDiscovered,
 		} {
-			if cost *= 2; isAvoided {
-				cost++
-			}
+			cost = 2*cost + convertToBit(isAvoided)
 		}
 		if bestIndex < 0 || cost < bestCost {
 			bestIndex, bestCost = index, cost
@@ -149,7 +152,7 @@ func (c *Client) dropStaleAttempts(e *endpoint, now time.Duration) *attempt {
 
 // flushEndpoint sends the batch of e and moves on to the next endpoint.
 func (c *Client) flushEndpoint(e *endpoint, now time.Duration) {
-	c.probeEndpoint(e, now)
+	c.probeEndpoint(e, minProbeInterval, now)
 	sendSignal(e.senderSignal)
 	c.lastFlushAt = now
 	if c.endpoints[c.currentIndex] == e {
@@ -158,8 +161,12 @@ func (c *Client) flushEndpoint(e *endpoint, now time.Duration) {
 }
 
 // probeEndpoint pings e if its delay is due to be measured again.
-func (c *Client) probeEndpoint(e *endpoint, now time.Duration) {
-	if now-e.lastPingAt >= minProbeInterval && c.requestCount-e.requestCountAtPing >= requestsPerProbe*len(c.endpoints) {
+func (c *Client) probeEndpoint(e *endpoint, interval, now time.Duration) {
+	probedCount := e.region.connectedCount
+	if e.region.isRemote() {
+		probedCount = len(c.endpoints)
+	}
+	if now-e.lastPingAt >= interval && c.requestCount-e.requestCountAtPing >= requestsPerProbe*probedCount {
 		e.sendPing(c.requestCount, now)
 	}
 }

@@ -15,14 +15,18 @@ const (
 // hedgeAttempts sends calls of e, which is overdue or has lost its connection, to
 // a second node. A write that e has stamped waits until its result is due, because
 // e may yet recover and the standby has no result before that. Any other call
-// needs a new attempt, so it cannot wait.
+// needs a new attempt, so it cannot wait. Nor can any if only other regions are left.
 func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 	needsHedge := func(a *attempt) bool { return a.call != nil && !a.isHedged && !a.call.isFinished }
-	isUsable := func(other *endpoint) bool { return other.isConnected && !other.isStalled() }
-	if e.findAttempt(&e.unhedgedTag, needsHedge) == nil || !slices.ContainsFunc(c.endpoints, isUsable) {
+	// While e works, whatever delays its results would delay those of a farther region too.
+	isCandidate := func(other *endpoint) bool {
+		return other.isUsable(now) && !other.isStalled() && (other.region.rank <= e.region.rank || e.isSilent || !e.isUsable(now))
+	}
+	if e.findAttempt(&e.unhedgedTag, needsHedge) == nil || !slices.ContainsFunc(c.endpoints, isCandidate) {
 		return
 	}
 	standbys := c.findStandbys(e)
+	mayWait := e.isConnected && slices.ContainsFunc(c.endpoints, func(other *endpoint) bool { return other.region == e.region && isCandidate(other) })
 	for index := int(e.unhedgedTag - e.firstTag); index < len(e.attempts) && c.hedgeBudget.hasToken(); index++ {
 		original := &e.attempts[index]
 		call := original.call
@@ -30,14 +34,14 @@ func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 			continue
 		}
 		hasCopy := (original.isStamped || original.isHedge) && !call.isReadOnly
-		if hasCopy && !original.isHedge && e.isConnected && original.dueAt > now {
+		if hasCopy && !original.isHedge && mayWait && original.dueAt > now {
 			continue
 		}
-		target := c.selectHedgeTarget(call, standbys, hasCopy, now)
+		target := c.selectHedgeTarget(call, standbys, hasCopy, isCandidate, now)
 		if target == nil {
 			continue
 		}
-		if e.isConnected && !c.confirmEndpoint(target, now) {
+		if e.isConnected && !target.region.isRemote() && !c.confirmEndpoint(target, now) {
 			return
 		}
 		c.hedgeBudget.takeToken()
@@ -48,14 +52,14 @@ func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 	}
 }
 
-// selectHedgeTarget returns an endpoint that is not stalled, or nil. The standbys
+// selectHedgeTarget returns an endpoint for which isCandidate holds, or nil. The standbys
 // receive the results of the first node's attempts, so even a slow one is better
 // than starting over if hasCopy. The request ID prevents a second effect.
-func (c *Client) selectHedgeTarget(call *call, standbys [2]*endpoint, hasCopy bool, now time.Duration) *endpoint {
+func (c *Client) selectHedgeTarget(call *call, standbys [2]*endpoint, hasCopy bool, isCandidate func(*endpoint) bool, now time.Duration) *endpoint {
 	var slowStandby *endpoint
 	for _, standby := range standbys {
 		switch {
-		case standby == nil || standby.isStalled() || standby == call.lastEndpoint || slices.Contains(call.outstanding[:], standby):
+		case standby == nil || !isCandidate(standby) || standby == call.lastEndpoint || slices.Contains(call.outstanding[:], standby):
 		case !standby.isAvoided():
 			return standby
 		case hasCopy && slowStandby == nil:
@@ -65,14 +69,12 @@ func (c *Client) selectHedgeTarget(call *call, standbys [2]*endpoint, hasCopy bo
 	if slowStandby != nil {
 		return slowStandby
 	}
-	if target := c.selectEndpoint(call, now); target != nil && !target.isStalled() {
-		return target
-	}
-	return nil
+	return c.selectEndpoint(call, isCandidate, now)
 }
 
 // confirmEndpoint reports whether e has been heard within hedgeLag, and pings it
-// if not. A client that reads none of its sockets thus sends no hedges.
+// if not. A client that reads none of its sockets thus sends no hedges within
+// its region. For a remote node, the ping would cost more time than there is.
 func (c *Client) confirmEndpoint(e *endpoint, now time.Duration) bool {
 	isHeard := now-e.lastHeardAt < hedgeLag
 	if !isHeard {
@@ -107,7 +109,7 @@ func (c *Client) discoverStandby(e *endpoint) {
 		c.findStandby(e) != nil || slices.ContainsFunc(c.endpoints, func(other *endpoint) bool { return other.address == address }) {
 		return
 	}
-	standby := newEndpoint(address)
+	standby := newEndpoint(address, e.isFallback)
 	standby.isDiscovered = true
 	c.endpoints = append(c.endpoints, standby)
 	c.goroutines.Go(func() { c.maintainConnection(standby) })

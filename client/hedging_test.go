@@ -183,7 +183,7 @@ func TestNoHedgeWithoutEvidenceAgainstTheNode(t *testing.T) {
 		},
 		"client is in a callback": func(region *scriptedRegion) {
 			region.nodes[0].isPaused = true
-			region.endpoints[0].isReceiving.Store(true)
+			region.endpoints[0].receivingCount.Store(1)
 		},
 		"client was descheduled": func(region *scriptedRegion) {
 			region.now += 50 * time.Millisecond

@@ -50,17 +50,21 @@ func (c *Client) wakeMonitor() {
 // runTick advances to now and returns the time until the next tick.
 func (c *Client) runTick(now time.Duration) time.Duration {
 	c.isMonitorIdle = false
-	c.updateReferences()
+	c.updateRegions()
+	c.addStreams(now)
 	for _, e := range c.endpoints {
+		if !e.isConnected {
+			continue
+		}
 		// Lag is measured as of the previous tick. If this process was not running
 		// before that, the receivers have since had time to read what had arrived.
-		if !e.isReceiving.Load() {
+		if e.receivingCount.Load() == 0 {
 			wasBrief := e.isStalled() && !e.isOverdue()
-			if e.lag = c.measureLag(e, c.lastTickAt); wasBrief && !e.isStalled() {
+			if c.measureLag(e, c.lastTickAt); wasBrief && !e.isStalled() {
 				c.briefStallsUntil = now + briefStallMemory
 			}
 		}
-		c.updateSlowness(e)
+		e.updateSlowness()
 	}
 	c.lastTickAt = now
 	for _, e := range c.endpoints {
@@ -121,12 +125,15 @@ func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
 		c.hedgeAttempts(e, now)
 	}
 	switch quietTime := now - max(e.lastPingAt, e.lastHeardAt); {
-	case e.isPongAwaited && quietTime >= connectionTimeout && !e.isReceiving.Load():
-		e.disconnect(errConnectionTimeout)
-	case quietTime >= idlePingInterval, e.outstandingCount > 0 && min(quietTime, now-e.attempts[0].startedAt) >= busyPingInterval:
+	case e.isPongAwaited && quietTime >= connectionTimeout && e.receivingCount.Load() == 0:
+		e.session.disconnect(errConnectionTimeout)
+	case quietTime >= idlePingInterval, e.outstandingCount > 0 && min(quietTime, now-e.attempts[0].startedAt) >= busyPingInterval,
+		e.isUnavailable && c.inFlightCount > 0 && quietTime >= busyPingInterval:
 		e.sendPing(c.requestCount, now)
 	case e.isAvoided() || e.isDiscovered:
-		c.probeEndpoint(e, now)
+		c.probeEndpoint(e, minProbeInterval, now)
+	case e.region.isRemote():
+		c.probeEndpoint(e, busyPingInterval, now)
 	}
 }
 
@@ -136,7 +143,7 @@ func (c *Client) routeWaitingCalls(now time.Duration) {
 	var failure *txn.Error
 	for len(c.unrouted) > 0 {
 		oldest := c.unrouted[0]
-		e := c.selectEndpoint(oldest.call, now)
+		e := c.selectEndpoint(oldest.call, nil, now)
 		switch {
 		case oldest.call.isFinished:
 		case e != nil:

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -24,6 +25,11 @@ type Options struct {
 	// Endpoints holds the host:port client addresses of the nodes of one region,
 	// normally the nearest. Requests are spread over them.
 	Endpoints []string
+	// FallbackEndpoints holds client addresses in other regions. They get requests only
+	// while none of Endpoints can meet the latency contract, and then the region does
+	// with the least sum of round trip and commit latency. Any of Endpoints among them
+	// is ignored, so all clients can list the whole cluster.
+	FallbackEndpoints []string
 	// TLS secures the connections; nil selects plaintext.
 	TLS *tls.Config
 	// Dialer opens the connection to an address; nil selects TCP.
@@ -76,7 +82,7 @@ func (o *Options) applyDefaults() error {
 	case o.MinBackoff < 0 || o.MinBackoff > o.MaxBackoff:
 		return fmt.Errorf("option MinBackoff is %v, expected 0 to MaxBackoff (%v)", o.MinBackoff, o.MaxBackoff)
 	}
-	for _, endpoint := range o.Endpoints {
+	for _, endpoint := range slices.Concat(o.Endpoints, o.FallbackEndpoints) {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return fmt.Errorf("endpoint %q is not host:port: %w", endpoint, err)
 		}

@@ -21,7 +21,7 @@ const (
 )
 
 // scriptedRegion drives the routing state of a Client without goroutines or
-// sockets, on a clock that it controls. The standby of node i is node i+1.
+// sockets, on a clock that it controls. A standby is the next node of the region.
 type scriptedRegion struct {
 	*Client
 	now, nextTickAt time.Duration
@@ -35,7 +35,11 @@ type scriptedRegion struct {
 }
 
 type scriptedNode struct {
-	isPaused, isLagging bool
+	isPaused, isLagging, isUnavailable bool
+	regionName                         string
+	// Its messages take roundTrip, and its commits testLatency plus extraLatency.
+	roundTrip, extraLatency time.Duration
+	inTransit               []scriptedMessage
 	// The coordinator takes this long to stamp a call, and to pass on a result.
 	stampDelay, resultDelay time.Duration
 	calls                   []scriptedCall // Sent to the node and not answered.
@@ -44,6 +48,12 @@ type scriptedNode struct {
 	timePerCall, blockedUntil time.Duration
 
 	callCount, hedgeCount, pingCount int
+}
+
+type scriptedMessage struct {
+	arrivesAt time.Duration
+	header    apicodec.Header
+	replies   []receivedReply
 }
 
 type scriptedCall struct {
@@ -60,15 +70,20 @@ type outcome struct {
 }
 
 func newScriptedRegion(t require.TestingT, nodeCount int, options Options) *scriptedRegion {
-	region := &scriptedRegion{nodes: make([]scriptedNode, nodeCount), copyTimes: map[RequestID]time.Duration{}}
 	for i := range nodeCount {
 		options.Endpoints = append(options.Endpoints, fmt.Sprintf("n%d:1", i))
 	}
+	return newScriptedClient(t, make([]scriptedNode, nodeCount), options)
+}
+
+// newScriptedClient connects the endpoints of options to nodes, in order.
+func newScriptedClient(t require.TestingT, nodes []scriptedNode, options Options) *scriptedRegion {
+	region := &scriptedRegion{nodes: nodes, copyTimes: map[RequestID]time.Duration{}}
 	options.Clock = func() time.Time { return time.Unix(0, 0).Add(region.now) }
 	var err error
 	region.Client, err = newDisconnectedClient(options)
 	require.NoError(t, err)
-	for i := range nodeCount {
+	for i := range nodes {
 		region.connectNode(i)
 	}
 	region.advanceTime(10 * time.Millisecond)
@@ -115,20 +130,40 @@ func (n *scriptedNode) receiveMessage(calls []outgoingCall, hasPing bool, now ti
 }
 
 func (r *scriptedRegion) connectNode(index int) {
-	node := apicodec.Node{Name: fmt.Sprint(index), StandbyName: fmt.Sprint((index + 1) % len(r.nodes))}
+	standby := (index + 1) % len(r.nodes)
+	for r.nodes[standby].regionName != r.nodes[index].regionName {
+		standby = (standby + 1) % len(r.nodes)
+	}
+	node := apicodec.Node{Name: fmt.Sprint(index), StandbyName: fmt.Sprint(standby), Region: r.nodes[index].regionName}
 	r.runLocked(func() {
-		r.recordConnection(r.endpoints[index], apicodec.Header{ClusterTime: testClusterTime + r.now, Node: &node}, func(error) {}, r.now)
+		r.recordConnection(r.endpoints[index], r.completeHeader(index, apicodec.Header{Node: &node}), session{func(error) {}, func() {}}, r.now)
 	})
 }
 
 func (r *scriptedRegion) disconnectNode(index int) {
-	r.nodes[index].calls, r.nodes[index].hasPing = nil, false
+	r.nodes[index].calls, r.nodes[index].inTransit, r.nodes[index].hasPing = nil, nil, false
 	r.runLocked(func() { r.recordDisconnection(r.endpoints[index], errors.New("connection reset"), r.now) })
 }
 
 func (r *scriptedRegion) sendMessage(index int, header apicodec.Header, replies ...receivedReply) {
-	header.ClusterTime, header.IsLagging = testClusterTime+r.now, r.nodes[index].isLagging
-	r.runLocked(func() { r.handleMessage(r.endpoints[index], header, replies, r.now) })
+	node := &r.nodes[index]
+	node.inTransit = append(node.inTransit, scriptedMessage{r.now + node.roundTrip, r.completeHeader(index, header), replies})
+	r.deliverMessages(index)
+}
+
+func (r *scriptedRegion) completeHeader(index int, header apicodec.Header) apicodec.Header {
+	node := &r.nodes[index]
+	header.ClusterTime, header.CommitLatency = testClusterTime+r.now, testLatency+node.extraLatency
+	header.IsLagging, header.IsUnavailable = node.isLagging || node.isUnavailable, node.isUnavailable
+	return header
+}
+
+func (r *scriptedRegion) deliverMessages(index int) {
+	for node := &r.nodes[index]; len(node.inTransit) > 0 && node.inTransit[0].arrivesAt <= r.now; {
+		message := node.inTransit[0]
+		node.inTransit = node.inTransit[1:]
+		r.runLocked(func() { r.handleMessage(r.endpoints[index], message.header, message.replies, r.now) })
+	}
 }
 
 // advanceTime runs the monitor and the nodes in steps of a millisecond.
@@ -137,7 +172,7 @@ func (r *scriptedRegion) advanceTime(duration time.Duration) {
 		r.now += time.Millisecond
 		r.runMonitorStep()
 		for i, e := range r.endpoints {
-			if e.isConnected && !r.nodes[i].isPaused {
+			if r.deliverMessages(i); e.isConnected && !r.nodes[i].isPaused {
 				r.runNode(i)
 			}
 		}
@@ -164,13 +199,17 @@ func (r *scriptedRegion) runNode(index int) {
 	node.hasPing = false
 	remaining := node.calls[:0]
 	for _, call := range node.calls {
-		latency := testLatency
+		if call.stampedAt == 0 && node.isUnavailable {
+			replies = append(replies, receivedReply{tag: call.Tag, err: &txn.Error{Code: CodeUnavailable, RetryAfter: time.Second}})
+			continue
+		}
+		latency := testLatency + node.extraLatency
 		if r.getKeyDelay != nil {
 			latency += r.getKeyDelay(call.id)
 		}
 		if call.stampedAt == 0 && r.now > call.receivedAt+node.stampDelay {
 			call.stampedAt = r.now
-			header.Acknowledgements = append(header.Acknowledgements, apicodec.Acknowledgement{FirstTag: call.Tag, CallCount: 1, ResultDueIn: testLatency})
+			header.Acknowledgements = append(header.Acknowledgements, apicodec.Acknowledgement{FirstTag: call.Tag, CallCount: 1, ResultDueIn: testLatency + node.extraLatency})
 			if r.copyTimes[call.id] == 0 {
 				r.copyTimes[call.id] = r.now + latency + copyDelay
 			}

@@ -183,7 +183,7 @@ func (f *benchFlags) driveExistingCluster(ctx context.Context, description *scen
 		Profile: f.profile, CompareReplicas: f.compareReplicas, SkipVerification: f.skipVerification, ReusesData: f.reusesData, HistoryBufferBytes: int64(f.historyBufferMiB) << 20,
 		SaveReport: func(preliminary *report.Report) { _ = f.saveReport(preliminary) }, // The final report repeats any error.
 	}
-	if err := f.setEndpoints(&options); err != nil {
+	if err := f.setEndpoints(&options, description.Client.Fallback); err != nil {
 		return nil, err
 	}
 	if share.Index > 0 {
@@ -202,7 +202,7 @@ func (f *benchFlags) driveExistingCluster(ctx context.Context, description *scen
 }
 
 // setEndpoints sets options.Clients, and options.Cluster and options.Layout if there is a cluster file.
-func (f *benchFlags) setEndpoints(options *distributed.Options) error {
+func (f *benchFlags) setEndpoints(options *distributed.Options, needsFallback bool) error {
 	regionCount := options.Layout.RegionCount
 	if f.region < 0 || f.region >= regionCount {
 		return fmt.Errorf("--region is %d, expected 0 to %d", f.region, regionCount-1)
@@ -215,6 +215,9 @@ func (f *benchFlags) setEndpoints(options *distributed.Options) error {
 		options.Clients = append(options.Clients, client.Options{TLS: tlsConfig})
 	}
 	if f.clusterFile == "" {
+		if needsFallback {
+			return errors.New("the scenario sets client.fallback, which needs --config in place of --endpoint")
+		}
 		options.Clients[f.region].Endpoints = f.endpoints
 		return nil
 	}

@@ -35,16 +35,19 @@ func (s *Server) GetClusterTime() time.Duration {
 	return s.clock.GetWall()
 }
 
-// IsLagging implements api.Backend.
-func (s *Server) IsLagging() bool {
+// GetHealth implements api.Backend.
+func (s *Server) GetHealth() api.Health {
 	r := s.replica.Load()
-	return s.isQuarantined() || r != nil && r.isLagging.Load()
+	if r == nil || !s.isReady() {
+		return api.Health{IsLagging: true, IsUnavailable: true}
+	}
+	return api.Health{IsLagging: r.isLagging.Load(), CommitLatency: time.Duration(r.commitLatency.Load())}
 }
 
 // GetIdentity implements api.Backend.
 func (s *Server) GetIdentity() api.Identity {
 	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]
-	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress}
+	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress, Region: standby.Region}
 }
 
 // Drain implements admin.Backend.

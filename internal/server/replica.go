@@ -37,6 +37,7 @@ type replica struct {
 	pacer         pacer
 	stopping      atomic.Bool
 	isLagging     atomic.Bool
+	commitLatency atomic.Int64   // A time.Duration.
 	diskReadCount atomic.Int32   // Of the batches that the readers have not completed.
 	slowReads     slownessFilter // See observeRead.
 
@@ -129,6 +130,7 @@ func (r *replica) startWork(body any) (isCompleted bool) {
 		r.deliverAnswers(body)
 	case *protocol.View:
 		r.isLagging.Store(body.Health[r.server.self] != wire.Healthy)
+		r.commitLatency.Store(int64(max(body.Headroom+body.GetDecisionDelay(), 0)))
 		r.server.storage.SetPulledRecordsBound(body.GetPulledRecordsBound(r.server.layout.GetGroup(r.server.self)))
 	case *protocol.Prefetch:
 		for keys := range slices.Chunk(body.Keys, maxPrefetchKeys) {

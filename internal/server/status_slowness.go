@@ -54,7 +54,7 @@ func (s *Server) monitorSlowness() {
 			return
 		}
 		s.slowness.Store(window.addSample(slownessSample{
-			isStalled: time.Since(startedAt)-interval > maxWakeDelay, isTrailing: s.published.Load().Ready && s.IsLagging(),
+			isStalled: time.Since(startedAt)-interval > maxWakeDelay, isTrailing: s.isReady() && s.GetHealth().IsLagging,
 		}))
 	}
 }

@@ -87,9 +87,10 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 		{Result: &txn.Result{Failure: txn.FailureCondition}},
 		{Err: &txn.Error{Code: txn.CodeOverloaded, Message: "busy", RetryAfter: 20 * time.Millisecond}},
 	}
-	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1"},
+	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu"}, IsUnavailable: true, CommitLatency: time.Second,
 		Acknowledgements: []Acknowledgement{{0, 2, time.Millisecond}, {9, 1, 0}}, IsLagging: true}
-	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1"},
+	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1", "region": "eu"},
+		"unavailable": true, "commitLatencyUs": 1000000,
 		"acknowledgements": [{"callCount": 2, "resultDueInUs": 1000}, {"firstTag": 9, "callCount": 1}], "lagging": true, "replies": [
 		{"response": {"requestId": "` + testIDText + `", "committed": true, "versions": [{"key": "a", "before": 1, "after": "9223372036854775808"}],
 			"results": [{"found": true, "value": "é"}, {}, {"integer": -5}, {"more": true, "rows": [{"key": "r", "valueBytes": "/w==", "version": 3}]}],

@@ -68,7 +68,7 @@ func TestOutputBudgetBoundsTheEncodedResponse(t *testing.T) {
 			Headroom: negative, Fsync: negative, VoteWait: negative, ExecutionQueue: negative, ReportWait: negative,
 			FastPath: true, Remote: true, AttemptCount: math.MaxInt32,
 		}}
-		message := AppendReply(AppendHeader(nil, Header{ClusterTime: negative, Pong: true, IsLagging: true}), math.MaxUint64, testID, &reply)
+		message := AppendReply(AppendHeader(nil, Header{ClusterTime: negative, Pong: true, IsLagging: true, IsUnavailable: true, CommitLatency: negative}), math.MaxUint64, testID, &reply)
 		require.LessOrEqual(t, len(message), limit-request.GetOutputBudget()+cost)
 	})
 }

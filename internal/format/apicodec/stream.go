@@ -75,7 +75,7 @@ func decodeCall(message []byte, call *Call) error {
 }
 
 // Node is the message of that name.
-type Node struct{ Name, StandbyName, StandbyAddress string }
+type Node struct{ Name, StandbyName, StandbyAddress, Region string }
 
 // Header holds the fields of a CommitStreamResponse other than its replies.
 type Header struct {
@@ -84,6 +84,8 @@ type Header struct {
 	Node             *Node
 	Acknowledgements []Acknowledgement
 	IsLagging        bool
+	IsUnavailable    bool
+	CommitLatency    time.Duration
 }
 
 // Acknowledgement is the message of that name.
@@ -101,13 +103,14 @@ func AppendHeader(data []byte, header Header) []byte {
 		data = appendNonzero(appendNonzero(data, 1, acknowledgement.FirstTag), 2, acknowledgement.CallCount)
 		data = endMessage(appendNonzero(data, 3, uint64(max(acknowledgement.ResultDueIn.Microseconds(), 0))), offset)
 	}
-	data = appendFlag(data, 6, header.IsLagging)
+	data = appendFlag(appendFlag(data, 6, header.IsLagging), 7, header.IsUnavailable)
+	data = appendNonzero(data, 8, uint64(header.CommitLatency.Microseconds()))
 	if header.Node == nil {
 		return data
 	}
 	data, offset = beginMessage(data, 4)
 	data = appendString(appendString(data, 1, header.Node.Name), 2, header.Node.StandbyName)
-	return endMessage(appendString(data, 3, header.Node.StandbyAddress), offset)
+	return endMessage(appendString(appendString(data, 3, header.Node.StandbyAddress), 4, header.Node.Region), offset)
 }
 
 // AppendReply appends reply to a CommitStreamResponse.
@@ -158,6 +161,10 @@ func VisitReplies(message []byte, visit func(Reply) error) (header Header, err e
 			header.Acknowledgements = append(header.Acknowledgements, acknowledgement)
 		case 6<<3 | varintField:
 			header.IsLagging = r.varint != 0
+		case 7<<3 | varintField:
+			header.IsUnavailable = r.varint != 0
+		case 8<<3 | varintField:
+			header.CommitLatency = time.Duration(r.varint) * time.Microsecond
 		}
 	}
 	return header, r.err
@@ -204,6 +211,8 @@ func decodeNode(message []byte, node *Node) error {
 			node.StandbyName = string(r.bytes)
 		case 3<<3 | bytesField:
 			node.StandbyAddress = string(r.bytes)
+		case 4<<3 | bytesField:
+			node.Region = string(r.bytes)
 		}
 	}
 	return r.err

@@ -18,9 +18,15 @@ type Backend interface {
 	GetClusterTime() time.Duration
 	// GetIdentity returns the names of this node and of its standby.
 	GetIdentity() Identity
-	// IsLagging reports whether clients should prefer other coordinators. It is
-	// called for every message of a stream.
-	IsLagging() bool
+	// GetHealth is called for every message of a stream.
+	GetHealth() Health
+}
+
+// Health is what a client chooses its coordinator by.
+type Health struct {
+	IsLagging     bool          // The node is behind its peers.
+	IsUnavailable bool          // It is not ready, and may refuse calls.
+	CommitLatency time.Duration // The usual time from a call to its reply.
 }
 
 // Identity tells a client where to send its hedges.
@@ -28,6 +34,7 @@ type Identity struct {
 	Name           string
 	StandbyName    string // Equal to Name if the region has no other node.
 	StandbyAddress string // The standby's client address.
+	Region         string
 }
 
 // Acknowledge tells the clients that their calls have been stamped. The Backend

@@ -112,12 +112,14 @@ func (s *Service) GetNode(ctx context.Context, _ *pb.GetNodeRequest) (*pb.GetNod
 }
 
 func (s *Service) describeNode() *pb.GetNodeResponse {
-	identity := s.backend.GetIdentity()
+	identity, health := s.backend.GetIdentity(), s.backend.GetHealth()
 	return &pb.GetNodeResponse{
-		Node:          &pb.Node{Name: identity.Name, StandbyName: identity.StandbyName, StandbyAddress: identity.StandbyAddress},
-		ClusterTimeUs: s.backend.GetClusterTime().Microseconds(),
-		RequestId:     s.newRequestID().String(),
-		Lagging:       s.backend.IsLagging(),
+		Node:            &pb.Node{Name: identity.Name, StandbyName: identity.StandbyName, StandbyAddress: identity.StandbyAddress, Region: identity.Region},
+		ClusterTimeUs:   s.backend.GetClusterTime().Microseconds(),
+		RequestId:       s.newRequestID().String(),
+		Lagging:         health.IsLagging,
+		Unavailable:     health.IsUnavailable,
+		CommitLatencyUs: uint64(health.CommitLatency.Microseconds()),
 	}
 }
 

@@ -158,7 +158,9 @@ func (s *stream) sendOutput(taken *output) (err error) {
 }
 
 func (s *Service) newStreamMessage(header apicodec.Header) *outputMessage {
-	header.ClusterTime, header.IsLagging = s.backend.GetClusterTime(), s.backend.IsLagging()
+	health := s.backend.GetHealth()
+	header.ClusterTime = s.backend.GetClusterTime()
+	header.IsLagging, header.IsUnavailable, header.CommitLatency = health.IsLagging, health.IsUnavailable, health.CommitLatency
 	message := newOutputMessage()
 	message.Data = apicodec.AppendHeader(message.Data, header)
 	return message

@@ -37,6 +37,11 @@ func Connect(ctx context.Context, settings scenario.Client, regions []client.Opt
 		measured.AttemptTimeout, measured.MaxAttempts = settings.Timeout.ToDuration(), settings.MaxAttempts
 		// A backoff of 0 would select the client's default.
 		measured.MinBackoff, measured.MaxBackoff = max(settings.BackoffRange[0].ToDuration(), 1), max(settings.BackoffRange[1].ToDuration(), 1)
+		for _, other := range regions {
+			if settings.Fallback {
+				measured.FallbackEndpoints = append(measured.FallbackEndpoints, other.Endpoints...)
+			}
+		}
 		var err error
 		required := slices.Contains(requiredRegions, region)
 		if c.Measured[region], err = c.addClient(ctx, measured, required); err == nil {

@@ -1349,9 +1349,13 @@ type CommitStreamResponse struct {
 	Node             *Node              `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	Acknowledgements []*Acknowledgement `protobuf:"bytes,5,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	// The node is behind its peers: send new calls to another node.
-	Lagging       bool `protobuf:"varint,6,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lagging bool `protobuf:"varint,6,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The node starts, catches up, drains or is cut off, and may refuse calls. Implies lagging.
+	Unavailable bool `protobuf:"varint,7,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// The usual time from a call's arrival at this node until its reply.
+	CommitLatencyUs uint64 `protobuf:"varint,8,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitStreamResponse) Reset() {
@@ -1424,6 +1428,20 @@ func (x *CommitStreamResponse) GetLagging() bool {
 		return x.Lagging
 	}
 	return false
+}
+
+func (x *CommitStreamResponse) GetUnavailable() bool {
+	if x != nil {
+		return x.Unavailable
+	}
+	return false
+}
+
+func (x *CommitStreamResponse) GetCommitLatencyUs() uint64 {
+	if x != nil {
+		return x.CommitLatencyUs
+	}
+	return 0
 }
 
 // Acknowledgement states that the node has stamped calls and sent them to the
@@ -1589,6 +1607,7 @@ type Node struct {
 	// Equal to name if the region has no other node.
 	StandbyName    string `protobuf:"bytes,2,opt,name=standby_name,json=standbyName,proto3" json:"standby_name,omitempty"`
 	StandbyAddress string `protobuf:"bytes,3,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"`
+	Region         string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1644,6 +1663,13 @@ func (x *Node) GetStandbyAddress() string {
 	return ""
 }
 
+func (x *Node) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 type GetNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1688,9 +1714,13 @@ type GetNodeResponse struct {
 	// A fresh request ID that carries the cluster time.
 	RequestId string `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The node is behind its peers: send new calls to another node.
-	Lagging       bool `protobuf:"varint,4,opt,name=lagging,proto3" json:"lagging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lagging bool `protobuf:"varint,4,opt,name=lagging,proto3" json:"lagging,omitempty"`
+	// The node starts, catches up, drains or is cut off, and may refuse calls. Implies lagging.
+	Unavailable bool `protobuf:"varint,5,opt,name=unavailable,proto3" json:"unavailable,omitempty"`
+	// The usual time from a call's arrival at this node until its reply.
+	CommitLatencyUs uint64 `protobuf:"varint,6,opt,name=commit_latency_us,json=commitLatencyUs,proto3" json:"commit_latency_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -1749,6 +1779,20 @@ func (x *GetNodeResponse) GetLagging() bool {
 		return x.Lagging
 	}
 	return false
+}
+
+func (x *GetNodeResponse) GetUnavailable() bool {
+	if x != nil {
+		return x.Unavailable
+	}
+	return false
+}
+
+func (x *GetNodeResponse) GetCommitLatencyUs() uint64 {
+	if x != nil {
+		return x.CommitLatencyUs
+	}
+	return 0
 }
 
 // Get reads a key, including the effects of earlier operations.
@@ -2239,14 +2283,16 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05hedge\x18\x02 \x01(\bR\x05hedge\x125\n" +
 	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\x12'\n" +
-	"\x0freports_latency\x18\x0e \x01(\bR\x0ereportsLatency\"\x8e\x02\n" +
+	"\x0freports_latency\x18\x0e \x01(\bR\x0ereportsLatency\"\xdc\x02\n" +
 	"\x14CommitStreamResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.forestamp.v1.ReplyR\areplies\x12&\n" +
 	"\x0fcluster_time_us\x18\x02 \x01(\x03R\rclusterTimeUs\x12\x12\n" +
 	"\x04pong\x18\x03 \x01(\bR\x04pong\x12&\n" +
 	"\x04node\x18\x04 \x01(\v2\x12.forestamp.v1.NodeR\x04node\x12I\n" +
 	"\x10acknowledgements\x18\x05 \x03(\v2\x1d.forestamp.v1.AcknowledgementR\x10acknowledgements\x12\x18\n" +
-	"\alagging\x18\x06 \x01(\bR\alagging\"v\n" +
+	"\alagging\x18\x06 \x01(\bR\alagging\x12 \n" +
+	"\vunavailable\x18\a \x01(\bR\vunavailable\x12*\n" +
+	"\x11commit_latency_us\x18\b \x01(\x04R\x0fcommitLatencyUs\"v\n" +
 	"\x0fAcknowledgement\x12\x1b\n" +
 	"\tfirst_tag\x18\x01 \x01(\x04R\bfirstTag\x12\x1d\n" +
 	"\n" +
@@ -2256,18 +2302,21 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12:\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1c.forestamp.v1.CommitResponseH\x00R\bresponse\x12+\n" +
 	"\x05error\x18\x03 \x01(\v2\x13.forestamp.v1.ErrorH\x00R\x05errorB\t\n" +
-	"\aoutcome\"f\n" +
+	"\aoutcome\"~\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstandby_name\x18\x02 \x01(\tR\vstandbyName\x12'\n" +
-	"\x0fstandby_address\x18\x03 \x01(\tR\x0estandbyAddress\"\x10\n" +
-	"\x0eGetNodeRequest\"\x9a\x01\n" +
+	"\x0fstandby_address\x18\x03 \x01(\tR\x0estandbyAddress\x12\x16\n" +
+	"\x06region\x18\x04 \x01(\tR\x06region\"\x10\n" +
+	"\x0eGetNodeRequest\"\xe8\x01\n" +
 	"\x0fGetNodeResponse\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.forestamp.v1.NodeR\x04node\x12&\n" +
 	"\x0fcluster_time_us\x18\x02 \x01(\x03R\rclusterTimeUs\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x18\n" +
-	"\alagging\x18\x04 \x01(\bR\alagging2\xf3\x01\n" +
+	"\alagging\x18\x04 \x01(\bR\alagging\x12 \n" +
+	"\vunavailable\x18\x05 \x01(\bR\vunavailable\x12*\n" +
+	"\x11commit_latency_us\x18\x06 \x01(\x04R\x0fcommitLatencyUs2\xf3\x01\n" +
 	"\tForestamp\x12C\n" +
 	"\x06Commit\x12\x1b.forestamp.v1.CommitRequest\x1a\x1c.forestamp.v1.CommitResponse\x12Y\n" +
 	"\fCommitStream\x12!.forestamp.v1.CommitStreamRequest\x1a\".forestamp.v1.CommitStreamResponse(\x010\x01\x12F\n" +

@@ -31,7 +31,7 @@ type Backend struct {
 	Handle func(call txn.Call)
 	// Refusal, while not nil, is returned for every batch.
 	Refusal atomic.Pointer[txn.Error]
-	// Lagging is the result of IsLagging.
+	// Lagging is part of the result of GetHealth.
 	Lagging atomic.Bool
 }
 
@@ -52,8 +52,8 @@ func (b *Backend) GetClusterTime() time.Duration { return ClusterTime }
 // GetIdentity implements api.Backend.
 func (b *Backend) GetIdentity() api.Identity { return b.Identity }
 
-// IsLagging implements api.Backend.
-func (b *Backend) IsLagging() bool { return b.Lagging.Load() }
+// GetHealth implements api.Backend.
+func (b *Backend) GetHealth() api.Health { return api.Health{IsLagging: b.Lagging.Load()} }
 
 // AcknowledgeCall reports that call is stamped and that its result is due in dueIn.
 func AcknowledgeCall(call txn.Call, dueIn time.Duration) {

@@ -6,8 +6,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/client"
@@ -113,11 +115,24 @@ func (c *cluster) connectClients(ctx context.Context) (*bench.Connections, error
 		regions = append(regions, region)
 		options = append(options, client.Options{
 			Endpoints: c.processes.GetEndpoints(region), TLS: c.processes.GetClientTLSConfig(),
-			Dialer: emulation.NewDialer(c.Scenario.Network.LocalRTT.ToDuration()),
+			Dialer: c.newDialer(region),
 			Clock:  func() time.Time { return time.Now().Add(offset.ToDuration()) },
 		})
 	}
 	return bench.Connect(ctx, c.Scenario.Client, options, regions)
+}
+
+// newDialer returns a dialer that adds the base round trip from region to the region of each address.
+func (c *cluster) newDialer(region int) func(context.Context, string) (net.Conn, error) {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		rtt := c.Scenario.Network.LocalRTT
+		for other, otherRTT := range c.Scenario.Network.RTT[region] {
+			if other != region && slices.Contains(c.processes.GetEndpoints(other), address) {
+				rtt = otherRTT
+			}
+		}
+		return emulation.NewDialer(rtt.ToDuration())(ctx, address)
+	}
 }
 
 func (c *cluster) watchProcesses(reportExit func(error)) {

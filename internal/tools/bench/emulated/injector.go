@@ -68,7 +68,7 @@ func (i *injector) RevertEvent(occurrence *scenario.Occurrence) error {
 
 func (i *injector) setActive(occurrence *scenario.Occurrence, active bool, update func(*faultyNode, *scenario.Occurrence) error) error {
 	switch occurrence.Event.Kind {
-	case scenario.EventPause, scenario.EventThrottle, scenario.EventDiskStall, scenario.EventCrash, scenario.EventDestroy, scenario.EventRollback:
+	case scenario.EventPause, scenario.EventThrottle, scenario.EventDiskStall, scenario.EventStop, scenario.EventCrash, scenario.EventDestroy, scenario.EventRollback:
 		return i.updateNodes(occurrence, update)
 	}
 	return i.processes.UpdateEmulation(func(settings *emulation.Settings) { i.environment.SetActive(settings, occurrence, active) })
@@ -93,6 +93,8 @@ func (n *faultyNode) startFault(occurrence *scenario.Occurrence) error {
 	}
 	n.killCount++
 	switch occurrence.Event.Kind {
+	case scenario.EventStop:
+		return n.Stop()
 	case scenario.EventDestroy:
 		return n.Destroy()
 	case scenario.EventRollback:

@@ -16,6 +16,7 @@ const (
 	EventPause     = "pause"
 	EventThrottle  = "throttle"
 	EventDiskStall = "disk_stall"
+	EventStop      = "stop"
 	EventCrash     = "crash"
 	EventDestroy   = "destroy"
 	EventRollback  = "rollback"
@@ -76,10 +77,10 @@ func (s *Scenario) GetOccurrences() []Occurrence {
 	return occurrences
 }
 
-// IsTerminated reports whether an event kills the process of node.
+// IsTerminated reports whether an event ends the process of node.
 func (s *Scenario) IsTerminated(node topology.NodeID) bool {
 	return slices.ContainsFunc(s.GetOccurrences(), func(o Occurrence) bool {
-		return slices.Contains([]string{EventCrash, EventDestroy, EventRollback}, o.Event.Kind) && slices.Contains(o.Nodes, node)
+		return slices.Contains([]string{EventStop, EventCrash, EventDestroy, EventRollback}, o.Event.Kind) && slices.Contains(o.Nodes, node)
 	})
 }
 

@@ -165,6 +165,8 @@ type Client struct {
 	Timeout      Milliseconds   `toml:"timeout_ms"`
 	MaxAttempts  int            `toml:"max_attempts"`
 	BackoffRange []Milliseconds `toml:"backoff_range_ms"`
+	// Fallback gives the clients the nodes of all other regions as fallback endpoints.
+	Fallback bool `toml:"fallback"`
 }
 
 // The values of Check.Operation.

@@ -246,7 +246,7 @@ func (v *validator) validateHotSet(prefix string, set *HotSet) {
 
 // eventFields lists the fields that each kind of event requires.
 var eventFields = map[string][]string{
-	EventPause: {"targets"}, EventDiskStall: {"targets"}, EventCrash: {"targets"}, EventDestroy: {"targets"},
+	EventPause: {"targets"}, EventDiskStall: {"targets"}, EventStop: {"targets"}, EventCrash: {"targets"}, EventDestroy: {"targets"},
 	EventThrottle: {"targets", "run_ms", "stop_ms"},
 	EventRollback: {"targets", "age_s"}, EventClockStep: {"targets", "step_ms"}, EventSetDrift: {"targets", "drift_ppm"},
 	EventSetRTT: {"link", "rtt_ms"}, EventSetLoss: {"link", "loss_rate"}, EventPartition: {"sources", "destinations"},
