@@ -78,6 +78,9 @@ func TestStatusNamesTheNodesWhoseConfigurationDiffers(t *testing.T) {
 
 	require.NoError(t, node.Stop())
 	require.NoError(t, cluster.ChangeAddresses(2)) // This one reloads the other nodes.
+	cluster.WaitUntil("the reloads", func() bool {
+		return strings.Contains(cluster.ReadLog(0), "cluster file reloaded") && strings.Contains(cluster.ReadLog(1), "cluster file reloaded")
+	})
 	file = *cluster.GetConfig()
 	file.SnapshotRateMiB = 7
 	restartWithFile()
