@@ -199,7 +199,7 @@ func (c *call) deliverReply(reply txn.Reply) {
 
 // recordLatency leaves out the requests to which the latency contract does not apply.
 func (c *caller) recordLatency(latency time.Duration) {
-	if c.restoreID == "" {
+	if !c.isBulk {
 		c.service.observeLatency(latency)
 	}
 }
