@@ -61,3 +61,23 @@ tests:
       - eval_time: 20m
         expr: count by (instance) (ALERTS{alertstate="firing", alertname="ForestampDiskFilling"})
         exp_samples: [{labels: '{instance="low"}', value: 1}, {labels: '{instance="filling"}', value: 1}]
+  # Node a0 is slow for one scrape, and from minute 10 on. It has another configuration throughout.
+  - interval: 15s
+    input_series:
+      - {series: 'forestamp_slow{instance="a0"}', values: '0+0x19 1 0+0x18 1+0x600'}
+      - {series: 'forestamp_quarantined{instance="a1"}', values: '0+0x400 1+0x200'}
+      - {series: 'forestamp_configuration_digest{instance="a0"}', values: '7+0x600'}
+      - {series: 'forestamp_configuration_digest{instance="a1"}', values: '8+0x600'}
+      - {series: 'up{job="forestamp", instance="a0"}', values: '1+0x600'}
+    promql_expr_test:
+      - eval_time: 10m
+        expr: count_over_time(ALERTS{alertname="ForestampNodeSlow"}[10m])
+        exp_samples: []
+      - eval_time: 1h
+        expr: count by (alertname) (ALERTS{alertstate="firing"})
+        exp_samples: [{labels: '{alertname="ForestampNodeSlow"}', value: 1}]
+      - eval_time: 125m
+        expr: count by (alertname) (ALERTS{alertstate="firing", alertname!="ForestampNodeSlow"})
+        exp_samples:
+          - {labels: '{alertname="ForestampConfigurationsDiffer"}', value: 1}
+          - {labels: '{alertname="ForestampReplicaQuarantined"}', value: 1}
