@@ -1,15 +1,20 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/backup"
-	"github.com/forestamp/forestamp/internal/tools/importer"
-	"github.com/forestamp/forestamp/internal/tools/progress"
+)
+
+const (
+	defaultBackupRateMiB = 100
+	minBackupLease       = 10 * time.Second
 )
 
 func newBackupCommand() *cobra.Command {
@@ -17,23 +22,45 @@ func newBackupCommand() *cobra.Command {
 		Use:   "backup DIRECTORY",
 		Short: "Copy all keys as of one slot, without stopping transactions",
 		Long: `Copy all keys as of one slot to a new or empty directory, without stopping
-transactions. The backup holds every transaction acknowledged before the command
-started, and no part of any that it does not hold. It is read from one ready replica
-of each group, preferably in the region of --endpoint.`,
-		Args: cobra.ExactArgs(1),
+transactions. The backup holds every transaction acknowledged before it began, and no
+part of any that it does not hold. Every ready replica keeps that state. It is read in
+the region of --endpoint, and from another replica if that one fails. After an
+interruption, the same command resumes the backup.`,
+		Example: `  forestamp backup /backups/monday
+  slot=$(forestamp backup --prepare)                         # once
+  forestamp backup /backups/monday --slot $slot --groups 0-5  # on each host, with its groups`,
+		Args: cobra.MaximumNArgs(1),
 	}
-	connect := addConnectFlags(command)
+	connect, flags := addConnectFlags(command), command.Flags()
+	var groups groupList
+	flags.Var(&groups, "groups", "copy only these groups, such as 0-3,8")
+	isPrepare := flags.Bool("prepare", false, "only make the replicas keep their state, and print its slot for --slot")
+	slot := flags.Uint64("slot", 0, "copy the state that --prepare has kept at this `slot`")
+	rateMiB := flags.Uint32("rate-mib-per-s", defaultBackupRateMiB, "highest `rate` for each group; 0 for no limit")
+	lease := flags.Duration("hold", backup.DefaultLease, "`duration` for which the replicas keep the state while no backup command runs")
+	command.MarkFlagsMutuallyExclusive("prepare", "slot")
+	command.MarkFlagsMutuallyExclusive("prepare", "groups")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		var cluster backup.Cluster
-		if cluster.Status, err = connect.getInitializedStatus(command.Context()); err != nil {
+		switch {
+		case *isPrepare == (len(arguments) == 1):
+			return errors.New("expected either a DIRECTORY or --prepare")
+		case *lease < minBackupLease || *lease > admin.MaxCutLease:
+			return fmt.Errorf("--hold is %v, expected %v to %v", *lease, minBackupLease, admin.MaxCutLease)
+		}
+		cluster, err := connect.getBackupCluster(command)
+		if err != nil {
 			return err
 		}
-		if cluster.TLS, err = connect.loadTLSConfig(); err != nil {
+		if *isPrepare {
+			slot, err := cluster.PrepareCut(command.Context(), *lease)
+			if err == nil {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "%d\n", slot)
+			}
 			return err
 		}
-		meter := progress.Start(command.ErrOrStderr(), "copying", 0)
-		manifest, err := cluster.Create(command.Context(), arguments[0], meter)
-		meter.Stop()
+		manifest, err := cluster.Create(command.Context(), arguments[0], backup.Options{
+			Groups: groups.indexes, Slot: state.Slot(*slot), BytesPerSecond: uint64(*rateMiB) << 20, Lease: *lease, Log: command.ErrOrStderr(),
+		})
 		if err != nil {
 			return err
 		}
@@ -42,107 +69,20 @@ of each group, preferably in the region of --endpoint.`,
 	return command
 }
 
+func (f *connectFlags) getBackupCluster(command *cobra.Command) (cluster backup.Cluster, err error) {
+	if cluster.Status, err = f.getInitializedStatus(command.Context()); err == nil {
+		cluster.TLS, err = f.loadTLSConfig()
+	}
+	return cluster, err
+}
+
 func printManifest(command *cobra.Command, verb string, manifest *backup.Manifest) error {
+	subject := "a backup of"
+	if len(manifest.Groups) < manifest.GroupCount {
+		subject = fmt.Sprintf("%d of the %d groups of a backup, with", len(manifest.Groups), manifest.GroupCount)
+	}
 	rowCount, byteCount := manifest.GetTotals()
-	_, err := fmt.Fprintf(command.OutOrStdout(), "%s a backup of %d keys (%.1f MiB) as of %s, slot %d.\n",
-		verb, rowCount, float64(byteCount)/(1<<20), manifest.ClusterTime.Format(time.RFC3339), manifest.Slot)
+	_, err := fmt.Fprintf(command.OutOrStdout(), "%s %s %d keys (%.1f MiB) as of %s, slot %d.\n",
+		verb, subject, rowCount, float64(byteCount)/(1<<20), manifest.ClusterTime.Format(time.RFC3339), manifest.Slot)
 	return err
-}
-
-func newRestoreCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
-		Short: "Verify a backup and load it into a new, empty cluster",
-		Long: `Verify a backup's checksums and load it into a new, empty cluster, which may have any
-number of regions and groups. The cluster refuses clients until the command
-succeeds. After an interruption, the same command resumes it.
-
-Every node must be running. From then on the cluster answers EXPIRED to the request
-IDs from before the restore, so that no retry applies twice.`,
-		Args: cobra.ExactArgs(1),
-	}
-	flags := addLoadFlags(command, "DIRECTORY.checkpoint")
-	isVerifyOnly := command.Flags().Bool("verify-only", false, "verify the checksums and exit; needs no cluster")
-	maxIDLead := command.Flags().Duration("max-id-lead", 0,
-		"assert that no old request ID is more than this `duration` ahead of the new cluster's time (default: derived from the backup)")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if !command.Flags().Changed("max-id-lead") {
-			maxIDLead = nil
-		} else if *maxIDLead < 0 {
-			return fmt.Errorf("--max-id-lead is %v, expected 0 or more", *maxIDLead)
-		}
-		directory, err := filepath.Abs(arguments[0])
-		if err != nil {
-			return err
-		}
-		manifest, err := backup.ReadManifest(directory)
-		if err != nil {
-			return err
-		}
-		_, byteCount := manifest.GetTotals()
-		meter := progress.Start(command.ErrOrStderr(), "verifying", byteCount)
-		err = manifest.Verify(directory, meter)
-		meter.Stop()
-		if err != nil {
-			return err
-		}
-		if err := printManifest(command, "Verified", manifest); err != nil || *isVerifyOnly {
-			return err
-		}
-		flags.setDefaultCheckpoint(directory)
-		return restoreBackup(command, flags, directory, manifest, maxIDLead)
-	}
-	return command
-}
-
-func restoreBackup(command *cobra.Command, flags *loadFlags, directory string, manifest *backup.Manifest, maxIDLead *time.Duration) error {
-	status, checkpoint, err := flags.openCheckpoint(command)
-	if err != nil {
-		return err
-	}
-	if status.ClusterId == manifest.ClusterID {
-		return fmt.Errorf(`cluster %s is the source of this backup; restore needs a new cluster from "forestamp init"`, status.ClusterId)
-	}
-	cluster := backup.Cluster{Status: status}
-	if cluster.TLS, err = flags.loadTLSConfig(); err != nil {
-		return err
-	}
-	restore, err := cluster.BeginRestore(command.Context(), manifest)
-	if err != nil {
-		return err
-	}
-	defer restore.Close()
-	if restore.IsLoaded() {
-		if err := restore.Finish(command.Context()); err != nil {
-			return err
-		}
-		command.Println("All records were already loaded; the restore is now complete.")
-		return checkpoint.RemoveFile()
-	}
-	if !restore.IsResumed {
-		checkpoint.Position = importer.Position{} // The cluster is empty, whatever the file says.
-	}
-	lead, err := restore.ExpireOldRequests(command.Context(), maxIDLead)
-	if err != nil {
-		return err
-	}
-	if lead = lead.Truncate(time.Second); lead > 0 {
-		command.PrintErrf("Old request IDs may be up to %v ahead of cluster time. For that long, an ID from a caller's own clock "+
-			"is EXPIRED; IDs from the Go client and the server are valid.\n", lead)
-	}
-	_, byteCount := manifest.GetTotals()
-	meter := progress.Start(command.ErrOrStderr(), "restoring", byteCount)
-	defer meter.Stop()
-	reader, err := manifest.OpenReader(directory, meter)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	if err := flags.loadRecords(command, status, reader, checkpoint, meter, restore.GetMetadata()); err != nil {
-		return err
-	}
-	if err := restore.Finish(command.Context()); err != nil {
-		return fmt.Errorf("all records are loaded, but the cluster still refuses clients; run the same command again: %w", err)
-	}
-	return checkpoint.RemoveFile()
 }

@@ -41,7 +41,11 @@ atomic. After a bad line or an interruption, the same command resumes it.`,
 				flags.setDefaultCheckpoint(path)
 			}
 		}
-		cluster, checkpoint, err := flags.openCheckpoint(command)
+		cluster, err := flags.getInitializedStatus(command.Context())
+		if err != nil {
+			return err
+		}
+		checkpoint, err := flags.openCheckpoint(command, cluster, "")
 		if err != nil {
 			return err
 		}

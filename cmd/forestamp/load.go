@@ -20,6 +20,7 @@ type loadFlags struct {
 	*connectFlags
 	checkpointPath string
 	concurrency    uint16
+	rateMiB        uint32
 }
 
 func addLoadFlags(command *cobra.Command, defaultCheckpoint string) *loadFlags {
@@ -27,6 +28,7 @@ func addLoadFlags(command *cobra.Command, defaultCheckpoint string) *loadFlags {
 	command.Flags().StringVar(&f.checkpointPath, "checkpoint", "", "`file` that records the progress (default "+defaultCheckpoint+")")
 	command.Flags().Uint16Var(&f.concurrency, "concurrency", importer.DefaultConcurrency,
 		"highest `count` of transactions in flight per replica group")
+	command.Flags().Uint32Var(&f.rateMiB, "rate-mib-per-s", 0, "highest `rate` for each replica group (default: the capacity that other clients leave)")
 	return f
 }
 
@@ -44,16 +46,12 @@ func (f *connectFlags) getInitializedStatus(ctx context.Context) (*adminv1.Clust
 	return cluster, err
 }
 
-func (f *loadFlags) openCheckpoint(command *cobra.Command) (*adminv1.ClusterStatus, *importer.Checkpoint, error) {
-	cluster, err := f.getInitializedStatus(command.Context())
-	if err != nil {
-		return nil, nil, err
-	}
-	checkpoint, err := importer.OpenCheckpoint(f.checkpointPath, cluster.ClusterId)
+func (f *loadFlags) openCheckpoint(command *cobra.Command, cluster *adminv1.ClusterStatus, sourceID string) (*importer.Checkpoint, error) {
+	checkpoint, err := importer.OpenCheckpoint(f.checkpointPath, cluster.ClusterId, sourceID)
 	if err == nil && checkpoint.RecordCount > 0 {
 		command.PrintErrf("Resuming after record %d, from %s.\n", checkpoint.RecordCount, f.checkpointPath)
 	}
-	return cluster, checkpoint, err
+	return checkpoint, err
 }
 
 func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, meter *progress.Meter, metadata map[string]string) error {
@@ -64,7 +62,7 @@ func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.Cluster
 	defer c.Close()
 	started := time.Now()
 	recordCount, err := importer.Load(command.Context(), source, checkpoint, importer.Options{
-		Committer: importer.NewSession(c), Concurrency: int(f.concurrency),
+		Committer: importer.NewSession(c), Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20),
 		Layout: topology.Layout{RegionCount: len(cluster.Regions), GroupCount: int(cluster.GroupCount), ShardCount: int(cluster.ShardCount)},
 	})
 	meter.Stop()

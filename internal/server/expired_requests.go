@@ -24,7 +24,8 @@ func (b expiringBackend) Submit(calls []txn.Call) *txn.Error {
 	}
 	expired := b.GetExpiredRequests()
 	isExpired := func(call txn.Call) bool {
-		return admin.ContainsRequestID(expired, call.Request.ID) && !call.Request.IsReadOnly()
+		// Each host of a restore raises the limit while the batches of the others are in flight.
+		return call.RestoreID == "" && admin.ContainsRequestID(expired, call.Request.ID) && !call.Request.IsReadOnly()
 	}
 	if expired == nil || !slices.ContainsFunc(calls, isExpired) {
 		return b.Server.Submit(calls)

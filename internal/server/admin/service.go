@@ -12,7 +12,6 @@ import (
 
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -44,10 +43,13 @@ type Backend interface {
 type Service struct {
 	adminv1.UnimplementedAdminServer
 	backend Backend
+	cuts    heldCuts
 }
 
 // NewService returns the Service of backend.
-func NewService(backend Backend) *Service { return &Service{backend: backend} }
+func NewService(backend Backend) *Service {
+	return &Service{backend: backend, cuts: heldCuts{bySlot: map[state.Slot]*heldCut{}}}
+}
 
 // Register adds the Service to server.
 func (s *Service) Register(server *grpc.Server) { adminv1.RegisterAdminServer(server, s) }
@@ -97,33 +99,6 @@ func (s *Service) ComputeChecksum(ctx context.Context, request *adminv1.ComputeC
 func (s *Service) GetReadSlot(ctx context.Context, _ *adminv1.GetReadSlotRequest) (*adminv1.GetReadSlotResponse, error) {
 	slot, err := s.backend.GetReadSlot(ctx)
 	return &adminv1.GetReadSlotResponse{Slot: uint64(slot)}, convertError(err)
-}
-
-// Export implements adminv1.AdminServer.
-func (s *Service) Export(request *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) error {
-	ctx := stream.Context()
-	// A failed Send ends the stream and cancels ctx, which CutState reports.
-	view, err := s.backend.CutState(ctx, state.Slot(request.GetSlot()), func() { _ = stream.Send(&adminv1.ExportResponse{}) })
-	if err != nil {
-		return convertError(err)
-	}
-	defer view.Close()
-	err = view.VisitRows(ctx, func(rows []txn.Row) error {
-		response := &adminv1.ExportResponse{Rows: make([]*adminv1.Row, len(rows))}
-		for index, row := range rows {
-			response.Rows[index] = &adminv1.Row{Key: []byte(row.Key), Value: row.Value, Version: row.Version}
-		}
-		return stream.Send(response)
-	})
-	if err != nil {
-		return convertError(err)
-	}
-	// The results of earlier IDs may be deleted, so the set holds all of those.
-	applied := MergeRequestSets(s.backend.GetExpiredRequests(), &adminv1.RequestSet{BeforeMs: view.GetSlot().GetEndTime().Milliseconds() + 1})
-	if err := view.VisitRequestIDs(ctx, func(id txn.RequestID) { addRequestID(applied, id) }); err != nil {
-		return convertError(err)
-	}
-	return convertError(stream.Send(&adminv1.ExportResponse{AppliedRequests: applied}))
 }
 
 // ExpireRequests implements adminv1.AdminServer.

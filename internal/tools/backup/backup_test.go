@@ -50,8 +50,7 @@ func requireFailure(t *testing.T, expected string, cluster *localcluster.Cluster
 func readBackup(t *testing.T, directory string) map[string]string {
 	manifest, err := backup.ReadManifest(directory)
 	require.NoError(t, err)
-	reader, err := manifest.OpenReader(directory, io.Discard)
-	require.NoError(t, err)
+	reader := manifest.ListFiles(directory, 0).NewReader(io.Discard)
 	defer reader.Close()
 	values := map[string]string{}
 	for {
@@ -171,7 +170,7 @@ func TestBackupDuringTrades(t *testing.T) {
 	requireFailure(t, "is the source of this backup", source, "restore", backupPath)
 
 	target := localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 3})
-	groupPath := filepath.Join(backupPath, "group-0001.rows")
+	groupPath := filepath.Join(backupPath, "group-0001-000000.rows")
 	contents, err := os.ReadFile(groupPath)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(groupPath, contents[:len(contents)-1], 0o600))
@@ -189,7 +188,7 @@ func TestReadManifestRejectsInvalidFiles(t *testing.T) {
 	_, err := backup.ReadManifest(directory)
 	require.ErrorContains(t, err, "is not a complete backup")
 	for contents, expected := range map[string]string{
-		`{"version": 2}`: "format version 2, expected 1",
+		`{"version": 3}`: "format version 3, expected 1 to 2",
 		`{"version": 1, "group_count": 2, "groups": [{}]}`: "lists 1 groups, but group_count is 2",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), []byte(contents), 0o600))

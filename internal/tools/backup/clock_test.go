@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"io"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/backup"
 )
 
 // Region 0 receives every frame 1.5 s late, so it is ready but has not seen the step when the backup starts.
@@ -33,7 +33,7 @@ func TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete(t *testing.T
 	_, err := c.Commit(t.Context(), client.NewTxn().Put("key", []byte("acknowledged")))
 	require.NoError(t, err)
 	directory := filepath.Join(t.TempDir(), "backup")
-	_, err = source.Create(t.Context(), directory, io.Discard)
+	_, err = source.Create(t.Context(), directory, backup.Options{})
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"key": "acknowledged"}, readBackup(t, directory))
 }

@@ -1,88 +1,149 @@
 package backup
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-	"google.golang.org/protobuf/encoding/protodelim"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
-	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/tools/progress"
 )
 
-// Create writes a backup to directory, which must be absent or empty and is left
-// empty after an error. It copies the bytes that it writes to progress, concurrently.
-func (c Cluster) Create(ctx context.Context, directory string, progress io.Writer) (*Manifest, error) {
-	if restore := admin.GetClusterRestore(c.Status); admin.IsRestoring(restore) {
-		return nil, errors.New(admin.DescribeRestore(restore))
-	}
-	if err := storage.CreateDirectory(directory); err != nil {
-		return nil, err
-	}
-	if entries, err := os.ReadDir(directory); err != nil {
-		return nil, err
-	} else if len(entries) > 0 {
-		return nil, fmt.Errorf("directory %s is not empty", directory)
-	}
-	groupCount := int(c.Status.GroupCount)
-	m := &Manifest{Version: formatVersion, ClusterID: c.Status.ClusterId, GroupCount: groupCount, Groups: make([]Group, groupCount)}
-	applied := make([]*adminv1.RequestSet, groupCount)
-	slot, err := c.exportGroups(ctx, func(source export) (err error) {
-		m.Groups[source.group], applied[source.group], err = writeGroup(getGroupPath(directory, source.group), source, progress)
-		return err
-	})
-	if err == nil {
-		m.Slot, m.ClusterTime = slot, time.Unix(0, int64(slot.GetEndTime())).UTC()
-		if !slices.Contains(applied, nil) {
-			m.AppliedRequests = admin.MergeRequestSets(applied...)
-		}
-		err = m.writeFile(directory)
-	}
-	if err != nil {
-		for group := range m.Groups {
-			_ = os.Remove(getGroupPath(directory, group)) // Only the finished groups have a file.
-		}
-		return nil, err
-	}
-	return m, nil
+// Options configures Create. The zero value copies all groups at a new cut, without a rate limit.
+type Options struct {
+	// Groups, if not empty, selects the groups to copy.
+	Groups []int
+	// Slot, if not 0, is a result of PrepareCut.
+	Slot state.Slot
+	// BytesPerSecond, if not 0, limits the keys and values of each group.
+	BytesPerSecond uint64
+	// Lease is how long after an interruption the backup can resume. The default is DefaultLease.
+	Lease time.Duration
+	// Log, if not nil, receives the progress and notices.
+	Log io.Writer
 }
 
-func writeGroup(path string, source export, progress io.Writer) (Group, *adminv1.RequestSet, error) {
-	var applied *adminv1.RequestSet
-	group, digest := Group{Node: source.node}, sha256.New()
-	err := storage.ReplaceFile(path, func(file io.Writer) (err error) {
-		compressor := s2.NewWriter(io.MultiWriter(file, digest, progress), s2.WriterConcurrency(1))
-		defer func() { err = errors.Join(err, compressor.Close()) }()
-		for {
-			batch, err := source.receiveBatch()
-			if err == io.EOF {
-				return nil
-			} else if err != nil {
-				return err
-			}
-			applied, batch.AppliedRequests = batch.AppliedRequests, nil
-			group.RowCount += int64(len(batch.Rows))
-			if _, err := protodelim.MarshalTo(compressor, batch); err != nil {
-				return err
-			}
+// Create writes a backup to directory, or resumes the unfinished one there. It returns the
+// manifest of the selected groups. The failure of one group does not stop the others.
+func (c Cluster) Create(ctx context.Context, directory string, options Options) (*Manifest, error) {
+	options.Lease, options.Log = cmp.Or(options.Lease, DefaultLease), cmp.Or(options.Log, io.Discard)
+	groups, err := selectGroups(options.Groups, int(c.Status.GroupCount))
+	if err != nil {
+		return nil, err
+	}
+	if err := prepareDirectory(directory); err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		path := getGroupPath(directory, group, "lock")
+		lock, err := vfs.Default.Lock(path)
+		if err != nil {
+			return nil, fmt.Errorf("lock %s, which another backup command may hold: %w", path, err)
 		}
-	})
-	if err != nil {
-		return group, nil, err
+		defer func() { _, _ = os.Remove(path), lock.Close() }() // A leftover file is harmless.
 	}
-	info, err := os.Stat(path)
+	manifests, err := c.openGroups(ctx, directory, groups, options)
 	if err != nil {
-		return group, nil, err
+		return nil, err
 	}
-	group.Bytes, group.SHA256 = info.Size(), hex.EncodeToString(digest.Sum(nil))
-	return group, applied, nil
+	if err := c.copyGroups(ctx, directory, manifests, options); err != nil {
+		return nil, err
+	}
+	m := mergeManifests(manifests)
+	if len(m.Groups) < m.GroupCount {
+		return m, nil
+	}
+	return m, m.writeFile(filepath.Join(directory, manifestFileName))
+}
+
+func prepareDirectory(directory string) error {
+	if err := storage.CreateDirectory(directory); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !strings.HasPrefix(entry.Name(), "group-") }) {
+		return fmt.Errorf("directory %s is not empty, and holds no unfinished backup", directory)
+	}
+	return err
+}
+
+// openGroups returns the stored manifest of each of groups, and creates those that are absent.
+func (c Cluster) openGroups(ctx context.Context, directory string, groups []int, options Options) (manifests []*Manifest, err error) {
+	stored, err := readGroupManifests(directory)
+	if err != nil {
+		return nil, err
+	}
+	slot, err := c.findSlot(ctx, directory, stored, options)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		if index := slices.IndexFunc(stored, func(m *Manifest) bool { return m.Groups[0].Index == group }); index >= 0 {
+			manifests = append(manifests, stored[index])
+			continue
+		}
+		m := &Manifest{
+			Version: formatVersion, ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
+			GroupCount: int(c.Status.GroupCount), Groups: []Group{{Index: group}},
+		}
+		if err := m.writeFile(getGroupPath(directory, group, "json")); err != nil {
+			return nil, err
+		}
+		manifests = append(manifests, m)
+	}
+	return manifests, nil
+}
+
+// findSlot returns the slot of the stored manifests, of options or of a new cut.
+func (c Cluster) findSlot(ctx context.Context, directory string, stored []*Manifest, options Options) (state.Slot, error) {
+	switch {
+	case len(stored) > 0:
+		m := stored[0]
+		if m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
+			return 0, fmt.Errorf("directory %s is not empty: it holds another backup, of cluster %s at slot %d", directory, m.ClusterID, m.Slot)
+		}
+		_, _ = fmt.Fprintf(options.Log, "Continuing the backup as of %s.\n", m.ClusterTime.Format(time.RFC3339))
+		return m.Slot, nil
+	case options.Slot != 0:
+		if !c.setLease(ctx, c.Status.Members, options.Slot, options.Lease) {
+			return 0, fmt.Errorf(`no node holds the state at --slot %d; take the slot from "forestamp backup --prepare"`, options.Slot)
+		}
+		return options.Slot, nil
+	case len(options.Groups) > 0:
+		return 0, errors.New(`--groups needs the --slot that "forestamp backup --prepare" prints, so that all hosts copy one state`)
+	}
+	return c.PrepareCut(ctx, options.Lease)
+}
+
+func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*Manifest, options Options) error {
+	renewing, stopRenewing := context.WithCancel(ctx)
+	var renewer, workers sync.WaitGroup
+	renewer.Go(func() { c.renewLeases(renewing, manifests[0].Slot, options.Lease) })
+	defer renewer.Wait()
+	defer stopRenewing()
+	meter := progress.Start(options.Log, "copying", 0)
+	defer meter.Stop()
+	failures := make([]error, len(manifests))
+	for index, m := range manifests {
+		copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter}
+		workers.Go(func() { failures[index] = copier.copyGroup(ctx) })
+	}
+	workers.Wait()
+	err := errors.Join(failures...)
+	if err == nil || errors.Is(err, errCutLost) {
+		return err
+	}
+	return fmt.Errorf("%w\nthe same command resumes the backup within %v", cmp.Or(context.Cause(ctx), err), options.Lease)
 }

@@ -2,73 +2,169 @@ package backup
 
 import (
 	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"os"
+	"runtime"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/forestamp/forestamp/internal/tools/importer"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// Reader is an importer.Source of a backup's rows. It takes a batch from each
-// file in turn, so that a restore loads all groups at once.
-type Reader struct {
-	queue []*groupReader // The files that have not ended.
-	rows  []*adminv1.Row
+// Files lists the files of a backup in rounds, each with the next part of every group.
+type Files struct {
+	rounds [][]partFile
+	// skippedRowCount rows of the first round are already loaded.
+	skippedRowCount int64
 }
 
-type groupReader struct {
+type partFile struct {
+	Part
+	path string
+}
+
+// ListFiles returns the files in directory that hold the rows after the first skippedRowCount of a Reader.
+func (m *Manifest) ListFiles(directory string, skippedRowCount int64) Files {
+	files := Files{skippedRowCount: skippedRowCount}
+	for index := 0; ; index++ {
+		var round []partFile
+		var rowCount int64
+		for _, group := range m.Groups {
+			if index < len(group.Parts) {
+				round = append(round, partFile{group.Parts[index], m.getPartPath(directory, group.Index, index)})
+				rowCount += group.Parts[index].RowCount
+			}
+		}
+		switch {
+		case len(round) == 0:
+			return files
+		case len(files.rounds) == 0 && skippedRowCount > 0 && rowCount <= files.skippedRowCount:
+			files.skippedRowCount -= rowCount
+		default:
+			files.rounds = append(files.rounds, round)
+		}
+	}
+}
+
+// GetByteCount returns the total size of the files.
+func (f Files) GetByteCount() (byteCount int64) {
+	for _, file := range slices.Concat(f.rounds...) {
+		byteCount += file.Bytes
+	}
+	return byteCount
+}
+
+// Verify compares every file with its checksum. It copies the bytes that it reads to progress, concurrently.
+func (f Files) Verify(ctx context.Context, progress io.Writer) error {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	for _, file := range slices.Concat(f.rounds...) {
+		workers.Go(func() error { return file.verifyChecksum(ctx, progress) })
+	}
+	return workers.Wait()
+}
+
+func (p partFile) verifyChecksum(ctx context.Context, progress io.Writer) error {
+	const stepBytes = 16 << 20
+	file, err := os.Open(p.path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // Read-only.
+	digest := sha256.New()
+	for err == nil {
+		if err = context.Cause(ctx); err == nil {
+			_, err = io.CopyN(io.MultiWriter(digest, progress), file, stepBytes)
+		}
+	}
+	if err != io.EOF {
+		return err
+	}
+	if actual := hex.EncodeToString(digest.Sum(nil)); actual != p.SHA256 {
+		return fmt.Errorf("%s is corrupt: its SHA-256 is %s, expected %q", p.path, actual, p.SHA256)
+	}
+	return nil
+}
+
+// Reader is an importer.Source of a backup's rows. It takes a batch from each
+// file of a round in turn, so that a restore loads all groups at once.
+type Reader struct {
+	files    Files // Those that it has not opened.
+	progress io.Writer
+	queue    []*partReader // The open files.
+	rows     []*adminv1.Row
+}
+
+type partReader struct {
 	file              *os.File
 	decompressor      *bufio.Reader
 	remainingRowCount int64
 }
 
-// OpenReader returns a Reader of the backup in directory. It copies the bytes that it reads to progress.
-func (m *Manifest) OpenReader(directory string, progress io.Writer) (*Reader, error) {
-	r := new(Reader)
-	for index, group := range m.Groups {
-		file, err := os.Open(getGroupPath(directory, index))
-		if err != nil {
-			r.Close()
-			return nil, err
-		}
-		r.queue = append(r.queue, &groupReader{file, bufio.NewReader(s2.NewReader(io.TeeReader(file, progress))), group.RowCount})
-	}
-	return r, nil
-}
+// NewReader returns a Reader that copies the bytes that it reads to progress.
+func (f Files) NewReader(progress io.Writer) *Reader { return &Reader{files: f, progress: progress} }
 
 // ReadRecord implements importer.Source.
 func (r *Reader) ReadRecord() (importer.Record, error) {
 	for len(r.rows) == 0 {
-		if len(r.queue) == 0 {
-			return importer.Record{}, io.EOF
+		if err := r.readBatch(); err != nil {
+			return importer.Record{}, err
 		}
-		var batch adminv1.ExportResponse
-		group := r.queue[0]
-		switch err := protodelim.UnmarshalFrom(group.decompressor, &batch); {
-		case err == nil:
-			group.remainingRowCount -= int64(len(batch.Rows))
-			r.rows, r.queue = batch.Rows, append(r.queue[1:], group)
-		case err != io.EOF:
-			return importer.Record{}, fmt.Errorf("read %s: %w", group.file.Name(), err)
-		case group.remainingRowCount != 0:
-			return importer.Record{}, fmt.Errorf("the row count of %s differs from the manifest's by %d", group.file.Name(), -group.remainingRowCount)
-		default:
-			_ = group.file.Close() // Read-only.
-			r.queue = r.queue[1:]
-		}
+		skippedCount := min(r.files.skippedRowCount, int64(len(r.rows)))
+		r.rows, r.files.skippedRowCount = r.rows[skippedCount:], r.files.skippedRowCount-skippedCount
 	}
 	row := r.rows[0]
 	r.rows = r.rows[1:]
 	return importer.Record{Key: string(row.Key), Value: row.Value}, nil
 }
 
+func (r *Reader) readBatch() error {
+	if len(r.queue) == 0 {
+		return r.openRound()
+	}
+	var batch adminv1.ExportResponse
+	part := r.queue[0]
+	switch err := protodelim.UnmarshalFrom(part.decompressor, &batch); {
+	case err == nil:
+		part.remainingRowCount -= int64(len(batch.Rows))
+		r.rows, r.queue = batch.Rows, append(r.queue[1:], part)
+	case err != io.EOF:
+		return fmt.Errorf("read %s: %w", part.file.Name(), err)
+	case part.remainingRowCount != 0:
+		return fmt.Errorf("the row count of %s differs from the manifest's by %d", part.file.Name(), -part.remainingRowCount)
+	default:
+		_ = part.file.Close() // Read-only.
+		r.queue = r.queue[1:]
+	}
+	return nil
+}
+
+func (r *Reader) openRound() error {
+	if len(r.files.rounds) == 0 {
+		return io.EOF
+	}
+	for _, part := range r.files.rounds[0] {
+		file, err := os.Open(part.path)
+		if err != nil {
+			return err
+		}
+		r.queue = append(r.queue, &partReader{file, bufio.NewReader(s2.NewReader(io.TeeReader(file, r.progress))), part.RowCount})
+	}
+	r.files.rounds = r.files.rounds[1:]
+	return nil
+}
+
 // Close closes the files.
 func (r *Reader) Close() {
-	for _, group := range r.queue {
-		_ = group.file.Close() // Read-only.
+	for _, part := range r.queue {
+		_ = part.file.Close() // Read-only.
 	}
 }

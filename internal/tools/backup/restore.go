@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -104,19 +105,33 @@ func (r *Restore) GetMetadata() map[string]string {
 	return map[string]string{txn.RestoreIDHeader: admin.GetRestoreID(r.state)}
 }
 
-// IsLoaded reports whether the cluster holds all rows of the backup.
-func (r *Restore) IsLoaded() bool { return len(r.state.LoadedGroups) == r.manifest.GroupCount }
+// IsLoaded reports whether the cluster holds all rows of the manifest's groups.
+func (r *Restore) IsLoaded() bool {
+	return !slices.ContainsFunc(r.manifest.Groups, func(group Group) bool { return !slices.Contains(r.state.LoadedGroups, uint32(group.Index)) })
+}
 
-// Finish records that all rows are loaded, and opens the cluster to clients.
-func (r *Restore) Finish(ctx context.Context) error {
-	r.state.LoadedGroups = nil
+// Finish records that the manifest's groups are loaded, and returns the backup's groups that are
+// not. If there is none, it opens the cluster to clients.
+func (r *Restore) Finish(ctx context.Context) (remainingGroups []uint32, err error) {
+	for _, group := range r.manifest.Groups {
+		r.state.LoadedGroups = append(r.state.LoadedGroups, uint32(group.Index))
+	}
+	// Of two hosts that finish together, the later one at any node learns of both.
+	if err := r.advancePhase(ctx, r.state.Phase); err != nil {
+		return nil, err
+	}
 	for group := range r.state.GroupCount {
-		r.state.LoadedGroups = append(r.state.LoadedGroups, group)
+		if !slices.Contains(r.state.LoadedGroups, group) {
+			remainingGroups = append(remainingGroups, group)
+		}
+	}
+	if len(remainingGroups) > 0 {
+		return remainingGroups, nil
 	}
 	if err := r.advancePhase(ctx, adminv1.Restore_FINISHING); err != nil {
-		return err
+		return nil, err
 	}
-	return r.advancePhase(ctx, adminv1.Restore_COMPLETE)
+	return nil, r.advancePhase(ctx, adminv1.Restore_COMPLETE)
 }
 
 // Close closes the connections.

@@ -23,9 +23,9 @@ import (
 
 // interruptRestore makes a restore fail after it has written the rows.
 func interruptRestore(target *localclustertest.Cluster, directory string) {
-	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].RowCount++ })
+	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount++ })
 	requireFailure(target.T, "differs from the manifest's", target.Cluster, "restore", directory)
-	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].RowCount-- })
+	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount-- })
 }
 
 func requireRefusals(c *localclustertest.Cluster) {
@@ -62,7 +62,7 @@ func TestPartlyRestoredClusterRefusesClients(t *testing.T) {
 	requireRefusals(target)
 	requireFailure(t, "until the restore of backup", target.Cluster, "backup", filepath.Join(t.TempDir(), "partial"))
 	editManifest(t, directory, func(m *backup.Manifest) { m.Slot++ })
-	requireFailure(t, "the cluster holds a part of backup", target.Cluster, "restore", directory)
+	requireFailure(t, "the cluster holds a part of backup", target.Cluster, "restore", directory, "--checkpoint", directory+".other")
 	editManifest(t, directory, func(m *backup.Manifest) { m.Slot-- })
 
 	require.NoError(t, oldNode.Destroy())

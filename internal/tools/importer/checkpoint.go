@@ -32,6 +32,9 @@ func (p *Position) addRecord(record Record) {
 type Checkpoint struct {
 	Version   int    `json:"version"`
 	ClusterID string `json:"cluster_id"`
+	// SourceID names a source that cannot change. Such a source begins after Position by itself;
+	// any other is read from its start and compared.
+	SourceID string `json:"source_id,omitempty"`
 	Position
 
 	path string
@@ -39,10 +42,10 @@ type Checkpoint struct {
 
 // OpenCheckpoint reads the checkpoint at path, or returns an empty one if there
 // is no such file. With path "" the checkpoint is not stored.
-func OpenCheckpoint(path, clusterID string) (*Checkpoint, error) {
+func OpenCheckpoint(path, clusterID, sourceID string) (*Checkpoint, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, path: path}, nil
+		return &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, SourceID: sourceID, path: path}, nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -53,11 +56,17 @@ func OpenCheckpoint(path, clusterID string) (*Checkpoint, error) {
 	if c.ClusterID != clusterID {
 		return nil, fmt.Errorf("checkpoint %s is for cluster %q, not %q; delete it to start from the first record", path, c.ClusterID, clusterID)
 	}
+	if c.SourceID != sourceID {
+		return nil, fmt.Errorf("checkpoint %s is for input %q, not %q; delete it to start from the first record", path, c.SourceID, sourceID)
+	}
 	return c, nil
 }
 
 // skipRecords reads the records that are already written and checks that they are unchanged.
 func (c *Checkpoint) skipRecords(ctx context.Context, source Source) error {
+	if c.SourceID != "" {
+		return nil
+	}
 	var position Position
 	for position.RecordCount < c.RecordCount {
 		record, err := source.ReadRecord()

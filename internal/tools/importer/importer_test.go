@@ -56,7 +56,7 @@ func (m *mockCluster) Commit(_ context.Context, transaction *client.Txn) (*clien
 }
 
 func (m *mockCluster) loadLines(t *testing.T, lines []string, checkpointPath string) (int64, error) {
-	checkpoint, err := OpenCheckpoint(checkpointPath, "cluster")
+	checkpoint, err := OpenCheckpoint(checkpointPath, "cluster", "")
 	require.NoError(t, err)
 	count, err := Load(t.Context(), NewJSONLines(strings.NewReader(strings.Join(lines, "\n"))), checkpoint, Options{Committer: NewSession(m), Layout: testLayout})
 	if err == nil {
@@ -105,7 +105,7 @@ func TestLoadResumesAfterBadLine(t *testing.T) {
 		require.EqualValues(t, 7000, count)
 		lines[7000] = correct
 
-		_, err = OpenCheckpoint(path, "other")
+		_, err = OpenCheckpoint(path, "other", "")
 		require.ErrorContains(t, err, `is for cluster "cluster"`)
 		for _, changed := range [][]string{lines[1:], lines[:10]} {
 			_, err = cluster.loadLines(t, changed, path)

@@ -10,6 +10,8 @@ import (
 	"io"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -46,6 +48,8 @@ type Options struct {
 	Layout    topology.Layout
 	// Concurrency bounds the transactions in flight per replica group.
 	Concurrency int
+	// BytesPerSecond, if not 0, limits the keys and values for each replica group.
+	BytesPerSecond float64
 }
 
 // batch is one transaction, on a single group so that no other group logs it.
@@ -60,7 +64,8 @@ type loader struct {
 	Options
 	checkpoint *Checkpoint
 	position   Position
-	open       []*batch // By group.
+	open       []*batch        // By group.
+	limiters   []*rate.Limiter // By group.
 	unfinished map[*batch]struct{}
 	// writers holds the unfinished batch of each key, so that a later record of
 	// the same key cannot overtake it.
@@ -88,6 +93,9 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 		Options: options, checkpoint: checkpoint, position: checkpoint.Position,
 		open: make([]*batch, options.Layout.GroupCount), unfinished: map[*batch]struct{}{},
 		writers: map[string]*batch{}, finished: make(chan *batch, options.Concurrency),
+	}
+	for range l.open {
+		l.limiters = append(l.limiters, rate.NewLimiter(cmp.Or(rate.Limit(options.BytesPerSecond), rate.Inf), maxBatchBytes+txn.MaxKeyBytes+txn.MaxValueBytes))
 	}
 	ctx, l.cancelBatches = context.WithCancel(ctx)
 	defer l.cancelBatches()
@@ -145,10 +153,13 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	for l.inFlightCount == l.Concurrency || len(l.finished) > 0 {
 		l.waitForBatch()
 	}
+	b := l.open[group]
+	if l.err == nil && l.limiters[group].WaitN(ctx, b.byteCount) != nil {
+		l.err = cmp.Or(context.Cause(ctx), context.DeadlineExceeded)
+	}
 	if l.err != nil {
 		return
 	}
-	b := l.open[group]
 	l.open[group] = nil
 	l.inFlightCount++
 	go func() {

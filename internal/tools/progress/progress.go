@@ -22,13 +22,14 @@ const (
 // Meter counts the bytes of a transfer. On a terminal it keeps one line up to date, and
 // elsewhere it prints a line every 10 seconds. It is safe for concurrent use.
 type Meter struct {
-	byteCount atomic.Int64
-	stop      func()
+	byteCount, skippedBytes, totalBytes atomic.Int64
+	stop                                func()
 }
 
 // Start returns the Meter of a transfer of totalBytes, which is 0 if unknown. The caller must call Stop.
 func Start(output io.Writer, description string, totalBytes int64) *Meter {
 	m, stopping := new(Meter), make(chan struct{})
+	m.AddTotalBytes(totalBytes)
 	interval, format, ending := logInterval, "%s: %s\n", ""
 	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) {
 		const eraseLine = "\r\x1b[K"
@@ -48,7 +49,7 @@ func Start(output io.Writer, description string, totalBytes int64) *Meter {
 			if counts = append(counts, byteCount); len(counts) > int(rateWindow/interval) {
 				counts = counts[1:]
 			}
-			_, _ = fmt.Fprintf(output, format, description, describeProgress(byteCount, totalBytes, bytesPerSecond))
+			_, _ = fmt.Fprintf(output, format, description, describeProgress(byteCount+m.skippedBytes.Load(), m.totalBytes.Load(), bytesPerSecond))
 		}
 	})
 	m.stop = sync.OnceFunc(func() {
@@ -73,6 +74,12 @@ func describeProgress(byteCount, totalBytes int64, bytesPerSecond float64) strin
 
 // AddBytes counts byteCount more bytes as transferred.
 func (m *Meter) AddBytes(byteCount int64) { m.byteCount.Add(byteCount) }
+
+// SkipBytes counts byteCount bytes that an earlier process transferred. They are no part of the rate.
+func (m *Meter) SkipBytes(byteCount int64) { m.skippedBytes.Add(byteCount) }
+
+// AddTotalBytes changes the expected size of the transfer by byteCount.
+func (m *Meter) AddTotalBytes(byteCount int64) { m.totalBytes.Add(byteCount) }
 
 // GetByteCount returns the bytes counted so far.
 func (m *Meter) GetByteCount() int64 { return m.byteCount.Load() }

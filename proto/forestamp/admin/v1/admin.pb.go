@@ -2011,16 +2011,170 @@ func (x *GetReadSlotResponse) GetSlot() uint64 {
 	return 0
 }
 
-type ExportRequest struct {
+type HoldCutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slot  uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// The time from now until the cut is released. No later request reverses 0.
+	LeaseS        uint32 `protobuf:"varint,2,opt,name=lease_s,json=leaseS,proto3" json:"lease_s,omitempty"`
+	IsNew         bool   `protobuf:"varint,3,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldCutRequest) Reset() {
+	*x = HoldCutRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldCutRequest) ProtoMessage() {}
+
+func (x *HoldCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldCutRequest.ProtoReflect.Descriptor instead.
+func (*HoldCutRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *HoldCutRequest) GetSlot() uint64 {
+	if x != nil {
+		return x.Slot
+	}
+	return 0
+}
+
+func (x *HoldCutRequest) GetLeaseS() uint32 {
+	if x != nil {
+		return x.LeaseS
+	}
+	return 0
+}
+
+func (x *HoldCutRequest) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
+type HoldCutResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slot          uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldCutResponse) Reset() {
+	*x = HoldCutResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldCutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldCutResponse) ProtoMessage() {}
+
+func (x *HoldCutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldCutResponse.ProtoReflect.Descriptor instead.
+func (*HoldCutResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+type ShardRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	// Excluded.
+	End           uint32 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardRange) Reset() {
+	*x = ShardRange{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRange) ProtoMessage() {}
+
+func (x *ShardRange) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRange.ProtoReflect.Descriptor instead.
+func (*ShardRange) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ShardRange) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *ShardRange) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+type ExportRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Slot  uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	// If present, these shards of a held cut are exported.
+	HeldShards *ShardRange `protobuf:"bytes,2,opt,name=held_shards,json=heldShards,proto3" json:"held_shards,omitempty"`
+	// Limits the keys and values, unless it is 0.
+	BytesPerS     uint64 `protobuf:"varint,3,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2186,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2199,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -2055,18 +2209,34 @@ func (x *ExportRequest) GetSlot() uint64 {
 	return 0
 }
 
+func (x *ExportRequest) GetHeldShards() *ShardRange {
+	if x != nil {
+		return x.HeldShards
+	}
+	return nil
+}
+
+func (x *ExportRequest) GetBytesPerS() uint64 {
+	if x != nil {
+		return x.BytesPerS
+	}
+	return 0
+}
+
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Only in the last message: a superset of the IDs that have affected the rows.
 	AppliedRequests *RequestSet `protobuf:"bytes,2,opt,name=applied_requests,json=appliedRequests,proto3" json:"applied_requests,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With held_shards, in a message without rows: all rows of the lower shards have been sent.
+	NextShard     uint32 `protobuf:"varint,3,opt,name=next_shard,json=nextShard,proto3" json:"next_shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2248,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2261,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -2108,6 +2278,13 @@ func (x *ExportResponse) GetAppliedRequests() *RequestSet {
 	return nil
 }
 
+func (x *ExportResponse) GetNextShard() uint32 {
+	if x != nil {
+		return x.NextShard
+	}
+	return 0
+}
+
 type ExpireRequestsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -2118,7 +2295,7 @@ type ExpireRequestsRequest struct {
 
 func (x *ExpireRequestsRequest) Reset() {
 	*x = ExpireRequestsRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2307,7 @@ func (x *ExpireRequestsRequest) String() string {
 func (*ExpireRequestsRequest) ProtoMessage() {}
 
 func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2320,7 @@ func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExpireRequestsRequest) GetClusterId() string {
@@ -2168,7 +2345,7 @@ type ExpireRequestsResponse struct {
 
 func (x *ExpireRequestsResponse) Reset() {
 	*x = ExpireRequestsResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2357,7 @@ func (x *ExpireRequestsResponse) String() string {
 func (*ExpireRequestsResponse) ProtoMessage() {}
 
 func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2370,7 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type AdvanceRestoreRequest struct {
@@ -2206,7 +2383,7 @@ type AdvanceRestoreRequest struct {
 
 func (x *AdvanceRestoreRequest) Reset() {
 	*x = AdvanceRestoreRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +2395,7 @@ func (x *AdvanceRestoreRequest) String() string {
 func (*AdvanceRestoreRequest) ProtoMessage() {}
 
 func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2408,7 @@ func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AdvanceRestoreRequest) GetClusterId() string {
@@ -2259,7 +2436,7 @@ type AdvanceRestoreResponse struct {
 
 func (x *AdvanceRestoreResponse) Reset() {
 	*x = AdvanceRestoreResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2448,7 @@ func (x *AdvanceRestoreResponse) String() string {
 func (*AdvanceRestoreResponse) ProtoMessage() {}
 
 func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2461,7 @@ func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AdvanceRestoreResponse) GetPrevious() *Restore {
@@ -2312,7 +2489,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2501,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2514,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2531,12 +2708,26 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"\x14\n" +
 	"\x12GetReadSlotRequest\")\n" +
 	"\x13GetReadSlotResponse\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\x04R\x04slot\"#\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\"T\n" +
+	"\x0eHoldCutRequest\x12\x12\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x17\n" +
+	"\alease_s\x18\x02 \x01(\rR\x06leaseS\x12\x15\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\x11\n" +
+	"\x0fHoldCutResponse\"4\n" +
+	"\n" +
+	"ShardRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\x84\x01\n" +
 	"\rExportRequest\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\x04R\x04slot\"\x88\x01\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12?\n" +
+	"\vheld_shards\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.ShardRangeR\n" +
+	"heldShards\x12\x1e\n" +
+	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\"\xa7\x01\n" +
 	"\x0eExportResponse\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\x12I\n" +
-	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\"r\n" +
+	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\x12\x1d\n" +
+	"\n" +
+	"next_shard\x18\x03 \x01(\rR\tnextShard\"r\n" +
 	"\x15ExpireRequestsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
@@ -2558,7 +2749,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x11AVAILABILITY_FULL\x10\x01\x12\x18\n" +
 	"\x14AVAILABILITY_AT_RISK\x10\x02\x12\x18\n" +
 	"\x14AVAILABILITY_PARTIAL\x10\x03\x12\x15\n" +
-	"\x11AVAILABILITY_NONE\x10\x042\xb0\a\n" +
+	"\x11AVAILABILITY_NONE\x10\x042\x84\b\n" +
 	"\x05Admin\x12^\n" +
 	"\vPrepareInit\x12&.forestamp.admin.v1.PrepareInitRequest\x1a'.forestamp.admin.v1.PrepareInitResponse\x12I\n" +
 	"\x04Init\x12\x1f.forestamp.admin.v1.InitRequest\x1a .forestamp.admin.v1.InitResponse\x12Y\n" +
@@ -2566,7 +2757,8 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x10GetClusterStatus\x12+.forestamp.admin.v1.GetClusterStatusRequest\x1a!.forestamp.admin.v1.ClusterStatus\x12L\n" +
 	"\x05Drain\x12 .forestamp.admin.v1.DrainRequest\x1a!.forestamp.admin.v1.DrainResponse\x12j\n" +
 	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12^\n" +
-	"\vGetReadSlot\x12&.forestamp.admin.v1.GetReadSlotRequest\x1a'.forestamp.admin.v1.GetReadSlotResponse\x12Q\n" +
+	"\vGetReadSlot\x12&.forestamp.admin.v1.GetReadSlotRequest\x1a'.forestamp.admin.v1.GetReadSlotResponse\x12R\n" +
+	"\aHoldCut\x12\".forestamp.admin.v1.HoldCutRequest\x1a#.forestamp.admin.v1.HoldCutResponse\x12Q\n" +
 	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01\x12g\n" +
 	"\x0eExpireRequests\x12).forestamp.admin.v1.ExpireRequestsRequest\x1a*.forestamp.admin.v1.ExpireRequestsResponse\x12g\n" +
 	"\x0eAdvanceRestore\x12).forestamp.admin.v1.AdvanceRestoreRequest\x1a*.forestamp.admin.v1.AdvanceRestoreResponseBAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
@@ -2584,7 +2776,7 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(Availability)(0),               // 0: forestamp.admin.v1.Availability
 	(Restore_Phase)(0),              // 1: forestamp.admin.v1.Restore.Phase
@@ -2616,15 +2808,18 @@ var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(*ComputeChecksumResponse)(nil), // 27: forestamp.admin.v1.ComputeChecksumResponse
 	(*GetReadSlotRequest)(nil),      // 28: forestamp.admin.v1.GetReadSlotRequest
 	(*GetReadSlotResponse)(nil),     // 29: forestamp.admin.v1.GetReadSlotResponse
-	(*ExportRequest)(nil),           // 30: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),          // 31: forestamp.admin.v1.ExportResponse
-	(*ExpireRequestsRequest)(nil),   // 32: forestamp.admin.v1.ExpireRequestsRequest
-	(*ExpireRequestsResponse)(nil),  // 33: forestamp.admin.v1.ExpireRequestsResponse
-	(*AdvanceRestoreRequest)(nil),   // 34: forestamp.admin.v1.AdvanceRestoreRequest
-	(*AdvanceRestoreResponse)(nil),  // 35: forestamp.admin.v1.AdvanceRestoreResponse
-	(*Row)(nil),                     // 36: forestamp.admin.v1.Row
-	nil,                             // 37: forestamp.admin.v1.NodeStatus.CountersEntry
-	nil,                             // 38: forestamp.admin.v1.Configuration.SettingsEntry
+	(*HoldCutRequest)(nil),          // 30: forestamp.admin.v1.HoldCutRequest
+	(*HoldCutResponse)(nil),         // 31: forestamp.admin.v1.HoldCutResponse
+	(*ShardRange)(nil),              // 32: forestamp.admin.v1.ShardRange
+	(*ExportRequest)(nil),           // 33: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),          // 34: forestamp.admin.v1.ExportResponse
+	(*ExpireRequestsRequest)(nil),   // 35: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),  // 36: forestamp.admin.v1.ExpireRequestsResponse
+	(*AdvanceRestoreRequest)(nil),   // 37: forestamp.admin.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),  // 38: forestamp.admin.v1.AdvanceRestoreResponse
+	(*Row)(nil),                     // 39: forestamp.admin.v1.Row
+	nil,                             // 40: forestamp.admin.v1.NodeStatus.CountersEntry
+	nil,                             // 41: forestamp.admin.v1.Configuration.SettingsEntry
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
@@ -2641,45 +2836,48 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	21, // 11: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
 	22, // 12: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
 	23, // 13: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	37, // 14: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	40, // 14: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
 	19, // 15: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
 	20, // 16: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
 	4,  // 17: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
 	20, // 18: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
 	17, // 19: forestamp.admin.v1.NodeStatus.slowness:type_name -> forestamp.admin.v1.Slowness
 	18, // 20: forestamp.admin.v1.NodeStatus.configuration:type_name -> forestamp.admin.v1.Configuration
-	38, // 21: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
-	36, // 22: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	5,  // 23: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	5,  // 24: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
-	4,  // 25: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
-	4,  // 26: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
-	4,  // 27: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
-	7,  // 28: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	9,  // 29: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	11, // 30: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	12, // 31: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	24, // 32: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	26, // 33: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	28, // 34: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
-	30, // 35: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	32, // 36: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	34, // 37: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
-	8,  // 38: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	10, // 39: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	16, // 40: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	13, // 41: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	25, // 42: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	27, // 43: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	29, // 44: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
-	31, // 45: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	33, // 46: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	35, // 47: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
-	38, // [38:48] is the sub-list for method output_type
-	28, // [28:38] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	41, // 21: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
+	32, // 22: forestamp.admin.v1.ExportRequest.held_shards:type_name -> forestamp.admin.v1.ShardRange
+	39, // 23: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	5,  // 24: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	5,  // 25: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	4,  // 26: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
+	4,  // 27: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
+	4,  // 28: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
+	7,  // 29: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	9,  // 30: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	11, // 31: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	12, // 32: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	24, // 33: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	26, // 34: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	28, // 35: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
+	30, // 36: forestamp.admin.v1.Admin.HoldCut:input_type -> forestamp.admin.v1.HoldCutRequest
+	33, // 37: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	35, // 38: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	37, // 39: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	8,  // 40: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	10, // 41: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	16, // 42: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	13, // 43: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	25, // 44: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	27, // 45: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	29, // 46: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
+	31, // 47: forestamp.admin.v1.Admin.HoldCut:output_type -> forestamp.admin.v1.HoldCutResponse
+	34, // 48: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	36, // 49: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	38, // 50: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	40, // [40:51] is the sub-list for method output_type
+	29, // [29:40] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
@@ -2693,7 +2891,7 @@ func file_forestamp_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

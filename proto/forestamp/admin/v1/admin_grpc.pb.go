@@ -26,6 +26,7 @@ const (
 	Admin_Drain_FullMethodName            = "/forestamp.admin.v1.Admin/Drain"
 	Admin_ComputeChecksum_FullMethodName  = "/forestamp.admin.v1.Admin/ComputeChecksum"
 	Admin_GetReadSlot_FullMethodName      = "/forestamp.admin.v1.Admin/GetReadSlot"
+	Admin_HoldCut_FullMethodName          = "/forestamp.admin.v1.Admin/HoldCut"
 	Admin_Export_FullMethodName           = "/forestamp.admin.v1.Admin/Export"
 	Admin_ExpireRequests_FullMethodName   = "/forestamp.admin.v1.Admin/ExpireRequests"
 	Admin_AdvanceRestore_FullMethodName   = "/forestamp.admin.v1.Admin/AdvanceRestore"
@@ -53,8 +54,11 @@ type AdminClient interface {
 	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
 	// the clocks, that follows every slot of the group that was decided before the call.
 	GetReadSlot(ctx context.Context, in *GetReadSlotRequest, opts ...grpc.CallOption) (*GetReadSlotResponse, error)
-	// Export streams this replica's rows as of a future slot. The first message
-	// is empty and confirms that the replica will stop at the slot.
+	// HoldCut keeps this replica's state as of a future slot for Export, or changes the lease of one
+	// that it keeps. A restart and a full disk release it too.
+	HoldCut(ctx context.Context, in *HoldCutRequest, opts ...grpc.CallOption) (*HoldCutResponse, error)
+	// Export streams this replica's rows as of a held cut or of a future slot. For the latter, the
+	// first message is empty and confirms that the replica will stop at the slot.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error)
 	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
 	ExpireRequests(ctx context.Context, in *ExpireRequestsRequest, opts ...grpc.CallOption) (*ExpireRequestsResponse, error)
@@ -141,6 +145,16 @@ func (c *adminClient) GetReadSlot(ctx context.Context, in *GetReadSlotRequest, o
 	return out, nil
 }
 
+func (c *adminClient) HoldCut(ctx context.Context, in *HoldCutRequest, opts ...grpc.CallOption) (*HoldCutResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldCutResponse)
+	err := c.cc.Invoke(ctx, Admin_HoldCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_Export_FullMethodName, cOpts...)
@@ -202,8 +216,11 @@ type AdminServer interface {
 	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
 	// the clocks, that follows every slot of the group that was decided before the call.
 	GetReadSlot(context.Context, *GetReadSlotRequest) (*GetReadSlotResponse, error)
-	// Export streams this replica's rows as of a future slot. The first message
-	// is empty and confirms that the replica will stop at the slot.
+	// HoldCut keeps this replica's state as of a future slot for Export, or changes the lease of one
+	// that it keeps. A restart and a full disk release it too.
+	HoldCut(context.Context, *HoldCutRequest) (*HoldCutResponse, error)
+	// Export streams this replica's rows as of a held cut or of a future slot. For the latter, the
+	// first message is empty and confirms that the replica will stop at the slot.
 	Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error
 	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
 	ExpireRequests(context.Context, *ExpireRequestsRequest) (*ExpireRequestsResponse, error)
@@ -240,6 +257,9 @@ func (UnimplementedAdminServer) ComputeChecksum(context.Context, *ComputeChecksu
 }
 func (UnimplementedAdminServer) GetReadSlot(context.Context, *GetReadSlotRequest) (*GetReadSlotResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetReadSlot not implemented")
+}
+func (UnimplementedAdminServer) HoldCut(context.Context, *HoldCutRequest) (*HoldCutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method HoldCut not implemented")
 }
 func (UnimplementedAdminServer) Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
@@ -397,6 +417,24 @@ func _Admin_GetReadSlot_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_HoldCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).HoldCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_HoldCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).HoldCut(ctx, req.(*HoldCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -478,6 +516,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetReadSlot",
 			Handler:    _Admin_GetReadSlot_Handler,
+		},
+		{
+			MethodName: "HoldCut",
+			Handler:    _Admin_HoldCut_Handler,
 		},
 		{
 			MethodName: "ExpireRequests",

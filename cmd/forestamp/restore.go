@@ -1,0 +1,136 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/tools/importer"
+	"github.com/forestamp/forestamp/internal/tools/progress"
+)
+
+// restoreCommand is one run of the restore command.
+type restoreCommand struct {
+	*cobra.Command
+	*loadFlags
+	groups    groupList
+	maxIDLead *time.Duration // Nil unless the flag is set.
+	directory string
+	manifest  *backup.Manifest
+	cluster   backup.Cluster
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Verify a backup and load it into a new, empty cluster",
+		Long: `Verify a backup's checksums and load it into a new, empty cluster, which may have any
+number of regions and groups. The cluster refuses clients until all groups of the
+backup are loaded. After an interruption, the same command resumes the restore.
+
+Every node must be running. From then on the cluster answers EXPIRED to the request
+IDs from before the restore, so that no retry applies twice.`,
+		Args: cobra.ExactArgs(1),
+	}
+	r := &restoreCommand{Command: command, loadFlags: addLoadFlags(command, "DIRECTORY.checkpoint")}
+	command.Flags().Var(&r.groups, "groups", "load only these groups of the backup, such as 0-3,8, while other hosts load the others")
+	isVerifyOnly := command.Flags().Bool("verify-only", false, "verify the checksums and exit; needs no cluster")
+	r.maxIDLead = command.Flags().Duration("max-id-lead", 0,
+		"assert that no old request ID is more than this `duration` ahead of the new cluster's time (default: derived from the backup)")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if !command.Flags().Changed("max-id-lead") {
+			r.maxIDLead = nil
+		} else if *r.maxIDLead < 0 {
+			return fmt.Errorf("--max-id-lead is %v, expected 0 or more", *r.maxIDLead)
+		}
+		if r.directory, err = filepath.Abs(arguments[0]); err != nil {
+			return err
+		}
+		if r.manifest, err = backup.ReadManifest(r.directory, r.groups.indexes...); err != nil {
+			return err
+		}
+		if *isVerifyOnly {
+			return r.verifyFiles(0)
+		}
+		return r.restoreBackup()
+	}
+	return command
+}
+
+// verifyFiles checks the files with the rows after the first loadedRowCount.
+func (r *restoreCommand) verifyFiles(loadedRowCount int64) error {
+	files := r.manifest.ListFiles(r.directory, loadedRowCount)
+	meter := progress.Start(r.ErrOrStderr(), "verifying", files.GetByteCount())
+	err := files.Verify(r.Context(), meter)
+	if meter.Stop(); err != nil || loadedRowCount > 0 {
+		return err
+	}
+	return printManifest(r.Command, "Verified", r.manifest)
+}
+
+func (r *restoreCommand) restoreBackup() (err error) {
+	if r.cluster, err = r.getBackupCluster(r.Command); err != nil {
+		return err
+	}
+	if id := r.cluster.Status.ClusterId; id == r.manifest.ClusterID {
+		return fmt.Errorf(`cluster %s is the source of this backup; restore needs a new cluster from "forestamp init"`, id)
+	}
+	if r.groups.text != "" { // Hosts may share the directory.
+		r.setDefaultCheckpoint(r.directory + ".groups-" + r.groups.text)
+	}
+	r.setDefaultCheckpoint(r.directory)
+	checkpoint, err := r.openCheckpoint(r.Command, r.cluster.Status, r.manifest.GetSourceID())
+	if err != nil {
+		return err
+	}
+	if err := r.verifyFiles(checkpoint.RecordCount); err != nil {
+		return err
+	}
+	restore, err := r.cluster.BeginRestore(r.Context(), r.manifest)
+	if err != nil {
+		return err
+	}
+	defer restore.Close()
+	if !restore.IsLoaded() {
+		if err := r.loadGroups(restore, checkpoint); err != nil {
+			return err
+		}
+	}
+	remainingGroups, err := restore.Finish(r.Context())
+	switch {
+	case err != nil:
+		return fmt.Errorf("the records are loaded, but the cluster may still refuse clients; run the same command again: %w", err)
+	case len(remainingGroups) > 0:
+		_, err = fmt.Fprintf(r.OutOrStdout(), "The cluster refuses clients until groups %v of the backup are loaded too.\n", remainingGroups)
+	default:
+		_, err = fmt.Fprintln(r.OutOrStdout(), "The restore is complete, and the cluster serves clients.")
+	}
+	return errors.Join(err, checkpoint.RemoveFile())
+}
+
+func (r *restoreCommand) loadGroups(restore *backup.Restore, checkpoint *importer.Checkpoint) error {
+	if !restore.IsResumed && checkpoint.RecordCount > 0 { // The cluster is empty, whatever the file says.
+		checkpoint.Position = importer.Position{}
+		if err := errors.Join(checkpoint.RemoveFile(), r.verifyFiles(0)); err != nil {
+			return err
+		}
+	}
+	lead, err := restore.ExpireOldRequests(r.Context(), r.maxIDLead)
+	if err != nil {
+		return err
+	}
+	if lead = lead.Truncate(time.Second); lead > 0 {
+		r.PrintErrf("Old request IDs may be up to %v ahead of cluster time. For that long, an ID from a caller's own clock "+
+			"is EXPIRED; IDs from the Go client and the server are valid.\n", lead)
+	}
+	files := r.manifest.ListFiles(r.directory, checkpoint.RecordCount)
+	meter := progress.Start(r.ErrOrStderr(), "restoring", files.GetByteCount())
+	defer meter.Stop()
+	reader := files.NewReader(meter)
+	defer reader.Close()
+	return r.loadRecords(r.Command, r.cluster.Status, reader, checkpoint, meter, restore.GetMetadata())
+}

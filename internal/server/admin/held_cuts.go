@@ -1,0 +1,115 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/state"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+const (
+	// MaxCutLease bounds the time for which a cut outlives its last renewal.
+	MaxCutLease        = 24 * time.Hour
+	maxHeldCutCount    = 16
+	leaseCheckInterval = time.Second
+)
+
+// heldCuts keeps the states that backups copy, so that an export can resume, also on another replica.
+type heldCuts struct {
+	mutex  sync.Mutex
+	bySlot map[state.Slot]*heldCut
+}
+
+type heldCut struct {
+	view *storage.View
+	// ctx ends when the cut is released. Its exports then end, and after them the view.
+	ctx       context.Context
+	release   context.CancelCauseFunc
+	exports   sync.WaitGroup
+	expiresAt time.Time // Guarded by heldCuts.mutex.
+}
+
+// HoldCut implements adminv1.AdminServer.
+func (s *Service) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) (*adminv1.HoldCutResponse, error) {
+	slot, lease := state.Slot(request.GetSlot()), min(time.Duration(request.GetLeaseS())*time.Second, MaxCutLease)
+	if !request.GetIsNew() {
+		_, err := s.cuts.updateCut(slot, func(cut *heldCut) {
+			if cut.expiresAt = time.Now().Add(lease); lease == 0 {
+				cut.release(errors.New("another backup command released the cut"))
+			}
+		})
+		return &adminv1.HoldCutResponse{}, convertError(err)
+	}
+	view, err := s.backend.CutState(ctx, slot, func() {})
+	if err != nil {
+		return nil, convertError(err)
+	}
+	cut := &heldCut{view: view, expiresAt: time.Now().Add(lease)}
+	cut.ctx, cut.release = context.WithCancelCause(context.Background())
+	s.cuts.addCut(slot, cut)
+	go s.watchCut(slot, cut)
+	return &adminv1.HoldCutResponse{}, nil
+}
+
+// addCut releases the cut with the earliest expiry if there are too many, so that abandoned backups block no new one.
+func (h *heldCuts) addCut(slot state.Slot, cut *heldCut) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	var earliest *heldCut
+	for _, other := range h.bySlot {
+		if other.ctx.Err() == nil && (earliest == nil || other.expiresAt.Before(earliest.expiresAt)) {
+			earliest = other
+		}
+	}
+	if len(h.bySlot) >= maxHeldCutCount && earliest != nil {
+		earliest.release(fmt.Errorf("the node released the cut, because it holds %d others", maxHeldCutCount))
+	}
+	h.bySlot[slot] = cut
+}
+
+// updateCut calls update, under the mutex, with the cut at slot.
+func (h *heldCuts) updateCut(slot state.Slot, update func(*heldCut)) (*heldCut, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	cut := h.bySlot[slot]
+	if cut == nil {
+		return nil, fmt.Errorf("the node does not hold the state at slot %d", slot)
+	}
+	update(cut)
+	return cut, nil
+}
+
+// watchCut releases cut when its lease ends, or when the disk needs the space that it keeps.
+func (s *Service) watchCut(slot state.Slot, cut *heldCut) {
+	for isHeld := true; isHeld; {
+		time.Sleep(leaseCheckInterval)
+		if s.backend.GetNodeStatus().DiskFull {
+			cut.release(errors.New("the node released the cut, because its disk is full"))
+		}
+		s.cuts.mutex.Lock()
+		if time.Now().After(cut.expiresAt) {
+			cut.release(errors.New("the lease of the cut has ended"))
+		}
+		if isHeld = cut.ctx.Err() == nil; !isHeld {
+			delete(s.cuts.bySlot, slot)
+		}
+		s.cuts.mutex.Unlock()
+	}
+	cut.exports.Wait()
+	cut.view.Close()
+}
+
+// HoldCut sends request to every node, and returns which of them hold the cut. The error describes the others.
+func (c *ClusterClient) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) (isHeld []bool, err error) {
+	isHeld = make([]bool, len(c.clients))
+	return isHeld, c.callNodes(func(index int, client *Client) error {
+		_, err := client.HoldCut(ctx, request)
+		isHeld[index] = err == nil
+		return err
+	})
+}

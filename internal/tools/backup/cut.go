@@ -1,0 +1,134 @@
+package backup
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/state"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+const (
+	// DefaultLease is a suitable time for a cut to outlive the last command that uses it.
+	DefaultLease = time.Hour
+
+	probeTimeout = 3 * time.Second
+	// cutTimeout is how long a replica may take to reach the slot of a cut.
+	cutTimeout         = time.Minute
+	maxRenewalInterval = time.Minute
+)
+
+// Cluster is the source of a backup or the target of a restore.
+type Cluster struct {
+	Status *adminv1.ClusterStatus
+	TLS    *tls.Config
+}
+
+// listReplicas returns the nodes of group, beginning with the one in the region of the status's reporter.
+func (c Cluster) listReplicas(group int) []*adminv1.Member {
+	regionCount := len(c.Status.Regions)
+	region := max(slices.IndexFunc(c.Status.Members, func(member *adminv1.Member) bool { return member.Name == c.Status.Reporter }), 0) % regionCount
+	replicas := c.Status.Members[group*regionCount:][:regionCount]
+	return slices.Concat(replicas[region:], replicas[:region])
+}
+
+// listReadyReplicas returns those of listReplicas that are ready, by group. It asks the nodes
+// itself, because c.Status may be stale and does not show which of them this process can reach.
+func (c Cluster) listReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
+	clients, err := admin.DialCluster(c.Status.Members, c.TLS)
+	if err != nil {
+		return nil, err
+	}
+	defer clients.Close()
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	statuses, probeErr := clients.GetStatuses(ctx)
+	groups := make([][]*adminv1.Member, c.Status.GroupCount)
+	for group := range groups {
+		for _, member := range c.listReplicas(group) {
+			node := statuses[slices.Index(c.Status.Members, member)]
+			if (node.GetReady() || admin.GetState(node) == admin.StateRestoring) && node.ClusterId == c.Status.ClusterId && node.Name == member.Name {
+				groups[group] = append(groups[group], member)
+			}
+		}
+		if len(groups[group]) == 0 {
+			return nil, errors.Join(fmt.Errorf(`group %d has no ready replica; see "forestamp status"`, group), probeErr)
+		}
+	}
+	return groups, nil
+}
+
+// chooseCut returns listReadyReplicas, and a future slot that follows every acknowledged transaction.
+func (c Cluster) chooseCut(ctx context.Context) ([][]*adminv1.Member, state.Slot, error) {
+	groups, err := c.listReadyReplicas(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	var nearest []*adminv1.Member
+	for _, replicas := range groups {
+		nearest = append(nearest, replicas[0])
+	}
+	clients, err := admin.DialCluster(nearest, c.TLS)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer clients.Close()
+	slot, err := clients.ChooseExportSlot(ctx)
+	return groups, slot, err
+}
+
+// PrepareCut makes every ready replica hold its state as of one future slot for lease, and returns that slot.
+func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slot, error) {
+	if restore := admin.GetClusterRestore(c.Status); admin.IsRestoring(restore) {
+		return 0, errors.New(admin.DescribeRestore(restore))
+	}
+	groups, slot, err := c.chooseCut(ctx)
+	if err != nil {
+		return 0, err
+	}
+	replicas := slices.Concat(groups...)
+	isHeld, err := c.holdCut(ctx, replicas, cutTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds()), IsNew: true})
+	isGroupHeld := make([]bool, len(groups))
+	for index := range isHeld {
+		isGroupHeld[replicas[index].Group] = isGroupHeld[replicas[index].Group] || isHeld[index]
+	}
+	if group := slices.Index(isGroupHeld, false); group >= 0 {
+		c.setLease(context.WithoutCancel(ctx), replicas, slot, 0)
+		return 0, fmt.Errorf("no replica of group %d holds its state at slot %d:\n%w", group, slot, err)
+	}
+	return slot, nil
+}
+
+func (c Cluster) holdCut(ctx context.Context, members []*adminv1.Member, timeout time.Duration, request *adminv1.HoldCutRequest) ([]bool, error) {
+	clients, err := admin.DialCluster(members, c.TLS)
+	if err != nil {
+		return nil, err
+	}
+	defer clients.Close()
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return clients.HoldCut(ctx, request)
+}
+
+// setLease makes those of members that hold the cut at slot, and answer, release it after lease.
+// It reports whether there is any.
+func (c Cluster) setLease(ctx context.Context, members []*adminv1.Member, slot state.Slot, lease time.Duration) bool {
+	isHeld, _ := c.holdCut(ctx, members, probeTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds())})
+	return slices.Contains(isHeld, true)
+}
+
+// renewLeases keeps the cut at slot until ctx ends. It includes the groups of other hosts, which may start later.
+func (c Cluster) renewLeases(ctx context.Context, slot state.Slot, lease time.Duration) {
+	for ticks := time.Tick(min(lease/4, maxRenewalInterval)); ctx.Err() == nil; {
+		c.setLease(ctx, c.Status.Members, slot, lease)
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+		}
+	}
+}
