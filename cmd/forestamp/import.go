@@ -13,20 +13,25 @@ import (
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Bulk-load keys from JSON Lines",
-		Long: `Bulk-load keys from a JSON Lines file; - is standard input. Each line is one of
+		Short: "Bulk-load keys from JSON or CSV",
+		Long: `Bulk-load keys from JSON Lines, a JSON array or CSV, with or without gzip; - is
+standard input. A JSON record is what "forestamp scan --json" prints:
 
-  {"key": "{alice}/balance", "value": "100"}
+  {"key": "{alice}/balance", "value": 100}
   {"key": "{alice}/avatar", "valueBytes": "iVBORw0KGgo="}
 
-which is what "forestamp scan --json" prints. Existing keys are overwritten, and of
-two lines with the same key the later one prevails. The import as a whole is not
-atomic. After a bad line or an interruption, the same command resumes it.`,
-		Example: `  forestamp import accounts.jsonl
-  gunzip -c items.jsonl.gz | forestamp import - --checkpoint items.checkpoint`,
+CSV begins with a row that names those columns. Existing keys are overwritten, and of
+two records with the same key the later one prevails. The import takes only the
+capacity that other clients leave, and as a whole is not atomic. After a bad record
+or an interruption, the same command resumes it.`,
+		Example: `  forestamp import accounts.csv
+  forestamp import items.jsonl.gz
+  zstdcat items.json.zst | forestamp import - --checkpoint items.checkpoint`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addLoadFlags(command, "FILE.checkpoint; none for a pipe")
+	var options importer.InputOptions
+	command.Flags().BoolVar(&options.IsVerbatim, "verbatim", false, `import CSV fields such as "1,000" or " a" as that text, instead of stopping at them`)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		input, size := command.InOrStdin(), int64(0)
 		if path := arguments[0]; path != "-" {
@@ -51,7 +56,11 @@ atomic. After a bad line or an interruption, the same command resumes it.`,
 		}
 		meter := progress.Start(command.ErrOrStderr(), "importing", size)
 		defer meter.Stop()
-		if err := flags.loadRecords(command, cluster, importer.NewJSONLines(io.TeeReader(input, meter)), checkpoint, meter, nil); err != nil {
+		source, err := importer.NewSource(io.TeeReader(input, meter), options)
+		if err != nil {
+			return err
+		}
+		if err := flags.loadRecords(command, cluster, source, checkpoint, meter, nil); err != nil {
 			return err
 		}
 		return checkpoint.RemoveFile()

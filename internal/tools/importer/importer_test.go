@@ -3,7 +3,6 @@ package importer
 import (
 	"context"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"strings"
@@ -13,7 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/text/encoding/unicode"
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -58,7 +56,7 @@ func (m *mockCluster) Commit(_ context.Context, transaction *client.Txn) (*clien
 func (m *mockCluster) loadLines(t *testing.T, lines []string, checkpointPath string) (int64, error) {
 	checkpoint, err := OpenCheckpoint(checkpointPath, "cluster", "")
 	require.NoError(t, err)
-	count, err := Load(t.Context(), NewJSONLines(strings.NewReader(strings.Join(lines, "\n"))), checkpoint, Options{Committer: NewSession(m), Layout: testLayout})
+	count, err := Load(t.Context(), newJSONSource(strings.NewReader(strings.Join(lines, "\n"))), checkpoint, Options{Committer: NewSession(m), Layout: testLayout})
 	if err == nil {
 		err = checkpoint.RemoveFile()
 	}
@@ -144,45 +142,4 @@ func TestLoadResumesAfterOutage(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, cluster.values)
 	})
-}
-
-func readAllRecords(text string) (records []Record, err error) {
-	for source := NewJSONLines(strings.NewReader(text)); ; {
-		record, err := source.ReadRecord()
-		if err == io.EOF {
-			return records, nil
-		} else if err != nil {
-			return nil, err
-		}
-		records = append(records, record)
-	}
-}
-
-func TestJSONLinesAcceptsEditorVariants(t *testing.T) {
-	const text = `{"key": "é", "value": "a\nb"}` + "\n" + `{"valueBytes": "/wA=", "key": "b", "version": "7"}` + "\n" + `{"key": "c", "value": ""}`
-	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-	require.NoError(t, err)
-	for _, variant := range []string{text, "\ufeff" + text + "\n", strings.ReplaceAll(text, "\n", " \r\n\r\n\t"), utf16} {
-		records, err := readAllRecords(variant)
-		require.NoError(t, err)
-		require.Equal(t, []Record{{"é", []byte("a\nb")}, {"b", []byte{0xff, 0}}, {"c", []byte{}}}, records)
-	}
-}
-
-func TestJSONLinesNamesBadLine(t *testing.T) {
-	for line, expected := range map[string]string{
-		`{"key": "a", "vlaue": "b"}`:                    `line 3: unknown field "vlaue"`,
-		`{"key": "a", "value": 1}`:                      "line 3: invalid value for string field value: 1",
-		`{"key": "a", "value": null}`:                   `line 3: "value" is missing`,
-		`{"value": "b"}`:                                `line 3: "key" is missing`,
-		`{"key": "a", "key": "b", "value": ""}`:         "line 3: duplicate field",
-		`{"key": "a", "value": "", "valueBytes": "YQ"}`: "line 3: error parsing",
-		"{\"key\": \"\xe9\", \"value\": \"\"}":          "line 3: invalid UTF-8",
-		`[`:                                             "line 3: unexpected token [",
-		`{"key": "a", "value": "` + strings.Repeat("v", txn.MaxValueBytes+1) + `"}`: "line 3: value has 1048577 bytes",
-		strings.Repeat("v", maxLineBytes+1):                                         "line 3 is longer",
-	} {
-		_, err := readAllRecords("\ufeff" + `{"key": "a", "value": "b"}` + "\n\n" + line)
-		require.ErrorContains(t, err, expected)
-	}
 }

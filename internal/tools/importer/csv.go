@@ -1,0 +1,145 @@
+package importer
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+const (
+	headerSyntax = `expected JSON, or CSV whose first row names the columns "key" and "value"`
+	verbatimHint = "correct it, or pass --verbatim to import it as it is"
+	// maxNumberBytes exceeds the length of any formatted int64.
+	maxNumberBytes = 64
+)
+
+var (
+	delimiterPattern = regexp.MustCompile(`[,;\t|]`)
+	// formattedInteger matches a whole number with the padding, currency, sign, digit grouping, zero
+	// decimals or exponent of a spreadsheet, and a plainInteger.
+	formattedInteger = regexp.MustCompile(`^[\s\pZ\p{Sc}('−-]*(\d+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+\d+)?[\s\pZ\p{Sc})-]*$`)
+	plainInteger     = regexp.MustCompile(`^-?\d+$`)
+)
+
+// csvSource is a Source of the rows that follow a header.
+type csvSource struct {
+	InputOptions
+	input  recordLimiter
+	reader *csv.Reader
+	// columns holds the field of each column, or fieldCount for one without a name.
+	columns []field
+}
+
+// newCSVSource takes the first delimiter in start, the beginning of input, as that of all rows.
+func newCSVSource(input io.Reader, start []byte, options InputOptions) (Source, error) {
+	s := &csvSource{InputOptions: options, input: recordLimiter{Reader: input}}
+	s.reader = csv.NewReader(&s.input)
+	s.reader.ReuseRecord, s.reader.FieldsPerRecord = true, -1
+	if delimiter := delimiterPattern.Find(start); delimiter != nil {
+		s.reader.Comma = rune(delimiter[0])
+	}
+	header, err := s.readRow()
+	if err != nil {
+		return nil, fmt.Errorf("%w; %s", err, headerSyntax)
+	}
+	if err := s.parseHeader(header); err != nil {
+		return nil, fmt.Errorf("%w; %s", s.describeError(err), headerSyntax)
+	}
+	return s, nil
+}
+
+func (s *csvSource) parseHeader(header []string) error {
+	for index, name := range header {
+		column, err := parseFieldName(name)
+		switch {
+		case isBlank(name) && index == 0: // The row numbers of a data frame.
+			column = versionField
+		case isBlank(name):
+			column = fieldCount
+		case err != nil:
+			return err
+		case column != versionField && slices.Contains(s.columns, column):
+			return fmt.Errorf("column %q occurs twice", name)
+		}
+		s.columns = append(s.columns, column)
+	}
+	return nil
+}
+
+func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
+
+func (s *csvSource) describeError(err error) error {
+	line, _ := s.reader.FieldPos(0)
+	return fmt.Errorf("line %d: %w", line, err)
+}
+
+// readRow returns the next row that is not blank.
+func (s *csvSource) readRow() ([]string, error) {
+	for {
+		s.input.byteCount = 0
+		row, err := s.reader.Read()
+		if failure, ok := errors.AsType[*csv.ParseError](err); ok {
+			return nil, fmt.Errorf("line %d: %w", failure.StartLine, failure.Err)
+		} else if err != nil && len(row) > 0 {
+			return nil, s.describeError(err)
+		}
+		if err != nil || slices.ContainsFunc(row, func(cell string) bool { return !isBlank(cell) }) {
+			return row, err
+		}
+	}
+}
+
+// ReadRecord implements Source.
+func (s *csvSource) ReadRecord() (Record, error) {
+	row, err := s.readRow()
+	if err != nil {
+		return Record{}, err
+	}
+	record, err := s.parseRow(row)
+	if err != nil {
+		err = s.describeError(err)
+	}
+	return record, err
+}
+
+func (s *csvSource) parseRow(row []string) (Record, error) {
+	var fields fieldValues
+	for index, cell := range row {
+		if index < len(s.columns) && s.columns[index] != fieldCount {
+			if err := s.checkCell(s.columns[index], cell); err != nil {
+				return Record{}, err
+			}
+			fields[s.columns[index]] = []byte(cell)
+		} else if !isBlank(cell) {
+			return Record{}, fmt.Errorf("column %d holds %.100q but has no name; quote a value that contains %q", index+1, cell, s.reader.Comma)
+		}
+	}
+	// With both columns, an empty cell stands for an absent field.
+	if len(fields[valueField]) == 0 && len(fields[valueBytesField]) > 0 {
+		fields[valueField] = nil
+	} else if fields[valueField] != nil && len(fields[valueBytesField]) == 0 {
+		fields[valueBytesField] = nil
+	}
+	return fields.buildRecord()
+}
+
+// checkCell refuses what would only later show as a missing key, or as a balance that is no integer.
+func (s *csvSource) checkCell(column field, cell string) error {
+	switch {
+	case !utf8.ValidString(cell):
+		return fmt.Errorf("invalid UTF-8 in %.100q; save the file as UTF-8", cell)
+	case s.IsVerbatim:
+	case column == keyField && cell != strings.TrimSpace(cell):
+		return fmt.Errorf("key %.100q begins or ends with a space; %s", cell, verbatimHint)
+	case column == valueField && len(cell) <= maxNumberBytes && !plainInteger.MatchString(cell) && formattedInteger.MatchString(cell):
+		return fmt.Errorf("value %q is a formatted number, which transactions do not read as an integer; %s", cell, verbatimHint)
+	case column == valueField && cell != strings.Trim(cell, " "):
+		return fmt.Errorf("value %.100q begins or ends with a space; %s", cell, verbatimHint)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+
+	"github.com/klauspost/compress/gzip"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	// maxRecordBytes holds the largest record with every byte written as a \u escape.
+	maxRecordBytes = 8 << 20
+	// bufferBytes is also how far into the input its format must show.
+	bufferBytes = 64 << 10
+	gzipMagic   = "\x1f\x8b"
+)
+
+// jsonStart does not match a line of CSV that begins with a hash tag.
+var jsonStart = regexp.MustCompile(`^\s*($|\[|\{\s*["'}])`)
+
+// InputOptions configures NewSource.
+type InputOptions struct {
+	// IsVerbatim accepts the fields of CSV that a spreadsheet or an editor seems to have reformatted.
+	IsVerbatim bool
+}
+
+// NewSource returns the records of JSON Lines, a JSON array or CSV, with or without gzip. The text
+// is UTF-8, or has the encoding that a byte order mark names. The Source's errors name the line.
+func NewSource(input io.Reader, options InputOptions) (Source, error) {
+	start, input, err := peekInput(input)
+	if bytes.HasPrefix(start, []byte(gzipMagic)) {
+		input, err = gzip.NewReader(input)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the input: %w", err)
+	}
+	if start, input, err = peekInput(transform.NewReader(input, unicode.BOMOverride(transform.Nop))); err != nil {
+		return nil, fmt.Errorf("read the input: %w", err)
+	}
+	if jsonStart.Match(start) {
+		return newJSONSource(input), nil
+	}
+	return newCSVSource(input, start, options)
+}
+
+// peekInput returns the start of input, and a reader of all of it.
+func peekInput(input io.Reader) ([]byte, io.Reader, error) {
+	buffered := bufio.NewReaderSize(input, bufferBytes)
+	start, err := buffered.Peek(bufferBytes)
+	if err == io.EOF {
+		return start, bytes.NewReader(start), nil
+	}
+	return start, buffered, err
+}
+
+var errRecordTooLong = fmt.Errorf("the record is longer than %d bytes, or lacks a closing quote", maxRecordBytes)
+
+// recordLimiter bounds the memory of a parser, which resets byteCount after each record.
+type recordLimiter struct {
+	io.Reader
+	byteCount int
+}
+
+func (l *recordLimiter) Read(buffer []byte) (int, error) {
+	if l.byteCount > maxRecordBytes {
+		return 0, errRecordTooLong
+	}
+	count, err := l.Reader.Read(buffer[:min(len(buffer), bufferBytes)])
+	if l.byteCount += count; errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the compressed input is truncated") // A parser may take the original for the end of its input.
+	}
+	return count, err
+}

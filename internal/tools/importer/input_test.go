@@ -1,0 +1,126 @@
+package importer
+
+import (
+	"bytes"
+	"compress/gzip"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+func readAllRecords(text string, options InputOptions) (records []Record, err error) {
+	source, err := NewSource(strings.NewReader(text), options)
+	for err == nil {
+		var record Record
+		if record, err = source.ReadRecord(); err == io.EOF {
+			return records, nil
+		}
+		records = append(records, record)
+	}
+	return nil, err
+}
+
+func compressText(t *testing.T, text string) string {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, err := io.WriteString(writer, text)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	return compressed.String()
+}
+
+func TestSourceAcceptsEachFormatAndEncoding(t *testing.T) {
+	const lines = `{"key": "é", "value": "a\nb"}` + "\n" + `{"valueBytes": "/wA=", "key": "b", "version": "7"}` + "\n" + `{"key": "c", "value": ""}`
+	const table = "key,value,valueBytes\né,\"a\nb\",\nb,,_wA\nc,,"
+	for _, text := range []string{
+		lines, strings.ReplaceAll(lines, "\n", " \r\n\r\n\t"), "[" + strings.ReplaceAll(lines, "\n", ",") + "]",
+		"\n[\n" + strings.NewReplacer("\n", ",\n", ", ", ",\n  ").Replace(lines) + "\n]",
+		table, strings.ReplaceAll(table, ",", "\t"), ";;\r\n" + strings.NewReplacer(",", ";", "\n", "\r\n", "key", `"Key"`).Replace(table) + "\r\n;;\r\n",
+		",value_bytes,value,key,\n0,,\"a\nb\",é,\n1,/wA=,,b\n2,,,c",
+	} {
+		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		require.NoError(t, err)
+		for _, variant := range []string{text, "\ufeff" + text + "\n", utf16, compressText(t, utf16), compressText(t, text[:9]) + compressText(t, text[9:])} {
+			records, err := readAllRecords(variant, InputOptions{})
+			require.NoError(t, err, text)
+			require.Equal(t, []Record{{"é", []byte("a\nb")}, {"b", []byte{0xff, 0}}, {"c", []byte{}}}, records, text)
+		}
+	}
+}
+
+func TestJSONValuesKeepEveryDigit(t *testing.T) {
+	for value, expected := range map[string]string{
+		"100": "100", "-9223372036854775807": "-9223372036854775807", "100.0": "100", "-1.5e3": "-1500", "12.50": "12.50",
+		"1.00000000000000000001": "1.00000000000000000001", "true": "true", `{"name": "a b", "tags": [1, 2]}`: `{"name":"a b","tags":[1,2]}`,
+	} {
+		records, err := readAllRecords(`{"key": 7, "value": `+value+`}`, InputOptions{})
+		require.NoError(t, err)
+		require.Equal(t, []Record{{"7", []byte(expected)}}, records)
+	}
+}
+
+func TestJSONNamesBadLine(t *testing.T) {
+	for line, expected := range map[string]string{
+		`{"key": "a", "vlaue": "b"}`:                    `line 3: unknown field "vlaue"`,
+		`{"key": "a", "value": 1.2e18}`:                 "line 3: the floating-point number 1.2e18 may have lost digits",
+		`{"key": "a", "value": null}`:                   `line 3: "value" is missing`,
+		`{"value": "b"}`:                                `line 3: "key" is missing`,
+		`{"key": "a", "key": "b", "value": ""}`:         "line 3: duplicate",
+		`{"key": "a", "Key": "b", "value": ""}`:         "line 3: duplicate",
+		`{"key": "a", "value": "", "valueBytes": "YQ"}`: "line 3: the record has both",
+		`{"key": "a", "valueBytes": "?"}`:               `line 3: "valueBytes": illegal base64`,
+		"{\"key\": \"\xe9\", \"value\": \"\"}":          "line 3: invalid UTF-8",
+		`[`:                                             "line 3: unexpected EOF",
+		`[["a", "b"]]`:                                  `line 3: found "[", expected an object`,
+		`{"key": "a", "value": "` + strings.Repeat("v", txn.MaxValueBytes+1) + `"}`: "line 3: value has 1048577 bytes",
+		`{"key": "` + strings.Repeat("v", 2*maxRecordBytes):                         "line 3: the record is longer",
+	} {
+		_, err := readAllRecords("\ufeff"+`{"key": "a", "value": "b"}`+"\n\n"+line, InputOptions{})
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestCSVNamesBadLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"{a}/balance,100":         `line 1: unknown field "{a}/balance"`,
+		"key,value,owner":         `line 1: unknown field "owner"`,
+		"key,value,Value":         `line 1: column "Value" occurs twice`,
+		"key,value\n\na,1,000":    `line 3: column 3 holds "000"`,
+		"key,value\na":            `line 2: "value" is missing`,
+		"key,value\na,\xe9":       "line 2: invalid UTF-8",
+		"key,value\na ,1":         `line 2: key "a " begins or ends with a space`,
+		"key,value\na,\"1\nb,2\n": `line 2: extraneous or missing "`,
+		"key,value\na,\"" + strings.Repeat("v\n", maxRecordBytes): "line 2: the record is longer",
+	} {
+		_, err := readAllRecords(text, InputOptions{})
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestCSVRefusesFormattedNumbersUnlessVerbatim(t *testing.T) {
+	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100"} {
+		text := "key,value\na,\"" + value + "\"\nb,100 gold\nc,12.5\nd,-007"
+		_, err := readAllRecords(text, InputOptions{})
+		require.ErrorContains(t, err, "line 2: value", value)
+		records, err := readAllRecords(text, InputOptions{IsVerbatim: true})
+		require.NoError(t, err)
+		require.Equal(t, value, string(records[0].Value))
+		_, err = readAllRecords(strings.Replace(text, value, "1000", 1), InputOptions{})
+		require.NoError(t, err)
+	}
+}
+
+func TestTruncatedGzipIsAnError(t *testing.T) {
+	for _, text := range []string{strings.Repeat(`{"key": "a", "value": "b"}`+"\n", 10_000), "key,value\n" + strings.Repeat("a,b\n", 50_000), "key,value\na,b\n"} {
+		compressed := compressText(t, text)
+		for _, missingBytes := range []int{1, 8, 12} {
+			_, err := readAllRecords(compressed[:len(compressed)-missingBytes], InputOptions{})
+			require.Error(t, err)
+		}
+	}
+}
