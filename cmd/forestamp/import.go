@@ -31,7 +31,8 @@ or an interruption, the same command resumes it.`,
 	}
 	flags := addLoadFlags(command, "FILE.checkpoint; none for a pipe")
 	var options importer.InputOptions
-	command.Flags().BoolVar(&options.IsVerbatim, "verbatim", false, `import CSV fields such as "1,000" or " a" as that text, instead of stopping at them`)
+	command.Flags().BoolVar(&options.IsVerbatim, "verbatim", false, `import CSV fields such as "1,000", " a" or "" as that text, instead of stopping at them`)
+	command.Flags().BoolVar(&options.IgnoresUnknownFields, "ignore-unknown-fields", false, "drop the JSON members and CSV columns with other names")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		input, size := command.InOrStdin(), int64(0)
 		if path := arguments[0]; path != "-" {

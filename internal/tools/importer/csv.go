@@ -55,15 +55,15 @@ func newCSVSource(input io.Reader, start []byte, options InputOptions) (Source, 
 
 func (s *csvSource) parseHeader(header []string) error {
 	for index, name := range header {
-		column, err := parseFieldName(name)
+		column, err := s.parseFieldName(name)
 		switch {
 		case isBlank(name) && index == 0: // The row numbers of a data frame.
-			column = versionField
+			column = ignoredField
 		case isBlank(name):
 			column = fieldCount
 		case err != nil:
 			return err
-		case column != versionField && slices.Contains(s.columns, column):
+		case column != ignoredField && slices.Contains(s.columns, column):
 			return fmt.Errorf("column %q occurs twice", name)
 		}
 		s.columns = append(s.columns, column)
@@ -125,7 +125,11 @@ func (s *csvSource) parseRow(row []string) (Record, error) {
 	} else if fields[valueField] != nil && len(fields[valueBytesField]) == 0 {
 		fields[valueBytesField] = nil
 	}
-	return fields.buildRecord()
+	record, err := fields.buildRecord()
+	if err == nil && len(record.Value) == 0 && !s.IsVerbatim { // CSV cannot tell it from a missing one.
+		return Record{}, errors.New("the value is empty; " + verbatimHint)
+	}
+	return record, err
 }
 
 // checkCell refuses what would only later show as a missing key, or as a balance that is no integer.

@@ -16,11 +16,11 @@ const (
 	keyField field = iota
 	valueField
 	valueBytesField
-	versionField // Ignored; "forestamp scan --json" prints it.
+	ignoredField // Such as the version that "forestamp scan --json" prints.
 	fieldCount
 )
 
-func parseFieldName(name string) (field, error) {
+func (o InputOptions) parseFieldName(name string) (field, error) {
 	switch strings.ToLower(strings.TrimSpace(name)) {
 	case "key":
 		return keyField, nil
@@ -29,9 +29,12 @@ func parseFieldName(name string) (field, error) {
 	case "valuebytes", "value_bytes":
 		return valueBytesField, nil
 	case "version":
-		return versionField, nil
+		return ignoredField, nil
 	}
-	return 0, fmt.Errorf(`unknown field %.100q, expected "key", "value" or "valueBytes"`, name)
+	if o.IgnoresUnknownFields {
+		return ignoredField, nil
+	}
+	return 0, fmt.Errorf(`unknown field %.100q, expected "key", "value" or "valueBytes" (or pass --ignore-unknown-fields)`, name)
 }
 
 // fieldValues holds the fields of one record, with nil for those that are absent.

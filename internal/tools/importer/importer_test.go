@@ -56,7 +56,7 @@ func (m *mockCluster) Commit(_ context.Context, transaction *client.Txn) (*clien
 func (m *mockCluster) loadLines(t *testing.T, lines []string, checkpointPath string) (int64, error) {
 	checkpoint, err := OpenCheckpoint(checkpointPath, "cluster", "")
 	require.NoError(t, err)
-	count, err := Load(t.Context(), newJSONSource(strings.NewReader(strings.Join(lines, "\n"))), checkpoint, Options{Committer: NewSession(m), Layout: testLayout})
+	count, err := Load(t.Context(), newJSONSource(strings.NewReader(strings.Join(lines, "\n")), InputOptions{}), checkpoint, Options{Committer: NewSession(m), Layout: testLayout})
 	if err == nil {
 		err = checkpoint.RemoveFile()
 	}

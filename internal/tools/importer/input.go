@@ -26,8 +26,10 @@ var jsonStart = regexp.MustCompile(`^\s*($|\[|\{\s*["'}])`)
 
 // InputOptions configures NewSource.
 type InputOptions struct {
-	// IsVerbatim accepts the fields of CSV that a spreadsheet or an editor seems to have reformatted.
+	// IsVerbatim accepts the fields of CSV that are empty, or that a spreadsheet or an editor seems to have reformatted.
 	IsVerbatim bool
+	// IgnoresUnknownFields drops the members and columns with other names, instead of failing.
+	IgnoresUnknownFields bool
 }
 
 // NewSource returns the records of JSON Lines, a JSON array or CSV, with or without gzip. The text
@@ -44,7 +46,7 @@ func NewSource(input io.Reader, options InputOptions) (Source, error) {
 		return nil, fmt.Errorf("read the input: %w", err)
 	}
 	if jsonStart.Match(start) {
-		return newJSONSource(input), nil
+		return newJSONSource(input, options), nil
 	}
 	return newCSVSource(input, start, options)
 }

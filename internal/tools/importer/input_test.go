@@ -46,7 +46,7 @@ func TestSourceAcceptsEachFormatAndEncoding(t *testing.T) {
 		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 		require.NoError(t, err)
 		for _, variant := range []string{text, "\ufeff" + text + "\n", utf16, compressText(t, utf16), compressText(t, text[:9]) + compressText(t, text[9:])} {
-			records, err := readAllRecords(variant, InputOptions{})
+			records, err := readAllRecords(variant, InputOptions{IsVerbatim: true})
 			require.NoError(t, err, text)
 			require.Equal(t, []Record{{"é", []byte("a\nb")}, {"b", []byte{0xff, 0}}, {"c", []byte{}}}, records, text)
 		}
@@ -91,6 +91,7 @@ func TestCSVNamesBadLine(t *testing.T) {
 		"key,value,owner":         `line 1: unknown field "owner"`,
 		"key,value,Value":         `line 1: column "Value" occurs twice`,
 		"key,value\n\na,1,000":    `line 3: column 3 holds "000"`,
+		"key,value\na,":           "line 2: the value is empty",
 		"key,value\na":            `line 2: "value" is missing`,
 		"key,value\na,\xe9":       "line 2: invalid UTF-8",
 		"key,value\na ,1":         `line 2: key "a " begins or ends with a space`,
@@ -122,5 +123,13 @@ func TestTruncatedGzipIsAnError(t *testing.T) {
 			_, err := readAllRecords(compressed[:len(compressed)-missingBytes], InputOptions{})
 			require.Error(t, err)
 		}
+	}
+}
+
+func TestUnknownFieldsAreIgnoredOnRequest(t *testing.T) {
+	for _, text := range []string{`{"id": 1e99, "key": "a", "tags": [{}], "value": "b"}`, "id,key,note,value\n1,a,,b"} {
+		records, err := readAllRecords(text, InputOptions{IgnoresUnknownFields: true})
+		require.NoError(t, err)
+		require.Equal(t, []Record{{"a", []byte("b")}}, records)
 	}
 }

@@ -15,13 +15,14 @@ import (
 
 // jsonSource is a Source of the JSON objects at the top level of its input, or in arrays there.
 type jsonSource struct {
+	InputOptions
 	input        recordLimiter
 	newlineCount int64 // In the input that the decoder has buffered.
 	decoder      *jsontext.Decoder
 }
 
-func newJSONSource(input io.Reader) *jsonSource {
-	s := &jsonSource{input: recordLimiter{Reader: input}}
+func newJSONSource(input io.Reader, options InputOptions) *jsonSource {
+	s := &jsonSource{InputOptions: options, input: recordLimiter{Reader: input}}
 	s.decoder = jsontext.NewDecoder(s)
 	return s
 }
@@ -74,13 +75,19 @@ func (s *jsonSource) readMembers() (Record, error) {
 		} else if name.Kind() == '}' {
 			return fields.buildRecord()
 		}
-		field, err := parseFieldName(name.String())
+		field, err := s.parseFieldName(name.String())
 		if err != nil {
 			return Record{}, err
-		} else if fields[field] != nil {
-			return Record{}, jsontext.ErrDuplicateName
 		}
-		if fields[field], err = s.readValue(); err != nil {
+		switch {
+		case field == ignoredField:
+			err = s.decoder.SkipValue()
+		case fields[field] != nil:
+			err = jsontext.ErrDuplicateName
+		default:
+			fields[field], err = s.readValue()
+		}
+		if err != nil {
 			return Record{}, err
 		}
 	}
