@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -64,7 +65,7 @@ type Client struct {
 	// connectionChanged is closed and replaced when a connection opens or fails.
 	connectionChanged chan struct{}
 
-	unreportedFailureCount int
+	unreportedFailures []apicodec.Latency
 }
 
 // New returns a Client that connects in the background.

@@ -44,7 +44,7 @@ type endpoint struct {
 	region        *region // Nil until the first connection.
 	connectionState
 
-	unreportedLatencies []time.Duration
+	unreportedLatencies []apicodec.Latency
 }
 
 // connectionState is the part of an endpoint that lasts for one session.

@@ -17,23 +17,21 @@ const maxUnreportedCount = 4096
 // recordLatency must precede the completion of call by a result from e.
 func (e *endpoint) recordLatency(call *call, now time.Duration) {
 	if call.reportsLatency && !call.isFinished && len(e.unreportedLatencies) < maxUnreportedCount {
-		e.unreportedLatencies = append(e.unreportedLatencies, now-call.submittedAt)
+		e.unreportedLatencies = append(e.unreportedLatencies, apicodec.Latency{Duration: now - call.submittedAt, IsReadOnly: call.isReadOnly})
 	}
 }
 
 // recordFailure counts call, which has just failed, unless its caller is the cause.
 func (c *Client) recordFailure(call *call, code ErrorCode, cause error) {
-	if call.reportsLatency && isRetryableCode(code) && (cause == nil || errors.Is(cause, context.DeadlineExceeded)) {
-		c.unreportedFailureCount = min(c.unreportedFailureCount+1, maxUnreportedCount)
+	isClusterFailure := isRetryableCode(code) && (cause == nil || errors.Is(cause, context.DeadlineExceeded))
+	if call.reportsLatency && isClusterFailure && len(c.unreportedFailures) < maxUnreportedCount {
+		c.unreportedFailures = append(c.unreportedFailures, apicodec.Latency{Duration: apicodec.NoResultLatency, IsReadOnly: call.isReadOnly})
 	}
 }
 
 // appendLatencies adds the measurements that wait for e, and the failures, to a message.
 func (c *Client) appendLatencies(message []byte, e *endpoint) []byte {
-	for ; c.unreportedFailureCount > 0; c.unreportedFailureCount-- {
-		e.unreportedLatencies = append(e.unreportedLatencies, apicodec.NoResultLatency)
-	}
-	message = apicodec.AppendLatencies(message, e.unreportedLatencies)
-	e.unreportedLatencies = e.unreportedLatencies[:0]
+	message = apicodec.AppendLatencies(apicodec.AppendLatencies(message, e.unreportedLatencies), c.unreportedFailures)
+	e.unreportedLatencies, c.unreportedFailures = e.unreportedLatencies[:0], nil
 	return message
 }

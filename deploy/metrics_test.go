@@ -119,6 +119,9 @@ func TestQueriesAndAlertsWorkOnTheMetricsOfRealNodes(t *testing.T) {
 	load := cluster.NewLoad()
 	load.StartWorker(0, func() bool {
 		_, err := load.Clients[0].Put(context.Background(), "key", nil)
+		if err == nil {
+			_, err = load.Clients[0].Get(context.Background(), "key")
+		}
 		return err == nil
 	})
 	requireResultsUnderLoad := func(runningCount int, queries ...string) {

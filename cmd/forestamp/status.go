@@ -41,7 +41,7 @@ The exit code is 0 only if all of them are healthy. With --node, --group or --re
 only the nodes that match any of these count, and the problems of the whole cluster.
 
 LAG is the age of the last executed slot; up to one round trip is normal. The
-latency columns cover the results that the node returned in the last 10 seconds, as
+latency columns cover the writes that the node answered in the last 10 seconds, as
 clients report them. A request without a result counts as 60 s.`,
 		Example: `  forestamp status --group 3 --wait 10m    # before and after a restart in group 3`,
 		Args:    cobra.NoArgs,

@@ -24,8 +24,8 @@ type metrics struct {
 	registry      *prometheus.Registry
 	recentLatency *latencyWindow
 
-	requestSeconds, clientSeconds, logSyncSeconds prometheus.Histogram
-	stepSeconds                                   *prometheus.HistogramVec
+	requestSeconds, clientSeconds, clientReadSeconds, logSyncSeconds prometheus.Histogram
+	stepSeconds                                                      *prometheus.HistogramVec
 
 	committedResults, failedResults, fastPathResults, restampedResults prometheus.Counter
 	errorCounts                                                        map[txn.ErrorCode]prometheus.Counter
@@ -46,8 +46,9 @@ func newMetrics(s *Server) *metrics {
 		return factory.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, []string{label})
 	}
 	m.requestSeconds = newHistogram("request_duration_seconds", "Time from a call's arrival at this coordinator to its result.", listLatencyBuckets())
-	m.clientSeconds = newHistogram("client_latency_seconds", "Latency of requests as clients report it, with retries and hedges; over an hour without a result. "+
+	m.clientSeconds = newHistogram("client_latency_seconds", "Latency of writes as clients report it, with retries and hedges; over an hour without a result. "+
 		"For other clients, the time that this node took.", listLatencyBuckets())
+	m.clientReadSeconds = newHistogram("client_read_latency_seconds", "As client_latency_seconds, for read-only requests.", listLatencyBuckets())
 	m.logSyncSeconds = newHistogram("log_sync_duration_seconds", "Time to append and sync one chunk of the vote log.", prometheus.ExponentialBuckets(125e-6, 2, 16))
 	m.stepSeconds = factory.NewHistogramVec(prometheus.HistogramOpts{Name: metricPrefix + "loop_iteration_duration_seconds",
 		Help: "Duration of one step of a role. The rate of the sum is the role's utilization.", Buckets: prometheus.ExponentialBuckets(125e-6, 2, 12)}, []string{"role"})
@@ -76,7 +77,11 @@ func listLatencyBuckets() []float64 {
 	return bounds
 }
 
-func (s *Server) observeClientLatency(latency time.Duration) {
+func (s *Server) observeClientLatency(latency time.Duration, isReadOnly bool) {
+	if isReadOnly {
+		s.metrics.clientReadSeconds.Observe(latency.Seconds())
+		return
+	}
 	s.metrics.clientSeconds.Observe(latency.Seconds())
 	s.metrics.recentLatency.recordLatency(latency, hrtimer.Now())
 }

@@ -34,7 +34,7 @@ func decodeCalls(message []byte) (calls []decodedCall, ping bool, err error) {
 		return err
 	})
 	if err == nil {
-		err = VisitLatencies(message, func(time.Duration) {})
+		err = VisitLatencies(message, func(Latency) {})
 	}
 	return calls, ping, err
 }

@@ -12,13 +12,18 @@ import (
 )
 
 func TestLatenciesMatchGeneratedCode(t *testing.T) {
-	message, err := proto.Marshal(&pb.CommitStreamRequest{Ping: true, LatenciesUs: []uint32{0, 150_000, math.MaxUint32}})
-	require.NoError(t, err)
-	require.Equal(t, message, AppendLatencies(AppendPing(nil), []time.Duration{-1, 150 * time.Millisecond, 2 * time.Hour}))
+	expected, decoded := &pb.CommitStreamRequest{LatenciesUs: []uint32{0, math.MaxUint32}, ReadLatenciesUs: []uint32{1000}}, &pb.CommitStreamRequest{}
+	unpacked := AppendLatencies(nil, []Latency{{-1, false}, {time.Millisecond, true}, {2 * time.Hour, false}})
+	require.NoError(t, proto.Unmarshal(unpacked, decoded))
+	require.True(t, proto.Equal(expected, decoded), decoded)
 
-	var latencies []time.Duration
-	require.NoError(t, VisitLatencies(appendVarint(message, 15, 7), func(latency time.Duration) { latencies = append(latencies, latency) }))
-	require.Equal(t, []time.Duration{0, 150 * time.Millisecond, NoResultLatency, 7 * time.Microsecond}, latencies)
-	message[len(message)-1] |= 0x80
-	require.ErrorIs(t, VisitLatencies(message, func(time.Duration) {}), ErrMalformed)
+	packed, err := proto.Marshal(expected)
+	require.NoError(t, err)
+	for _, message := range [][]byte{unpacked, packed} {
+		var latencies []Latency
+		require.NoError(t, VisitLatencies(message, func(latency Latency) { latencies = append(latencies, latency) }))
+		require.ElementsMatch(t, []Latency{{0, false}, {time.Millisecond, true}, {NoResultLatency, false}}, latencies)
+		message[len(message)-1] |= 0x80
+		require.ErrorIs(t, VisitLatencies(message, func(Latency) {}), ErrMalformed)
+	}
 }

@@ -188,7 +188,7 @@ func (c *call) deliverReply(reply txn.Reply) {
 		reply.Err = errResultDropped // The first submission has had its effect.
 	}
 	if reply.Err == nil && !c.reportsLatency {
-		caller.recordLatency(time.Since(c.batch.receivedAt))
+		caller.recordLatency(apicodec.Latency{Duration: time.Since(c.batch.receivedAt), IsReadOnly: c.request.IsReadOnly()})
 	}
 	if c.reply = reply; caller.stream != nil {
 		caller.stream.addReply(c)
@@ -198,9 +198,9 @@ func (c *call) deliverReply(reply txn.Reply) {
 }
 
 // recordLatency leaves out the requests to which the latency contract does not apply.
-func (c *caller) recordLatency(latency time.Duration) {
+func (c *caller) recordLatency(latency apicodec.Latency) {
 	if !c.isBulk {
-		c.service.observeLatency(latency)
+		c.service.observeLatency(latency.Duration, latency.IsReadOnly)
 	}
 }
 

@@ -45,7 +45,7 @@ type Service struct {
 	bulkMemory       memoryBudget
 	freeHandlerCount atomic.Int64
 	closeConnection  func(remote net.Addr)
-	observeLatency   func(time.Duration)
+	observeLatency   func(latency time.Duration, isReadOnly bool)
 	transferTimeout  time.Duration
 	startedAt        time.Time
 	ctx              context.Context // Ends in Close.
@@ -64,7 +64,7 @@ type Options struct {
 	// no way to close that.
 	CloseConnection func(remote net.Addr)
 	// ObserveLatency receives the latency of each request: as its client reports it, or else as the Service measures it.
-	ObserveLatency func(time.Duration)
+	ObserveLatency func(latency time.Duration, isReadOnly bool)
 }
 
 // NewService returns the Service of backend.

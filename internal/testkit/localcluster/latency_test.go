@@ -37,6 +37,9 @@ func TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt(t *testing.T) {
 	require.NoError(t, cluster.GetNode(3).Resume())
 	load.WaitForSuccesses(200, 0)
 	load.StopWorkers()
+	_, err := c.Get(t.Context(), "key0")
+	require.NoError(t, err)
+	cluster.WaitUntil("the report of the read", func() bool { return getSum("forestamp_client_read_latency_seconds_count") == 1 })
 	waitForCount := func(expected float64) {
 		cluster.WaitUntil("the client's reports", func() bool { return getSum("forestamp_client_latency_seconds_count") >= expected })
 		require.Equal(t, expected, getSum("forestamp_client_latency_seconds_count"))
@@ -50,7 +53,7 @@ func TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	_, err := c.Put(ctx, "key", nil)
+	_, err = c.Put(ctx, "key", nil)
 	require.Error(t, err)
 	waitForCount(requestCount + 1)
 	require.Equal(t, requestCount, getSum(`forestamp_client_latency_seconds_bucket{le="16.384"}`), "a request without a result counts as infinitely late")

@@ -1205,12 +1205,14 @@ type CommitStreamRequest struct {
 	Calls []*Call                `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
 	// Asks for an immediate message with pong set.
 	Ping bool `protobuf:"varint,2,opt,name=ping,proto3" json:"ping,omitempty"`
-	// For the nodes' metrics: one element for each request with reports_latency that
+	// For the nodes' metrics: one element for each write with reports_latency that
 	// has ended, on any stream. It is the time from the request's start to its result,
 	// retries and hedges included, or 2^32 - 1 if the cluster gave it none.
-	LatenciesUs   []uint32 `protobuf:"varint,15,rep,packed,name=latencies_us,json=latenciesUs,proto3" json:"latencies_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LatenciesUs []uint32 `protobuf:"varint,15,rep,packed,name=latencies_us,json=latenciesUs,proto3" json:"latencies_us,omitempty"`
+	// The same for read-only requests.
+	ReadLatenciesUs []uint32 `protobuf:"varint,14,rep,packed,name=read_latencies_us,json=readLatenciesUs,proto3" json:"read_latencies_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommitStreamRequest) Reset() {
@@ -1260,6 +1262,13 @@ func (x *CommitStreamRequest) GetPing() bool {
 func (x *CommitStreamRequest) GetLatenciesUs() []uint32 {
 	if x != nil {
 		return x.LatenciesUs
+	}
+	return nil
+}
+
+func (x *CommitStreamRequest) GetReadLatenciesUs() []uint32 {
+	if x != nil {
+		return x.ReadLatenciesUs
 	}
 	return nil
 }
@@ -2274,11 +2283,12 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rNOT_COMMITTED\x10\x01\x12\v\n" +
-	"\aUNKNOWN\x10\x02\"v\n" +
+	"\aUNKNOWN\x10\x02\"\xa2\x01\n" +
 	"\x13CommitStreamRequest\x12(\n" +
 	"\x05calls\x18\x01 \x03(\v2\x12.forestamp.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12!\n" +
-	"\flatencies_us\x18\x0f \x03(\rR\vlatenciesUs\"\x8e\x01\n" +
+	"\flatencies_us\x18\x0f \x03(\rR\vlatenciesUs\x12*\n" +
+	"\x11read_latencies_us\x18\x0e \x03(\rR\x0freadLatenciesUs\"\x8e\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05hedge\x18\x02 \x01(\bR\x05hedge\x125\n" +

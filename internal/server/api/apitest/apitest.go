@@ -120,7 +120,7 @@ func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Back
 	server := &Server{
 		Server: grpc.NewServer(append(api.GetServerOptions(), options...)...),
 		Service: api.NewService(backend, api.Options{
-			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: func(time.Duration) {},
+			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: func(time.Duration, bool) {},
 		}),
 		Address: listener.Addr().String(),
 	}

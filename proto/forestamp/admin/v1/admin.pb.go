@@ -1581,6 +1581,7 @@ func (x *ShardMismatch) GetHasMajority() bool {
 }
 
 // Latency describes the results that a coordinator returned in the last 10 seconds.
+// The percentiles are those of writes, as clients report them.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ResultsPerS   float64                `protobuf:"fixed64,1,opt,name=results_per_s,json=resultsPerS,proto3" json:"results_per_s,omitempty"`
