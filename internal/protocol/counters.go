@@ -52,6 +52,7 @@ const (
 	MessagesForwarded
 	MalformedFrames
 	NodesFoundSlow
+	Deactivations
 	EvaluatorChanges
 	counterCount
 )
@@ -104,6 +105,7 @@ var counterNames = [counterCount]string{
 	MessagesForwarded:       "messages_forwarded",
 	MalformedFrames:         "malformed_frames",
 	NodesFoundSlow:          "nodes_found_slow",
+	Deactivations:           "deactivations",
 	EvaluatorChanges:        "evaluator_changes",
 }
 

@@ -68,6 +68,8 @@ func GetHandler(message wire.Message) Role {
 		return RoleOrdering
 	case *wire.Results, *wire.LateNotice, *wire.BulkAck:
 		return RoleCoordinator
+	case *wire.RecordRequest:
+		return RoleDriver
 	case *wire.Dependencies:
 		return RoleEvaluator
 	case *wire.Reports:
@@ -175,10 +177,13 @@ type CutAnswer struct {
 	Err  error
 }
 
+// SnapshotInterruption, from the driver to RoleExecution, reports that no transfer runs although a
+// copy may be incomplete: that of a SnapshotRequest has failed, or an earlier process has left one.
+type SnapshotInterruption struct{}
+
 // SnapshotRequest, from RoleExecution to the driver, lists the peers that are ahead,
-// nearest first, when none of them retains the records that this replica needs. It is
-// repeated every few seconds. The driver copies the store of one (entries, retained
-// records and applied slot) while the node keeps running, then discards the node,
-// finishes its outstanding log write, replaces the store if the copy is ahead, and
-// creates a new node on the same log.
+// nearest first, when none of them retains the records that this replica needs. The driver
+// copies their store (entries, retained records and applied slot) while the node keeps running,
+// then discards the node, finishes its outstanding log write, replaces the store if the copy is
+// ahead, and creates a new node on the same log. Otherwise it sends a SnapshotInterruption.
 type SnapshotRequest struct{ Sources []topology.NodeID }

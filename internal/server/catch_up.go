@@ -7,15 +7,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 const (
 	catchUpInterval = 2 * time.Second
-	// A replica is behind while its applied slot is older than maxAppliedLag, and
-	// has caught up once it has not been for as long.
-	maxAppliedLag         = 5 * time.Second
+	// releaseDelay is how long after a replica was last behind its peers release their leases.
+	releaseDelay          = 5 * time.Second
 	progressReportTimeout = 5 * time.Second
 	// The time left follows the rate of the last maxRateSampleCount intervals.
 	maxRateSampleCount = 30
@@ -39,23 +39,24 @@ func (s *Server) monitorCatchUp() {
 			return // The failure is fatal, and Run reports it.
 		}
 		var progress *adminv1.CatchUpProgress
-		copied, lag := store.GetSnapshotProgress(), s.GetClusterTime()-store.GetAppliedSlot().GetEndTime()
+		published := s.published.Load()
+		copied, lag := store.GetSnapshotProgress(), published.CatchUpLag
 		switch {
 		case copied.TotalBytes > 0:
 			progress = &adminv1.CatchUpProgress{SnapshotBytes: uint64(copied.TotalBytes), CopiedBytes: uint64(copied.CopiedBytes)}
 			progress.RemainingS = copyEstimator.addSample(now, float64(copied.TotalBytes-copied.CopiedBytes)).Seconds()
 			lagEstimator = nil
-		case lag > maxAppliedLag && store.GetAppliedSlot() > 0:
+		case lag > 0 && store.GetAppliedSlot() > 0:
 			progress = &adminv1.CatchUpProgress{LagS: lag.Seconds(), RemainingS: lagEstimator.addSample(now, lag.Seconds()).Seconds()}
 			copyEstimator = nil
 		default:
 			copyEstimator, lagEstimator = nil, nil
 		}
-		if s.catchUp.progress.Store(progress); progress != nil || s.receivingSnapshot.Load() {
+		if s.catchUp.progress.Store(progress); progress != nil || s.receivingSnapshot.Load() || published.Stage != wire.Active {
 			s.catchUp.markBehind()
 		}
 		if behindAt := s.catchUp.behindAt.Load(); behindAt != nil {
-			s.reportProgress(now.Sub(*behindAt) > maxAppliedLag && s.catchUp.behindAt.CompareAndSwap(behindAt, nil))
+			s.reportProgress(now.Sub(*behindAt) > releaseDelay && s.catchUp.behindAt.CompareAndSwap(behindAt, nil))
 		}
 	}
 }

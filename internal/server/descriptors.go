@@ -45,7 +45,7 @@ func newDescriptorBudget(limit int, layout topology.Layout) (descriptorBudget, e
 		handshakeCount: min(max(limit/32, 8), transport.DefaultMaxHandshakeCount),
 		rotationCount:  min(max(limit/4/max(rotationEndCount, 1), 2), transport.DefaultMaxConnectionCount),
 	}
-	reservedCount := fixedDescriptorCount + budget.tableCount + budget.handshakeCount +
+	reservedCount := fixedDescriptorCount + budget.tableCount + budget.handshakeCount + storage.GetSnapshotFileCount(budget.tableCount, layout.RegionCount-1) +
 		peerDescriptorCount*(layout.NodeCount()-1) + (budget.rotationCount-1)*rotationEndCount
 	if budget.clientCount = limit - reservedCount; budget.clientCount < minClientCount {
 		return budget, fmt.Errorf("the limit on open files is %d, but storage and %d peers need %d and clients at least %d; "+

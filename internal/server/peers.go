@@ -37,11 +37,18 @@ func (s idleTimeoutStream) Read(buffer []byte) (int, error) {
 	return s.Conn.Read(buffer)
 }
 
-func (s idleTimeoutStream) Write(data []byte) (int, error) {
-	if err := s.SetWriteDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
-		return 0, err
+func (s idleTimeoutStream) Write(data []byte) (writtenBytes int, _ error) {
+	const maxWriteBytes = 64 << 10 // A deadline covers a whole write.
+	for piece := range slices.Chunk(data, maxWriteBytes) {
+		if err := s.SetWriteDeadline(time.Now().Add(streamIdleTimeout)); err != nil {
+			return writtenBytes, err
+		}
+		byteCount, err := s.Conn.Write(piece)
+		if writtenBytes += byteCount; err != nil {
+			return writtenBytes, err
+		}
 	}
-	return s.Conn.Write(data)
+	return writtenBytes, nil
 }
 
 // handleFrame queues a frame for the network role.

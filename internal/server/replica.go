@@ -11,6 +11,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/state"
@@ -19,8 +20,6 @@ import (
 const (
 	// readWorkerCount is the I/O depth of reads that miss the cache, and of prefetches.
 	readWorkerCount = 32
-	// recordWorkerCount workers serve peers' catch-up apart from those reads.
-	recordWorkerCount = 2
 	// maxPrefetchKeys splits a prefetch, so that its disk reads overlap.
 	maxPrefetchKeys = 256
 	// maxPrefetchBacklog is the number of uncached read batches from which prefetches are dropped.
@@ -45,12 +44,13 @@ type replica struct {
 	cuts        cutTable
 	sendBacklog protocol.SendBacklog // As last reported to the execution role.
 
-	logWriter    *workerPool[*state.LogWrite]
-	prefetchers  *workerPool[[]string]
-	storeWriter  *workerPool[*state.WriteBatch]
-	readers      *workerPool[*state.ReadBatch]
-	scanners     *workerPool[*state.ReadBatch]
-	recordReader *workerPool[*state.RecordRead]
+	logWriter     *workerPool[*state.LogWrite]
+	prefetchers   *workerPool[[]string]
+	storeWriter   *workerPool[*state.WriteBatch]
+	readers       *workerPool[*state.ReadBatch]
+	scanners      *workerPool[*state.ReadBatch]
+	reportReaders *workerPool[*catchup.ReportQuery]
+	recordServers *workerPool[recordRequest]
 
 	durableSlot  state.Slot // As last reported to the Node.
 	draining     bool
@@ -107,9 +107,11 @@ func newReplica(s *Server, trusted bool) (_ *replica, err error) {
 		readBatch(batch)
 	})
 	r.scanners = newWorkerPool(protocol.MaxRangeReads, readBatch)
-	r.recordReader = newWorkerPool(recordWorkerCount, func(read *state.RecordRead) {
-		r.completeRequest(protocol.RoleExecution, read, store.ReadRecords(read))
-	})
+	r.reportReaders = newWorkerPool(recordWorkerCount, r.readReports)
+	r.recordServers = newWorkerPool(recordWorkerCount, r.serveRecords)
+	if store.GetSnapshotProgress().TotalBytes > 0 {
+		r.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
+	}
 	return r, nil
 }
 
@@ -124,8 +126,8 @@ func (r *replica) startUrgentWork(output *protocol.Envelope) {
 }
 
 // startWork performs any other output for the driver, and reports whether it has completed it.
-func (r *replica) startWork(body any) (isCompleted bool) {
-	switch body := body.(type) {
+func (r *replica) startWork(output *protocol.Envelope) (isCompleted bool) {
+	switch body := output.Body.(type) {
 	case *protocol.Answers:
 		r.deliverAnswers(body)
 	case *protocol.View:
@@ -145,8 +147,10 @@ func (r *replica) startWork(body any) (isCompleted bool) {
 			r.diskReadCount.Add(1)
 			r.readers.submitItems(body)
 		}
-	case *state.RecordRead:
-		r.recordReader.submitItems(body)
+	case *wire.RecordRequest:
+		r.acceptRecordRequest(recordRequest{output.Peer, body})
+	case *catchup.ReportQuery:
+		r.reportReaders.submitItems(body)
 	case *state.WriteBatch:
 		r.storeWriter.submitItems(body)
 	case protocol.CutAnswer:
@@ -212,10 +216,15 @@ func (r *replica) runLoop(ctx context.Context) error {
 		runner.wakeRole()
 	}
 	goroutines.Wait()
-	ordering := r.runners[protocol.RoleOrdering]
-	ordering.stepMutex.Lock() // The log writer may still be in a step, which submits to the workers.
-	defer ordering.stepMutex.Unlock()
+	// The log writer and the transport may still be in a step, which submits to the workers.
+	r.runners[protocol.RoleOrdering].waitForStep()
+	r.runners[protocol.RoleNetwork].waitForStep()
 	return nil
+}
+
+func (runner *roleRunner) waitForStep() {
+	runner.stepMutex.Lock()
+	defer runner.stepMutex.Unlock()
 }
 
 func (r *replica) reportServerState() {
@@ -250,6 +259,7 @@ func (r *replica) stopWorkers() {
 	r.storeWriter.stopWorkers()
 	r.readers.stopWorkers()
 	r.scanners.stopWorkers()
-	r.recordReader.stopWorkers()
+	r.reportReaders.stopWorkers()
+	r.recordServers.stopWorkers()
 	r.cuts.failCuts()
 }

@@ -155,11 +155,11 @@ func (r *replica) dispatchOutputs(runner *roleRunner, outputs []protocol.Envelop
 		}
 	}
 	for i := 0; receivers[protocol.RoleDriver] && i < len(outputs); i++ {
-		hasCompletion = outputs[i].To == protocol.RoleDriver && r.startWork(outputs[i].Body) || hasCompletion
+		hasCompletion = outputs[i].To == protocol.RoleDriver && r.startWork(&outputs[i]) || hasCompletion
 	}
 	if runner.role == protocol.RoleExecution { // A completion has made room for the backlog.
 		r.readers.submitItems()
-		r.recordReader.submitItems()
+		r.reportReaders.submitItems()
 	}
 	return hasCompletion
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
@@ -44,13 +45,10 @@ func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
 	}
 }
 
-// startSnapshotFetch copies the state from sources in the background, unless a
-// transfer is running, and then stops r so that the copy is installed. After a
-// failure the Node's next request resumes the copy.
+// startSnapshotFetch copies the state from sources in the background, and then stops r so that the
+// copy is installed. After a failure the Node's next request resumes the copy.
 func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
-	if s.receivingSnapshot.Swap(true) {
-		return
-	}
+	s.receivingSnapshot.Store(true)
 	s.catchUp.markBehind()
 	var names []string
 	var peers []storage.SnapshotSource
@@ -65,6 +63,7 @@ func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 		if _, err := s.storage.Store.ReceiveSnapshot(s.replicaContext, peers, s.chooseCutSlot); err != nil {
 			s.logger.Warn("snapshot transfer failed", "error", err)
 			s.receivingSnapshot.Store(false)
+			r.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
 		} else {
 			r.requestStop()
 		}

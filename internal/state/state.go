@@ -121,9 +121,8 @@ func (b *WriteBatch) Clone() *WriteBatch {
 }
 
 // RecordRead reads the slot records in (After, Through]. Through never exceeds
-// the AppliedSlot of the last batch reported as applied.
+// the AppliedSlot of the last visible batch.
 type RecordRead struct {
-	ID             uint64
 	After, Through Slot
 	MaxBytes       int
 	// The driver sets Compacted if a record above After may have been deleted.

@@ -77,6 +77,7 @@ const (
 	kindAnnouncement
 	kindBulkAck
 	kindProbe
+	kindPadding
 )
 
 var messageFactories = [...]func() Message{
@@ -100,6 +101,7 @@ var messageFactories = [...]func() Message{
 	kindAnnouncement:  func() Message { return new(Announcement) },
 	kindBulkAck:       func() Message { return new(BulkAck) },
 	kindProbe:         func() Message { return new(Probe) },
+	kindPadding:       func() Message { return new(Padding) },
 }
 
 // Encoder builds frames in a buffer that it reuses.

@@ -60,9 +60,10 @@ type Health uint8
 
 // The opinions, from best to worst.
 const (
-	Healthy Health = iota
-	Slow           // It trails its peers, or did a moment ago.
-	Silent         // It and the observer do not hear each other.
+	Healthy  Health = iota
+	Slow            // It trails its peers, or did a moment ago.
+	Inactive        // Its Stage is not Active.
+	Silent          // It and the observer do not hear each other.
 )
 
 // GroupStatus is what a node knows about one replica group. The slots only rise, so
@@ -114,6 +115,8 @@ type Heartbeat struct {
 	Health []Health
 	Groups []GroupStatus
 	Stage  Stage
+	// NeedsReceiver is set if the group lacks an active majority without the receiver.
+	NeedsReceiver bool
 }
 
 func (*Heartbeat) getKind() messageKind { return kindHeartbeat }
@@ -143,6 +146,7 @@ func (m *Heartbeat) code(c *coder) {
 		m.Groups[i].code(c)
 	}
 	codec.Uvarint(&c.Coder, &m.Stage)
+	codec.Bool(&c.Coder, &m.NeedsReceiver)
 }
 
 // Probe is the heartbeat of a direct link between nodes that share neither a region nor a group.
@@ -163,6 +167,13 @@ func (m *Probe) code(c *coder) {
 	codec.Uvarint(&c.Coder, &m.Health)
 	m.Group.code(c)
 }
+
+// Padding has no meaning. It opens the congestion window of a connection.
+type Padding struct{ Data []byte }
+
+func (*Padding) getKind() messageKind { return kindPadding }
+
+func (m *Padding) code(c *coder) { codec.Bytes(&c.Coder, &m.Data) }
 
 // PartitionDelay is the age of the oldest attempt in a partition's queue.
 type PartitionDelay struct {

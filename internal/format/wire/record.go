@@ -147,14 +147,16 @@ func (m *RecordRequest) code(c *coder) {
 	codec.Uvarint(&c.Coder, &m.MaxBytes)
 }
 
-// Records answers a RecordRequest with everything in (After, Through], or with
-// Compacted if the sender cannot supply it.
+// Records is a part of the answer to a RecordRequest. It has everything in (After, Through], or
+// Compacted if the sender cannot supply that.
 type Records struct {
 	After, Through state.Slot
 	Compacted      bool
 	// Records ascends by slot. A slot has a further element for each attempt that the
 	// sender deferred.
 	Records []state.SlotRecord
+	// More is set if another part follows.
+	More bool
 }
 
 func (*Records) getKind() messageKind { return kindRecords }
@@ -168,4 +170,5 @@ func (m *Records) code(c *coder) {
 		c.codeSlot(&m.Records[i].Slot)
 		codec.Bytes(&c.Coder, &m.Records[i].Data)
 	}
+	codec.Bool(&c.Coder, &m.More)
 }

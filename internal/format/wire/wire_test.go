@@ -76,7 +76,7 @@ func listMessages() []wire.Message {
 		newBatch(), newConsensus(), &wire.LogHeader{Generation: generation, Complete: true},
 		&wire.State{Generation: generation, Trusted: true, NeedsReply: true, Floor: 4, Decided: 5, HighestDurable: 3, History: []wire.Consensus{*newConsensus(), {}}},
 		&wire.Announcement{Generation: generation, Durable: 3},
-		&wire.ResendRequest{After: 4}, &wire.BodyRequest{Slot: 5, IDs: ids},
+		&wire.Padding{Data: []byte{0}}, &wire.ResendRequest{After: 4}, &wire.BodyRequest{Slot: 5, IDs: ids},
 		&wire.Reports{Route: wire.RouteDerived, Data: []byte{1}}, &wire.Pull{Slot: 5, IDs: ids, Results: true},
 		&wire.Results{Coordinator: 1, Data: []byte{2}}, &wire.Dependencies{Data: []byte{3}},
 		&wire.Heartbeat{
@@ -87,7 +87,7 @@ func listMessages() []wire.Message {
 			Groups: []wire.GroupStatus{{MajorityDurable: 1}, {Frontier: 2, Lag: 3}}, Stage: wire.CatchingUp,
 		},
 		&wire.RecordRequest{After: 4, Through: 6, MaxBytes: 5}, &wire.Records{After: 4, Compacted: true},
-		&wire.Records{After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: encodeRecord(newRecordEntries())}}},
+		&wire.Records{After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: encodeRecord(newRecordEntries())}}, More: true},
 		&wire.BulkAck{Ref: ref, LoadPercent: 200}, &wire.Batch{Ref: ref, IsBulk: true, Count: 1, Data: []byte{1}},
 		&wire.LateNotice{Ref: ref, Lateness: -1, Closed: 2}, &wire.Subscription{After: 3, EvaluatorGroup: 1},
 		&wire.Probe{NeedsAnswer: true, Health: wire.Slow, Group: wire.GroupStatus{Frontier: 7, Lag: 3}},

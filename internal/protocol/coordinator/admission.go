@@ -40,6 +40,7 @@ var (
 	errPartitionBlocked    = newRefusal(txn.CodeUnavailable, "a partition of the request waits for a transaction whose other group is unavailable", unavailableRetryAfter)
 	errDraining            = newRefusal(txn.CodeUnavailable, "the node is draining", 0)
 	errStarting            = newRefusal(txn.CodeUnavailable, "the node has not synchronized its clock", 0)
+	errInactive            = newRefusal(txn.CodeUnavailable, "the node is joining its group or catching up", 0)
 	errDisconnected        = newRefusal(txn.CodeUnavailable, "the node cannot reach a majority of the regions", 0)
 )
 
@@ -336,6 +337,8 @@ func (c *Coordinator) checkRequest(request *txn.Request) *txn.Error {
 			return errDraining
 		case !c.context.View.Synchronized:
 			return errStarting
+		case c.context.View.Connected:
+			return errInactive
 		}
 		return errDisconnected
 	}

@@ -110,7 +110,7 @@ func New(context *protocol.Context, tuning Tuning, random *rand.Rand) *Coordinat
 
 // IsAdmitting reports whether the coordinator stamps new calls.
 func (c *Coordinator) IsAdmitting() bool {
-	return !c.draining && c.context.View.Synchronized && c.context.View.Connected
+	return !c.draining && c.context.View.Synchronized && c.context.View.Connected && c.context.View.Stage == wire.Active
 }
 
 // IsDraining reports whether the coordinator was told to refuse new calls.

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"math"
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -18,15 +19,17 @@ func (e *Executor) addDelivery(delivery *protocol.Delivery) {
 }
 
 func (e *Executor) canQueueSlot() bool {
-	return (len(e.deliveries) > 0 || e.catchUp.hasRecords()) && e.hasCapacity() && e.mayLoad() && !e.catchUp.isWaitingForSnapshot(e.context.Now)
+	hasSlot := e.fetcher.HasRecords() || len(e.deliveries) > 0 && (e.deliveries[0].Slot <= e.delivered || e.fetcher.MayExecute(e.deliveries[0].Slot))
+	return hasSlot && e.hasCapacity() && e.mayLoad() && !e.fetcher.IsWaitingForSnapshot()
 }
 
 // queueSlots creates the tasks of the next slots, from a peer's records if it has any.
 func (e *Executor) queueSlots() {
 	e.supplyQueuedSlots()
 	for attemptCount := 0; attemptCount < e.tuning.StepAttempts && e.canQueueSlot(); {
-		if e.catchUp.hasRecords() {
-			attemptCount += 1 + e.takeRecord()
+		// A delivery that records have passed goes first, which frees its batches.
+		if e.fetcher.HasRecords() && (len(e.deliveries) == 0 || e.deliveries[0].Slot > e.delivered) {
+			attemptCount += 1 + e.takeRecords(math.MaxUint64)
 			continue
 		}
 		delivery := e.deliveries[0]

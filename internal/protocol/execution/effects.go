@@ -2,16 +2,66 @@ package execution
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // A replica that is behind takes the effects of attempts from a peer's records. They pass
 // through the queues like any task, so they stay in order with attempts that are deferred,
 // but they need no read, no report and no evaluation.
+
+// stallTimeout is how long execution may stand still before it takes a peer's records.
+const stallTimeout = 600 * time.Millisecond
+
+func (e *Executor) pollFetcher() {
+	if e.fetcher.Poll(e.getPosition); len(e.deferred.slots) > 0 {
+		e.fetcher.ProbeDeferredSlots(e.findProbedSlot)
+	}
+}
+
+func (e *Executor) getPosition() catchup.Position {
+	position := catchup.Position{Progress: e.GetProgress().Progress, Executed: e.executed, IsReading: e.isLoadingLocalReads()}
+	if !e.isServingLargeReads() {
+		position.IsStalled = e.context.Now-e.executedAt >= stallTimeout
+		if len(e.deferred.slots) > 0 && (!e.fetcher.HasRecords() || !e.hasCapacity()) {
+			position.Deferred = e.deferred.slots[0].slot
+		}
+	}
+	return position
+}
+
+// findProbedSlot returns the first deferred slot in (after, through] in which an attempt is at the
+// head of its queues, or 0.
+func (e *Executor) findProbedSlot(after, through state.Slot) state.Slot {
+	if e.isLoadingLocalReads() {
+		return 0
+	}
+	for _, s := range e.deferred.getRange(after, through) {
+		for t := range s.listUnresolvedTasks() {
+			if t.stage == stageReported {
+				return s.slot
+			}
+		}
+	}
+	return 0
+}
+
+func (e *Executor) handleRecords(from topology.NodeID, message *wire.Records) {
+	c := e.context
+	if c.Layout.GetGroup(from) != c.Group {
+		return
+	}
+	if s := e.deferred.findSlot(message.Through); s != nil && message.After+1 == message.Through && !message.Compacted {
+		e.supplySlot(s, catchup.DecodeRecords(message.Records, c.Layout, c.Group))
+	}
+	e.fetcher.HandleRecords(from, message)
+}
 
 // queueRecordEntries adds the tasks of entries to s.
 func (e *Executor) queueRecordEntries(s *slotState, entries []wire.RecordEntry) {
@@ -50,9 +100,9 @@ func (e *Executor) supplyTask(t *task, entry *wire.RecordEntry) {
 
 // supplySlot completes the tasks of s from the slot's entries. A task without an entry was
 // excluded, or is a read that the peer has resolved.
-func (e *Executor) supplySlot(s *slotState, entries []wire.RecordEntry) {
+func (e *Executor) supplySlot(s *slotState, entries catchup.Entries) {
 	for t := range s.listUnresolvedTasks() {
-		switch entry := findRecordEntry(entries, t.ID); {
+		switch entry := entries.FindEntry(t.ID); {
 		case t.effects != nil || t.isExcluded:
 		case entry != nil:
 			e.supplyTask(t, entry)
@@ -96,7 +146,7 @@ func (e *Executor) applyEffects(t *task) {
 	}
 	// The other groups of this region may be waiting for the report too.
 	report := t.getAnswer().report
-	if e.addAnswerSize(t, len(report)); report != nil && t.stage == stageQueued {
+	if e.addAnswerSize(t, len(report)); report != nil && t.stage == stageQueued && e.context.View.Stage == wire.Active {
 		e.broadcastReport(t.Ref, &t.program, report)
 	}
 }
@@ -104,41 +154,18 @@ func (e *Executor) applyEffects(t *task) {
 // supplyQueuedSlots processes the records of slots that are queued already. That frees
 // memory, so it must not wait for any.
 func (e *Executor) supplyQueuedSlots() {
-	for c := &e.catchUp; c.hasRecords() && c.answers[0].After < e.delivered; {
-		answer := &c.answers[0]
-		if len(answer.Records) > 0 && answer.Records[0].Slot > e.delivered {
-			e.supplySlots(e.delivered, nil)
-		} else {
-			e.takeRecord()
-		}
+	for e.fetcher.HasRecordsThrough(e.delivered) {
+		e.takeRecords(e.delivered)
 	}
 }
 
-// takeRecord processes the first answer through its next slot, and returns the number of entries.
-func (e *Executor) takeRecord() int {
-	c := &e.catchUp
-	answer := &c.answers[0]
-	slot, count := answer.Through, 0
-	if len(answer.Records) > 0 {
-		slot = answer.Records[0].Slot
-	}
-	for count < len(answer.Records) && answer.Records[count].Slot == slot {
-		count++
-	}
-	entries := e.decodeRecords(answer.Records[:count])
-	c.answerSize -= getRecordsSize(answer.Records[:count])
-	answer.Records = answer.Records[count:]
-	e.supplySlots(slot, entries)
-	return len(entries)
-}
-
-// supplySlots completes or queues the first answer's slots through slot, of which only the
-// last has attempts on record: those in entries.
-func (e *Executor) supplySlots(slot state.Slot, entries []wire.RecordEntry) {
-	c := &e.catchUp
-	answer := &c.answers[0]
+// takeRecords completes or queues the slots through the next one that has a record, but none above
+// limit. It returns the number of entries.
+func (e *Executor) takeRecords(limit state.Slot) int {
+	after, slot, records := e.fetcher.TakeRecords(limit)
+	entries := catchup.DecodeRecords(records, e.context.Layout, e.context.Group)
 	for _, list := range [...]*slotList{&e.deferred, &e.slots} {
-		for _, s := range list.getRange(answer.After, min(slot, e.delivered)) {
+		for _, s := range list.getRange(after, min(slot, e.delivered)) {
 			if s.slot == slot {
 				e.supplySlot(s, entries)
 			} else {
@@ -152,7 +179,5 @@ func (e *Executor) supplySlots(slot state.Slot, entries []wire.RecordEntry) {
 		}
 		e.advanceDelivered(slot)
 	}
-	if answer.After, c.recorded = slot, max(c.recorded, slot); slot >= answer.Through {
-		c.answers[0], c.answers = wire.Records{}, c.answers[1:]
-	}
+	return len(entries)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -81,8 +82,7 @@ type Executor struct {
 	substitution substitution
 	sharing      sharing
 	writer       writer
-	records      recordServer
-	catchUp      catchUp
+	fetcher      *catchup.Fetcher
 	congestion   congestion
 	hot          hotPartitions
 	puller       puller
@@ -101,8 +101,8 @@ func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending [
 		outbox:       newOutbox(context.Layout),
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
 		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
-		puller:       puller{extraSlots: make([]int, context.Layout.GroupCount)},
-		records:      recordServer{outstanding: map[uint64]recordQuery{}, keys: map[recordKey]bool{}},
+		puller:       puller{extraSlots: make([]int, context.Layout.GroupCount), queries: map[queryKey]bool{}},
+		fetcher:      catchup.NewFetcher(context),
 	}
 	if err := e.restoreDeferred(pending); err != nil {
 		return nil, fmt.Errorf("deferred attempts: %w", err)
@@ -125,14 +125,14 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 		e.handlePull(input.Peer, body)
 	case *wire.Subscription:
 		e.handleSubscription(input.Peer, body)
-	case *wire.RecordRequest:
-		e.handleRecordRequest(input.Peer, body)
+	case protocol.SnapshotInterruption:
+		e.fetcher.HandleInterruption()
 	case *wire.Records:
 		e.handleRecords(input.Peer, body)
 	case *state.ReadBatch:
 		e.completeRead(body)
-	case *state.RecordRead:
-		e.completeRecordRead(body)
+	case *catchup.ReportQuery:
+		e.completeReportQuery(body)
 	case *state.WriteBatch:
 		e.completeWrite()
 	case protocol.DurableSlot:
@@ -157,7 +157,7 @@ func (e *Executor) Flush() {
 	e.pollSubscriptions()
 	e.pullReports()
 	e.emitWrite()
-	e.pollCatchUp()
+	e.pollFetcher()
 	e.reportCongestion()
 	e.throttle.emittedBytes = 0
 	e.hot.rotateWindow(e.context.Now)
@@ -189,7 +189,7 @@ func (e *Executor) GetProgress() protocol.Progress {
 	}
 	return protocol.Progress{
 		Progress: wire.Progress{Awaited: awaited, Delivered: e.delivered, Applied: w.applied, Resolved: w.resolved, Durable: w.durable},
-		Recorded: e.catchUp.recorded, Synced: min(w.synced, w.applied),
+		Recorded: e.fetcher.GetRecordedSlot(), Synced: min(w.synced, w.applied),
 	}
 }
 

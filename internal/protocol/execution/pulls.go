@@ -6,6 +6,8 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -23,6 +25,8 @@ const (
 	maxPulledSlots = 512
 	// staleSlotAge is the age of a slot at its delivery from which its reports were sent long ago.
 	staleSlotAge = time.Second
+	// maxReportQueries bounds the pulls that wait for the disk. Further ones are dropped.
+	maxReportQueries = 4096
 )
 
 // handlePull sends what is ready. The rest reaches a local replica or a subscriber by
@@ -51,9 +55,24 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 		}
 	}
 	e.sendPulledReports(from, reports)
-	if len(recorded) > 0 && !pull.Results { // A coordinator that gets no answer stamps a new attempt.
-		e.readPulledRecords(from, &wire.Pull{Slot: pull.Slot, IDs: recorded})
+	// A coordinator that gets no result stamps a new attempt.
+	if key, queries := (queryKey{from, pull.Slot}), e.puller.queries; len(recorded) > 0 && !pull.Results && !queries[key] && len(queries) < maxReportQueries {
+		queries[key] = true
+		e.context.Post(protocol.RoleDriver, &catchup.ReportQuery{Peer: from, Slot: pull.Slot, IDs: recorded, MaxDeferredBytes: 2 * maxUnsentBytes})
 	}
+}
+
+func (e *Executor) completeReportQuery(query *catchup.ReportQuery) {
+	if delete(e.puller.queries, queryKey{query.Peer, query.Slot}); query.Compacted {
+		e.context.Counters[protocol.PullsCompacted]++
+		return
+	}
+	e.context.Counters[protocol.PullsFromRecords]++
+	var reports []byte
+	for _, report := range query.Reports {
+		reports = e.appendPulledReport(query.Peer, reports, report.Ref, report.Data)
+	}
+	e.sendPulledReports(query.Peer, reports)
 }
 
 func (e *Executor) appendPulledReport(to topology.NodeID, reports []byte, ref wire.Ref, data txn.Report) []byte {
@@ -79,13 +98,20 @@ type puller struct {
 	// extraSlots is, by group, the number of slots beyond minPulledSlots about which it is asked.
 	extraSlots []int
 	decayedAt  time.Duration
+	// queries lists the outstanding catchup.ReportQuery values that answer other nodes' pulls.
+	queries map[queryKey]bool
+}
+
+type queryKey struct {
+	peer topology.NodeID
+	slot state.Slot
 }
 
 // pullReports asks for the missing reports of overdue slots. It asks for whole slots, queued tasks
 // included, so that a chain of dependent attempts costs one round trip and not one each.
 func (e *Executor) pullReports() {
 	c, p := e.context, &e.puller
-	if e.executed == e.delivered && len(e.deferred.slots) == 0 || e.isBehind() {
+	if e.executed == e.delivered && len(e.deferred.slots) == 0 || c.View.Stage != wire.Active {
 		return
 	}
 	interval := pullPollInterval
@@ -131,7 +157,7 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 		}
 		message, local := &wire.Pull{Slot: s.slot}, c.GetLocalReplica(pull.group)
 		// A region that skips a read answers "excluded", which would waste the local replica's work.
-		remoteMessage, hasRemoteReads := &wire.Pull{Slot: s.slot}, c.View.Health[local] == wire.Silent || c.Now-s.deliveredAt > 2*c.View.GetBlockedLag()
+		remoteMessage, hasRemoteReads := &wire.Pull{Slot: s.slot}, c.View.Health[local] >= wire.Inactive || c.Now-s.deliveredAt > 2*c.View.GetBlockedLag()
 		for t := range s.listUnresolvedTasks() {
 			if participant := t.program.GetParticipant(pull.group); participant >= 0 && t.reports[participant] == nil && t.acceptsReports() {
 				if message.IDs = append(message.IDs, t.ID); hasRemoteReads || !t.program.ReadOnly || t.resultRegions != 1<<c.Region && !t.isLarge {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -31,6 +32,15 @@ func (run *randomRun) isSkippedRead(sender *replica, attempt *decidedAttempt, ve
 		attempt.isOmitted = true
 	}
 	return attempt.isForgotten || attempt.isOmitted
+}
+
+// checkOmissions treats a dependency that omits values as the exclusion that an evaluator derives from it.
+func (run *randomRun) checkOmissions(sender *replica, message *wire.Dependencies) {
+	for _, dependency := range protocoltest.ListEntries(message.Data, (*wire.Reader).ReadDependency) {
+		if dependency.OmitsValues {
+			require.True(run.t, run.isSkippedRead(sender, run.attempts[dependency.Ref], txn.VerdictExcluded), "the dependency of %v omits its values", dependency.Ref)
+		}
+	}
 }
 
 func (run *randomRun) checkResult(sender *replica, message *wire.Result) {

@@ -220,8 +220,9 @@ func (run *randomRun) runStep(r *replica) {
 		run.checkReport(r, &report)
 	}
 	for _, m := range messages {
-		if _, ok := m.body.(*wire.Dependencies); ok && run.layout.GetRegion(m.to) != r.context.Region {
+		if dependencies, ok := m.body.(*wire.Dependencies); ok && run.layout.GetRegion(m.to) != r.context.Region {
 			run.eventCounts["dependency from another region"]++
+			run.checkOmissions(r, dependencies)
 		}
 		if protocol.GetHandler(m.body) != protocol.RoleCoordinator && run.random.Float64() >= run.lossRate {
 			run.network = append(run.network, m)
@@ -303,6 +304,8 @@ func (run *randomRun) installSnapshot(r *replica) {
 	if source := run.replicas[r.snapshotSources[0]]; source.appliedSlot > r.appliedSlot {
 		run.eventCounts["snapshot"]++
 		run.restartReplica(r, source.store)
+	} else {
+		r.postInput(protocol.SnapshotInterruption{})
 	}
 	r.snapshotSources = nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/protocol/evaluator"
 	"github.com/forestamp/forestamp/internal/protocol/execution"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
@@ -35,9 +36,11 @@ type replica struct {
 	write          *state.WriteBatch
 	isWriteApplied bool
 	reads          []*state.ReadBatch
-	recordReads    []*state.RecordRead
-	cutAnswers     []protocol.CutAnswer
-	congestion     *protocol.Congestion
+	reportQueries  []*catchup.ReportQuery
+	// recordRequests wait for the disk, and recordAnswers for the next runOnce.
+	recordRequests, recordAnswers []message
+	cutAnswers                    []protocol.CutAnswer
+	congestion                    *protocol.Congestion
 
 	snapshotSources []topology.NodeID
 	loadedBytes     int
@@ -64,7 +67,7 @@ func (r *replica) restartExecutor() {
 	r.Executor, err = execution.New(r.context, r.tuning, r.appliedSlot, r.listPending())
 	require.NoError(r.t, err)
 	r.evaluator, r.orderedSlot, r.wakeAt = evaluator.New(r.context), r.appliedSlot, 0
-	r.write, r.isWriteApplied, r.reads, r.recordReads, r.decisions, r.cutAnswers = nil, false, nil, nil, nil, nil
+	r.write, r.isWriteApplied, r.reads, r.reportQueries, r.decisions, r.cutAnswers = nil, false, nil, nil, nil, nil
 }
 
 func (r *replica) postInput(body any) {
@@ -84,13 +87,15 @@ func (r *replica) handleMessage(from topology.NodeID, body wire.Message) {
 		r.evaluator.HandleInput(input)
 	case protocol.RoleExecution:
 		r.HandleInput(input)
+	case protocol.RoleDriver:
+		r.recordRequests = append(r.recordRequests, message{from, r.context.Self, body})
 	}
 }
 
 // runOnce ends a step of both roles, if one is due, and returns the outgoing messages.
 func (r *replica) runOnce() (messages []message) {
-	if r.context.Now < r.wakeAt {
-		return nil
+	if messages, r.recordAnswers = r.recordAnswers, nil; r.context.Now < r.wakeAt {
+		return messages
 	}
 	r.Flush()
 	r.evaluator.Flush()
@@ -103,9 +108,9 @@ func (r *replica) runOnce() (messages []message) {
 			r.write = body
 		case *state.ReadBatch:
 			r.reads = append(r.reads, body)
-		case *state.RecordRead:
-			require.LessOrEqual(r.t, body.Through, r.appliedSlot)
-			r.recordReads = append(r.recordReads, body)
+		case *catchup.ReportQuery:
+			require.LessOrEqual(r.t, body.Slot, r.appliedSlot)
+			r.reportQueries = append(r.reportQueries, body)
 		case protocol.CutAnswer:
 			r.cutAnswers = append(r.cutAnswers, body)
 		case protocol.SnapshotRequest:
@@ -140,11 +145,19 @@ func (r *replica) completeRead(index int) {
 
 // completeRecordReads answers each read with at most maxCount records.
 func (r *replica) completeRecordReads(maxCount int) {
-	for _, read := range r.recordReads {
-		r.fillRecordRead(read, maxCount)
-		r.postInput(read)
+	reader := recordReader{&r.store, maxCount}
+	for _, query := range r.reportQueries {
+		require.NoError(r.t, query.ReadReports(reader, r.context.Layout, r.context.Group))
+		r.postInput(query)
 	}
-	r.recordReads = nil
+	for _, request := range r.recordRequests {
+		parts, err := catchup.AnswerRequest(reader, request.body.(*wire.RecordRequest))
+		require.NoError(r.t, err)
+		for _, part := range parts {
+			r.recordAnswers = append(r.recordAnswers, message{r.context.Self, request.from, part})
+		}
+	}
+	r.reportQueries, r.recordRequests = nil, nil
 }
 
 // runTick advances the time by 10 ms with a prompt store, and returns the outgoing messages.

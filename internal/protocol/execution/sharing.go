@@ -200,7 +200,10 @@ func (t *task) isBlocked() bool {
 func (e *Executor) updateEvaluators() (hasNew bool) {
 	s := &e.sharing
 	var buffer [2 * topology.MaxRegionCount]topology.NodeID
-	evaluators := append(buffer[:0], e.context.GetLocalReplica(e.context.View.EvaluatorGroup))
+	evaluators := buffer[:0]
+	if e.context.View.Stage == wire.Active {
+		evaluators = append(evaluators, e.context.GetLocalReplica(e.context.View.EvaluatorGroup))
+	}
 	for _, sub := range e.substitution.subscribers {
 		if !slices.Contains(evaluators, sub.evaluator) {
 			evaluators = append(evaluators, sub.evaluator)

@@ -81,6 +81,19 @@ func (s *store) fillRead(batch *state.ReadBatch) (loadedBytes int) {
 	return loadedBytes
 }
 
+// recordReader is the catchup.RecordReader of a store.
+type recordReader struct {
+	*store
+	maxCount int
+}
+
+func (r recordReader) GetAppliedSlot() state.Slot { return r.appliedSlot }
+
+func (r recordReader) ReadRecords(read *state.RecordRead) error {
+	r.fillRecordRead(read, r.maxCount)
+	return nil
+}
+
 // fillRecordRead answers with at most maxCount records. For a pull, maxCount deferred entries
 // stand for MaxDeferredBytes.
 func (s *store) fillRecordRead(read *state.RecordRead, maxCount int) {

@@ -54,7 +54,7 @@ type sentReports struct {
 func (e *Executor) pollSubscriptions() {
 	c, s := e.context, &e.substitution
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub subscriber) bool { return c.Now >= sub.expiresAt })
-	for group := 0; group < len(s.subscriptions) && !e.isBehind(); group++ {
+	for group := 0; group < len(s.subscriptions) && c.View.Stage == wire.Active; group++ {
 		if group == c.Group || c.View.Health[c.GetLocalReplica(group)] == wire.Healthy {
 			continue
 		}

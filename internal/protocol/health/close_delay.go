@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/clock"
 	"github.com/forestamp/forestamp/internal/state"
@@ -37,7 +38,7 @@ type regionTiming struct {
 func (m *Monitor) updateCloseDelay(view *protocol.View) {
 	c := m.context
 	if c.Group != clock.ReferenceGroup {
-		if reference := m.row[clock.ReferenceGroup].heartbeat; reference != nil {
+		if reference := m.row[clock.ReferenceGroup].heartbeat; reference != nil && reference.Stage == wire.Active {
 			view.CloseDelay = reference.CloseDelay
 		}
 		return
@@ -47,7 +48,7 @@ func (m *Monitor) updateCloseDelay(view *protocol.View) {
 	own.roundTrips = view.RoundTrips
 	var longest float64
 	for region := range timings {
-		if region < len(m.column) && m.isResponsive(&m.column[region]) {
+		if region < len(m.column) && m.isResponsive(&m.column[region]) && m.isActive(&m.column[region]) {
 			timings[region] = regionTiming{m.column[region].heartbeat.RoundTrips, m.column[region].heartbeat.CloseDelay}
 		}
 		if slices.Max(timings[region].roundTrips[:]) == 0 {

@@ -31,7 +31,7 @@ func (m *Monitor) getCongestion(peer *neighbor) *wire.Congestion {
 // region with each delay replaced by the median of the replicas'. A queue that is long
 // in one region only is served by the others, and no reason to refuse anything.
 func (m *Monitor) sendCongestion(send SendFunc) {
-	if !m.congestionChanged {
+	if !m.congestionChanged || m.context.View.Stage != wire.Active {
 		return
 	}
 	c := m.context
@@ -40,7 +40,7 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 		var buffer [topology.MaxRegionCount]time.Duration
 		delays := append(buffer[:0], entry.Delay)
 		for region := range m.column {
-			if peer := &m.column[region]; m.isHeard(peer) {
+			if peer := &m.column[region]; m.isActive(peer) {
 				delays = append(delays, m.getCongestion(peer).FindDelay(entry.Partition))
 			}
 		}

@@ -30,14 +30,16 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 	var delays, jitters [topology.MaxRegionCount]time.Duration
 	nearest, unreachableCount := make([]int, 0, len(m.column)), 0
 	for region := range m.column {
+		if view.Stage != wire.Active || view.Health[c.GetGroupPeer(region)] == wire.Inactive {
+			m.delays[region].count = 0
+		}
 		m.delays[region].updateEstimate()
 		view.RoundTrips[region] = cmp.Or(m.findRoundTrip(region), view.RoundTrips[region])
 		if region != c.Region {
 			nearest = append(nearest, region)
 		}
 		switch peer := &m.column[region]; {
-		// A peer that has just started measures frames that have waited for its connections.
-		case m.isResponsive(peer) && peer.heartbeat.HasDelay && peer.heartbeat.Lag < view.GetBlockedLag()/4:
+		case m.isResponsive(peer) && m.isActive(peer) && peer.heartbeat.HasDelay:
 			delays[region], jitters[region] = peer.heartbeat.Delay, peer.heartbeat.Jitter
 		case m.isRegionReachable(view, region):
 			delays[region], jitters[region] = view.RoundTrips[region]/2, view.RoundTrips[region]/32
@@ -73,11 +75,11 @@ func (m *Monitor) findRoundTrip(region int) time.Duration {
 	if region == c.Region {
 		peer = c.Layout.GetStandby(c.Self)
 	}
-	if roundTrip, known := m.clock.GetRoundTrip(peer); known {
+	if roundTrip, known := m.clock.GetRoundTrip(peer); known && m.findNeighbor(peer).heartbeat.Stage == wire.Active {
 		return roundTrip
 	}
 	for group := range m.row {
-		if local := &m.row[group]; m.isHeard(local) && local.heartbeat.RoundTrips[region] != 0 {
+		if local := &m.row[group]; m.isActive(local) && local.heartbeat.RoundTrips[region] != 0 {
 			return local.heartbeat.RoundTrips[region]
 		}
 	}
@@ -86,7 +88,7 @@ func (m *Monitor) findRoundTrip(region int) time.Duration {
 
 func (m *Monitor) isRegionReachable(view *protocol.View, region int) bool {
 	for group := range m.row {
-		if view.Health[m.context.Layout.GetNode(region, group)] != wire.Silent {
+		if view.Health[m.context.Layout.GetNode(region, group)] < wire.Inactive {
 			return true
 		}
 	}

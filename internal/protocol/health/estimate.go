@@ -68,13 +68,13 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 	c := m.context
 	getLag := func(group int) (time.Duration, bool) {
 		if peer := &m.row[group]; group != c.Group && m.isResponsive(peer) {
-			return m.getLag(&peer.heartbeat.Progress), true
+			return m.getLag(&peer.heartbeat.Progress), m.isActive(peer)
 		}
-		return m.getLag(&m.progress), group == c.Group
+		return m.getLag(&m.progress), group == c.Group && view.Stage == wire.Active
 	}
 	lags := make([]time.Duration, 0, 32)
 	for group := range m.row {
-		if lag, ok := getLag(group); ok {
+		if lag, ok := getLag(group); ok || group == c.Group {
 			lags = append(lags, lag)
 		}
 	}
@@ -84,6 +84,8 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 			// Lags scatter in proportion to an overload, and substitution would add to it.
 			limit := 3*max(regionLag, view.Groups[group].Lag) + m.getActiveInterval() + m.tuning.SlowLag
 			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], lag > limit)
+		} else if group == c.Group || m.isResponsive(&m.row[group]) {
+			view.Health[c.GetLocalReplica(group)] = wire.Inactive
 		}
 	}
 }
@@ -112,6 +114,8 @@ func (m *Monitor) judgeGroupPeer(region int) wire.Health {
 		return c.View.Health[c.Self]
 	case !m.isResponsive(peer):
 		return wire.Silent
+	case !m.isActive(peer):
+		return wire.Inactive
 	case c.Now-peer.heardAt > peer.heartbeat.Interval+m.tuning.SlowLag+m.delays[region].jitter:
 		return wire.Slow
 	}
@@ -178,7 +182,9 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 	lags := append(lagBuffer[:0], m.getLag(&m.progress))
 	for region := range m.column {
 		if peer := &m.column[region]; m.isHeard(peer) {
-			lags = append(lags, peer.heartbeat.Lag)
+			if m.isActive(peer) {
+				lags = append(lags, peer.heartbeat.Lag)
+			}
 			for group, status := range peer.heartbeat.Groups {
 				mergeStatus(&view.Groups[group], status)
 			}
@@ -192,7 +198,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 			view.Groups[group].Lag = getLowerMedian(lags)
 		case group == c.Group && len(lags) > len(m.column)/2:
 			view.Groups[group].Lag = slices.Min(lags)
-		case m.isHeard(peer):
+		case m.isActive(peer):
 			mergeStatus(&view.Groups[group], peer.heartbeat.Groups[0])
 			view.Groups[group].Lag = peer.heartbeat.Groups[0].Lag
 		default:

@@ -68,6 +68,7 @@ type Monitor struct {
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
 	isLowOnSpace    bool
+	lifeCycle       lifeCycle
 	startedAt       time.Duration
 	activeUntil     time.Duration
 	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
@@ -164,9 +165,12 @@ func (m *Monitor) ObserveFrame(from topology.NodeID, sendTime time.Duration, fra
 	if peer.heardAt = c.Now; sendTime == 0 {
 		return
 	}
-	peer.sendTime = sendTime
+	if peer.sendTime = sendTime; !m.isActive(peer) {
+		return
+	}
+	m.lifeCycle.receivedBytes += len(frame.Data)
 	// The receiver's own stalls make no batch late, because it reads before it votes.
-	if c.Layout.GetGroup(from) == c.Group && c.View.Synchronized && !frame.Delayed {
+	if c.Layout.GetGroup(from) == c.Group && c.View.Synchronized && c.View.Stage == wire.Active && !frame.Delayed {
 		m.delays[c.Layout.GetRegion(from)].addDelay(c.ClusterTime-(c.Now-frame.ReceivedAt)-sendTime, frame.ReceivedAt)
 	}
 }
@@ -186,7 +190,11 @@ func (m *Monitor) HandleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbea
 		return // Reordered or duplicated.
 	}
 	peer.heartbeat = heartbeat
-	m.clock.AddSample(from, heartbeat.Clock, receivedAt)
+	sample := heartbeat.Clock
+	if heartbeat.Stage != wire.Active && c.View.Stage == wire.Active { // The link is measured, but the clocks do not count.
+		sample.Wall, sample.Base, sample.Reference = 0, 0, 0
+	}
+	m.clock.AddSample(from, sample, receivedAt)
 	m.clock.RaiseFloor(heartbeat.Progress.Delivered.GetEndTime())
 	if choice := heartbeat.Evaluator; c.Layout.GetRegion(from) == c.Region &&
 		(choice.Epoch > m.evaluator.Epoch || choice.Epoch == m.evaluator.Epoch && choice.Group > m.evaluator.Group) {
@@ -228,6 +236,7 @@ func (m *Monitor) Poll(send SendFunc) {
 		m.sendHeartbeats(m.column, c.GetGroupPeer, groupInterval, send)
 	}
 	m.sendCongestion(send)
+	m.sendPadding(send)
 	c.WakeAt(min(m.updatedAt+localInterval, m.groupSentAt+groupInterval))
 }
 
@@ -235,6 +244,7 @@ func (m *Monitor) publishView() {
 	c := m.context
 	previous, view, wasConfirmed := c.View, *c.View, c.IsClockConfirmed()
 	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
+	m.updateStage(&view)
 	m.updateGroups(&view)
 	m.updateHealth(&view)
 	m.updateCongestion(&view)
@@ -266,7 +276,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	c, view := m.context, m.context.View
 	heartbeat := wire.Heartbeat{
 		Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
-		Evaluator: m.evaluator, Groups: view.Groups, IsLowOnSpace: m.isLowOnSpace,
+		Stage: view.Stage, Evaluator: m.evaluator, Groups: view.Groups, IsLowOnSpace: m.isLowOnSpace,
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {
@@ -290,7 +300,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 			continue
 		}
 		m.RefreshHeartbeat(node, &heartbeat)
-		heartbeat.HearsReceiver = m.isHeard(&peers[index])
+		heartbeat.HearsReceiver, heartbeat.NeedsReceiver = m.isHeard(&peers[index]), isColumn && m.isPeerNeeded(index)
 		if heartbeat.HasDelay = isColumn && m.delays[index].count > 0; heartbeat.HasDelay {
 			heartbeat.Delay, heartbeat.Jitter = m.delays[index].delay-view.CloseDelay, m.delays[index].jitter
 		}

@@ -103,6 +103,7 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 			n.monitor.HandleProbe(from, message)
 		case *wire.Congestion:
 			n.monitor.HandleCongestion(from, message)
+		case *wire.Padding:
 		case *wire.Forward:
 			n.relayMessage(message, size)
 		default:

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/coordinator"
 	"github.com/forestamp/forestamp/internal/protocol/execution"
@@ -63,6 +64,9 @@ type Status struct {
 	Rebuilding bool
 	Ready      bool // Voting, caught up and admitting requests.
 	Draining   bool
+	Stage      wire.Stage
+	// CatchUpLag is how far a replica that is behind trails its group, and otherwise 0.
+	CatchUpLag time.Duration
 
 	DecidedSlot, AppliedSlot, DurableSlot state.Slot
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/clock"
 	"github.com/forestamp/forestamp/internal/protocol/coordinator"
@@ -43,6 +44,9 @@ func New(config Config, disk Disk, now Time) (_ *Node, err error) {
 	n, tuning := new(Node), &config.Tuning
 	for role := range n.contexts {
 		n.contexts[role] = protocol.NewContext(config.Parameters, now.Monotonic)
+		if !config.Trusted || disk.AppliedSlot > 0 { // Only a new cluster has nothing to catch up with.
+			n.contexts[role].View.Stage = wire.Joining
+		}
 	}
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	boot := random.Uint64() | 1
@@ -100,7 +104,8 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 	switch role {
 	case protocol.RoleNetwork:
 		status.ClusterTime, status.ClockOffset, status.Synchronized = context.ClusterTime, n.monitor.GetWallOffset(), context.View.Synchronized
-		status.Peers, isReady = n.monitor.ListPeers(), context.View.Connected && len(context.View.UnreachableGroups) == 0 && !context.IsGroupBlocked(context.Group)
+		status.Stage, status.CatchUpLag = context.View.Stage, n.monitor.GetCatchUpLag()
+		status.Peers, isReady = n.monitor.ListPeers(), status.CatchUpLag == 0 && context.View.Connected && len(context.View.UnreachableGroups) == 0 && !context.IsGroupBlocked(context.Group)
 	case protocol.RoleCoordinator:
 		status.Headroom, status.InFlightCount, status.Draining = n.coordinator.GetHeadroom(), n.coordinator.GetCallCount(), n.coordinator.IsDraining()
 		isReady = n.coordinator.IsAdmitting()
@@ -111,7 +116,6 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 		progress := n.executor.GetProgress()
 		status.AppliedSlot, status.DurableSlot = progress.Applied, progress.Synced
 		status.ExecutionLag, status.HotPartitions = n.executor.GetLag(), n.executor.GetHotPartitions()
-		isReady = context.ClusterTime-progress.Awaited.GetEndTime() < context.View.GetBlockedLag()
 	}
 	status.Ready = status.Ready && isReady
 }

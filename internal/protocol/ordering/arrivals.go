@@ -71,7 +71,7 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 	}
 	if batch.Slot <= r.closed {
 		c.Counters[protocol.LateBatches]++
-		if r.changed = true; from == batch.ID.GetCoordinator() && !batch.IsBulk {
+		if r.changed = true; from == batch.ID.GetCoordinator() && !batch.IsBulk && c.View.Stage == wire.Active {
 			lateness := c.ClusterTime - c.View.CloseDelay - batch.Slot.GetEndTime()
 			c.Send(from, protocol.RoutePaced, &wire.LateNotice{Ref: batch.Ref, Lateness: lateness, Closed: r.closed})
 		}

@@ -103,7 +103,7 @@ func (r *Replica) requestBodies() {
 		return
 	}
 	interval := r.context.View.GetMaxRoundTrip() + retryMargin
-	peers := r.context.AppendNearestReplicas(nil, r.context.Group, wire.Slow)
+	peers := r.context.AppendNearestReplicas(nil, r.context.Group, wire.Inactive)
 	for _, set := range r.bodies.incomplete {
 		if len(peers) == 0 || !r.mayFetchBatches(set.slot) {
 			continue

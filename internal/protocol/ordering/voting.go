@@ -145,7 +145,7 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 		if health == wire.Slow {
 			wait = view.RoundTrips[region]/2 + unsureWaitMargin
 		}
-		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline && health != wire.Silent {
+		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline && health < wire.Inactive {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 )
 
 // A copy is received into the incoming directory. Renaming that to the
@@ -37,7 +38,7 @@ func (s *Store) isIncomingComplete() bool {
 }
 
 func (s *Store) startTransfer(manifest snapshotManifest) {
-	transfer := &snapshotTransfer{manifest: manifest}
+	transfer := &snapshotTransfer{manifest: manifest, startedAt: time.Now()}
 	transfer.recordProgress(0)
 	s.transfer.Store(transfer)
 }

@@ -40,6 +40,7 @@ type SnapshotProgress struct {
 // snapshotTransfer is the receiver's state of one snapshot, kept across calls of ReceiveSnapshot.
 type snapshotTransfer struct {
 	manifest      snapshotManifest
+	startedAt     time.Time
 	receivedBytes atomic.Int64
 	copiedBytes   atomic.Int64
 	progressAt    atomic.Pointer[time.Time]
@@ -48,6 +49,25 @@ type snapshotTransfer struct {
 func (t *snapshotTransfer) recordProgress(byteCount int) {
 	t.receivedBytes.Add(int64(byteCount))
 	t.progressAt.Store(new(time.Now()))
+}
+
+// isWorthResuming reports whether the sources, which may return, have been unavailable for less
+// time than copying again would take. A link may be far slower than bytesPerSecond.
+func (t *snapshotTransfer) isWorthResuming(now time.Time, bytesPerSecond int64) bool {
+	progressAt := *t.progressAt.Load()
+	copyTime := time.Duration(float64(t.copiedBytes.Load()) / float64(bytesPerSecond) * float64(time.Second))
+	return now.Sub(progressAt) < min(max(copyTime, progressAt.Sub(t.startedAt)), leaseTimeout)
+}
+
+// getMaxStreamCount bounds the streams per source by the limit on open files.
+func getMaxStreamCount(openTableCount int) int {
+	return min(max(openTableCount/MinOpenTableCount, 1), maxStreamsPerSource)
+}
+
+// GetSnapshotFileCount returns the number of descriptors that receiving a snapshot needs. The first stream
+// of each source is not included, nor is its table: the store flushes nothing meanwhile.
+func GetSnapshotFileCount(openTableCount, sourceCount int) int {
+	return stagedFileCount + 2*sourceCount*(getMaxStreamCount(openTableCount)-1)
 }
 
 // GetSnapshotProgress returns zeros unless a snapshot is being received or awaits installation.
@@ -69,9 +89,7 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, c
 	defer s.receiveMutex.Unlock()
 	if transfer := s.transfer.Load(); transfer != nil {
 		err := s.copySnapshot(ctx, transfer, sources)
-		// The sources may return, so wait for them as long as copying again would take.
-		copyTime := time.Duration(float64(transfer.copiedBytes.Load()) / float64(s.options.SnapshotBytesPerSecond) * float64(time.Second))
-		if err == nil || ctx.Err() != nil || time.Since(*transfer.progressAt.Load()) < min(copyTime, leaseTimeout) {
+		if err == nil || ctx.Err() != nil || transfer.isWorthResuming(time.Now(), s.options.SnapshotBytesPerSecond) {
 			return transfer.manifest.AppliedSlot, err
 		}
 		s.options.Logger.Warn("no peer serves the partly copied snapshot; requesting a new one", "error", err)
@@ -171,7 +189,7 @@ func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, so
 	}
 	tasks, err := staged.listRangeTasks()
 	if err == nil {
-		streamCount := int(min(s.options.SnapshotBytesPerSecond/streamBytesPerSecond+1, maxStreamsPerSource))
+		streamCount := min(int(s.options.SnapshotBytesPerSecond/streamBytesPerSecond)+1, getMaxStreamCount(s.options.OpenTableCount))
 		err = runCopyTasks(ctx, sources, streamCount, tasks)
 	}
 	if err == nil {

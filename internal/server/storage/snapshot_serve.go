@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"golang.org/x/time/rate"
 
@@ -153,7 +154,7 @@ func (w *snapshotSender) sendRows(export *snapshotExport, keys keyRange) (err er
 		if chunk, keys.Start, err = export.view.readChunk(chunk[:0], keys, snapshotChunkBytes); err != nil {
 			return err
 		}
-		if err := w.sendChunk(chunk); err != nil {
+		if err := w.sendChunk(export, chunk); err != nil {
 			return err
 		}
 	}
@@ -174,24 +175,33 @@ func (w *snapshotSender) sendRecords(export *snapshotExport) error {
 		for _, record := range read.Records {
 			chunk = appendSlotRecord(chunk, record)
 		}
-		if err := w.sendChunk(chunk); err != nil {
+		if err := w.sendChunk(export, chunk); err != nil {
 			return err
 		}
 	}
 	return w.endChunks()
 }
 
-// sendChunk paces by the uncompressed size, which the source's CPU time and reads follow.
-func (w *snapshotSender) sendChunk(chunk []byte) error {
+// sendChunk paces by the uncompressed size, which the source's CPU time and reads follow. It writes
+// in pieces, so that the stream is not idle while a large chunk waits for a low rate.
+func (w *snapshotSender) sendChunk(export *snapshotExport, chunk []byte) error {
+	const pacedBytes = 128 << 10
 	if len(chunk) == 0 {
 		return nil
 	}
-	if err := waitForBytes(w.ctx, w.store.snapshotLimiter, len(chunk)); err != nil {
+	if _, err := w.engine.leases.useExport(w.peer, export.id); err != nil {
 		return err
 	}
 	w.frame = finishFrame(w.compressor.appendBlock(startFrame(w.frame), chunk), 0)
-	_, err := w.stream.Write(w.frame)
-	return err
+	for piece := range slices.Chunk(w.frame, max(len(w.frame)*pacedBytes/len(chunk), 1)) {
+		if err := waitForBytes(w.ctx, w.store.snapshotLimiter, len(piece)*len(chunk)/len(w.frame)); err != nil {
+			return err
+		}
+		if _, err := w.stream.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *snapshotSender) endChunks() error {

@@ -19,6 +19,10 @@ import (
 const (
 	bottomLevel      = 6
 	stagedTableBytes = 32 << 20
+	// The staged database reads each table at most once, so it keeps only one open. With its lock,
+	// manifest and directories, it needs stagedFileCount descriptors.
+	stagedOpenTableCount = 1
+	stagedFileCount      = 10
 )
 
 // stagedStore builds a store in the incoming directory. Each range is ingested in
@@ -34,7 +38,9 @@ type stagedStore struct {
 
 func (s *Store) openStagedStore(transfer *snapshotTransfer) (*stagedStore, error) {
 	staged := &stagedStore{store: s, transfer: transfer, options: newDatabaseOptions(s.disk, newMemoryBudget(MinMemoryBytes))}
-	staged.options.DisableAutomaticCompactions = true
+	staged.options.DisableAutomaticCompactions, staged.options.DisableTableStats = true, true
+	staged.options.FileCache = pebble.NewFileCache(1, stagedOpenTableCount)
+	defer staged.options.FileCache.Unref()
 	err := s.disk.RemoveAll(s.getIncomingPath(scratchDirectoryName))
 	for _, name := range []string{scratchDirectoryName, databaseDirectoryName} {
 		err = cmp.Or(err, s.disk.createDirectory(s.getIncomingPath(name)))

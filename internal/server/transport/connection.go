@@ -42,6 +42,7 @@ type connection struct {
 	redialDelay time.Duration
 	queue       []queuedFrame
 	queuedBytes int
+	takenAt     time.Duration // When the writer goroutine last took frames from queue.
 
 	lastUsedAt  time.Duration
 	packetCount int // Since the rotation last selected this connection.
@@ -87,6 +88,9 @@ func (c *connection) popFrame() frame {
 }
 
 func (c *connection) dropExpiredFrames(now time.Duration) {
+	if c.kind == kindBulk && now-c.takenAt <= maxQueueAge { // A slow link loses nothing while it makes progress.
+		return
+	}
 	for len(c.queue) > 0 && now-c.queue[0].queuedAt > maxQueueAge {
 		c.popFrame()
 		c.peer.transport.counters.droppedFrames.Add(1)
@@ -168,7 +172,9 @@ func (c *connection) takeBatch(socket *socket) (batch []frame) {
 	if c.socket != socket {
 		return nil
 	}
-	c.dropExpiredFrames(hrtimer.Now())
+	now := hrtimer.Now()
+	c.dropExpiredFrames(now)
+	c.takenAt = now
 	for initialBytes := c.queuedBytes; len(c.queue) > 0 && initialBytes-c.queuedBytes < maxBatchBytes; {
 		batch = append(batch, c.popFrame())
 	}

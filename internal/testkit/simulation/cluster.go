@@ -26,6 +26,8 @@ type cluster struct {
 	messages *messageLedger
 	recorder *recorder
 	workload *workload
+	// observeEnvelope, if set, is called for every output of a role.
+	observeEnvelope func(p *process, output *protocol.Envelope)
 
 	clientsStopped bool // No further call is sent.
 	// deletableSlot is the highest slot that a majority of every group is known to have resolved durably.
@@ -73,7 +75,7 @@ type violation string
 // newCluster starts every node as init does.
 func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 	c := &cluster{scheduler: s, options: options, profile: runProfile, layout: runProfile.Layout, counters: map[string]uint64{}}
-	c.network = &network{cluster: c}
+	c.network = &network{cluster: c, connections: map[connectionKey]*connection{}}
 	c.messages = newMessageLedger()
 	c.recorder = newRecorder(c)
 	c.workload = newWorkload(c)
@@ -128,7 +130,7 @@ func (c *cluster) startProcess(h *host, trusted bool) {
 	h.recordDurableState(h.disk)
 	h.process = &process{
 		cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, view: &protocol.View{ClockOffset: now.Wall - now.Monotonic},
-		queueBytes: settings.QueueBytes, processor: processor{attemptCost: c.profile.AttemptCost},
+		queueBytes: settings.QueueBytes, processor: processor{attemptCost: c.profile.AttemptCost, layout: c.layout, group: c.layout.GetGroup(h.id)},
 	}
 	h.process.startRoles()
 }

@@ -84,6 +84,13 @@ var disabledMechanisms = []struct {
 	{"evaluator", "TestHotAccountsKeepLatency", newEdits("execution/executor.go", "e.shareTasks()", "")},
 	{"evaluator choice", "TestHotAccountsKeepLatencyWhenEvaluatorsPause", newEdits("health/estimate.go", "m.chooseEvaluator(view)", "")},
 	{"close delay", "TestCloseDelayShortensStampsOfCentralRegion", newEdits("health/delays.go", "m.updateCloseDelay(view)", "")},
+	{"life cycle", "TestReturnOfARegionKeepsLatency", newEdits("health/life_cycle.go", "view.Stage = m.chooseStage(view)", "view.Stage = wire.Active")},
+	{"padding", "TestImmediateRestartOfARegionKeepsLatency", newEdits("health/monitor.go", "m.sendPadding(send)", "")},
+	{"joining", "TestImmediateRestartOfARegionKeepsLatency", newEdits("health/life_cycle.go", "joinRoundTripCount = 8", "joinRoundTripCount = 0")},
+	{"parallel fetches", "TestReturnOfANodeKeepsLatency", newEdits("catchup/fetcher.go", "len(fetches) < maxCount", "len(fetches) < min(maxCount, 1)")},
+	{"old slots are left to records", "TestInactiveReplicasAffectNoOtherNode", newEdits("catchup/fetcher.go", "if view.Stage == wire.Active {", "if view != nil {")},
+	{"activation on need", "TestReplicaThatItsGroupNeedsIsActiveAtOnce", newEdits("health/life_cycle.go", "isNeeded && responsiveCount", "false && isNeeded && responsiveCount")},
+	{"hold for a snapshot", "TestSlowSnapshotOfAPausedReplicaIsInstalled", newEdits("execution/delivery.go", " && !e.fetcher.IsWaitingForSnapshot()", "")},
 	{"group windows", "TestOverloadedGroupRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(&a.groups[group], true)", "_ = group")},
 	{"partition windows", "TestOverloadedPartitionRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(w, false)", "")},
 }

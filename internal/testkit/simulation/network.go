@@ -29,6 +29,7 @@ type network struct {
 	cluster     *cluster
 	frameFaults frameFaults
 	linkFaults  []*linkFault
+	connections map[connectionKey]*connection
 	// uninformedHosts get no heartbeats from any other host.
 	uninformedHosts []*host
 	// observeFrame, if set, is called for every frame that a process sends.
@@ -72,13 +73,12 @@ func (n *network) isConnected(first, second topology.NodeID) bool {
 	return forward && backward
 }
 
-func (n *network) sendFrame(from, to topology.NodeID, data []byte) {
-	c := n.cluster
+func (n *network) sendFrame(sender *process, to topology.NodeID, data []byte, isBulk bool) {
+	c, from := n.cluster, sender.id
 	if n.observeFrame != nil {
 		n.observeFrame(from, to, data)
 	}
-	open, delay := n.getLinkState(from, to)
-	if !open || c.drawBool(n.frameFaults.Loss) {
+	if open, _ := n.getLinkState(from, to); !open || c.drawBool(n.frameFaults.Loss) {
 		return
 	}
 	if slices.Contains(n.uninformedHosts, c.hosts[to]) && !slices.Contains(n.uninformedHosts, c.hosts[from]) {
@@ -86,7 +86,11 @@ func (n *network) sendFrame(from, to topology.NodeID, data []byte) {
 			return
 		}
 	}
-	delay += c.profile.Delays[c.layout.GetRegion(from)][c.layout.GetRegion(to)]
+	if c.profile.Window.MaxBytes > 0 {
+		n.sendOnConnection(sender, to, data, isBulk)
+		return
+	}
+	delay := n.getDelay(from, to)
 	n.scheduleDelivery(from, to, data, delay, n.frameFaults.LongDelay)
 	if c.drawBool(n.frameFaults.Duplicate) {
 		n.scheduleDelivery(from, to, data, delay, 0.3)
@@ -95,17 +99,31 @@ func (n *network) sendFrame(from, to topology.NodeID, data []byte) {
 
 func (n *network) scheduleDelivery(from, to topology.NodeID, data []byte, delay time.Duration, longDelayProbability float64) {
 	c := n.cluster
-	delay += c.drawExponential(time.Duration(float64(delay) * c.profile.Jitter))
-	if c.drawBool(longDelayProbability) {
+	if delay = n.addJitter(delay); c.drawBool(longDelayProbability) {
 		delay += c.drawLogUniform(10*time.Millisecond, maxFrameDelay)
 	}
 	c.scheduleEvent(delay, func() {
-		receiver := c.hosts[to]
-		// While a replaced process still runs, each frame reaches one of the two.
-		if receiver.replaced != nil && c.drawBool(receiver.replacedShare) {
-			receiver.replaced.receiveFrame(from, data)
-		} else if receiver.process != nil {
-			receiver.process.receiveFrame(from, data)
+		if receiver := c.chooseReceiver(to); receiver != nil {
+			receiver.receiveFrame(from, data)
 		}
 	})
+}
+
+// getDelay returns the one-way delay of a link, without jitter.
+func (n *network) getDelay(from, to topology.NodeID) time.Duration {
+	_, injected := n.getLinkState(from, to)
+	return injected + n.cluster.profile.Delays[n.cluster.layout.GetRegion(from)][n.cluster.layout.GetRegion(to)]
+}
+
+func (n *network) addJitter(delay time.Duration) time.Duration {
+	return delay + n.cluster.drawExponential(time.Duration(float64(delay)*n.cluster.profile.Jitter))
+}
+
+// chooseReceiver returns the process that gets a frame for id, or nil. While a replaced process
+// still runs, each frame reaches one of the two.
+func (c *cluster) chooseReceiver(id topology.NodeID) *process {
+	if h := c.hosts[id]; h.replaced != nil && c.drawBool(h.replacedShare) {
+		return h.replaced
+	}
+	return c.hosts[id].process
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -93,7 +94,7 @@ func (p *process) takeCalls() protocol.Envelope {
 func (p *process) performOutput(output *protocol.Envelope) {
 	switch body := output.Body.(type) {
 	case *protocol.Frame:
-		p.sendFrame(output.Peer, slices.Clone(body.Data))
+		p.sendFrame(output.Peer, slices.Clone(body.Data), output.Route == protocol.RouteBulk)
 	case *protocol.View:
 		p.view = body
 	case *protocol.Answers:
@@ -108,8 +109,10 @@ func (p *process) performOutput(output *protocol.Envelope) {
 		p.startLogWrite(body)
 	case *state.ReadBatch:
 		p.startRead(body)
-	case *state.RecordRead:
-		p.startRecordRead(body)
+	case *wire.RecordRequest:
+		p.serveRecords(output.Peer, body)
+	case *catchup.ReportQuery:
+		p.readReports(body)
 	case *state.WriteBatch:
 		p.startWrite(body)
 	case protocol.CutAnswer:
@@ -121,12 +124,12 @@ func (p *process) performOutput(output *protocol.Envelope) {
 	}
 }
 
-func (p *process) sendFrame(to topology.NodeID, data []byte) {
+func (p *process) sendFrame(to topology.NodeID, data []byte, isBulk bool) {
 	if to == p.id || len(data) > wire.MaxFrameBytes {
 		p.failf("node %d sends a frame of %d bytes to node %d", p.id, len(data), to)
 	}
 	p.hashFrame(data)
-	p.network.sendFrame(p.id, to, data)
+	p.network.sendFrame(p, to, data, isBulk)
 }
 
 func (p *process) getOpenCall(token any) *call {

@@ -201,6 +201,9 @@ func (p *process) observeOutput(from protocol.Role, output *protocol.Envelope) {
 	if from != protocol.RoleNetwork {
 		p.messages.checkMessage(p, output.Body)
 	}
+	if p.observeEnvelope != nil {
+		p.observeEnvelope(p, output)
+	}
 	if p.options.LogFrames {
 		switch output.Body.(type) {
 		case *protocol.Frame, *protocol.Answers, *protocol.Prefetch, *protocol.View:

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -65,13 +67,34 @@ func (p *process) startRead(batch *state.ReadBatch) {
 	})
 }
 
-func (p *process) startRecordRead(read *state.RecordRead) {
-	if read.Through > p.disk.visible.appliedSlot {
-		p.failf("node %d reads records through slot %d, above applied slot %d", p.id, read.Through, p.disk.visible.appliedSlot)
+// recordReader is the catchup.RecordReader of a process.
+type recordReader struct{ *process }
+
+func (r recordReader) GetAppliedSlot() state.Slot { return r.disk.visible.appliedSlot }
+
+func (r recordReader) ReadRecords(read *state.RecordRead) error {
+	if read.Through > r.GetAppliedSlot() {
+		r.failf("node %d reads records through slot %d, above applied slot %d", r.id, read.Through, r.GetAppliedSlot())
 	}
+	r.disk.visible.readRecords(read)
+	return nil
+}
+
+func (p *process) serveRecords(peer topology.NodeID, request *wire.RecordRequest) {
 	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
-		p.disk.visible.readRecords(read)
-		p.postInput(protocol.RoleExecution, read)
+		parts, _ := catchup.AnswerRequest(recordReader{p}, request)
+		for _, part := range parts {
+			var encoder wire.Encoder
+			encoder.Append(part)
+			p.sendFrame(peer, encoder.Finish(0), true)
+		}
+	})
+}
+
+func (p *process) readReports(query *catchup.ReportQuery) {
+	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
+		_ = query.ReadReports(recordReader{p}, p.layout, p.layout.GetGroup(p.id))
+		p.postInput(protocol.RoleExecution, query)
 	})
 }
 
@@ -126,15 +149,20 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 	index := slices.IndexFunc(sources, func(source topology.NodeID) bool {
 		return p.hosts[source].process != nil && p.network.isConnected(p.id, source)
 	})
-	if p.snapshotPending || index < 0 || p.hosts[p.id].process != p {
+	if p.snapshotPending {
+		p.failf("node %d has two outstanding snapshot requests", p.id)
+	}
+	if index < 0 || p.hosts[p.id].process != p {
+		p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
 		return
 	}
 	p.snapshotPending = true
 	snapshot := p.hosts[sources[index]].disk.visible.cloneStore()
 	p.logf("node %d copies the store of node %d at slot %d", p.id, sources[index], snapshot.appliedSlot)
-	p.scheduleDiskOperation(p.profile.SnapshotLatency, func() {
+	installSnapshot := func() {
 		p.snapshotPending = false
 		if p.hosts[p.id].process != p || p.now < p.pausedUntil {
+			p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
 			return
 		}
 		trusted := p.node.GetStatus().Trusted
@@ -146,5 +174,6 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 			p.countEvent("snapshot_installed")
 		}
 		p.startProcess(p.hosts[p.id], trusted)
-	})
+	}
+	p.scheduleEvent(p.profile.MinSnapshotLatency, func() { p.scheduleDiskOperation(p.profile.SnapshotLatency, installSnapshot) })
 }

@@ -5,7 +5,9 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // throttleQuantum is how long a throttled process runs in each period.
@@ -16,6 +18,8 @@ type processor struct {
 	// attemptCost is the time to execute one attempt, of which all other costs are
 	// fractions. Steps take no time if it is 0.
 	attemptCost time.Duration
+	layout      topology.Layout
+	group       int
 	// Until throttledUntil, the process runs for one throttleQuantum per throttlePeriod.
 	throttledUntil, throttlePeriod, throttlePhase time.Duration
 	// deliveries holds the slots that execution has received and not queued.
@@ -79,6 +83,8 @@ func (c *processor) measureInput(body any) (units int) {
 		return len(body.Data) / bytesPerUnit
 	case *wire.Dependencies:
 		return len(body.Data) / bytesPerUnit
+	case *wire.Records:
+		return effectUnits * len(catchup.DecodeRecords(body.Records, c.layout, c.group))
 	case *protocol.Delivery:
 		delivered := deliveredSlot{slot: body.Slot}
 		for _, candidate := range body.Batches {
@@ -93,9 +99,7 @@ func (c *processor) measureInput(body any) (units int) {
 // backlog is later than the one that receives it.
 func (c *processor) measureQueuedSlots(progress *protocol.Progress) (units int) {
 	for ; len(c.deliveries) > 0 && c.deliveries[0].slot <= progress.Delivered; c.deliveries = c.deliveries[1:] {
-		if queued := c.deliveries[0]; queued.slot <= progress.Recorded {
-			units += effectUnits * queued.attemptCount
-		} else {
+		if queued := c.deliveries[0]; queued.slot > progress.Recorded {
 			units += attemptUnits * queued.attemptCount
 		}
 	}

@@ -24,11 +24,15 @@ type profile struct {
 	FlushDelay time.Duration                                                   // Longest wait of a frame, call, completion or timer for a tick.
 	ClockError time.Duration                                                   // Largest initial wall clock error.
 
+	// Window, if set, makes frames travel on connections. Otherwise each has its own delay.
+	Window windowLimits
+
 	HandoverDelay time.Duration // Longest time that any role takes to wake up.
 	AttemptCost   time.Duration // CPU time to execute one attempt.
 
 	// Mean latencies of the disk.
 	FsyncLatency, ReadLatency, WriteLatency, DurabilityLag, SnapshotLatency time.Duration
+	MinSnapshotLatency                                                      time.Duration
 
 	TruncatesLog        bool
 	CachedReadRate      float64 // Share of read batches that complete at once.
@@ -155,6 +159,9 @@ func drawProfile(s *scheduler) profile {
 	p.AccountCount, p.PartitionCount = 2+s.IntN(max(5, 2*p.Layout.GroupCount)), 1+s.IntN(max(6, p.Layout.GroupCount))
 	if p.Layout.GroupCount > 1 && s.drawBool(0.15) {
 		p.OutageDuration = min(drawElement[time.Duration](s, 1, 1, 2, 5)*time.Second, 300*p.RequestInterval)
+	}
+	if s.drawBool(0.1) {
+		p.Window = windowLimits{InitialBytes: drawElement(s, 1<<10, 16<<10), MaxBytes: 1 << 20}
 	}
 	return p
 }

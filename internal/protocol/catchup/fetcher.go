@@ -1,0 +1,297 @@
+// Package catchup moves slot records between the replicas of a group. A Fetcher obtains them for
+// the execution of a replica that is behind. The queries in this package let a driver serve them
+// from its store without any role.
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// An active replica fetches records if a peer has applied fetchLag more than it has started.
+	fetchLag     = state.Slot(300 * time.Millisecond / state.SlotWidth)
+	pollInterval = 100 * time.Millisecond
+	// idleTimeout, plus two round trips, is how long a source with a request may send nothing.
+	idleTimeout = time.Second
+	// avoidanceTime is how long other sources are then preferred, since it may have a stalled disk.
+	avoidanceTime = 30 * time.Second
+	// maxFetchCount answers may be in flight or wait in memory, which covers the bandwidth-delay
+	// product. Those of one source must fit in the queue of its connection.
+	maxFetchCount       = 8
+	maxSourceFetchCount = 4
+	// initialSpan is short, so that the first requests open the connections of all peers at once.
+	initialSpan = fetchLag / 2
+	// idleSpanFactor lets a few empty answers cover the decades before a cluster's first slot.
+	idleSpanFactor = 8
+	maxSpan        = 1 << 40
+)
+
+// Position is the state of execution, on which the need for records depends.
+type Position struct {
+	wire.Progress
+	// Every attempt up to Executed is resolved or deferred.
+	Executed state.Slot
+	// Deferred is the oldest slot with a deferred attempt for which records are needed now, or 0.
+	Deferred state.Slot
+	// IsStalled is set if Executed is not expected to advance without records.
+	IsStalled bool
+	// IsReading is set while records would only discard reads that this region must answer.
+	IsReading bool
+}
+
+// Fetcher requests slot records from all peers of the group at once, or a snapshot if none has
+// them. It is a part of protocol.RoleExecution.
+type Fetcher struct {
+	context *protocol.Context
+	// fetches holds adjacent ranges of slots in order. The parts of the first move to the Buffer.
+	fetches []fetch
+	Buffer
+	// span is the number of slots that are expected to fill an answer.
+	span         state.Slot
+	avoidedUntil [topology.MaxRegionCount]time.Duration
+	// hasAnswer is set if a fetch has ended since the last Poll.
+	hasAnswer             bool
+	pollTimer, probeTimer protocol.Timer
+	probedSlot            state.Slot
+
+	snapshot snapshotState
+}
+
+// fetch is a request for the records in (start, through], of which those through after have arrived.
+type fetch struct {
+	start, after, through state.Slot
+	// isForDeferred is set if only a peer that has resolved the first slot is useful.
+	isForDeferred bool
+	parts         []*wire.Records
+	// The current answer has had receivedBytes so far, from firstSlot on.
+	receivedBytes int
+	firstSlot     state.Slot
+
+	source    topology.NodeID
+	deadline  time.Duration // 0 unless a request is outstanding.
+	sendCount int
+}
+
+func (f *fetch) isComplete() bool { return f.after >= f.through }
+
+// NewFetcher returns an idle Fetcher that shares context with execution.
+func NewFetcher(context *protocol.Context) *Fetcher {
+	return &Fetcher{context: context, span: initialSpan}
+}
+
+// getPeerSlot returns the highest slot that a peer has applied.
+func (f *Fetcher) getPeerSlot() (slot state.Slot) {
+	for i := range f.context.View.Peers {
+		slot = max(slot, f.context.View.Peers[i].Applied)
+	}
+	return slot
+}
+
+// getAnswerBytes returns the size at which an answer ends.
+func (f *Fetcher) getAnswerBytes() int {
+	return f.context.GetQueueBytes(protocol.EarlyReportShare) / (2 * maxFetchCount)
+}
+
+// MayExecute reports whether execution should queue slot from its own log. A replica that is not
+// active leaves old slots to the records: they are cheaper, and the other groups' reports are gone.
+func (f *Fetcher) MayExecute(slot state.Slot) bool {
+	view := f.context.View
+	if view.Stage == wire.Active {
+		return true
+	}
+	peerSlot := f.getPeerSlot()
+	return peerSlot != 0 && peerSlot <= slot+fetchLag+state.GetEndedSlot(view.GetMaxRoundTrip())
+}
+
+// Poll requests records if position trails the peers, or a snapshot if no peer has them.
+func (f *Fetcher) Poll(getPosition func() Position) {
+	isDue := f.pollTimer.Fire(f.context, pollInterval)
+	if f.snapshot.isCopying || !isDue && !f.hasAnswer && f.freedBytes < f.getAnswerBytes()/2 {
+		return
+	}
+	f.hasAnswer, f.freedBytes = false, 0
+	position := getPosition()
+	if !position.IsReading && !f.planDeferredFetch(position.Deferred) {
+		f.planFetches(&position, isDue)
+	}
+	for index := range f.fetches {
+		if next := f.fetches[index]; !next.isComplete() && f.context.Now >= next.deadline && !f.sendFetch(&f.fetches[index]) {
+			if f.fetches = slices.Delete(f.fetches, index, len(f.fetches)); index == 0 && f.requestSnapshot(&next, &position) {
+				return
+			}
+			break
+		}
+	}
+	if len(f.fetches) == 0 && f.getPeerSlot() != 0 {
+		f.snapshot.holdsExecution = false
+	}
+}
+
+// planDeferredFetch replaces all fetches by one from the deferred slot, and returns true, if a peer
+// has resolved it. Fetched records may be waiting for the memory that it holds.
+func (f *Fetcher) planDeferredFetch(deferred state.Slot) bool {
+	if deferred == 0 || !slices.ContainsFunc(f.context.View.Peers[:], func(peer wire.Progress) bool { return peer.Resolved >= deferred }) {
+		return false
+	}
+	if len(f.fetches) == 0 || !f.fetches[0].isForDeferred {
+		f.fetches = []fetch{{start: deferred - 1, after: deferred - 1, through: f.getPeerSlot(), isForDeferred: true}}
+	}
+	return true
+}
+
+func (f *Fetcher) planFetches(position *Position, isDue bool) {
+	after, peerSlot := max(f.fetched, position.Executed), f.getPeerSlot()
+	if len(f.fetches) > 0 {
+		after = f.fetches[len(f.fetches)-1].through
+	}
+	// A replica that is not active pulls no report, so only records supply those that it has missed.
+	needsEverySlot := isDue && f.context.View.Stage != wire.Active || position.IsStalled && len(f.fetches) == 0
+	if !needsEverySlot && peerSlot <= max(after, position.Awaited)+fetchLag {
+		return
+	}
+	f.fetches = f.appendFetches(f.fetches, after, peerSlot, maxFetchCount-f.size/(f.getAnswerBytes()+1))
+}
+
+// appendFetches divides the first slots of (after, through] into spans, until there are maxCount fetches.
+func (f *Fetcher) appendFetches(fetches []fetch, after, through state.Slot, maxCount int) []fetch {
+	for ; after < through && len(fetches) < maxCount; after += f.span {
+		fetches = append(fetches, fetch{start: after, after: after, through: min(through, after+f.span)})
+	}
+	return fetches
+}
+
+// isUseful reports whether a peer with progress has applied the first slot of next as far as needed.
+func (f *fetch) isUseful(progress *wire.Progress) bool {
+	return progress.Applied > f.after && (!f.isForDeferred || progress.Resolved > f.start)
+}
+
+// sendFetch asks the peer that should answer first, and reports whether any may have the records.
+func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
+	c := f.context
+	var best topology.NodeID
+	bestDelay := protocol.Never
+	if next.deadline != 0 {
+		f.avoidedUntil[c.Layout.GetRegion(next.source)], next.deadline = c.Now+avoidanceTime, 0
+	}
+	for _, peer := range c.AppendNearestReplicas(nil, c.Group, wire.Inactive) {
+		region := c.Layout.GetRegion(peer)
+		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
+			continue
+		}
+		hasSource = true
+		fetchCount := f.countFetches(peer)
+		delay := time.Duration(fetchCount)*c.View.GetMaxRoundTrip() + c.View.RoundTrips[region] + time.Duration(c.View.Health[peer])*idleTimeout
+		if c.Now < f.avoidedUntil[region] { // Among those, the one that timed out longest ago is first.
+			delay += f.avoidedUntil[region] - c.Now
+		}
+		if delay < bestDelay && fetchCount < maxSourceFetchCount {
+			best, bestDelay = peer, delay
+		}
+	}
+	if bestDelay != protocol.Never {
+		c.Counters[protocol.RecordFetches]++
+		c.Send(best, protocol.RoutePaced, &wire.RecordRequest{After: next.after, Through: next.through, MaxBytes: f.getAnswerBytes()})
+		next.source = best
+		next.sendCount++
+		f.renewDeadline(next)
+	}
+	return hasSource
+}
+
+func (f *Fetcher) countFetches(source topology.NodeID) (count int) {
+	for i := range f.fetches {
+		if f.fetches[i].deadline != 0 && f.fetches[i].source == source {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *Fetcher) renewDeadline(sent *fetch) {
+	sent.deadline = f.context.Now + (idleTimeout+2*f.context.View.GetMaxRoundTrip())<<min(sent.sendCount-1, 2)
+}
+
+// HandleRecords accepts a part of the answer of a peer of the group.
+func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
+	for i := range f.fetches { // The answers of a source share one connection. That to a probe proves nothing.
+		if sent := &f.fetches[i]; sent.deadline != 0 && sent.source == from && (part.More || part.After+1 < part.Through) {
+			f.renewDeadline(sent)
+		}
+	}
+	index := slices.IndexFunc(f.fetches, func(sent fetch) bool { return sent.after == part.After && !sent.isComplete() })
+	if index < 0 || part.Through > f.fetches[index].through {
+		return
+	}
+	answered := &f.fetches[index]
+	if part.Compacted {
+		f.markCompacted(f.context.Layout.GetRegion(from), part.After)
+		f.hasAnswer, answered.deadline, answered.sendCount = true, 0, 0
+		return
+	}
+	answered.parts, answered.after = append(answered.parts, part), part.Through
+	if answered.receivedBytes == 0 && len(part.Records) > 0 {
+		answered.firstSlot = part.Records[0].Slot
+	}
+	if answered.receivedBytes += getRecordsSize(part.Records); !part.More || answered.isComplete() {
+		f.finishAnswer(index)
+	}
+	for len(f.fetches) > 0 {
+		first := &f.fetches[0]
+		for _, part := range first.parts {
+			if f.snapshot.holdsExecution = false; first.isForDeferred && part.After == first.start { // It must not wait.
+				f.discardParts()
+			}
+			f.addPart(part)
+		}
+		if first.parts = nil; !first.isComplete() {
+			break
+		}
+		f.fetches = slices.Delete(f.fetches, 0, 1)
+	}
+}
+
+// finishAnswer follows the last part of an answer, which may have ended at its size limit.
+func (f *Fetcher) finishAnswer(index int) {
+	answered := &f.fetches[index]
+	// An idle period says nothing about the slots after it, and a short one little.
+	span := 2 * float64(max(answered.after-answered.start, f.span/2))
+	if answered.receivedBytes > 0 {
+		bytesPerSlot := float64(answered.receivedBytes) / float64(1+answered.after-answered.firstSlot)
+		span = min(span, 0.75*float64(f.getAnswerBytes())/bytesPerSlot)
+	} else {
+		span *= idleSpanFactor
+	}
+	f.span, f.hasAnswer = 1+state.Slot(min(span, maxSpan)), true
+	if answered.deadline = 0; answered.isComplete() {
+		return
+	}
+	// The remainder displaces the last fetches, whose answers would only wait for it.
+	var rest []fetch
+	if !answered.isForDeferred {
+		rest = f.appendFetches(nil, answered.after, answered.through, maxFetchCount)
+	}
+	if len(rest) > 0 && rest[len(rest)-1].through == answered.through {
+		rest = append(rest, f.fetches[index+1:]...)
+	}
+	answered.through = answered.after
+	f.fetches = slices.Concat(f.fetches[:index+1], rest[:min(len(rest), max(maxFetchCount-index, 0))])
+}
+
+// ProbeDeferredSlots asks the peers, in rotation, for the record of one of the slots that findSlot
+// returns from (after, through]. They may have received a report just before its group went down.
+// They then keep using the attempt's partitions, which fills this replica's backlog, and their
+// Resolved does not show it while another attempt is deferred there.
+func (f *Fetcher) ProbeDeferredSlots(findSlot func(after, through state.Slot) state.Slot) {
+	if f.snapshot.isCopying || len(f.fetches) > 0 && f.fetches[0].isForDeferred || !f.probeTimer.Fire(f.context, pollInterval) {
+		return
+	}
+	if f.probedSlot = findSlot(f.probedSlot, f.getPeerSlot()); f.probedSlot != 0 {
+		f.context.SendToGroupPeers(protocol.RoutePaced, &wire.RecordRequest{After: f.probedSlot - 1, Through: f.probedSlot, MaxBytes: 1})
+	}
+}

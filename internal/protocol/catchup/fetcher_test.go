@@ -1,0 +1,204 @@
+package catchup_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	tick      = 5 * time.Millisecond
+	roundTrip = 190 * time.Millisecond
+	// queueBytes follows from the default memory budget, and slotBytes from 15,000 trades per second.
+	queueBytes = 288 << 20
+	slotBytes  = 13_500
+)
+
+var recordData = make([]byte, slotBytes)
+
+// source is a peer whose slots in (first, applied] all have a record.
+type source struct {
+	first, applied, compacted state.Slot
+	bytesPerSecond            int
+	isPaused                  bool
+	busyUntil                 time.Duration
+}
+
+func (s *source) GetAppliedSlot() state.Slot { return s.applied }
+
+func (s *source) ReadRecords(read *state.RecordRead) error {
+	read.Compacted = read.After < s.compacted
+	for slot := max(read.After, s.first) + 1; slot <= read.Through && !read.Compacted; slot++ {
+		if read.Records = append(read.Records, state.SlotRecord{Slot: slot, Data: recordData}); len(read.Records)*slotBytes >= read.MaxBytes {
+			read.Through = slot
+		}
+	}
+	return nil
+}
+
+type arrival struct {
+	time time.Duration
+	from topology.NodeID
+	part *wire.Records
+}
+
+// group holds the Fetcher of region 0, and an execution that takes every record at once.
+type group struct {
+	*catchup.Fetcher
+	t        *testing.T
+	context  *protocol.Context
+	sources  [topology.MaxRegionCount]source
+	arrivals []arrival
+
+	executed                                    state.Slot
+	isFull                                      bool
+	recordCount, sentRecordCount, snapshotCount int
+}
+
+// newGroup returns a group whose peers have the records of the last backlog, and the replica nothing.
+func newGroup(t *testing.T, backlog time.Duration) *group {
+	g := &group{t: t, context: protocoltest.NewContext(protocoltest.NewLayout(topology.MaxRegionCount, 1), 0)}
+	g.context.QueueBytes, g.context.View.Stage, g.Fetcher = queueBytes, wire.CatchingUp, catchup.NewFetcher(g.context)
+	applied := g.context.GetEndedSlot()
+	g.executed = applied - state.GetEndedSlot(backlog)
+	for region := 1; region < len(g.sources); region++ {
+		g.sources[region] = source{first: g.executed, applied: applied, bytesPerSecond: 30 << 20}
+		g.context.View.RoundTrips[region], g.context.View.Peers[region] = roundTrip, wire.Progress{Applied: applied, Resolved: applied}
+	}
+	return g
+}
+
+func (g *group) runFor(duration time.Duration) {
+	for c, end := g.context, g.context.Now+duration; c.Now < end; protocoltest.AdvanceTime(c, tick) {
+		g.arrivals = slices.DeleteFunc(g.arrivals, func(a arrival) bool {
+			if a.time <= c.Now {
+				g.HandleRecords(a.from, a.part)
+			}
+			return a.time <= c.Now
+		})
+		for g.HasRecords() && !g.isFull {
+			after, through, records := g.TakeRecords(math.MaxUint64)
+			require.Equal(g.t, g.executed, after)
+			g.executed, g.recordCount = through, g.recordCount+len(records)
+		}
+		g.Poll(func() catchup.Position {
+			return catchup.Position{Progress: wire.Progress{Awaited: g.executed + 1, Delivered: g.executed, Resolved: g.executed}, Executed: g.executed}
+		})
+		output, _ := c.TakeOutput()
+		g.snapshotCount += len(protocoltest.ListBodies[protocol.SnapshotRequest](output))
+		for _, envelope := range output {
+			if request, ok := envelope.Body.(*wire.RecordRequest); ok && !g.sources[envelope.Peer].isPaused {
+				g.answerRequest(envelope.Peer, request)
+			}
+		}
+	}
+}
+
+func (g *group) answerRequest(from topology.NodeID, request *wire.RecordRequest) {
+	s := &g.sources[from]
+	parts, err := catchup.AnswerRequest(s, request)
+	require.NoError(g.t, err)
+	for _, part := range parts {
+		s.busyUntil = max(s.busyUntil, g.context.Now) + time.Duration(len(part.Records)*slotBytes)*time.Second/time.Duration(s.bytesPerSecond)
+		g.arrivals, g.sentRecordCount = append(g.arrivals, arrival{s.busyUntil + roundTrip, from, part}), g.sentRecordCount+len(part.Records)
+	}
+}
+
+// requireCatchUp requires every record exactly once, within timeout.
+func (g *group) requireCatchUp(timeout time.Duration) {
+	g.t.Helper()
+	g.runFor(timeout)
+	require.Equal(g.t, int(g.sources[1].applied-g.sources[1].first), g.recordCount)
+}
+
+func TestWindowCoversEightTimesTheWriteRateOnTheLongestLinks(t *testing.T) {
+	const backlog = 2 * time.Minute
+	g := newGroup(t, backlog)
+	g.requireCatchUp(backlog / 8)
+	require.Equal(t, g.recordCount, g.sentRecordCount)
+}
+
+func TestEmptyDiskCrossesTheSlotsBeforeTheFirstRecord(t *testing.T) {
+	const backlog = 2 * time.Minute
+	g := newGroup(t, backlog)
+	g.executed = 0
+	g.requireCatchUp(backlog/8 + 5*roundTrip)
+}
+
+func TestNoRequestIsRepeatedWhileASlowLinkMakesProgress(t *testing.T) {
+	g := newGroup(t, 10*time.Second)
+	for region := range g.sources {
+		g.sources[region].bytesPerSecond = 300 << 10
+	}
+	g.requireCatchUp(2 * time.Minute)
+	require.Equal(t, g.recordCount, g.sentRecordCount)
+}
+
+func TestSourceThatDoesNotAnswerCostsOneTimeout(t *testing.T) {
+	const backlog = time.Minute
+	g := newGroup(t, backlog)
+	g.sources[1].isPaused = true
+	g.requireCatchUp(backlog/8 + 2*time.Second)
+}
+
+func TestFetchingStopsWhileExecutionTakesNothing(t *testing.T) {
+	g := newGroup(t, time.Minute)
+	g.isFull = true
+	g.runFor(10 * time.Second)
+	require.LessOrEqual(t, g.sentRecordCount*slotBytes, g.context.GetQueueBytes(protocol.EarlyReportShare)*5/8)
+	g.isFull = false
+	g.requireCatchUp(10 * time.Second)
+}
+
+func TestExecutionIsHeldUntilRecordsMakeTheSnapshotUnnecessary(t *testing.T) {
+	g := newGroup(t, time.Second)
+	for region := range g.sources {
+		g.sources[region].compacted = g.executed + 1
+	}
+	requireHold := func(duration time.Duration) {
+		for range duration / tick {
+			g.runFor(tick)
+			require.True(t, g.IsWaitingForSnapshot())
+		}
+	}
+	g.runFor(2 * time.Second)
+	requireHold(time.Minute)
+	require.Equal(t, 1, g.snapshotCount)
+
+	peers := g.context.View.Peers
+	clear(g.context.View.Peers[:])
+	g.HandleInterruption()
+	requireHold(time.Minute)
+	g.context.View.Peers = peers
+	requireHold(5 * time.Second)
+	require.Equal(t, 2, g.snapshotCount)
+
+	g.sources[3].compacted = 0
+	g.HandleInterruption()
+	g.runFor(time.Minute) // Its last answer is still believed, so the copy resumes first.
+	g.HandleInterruption()
+	g.requireCatchUp(5 * time.Second)
+	require.False(t, g.IsWaitingForSnapshot())
+}
+
+func TestSnapshotNeverComesFromAPeerThatHasResolvedLess(t *testing.T) {
+	g := newGroup(t, time.Second)
+	for region := range g.sources {
+		g.sources[region].compacted, g.context.View.Peers[region].Resolved = g.executed+1, g.executed-1
+	}
+	g.runFor(5 * time.Second)
+	require.Zero(t, g.snapshotCount)
+	g.context.View.Peers[2].Resolved = g.executed
+	g.runFor(time.Second)
+	require.Equal(t, 1, g.snapshotCount)
+}

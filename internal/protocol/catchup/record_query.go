@@ -1,0 +1,89 @@
+package catchup
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// maxAnswerBytes bounds wire.RecordRequest.MaxBytes.
+	maxAnswerBytes = 16 << 20
+	// partBytes is the size at which a part of an answer accepts no further slot. The receiver
+	// applies each part as it arrives, and takes it as a sign of progress.
+	partBytes = 256 << 10
+	// maxPartBytes is the size of the records that fit in a frame.
+	maxPartBytes = wire.MaxFrameBytes - 1<<20
+)
+
+// RecordReader is the part of a store from which peers are served.
+type RecordReader interface {
+	GetAppliedSlot() state.Slot
+	ReadRecords(read *state.RecordRead) error
+}
+
+// AnswerRequest returns the parts of the answer to a peer's request, in order. The driver sends
+// each in a frame of its own, as protocol.RouteBulk.
+func AnswerRequest(store RecordReader, request *wire.RecordRequest) (parts []*wire.Records, _ error) {
+	read := state.RecordRead{
+		After: request.After, Through: min(request.Through, store.GetAppliedSlot()),
+		MaxBytes: min(max(request.MaxBytes, 1), maxAnswerBytes), MaxDeferredBytes: 2 * maxAnswerBytes,
+	}
+	if read.After >= read.Through {
+		return nil, nil
+	}
+	if err := store.ReadRecords(&read); err != nil {
+		return nil, err
+	}
+	for records, after := listRecords(&read), read.After; ; after = parts[len(parts)-1].Through {
+		count, size := 0, 0
+		for ; count < len(records) && (size < partBytes || records[count].Slot == records[count-1].Slot); count++ {
+			size += getRecordsSize(records[count : count+1])
+		}
+		switch {
+		case read.Compacted || read.IsTruncated || size > maxPartBytes: // Only a snapshot can carry such a slot.
+			return append(parts, &wire.Records{After: after, Compacted: true}), nil
+		case count == len(records):
+			return append(parts, &wire.Records{After: after, Through: read.Through, Records: records}), nil
+		}
+		parts, records = append(parts, &wire.Records{After: after, Through: records[count-1].Slot, Records: records[:count], More: true}), records[count:]
+	}
+}
+
+// listRecords returns the records and the deferred attempts of a completed read, by slot.
+func listRecords(read *state.RecordRead) []state.SlotRecord {
+	records := append(read.Records, wire.ListDeferredRecords(read.Deferred)...)
+	slices.SortStableFunc(records, func(a, b state.SlotRecord) int { return cmp.Compare(a.Slot, b.Slot) })
+	return records
+}
+
+// Entries holds the entries of the records of one slot, by ascending ID.
+type Entries []wire.RecordEntry
+
+// DecodeRecords parses the records of one slot of group. Checksums protect records on disk and in
+// transit, so only a defect can make one malformed.
+func DecodeRecords(records []state.SlotRecord, layout topology.Layout, group int) (entries Entries) {
+	for _, record := range records {
+		var err error
+		if entries, err = wire.DecodeRecord(entries, record.Data, layout, group); err != nil {
+			panic(fmt.Sprintf("record of slot %d is malformed: %v", record.Slot, err))
+		}
+	}
+	if len(records) > 1 {
+		slices.SortFunc(entries, func(a, b wire.RecordEntry) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	return entries
+}
+
+// FindEntry returns the entry of an attempt, or nil.
+func (e Entries) FindEntry(id wire.AttemptID) *wire.RecordEntry {
+	index, found := slices.BinarySearchFunc(e, id, func(entry wire.RecordEntry, id wire.AttemptID) int { return cmp.Compare(entry.ID, id) })
+	if !found {
+		return nil
+	}
+	return &e[index]
+}

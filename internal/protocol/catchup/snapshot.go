@@ -1,0 +1,70 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// compactedLifetime is how long after a "compacted" answer that peer is asked again. It may
+	// have returned with an older disk.
+	compactedLifetime = 10 * time.Second
+	// snapshotInterval is the least time between the starts of two transfers.
+	snapshotInterval = 3 * time.Second
+)
+
+// snapshotState tracks the need for a snapshot. No timeout ends a transfer or the hold on
+// execution, because a copy can take hours.
+type snapshotState struct {
+	// A peer has deleted the records above compactedAfter, as believed until compactedUntil.
+	compactedAfter [topology.MaxRegionCount]state.Slot
+	compactedUntil [topology.MaxRegionCount]time.Duration
+
+	// isCopying is set from a protocol.SnapshotRequest until its protocol.SnapshotInterruption.
+	isCopying bool
+	// holdsExecution outlasts an interruption, until the peers show that no snapshot is needed.
+	holdsExecution bool
+	timer          protocol.Timer
+}
+
+// IsWaitingForSnapshot reports whether execution must queue no slot. It would otherwise overtake
+// the copy, by deferring the attempts that it cannot resolve, and make it useless.
+func (f *Fetcher) IsWaitingForSnapshot() bool { return f.snapshot.holdsExecution }
+
+// HandleInterruption accepts a protocol.SnapshotInterruption.
+func (f *Fetcher) HandleInterruption() { f.snapshot.isCopying, f.snapshot.holdsExecution = false, true }
+
+func (f *Fetcher) markCompacted(region int, after state.Slot) {
+	f.snapshot.compactedAfter[region], f.snapshot.compactedUntil[region] = after, f.context.Now+compactedLifetime
+}
+
+func (f *Fetcher) isCompacted(region int, after state.Slot) bool {
+	return f.context.Now < f.snapshot.compactedUntil[region] && after <= f.snapshot.compactedAfter[region]
+}
+
+// requestSnapshot follows a fetch that no peer can serve, and reports whether a snapshot is needed.
+func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded bool) {
+	c, s := f.context, &f.snapshot
+	var sources []topology.NodeID
+	for _, peer := range c.AppendNearestReplicas(nil, c.Group, wire.Inactive) {
+		switch progress := &c.View.Peers[c.Layout.GetRegion(peer)]; {
+		case !failed.isUseful(progress):
+		// A copy that is not ahead would only restart this replica, or turn effects that it has
+		// reported as durable back into deferred attempts.
+		case progress.Applied > position.Delivered && progress.Resolved >= position.Resolved:
+			sources, isNeeded = append(sources, peer), true
+		case failed.isForDeferred:
+			isNeeded = true
+		}
+	}
+	if s.holdsExecution = s.holdsExecution || isNeeded; len(sources) > 0 && s.timer.Fire(c, snapshotInterval) {
+		s.isCopying = true
+		c.Counters[protocol.SnapshotRequests]++
+		c.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: sources})
+	}
+	return isNeeded
+}

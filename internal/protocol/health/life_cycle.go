@@ -1,0 +1,118 @@
+package health
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// A majority serves well without the other replicas, so their return has no reason to cost anything.
+// A replica therefore announces its wire.Stage, and its neighbors take it for wire.Inactive until that
+// is wire.Active. No safety decision reads the stage.
+
+const (
+	// joinRoundTripCount covers the slow start of a connection, from 10 packets to 2,560.
+	joinRoundTripCount = 8
+	// maxLiveLag is how far a replica that executes live slots may trail its peers.
+	maxLiveLag = 100 * time.Millisecond
+)
+
+var zeros [64 << 10]byte
+
+type lifeCycle struct {
+	// joinStartedAt is when the node last lacked a majority of the regions, or cluster time.
+	joinStartedAt time.Duration
+	// receivedBytes counts the frames from active neighbors that sendPadding has not matched.
+	receivedBytes int
+}
+
+// isActive reports whether peer is heard and has announced wire.Active.
+func (m *Monitor) isActive(peer *neighbor) bool {
+	return m.isHeard(peer) && peer.heartbeat.Stage == wire.Active
+}
+
+// isBehind is the one definition of a replica that is behind: the slot that it awaits trails the one
+// that a peer has delivered by so much that requests for it would be refused.
+func (m *Monitor) isBehind(peerDelivered state.Slot) bool {
+	return peerDelivered.GetEndTime()-m.progress.Awaited.GetEndTime() > m.context.View.GetBlockedLag()
+}
+
+// GetCatchUpLag returns how far this replica trails the foremost of its group, or 0 unless it is behind.
+func (m *Monitor) GetCatchUpLag() time.Duration {
+	if frontier := m.context.View.Groups[m.context.Group].Frontier; m.isBehind(frontier) {
+		return (frontier - m.progress.Awaited).GetEndTime()
+	}
+	return 0
+}
+
+// hasCaughtUp reports whether this replica executes the same slots as a peer. It may lack reports for
+// those, and then resolves them from records, a round trip later.
+func (m *Monitor) hasCaughtUp(peer *wire.Progress) bool {
+	return peer.Delivered.GetEndTime()-m.progress.Awaited.GetEndTime() <= maxLiveLag &&
+		peer.Resolved.GetEndTime()-m.progress.Resolved.GetEndTime() <= maxLiveLag+m.context.View.GetMaxRoundTrip()
+}
+
+func (m *Monitor) updateStage(view *protocol.View) {
+	if !view.Connected || !view.Synchronized {
+		m.lifeCycle.joinStartedAt = m.context.Now
+	}
+	previous := view.Stage
+	if view.Stage = m.chooseStage(view); previous == wire.Active && view.Stage != wire.Active {
+		m.context.Counters[protocol.Deactivations]++
+	}
+}
+
+// chooseStage keeps a replica from being active only while a majority of its group is active, and
+// ahead of it, or may yet be heard. No overload can thus deactivate more than a minority.
+func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
+	majority, responsiveCount, aheadCount, isNeeded := len(m.column)/2+1, 1, 0, true
+	for region := range m.column {
+		peer := &m.column[region]
+		if !m.isResponsive(peer) {
+			continue
+		}
+		if responsiveCount++; !m.isActive(peer) {
+			continue
+		}
+		isNeeded = isNeeded && peer.heartbeat.NeedsReceiver
+		if progress := &peer.heartbeat.Progress; m.isBehind(progress.Delivered) || view.Stage != wire.Active && !m.hasCaughtUp(progress) {
+			aheadCount++
+		}
+	}
+	switch {
+	case aheadCount < majority && (view.Stage == wire.Active || isNeeded && responsiveCount >= majority):
+		return wire.Active
+	case m.context.Now-m.lifeCycle.joinStartedAt < idleInterval+joinRoundTripCount*view.GetMaxRoundTrip():
+		return wire.Joining
+	case aheadCount >= majority:
+		return wire.CatchingUp
+	}
+	return wire.Active
+}
+
+// isPeerNeeded reports whether the group lacks an active majority without its replica in region.
+func (m *Monitor) isPeerNeeded(region int) bool {
+	activeCount := 1
+	for other := range m.column {
+		if peer := &m.column[other]; other != region && m.isActive(peer) && m.isResponsive(peer) {
+			activeCount++
+		}
+	}
+	return activeCount <= len(m.column)/2
+}
+
+// sendPadding makes a node that is not active send to other regions about as much as it will when it
+// is. Its first votes and batches would otherwise wait for the slow start of those connections.
+func (m *Monitor) sendPadding(send SendFunc) {
+	c, byteCount := m.context, min(m.lifeCycle.receivedBytes/len(m.column), len(zeros))
+	if m.lifeCycle.receivedBytes = 0; c.View.Stage == wire.Active || byteCount == 0 {
+		return
+	}
+	for region := range m.column {
+		if m.isResponsive(&m.column[region]) {
+			send(c.GetGroupPeer(region), protocol.RoutePaced, &wire.Padding{Data: zeros[:byteCount]})
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package health_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// startWithout returns a settled Grid of 5 regions and 2 groups, and one node that starts only then.
+func startWithout(t *testing.T, region, group int, downRegions ...int) (*protocoltest.Grid, *protocoltest.GridNode) {
+	g := protocoltest.NewGrid(t, protocoltest.NewLayout(5, 2))
+	starting := g.GetNode(region, group)
+	for _, region := range append(downRegions, region) {
+		g.GetNode(region, group).IsPaused = true
+	}
+	g.BlockLinks(func(_, to topology.NodeID) bool { return g.Nodes[to].IsPaused })
+	g.RunFor(4 * time.Second)
+	starting.IsPaused, starting.View.Stage = false, wire.Joining
+	return g, starting
+}
+
+func TestReplicaIsInactiveUntilItsLinksAreWarmAndItExecutesLiveSlots(t *testing.T) {
+	g, starting := startWithout(t, 1, 1)
+	g.RunFor(800 * time.Millisecond)
+	require.Equal(t, wire.Joining, starting.View.Stage)
+
+	starting.ExecutionLag = 500 * time.Millisecond
+	requireOpinions(t, g, 2*time.Second, opinions{starting.Self: wire.Inactive})
+	require.Equal(t, wire.CatchingUp, starting.View.Stage)
+
+	// It has queued the live slots, but not resolved those before them.
+	for _, n := range g.Nodes {
+		n.Progress.Resolved = n.Progress.Delivered
+	}
+	g.RunFor(clusterTime)
+	starting.ExecutionLag = 0
+	requireOpinions(t, g, time.Second, opinions{starting.Self: wire.Inactive})
+
+	starting.Progress.Resolved = starting.Progress.Delivered
+	g.RunFor(clusterTime)
+	requireOpinions(t, g, time.Second, opinions{})
+}
+
+func TestReplicaIsActiveAtOnceOnlyIfItsGroupLacksAMajority(t *testing.T) {
+	for expected, downRegions := range map[wire.Stage][]int{wire.Joining: {4}, wire.Active: {3, 4}} {
+		g, starting := startWithout(t, 1, 1, downRegions...)
+		starting.ExecutionLag = time.Minute
+		g.RunFor(400 * time.Millisecond)
+		require.Equal(t, expected, starting.View.Stage)
+	}
+}
+
+func TestAtMostAMinorityIsDeactivated(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 1)
+	for behindCount, expected := range []wire.Stage{wire.CatchingUp, wire.CatchingUp, wire.Active} {
+		g.Nodes[behindCount].ExecutionLag = 5 * time.Second
+		g.RunFor(clusterTime)
+		for range 100 {
+			g.RunFor(10 * time.Millisecond)
+			for _, n := range g.Nodes[:behindCount+1] {
+				require.Equal(t, expected, n.View.Stage)
+			}
+		}
+	}
+}
+
+// Its frames wait as they do during a dial and slow start, and its execution reports a backlog.
+func TestInactiveReplicaChangesNoViewButItsHealth(t *testing.T) {
+	for group := range 2 {
+		g, starting := startWithout(t, 4, group)
+		var before []*protocol.View
+		for _, n := range g.Nodes {
+			before = append(before, n.View)
+		}
+		starting.ExecutionLag = time.Minute
+		g.GetDelay = func(from, to topology.NodeID) time.Duration {
+			if from == starting.Self && g.Layout.GetRegion(to) != starting.Region {
+				return g.GetBaseDelay(from, to) + 500*time.Millisecond
+			}
+			return g.GetBaseDelay(from, to)
+		}
+		for range 100 {
+			starting.HandleInput(protocol.Envelope{Body: &protocol.Congestion{Partitions: []wire.PartitionDelay{{Delay: time.Second}}}})
+			g.RunFor(50 * time.Millisecond)
+			for _, n := range g.Nodes {
+				if view, expected := n.View, before[n.Self]; n != starting {
+					const tolerance = float64(2 * time.Millisecond)
+					require.InDelta(t, expected.ClockOffset, view.ClockOffset, tolerance)
+					require.InDelta(t, expected.Headroom, view.Headroom, tolerance)
+					require.InDelta(t, expected.Groups[group].Lag, view.Groups[group].Lag, tolerance)
+					require.InDeltaSlice(t, expected.RoundTrips[:], view.RoundTrips[:], tolerance)
+					require.Equal(t, expected.CloseDelay, view.CloseDelay)
+					require.Equal(t, expected.EvaluatorGroup, view.EvaluatorGroup)
+					require.Nil(t, view.Congestion[group])
+				}
+			}
+		}
+		require.Equal(t, wire.Inactive, g.Nodes[0].View.Health[starting.Self])
+	}
+}
