@@ -119,6 +119,8 @@ func (r *replica) scheduleTick(start time.Duration) {
 	isBusy, next := p.isBusy.Load(), start+loadWindow
 	if isBusy {
 		next = start + tickInterval
+	} else if r.runners[protocol.RoleNetwork].mailbox.isUrgent() { // It was requested during this tick.
+		next = start
 	}
 	for _, runner := range r.runners {
 		switch wakeAt := time.Duration(runner.wakeAt.Load()); {

@@ -137,8 +137,7 @@ func (r *replica) dispatchOutputs(runner *roleRunner, outputs []protocol.Envelop
 		case protocol.RoleDriver:
 			r.startUrgentWork(output)
 		case protocol.RoleNetwork:
-			_, isProgress := output.Body.(*protocol.Progress)
-			needsNetwork = needsNetwork || output.Route != protocol.RouteLazy && !isProgress
+			needsNetwork = needsNetwork || output.Route != protocol.RouteLazy
 		}
 	}
 	for _, receiver := range r.runners {
@@ -146,6 +145,9 @@ func (r *replica) dispatchOutputs(runner *roleRunner, outputs []protocol.Envelop
 			continue
 		}
 		switch isNewlyUrgent := r.pushEnvelopes(receiver, outputs); {
+		case receiver.role == protocol.RoleNetwork && runner.role >= protocol.RoleExecution:
+			// A tick waits for the network role, so a goroutine that may be preempted for its long steps never runs it.
+			r.pacer.requestTick(r.server.clock.GetMonotonic())
 		case receiver.role == protocol.RoleNetwork:
 			if needsNetwork || !r.pacer.isBusy.Load() {
 				r.runNetwork()
