@@ -116,6 +116,7 @@ type Delivery struct {
 	Next         state.Slot
 	FastPath     bool
 	SyncDuration time.Duration // Of the latest log write.
+	PostedAt     time.Duration // Monotonic.
 }
 
 // Candidate is a batch that is in its slot or, if Undecided, may be. A Decision then
@@ -157,6 +158,8 @@ type SendBacklog int
 // Progress goes from RoleExecution to RoleNetwork and RoleOrdering.
 type Progress struct {
 	wire.Progress
+	// AwaitedSince is the Delivery.PostedAt of the awaited slot, or 0 if ordering has not delivered it.
+	AwaitedSince time.Duration
 	// Recorded is the highest slot that came from a peer's records, with all below it.
 	Recorded state.Slot
 	// Synced is the latest DurableSlot.

@@ -73,8 +73,8 @@ type GroupStatus struct {
 	Frontier        state.Slot // The highest Progress.Delivered of any replica.
 	// LowSpaceSlot is the last Frontier at which a majority of the replicas was low on disk space.
 	LowSpaceSlot state.Slot
-	// Lag is the median Heartbeat.Lag of the replicas, or 0 if it is unknown.
-	Lag time.Duration
+	// Lag and QueueDelay are the medians of the replicas' heartbeats, or 0 if they are unknown.
+	Lag, QueueDelay time.Duration
 }
 
 func (s *GroupStatus) code(c *coder) {
@@ -82,6 +82,7 @@ func (s *GroupStatus) code(c *coder) {
 	c.codeSlot(&s.Frontier)
 	c.codeSlot(&s.LowSpaceSlot)
 	codec.Varint(&c.Coder, &s.Lag)
+	codec.Varint(&c.Coder, &s.QueueDelay)
 }
 
 // EvaluatorChoice names a region's evaluator. Its nodes adopt the highest choice.
@@ -91,8 +92,9 @@ type EvaluatorChoice struct{ Epoch, Group int }
 type Heartbeat struct {
 	Clock    ClockSample
 	Progress Progress
-	// Lag is how long ago Progress.Awaited would have been decided without faults.
-	Lag time.Duration
+	// Lag is how long ago Progress.Awaited would have been decided without faults. QueueDelay
+	// is how long ago ordering delivered it, and so excludes every delay of the decision.
+	Lag, QueueDelay time.Duration
 	// ConfirmedTime is as in protocol.View. It is sent only within the group.
 	ConfirmedTime time.Duration
 	// Interval is the longest time until the next heartbeat.
@@ -129,7 +131,7 @@ func (m *Heartbeat) code(c *coder) {
 	codec.Bool(&c.Coder, &m.HearsReceiver)
 	codec.Bool(&c.Coder, &m.HasDelay)
 	codec.Bool(&c.Coder, &m.IsLowOnSpace)
-	for _, duration := range [...]*time.Duration{&m.Lag, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay, &m.ConfirmedTime} {
+	for _, duration := range [...]*time.Duration{&m.Lag, &m.QueueDelay, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay, &m.ConfirmedTime} {
 		codec.Varint(&c.Coder, duration)
 	}
 	for i := range m.RoundTrips {

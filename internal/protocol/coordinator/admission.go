@@ -7,7 +7,6 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -20,8 +19,9 @@ const (
 	minPartitionWindow = 4
 	// congestionHold is how long a resource counts as congested after its last excess delay.
 	congestionHold = 300 * time.Millisecond
-	// maxStallDelay is the lag that is excused while a group delivers no slot, and for congestionHold after.
-	maxStallDelay = 500 * time.Millisecond
+	// maxDecisionLag is how late a group may decide, for lack of a fast quorum or in a stall, without counting as
+	// congested. No smaller window would shorten those. Beyond it, the vote log or the links are the limit.
+	maxDecisionLag = 400 * time.Millisecond
 
 	// maxRequestLead bounds how long a stored result can outlast the request window.
 	// It is generous because an ID made while cluster time was wrongly ahead must
@@ -54,7 +54,8 @@ func newRefusal(code txn.ErrorCode, cause string, retryAfter time.Duration) *txn
 type admission struct {
 	groups     []window
 	partitions map[uint64]*window
-	stalls     []stall // By group.
+	// decisionLag is how much later than without faults the slowest group has recently decided.
+	decisionLag time.Duration
 	// congestion is the View.Congestion from which partitions was made. hasBlocked is set if it has a
 	// blocked partition; those are too many for windows.
 	congestion []*wire.Congestion
@@ -77,28 +78,14 @@ type window struct {
 	hasRefused     bool // In the current interval.
 }
 
-// stall detects a group that decides nothing for a moment, as when a replica restarts. It works off
-// the calls of that time at once, so refusing them would gain nothing.
-type stall struct {
-	frontier     state.Slot
-	excusedUntil time.Duration
-}
-
-// updateExcuse takes the group's frontier once per adjustInterval, and returns the lag to excuse.
-func (s *stall) updateExcuse(frontier state.Slot, now time.Duration) time.Duration {
-	if frontier == s.frontier {
-		s.excusedUntil = now + congestionHold
-	}
-	if s.frontier = frontier; now < s.excusedUntil {
-		return maxStallDelay
-	}
-	return 0
-}
+// shrinkLimit lowers the limit of a congested resource towards target. The completion rate is a poor
+// measure just after a stall, so it does that gradually.
+func (w *window) shrinkLimit(target int) { w.limit = max(target, min(w.limit, w.inFlight)*3/4) }
 
 func newAdmission(context *protocol.Context, tuning Tuning) admission {
 	return admission{
-		groups: slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
-		stalls: make([]stall, context.Layout.GroupCount), responses: window{limit: baseResponseWindow}, adjustedAt: context.Now,
+		groups:    slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
+		responses: window{limit: baseResponseWindow}, adjustedAt: context.Now,
 	}
 }
 
@@ -198,30 +185,33 @@ func (c *Coordinator) hasBlockedPartition(plan *txn.Plan) bool {
 	return slices.ContainsFunc(plan.Keys, isBlocked) || slices.ContainsFunc(plan.Scans, isBlocked)
 }
 
-// getSlowPathDelay returns how much later than usual group decides for lack of a fast quorum. No
-// smaller window would shorten that.
-func (c *Coordinator) getSlowPathDelay(group int) time.Duration {
-	layout, unhealthyCount := c.context.Layout, 0
-	for region := range layout.RegionCount {
-		if c.context.View.Health[layout.GetNode(region, group)] != wire.Healthy {
-			unhealthyCount++
+// getGroupDelay returns how long a delivered slot waits at most replicas of group until it is queued, or
+// until it is resolved if their backlog is not confined to hot partitions.
+func (c *Coordinator) getGroupDelay(group int) time.Duration {
+	view := c.context.View
+	status := &view.Groups[group]
+	return max(status.QueueDelay, status.Lag-maxDecisionLag, c.getPartitionDelay(view.Congestion[group].FindDelay(wire.WholeGroup)))
+}
+
+// getPartitionDelay converts the age of a partition's oldest attempt to the time since the slowest group decided it.
+func (c *Coordinator) getPartitionDelay(age time.Duration) time.Duration {
+	return age - c.context.View.GetDecisionDelay() - c.admission.decisionLag
+}
+
+// updateDecisionLag runs once per adjustInterval. The queues that waited for a late decision outlast it, so the
+// value decays. A blocked group admits no call, and would hide the other groups' queues for its whole outage.
+func (c *Coordinator) updateDecisionLag() {
+	a := &c.admission
+	a.decisionLag -= a.decisionLag / 4
+	for group, status := range c.context.View.Groups {
+		if !c.context.IsGroupBlocked(group) {
+			a.decisionLag = max(a.decisionLag, min(status.Lag-status.QueueDelay, maxDecisionLag))
 		}
 	}
-	if unhealthyCount > layout.RegionCount/4 {
-		return c.context.View.GetMaxRoundTrip() * 3 / 4
-	}
-	return 0
 }
 
-// getGroupLag returns how long most replicas of group take to queue a decided slot, or to resolve it
-// if their backlog is not confined to hot partitions.
-func (c *Coordinator) getGroupLag(group int) time.Duration {
-	view := c.context.View
-	return max(view.Groups[group].Lag, view.Congestion[group].FindDelay(wire.WholeGroup)-view.GetDecisionDelay())
-}
-
-// getCongestedLag returns the lag from which a group or partition counts as congested.
-func (c *Coordinator) getCongestedLag() time.Duration {
+// getCongestedDelay returns the delay from which a group or partition counts as congested.
+func (c *Coordinator) getCongestedDelay() time.Duration {
 	return c.tuning.QueueAllowance * 3 / 4
 }
 
@@ -229,7 +219,7 @@ func (c *Coordinator) getCongestedLag() time.Duration {
 func (c *Coordinator) isBacklogged(pending *call) (isBacklogged bool) {
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) { isBacklogged = isBacklogged || !isGroup })
 	return isBacklogged || c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) || slices.ContainsFunc(pending.plan.Groups, func(group int) bool {
-		return c.getGroupLag(group)-c.getSlowPathDelay(group) > c.getCongestedLag() || c.context.IsGroupBlocked(group)
+		return c.getGroupDelay(group) > c.getCongestedDelay() || c.context.IsGroupBlocked(group)
 	})
 }
 
@@ -240,19 +230,19 @@ func (c *Coordinator) adjustWindows() {
 		return
 	}
 	a.adjustedAt = context.Now
-	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()
-	takeSustainable := func(w *window, excused time.Duration) int {
+	c.updateDecisionLag()
+	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()+a.decisionLag
+	takeSustainable := func(w *window, latency time.Duration) int {
 		completed := w.completed[0] + w.completed[1]
 		w.completed = [2]int{0, w.completed[0]}
-		return int(float64(completed) * float64(usualLatency+excused+c.tuning.QueueAllowance) / float64(elapsed+adjustInterval))
+		return int(float64(completed) * float64(latency) / float64(elapsed+adjustInterval))
 	}
-	adjust := func(w *window, lag, excused time.Duration, minLimit int) {
-		if lag-excused > c.getCongestedLag() {
+	adjust := func(w *window, delay time.Duration, minLimit int) {
+		if delay > c.getCongestedDelay() {
 			w.congestedUntil = context.Now + congestionHold
 		}
-		if sustainable := takeSustainable(w, excused); context.Now < w.congestedUntil {
-			// The rate is a poor measure just after a stall, so the limit falls gradually.
-			w.limit = max(minLimit+sustainable, min(w.limit, w.inFlight)*3/4)
+		if sustainable := takeSustainable(w, usualLatency+c.tuning.QueueAllowance); context.Now < w.congestedUntil {
+			w.shrinkLimit(minLimit + sustainable)
 		} else if w.hasRefused { // The overload may persist, and would fill the whole base window at once.
 			w.limit = max(min(baseWindow, 4*w.limit), sustainable*3/2)
 		} else {
@@ -260,20 +250,14 @@ func (c *Coordinator) adjustWindows() {
 		}
 		w.hasRefused = false
 	}
-	var maxExcused time.Duration
 	for group := range a.groups {
-		excused := c.getSlowPathDelay(group)
-		// A blocked group admits no call, and would excuse the partitions of all groups for its whole outage.
-		if stallDelay := a.stalls[group].updateExcuse(context.View.Groups[group].Frontier, context.Now); !context.IsGroupBlocked(group) {
-			excused = max(excused, stallDelay)
-		}
-		adjust(&a.groups[group], c.getGroupLag(group), excused, minGroupWindow)
-		maxExcused = max(maxExcused, excused)
+		adjust(&a.groups[group], c.getGroupDelay(group), minGroupWindow)
 	}
-	// A read loads only some regions, so its group's lag may not show it. Its latency does. It gets
+	// A read loads only some regions, so its group's delay may not show it. Its latency does. It gets
 	// twice the allowance, because the transfers take time of their own.
-	if w, sustainable := &a.responses, takeSustainable(&a.responses, maxExcused+c.tuning.QueueAllowance); a.responseLatency > usualLatency+maxExcused+2*c.tuning.QueueAllowance {
-		w.limit = max(minResponseWindow+sustainable, min(w.limit, w.inFlight)*3/4)
+	allowedLatency := usualLatency + 2*c.tuning.QueueAllowance
+	if w, sustainable := &a.responses, takeSustainable(&a.responses, allowedLatency); a.responseLatency > allowedLatency {
+		w.shrinkLimit(minResponseWindow + sustainable)
 	} else {
 		w.limit = min(baseResponseWindow+sustainable, w.limit+w.limit/4)
 	}
@@ -293,8 +277,8 @@ func (c *Coordinator) adjustWindows() {
 			w := a.partitions[entry.Partition]
 			if w == nil {
 				w, hasNewWindow = &window{limit: baseWindow}, true
-			} else { // A hot queue waits for the slowest of the groups.
-				adjust(w, entry.Delay-context.View.GetDecisionDelay(), maxExcused, minPartitionWindow)
+			} else {
+				adjust(w, c.getPartitionDelay(entry.Delay), minPartitionWindow)
 			}
 			if partitions == nil {
 				partitions = map[uint64]*window{}

@@ -55,38 +55,31 @@ func TestWholeGroupEntryCongestsOnlyItsGroup(t *testing.T) {
 	require.Equal(t, congestedWindowLimit, h.countAdmitted(homeKey))
 }
 
-func TestLagOfAGroupIsExcusedOnlyDuringAShortStallOfItsFrontier(t *testing.T) {
+func TestOnlyQueueingOrAVeryLateDecisionCongestsAGroup(t *testing.T) {
 	for name, test := range map[string]struct {
-		lag, timeSinceStall time.Duration
-		isExcused           bool
+		lag, queueDelay time.Duration
+		isCongested     bool
 	}{
-		"during the stall":     {400 * time.Millisecond, 0, true},
-		"just after the stall": {400 * time.Millisecond, 100 * time.Millisecond, true},
-		"long after the stall": {400 * time.Millisecond, time.Second, false},
-		"lag above the limit":  {time.Second, 0, false},
+		"late decisions":      {400 * time.Millisecond, 0, false},
+		"short queue":         {400 * time.Millisecond, 100 * time.Millisecond, false},
+		"long queue":          {150 * time.Millisecond, 150 * time.Millisecond, true},
+		"very late decisions": {600 * time.Millisecond, 0, true},
 	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
-			status := &h.context.View.Groups[otherGroup]
-			// runIntervals submits a call for another group in each interval of the windows' feedback.
-			runIntervals := func(duration time.Duration, isStalled bool) {
-				const interval = 100 * time.Millisecond
-				for range duration / interval {
-					frontier := status.Frontier
-					if protocoltest.AdvanceTime(h.context, interval); isStalled {
-						status.Frontier = frontier
-					}
-					require.True(t, h.isAdmitted(homeKey))
-					h.flushOutput()
-				}
-			}
-			runIntervals(200*time.Millisecond, false)
-			status.Lag = test.lag
-			runIntervals(300*time.Millisecond, true)
-			runIntervals(test.timeSinceStall, false)
-			require.Equal(t, test.isExcused, h.countAdmitted(otherKey) == congestedWindowLimit)
-		})
+		h := newHarness(t)
+		status := &h.context.View.Groups[otherGroup]
+		status.Lag, status.QueueDelay = test.lag, test.queueDelay
+		h.runFor(time.Second)
+		require.Equal(t, test.isCongested, h.countAdmitted(otherKey) < congestedWindowLimit, name)
 	}
+}
+
+func TestPartitionThatWaitsForAnotherGroupsDecisionIsNotCongested(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Groups[homeGroup].Lag = 400 * time.Millisecond
+	h.reportCongestion(otherKey, 450*time.Millisecond)
+	require.True(t, h.isAdmitted(homeKey))
+	h.runFor(time.Second)
+	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
 }
 
 func TestSlowCoordinatorStampsWithMoreThanTheMaximumMargin(t *testing.T) {

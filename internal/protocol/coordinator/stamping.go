@@ -209,8 +209,8 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 	}
 }
 
-// chooseResultRegions returns this region and the nearest others, up to one in which every
-// node is healthy. A pause here then costs no detection, because a copy is on its way. No copy of a
+// chooseResultRegions returns this region and the nearest others, until there are two in which every
+// node is healthy. A pause then costs no detection, because a copy is on its way. No copy of a
 // large result would be sent, so another region would only load its disk.
 func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 	context := c.context
@@ -218,10 +218,13 @@ func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 	if class == classLargeRead && c.isRegionHealthy(context.Region) {
 		return regions
 	}
+	hasHealthyRegion := c.isRegionHealthy(context.Region)
 	for _, region := range context.View.NearestRegions {
-		if regions |= 1 << region; c.isRegionHealthy(region) {
+		isHealthy := c.isRegionHealthy(region)
+		if regions |= 1 << region; isHealthy && hasHealthyRegion {
 			break
 		}
+		hasHealthyRegion = hasHealthyRegion || isHealthy
 	}
 	return regions
 }

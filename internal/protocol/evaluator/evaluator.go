@@ -35,7 +35,11 @@ type task struct {
 	finishedCount int
 	isDerived     bool
 	before        []txn.KeyState
-	next          *task
+	// writtenKeys holds the indexes of the keys that have a writer, oldest writer first. The first
+	// collectedCount have their state.
+	writtenKeys    []int
+	collectedCount int
+	next           *task
 }
 
 func (t *task) storesResult() bool { return t.program.Participant == 0 && !t.program.ReadOnly }
@@ -108,8 +112,11 @@ func (v *Evaluator) addTask(reader *wire.Reader, group int) bool {
 	slices.SortFunc(t.dependency.Predecessors, wire.Ref.Compare)
 	t.group, t.size = group, taskMemoryBytes+len(t.dependency.Program)
 	for i := range t.dependency.Keys {
-		t.size += len(t.dependency.Keys[i].State.Value)
+		if t.size += len(t.dependency.Keys[i].State.Value); t.dependency.Keys[i].Writer.ID != 0 {
+			t.writtenKeys = append(t.writtenKeys, i)
+		}
 	}
+	slices.SortFunc(t.writtenKeys, func(a, b int) int { return t.dependency.Keys[a].Writer.Compare(t.dependency.Keys[b].Writer) })
 	t.slot = v.getOrCreatePart(t.dependency.Ref, group).slot
 	t.slot.taskCount++
 	v.size, v.ready = v.size+t.size, append(v.ready, t)
@@ -123,7 +130,7 @@ func (v *Evaluator) releaseTask(t *task) {
 	t.program.Reset()
 	clear(t.dependency.Keys)
 	clear(t.before)
-	*t = task{dependency: wire.Dependency{Predecessors: t.dependency.Predecessors[:0], Keys: t.dependency.Keys[:0]}, program: t.program, before: t.before[:0]}
+	*t = task{dependency: wire.Dependency{Predecessors: t.dependency.Predecessors[:0], Keys: t.dependency.Keys[:0]}, program: t.program, before: t.before[:0], writtenKeys: t.writtenKeys[:0]}
 	v.freeTasks.Put(t)
 }
 
@@ -181,8 +188,8 @@ func (v *Evaluator) collectState(t *task) bool {
 		if t.finishedCount < len(d.Predecessors) {
 			oldest = d.Predecessors[t.finishedCount]
 		}
-		for i := range d.Keys {
-			if writer := d.Keys[i].Writer; writer.ID != 0 && (oldest.ID == 0 || writer.Compare(oldest) < 0) {
+		if t.collectedCount < len(t.writtenKeys) {
+			if writer := d.Keys[t.writtenKeys[t.collectedCount]].Writer; oldest.ID == 0 || writer.Compare(oldest) < 0 {
 				oldest = writer
 			}
 		}
@@ -197,10 +204,9 @@ func (v *Evaluator) collectState(t *task) bool {
 		for t.finishedCount < len(d.Predecessors) && d.Predecessors[t.finishedCount] == oldest {
 			t.finishedCount++
 		}
-		for i := range d.Keys {
-			if source := &d.Keys[i]; source.Writer == oldest {
-				source.Writer, source.State = wire.Ref{}, p.after[source.WriterIndex]
-			}
+		for ; t.collectedCount < len(t.writtenKeys) && d.Keys[t.writtenKeys[t.collectedCount]].Writer == oldest; t.collectedCount++ {
+			source := &d.Keys[t.writtenKeys[t.collectedCount]]
+			source.State = p.after[source.WriterIndex]
 		}
 	}
 	for i := range d.Keys {

@@ -42,7 +42,8 @@ func (e *Executor) queueSlots() {
 func (e *Executor) queueDelivery(delivery *protocol.Delivery) (attemptCount int) {
 	if len(delivery.Batches) > 0 {
 		s := e.slots.getOrCreate(delivery.Slot)
-		s.trace = txn.Trace{FastPath: delivery.FastPath, Fsync: delivery.SyncDuration, VoteWait: e.context.ClusterTime - s.slot.GetEndTime()}
+		s.postedAt = delivery.PostedAt
+		s.trace = txn.Trace{FastPath: delivery.FastPath, Fsync: delivery.SyncDuration, VoteWait: e.context.ClusterTime - (e.context.Now - s.postedAt) - s.slot.GetEndTime()}
 		for _, candidate := range delivery.Batches {
 			attemptCount += candidate.Batch.Count
 		}

@@ -188,9 +188,21 @@ func (e *Executor) GetProgress() protocol.Progress {
 		}
 	}
 	return protocol.Progress{
-		Progress: wire.Progress{Awaited: awaited, Delivered: e.delivered, Applied: w.applied, Resolved: w.resolved, Durable: w.durable},
-		Recorded: e.fetcher.GetRecordedSlot(), Synced: min(w.synced, w.applied),
+		Progress:     wire.Progress{Awaited: awaited, Delivered: e.delivered, Applied: w.applied, Resolved: w.resolved, Durable: w.durable},
+		AwaitedSince: e.findPostTime(awaited),
+		Recorded:     e.fetcher.GetRecordedSlot(), Synced: min(w.synced, w.applied),
 	}
+}
+
+// findPostTime returns when ordering delivered the awaited slot, or 0 if it has not.
+func (e *Executor) findPostTime(awaited state.Slot) time.Duration {
+	if awaited > e.delivered && len(e.deliveries) > 0 {
+		return e.deliveries[0].PostedAt
+	}
+	if s := e.slots.findSlot(awaited); s != nil {
+		return s.postedAt
+	}
+	return 0
 }
 
 // GetLag returns how long the oldest unresolved attempt has been queued. While a group is

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -45,7 +46,7 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	}
 	e.throttle.emittedBytes += len(data)
 	result := wire.Result{Ref: t.Ref, Verdict: verdict, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
-	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-t.slot.deliveredAt, e.context.Now-t.reportedAt
+	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-cmp.Or(t.slot.postedAt, t.slot.deliveredAt), e.context.Now-t.reportedAt
 	e.sendResult(&result, !t.program.ReadOnly)
 }
 

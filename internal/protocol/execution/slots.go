@@ -49,6 +49,7 @@ type slotState struct {
 
 	unresolvedCount, undecidedCount int
 	deliveredAt                     time.Duration
+	postedAt                        time.Duration // Of its Delivery, if it had one.
 	trace                           txn.Trace
 	pulls                           []groupPull // As of nextScanAt.
 	// readStartedAt is when a large read last started, which a peer may have skipped.

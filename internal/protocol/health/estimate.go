@@ -79,15 +79,24 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 		}
 	}
 	regionLag := min(getLowerMedian(lags), maxRegionLag)
+	regionQueueDelay := min(m.getMedianQueueDelay(m.row), maxRegionLag)
 	for group := range m.row {
 		if lag, ok := getLag(group); ok {
-			// Lags scatter in proportion to an overload, and substitution would add to it.
-			limit := 3*max(regionLag, view.Groups[group].Lag) + m.getActiveInterval() + m.tuning.SlowLag
-			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], lag > limit)
+			queueDelay, status := m.getQueueDelay(), &view.Groups[group]
+			if group != c.Group {
+				queueDelay = m.row[group].heartbeat.QueueDelay
+			}
+			isSlow := m.isOutlier(lag, max(regionLag, status.Lag)) || m.isOutlier(queueDelay, max(regionQueueDelay, status.QueueDelay))
+			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], isSlow)
 		} else if group == c.Group || m.isResponsive(&m.row[group]) {
 			view.Health[c.GetLocalReplica(group)] = wire.Inactive
 		}
 	}
+}
+
+// isOutlier allows for delays that scatter in proportion to an overload, to which substitution would add.
+func (m *Monitor) isOutlier(delay, usualDelay time.Duration) bool {
+	return delay > 3*usualDelay+m.getActiveInterval()+m.tuning.SlowLag
 }
 
 // holdOpinion adds hysteresis to isSlow.
@@ -173,6 +182,17 @@ func mergeStatus(status *wire.GroupStatus, other wire.GroupStatus) {
 	status.LowSpaceSlot = max(status.LowSpaceSlot, other.LowSpaceSlot)
 }
 
+// getMedianQueueDelay returns the median of this node and the heard ones of peers.
+func (m *Monitor) getMedianQueueDelay(peers []neighbor) time.Duration {
+	delays := append(make([]time.Duration, 0, 32), m.getQueueDelay())
+	for i := range peers {
+		if m.isHeard(&peers[i]) {
+			delays = append(delays, peers[i].heartbeat.QueueDelay)
+		}
+	}
+	return getLowerMedian(delays)
+}
+
 // updateGroups derives the status of the own group from its replicas, and takes that of
 // the others from the nodes of the region and from what the group peers relay.
 func (m *Monitor) updateGroups(view *protocol.View) {
@@ -200,9 +220,10 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 			view.Groups[group].Lag = slices.Min(lags)
 		case m.isActive(peer):
 			mergeStatus(&view.Groups[group], peer.heartbeat.Groups[0])
-			view.Groups[group].Lag = peer.heartbeat.Groups[0].Lag
+			view.Groups[group].Lag, view.Groups[group].QueueDelay = peer.heartbeat.Groups[0].Lag, peer.heartbeat.Groups[0].QueueDelay
 		default:
-			view.Groups[group].Lag = 0
+			view.Groups[group].Lag, view.Groups[group].QueueDelay = 0, 0
 		}
 	}
+	view.Groups[c.Group].QueueDelay = min(m.getMedianQueueDelay(m.column), view.Groups[c.Group].Lag)
 }

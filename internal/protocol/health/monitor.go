@@ -7,6 +7,7 @@
 package health
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -65,6 +66,7 @@ type Monitor struct {
 	headrooms   [topology.MaxRegionCount]time.Duration // See GetHeadroom.
 
 	progress        wire.Progress
+	awaitedSince    time.Duration
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
 	isLowOnSpace    bool
@@ -135,9 +137,9 @@ func (m *Monitor) countCoordinators() (count int) {
 }
 
 // SetProgress reports the position of this node's execution.
-func (m *Monitor) SetProgress(progress wire.Progress) {
+func (m *Monitor) SetProgress(progress wire.Progress, awaitedSince time.Duration) {
 	m.progressChanged = m.progressChanged || progress.Awaited != m.progress.Awaited
-	m.progress = progress
+	m.progress, m.awaitedSince = progress, awaitedSince
 	m.clock.RaiseFloor(progress.Delivered.GetEndTime())
 }
 
@@ -271,6 +273,11 @@ func (m *Monitor) getLag(progress *wire.Progress) time.Duration {
 	return max(m.context.ClusterTime-m.context.View.GetDecisionDelay()-progress.Awaited.GetEndTime(), 0)
 }
 
+// getQueueDelay returns the wire.Heartbeat.QueueDelay of this node.
+func (m *Monitor) getQueueDelay() time.Duration {
+	return m.context.Now - cmp.Or(m.awaitedSince, m.context.Now)
+}
+
 // sendHeartbeats sends to peers, which is m.row or m.column.
 func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.NodeID, interval time.Duration, send SendFunc) {
 	c, view := m.context, m.context.View
@@ -311,6 +318,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 // RefreshHeartbeat updates the fields of a heartbeat for node that age while it waits for a frame.
 func (m *Monitor) RefreshHeartbeat(node topology.NodeID, heartbeat *wire.Heartbeat) {
 	heartbeat.Clock, heartbeat.Progress, heartbeat.Lag = m.clock.NewSample(node), m.progress, m.getLag(&m.progress)
+	heartbeat.QueueDelay = m.getQueueDelay()
 }
 
 // PeerStatus describes the link to one neighbor.

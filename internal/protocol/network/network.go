@@ -65,7 +65,7 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 	case *protocol.Frame:
 		n.receiveFrame(input.Peer, body)
 	case *protocol.Progress:
-		n.monitor.SetProgress(body.Progress)
+		n.monitor.SetProgress(body.Progress, body.AwaitedSince)
 	case protocol.MajorityDurable:
 		n.monitor.SetMajorityDurable(body)
 	case protocol.LowOnSpace:

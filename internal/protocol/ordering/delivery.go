@@ -48,7 +48,7 @@ func (r *Replica) deliverInstance(in *instance) bool {
 	}
 	delivery := &protocol.Delivery{
 		Slot: in.last, Batches: make([]protocol.Candidate, len(candidates)), Next: r.getNextSlot(in.last),
-		FastPath: in.fastPath, SyncDuration: r.log.syncDuration,
+		FastPath: in.fastPath, SyncDuration: r.log.syncDuration, PostedAt: r.context.Now,
 	}
 	for i, id := range candidates {
 		batch := r.bodies.findBatch(wire.Ref{Slot: in.last, ID: id})

@@ -19,6 +19,7 @@ type disk struct {
 	unsynced []*storeUpdate // The updates from durable to visible.
 
 	stalledUntil time.Duration // No operation completes before this true time.
+	extraLatency time.Duration // Added to the mean latency of every operation. No read is then cached.
 }
 
 func newDisk() *disk { return &disk{visible: newStore(), durable: newStore()} }

@@ -105,12 +105,16 @@ func (l *load) summarizeInterval(startTime, endTime time.Duration) (summary load
 	l.t.Helper()
 	l.runFor(max(l.endTime-l.now, 0))
 	var ratios []float64
+	var slowest *call
 	for _, sent := range l.calls {
 		switch reply := l.waitForReply(sent); {
 		case sent.request.invokeTime < startTime || sent.request.invokeTime >= endTime:
 		case reply.Err != nil:
 			summary.ErrorCount++
 		default:
+			if slowest == nil || l.getRatio(sent) > l.getRatio(slowest) {
+				slowest = sent
+			}
 			if ratios = append(ratios, l.getRatio(sent)); reply.Trace.AttemptCount > 1 {
 				summary.RestampedCount++
 			}
@@ -121,6 +125,7 @@ func (l *load) summarizeInterval(startTime, endTime time.Duration) (summary load
 	summary.ResultCount, summary.MedianRatio, summary.MaxRatio = len(ratios), ratios[len(ratios)/2], ratios[len(ratios)-1]
 	l.t.Logf("%d results, %d errors, %d restamped, median %.2f, maximum %.2f",
 		summary.ResultCount, summary.ErrorCount, summary.RestampedCount, summary.MedianRatio, summary.MaxRatio)
+	l.t.Logf("the slowest call started at %v on node %d, read-only %v: %+v", slowest.request.invokeTime, slowest.process.id, slowest.request.IsReadOnly(), slowest.reply.Trace)
 	return summary
 }
 

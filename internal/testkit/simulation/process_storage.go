@@ -15,7 +15,7 @@ import (
 // mean, once the disk is not stalled, unless the process has stopped.
 func (p *process) scheduleDiskOperation(meanLatency time.Duration, operation func()) {
 	const pollInterval = 100 * millisecond // A stall may end early.
-	p.scheduleEvent(min(max(p.disk.stalledUntil-p.now, 0), pollInterval)+p.drawExponential(meanLatency), func() {
+	p.scheduleEvent(min(max(p.disk.stalledUntil-p.now, 0), pollInterval)+p.drawExponential(meanLatency+p.disk.extraLatency), func() {
 		switch {
 		case p.stopped:
 		case p.now < p.disk.stalledUntil:
@@ -43,7 +43,7 @@ func (p *process) startLogWrite(chunk *state.LogWrite) {
 // startRead reads some entries at once and the others later, so one batch can
 // reflect different WriteBatches. A batch that is cached completes within the step.
 func (p *process) startRead(batch *state.ReadBatch) {
-	if len(batch.Ranges) == 0 && p.drawBool(p.profile.CachedReadRate) {
+	if len(batch.Ranges) == 0 && p.disk.extraLatency == 0 && p.drawBool(p.profile.CachedReadRate) {
 		p.disk.visible.readEntries(batch.Entries)
 		p.pushInput(protocol.Envelope{To: protocol.RoleExecution, Peer: p.id, Body: batch})
 		return
