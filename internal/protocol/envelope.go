@@ -91,6 +91,9 @@ type Frame struct {
 	Delayed    bool
 }
 
+// Stall, from the driver to RoleNetwork, is how long the process has just not run, although it had work.
+type Stall time.Duration
+
 // Calls, for RoleCoordinator, starts calls. Each gets exactly one reply.
 type Calls []txn.Call
 

@@ -81,6 +81,9 @@ func (r *replica) runPacer() {
 	for isRunning := true; isRunning && !r.stopping.Load(); isRunning = p.alarm.Wait() {
 		start := p.clock.GetMonotonic()
 		p.isTicking.Store(true)
+		if stall := start - time.Duration(p.tickAt.Load()); stall > stallThreshold && p.isBusy.Load() {
+			r.pushEnvelopes(r.runners[protocol.RoleNetwork], []protocol.Envelope{{To: protocol.RoleNetwork, Body: protocol.Stall(stall)}})
+		}
 		transport.Poll()
 		r.stepDueRoles(start)
 		if isBusy := p.measureLoad(start); isBusy != p.isBusy.Swap(isBusy) {

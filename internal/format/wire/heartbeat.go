@@ -95,6 +95,9 @@ type Heartbeat struct {
 	// Lag is how long ago Progress.Awaited would have been decided without faults. QueueDelay
 	// is how long ago ordering delivered it, and so excludes every delay of the decision.
 	Lag, QueueDelay time.Duration
+	// StallDebt measures how long the process has recently not run. IsStarved is set if that is far above its group's.
+	StallDebt time.Duration
+	IsStarved bool
 	// ConfirmedTime is as in protocol.View. It is sent only within the group.
 	ConfirmedTime time.Duration
 	// Interval is the longest time until the next heartbeat.
@@ -130,8 +133,9 @@ func (m *Heartbeat) code(c *coder) {
 	}
 	codec.Bool(&c.Coder, &m.HearsReceiver)
 	codec.Bool(&c.Coder, &m.HasDelay)
+	codec.Bool(&c.Coder, &m.IsStarved)
 	codec.Bool(&c.Coder, &m.IsLowOnSpace)
-	for _, duration := range [...]*time.Duration{&m.Lag, &m.QueueDelay, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay, &m.ConfirmedTime} {
+	for _, duration := range [...]*time.Duration{&m.Lag, &m.QueueDelay, &m.StallDebt, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay, &m.ConfirmedTime} {
 		codec.Varint(&c.Coder, duration)
 	}
 	for i := range m.RoundTrips {

@@ -82,11 +82,11 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 	regionQueueDelay := min(m.getMedianQueueDelay(m.row), maxRegionLag)
 	for group := range m.row {
 		if lag, ok := getLag(group); ok {
-			queueDelay, status := m.getQueueDelay(), &view.Groups[group]
-			if group != c.Group {
-				queueDelay = m.row[group].heartbeat.QueueDelay
+			heartbeat, status := m.row[group].heartbeat, &view.Groups[group]
+			if group == c.Group {
+				heartbeat = &wire.Heartbeat{QueueDelay: m.getQueueDelay(), IsStarved: m.isStarved()}
 			}
-			isSlow := m.isOutlier(lag, max(regionLag, status.Lag)) || m.isOutlier(queueDelay, max(regionQueueDelay, status.QueueDelay))
+			isSlow := heartbeat.IsStarved || m.isOutlier(lag, max(regionLag, status.Lag)) || m.isOutlier(heartbeat.QueueDelay, max(regionQueueDelay, status.QueueDelay))
 			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], isSlow)
 		} else if group == c.Group || m.isResponsive(&m.row[group]) {
 			view.Health[c.GetLocalReplica(group)] = wire.Inactive
@@ -182,15 +182,19 @@ func mergeStatus(status *wire.GroupStatus, other wire.GroupStatus) {
 	status.LowSpaceSlot = max(status.LowSpaceSlot, other.LowSpaceSlot)
 }
 
-// getMedianQueueDelay returns the median of this node and the heard ones of peers.
-func (m *Monitor) getMedianQueueDelay(peers []neighbor) time.Duration {
-	delays := append(make([]time.Duration, 0, 32), m.getQueueDelay())
+// getMedian returns the median of own and a field in the heartbeats of peers.
+func (m *Monitor) getMedian(peers []neighbor, own time.Duration, getField func(*wire.Heartbeat) time.Duration) time.Duration {
+	values := append(make([]time.Duration, 0, 32), own)
 	for i := range peers {
 		if m.isHeard(&peers[i]) {
-			delays = append(delays, peers[i].heartbeat.QueueDelay)
+			values = append(values, getField(peers[i].heartbeat))
 		}
 	}
-	return getLowerMedian(delays)
+	return getLowerMedian(values)
+}
+
+func (m *Monitor) getMedianQueueDelay(peers []neighbor) time.Duration {
+	return m.getMedian(peers, m.getQueueDelay(), func(heartbeat *wire.Heartbeat) time.Duration { return heartbeat.QueueDelay })
 }
 
 // updateGroups derives the status of the own group from its replicas, and takes that of

@@ -67,6 +67,7 @@ type Monitor struct {
 
 	progress        wire.Progress
 	awaitedSince    time.Duration
+	stalls          stallMeter
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
 	isLowOnSpace    bool
@@ -318,7 +319,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 // RefreshHeartbeat updates the fields of a heartbeat for node that age while it waits for a frame.
 func (m *Monitor) RefreshHeartbeat(node topology.NodeID, heartbeat *wire.Heartbeat) {
 	heartbeat.Clock, heartbeat.Progress, heartbeat.Lag = m.clock.NewSample(node), m.progress, m.getLag(&m.progress)
-	heartbeat.QueueDelay = m.getQueueDelay()
+	heartbeat.QueueDelay, heartbeat.StallDebt, heartbeat.IsStarved = m.getQueueDelay(), m.stalls.getDebt(m.context.Now), m.isStarved()
 }
 
 // PeerStatus describes the link to one neighbor.

@@ -64,6 +64,8 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 	switch body := input.Body.(type) {
 	case *protocol.Frame:
 		n.receiveFrame(input.Peer, body)
+	case protocol.Stall:
+		n.monitor.AddStall(time.Duration(body))
 	case *protocol.Progress:
 		n.monitor.SetProgress(body.Progress, body.AwaitedSince)
 	case protocol.MajorityDurable:

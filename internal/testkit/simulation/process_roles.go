@@ -129,6 +129,9 @@ func (p *process) stepRole(runner *roleRunner) {
 	if runner.role == protocol.RoleCoordinator && len(p.calls) > 0 {
 		runner.inputs = append(runner.inputs, p.takeCalls())
 	}
+	if runner == network {
+		runner.inputs = appendStall(runner.inputs, now.Monotonic)
+	}
 	inputs, crashes := runner.inputs, false
 	runner.inputs, runner.spareInputs = runner.spareInputs[:0], inputs
 	runner.peerBytes, runner.isUrgent, runner.stepTime, runner.isStepping = 0, false, never, true
@@ -155,6 +158,16 @@ func (p *process) stepRole(runner *roleRunner) {
 	} else {
 		p.scheduleFinish(runner, p.processor.getFinishTime(p.now, cost), outputs, wakeAt)
 	}
+}
+
+// appendStall adds a protocol.Stall for the time that the first delayed frame of inputs has waited.
+func appendStall(inputs []protocol.Envelope, now time.Duration) []protocol.Envelope {
+	for i := range inputs {
+		if frame, ok := inputs[i].Body.(*protocol.Frame); ok && frame.Delayed {
+			return append(inputs, protocol.Envelope{To: protocol.RoleNetwork, Body: protocol.Stall(now - frame.ReceivedAt)})
+		}
+	}
+	return inputs
 }
 
 func (p *process) scheduleFinish(runner *roleRunner, finishTime time.Duration, outputs []protocol.Envelope, wakeAt time.Duration) {
