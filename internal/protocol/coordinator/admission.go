@@ -230,6 +230,9 @@ func (c *Coordinator) adjustWindows() {
 		return
 	}
 	a.adjustedAt = context.Now
+	if slices.Max(context.View.Health) <= wire.Slow {
+		c.stamper.allPresentAt = context.Now
+	}
 	c.updateDecisionLag()
 	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()+a.decisionLag
 	takeSustainable := func(w *window, latency time.Duration) int {

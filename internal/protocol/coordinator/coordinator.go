@@ -102,7 +102,7 @@ func New(context *protocol.Context, tuning Tuning, random *rand.Rand) *Coordinat
 	sequence := (1 + random.Uint64N(1<<(wire.SequenceBits-1)/wire.MaxBatchLength)) * wire.MaxBatchLength
 	return &Coordinator{
 		context: context, tuning: tuning,
-		stamper:   stamper{nextID: wire.NewAttemptID(context.Self, sequence), shares: make([]share, context.Layout.GroupCount)},
+		stamper:   stamper{allPresentAt: context.Now, nextID: wire.NewAttemptID(context.Self, sequence), shares: make([]share, context.Layout.GroupCount)},
 		admission: newAdmission(context, tuning),
 		standby:   standby{hedges: map[requestKey]*call{}},
 	}

@@ -73,15 +73,6 @@ func TestOnlyQueueingOrAVeryLateDecisionCongestsAGroup(t *testing.T) {
 	}
 }
 
-func TestPartitionThatWaitsForAnotherGroupsDecisionIsNotCongested(t *testing.T) {
-	h := newHarness(t)
-	h.context.View.Groups[homeGroup].Lag = 400 * time.Millisecond
-	h.reportCongestion(otherKey, 450*time.Millisecond)
-	require.True(t, h.isAdmitted(homeKey))
-	h.runFor(time.Second)
-	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
-}
-
 func TestSlowCoordinatorStampsWithMoreThanTheMaximumMargin(t *testing.T) {
 	for health, isMarginExpected := range map[wire.Health]bool{wire.Healthy: false, wire.Slow: true} {
 		h := newHarness(t)

@@ -17,6 +17,8 @@ const (
 	// stampLead is how long before the last moment for a slot the coordinator stamps it,
 	// which allows for a step that is slightly late.
 	stampLead = 1200 * time.Microsecond
+	// absenceDelay keeps the end of a pause from counting as an absence.
+	absenceDelay = 250 * time.Millisecond
 	// maxBatchBytes is the size at which a batch accepts no further attempt.
 	maxBatchBytes = 128 << 10
 )
@@ -50,6 +52,8 @@ type stamper struct {
 
 	// lateness is by how much a recent batch missed its slot, as of latenessAt.
 	lateness, latenessAt time.Duration
+	// allPresentAt is the last adjustment of the windows at which every node was healthy or slow.
+	allPresentAt time.Duration
 
 	shares  []share // By group; scratch.
 	program []byte  // Scratch.
@@ -83,11 +87,14 @@ func (c *Coordinator) enqueueCall(pending *call) {
 // GetHeadroom returns the least distance of a new stamp from cluster time. Replicas wait
 // for no coordinator, so one that has recently been late pays with a margin of its own.
 // A slow node will be late again, and a batch that is late at some replicas only delays every attempt
-// behind it by a round trip.
+// behind it by a round trip. While a node is absent, one late replica has that effect, so all coordinators add a margin.
 func (c *Coordinator) GetHeadroom() time.Duration {
 	view := c.context.View
 	if view.Health[c.context.Self] == wire.Slow {
 		return view.Headroom + view.MaxMargin*3/2
+	}
+	if c.admission.adjustedAt-c.stamper.allPresentAt > absenceDelay {
+		return view.Headroom + max(c.getLateness(), view.MaxMargin/2)
 	}
 	return view.Headroom + c.getLateness()
 }

@@ -243,3 +243,13 @@ func TestBatchWaitsForAnotherFrameOnlyWithSlackAndASecondRoute(t *testing.T) {
 		}
 	}
 }
+
+func TestBatchPrefersTheRouteThatIsKnownInFull(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 4)
+	from, to := g.GetNode(0, 0), g.GetNode(1, 3)
+	g.BlockLinks(func(sender, receiver topology.NodeID) bool {
+		return receiver == to.Self && g.Layout.GetGroup(sender) != to.Group
+	})
+	g.RunFor(time.Second)
+	require.Equal(t, 1, broadcastBatch(g, from, to.Group, 10)[to.Self])
+}

@@ -39,6 +39,7 @@ type GridNode struct {
 	IsPaused bool
 	// ExecutionLag is how far its execution trails the decisions. IsStalled stops that.
 	ExecutionLag time.Duration
+	QueueDelay   time.Duration // The part of ExecutionLag that follows the delivery.
 	IsStalled    bool
 	Progress     wire.Progress
 	// Received holds the messages for its other roles.
@@ -135,7 +136,7 @@ func (g *Grid) stepNode(n *GridNode) {
 		n.Progress.Delivered = state.GetEndedSlot(StartTime + g.Now - n.View.GetDecisionDelay() - n.ExecutionLag)
 		n.Progress.Awaited = n.Progress.Delivered + 1
 	}
-	n.HandleInput(protocol.Envelope{Body: &protocol.Progress{Progress: n.Progress}})
+	n.HandleInput(protocol.Envelope{Body: &protocol.Progress{Progress: n.Progress, AwaitedSince: g.Now - n.QueueDelay}})
 	g.FlushNode(n)
 }
 

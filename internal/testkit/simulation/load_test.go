@@ -28,6 +28,7 @@ var worldRoundTrips = [topology.MaxRegionCount][topology.MaxRegionCount]time.Dur
 func newWorldProfile(groupCount int) profile {
 	world := newCalmProfile(topology.MaxRegionCount, groupCount)
 	world.FlushDelay, world.AttemptCost, world.CachedReadRate = millisecond, 200*microsecond, 1
+	world.CompactionRate = 0                          // A server keeps records for hours, so a replica that lags needs no snapshot.
 	world.Settings.Tuning.Execution.StepAttempts = 16 // A step takes as long as a server's.
 	for from, roundTrips := range worldRoundTrips {
 		for to, roundTrip := range roundTrips {

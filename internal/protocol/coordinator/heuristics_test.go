@@ -1,0 +1,151 @@
+package coordinator_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// burstCount is about twice the burst of the budgets for duplicate work.
+const burstCount = 4000
+
+func (h *harness) stampBurst() {
+	for range burstCount {
+		require.True(h.t, h.isAdmitted(homeKey, otherKey))
+	}
+	h.runUntil("the attempts", func() bool { return len(h.attempts) == burstCount })
+}
+
+// startPolling leaves a call in flight, so that the coordinator steps every few milliseconds.
+func (h *harness) startPolling() {
+	require.True(h.t, h.isAdmitted(homeKey, otherKey))
+	h.runFor(10 * time.Millisecond)
+	h.flushOutput()
+}
+
+func TestBackloggedGroupGetsNoPullAndNoNewAttempt(t *testing.T) {
+	for _, queueDelay := range []time.Duration{0, time.Second} {
+		h := newHarness(t)
+		require.True(t, h.isAdmitted(homeKey, otherKey))
+		h.context.View.Groups[otherGroup].QueueDelay = queueDelay
+		h.runFor(2 * time.Second)
+		require.Equal(t, queueDelay == 0, h.context.Counters[protocol.ResultPulls] > 0)
+		require.Equal(t, queueDelay == 0, len(h.attempts) > 1)
+	}
+}
+
+func TestRestampsOfALateBurstHaveABudget(t *testing.T) {
+	h := newHarness(t)
+	h.stampBurst()
+	for _, late := range h.attempts {
+		for region := range 2 {
+			h.handleInput(layout.GetNode(region, homeGroup), &wire.LateNotice{Ref: late.batch.Ref})
+		}
+	}
+	h.runFor(10 * time.Millisecond)
+	require.InDelta(t, burstCount/2, h.context.Counters[protocol.AttemptsRestamped], burstCount/4)
+}
+
+func TestPullsOfAnOverdueBurstHaveABudget(t *testing.T) {
+	h := newHarness(t)
+	h.stampBurst()
+	h.runFor(400 * time.Millisecond)
+	require.InDelta(t, burstCount/2, h.context.Counters[protocol.ResultPulls], burstCount/4)
+}
+
+func TestPullsOfLargeResultsHaveABudget(t *testing.T) {
+	h := newHarness(t)
+	for range 100 { // They are admitted before their size is known.
+		require.True(t, h.isGetAdmitted(homeKey))
+	}
+	h.runFor(10 * time.Millisecond)
+	h.attempts = nil
+	h.completeGet(homeKey, txn.MaxValueBytes)
+	h.runFor(400 * time.Millisecond)
+	require.InDelta(t, 16, h.context.Counters[protocol.ResultPulls], 8)
+}
+
+func TestLargeReadAsksOneRegionAndIsPulledOnlyAtFirst(t *testing.T) {
+	h := newHarness(t)
+	h.completeGet(homeKey, txn.MaxValueBytes)
+	require.True(t, h.isGetAdmitted(homeKey))
+	first := h.takeAttempt()
+	require.EqualValues(t, 0b1, first.batch.ResultRegions)
+	h.takeAttempt()
+	require.NotEmpty(t, listReceivers[*wire.Pull](h))
+	h.sent = nil
+	h.runFor(3 * time.Second)
+	for _, envelope := range h.sent {
+		if pull, ok := envelope.Body.(*wire.Pull); ok {
+			require.NotEqual(t, first.Slot, pull.Slot)
+		}
+	}
+}
+
+func TestResultsComeFromTwoHealthyRegions(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Health[layout.GetNode(0, homeGroup)], h.context.View.Health[layout.GetNode(3, otherGroup)] = wire.Slow, wire.Slow
+	require.True(t, h.isAdmitted(homeKey))
+	require.EqualValues(t, 0b11101, h.takeAttempt().batch.ResultRegions)
+}
+
+func TestStampsGetAMarginWhileANodeIsAbsent(t *testing.T) {
+	h := newHarness(t)
+	h.startPolling()
+	for _, phase := range []struct {
+		health           wire.Health
+		duration, margin time.Duration
+	}{
+		{wire.Slow, time.Second, 0}, {wire.Silent, 150 * time.Millisecond, 0},
+		{wire.Silent, 300 * time.Millisecond, maxMargin / 2}, {wire.Healthy, 150 * time.Millisecond, 0},
+	} {
+		h.context.View.Health[layout.GetNode(3, homeGroup)] = phase.health
+		h.runFor(phase.duration)
+		require.Equal(t, headroom+phase.margin, h.GetHeadroom(), "%+v", phase)
+	}
+}
+
+// congestGroup makes otherGroup report a long queue for duration.
+func (h *harness) congestGroup(duration time.Duration) {
+	h.startPolling()
+	h.context.View.Groups[otherGroup].QueueDelay = time.Second
+	h.runFor(duration)
+	h.context.View.Groups[otherGroup].QueueDelay = 0
+}
+
+func TestWindowShrinksGraduallyAfterAStall(t *testing.T) {
+	h := newHarness(t)
+	h.stampBurst()
+	h.congestGroup(110 * time.Millisecond)
+	for _, answered := range h.attempts {
+		h.sendResult(answered)
+	}
+	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
+}
+
+func TestWindowReopensLateAndGraduallyWhileCallsAreRefused(t *testing.T) {
+	h := newHarness(t)
+	h.congestGroup(250 * time.Millisecond)
+	h.runFor(100 * time.Millisecond)
+	require.Less(t, h.countAdmitted(otherKey), congestedWindowLimit)
+	h.runUntil("a larger window", func() bool { return h.isAdmitted(otherKey) })
+	for h.isAdmitted(otherKey) {
+		require.Less(t, h.GetCallCount(), 4*congestedWindowLimit)
+	}
+}
+
+func TestPartitionMayDrainAfterAStallOfDecisions(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Groups[homeGroup].Lag = 400 * time.Millisecond
+	h.reportCongestion(otherKey, 450*time.Millisecond)
+	h.startPolling()
+	h.runFor(350 * time.Millisecond)
+	h.context.View.Groups[homeGroup].Lag = 0
+	h.runFor(100 * time.Millisecond)
+	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
+}

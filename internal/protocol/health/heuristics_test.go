@@ -1,0 +1,78 @@
+package health_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+func TestOnlyANodeThatStallsMostOfTheTimeAndMoreThanItsGroupIsSlow(t *testing.T) {
+	const period = 16 * time.Millisecond
+	for name, test := range map[string]struct {
+		stall        time.Duration
+		stalledCount int
+		expected     opinions
+	}{
+		"throttled":     {15 * time.Millisecond, 1, opinions{0: wire.Slow}},
+		"brief stalls":  {7 * time.Millisecond, 1, opinions{}},
+		"all throttled": {15 * time.Millisecond, 6, opinions{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := protocoltest.StartGrid(t, 3, 2)
+			for elapsed := time.Duration(0); elapsed < 2*time.Second; elapsed += period {
+				for _, n := range g.Nodes[:test.stalledCount] {
+					n.HandleInput(protocol.Envelope{Body: protocol.Stall(test.stall)})
+				}
+				if g.RunFor(period); elapsed > time.Second {
+					require.Equal(t, test.expected, listUnhealthy(g.GetNode(2, 1)))
+				}
+			}
+		})
+	}
+}
+
+func TestLateDecisionsOfAGroupDoNotHideTheQueueOfOneReplica(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 2)
+	for _, n := range g.Nodes {
+		n.ExecutionLag = 100 * time.Millisecond
+	}
+	g.Nodes[0].ExecutionLag, g.Nodes[0].QueueDelay = 250*time.Millisecond, 150*time.Millisecond
+	g.RunFor(2 * time.Second)
+	requireOpinions(t, g, time.Second, opinions{0: wire.Slow})
+	require.Zero(t, g.GetNode(0, 1).View.Groups[0].QueueDelay)
+	g.Nodes[1].QueueDelay = 50 * time.Millisecond
+	g.RunFor(clusterTime)
+	require.Equal(t, 50*time.Millisecond, g.GetNode(0, 1).View.Groups[0].QueueDelay)
+}
+
+func TestRegionThatTrailsAsAWholeIsSlow(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 2)
+	first, second := g.GetNode(1, 0), g.GetNode(1, 1)
+	first.ExecutionLag, second.ExecutionLag = 500*time.Millisecond, 500*time.Millisecond
+	g.RunFor(clusterTime)
+	requireOpinions(t, g, time.Second, opinions{first.Self: wire.Slow, second.Self: wire.Slow})
+}
+
+func TestPausedNodeWithoutLocalPeersIsSlowBeforeItIsSilent(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 1)
+	g.Nodes[1].IsPaused = true
+	g.RunFor(150 * time.Millisecond)
+	requireOpinions(t, g, localTime, opinions{1: wire.Slow})
+}
+
+// Each node of region 0 finds one other silent, so every choice has an opponent.
+func TestDisputedEvaluatorChangesRarely(t *testing.T) {
+	const groupCount = 4
+	g := protocoltest.StartGrid(t, 3, groupCount)
+	g.BlockLinks(func(from, to topology.NodeID) bool { return g.Layout.GetGroup(from)^1 == g.Layout.GetGroup(to) })
+	g.RunFor(2 * time.Second)
+	for group := range groupCount {
+		require.LessOrEqual(t, g.GetNode(0, group).Counters[protocol.EvaluatorChanges], uint64(10))
+	}
+}
