@@ -98,7 +98,7 @@ func (c *Coordinator) pollBatches() {
 		return
 	}
 	for _, b := range c.batches {
-		if b.openCount > 0 && b.resultRegions != 0 && c.context.Now >= b.dueAt && c.lacksResultSource(b) {
+		if b.openCount > 0 && !b.isPulled && c.context.Now >= b.dueAt && c.lacksResultSource(b) {
 			b.pollAt, b.pullAt = c.context.Now, c.context.Now
 		}
 		if b.openCount > 0 && c.context.Now >= b.pollAt {
@@ -122,7 +122,7 @@ func (c *Coordinator) pollBatch(b *batch) {
 	overdue := now - b.stampedAt - b.headroom - roundTrip
 	isPullDue := now >= b.pullAt
 	if isPullDue {
-		b.pullAt, b.resultRegions = now+max(c.getPullDelay(), overdue/2), 0
+		b.pullAt, b.isPulled = now+max(c.getPullDelay(), overdue/2), true
 	}
 	b.pollAt = b.pullAt
 	var pulls map[int]*wire.Pull

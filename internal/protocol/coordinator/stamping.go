@@ -33,8 +33,8 @@ type batch struct {
 	// pollAt is the earliest deadline of a call, or time to pull results.
 	pollAt, pullAt time.Duration
 	notices        []groupNotices
-	// resultRegions is 0 once the results have been pulled.
 	resultRegions uint8
+	isPulled bool
 	dueAt         time.Duration
 }
 
