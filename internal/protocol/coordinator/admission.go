@@ -73,9 +73,11 @@ type admission struct {
 type window struct {
 	limit, inFlight int
 	// completed holds the cost answered in the current and in the previous interval.
-	completed      [2]int
-	congestedUntil time.Duration
-	hasRefused     bool // In the current interval.
+	completed        [2]int
+	previousInterval time.Duration // 0 in a new window.
+	previousDelay    time.Duration // Of a partition.
+	congestedUntil   time.Duration
+	hasRefused       bool // In the current interval.
 }
 
 // shrinkLimit lowers the limit of a congested resource towards target. The completion rate is a poor
@@ -236,9 +238,9 @@ func (c *Coordinator) adjustWindows() {
 	c.updateDecisionLag()
 	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()+a.decisionLag
 	takeSustainable := func(w *window, latency time.Duration) int {
-		completed := w.completed[0] + w.completed[1]
-		w.completed = [2]int{0, w.completed[0]}
-		return int(float64(completed) * float64(latency) / float64(elapsed+adjustInterval))
+		completed, duration := w.completed[0]+w.completed[1], elapsed+w.previousInterval
+		w.completed, w.previousInterval = [2]int{0, w.completed[0]}, elapsed
+		return int(float64(completed) * float64(latency) / float64(duration))
 	}
 	adjust := func(w *window, delay time.Duration, minLimit int) {
 		if delay > c.getCongestedDelay() {
@@ -277,13 +279,13 @@ func (c *Coordinator) adjustWindows() {
 				a.hasBlocked = true
 				continue
 			}
-			w := a.partitions[entry.Partition]
+			w, delay := a.partitions[entry.Partition], c.getPartitionDelay(entry.Delay)
 			if w == nil {
 				w, hasNewWindow = &window{limit: baseWindow}, true
-			} else {
-				adjust(w, c.getPartitionDelay(entry.Delay), minPartitionWindow)
+			} else { // One late report delays a whole queue, but only for a moment.
+				adjust(w, min(delay, w.previousDelay), minPartitionWindow)
 			}
-			if partitions == nil {
+			if w.previousDelay = delay; partitions == nil {
 				partitions = map[uint64]*window{}
 			}
 			partitions[entry.Partition] = w

@@ -142,10 +142,20 @@ func TestWindowReopensLateAndGraduallyWhileCallsAreRefused(t *testing.T) {
 func TestPartitionMayDrainAfterAStallOfDecisions(t *testing.T) {
 	h := newHarness(t)
 	h.context.View.Groups[homeGroup].Lag = 400 * time.Millisecond
-	h.reportCongestion(otherKey, 450*time.Millisecond)
+	h.reportCongestion(otherKey, 400*time.Millisecond)
 	h.startPolling()
 	h.runFor(350 * time.Millisecond)
 	h.context.View.Groups[homeGroup].Lag = 0
+	h.runFor(200 * time.Millisecond)
+	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
+}
+
+func TestBriefDelayOfAPartitionCausesNoRefusal(t *testing.T) {
+	h := newHarness(t)
+	h.reportCongestion(otherKey, 200*time.Millisecond)
+	h.startPolling()
+	h.runFor(140 * time.Millisecond)
+	h.reportCongestion(otherKey, 300*time.Millisecond)
 	h.runFor(100 * time.Millisecond)
 	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
 }

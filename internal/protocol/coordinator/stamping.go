@@ -33,9 +33,9 @@ type batch struct {
 	// pollAt is the earliest deadline of a call, or time to pull results.
 	pollAt, pullAt time.Duration
 	notices        []groupNotices
-	resultRegions uint8
-	isPulled bool
-	dueAt         time.Duration
+	resultRegions  uint8
+	isPulled       bool
+	dueAt          time.Duration
 }
 
 func (a attempt) removeCall() {

@@ -111,7 +111,9 @@ func (l *load) summarizeInterval(startTime, endTime time.Duration) (summary load
 		switch reply := l.waitForReply(sent); {
 		case sent.request.invokeTime < startTime || sent.request.invokeTime >= endTime:
 		case reply.Err != nil:
-			summary.ErrorCount++
+			if summary.ErrorCount++; summary.ErrorCount == 1 {
+				l.t.Logf("the first error is at %v: %v", sent.replyTime, reply.Err)
+			}
 		default:
 			if slowest == nil || l.getRatio(sent) > l.getRatio(slowest) {
 				slowest = sent

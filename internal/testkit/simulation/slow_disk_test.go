@@ -50,5 +50,5 @@ func TestTwoSlowDisksKeepTheContract(t *testing.T) {
 // The other three disks take 15 ms on average, and every decision needs two syncs of each.
 func TestTwoSlowDisksAmongBusyOnesCauseNoRefusal(t *testing.T) {
 	const busy = 15 * millisecond
-	checkSlowDisks(t, 5, time.Second, 300*millisecond, 40*millisecond, busy, busy, busy)
+	checkSlowDisks(t, 3.5, time.Second, 300*millisecond, 40*millisecond, busy, busy, busy)
 }
