@@ -186,7 +186,7 @@ func mergeStatus(status *wire.GroupStatus, other wire.GroupStatus) {
 func (m *Monitor) getMedian(peers []neighbor, own time.Duration, getField func(*wire.Heartbeat) time.Duration) time.Duration {
 	values := append(make([]time.Duration, 0, 32), own)
 	for i := range peers {
-		if m.isHeard(&peers[i]) {
+		if m.isActive(&peers[i]) {
 			values = append(values, getField(peers[i].heartbeat))
 		}
 	}
