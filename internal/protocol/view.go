@@ -31,6 +31,8 @@ type View struct {
 	Connected bool
 	// Stage is that of this node.
 	Stage wire.Stage
+	// IsStarved is set while this node's process is mostly not running, and for a moment afterwards.
+	IsStarved bool
 	// UnreachableGroups lists the groups that decide slots although this node has a path to neither a majority nor a healthy replica.
 	UnreachableGroups []int
 

@@ -80,6 +80,8 @@ type Coordinator struct {
 	context  *protocol.Context
 	tuning   Tuning
 	draining bool
+	// hasBeenActive keeps a node whose replica falls behind from refusing the clients that still use it.
+	hasBeenActive bool
 
 	callCount int
 	freeCalls arena.Pool[call]
@@ -110,7 +112,7 @@ func New(context *protocol.Context, tuning Tuning, random *rand.Rand) *Coordinat
 
 // IsAdmitting reports whether the coordinator stamps new calls.
 func (c *Coordinator) IsAdmitting() bool {
-	return !c.draining && c.context.View.Synchronized && c.context.View.Connected && c.context.View.Stage == wire.Active
+	return !c.draining && c.context.View.Synchronized && c.context.View.Connected && (c.context.View.Stage == wire.Active || c.hasBeenActive)
 }
 
 // IsDraining reports whether the coordinator was told to refuse new calls.
@@ -140,6 +142,7 @@ func (c *Coordinator) HandleInput(input *protocol.Envelope) {
 
 // Flush stamps the calls that are due and emits the replies.
 func (c *Coordinator) Flush() {
+	c.hasBeenActive = c.hasBeenActive || c.IsAdmitting()
 	c.adjustWindows()
 	c.pollBatches()
 	c.stampCalls()

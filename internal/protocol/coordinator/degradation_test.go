@@ -73,12 +73,12 @@ func TestOnlyQueueingOrAVeryLateDecisionCongestsAGroup(t *testing.T) {
 	}
 }
 
-func TestSlowCoordinatorStampsWithMoreThanTheMaximumMargin(t *testing.T) {
-	for health, isMarginExpected := range map[wire.Health]bool{wire.Healthy: false, wire.Slow: true} {
+func TestStarvedCoordinatorStampsWithMoreThanTheMaximumMargin(t *testing.T) {
+	for _, isStarved := range []bool{false, true} {
 		h := newHarness(t)
-		h.context.View.Health[h.context.Self] = health
+		h.context.View.Health[h.context.Self], h.context.View.IsStarved = wire.Slow, isStarved
 		h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
-		require.Equal(t, isMarginExpected, h.getLead(h.takeAttempt()) >= headroom+maxMargin*3/2, "health=%v", health)
+		require.Equal(t, isStarved, h.getLead(h.takeAttempt()) >= headroom+maxMargin*3/2)
 	}
 }
 

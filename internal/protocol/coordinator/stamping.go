@@ -86,11 +86,11 @@ func (c *Coordinator) enqueueCall(pending *call) {
 
 // GetHeadroom returns the least distance of a new stamp from cluster time. Replicas wait
 // for no coordinator, so one that has recently been late pays with a margin of its own.
-// A slow node will be late again, and a batch that is late at some replicas only delays every attempt
+// A starved node will be late again, and a batch that is late at some replicas only delays every attempt
 // behind it by a round trip. While a node is absent, one late replica has that effect, so all coordinators add a margin.
 func (c *Coordinator) GetHeadroom() time.Duration {
 	view := c.context.View
-	if view.Health[c.context.Self] == wire.Slow {
+	if view.IsStarved {
 		return view.Headroom + view.MaxMargin*3/2
 	}
 	if c.admission.adjustedAt-c.stamper.allPresentAt > absenceDelay {

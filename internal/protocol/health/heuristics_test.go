@@ -31,6 +31,7 @@ func TestOnlyANodeThatStallsMostOfTheTimeAndMoreThanItsGroupIsSlow(t *testing.T)
 				}
 				if g.RunFor(period); elapsed > time.Second {
 					require.Equal(t, test.expected, listUnhealthy(g.GetNode(2, 1)))
+					require.Equal(t, len(test.expected) > 0, g.Nodes[0].View.IsStarved)
 				}
 			}
 		})

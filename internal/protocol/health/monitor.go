@@ -68,6 +68,7 @@ type Monitor struct {
 	progress        wire.Progress
 	awaitedSince    time.Duration
 	stalls          stallMeter
+	starvedUntil    time.Duration
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
 	isLowOnSpace    bool
@@ -251,7 +252,7 @@ func (m *Monitor) publishView() {
 	m.updateGroups(&view)
 	m.updateHealth(&view)
 	m.updateCongestion(&view)
-	view.CoordinatorCount = m.countCoordinators()
+	view.CoordinatorCount, view.IsStarved = m.countCoordinators(), c.Now < m.starvedUntil
 	if c.Now-m.delaysUpdatedAt >= idleInterval/2 {
 		m.delaysUpdatedAt = c.Now
 		m.updateDelays(&view)

@@ -25,6 +25,9 @@ func (s *stallMeter) getDebt(now time.Duration) time.Duration {
 func (m *Monitor) AddStall(duration time.Duration) {
 	now := m.context.Now
 	m.stalls = stallMeter{min(m.stalls.getDebt(max(now-duration, m.stalls.updatedAt))+duration/2, maxStallDebt), now}
+	if m.isStarved() {
+		m.starvedUntil = now + m.tuning.SlowHold
+	}
 }
 
 func (m *Monitor) isStarved() bool {

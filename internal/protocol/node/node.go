@@ -108,7 +108,7 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 		status.Peers, isReady = n.monitor.ListPeers(), status.CatchUpLag == 0 && context.View.Connected && len(context.View.UnreachableGroups) == 0 && !context.IsGroupBlocked(context.Group)
 	case protocol.RoleCoordinator:
 		status.Headroom, status.InFlightCount, status.Draining = n.coordinator.GetHeadroom(), n.coordinator.GetCallCount(), n.coordinator.IsDraining()
-		isReady = n.coordinator.IsAdmitting()
+		isReady = n.coordinator.IsAdmitting() && context.View.Stage == wire.Active
 	case protocol.RoleOrdering:
 		status.Rebuilding, status.Voting, status.DecidedSlot = n.replica.IsRebuilding(), n.replica.IsVoting(), n.replica.GetDecidedSlot()
 		status.Trusted, isReady = !status.Rebuilding, status.Voting
