@@ -22,6 +22,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
@@ -31,7 +32,7 @@ type prepareFunc func(b *testing.B, transaction *client.Txn) func(context.Contex
 
 func newRequestMessage(b *testing.B, transaction *client.Txn) *pb.CommitRequest {
 	message := new(pb.CommitRequest)
-	encoded := apicodec.AppendRequest(nil, &txn.Request{Conditions: transaction.Conditions, Operations: transaction.Operations})
+	encoded := apicodec.AppendRequest(nil, clienttxn.GetRequest(transaction))
 	require.NoError(b, proto.Unmarshal(encoded, message))
 	return message
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -25,9 +26,9 @@ const (
 )
 
 var (
-	errClosed          = &txn.Error{Code: CodeUnavailable, Message: ErrClosed.Error()}
-	errNotSent         = &txn.Error{Code: CodeOverloaded, Message: "the node did not accept the request within half of AttemptTimeout"}
-	errTooManyInFlight = &txn.Error{Code: CodeOverloaded, Message: "client has MaxInFlight unfinished transactions"}
+	errClosed          = &txn.Error{Code: txn.CodeUnavailable, Message: ErrClosed.Error()}
+	errNotSent         = &txn.Error{Code: txn.CodeOverloaded, Message: "the node did not accept the request within half of AttemptTimeout"}
+	errTooManyInFlight = &txn.Error{Code: txn.CodeOverloaded, Message: "client has MaxInFlight unfinished transactions"}
 )
 
 // call is one transaction, from its submission to its callback. At any time it
@@ -74,7 +75,7 @@ func newCall(transaction *Txn) (*call, *txn.Error) {
 	if len(slab.calls) == 0 {
 		slab.calls = make([]call, slabCallCount)
 	}
-	created, request := &slab.calls[0], txn.Request{Conditions: transaction.Conditions, Operations: transaction.Operations}
+	created, request := &slab.calls[0], codec.AliasPrefix[txn.Request](transaction)
 	slab.calls, created.isReadOnly = slab.calls[1:], request.IsReadOnly()
 	if !created.isReadOnly && transaction.ID != (RequestID{}) {
 		// The sends of an earlier commit with this ID may have had an effect.
@@ -83,7 +84,7 @@ func newCall(transaction *Txn) (*call, *txn.Error) {
 	if err := request.Validate(); err != nil {
 		return created, err
 	}
-	if byteCount := apicodec.EstimateRequestBytes(&request); byteCount > slabBodyBytes/4 {
+	if byteCount := apicodec.EstimateRequestBytes(request); byteCount > slabBodyBytes/4 {
 		created.body = make([]byte, 0, byteCount)
 	} else {
 		if len(slab.bodies) < byteCount {
@@ -91,7 +92,7 @@ func newCall(transaction *Txn) (*call, *txn.Error) {
 		}
 		created.body = apicodec.TakeElements(&slab.bodies, byteCount)
 	}
-	created.body = apicodec.AppendRequest(created.body, &request)
+	created.body = apicodec.AppendRequest(created.body, request)
 	return created, nil
 }
 
@@ -107,7 +108,7 @@ func (c *call) isOutstanding() bool { return c.outstanding != [maxParallelCount]
 
 func (c *call) newError(failure *txn.Error, cause error) *Error {
 	return &Error{
-		Code:           failure.Code,
+		Code:           ErrorCode(failure.Code),
 		Message:        failure.Message,
 		OutcomeUnknown: !c.isReadOnly && (c.hasUnknownAttempt || c.isOutstanding()),
 		RetryAfter:     failure.RetryAfter,
@@ -138,13 +139,13 @@ func (c *Client) endAttempt(e *endpoint, call *call, failure *txn.Error, now tim
 	call.hasUnknownAttempt = call.hasUnknownAttempt || failure.IsOutcomeUnknown()
 	call.lastEndpoint = e
 	c.wakeMonitor()
-	if failure.Code == CodeUnavailable {
+	if failure.Code == txn.CodeUnavailable {
 		e.penalizedUntil = now + unavailablePenalty
 	}
 	if call.isFinished || slices.ContainsFunc(call.outstanding[:], func(other *endpoint) bool { return other != nil && !other.isOverdue() }) {
 		return
 	}
-	if failure.Code == CodeUnavailable {
+	if failure.Code == txn.CodeUnavailable {
 		c.redirectCall(call, e, now)
 	}
 	if !call.isOutstanding() {
@@ -176,7 +177,7 @@ func (c *Client) redirectCall(call *call, e *endpoint, now time.Duration) {
 
 func (c *Client) scheduleRetry(call *call, failure *txn.Error, now time.Duration) {
 	attemptCount := 1 + call.RetryCount - call.redirectCount
-	if !isRetryableCode(failure.Code) || attemptCount >= c.options.MaxAttempts || !c.retryBudget.takeToken() {
+	if !isRetryableCode(ErrorCode(failure.Code)) || attemptCount >= c.options.MaxAttempts || !c.retryBudget.takeToken() {
 		c.failCall(call, failure, nil)
 		return
 	}
@@ -198,7 +199,7 @@ func (c *Client) completeCall(call *call, result *Result) {
 func (c *Client) failCall(call *call, failure *txn.Error, cause error) {
 	if !call.isFinished {
 		call.err = call.newError(failure, cause)
-		c.recordFailure(call, failure.Code, cause)
+		c.recordFailure(call, ErrorCode(failure.Code), cause)
 		c.finishCall(call)
 	}
 }

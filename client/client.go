@@ -167,7 +167,7 @@ var waiters = sync.Pool{New: func() any {
 func (c *Client) Commit(ctx context.Context, transaction *Txn) (result *Result, err error) {
 	call, invalid := newCall(transaction)
 	if err := ctx.Err(); err != nil {
-		return nil, call.newError(&txn.Error{Code: CodeUnknown, Message: err.Error()}, err)
+		return nil, call.newError(&txn.Error{Code: txn.CodeUnknown, Message: err.Error()}, err)
 	} else if invalid != nil {
 		return nil, call.newError(invalid, nil)
 	}
@@ -178,7 +178,7 @@ func (c *Client) Commit(ctx context.Context, transaction *Txn) (result *Result, 
 	case <-w.done:
 	case <-ctx.Done():
 		c.mutex.Lock()
-		c.failCall(call, &txn.Error{Code: CodeUnknown, Message: ctx.Err().Error()}, ctx.Err())
+		c.failCall(call, &txn.Error{Code: txn.CodeUnknown, Message: ctx.Err().Error()}, ctx.Err())
 		c.unlockAndNotify()
 		<-w.done
 	}

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -21,6 +22,7 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -102,13 +104,49 @@ func TestOperationsOnACluster(t *testing.T) {
 		transaction.ID = first.RequestID
 		second, err := c.Commit(t.Context(), transaction)
 		require.NoError(t, err)
-		require.Equal(t, first.Result, second.Result)
+		require.Equal(t, clienttxn.GetResult(first), clienttxn.GetResult(second))
 
 		_, err = c.Commit(t.Context(), transaction.Add("once", 1))
 		require.Equal(t, client.CodeIDReused, err.(*client.Error).Code)
-		transaction.ID = txn.NewRequestID(time.Now().Add(-time.Hour), 1, 2)
+		transaction.ID = client.RequestID(txn.NewRequestID(time.Now().Add(-time.Hour), 1, 2))
 		_, err = c.Commit(t.Context(), transaction)
 		require.Equal(t, client.CodeExpired, err.(*client.Error).Code)
+	})
+
+	t.Run("stored request ID", func(t *testing.T) {
+		transaction := client.NewTxn().Add("stored", 5)
+		var err error
+		transaction.ID, err = c.NewRequestID(t.Context())
+		require.NoError(t, err)
+		stored, err := json.Marshal(transaction)
+		require.NoError(t, err)
+		for _, process := range []*client.Client{c, connectClient(t, client.Options{Endpoints: cluster.GetEndpoints(0), TLS: cluster.GetClientTLSConfig()})} {
+			var loaded client.Txn
+			require.NoError(t, json.Unmarshal(stored, &loaded))
+			result, err := process.Commit(t.Context(), &loaded)
+			require.NoError(t, err)
+			require.Equal(t, transaction.ID, result.RequestID)
+			require.EqualValues(t, 5, result.Operations[0].Integer)
+		}
+	})
+
+	t.Run("false conditions", func(t *testing.T) {
+		version, err := c.Put(t.Context(), "k", []byte("20 gold"))
+		require.NoError(t, err)
+		_, err = c.Put(t.Context(), "name", []byte("long sword"))
+		require.NoError(t, err)
+		for expected, transaction := range map[string]*client.Txn{
+			`"k" is 20, expected an integer of at least 30`:                      client.NewTxn().IfAtLeast("k", 30),
+			`"name" begins with "long", expected an integer of at most 3`:        client.NewTxn().IfAtMost("name", 3),
+			`"k" is "20 gold", expected "x"`:                                     client.NewTxn().IfValue("k", []byte("x")),
+			`"none" is absent, expected it to exist`:                             client.NewTxn().IfExists("none"),
+			fmt.Sprintf(`"k" has version %d, expected it to be absent`, version): client.NewTxn().IfVersion("k", 0),
+			fmt.Sprintf(`"k" has version %d, expected version 1`, version):       client.NewTxn().IfVersion("k", 1),
+		} {
+			result, err := c.Commit(t.Context(), transaction.Delete("k"))
+			require.NoError(t, err)
+			require.Equal(t, "condition 0 is false: "+expected, transaction.DescribeFailure(result))
+		}
 	})
 
 	t.Run("concurrent updates", func(t *testing.T) {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
@@ -185,7 +186,7 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 		c.unlockAndNotify()
 
 		for _, call := range batch {
-			message.Data = apicodec.AppendCall(message.Data, call.Call, call.id, call.timeout)
+			message.Data = apicodec.AppendCall(message.Data, call.Call, txn.RequestID(call.id), call.timeout)
 		}
 		if clear(batch); len(message.Data) > 0 && stream.SendMsg(&message) != nil {
 			return

@@ -145,7 +145,7 @@ func TestRetryAfterARestartKeepsTheID(t *testing.T) {
 	second := <-calls
 	require.Equal(t, first.Request, second.Request)
 	apitest.CommitCall(second)
-	require.Equal(t, client.Delivery{RequestID: first.Request.ID, RetryCount: 1, FirstEndpoint: "node:1"}, (<-results).Delivery)
+	require.Equal(t, client.Delivery{RequestID: client.RequestID(first.Request.ID), RetryCount: 1, FirstEndpoint: "node:1"}, (<-results).Delivery)
 }
 
 func TestCancellationAndCloseLeaveTheOutcomeUnknown(t *testing.T) {

@@ -2,19 +2,21 @@ package client
 
 import (
 	"fmt"
+	"strconv"
 
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// DescribeFailure names the condition or operation of t that made result fail.
-// It returns "" if result is committed.
+// DescribeFailure names the condition or operation of t that made result fail, with
+// the state that a condition found. It returns "" if result is committed.
 func (t *Txn) DescribeFailure(result *Result) string {
 	index := result.FailedIndex
 	switch result.Failure {
 	case FailureNone:
 		return ""
 	case FailureCondition:
-		return fmt.Sprintf("condition %d is false: %s", index, describeCondition(t.Conditions[index]))
+		condition := t.Conditions[index]
+		return fmt.Sprintf("condition %d is false: %q %s, expected %s", index, condition.Key, describeState(condition, result), describeExpectation(condition))
 	case FailureNotInteger:
 		return fmt.Sprintf("operation %d adds to %q, whose value is not an integer", index, t.Operations[index].Key)
 	case FailureOverflow:
@@ -30,18 +32,46 @@ func (t *Txn) DescribeFailure(result *Result) string {
 	return fmt.Sprintf("failure %d at index %d", result.Failure, index)
 }
 
-func describeCondition(condition Condition) string {
-	switch condition.Kind {
-	case txn.Exists:
-		return fmt.Sprintf("%q exists", condition.Key)
-	case txn.Absent:
-		return fmt.Sprintf("%q is absent", condition.Key)
-	case txn.ValueEquals:
-		return fmt.Sprintf("%q has the value %.64q", condition.Key, condition.Value)
-	case txn.VersionEquals:
-		return fmt.Sprintf("%q has version %d", condition.Key, condition.Version)
-	case txn.IntegerAtLeast:
-		return fmt.Sprintf("%q is an integer of at least %d", condition.Key, condition.Integer)
+func describeState(condition Condition, result *Result) string {
+	var version uint64
+	for _, key := range result.Versions {
+		if key.Key == condition.Key {
+			version = key.Before
+		}
 	}
-	return fmt.Sprintf("%q is an integer of at most %d", condition.Key, condition.Integer)
+	switch {
+	case version == 0:
+		return "is absent"
+	case result.FailedValue == nil: // Nor does a result have one that an earlier release stored.
+		return fmt.Sprintf("has version %d", version)
+	case condition.Kind == ConditionValue:
+		return "is " + quoteValue(result.FailedValue)
+	}
+	if integer, err := strconv.ParseInt(string(result.FailedValue), 10, 64); err == nil && len(result.FailedValue) < txn.MaxFailedValueBytes {
+		return fmt.Sprintf("is %d", integer)
+	}
+	return "begins with " + quoteValue(result.FailedValue)
+}
+
+func describeExpectation(condition Condition) string {
+	switch {
+	case condition.Kind == ConditionExists:
+		return "it to exist"
+	case condition.Kind == ConditionAbsent, condition.Kind == ConditionVersion && condition.Version == 0:
+		return "it to be absent"
+	case condition.Kind == ConditionValue:
+		return quoteValue(condition.Value)
+	case condition.Kind == ConditionVersion:
+		return fmt.Sprintf("version %d", condition.Version)
+	case condition.Kind == ConditionAtLeast:
+		return fmt.Sprintf("an integer of at least %d", condition.Integer)
+	}
+	return fmt.Sprintf("an integer of at most %d", condition.Integer)
+}
+
+func quoteValue(value []byte) string {
+	if len(value) >= txn.MaxFailedValueBytes {
+		return fmt.Sprintf("%q...", value[:txn.MaxFailedValueBytes])
+	}
+	return fmt.Sprintf("%q", value)
 }

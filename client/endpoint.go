@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -113,7 +112,7 @@ func (c *Client) enqueueCall(e *endpoint, call *call, isHedge bool, now time.Dur
 	clusterTime := now + e.clockOffset
 	if !call.hasUnknownAttempt && !call.isOutstanding() &&
 		(call.RequestID == RequestID{} || (clusterTime-call.RequestID.GetCreationTime()).Abs() > maxIDSkew) {
-		call.RequestID = txn.NewRequestID(time.Unix(0, int64(clusterTime)), rand.Uint64(), rand.Uint64())
+		call.RequestID = newRequestID(clusterTime)
 	}
 	if call.FirstEndpoint == "" {
 		call.FirstEndpoint = e.address
@@ -180,7 +179,7 @@ func (e *endpoint) sendPing(requestCount int, now time.Duration) {
 
 // endAttempts ends the attempts on e that started by maxStartedAt, with an unknown outcome.
 func (c *Client) endAttempts(e *endpoint, maxStartedAt time.Duration, message string, now time.Duration) {
-	failure := &txn.Error{Code: CodeUnknown, Message: message}
+	failure := &txn.Error{Code: txn.CodeUnknown, Message: message}
 	for len(e.attempts) > 0 && e.attempts[0].startedAt <= maxStartedAt {
 		c.endAttempt(e, e.takeAttempt(e.firstTag), failure, now)
 	}

@@ -112,7 +112,7 @@ func TestRefusalByEveryLocalNodeMovesOnlyThatCall(t *testing.T) {
 	cluster := newScriptedCluster(t, 2, true)
 	o := cluster.submitWrite()
 	for _, index := range []int{0, 1, 4} {
-		cluster.answerCall(index, &txn.Error{Code: CodeUnavailable, RetryAfter: time.Second})
+		cluster.answerCall(index, &txn.Error{Code: txn.CodeUnavailable, RetryAfter: time.Second})
 	}
 	cluster.submitWrite()
 	cluster.advanceTime(100 * time.Millisecond)

@@ -168,7 +168,7 @@ func TestHedgeMovesOnFromADrainingStandby(t *testing.T) {
 	region.nodes[0].isPaused = true
 	region.submitWrite()
 	region.advanceTime(30 * time.Millisecond)
-	region.answerCall(1, &txn.Error{Code: CodeUnavailable})
+	region.answerCall(1, &txn.Error{Code: txn.CodeUnavailable})
 	region.advanceTime(tickInterval)
 	require.Equal(t, []int{1, 0, 1}, region.getCallCounts())
 }
@@ -285,6 +285,6 @@ func TestBrokenStreamIsHedgedAtOnce(t *testing.T) {
 	region.advanceTime(50 * time.Millisecond)
 	region.disconnectNode(0)
 	region.advanceTime(tickInterval)
-	require.True(t, region.answerCall(1, &txn.Error{Code: CodeOverloaded}).Hedge)
+	require.True(t, region.answerCall(1, &txn.Error{Code: txn.CodeOverloaded}).Hedge)
 	require.ErrorIs(t, o.err, ErrOutcomeUnknown, "the call on the broken stream may have committed")
 }

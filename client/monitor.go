@@ -155,7 +155,7 @@ func (c *Client) routeWaitingCalls(now time.Duration) {
 			return
 		default:
 			if failure == nil {
-				failure = &txn.Error{Code: CodeUnavailable, Message: fmt.Sprintf("no connection within %v", c.options.AttemptTimeout)}
+				failure = &txn.Error{Code: txn.CodeUnavailable, Message: fmt.Sprintf("no connection within %v", c.options.AttemptTimeout)}
 				if _, err := c.getConnectionState(); err != nil {
 					failure.Message += ": " + err.Error()
 				}

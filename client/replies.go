@@ -1,6 +1,7 @@
 package client
 
 import (
+	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -51,7 +52,9 @@ func (d *replyDecoder) decodeMessage(message *apicodec.Message) (apicodec.Header
 			reply.result, results = &results[0], results[1:]
 			reply.result.Versions = apicodec.TakeElements(&versions, encoded.versionCount)
 			reply.result.Operations = apicodec.TakeElements(&operations, encoded.operationCount)
-			err = apicodec.DecodeResponse(encoded.Outcome, &reply.result.Result, &reply.result.Trace)
+			var trace txn.Trace
+			err = apicodec.DecodeResponse(encoded.Outcome, codec.AliasPrefix[txn.Result](reply.result), &trace)
+			reply.result.Trace = *codec.AliasPrefix[Trace](&trace)
 		}
 		d.decoded = append(d.decoded, reply)
 	}

@@ -4,36 +4,56 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/forestamp/forestamp/internal/format/apicodec"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// The parts of a Result.
-type (
-	// Failure is the reason why a transaction did not apply.
-	Failure = txn.Failure
-	// KeyVersion is the version of a key before and after a transaction.
-	KeyVersion = txn.KeyVersion
-	// OperationResult is the output of one operation.
-	OperationResult = txn.OperationResult
-	// Row is a key with its value and version.
-	Row = txn.Row
-	// Trace is the server's breakdown of the latency of a transaction.
-	Trace = txn.Trace
-)
+// Failure is the reason why a transaction did not apply.
+type Failure uint8
 
-// The values of Result.Failure. Result.FailedIndex is an index of
-// Txn.Conditions for FailureCondition, and of Txn.Operations otherwise.
+// The values of Result.Failure.
 const (
-	FailureNone         = txn.FailureNone
-	FailureCondition    = txn.FailureCondition
-	FailureNotInteger   = txn.FailureNotInteger
-	FailureOverflow     = txn.FailureOverflow
-	FailureSourceAbsent = txn.FailureSourceAbsent
-	FailureTargetExists = txn.FailureTargetExists
-	FailureReadTooLarge = txn.FailureReadTooLarge
+	FailureNone         Failure = iota
+	FailureCondition            // A condition is false, or tests a non-integer as an integer.
+	FailureNotInteger           // Add on a value that is not an integer.
+	FailureOverflow             // Add overflows int64 or the limit on a value.
+	FailureSourceAbsent         // Move from an absent key.
+	FailureTargetExists         // Move to an existing key.
+	FailureReadTooLarge         // The values read, or the response, exceed their limit.
 )
+
+// Row is a key with its value and version.
+type Row struct {
+	Key     string
+	Value   []byte
+	Version uint64 // 0 if the key is absent.
+}
+
+// KeyVersion is the version of a key before and after a transaction. Version 0
+// means absent. The versions of one key increase with every write.
+type KeyVersion struct {
+	Key           string
+	Before, After uint64
+}
+
+// OperationResult is the output of one operation.
+type OperationResult struct {
+	Found   bool   // Get: the key exists.
+	Value   []byte // Get.
+	Integer int64  // Add: the sum.
+	Rows    []Row  // Scan, in key order.
+	More    bool   // Scan: further keys with the prefix exist.
+}
+
+// Trace is the server's breakdown of the latency of the attempt that produced a Result.
+type Trace struct {
+	Headroom       time.Duration // From stamping to the end of the attempt's slot.
+	Fsync          time.Duration // The replica's latest log sync, part of VoteWait.
+	VoteWait       time.Duration // From the end of the slot until it was decided.
+	ExecutionQueue time.Duration // From then until the replica's own report.
+	ReportWait     time.Duration // From then until the last report of another group.
+	FastPath       bool          // The slot was decided in one round of votes.
+	Remote         bool          // The result came from another region than the node's.
+	AttemptCount   int           // Attempts that the node stamped for the call.
+}
 
 // Delivery describes how the client sent a request.
 type Delivery struct {
@@ -52,24 +72,37 @@ type Delivery struct {
 // arrived with it, so copy the parts that a long-lived structure needs; the value
 // of a get is already a copy or is large.
 type Result struct {
-	txn.Result
+	Failure Failure
+	// FailedIndex is an index of Txn.Conditions for FailureCondition, and of
+	// Txn.Operations for other failures.
+	FailedIndex int
+	// FailedValue holds the first 64 bytes of the value that made IfValue, IfAtLeast or
+	// IfAtMost false; for a bound, up to the first space. It is nil if the key is absent.
+	FailedValue []byte
+	// Versions has one element for each distinct key outside scans, in order of first
+	// use, also after a failure.
+	Versions []KeyVersion
+	// Operations has one element per operation, or none after a failure.
+	Operations []OperationResult
 	Delivery
 	Trace Trace
 }
 
+// IsCommitted reports whether the operations were applied.
+func (r *Result) IsCommitted() bool { return r.Failure == FailureNone }
+
 // ErrorCode is the cause of an Error. It does not tell the outcome.
-type ErrorCode = txn.ErrorCode
+type ErrorCode uint8
 
 // The values of Error.Code.
 const (
-	CodeInvalid     = txn.CodeInvalid     // Malformed or over a limit.
-	CodeOverloaded  = txn.CodeOverloaded  // Refused by admission control.
-	CodeUnavailable = txn.CodeUnavailable // No node accepted the request.
-	CodeIDReused    = txn.CodeIDReused    // A different transaction has used Txn.ID.
-	CodeUnknown     = txn.CodeUnknown     // Timeout, cancellation or broken connection.
-	CodeExpired     = txn.CodeExpired     // The ID is older than the cluster's request window.
-
-	CodePermissionDenied = apicodec.CodePermissionDenied // The certificate's role is read-only.
+	CodeInvalid          ErrorCode = iota + 1 // Malformed or over a limit.
+	CodeOverloaded                            // Refused by admission control.
+	CodeUnavailable                           // No node accepted the request.
+	CodeIDReused                              // A different transaction has used Txn.ID.
+	CodeUnknown                               // Timeout, cancellation or broken connection.
+	CodeExpired                               // The ID is older than the cluster's request window.
+	CodePermissionDenied                      // The certificate's role is read-only.
 )
 
 // Every *Error matches exactly one of these in errors.Is.

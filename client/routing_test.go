@@ -15,7 +15,7 @@ func TestRetryKeepsTheIDAndHonoursRetryAfter(t *testing.T) {
 	region := newScriptedRegion(t, 2, Options{MaxAttempts: 2, MinBackoff: time.Millisecond, MaxBackoff: 5 * time.Millisecond})
 	o := region.submitWrite()
 	region.currentIndex = 0
-	refusal := &txn.Error{Code: CodeOverloaded, RetryAfter: 100 * time.Millisecond}
+	refusal := &txn.Error{Code: txn.CodeOverloaded, RetryAfter: 100 * time.Millisecond}
 	first := region.answerCall(0, refusal)
 	require.InDelta(t, testClusterTime, first.id.GetCreationTime(), float64(time.Second), "the local clock reads 1970")
 	region.advanceTime(99 * time.Millisecond)
@@ -38,7 +38,7 @@ func TestRetryBudgetBoundsAmplification(t *testing.T) {
 		}
 		region.advanceTime(tickInterval)
 		for ; region.findBusyNode() >= 0; sendCount++ {
-			region.answerCall(region.findBusyNode(), &txn.Error{Code: CodeOverloaded})
+			region.answerCall(region.findBusyNode(), &txn.Error{Code: txn.CodeOverloaded})
 		}
 	}
 	require.InDelta(t, requestCount*(1+retryTokensPerRequest)+maxRetryTokens, sendCount, 100)
@@ -47,7 +47,7 @@ func TestRetryBudgetBoundsAmplification(t *testing.T) {
 func TestUnavailableNodeIsLeftAtOnceAndAvoided(t *testing.T) {
 	region := newScriptedRegion(t, 2, Options{MaxAttempts: 1})
 	o := region.submitWrite()
-	region.answerCall(0, &txn.Error{Code: CodeUnavailable})
+	region.answerCall(0, &txn.Error{Code: txn.CodeUnavailable})
 	for range 4 {
 		region.advanceTime(tickInterval)
 		region.submitWrite()
@@ -59,7 +59,7 @@ func TestUnavailableNodeIsLeftAtOnceAndAvoided(t *testing.T) {
 }
 
 func TestIDFromAWrongClusterTimeIsReplacedOnlyIfItHadNoEffect(t *testing.T) {
-	for code, isReplaced := range map[ErrorCode]bool{CodeUnavailable: true, CodeUnknown: false} {
+	for code, isReplaced := range map[txn.ErrorCode]bool{txn.CodeUnavailable: true, txn.CodeUnknown: false} {
 		region := newScriptedRegion(t, 2, Options{})
 		region.endpoints[0].clockOffset -= 5 * time.Hour
 		region.submitWrite()
@@ -72,7 +72,7 @@ func TestIDFromAWrongClusterTimeIsReplacedOnlyIfItHadNoEffect(t *testing.T) {
 }
 
 func TestOutcomeOfAFailedTransaction(t *testing.T) {
-	retriedID := txn.NewRequestID(time.Unix(1, 0), 2, 3)
+	retriedID := newRequestID(time.Second)
 	for _, test := range []struct {
 		name        string
 		transaction *Txn
@@ -86,7 +86,7 @@ func TestOutcomeOfAFailedTransaction(t *testing.T) {
 	} {
 		region := newScriptedRegion(t, 1, Options{MaxAttempts: 1})
 		o := region.submitTransaction(test.transaction)
-		sent := region.answerCall(0, &txn.Error{Code: test.code})
+		sent := region.answerCall(0, &txn.Error{Code: txn.ErrorCode(test.code)})
 		require.ErrorIs(t, o.err, test.expected, test.name)
 		require.Equal(t, test.name == "refused repetition", sent.id == retriedID, test.name)
 	}
@@ -104,7 +104,7 @@ func TestMaxInFlightRefusesAtOnce(t *testing.T) {
 // disconnections. A transaction reported as not committed must have been refused
 // by every node that it was sent to, and each has exactly one callback.
 func TestNotCommittedIsNeverWrong(t *testing.T) {
-	failures := []*txn.Error{nil, {Code: CodeOverloaded}, {Code: CodeOverloaded}, {Code: CodeUnavailable}, {Code: CodeUnknown}, {Code: CodeInvalid}}
+	failures := []*txn.Error{nil, {Code: txn.CodeOverloaded}, {Code: txn.CodeOverloaded}, {Code: txn.CodeUnavailable}, {Code: txn.CodeUnknown}, {Code: txn.CodeInvalid}}
 	rapid.Check(t, func(t *rapid.T) {
 		nodeCount := rapid.IntRange(1, 4).Draw(t, "nodeCount")
 		region := newScriptedRegion(t, nodeCount, Options{

@@ -200,7 +200,7 @@ func (r *scriptedRegion) runNode(index int) {
 	remaining := node.calls[:0]
 	for _, call := range node.calls {
 		if call.stampedAt == 0 && node.isUnavailable {
-			replies = append(replies, receivedReply{tag: call.Tag, err: &txn.Error{Code: CodeUnavailable, RetryAfter: time.Second}})
+			replies = append(replies, receivedReply{tag: call.Tag, err: &txn.Error{Code: txn.CodeUnavailable, RetryAfter: time.Second}})
 			continue
 		}
 		latency := testLatency + node.extraLatency

@@ -33,7 +33,7 @@ func printJSON(output io.Writer, message proto.Message) error {
 }
 
 func newErrorMessage(failure *client.Error) *pb.Error {
-	message := apicodec.NewErrorMessage(&txn.Error{Code: failure.Code, Message: failure.Message, RetryAfter: failure.RetryAfter}, failure.RequestID)
+	message := apicodec.NewErrorMessage(&txn.Error{Code: txn.ErrorCode(failure.Code), Message: failure.Message, RetryAfter: failure.RetryAfter}, txn.RequestID(failure.RequestID))
 	message.Outcome = pb.Error_NOT_COMMITTED
 	if failure.OutcomeUnknown {
 		message.Outcome = pb.Error_UNKNOWN

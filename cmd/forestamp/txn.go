@@ -12,6 +12,7 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -89,7 +90,7 @@ func addCommitFlags(command *cobra.Command) *commitFlags {
 // commitTransaction commits transaction and prints its result.
 func (f *commitFlags) commitTransaction(command *cobra.Command, transaction *client.Txn) (err error) {
 	if f.requestID != "" {
-		if transaction.ID, err = apicodec.ParseRequestID(f.requestID); err != nil {
+		if transaction.ID, err = client.ParseRequestID(f.requestID); err != nil {
 			return err
 		}
 	}
@@ -107,7 +108,7 @@ func (f *commitFlags) commitTransaction(command *cobra.Command, transaction *cli
 
 func (f *commitFlags) printResult(output io.Writer, transaction *client.Txn, result *client.Result) error {
 	if f.isJSON {
-		message, err := apicodec.NewResponseMessage(result.RequestID, &result.Result, &result.Trace)
+		message, err := apicodec.NewResponseMessage(txn.RequestID(result.RequestID), clienttxn.GetResult(result), clienttxn.GetTrace(result))
 		if err != nil {
 			return err
 		}
@@ -119,15 +120,15 @@ func (f *commitFlags) printResult(output io.Writer, transaction *client.Txn, res
 	text := bytes.NewBufferString("committed\n")
 	for i, operation := range result.Operations {
 		switch key := formatText(transaction.Operations[i].Key); transaction.Operations[i].Kind {
-		case txn.Get:
+		case client.OperationGet:
 			if operation.Found {
 				fmt.Fprintf(text, "  %s = %s\n", key, formatText(string(operation.Value)))
 			} else {
 				fmt.Fprintf(text, "  %s is absent\n", key)
 			}
-		case txn.Add:
+		case client.OperationAdd:
 			fmt.Fprintf(text, "  %s = %d\n", key, operation.Integer)
-		case txn.Scan:
+		case client.OperationScan:
 			for _, row := range operation.Rows {
 				fmt.Fprintf(text, "  %s = %s\n", formatText(row.Key), formatText(string(row.Value)))
 			}

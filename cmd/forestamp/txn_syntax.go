@@ -9,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -42,7 +43,7 @@ func parseJSONTransaction(text []byte) (*client.Txn, error) {
 	} else if timeout != 0 {
 		return nil, errors.New("field timeoutMs is set; use --timeout instead")
 	}
-	return &client.Txn{ID: request.ID, Conditions: request.Conditions, Operations: request.Operations}, nil
+	return clienttxn.GetTxn(&request), nil
 }
 
 // statementParser consumes the words of one statement and keeps the first error.

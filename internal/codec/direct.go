@@ -80,5 +80,8 @@ func AppendBytes[T ~[]byte | ~string](buffer []byte, data T) []byte {
 // AliasString returns data, which must never be modified, as a string.
 func AliasString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
+// AliasPrefix returns the leading fields of whole as a Prefix, which must have their layout.
+func AliasPrefix[Prefix, Whole any](whole *Whole) *Prefix { return (*Prefix)(unsafe.Pointer(whole)) }
+
 // HasFailed reports whether a decoding error has occurred.
 func (c *Coder) HasFailed() bool { return c.err != nil }

@@ -23,6 +23,7 @@ type Evaluation struct {
 	program       *Program
 	failure       Failure
 	failedIndex   int
+	failedValue   []byte // Encoded, or empty.
 	priorVersions []uint64
 	outputs       codec.Coder // Of the operations, encoded; in the home group only.
 	outputCost    int
@@ -62,7 +63,7 @@ func (e *Evaluation) Run(program *Program, reports []Report, local []KeyState) V
 	if verdict != VerdictEvaluated {
 		return verdict
 	}
-	e.failure, e.failedIndex = FailureReadTooLarge, 0
+	e.failure, e.failedIndex, e.failedValue = FailureReadTooLarge, 0, e.failedValue[:0]
 	if e.readReports(reports, local) <= MaxReadBytes {
 		e.failure, e.failedIndex = e.runSteps()
 	}
@@ -120,6 +121,7 @@ func (e *Evaluation) runSteps() (Failure, int) {
 	for s := (step{}); len(steps.Data) > 0; {
 		if e.program.readStep(&steps, &s); s.kind < operationBase {
 			if !s.isSatisfied(e.After[s.index]) {
+				e.recordFailedValue(ConditionKind(s.kind), e.After[s.index])
 				return FailureCondition, conditionCount
 			}
 			conditionCount++
@@ -137,6 +139,16 @@ func (e *Evaluation) runSteps() (Failure, int) {
 		operationCount++
 	}
 	return FailureNone, 0
+}
+
+func (e *Evaluation) recordFailedValue(kind ConditionKind, state KeyState) {
+	isBound := kind == IntegerAtLeast || kind == IntegerAtMost
+	if isBound { // Another group's report may lack the payload.
+		state.Value = state.Value[:findIntegerEnd(state.Value)]
+	}
+	if (isBound || kind == ValueEquals) && state.Version != 0 {
+		e.failedValue = codec.AppendBytes(e.failedValue, state.Value[:min(len(state.Value), MaxFailedValueBytes)])
+	}
 }
 
 func (s *step) isSatisfied(state KeyState) bool {

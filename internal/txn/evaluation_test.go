@@ -314,3 +314,37 @@ func TestParticipantsAgreeOnLimitsThatDependOnAnotherGroupsValue(t *testing.T) {
 		require.Len(t, after, 1, name)
 	}
 }
+
+func TestFalseConditionReturnsTheValueThatItFound(t *testing.T) {
+	long := strings.Repeat("x", 2*txn.MaxFailedValueBytes)
+	before := values{"balance": "20 payload", "text": "a b", "empty": "", "long": long}
+	for _, test := range []struct {
+		condition txn.Condition
+		expected  []byte
+	}{
+		{txn.Condition{Kind: txn.IntegerAtLeast, Key: "balance", Integer: 30}, []byte("20")},
+		{txn.Condition{Kind: txn.IntegerAtMost, Key: "text"}, []byte("a")},
+		{txn.Condition{Kind: txn.IntegerAtLeast, Key: "absent", Integer: 1}, nil},
+		{txn.Condition{Kind: txn.ValueEquals, Key: "text"}, []byte("a b")},
+		{txn.Condition{Kind: txn.ValueEquals, Key: "empty", Value: []byte("a")}, []byte{}},
+		{txn.Condition{Kind: txn.ValueEquals, Key: "long"}, []byte(long[:txn.MaxFailedValueBytes])},
+		{txn.Condition{Kind: txn.Absent, Key: "text"}, nil},
+	} {
+		for _, homeKey := range strings.Fields("a b c d e f") { // The value is local to some home groups only.
+			request := txn.Request{Conditions: []txn.Condition{{Kind: txn.Absent, Key: homeKey}, test.condition}, Operations: []txn.Operation{{Kind: txn.Delete, Key: homeKey}}}
+			a := buildReports(t, request, before, txn.ScanResult{})
+			result, _ := a.evaluateReports(t)
+			require.Equal(t, 1, result.FailedIndex)
+			require.Equal(t, test.expected, result.FailedValue, "%+v", test.condition)
+		}
+	}
+}
+
+func TestStoredFailureOfFormat2HasNoValue(t *testing.T) {
+	plan := protocoltest.NewPlan(layout, &txn.Request{
+		Conditions: []txn.Condition{{Kind: txn.IntegerAtLeast, Key: "a", Integer: 30}}, Operations: []txn.Operation{{Kind: txn.Delete, Key: "a"}},
+	})
+	result, err := new(txn.ResultDecoder).DecodeResult(plan, []byte{1, 0, 16})
+	require.NoError(t, err)
+	require.Equal(t, &txn.Result{Failure: txn.FailureCondition, Versions: []txn.KeyVersion{{Key: "a", Before: 7, After: 7}}}, result)
+}

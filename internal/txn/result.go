@@ -40,10 +40,16 @@ type OperationResult struct {
 	More    bool   // Scan: further keys with the prefix exist.
 }
 
-// Result is the final outcome of a request.
+// MaxFailedValueBytes bounds Result.FailedValue, which is stored with the result.
+const MaxFailedValueBytes = 64
+
+// Result is the final outcome of a request. It must keep the layout of client.Result.
 type Result struct {
 	Failure     Failure
 	FailedIndex int
+	// FailedValue is the start of the value that made a condition on it false; for an
+	// integer bound, without the payload. It is nil if the key is absent.
+	FailedValue []byte
 	// Versions has one element for each distinct key that a condition or a
 	// non-scan operation names, in order of first use, also after a failure.
 	Versions []KeyVersion
@@ -89,6 +95,6 @@ type Trace struct {
 	ReportWait     time.Duration // From then until the last report of another group.
 	FastPath       bool          // The slot was decided by a fast quorum of first-phase votes.
 	Remote         bool          // The result came from another region.
-	SlotEndTime    time.Duration // The cluster time at which the attempt's slot ends.
 	AttemptCount   int           // Attempts that this coordinator stamped for the call.
+	SlotEndTime    time.Duration // The cluster time at which the attempt's slot ends.
 }

@@ -10,7 +10,7 @@ import (
 // An encoded result omits everything that its request determines, because every
 // write's result is stored. It holds the failure and its index, each key's prior
 // version and, if the request committed, each key's new version unless it is
-// read-only, and the outputs of the operations.
+// read-only, and the outputs of the operations. If not, it may end with the failed value.
 
 // EncodeStoredResult returns, after VerdictEvaluated in the home group, the record
 // that makes later attempts duplicates.
@@ -27,7 +27,7 @@ func (e *Evaluation) EncodeStoredResult() []byte {
 		}
 		data = append(data, e.outputs.Data...)
 	}
-	e.scratch.Data = data
+	e.scratch.Data = append(data, e.failedValue...)
 	return e.memory.Take(&e.scratch.Data)
 }
 
@@ -56,6 +56,9 @@ func (d *ResultDecoder) DecodeResult(plan *Plan, data []byte) (*Result, error) {
 		r.Versions[i] = KeyVersion{Key: plan.Keys[i].Key, Before: version, After: version}
 	}
 	if !r.IsCommitted() {
+		if r.Failure == FailureCondition && len(c.Data) > 0 {
+			r.FailedValue = append([]byte{}, c.ReadBytes()...)
+		}
 		return r, c.Finish()
 	}
 	for i := 0; !plan.ReadOnly && i < len(r.Versions); i++ {

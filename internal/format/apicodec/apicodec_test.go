@@ -84,7 +84,7 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 			},
 			Trace: txn.Trace{Headroom: 1000, Fsync: 2000, VoteWait: -3000, ExecutionQueue: 4000, ReportWait: 5000, FastPath: true, Remote: true, AttemptCount: 2},
 		},
-		{Result: &txn.Result{Failure: txn.FailureCondition}},
+		{Result: &txn.Result{Failure: txn.FailureCondition, FailedValue: []byte{}}},
 		{Err: &txn.Error{Code: txn.CodeOverloaded, Message: "busy", RetryAfter: 20 * time.Millisecond}},
 	}
 	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu"}, IsUnavailable: true, CommitLatency: time.Second,
@@ -95,7 +95,7 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 		{"response": {"requestId": "` + testIDText + `", "committed": true, "versions": [{"key": "a", "before": 1, "after": "9223372036854775808"}],
 			"results": [{"found": true, "value": "é"}, {}, {"integer": -5}, {"more": true, "rows": [{"key": "r", "valueBytes": "/w==", "version": 3}]}],
 			"trace": {"headroomUs": 1, "fsyncUs": 2, "voteWaitUs": -3, "executionQueueUs": 4, "reportWaitUs": 5, "fastPath": true, "remote": true, "attemptCount": 2}}},
-		{"tag": 1, "response": {"requestId": "` + testIDText + `", "committed": false, "failure": {"reason": "CONDITION_FALSE", "index": 0}, "trace": {}}},
+		{"tag": 1, "response": {"requestId": "` + testIDText + `", "committed": false, "failure": {"reason": "CONDITION_FALSE", "index": 0, "value": ""}, "trace": {}}},
 		{"tag": 2, "error": {"code": "OVERLOADED", "outcome": "NOT_COMMITTED", "message": "busy", "retryAfterMs": 20}}]}`
 	data := AppendHeader(nil, header)
 	for i := range replies {
@@ -128,6 +128,9 @@ func TestJSONResponseMatchesGeneratedCode(t *testing.T) {
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		result := txn.Result{Failure: txn.Failure(rapid.IntRange(0, int(txn.FailureReadTooLarge)).Draw(t, "failure")), FailedIndex: rapid.IntRange(0, 9).Draw(t, "index")}
+		if rapid.Bool().Draw(t, "hasFailedValue") {
+			result.FailedValue = values.Draw(t, "failedValue")
+		}
 		for _, row := range rapid.SliceOfN(rows, 0, 3).Draw(t, "keys") {
 			result.Versions = append(result.Versions, txn.KeyVersion{Key: row.Key, Before: row.Version, After: rapid.Uint64().Draw(t, "after")})
 			result.Operations = append(result.Operations, txn.OperationResult{

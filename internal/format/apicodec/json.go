@@ -35,7 +35,11 @@ func WriteJSONResponse(destination io.Writer, id txn.RequestID, result *txn.Resu
 	w.data = append(strconv.AppendBool(w.data, result.IsCommitted()), ',')
 	if !result.IsCommitted() {
 		w.data = append(append(w.data, `"failure":{"reason":"`...), pb.Failure_Reason(result.Failure).String()...)
-		w.data = append(strconv.AppendInt(append(w.data, `","index":`...), int64(result.FailedIndex), 10), "},"...)
+		w.data = append(strconv.AppendInt(append(w.data, `","index":`...), int64(result.FailedIndex), 10), ',')
+		if result.FailedValue != nil {
+			w.writeValue(result.FailedValue)
+		}
+		w.closeValue('}')
 	}
 	writeArray(w, "versions", result.Versions, func(version *txn.KeyVersion) {
 		w.writeKey(version.Key)

@@ -31,7 +31,10 @@ func AppendResponse(data []byte, id txn.RequestID, result *txn.Result, trace *tx
 		// The values of Failure.Reason equal those of txn.Failure.
 		data, offset = beginMessage(data, 3)
 		data = appendVarint(data, 1, uint64(result.Failure))
-		data = endMessage(appendVarint(data, 2, uint64(result.FailedIndex)), offset)
+		if data = appendVarint(data, 2, uint64(result.FailedIndex)); result.FailedValue != nil {
+			data = appendValue(data, result.FailedValue)
+		}
+		data = endMessage(data, offset)
 	}
 	for _, version := range result.Versions {
 		data, offset = beginMessage(data, 4)
@@ -124,6 +127,8 @@ func decodeFailure(message []byte, result *txn.Result) error {
 			result.Failure = txn.Failure(r.varint)
 		case 2<<3 | varintField:
 			result.FailedIndex = int(r.varint)
+		case valueTextTag, valueBytesTag:
+			result.FailedValue = append([]byte{}, r.bytes...)
 		}
 	}
 	return r.err

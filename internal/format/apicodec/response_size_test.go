@@ -61,7 +61,7 @@ func TestOutputBudgetBoundsTheEncodedResponse(t *testing.T) {
 			limit = txn.MaxResponseBytes
 		}
 		if kind == 0 {
-			result.Failure, result.FailedIndex = txn.FailureCondition, count
+			result.Failure, result.FailedIndex, result.FailedValue = txn.FailureCondition, count, make([]byte, txn.MaxFailedValueBytes)
 		}
 		const negative = -time.Second
 		reply := txn.Reply{Result: &result, Trace: txn.Trace{

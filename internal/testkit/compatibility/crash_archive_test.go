@@ -25,6 +25,7 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -61,7 +62,7 @@ func newPayment() *client.Txn {
 	payment := client.NewTxn().IfAtLeast(getBalanceKey(accounts[0]), amount-overdraftLimit).
 		Add(getBalanceKey(accounts[0]), -amount).Add(getBalanceKey(accounts[1]), amount).Get(getBalanceKey(accounts[2])).
 		Put(getReceiptKey(accounts[0], id), fmt.Append(nil, amount))
-	payment.ID = id
+	payment.ID = client.RequestID(id)
 	return payment
 }
 
@@ -205,7 +206,7 @@ func (l *paymentLoad) startWorkers(countPerRegion int) {
 				for l.ctx.Err() == nil {
 					call := recordedCall{Txn: newPayment()}
 					if result, err := regionClient.Commit(l.ctx, call.Txn); err == nil {
-						call.Result = &result.Result
+						call.Result = clienttxn.GetResult(result)
 					}
 					l.mutex.Lock()
 					l.calls = append(l.calls, call)

@@ -24,6 +24,7 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -64,7 +65,7 @@ func requireBalancesMatchReceipts(t *testing.T, calls []recordedCall, rows map[s
 	expected, actual := map[string]int64{}, map[string]int64{}
 	for _, call := range calls {
 		for _, operation := range call.Txn.Operations {
-			if _, isApplied := rows[call.getReceiptKey()]; isApplied && operation.Kind == txn.Add {
+			if _, isApplied := rows[call.getReceiptKey()]; isApplied && operation.Kind == client.OperationAdd {
 				expected[operation.Key] += operation.Delta
 			}
 		}
@@ -111,10 +112,10 @@ func retryCalls(cluster *localclustertest.Cluster, calls []recordedCall) {
 		workers.Go(func() {
 			for i := range chunk {
 				result, err := regionClient.Commit(ctx, chunk[i].Txn)
-				if !assert.NoError(cluster.T, err) || chunk[i].Result != nil && !assert.Equal(cluster.T, fmt.Sprintf("%+v", *chunk[i].Result), fmt.Sprintf("%+v", result.Result)) {
+				if !assert.NoError(cluster.T, err) || chunk[i].Result != nil && !assert.Equal(cluster.T, fmt.Sprintf("%+v", *chunk[i].Result), fmt.Sprintf("%+v", *clienttxn.GetResult(result))) {
 					return
 				}
-				chunk[i].Result = &result.Result
+				chunk[i].Result = clienttxn.GetResult(result)
 			}
 		})
 	}

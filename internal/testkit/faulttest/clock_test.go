@@ -23,7 +23,7 @@ func TestMajorityOfClocksInTheYear2227BlocksNoWrite(t *testing.T) {
 	requireOneIncrement := func() {
 		load.waitForTrades()
 		increment := client.NewTxn().Add("counter", 1)
-		increment.ID = txn.NewRequestID(time.Now(), 0, 0)
+		increment.ID = client.RequestID(txn.NewRequestID(time.Now(), 0, 0))
 		commitCount++
 		for _, region := range []int{0, 4} {
 			result := load.retryUnrecorded(region, increment)
@@ -58,7 +58,7 @@ func TestMonotonicStepOfOneNodeExpiresNoRequest(t *testing.T) {
 	load.RequireReady()
 	for region := range 3 {
 		increment := client.NewTxn().Add("counter", 1)
-		increment.ID = txn.NewRequestID(time.Now(), 0, uint64(region))
+		increment.ID = client.RequestID(txn.NewRequestID(time.Now(), 0, uint64(region)))
 		require.NotNil(t, load.retryUnrecorded(region, increment))
 	}
 	load.checkInvariants()

@@ -74,7 +74,7 @@ func (l *tradeLoad) interruptTransfers(healthyGroup, lostGroup int) (transfers [
 		for home := range 2 {
 			name := fmt.Sprint("transfer", round, "-", home)
 			transfer := client.NewTxn().Add(l.findKey(name, home), 1).Add(l.findKey(name, 1-home), 1)
-			transfer.ID = txn.NewRequestID(time.Now(), uint64(home), 0)
+			transfer.ID = client.RequestID(txn.NewRequestID(time.Now(), uint64(home), 0))
 			transfers = append(transfers, transfer)
 			calls.Go(func() {
 				_, _ = l.commitUnrecorded(0, transfer)

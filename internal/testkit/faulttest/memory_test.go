@@ -47,7 +47,7 @@ func (l *tradeLoad) commitConcurrently(transactions []*client.Txn, isExpected fu
 		require.NoError(l.T, err)
 		defer c.Close()
 		require.NoError(l.T, c.WaitUntilConnected(ctx))
-		transaction.ID = txn.NewRequestID(time.Now(), 0, rand.Uint64())
+		transaction.ID = client.RequestID(txn.NewRequestID(time.Now(), 0, rand.Uint64()))
 		calls.Go(func() {
 			<-start
 			result, err := c.Commit(ctx, transaction)

@@ -84,7 +84,7 @@ func TestRequestIDAppliesOnceAcrossRegionsAndCoordinatorCrash(t *testing.T) {
 	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	for round := range 3 {
 		increment := client.NewTxn().Add("counter", 1)
-		increment.ID = txn.NewRequestID(time.Now(), 0, 0)
+		increment.ID = client.RequestID(txn.NewRequestID(time.Now(), 0, 0))
 		// Whether the crash precedes the stamp or follows the reply, the caller does not learn.
 		load.Clients[0].CommitAsync(increment, func(*client.Result, error) {})
 		time.Sleep(time.Duration(round) * 15 * time.Millisecond)

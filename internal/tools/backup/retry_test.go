@@ -31,12 +31,12 @@ func startCluster(t *testing.T, regionCount, groupCount int) *localclustertest.C
 }
 
 // newRequestID returns the ID of a caller whose clock is lead ahead.
-func newRequestID(lead time.Duration) txn.RequestID {
-	return txn.NewRequestID(time.Now().Add(lead), rand.Uint64(), rand.Uint64())
+func newRequestID(lead time.Duration) client.RequestID {
+	return client.RequestID(txn.NewRequestID(time.Now().Add(lead), rand.Uint64(), rand.Uint64()))
 }
 
 // incrementCounter lets the client choose the ID if id is zero.
-func incrementCounter(c *localclustertest.Cluster, id txn.RequestID) (err error) {
+func incrementCounter(c *localclustertest.Cluster, id client.RequestID) (err error) {
 	transaction := client.NewTxn().Add(counterKey, 1)
 	transaction.ID = id
 	_, err = c.ConnectClient(0).Commit(c.NewTimeoutContext(), transaction)
@@ -51,7 +51,7 @@ func requireCounter(c *localclustertest.Cluster, expected string) {
 }
 
 // requireExpired retries each ID on a stream, and on the unary RPC and HTTP of every node.
-func requireExpired(c *localclustertest.Cluster, ids ...txn.RequestID) {
+func requireExpired(c *localclustertest.Cluster, ids ...client.RequestID) {
 	for _, id := range ids {
 		var failure *client.Error
 		require.ErrorAs(c.T, incrementCounter(c, id), &failure)
@@ -86,7 +86,7 @@ func editManifest(t *testing.T, directory string, edit func(*backup.Manifest)) {
 
 // createCounterBackup returns a backup with the counter at 3, the IDs of those
 // increments, and the ID of one that followed the backup.
-func createCounterBackup(t *testing.T) (directory string, ids []txn.RequestID) {
+func createCounterBackup(t *testing.T) (directory string, ids []client.RequestID) {
 	source := startCluster(t, 1, 2)
 	directory = filepath.Join(t.TempDir(), "backup")
 	for _, lead := range []time.Duration{0, time.Hour, 24*time.Hour - time.Second} {
@@ -143,7 +143,7 @@ func TestRetryAcrossRestoreOfFirstReleaseIsExpired(t *testing.T) {
 	require.NoError(t, err, output)
 	require.Contains(t, output, "Old request IDs may be up to 23h5")
 	requireExpired(target, ids...)
-	require.NoError(t, incrementCounter(target, txn.RequestID{}))
+	require.NoError(t, incrementCounter(target, client.RequestID{}))
 	requireCounter(target, "4")
 
 	editManifest(t, directory, func(m *backup.Manifest) { m.ClusterTime = m.ClusterTime.AddDate(200, 0, 0) })

@@ -19,6 +19,7 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/tools/history"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -36,7 +37,7 @@ type memoryStore struct {
 }
 
 func (s *memoryStore) CommitAsync(transaction *client.Txn, callback func(*client.Result, error)) {
-	callback(s.commitRequest((*txn.Request)(transaction)))
+	callback(s.commitRequest(clienttxn.GetRequest(transaction)))
 }
 
 func (s *memoryStore) commitRequest(request *txn.Request) (*client.Result, error) {
@@ -88,7 +89,7 @@ func (s *memoryStore) executeRequest(request *txn.Request, isApplied func(key st
 			}
 		}
 	}
-	return &client.Result{Result: *result}, nil
+	return clienttxn.NewResult(result, client.Delivery{}), nil
 }
 
 // runOnMemoryStore runs the small scenario without waiting for its arrival times.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -40,7 +41,7 @@ func (m *mockCluster) Commit(_ context.Context, transaction *client.Txn) (*clien
 	time.Sleep(delay)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if err := (&txn.Request{Operations: transaction.Operations}).Validate(); err != nil {
+	if err := (&txn.Request{Operations: clienttxn.GetRequest(transaction).Operations}).Validate(); err != nil {
 		return nil, err
 	}
 	if err := m.getError(transaction); err != nil {

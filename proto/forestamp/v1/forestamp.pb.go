@@ -681,7 +681,15 @@ type Failure struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Reason Failure_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=forestamp.v1.Failure_Reason" json:"reason,omitempty"`
 	// An index of conditions for CONDITION_FALSE, else of operations. Always set.
-	Index         *uint32 `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	Index *uint32 `protobuf:"varint,2,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	// The first 64 bytes of the value that made a value, at_least or at_most condition
+	// false; for a bound, up to the first space. Not set if the key is absent.
+	//
+	// Types that are valid to be assigned to Data:
+	//
+	//	*Failure_Value
+	//	*Failure_ValueBytes
+	Data          isFailure_Data `protobuf_oneof:"data"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -729,6 +737,47 @@ func (x *Failure) GetIndex() uint32 {
 	}
 	return 0
 }
+
+func (x *Failure) GetData() isFailure_Data {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Failure) GetValue() string {
+	if x != nil {
+		if x, ok := x.Data.(*Failure_Value); ok {
+			return x.Value
+		}
+	}
+	return ""
+}
+
+func (x *Failure) GetValueBytes() []byte {
+	if x != nil {
+		if x, ok := x.Data.(*Failure_ValueBytes); ok {
+			return x.ValueBytes
+		}
+	}
+	return nil
+}
+
+type isFailure_Data interface {
+	isFailure_Data()
+}
+
+type Failure_Value struct {
+	Value string `protobuf:"bytes,3,opt,name=value,proto3,oneof"`
+}
+
+type Failure_ValueBytes struct {
+	ValueBytes []byte `protobuf:"bytes,4,opt,name=value_bytes,json=valueBytes,proto3,oneof"`
+}
+
+func (*Failure_Value) isFailure_Data() {}
+
+func (*Failure_ValueBytes) isFailure_Data() {}
 
 // KeyVersion is the version of a key before and after a transaction. Version 0
 // means absent, and the versions of one key increase with every write.
@@ -2218,10 +2267,13 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\aresults\x18\x05 \x03(\v2\x1d.forestamp.v1.OperationResultR\aresults\x12)\n" +
 	"\x05trace\x18\x06 \x01(\v2\x13.forestamp.v1.TraceR\x05traceB\f\n" +
 	"\n" +
-	"_committed\"\xf5\x01\n" +
+	"_committed\"\xb8\x02\n" +
 	"\aFailure\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.forestamp.v1.Failure.ReasonR\x06reason\x12\x19\n" +
-	"\x05index\x18\x02 \x01(\rH\x00R\x05index\x88\x01\x01\"\x8e\x01\n" +
+	"\x05index\x18\x02 \x01(\rH\x01R\x05index\x88\x01\x01\x12\x16\n" +
+	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x12!\n" +
+	"\vvalue_bytes\x18\x04 \x01(\fH\x00R\n" +
+	"valueBytes\"\x8e\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCONDITION_FALSE\x10\x01\x12\x0f\n" +
@@ -2229,7 +2281,8 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\bOVERFLOW\x10\x03\x12\x11\n" +
 	"\rSOURCE_ABSENT\x10\x04\x12\x11\n" +
 	"\rTARGET_EXISTS\x10\x05\x12\x12\n" +
-	"\x0eREAD_TOO_LARGE\x10\x06B\b\n" +
+	"\x0eREAD_TOO_LARGE\x10\x06B\x06\n" +
+	"\x04dataB\b\n" +
 	"\x06_index\"L\n" +
 	"\n" +
 	"KeyVersion\x12\x10\n" +
@@ -2435,7 +2488,10 @@ func file_forestamp_v1_forestamp_proto_init() {
 		(*Operation_Move_)(nil),
 	}
 	file_forestamp_v1_forestamp_proto_msgTypes[3].OneofWrappers = []any{}
-	file_forestamp_v1_forestamp_proto_msgTypes[4].OneofWrappers = []any{}
+	file_forestamp_v1_forestamp_proto_msgTypes[4].OneofWrappers = []any{
+		(*Failure_Value)(nil),
+		(*Failure_ValueBytes)(nil),
+	}
 	file_forestamp_v1_forestamp_proto_msgTypes[6].OneofWrappers = []any{
 		(*OperationResult_Value)(nil),
 		(*OperationResult_ValueBytes)(nil),

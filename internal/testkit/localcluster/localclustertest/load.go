@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/tools/history"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -75,11 +76,12 @@ func (l *Load) WaitForSuccesses(successCount int64, regions ...int) {
 
 // RecordCall runs commit and adds it to the history as one call of transaction.
 func (l *Load) RecordCall(transaction *client.Txn, commit func() (*client.Result, error)) (*client.Result, error) {
-	call := history.Call{Request: &txn.Request{Conditions: transaction.Conditions, Operations: transaction.Operations}, Start: time.Since(l.origin)}
+	request := clienttxn.GetRequest(transaction)
+	call := history.Call{Request: &txn.Request{Conditions: request.Conditions, Operations: request.Operations}, Start: time.Since(l.origin)}
 	result, err := commit()
 	call.End, call.NotCommitted = time.Since(l.origin), errors.Is(err, client.ErrNotCommitted)
 	if err == nil {
-		call.Result = &result.Result
+		call.Result = clienttxn.GetResult(result)
 	}
 	l.recorder.Record(call)
 	return result, err

@@ -168,7 +168,7 @@ func (a *Auditor) readAccounts(ctx context.Context, scans []scan, state *finalSt
 	return nil
 }
 
-func (a *Auditor) addRow(state *finalState, account workload.Account, prefix string, row txn.Row) {
+func (a *Auditor) addRow(state *finalState, account workload.Account, prefix string, row client.Row) {
 	var expected []byte
 	if item := a.Dataset.ParseItemKey(prefix, row.Key); item != workload.NoItem {
 		if previous := atomic.SwapInt32(&state.owners[item], int32(account)); workload.Account(previous) != workload.NoAccount {

@@ -7,9 +7,9 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/tools/history"
 	"github.com/forestamp/forestamp/internal/tools/importer"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // MaxBatchOperationCount and MaxBatchBytes bound one request of the final read.
@@ -51,9 +51,9 @@ func (s *Session) CommitAndRecord(ctx context.Context, transaction *client.Txn) 
 	}
 	start := s.timeline.GetTime()
 	result, err := s.Commit(ctx, transaction)
-	call := history.Call{Request: (*txn.Request)(transaction), Start: start, End: s.timeline.GetTime()}
+	call := history.Call{Request: clienttxn.GetRequest(transaction), Start: start, End: s.timeline.GetTime()}
 	if err == nil {
-		call.Result = &result.Result
+		call.Result = clienttxn.GetResult(result)
 	}
 	s.timeline.RecordCall(call)
 	return result, err

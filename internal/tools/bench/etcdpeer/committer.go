@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -30,8 +31,9 @@ type committer struct {
 }
 
 func (c *committer) CommitAsync(transaction *client.Txn, callback func(*client.Result, error)) {
+	request := clienttxn.GetRequest(transaction)
 	plan := new(txn.Plan)
-	new(txn.Planner).BuildPlan(plan, &txn.Request{Conditions: slices.Clone(transaction.Conditions), Operations: slices.Clone(transaction.Operations)}, singleGroup)
+	new(txn.Planner).BuildPlan(plan, &txn.Request{Conditions: slices.Clone(request.Conditions), Operations: slices.Clone(request.Operations)}, singleGroup)
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), c.timeout)
 		defer cancel()
@@ -60,7 +62,7 @@ func (c *committer) commitPlan(ctx context.Context, plan *txn.Plan) (*client.Res
 			return nil, newError(err, false)
 		}
 		if plan.ReadOnly {
-			return &client.Result{Result: *result}, nil
+			return clienttxn.NewResult(result, client.Delivery{}), nil
 		}
 		request := newCommitRequest(plan, state.Keys, evaluation)
 		response, err := c.store.Txn(ctx, request)
@@ -73,7 +75,7 @@ func (c *committer) commitPlan(ctx context.Context, plan *txn.Plan) (*client.Res
 					result.Versions[i].After = uint64(response.Header.Revision)
 				}
 			}
-			return &client.Result{Result: *result, Delivery: delivery}, nil
+			return clienttxn.NewResult(result, delivery), nil
 		}
 		state = parseState(plan, response)
 	}

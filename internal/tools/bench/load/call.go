@@ -5,6 +5,7 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+	"github.com/forestamp/forestamp/internal/tools/clienttxn"
 	"github.com/forestamp/forestamp/internal/tools/history"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -70,13 +71,13 @@ func (s *stream) sendRead(arrival workload.Arrival) {
 	c := s.startCall(s.addSample(Read, s.region, arrival.Time, arrival.HotSet))
 	s.readKeys = s.chooser.AppendReadKeys(s.readKeys[:0], arrival)
 	for _, key := range s.readKeys {
-		(*client.Txn)(&c.request).Get(s.generator.Dataset.GetKey(key))
+		clienttxn.GetTxn(&c.request).Get(s.generator.Dataset.GetKey(key))
 	}
 	c.submitRequest()
 }
 
 // sendReadAfterCommit reads the keys of the trade that was acknowledged at now.
-func (c *call) sendReadAfterCommit(now time.Duration, versions []txn.KeyVersion) {
+func (c *call) sendReadAfterCommit(now time.Duration, versions []client.KeyVersion) {
 	kind := Read
 	if c.stream.generator.Fractions[c.readRegion] == 0 {
 		kind = RemoteRead
@@ -88,7 +89,7 @@ func (c *call) sendReadAfterCommit(now time.Duration, versions []txn.KeyVersion)
 		if version.Key == target { // The buyer may sell the item before the read.
 			version.After = 0
 		}
-		(*client.Txn)(&read.request).Get(version.Key)
+		clienttxn.GetTxn(&read.request).Get(version.Key)
 		read.minVersions = append(read.minVersions, version.After)
 	}
 	read.submitRequest()
@@ -99,7 +100,7 @@ func (c *call) submitRequest() {
 	g.inFlight.Add(1)
 	c.sentAt = g.getTime()
 	c.sample.Lateness = convertToMicroseconds(c.sentAt - c.sample.Scheduled)
-	g.Committers[c.sample.Region].CommitAsync((*client.Txn)(&c.request), c.callback)
+	g.Committers[c.sample.Region].CommitAsync(clienttxn.GetTxn(&c.request), c.callback)
 }
 
 func (c *call) handleOutcome(result *client.Result, err error) {
@@ -111,7 +112,7 @@ func (c *call) handleOutcome(result *client.Result, err error) {
 		sample.Coordinator = int16(group)
 	}
 	if sample.Kind == Trade {
-		c.request.ID = delivery.RequestID
+		c.request.ID = txn.RequestID(delivery.RequestID)
 		if sample.Outcome == Committed && c.readRegion != noRegion {
 			c.sendReadAfterCommit(now, result.Versions)
 		}
@@ -126,7 +127,7 @@ func (c *call) handleOutcome(result *client.Result, err error) {
 	}
 	record := history.Call{Request: &c.request, Start: g.start + c.sentAt, End: g.start + now}
 	if sample.Outcome.IsFinal() {
-		record.Result = &result.Result
+		record.Result = clienttxn.GetResult(result)
 		for i, minVersion := range c.minVersions {
 			sample.IsStale = sample.IsStale || result.Versions[i].Before < minVersion
 		}

@@ -14,7 +14,6 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
 	"github.com/forestamp/forestamp/internal/tools/history"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // delayTickCount is the number of milliseconds after which a delayingCommitter answers.
@@ -55,8 +54,8 @@ func (c *delayingCommitter) answerRequests(stop <-chan struct{}) {
 		for _, pending := range batch {
 			result.Versions, result.Operations = result.Versions[:0], result.Operations[:0]
 			for _, operation := range pending.transaction.Operations {
-				result.Versions = append(result.Versions, txn.KeyVersion{Key: operation.Key, Before: 1 << 59, After: 1<<59 + 1<<30})
-				result.Operations = append(result.Operations, txn.OperationResult{Integer: 1_000_000})
+				result.Versions = append(result.Versions, client.KeyVersion{Key: operation.Key, Before: 1 << 59, After: 1<<59 + 1<<30})
+				result.Operations = append(result.Operations, client.OperationResult{Integer: 1_000_000})
 			}
 			pending.callback(&result, nil)
 		}
