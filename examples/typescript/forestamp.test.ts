@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { createServer } from "node:http";
+import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
@@ -10,23 +10,47 @@ import { CommitError, commitTransaction } from "./forestamp.js";
 
 const nodeUrl = process.env.FORESTAMP_URL ?? assert.fail("FORESTAMP_URL is not set");
 
+async function startServer(context: TestContext, handleRequest: RequestListener): Promise<string> {
+  const server = createServer(handleRequest).listen(0, "127.0.0.1");
+  await once(server, "listening");
+  context.after(() => server.close().closeAllConnections());
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+}
+
+async function forwardRequest(request: IncomingMessage): Promise<{ status: number; body: string }> {
+  const body = request.method === "POST" ? await text(request) : undefined;
+  const reply = await fetch(nodeUrl + request.url, { method: request.method, headers: { "Content-Type": "application/json" }, body });
+  return { status: reply.status, body: await reply.text() };
+}
+
 /** Starts a proxy of the node that injects one of faults into each commit, in order. */
-async function startProxy(context: TestContext, faults: ("drop reply" | "refuse")[]): Promise<string> {
-  const proxy = createServer(async (request, response) => {
-    const body = request.method === "POST" ? await text(request) : undefined;
-    const fault = body && faults.shift();
+function startProxy(context: TestContext, faults: ("drop reply" | "refuse")[]): Promise<string> {
+  return startServer(context, async (request, response) => {
+    const fault = request.method === "POST" && faults.shift();
     if (fault === "refuse") {
       response.writeHead(429).end(JSON.stringify({ code: "OVERLOADED", outcome: "NOT_COMMITTED", retryAfterMs: 5 }));
       return;
     }
-    const reply = await fetch(nodeUrl + request.url, { method: request.method, headers: { "Content-Type": "application/json" }, body });
-    const replyBody = await reply.text();
+    const reply = await forwardRequest(request);
     if (fault === "drop reply") response.destroy();
-    else response.writeHead(reply.status).end(replyBody);
-  }).listen(0, "127.0.0.1");
-  await once(proxy, "listening");
-  context.after(() => proxy.close().closeAllConnections());
-  return `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+    else response.writeHead(reply.status).end(reply.body);
+  });
+}
+
+/** Starts two proxies of the node. The one that gets the first commit has fault from then on. */
+async function startPair(context: TestContext, fault: "pause" | "unavailable"): Promise<string[]> {
+  let faultyIndex: number | undefined;
+  const startNode = (index: number) =>
+    startServer(context, async (request, response) => {
+      if (request.method === "POST") faultyIndex ??= index;
+      if (faultyIndex === index && fault === "unavailable") {
+        response.writeHead(503).end(JSON.stringify({ code: "UNAVAILABLE", outcome: "NOT_COMMITTED", retryAfterMs: 1e6 }));
+        return;
+      }
+      const reply = await forwardRequest(request);
+      if (faultyIndex !== index) response.writeHead(reply.status).end(reply.body);
+    });
+  return [await startNode(0), await startNode(1)];
 }
 
 const newIncrement = (key: string) => ({ operations: [{ add: { key, delta: 1 } }] });
@@ -65,3 +89,12 @@ test("a false condition is a response", async () => {
   const response = await commitTransaction([nodeUrl], { conditions: [{ key, atLeast: 1 }], ...newIncrement(key) });
   assert.deepEqual([response.committed, response.failure], [false, { reason: "CONDITION_FALSE", index: 0 }]);
 });
+
+for (const fault of ["pause", "unavailable"] as const) {
+  test(`a write moves to another node within its first attempt, and applies once: ${fault}`, async (context) => {
+    const key = randomUUID();
+    const response = await commitTransaction(await startPair(context, fault), newIncrement(key), { maxAttempts: 1, timeoutMs: 30_000 });
+    assert.equal(response.results![0].integer, "1");
+    assert.equal(await readValue(key), "1");
+  });
+}

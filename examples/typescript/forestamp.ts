@@ -1,5 +1,7 @@
-// A client of the JSON API that applies a write at most once, however often it retries.
+// A client of the JSON API that applies a write at most once, however often it retries or hedges.
+import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { callNode, Region, type Reply, type ServerNode } from "./nodes.js";
 
 /** JSON carries a 64-bit integer as a string; a request may also use a number. */
 type Int64 = string | number;
@@ -31,16 +33,9 @@ export interface Transaction {
 export interface CommitResponse {
   requestId: string;
   committed: boolean;
-  failure?: { reason: string; index: number };
+  failure?: { reason: string; index: number; value?: string };
   versions?: { key: string; before?: string; after?: string }[];
   results?: { found?: boolean; value?: string; integer?: string; rows?: { key: string; value?: string }[]; more?: boolean }[];
-}
-
-interface ErrorBody {
-  code?: string;
-  outcome?: string;
-  message?: string;
-  retryAfterMs?: number;
 }
 
 export class CommitError extends Error {
@@ -55,48 +50,73 @@ export class CommitError extends Error {
 }
 
 const finalCodes = new Set(["INVALID", "ID_REUSED", "EXPIRED", "PERMISSION_DENIED"]);
+const maxRedirectCount = 2;
+const regions = new Map<string, Region>();
 
-/** Calls a node. A transport failure or a proxy's page becomes an error body without an outcome. */
-async function callNode<T>(url: string, timeoutMs: number, body?: object): Promise<{ value: T } | { error: ErrorBody }> {
-  try {
-    const response = await fetch(url, {
-      method: body ? "POST" : "GET",
-      headers: { "Content-Type": "application/json" },
-      body: JSON.stringify(body),
-      signal: AbortSignal.timeout(timeoutMs),
-    });
-    const json = await response.json();
-    return response.ok ? { value: json as T } : { error: json as ErrorBody };
-  } catch (error) {
-    return { error: { message: `${url}: ${error}` } };
-  }
+/** Returns a version 7 UUID. */
+function createRequestId(clusterTimeMs: number): string {
+  const time = Math.floor(clusterTimeMs).toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
 }
 
-/** Commits a transaction. Each retry keeps the request ID and goes to the next of baseUrls. */
+/**
+ * Sends a call to the best node, to another while all that have it are stalled, and to
+ * another if it is unavailable. Returns the first response, or else the last error.
+ */
+async function runAttempt(region: Region, sendCall: (node: ServerNode) => Promise<Reply<CommitResponse>>): Promise<Reply<CommitResponse>> {
+  await region.refreshNodes();
+  return new Promise((resolve) => {
+    const triedNodes = new Set<ServerNode>();
+    const openNodes = new Set<ServerNode>();
+    let isFinished = false;
+    const findOtherNode = () => region.rankNodes().find((node) => node.isReady && !node.isStalled && !triedNodes.has(node));
+    const stopWatching = region.watchNodes(() => {
+      const target = [...openNodes].every((node) => node.isStalled) && findOtherNode();
+      if (target && region.takeHedgeToken()) void callTarget(target);
+    });
+
+    async function callTarget(node: ServerNode): Promise<void> {
+      triedNodes.add(node);
+      openNodes.add(node);
+      const reply = await sendCall(node);
+      openNodes.delete(node);
+      if ("error" in reply) void node.pollNode(); // The retry then avoids a node that has stopped.
+      if (isFinished || ("error" in reply && openNodes.size > 0)) return;
+      const target = "error" in reply && reply.error.code === "UNAVAILABLE" && triedNodes.size <= maxRedirectCount && findOtherNode();
+      if (target) return callTarget(target);
+      isFinished = true;
+      stopWatching();
+      resolve(reply);
+    }
+
+    void callTarget(region.rankNodes()[0]);
+  });
+}
+
+/** Commits a transaction through one of baseUrls, the nodes of one region. Hedging needs two. */
 export async function commitTransaction(
   baseUrls: string[],
   transaction: Transaction,
   { maxAttempts = 5, timeoutMs = 2000 } = {},
 ): Promise<CommitResponse> {
+  const region = regions.get(baseUrls.join()) ?? new Region(baseUrls);
+  regions.set(baseUrls.join(), region);
   let requestId = transaction.requestId;
   let isOutcomeUnknown = requestId !== undefined;
 
-  async function runAttempt(baseUrl: string) {
-    // The ID must exist before the first send, whose reply may be lost. The
-    // node's ID carries the cluster time, so the local clock does not matter.
-    if (requestId === undefined) {
-      const node = await callNode<{ requestId: string }>(`${baseUrl}/v1/node`, timeoutMs);
-      if ("error" in node) return node;
-      requestId = node.value.requestId;
-    }
-    const reply = await callNode<CommitResponse>(`${baseUrl}/v1/commit`, timeoutMs, { ...transaction, requestId, timeoutMs });
+  async function sendCall(node: ServerNode): Promise<Reply<CommitResponse>> {
+    if (node.clockOffsetMs === undefined) return { error: { message: node.pollError } };
+    // The ID must exist before the first send, whose reply may be lost. It carries
+    // the cluster time, so the local clock does not matter.
+    requestId ??= createRequestId(performance.now() + node.clockOffsetMs);
+    const reply = await callNode<CommitResponse>(`${node.baseUrl}/v1/commit`, timeoutMs, { ...transaction, requestId, timeoutMs });
     // A later refusal says nothing about an earlier call, so "unknown" is permanent.
     isOutcomeUnknown ||= "error" in reply && reply.error.outcome !== "NOT_COMMITTED";
     return reply;
   }
 
   for (let attemptCount = 1; ; attemptCount++) {
-    const reply = await runAttempt(baseUrls[(attemptCount - 1) % baseUrls.length]);
+    const reply = await runAttempt(region, sendCall);
     if ("value" in reply) return reply.value;
     const { code = "", message = "no error message", retryAfterMs = 0 } = reply.error;
     if (attemptCount >= maxAttempts || finalCodes.has(code)) {

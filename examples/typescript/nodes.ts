@@ -1,0 +1,126 @@
+// Polls the nodes of a region while calls are open, to find those that are paused, slow or not ready.
+
+export interface ErrorBody {
+  code?: string;
+  outcome?: string;
+  message?: string;
+  retryAfterMs?: number;
+}
+
+export type Reply<T> = { value: T } | { error: ErrorBody };
+
+const pollIntervalMs = 10;
+/** A node is stalled while a poll takes this much longer than those of the fastest node. */
+const maxExtraDelayMs = 25;
+const pollTimeoutMs = 2000;
+
+/** Calls a node. A transport failure or a proxy's page becomes an error body without an outcome. */
+export async function callNode<T>(url: string, timeoutMs: number, body?: object): Promise<Reply<T>> {
+  try {
+    const response = await fetch(url, {
+      method: body ? "POST" : "GET",
+      headers: { "Content-Type": "application/json" },
+      body: JSON.stringify(body),
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+    const json = await response.json();
+    return response.ok ? { value: json as T } : { error: json as ErrorBody };
+  } catch (error) {
+    return { error: { message: `${url}: ${error}` } };
+  }
+}
+
+export class ServerNode {
+  /** Its latest poll was answered, and did not say that it is lagging. */
+  isReady = false;
+  isStalled = false;
+  meanDelayMs = Infinity;
+  /** The cluster time minus performance.now(), once a poll has been answered. */
+  clockOffsetMs?: number;
+  pollError = "";
+  pollSentAt?: number;
+  #poll = Promise.resolve();
+
+  constructor(readonly baseUrl: string) {}
+
+  /** Waits for the open poll, or for a new one. */
+  pollNode(): Promise<void> {
+    if (this.pollSentAt === undefined) this.#poll = this.#sendPoll();
+    return this.#poll;
+  }
+
+  async #sendPoll(): Promise<void> {
+    const sentAt = (this.pollSentAt = performance.now());
+    const reply = await callNode<{ clusterTimeUs: string; lagging?: boolean }>(`${this.baseUrl}/v1/node`, pollTimeoutMs);
+    const delayMs = performance.now() - sentAt;
+    this.pollSentAt = undefined;
+    this.isStalled = "error" in reply;
+    this.isReady = "value" in reply && !reply.value.lagging;
+    if ("error" in reply) {
+      this.pollError = reply.error.message ?? "no error message";
+    } else {
+      this.clockOffsetMs = Number(reply.value.clusterTimeUs) / 1000 - performance.now();
+      this.meanDelayMs = this.meanDelayMs === Infinity ? delayMs : this.meanDelayMs + (delayMs - this.meanDelayMs) / 8;
+    }
+  }
+}
+
+export class Region {
+  readonly #nodes: ServerNode[];
+  readonly #watchers = new Set<() => void>();
+  #timer?: NodeJS.Timeout;
+  #tickAt = -Infinity;
+  /** Each request adds a tenth of a token and each hedge takes one, so hedges cannot multiply an overload. */
+  #hedgeTokens = 1000;
+
+  constructor(baseUrls: string[]) {
+    if (baseUrls.length === 0) throw new RangeError("baseUrls is empty");
+    this.#nodes = baseUrls.map((baseUrl) => new ServerNode(baseUrl));
+  }
+
+  /** After an idle period, waits until a node is known to be ready or all have been polled. */
+  async refreshNodes(): Promise<void> {
+    if (performance.now() - this.#tickAt < 1000 && this.#nodes.some((node) => node.isReady)) return;
+    await new Promise<unknown>((resolve) => {
+      Promise.all(this.#nodes.map((node) => node.pollNode().then(() => node.isReady && resolve(node)))).then(resolve);
+    });
+  }
+
+  /** Returns the nodes, best first. Equal ones take turns. */
+  rankNodes(): ServerNode[] {
+    const maxDelayMs = 2 * this.#getUsualDelayMs();
+    const getCost = (node: ServerNode) => (node.isStalled ? 3 : !node.isReady ? 2 : node.meanDelayMs > maxDelayMs ? 1 : 0);
+    this.#nodes.push(this.#nodes.shift()!);
+    return [...this.#nodes].sort((a, b) => getCost(a) - getCost(b));
+  }
+
+  /** Polls the nodes and then calls watcher, periodically until the returned function is called. */
+  watchNodes(watcher: () => void): () => void {
+    this.#hedgeTokens = Math.min(this.#hedgeTokens + 0.1, 1000);
+    this.#watchers.add(watcher);
+    this.#timer ??= setInterval(() => this.#runTick(), pollIntervalMs).unref();
+    return () => this.#watchers.delete(watcher);
+  }
+
+  takeHedgeToken(): boolean {
+    return this.#hedgeTokens >= 1 && this.#hedgeTokens-- > 0;
+  }
+
+  #getUsualDelayMs(): number {
+    return Math.min(...this.#nodes.map((node) => node.meanDelayMs));
+  }
+
+  #runTick(): void {
+    for (const node of this.#nodes) {
+      // Delays count as of the previous tick, so that a busy event loop does not count against a node.
+      node.isStalled ||= this.#tickAt - (node.pollSentAt ?? Infinity) > this.#getUsualDelayMs() + maxExtraDelayMs;
+      void node.pollNode();
+    }
+    this.#tickAt = performance.now();
+    for (const watcher of this.#watchers) watcher();
+    if (this.#watchers.size === 0) {
+      clearInterval(this.#timer);
+      this.#timer = undefined;
+    }
+  }
+}

@@ -1,0 +1,82 @@
+from __future__ import annotations
+
+import asyncio
+import functools
+import os
+import threading
+from collections.abc import Awaitable, Iterator, Sequence
+from typing import TypeVar
+from uuid import UUID
+
+from ._async_client import AsyncClient
+from ._options import Options
+from ._result import Result, Row
+from ._txn import Txn
+
+_T = TypeVar("_T")
+_loop_lock = threading.Lock()
+
+
+@functools.cache
+def _start_loop() -> tuple[asyncio.AbstractEventLoop, int]:
+    """Return the event loop of all blocking clients, and the ID of the process that runs it."""
+    loop = asyncio.new_event_loop()
+    threading.Thread(target=loop.run_forever, name="forestamp", daemon=True).start()
+    return loop, os.getpid()
+
+
+def _wait_for_result(work: Awaitable[_T]) -> _T:
+    async def await_work() -> _T:
+        return await work
+
+    with _loop_lock:
+        loop, process_id = _start_loop()
+    if process_id != os.getpid():
+        raise RuntimeError("a Client does not survive a fork; create the first one in the child process")
+    return asyncio.run_coroutine_threadsafe(await_work(), loop).result()
+
+
+class Client:
+    """A blocking client with the methods of AsyncClient. Threads can share it."""
+
+    def __init__(self, endpoints: Sequence[str], options: Options = Options()) -> None:
+        async def create_client() -> AsyncClient:
+            return AsyncClient(endpoints, options)
+
+        self._client = _wait_for_result(create_client())
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """See AsyncClient.close."""
+        _wait_for_result(self._client.close())
+
+    def create_request_id(self) -> UUID:
+        """See AsyncClient.create_request_id."""
+        return _wait_for_result(self._client.create_request_id())
+
+    def commit(self, transaction: Txn, request_id: UUID | None = None) -> Result:
+        """See AsyncClient.commit."""
+        return _wait_for_result(self._client.commit(transaction, request_id))
+
+    def get(self, key: str) -> Row | None:
+        """See AsyncClient.get."""
+        return _wait_for_result(self._client.get(key))
+
+    def put(self, key: str, value: str | bytes) -> int:
+        """See AsyncClient.put."""
+        return _wait_for_result(self._client.put(key, value))
+
+    def delete(self, key: str) -> bool:
+        """See AsyncClient.delete."""
+        return _wait_for_result(self._client.delete(key))
+
+    def scan(self, prefix: str, start_after: str = "", page_size: int = 1000) -> Iterator[Row]:
+        """See AsyncClient.scan."""
+        rows = self._client.scan(prefix, start_after, page_size)
+        while row := _wait_for_result(anext(rows, None)):
+            yield row

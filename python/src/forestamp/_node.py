@@ -1,0 +1,213 @@
+"""The stream to one node, and the measurement of its delays. Times are those of time.monotonic."""
+
+from __future__ import annotations
+
+import asyncio
+import random
+import time
+from collections import OrderedDict, deque
+from dataclasses import dataclass, field
+
+import grpc
+
+from ._options import Options
+from .v1 import forestamp_pb2 as pb
+
+# A node is stalled when a pong or an acknowledgement takes _MAX_STAMP_DELAY longer than
+# its round trip, or when its next result is _MAX_RESULT_DELAY overdue.
+_MAX_STAMP_DELAY = 0.025
+_MAX_RESULT_DELAY = 0.02
+# It is unusable when the former takes another commit latency, and at least _MIN_LATE_DELAY.
+_MIN_LATE_DELAY = 0.1
+_BUSY_PING_INTERVAL = 0.25
+_IDLE_PING_INTERVAL = 10.0
+_CONNECTION_TIMEOUT = 3.0
+_RECONNECT_DELAY = 0.1
+_BATCH_BYTES = 64 << 10
+_CHANNEL_OPTIONS = [
+    ("grpc.max_receive_message_length", 16 << 20),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    # Otherwise a new channel inherits the connection, or the backoff, of the one that it replaces.
+    ("grpc.use_local_subchannel_pool", 1),
+]
+
+
+@dataclass(eq=False)
+class Call:
+    """One transaction, across its attempts."""
+
+    request: pb.CommitRequest
+    is_read_only: bool
+    may_have_applied: bool
+    """Set for good once a send has ended without a statement that it had no effect."""
+    id_clock_offset: float = float("inf")
+    """The Node.clock_offset with which the client created the request ID."""
+    attempts: dict[Node, Attempt] = field(default_factory=dict)
+    """Those that have not ended."""
+    tried_nodes: list[Node] = field(default_factory=list)
+    outcomes: asyncio.Queue[pb.CommitResponse | pb.Error] = field(default_factory=asyncio.Queue)
+
+
+@dataclass(eq=False)
+class Attempt:
+    """One send of a call."""
+
+    call: Call
+    tag: int
+    is_hedge: bool
+    started_at: float = field(default_factory=time.monotonic)
+    due_at: float | None = None
+    """When its result is expected, once it is stamped."""
+    is_sent: bool = False
+    is_hedged: bool = False
+
+
+class Node:
+    def __init__(self, address: str, is_fallback: bool, options: Options) -> None:
+        self.address, self.is_fallback, self._options = address, is_fallback, options
+        self.identity = pb.Node()
+        self.is_connected = self.is_lagging = self.is_unavailable = self.is_stalled = self.is_late = False
+        self.connection_error = f"connection to {address}: no message yet"
+        self.round_trip = self.commit_latency = self.clock_offset = 0.0
+        self.attempts: OrderedDict[int, Attempt] = OrderedDict()
+        self._unsent: deque[int] = deque()
+        # No attempt before the last two tags is unstamped, or is later than every result so far.
+        self._next_tag = self._unstamped_tag = self._next_result_tag = 0
+        self._heard_at = self._pinged_at = 0.0
+        self._is_ping_unsent = self._is_pong_awaited = False
+        self._has_output = asyncio.Event()
+
+    def is_usable(self) -> bool:
+        return self.is_connected and not self.is_unavailable and not self.is_late
+
+    def start_attempt(self, call: Call, is_hedge: bool = False) -> None:
+        call.attempts[self] = self.attempts[self._next_tag] = Attempt(call, self._next_tag, is_hedge)
+        call.tried_nodes.append(self)
+        self._unsent.append(self._next_tag)
+        self._next_tag += 1
+        self._has_output.set()
+
+    def end_attempt(self, attempt: Attempt, outcome: pb.CommitResponse | pb.Error) -> None:
+        del self.attempts[attempt.tag], attempt.call.attempts[self]
+        if isinstance(outcome, pb.Error) and outcome.outcome != pb.Error.NOT_COMMITTED and attempt.is_sent:
+            attempt.call.may_have_applied = True
+        attempt.call.outcomes.put_nowait(outcome)
+
+    def measure_delays(self, at: float) -> None:
+        """Update is_stalled and is_late. A late result counts only while no later call has one."""
+        wait = at - self._pinged_at if self._is_pong_awaited else 0.0
+        while self._unstamped_tag < self._next_tag:
+            if (attempt := self.attempts.get(self._unstamped_tag)) and attempt.due_at is None:
+                wait = max(wait, at - attempt.started_at)
+                break
+            self._unstamped_tag += 1
+        while self._next_result_tag < self._next_tag and self._next_result_tag not in self.attempts:
+            self._next_result_tag += 1
+        attempt = self.attempts.get(self._next_result_tag)
+        result_delay = at - attempt.due_at if attempt and attempt.due_at is not None else 0.0
+        self.is_stalled = wait - self.round_trip > _MAX_STAMP_DELAY or result_delay > _MAX_RESULT_DELAY
+        self.is_late = wait - self.round_trip > max(self.commit_latency, _MIN_LATE_DELAY)
+
+    def check_timeouts(self, now: float, is_busy: bool) -> None:
+        """End the attempts that have timed out, and ping the node if that is due."""
+        timeout = self._options.attempt_timeout
+        while (oldest := next(iter(self.attempts.values()), None)) and now - oldest.started_at >= timeout:
+            self.end_attempt(oldest, pb.Error(code=pb.Error.NO_RESULT, message=f"no reply from {self.address} within {timeout} s"))
+        if not self._is_pong_awaited and now - self._pinged_at >= (_BUSY_PING_INTERVAL if is_busy else _IDLE_PING_INTERVAL):
+            self._send_ping(now)
+
+    def _send_ping(self, now: float) -> None:
+        self._is_ping_unsent, self._is_pong_awaited, self._pinged_at = True, True, now
+        self._has_output.set()
+
+    async def maintain_connection(self) -> None:
+        """Keep a stream open until canceled."""
+        while True:
+            cause = "the client is closed"
+            try:
+                await self._run_stream()
+            except grpc.aio.AioRpcError as error:
+                cause = error.details()
+            except ConnectionError as error:
+                cause = str(error)
+            finally:
+                self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
+                self._unsent.clear()
+                for attempt in list(self.attempts.values()):
+                    self.end_attempt(attempt, pb.Error(code=pb.Error.UNAVAILABLE, message=self.connection_error))
+            await asyncio.sleep(random.uniform(0.5, 1.5) * _RECONNECT_DELAY)
+
+    async def _run_stream(self) -> None:
+        if self._options.credentials:
+            channel = grpc.aio.secure_channel(self.address, self._options.credentials, _CHANNEL_OPTIONS)
+        else:
+            channel = grpc.aio.insecure_channel(self.address, _CHANNEL_OPTIONS)
+        async with channel:
+            stream = channel.stream_stream(
+                "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
+            )()
+            self._heard_at, self.round_trip = time.monotonic(), 0.0
+            tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
+            try:
+                await next(asyncio.as_completed(tasks[:2]))  # If the sender fails, the receiver learns why.
+            finally:
+                self.is_connected = False
+                for task in tasks:
+                    task.cancel()
+                await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _detect_silence(self) -> None:
+        # It counts its own wake-ups, so that a blocked event loop does not count against the node.
+        silent_time, interval = 0.0, _CONNECTION_TIMEOUT / 3
+        while silent_time < _CONNECTION_TIMEOUT:
+            heard_at, is_waiting = self._heard_at, self._is_pong_awaited or not self.is_connected
+            await asyncio.sleep(interval)
+            silent_time = silent_time + interval if is_waiting and heard_at == self._heard_at else 0.0
+        raise ConnectionError(f"no message within {_CONNECTION_TIMEOUT} s")
+
+    async def _run_sender(self, stream: grpc.aio.StreamStreamCall) -> None:
+        while await self._has_output.wait():
+            message, byte_count, timeout = pb.CommitStreamRequest(ping=self._is_ping_unsent), 0, self._options.attempt_timeout
+            self._is_ping_unsent = False
+            while self._unsent and byte_count < _BATCH_BYTES:
+                if not (attempt := self.attempts.get(self._unsent.popleft())):
+                    continue
+                remaining_time = attempt.started_at + timeout - time.monotonic()
+                if remaining_time < timeout / 2:  # Under overload, such attempts would use the node and never finish in time.
+                    cause = f"{self.address} did not accept the request within half of attempt_timeout"
+                    self.end_attempt(attempt, pb.Error(code=pb.Error.OVERLOADED, message=cause))
+                    continue
+                call = message.calls.add(tag=attempt.tag, hedge=attempt.is_hedge, request=attempt.call.request)
+                call.request.timeout_ms, attempt.is_sent = max(round(1000 * remaining_time), 1), True
+                byte_count += call.ByteSize()
+            if not self._unsent:
+                self._has_output.clear()
+            if message.ping or message.calls:
+                await stream.write(message)
+
+    async def _run_receiver(self, stream: grpc.aio.StreamStreamCall) -> None:
+        async for message in stream:
+            self._handle_message(message, time.monotonic())
+        raise ConnectionError("the node ended the stream")
+
+    def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
+        self._heard_at, self.clock_offset = now, message.cluster_time_us / 1e6 - now
+        self.is_lagging, self.is_unavailable, self.commit_latency = message.lagging, message.unavailable, message.commit_latency_us / 1e6
+        if message.HasField("node"):
+            self.identity, self.is_connected, self.is_stalled, self.is_late = message.node, True, False, False
+            self._send_ping(now)
+        if message.pong and self._is_pong_awaited:
+            # The estimate rises slowly, so it follows a new route but not a pause.
+            sample = now - self._pinged_at
+            self._is_pong_awaited, self.round_trip = False, min(sample, self.round_trip * 1.1 or sample)
+        for acknowledgement in message.acknowledgements:
+            for tag in range(acknowledgement.first_tag, acknowledgement.first_tag + acknowledgement.call_count):
+                if attempt := self.attempts.get(tag):
+                    attempt.due_at = now + acknowledgement.result_due_in_us / 1e6
+        for reply in message.replies:
+            if attempt := self.attempts.get(reply.tag):
+                # The result of a hedge may be a copy, which says nothing about earlier calls.
+                if reply.HasField("response") and not attempt.is_hedge:
+                    self._next_result_tag = max(self._next_result_tag, reply.tag + 1)
+                self.end_attempt(attempt, reply.response if reply.HasField("response") else reply.error)

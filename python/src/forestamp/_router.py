@@ -1,0 +1,102 @@
+"""The choice of a node for each attempt, and hedging."""
+
+import asyncio
+import time
+from collections.abc import Iterable, Sequence
+
+from ._node import Node
+from ._options import Options
+
+TICK_INTERVAL = 0.005
+_IDLE_TICK_INTERVAL = 1.0
+# A new client waits this long for its endpoints before it uses a fallback.
+_START_TIMEOUT = 0.25
+
+
+class Budget:
+    """A token bucket that requests fill, so that extra sends stay a tenth of a sustained load."""
+
+    def __init__(self) -> None:
+        self._max_count = self._token_count = 1000.0
+
+    def add_request(self) -> None:
+        self._token_count = min(self._token_count + 0.1, self._max_count)
+
+    def take_token(self) -> bool:
+        if has_token := self._token_count >= 1:
+            self._token_count -= 1
+        return has_token
+
+
+class Router:
+    def __init__(self, endpoints: Sequence[str], options: Options) -> None:
+        if not endpoints:
+            raise ValueError("endpoints is empty")
+        addresses = dict.fromkeys([*endpoints, *options.fallback_endpoints])
+        for address in addresses:
+            if not address.rpartition(":")[0] or not address.rpartition(":")[2].isdigit():
+                raise ValueError(f"endpoint {address!r} is not host:port; expected a list of such addresses")
+        self.nodes = [Node(address, address not in endpoints, options) for address in addresses]
+        self.hedge_budget = Budget()
+        self._has_new_call, self._monitor_signal = False, asyncio.Event()
+        self._started_at = time.monotonic()
+
+    def select_node(self, candidates: Iterable[Node], avoided: Sequence[Node] = ()) -> Node | None:
+        """Return the best connected one of candidates, and start the monitor."""
+        self._has_new_call = True
+        self._monitor_signal.set()
+        is_starting = time.monotonic() < self._started_at + _START_TIMEOUT
+
+        def get_cost(node: Node) -> tuple[float, ...]:
+            latency = self._get_region_latency(node.identity.region) if node.is_fallback else 0
+            return not node.is_usable(), node.is_fallback, node.is_stalled, node in avoided, node.is_lagging, latency
+
+        return min((node for node in candidates if node.is_connected and not (node.is_fallback and is_starting)), key=get_cost, default=None)
+
+    def _get_region_latency(self, region: str) -> float:
+        return min(
+            (node.round_trip + node.commit_latency for node in self.nodes if node.identity.region == region and node.is_usable() and node.round_trip),
+            default=float("inf"),
+        )
+
+    async def run_monitor(self) -> None:
+        """Do all time-driven work until canceled."""
+        previous_tick_at = time.monotonic()
+        while True:
+            now, is_busy = time.monotonic(), self._has_new_call or any(node.attempts for node in self.nodes)
+            self._has_new_call = False
+            connected_nodes = [node for node in self.nodes if node.is_connected]
+            for node in connected_nodes:
+                # If the event loop was blocked before the previous tick, it has since read what had arrived.
+                node.measure_delays(previous_tick_at)
+                node.check_timeouts(now, is_busy)
+            for node in connected_nodes:
+                if node.is_stalled:
+                    self._hedge_attempts(node, now)
+            previous_tick_at = now
+            self.nodes.append(self.nodes.pop(0))  # Among equal nodes, the first gets the calls of a tick as one batch.
+            if not is_busy:
+                self._monitor_signal.clear()
+                timer = asyncio.get_running_loop().call_later(_IDLE_TICK_INTERVAL, self._monitor_signal.set)
+                await self._monitor_signal.wait()
+                timer.cancel()
+            await asyncio.sleep(TICK_INTERVAL)
+
+    def _hedge_attempts(self, stalled: Node, now: float) -> None:
+        # While the node works, whatever delays its results would delay those of a fallback too.
+        may_use_fallback = stalled.is_fallback or not stalled.is_usable()
+        candidates = [node for node in self.nodes if node.is_usable() and not node.is_stalled and (may_use_fallback or not node.is_fallback)]
+        if not candidates:
+            return
+        standby = next((node for node in candidates if node.identity.name == stalled.identity.standby_name), None)
+        for attempt in stalled.attempts.values():
+            call = attempt.call
+            # The standby gets a copy of a stamped write's result, but not before that is due.
+            if attempt.is_hedged or standby and not call.is_read_only and (attempt.due_at or now) > now:
+                continue
+            untried_nodes = [node for node in candidates if node not in call.tried_nodes]
+            if target := standby if standby in untried_nodes else self.select_node(untried_nodes):
+                if not self.hedge_budget.take_token():
+                    return
+                attempt.is_hedged = True
+                target.start_attempt(call, is_hedge=target is standby)

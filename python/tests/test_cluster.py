@@ -1,0 +1,113 @@
+"""Both clients against real servers."""
+
+import asyncio
+import signal
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import replace
+from uuid import UUID
+
+from cluster import Cluster
+from forestamp import AsyncClient, Client, ErrorCode, Failure, FailureReason, NotCommittedError, Options, OutcomeUnknownError, Row, Txn
+
+cluster: Cluster
+options: Options
+
+
+def setUpModule() -> None:
+    global cluster, options
+    cleanups = ExitStack()
+    unittest.addModuleCleanup(cleanups.close)
+    cluster = Cluster(cleanups)
+    options = Options(credentials=cluster.get_credentials(), attempt_timeout=60, max_attempts=100)
+
+
+class BlockingClientTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.client = Client(cluster.get_endpoints(0), options)
+        self.addCleanup(self.client.close)
+
+    def test_values(self) -> None:
+        for value in (b"", "é".encode(), b"\xff" * (1 << 20)):
+            version = self.client.put("key", value)
+            self.assertEqual(self.client.get("key"), Row("key", value, version))
+        self.assertEqual([self.client.delete("key"), self.client.delete("key")], [True, False])
+        self.assertIsNone(self.client.get("key"))
+
+    def test_trade(self) -> None:
+        self.client.put("{alice}/balance", "50")
+        version = self.client.put("{bob}/item", "sword")
+        trade = Txn().if_at_least("{alice}/balance", 30).if_at_most("{bob}/balance", 0).if_exists("{bob}/item").if_absent("{alice}/item")
+        trade.if_value("{bob}/item", "sword").if_version("{bob}/item", version)
+        trade.add("{alice}/balance", -30).add("{bob}/balance", 30).move("{bob}/item", "{alice}/item").get("{alice}/item")
+        result = self.client.commit(trade)
+        self.assertTrue(result.committed)
+        self.assertEqual([result.operations[0].integer, result.operations[3].value, result.versions["{bob}/item"].after], [20, b"sword", 0])
+        result = self.client.commit(trade)
+        self.assertEqual((result.committed, result.failure), (False, Failure(FailureReason.CONDITION_FALSE, 0, b"20")))
+
+    def test_large_reads(self) -> None:
+        keys, read = [f"{{scan}}/{index}" for index in range(7)], Txn()
+        for key in keys:
+            self.client.put(key, bytes(700_000))
+            read.get(key)
+        self.assertEqual([output.value for output in self.client.commit(read).operations], [bytes(700_000)] * len(keys))
+        for page_size in (1, 1000):
+            self.assertEqual([row.key for row in self.client.scan("{scan}/", keys[0], page_size)], keys[1:])
+
+    def test_stored_request_id(self) -> None:
+        stored_id = str(self.client.create_request_id())
+        first = self.client.commit(Txn().add("once", 5), UUID(stored_id))
+        with Client(cluster.get_endpoints(1), options) as other:
+            self.assertEqual(other.commit(Txn().add("once", 5), UUID(stored_id)), first)
+        for request_id, expected in ((stored_id, ErrorCode.ID_REUSED), ("015d3ef7-9800-7abc-8123-456789abcdef", ErrorCode.EXPIRED)):
+            with self.assertRaises(OutcomeUnknownError) as raised:
+                self.client.commit(Txn().add("once", 6), UUID(request_id))
+            self.assertEqual(raised.exception.code, expected)
+
+    def test_refusals(self) -> None:
+        with Client(cluster.get_endpoints(0), replace(options, credentials=cluster.get_credentials("reader"))) as reader:
+            for client, transaction, expected in (
+                (reader, Txn().delete("a"), ErrorCode.PERMISSION_DENIED),
+                (self.client, Txn().scan("no hash tag"), ErrorCode.INVALID),
+                (self.client, Txn().put("a", bytes(9 << 20)), ErrorCode.INVALID),
+            ):
+                with self.assertRaises(NotCommittedError) as raised:
+                    client.commit(transaction)
+                self.assertEqual(raised.exception.code, expected)
+
+    def test_threads_share_a_client(self) -> None:
+        with ThreadPoolExecutor(20) as threads:
+            sums = threads.map(lambda _: self.client.commit(Txn().add("threads", 1)).operations[0].integer, range(100))
+            self.assertEqual(sorted(sums), list(range(1, 101)))
+
+
+class FaultTest(unittest.IsolatedAsyncioTestCase):
+    async def check_increments(self, inject_fault: Callable[[], None], fallback_endpoints: list[str]) -> None:
+        """Require that the increments before and during a fault all finish while it lasts, and apply once."""
+        self.addCleanup(cluster.revert_faults)
+        increment, increment_count = Txn(), 200
+        for index in range(4):
+            increment.add(f"{self.id()}/{index}", 1)
+        async with AsyncClient(cluster.get_endpoints(0), replace(options, fallback_endpoints=fallback_endpoints)) as client:
+            commits = []
+            for index in range(increment_count):
+                commits.append(asyncio.create_task(client.commit(increment)))
+                if index == increment_count // 2:
+                    fault = asyncio.create_task(asyncio.to_thread(inject_fault))
+                await asyncio.sleep(0.005)
+            await fault
+            commits.append(asyncio.create_task(client.commit(increment)))
+            sums = [[output.integer for output in result.operations] for result in await asyncio.gather(*commits)]
+        self.assertEqual(sorted(sums), [[count] * 4 for count in range(1, increment_count + 2)])
+
+    async def test_paused_node(self) -> None:
+        await self.check_increments(lambda: cluster.send_signal(signal.SIGSTOP, "r0n0"), [])
+
+    async def test_crashed_node(self) -> None:
+        await self.check_increments(lambda: cluster.stop_nodes(signal.SIGKILL, "r0n0"), [])
+
+    async def test_stopped_region(self) -> None:
+        await self.check_increments(lambda: cluster.stop_nodes(signal.SIGTERM, "r0n0", "r0n1"), list(cluster.addresses.values()))
