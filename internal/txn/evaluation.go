@@ -121,7 +121,7 @@ func (e *Evaluation) runSteps() (Failure, int) {
 	for s := (step{}); len(steps.Data) > 0; {
 		if e.program.readStep(&steps, &s); s.kind < operationBase {
 			if !s.isSatisfied(e.After[s.index]) {
-				e.recordFailedValue(ConditionKind(s.kind), e.After[s.index])
+				e.recordFailedValue(&s)
 				return FailureCondition, conditionCount
 			}
 			conditionCount++
@@ -141,12 +141,13 @@ func (e *Evaluation) runSteps() (Failure, int) {
 	return FailureNone, 0
 }
 
-func (e *Evaluation) recordFailedValue(kind ConditionKind, state KeyState) {
+func (e *Evaluation) recordFailedValue(s *step) {
+	kind, state := ConditionKind(s.kind), e.After[s.index]
 	isBound := kind == IntegerAtLeast || kind == IntegerAtMost
 	if isBound { // Another group's report may lack the payload.
 		state.Value = state.Value[:findIntegerEnd(state.Value)]
 	}
-	if (isBound || kind == ValueEquals) && state.Version != 0 {
+	if (isBound || kind == ValueEquals) && state.Version != 0 && s.keepsValue {
 		e.failedValue = codec.AppendBytes(e.failedValue, state.Value[:min(len(state.Value), MaxFailedValueBytes)])
 	}
 }

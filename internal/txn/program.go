@@ -76,10 +76,15 @@ func appendCount(buffer []byte, count int) []byte { return binary.AppendUvarint(
 // with a ConditionKind.
 const operationBase = 8
 
+// failedValueFlag marks a condition whose failure keeps the value that it found. The
+// programs in the vote log of an earlier release lack it, so a replay after an upgrade
+// stores the result that the client already has.
+const failedValueFlag = 0x80
+
 func (p *Plan) appendSteps(buffer []byte, participant int) []byte {
 	for i := range p.Conditions {
 		condition := &p.Conditions[i]
-		buffer = appendCount(append(buffer, byte(condition.Kind)), int(p.keyIndexes[i]))
+		buffer = appendCount(append(buffer, byte(condition.Kind)|failedValueFlag), int(p.keyIndexes[i]))
 		switch condition.Kind {
 		case ValueEquals:
 			buffer = codec.AppendBytes(buffer, condition.Value)
@@ -180,13 +185,14 @@ func (p *Program) IsLocal(index int) bool { return int(p.Keys[index].Participant
 // step is one decoded condition or operation.
 type step struct {
 	kind          uint8
-	index, target int // Of Program.Keys, or for a scan of Program.Scans.
+	keepsValue    bool // See failedValueFlag.
+	index, target int  // Of Program.Keys, or for a scan of Program.Scans.
 	number        int64
 	value         []byte
 }
 
 func (p *Program) readStep(c *codec.Coder, s *step) {
-	s.kind, c.Data = c.Data[0], c.Data[1:]
+	s.kind, s.keepsValue, c.Data = c.Data[0]&^failedValueFlag, c.Data[0]&failedValueFlag != 0, c.Data[1:]
 	if s.kind == operationBase+uint8(Scan) {
 		s.index = c.ReadIndex(len(p.Scans))
 		return
