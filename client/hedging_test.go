@@ -242,8 +242,12 @@ func TestBriefSilencesAmongManyNodesCauseFewHedges(t *testing.T) {
 func TestDelayThatEveryNodeSharesCausesNoHedges(t *testing.T) {
 	for name, prepare := range map[string]func(*scriptedRegion){
 		"hot keys": func(region *scriptedRegion) {
+			random, draws := rand.New(rand.NewPCG(1, 1)), map[RequestID]int{}
 			region.getKeyDelay = func(id RequestID) time.Duration {
-				return time.Duration(max(int(id[15])-230, 0)) * 10 * time.Millisecond
+				if _, isDrawn := draws[id]; !isDrawn {
+					draws[id] = random.IntN(256)
+				}
+				return time.Duration(max(draws[id]-230, 0)) * 10 * time.Millisecond
 			}
 		},
 		"late results": func(region *scriptedRegion) {
