@@ -49,6 +49,8 @@ type Plan struct {
 	Size int
 	// OutputBudget bounds the outputs of the gets and scans, as Request.GetOutputBudget.
 	OutputBudget int
+	// OmitsFailedValue keeps Result.FailedValue nil, for a request of format 1.
+	OmitsFailedValue bool
 
 	// keyIndexes holds the index of Keys or Scans for each condition, then for
 	// each operation; a move has a second element for its target.

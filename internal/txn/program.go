@@ -82,9 +82,13 @@ const operationBase = 8
 const failedValueFlag = 0x80
 
 func (p *Plan) appendSteps(buffer []byte, participant int) []byte {
+	flag := byte(failedValueFlag)
+	if p.OmitsFailedValue {
+		flag = 0
+	}
 	for i := range p.Conditions {
 		condition := &p.Conditions[i]
-		buffer = appendCount(append(buffer, byte(condition.Kind)|failedValueFlag), int(p.keyIndexes[i]))
+		buffer = appendCount(append(buffer, byte(condition.Kind)|flag), int(p.keyIndexes[i]))
 		switch condition.Kind {
 		case ValueEquals:
 			buffer = codec.AppendBytes(buffer, condition.Value)

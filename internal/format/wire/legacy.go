@@ -48,8 +48,8 @@ func (c *coder) readLegacyAttempt(group int) (ref Ref, program []byte, groups []
 	}
 	var plan txn.Plan
 	new(txn.Planner).BuildPlan(&plan, &request, c.layout)
-	// Other replicas may have executed the attempt without a bound on its response.
-	plan.OutputBudget = txn.UnlimitedOutput
+	// Other replicas may have executed the attempt without a bound on its response or a failed value.
+	plan.OutputBudget, plan.OmitsFailedValue = txn.UnlimitedOutput, true
 	participant := slices.Index(plan.Groups, group)
 	if participant < 0 {
 		c.Fail(fmt.Errorf("attempt %v has no key in group %d", ref, group))

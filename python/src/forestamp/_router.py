@@ -51,7 +51,8 @@ class Router:
             latency = self._get_region_latency(node.identity.region) if node.is_fallback else 0
             return not node.is_usable(), node.is_fallback, node.is_stalled, node in avoided, node.is_lagging, latency
 
-        return min((node for node in candidates if node.is_connected and not (node.is_fallback and is_starting)), key=get_cost, default=None)
+        nodes = [node for node in candidates if node.is_connected and not (node.is_fallback and is_starting)]
+        return min(nodes, key=get_cost) if nodes else None
 
     def _get_region_latency(self, region: str) -> float:
         return min(
