@@ -58,6 +58,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	network := s.transport.GetStats()
 	writer.writeGauge("peer_connections", "Open peer sockets.", float64(network.ConnectionCount), nil)
 	writer.writeCounter("peer_sent_bytes_total", "Bytes sent to peers.", network.SentBytes, nil)
+	writer.writeCounter("cross_region_sent_bytes_total", "Bytes sent to other regions, snapshots included, without TLS and TCP headers.", network.RemoteSentBytes, nil)
 	writer.writeCounter("peer_sent_frames_total", "Frames sent to peers.", network.SentFrames, nil)
 	writer.writeCounter("peer_received_bytes_total", "Bytes received from peers.", network.ReceivedBytes, nil)
 	writer.writeCounter("peer_unsent_frames_total", "Frames dropped because the peer was disconnected or slow.", network.DroppedFrames, nil)

@@ -97,6 +97,7 @@ type Redundancy struct {
 // Stats holds cumulative counters of a Transport, and its current state.
 type Stats struct {
 	SentFrames, SentBytes         uint64 // Passed to a connection, copies included.
+	RemoteSentBytes               uint64 // Of the frames and streams to other regions.
 	ReceivedFrames, ReceivedBytes uint64 // Copies included.
 	DroppedFrames                 uint64 // Not sent: disconnected, queue full or expired.
 	DuplicateFrames               uint64 // Redundant copies that were discarded.

@@ -72,6 +72,9 @@ func (c *connection) countFrame(f frame) {
 	counters := &c.peer.transport.counters
 	counters.sentFrames.Add(1)
 	counters.sentBytes.Add(uint64(f.getWireBytes()))
+	if c.peer.isRemote {
+		counters.remoteSentBytes.Add(uint64(f.getWireBytes()))
+	}
 }
 
 func (c *connection) addQueuedBytes(count int) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net"
+	"sync/atomic"
 
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -22,10 +23,26 @@ func (t *Transport) OpenStream(ctx context.Context, to topology.NodeID) (net.Con
 }
 
 func (t *Transport) newStream(socket *socket, peer topology.NodeID) net.Conn {
-	if t.config.Emulator == nil {
-		return socket.stream
+	stream := socket.stream
+	if t.peers[peer].isRemote {
+		stream = &countingStream{stream, &t.counters.remoteSentBytes}
 	}
-	return &emulatedStream{socket.stream, t.config.Emulator, peer}
+	if t.config.Emulator == nil {
+		return stream
+	}
+	return &emulatedStream{stream, t.config.Emulator, peer}
+}
+
+// countingStream adds the bytes that it writes to sentBytes.
+type countingStream struct {
+	net.Conn
+	sentBytes *atomic.Uint64
+}
+
+func (s *countingStream) Write(data []byte) (int, error) {
+	byteCount, err := s.Conn.Write(data)
+	s.sentBytes.Add(uint64(byteCount))
+	return byteCount, err
 }
 
 // emulatedStream is a stream that fails during a partition. It has no delay.

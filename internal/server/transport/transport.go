@@ -47,6 +47,7 @@ type Transport struct {
 type counters struct {
 	sentFrames, sentBytes, receivedFrames, receivedBytes            atomic.Uint64
 	droppedFrames, duplicateFrames, corruptFrames, failedHandshakes atomic.Uint64
+	remoteSentBytes                                                 atomic.Uint64
 	connectionCount, queuedBytes                                    atomic.Int64
 }
 
@@ -156,7 +157,7 @@ func (t *Transport) Probe(ctx context.Context, to topology.NodeID) error {
 func (t *Transport) GetStats() Stats {
 	c := &t.counters
 	return Stats{
-		SentFrames: c.sentFrames.Load(), SentBytes: c.sentBytes.Load(),
+		SentFrames: c.sentFrames.Load(), SentBytes: c.sentBytes.Load(), RemoteSentBytes: c.remoteSentBytes.Load(),
 		ReceivedFrames: c.receivedFrames.Load(), ReceivedBytes: c.receivedBytes.Load(),
 		DroppedFrames: c.droppedFrames.Load(), DuplicateFrames: c.duplicateFrames.Load(),
 		CorruptFrames: c.corruptFrames.Load(), FailedHandshakes: c.failedHandshakes.Load(),

@@ -67,6 +67,27 @@ func TestNoFrameIsLostWhenPollingChanges(t *testing.T) {
 	})
 }
 
+func TestRemoteSentBytesCountOnlyOtherRegions(t *testing.T) {
+	cluster := newTestCluster(t, 3, 2)
+	layout := cluster.configs[0].Layout
+	peers := []topology.NodeID{layout.GetNode(0, 1), layout.GetNode(1, 0)}
+	for _, peer := range peers {
+		cluster.configs[peer].HandleStream = func(_ topology.NodeID, stream net.Conn) { _, _ = io.Copy(io.Discard, stream) }
+	}
+	sender := cluster.startNodes()[0]
+	for _, peer := range peers {
+		sender.Send(peer, make([]byte, 100), false)
+		cluster.receiveFrame(int(peer))
+		stream, err := sender.OpenStream(t.Context(), peer)
+		require.NoError(t, err)
+		_, err = stream.Write(make([]byte, 1000))
+		require.NoError(t, err)
+		require.NoError(t, stream.Close())
+	}
+	require.EqualValues(t, 2*(headerBytes+100), sender.GetStats().SentBytes)
+	require.EqualValues(t, headerBytes+100+1000, sender.GetStats().RemoteSentBytes)
+}
+
 func TestFrameSizeLimit(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	sender := cluster.startNodes()[0]

@@ -150,6 +150,7 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	// These fail if a server's metric is renamed.
 	costs := result.PerTrade
 	require.Positive(t, min(costs.FrameCount, costs.PeerBytes, costs.AllocationCount, costs.AllocatedBytes, costs.DiskBytes, result.Servers[1].MeanLogSync))
+	require.Positive(t, costs.CrossRegionBytes)
 	for _, name := range []string{"r0n1.cpu", "r0n1.allocs", "r0n1.heap", "generator.cpu"} {
 		require.FileExists(t, filepath.Join(launcher.Profile.Directory, name+".pprof"))
 	}

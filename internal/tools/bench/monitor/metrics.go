@@ -11,12 +11,13 @@ import (
 
 // The metrics that a report interprets.
 const (
-	CPUMetric            = "process_cpu_seconds_total"
-	AllocationMetric     = "go_memstats_mallocs_total"
-	AllocatedBytesMetric = "go_memstats_alloc_bytes_total"
-	SentFramesMetric     = "forestamp_peer_sent_frames_total"
-	SentBytesMetric      = "forestamp_peer_sent_bytes_total"
-	DiskBytesMetric      = "forestamp_disk_written_bytes_total"
+	CPUMetric              = "process_cpu_seconds_total"
+	AllocationMetric       = "go_memstats_mallocs_total"
+	AllocatedBytesMetric   = "go_memstats_alloc_bytes_total"
+	SentFramesMetric       = "forestamp_peer_sent_frames_total"
+	SentBytesMetric        = "forestamp_peer_sent_bytes_total"
+	CrossRegionBytesMetric = "forestamp_cross_region_sent_bytes_total"
+	DiskBytesMetric        = "forestamp_disk_written_bytes_total"
 	// LogSyncMetric is a histogram, so its name is followed by _sum or _count.
 	LogSyncMetric = "forestamp_log_sync_duration_seconds"
 

@@ -62,12 +62,13 @@ func (s Shares) String() string {
 
 // Costs holds sums over all servers, per completed trade.
 type Costs struct {
-	FrameCount      float64            `json:"frames"`
-	PeerBytes       float64            `json:"peer_bytes"`
-	AllocationCount float64            `json:"allocations"`
-	AllocatedBytes  float64            `json:"allocated_bytes"`
-	DiskBytes       float64            `json:"disk_bytes"`
-	Counters        map[string]float64 `json:"counters"`
+	FrameCount       float64            `json:"frames"`
+	PeerBytes        float64            `json:"peer_bytes"`
+	CrossRegionBytes float64            `json:"cross_region_bytes"`
+	AllocationCount  float64            `json:"allocations"`
+	AllocatedBytes   float64            `json:"allocated_bytes"`
+	DiskBytes        float64            `json:"disk_bytes"`
+	Counters         map[string]float64 `json:"counters"`
 }
 
 func (r *Report) addServers(observations []monitor.Observation, completedCount int64) {
@@ -106,7 +107,8 @@ func (r *Report) addServers(observations []monitor.Observation, completedCount i
 	slices.SortStableFunc(r.Servers, func(a, b Server) int { return a.Region - b.Region })
 	r.ServerCounters, r.PerTrade = all.Counters, &Costs{
 		FrameCount: metrics[monitor.SentFramesMetric], PeerBytes: metrics[monitor.SentBytesMetric], DiskBytes: metrics[monitor.DiskBytesMetric],
-		AllocationCount: metrics[monitor.AllocationMetric], AllocatedBytes: metrics[monitor.AllocatedBytesMetric], Counters: map[string]float64{},
+		CrossRegionBytes: metrics[monitor.CrossRegionBytesMetric],
+		AllocationCount:  metrics[monitor.AllocationMetric], AllocatedBytes: metrics[monitor.AllocatedBytesMetric], Counters: map[string]float64{},
 	}
 	for name, count := range all.Counters {
 		r.PerTrade.Counters[name] = float64(count) / divisor

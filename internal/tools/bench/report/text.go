@@ -72,8 +72,8 @@ func (r *Report) getTotalTable() *table {
 		t.addRow("servers", fmt.Sprintf("%.0f us of CPU per trade, peak RSS %.0f MiB", *r.ServerCPUPerTrade, *r.ServerPeakRSSMiB))
 	}
 	if costs := r.PerTrade; costs != nil {
-		t.addRow("per trade", fmt.Sprintf("%.2f frames, %.0f bytes to peers, %.1f allocations of %.0f bytes in all, %.0f bytes to disk",
-			costs.FrameCount, costs.PeerBytes, costs.AllocationCount, costs.AllocatedBytes, costs.DiskBytes))
+		t.addRow("per trade", fmt.Sprintf("%.2f frames, %.0f bytes to peers (%.0f between regions), %.1f allocations of %.0f bytes in all, %.0f bytes to disk",
+			costs.FrameCount, costs.PeerBytes, costs.CrossRegionBytes, costs.AllocationCount, costs.AllocatedBytes, costs.DiskBytes))
 	}
 	lateness := r.GeneratorLateness
 	t.addRow("generator", fmt.Sprintf("%.0f us of CPU per trade; late by p50 %.2f, p99 %.2f, p99.99 %.2f, max %.2f ms (not subtracted)",
