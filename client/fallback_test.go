@@ -182,3 +182,12 @@ func TestStreamsToRemoteNodesFollowTheLoad(t *testing.T) {
 		require.Equal(t, test.expectedCount, cluster.endpoints[4].extraStreamCount)
 	}
 }
+
+func TestSlowNodeOfTheFallbackRegionIsAvoided(t *testing.T) {
+	cluster := newScriptedCluster(t, 1, true)
+	cluster.disconnectNode(0)
+	cluster.nodes[3].stampDelay = 60 * time.Millisecond // Less than the round trip to it.
+	summarizeOutcomes(t, cluster.runLoad(10*time.Second, nil))
+	t.Logf("%d calls", cluster.nodes[3].callCount)
+	require.Less(t, cluster.nodes[3].callCount, 1500)
+}

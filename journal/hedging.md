@@ -97,3 +97,15 @@ With hedges from a lag of 20 ms, `exchange.toml` missed its 1.5 in four of four 
 hedge. Hedging from 8 ms always would duplicate calls wherever brief stalls are common, which `TestBriefSilencesAmongManyNodesCauseFewHedges` forbids. So
 the client hedges from 8 ms unless a stall has ended by itself within the last second. The wait fell to about 21 ms, and p99.99 from 1.68 to 1.51 in
 one run each on a host with 14 cores of other load. `TestUnstampedCallIsHedgedToTheStandby` now requires the earlier hedge.
+
+## Other languages
+
+The Python client uses the stream, because its acknowledgements let the standby answer from a copy. The TypeScript example uses HTTP, where a hedge
+starts over. `forestamp dev --nodes-per-region 2`, 100 puts/s for 30 s from each client at once, and one node of their region paused for 300 ms
+every 2 s. One run at 64e0f9c, at a load average of 21.
+
+| client | p50, ms | p99 | p99.9 | max |
+| --- | --- | --- | --- | --- |
+| TypeScript without hedges | 140 | 462 | 487 | 511 |
+| TypeScript | 137 | 309 | 378 | 393 |
+| Python | 136 | 199 | 214 | 240 |

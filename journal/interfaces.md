@@ -158,3 +158,16 @@ The worst gap that this layer caused was the unary call, which converted through
 Large values cost 8 to 10 ms of CPU per MiB on every interface. In profiles of 1 MiB puts and gets, `codec.Bytes`
 copying them into frames, reports and results takes 25% and 15% of the node's CPU, on the event loop, where it delays
 other requests. The API's own copies take 14% and run beside the loop. Not fixed.
+
+## The client's own types
+
+`go doc` showed aliases such as `Row = txn.Row` without their fields. Moving the types to a public package would keep the aliases, and copying them
+would add allocations to every call. The client now declares its own, with the layout of the internal ones, and reinterprets a pointer at the codec.
+`TestPublicTypesHaveTheLayoutOfTheInternalOnes` compares every field and constant.
+
+## The value of a false condition
+
+Reading the key after the failure could show a value for which the condition holds. So the result keeps the first 64 bytes that the condition
+found. The first version always did so, and the upgrade test failed: a replay of an old vote log stored a result that differed from the one that its
+client already had. A flag on each logged condition now asks for the value. It is in the condition's kind, which an earlier release rejects; in
+the program's first byte, that release would have taken a write for a read.

@@ -1,6 +1,7 @@
 package emulated
 
 import (
+	"bytes"
 	"context"
 	"os"
 	"path/filepath"
@@ -158,4 +159,19 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	saved, err := history.CheckFiles([]history.Input{{Path: historyPath}}, history.Options{})
 	require.NoError(t, err)
 	require.Equal(t, result.CheckedCallCount, saved.CallCount)
+}
+
+func TestFallbackServesARegionWhoseServersAreStopped(t *testing.T) {
+	text, err := os.ReadFile("../testdata/small.toml")
+	require.NoError(t, err)
+	text = bytes.Replace(text, []byte("[client]\n"), []byte("[client]\nfallback = true\n"), 1)
+	description, err := scenario.Parse(append(text, "\n[[event]]\nkind = \"stop\"\nat_s = 0\ntargets = [\"r0\"]\n"...))
+	require.NoError(t, err)
+	progress := bench.NewProgress(t.Output())
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
+	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, Progress: progress})
+	require.NoError(t, err)
+	require.NoError(t, result.WriteText(t.Output()))
+	require.True(t, result.InvariantsOK)
+	require.Greater(t, result.Regions[0].CommittedCount, result.Regions[1].CommittedCount/2)
 }
