@@ -1,6 +1,8 @@
 package storage
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/state"
@@ -27,6 +29,10 @@ func (s diskSpace) getLowSpaceBytes() int64 {
 	return min(s.totalBytes/100*lowSpacePercent, maxLowSpaceBytes)
 }
 
+// getFlushBytes returns the size of the records at which a flush is due. Only a flush
+// frees them and their part of the vote log, so they must never fill the disk.
+func (s diskSpace) getFlushBytes() int64 { return cmp.Or(s.getLowSpaceBytes(), maxLowSpaceBytes) / 4 }
+
 // isLowOnSpace reports whether a write waits for space, or the last sample was below getLowSpaceBytes.
 func (g *guardedFS) isLowOnSpace() bool {
 	return g.wasLowOnSpace.Load() || g.blockedWriterCount.Load() > 0
@@ -48,7 +54,7 @@ func (s *Storage) runSpaceMonitor() {
 	}
 }
 
-// checkSpace deletes records if space is short, and then updates the result of isLowOnSpace.
+// checkSpace deletes records and free log segments if space is short, and then updates the result of isLowOnSpace.
 func (s *Storage) checkSpace() error {
 	e := s.Store.engine.Load()
 	measureSpace := func() diskSpace {
@@ -61,7 +67,7 @@ func (s *Storage) checkSpace() error {
 		space.availableBytes, unneededSlot = 0, state.Slot(s.pulledRecordsBound.Load())
 	}
 	if space.getShortage() > 0 {
-		if err := e.records.reclaimSpace(space, unneededSlot); err != nil {
+		if err := errors.Join(s.Log.pool.removeSurplus(0), e.records.reclaimSpace(space, unneededSlot)); err != nil {
 			return err
 		}
 		space = measureSpace()

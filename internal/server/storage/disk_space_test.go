@@ -94,3 +94,18 @@ func TestStorageOpensRepeatedlyOnFullDisk(t *testing.T) {
 	applyBatch(t, storage.Store, newRecordBatch(21))
 	require.NoError(t, storage.Store.Flush())
 }
+
+// The write buffer never fills, and the flush interval is an hour.
+func TestOverwritesOfOneKeyDoNotFillTheDisk(t *testing.T) {
+	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 32<<20)
+	require.NoError(t, err)
+	storage := openTestStorage(t, newTestOptions(disk))
+	defer time.AfterFunc(2*time.Minute, storage.CancelSpaceWaits).Stop()
+	for slot := state.Slot(1); slot <= 40; slot++ {
+		batch := newRecordBatch(slot)
+		batch.RecordsNeededAfter = slot
+		storage.Log.Truncate(storage.Store.GetDurableSlot())
+		require.NoError(t, storage.Log.Append(&state.LogWrite{Data: batch.Records[0].Data, MaxSlot: slot}))
+		applyBatch(t, storage.Store, batch)
+	}
+}

@@ -47,17 +47,19 @@ func (e *engine) flushBatches() error {
 	return e.waitForJob(context.Background(), job)
 }
 
-// waitForRoom waits while the write buffer is full: for the flush in progress, and only then for a new one.
+// waitForRoom waits while too many rows or records are unflushed: for the flush in progress, and only then for a new one.
 func (e *engine) waitForRoom() error {
-	buffer := e.memory.buffer
-	if buffer.unflushedBytes.Load() < buffer.getMaxBytes() {
+	hasRoom := func() bool {
+		return e.memory.buffer.unflushedBytes.Load() < e.memory.buffer.getMaxBytes() && e.records.hasRoom()
+	}
+	if hasRoom() {
 		return nil
 	}
 	e.applyMutex.Lock()
 	job := e.lastJob
 	e.applyMutex.Unlock()
 	if job != nil {
-		if err := e.waitForJob(context.Background(), job); err != nil || buffer.unflushedBytes.Load() < buffer.getMaxBytes() {
+		if err := e.waitForJob(context.Background(), job); err != nil || hasRoom() {
 			return err
 		}
 	}

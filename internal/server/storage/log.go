@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -93,7 +94,7 @@ func (l *Log) Append(write *state.LogWrite) error {
 	if l.closed {
 		return errClosed
 	}
-	if err := l.disk.getFailure(); err != nil {
+	if err := l.disk.retryWhileFull(l.pool.directory, false, l.checkFlushSpace); err != nil {
 		return err
 	}
 	deletedCount, durableSlot := 0, state.Slot(l.durableSlot.Load())
@@ -127,6 +128,23 @@ func (l *Log) Append(write *state.LogWrite) error {
 		}
 	}
 	l.chunks = l.chunks[deletedCount:]
+	return nil
+}
+
+// checkFlushSpace returns ENOSPC if the log would take the last space from the flush that truncates it.
+func (l *Log) checkFlushSpace() error {
+	if !l.disk.isLowOnSpace() {
+		return nil
+	}
+	var neededBytes int64
+	for i := range l.chunks {
+		if l.chunks[i].maxSlot > state.Slot(l.durableSlot.Load()) {
+			neededBytes += l.chunks[i].size
+		}
+	}
+	if space := l.disk.measureSpace(l.pool.directory); neededBytes > space.getFlushBytes() && space.availableBytes < space.getLowSpaceBytes()/2 {
+		return syscall.ENOSPC
+	}
 	return nil
 }
 

@@ -164,34 +164,39 @@ func (p *segmentPool) startWorker(retained []chunkLocation) {
 
 func (p *segmentPool) adjustFreeSegments() error {
 	for {
+		if err := p.removeSurplus(freeSegmentTimeout); err != nil {
+			return err
+		}
 		p.mutex.Lock()
-		freeCount := len(p.free)
-		var surplus *logSegment
-		index := slices.IndexFunc(p.free, p.isExpired)
-		hasExpired := index >= 0
-		if !hasExpired && freeCount > 0 && time.Since(p.free[0].releasedAt) >= freeSegmentTimeout {
-			index = 0
-		}
-		if freeCount > spareSegmentCount && index >= 0 {
-			surplus = p.free[index]
-			p.free = slices.Delete(p.free, index, index+1)
-			p.segments = slices.DeleteFunc(p.segments, func(s *logSegment) bool { return s == surplus })
-		}
+		hasSpares := len(p.free) >= spareSegmentCount && !slices.ContainsFunc(p.free, p.isExpired)
 		p.mutex.Unlock()
-		switch {
-		case surplus != nil:
-			p.totalBytes.Add(-surplus.size)
-			if err := errors.Join(surplus.file.Close(), p.disk.Remove(surplus.path)); err != nil {
-				return err
-			}
-		case freeCount < spareSegmentCount || hasExpired:
-			segment, err := p.createSegment()
-			if err != nil {
-				return err
-			}
-			p.releaseSegment(segment)
-		default:
+		if hasSpares {
 			return nil
+		}
+		segment, err := p.createSegment()
+		if err != nil {
+			return err
+		}
+		p.releaseSegment(segment)
+	}
+}
+
+// removeSurplus deletes the free segments beyond spareSegmentCount that are expired, or unused for timeout.
+func (p *segmentPool) removeSurplus(timeout time.Duration) error {
+	for {
+		p.mutex.Lock()
+		index := slices.IndexFunc(p.free, p.isExpired)
+		if len(p.free) <= spareSegmentCount || index < 0 && time.Since(p.free[0].releasedAt) < timeout {
+			p.mutex.Unlock()
+			return nil
+		}
+		surplus := p.free[max(index, 0)]
+		isSurplus := func(s *logSegment) bool { return s == surplus }
+		p.free, p.segments = slices.DeleteFunc(p.free, isSurplus), slices.DeleteFunc(p.segments, isSurplus)
+		p.mutex.Unlock()
+		p.totalBytes.Add(-surplus.size)
+		if err := errors.Join(surplus.file.Close(), p.disk.Remove(surplus.path)); err != nil {
+			return err
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,9 +35,10 @@ type recordSegment struct {
 // The store's metadata holds the extent of the last file, so records and entries
 // become durable together. The names of the index files hold the earlier extents.
 type recordStore struct {
-	disk      *guardedFS
-	directory string
-	retention recordRetention
+	disk          *guardedFS
+	directory     string
+	retention     recordRetention
+	unsyncedBytes atomic.Int64
 
 	// The writer's state, guarded by engine.applyMutex.
 	current       *openSegment
@@ -70,6 +72,7 @@ type recordSync struct {
 	finished    []*openSegment
 	currentFile vfs.File
 	fileCreated bool
+	byteCount   int64
 }
 
 func openRecordStore(disk *guardedFS, directory string, options Options, stored *metadata) (*recordStore, error) {
@@ -140,6 +143,8 @@ func (r *recordStore) writeFrames(frames []byte, blocks []recordBlock) error {
 		return err
 	}
 	r.unsynced.currentFile = segment.file
+	r.unsynced.byteCount += last.end - segment.Bytes
+	r.unsyncedBytes.Add(last.end - segment.Bytes)
 	if last.end-segment.writebackOffset >= writebackBytes {
 		segment.writebackOffset = last.end
 		if _, err := segment.file.SyncTo(last.end &^ (pageBytes - 1)); err != nil {
@@ -204,6 +209,10 @@ func (r *recordStore) sealRecords(target *metadata) recordSync {
 	return work
 }
 
+func (r *recordStore) isFlushDue() bool { return r.unsyncedBytes.Load() >= r.retention.flushBytes }
+
+func (r *recordStore) hasRoom() bool { return r.unsyncedBytes.Load() < 2*r.retention.flushBytes }
+
 func (r *recordStore) syncRecords(work recordSync) (err error) {
 	for _, segment := range work.finished {
 		err = errors.Join(err, segment.file.SyncData())
@@ -219,6 +228,7 @@ func (r *recordStore) syncRecords(work recordSync) (err error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.unsyncedBytes.Add(-work.byteCount)
 	for _, segment := range work.finished {
 		segment.indexed = true
 		r.cacheIndex(segment.recordSegment, segment.blocks)

@@ -30,6 +30,7 @@ type recordRetention struct {
 	// A segment is finished at either of these.
 	segmentBytes int64
 	segmentAge   time.Duration
+	flushBytes   int64 // As diskSpace.getFlushBytes.
 	// A file is not reused if it may hold bytes older than maxResidueAge.
 	maxResidueAge time.Duration
 }
@@ -47,6 +48,7 @@ func newRecordRetention(options Options, space diskSpace) recordRetention {
 	r := recordRetention{
 		budgetBytes:   cmp.Or(options.RecordBytes, space.totalBytes/100*int64(options.RecordDiskPercent), minRecordBudgetBytes),
 		maxAge:        min(options.RecordAge, options.getErasureQuarter()),
+		flushBytes:    space.getFlushBytes(),
 		maxResidueAge: options.getErasureQuarter(),
 	}
 	r.segmentBytes, r.segmentAge = min(max(r.budgetBytes/16, recordBlockBytes), maxRecordSegmentBytes), r.maxAge/8
