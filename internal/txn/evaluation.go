@@ -90,10 +90,10 @@ func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
 		key := &program.Keys[i]
 		reader := &e.participants[key.Participant]
 		prior := KeyState{Version: reader.decoder.ReadUvarint()}
-		if reader.hasValues && key.Need != NeedVersion && prior.Version != 0 {
+		if reader.hasValues && key.Need.isShared() && prior.Version != 0 {
 			prior.Value = reader.decoder.ReadBytes()
 		}
-		if program.IsLocal(i) { // The report may lack the payload.
+		if program.IsLocal(i) { // The report may lack the value, or its payload.
 			prior.Value, local = local[0].Value, local[1:]
 		}
 		e.After, e.priorVersions = append(e.After, prior), append(e.priorVersions, prior.Version)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -347,4 +348,38 @@ func TestStoredFailureOfFormat2HasNoValue(t *testing.T) {
 	result, err := new(txn.ResultDecoder).DecodeResult(plan, []byte{1, 0, 16})
 	require.NoError(t, err)
 	require.Equal(t, &txn.Result{Failure: txn.FailureCondition, Versions: []txn.KeyVersion{{Key: "a", Before: 7, After: 7}}}, result)
+}
+
+func TestValueMovedWithinItsGroupIsInNoReport(t *testing.T) {
+	a := buildReports(t, newRequest(newMove("{a}/1", "{a}/2"), newPut("b", ""), newPut("c", ""), newPut("d", "")), values{"{a}/1": "the value"}, txn.ScanResult{})
+	require.Greater(t, len(a.reports), 1)
+	require.NotContains(t, string(slices.Concat(a.reports...)), "the value")
+	_, after := a.evaluateReports(t)
+	require.Equal(t, "the value", after["{a}/2"])
+}
+
+// A final get of each key puts every value in the reports, and must change nothing else.
+func TestOmittedValuesDoNotChangeTheOutcome(t *testing.T) {
+	random, keys := rand.New(rand.NewPCG(1, 1)), []string{"{a}/1", "{a}/2", "{a}/3", "{b}/1", "{c}/1", "{d}/1"}
+	commitCount := 0
+	for range 20_000 {
+		var request txn.Request
+		for range 1 + random.IntN(5) {
+			indexes := random.Perm(len(keys))
+			key, target := keys[indexes[0]], keys[indexes[1]]
+			request.Operations = append(request.Operations, []txn.Operation{newPut(key, "3 put"), newAdd(key, 1), newGet(key), newMove(key, target)}[min(random.IntN(6), 3)])
+		}
+		before := values{keys[0]: "1 first", keys[3]: "second"}
+		result, after := evaluateRequest(t, request, before)
+		for _, key := range keys {
+			request.Operations = append(request.Operations, newGet(key))
+		}
+		expectedResult, expectedAfter := evaluateRequest(t, request, before)
+		require.Equal(t, expectedAfter, after)
+		if require.Equal(t, expectedResult.Failure, result.Failure); result.IsCommitted() {
+			require.Equal(t, expectedResult.Operations[:len(result.Operations)], result.Operations)
+			commitCount++
+		}
+	}
+	require.Greater(t, commitCount, 2000)
 }

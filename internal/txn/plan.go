@@ -16,12 +16,17 @@ const linearSearchLimit = 24
 // Need is the part of a key's prior state that evaluation reads.
 type Need uint8
 
-// The needs, each of which includes those before it.
+// The needs. Each of the first three includes those before it.
 const (
 	NeedVersion Need = iota
 	NeedInteger      // The integer with which the value begins, not its payload.
 	NeedValue
+	// NeedLocalValue is that of a value that is only moved within its group. No report holds it.
+	NeedLocalValue
 )
+
+// isShared reports whether other participants need a part of the value.
+func (n Need) isShared() bool { return n == NeedInteger || n == NeedValue }
 
 // KeyUse describes one distinct key, or one scan, of a request.
 type KeyUse struct {
@@ -95,11 +100,29 @@ func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
 		}
 	}
 	b.indexByKey = nil
+	p.setMoveNeeds()
+}
+
+// setMoveNeeds visits the moves last to first, so that a target's need covers all later uses of its value.
+func (p *Plan) setMoveNeeds() {
+	end := len(p.keyIndexes)
+	for i := len(p.Operations) - 1; i >= 0; i-- {
+		if end--; p.Operations[i].Kind != Move {
+			continue
+		}
+		end--
+		source, target := &p.Keys[p.keyIndexes[end]], &p.Keys[p.keyIndexes[end+1]]
+		if source.Need.isShared() || target.Need.isShared() || source.Participant != target.Participant {
+			source.Need = NeedValue
+		} else {
+			source.Need = NeedLocalValue
+		}
+	}
 }
 
 var (
 	conditionNeeds = [IntegerAtMost + 1]Need{ValueEquals: NeedValue, IntegerAtLeast: NeedInteger, IntegerAtMost: NeedInteger}
-	operationNeeds = [Move + 1]Need{Get: NeedValue, Add: NeedInteger, Move: NeedValue}
+	operationNeeds = [Move + 1]Need{Get: NeedValue, Add: NeedInteger}
 )
 
 func (b *Planner) useKey(p *Plan, key string, need Need, layout topology.Layout) {

@@ -105,7 +105,7 @@ func (p *Plan) appendSteps(buffer []byte, participant int) []byte {
 		switch operation.Kind {
 		case Put:
 			var value []byte
-			if use := &p.Keys[index]; int(use.Participant) == participant || use.Need != NeedVersion {
+			if use := &p.Keys[index]; int(use.Participant) == participant || use.Need.isShared() {
 				value = operation.Value
 			}
 			buffer = codec.AppendBytes(buffer, value)

@@ -123,7 +123,7 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 			continue
 		}
 		data = binary.AppendUvarint(data, states[0].Version)
-		if need := program.Keys[i].Need; hasValues && need != NeedVersion && states[0].Version != 0 {
+		if need := program.Keys[i].Need; hasValues && need.isShared() && states[0].Version != 0 {
 			data = codec.AppendBytes(data, getNeededPart(states[0].Value, need))
 		}
 		states = states[1:]

@@ -50,6 +50,9 @@ func (c *coder) readLegacyAttempt(group int) (ref Ref, program []byte, groups []
 	new(txn.Planner).BuildPlan(&plan, &request, c.layout)
 	// Other replicas may have executed the attempt without a bound on its response or a failed value.
 	plan.OutputBudget, plan.OmitsFailedValue = txn.UnlimitedOutput, true
+	for i := range plan.Keys { // Their reports hold every moved value.
+		plan.Keys[i].Need = min(plan.Keys[i].Need, txn.NeedValue)
+	}
 	participant := slices.Index(plan.Groups, group)
 	if participant < 0 {
 		c.Fail(fmt.Errorf("attempt %v has no key in group %d", ref, group))
