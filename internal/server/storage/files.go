@@ -33,7 +33,7 @@ func (f *bufferedFile) Close() error                   { return cmp.Or(f.writer.
 
 // newCommandFS returns the operating system's file system, failing at once on a full disk.
 func newCommandFS() *guardedFS {
-	disk := newGuardedFS(vfs.Default, slog.New(slog.DiscardHandler))
+	disk := newGuardedFS(systemFS, slog.New(slog.DiscardHandler))
 	close(disk.closing)
 	return disk
 }

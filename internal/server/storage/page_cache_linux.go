@@ -11,3 +11,8 @@ func dropCachedPages(file vfs.File) {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It is only a hint.
 	}
 }
+
+// startWriteback waits for the writeback in progress, and starts that of the other pages up to length.
+func startWriteback(file vfs.File, length int64) error {
+	return unix.SyncFileRange(int(file.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+}

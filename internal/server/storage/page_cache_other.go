@@ -5,3 +5,5 @@ package storage
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 func dropCachedPages(vfs.File) {}
+
+func startWriteback(vfs.File, int64) error { return nil }

@@ -121,7 +121,7 @@ func Open(directory string, options Options) (*Storage, error) {
 
 func (o *Options) applyDefaults() error {
 	o.OpenTableCount = cmp.Or(o.OpenTableCount, DefaultOpenTableCount)
-	o.FS = cmp.Or(o.FS, vfs.Default)
+	o.FS = cmp.Or(o.FS, systemFS)
 	o.MemoryBytes = cmp.Or(o.MemoryBytes, DefaultMemoryBytes)
 	o.ShardCount = cmp.Or(o.ShardCount, topology.DefaultShardCount)
 	o.RecordDiskPercent = cmp.Or(o.RecordDiskPercent, DefaultRecordDiskPercent)
