@@ -3,12 +3,10 @@ package server
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
-	"errors"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,10 +22,11 @@ const disconnectTimeout = 2 * time.Second
 
 // listeners serves the client address (gRPC) and the HTTP address.
 type listeners struct {
-	clients    *connectionLimiter
-	service    *api.Service
-	grpcServer *grpc.Server
-	httpServer *http.Server
+	clients     *connectionLimiter
+	service     *api.Service
+	grpcServer  *grpc.Server
+	httpServer  *http.Server
+	httpHandler atomic.Pointer[http.Handler]
 }
 
 func (s *Server) getListenAddresses() config.ListenAddresses {
@@ -37,14 +36,10 @@ func (s *Server) getListenAddresses() config.ListenAddresses {
 	}
 }
 
-func startListeners(s *Server) (*listeners, error) {
+func (l *listeners) startServices(s *Server) error {
 	grpcListener, err := s.clients.openListener(s.getListenAddresses().Client)
 	if err != nil {
-		return nil, fmt.Errorf("client_address: %w", err)
-	}
-	httpListener, err := s.clients.openListener(s.getListenAddresses().HTTP)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("http_address: %w", err), grpcListener.Close())
+		return fmt.Errorf("client_address: %w", err)
 	}
 	options := append(api.GetServerOptions(), grpc.ChainStreamInterceptor(s.guardAdminStream))
 	if s.credentials != nil {
@@ -52,24 +47,16 @@ func startListeners(s *Server) (*listeners, error) {
 		// TLS has its own buffer, and keeps gRPC from releasing this one while a connection is idle.
 		options = append(options, grpc.ReadBufferSize(2<<10))
 		options = append(options, admin.GetAuthorizationOptions()...)
-		httpListener = tls.NewListener(httpListener, s.credentials.GetHTTPServerConfig())
 	}
-	service := api.NewService(expiringBackend{s}, s.getAPIOptions())
-	l := &listeners{clients: s.clients, service: service, grpcServer: grpc.NewServer(options...)}
+	l.service = api.NewService(expiringBackend{s}, s.getAPIOptions())
+	l.grpcServer = grpc.NewServer(options...)
 	admin.NewService(s).Register(l.grpcServer)
 	registerHealthService(s, l.grpcServer)
 	l.service.Register(l.grpcServer)
-	l.httpServer = &http.Server{
-		Handler:           s.newHTTPHandler(l.service.NewHTTPHandler()),
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
-	}
+	l.httpHandler.Store(new(s.newHTTPHandler(l.service.NewHTTPHandler())))
 	// Serve returns early only after a failure; once s.ctx has ended, fail does nothing.
 	go func() { s.fail(fmt.Errorf("serve client_address: %w", l.grpcServer.Serve(grpcListener))) }()
-	go func() { s.fail(fmt.Errorf("serve http_address: %w", l.httpServer.Serve(httpListener))) }()
-	return l, nil
+	return nil
 }
 
 // stopServing delivers the outstanding replies and closes all connections, within

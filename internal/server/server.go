@@ -99,7 +99,9 @@ func Open(options Options) (_ *Server, err error) {
 	s := newServer(options, cluster, self)
 	defer func() {
 		if err != nil {
-			s.fail(nil)
+			if s.fail(nil); s.listeners != nil {
+				_ = s.listeners.httpServer.Close()
+			}
 			err = errors.Join(err, s.closeResources())
 		}
 	}()
@@ -116,9 +118,9 @@ func Open(options Options) (_ *Server, err error) {
 			return nil, fmt.Errorf("tls_directory: %w", err)
 		}
 	}
-	stopServing := s.serveDuringStartup(s.getListenAddresses().HTTP)
-	err = s.openStorage(cluster)
-	if stopServing(); err != nil {
+	s.listeners, err = startHTTPServer(s)
+	// A data directory that is in use explains an address that is.
+	if err := cmp.Or(s.openStorage(cluster), err); err != nil {
 		return nil, err
 	}
 	if err := s.loadIdentity(); err != nil {
@@ -130,7 +132,7 @@ func Open(options Options) (_ *Server, err error) {
 	if err := s.openTransport(cluster); err != nil {
 		return nil, err
 	}
-	if s.listeners, err = startListeners(s); err != nil {
+	if err := s.listeners.startServices(s); err != nil {
 		return nil, err
 	}
 	return s, nil

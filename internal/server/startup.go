@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"time"
@@ -27,12 +28,12 @@ func openUntilCanceled(ctx context.Context, options Options) (*Server, error) {
 	}
 }
 
-// serveDuringStartup answers on address until stop is called, so that a supervisor does not
-// kill a node that is migrating its data directory. Only /healthz succeeds.
-func (s *Server) serveDuringStartup(address string) (stop func()) {
-	listener, err := s.clients.openListener(address)
+// startHTTPServer serves the HTTP address, so that a supervisor does not kill a node that is
+// migrating its data directory. Until startServices, only /healthz succeeds.
+func startHTTPServer(s *Server) (*listeners, error) {
+	listener, err := s.clients.openListener(s.getListenAddresses().HTTP)
 	if err != nil {
-		return func() {} // startListeners reports it, unless the data directory is also in use.
+		return nil, fmt.Errorf("http_address: %w", err)
 	}
 	if s.credentials != nil {
 		listener = tls.NewListener(listener, s.credentials.GetHTTPServerConfig())
@@ -42,8 +43,17 @@ func (s *Server) serveDuringStartup(address string) (stop func()) {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, "starting", http.StatusServiceUnavailable)
 	})
-	server := &http.Server{Handler: mux, ReadTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn)}
-	server.SetKeepAlivesEnabled(false)
-	go func() { _ = server.Serve(listener) }() // It fails when the listener is closed.
-	return func() { _ = listener.Close() }
+	l := &listeners{clients: s.clients}
+	l.httpHandler.Store(new(http.Handler(mux)))
+	l.httpServer = &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			(*l.httpHandler.Load()).ServeHTTP(writer, request)
+		}),
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+	}
+	go func() { s.fail(fmt.Errorf("serve http_address: %w", l.httpServer.Serve(listener))) }()
+	return l, nil
 }

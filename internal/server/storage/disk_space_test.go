@@ -31,7 +31,11 @@ func openFullStorage(t *testing.T) (*Storage, *faultfs.Limited, *vfs.MemFS) {
 	require.NoError(t, storage.Log.Append(&state.LogWrite{Data: []byte("vote"), MaxSlot: 100}))
 	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{pendingAttempt}})
 	for slot := state.Slot(2); slot <= 20; slot++ {
-		applyBatch(t, storage.Store, newRecordBatch(slot))
+		batch := newRecordBatch(slot)
+		if slot == 20 { // The last file stays unfinished.
+			batch.Records[0].Data = []byte("record")
+		}
+		applyBatch(t, storage.Store, batch)
 		require.NoError(t, storage.Store.Flush())
 	}
 	require.NoError(t, disk.FillDisk(testDirectory))

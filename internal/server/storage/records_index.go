@@ -83,7 +83,9 @@ func (r *recordStore) writeIndex(extent recordExtent, blocks []recordBlock) erro
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(finishFrame(frame, 0))
+	if len(blocks) > 0 { // A start must need no space.
+		_, err = file.Write(finishFrame(frame, 0))
+	}
 	return errors.Join(err, file.Close())
 }
 
