@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// A disk is low on space below lowSpacePercent of its size, or maxLowSpaceBytes if that is less.
+	// A disk is low on space below lowSpacePercent of its size, within these bounds and at most a fifth.
 	// The rest is for the writes in flight, for deletions, and for the compactions that follow them.
-	lowSpacePercent  = 4
-	maxLowSpaceBytes = 1 << 30
+	lowSpacePercent                    = 4
+	minLowSpaceBytes, maxLowSpaceBytes = 32 << 20, 1 << 30
 
 	spaceCheckInterval = 100 * time.Millisecond
 )
@@ -26,12 +26,12 @@ func (g *guardedFS) measureSpace(path string) diskSpace {
 }
 
 func (s diskSpace) getLowSpaceBytes() int64 {
-	return min(s.totalBytes/100*lowSpacePercent, maxLowSpaceBytes)
+	return min(max(s.totalBytes/100*lowSpacePercent, minLowSpaceBytes), maxLowSpaceBytes, s.totalBytes/5)
 }
 
 // getFlushBytes returns the size of the records at which a flush is due. Only a flush
 // frees them and their part of the vote log, so they must never fill the disk.
-func (s diskSpace) getFlushBytes() int64 { return cmp.Or(s.getLowSpaceBytes(), maxLowSpaceBytes) / 4 }
+func (s diskSpace) getFlushBytes() int64 { return cmp.Or(s.getLowSpaceBytes(), maxLowSpaceBytes) / 8 }
 
 // isLowOnSpace reports whether a write waits for space, or the last sample was below getLowSpaceBytes.
 func (g *guardedFS) isLowOnSpace() bool {

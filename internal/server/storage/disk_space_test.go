@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"io"
 	"math"
 	"testing"
 	"time"
@@ -15,6 +16,11 @@ import (
 
 var pendingAttempt = state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(wire.Ref{Slot: 1, ID: 1}), Value: []byte("attempt"), Version: state.DeferredPending}
 
+// unlockedFS lets a test open a directory again after a failed Close, which only an exit unlocks.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
+
 func newRecordBatch(slot state.Slot) *state.WriteBatch {
 	return &state.WriteBatch{
 		AppliedSlot: slot, Entries: []state.Entry{{Key: "key", Value: []byte("value"), Version: uint64(slot)}},
@@ -27,7 +33,7 @@ func openFullStorage(t *testing.T) (*Storage, *faultfs.Limited, *vfs.MemFS) {
 	base := vfs.NewCrashableMem()
 	disk, err := faultfs.NewLimited(base, testDirectory, 32<<20)
 	require.NoError(t, err)
-	storage := openTestStorage(t, newTestOptions(disk))
+	storage := openTestStorage(t, newTestOptions(unlockedFS{disk}))
 	require.NoError(t, storage.Log.Append(&state.LogWrite{Data: []byte("vote"), MaxSlot: 100}))
 	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{pendingAttempt}})
 	for slot := state.Slot(2); slot <= 20; slot++ {
@@ -89,7 +95,7 @@ func TestStorageOpensRepeatedlyOnFullDisk(t *testing.T) {
 	for range 20 {
 		_ = storage.Close()
 		require.NoError(t, disk.FillDisk(testDirectory))
-		storage = openTestStorage(t, newTestOptions(disk))
+		storage = openTestStorage(t, newTestOptions(unlockedFS{disk}))
 		read := state.ReadBatch{Entries: []state.Entry{{Key: "key"}}}
 		require.NoError(t, storage.Store.Read(&read))
 		require.EqualValues(t, 20, read.Entries[0].Version)
@@ -103,7 +109,7 @@ func TestStorageOpensRepeatedlyOnFullDisk(t *testing.T) {
 func TestOverwritesOfOneKeyDoNotFillTheDisk(t *testing.T) {
 	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 32<<20)
 	require.NoError(t, err)
-	storage := openTestStorage(t, newTestOptions(disk))
+	storage := openTestStorage(t, newTestOptions(unlockedFS{disk}))
 	defer time.AfterFunc(2*time.Minute, storage.CancelSpaceWaits).Stop()
 	for slot := state.Slot(1); slot <= 40; slot++ {
 		batch := newRecordBatch(slot)

@@ -121,7 +121,7 @@ func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error)
 
 func (p *segmentPool) createSegment() (*logSegment, error) {
 	path, salt := p.disk.PathJoin(p.directory, fmt.Sprintf("%d-%016x.log", time.Now().Unix(), rand.Uint64())), rand.Uint32()
-	size := min(max(p.totalBytes.Load()/2, minLogSegmentBytes), maxLogSegmentBytes)
+	size := max(min(p.totalBytes.Load()/2, maxLogSegmentBytes, p.disk.measureSpace(p.directory).getFlushBytes()/2), minLogSegmentBytes)
 	err := p.disk.replaceFile(path, func(writer io.Writer) error {
 		block := make([]byte, preallocationStepBytes)
 		copy(block, encodeFrame(byteOrder.AppendUint32(nil, salt)))
