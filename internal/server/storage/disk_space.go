@@ -5,6 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -14,7 +17,8 @@ const (
 	lowSpacePercent                    = 4
 	minLowSpaceBytes, maxLowSpaceBytes = 32 << 20, 1 << 30
 
-	spaceCheckInterval = 100 * time.Millisecond
+	spaceCheckInterval      = 100 * time.Millisecond
+	compactionRetryInterval = time.Second
 )
 
 // diskSpace is a sample of the data directory's file system. It is zero if that reports no size.
@@ -77,4 +81,20 @@ func (s *Storage) checkSpace() error {
 		s.disk.logger.Warn("the disk is nearly full", "available_bytes", space.availableBytes, "total_bytes", space.totalBytes)
 	}
 	return nil
+}
+
+// compactionFile cancels its compaction, which deletes all its output, before that takes the last
+// space. A compaction that waited instead would keep the deletions from being written that make it fit.
+type compactionFile struct {
+	vfs.File
+	disk      *guardedFS
+	directory string
+}
+
+func (f *compactionFile) Write(data []byte) (int, error) {
+	if space := f.disk.measureSpace(f.directory); space.availableBytes < space.getLowSpaceBytes()/4 {
+		waitUnlessStopping(compactionRetryInterval, f.disk.closing)
+		return 0, pebble.ErrCancelledCompaction
+	}
+	return f.File.Write(data)
 }

@@ -115,7 +115,9 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 	if index := slices.IndexFunc(ranges, func(r sizedRange) bool { return r.containsKey(step.Start) }); index >= 0 {
 		step.End = ranges[index].End
 	}
-	if err := e.rewriteTables(ctx, step); err != nil {
+	if err := e.rewriteTables(ctx, step); errors.Is(err, pebble.ErrCancelledCompaction) { // For lack of space.
+		return false, nil
+	} else if err != nil {
 		return false, err
 	}
 	if progress.NextKey = step.End; bytes.Equal(step.End, replicatedKeys.End) {

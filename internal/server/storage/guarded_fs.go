@@ -126,6 +126,9 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		}
 	}
 	file, err := g.openGuarded(path, func() (vfs.File, error) { return g.FS.Create(path, category) })
+	if err == nil && category == compactionWriteCategory {
+		file = &compactionFile{file, g, g.PathDir(path)}
+	}
 	if err == nil && strings.HasSuffix(path, ".sst") {
 		return &bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}, nil
 	}

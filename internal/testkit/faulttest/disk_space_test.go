@@ -103,7 +103,9 @@ func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB})
 	getKey := func(index int) string { return fmt.Sprint("bulk/", index) }
 	putCount := load.putUntil(valueBytes, getKey, func(err error) bool { return strings.Contains(err.Error(), "nearly full") })
-	require.Less(t, load.GetMetric(0, "forestamp_disk_available_bytes"), load.GetMetric(0, "forestamp_disk_size_bytes")/4)
+	load.WaitUntil("a sample of the nearly full disk", func() bool {
+		return load.GetMetric(0, "forestamp_disk_available_bytes") < load.GetMetric(0, "forestamp_disk_size_bytes")/4
+	})
 	result := load.retryUnrecorded(1, client.NewTxn().Get(getKey(0)))
 	require.NotNil(t, result)
 	require.Len(t, result.Operations[0].Value, valueBytes)
