@@ -50,3 +50,18 @@ func TestWriteOfFormat1CommitsBeyondTheResponseBound(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isWritten(entries[0].Program))
 }
+
+// The reports in a record of format 1 were built for such a program.
+func TestMoveOfFormat1ReportsItsValue(t *testing.T) {
+	const refAndRegionsBytes = 15
+	id, key := protocoltest.NewRequestID(protocoltest.StartTime, 1), "{a}/1"
+	body := codec.AppendBytes(codec.AppendBytes(append(id[:], 0, 1, byte(txn.Move)), key), "{a}/2")
+	chunk, err := hex.DecodeString(legacyChunk)
+	require.NoError(t, err)
+	attempt := codec.AppendBytes(slices.Clone(chunk[headerBytes+1:][:refAndRegionsBytes]), body)
+	entries, err := wire.DecodeRecord(nil, slices.Concat([]byte{1, 1}, attempt, []byte{0}), layout, layout.GetKeyGroup(key))
+	require.NoError(t, err)
+	var program txn.Program
+	require.NoError(t, program.Decode(entries[0].Program, layout.GroupCount))
+	require.Equal(t, txn.NeedValue, program.Keys[0].Need)
+}
