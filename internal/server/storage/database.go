@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -67,11 +66,12 @@ func readMetadata(database *pebble.DB) (metadata, error) {
 
 func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 disk,
-		Logger:             databaseLogger{disk},
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:     disk,
+		Logger: databaseLogger{disk},
+		// The last format with row-oriented blocks, which are faster to write and to seek in.
+		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
 		CacheSize:          int64(budget.blockCacheBytes),
-		// The vote log holds what is not flushed.
+		// All writes arrive as ingested tables.
 		DisableWAL:            true,
 		MemTableSize:          256 << 10,
 		BytesPerSync:          writebackBytes,
@@ -99,9 +99,6 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: 100, MaxBlobReferenceDepth: 100, RewriteMinimumAge: 30 * time.Second, TargetGarbageRatio: 0.3}
-	}
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Tables end with their key space, so results are never rewritten along with data.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {

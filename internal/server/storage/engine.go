@@ -46,7 +46,6 @@ type engine struct {
 
 	leases           leaseTable
 	tablesErasedSlot atomic.Uint64
-	isErasing        atomic.Bool
 
 	viewMutex sync.Mutex
 	views     map[*View]struct{}
@@ -68,14 +67,6 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	}
 	e.pacer = newCompactionPacer(disk, e.stopping)
 	e.databaseOptions.FS, e.databaseOptions.CompactionConcurrencyRange = e.pacer, e.pacer.getConcurrencyRange
-	getPolicy := e.databaseOptions.Experimental.ValueSeparationPolicy
-	e.databaseOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		policy := getPolicy()
-		if e.isErasing.Load() { // Compactions must rewrite the blob files too.
-			policy.MaxBlobReferenceDepth = 0
-		}
-		return policy
-	}
 	e.databaseOptions.MaxOpenFiles = options.OpenTableCount
 	if err := disk.RemoveAll(e.getScratchPath()); err != nil {
 		return nil, err

@@ -139,8 +139,6 @@ func (e *engine) hasViewBefore(slot state.Slot) bool {
 
 // rewriteTables merges all tables in keys into the bottom level, unless they hold only live values.
 func (e *engine) rewriteTables(ctx context.Context, keys keyRange) error {
-	e.isErasing.Store(true)
-	defer e.isErasing.Store(false)
 	// Compact descends to one level below the last that holds tables of the range.
 	for range bottomLevel + 1 {
 		levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))

@@ -75,7 +75,7 @@ func TestFailedSyncIsFatal(t *testing.T) {
 }
 
 func TestCorruptStoreFileIsFatal(t *testing.T) {
-	for directory, suffix := range map[string]string{"/data/store/records": ".rec", "/data/store/state": ".blob"} {
+	for directory, suffix := range map[string]string{"/data/store/records": ".rec", "/data/store/state": ".sst"} {
 		t.Run(suffix, func(t *testing.T) {
 			fileSystem := vfs.NewMem()
 			storage, _ := openLoadedStorage(t, newTestOptions(fileSystem), 3, 10_000)

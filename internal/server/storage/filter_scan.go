@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxFilteredBytesPerKey estimates from the data's size on disk that its keys cannot fit the filter.
-	maxFilteredBytesPerKey = 2048
+	maxFilteredBytesPerKey = 256
 	// filterScanBytesPerSecond leaves the disk to the vote log and to reads.
 	filterScanBytesPerSecond = 128 << 20
 	// After a start, the IDs created up to recentResultAge before the applied slot are loaded into the result filter.

@@ -1,34 +1,47 @@
 package storage
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// The data of a flush is halved by shard until each part has at most
+	// targetTableBytes. All flushes thus end their tables at the same keys, which
+	// lets Pebble compact one part of level 0 at a time, and in a load in shard order
+	// puts most tables straight into the bottom level.
+	targetTableBytes = 12 << 20
+	// maxIngestedTableBytes splits a shard that has more data.
+	maxIngestedTableBytes = 64 << 20
+	// After maxSeparateTableCount tables, periods share one. The IDs of callers with wrong clocks can fall in thousands.
+	maxSeparateTableCount = 16
+	// The files of a flush are synced concurrently, so that a busy disk delays it once and not once per file.
+	maxConcurrentSyncCount = 16
 )
 
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
-//
-// Pebble separates values only in its own flushes and compactions, so the rows pass through one
-// batch. That becomes one memtable, whose flush is one change of the manifest.
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
-	const headerBytes = 1 << 10
-	tables := tableSetWriter{e.database.NewBatchWithSize(headerBytes + int(min(e.memory.buffer.unflushedBytes.Load(), e.memory.buffer.getFlushBytes()*9/8)))}
+	tables := tableSetWriter{engine: e, options: e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat())}
+	tables.syncs.SetLimit(maxConcurrentSyncCount)
 	err := write(&tables)
-	if err == nil {
-		err = tables.batch.Commit(pebble.NoSync)
-	}
-	if err := errors.Join(err, tables.batch.Close()); err != nil {
+	tables.finishTable()
+	if err := errors.Join(err, tables.syncs.Wait()); err != nil || len(tables.paths) == 0 {
 		return err
 	}
-	return e.disk.runUntilFailed(e.database.Flush)
+	return e.database.Ingest(context.Background(), tables.paths)
 }
 
-// writeTables syncs the job's records, and writes its metadata, deletions, rows and deferred entries.
+// writeTables writes the job's metadata, deletions, rows and deferred entries, and syncs its records.
 func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
-	if err := e.records.syncRecords(job.recordSync); err != nil {
-		return err
-	}
+	tables.syncs.Go(func() error { return e.records.syncRecords(job.recordSync) })
 	value, err := json.Marshal(job.metadata)
 	if err != nil {
 		return err
@@ -42,8 +55,31 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 		}
 		e.firstResultPeriod = firstPeriod
 	}
-	e.sorter.distributeRows(job.ranges, &job.metadata)
-	for bin := range binCount {
+	if e.sorter.distributeRows(job.ranges, &job.metadata); !e.sorter.isCompressible() {
+		tables.options.Compression = sstable.NoCompression
+	}
+	if err := e.writeDataBins(tables, 0, dataBinCount); err != nil {
+		return err
+	}
+	if err := e.writeBins(tables, dataBinCount, binCount); err != nil {
+		return err
+	}
+	return e.writeDeferredTables(job, tables)
+}
+
+func (e *engine) writeDataBins(tables *tableSetWriter, start, end int) error {
+	if end-start == 1 || e.sorter.binOffsets[end]-e.sorter.binOffsets[start] <= targetTableBytes {
+		return e.writeBins(tables, start, end)
+	}
+	if err := e.writeDataBins(tables, start, (start+end)/2); err != nil {
+		return err
+	}
+	return e.writeDataBins(tables, (start+end)/2, end)
+}
+
+// writeBins writes the rows of the bins in [start, end), except expired results, and ends the table.
+func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
+	for bin := start; bin < end; bin++ {
 		if e.sorter.binOffsets[bin] == e.sorter.binOffsets[bin+1] {
 			continue
 		}
@@ -57,23 +93,70 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 			}
 		}
 	}
-	return e.writeDeferredTables(job, tables)
+	tables.finishTable()
+	return nil
 }
 
-// tableSetWriter collects the changes of one flush.
-type tableSetWriter struct{ batch *pebble.Batch }
+// tableSetWriter writes ascending keys to tables.
+type tableSetWriter struct {
+	engine     *engine
+	options    sstable.WriterOptions
+	paths      []string
+	writer     *sstable.Writer
+	section    []byte // Of the last key.
+	tableBytes int
+	syncs      errgroup.Group // Must succeed before the tables are ingested.
+}
 
-// writeKey writes a deletion if value is empty.
+// writeKey writes a deletion if value is empty. A table ends with its section,
+// because each key prefix compacts differently and each period expires by itself.
 func (w *tableSetWriter) writeKey(key, value []byte) error {
-	if len(value) == 0 {
-		return w.batch.Delete(key, nil)
+	if w.writer == nil || !bytes.HasPrefix(key, w.section) || w.tableBytes >= maxIngestedTableBytes {
+		staysInTable := w.writer != nil && key[0] == w.section[0] && w.tableBytes < maxIngestedTableBytes && len(w.paths) >= maxSeparateTableCount
+		if w.section = append(w.section[:0], getSection(key)...); !staysInTable {
+			if err := w.startTable(); err != nil {
+				return err
+			}
+		}
 	}
-	return w.batch.Set(key, value, nil)
+	w.tableBytes += len(key) + len(value)
+	if len(value) == 0 {
+		return w.writer.Delete(key)
+	}
+	return w.writer.Set(key, value)
 }
 
-func (w *tableSetWriter) writeRangeDeletions(ranges ...pebble.KeyRange) (err error) {
-	for _, deleted := range ranges {
-		err = errors.Join(err, w.batch.DeleteRange(deleted.Start, deleted.End, nil))
+// writeRangeDeletions writes one table of ascending, disjoint ranges.
+func (w *tableSetWriter) writeRangeDeletions(ranges ...pebble.KeyRange) error {
+	if err := w.startTable(); err != nil {
+		return err
 	}
-	return err
+	for _, deleted := range ranges {
+		if err := w.writer.DeleteRange(deleted.Start, deleted.End); err != nil {
+			return err
+		}
+	}
+	w.finishTable()
+	return nil
+}
+
+func (w *tableSetWriter) startTable() error {
+	w.finishTable()
+	e := w.engine
+	path := e.getScratchPath(fmt.Sprintf("%d.sst", len(w.paths)))
+	file, err := e.disk.createBulkFile(path)
+	if err != nil {
+		return err
+	}
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.options)
+	w.paths, w.tableBytes = append(w.paths, path), 0
+	return nil
+}
+
+// finishTable starts to sync and close the current table, if there is one.
+func (w *tableSetWriter) finishTable() {
+	if w.writer != nil {
+		w.syncs.Go(w.writer.Close)
+		w.writer = nil
+	}
 }

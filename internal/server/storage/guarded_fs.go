@@ -129,7 +129,7 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err == nil && category == compactionWriteCategory {
 		file = &compactionFile{file, g, g.PathDir(path)}
 	}
-	if err == nil && (strings.HasSuffix(path, ".sst") || strings.HasSuffix(path, ".blob")) {
+	if err == nil && strings.HasSuffix(path, ".sst") {
 		return &bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}, nil
 	}
 	return file, err

@@ -15,8 +15,8 @@ type memoryBudget struct {
 func newMemoryBudget(totalBytes int64) memoryBudget {
 	percent := int(totalBytes / 100)
 	b := memoryBudget{
-		rowCacheBytes: 30 * percent, writeBufferBytes: 20 * percent, blockCacheBytes: 30 * percent,
-		keyFilterBytes: 4 * percent, resultFilterBytes: 2 * percent, flushBytes: 10 * percent,
+		rowCacheBytes: 58 * percent, writeBufferBytes: 20 * percent, blockCacheBytes: 10 * percent,
+		keyFilterBytes: 4 * percent, resultFilterBytes: 2 * percent, flushBytes: 2 * percent,
 	}
 	if excess := b.blockCacheBytes - maxHeapBlockCacheBytes; isBlockCacheOnHeap && excess > 0 {
 		b.blockCacheBytes, b.rowCacheBytes = maxHeapBlockCacheBytes, b.rowCacheBytes+excess
