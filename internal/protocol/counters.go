@@ -30,6 +30,8 @@ const (
 	ResendRequests
 	GenerationChanges
 	IncarnationBumps
+	PeerRestarts
+	Rejoins
 	RecoveriesTrusted
 	RecoveriesUntrusted
 	AttemptsEvaluated
@@ -83,6 +85,8 @@ var counterNames = [counterCount]string{
 	ResendRequests:          "resend_requests",
 	GenerationChanges:       "generation_changes",
 	IncarnationBumps:        "incarnation_bumps",
+	PeerRestarts:            "peer_restarts",
+	Rejoins:                 "rejoins",
 	RecoveriesTrusted:       "recoveries_trusted",
 	RecoveriesUntrusted:     "recoveries_untrusted",
 	AttemptsEvaluated:       "attempts_evaluated",

@@ -8,8 +8,8 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// Generation is the vector of a group's incarnations, indexed by region.
-// Quorums count ballots of one generation only.
+// Generation is a vector of a group's incarnations, indexed by region. A generation is named
+// by the incarnations that were known when it began. Quorums count ballots of one generation only.
 type Generation [topology.MaxRegionCount]uint64
 
 // Compare orders generations lexicographically.
@@ -88,9 +88,10 @@ func (m *Consensus) code(c *coder) {
 	}
 }
 
-// LogHeader begins every chunk of the vote log.
+// LogHeader begins every chunk of the vote log. Every chunk also has a Consensus, which names the
+// generation. Until replicas could rejoin a generation, that was equal to Incarnations.
 type LogHeader struct {
-	Generation Generation
+	Incarnations Generation // The latest that the replica knows.
 	// Complete is set once the disk has held everything that the replica ever
 	// confirmed; a disk without it counts as empty in recovery.
 	Complete bool
@@ -99,27 +100,28 @@ type LogHeader struct {
 func (*LogHeader) getKind() messageKind { return kindLogHeader }
 
 func (m *LogHeader) code(c *coder) {
-	m.Generation.code(c)
+	m.Incarnations.code(c)
 	codec.Bool(&c.Coder, &m.Complete)
 }
 
 // State is a replica's promise to cast no ballot below Generation, with its last
 // vote and confirm, or the decision, for every slot above Floor.
 type State struct {
-	Generation Generation
-	Trusted    bool // The process knows that its log lost no write.
-	Complete   bool // See LogHeader.
-	NeedsReply bool // The sender does not vote yet.
+	Incarnations Generation // See Announcement.
+	Generation   Generation
+	Trusted      bool // The process knows that its log lost no write.
+	Complete     bool // See LogHeader.
+	NeedsReply   bool // The sender does not vote yet.
 	// The sender has decided all slots up to Decided, and omits those up to Floor.
 	Floor, Decided state.Slot
-	// HighestDurable is the highest Announcement.Durable that the sender has heard of.
-	HighestDurable state.Slot
+	HighestDurable state.Slot // See Announcement.
 	History        []Consensus
 }
 
 func (*State) getKind() messageKind { return kindState }
 
 func (m *State) code(c *coder) {
+	m.Incarnations.code(c)
 	m.Generation.code(c)
 	codec.Bool(&c.Coder, &m.Trusted)
 	codec.Bool(&c.Coder, &m.Complete)
@@ -135,16 +137,32 @@ func (m *State) code(c *coder) {
 
 // Announcement is sent periodically between the replicas of a group.
 type Announcement struct {
-	Generation Generation
-	// Durable is the sender's Progress.Durable, or 0 if it is not trusted.
-	Durable state.Slot
+	// Incarnations are the latest that the sender knows.
+	Incarnations, Generation Generation
+	// A process that is no participant only learns decisions.
+	IsParticipant, IsVoting bool
+	// Reserved is the highest slot that is known to be reserved in Generation, by a participant also
+	// for itself. Horizon is the highest that a majority has reserved.
+	Reserved, Horizon state.Slot
+	// Acknowledged is the bit set of the regions whose element of Incarnations a majority of voters knows.
+	Acknowledged uint8
+	Decided      state.Slot
+	// Durable is the sender's Progress.Durable, or 0 if it is not trusted. HighestDurable is the
+	// highest that it has heard of.
+	Durable, HighestDurable state.Slot
 }
 
 func (*Announcement) getKind() messageKind { return kindAnnouncement }
 
 func (m *Announcement) code(c *coder) {
+	m.Incarnations.code(c)
 	m.Generation.code(c)
-	c.codeSlot(&m.Durable)
+	codec.Bool(&c.Coder, &m.IsParticipant)
+	codec.Bool(&c.Coder, &m.IsVoting)
+	codec.Uvarint(&c.Coder, &m.Acknowledged)
+	for _, slot := range [...]*state.Slot{&m.Reserved, &m.Horizon, &m.Decided, &m.Durable, &m.HighestDurable} {
+		c.codeSlot(slot)
+	}
 }
 
 // ResendRequest asks a peer for the ballots that it holds for slots above After.

@@ -73,9 +73,12 @@ func newConsensus() *wire.Consensus {
 // listMessages returns at least one message of each kind.
 func listMessages() []wire.Message {
 	return []wire.Message{
-		newBatch(), newConsensus(), &wire.LogHeader{Generation: generation, Complete: true},
-		&wire.State{Generation: generation, Trusted: true, NeedsReply: true, Floor: 4, Decided: 5, HighestDurable: 3, History: []wire.Consensus{*newConsensus(), {}}},
-		&wire.Announcement{Generation: generation, Durable: 3},
+		newBatch(), newConsensus(), &wire.LogHeader{Incarnations: generation, Complete: true},
+		&wire.State{Incarnations: wire.Generation{4: 1}, Generation: generation, Trusted: true, NeedsReply: true, Floor: 4, Decided: 5, HighestDurable: 3, History: []wire.Consensus{*newConsensus(), {}}},
+		&wire.Announcement{
+			Incarnations: wire.Generation{4: 1}, Generation: generation, IsParticipant: true, IsVoting: true,
+			Reserved: 7, Horizon: 6, Acknowledged: 0b101, Decided: 5, Durable: 3, HighestDurable: 4,
+		},
 		&wire.Padding{Data: []byte{0}}, &wire.ResendRequest{After: 4}, &wire.BodyRequest{Slot: 5, IDs: ids},
 		&wire.Reports{Route: wire.RouteDerived, Data: []byte{1}}, &wire.Pull{Slot: 5, IDs: ids, Results: true},
 		&wire.Results{Coordinator: 1, Data: []byte{2}}, &wire.Dependencies{Data: []byte{3}},
@@ -189,7 +192,7 @@ func TestLogEncodingIsStable(t *testing.T) {
 	plan := newPlan(1)
 	plan.OmitsFailedValue = true // That flag came with version 3 of the data directory.
 	require.Equal(t, "0200000000000000000180d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e000103808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
-		hex.EncodeToString(encodeLogChunk(protocoltest.NewBatch(layout, 0, ref, plan), &wire.LogHeader{Generation: generation, Complete: true}, newConsensus())))
+		hex.EncodeToString(encodeLogChunk(protocoltest.NewBatch(layout, 0, ref, plan), &wire.LogHeader{Incarnations: generation, Complete: true}, newConsensus())))
 	require.Equal(t, "020100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000",
 		hex.EncodeToString(encodeRecord(newRecordEntries()[:1])))
 }
@@ -207,7 +210,7 @@ func TestLogChunkOfFormat1IsConvertedForEachGroup(t *testing.T) {
 		expected.ResultRegions, expected.Legacy = 0, true
 		frame, err := wire.DecodeLogChunk(data, layout, group)
 		require.NoError(t, err)
-		require.Equal(t, []wire.Message{expected, &wire.LogHeader{Generation: generation, Complete: true}, newConsensus()}, frame.Messages)
+		require.Equal(t, []wire.Message{expected, &wire.LogHeader{Incarnations: generation, Complete: true}, newConsensus()}, frame.Messages)
 		require.NoError(t, expected.Validate(layout, group, new(txn.Program), nil))
 	}
 	_, err = wire.DecodeFrame(data, layout)

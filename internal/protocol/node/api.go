@@ -9,6 +9,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol/execution"
 	"github.com/forestamp/forestamp/internal/protocol/health"
 	"github.com/forestamp/forestamp/internal/protocol/network"
+	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -32,11 +33,12 @@ type Tuning struct {
 	Network     network.Tuning
 	Health      health.Tuning
 	Coordinator coordinator.Tuning
+	Ordering    ordering.Tuning
 	Execution   execution.Tuning
 }
 
 // DefaultTuning is the Tuning of a server.
-var DefaultTuning = Tuning{network.DefaultTuning, health.DefaultTuning, coordinator.DefaultTuning, execution.DefaultTuning}
+var DefaultTuning = Tuning{network.DefaultTuning, health.DefaultTuning, coordinator.DefaultTuning, ordering.DefaultTuning, execution.DefaultTuning}
 
 // Disk is the durable state from which a Node starts.
 type Disk struct {

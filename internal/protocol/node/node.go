@@ -51,7 +51,7 @@ func New(config Config, disk Disk, now Time) (_ *Node, err error) {
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	boot := random.Uint64() | 1
 	n.coordinator = coordinator.New(n.contexts[protocol.RoleCoordinator], tuning.Coordinator, random)
-	if n.replica, err = ordering.NewReplica(n.contexts[protocol.RoleOrdering], random, disk.LogChunks, disk.AppliedSlot, config.Trusted); err != nil {
+	if n.replica, err = ordering.NewReplica(n.contexts[protocol.RoleOrdering], tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, config.Trusted); err != nil {
 		return nil, err
 	}
 	if n.executor, err = execution.New(n.contexts[protocol.RoleExecution], tuning.Execution, disk.AppliedSlot, disk.PendingAttempts); err != nil {

@@ -94,7 +94,7 @@ func (r *Replica) hasRoom(batch *wire.Batch) bool {
 // limit, only those are fetched that execution needs next, or that recovery needs.
 func (r *Replica) mayFetchBatches(slot state.Slot) bool {
 	const instanceCount = 16
-	if r.bodies.heldSize <= r.getMaxHeldSize() || !r.recovery.voting && slot > r.decided {
+	if r.bodies.heldSize <= r.getMaxHeldSize() || r.membership.isAdopting() && slot > r.decided {
 		return true
 	}
 	next := r.timeline.getAfter(min(r.getSettledSlot(), r.bodies.consumed))

@@ -20,14 +20,12 @@ type durability struct {
 	stored, target, requested protocol.SyncRequest
 	isRebuilt                 bool
 
-	// announced holds wire.Announcement.Durable of the current incarnations, by region.
-	announced         [topology.MaxRegionCount]state.Slot
 	highest, majority state.Slot
 }
 
 // IsRebuilding reports whether the replica may still lack, on disk, a slot from
 // before its start or the effects of an attempt that a peer had resolved.
-func (r *Replica) IsRebuilding() bool { return !r.durability.isRebuilt || !r.log.durable.Complete }
+func (r *Replica) IsRebuilding() bool { return !r.durability.isRebuilt || !r.log.durable.isComplete }
 
 // startRebuild sets the target. through bounds the slots in which a lost ballot may have counted.
 // Those may hold attempts that no replica can resolve while another group is down.
@@ -38,22 +36,31 @@ func (r *Replica) startRebuild(through state.Slot) {
 // trackRebuild makes the store sync the target, and ends the rebuild when it has.
 func (r *Replica) trackRebuild() {
 	switch d := &r.durability; {
-	case !r.recovery.trusted || d.isRebuilt:
+	case !r.membership.isTrusted || d.isRebuilt:
 	case d.stored.Applied >= d.target.Applied && d.stored.Resolved >= d.target.Resolved:
-		d.isRebuilt, r.recovery.complete = true, true
+		d.isRebuilt, r.membership.isComplete = true, true
 	case d.requested != d.target:
 		d.requested = d.target
 		r.context.Post(protocol.RoleExecution, d.target)
 	}
 }
 
-func (r *Replica) countDurableSlot(region int, slot state.Slot) {
-	d := &r.durability
-	d.announced[region], d.highest = max(d.announced[region], slot), max(d.highest, slot)
-	if majority := r.quorums.getMajoritySlot(d.announced); majority > d.majority {
+// updateMajorityDurable returns the replica's own wire.Announcement.Durable.
+func (r *Replica) updateMajorityDurable() (own state.Slot) {
+	d, m := &r.durability, &r.membership
+	if m.isTrusted {
+		own = d.stored.Resolved
+	}
+	var announced [topology.MaxRegionCount]state.Slot
+	for region := range announced {
+		announced[region] = m.peers[region].durable
+	}
+	announced[m.self], d.highest = own, max(d.highest, own)
+	if majority := r.quorums.getMajoritySlot(announced); majority > d.majority {
 		d.majority = majority
 		r.context.PostLazily(protocol.RoleNetwork, protocol.MajorityDurable(majority))
 	}
+	return own
 }
 
 // getMajoritySlot returns the highest slot that a majority of slots, by region, has reached.

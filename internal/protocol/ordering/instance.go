@@ -98,8 +98,6 @@ func mergeIDs(a, b []wire.AttemptID) []wire.AttemptID {
 type instance struct {
 	first, last state.Slot
 	phases      []phase // Of the current generation, ascending.
-	// previousPhases are those of the generation before. They can still decide, but cause no ballot.
-	previousPhases []phase
 
 	// ownPhase is the phase of this replica's last vote in the current generation,
 	// or 0. It advances when a ballot is cast; phases gets it once it is durable.

@@ -20,7 +20,7 @@ type voteLog struct {
 	ballots   []wire.Ballot // Cast for the next or the outstanding write.
 	decisions []wire.Ballot
 
-	written, durable wire.LogHeader // Of the last write, and of the last durable one.
+	written, durable promise // Of the last write, and of the last durable one.
 	outstanding      bool
 	writtenAt        time.Duration
 	syncDuration     time.Duration
@@ -48,22 +48,22 @@ func (r *Replica) writeLog() {
 	if log.outstanding {
 		return
 	}
-	header := wire.LogHeader{Generation: r.recovery.generation, Complete: r.recovery.complete}
-	if !r.recovery.voting {
+	header := r.membership.promise
+	if !r.membership.isVoting {
 		r.adoptVotes()
 	} else {
 		r.castBallots()
 	}
-	if len(log.ballots) == 0 && header == log.written && !r.recovery.adopting {
-		if r.recovery.voting {
+	if len(log.ballots) == 0 && header == log.written && !r.recovery.isLoggingVotes {
+		if r.membership.isVoting {
 			r.scheduleBallots()
 		}
 		return
 	}
 	write := &state.LogWrite{}
-	log.encoder.Append(&header)
+	log.encoder.Append(&wire.LogHeader{Incarnations: header.incarnations, Complete: header.isComplete})
 	for _, ballots := range [...][]wire.Ballot{log.ballots, log.decisions} {
-		log.encoder.Append(&wire.Consensus{Generation: header.Generation, Ballots: ballots})
+		log.encoder.Append(&wire.Consensus{Generation: header.generation, Ballots: ballots})
 		for i := range ballots {
 			write.MaxSlot = max(write.MaxSlot, ballots[i].Last)
 		}
@@ -78,8 +78,8 @@ func (r *Replica) completeLogWrite() {
 	log := &r.log
 	ballots := log.ballots
 	log.ballots, log.outstanding, log.durable, log.syncDuration = nil, false, log.written, r.context.Now-log.writtenAt
-	if len(ballots) > 0 && log.durable.Generation == r.recovery.generation {
-		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: log.durable.Generation, Ballots: ballots})
+	if len(ballots) > 0 && log.durable.generation == r.membership.generation {
+		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: log.durable.generation, Ballots: ballots})
 		for i := range ballots {
 			r.countBallot(&ballots[i])
 		}
@@ -95,7 +95,7 @@ func (r *Replica) replayChunk(chunk []byte) error {
 	for _, message := range frame.Messages {
 		switch message := message.(type) {
 		case *wire.LogHeader:
-			r.recovery.generation, r.recovery.complete = message.Generation, message.Complete
+			r.membership.incarnations, r.membership.isComplete = message.Incarnations, message.Complete
 		case *wire.Batch:
 			if err := message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
 				return err
@@ -104,6 +104,7 @@ func (r *Replica) replayChunk(chunk []byte) error {
 				r.bodies.addBatch(r.bodies.getOrCreateSet(message.Slot), message, true)
 			}
 		case *wire.Consensus:
+			r.membership.generation = message.Generation
 			for i := range message.Ballots {
 				if err := r.checkDecision(&message.Ballots[i]); err != nil {
 					return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -19,6 +20,16 @@ const (
 	maxUndeliveredInstances = 8192
 )
 
+// Tuning holds the constants of the role. None affects safety.
+type Tuning struct {
+	// ReservedSlots is how far ahead of its clock a replica reserves slots. Votes are late unless
+	// that covers the delay and the period of announcements, and a rejoin takes at least as long.
+	ReservedSlots state.Slot
+}
+
+// DefaultTuning is the Tuning of a server.
+var DefaultTuning = Tuning{ReservedSlots: state.Slot(time.Second / state.SlotWidth)}
+
 // Replica is the ordering state machine of one node.
 //
 // A replica sends and counts its own ballots only after the log write that holds
@@ -26,7 +37,7 @@ const (
 type Replica struct {
 	context *protocol.Context
 	quorums quorums
-	random  *rand.Rand
+	tuning  Tuning
 
 	timeline timeline
 	bodies   bodyStore
@@ -44,6 +55,8 @@ type Replica struct {
 
 	arrivals   arrivals
 	log        voteLog
+	membership membership
+	announcer  announcer
 	recovery   recovery
 	repair     repair
 	durability durability
@@ -52,9 +65,9 @@ type Replica struct {
 
 // NewReplica returns a replica that resumes after the applied slot from the
 // chunks of its log. trusted states that the log has lost no write.
-func NewReplica(context *protocol.Context, random *rand.Rand, chunks [][]byte, applied state.Slot, trusted bool) (*Replica, error) {
+func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chunks [][]byte, applied state.Slot, trusted bool) (*Replica, error) {
 	r := &Replica{
-		context: context, quorums: newQuorums(context.Layout.RegionCount), random: random,
+		context: context, quorums: newQuorums(context.Layout.RegionCount), tuning: tuning,
 		timeline: timeline{floor: applied}, bodies: bodyStore{consumed: applied}, decided: applied, delivered: applied, closed: applied,
 	}
 	for i, chunk := range chunks {
@@ -63,9 +76,10 @@ func NewReplica(context *protocol.Context, random *rand.Rand, chunks [][]byte, a
 		}
 	}
 	r.newDecisions, r.log.decisions, r.durability.stored.Applied = nil, nil, applied
-	r.startIncarnation(r.recovery.generation)
+	r.membership = newMembership(context.Region, r.quorums, r.membership.promise, random.Uint64())
+	r.announcer.followed = r.membership.promise
 	if trusted {
-		r.recovery.trusted, r.recovery.complete, r.durability.isRebuilt = true, true, true
+		r.membership.isTrusted, r.membership.isComplete, r.durability.isRebuilt = true, true, true
 	}
 	return r, nil
 }
@@ -107,8 +121,9 @@ func (r *Replica) handleGroupMessage(from topology.NodeID, message wire.Message)
 
 // handleConsensus processes ballots from the peer in region.
 func (r *Replica) handleConsensus(region int, message *wire.Consensus) {
-	r.mergeGeneration(message.Generation)
-	current := message.Generation == r.recovery.generation
+	r.membership.mergeVectors(wire.Generation{}, message.Generation)
+	r.followMembership()
+	current := message.Generation == r.membership.generation
 	for i := range message.Ballots {
 		ballot := &message.Ballots[i]
 		if ballot.First > r.delivered+maxUndeliveredInstances && len(r.timeline.getAfter(r.delivered)) > maxUndeliveredInstances {
@@ -121,8 +136,6 @@ func (r *Replica) handleConsensus(region int, message *wire.Consensus) {
 			if ballot.Kind == wire.Vote && ballot.Phase == 1 && ballot.Replica == region {
 				r.pushBodies(ballot)
 			}
-		} else if message.Generation == r.recovery.previous {
-			r.countPreviousBallot(ballot)
 		}
 	}
 }
@@ -151,25 +164,6 @@ func (r *Replica) countBallot(ballot *wire.Ballot) {
 			} else if len(decision) > 0 {
 				r.context.Counters[protocol.SlotsDecidedSlow]++
 			}
-		}
-	}
-	r.advanceDecided()
-}
-
-// countPreviousBallot adds a ballot that was in flight when the generation changed. The replica
-// decides as it would have if it had learned of the change later, so a peer's restart delays only
-// the slots that had no votes yet.
-func (r *Replica) countPreviousBallot(ballot *wire.Ballot) {
-	for _, in := range r.coverUndecided(ballot) {
-		if in.decided {
-			continue
-		}
-		previous := instance{phases: in.previousPhases}
-		previous.addBallot(ballot)
-		if decision, ok := previous.findDecision(r.quorums); ok {
-			r.decideInstance(in, decision)
-		} else {
-			in.previousPhases = previous.phases
 		}
 	}
 	r.advanceDecided()
@@ -223,7 +217,10 @@ func (r *Replica) advanceDecided() {
 
 // Flush emits what is due: deliveries, messages and the next log write.
 func (r *Replica) Flush() {
-	r.pollRecovery()
+	r.pollMembership()
+	r.trackRebuild()
+	r.announceMembership()
+	r.requestStates()
 	r.writeLog()
 	r.deliverSlots()
 	if len(r.newDecisions) > 0 { // Decisions hold in every generation.

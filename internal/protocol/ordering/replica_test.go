@@ -61,6 +61,8 @@ type group struct {
 	// Each message is lost with probability lossRate, and delayed by up to jitter.
 	lossRate float64
 	jitter   time.Duration
+	// isDropped, if set, selects further messages to lose.
+	isDropped func(from, to topology.NodeID, message wire.Message) bool
 }
 
 func startGroup(t testing.TB, regionCount int) *group {
@@ -81,7 +83,7 @@ func (g *group) startMember(region int, trusted bool) {
 	protocoltest.AdvanceTime(m.context, g.now)
 	m.context.View.RoundTrips[(region+1)%len(g.members)] = 2 * oneWayDelay
 	var err error
-	m.Replica, err = ordering.NewReplica(m.context, g.random, m.chunks, startSlot, trusted)
+	m.Replica, err = ordering.NewReplica(m.context, ordering.DefaultTuning, g.random, m.chunks, startSlot, trusted)
 	require.NoError(g.t, err)
 	m.deliveries, m.undecided, m.included, g.members[region] = map[state.Slot]*protocol.Delivery{}, map[wire.Ref]bool{}, map[wire.Ref]bool{}, m
 }
@@ -157,7 +159,7 @@ func (g *group) runMember(m *member) {
 }
 
 func (g *group) sendMessage(from, to topology.NodeID, message wire.Message) {
-	if g.random.Float64() >= g.lossRate {
+	if g.random.Float64() >= g.lossRate && (g.isDropped == nil || !g.isDropped(from, to, message)) {
 		g.inFlight = append(g.inFlight, delayedMessage{from, to, message, g.now + oneWayDelay + time.Duration(g.random.Int64N(int64(g.jitter)+1))})
 	}
 }
@@ -410,7 +412,7 @@ func TestInvalidLogChunkIsNamed(t *testing.T) {
 	var encoder wire.LogEncoder
 	encoder.Append(&wire.ResendRequest{})
 	for _, invalid := range [][]byte{nil, encoder.Finish(), g.members[0].chunks[0][:10]} {
-		_, err := ordering.NewReplica(g.members[0].context, g.random, [][]byte{g.members[0].chunks[0], invalid}, startSlot, false)
+		_, err := ordering.NewReplica(g.members[0].context, ordering.DefaultTuning, g.random, [][]byte{g.members[0].chunks[0], invalid}, startSlot, false)
 		require.ErrorContains(t, err, "vote log chunk 1")
 	}
 }
@@ -426,7 +428,7 @@ func FuzzReplayLog(f *testing.F) {
 		f.Add(chunks[i], chunks[i])
 	}
 	f.Fuzz(func(_ *testing.T, first, second []byte) {
-		replica, err := ordering.NewReplica(protocoltest.NewContext(g.layout, 0), rand.New(rand.NewPCG(1, 1)), [][]byte{first, second}, startSlot, false)
+		replica, err := ordering.NewReplica(protocoltest.NewContext(g.layout, 0), ordering.DefaultTuning, rand.New(rand.NewPCG(1, 1)), [][]byte{first, second}, startSlot, false)
 		if err == nil {
 			replica.Flush()
 		}

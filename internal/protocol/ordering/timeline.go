@@ -54,7 +54,7 @@ func (t *timeline) splitAfter(slot state.Slot) int {
 	}
 	lower := t.instances[index]
 	upper := *lower
-	upper.phases, upper.previousPhases = slices.Clone(lower.phases), slices.Clone(lower.previousPhases)
+	upper.phases = slices.Clone(lower.phases)
 	lower.last, upper.first = slot, slot+1
 	t.instances = slices.Insert(t.instances, index+1, &upper)
 	return index + 1

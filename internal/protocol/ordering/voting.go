@@ -45,7 +45,7 @@ func (r *Replica) getNextSlot(after state.Slot) state.Slot {
 
 // castBallots closes the slots that are due and advances the undecided ones.
 func (r *Replica) castBallots() {
-	closable := r.getClosableSlot()
+	closable := min(r.getClosableSlot(), r.membership.getHorizon())
 	if closable <= r.closed && r.context.Now < r.log.writtenAt+confirmDelay {
 		return
 	}
@@ -86,9 +86,9 @@ func (r *Replica) scheduleBallots() {
 	}
 }
 
-// closeSlots votes by arrival in the slots (after, through] that have no vote.
+// closeSlots votes by arrival in the slots (after, through] that have no vote, up to the horizon.
 func (r *Replica) closeSlots(after, through state.Slot) {
-	if through <= after {
+	if through = min(through, r.membership.getHorizon()); through <= after {
 		return
 	}
 	sets := r.bodies.getRange(after, through)
@@ -145,7 +145,7 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 		if health == wire.Slow {
 			wait = view.RoundTrips[region]/2 + unsureWaitMargin
 		}
-		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline && health < wire.Inactive {
+		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline && health < wire.Inactive && r.membership.peers[region].isVoting {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
 			return false
 		}
@@ -157,7 +157,7 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 func (r *Replica) castBallot(in *instance, ballot wire.Ballot) {
 	ballot.Replica, ballot.First, ballot.Last = r.context.Region, in.first, in.last
 	in.markCast(&ballot)
-	in.recordBallot(&pastBallot{generation: r.recovery.generation, Ballot: ballot})
+	in.recordBallot(&pastBallot{generation: r.membership.generation, Ballot: ballot})
 	if ballot.Kind == wire.Vote {
 		in.votedAt = r.context.Now
 		if len(ballot.IDs) > 0 {

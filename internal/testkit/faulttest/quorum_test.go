@@ -146,7 +146,7 @@ func TestRegionThatReachesOnlyOneOther(t *testing.T) {
 		load.waitForTrades(0, 1, 2, 3)
 	}
 
-	// Its restart begins a generation that only the neighbor hears of directly.
+	// Only the neighbor hears of its restart directly.
 	replicas := []topology.NodeID{load.GetLayout().GetNode(4, 0), load.GetLayout().GetNode(4, 1)}
 	load.applyToNodes((*localcluster.Node).Crash, replicas...)
 	load.applyToNodes((*localcluster.Node).Restart, replicas...)

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -17,6 +18,7 @@ type messageLedger struct {
 	results map[wire.Ref]string
 	isWrite map[wire.Ref]bool
 	parts   map[reportKey]*attemptPart
+	voters  voterLedger
 	program txn.Program // Scratch.
 }
 
@@ -32,7 +34,7 @@ func (k reportKey) compare(other reportKey) int {
 func newMessageLedger() *messageLedger {
 	return &messageLedger{
 		reports: map[reportKey]string{}, results: map[wire.Ref]string{}, isWrite: map[wire.Ref]bool{},
-		parts: map[reportKey]*attemptPart{},
+		parts: map[reportKey]*attemptPart{}, voters: voterLedger{},
 	}
 }
 
@@ -58,6 +60,8 @@ func (l *messageLedger) checkMessage(sender *process, body any) {
 				l.parts[key] = newAttemptPart(&l.program)
 			}
 		}
+	case *state.LogWrite:
+		l.voters.checkLogWrite(sender, message)
 	case *wire.Reports:
 		var report wire.Report
 		for reader := wire.NewReader(message.Data); reader.ReadReport(&report); {

@@ -36,7 +36,10 @@ var plantedBugs = []struct {
 		link.granted, p.tail = link.granted || ahead == nil, link
 		`,
 	), `not strictly serializable: cycle`},
-	{"old disk is trusted", newEdits("ordering/recovery.go", "if message.Trusted {", "if message.Trusted || message.Complete {"), safetyFailure},
+	{"old disk is trusted", newEdits("ordering/membership.go", "if summary.isTrusted {", "if summary.isTrusted || summary.isComplete {"), safetyFailure},
+	{"votes pass the horizon", newEdits("ordering/voting.go",
+		"min(r.getClosableSlot(), r.membership.getHorizon())", "r.getClosableSlot()", "through = min(through, r.membership.getHorizon()); ", ""), `second vote`},
+	{"rejoin precedes the decision of the fence", newEdits("ordering/rejoin.go", "m.completeRejoin(r.decided)", "m.completeRejoin(fence)"), `second vote`},
 	{"duplicate check is skipped", newEdits("../txn/report.go", "if len(input.StoredResult) > 0 {", "if false {"), `applied twice`},
 	{"delivery gate ignores an undecided batch", newEdits("ordering/delivery.go", "Undecided: !isDecided}", "Undecided: !isDecided && false}"), safetyFailure},
 	{"excluded candidate counts towards versions", newEdits("execution/effects.go", "if t.isExcluded {\n", "if t.isExcluded {\ne.assignVersion(t)\n"), safetyFailure},
@@ -91,6 +94,7 @@ var disabledMechanisms = []struct {
 	{"old slots are left to records", "TestInactiveReplicasAffectNoOtherNode", newEdits("catchup/fetcher.go", "if view.Stage == wire.Active {", "if view != nil {")},
 	{"activation on need", "TestReplicaThatItsGroupNeedsIsActiveAtOnce", newEdits("health/life_cycle.go", "isNeeded && responsiveCount", "false && isNeeded && responsiveCount")},
 	{"hold for a snapshot", "TestSlowSnapshotOfAPausedReplicaIsInstalled", newEdits("execution/delivery.go", " && !e.fetcher.IsWaitingForSnapshot()", "")},
+	{"rejoin", "TestCrashAndRejoinDelayNoDecision", newEdits("ordering/rejoin.go", " && r.isGenerationNeeded()", "")},
 	{"group windows", "TestOverloadedGroupRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(&a.groups[group], true)", "_ = group")},
 	{"partition windows", "TestOverloadedPartitionRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(w, false)", "")},
 }

@@ -46,6 +46,8 @@ func drawSettings(s *scheduler, base nodeSettings, probability float64) nodeSett
 	varyDuration(&coordinator.QueueAllowance, 20*millisecond, time.Second)
 	varyValue(s, probability, &coordinator.BaseWindow, 4, 32, 1024)
 
+	varyValue[state.Slot](s, probability, &base.Tuning.Ordering.ReservedSlots, 1, 25, 100, 1000)
+
 	varyValue(s, probability, &execution.StepAttempts, 1, 1, 3, 1024)
 	varyDuration(&execution.WriteInterval, 100*microsecond, 300*millisecond)
 	varyDuration(&execution.ShareSpan, millisecond, 10*time.Second)

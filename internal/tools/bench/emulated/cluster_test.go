@@ -93,30 +93,30 @@ at_s = 3
 targets = ["r1n1"]
 `
 
-// generationObserver reads the generation changes of r0n0, which never restarts, before the load and after it.
-type generationObserver struct {
+// restartObserver reads the peer restarts that r0n0, which never restarts, has seen before the load and after it.
+type restartObserver struct {
 	*cluster
 	t                        *testing.T
 	initialCount, finalCount uint64
 }
 
-func (o *generationObserver) readChangeCount(ctx context.Context) uint64 {
+func (o *restartObserver) readRestartCount(ctx context.Context) uint64 {
 	c, err := admin.DialCluster(admin.ListMembers(o.processes.GetConfig())[:1], nil)
 	require.NoError(o.t, err)
 	defer c.Close()
 	statuses, err := c.GetStatuses(ctx)
 	require.NoError(o.t, err)
-	return statuses[0].Counters["generation_changes"]
+	return statuses[0].Counters["peer_restarts"]
 }
 
-func (o *generationObserver) PrepareLoad(ctx context.Context) error {
-	o.initialCount = o.readChangeCount(ctx)
+func (o *restartObserver) PrepareLoad(ctx context.Context) error {
+	o.initialCount = o.readRestartCount(ctx)
 	return o.cluster.PrepareLoad(ctx)
 }
 
-func (o *generationObserver) CompareReplicas(ctx context.Context, findings *audit.Findings) {
+func (o *restartObserver) CompareReplicas(ctx context.Context, findings *audit.Findings) {
 	o.cluster.CompareReplicas(ctx, findings)
-	o.finalCount = o.readChangeCount(ctx)
+	o.finalCount = o.readRestartCount(ctx)
 }
 
 func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
@@ -127,7 +127,7 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	progress, historyPath := bench.NewProgress(t.Output()), filepath.Join(t.TempDir(), "history")
 	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
 	launcher.Profile = bench.ProfileOptions{Directory: t.TempDir(), Servers: []string{"r0n1"}}
-	observer := &generationObserver{t: t}
+	observer := &restartObserver{t: t}
 	startCluster := func(ctx context.Context, seed uint64, reportExit func(error)) (bench.Cluster, error) {
 		started, err := launcher.StartCluster(ctx, seed, reportExit)
 		observer.cluster, _ = started.(*cluster)

@@ -1,0 +1,116 @@
+package ordering
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// announceInterval is the period of wire.Announcement.
+	announceInterval = 100 * time.Millisecond
+	// maxStalledIntervals is the number of those periods in which a learner may hear its peers, and
+	// none of them decide a slot, before it starts a generation.
+	maxStalledIntervals = 10
+	// maxFenceLead is how long a learner is prepared to wait for its fence. Only a majority of
+	// clocks that was wrong for a moment reserves slots that far ahead.
+	maxFenceLead = state.Slot(10 * time.Second / state.SlotWidth)
+)
+
+// announcer holds the timing of a membership: when it is announced, and when a learner stops waiting.
+type announcer struct {
+	timer protocol.Timer
+	// followed is the part of the membership to which the rest of the replica has been adjusted.
+	followed promise
+
+	// isHeard marks the peers that have announced themselves in the current period.
+	isHeard              [topology.MaxRegionCount]bool
+	peerDecided          state.Slot
+	stalledIntervalCount int
+}
+
+// IsVoting reports whether the replica votes in its current generation.
+func (r *Replica) IsVoting() bool { return r.membership.isVoting }
+
+// isPromiseDurable reports whether the replica, if it restarted with its disk
+// intact, would know the current incarnations and stay out of older generations.
+func (r *Replica) isPromiseDurable() bool { return r.log.durable == r.membership.promise }
+
+// isIncarnationDurable reports whether peers may learn the own incarnation. One
+// that a crash erased could outrank the next and, arriving late, restart it.
+func (r *Replica) isIncarnationDurable() bool {
+	return r.log.durable.incarnations[r.context.Region] == r.membership.incarnations[r.context.Region]
+}
+
+// followMembership must follow every call that may change the generation or the own incarnation.
+func (r *Replica) followMembership() {
+	m, followed := &r.membership, &r.announcer.followed
+	if m.incarnations[m.self] != followed.incarnations[m.self] {
+		r.context.Counters[protocol.IncarnationBumps]++
+		r.recovery.isLoggingVotes, r.durability.isRebuilt = false, false
+	} else if m.incarnations != followed.incarnations {
+		r.context.Counters[protocol.PeerRestarts]++
+	}
+	if m.generation != followed.generation {
+		r.announcer.timer, r.announcer.isHeard = protocol.Timer{}, [topology.MaxRegionCount]bool{}
+		r.enterGeneration()
+	}
+	*followed = m.promise
+}
+
+func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
+	isCurrent, a := r.membership.addAnnouncement(region, message), &r.announcer
+	r.followMembership()
+	r.durability.highest = max(r.durability.highest, message.HighestDurable)
+	if a.isHeard[region] = a.isHeard[region] || isCurrent; message.Decided > a.peerDecided {
+		a.peerDecided, a.stalledIntervalCount = message.Decided, 0
+	}
+}
+
+// pollMembership makes a learner a participant, once it has caught up or the group needs it, and
+// reserves the slots that are due soon.
+func (r *Replica) pollMembership() {
+	m := &r.membership
+	if fence, wasTrusted := m.fence, m.isTrusted; (r.context.View.Stage == wire.Active || m.isParticipant()) && m.completeRejoin(r.decided) {
+		if r.context.Counters[protocol.Rejoins]++; !wasTrusted {
+			r.startRebuild(fence)
+		}
+	}
+	if !m.isParticipant() && r.isGenerationNeeded() {
+		m.startGeneration()
+		r.followMembership()
+	}
+	if m.isParticipant() {
+		m.reserveSlots(max(r.timeline.getEnd(), r.getClosableSlot()) + r.tuning.ReservedSlots)
+	}
+}
+
+// isGenerationNeeded reports whether the group cannot decide the slots up to a fence without this learner.
+func (r *Replica) isGenerationNeeded() bool {
+	m, a := &r.membership, &r.announcer
+	possibleVoterCount := r.quorums.total - 1
+	for region, isHeard := range a.isHeard {
+		if isHeard && !m.peers[region].isVoting {
+			possibleVoterCount--
+		}
+	}
+	return possibleVoterCount < r.quorums.majority || a.stalledIntervalCount > maxStalledIntervals || m.fence > a.peerDecided+maxFenceLead
+}
+
+func (r *Replica) announceMembership() {
+	a := &r.announcer
+	if !r.isPromiseDurable() || !a.timer.Fire(r.context, announceInterval) {
+		return
+	}
+	if a.isHeard != [topology.MaxRegionCount]bool{} {
+		a.stalledIntervalCount++
+		clear(a.isHeard[:])
+	}
+	message := r.membership.buildAnnouncement()
+	message.Decided, message.Durable = r.decided, r.updateMajorityDurable()
+	message.HighestDurable = r.durability.highest
+	r.context.SendToGroupPeers(protocol.RoutePaced, &message)
+}
