@@ -27,7 +27,7 @@ var plantedBugs = []struct {
 }{
 	{"vote counts before fsync", newEdits("ordering/log.go", "r.context.Post(protocol.RoleDriver, write)", `
 		r.context.Post(protocol.RoleDriver, write)
-		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: header.Generation, Ballots: log.ballots})
+		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: header.generation, Ballots: log.ballots})
 		for i := range log.ballots { r.countBallot(&log.ballots[i]) }`,
 	), safetyFailure},
 	{"report precedes the resolution of an earlier read", newEdits("execution/queue.go", "\tp.tail = link\n", `

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/history"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -13,8 +14,9 @@ import (
 // that a client never receives, and its intervals are the tightest possible.
 type recorder struct {
 	*cluster
-	requests []*request
-	byID     map[txn.RequestID]*request
+	requests     []*request
+	byID         map[txn.RequestID]*request
+	answeredSlot state.Slot // The highest of any result.
 	// Each of onResult is called once, at the next result of a write.
 	onResult []func()
 }
@@ -56,6 +58,7 @@ func (r *recorder) recordReply(answered *call) {
 	}
 	r.logf("reply %v from node %d: %+v", sent.ID, answered.process.id, result)
 	r.countEvent("result")
+	r.answeredSlot = max(r.answeredSlot, state.GetEndedSlot(answered.reply.Trace.SlotEndTime))
 	if sent.reusesID {
 		r.failf("a different request with the used ID %v gets the result %+v", sent.ID, *result)
 	}

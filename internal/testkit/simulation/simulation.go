@@ -132,13 +132,14 @@ func (c *cluster) checkRecovery() {
 	c.requireProgress("a reply to every call", func() bool {
 		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.process.openCallCount > 0 })
 	})
-	// Any replica may be behind, so the target is what any has decided.
-	var target node.Status
+	// Any replica may be behind, so the target is what any has decided. An attempt may be answered
+	// while another batch keeps its slot undecided.
+	target := c.recorder.answeredSlot
 	for _, h := range c.hosts {
-		target.DecidedSlot = max(target.DecidedSlot, h.process.node.GetStatus().DecidedSlot)
+		target = max(target, h.process.node.GetStatus().DecidedSlot)
 	}
 	c.requireProgress("every replica to resolve all decided slots", func() bool {
-		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.disk.visible.getResolvedSlot() < target.DecidedSlot })
+		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.disk.visible.getResolvedSlot() < target })
 	})
 	for _, h := range c.hosts {
 		c.stopProcess(h.process)
