@@ -71,6 +71,9 @@ func (b *baseClock) deriveGroupOffset(now, elapsed time.Duration, group *groupOf
 		}
 		if offset, ok := group.settledBases.getMedian(); ok && b.settled { // Its monotonic clock may have stepped.
 			b.offset = min(b.offset, offset)
+		} else if b.settled { // No peer can tell, so it starts as they do.
+			*b = newBaseClock(now, b.floor)
+			b.started = true
 		}
 	}
 	if group.replicaCount >= group.majority {

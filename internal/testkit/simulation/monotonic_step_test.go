@@ -77,3 +77,19 @@ func TestMonotonicStepsOfTwoNodesInTurnAreNoMajority(t *testing.T) {
 		s.requireClusterError(0, 20*millisecond, s.hosts[1:]...)
 	})
 }
+
+// No other replica has a running base clock with which the stepped one could compare its own.
+func TestRestartedMajorityDoesNotAdoptASteppedClock(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		s.runFor(2 * time.Second)
+		for _, h := range s.hosts[1:] {
+			s.crashHost(h, 0)
+			s.scheduleEvent(time.Second, func() { s.restartHost(h) })
+		}
+		s.runFor(500 * millisecond)
+		s.stepMonotonicClock(s.hosts[0], time.Hour)
+		s.runFor(5 * time.Second)
+		s.requireClusterError(0, 20*millisecond, s.hosts...)
+	})
+}
