@@ -137,7 +137,7 @@ func (o *outage) requireCheapReturn(downtime time.Duration, affected ...*host) {
 	o.requireWithin(maxReturnRatio, returned)
 }
 
-const maxReturnRatio = contractRatio
+const maxReturnRatio = 1.8
 
 func TestReturnOfANodeKeepsLatency(t *testing.T) {
 	runOutages(t, newReturnProfile(2), func(o *outage) { o.requireCheapReturn(10*time.Second, drawElement(o.scheduler, o.hosts...)) })
