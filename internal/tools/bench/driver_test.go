@@ -194,7 +194,7 @@ func TestReadAfterLostCommitIsReportedWithoutTheHistory(t *testing.T) {
 
 func TestRefusedOrSkippedFinalReadIsNotVerifiedAndFails(t *testing.T) {
 	for reason, configure := range map[string]func(*Driver){
-		"the final read of the accounts failed": func(d *Driver) { d.Session.StallTimeout = 0 },
+		"the final read of the accounts failed": func(d *Driver) { d.Session.SetStallTimeout(0) },
 		"skipped on request":                    func(d *Driver) { d.SkipVerification = true },
 	} {
 		result := runOnMemoryStore(t, &memoryStore{keys: map[string]txn.KeyState{}, refusesReads: true}, configure)

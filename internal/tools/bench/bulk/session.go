@@ -3,7 +3,11 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
@@ -18,13 +22,19 @@ const (
 	MaxBatchBytes          = 128 << 10
 )
 
-// Session is an importer.Session that can add its calls to a history.
+// Session commits requests like an importer.Session, and can add them to a history.
 type Session struct {
-	*importer.Session
+	// regions holds a session that begins with each committer. Writes use the first.
+	regions  []*regionSession
 	timeline *load.Timeline // Nil if nothing is recorded.
 }
 
-// NewSession is like importer.NewSession.
+type regionSession struct {
+	*importer.Session
+	readCount atomic.Int64 // In flight.
+}
+
+// NewSession returns a session with a committer for each region, in order of preference.
 func NewSession(committers []load.Committer, timeline *load.Timeline) *Session {
 	var blocking []importer.Committer
 	for _, committer := range committers {
@@ -38,11 +48,33 @@ func NewSession(committers []load.Committer, timeline *load.Timeline) *Session {
 			return result, err
 		}))
 	}
-	return &Session{importer.NewSession(blocking...), timeline}
+	s := &Session{timeline: timeline}
+	for first := range blocking {
+		s.regions = append(s.regions, &regionSession{Session: importer.NewSession(slices.Concat(blocking[first:], blocking[:first])...)})
+	}
+	return s
+}
+
+// SetStallTimeout sets importer.Session.StallTimeout.
+func (s *Session) SetStallTimeout(timeout time.Duration) {
+	for _, region := range s.regions {
+		region.StallTimeout = timeout
+	}
+}
+
+// Commit implements importer.Committer. Only the region of a large read loads its values, so all regions share the reads.
+func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+	region := s.regions[0]
+	if clienttxn.GetRequest(transaction).IsReadOnly() {
+		region = slices.MinFunc(s.regions, func(a, b *regionSession) int { return cmp.Compare(a.readCount.Load(), b.readCount.Load()) })
+		region.readCount.Add(1)
+		defer region.readCount.Add(-1)
+	}
+	return region.Commit(ctx, transaction)
 }
 
 // WithoutHistory returns a view of s that records no call.
-func (s *Session) WithoutHistory() *Session { return &Session{Session: s.Session} }
+func (s *Session) WithoutHistory() *Session { return &Session{regions: s.regions} }
 
 // CommitAndRecord is Commit that also adds the call to the history.
 func (s *Session) CommitAndRecord(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
