@@ -52,12 +52,13 @@ type Session struct {
 	StallTimeout time.Duration
 
 	committers []Committer
-	current    atomic.Int64 // Modulo len(committers), the one in use.
+	current    atomic.Int64 // The index of the one in use.
+	isProbing  atomic.Bool  // A transaction tests whether the first one is available again.
 	window     *window
 }
 
 // NewSession returns a session that uses the first committer, and the next one
-// whenever that is unavailable.
+// while that is unavailable. A committer in another region is far slower.
 func NewSession(committers ...Committer) *Session {
 	return &Session{StallTimeout: defaultStallTimeout, committers: committers, window: newWindow()}
 }
@@ -66,11 +67,11 @@ func NewSession(committers ...Committer) *Session {
 // while the outcome is unknown, so a delayed attempt cannot overwrite a later transaction. For the
 // same reason, the end of ctx does not abandon an attempt.
 func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
-	for started := time.Now(); ; {
-		sentAt, current := s.window.acquireSlot(), s.current.Load()
+	for started, isRetry := time.Now(), false; ; isRetry = true {
+		sentAt := s.window.acquireSlot()
 		result, err := (*client.Result)(nil), context.Cause(ctx)
 		if err == nil {
-			result, err = s.committers[current%int64(len(s.committers))].Commit(context.WithoutCancel(ctx), transaction)
+			result, err = s.commitOnce(context.WithoutCancel(ctx), transaction, !isRetry)
 		}
 		stallTime := min(s.window.releaseSlot(sentAt, err == nil), time.Since(started))
 		if err == nil && !result.IsCommitted() {
@@ -86,12 +87,24 @@ func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.
 		if !failure.IsRetryable() || stallTime > s.StallTimeout {
 			return nil, err
 		}
-		if failure.Code != client.CodeOverloaded {
-			s.current.CompareAndSwap(current, current+1)
-		}
 		select {
 		case <-time.After(max(retryDelay, failure.RetryAfter)):
 		case <-ctx.Done():
 		}
 	}
+}
+
+func (s *Session) commitOnce(ctx context.Context, transaction *client.Txn, mayProbe bool) (*client.Result, error) {
+	index := s.current.Load()
+	if index != 0 && mayProbe && s.isProbing.CompareAndSwap(false, true) {
+		defer s.isProbing.Store(false)
+		index = 0
+	}
+	result, err := s.committers[index].Commit(ctx, transaction)
+	if failure, ok := errors.AsType[*client.Error](err); ok && failure.Code != client.CodeOverloaded {
+		s.current.CompareAndSwap(index, (index+1)%int64(len(s.committers)))
+	} else if err == nil && index == 0 {
+		s.current.Store(0)
+	}
+	return result, err
 }
