@@ -63,16 +63,17 @@ func (e *Executor) flushReports(group int) {
 	}
 }
 
-// sendResult sends result to its coordinator. From another region, that of a write also goes
-// to the standby and to the standby's own standby, in case the coordinator is paused, or both are.
+// sendResult sends result to its coordinator. From another region, or if that is not healthy, that of
+// a write also goes to the standby and to the standby's own standby, in case the coordinator is paused, or both are.
 func (e *Executor) sendResult(result *wire.Result, isWrite bool) {
 	o, coordinator := &e.outbox, result.ID.GetCoordinator()
 	index := 2 * int(coordinator)
-	if isWrite && e.context.Layout.GetRegion(coordinator) != e.context.Region && len(result.Data) <= maxStandbyResultBytes {
-		index++
-	}
 	if index >= len(o.results) {
 		return
+	}
+	needsCopies := e.context.Layout.GetRegion(coordinator) != e.context.Region || e.context.View.Health[coordinator] != wire.Healthy
+	if isWrite && needsCopies && len(result.Data) <= maxStandbyResultBytes {
+		index++
 	}
 	buffer := &o.results[index]
 	if len(buffer.data) == 0 {
