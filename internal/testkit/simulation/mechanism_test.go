@@ -49,7 +49,7 @@ func (s *script) throttleOnePerRegion(duration time.Duration) (others []*host) {
 func TestSlowNodeInEveryRegionKeepsLatency(t *testing.T) {
 	runWorldScript(t, 4, func(s *script) {
 		const duration = 3 * time.Second
-		s.requireWithin(contractRatio, s.startLoad(s.throttleOnePerRegion(duration), 2000, duration, s.drawTrade).summarizeCalls())
+		s.requireWithin(1.8, s.startLoad(s.throttleOnePerRegion(duration), 2000, duration, s.drawTrade).summarizeCalls())
 	})
 }
 
@@ -96,6 +96,19 @@ func TestHotAccountsKeepLatencyWhenEvaluatorsPause(t *testing.T) {
 	})
 }
 
+// Both replicas that region 0 asks for the results of group 1 pause at once.
+func TestPausesOfBothResultSourcesKeepLatency(t *testing.T) {
+	runWorldScript(t, 4, func(s *script) {
+		paused := s.getReplicas(1)[:2]
+		trades := s.startLoad(s.excludeHosts(paused...), 1500, time.Second, s.drawTrade)
+		s.runFor(500 * millisecond)
+		for _, h := range paused {
+			h.process.pausedUntil = s.now + 900*millisecond
+		}
+		s.requireWithin(2.33, trades.summarizeCalls())
+	})
+}
+
 func TestHedgeGetsResultOfAttemptInFlight(t *testing.T) {
 	runWorldScript(t, 4, func(s *script) {
 		for pausedCount := 1; pausedCount <= 2; pausedCount++ {
@@ -135,13 +148,19 @@ func TestLateBatchCostsOneDetour(t *testing.T) {
 	})
 }
 
-// The coordinator's batches often leave up to 25 ms after their stamps, which no link delay shows.
 func TestHabituallyLateCoordinatorAddsMargin(t *testing.T) {
+	for _, stall := range []time.Duration{20 * millisecond, 25 * millisecond} { // The second makes the node starved.
+		t.Run(stall.String(), func(t *testing.T) { checkLateCoordinator(t, stall) })
+	}
+}
+
+// checkLateCoordinator makes batches often leave up to stall after their stamps, which no link delay shows.
+func checkLateCoordinator(t *testing.T, stall time.Duration) {
 	runWorldScript(t, 2, func(s *script) {
 		coordinator := s.getHost(3, 0)
 		s.startLoad(s.getReplicas(1), 500, 4*time.Second, s.drawTrade) // Idle slots would close later.
 		for delay := 100 * millisecond; delay < 4*time.Second; delay += 100 * millisecond {
-			s.scheduleEvent(delay, func() { coordinator.process.runners[protocol.RoleNetwork].starvedUntil = s.now + 25*millisecond })
+			s.scheduleEvent(delay, func() { coordinator.process.runners[protocol.RoleNetwork].starvedUntil = s.now + stall })
 		}
 		trades := s.startLoad([]*host{coordinator}, 200, 4*time.Second, func() txn.Request { return newTransfer(s.drawAccount(1)) })
 		summary := trades.summarizeInterval(s.now+time.Second, trades.endTime)
