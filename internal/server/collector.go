@@ -46,12 +46,15 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		writer.writeGauge("disk_usage_bytes", "Size of the data directory.", float64(byteCount), prometheus.Labels{"kind": kind})
 	}
 	writer.writeGauge("compaction_debt_bytes", "Estimated compaction work outstanding.", float64(disk.CompactionDebtBytes), nil)
-	writer.writeGauge("state_levels", "Levels that an uncached read may search.", float64(disk.LevelCount), nil)
+	writer.writeGauge("state_levels", "Levels that a read of the ordered index may search.", float64(disk.LevelCount), nil)
 	for cause, byteCount := range map[string]int64{"flush": disk.FlushedBytes, "compaction": disk.CompactedBytes} {
-		writer.writeCounter("state_written_bytes_total", "Bytes written to tables.", uint64(byteCount), prometheus.Labels{"cause": cause})
+		writer.writeCounter("state_written_bytes_total", "Bytes written to tables and row files.", uint64(byteCount), prometheus.Labels{"cause": cause})
 	}
 	writer.writeCounter("state_reads_total", "Keys read.", uint64(disk.ReadCount), nil)
-	writer.writeCounter("state_uncached_reads_total", "Keys read or prefetched from tables.", uint64(disk.StateReadCount), nil)
+	writer.writeCounter("state_uncached_reads_total", "Keys read or prefetched from files.", uint64(disk.StateReadCount), nil)
+	writer.writeCounter("state_ordered_reads_total", "Uncached keys that needed the ordered index, and so several disk reads.", uint64(disk.OrderedReadCount), nil)
+	writer.writeGauge("state_point_index_bytes", "Memory of the point index.", float64(disk.PointIndexBytes), nil)
+	writer.writeGauge("state_garbage_bytes", "Estimated size of the deleted and overwritten rows on disk.", float64(max(disk.RowBytes-disk.LiveRowBytes, 0)), nil)
 	writer.writeCounter("disk_read_bytes_total", "Bytes read from disks, not from the page cache.", uint64(disk.DiskReadBytes), nil)
 	writer.writeCounter("disk_written_bytes_total", "Bytes written to all files.", uint64(disk.WrittenBytes), nil)
 

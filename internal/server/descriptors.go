@@ -11,8 +11,8 @@ import (
 
 const (
 	// fixedDescriptorCount covers the standard streams, listeners, pollers and
-	// timers, and the files of the log, the records, flushes and compactions.
-	fixedDescriptorCount = 48
+	// timers, and the files of the log, the records, flushes and compactions, and 8 row files.
+	fixedDescriptorCount = 58
 	// peerDescriptorCount covers frames, bulk frames and a stream in each direction.
 	peerDescriptorCount = 6
 	minClientCount      = 16
@@ -21,7 +21,7 @@ const (
 // descriptorBudget divides the process's limit on open files, so that no number
 // of connections makes a storage operation fail.
 type descriptorBudget struct {
-	tableCount     int // Open tables of the store.
+	tableCount     int // Open tables and row files of the store.
 	handshakeCount int // Accepted peer connections that are not yet identified.
 	rotationCount  int // Frame connections to each peer in another region.
 	clientCount    int // Connections to client_address and http_address together.

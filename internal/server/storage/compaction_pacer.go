@@ -50,6 +50,8 @@ type compactionPacer struct {
 	stopping <-chan struct{} // Ends the pacing, so that the database can close.
 	// isPacing is set once the database is open.
 	isPacing atomic.Bool
+	// isConverting is set while a collection waits for the compaction of converted values.
+	isConverting atomic.Bool
 	// readCost sums the CompactionBytes constants of the reads since the last update.
 	readCost atomic.Int64
 }
@@ -95,9 +97,12 @@ func (p *compactionPacer) getConcurrencyRange() (lower, upper int) {
 func (e *engine) runPacer() {
 	for waitUnlessStopping(pacingInterval, e.stopping) {
 		metrics := e.database.Metrics()
-		erasureRate := 2 * float64(metrics.DiskSpaceUsage()) / e.options.getErasurePeriod().Seconds()
+		erasureRate := e.options.getErasureRate(int64(metrics.DiskSpaceUsage()))
 		readCost := float64(e.pacer.readCost.Swap(0)) / pacingInterval.Seconds()
 		bytesPerSecond := getCompactionRate(int(metrics.Levels[0].Sublevels), readCost, e.disk.logSyncs.decayDuration())
+		if e.pacer.isConverting.Load() {
+			bytesPerSecond = max(bytesPerSecond, startupBytesPerSecond)
+		}
 		e.pacer.limiter.SetLimit(rate.Limit(max(bytesPerSecond, erasureRate, minCompactionBytesPerSecond)))
 	}
 }

@@ -8,17 +8,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
 	databaseDirectoryName = "state"
-	// storeFormatVersion covers the Pebble keys and the metadata. Frames have their own version.
-	storeFormatVersion = 2
+	// storeFormatVersion covers Pebble's keys and values and the row files. Frames have their own version.
+	storeFormatVersion = 3
 )
 
-// appendValue appends the Pebble value of an entry, which is empty for a deletion.
+// appendValue appends the inline Pebble value of an entry, which is empty for a deletion.
 func appendValue(buffer []byte, version uint64, value []byte) []byte {
 	if version == 0 {
 		return buffer
@@ -26,7 +27,7 @@ func appendValue(buffer []byte, version uint64, value []byte) []byte {
 	return append(binary.AppendUvarint(buffer, version), value...)
 }
 
-// decodeValue splits a Pebble value into the entry's version and value.
+// decodeValue splits an inline Pebble value into the entry's version and value.
 func decodeValue(stored []byte) (version uint64, value []byte, err error) {
 	version, length := binary.Uvarint(stored)
 	if length <= 0 || version == 0 {
@@ -100,6 +101,9 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1
+	// The kernel's own readahead may be many MiB for each level of a scan.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// Tables end with their key space, so results are never rewritten along with data.
 	options.Experimental.SpanPolicyFunc = func(startKey []byte) (pebble.SpanPolicy, []byte, error) {
 		if len(startKey) == 0 || startKey[0] >= resultPrefix {

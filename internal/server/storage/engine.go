@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -13,9 +14,9 @@ import (
 )
 
 // engine is one open store directory. Apply writes to memory and to the
-// record files. The flusher periodically seals both, syncs the records, and
-// ingests the rows and the metadata into Pebble in one atomic step. The vote log
-// covers everything later, so Pebble needs no write-ahead log.
+// record files. The flusher periodically seals both, syncs the records, appends the
+// rows to a row file, and ingests their addresses and the metadata into Pebble, the ordered
+// index, in one atomic step. The vote log covers everything later, so Pebble needs no write-ahead log.
 type engine struct {
 	disk            *guardedFS
 	directory       string
@@ -27,6 +28,7 @@ type engine struct {
 	memory          *memoryStore
 	deferred        deferredBuffer
 	records         *recordStore
+	rows            *rowFiles
 
 	appliedSlot, durableSlot atomic.Uint64
 
@@ -43,6 +45,14 @@ type engine struct {
 	durable           metadata
 	firstResultPeriod uint64 // The earlier ones are deleted.
 	sorter            rowSorter
+	flushedRows       rowWriter
+	flushedUpdates    indexUpdates
+
+	// collectionMutex is held during a collection, and guards relocator. It is taken before flushMutex.
+	collectionMutex  sync.Mutex
+	relocator        relocator
+	keyCount         atomic.Int64 // In DataSpace, as of the last collection.
+	orderedReadCount atomic.Int64
 
 	leases           leaseTable
 	tablesErasedSlot atomic.Uint64
@@ -54,20 +64,22 @@ type engine struct {
 	sparseRanges    chan pebble.KeyRange
 	flushRequested  chan struct{}
 	flushed         chan struct{} // Wakes the eraser.
-	stopping        chan struct{}
+	stopping        <-chan struct{}
+	stopWorkers     context.CancelFunc
 	workers         sync.WaitGroup
 }
 
 func openEngine(disk *guardedFS, directory string, options Options) (*engine, error) {
 	budget := newMemoryBudget(options.MemoryBytes)
+	ctx, stopWorkers := context.WithCancel(context.Background())
 	e := &engine{
 		disk: disk, directory: directory, options: options, keys: keyCodec{options.ShardCount}, databaseOptions: newDatabaseOptions(disk, budget),
-		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1), stopping: make(chan struct{}),
-		sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
+		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
+		stopping: ctx.Done(), stopWorkers: stopWorkers, sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
 	}
 	e.pacer = newCompactionPacer(disk, e.stopping)
 	e.databaseOptions.FS, e.databaseOptions.CompactionConcurrencyRange = e.pacer, e.pacer.getConcurrencyRange
-	e.databaseOptions.MaxOpenFiles = options.OpenTableCount
+	e.databaseOptions.MaxOpenFiles, _ = splitOpenFiles(options.OpenTableCount)
 	if err := disk.RemoveAll(e.getScratchPath()); err != nil {
 		return nil, err
 	}
@@ -75,6 +87,10 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	if err != nil {
 		return nil, err
 	}
+	if e.rows, err = openRowFiles(disk, disk.PathJoin(directory, rowDirectoryName), options); err != nil {
+		return nil, err
+	}
+	e.flushedRows.files, e.relocator.writer.files = e.rows, e.rows
 	if e.database, err = openDatabase(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
@@ -82,15 +98,15 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 		e.records, err = openRecordStore(disk, disk.PathJoin(directory, recordDirectoryName), options, &e.durable)
 	}
 	if err != nil {
-		close(e.stopping)
+		e.stopWorkers()
 		return nil, errors.Join(err, e.database.Close())
 	}
 	e.applied = e.durable
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
-	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys), []deferredGeneration{{}}
+	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys, newPointIndex(budget, options.ignoredFingerprintBitCount)), []deferredGeneration{{}}
 	if err := e.upgradeFormat(); err != nil {
-		close(e.stopping)
+		e.stopWorkers()
 		e.workers.Wait()
 		e.memory.releaseMemory()
 		return nil, errors.Join(err, e.database.Close(), e.records.close())
@@ -98,13 +114,13 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.pacer.isPacing.Store(true)
 	e.workers.Go(e.runPacer)
 	appliedTime := e.applied.AppliedSlot.GetEndTime()
-	e.memory.keyFilter.startBuild()
 	e.workers.Go(func() {
 		e.buildResultFilter(appliedTime)
-		e.buildKeyFilter()
+		e.runCollector(ctx)
 	})
+	e.workers.Go(func() { e.rows.runDeleter(e.stopping) })
 	e.workers.Go(e.runFlusher)
-	e.workers.Go(e.runEraser)
+	e.workers.Go(func() { e.runEraser(ctx) })
 	e.workers.Go(e.runGapDeleter)
 	return e, nil
 }
@@ -181,11 +197,11 @@ func (e *engine) isFlushDue() bool {
 // close makes the applied batches durable and releases all resources. No other method may be running.
 func (e *engine) close() error {
 	err := e.flushBatches()
-	close(e.stopping)
+	e.stopWorkers()
 	e.workers.Wait()
 	for view := range e.views {
 		err = cmp.Or(err, view.snapshot.Close())
 	}
 	e.memory.releaseMemory()
-	return cmp.Or(err, e.database.Close(), e.records.close())
+	return cmp.Or(err, e.database.Close(), e.records.close(), e.flushedRows.close(), e.relocator.writer.close(), e.rows.close())
 }

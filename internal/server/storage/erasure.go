@@ -24,26 +24,33 @@ import (
 //
 //	record files: kept for one quarter, and then reused for at most one more
 //	vote log:     a segment is replaced after one quarter
-//	tables:       a pass starts every third of the bound and must finish within another
+//	rows, tables: a pass starts every third of the bound and must finish within another
 func (o *Options) getErasureQuarter() time.Duration { return o.ErasureBound / 4 }
 
 func (o *Options) getErasurePeriod() time.Duration { return o.ErasureBound / 3 }
 
+// getErasureRate returns the bytes per second at which rewriting byteCount takes a quarter of a period.
+func (o *Options) getErasureRate(byteCount int64) float64 {
+	return 4 * float64(byteCount) / o.getErasurePeriod().Seconds()
+}
+
 const (
 	erasureFileName = "ERASURE"
-	// A step of a pass is one compaction per level. Close waits for the one that runs.
+	// A step of a pass is one compaction per level. Close waits for them.
 	minErasureStepBytes = 64 << 20
 	maxErasureStepBytes = 1 << 30
 )
 
 // erasureProgress is durable, so a pass finishes however often the node restarts.
 type erasureProgress struct {
-	// No table holds a value that was deleted or overwritten up to ErasedSlot.
+	// No table or row file holds a value that was deleted or overwritten up to ErasedSlot.
 	ErasedSlot state.Slot `json:"erased_slot"`
 	// PassSlot is the durable slot at the start of the last pass.
 	PassSlot state.Slot `json:"pass_slot"`
 	// NextKey is the position of that pass, or nil if it has finished.
 	NextKey []byte `json:"next_key"`
+	// The row files below RowFileLimit precede NextKey in that pass. It is 0 once they are done.
+	RowFileLimit uint64 `json:"row_file_limit"`
 }
 
 // getErasedSlot returns a slot such that no record file or table holds what was
@@ -52,15 +59,9 @@ func (e *engine) getErasedSlot() state.Slot {
 	return e.records.getOldestSlot(state.Slot(e.tablesErasedSlot.Load()))
 }
 
-// runEraser compacts all tables once per period, because ordinary compactions never
-// reach a key range that receives no writes. It is driven by flushes, which an idle node also has.
-func (e *engine) runEraser() {
-	ctx, cancel := context.WithCancel(context.Background())
-	defer cancel()
-	go func() {
-		<-e.stopping
-		cancel()
-	}()
+// runEraser rewrites the row files and the tables once per period, because collections and compactions
+// never reach one that has little garbage. It is driven by flushes, which an idle node also has.
+func (e *engine) runEraser(ctx context.Context) {
 	path := e.disk.PathJoin(e.directory, erasureFileName)
 	var progress erasureProgress
 	body, err := e.disk.readFrameFile(path)
@@ -101,29 +102,40 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 			return false, nil
 		}
 		progress.PassSlot, progress.NextKey = durableSlot, metadataKey
-		return true, nil
+		var err error
+		progress.RowFileLimit, err = e.finishRowFiles()
+		return true, err
 	case e.hasViewBefore(progress.PassSlot): // Compactions would keep its values.
 		return false, nil
+	case progress.RowFileLimit > 0:
+		numberLimit := progress.RowFileLimit
+		progress.RowFileLimit = 0
+		return true, e.eraseRows(ctx, numberLimit)
 	}
-	ranges, err := e.splitKeys(func(totalBytes int64) int64 {
+	end, err := e.rewriteFirstTables(ctx, keyRange{progress.NextKey, replicatedKeys.End})
+	if errors.Is(err, pebble.ErrCancelledCompaction) { // For lack of space.
+		return false, nil
+	}
+	if progress.NextKey = end; bytes.Equal(end, replicatedKeys.End) {
+		progress.ErasedSlot, progress.NextKey = progress.PassSlot, nil
+	}
+	return true, err
+}
+
+// rewriteFirstTables applies rewriteTables to one step's share of keys, and returns the end of that.
+func (e *engine) rewriteFirstTables(ctx context.Context, keys keyRange) ([]byte, error) {
+	ranges, err := e.splitKeys(0, func(totalBytes int64) int64 {
 		return min(max(totalBytes/256, minErasureStepBytes), maxErasureStepBytes)
 	})
 	if err != nil {
-		return false, err
+		return nil, err
 	}
-	step := keyRange{progress.NextKey, replicatedKeys.Start}
-	if index := slices.IndexFunc(ranges, func(r sizedRange) bool { return r.containsKey(step.Start) }); index >= 0 {
-		step.End = ranges[index].End
+	if index := slices.IndexFunc(ranges, func(r sizedRange) bool { return r.containsKey(keys.Start) }); index < 0 {
+		keys.End = replicatedKeys.Start
+	} else if keys.containsKey(ranges[index].End) {
+		keys.End = ranges[index].End
 	}
-	if err := e.rewriteTables(ctx, step); errors.Is(err, pebble.ErrCancelledCompaction) { // For lack of space.
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	if progress.NextKey = step.End; bytes.Equal(step.End, replicatedKeys.End) {
-		progress.ErasedSlot, progress.NextKey = progress.PassSlot, nil
-	}
-	return true, nil
+	return keys.End, e.rewriteTables(ctx, keys)
 }
 
 func (e *engine) hasViewBefore(slot state.Slot) bool {
@@ -142,7 +154,7 @@ func (e *engine) rewriteTables(ctx context.Context, keys keyRange) error {
 	// Compact descends to one level below the last that holds tables of the range.
 	for range bottomLevel + 1 {
 		levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))
-		if err != nil {
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		// Pebble zeroes the sequence number of a key that has no older version and no tombstone.
@@ -153,7 +165,8 @@ func (e *engine) rewriteTables(ctx context.Context, keys keyRange) error {
 		if err := e.ingestEmptySpan(ctx, keys); err != nil {
 			return err
 		}
-		if err := e.database.Compact(ctx, keys.Start, keys.End, false); err != nil || len(levels[bottomLevel]) > 0 {
+		// Pebble 2.1.7 panics if a compaction is canceled after it was picked and before it starts.
+		if err := e.database.Compact(context.WithoutCancel(ctx), keys.Start, keys.End, false); err != nil || len(levels[bottomLevel]) > 0 {
 			return err
 		}
 	}
@@ -164,6 +177,8 @@ func (e *engine) rewriteTables(ctx context.Context, keys keyRange) error {
 // Pebble range keys, of which the store has none. Without it Compact would skip a bottom
 // table with nothing above it, or move a table whole, with the versions that a View once pinned.
 func (e *engine) ingestEmptySpan(ctx context.Context, keys keyRange) error {
+	e.flushMutex.Lock()
+	defer e.flushMutex.Unlock()
 	path := e.getScratchPath("erasure.sst")
 	file, err := e.disk.createBulkFile(path)
 	if err != nil {

@@ -75,7 +75,7 @@ func TestFailedSyncIsFatal(t *testing.T) {
 }
 
 func TestCorruptStoreFileIsFatal(t *testing.T) {
-	for directory, suffix := range map[string]string{"/data/store/records": ".rec", "/data/store/state": ".sst"} {
+	for directory, suffix := range map[string]string{"/data/store/records": ".rec", testRowDirectory: rowFileSuffix} {
 		t.Run(suffix, func(t *testing.T) {
 			fileSystem := vfs.NewMem()
 			storage, _ := openLoadedStorage(t, newTestOptions(fileSystem), 3, 10_000)
@@ -109,4 +109,25 @@ func TestMissingRecordFileIsAnError(t *testing.T) {
 	require.NoError(t, options.FS.Remove(path))
 	_, err := Open(testDirectory, options)
 	require.ErrorContains(t, err, path)
+}
+
+func TestCorruptTableIsFatal(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	storage := openTestStorage(t, newTestOptions(fileSystem))
+	writeQueue(t, storage.Store, 0, 3000, 1)
+	require.NoError(t, storage.Close())
+	var damagedPath string
+	for _, path := range listPaths(t, fileSystem, "/data/store/state", ".sst") {
+		if info, err := fileSystem.Stat(path); err == nil && info.Size() > 30_000 {
+			damagedPath = path
+		}
+	}
+	flipBit(t, fileSystem, damagedPath, 20_000)
+	storage, err := Open(testDirectory, newTestOptions(fileSystem))
+	if err == nil { // The background scan of the keys may find the damage first.
+		defer func() { _ = storage.Close() }()
+		err = storage.Store.Read(&state.ReadBatch{Ranges: []state.RangeRead{{Prefix: "{queue}", MaxRows: 1 << 30, MaxBytes: 1 << 30}}})
+		require.Equal(t, err, storage.Err())
+	}
+	require.ErrorContains(t, err, damagedPath+" is corrupt")
 }

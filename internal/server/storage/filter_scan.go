@@ -10,8 +10,6 @@ import (
 )
 
 const (
-	// maxFilteredBytesPerKey estimates from the data's size on disk that its keys cannot fit the filter.
-	maxFilteredBytesPerKey = 256
 	// filterScanBytesPerSecond leaves the disk to the vote log and to reads.
 	filterScanBytesPerSecond = 128 << 20
 	// After a start, the IDs created up to recentResultAge before the applied slot are loaded into the result filter.
@@ -20,33 +18,6 @@ const (
 
 // scannedKey is a key that a filter lacks.
 type scannedKey struct{ hash, interval uint64 }
-
-// buildKeyFilter adds the keys in Pebble to the filter that is being built. It
-// runs in the background, so restart time does not depend on it.
-func (e *engine) buildKeyFilter() {
-	m := e.memory
-	// A filter that starts fuller than this would be rebuilt too often.
-	maxKeyCount := m.keyFilter.getCapacity() * 3 / 4
-	start, end := []byte{dataPrefix}, []byte{dataPrefix + 1}
-	complete := false
-	diskBytes, err := e.database.EstimateDiskUsage(start, end)
-	if err == nil && diskBytes <= uint64(maxKeyCount)*maxFilteredBytesPerKey {
-		complete, err = e.scanKeys(start, end, func(keys []scannedKey) bool {
-			var sum uint64
-			for _, key := range keys {
-				sum += m.keyFilter.next.getBlock(key.hash)[0]
-			}
-			keepLoads(sum)
-			for _, key := range keys {
-				m.keyFilter.next.addKey(key.hash)
-			}
-			return m.keyFilter.next.keyCount <= maxKeyCount
-		})
-	}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.keyFilter.finishBuild(e.disk.recordFailure(err) == nil && complete)
-}
 
 // buildResultFilter adds the results of recent and future IDs to the filter.
 func (e *engine) buildResultFilter(appliedTime time.Duration) {

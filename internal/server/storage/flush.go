@@ -12,20 +12,20 @@ const minFlushGap = 50 * time.Millisecond
 
 // flushJob makes the batches between two seals durable.
 type flushJob struct {
-	metadata        metadata
-	ranges          []rowRange
-	deferred        deferredGeneration
-	recordSync      recordSync
-	buildsKeyFilter bool
-	view            *View
-	done            chan struct{} // Closed on success; a failure is fatal.
+	metadata          metadata
+	ranges            []rowRange
+	deferred          deferredGeneration
+	recordSync        recordSync
+	keepsValuesInline bool // A collection converts them later.
+	view              *View
+	done              chan struct{} // Closed on success; a failure is fatal.
 }
 
 // sealJob queues the flush of the batches since the last seal. The caller holds applyMutex.
 func (e *engine) sealJob() *flushJob {
 	job := &flushJob{metadata: e.applied, done: make(chan struct{})}
 	job.recordSync = e.records.sealRecords(&job.metadata)
-	job.ranges, job.buildsKeyFilter = e.memory.sealRows(&job.metadata)
+	job.ranges = e.memory.sealRows(&job.metadata)
 	job.deferred = e.deferred.sealGeneration()
 	e.rangeReadIsSlow.Store(false)
 	e.sealedJobs, e.lastJob, e.modified, e.syncRequested = append(e.sealedJobs, job), job, false, false
@@ -125,15 +125,15 @@ func (e *engine) runJob(job *flushJob) error {
 	if err := e.ingestTables(func(tables *tableSetWriter) error { return e.writeTables(job, tables) }); err != nil {
 		return err
 	}
+	e.memory.index.applyWrites(&e.flushedUpdates, causeFlush, e.rows)
+	e.flushedRows.finishFiles()
 	e.memory.markFlushed(job.ranges)
+	e.memory.shrinkCache()
 	e.deferred.dropOldestGeneration()
 	e.memory.buffer.unflushedBytes.Add(-job.deferred.getBytes())
 	e.durable = job.metadata
 	if slot := job.metadata.AppliedSlot; e.durableSlot.Swap(uint64(slot)) < uint64(slot) {
 		e.options.OnDurable(slot)
-	}
-	if job.buildsKeyFilter {
-		e.workers.Go(e.buildKeyFilter)
 	}
 	if job.view != nil {
 		job.view.pinState()

@@ -19,6 +19,8 @@ const (
 	// lets Pebble compact one part of level 0 at a time, and in a load in shard order
 	// puts most tables straight into the bottom level.
 	targetTableBytes = 12 << 20
+	// typicalIndexEntryBytes is the size of a key and an address in a table.
+	typicalIndexEntryBytes = 32
 	// maxIngestedTableBytes splits a shard that has more data.
 	maxIngestedTableBytes = 64 << 20
 	// After maxSeparateTableCount tables, periods share one. The IDs of callers with wrong clocks can fall in thousands.
@@ -30,6 +32,7 @@ const (
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 	tables := tableSetWriter{engine: e, options: e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat())}
+	tables.options.Compression = sstable.NoCompression // Addresses do not compress, and results expire.
 	tables.syncs.SetLimit(maxConcurrentSyncCount)
 	err := write(&tables)
 	tables.finishTable()
@@ -55,12 +58,14 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 		}
 		e.firstResultPeriod = firstPeriod
 	}
-	if e.sorter.distributeRows(job.ranges, &job.metadata); !e.sorter.isCompressible() {
-		tables.options.Compression = sstable.NoCompression
+	e.sorter.distributeRows(job.ranges, &job.metadata)
+	if tables.keepsValuesInline = job.keepsValuesInline; job.keepsValuesInline {
+		tables.options.Compression = sstable.FastestCompression
 	}
 	if err := e.writeDataBins(tables, 0, dataBinCount); err != nil {
 		return err
 	}
+	tables.syncs.Go(e.flushedRows.syncRows)
 	if err := e.writeBins(tables, dataBinCount, binCount); err != nil {
 		return err
 	}
@@ -68,7 +73,11 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 }
 
 func (e *engine) writeDataBins(tables *tableSetWriter, start, end int) error {
-	if end-start == 1 || e.sorter.binOffsets[end]-e.sorter.binOffsets[start] <= targetTableBytes {
+	tableBytes := e.sorter.binOffsets[end] - e.sorter.binOffsets[start]
+	if !tables.keepsValuesInline {
+		tableBytes = typicalIndexEntryBytes * e.sorter.countRows(start, end)
+	}
+	if end-start == 1 || tableBytes <= targetTableBytes {
 		return e.writeBins(tables, start, end)
 	}
 	if err := e.writeDataBins(tables, start, (start+end)/2); err != nil {
@@ -88,7 +97,7 @@ func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
 			if key[0] == resultPrefix && getResultPeriod(getEntryKey(key)) < e.firstResultPeriod {
 				continue
 			}
-			if err := tables.writeKey(key, r.getDatabaseValue()); err != nil {
+			if err := tables.writeRow(key, r.getDatabaseValue()); err != nil {
 				return err
 			}
 		}
@@ -99,13 +108,38 @@ func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
 
 // tableSetWriter writes ascending keys to tables.
 type tableSetWriter struct {
-	engine     *engine
-	options    sstable.WriterOptions
-	paths      []string
-	writer     *sstable.Writer
-	section    []byte // Of the last key.
-	tableBytes int
-	syncs      errgroup.Group // Must succeed before the tables are ingested.
+	engine            *engine
+	options           sstable.WriterOptions
+	paths             []string
+	writer            *sstable.Writer
+	section           []byte // Of the last key.
+	tableBytes        int
+	syncs             errgroup.Group // Must succeed before the tables are ingested.
+	keepsValuesInline bool
+	address           []byte
+}
+
+// writeRow writes a row of the write buffer. The value of a DataSpace row goes to a row file.
+func (w *tableSetWriter) writeRow(key, value []byte) error {
+	e := w.engine
+	if key[0] != dataPrefix || w.keepsValuesInline {
+		return w.writeKey(key, value)
+	}
+	if len(value) == 0 {
+		e.flushedUpdates.addDeletion(key)
+		return w.writeKey(key, nil)
+	}
+	address, err := e.flushedRows.appendRow(key, value)
+	if err != nil {
+		return err
+	}
+	e.flushedUpdates.addRow(key, address)
+	return w.writeAddress(key, address)
+}
+
+func (w *tableSetWriter) writeAddress(key []byte, address rowAddress) error {
+	w.address = appendAddress(w.address[:0], address)
+	return w.writeKey(key, w.address)
 }
 
 // writeKey writes a deletion if value is empty. A table ends with its section,

@@ -38,7 +38,10 @@ const (
 	maxKeyBytes       = 1 << 15
 )
 
-var metadataKey = []byte{metadataPrefix}
+var (
+	metadataKey = []byte{metadataPrefix}
+	dataKeys    = keyRange{[]byte{dataPrefix}, []byte{dataPrefix + 1}}
+)
 
 // keyCodec encodes the Pebble keys of a store with shardCount shards.
 type keyCodec struct{ shardCount int }

@@ -7,16 +7,16 @@ const maxHeapBlockCacheBytes = 256 << 20
 // memoryBudget divides Options.MemoryBytes.
 type memoryBudget struct {
 	rowCacheBytes, writeBufferBytes, blockCacheBytes int
-	keyFilterBytes                                   int // Used twice while the filter is rebuilt.
+	pointIndexBytes, overflowFilterBytes             int // Upper bounds. What they use is taken from the row cache.
 	resultFilterBytes                                int
-	flushBytes                                       int // For sorting rows and writing tables.
+	flushBytes                                       int // For sorting rows, writing files and updating the point index.
 }
 
 func newMemoryBudget(totalBytes int64) memoryBudget {
 	percent := int(totalBytes / 100)
 	b := memoryBudget{
-		rowCacheBytes: 58 * percent, writeBufferBytes: 20 * percent, blockCacheBytes: 10 * percent,
-		keyFilterBytes: 4 * percent, resultFilterBytes: 2 * percent, flushBytes: 2 * percent,
+		rowCacheBytes: 70 * percent, writeBufferBytes: 20 * percent, blockCacheBytes: 4 * percent, resultFilterBytes: 2 * percent, flushBytes: 4 * percent,
+		pointIndexBytes: 48 * percent, overflowFilterBytes: 8 * percent,
 	}
 	if excess := b.blockCacheBytes - maxHeapBlockCacheBytes; isBlockCacheOnHeap && excess > 0 {
 		b.blockCacheBytes, b.rowCacheBytes = maxHeapBlockCacheBytes, b.rowCacheBytes+excess

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -20,13 +21,14 @@ const (
 
 // memoryStore is what a store keeps in memory of DataSpace and ResultSpace. A key's
 // current state is in the row cache if that has the key, else in the write buffer
-// if that has it, else in Pebble. The filters contain every existing key.
+// if that has it, else on disk. The point index covers the flushed keys, and the result filter all.
 type memoryStore struct {
 	mutex        sync.Mutex
 	cache        *rowCache
 	buffer       *writeBuffer
-	keyFilter    *keyFilter
+	index        *pointIndex // Has locks of its own.
 	resultFilter *resultFilter
+	lentBytes    atomic.Int64 // See Store.LendMemory.
 
 	// The state of writeEntries, which has one caller at a time.
 	insertions     []insertion
@@ -52,10 +54,10 @@ func (s *partitionSet) mayContain(hash uint64) bool {
 	return s[hash>>52]&getPartitionMask(hash) == getPartitionMask(hash)
 }
 
-func newMemoryStore(budget memoryBudget, keys keyCodec) *memoryStore {
+func newMemoryStore(budget memoryBudget, keys keyCodec, index *pointIndex) *memoryStore {
 	return &memoryStore{
 		cache: newRowCache(budget.rowCacheBytes), buffer: newWriteBuffer(budget.writeBufferBytes, keys),
-		keyFilter: newKeyFilter(budget.keyFilterBytes), resultFilter: newResultFilter(budget.resultFilterBytes),
+		index: index, resultFilter: newResultFilter(budget.resultFilterBytes),
 	}
 }
 
@@ -82,7 +84,7 @@ func (g *keyGroup) setKeys(entries []state.Entry) {
 // lockGroup takes the mutex, having loaded what lookups of the entries will touch.
 // Of the cached row of a deletion that is only the key.
 func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, isWrite bool) {
-	var sum uint64
+	var sum, uncachedKeys uint64
 	for i := range entries {
 		if g.dataKeys>>i&1 != 0 {
 			sum += m.cache.preloadIndex(g.hashes[i])
@@ -93,7 +95,9 @@ func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, isWrite bool
 			continue
 		}
 		if word := m.cache.findSlot(g.hashes[i]); word == 0 {
-			sum += m.keyFilter.preloadKey(g.hashes[i])
+			if !isWrite {
+				sum, uncachedKeys = sum+m.index.preloadKey(g.hashes[i]), uncachedKeys|1<<i
+			}
 		} else if isWrite && entries[i].Version == 0 {
 			sum += m.cache.preloadRow(word, cachedHeaderBytes+len(entries[i].Key))
 		} else {
@@ -104,12 +108,16 @@ func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, isWrite bool
 	for i := range entries {
 		if entries[i].Space == state.ResultSpace {
 			sum += m.resultFilter.preloadKey(getResultInterval(entries[i].Key), g.hashes[i])
+		} else if uncachedKeys>>i&1 != 0 {
+			for _, table := range m.buffer.tables {
+				sum += table.preloadIndex(g.hashes[i])
+			}
 		}
 	}
 	keepLoads(sum)
 }
 
-// findEntry returns the key's state, valid while the mutex is held, unless only Pebble knows it.
+// findEntry returns the key's state, valid while the mutex is held, unless it is only on disk.
 func (m *memoryStore) findEntry(space state.Space, key string, hash uint64, mode lookupMode) (version uint64, value []byte, known bool) {
 	if space == state.ResultSpace {
 		if !m.resultFilter.mayContain(getResultInterval(key), hash) {
@@ -118,12 +126,10 @@ func (m *memoryStore) findEntry(space state.Space, key string, hash uint64, mode
 	} else if r, _ := m.cache.findRow(key, hash); r != nil {
 		r.recordRead()
 		return r.getVersion(), r.getValue(), true
-	} else if !m.keyFilter.mayContain(hash) {
-		return 0, nil, true
 	}
 	r := m.buffer.findRow(space, key, hash)
 	if r == nil {
-		return 0, nil, false
+		return 0, nil, space == state.DataSpace && !m.index.mayContain(hash)
 	}
 	if version, value = r.getValue(); mode == workerLookup && space == state.DataSpace {
 		m.cache.addRow(key, hash, version, value)
@@ -176,12 +182,12 @@ func (m *memoryStore) findMisses(keys []string) (misses []cacheMiss) {
 		}
 		for i := range group {
 			if m.cache.findSlot(hashes[i]) == 0 {
-				sum, uncachedKeys = sum+m.keyFilter.preloadKey(hashes[i]), uncachedKeys|1<<i
+				sum, uncachedKeys = sum+m.index.preloadKey(hashes[i]), uncachedKeys|1<<i
 			}
 		}
 		keepLoads(sum)
 		for i, key := range group {
-			if uncachedKeys>>i&1 == 0 || !m.keyFilter.mayContain(hashes[i]) {
+			if uncachedKeys>>i&1 == 0 || !m.index.mayContain(hashes[i]) {
 				continue
 			}
 			m.mutex.Lock()
@@ -194,7 +200,7 @@ func (m *memoryStore) findMisses(keys []string) (misses []cacheMiss) {
 	return misses
 }
 
-// cacheMiss is a key that must be read from Pebble.
+// cacheMiss is a key that must be read from disk.
 type cacheMiss struct {
 	space        state.Space
 	key          string
@@ -202,7 +208,7 @@ type cacheMiss struct {
 	removalCount uint64       // The write buffer's, at the miss.
 }
 
-// admitRow caches the state that Pebble held after the miss, unless a write may have replaced it.
+// admitRow caches the state that the disk held after the miss, unless a write may have replaced it.
 func (m *memoryStore) admitRow(miss *cacheMiss, version uint64, value []byte) {
 	hash := hashKey(miss.key)
 	m.mutex.Lock()
@@ -241,7 +247,6 @@ func (m *memoryStore) writeEntries(entries []state.Entry) {
 				m.usedPartitions.addPartition(hashes.partition)
 				updatedCache = true
 			case entry.Version != 0:
-				m.keyFilter.addKey(hashes.key)
 				m.insertions = append(m.insertions, insertion{start + i, hashes})
 			}
 			if addedBytes += m.buffer.putRow(entry, hashes); len(entry.Value) >= largeValueBytes {
@@ -297,18 +302,13 @@ func (m *memoryStore) admitInsertions(entries []state.Entry, mayEvict bool) {
 	}
 }
 
-// sealRows makes the rows written so far immutable and returns those that were
-// not sealed before. It also starts a build of the key filter if one is due, so that
-// the keys of the returned ranges are the last ones that the build must scan.
-func (m *memoryStore) sealRows(applied *metadata) (ranges []rowRange, startedBuild bool) {
+// sealRows makes the rows written so far immutable and returns those that were not sealed before.
+func (m *memoryStore) sealRows(applied *metadata) []rowRange {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.resultFilter.advanceTime(applied.AppliedSlot.GetEndTime())
 	m.resultFilter.removeExpired(getResultInterval(applied.ResultsExpireBefore))
-	if startedBuild = m.keyFilter.isBuildDue(); startedBuild {
-		m.keyFilter.startBuild()
-	}
-	return m.buffer.sealRows(), startedBuild
+	return m.buffer.sealRows()
 }
 
 func (m *memoryStore) markFlushed(ranges []rowRange) {
@@ -341,5 +341,5 @@ func (m *memoryStore) releaseTable(table *rowTable) {
 func (m *memoryStore) releaseMemory() {
 	m.cache.memory.unmapPages()
 	m.buffer.releaseMemory()
-	m.keyFilter.releaseMemory()
+	m.index.releaseMemory()
 }

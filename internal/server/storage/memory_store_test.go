@@ -72,31 +72,6 @@ func countPebbleReads(t *testing.T, storage *Storage, getEntry func(index int) s
 	return storage.GetMetrics().StateReadCount - before
 }
 
-// TestKeyFilterSurvivesRebuilds inserts several times the filter's capacity, of which little stays undeleted.
-func TestKeyFilterSurvivesRebuilds(t *testing.T) {
-	storage := openTestStorage(t, newTestOptions(vfs.NewMem()))
-	waitForFilters(t, storage.Store)
-	m := storage.Store.engine.Load().memory
-	m.keyFilter.releaseMemory()
-	m.keyFilter = newKeyFilter(8192)
-	m.keyFilter.startBuild()
-	m.keyFilter.finishBuild(true)
-	expected := newModel()
-	for index := 1; index <= 40; index++ {
-		// A row that is too large for the cache is found only if the filter has its key.
-		batch := &state.WriteBatch{AppliedSlot: state.Slot(index), Entries: []state.Entry{{Key: fmt.Sprint("large", index), Value: make([]byte, maxCachedRowBytes), Version: 1}}}
-		for suffix := range 1000 {
-			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint(index, suffix), Value: []byte("v"), Version: 1}, state.Entry{Key: fmt.Sprint(index-1, suffix)})
-		}
-		applyBatch(t, storage.Store, batch)
-		expected.applyBatch(batch)
-		require.NoError(t, storage.Store.Flush())
-		expected.requireEqual(t, storage.Store)
-	}
-	waitForFilters(t, storage.Store)
-	require.Less(t, countPebbleReads(t, storage, func(index int) state.Entry { return state.Entry{Key: fmt.Sprint("absent", index)} }), int64(300))
-}
-
 // The results of the window exceed the filter's budget, and some IDs are hours ahead.
 func TestDuplicateCheckOfNewRequestSkipsPebble(t *testing.T) {
 	const secondCount, firstSecond = 120, 1000

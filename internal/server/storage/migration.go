@@ -36,7 +36,7 @@ func (e *engine) upgradeFormat() error {
 	if err != nil {
 		return err
 	}
-	if e.applied.Version != storeFormatVersion || e.applied.ShardCount != e.options.ShardCount {
+	if e.applied.Version < 2 || e.applied.ShardCount != e.options.ShardCount {
 		if err := e.checkShardCount(hasLegacyEntries); err != nil {
 			return err
 		}
@@ -45,6 +45,9 @@ func (e *engine) upgradeFormat() error {
 		}
 		e.applied.Version, e.applied.ShardCount = storeFormatVersion, e.options.ShardCount
 		err = e.flushBeforeStart()
+	}
+	if e.applied.Version == 2 { // Its contents are valid in the current format, so a start needs no space.
+		e.applied.Version, e.modified = storeFormatVersion, true
 	}
 	if err == nil && hasLegacyEntries {
 		err = e.moveLegacyEntries()
@@ -56,10 +59,20 @@ func (e *engine) upgradeFormat() error {
 }
 
 func (e *engine) flushBeforeStart() error {
-	e.memory.keyFilter.skippedCount = 0 // The first build starts after the migration.
 	job := e.sealJob()
-	e.sealedJobs = nil
+	e.sealedJobs, job.keepsValuesInline = nil, true
 	return e.runJob(job)
+}
+
+// flushFormatVersion returns once earlier releases refuse the store.
+func (e *engine) flushFormatVersion() error {
+	e.flushMutex.Lock()
+	version := e.durable.Version
+	e.flushMutex.Unlock()
+	if version == storeFormatVersion {
+		return nil
+	}
+	return e.flushBatches()
 }
 
 // checkMigrationSpace returns ErrInsufficientSpace unless the disk has room for the peak of moveLegacyEntries.

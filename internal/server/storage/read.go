@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -52,47 +53,104 @@ func (c *valueCopier) setValue(entry *state.Entry, version uint64, value []byte)
 	}
 }
 
-// readEntries fills in entries and returns how many of them it read from Pebble.
+// readEntries fills in entries and returns how many of them it read from disk.
 func (e *engine) readEntries(entries []state.Entry) (int, error) {
 	copier := newValueCopier(len(entries))
 	misses, _ := e.memory.readEntries(entries, copier, workerLookup)
 	return len(misses), e.readMisses(misses, copier)
 }
 
-// readMisses reads keys from Pebble into their entries and the row cache.
+// readMisses reads keys from disk into their entries and the row cache.
 func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 	if len(misses) == 0 {
 		return nil
 	}
+	defer e.rows.releasePin(e.rows.pinFiles())
+	located, ranges := make([]*cacheMiss, 0, len(misses)), make([]pageRange, 0, len(misses))
+	var unlocated []*cacheMiss
+	for i := range misses {
+		miss, pages, mayExist := &misses[i], pageRange{}, true
+		if miss.space == state.DataSpace {
+			pages, mayExist = e.memory.index.findRow(hashKey(miss.key))
+		}
+		switch {
+		case pages.count > 0:
+			located, ranges = append(located, miss), append(ranges, pages)
+		case mayExist:
+			unlocated = append(unlocated, miss)
+		default:
+			e.completeMiss(miss, copier, 0, nil)
+		}
+	}
+	var decompressed []byte
+	err := e.rows.readPages(ranges, func(index int, payload pagePayload) error {
+		r, found := e.memory.index.matchRow(payload, located[index].key)
+		if !found {
+			unlocated = append(unlocated, located[index])
+			return nil
+		}
+		stored, err := r.getDatabaseValue(&decompressed)
+		if err != nil {
+			return err
+		}
+		return e.completeMissFromValue(located[index], copier, stored)
+	})
+	if err != nil || len(unlocated) == 0 {
+		return err
+	}
+	return e.readThroughOrderedIndex(unlocated, copier)
+}
+
+// readThroughOrderedIndex reads the keys for which the point index has no answer. The caller holds a pin.
+func (e *engine) readThroughOrderedIndex(misses []*cacheMiss, copier *valueCopier) error {
 	e.pacer.readCost.Add(pointReadCompactionBytes * int64(len(misses)))
+	e.orderedReadCount.Add(int64(len(misses)))
 	// The bottom level's filters are not used: they would not fit the block cache
-	// of a large store, and the key filter has excluded most absent keys.
+	// of a large store, and the point index has excluded most absent keys.
 	iterator, err := e.database.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	var key []byte
-	for i := range misses {
-		miss := &misses[i]
-		var version uint64
-		var value []byte
-		if key = e.keys.appendKey(key[:0], miss.space, miss.key); iterator.SeekPrefixGE(key) {
-			version, value, err = readIteratorValue(iterator)
+	var found []*cacheMiss
+	_, err = e.rows.loadRows(func(yield func(key, stored []byte) bool) {
+		var key []byte
+		for _, miss := range misses {
+			if key = e.keys.appendKey(key[:0], miss.space, miss.key); iterator.SeekPrefixGE(key) {
+				if found = append(found, miss); !yieldIteratorRow(iterator, yield) {
+					return
+				}
+			} else if iterator.Error() != nil {
+				return
+			} else {
+				e.completeMiss(miss, copier, 0, nil)
+			}
 		}
-		if err = cmp.Or(err, iterator.Error()); err != nil {
-			break
-		}
-		if miss.entry != nil {
-			copier.setValue(miss.entry, version, value)
-		}
-		if miss.space == state.DataSpace {
-			e.memory.admitRow(miss, version, value)
-		}
-	}
+	}, math.MaxInt, math.MaxInt, func(_, stored []byte) (int, error) {
+		miss := found[0]
+		found = found[1:]
+		return 0, e.completeMissFromValue(miss, copier, stored)
+	})
 	return cmp.Or(err, iterator.Close())
 }
 
-// readIteratorValue returns the version and the value, not a copy, at the iterator's position.
+func (e *engine) completeMissFromValue(miss *cacheMiss, copier *valueCopier, stored []byte) error {
+	version, value, err := decodeValue(stored)
+	if err == nil {
+		e.completeMiss(miss, copier, version, value)
+	}
+	return err
+}
+
+func (e *engine) completeMiss(miss *cacheMiss, copier *valueCopier, version uint64, value []byte) {
+	if miss.entry != nil {
+		copier.setValue(miss.entry, version, value)
+	}
+	if miss.space == state.DataSpace {
+		e.memory.admitRow(miss, version, value)
+	}
+}
+
+// readIteratorValue returns the version and the inline value, not a copy, at the iterator's position.
 func readIteratorValue(iterator *pebble.Iterator) (uint64, []byte, error) {
 	stored, err := iterator.ValueAndErr()
 	if err != nil {

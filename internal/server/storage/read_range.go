@@ -34,46 +34,57 @@ func (e *engine) readRange(read *state.RangeRead) error {
 		e.rangeReadIsSlow.Store(true)
 		sendSignal(e.flushRequested)
 	}
+	defer e.rows.releasePin(e.rows.pinFiles())
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
 	}
 	e.pacer.readCost.Add(rangeReadCompactionBytes)
-	err = e.mergeRows(read, unflushed, iterator)
+	copier := newValueCopier(min(read.MaxRows, 16))
+	nextKey, err := e.rows.loadRows(e.memory.mergeRows(unflushed, iterator), read.MaxRows-len(read.Rows), read.MaxBytes, func(key, stored []byte) (int, error) {
+		next, err := decodeRow(key, stored, copier)
+		read.Rows = append(read.Rows, next)
+		copier.remainingCount = max(copier.remainingCount, min(len(read.Rows), read.MaxRows-len(read.Rows)))
+		return len(next.Key) + len(next.Value), err
+	})
+	read.More = nextKey != nil
 	e.reportSparseRange(iterator, pebble.KeyRange{Start: lower, End: upper}, len(read.Rows), len(unflushed))
 	return cmp.Or(err, iterator.Close())
 }
 
-func (e *engine) mergeRows(read *state.RangeRead, unflushed []row, iterator *pebble.Iterator) (err error) {
-	copier, byteCount := newValueCopier(min(read.MaxRows, 16)), 0
-	for valid := iterator.First(); valid || len(unflushed) > 0; {
-		order := -1
-		if len(unflushed) == 0 {
-			order = 1
-		} else if valid {
-			order = bytes.Compare(unflushed[0].getDatabaseKey(), iterator.Key())
-		}
-		var next txn.Row
-		if order <= 0 {
-			next = e.memory.copyRow(unflushed[0], copier)
-			unflushed = unflushed[1:]
-		} else if next.Version, next.Value, err = readIteratorValue(iterator); err != nil {
-			return err
-		} else {
-			next.Key, next.Value = string(getEntryKey(iterator.Key())), copier.copyValue(next.Value)
-		}
-		if next.Version != 0 {
-			if read.More = len(read.Rows) >= read.MaxRows || byteCount >= read.MaxBytes; read.More {
-				break
+// decodeRow copies a Pebble key and its inline value.
+func decodeRow(key, stored []byte, copier *valueCopier) (txn.Row, error) {
+	version, value, err := decodeValue(stored)
+	return txn.Row{Key: string(getEntryKey(key)), Value: copier.copyValue(value), Version: version}, err
+}
+
+// mergeRows yields the existing rows of both sources. A row that is in memory has its value inline.
+func (m *memoryStore) mergeRows(unflushed []row, iterator *pebble.Iterator) databaseRows {
+	return func(yield func(key, stored []byte) bool) {
+		var buffer []byte
+		for valid := iterator.First(); valid || len(unflushed) > 0; {
+			order := -1
+			if len(unflushed) == 0 {
+				order = 1
+			} else if valid {
+				order = bytes.Compare(unflushed[0].getDatabaseKey(), iterator.Key())
 			}
-			read.Rows, byteCount = append(read.Rows, next), byteCount+len(next.Key)+len(next.Value)
-			copier.remainingCount = max(copier.remainingCount, min(len(read.Rows), read.MaxRows-len(read.Rows)))
-		}
-		if order >= 0 {
-			valid = iterator.Next()
+			var key []byte
+			m.mutex.Lock()
+			if order <= 0 {
+				key, buffer, unflushed = unflushed[0].getDatabaseKey(), append(buffer[:0], unflushed[0].getDatabaseValue()...), unflushed[1:]
+			} else if cached := m.cache.findRowBytes(getEntryKey(iterator.Key())); cached != nil {
+				key, buffer = iterator.Key(), appendValue(buffer[:0], cached.getVersion(), cached.getValue())
+			}
+			m.mutex.Unlock()
+			if key == nil && !yieldIteratorRow(iterator, yield) || key != nil && len(buffer) > 0 && !yield(key, buffer) {
+				return
+			}
+			if order >= 0 {
+				valid = iterator.Next()
+			}
 		}
 	}
-	return nil
 }
 
 // acquireChains returns, for each table, the range from its first unflushed row to
@@ -110,15 +121,4 @@ func collectRows(chains []rowRange, sealedEnds []int, lower, upper []byte) (rows
 		}
 	}
 	return slices.AppendSeq(make([]row, 0, len(references)), sortNewestRows(references, chains)), unsealedCount
-}
-
-// copyRow returns the zero Row for a deletion.
-func (m *memoryStore) copyRow(r row, copier *valueCopier) txn.Row {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	version, value := r.getValue()
-	if version == 0 {
-		return txn.Row{}
-	}
-	return txn.Row{Key: string(getEntryKey(r.getDatabaseKey())), Value: copier.copyValue(value), Version: version}
 }

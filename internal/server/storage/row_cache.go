@@ -1,6 +1,9 @@
 package storage
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"unsafe"
+)
 
 // Offsets of the fields of a cached row. The key follows the header and the value follows the key.
 const (
@@ -74,12 +77,11 @@ type rowCache struct {
 	arena    []byte
 	rowCount int
 
-	segments        []cacheSegment // Those used so far.
-	active          int            // The segment that receives new rows.
-	activationCount int64
-	sampleStart     int
-
-	lentSegmentCount int // See Store.LendMemory.
+	segments         []cacheSegment // Those used so far.
+	active           int            // The segment that receives new rows.
+	activationCount  int64
+	sampleStart      int
+	lentSegmentCount int // See memoryStore.shrinkCache.
 }
 
 func newRowCache(size int) *rowCache {
@@ -146,6 +148,11 @@ func (c *rowCache) findRow(key string, hash uint64) (cachedRow, int) {
 			}
 		}
 	}
+}
+
+func (c *rowCache) findRowBytes(key []byte) cachedRow {
+	r, _ := c.findRow(unsafe.String(unsafe.SliceData(key), len(key)), maphash.Bytes(hashSeed, key))
+	return r
 }
 
 // updateRow brings the key's row up to date, or removes it, and reports whether the key had a cached value.

@@ -6,14 +6,20 @@ import "os"
 // process can use that memory. It replaces the previous loan, and leaves the cache an eighth.
 func (s *Store) LendMemory(byteCount int64) error {
 	return s.useEngine(func(e *engine) error {
-		// One segment at a time, because reads wait for the mutex.
-		for isShrinking := true; isShrinking; {
-			e.memory.mutex.Lock()
-			isShrinking = e.memory.cache.shrinkBy(int(byteCount))
-			e.memory.mutex.Unlock()
-		}
+		e.memory.lentBytes.Store(byteCount)
+		e.memory.shrinkCache()
 		return nil
 	})
+}
+
+// shrinkCache makes the row cache leave room for lentBytes and for the point index.
+func (m *memoryStore) shrinkCache() {
+	// One segment at a time, because reads wait for the mutex.
+	for isShrinking := true; isShrinking; {
+		m.mutex.Lock()
+		isShrinking = m.cache.shrinkBy(int(m.lentBytes.Load() + m.index.getResidentBytes()))
+		m.mutex.Unlock()
+	}
 }
 
 // shrinkBy sets the limit on the segments. If they exceed it, it frees one and returns true.

@@ -140,13 +140,10 @@ func (s *rowSorter) sortBin(bin int) iter.Seq[row] {
 	return sortNewestRows(s.references, s.ranges)
 }
 
-// isCompressible reports whether a sample of the rows' values shrinks by an eighth.
-func (s *rowSorter) isCompressible() bool {
-	const sampledRowCount, maxSampledValueBytes = 64, 4 << 10
-	var sample []byte
-	for index := 0; index < len(s.locations); index += len(s.locations)/sampledRowCount + 1 {
-		_, value := s.locations[index].getRow(s.ranges).getValue()
-		sample = append(sample, value[:min(len(value), maxSampledValueBytes)]...)
+// countRows returns the number of rows in the bins [start, end).
+func (s *rowSorter) countRows(start, end int) int {
+	if start == 0 {
+		return s.binEnds[end-1]
 	}
-	return len(appendCompressed(nil, sample)) < len(sample)*7/8
+	return s.binEnds[end-1] - s.binEnds[start-1]
 }

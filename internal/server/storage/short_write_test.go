@@ -118,7 +118,7 @@ func TestShortWritesInEveryKindOfFile(t *testing.T) {
 	require.Subset(t, kinds, []string{
 		"IDENTITY.tmp", "log/N.log", "log/N.log.tmp", "store/records/N.rec", "store/records/N.idx", "store/scratch/N.sst", "compaction",
 		"store/state/MANIFEST-N", "store/state/temporary.N.dbtmp", "incoming/SNAPSHOT.tmp", "incoming/records/N.rec", "incoming/scratch/N.sst",
-		"incoming/state/MANIFEST-N",
+		"incoming/state/MANIFEST-N", "store/rows/N.rows", "incoming/rows/N.rows",
 	})
 	for _, image := range images {
 		recovered, err := Open(testDirectory, newTestOptions(image.fileSystem))

@@ -29,15 +29,25 @@ func (e *engine) listBoundaries() [][]byte {
 }
 
 // splitKeys divides replicatedKeys into ranges of similar size. It reads no table:
-// it spreads the size of each evenly over the boundaries that the table spans.
-func (e *engine) splitKeys(getTargetBytes func(totalBytes int64) int64) ([]sizedRange, error) {
+// it spreads the size of each evenly over the boundaries that the table spans, and rowBytes over
+// the tables of DataSpace.
+func (e *engine) splitKeys(rowBytes int64, getTargetBytes func(totalBytes int64) int64) ([]sizedRange, error) {
 	levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(replicatedKeys.Start, replicatedKeys.End))
 	if err != nil {
 		return nil, err
 	}
 	tables, keys := slices.Concat(levels...), e.listBoundaries()
-	var totalBytes int64
+	var totalBytes, dataTableBytes int64
 	for _, table := range tables {
+		if dataKeys.containsKey(table.Smallest.UserKey) {
+			dataTableBytes += int64(table.Size)
+		}
+	}
+	for index := range tables {
+		table := &tables[index]
+		if dataKeys.containsKey(table.Smallest.UserKey) {
+			table.Size += uint64(float64(table.Size) / float64(dataTableBytes) * float64(rowBytes))
+		}
 		if totalBytes += int64(table.Size); replicatedKeys.containsKey(table.Smallest.UserKey) {
 			keys = append(keys, table.Smallest.UserKey)
 		}

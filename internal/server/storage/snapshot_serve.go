@@ -110,7 +110,8 @@ func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (man
 	manifest = snapshotManifest{ID: export.id, AppliedSlot: cut.AppliedSlot}
 	if err = export.view.waitForFlush(w.ctx); err == nil {
 		err = w.store.useSameEngine(w.engine, func() (err error) {
-			manifest.Ranges, err = w.engine.splitKeys(getSnapshotRangeBytes)
+			liveBytes, _ := sumUsage(w.engine.rows.listUsage())
+			manifest.Ranges, err = w.engine.splitKeys(liveBytes, getSnapshotRangeBytes)
 			return err
 		})
 	}

@@ -33,6 +33,7 @@ type stagedStore struct {
 	transfer   *snapshotTransfer
 	database   *pebble.DB
 	options    *pebble.Options
+	rows       *rowFiles
 	tableCount atomic.Int64
 }
 
@@ -44,6 +45,9 @@ func (s *Store) openStagedStore(transfer *snapshotTransfer) (*stagedStore, error
 	err := s.disk.RemoveAll(s.getIncomingPath(scratchDirectoryName))
 	for _, name := range []string{scratchDirectoryName, databaseDirectoryName} {
 		err = cmp.Or(err, s.disk.createDirectory(s.getIncomingPath(name)))
+	}
+	if err == nil {
+		staged.rows, err = openRowFiles(s.disk, s.getIncomingPath(rowDirectoryName), s.options)
 	}
 	if err == nil {
 		staged.database, err = pebble.Open(s.getIncomingPath(databaseDirectoryName), staged.options)
@@ -74,7 +78,7 @@ func (t *stagedStore) copyRange(stream io.ReadWriter, keys sizedRange) error {
 	if _, err := exchangeMessages(stream, snapshotRequest{Kind: rowsRequest, ID: t.transfer.manifest.ID, Range: keys.keyRange}); err != nil {
 		return err
 	}
-	tables := stagedTables{staged: t}
+	tables := stagedTables{staged: t, rows: rowWriter{files: t.rows}}
 	if err := tables.ingestOrDiscard(tables.receiveRows(stream, keys.keyRange)); err != nil {
 		return err
 	}
@@ -100,7 +104,7 @@ func (t *stagedStore) copyRecords(stream io.ReadWriter) error {
 	if err != nil {
 		return err
 	}
-	tables := stagedTables{staged: t}
+	tables := stagedTables{staged: t, rows: rowWriter{files: t.rows}}
 	if err = cmp.Or(tables.writeRow(metadataKey, value), tables.finishTable()); err == nil {
 		err = tables.receiveRows(stream, getDeferredRange(stored.getDeletedDeferredSlot()))
 	}
@@ -129,9 +133,11 @@ func (t *stagedStore) receiveRecords(stream io.Reader, stored *metadata) error {
 
 // stagedTables writes ascending rows to tables that are ingested together.
 type stagedTables struct {
-	staged *stagedStore
-	paths  []string
-	writer *sstable.Writer
+	staged  *stagedStore
+	paths   []string
+	writer  *sstable.Writer
+	rows    rowWriter
+	address []byte
 }
 
 func (w *stagedTables) receiveRows(stream io.Reader, keys keyRange) error {
@@ -160,7 +166,18 @@ func (w *stagedTables) writeRow(key, value []byte) error {
 		w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), t.options.MakeWriterOptions(bottomLevel, t.database.TableFormat()))
 		w.paths = append(w.paths, path)
 	}
-	return w.writer.Set(key, value)
+	if key[0] != dataPrefix {
+		return w.writer.Set(key, value)
+	}
+	if len(key) < dataHeaderBytes || len(value) == 0 || isAddress(value) {
+		return errSnapshotRows
+	}
+	address, err := w.rows.appendRow(key, value)
+	if err != nil {
+		return err
+	}
+	w.address = appendAddress(w.address[:0], address)
+	return w.writer.Set(key, w.address)
 }
 
 func (w *stagedTables) finishTable() (err error) {
@@ -172,8 +189,11 @@ func (w *stagedTables) finishTable() (err error) {
 
 // ingestOrDiscard ingests the tables if err is nil, and otherwise removes them.
 func (w *stagedTables) ingestOrDiscard(err error) error {
-	if err = cmp.Or(err, w.finishTable()); err == nil && len(w.paths) > 0 {
+	if err = cmp.Or(err, w.finishTable(), w.rows.closeFile()); err == nil && len(w.paths) > 0 {
 		return w.staged.store.disk.recordFailure(w.staged.database.Ingest(context.Background(), w.paths))
+	}
+	for _, file := range w.rows.closed {
+		w.paths = append(w.paths, w.staged.rows.getPath(file.number))
 	}
 	for _, path := range w.paths {
 		err = errors.Join(err, w.staged.store.disk.Remove(path))

@@ -57,12 +57,16 @@ type Options struct {
 	SnapshotBytesPerSecond int64
 	// FlushInterval is the mean time for which an applied batch is not durable.
 	FlushInterval time.Duration
-	// OpenTableCount bounds the table files that stay open between reads.
+	// OpenTableCount bounds the tables and row files that stay open between reads. A value near the minimum is exceeded by up to 8.
 	OpenTableCount int
 	// OnDurable is called from a background goroutine when the durable slot rises. It must not block.
 	OnDurable func(state.Slot)
 	// Logger receives warnings, such as a full disk.
 	Logger *slog.Logger
+
+	// Tests set these to cause collections and collisions in a small store.
+	minGarbageBytes            int64
+	ignoredFingerprintBitCount int
 }
 
 const identityFileName = "IDENTITY"
@@ -180,11 +184,15 @@ type Metrics struct {
 	UnflushedBytes                    int64
 	CompactionDebtBytes               int64
 	WrittenBytes                      int64 // To all files since Open.
-	// Written to tables since the store was opened or replaced. Write amplification is their sum over FlushedBytes.
+	RowBytes, LiveRowBytes            int64 // The part of StateBytes in row files; an estimate of what of that is not garbage.
+	PointIndexBytes                   int64 // Of memory.
+	// Written to tables and row files since the store was opened or replaced. Write amplification is their sum over FlushedBytes.
 	FlushedBytes, CompactedBytes int64
+	CollectedBytes               int64 // The part of CompactedBytes that collections wrote to row files.
 	LevelCount                   int64 // The levels and sublevels that a read from Pebble may search.
 	DiskReadBytes                int64 // Read by the process from disks, not from the page cache.
-	ReadCount, StateReadCount    int64 // Point reads; those of them that reached Pebble.
+	ReadCount, StateReadCount    int64 // Point reads; those of them that were not answered from memory.
+	OrderedReadCount             int64 // Those of the latter that needed the ordered index, since the store was opened or replaced.
 	// The store has the records above CompactedSlot, and has erased what was deleted up to ErasedSlot.
 	CompactedSlot, ErasedSlot state.Slot
 }
@@ -207,7 +215,11 @@ func (s *Storage) GetMetrics() Metrics {
 	// A closed or failed store has no sizes to add.
 	_ = s.Store.useEngine(func(e *engine) error {
 		database := e.database.Metrics()
-		metrics.StateBytes = int64(database.DiskSpaceUsage())
+		metrics.RowBytes, metrics.CollectedBytes = e.rows.totalBytes.Load(), e.relocator.writer.writtenBytes.Load()
+		metrics.LiveRowBytes, _ = sumUsage(e.rows.listUsage())
+		metrics.PointIndexBytes, metrics.OrderedReadCount = e.memory.index.getResidentBytes(), e.orderedReadCount.Load()
+		metrics.StateBytes = int64(database.DiskSpaceUsage()) + metrics.RowBytes
+		metrics.FlushedBytes, metrics.CompactedBytes = e.flushedRows.writtenBytes.Load(), metrics.CollectedBytes
 		metrics.CompactionDebtBytes = int64(database.Compact.EstimatedDebt)
 		for _, level := range database.Levels {
 			metrics.FlushedBytes += int64(level.TableBytesIngested)

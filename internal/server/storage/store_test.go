@@ -114,11 +114,7 @@ func TestConcurrentReadsAreNeverStale(t *testing.T) {
 
 func waitForFilters(t testing.TB, store *Store) {
 	m := store.engine.Load().memory
-	require.Eventually(t, func() bool {
-		m.mutex.Lock()
-		defer m.mutex.Unlock()
-		return m.keyFilter.next == nil
-	}, 5*time.Minute, time.Millisecond)
+	require.Eventually(t, m.index.isBuilt.Load, 5*time.Minute, time.Millisecond)
 }
 
 func TestExpiredResultsAreDeleted(t *testing.T) {

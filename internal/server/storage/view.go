@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -30,6 +31,7 @@ type View struct {
 
 	// Guarded by engine.viewMutex.
 	snapshot *pebble.Snapshot
+	pin      rowPin
 	closed   bool
 }
 
@@ -38,6 +40,7 @@ func (v *View) pinState() {
 	v.engine.viewMutex.Lock()
 	defer v.engine.viewMutex.Unlock()
 	if !v.closed {
+		v.pin = v.engine.rows.pinFilesBelow(v.engine.rows.getNextNumber())
 		v.snapshot = v.engine.database.NewSnapshot()
 		v.engine.views[v] = struct{}{}
 	}
@@ -130,31 +133,26 @@ func (v *View) readRows(start []byte, firstShard, endShard int) (rows []txn.Row,
 	if err != nil {
 		return nil, nil, err
 	}
-	copier, byteCount := newValueCopier(viewBatchBytes/viewRowOverheadBytes), 0
-	for iterator.First(); iterator.Valid() && err == nil; {
-		key := iterator.Key()
-		if shard := getKeyShard(key); shard < firstShard || shard >= endShard {
+	copier := newValueCopier(viewBatchBytes / viewRowOverheadBytes)
+	next, err = v.engine.rows.loadRows(func(yield func(key, stored []byte) bool) {
+		for iterator.First(); iterator.Valid(); {
 			// The shards are one range in DataSpace, and one in each period of ResultSpace.
-			section := bytes.Clone(getSection(key))
-			if shard < firstShard {
-				iterator.SeekGE(appendShard(section, firstShard))
-			} else {
-				iterator.SeekGE(getPrefixEnd(section))
+			switch key := iterator.Key(); {
+			case getKeyShard(key) < firstShard:
+				iterator.SeekGE(appendShard(bytes.Clone(getSection(key)), firstShard))
+			case getKeyShard(key) >= endShard:
+				iterator.SeekGE(getPrefixEnd(bytes.Clone(getSection(key))))
+			case key[0] == resultPrefix && bytes.Compare(getEntryKey(key), v.job.metadata.ResultsExpireBefore) < 0, yieldIteratorRow(iterator, yield):
+				iterator.Next()
+			default:
+				return
 			}
-			continue
 		}
-		if byteCount >= viewBatchBytes {
-			next = bytes.Clone(key)
-			break
-		}
-		if key[0] == dataPrefix || bytes.Compare(getEntryKey(key), v.job.metadata.ResultsExpireBefore) >= 0 {
-			r := txn.Row{Key: string(getEntryKey(key))}
-			r.Version, r.Value, err = readIteratorValue(iterator)
-			r.Value = copier.copyValue(r.Value)
-			rows, byteCount = append(rows, r), byteCount+len(r.Key)+len(r.Value)+viewRowOverheadBytes
-		}
-		iterator.Next()
-	}
+	}, math.MaxInt, viewBatchBytes, func(key, stored []byte) (int, error) {
+		r, err := decodeRow(key, stored, copier)
+		rows = append(rows, r)
+		return len(r.Key) + len(r.Value) + viewRowOverheadBytes, err
+	})
 	return rows, next, cmp.Or(err, iterator.Close())
 }
 
@@ -174,6 +172,7 @@ func (v *View) releaseState() {
 	v.closed = true
 	if _, pinned := v.engine.views[v]; pinned {
 		delete(v.engine.views, v)
+		v.engine.rows.releasePin(v.pin)
 		_ = v.engine.disk.recordFailure(v.snapshot.Close())
 	}
 }

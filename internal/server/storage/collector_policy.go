@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+const (
+	// A collection is due when the garbage exceeds maxGarbagePercent of the live rows, and frees collectedPercent
+	// of them. It copies about as much, so the files peak at about 1.5 times the live rows.
+	maxGarbagePercent = 33
+	collectedPercent  = 6
+	// Each collection passes all keys, so a small store keeps defaultMinGarbageBytes, or minGarbageDiskPercent of the disk if that is less.
+	defaultMinGarbageBytes = 512 << 20
+	minGarbageDiskPercent  = 2
+
+	// The rate of a collection doubles doublingsPerCollection times as the garbage exceeds its limit by what one collection frees.
+	minCollectionBytesPerSecond = 8 << 20
+	maxCollectionBytesPerSecond = 512 << 20
+	doublingsPerCollection      = 6
+	// startupBytesPerSecond applies while the point index is built or inline values are converted.
+	startupBytesPerSecond = 96 << 20
+)
+
+func (o *Options) getMinGarbageBytes(space diskSpace) int64 {
+	return cmp.Or(o.minGarbageBytes, min(space.totalBytes/100*minGarbageDiskPercent, defaultMinGarbageBytes), defaultMinGarbageBytes)
+}
+
+func sumUsage(usages []*fileUsage) (liveBytes, garbageBytes int64) {
+	for _, usage := range usages {
+		liveBytes, garbageBytes = liveBytes+usage.totalBytes-usage.garbageBytes, garbageBytes+usage.garbageBytes
+	}
+	return liveBytes, garbageBytes
+}
+
+// getGarbageLimits returns the size of the garbage at which a collection is due, and what one frees.
+func (e *engine) getGarbageLimits(liveBytes int64, space diskSpace) (maxBytes, collectedBytes int64) {
+	minBytes := e.options.getMinGarbageBytes(space)
+	maxBytes = max(liveBytes/100*maxGarbagePercent, minBytes)
+	if space.totalBytes > 0 { // On a disk that is nearly full, more copying is the lesser cost.
+		maxBytes = min(maxBytes, max(2*(space.availableBytes-space.getLowSpaceBytes()), maxBytes/8))
+	}
+	return maxBytes, max(liveBytes/100*collectedPercent, minBytes/2)
+}
+
+// chooseVictims returns the files with the highest share of garbage, in that order, if a collection is due.
+func (e *engine) chooseVictims() (victims []*rowFile) {
+	usages := e.rows.listUsage()
+	liveBytes, _ := sumUsage(usages)
+	usages = slices.DeleteFunc(usages, func(usage *fileUsage) bool { return !usage.isFinished })
+	_, garbageBytes := sumUsage(usages)
+	maxBytes, remainingBytes := e.getGarbageLimits(liveBytes, e.disk.measureSpace(e.directory))
+	if garbageBytes <= maxBytes {
+		return nil
+	}
+	slices.SortFunc(usages, func(a, b *fileUsage) int {
+		return cmp.Compare(float64(b.garbageBytes+1)/float64(b.totalBytes+1), float64(a.garbageBytes+1)/float64(a.totalBytes+1))
+	})
+	for remainingBytes = min(max(remainingBytes, (garbageBytes-maxBytes)/2), garbageBytes/2); remainingBytes > 0; usages = usages[1:] {
+		victims, remainingBytes = append(victims, usages[0].file), remainingBytes-usages[0].garbageBytes
+	}
+	return victims
+}
+
+// isRefreshDue reports whether the point index has too many slots of deleted keys, or the estimates of garbage too many gaps.
+func (e *engine) isRefreshDue() bool {
+	index := e.memory.index
+	return index.staleCount.Load() > max(e.keyCount.Load()/8, int64(len(index.tables))*pointTableSlotCount/16)
+}
+
+// fitVictims drops victims until the rest of their copies fit the disk, and returns the size of that rest.
+func (c *collection) fitVictims(space diskSpace) (remainingBytes int64) {
+	for index, usage := range c.victims {
+		addedBytes := max(usage.totalBytes-usage.garbageBytes-usage.getLiveBytes(), 0)
+		if space.totalBytes > 0 && remainingBytes+addedBytes >= space.availableBytes/2 {
+			for _, dropped := range c.victims[index:] {
+				dropped.isVictim = false
+			}
+			c.victims = c.victims[:index]
+			break
+		}
+		remainingBytes += addedBytes
+	}
+	return remainingBytes
+}
+
+// getRate returns the bytes per second at which the collection keeps up with new garbage. At full speed
+// it would delay the vote log's syncs and uncached reads.
+func (c *collection) getRate(space diskSpace, remainingBytes int64) float64 {
+	e := c.engine
+	if space.totalBytes > 0 && remainingBytes > 0 && (remainingBytes > space.availableBytes/4 || e.disk.isLowOnSpace()) {
+		return maxCollectionBytesPerSecond
+	}
+	usages := e.rows.listUsage()
+	liveBytes, _ := sumUsage(usages)
+	_, otherGarbageBytes := sumUsage(slices.DeleteFunc(usages, func(usage *fileUsage) bool {
+		return c.usages[usage.file.number] != nil && c.usages[usage.file.number].isVictim
+	}))
+	victimLiveBytes, victimGarbageBytes := sumUsage(c.victims)
+	maxBytes, collectedBytes := e.getGarbageLimits(liveBytes, space)
+	excessBytes := float64(otherGarbageBytes-maxBytes) + float64(victimGarbageBytes)*float64(remainingBytes)/float64(victimLiveBytes+1)
+	bytesPerSecond := minCollectionBytesPerSecond * math.Exp2(max(excessBytes, 0)/float64(collectedBytes)*doublingsPerCollection)
+	if !e.memory.index.isBuilt.Load() || c.conversion.start != nil {
+		bytesPerSecond = max(bytesPerSecond, startupBytesPerSecond)
+	}
+	return max(min(bytesPerSecond, maxCollectionBytesPerSecond), e.options.getErasureRate(e.rows.totalBytes.Load()))
+}

@@ -1,0 +1,69 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// The space of converted values is reclaimed in about conversionStepCount steps, or more if the disk lacks room for that.
+const conversionStepCount = 16
+
+// conversion is the part of a collection that moves the DataSpace values of format 2, which are inline
+// in Pebble, to row files. They stay valid until then, so the node serves throughout.
+type conversion struct {
+	start     []byte // The first key that exists in both forms, or nil.
+	byteCount int64  // Of all such rows.
+}
+
+// mayConvert reports whether the disk has room for a step, and for the garbage that row files accumulate.
+func (e *engine) mayConvert(space diskSpace) bool {
+	return space.totalBytes == 0 || space.availableBytes > 2*space.getLowSpaceBytes()+e.rows.totalBytes.Load()/8
+}
+
+func (c *conversion) addRow(key, stored []byte) {
+	if c.byteCount += int64(len(key) + len(stored)); c.start == nil {
+		c.start = bytes.Clone(key)
+	}
+}
+
+func (c *conversion) isReclaimDue(e *engine, space diskSpace, isLast bool) bool {
+	if c.start == nil {
+		return false
+	}
+	storeBytes := int64(e.database.Metrics().DiskSpaceUsage()) + e.rows.totalBytes.Load()
+	return isLast || c.byteCount >= max(storeBytes/conversionStepCount, minErasureStepBytes) || space.totalBytes > 0 && c.byteCount >= space.availableBytes/4
+}
+
+// reclaimSpace removes the inline values that were converted, up to the key end, from Pebble's tables.
+func (c *conversion) reclaimSpace(ctx context.Context, e *engine, end []byte) error {
+	if err := e.commitRelocations(); err != nil {
+		return err
+	}
+	for limit := state.Slot(e.durableSlot.Load()) + 1; e.hasViewBefore(limit); { // Compactions would keep its values.
+		if !waitUnlessStopping(minFlushGap, e.stopping) {
+			return context.Canceled
+		}
+	}
+	e.pacer.isConverting.Store(true)
+	defer e.pacer.isConverting.Store(false)
+	for !bytes.Equal(c.start, end) {
+		var err error
+		if c.start, err = e.rewriteFirstTables(ctx, keyRange{c.start, end}); errors.Is(err, pebble.ErrCancelledCompaction) {
+			break // For lack of space. The next erasure pass tries again.
+		} else if err != nil {
+			return err
+		}
+	}
+	percent := 100
+	if dataKeys.containsKey(end) {
+		percent = 100 * getKeyShard(end) / e.keys.shardCount
+	}
+	e.options.Logger.Info("converting the store in the background", "format_version", storeFormatVersion, "percent_done", percent)
+	*c = conversion{}
+	return nil
+}

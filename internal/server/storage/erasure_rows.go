@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+)
+
+// An erasure pass also merges the files that have under an eighth of the usual size, if there are more than maxSmallFileCount.
+const maxSmallFileCount = 16
+
+// finishRowFiles returns a file number below which all files are finished. The
+// later ones receive no row that was durably replaced before the call.
+func (e *engine) finishRowFiles() (uint64, error) {
+	e.collectionMutex.Lock()
+	defer e.collectionMutex.Unlock()
+	e.flushMutex.Lock()
+	defer e.flushMutex.Unlock()
+	return e.rows.getNextNumber(), e.flushedRows.finishAllFiles()
+}
+
+// eraseRows replaces the files below numberLimit that hold any garbage.
+func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
+	c, err := e.collectGarbage(ctx, nil)
+	if err != nil {
+		return err
+	}
+	var pending, small []*fileUsage
+	for number, usage := range c.usages {
+		if number >= numberLimit {
+			continue
+		}
+		if hasGarbage, err := e.rows.checkHasGarbage(usage); err != nil {
+			return err
+		} else if hasGarbage {
+			pending = append(pending, usage)
+		} else if usage.totalBytes < int64(e.rows.getMaxPageCount())*rowPageBytes/8 {
+			small = append(small, usage)
+		}
+	}
+	if len(small) > maxSmallFileCount {
+		pending = append(pending, small...)
+	}
+	slices.SortFunc(pending, func(a, b *fileUsage) int { return cmp.Compare(a.liveRowBytes, b.liveRowBytes) })
+	for len(pending) > 0 || e.rows.hasRetiredFileBelow(numberLimit) {
+		pendingCount := len(pending)
+		if pending, err = e.collectSome(ctx, pending); err != nil {
+			return err
+		}
+		if len(pending) == pendingCount && !waitUnlessStopping(min(collectionCheckInterval, e.options.FlushInterval), e.stopping) {
+			return context.Canceled
+		}
+	}
+	return nil
+}
+
+// collectSome collects as many of pending as one collection may copy, and returns those that are not yet retired.
+func (e *engine) collectSome(ctx context.Context, pending []*fileUsage) ([]*fileUsage, error) {
+	var victims []*rowFile
+	_, remainingBytes := e.getGarbageLimits(e.rows.totalBytes.Load(), e.disk.measureSpace(e.directory))
+	for index := 0; index < len(pending) && remainingBytes > 0; index++ {
+		victims, remainingBytes = append(victims, pending[index].file), remainingBytes-pending[index].getLiveBytes()
+	}
+	if len(victims) == 0 {
+		return nil, nil
+	}
+	_, err := e.collectGarbage(ctx, victims)
+	e.rows.mutex.Lock()
+	defer e.rows.mutex.Unlock()
+	return slices.DeleteFunc(pending, func(usage *fileUsage) bool { return usage.file.state == fileRetired }), err
+}
+
+// checkHasGarbage compares a finished file's rows, whose size is in its last page, with those that a collection has counted.
+func (r *rowFiles) checkHasGarbage(usage *fileUsage) (bool, error) {
+	if usage.liveRowBytes == 0 { // It is retired.
+		return false, nil
+	}
+	var page []byte
+	payload, err := r.readPayload(pageRange{fileID(usage.file.number), int(usage.totalBytes/rowPageBytes) - 1, 1}, &page)
+	if errors.Is(err, errPageChecksum) { // A crash has left pages that were never synced.
+		return true, nil
+	}
+	return err == nil && len(payload.data) > 0 && int64(byteOrder.Uint32(page[pageRowBytesOffset:])) != usage.liveRowBytes || usage.file.hasPartialPage, err
+}

@@ -1,0 +1,157 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// maxLoadedBytes of rows are read together.
+	maxLoadedBytes = 1 << 20
+	// Rows share one read of up to maxJoinedPageCount pages if at most maxSkippedPageCount lie between them.
+	maxJoinedPageCount  = 64
+	maxSkippedPageCount = 2
+)
+
+// databaseRows yields Pebble keys and values, each valid until the next.
+type databaseRows = iter.Seq2[[]byte, []byte]
+
+// getIteratorRows yields all rows of iterator, whose Close returns any error.
+func getIteratorRows(iterator *pebble.Iterator) databaseRows {
+	return func(yield func(key, stored []byte) bool) {
+		for valid := iterator.First(); valid && yieldIteratorRow(iterator, yield); {
+			valid = iterator.Next()
+		}
+	}
+}
+
+func yieldIteratorRow(iterator *pebble.Iterator, yield func(key, stored []byte) bool) bool {
+	stored, err := iterator.ValueAndErr()
+	return err == nil && yield(iterator.Key(), stored)
+}
+
+// rowVisitor receives a Pebble key and its inline value, valid during the call, and returns the size that it counts them as.
+type rowVisitor func(key, value []byte) (byteCount int, err error)
+
+// rowLoader holds the rows whose values are read together.
+type rowLoader struct {
+	data         []byte // Of each row, the key and then the inline value or the stored row.
+	rows         []loadedRow
+	addressed    []loadedRow // Those with an address, in its order.
+	ranges       []pageRange
+	rangeStarts  []int // In addressed.
+	decompressed []byte
+}
+
+type loadedRow struct {
+	address                 rowAddress
+	keyStart, keyEnd, limit int
+}
+
+var rowLoaders = sync.Pool{New: func() any { return new(rowLoader) }}
+
+// loadRows passes rows to visit in their order, with each address replaced by its value, until it has passed
+// maxCount rows or maxBytes. It returns the key of the next row, or nil. The caller holds a pin for the addresses.
+func (r *rowFiles) loadRows(rows databaseRows, maxCount, maxBytes int, visit rowVisitor) (nextKey []byte, err error) {
+	l := rowLoaders.Get().(*rowLoader)
+	defer rowLoaders.Put(l)
+	l.data, l.rows = l.data[:0], l.rows[:0]
+	pendingBytes := 0
+	visitPending := func() {
+		err = l.readAddressedRows(r)
+		for i := 0; i < len(l.rows) && err == nil; i++ {
+			key := l.data[l.rows[i].keyStart:l.rows[i].keyEnd]
+			if maxBytes <= 0 {
+				nextKey = bytes.Clone(key)
+				return
+			}
+			var value []byte
+			var byteCount int
+			if value, err = l.getValue(r, l.rows[i]); err == nil {
+				byteCount, err = visit(key, value)
+			}
+			maxCount, maxBytes = maxCount-1, maxBytes-byteCount
+		}
+		l.data, l.rows, pendingBytes = l.data[:0], l.rows[:0], 0
+	}
+	for key, stored := range rows {
+		if maxCount <= 0 || maxBytes <= 0 {
+			return bytes.Clone(key), nil
+		}
+		added := loadedRow{keyStart: len(l.data), keyEnd: len(l.data) + len(key)}
+		if added.address, err = decodeAddress(stored); err != nil {
+			return nil, err
+		}
+		if length := int(added.address.length); length == 0 {
+			l.data, pendingBytes = append(append(l.data, key...), stored...), pendingBytes+len(key)+len(stored)
+		} else {
+			l.data, pendingBytes = slices.Grow(append(l.data, key...), length)[:added.keyEnd+length], pendingBytes+length
+		}
+		added.limit = len(l.data)
+		if l.rows = append(l.rows, added); len(l.rows) >= maxCount || pendingBytes >= min(maxBytes, maxLoadedBytes) {
+			if visitPending(); nextKey != nil || err != nil {
+				return nextKey, err
+			}
+		}
+	}
+	visitPending()
+	return nextKey, err
+}
+
+func (l *rowLoader) readAddressedRows(files *rowFiles) error {
+	l.addressed, l.ranges, l.rangeStarts = l.addressed[:0], l.ranges[:0], l.rangeStarts[:0]
+	for _, row := range l.rows {
+		if row.address.length > 0 {
+			l.addressed = append(l.addressed, row)
+		}
+	}
+	slices.SortFunc(l.addressed, func(a, b loadedRow) int {
+		if a.address.fileNumber != b.address.fileNumber {
+			return cmp.Compare(a.address.fileNumber, b.address.fileNumber)
+		}
+		return cmp.Compare(a.address.offset, b.address.offset)
+	})
+	for index, row := range l.addressed {
+		pages := row.address.getPages()
+		if index > 0 {
+			last := &l.ranges[len(l.ranges)-1]
+			if pages.file == last.file && uint(pages.first-last.first) <= uint(last.count+maxSkippedPageCount) && last.count < maxJoinedPageCount {
+				last.count = max(last.count, pages.first+pages.count-last.first)
+				continue
+			}
+		}
+		l.ranges, l.rangeStarts = append(l.ranges, pages), append(l.rangeStarts, index)
+	}
+	l.rangeStarts = append(l.rangeStarts, len(l.addressed))
+	return files.readPages(l.ranges, func(index int, payload pagePayload) error {
+		for _, row := range l.addressed[l.rangeStarts[index]:l.rangeStarts[index+1]] {
+			start := int(row.address.offset) - l.ranges[index].first*rowPayloadBytes
+			if start+int(row.address.length) > len(payload.data) {
+				return files.newMismatchError(row.address)
+			}
+			copy(l.data[row.keyEnd:row.limit], payload.data[start:])
+		}
+		return nil
+	})
+}
+
+func (l *rowLoader) getValue(files *rowFiles, row loadedRow) ([]byte, error) {
+	data := l.data[row.keyEnd:row.limit]
+	if row.address.length == 0 {
+		return data, nil
+	}
+	stored, length := decodeStoredRow(data)
+	if length != len(data) || !bytes.Equal(stored.key, getEntryKey(l.data[row.keyStart:row.keyEnd])) {
+		return nil, files.newMismatchError(row.address)
+	}
+	return stored.getDatabaseValue(&l.decompressed)
+}
+
+func (r *rowFiles) newMismatchError(address rowAddress) error {
+	return cmp.Or(r.validateAddress(address), newCorruptionError(r.getPath(address.fileNumber), int64(address.getPages().first)*rowPageBytes, errRowMismatch))
+}

@@ -1,0 +1,150 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var pagePadding [rowPayloadBytes]byte
+
+// rowWriter appends rows to files of its own. It never changes a page that is durable. Its owner calls
+// syncRows before the ordered index receives the addresses, and finishFiles afterwards.
+type rowWriter struct {
+	files        *rowFiles
+	writtenBytes atomic.Int64
+	closed       []*rowFile // Not yet finished.
+	compressor   compressor
+	block        []byte
+
+	file         *rowFile // Nil between files.
+	output       vfs.File
+	isListed     bool // The file's directory entry is durable.
+	maxPageCount int
+	offset       int    // In the file's stream.
+	rowBytes     int    // offset, less the padding.
+	pages        []byte // Not yet written. Only the last may be incomplete.
+}
+
+// appendRow writes the DataSpace row with a Pebble key and an inline value.
+func (w *rowWriter) appendRow(databaseKey, value []byte) (rowAddress, error) {
+	if w.file == nil || w.offset/rowPayloadBytes >= w.maxPageCount {
+		if err := w.startFile(); err != nil {
+			return rowAddress{}, err
+		}
+	}
+	r := storedRow{key: getEntryKey(databaseKey), body: value}
+	if len(value) >= minCompressedValueBytes {
+		if w.block = w.compressor.appendBlock(w.block[:0], value); len(w.block) < len(value) {
+			r.body, r.isCompressed = w.block, true
+		}
+	}
+	header := appendRowHeader(make([]byte, 0, 2*binary.MaxVarintLen32), r)
+	address := rowAddress{w.file.number, uint32(w.offset), uint32(len(header) + len(r.key) + len(r.body))}
+	w.rowBytes += int(address.length)
+	firstRow := w.getCurrentPage()[pageFirstRowOffset:]
+	byteOrder.PutUint16(firstRow, min(byteOrder.Uint16(firstRow), uint16(w.offset%rowPayloadBytes)))
+	w.appendBytes(header)
+	w.appendBytes(r.key)
+	w.appendBytes(r.body)
+	if len(w.pages) < tableBufferBytes {
+		return address, nil
+	}
+	return address, w.writePages()
+}
+
+// getCurrentPage returns the incomplete page, which it starts if there is none.
+func (w *rowWriter) getCurrentPage() []byte {
+	start := len(w.pages) / rowPageBytes * rowPageBytes
+	if start == len(w.pages) {
+		w.pages = slices.Grow(w.pages, rowPageBytes)[:start+pageHeaderBytes]
+		byteOrder.PutUint16(w.pages[start+pageFirstRowOffset:], rowPayloadBytes)
+	}
+	return w.pages[start : start+rowPageBytes]
+}
+
+func (w *rowWriter) appendBytes(data []byte) {
+	for len(data) > 0 {
+		page := w.getCurrentPage()
+		count := copy(page[len(w.pages)%rowPageBytes:], data)
+		data, w.pages, w.offset = data[count:], w.pages[:len(w.pages)+count], w.offset+count
+		if len(w.pages)%rowPageBytes == 0 {
+			byteOrder.PutUint32(page[pageRowBytesOffset:], uint32(w.rowBytes))
+			byteOrder.PutUint32(page[pageChecksumOffset:], computePageChecksum(page, w.file.number, w.offset/rowPayloadBytes-1))
+		}
+	}
+}
+
+// writePages writes the complete pages.
+func (w *rowWriter) writePages() error {
+	count, err := w.output.Write(w.pages[:len(w.pages)/rowPageBytes*rowPageBytes])
+	w.pages = append(w.pages[:0], w.pages[count:]...)
+	w.writtenBytes.Add(int64(count))
+	return err
+}
+
+func (w *rowWriter) startFile() error {
+	if err := w.closeFile(); err != nil {
+		return err
+	}
+	file, err := w.files.addFile()
+	if err != nil {
+		return err
+	}
+	if w.output, err = w.files.disk.createBulkFile(w.files.getPath(file.number)); err != nil {
+		return err
+	}
+	w.file, w.isListed, w.maxPageCount, w.offset, w.rowBytes = file, false, w.files.getMaxPageCount(), 0, 0
+	return nil
+}
+
+// syncRows makes all rows durable and readable.
+func (w *rowWriter) syncRows() error {
+	// Only this writer changes the page count of a growing file.
+	if w.file == nil || w.offset == w.file.pageCount*rowPayloadBytes {
+		return nil
+	}
+	paddingBytes := (rowPayloadBytes - w.offset%rowPayloadBytes) % rowPayloadBytes
+	w.appendBytes(pagePadding[:paddingBytes])
+	if err := w.writePages(); err != nil {
+		return err
+	}
+	if err := w.output.Sync(); err != nil {
+		return err
+	}
+	w.files.extendFile(w.file, w.offset/rowPayloadBytes, paddingBytes)
+	if w.isListed {
+		return nil
+	}
+	w.isListed = true
+	return w.files.disk.syncDirectory(w.files.directory)
+}
+
+// closeFile is like syncRows, and makes the next row start a file.
+func (w *rowWriter) closeFile() error {
+	return errors.Join(w.syncRows(), w.close())
+}
+
+// finishFiles hands the closed files to the collector.
+func (w *rowWriter) finishFiles() {
+	w.files.setState(w.closed, fileFinished)
+	w.closed = nil
+}
+
+// finishAllFiles is like finishFiles, and includes the current file.
+func (w *rowWriter) finishAllFiles() error {
+	defer w.finishFiles()
+	return w.closeFile()
+}
+
+// close releases the current file without a write. Its rows since the last syncRows are garbage.
+func (w *rowWriter) close() error {
+	if w.file == nil {
+		return nil
+	}
+	w.closed, w.file = append(w.closed, w.file), nil
+	return w.output.Close()
+}
