@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A step of a collection ends at either bound. Flushes wait while it reads the ordered index.
+	// A step of a collection ends at either bound. Flushes wait while it refreshes the point index.
 	maxStepKeyCount = 16 << 10
 	maxStepBytes    = 2 << 20
 
@@ -47,16 +47,17 @@ func (r *rowFiles) listUsage() []*fileUsage {
 	return usages
 }
 
-// collection is one pass over the DataSpace keys of the ordered index. It refreshes the point index, counts
+// collection is one pass over the DataSpace keys of the ordered index. It may refresh the point index, counts
 // each file's live rows, and copies those of its victims in key order. A file is retired only after a
 // whole pass has left no address in it, so no error in an estimate, and no crash, can lose a row.
 type collection struct {
-	engine     *engine
-	usages     map[uint64]*fileUsage // By file number.
-	victims    []*fileUsage          // Those that the disk may lack room for come last.
-	conversion conversion
-	updates    indexUpdates
-	keyCount   int64
+	engine         *engine
+	usages         map[uint64]*fileUsage // By file number.
+	victims        []*fileUsage          // Those that the disk may lack room for come last.
+	conversion     conversion
+	updates        indexUpdates
+	keyCount       int64
+	refreshesIndex bool
 }
 
 // runCollector builds the point index, and then starts a collection whenever one is due.
@@ -65,7 +66,7 @@ func (e *engine) runCollector(ctx context.Context) {
 		delay = min(collectionCheckInterval, e.options.FlushInterval)
 		var victims []*rowFile
 		if e.memory.index.isBuilt.Load() {
-			if victims = e.chooseVictims(); len(victims) == 0 && !e.isRefreshDue() {
+			if victims = e.chooseVictims(); len(victims) == 0 && !e.isRefreshDue(2) {
 				continue
 			}
 		}
@@ -96,14 +97,18 @@ func (e *engine) collectGarbage(ctx context.Context, victims []*rowFile) (*colle
 			usage.isVictim, c.victims = true, append(c.victims, usage)
 		}
 	}
-	e.memory.index.startRefresh()
+	if c.refreshesIndex = len(victims) == 0 || e.isRefreshDue(1); c.refreshesIndex {
+		e.memory.index.startRefresh()
+	}
 	if err := c.passKeys(ctx); err != nil {
 		if ctx.Err() == nil {
 			err = e.disk.recordFailure(fmt.Errorf("collect garbage: %w", err))
 		}
 		return nil, err
 	}
-	e.memory.index.finishRefresh()
+	if c.refreshesIndex {
+		e.memory.index.finishRefresh()
+	}
 	e.keyCount.Store(c.keyCount)
 	c.finishFiles()
 	return c, nil
@@ -141,15 +146,17 @@ func (c *collection) passKeys(ctx context.Context) error {
 func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scannedBytes int, err error) {
 	e, index := c.engine, c.engine.memory.index
 	defer e.memory.shrinkCache()
-	index.writerMutex.Lock()
-	defer index.writerMutex.Unlock()
+	if c.refreshesIndex {
+		index.writerMutex.Lock()
+		defer index.writerMutex.Unlock()
+	}
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: dataKeys.End})
 	if err != nil {
 		return nil, 0, err
 	}
-	end, victimBytes := dataKeys.End, 0
+	end, victimBytes, maxKeyCount := dataKeys.End, 0, c.keyCount+maxStepKeyCount
 	for key, stored := range getIteratorRows(iterator) {
-		if len(c.updates.updates) >= maxStepKeyCount || scannedBytes+victimBytes >= maxStepBytes {
+		if c.keyCount >= maxKeyCount || scannedBytes+victimBytes >= maxStepBytes {
 			end = bytes.Clone(key)
 			break
 		}
@@ -175,9 +182,10 @@ func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scanne
 			break
 		}
 		scannedBytes += len(key) + len(stored)
-		c.updates.addRow(key, address)
+		if c.keyCount++; c.refreshesIndex {
+			c.updates.addRow(key, address)
+		}
 	}
-	c.keyCount += int64(len(c.updates.updates))
 	index.applyUpdates(&c.updates, causeRefresh, e.rows)
 	return end, scannedBytes, cmp.Or(err, iterator.Close())
 }

@@ -9,10 +9,10 @@ import (
 const (
 	// A collection is due when the garbage exceeds maxGarbagePercent of the live rows, and frees collectedPercent
 	// of them. It copies about as much, so the files peak at about 1.5 times the live rows.
-	maxGarbagePercent = 33
+	maxGarbagePercent = 30
 	collectedPercent  = 6
 	// Each collection passes all keys, so a small store keeps defaultMinGarbageBytes, or minGarbageDiskPercent of the disk if that is less.
-	defaultMinGarbageBytes = 512 << 20
+	defaultMinGarbageBytes = 1 << 30
 	minGarbageDiskPercent  = 2
 
 	// The rate of a collection doubles doublingsPerCollection times as the garbage exceeds its limit by what one collection frees.
@@ -36,12 +36,12 @@ func sumUsage(usages []*fileUsage) (liveBytes, garbageBytes int64) {
 
 // getGarbageLimits returns the size of the garbage at which a collection is due, and what one frees.
 func (e *engine) getGarbageLimits(liveBytes int64, space diskSpace) (maxBytes, collectedBytes int64) {
-	minBytes := e.options.getMinGarbageBytes(space)
-	maxBytes = max(liveBytes/100*maxGarbagePercent, minBytes)
+	maxBytes = max(liveBytes/100*maxGarbagePercent, e.options.getMinGarbageBytes(space))
+	collectedBytes = min(maxBytes-liveBytes/100*(maxGarbagePercent-collectedPercent), maxBytes/2)
 	if space.totalBytes > 0 { // On a disk that is nearly full, more copying is the lesser cost.
 		maxBytes = min(maxBytes, max(2*(space.availableBytes-space.getLowSpaceBytes()), maxBytes/8))
 	}
-	return maxBytes, max(liveBytes/100*collectedPercent, minBytes/2)
+	return maxBytes, collectedBytes
 }
 
 // chooseVictims returns the files with the highest share of garbage, in that order, if a collection is due.
@@ -63,10 +63,11 @@ func (e *engine) chooseVictims() (victims []*rowFile) {
 	return victims
 }
 
-// isRefreshDue reports whether the point index has too many slots of deleted keys, or the estimates of garbage too many gaps.
-func (e *engine) isRefreshDue() bool {
+// isRefreshDue reports whether the point index has too many slots of deleted keys, or the estimates of garbage too many
+// gaps, by factor. A refresh costs less as part of a collection that is due anyway.
+func (e *engine) isRefreshDue(factor int64) bool {
 	index := e.memory.index
-	return index.staleCount.Load() > max(e.keyCount.Load()/8, int64(len(index.tables))*pointTableSlotCount/16)
+	return index.staleCount.Load() > factor*max(e.keyCount.Load()/10, int64(len(index.tables))*pointTableSlotCount/24)
 }
 
 // fitVictims drops victims until the rest of their copies fit the disk, and returns the size of that rest.

@@ -25,7 +25,7 @@ const testRowDirectory = "/data/store/rows"
 // newCollectingOptions selects row files of 16 KiB, of which few may be open.
 func newCollectingOptions(fileSystem vfs.FS) Options {
 	options := newTestOptions(fileSystem)
-	options.minGarbageBytes, options.OpenTableCount = 256<<10, MinOpenTableCount
+	options.minGarbageBytes, options.OpenTableCount = 512<<10, MinOpenTableCount
 	return options
 }
 

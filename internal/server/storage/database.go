@@ -80,8 +80,8 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 		// Bounds the tables of level 0 if few of them overlap.
 		L0CompactionFileThreshold: 500,
 		L0StopWritesThreshold:     1000,
-		// Few levels keep write amplification low.
-		LBaseMaxBytes:       1 << 30,
+		// Each compaction of level 0, which holds tens of MiB, rewrites this much.
+		LBaseMaxBytes:       128 << 20,
 		MaxManifestFileSize: 4 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {

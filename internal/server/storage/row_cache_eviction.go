@@ -16,9 +16,11 @@ type cacheSegment struct {
 	activatedAt    int64 // The cache's activationCount when it last became the active one.
 }
 
+func (c *rowCache) getMaxSegmentCount() int { return cap(c.segments) - c.lentSegmentCount }
+
 // hasUnusedSegments reports whether the cache has never been full.
 func (c *rowCache) hasUnusedSegments() bool {
-	return len(c.segments) < cap(c.segments)-c.lentSegmentCount
+	return len(c.segments) < c.getMaxSegmentCount()
 }
 
 func (c *rowCache) isIndexFull() bool { return c.rowCount >= len(c.index)*3/4 }
@@ -47,10 +49,11 @@ func (c *rowCache) makeRoom(size int) {
 
 func (c *rowCache) sampleSegments() (emptiest, oldest int) {
 	// A stride spreads the sample over all ages, because segments are first filled in order.
-	stride := len(c.segments)/sampledSegmentCount + 1
+	segmentCount := min(len(c.segments), c.getMaxSegmentCount())
+	stride := segmentCount/sampledSegmentCount + 1
 	c.sampleStart = (c.sampleStart + 1) % stride
 	emptiest, oldest = c.sampleStart, c.sampleStart
-	for index := c.sampleStart; index < len(c.segments); index += stride {
+	for index := c.sampleStart; index < segmentCount; index += stride {
 		if c.segments[index].liveBytes < c.segments[emptiest].liveBytes {
 			emptiest = index
 		}

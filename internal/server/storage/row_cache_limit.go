@@ -14,7 +14,7 @@ func (s *Store) LendMemory(byteCount int64) error {
 
 // shrinkCache makes the row cache leave room for lentBytes and for the point index.
 func (m *memoryStore) shrinkCache() {
-	// One segment at a time, because reads wait for the mutex.
+	// A few rows at a time, because reads wait for the mutex.
 	for isShrinking := true; isShrinking; {
 		m.mutex.Lock()
 		isShrinking = m.cache.shrinkBy(int(m.lentBytes.Load() + m.index.getResidentBytes()))
@@ -22,15 +22,28 @@ func (m *memoryStore) shrinkCache() {
 	}
 }
 
-// shrinkBy sets the limit on the segments. If they exceed it, it frees one and returns true.
+// shrinkBy sets the limit on the segments. If they exceed it, it moves some
+// rows out of the last, or frees that if it is empty, and returns true.
 func (c *rowCache) shrinkBy(byteCount int) bool {
 	c.lentSegmentCount = min(byteCount/segmentBytes, cap(c.segments)*7/8)
 	last := len(c.segments) - 1
-	if last < cap(c.segments)-c.lentSegmentCount {
+	if last < c.getMaxSegmentCount() {
 		return false
 	}
-	c.compactSegment(last, rowReferenced+1)
-	c.active, c.segments = last-1, c.segments[:last]
+	if c.active = min(c.active, c.getMaxSegmentCount()-1); c.segments[last].liveBytes > 0 {
+		for offset, movedCount := last*segmentBytes, 0; c.segments[last].liveBytes > 0 && movedCount < groupEntryCount; {
+			r := cachedRow(c.arena[offset:])
+			if offset += r.getSize(); r[cachedStatusOffset] != rowRemoved {
+				key := string(r[cachedHeaderBytes:r.getKeyEnd()])
+				_, position := c.findRow(key, r.getHash())
+				c.removeRow(position)
+				c.addRow(key, r.getHash(), r.getVersion(), r.getValue())
+				movedCount++
+			}
+		}
+		return true
+	}
+	c.segments = c.segments[:last]
 	// The arena is not aligned to pages, and nothing after this segment is in use.
 	pageBytes := os.Getpagesize()
 	start := (len(c.memory) - len(c.arena) + last*segmentBytes + pageBytes - 1) / pageBytes * pageBytes

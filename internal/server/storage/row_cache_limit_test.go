@@ -33,3 +33,22 @@ func TestRowCacheShrinksAndGrowsAgain(t *testing.T) {
 		require.Equal(t, len(unused), bytes.Count(unused, []byte{0}), "freed pages read as zeros")
 	}
 }
+
+func TestShrinkingCacheKeepsTheRowsThatFit(t *testing.T) {
+	cache, value, rowCount := newRowCache(4<<20), make([]byte, 1000), 0
+	defer cache.memory.unmapPages()
+	for ; cache.hasUnusedSegments(); rowCount++ {
+		cache.addRow(fmt.Sprint(rowCount), hashKey(fmt.Sprint(rowCount)), 1, value)
+	}
+	for index := range rowCount * 3 / 4 {
+		cache.updateRow(fmt.Sprint(index), hashKey(fmt.Sprint(index)), 0, nil)
+	}
+	for isShrinking := true; isShrinking; {
+		isShrinking = cache.shrinkBy(2 << 20)
+	}
+	require.Less(t, len(cache.segments), 2<<20/segmentBytes)
+	for index := rowCount * 3 / 4; index < rowCount; index++ {
+		r, _ := cache.findRow(fmt.Sprint(index), hashKey(fmt.Sprint(index)))
+		require.True(t, r != nil && len(r.getValue()) == len(value), "row %d", index)
+	}
+}

@@ -78,7 +78,7 @@ func openRowFiles(disk *guardedFS, directory string, options Options) (*rowFiles
 		return nil, err
 	}
 	r := &rowFiles{
-		disk: disk, directory: directory, minFileBytes: options.getMinGarbageBytes(disk.measureSpace(directory)) / 16, mayDelete: make(chan struct{}, 1),
+		disk: disk, directory: directory, minFileBytes: options.getMinGarbageBytes(disk.measureSpace(directory)) / 32, mayDelete: make(chan struct{}, 1),
 		files: map[fileID]*rowFile{}, openFiles: map[*rowFile]struct{}{}, nextNumber: 1, pinUseCounts: map[rowPin]int{},
 	}
 	r.readerIdle.L = &r.mutex

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -32,13 +33,28 @@ func readQueueKeys(t testing.TB, store *Store, maxRows int) (keys []string) {
 	return keys
 }
 
+// compactionBlockingFS lets no compaction write before released is closed.
+type compactionBlockingFS struct {
+	vfs.FS
+	released <-chan struct{}
+}
+
+func (f compactionBlockingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWriteCategory {
+		<-f.released
+	}
+	return f.FS.Create(path, category)
+}
+
 func TestRangeReadsStopPassingTombstones(t *testing.T) {
 	const survivor, head, end = 3000, 9000, 10_000
-	options := newTestOptions(vfs.NewMem())
+	// A compaction would also let reads skip the tombstones.
+	blocked, releaseCompactions := context.WithCancel(t.Context())
+	defer releaseCompactions()
+	options := newTestOptions(compactionBlockingFS{vfs.NewMem(), blocked.Done()})
 	storage := openTestStorage(t, options)
 	store := storage.Store
 	writeQueue(t, store, 0, end, 1)
-	// The view keeps compactions from dropping the tombstones.
 	view := cutStore(t, store)
 	writeQueue(t, store, 0, survivor, 0)
 	writeQueue(t, store, survivor+1, head, 0)
@@ -59,6 +75,7 @@ func TestRangeReadsStopPassingTombstones(t *testing.T) {
 	require.Equal(t, expected, readQueueKeys(t, store, 3))
 	require.Len(t, readViewRows(t, view), end)
 
+	releaseCompactions()
 	require.NoError(t, storage.Close())
 	require.Len(t, readQueueKeys(t, openTestStorage(t, options).Store, end), 2+end-head)
 }
