@@ -11,8 +11,8 @@ import (
 
 const (
 	// fixedDescriptorCount covers the standard streams, listeners, pollers and
-	// timers, and the files of the log, the records, flushes and compactions, and 8 row files.
-	fixedDescriptorCount = 58
+	// timers, and the files of the log, the records, flushes and compactions, and 4 row files.
+	fixedDescriptorCount = 50
 	// peerDescriptorCount covers frames, bulk frames and a stream in each direction.
 	peerDescriptorCount = 6
 	minClientCount      = 16

@@ -60,15 +60,13 @@ type collection struct {
 	refreshesIndex bool
 }
 
-// runCollector builds the point index, and then starts a collection whenever one is due.
+// runCollector starts a collection whenever one is due. The first counts the garbage of earlier processes.
 func (e *engine) runCollector(ctx context.Context) {
 	for delay := time.Duration(0); waitUnlessStopping(delay, e.stopping); {
 		delay = min(collectionCheckInterval, e.options.FlushInterval)
-		var victims []*rowFile
-		if e.memory.index.isBuilt.Load() {
-			if victims = e.chooseVictims(); len(victims) == 0 && !e.isRefreshDue(2) {
-				continue
-			}
+		victims := e.chooseVictims()
+		if len(victims) == 0 && e.hasCountedGarbage.Load() && !e.isRefreshDue(2) {
+			continue
 		}
 		started := time.Now()
 		c, err := e.collectGarbage(ctx, victims)
@@ -83,6 +81,10 @@ func (e *engine) runCollector(ctx context.Context) {
 
 // collectGarbage runs a collection. It may leave the last victims for lack of space. An error is fatal unless ctx has ended.
 func (e *engine) collectGarbage(ctx context.Context, victims []*rowFile) (*collection, error) {
+	select {
+	case <-e.memory.index.built:
+	case <-ctx.Done():
+	}
 	e.collectionMutex.Lock()
 	defer e.collectionMutex.Unlock()
 	if err := cmp.Or(ctx.Err(), e.disk.getFailure()); err != nil { // No refresh may follow an unfinished one.
@@ -97,7 +99,7 @@ func (e *engine) collectGarbage(ctx context.Context, victims []*rowFile) (*colle
 			usage.isVictim, c.victims = true, append(c.victims, usage)
 		}
 	}
-	if c.refreshesIndex = len(victims) == 0 || e.isRefreshDue(1); c.refreshesIndex {
+	if c.refreshesIndex = e.isRefreshDue(1); c.refreshesIndex {
 		e.memory.index.startRefresh()
 	}
 	if err := c.passKeys(ctx); err != nil {
@@ -111,6 +113,7 @@ func (e *engine) collectGarbage(ctx context.Context, victims []*rowFile) (*colle
 	}
 	e.keyCount.Store(c.keyCount)
 	c.finishFiles()
+	e.hasCountedGarbage.Store(true)
 	return c, nil
 }
 
@@ -147,8 +150,8 @@ func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scanne
 	e, index := c.engine, c.engine.memory.index
 	defer e.memory.shrinkCache()
 	if c.refreshesIndex {
-		index.writerMutex.Lock()
-		defer index.writerMutex.Unlock()
+		index.scanMutex.RLock()
+		defer index.scanMutex.RUnlock()
 	}
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: dataKeys.End})
 	if err != nil {

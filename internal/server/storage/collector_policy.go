@@ -9,7 +9,7 @@ import (
 const (
 	// A collection is due when the garbage exceeds maxGarbagePercent of the live rows, and frees collectedPercent
 	// of them. It copies about as much, so the files peak at about 1.5 times the live rows.
-	maxGarbagePercent = 30
+	maxGarbagePercent = 28
 	collectedPercent  = 6
 	// Each collection passes all keys, so a small store keeps defaultMinGarbageBytes, or minGarbageDiskPercent of the disk if that is less.
 	defaultMinGarbageBytes = 1 << 30
@@ -19,7 +19,7 @@ const (
 	minCollectionBytesPerSecond = 8 << 20
 	maxCollectionBytesPerSecond = 512 << 20
 	doublingsPerCollection      = 6
-	// startupBytesPerSecond applies while the point index is built or inline values are converted.
+	// startupBytesPerSecond applies to the first collection, and while inline values are converted.
 	startupBytesPerSecond = 96 << 20
 )
 
@@ -102,7 +102,7 @@ func (c *collection) getRate(space diskSpace, remainingBytes int64) float64 {
 	maxBytes, collectedBytes := e.getGarbageLimits(liveBytes, space)
 	excessBytes := float64(otherGarbageBytes-maxBytes) + float64(victimGarbageBytes)*float64(remainingBytes)/float64(victimLiveBytes+1)
 	bytesPerSecond := minCollectionBytesPerSecond * math.Exp2(max(excessBytes, 0)/float64(collectedBytes)*doublingsPerCollection)
-	if !e.memory.index.isBuilt.Load() || c.conversion.start != nil {
+	if !e.hasCountedGarbage.Load() || c.conversion.start != nil {
 		bytesPerSecond = max(bytesPerSecond, startupBytesPerSecond)
 	}
 	return max(min(bytesPerSecond, maxCollectionBytesPerSecond), e.options.getErasureRate(e.rows.totalBytes.Load()))

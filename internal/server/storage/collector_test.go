@@ -77,6 +77,7 @@ func TestCollectingStoreMatchesModel(t *testing.T) {
 				case 0, 1, 2:
 					collectAllFiles(t, storage.Store)
 				case 3, 4, 5:
+					storage.Store.engine.Load().memory.index.staleCount.Add(1 << 30) // A refresh is due.
 					_, err := storage.Store.engine.Load().collectGarbage(t.Context(), nil)
 					require.NoError(t, err)
 				case 6:
@@ -115,6 +116,7 @@ func TestReadsAndWritesRaceWithCollections(t *testing.T) {
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		for store.GetAppliedSlot() < batchCount && !t.Failed() {
+			store.engine.Load().memory.index.staleCount.Add(1 << 30) // A refresh is due.
 			collectAllFiles(t, store)
 		}
 	})

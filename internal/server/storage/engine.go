@@ -45,14 +45,15 @@ type engine struct {
 	durable           metadata
 	firstResultPeriod uint64 // The earlier ones are deleted.
 	sorter            rowSorter
-	flushedRows       rowWriter
+	flushedRows       *rowWriter
 	flushedUpdates    indexUpdates
 
 	// collectionMutex is held during a collection, and guards relocator. It is taken before flushMutex.
-	collectionMutex  sync.Mutex
-	relocator        relocator
-	keyCount         atomic.Int64 // In DataSpace, as of the last collection.
-	orderedReadCount atomic.Int64
+	collectionMutex   sync.Mutex
+	relocator         relocator
+	keyCount          atomic.Int64 // In DataSpace, as of the last collection.
+	hasCountedGarbage atomic.Bool
+	orderedReadCount  atomic.Int64
 
 	leases           leaseTable
 	tablesErasedSlot atomic.Uint64
@@ -90,7 +91,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	if e.rows, err = openRowFiles(disk, disk.PathJoin(directory, rowDirectoryName), options); err != nil {
 		return nil, err
 	}
-	e.flushedRows.files, e.relocator.writer.files = e.rows, e.rows
+	e.flushedRows, e.relocator.writer = newRowWriter(e.rows), newRowWriter(e.rows)
 	if e.database, err = openDatabase(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
@@ -116,6 +117,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	appliedTime := e.applied.AppliedSlot.GetEndTime()
 	e.workers.Go(func() {
 		e.buildResultFilter(appliedTime)
+		e.buildPointIndex(ctx)
 		e.runCollector(ctx)
 	})
 	e.workers.Go(func() { e.rows.runDeleter(e.stopping) })
@@ -203,5 +205,5 @@ func (e *engine) close() error {
 		err = cmp.Or(err, view.snapshot.Close())
 	}
 	e.memory.releaseMemory()
-	return cmp.Or(err, e.database.Close(), e.records.close(), e.flushedRows.close(), e.relocator.writer.close(), e.rows.close())
+	return cmp.Or(err, e.database.Close(), e.records.close(), e.flushedRows.closeFiles(), e.relocator.writer.closeFiles(), e.rows.close())
 }

@@ -58,7 +58,8 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
 // collectSome collects as many of pending as one collection may copy, and returns those that are not yet retired.
 func (e *engine) collectSome(ctx context.Context, pending []*fileUsage) ([]*fileUsage, error) {
 	var victims []*rowFile
-	_, remainingBytes := e.getGarbageLimits(e.rows.totalBytes.Load(), e.disk.measureSpace(e.directory))
+	maxGarbageBytes, _ := e.getGarbageLimits(e.rows.totalBytes.Load(), e.disk.measureSpace(e.directory))
+	remainingBytes := maxGarbageBytes / 2
 	for index := 0; index < len(pending) && remainingBytes > 0; index++ {
 		victims, remainingBytes = append(victims, pending[index].file), remainingBytes-pending[index].getLiveBytes()
 	}

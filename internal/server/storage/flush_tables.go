@@ -26,7 +26,7 @@ const (
 	// After maxSeparateTableCount tables, periods share one. The IDs of callers with wrong clocks can fall in thousands.
 	maxSeparateTableCount = 16
 	// The files of a flush are synced concurrently, so that a busy disk delays it once and not once per file.
-	maxConcurrentSyncCount = 16
+	maxConcurrentSyncCount = 8
 )
 
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.

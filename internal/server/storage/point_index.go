@@ -9,13 +9,9 @@ import (
 	"sync/atomic"
 )
 
-const (
-	// A row is preferred if it has minPreferredBytes, was overwritten, or shares its partition.
-	// The others, such as receipts, are numerous and rarely read.
-	minPreferredBytes = 256
-	// A table admits only preferred rows from maxUnselectiveCount on, because its memory is taken from the row cache.
-	maxUnselectiveCount = pointTableSlotCount / 3
-)
+// A row is preferred if it is large, was overwritten, or shares its partition. The others, such as receipts, are numerous
+// and rarely read. A table admits none of them from maxUnselectiveCount on, because its memory is taken from the row cache.
+const maxUnselectiveCount = pointTableSlotCount / 3
 
 // pointIndex maps the fingerprints of the flushed DataSpace keys to the pages of their rows. It is derived
 // from the ordered index, and nothing durable is derived from it. A fingerprint has at most one slot, so
@@ -32,12 +28,15 @@ type pointIndex struct {
 	overflow        *overflowFilter
 	fingerprintMask uint64
 	isBuilt         atomic.Bool
+	built           chan struct{} // Closed once isBuilt is set.
+	builtShardCount atomic.Int64  // Until then, invariant 2 holds for the shards below this.
 	touchedBytes    atomic.Int64
 	// staleCount counts, since the last refresh began, the deletions and the writes whose earlier row is unknown.
 	staleCount atomic.Int64
 
-	// writerMutex guards all changes, and the fields below it. A refresh holds it from opening
-	// an iterator until it has applied the rows, so that it never undoes a write.
+	// A scan of the ordered index shares scanMutex from opening an iterator until it has applied the rows, so that it never undoes a write.
+	scanMutex sync.RWMutex
+	// writerMutex guards all changes, and the fields below it.
 	writerMutex sync.Mutex
 	scratch     *[pointTableSlotCount]uint64
 	epoch       uint64 // Alternates between 1 and 2 with each refresh.
@@ -52,7 +51,7 @@ func (k indexKey) getFingerprint() uint64 { return uint64(k) % (1 << slotFingerp
 func newPointIndex(budget memoryBudget, ignoredBitCount int) *pointIndex {
 	x := &pointIndex{
 		tables: make([]pointTable, max(budget.pointIndexBytes/pointTableBytes, 1)), overflow: newOverflowFilter(budget.overflowFilterBytes),
-		fingerprintMask: 1<<slotFingerprintBits - 1<<ignoredBitCount, epoch: 1,
+		fingerprintMask: 1<<slotFingerprintBits - 1<<ignoredBitCount, epoch: 1, built: make(chan struct{}),
 	}
 	x.memory = mapMemory((len(x.tables) + 1) * pointTableBytes)
 	slots, _ := splitWords[uint64](x.memory, len(x.memory)/wordBytes)
@@ -79,17 +78,21 @@ func (x *pointIndex) preloadKey(hash uint64) uint64 {
 }
 
 // findRow returns the pages that probably hold the key's row. Their count is 0 if they are unknown or the key is absent.
+// mayExist is meaningful only if the key's shard was built before the call.
 func (x *pointIndex) findRow(hash uint64) (pages pageRange, mayExist bool) {
-	key, isBuilt := x.getKey(hash), x.isBuilt.Load()
+	key := x.getKey(hash)
 	table := x.getTable(key)
 	table.mutex.Lock()
 	_, slot := table.findSlot(key.getFingerprint())
-	mayExist = slot != 0 || !isBuilt || x.overflow.mayContain(key)
+	mayExist = slot != 0 || x.overflow.mayContain(key)
 	table.mutex.Unlock()
 	return decodeSlotPages(slot), mayExist
 }
 
 func (x *pointIndex) mayContain(hash uint64) bool {
+	if !x.isBuilt.Load() {
+		return true
+	}
 	_, mayExist := x.findRow(hash)
 	return mayExist
 }
@@ -140,7 +143,7 @@ func (u *indexUpdates) addRow(databaseKey []byte, address rowAddress) {
 		if slot |= slotPreferredBit; len(u.updates) > 0 && u.updates[len(u.updates)-1].slot != deletedRow {
 			u.updates[len(u.updates)-1].slot |= slotPreferredBit
 		}
-	} else if u.partition = append(u.partition[:0], key[:bytes.IndexByte(key, '}')+1]...); address.length >= minPreferredBytes {
+	} else if u.partition = append(u.partition[:0], key[:bytes.IndexByte(key, '}')+1]...); address.length >= minLargeRowBytes {
 		slot |= slotPreferredBit
 	}
 	u.updates = append(u.updates, indexUpdate{maphash.Bytes(hashSeed, key), slot})
@@ -156,13 +159,15 @@ const (
 
 // applyWrites applies what the ordered index has just ingested, and empties u.
 func (x *pointIndex) applyWrites(u *indexUpdates, cause updateCause, files *rowFiles) {
-	x.writerMutex.Lock()
-	defer x.writerMutex.Unlock()
+	x.scanMutex.Lock()
+	defer x.scanMutex.Unlock()
 	x.applyUpdates(u, cause, files)
 }
 
-// applyUpdates empties u, and reports the replaced rows to files. The caller holds writerMutex.
+// applyUpdates empties u, and reports the replaced rows to files. The caller holds scanMutex.
 func (x *pointIndex) applyUpdates(u *indexUpdates, cause updateCause, files *rowFiles) {
+	x.writerMutex.Lock()
+	defer x.writerMutex.Unlock()
 	garbage, staleCount := make([]pageRange, 0, groupEntryCount), 0
 	for group := range slices.Chunk(u.updates, groupEntryCount) {
 		var sum uint64
@@ -286,7 +291,11 @@ func (x *pointIndex) finishRefresh() {
 	}
 	// A reader of that filter held the mutex of a table, and each has since been taken.
 	replacedFilter.memory.discardPages()
+}
+
+func (x *pointIndex) finishBuild() {
 	x.isBuilt.Store(true)
+	close(x.built)
 }
 
 // getResidentBytes omits the first page of each table.

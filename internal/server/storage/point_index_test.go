@@ -54,7 +54,7 @@ type indexModel struct {
 func newIndexModel(t *testing.T) *indexModel {
 	m := &indexModel{t, newPointIndex(memoryBudget{pointIndexBytes: pointTableBytes, overflowFilterBytes: 9 * 16 << 10}, 0), map[uint64]uint64{}}
 	t.Cleanup(m.index.releaseMemory)
-	m.refreshIndex(func() {})
+	m.index.finishBuild()
 	return m
 }
 

@@ -71,7 +71,9 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 	for i := range misses {
 		miss, pages, mayExist := &misses[i], pageRange{}, true
 		if miss.space == state.DataSpace {
+			isIndexed := e.isIndexed(miss.key)
 			pages, mayExist = e.memory.index.findRow(hashKey(miss.key))
+			mayExist = mayExist || !isIndexed
 		}
 		switch {
 		case pages.count > 0:

@@ -14,7 +14,7 @@ const (
 
 // relocator copies live rows to new files. Its rows are in the encoding of View.readChunk.
 type relocator struct {
-	writer      rowWriter
+	writer      *rowWriter
 	rows        []byte       // The Pebble keys and values that were current when they were added.
 	copiedEnd   int          // The rows before it are copied.
 	addresses   []rowAddress // Of their copies.

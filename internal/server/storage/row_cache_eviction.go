@@ -81,7 +81,7 @@ func (c *rowCache) compactSegment(index int, minStatus byte) {
 	}
 	keepLoads(sum)
 	// A miss costs the same whatever the size, so a row that is much smaller than those
-	// that fill the segment is evicted with a probability in proportion to its size.
+	// that fill the segment is evicted with a probability in proportion to the square of its size.
 	smallRowBytes := 1
 	if minStatus == rowReferenced {
 		smallRowBytes += squareSum / max(end-start, 1) / 2
@@ -96,7 +96,7 @@ func (c *rowCache) compactSegment(index int, minStatus byte) {
 		for c.index[position] != encodeCacheSlot(hash, offset, size) {
 			position = c.getNextPosition(position)
 		}
-		if r[cachedStatusOffset] < minStatus && rand.IntN(smallRowBytes) < size {
+		if r[cachedStatusOffset] < minStatus && rand.Int64N(int64(smallRowBytes)*int64(smallRowBytes)) < int64(size)*int64(size) {
 			c.removeRow(position)
 			continue
 		}

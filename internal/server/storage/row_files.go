@@ -19,7 +19,7 @@ const (
 	// A file is closed at 1/targetRowFileCount of the size of all files, so that most of them can stay open.
 	targetRowFileCount = 1024
 	// minOpenRowFileCount files may be open in addition to MinOpenTableCount tables.
-	minOpenRowFileCount = 8
+	minOpenRowFileCount = 4
 )
 
 // rowFileState only rises.
@@ -51,12 +51,13 @@ type rowPin struct{ epoch, numberLimit uint64 }
 // rowFiles is the directory of the files that hold the DataSpace rows. It needs no manifest,
 // because a file is durable before the ordered index refers to it, and garbage once that does not.
 type rowFiles struct {
-	disk         *guardedFS
-	directory    string
-	maxOpenCount int
-	minFileBytes int64
-	totalBytes   atomic.Int64
-	mayDelete    chan struct{} // Signals that deleteRetiredFiles may have work.
+	disk           *guardedFS
+	directory      string
+	maxOpenCount   int
+	minFileBytes   int64
+	totalBytes     atomic.Int64
+	mayDelete      chan struct{} // Signals that deleteRetiredFiles may have work.
+	directoryMutex sync.Mutex    // Limits the syncs of the directory to one descriptor.
 
 	mutex        sync.Mutex
 	readerIdle   sync.Cond
@@ -106,6 +107,12 @@ func openRowFiles(disk *guardedFS, directory string, options Options) (*rowFiles
 
 func (r *rowFiles) getPath(number uint64) string {
 	return r.disk.PathJoin(r.directory, fmt.Sprintf("%08d%s", number, rowFileSuffix))
+}
+
+func (r *rowFiles) syncDirectory() error {
+	r.directoryMutex.Lock()
+	defer r.directoryMutex.Unlock()
+	return r.disk.syncDirectory(r.directory)
 }
 
 // getMaxPageCount returns the length from which no further row starts in a file.
@@ -254,7 +261,7 @@ func (r *rowFiles) deleteRetiredFiles() (err error) {
 		err = errors.Join(err, r.disk.Remove(r.getPath(file.number)))
 	}
 	// An ID is reused only once no crash can restore its file.
-	if err := errors.Join(err, r.disk.syncDirectory(r.directory)); err != nil {
+	if err := errors.Join(err, r.syncDirectory()); err != nil {
 		return err
 	}
 	r.mutex.Lock()

@@ -7,18 +7,81 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 )
 
 var pagePadding [rowPayloadBytes]byte
 
-// rowWriter appends rows to files of its own. It never changes a page that is durable. Its owner calls
-// syncRows before the ordered index receives the addresses, and finishFiles afterwards.
+// A row under minLargeRowBytes is small. Small rows have files of their own, so that the page cache
+// holds many of them per page, and a collection of large rows does not copy them.
+const (
+	minLargeRowBytes = 256
+	sizeClassCount   = 2
+)
+
+// rowWriter appends rows to files of its own. Its owner calls syncRows before
+// the ordered index receives the addresses, and finishFiles afterwards.
 type rowWriter struct {
+	files      *rowFiles
+	classes    [sizeClassCount]pageWriter
+	compressor compressor
+	block      []byte
+}
+
+func newRowWriter(files *rowFiles) *rowWriter {
+	return &rowWriter{files: files, classes: [sizeClassCount]pageWriter{{files: files}, {files: files}}}
+}
+
+// appendRow writes the DataSpace row with a Pebble key and an inline value.
+func (w *rowWriter) appendRow(databaseKey, value []byte) (rowAddress, error) {
+	r := storedRow{key: getEntryKey(databaseKey), body: value}
+	if len(value) >= minCompressedValueBytes {
+		if w.block = w.compressor.appendBlock(w.block[:0], value); len(w.block) < len(value) {
+			r.body, r.isCompressed = w.block, true
+		}
+	}
+	return w.classes[min((len(r.key)+len(r.body))/minLargeRowBytes, 1)].appendRow(r)
+}
+
+// syncRows makes all rows durable and readable.
+func (w *rowWriter) syncRows() error {
+	var syncs errgroup.Group
+	for i := range w.classes {
+		syncs.Go(w.classes[i].syncRows)
+	}
+	return syncs.Wait()
+}
+
+// closeFiles makes the next rows start new files. Those since the last syncRows are garbage.
+func (w *rowWriter) closeFiles() error {
+	return errors.Join(w.classes[0].closeFile(), w.classes[1].closeFile())
+}
+
+func (w *rowWriter) takeClosedFiles() (closed []*rowFile) {
+	for i := range w.classes {
+		closed, w.classes[i].closed = append(closed, w.classes[i].closed...), nil
+	}
+	return closed
+}
+
+// finishFiles hands the closed files to the collector.
+func (w *rowWriter) finishFiles() { w.files.setState(w.takeClosedFiles(), fileFinished) }
+
+// finishAllFiles is like finishFiles, and includes the current files.
+func (w *rowWriter) finishAllFiles() error {
+	defer w.finishFiles()
+	return w.closeFiles()
+}
+
+func (w *rowWriter) getWrittenBytes() int64 {
+	return w.classes[0].writtenBytes.Load() + w.classes[1].writtenBytes.Load()
+}
+
+// pageWriter writes one file at a time. It never changes a page that is durable.
+type pageWriter struct {
 	files        *rowFiles
 	writtenBytes atomic.Int64
 	closed       []*rowFile // Not yet finished.
-	compressor   compressor
-	block        []byte
 
 	file         *rowFile // Nil between files.
 	output       vfs.File
@@ -29,17 +92,10 @@ type rowWriter struct {
 	pages        []byte // Not yet written. Only the last may be incomplete.
 }
 
-// appendRow writes the DataSpace row with a Pebble key and an inline value.
-func (w *rowWriter) appendRow(databaseKey, value []byte) (rowAddress, error) {
+func (w *pageWriter) appendRow(r storedRow) (rowAddress, error) {
 	if w.file == nil || w.offset/rowPayloadBytes >= w.maxPageCount {
 		if err := w.startFile(); err != nil {
 			return rowAddress{}, err
-		}
-	}
-	r := storedRow{key: getEntryKey(databaseKey), body: value}
-	if len(value) >= minCompressedValueBytes {
-		if w.block = w.compressor.appendBlock(w.block[:0], value); len(w.block) < len(value) {
-			r.body, r.isCompressed = w.block, true
 		}
 	}
 	header := appendRowHeader(make([]byte, 0, 2*binary.MaxVarintLen32), r)
@@ -57,7 +113,7 @@ func (w *rowWriter) appendRow(databaseKey, value []byte) (rowAddress, error) {
 }
 
 // getCurrentPage returns the incomplete page, which it starts if there is none.
-func (w *rowWriter) getCurrentPage() []byte {
+func (w *pageWriter) getCurrentPage() []byte {
 	start := len(w.pages) / rowPageBytes * rowPageBytes
 	if start == len(w.pages) {
 		w.pages = slices.Grow(w.pages, rowPageBytes)[:start+pageHeaderBytes]
@@ -66,7 +122,7 @@ func (w *rowWriter) getCurrentPage() []byte {
 	return w.pages[start : start+rowPageBytes]
 }
 
-func (w *rowWriter) appendBytes(data []byte) {
+func (w *pageWriter) appendBytes(data []byte) {
 	for len(data) > 0 {
 		page := w.getCurrentPage()
 		count := copy(page[len(w.pages)%rowPageBytes:], data)
@@ -79,15 +135,15 @@ func (w *rowWriter) appendBytes(data []byte) {
 }
 
 // writePages writes the complete pages.
-func (w *rowWriter) writePages() error {
+func (w *pageWriter) writePages() error {
 	count, err := w.output.Write(w.pages[:len(w.pages)/rowPageBytes*rowPageBytes])
 	w.pages = append(w.pages[:0], w.pages[count:]...)
 	w.writtenBytes.Add(int64(count))
 	return err
 }
 
-func (w *rowWriter) startFile() error {
-	if err := w.closeFile(); err != nil {
+func (w *pageWriter) startFile() error {
+	if err := errors.Join(w.syncRows(), w.closeFile()); err != nil {
 		return err
 	}
 	file, err := w.files.addFile()
@@ -101,8 +157,7 @@ func (w *rowWriter) startFile() error {
 	return nil
 }
 
-// syncRows makes all rows durable and readable.
-func (w *rowWriter) syncRows() error {
+func (w *pageWriter) syncRows() error {
 	// Only this writer changes the page count of a growing file.
 	if w.file == nil || w.offset == w.file.pageCount*rowPayloadBytes {
 		return nil
@@ -120,28 +175,10 @@ func (w *rowWriter) syncRows() error {
 		return nil
 	}
 	w.isListed = true
-	return w.files.disk.syncDirectory(w.files.directory)
+	return w.files.syncDirectory()
 }
 
-// closeFile is like syncRows, and makes the next row start a file.
-func (w *rowWriter) closeFile() error {
-	return errors.Join(w.syncRows(), w.close())
-}
-
-// finishFiles hands the closed files to the collector.
-func (w *rowWriter) finishFiles() {
-	w.files.setState(w.closed, fileFinished)
-	w.closed = nil
-}
-
-// finishAllFiles is like finishFiles, and includes the current file.
-func (w *rowWriter) finishAllFiles() error {
-	defer w.finishFiles()
-	return w.closeFile()
-}
-
-// close releases the current file without a write. Its rows since the last syncRows are garbage.
-func (w *rowWriter) close() error {
+func (w *pageWriter) closeFile() error {
 	if w.file == nil {
 		return nil
 	}

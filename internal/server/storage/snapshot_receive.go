@@ -65,9 +65,9 @@ func getMaxStreamCount(openTableCount int) int {
 }
 
 // GetSnapshotFileCount returns the number of descriptors that receiving a snapshot needs. The first stream
-// of each source is not included, nor is its table: the store flushes nothing meanwhile.
+// of each source is not included, nor are its files: the store flushes nothing meanwhile.
 func GetSnapshotFileCount(openTableCount, sourceCount int) int {
-	return stagedFileCount + 2*sourceCount*(getMaxStreamCount(openTableCount)-1)
+	return stagedFileCount + (2+sizeClassCount)*sourceCount*(getMaxStreamCount(openTableCount)-1)
 }
 
 // GetSnapshotProgress returns zeros unless a snapshot is being received or awaits installation.

@@ -1,12 +1,14 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,11 +62,19 @@ func (s *Store) openStagedStore(transfer *snapshotTransfer) (*stagedStore, error
 
 // listRangeTasks returns a task for each range that is not yet copied, and counts the others.
 func (t *stagedStore) listRangeTasks() (tasks []copyTask, _ error) {
+	// This opens no table. Pebble closes those that leave its cache only later.
+	levels, err := t.database.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	var firstKeys [][]byte
+	for _, table := range slices.Concat(levels...) {
+		firstKeys = append(firstKeys, table.Smallest.UserKey)
+	}
+	slices.SortFunc(firstKeys, bytes.Compare)
 	var copiedBytes int64
 	for _, next := range t.transfer.manifest.Ranges {
-		if isCopied, err := checkKeysExist(t.database, next.Start, next.End); err != nil {
-			return nil, err
-		} else if isCopied {
+		if index, _ := slices.BinarySearchFunc(firstKeys, next.Start, bytes.Compare); index < len(firstKeys) && next.containsKey(firstKeys[index]) {
 			copiedBytes += next.Bytes
 		} else {
 			tasks = append(tasks, func(stream io.ReadWriter) error { return t.copyRange(stream, next) })
@@ -78,7 +88,7 @@ func (t *stagedStore) copyRange(stream io.ReadWriter, keys sizedRange) error {
 	if _, err := exchangeMessages(stream, snapshotRequest{Kind: rowsRequest, ID: t.transfer.manifest.ID, Range: keys.keyRange}); err != nil {
 		return err
 	}
-	tables := stagedTables{staged: t, rows: rowWriter{files: t.rows}}
+	tables := stagedTables{staged: t, rows: newRowWriter(t.rows)}
 	if err := tables.ingestOrDiscard(tables.receiveRows(stream, keys.keyRange)); err != nil {
 		return err
 	}
@@ -104,7 +114,7 @@ func (t *stagedStore) copyRecords(stream io.ReadWriter) error {
 	if err != nil {
 		return err
 	}
-	tables := stagedTables{staged: t, rows: rowWriter{files: t.rows}}
+	tables := stagedTables{staged: t, rows: newRowWriter(t.rows)}
 	if err = cmp.Or(tables.writeRow(metadataKey, value), tables.finishTable()); err == nil {
 		err = tables.receiveRows(stream, getDeferredRange(stored.getDeletedDeferredSlot()))
 	}
@@ -136,7 +146,7 @@ type stagedTables struct {
 	staged  *stagedStore
 	paths   []string
 	writer  *sstable.Writer
-	rows    rowWriter
+	rows    *rowWriter
 	address []byte
 }
 
@@ -189,10 +199,10 @@ func (w *stagedTables) finishTable() (err error) {
 
 // ingestOrDiscard ingests the tables if err is nil, and otherwise removes them.
 func (w *stagedTables) ingestOrDiscard(err error) error {
-	if err = cmp.Or(err, w.finishTable(), w.rows.closeFile()); err == nil && len(w.paths) > 0 {
+	if err = cmp.Or(err, w.finishTable(), w.rows.syncRows(), w.rows.closeFiles()); err == nil && len(w.paths) > 0 {
 		return w.staged.store.disk.recordFailure(w.staged.database.Ingest(context.Background(), w.paths))
 	}
-	for _, file := range w.rows.closed {
+	for _, file := range w.rows.takeClosedFiles() {
 		w.paths = append(w.paths, w.staged.rows.getPath(file.number))
 	}
 	for _, path := range w.paths {

@@ -57,7 +57,7 @@ type Options struct {
 	SnapshotBytesPerSecond int64
 	// FlushInterval is the mean time for which an applied batch is not durable.
 	FlushInterval time.Duration
-	// OpenTableCount bounds the tables and row files that stay open between reads. A value near the minimum is exceeded by up to 8.
+	// OpenTableCount bounds the tables and row files that stay open between reads. A value near the minimum is exceeded by up to 4.
 	OpenTableCount int
 	// OnDurable is called from a background goroutine when the durable slot rises. It must not block.
 	OnDurable func(state.Slot)
@@ -215,11 +215,11 @@ func (s *Storage) GetMetrics() Metrics {
 	// A closed or failed store has no sizes to add.
 	_ = s.Store.useEngine(func(e *engine) error {
 		database := e.database.Metrics()
-		metrics.RowBytes, metrics.CollectedBytes = e.rows.totalBytes.Load(), e.relocator.writer.writtenBytes.Load()
+		metrics.RowBytes, metrics.CollectedBytes = e.rows.totalBytes.Load(), e.relocator.writer.getWrittenBytes()
 		metrics.LiveRowBytes, _ = sumUsage(e.rows.listUsage())
 		metrics.PointIndexBytes, metrics.OrderedReadCount = e.memory.index.getResidentBytes(), e.orderedReadCount.Load()
 		metrics.StateBytes = int64(database.DiskSpaceUsage()) + metrics.RowBytes
-		metrics.FlushedBytes, metrics.CompactedBytes = e.flushedRows.writtenBytes.Load(), metrics.CollectedBytes
+		metrics.FlushedBytes, metrics.CompactedBytes = e.flushedRows.getWrittenBytes(), metrics.CollectedBytes
 		metrics.CompactionDebtBytes = int64(database.Compact.EstimatedDebt)
 		for _, level := range database.Levels {
 			metrics.FlushedBytes += int64(level.TableBytesIngested)

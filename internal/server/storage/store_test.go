@@ -113,8 +113,7 @@ func TestConcurrentReadsAreNeverStale(t *testing.T) {
 }
 
 func waitForFilters(t testing.TB, store *Store) {
-	m := store.engine.Load().memory
-	require.Eventually(t, m.index.isBuilt.Load, 5*time.Minute, time.Millisecond)
+	require.Eventually(t, store.engine.Load().hasCountedGarbage.Load, 5*time.Minute, time.Millisecond)
 }
 
 func TestExpiredResultsAreDeleted(t *testing.T) {
