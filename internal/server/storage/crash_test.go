@@ -66,13 +66,20 @@ func newCrashRecorder() *crashRecorder {
 	return r
 }
 
+func (r *crashRecorder) setEnabled(enabled bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.enabled = enabled
+}
+
 // checkImages opens and checks the images taken so far, and returns their count.
 func (r *crashRecorder) checkImages(t *testing.T, check func(recovered *Storage, confirmed int64)) int {
 	r.mutex.Lock()
 	images := r.images
 	r.images = nil
 	r.mutex.Unlock()
-	for _, image := range images {
+	for index, image := range images {
+		images[index] = crashImage{} // The recovery makes it larger.
 		recovered, err := Open(testDirectory, newTestOptions(image.fileSystem))
 		require.NoError(t, err)
 		check(recovered, image.confirmed)
@@ -150,9 +157,7 @@ func TestSnapshotSurvivesCrashAtEveryWrite(t *testing.T) {
 	target := openTestStorage(t, newTestOptions(recorder))
 	applyBatch(t, target.Store, batches[0])
 	require.NoError(t, target.Store.Flush())
-	recorder.mutex.Lock()
-	recorder.enabled = true
-	recorder.mutex.Unlock()
+	recorder.setEnabled(true)
 
 	installSnapshot(t, source.Store, target.Store)
 	recorder.confirmed.Store(60)

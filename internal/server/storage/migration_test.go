@@ -54,6 +54,7 @@ func TestMigrationSurvivesCrashAtEveryWrite(t *testing.T) {
 	expected := writeLegacyStore(t, recorder, 40, 120_000)
 	recorder.enabled = true
 	storage := openTestStorage(t, newTestOptions(recorder))
+	recorder.setEnabled(false) // The conversion that follows has its own test.
 	require.Greater(t, storage.Store.engine.Load().database.Metrics().Ingest.Count, uint64(1))
 	expected.requireEqual(t, storage.Store)
 	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) {
