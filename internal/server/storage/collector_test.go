@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -324,4 +325,23 @@ func TestLostRowFileIsFatal(t *testing.T) {
 			require.ErrorIs(t, err, fs.ErrNotExist)
 		}
 	}
+}
+
+// The point index rounds the five pages of the row up to six.
+func TestUnsyncedPagesAfterTheLastRowAreIgnoredAndErased(t *testing.T) {
+	test, random := newErasureTest(t), newRandom(1)
+	entry, unsynced := state.Entry{Key: "key", Value: generateBytes(random, 4*rowPageBytes), Version: 1}, generateBytes(random, rowPageBytes)
+	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{entry}})
+	require.NoError(t, test.storage.Close())
+	file, err := test.options.FS.OpenReadWrite(listPaths(t, test.options.FS, testRowDirectory, rowFileSuffix)[0], vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.WriteAt(bytes.Clone(unsynced), 5*rowPageBytes)
+	require.NoError(t, errors.Join(err, file.Close()))
+	test.storage = openTestStorage(t, test.options)
+	waitForFilters(t, test.storage.Store)
+	read := state.ReadBatch{Entries: []state.Entry{{Key: entry.Key}}}
+	require.NoError(t, test.storage.Store.Read(&read))
+	require.Equal(t, entry, read.Entries[0])
+	test.stayIdle()
+	require.Empty(t, findFiles(test.options.FS, testDirectory, unsynced))
 }

@@ -3,7 +3,6 @@ package storage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 )
 
@@ -28,7 +27,7 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
 	}
 	var pending, small []*fileUsage
 	for number, usage := range c.usages {
-		if number >= numberLimit {
+		if number >= numberLimit || !usage.isFinished { // A restart may reuse the numbers of deleted files.
 			continue
 		}
 		if hasGarbage, err := e.rows.checkHasGarbage(usage); err != nil {
@@ -79,8 +78,8 @@ func (r *rowFiles) checkHasGarbage(usage *fileUsage) (bool, error) {
 	}
 	var page []byte
 	payload, err := r.readPayload(pageRange{fileID(usage.file.number), int(usage.totalBytes/rowPageBytes) - 1, 1}, &page)
-	if errors.Is(err, errPageChecksum) { // A crash has left pages that were never synced.
+	if payload.checksumError != nil || usage.file.hasPartialPage { // A crash has left pages that were never synced.
 		return true, nil
 	}
-	return err == nil && len(payload.data) > 0 && int64(byteOrder.Uint32(page[pageRowBytesOffset:])) != usage.liveRowBytes || usage.file.hasPartialPage, err
+	return err == nil && len(payload.data) > 0 && int64(byteOrder.Uint32(page[pageRowBytesOffset:])) != usage.liveRowBytes, err
 }

@@ -87,7 +87,7 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 	var decompressed []byte
 	err := e.rows.readPages(ranges, func(index int, payload pagePayload) error {
 		r, found := e.memory.index.matchRow(payload, located[index].key)
-		if !found {
+		if !found || payload.checksumError != nil {
 			unlocated = append(unlocated, located[index])
 			return nil
 		}

@@ -132,7 +132,7 @@ func (l *rowLoader) readAddressedRows(files *rowFiles) error {
 		for _, row := range l.addressed[l.rangeStarts[index]:l.rangeStarts[index+1]] {
 			start := int(row.address.offset) - l.ranges[index].first*rowPayloadBytes
 			if start+int(row.address.length) > len(payload.data) {
-				return files.newMismatchError(row.address)
+				return cmp.Or(payload.checksumError, files.newMismatchError(row.address))
 			}
 			copy(l.data[row.keyEnd:row.limit], payload.data[start:])
 		}

@@ -17,6 +17,8 @@ var pageBuffers = sync.Pool{New: func() any { return new([]byte) }}
 type pagePayload struct {
 	data     []byte // Empty if the pages do not exist.
 	firstRow int    // The first page's.
+	// If a checksum is wrong, data ends before that page. That is harmless after a file's last row, where a crash may have left anything.
+	checksumError error
 }
 
 // readPages calls visit for each of ranges in turn, with memory that is valid during the call.
@@ -58,10 +60,11 @@ func (r *rowFiles) readPayload(pages pageRange, buffer *[]byte) (payload pagePay
 		if count, err := file.reader.ReadAt(*buffer, offset); count < len(*buffer) {
 			return fmt.Errorf("read %d bytes at offset %d of %s: %w", length, offset, r.getPath(file.number), err)
 		}
-		payload = pagePayload{(*buffer)[pageHeaderBytes:pageHeaderBytes], int(byteOrder.Uint16((*buffer)[pageFirstRowOffset:]))}
+		payload = pagePayload{data: (*buffer)[pageHeaderBytes:pageHeaderBytes], firstRow: int(byteOrder.Uint16((*buffer)[pageFirstRowOffset:]))}
 		for page := range slices.Chunk(*buffer, rowPageBytes) {
 			if computePageChecksum(page, file.number, int(offset/rowPageBytes)) != byteOrder.Uint32(page[pageChecksumOffset:]) {
-				return newCorruptionError(r.getPath(file.number), offset, errPageChecksum)
+				payload.checksumError = newCorruptionError(r.getPath(file.number), offset, errPageChecksum)
+				break
 			}
 			payload.data, offset = append(payload.data, page[pageHeaderBytes:]...), offset+rowPageBytes
 		}
