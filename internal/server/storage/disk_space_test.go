@@ -57,6 +57,8 @@ func requirePendingAttempt(t *testing.T, store *Store) {
 
 func TestFullDiskDeletesRecordsOnceNoOtherGroupNeedsThem(t *testing.T) {
 	storage, _, base := openFullStorage(t)
+	storage.Store.engine.Load().flushMutex.Lock() // The next record makes a flush due, which must not precede the crash.
+	defer storage.Store.engine.Load().flushMutex.Unlock()
 	result := make(chan error, 1)
 	go func() {
 		_, err := storage.Store.Apply(newRecordBatch(21))

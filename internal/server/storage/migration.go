@@ -168,7 +168,7 @@ func (e *engine) bufferLegacyEntries() (end []byte, err error) {
 		return nil, err
 	}
 	for valid := iterator.First(); valid && err == nil; valid = iterator.Next() {
-		if e.memory.buffer.unflushedBytes.Load() >= min(e.memory.buffer.getFlushBytes(), maxMigrationStepBytes) {
+		if e.memory.buffer.unflushedBytes.Load() >= min(e.memory.buffer.getFlushBytes(), cmp.Or(e.options.migrationStepBytes, maxMigrationStepBytes)) {
 			end = bytes.Clone(iterator.Key())
 			break
 		}

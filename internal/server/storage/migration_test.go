@@ -51,11 +51,13 @@ func TestMigrationSurvivesCrashAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	recorder := newCrashRecorder()
 	recorder.enabled = false
-	expected := writeLegacyStore(t, recorder, 40, 120_000)
+	expected := writeLegacyStore(t, recorder, 40, 3000)
 	recorder.enabled = true
-	storage := openTestStorage(t, newTestOptions(recorder))
+	options := newTestOptions(recorder)
+	options.migrationStepBytes = 30_000
+	storage := openTestStorage(t, options)
 	recorder.setEnabled(false) // The conversion that follows has its own test.
-	require.Greater(t, storage.Store.engine.Load().database.Metrics().Ingest.Count, uint64(1))
+	require.Greater(t, storage.Store.engine.Load().database.Metrics().Ingest.Count, uint64(4))
 	expected.requireEqual(t, storage.Store)
 	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) {
 		expected.requireEqual(t, recovered.Store)

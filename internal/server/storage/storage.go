@@ -64,7 +64,8 @@ type Options struct {
 	// Logger receives warnings, such as a full disk.
 	Logger *slog.Logger
 
-	// Tests set these to cause collections and collisions in a small store.
+	// Tests set these to cause several migration steps, collections and collisions in a small store.
+	migrationStepBytes         int64
 	minGarbageBytes            int64
 	ignoredFingerprintBitCount int
 }
