@@ -71,6 +71,14 @@ func NewView(layout topology.Layout, self topology.NodeID) *View {
 // GetMaxRoundTrip returns the round trip to the farthest region.
 func (v *View) GetMaxRoundTrip() time.Duration { return slices.Max(v.RoundTrips[:]) }
 
+// GetPeerSlot returns the highest slot that a peer of the group has applied, and so has on record.
+func (v *View) GetPeerSlot() (slot state.Slot) {
+	for i := range v.Peers {
+		slot = max(slot, v.Peers[i].Applied)
+	}
+	return slot
+}
+
 // GetDecisionDelay returns about how long after its end a slot is decided without faults.
 func (v *View) GetDecisionDelay() time.Duration { return v.GetMaxRoundTrip() / 2 }
 

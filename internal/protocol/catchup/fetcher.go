@@ -17,16 +17,8 @@ const (
 	// An active replica fetches records if a peer has applied fetchLag more than it has started.
 	fetchLag     = state.Slot(300 * time.Millisecond / state.SlotWidth)
 	pollInterval = 100 * time.Millisecond
-	// idleTimeout, plus two round trips, is how long a source with a request may send nothing.
-	idleTimeout = time.Second
-	// avoidanceTime is how long other sources are then preferred, since it may have a stalled disk.
-	avoidanceTime = 30 * time.Second
-	// maxFetchCount answers may be in flight or wait in memory, which covers the bandwidth-delay
-	// product. Those of one source must fit in the queue of its connection.
-	maxFetchCount       = 8
-	maxSourceFetchCount = 4
-	// initialSpan is short, so that the first requests open the connections of all peers at once.
-	initialSpan = fetchLag / 2
+	// initialSpan is short, because the first answers travel on cold connections.
+	initialSpan = fetchLag / 8
 	// idleSpanFactor lets a few empty answers cover the decades before a cluster's first slot.
 	idleSpanFactor = 8
 	maxSpan        = 1 << 40
@@ -53,8 +45,8 @@ type Fetcher struct {
 	fetches []fetch
 	Buffer
 	// span is the number of slots that are expected to fill an answer.
-	span         state.Slot
-	avoidedUntil [topology.MaxRegionCount]time.Duration
+	span    state.Slot
+	sources [topology.MaxRegionCount]source
 	// hasAnswer is set if a fetch has ended since the last Poll.
 	hasAnswer             bool
 	pollTimer, probeTimer protocol.Timer
@@ -73,7 +65,8 @@ type fetch struct {
 	receivedBytes int
 	firstSlot     state.Slot
 
-	source    topology.NodeID
+	region    int // Of the last request.
+	sentAt    time.Duration
 	deadline  time.Duration // 0 unless a request is outstanding.
 	sendCount int
 }
@@ -85,17 +78,19 @@ func NewFetcher(context *protocol.Context) *Fetcher {
 	return &Fetcher{context: context, span: initialSpan}
 }
 
-// getPeerSlot returns the highest slot that a peer has applied.
-func (f *Fetcher) getPeerSlot() (slot state.Slot) {
-	for i := range f.context.View.Peers {
-		slot = max(slot, f.context.View.Peers[i].Applied)
-	}
-	return slot
-}
-
 // getAnswerBytes returns the size at which an answer ends.
 func (f *Fetcher) getAnswerBytes() int {
-	return f.context.GetQueueBytes(protocol.EarlyReportShare) / (2 * maxFetchCount)
+	return min(f.context.GetQueueBytes(protocol.EarlyReportShare)/2, maxSourceBytes) / maxSourceFetchCount
+}
+
+// getMaxFetchCount bounds the answers that are in flight or wait in memory. The evaluator of a replica
+// that is not active needs none, so its window covers the bandwidth-delay product several times.
+func (f *Fetcher) getMaxFetchCount() int {
+	windowBytes := f.context.GetQueueBytes(protocol.EarlyReportShare) / 2
+	if f.context.View.Stage != wire.Active {
+		windowBytes += f.context.GetQueueBytes(protocol.EvaluatorShare)
+	}
+	return windowBytes / f.getAnswerBytes()
 }
 
 // MayExecute reports whether execution should queue slot from its own log. A replica that is not
@@ -105,7 +100,7 @@ func (f *Fetcher) MayExecute(slot state.Slot) bool {
 	if view.Stage == wire.Active {
 		return true
 	}
-	peerSlot := f.getPeerSlot()
+	peerSlot := view.GetPeerSlot()
 	return peerSlot != 0 && peerSlot <= slot+fetchLag+state.GetEndedSlot(view.GetMaxRoundTrip())
 }
 
@@ -121,14 +116,14 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 		f.planFetches(&position, isDue)
 	}
 	for index := range f.fetches {
-		if next := f.fetches[index]; !next.isComplete() && f.context.Now >= next.deadline && !f.sendFetch(&f.fetches[index]) {
+		if next := f.fetches[index]; !next.isComplete() && !f.sendFetch(&f.fetches[index]) {
 			if f.fetches = slices.Delete(f.fetches, index, len(f.fetches)); index == 0 && f.requestSnapshot(&next, &position) {
 				return
 			}
 			break
 		}
 	}
-	if len(f.fetches) == 0 && f.getPeerSlot() != 0 {
+	if len(f.fetches) == 0 && f.context.View.GetPeerSlot() != 0 {
 		f.snapshot.holdsExecution = false
 	}
 }
@@ -140,13 +135,13 @@ func (f *Fetcher) planDeferredFetch(deferred state.Slot) bool {
 		return false
 	}
 	if len(f.fetches) == 0 || !f.fetches[0].isForDeferred {
-		f.fetches = []fetch{{start: deferred - 1, after: deferred - 1, through: f.getPeerSlot(), isForDeferred: true}}
+		f.fetches = []fetch{{start: deferred - 1, after: deferred - 1, through: f.context.View.GetPeerSlot(), isForDeferred: true}}
 	}
 	return true
 }
 
 func (f *Fetcher) planFetches(position *Position, isDue bool) {
-	after, peerSlot := max(f.fetched, position.Executed), f.getPeerSlot()
+	after, peerSlot := max(f.fetched, position.Executed), f.context.View.GetPeerSlot()
 	if len(f.fetches) > 0 {
 		after = f.fetches[len(f.fetches)-1].through
 	}
@@ -155,7 +150,7 @@ func (f *Fetcher) planFetches(position *Position, isDue bool) {
 	if !needsEverySlot && peerSlot <= max(after, position.Awaited)+fetchLag {
 		return
 	}
-	f.fetches = f.appendFetches(f.fetches, after, peerSlot, maxFetchCount-f.size/(f.getAnswerBytes()+1))
+	f.fetches = f.appendFetches(f.fetches, after, peerSlot, f.getMaxFetchCount()-f.size/(f.getAnswerBytes()+1))
 }
 
 // appendFetches divides the first slots of (after, through] into spans, until there are maxCount fetches.
@@ -166,63 +161,11 @@ func (f *Fetcher) appendFetches(fetches []fetch, after, through state.Slot, maxC
 	return fetches
 }
 
-// isUseful reports whether a peer with progress has applied the first slot of next as far as needed.
-func (f *fetch) isUseful(progress *wire.Progress) bool {
-	return progress.Applied > f.after && (!f.isForDeferred || progress.Resolved > f.start)
-}
-
-// sendFetch asks the peer that should answer first, and reports whether any may have the records.
-func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
-	c := f.context
-	var best topology.NodeID
-	bestDelay := protocol.Never
-	if next.deadline != 0 {
-		f.avoidedUntil[c.Layout.GetRegion(next.source)], next.deadline = c.Now+avoidanceTime, 0
-	}
-	for _, peer := range c.AppendNearestReplicas(nil, c.Group, wire.Inactive) {
-		region := c.Layout.GetRegion(peer)
-		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
-			continue
-		}
-		hasSource = true
-		fetchCount := f.countFetches(peer)
-		delay := time.Duration(fetchCount)*c.View.GetMaxRoundTrip() + c.View.RoundTrips[region] + time.Duration(c.View.Health[peer])*idleTimeout
-		if c.Now < f.avoidedUntil[region] { // Among those, the one that timed out longest ago is first.
-			delay += f.avoidedUntil[region] - c.Now
-		}
-		if delay < bestDelay && fetchCount < maxSourceFetchCount {
-			best, bestDelay = peer, delay
-		}
-	}
-	if bestDelay != protocol.Never {
-		c.Counters[protocol.RecordFetches]++
-		c.Send(best, protocol.RoutePaced, &wire.RecordRequest{After: next.after, Through: next.through, MaxBytes: f.getAnswerBytes()})
-		next.source = best
-		next.sendCount++
-		f.renewDeadline(next)
-	}
-	return hasSource
-}
-
-func (f *Fetcher) countFetches(source topology.NodeID) (count int) {
-	for i := range f.fetches {
-		if f.fetches[i].deadline != 0 && f.fetches[i].source == source {
-			count++
-		}
-	}
-	return count
-}
-
-func (f *Fetcher) renewDeadline(sent *fetch) {
-	sent.deadline = f.context.Now + (idleTimeout+2*f.context.View.GetMaxRoundTrip())<<min(sent.sendCount-1, 2)
-}
-
 // HandleRecords accepts a part of the answer of a peer of the group.
 func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
-	for i := range f.fetches { // The answers of a source share one connection. That to a probe proves nothing.
-		if sent := &f.fetches[i]; sent.deadline != 0 && sent.source == from && (part.More || part.After+1 < part.Through) {
-			f.renewDeadline(sent)
-		}
+	region := f.context.Layout.GetRegion(from)
+	if part.More || part.After+1 < part.Through { // Answers to probes would renew a lost request for ever.
+		f.recordProgress(region)
 	}
 	index := slices.IndexFunc(f.fetches, func(sent fetch) bool { return sent.after == part.After && !sent.isComplete() })
 	if index < 0 || part.Through > f.fetches[index].through {
@@ -230,7 +173,7 @@ func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
 	}
 	answered := &f.fetches[index]
 	if part.Compacted {
-		f.markCompacted(f.context.Layout.GetRegion(from), part.After)
+		f.markCompacted(region, part.After)
 		f.hasAnswer, answered.deadline, answered.sendCount = true, 0, 0
 		return
 	}
@@ -239,6 +182,9 @@ func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
 		answered.firstSlot = part.Records[0].Slot
 	}
 	if answered.receivedBytes += getRecordsSize(part.Records); !part.More || answered.isComplete() {
+		if region == answered.region && answered.deadline != 0 {
+			f.sources[region] = source{answerCount: f.sources[region].answerCount + 1, latency: f.context.Now - answered.sentAt}
+		}
 		f.finishAnswer(index)
 	}
 	for len(f.fetches) > 0 {
@@ -274,13 +220,13 @@ func (f *Fetcher) finishAnswer(index int) {
 	// The remainder displaces the last fetches, whose answers would only wait for it.
 	var rest []fetch
 	if !answered.isForDeferred {
-		rest = f.appendFetches(nil, answered.after, answered.through, maxFetchCount)
+		rest = f.appendFetches(nil, answered.after, answered.through, f.getMaxFetchCount())
 	}
 	if len(rest) > 0 && rest[len(rest)-1].through == answered.through {
 		rest = append(rest, f.fetches[index+1:]...)
 	}
 	answered.through = answered.after
-	f.fetches = slices.Concat(f.fetches[:index+1], rest[:min(len(rest), max(maxFetchCount-index, 0))])
+	f.fetches = slices.Concat(f.fetches[:index+1], rest[:min(len(rest), max(f.getMaxFetchCount()-index, 0))])
 }
 
 // ProbeDeferredSlots asks the peers, in rotation, for the record of one of the slots that findSlot
@@ -291,7 +237,7 @@ func (f *Fetcher) ProbeDeferredSlots(findSlot func(after, through state.Slot) st
 	if f.snapshot.isCopying || len(f.fetches) > 0 && f.fetches[0].isForDeferred || !f.probeTimer.Fire(f.context, pollInterval) {
 		return
 	}
-	if f.probedSlot = findSlot(f.probedSlot, f.getPeerSlot()); f.probedSlot != 0 {
+	if f.probedSlot = findSlot(f.probedSlot, f.context.View.GetPeerSlot()); f.probedSlot != 0 {
 		f.context.SendToGroupPeers(protocol.RoutePaced, &wire.RecordRequest{After: f.probedSlot - 1, Through: f.probedSlot, MaxBytes: 1})
 	}
 }

@@ -20,7 +20,7 @@ const (
 	tick      = 5 * time.Millisecond
 	roundTrip = 190 * time.Millisecond
 	// queueBytes follows from the default memory budget, and slotBytes from 15,000 trades per second.
-	queueBytes = 288 << 20
+	queueBytes = 176 << 20
 	slotBytes  = 13_500
 )
 
@@ -121,10 +121,10 @@ func (g *group) requireCatchUp(timeout time.Duration) {
 	require.Equal(g.t, int(g.sources[1].applied-g.sources[1].first), g.recordCount)
 }
 
-func TestWindowCoversEightTimesTheWriteRateOnTheLongestLinks(t *testing.T) {
+func TestWindowCoversTwelveTimesTheWriteRateOnTheLongestLinks(t *testing.T) {
 	const backlog = 2 * time.Minute
 	g := newGroup(t, backlog)
-	g.requireCatchUp(backlog / 8)
+	g.requireCatchUp(backlog/12 + 5*roundTrip)
 	require.Equal(t, g.recordCount, g.sentRecordCount)
 }
 
@@ -132,7 +132,7 @@ func TestEmptyDiskCrossesTheSlotsBeforeTheFirstRecord(t *testing.T) {
 	const backlog = 2 * time.Minute
 	g := newGroup(t, backlog)
 	g.executed = 0
-	g.requireCatchUp(backlog/8 + 5*roundTrip)
+	g.requireCatchUp(backlog/12 + 15*roundTrip)
 }
 
 func TestNoRequestIsRepeatedWhileASlowLinkMakesProgress(t *testing.T) {
@@ -144,18 +144,24 @@ func TestNoRequestIsRepeatedWhileASlowLinkMakesProgress(t *testing.T) {
 	require.Equal(t, g.recordCount, g.sentRecordCount)
 }
 
-func TestSourceThatDoesNotAnswerCostsOneTimeout(t *testing.T) {
-	const backlog = time.Minute
+func TestPausedAndCongestedSourcesDoNotHoldBackTheOthers(t *testing.T) {
+	const backlog = 2 * time.Minute
 	g := newGroup(t, backlog)
-	g.sources[1].isPaused = true
-	g.requireCatchUp(backlog/8 + 2*time.Second)
+	g.sources[1].isPaused, g.sources[2].bytesPerSecond = true, 500<<10
+	g.requireCatchUp(backlog / 5)
+}
+
+func TestOnlyWorkingSourceIsFound(t *testing.T) {
+	g := newGroup(t, 10*state.SlotWidth)
+	g.sources[1].isPaused, g.sources[2].isPaused, g.sources[3].isPaused = true, true, true
+	g.requireCatchUp(15 * time.Second)
 }
 
 func TestFetchingStopsWhileExecutionTakesNothing(t *testing.T) {
 	g := newGroup(t, time.Minute)
 	g.isFull = true
 	g.runFor(10 * time.Second)
-	require.LessOrEqual(t, g.sentRecordCount*slotBytes, g.context.GetQueueBytes(protocol.EarlyReportShare)*5/8)
+	require.LessOrEqual(t, g.sentRecordCount*slotBytes, g.context.GetQueueBytes(1+protocol.EvaluatorShare)*21/20)
 	g.isFull = false
 	g.requireCatchUp(10 * time.Second)
 }

@@ -105,7 +105,9 @@ func (r *Replica) requestBodies() {
 	interval := r.context.View.GetMaxRoundTrip() + retryMargin
 	peers := r.context.AppendNearestReplicas(nil, r.context.Group, wire.Inactive)
 	for _, set := range r.bodies.incomplete {
-		if len(peers) == 0 || !r.mayFetchBatches(set.slot) {
+		// A replica that is not active takes records instead, and would ask for seconds of batches that no peer still has.
+		isRecorded := r.context.View.Stage != wire.Active && set.slot <= r.context.View.GetPeerSlot()
+		if len(peers) == 0 || isRecorded || !r.mayFetchBatches(set.slot) {
 			continue
 		}
 		if set.requestCount == 0 || r.context.Now-set.requestedAt >= interval {

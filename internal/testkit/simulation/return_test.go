@@ -29,7 +29,7 @@ func newReturnProfile(groupCount int) profile {
 	world := newWorldProfile(groupCount)
 	world.AttemptCost, world.Jitter, world.ClockError = 400*microsecond, 0.01, 47*millisecond
 	world.CompactionRate, world.UnrequestedSyncRate = 0, 0.005
-	world.Settings.QueueBytes = 288 << 20 / returnScale
+	world.Settings.QueueBytes = 176 << 20 / returnScale
 	world.Window = windowLimits{InitialBytes: 1 << 10, MaxBytes: 8 << 20 / returnScale}
 	return world
 }
@@ -147,7 +147,7 @@ func TestReturnOfANodeKeepsLatency(t *testing.T) {
 // here the trades are large instead of the windows small.
 func TestImmediateRestartOfARegionKeepsLatency(t *testing.T) {
 	unscaled := newReturnProfile(2)
-	unscaled.UnrequestedSyncRate, unscaled.Settings.QueueBytes = 1, 288<<20
+	unscaled.UnrequestedSyncRate, unscaled.Settings.QueueBytes = 1, 176<<20
 	unscaled.Window = windowLimits{InitialBytes: 14 << 10, MaxBytes: 8 << 20}
 	runOutages(t, unscaled, func(o *outage) {
 		o.valueBytes *= returnScale

@@ -1,0 +1,92 @@
+package catchup
+
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+)
+
+const (
+	// idleTimeout, plus two round trips, is how long a source with a request may send nothing.
+	idleTimeout   = time.Second
+	avoidanceTime = 2 * time.Second
+	// A source has at most maxSourceFetchCount requests, for maxSourceBytes. The answers then fit in
+	// the queue of its connection.
+	maxSourceFetchCount = 16
+	maxSourceBytes      = 12 << 20
+)
+
+// source is what a Fetcher has learned of the peer in one region.
+type source struct {
+	// It may have 1 + answerCount requests. A cold or congested connection thus delays few slots.
+	answerCount int
+	// latency is the time that its last answer took, or 0.
+	latency time.Duration
+	// avoidedUntil follows a request that another source had to take over.
+	avoidedUntil time.Duration
+}
+
+// isUseful reports whether a peer with progress has applied the next slot as far as needed.
+func (f *fetch) isUseful(progress *wire.Progress) bool {
+	return progress.Applied > f.after && (!f.isForDeferred || progress.Resolved > f.start)
+}
+
+// sendFetch asks the nearest peer with room for a request, if next is new or has timed out, or if that
+// peer is idle and would have answered twice by now. It reports whether any peer may have the records.
+func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
+	c, isOutstanding := f.context, f.context.Now < next.deadline
+	best, bestRank := -1, 0
+	for index, region := range c.View.NearestRegions {
+		health := c.View.Health[c.GetGroupPeer(region)]
+		if health == wire.Silent || !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
+			continue
+		}
+		hasSource = true
+		candidate, fetchCount, rank := &f.sources[region], f.countFetches(region), int(health)*c.Layout.RegionCount+index
+		switch {
+		case fetchCount > min(candidate.answerCount, maxSourceFetchCount-1) || next.sendCount == 0 && c.Now < candidate.avoidedUntil:
+			continue
+		case isOutstanding && (fetchCount > 0 || candidate.latency == 0 || c.Now-next.sentAt < 2*candidate.latency):
+			continue
+		case !isOutstanding && next.sendCount > 0: // Timeouts rotate through the peers.
+			rank = (region - next.region + c.Layout.RegionCount - 1) % c.Layout.RegionCount
+		}
+		if best < 0 || rank < bestRank {
+			best, bestRank = region, rank
+		}
+	}
+	if best >= 0 {
+		if next.deadline != 0 && best != next.region {
+			f.sources[next.region] = source{avoidedUntil: c.Now + avoidanceTime}
+		}
+		c.Counters[protocol.RecordFetches]++
+		c.Send(c.GetGroupPeer(best), protocol.RoutePaced, &wire.RecordRequest{After: next.after, Through: next.through, MaxBytes: f.getAnswerBytes()})
+		next.region, next.sentAt = best, c.Now
+		next.sendCount++
+		f.renewDeadline(next)
+	}
+	return hasSource || isOutstanding
+}
+
+func (f *Fetcher) countFetches(region int) (count int) {
+	for i := range f.fetches {
+		if f.context.Now < f.fetches[i].deadline && f.fetches[i].region == region {
+			count++
+		}
+	}
+	return count
+}
+
+func (f *Fetcher) renewDeadline(sent *fetch) {
+	sent.deadline = f.context.Now + (idleTimeout+2*f.context.View.GetMaxRoundTrip())<<min(sent.sendCount-1, 2)
+}
+
+// recordProgress follows a part from region, all of whose answers share one connection.
+func (f *Fetcher) recordProgress(region int) {
+	for i := range f.fetches {
+		if sent := &f.fetches[i]; sent.deadline != 0 && sent.region == region {
+			f.renewDeadline(sent)
+		}
+	}
+}
