@@ -19,15 +19,6 @@ const (
 	maxLiveLag = 100 * time.Millisecond
 )
 
-var zeros [64 << 10]byte
-
-type lifeCycle struct {
-	// joinStartedAt is when the node last lacked a majority of the regions, or cluster time.
-	joinStartedAt time.Duration
-	// receivedBytes counts the frames from active neighbors that sendPadding has not matched.
-	receivedBytes int
-}
-
 // isActive reports whether peer is heard and has announced wire.Active.
 func (m *Monitor) isActive(peer *neighbor) bool {
 	return m.isHeard(peer) && peer.heartbeat.Stage == wire.Active
@@ -56,7 +47,7 @@ func (m *Monitor) hasCaughtUp(peer *wire.Progress) bool {
 
 func (m *Monitor) updateStage(view *protocol.View) {
 	if !view.Connected || !view.Synchronized {
-		m.lifeCycle.joinStartedAt = m.context.Now
+		m.joinStartedAt = m.context.Now
 	}
 	previous := view.Stage
 	if view.Stage = m.chooseStage(view); previous == wire.Active && view.Stage != wire.Active {
@@ -67,7 +58,7 @@ func (m *Monitor) updateStage(view *protocol.View) {
 // chooseStage keeps a replica from being active only while a majority of its group is active, and
 // ahead of it, or may yet be heard. No overload can thus deactivate more than a minority.
 func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
-	majority, responsiveCount, aheadCount, isNeeded := len(m.column)/2+1, 1, 0, true
+	majority, responsiveCount, activeCount, aheadCount, isNeeded := len(m.column)/2+1, 1, 0, 0, true
 	for region := range m.column {
 		peer := &m.column[region]
 		if !m.isResponsive(peer) {
@@ -76,7 +67,7 @@ func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
 		if responsiveCount++; !m.isActive(peer) {
 			continue
 		}
-		isNeeded = isNeeded && peer.heartbeat.NeedsReceiver
+		activeCount, isNeeded = activeCount+1, isNeeded && peer.heartbeat.NeedsReceiver
 		if progress := &peer.heartbeat.Progress; m.isBehind(progress.Delivered) || view.Stage != wire.Active && !m.hasCaughtUp(progress) {
 			aheadCount++
 		}
@@ -84,9 +75,9 @@ func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
 	switch {
 	case aheadCount < majority && (view.Stage == wire.Active || isNeeded && responsiveCount >= majority):
 		return wire.Active
-	case m.context.Now-m.lifeCycle.joinStartedAt < idleInterval+joinRoundTripCount*view.GetMaxRoundTrip():
+	case m.context.Now-m.joinStartedAt < idleInterval+joinRoundTripCount*view.GetMaxRoundTrip():
 		return wire.Joining
-	case aheadCount >= majority:
+	case aheadCount >= majority || aheadCount == activeCount && !isNeeded: // It may hear only a part of the majority.
 		return wire.CatchingUp
 	}
 	return wire.Active
@@ -101,18 +92,4 @@ func (m *Monitor) isPeerNeeded(region int) bool {
 		}
 	}
 	return activeCount <= len(m.column)/2
-}
-
-// sendPadding makes a node that is not active send to other regions about as much as it will when it
-// is. Its first votes and batches would otherwise wait for the slow start of those connections.
-func (m *Monitor) sendPadding(send SendFunc) {
-	c, byteCount := m.context, min(m.lifeCycle.receivedBytes/len(m.column), len(zeros))
-	if m.lifeCycle.receivedBytes = 0; c.View.Stage == wire.Active || byteCount == 0 {
-		return
-	}
-	for region := range m.column {
-		if m.isResponsive(&m.column[region]) {
-			send(c.GetGroupPeer(region), protocol.RoutePaced, &wire.Padding{Data: zeros[:byteCount]})
-		}
-	}
 }

@@ -104,3 +104,15 @@ func TestInactiveReplicaChangesNoViewButItsHealth(t *testing.T) {
 		require.Equal(t, wire.Inactive, g.Nodes[0].View.Health[starting.Self])
 	}
 }
+
+// The links to the other regions open one after another, or are still open after a snapshot.
+func TestReplicaThatHearsOnlyAPartOfTheActiveMajorityStaysInactive(t *testing.T) {
+	g, starting := startWithout(t, 0, 1)
+	g.BlockLinks(func(from, to topology.NodeID) bool { return from == starting.Self && g.Layout.GetRegion(to) > 2 })
+	starting.ExecutionLag = time.Minute
+	g.RunFor(5 * time.Second)
+	require.Equal(t, wire.CatchingUp, starting.View.Stage)
+	starting.ExecutionLag = 0
+	g.RunFor(clusterTime)
+	require.Equal(t, wire.Active, starting.View.Stage)
+}

@@ -72,7 +72,7 @@ type Monitor struct {
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
 	isLowOnSpace    bool
-	lifeCycle       lifeCycle
+	joinStartedAt   time.Duration // When the node last lacked a majority of the regions, or cluster time.
 	startedAt       time.Duration
 	activeUntil     time.Duration
 	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
@@ -172,7 +172,6 @@ func (m *Monitor) ObserveFrame(from topology.NodeID, sendTime time.Duration, fra
 	if peer.sendTime = sendTime; !m.isActive(peer) {
 		return
 	}
-	m.lifeCycle.receivedBytes += len(frame.Data)
 	// The receiver's own stalls make no batch late, because it reads before it votes.
 	if c.Layout.GetGroup(from) == c.Group && c.View.Synchronized && c.View.Stage == wire.Active && !frame.Delayed {
 		m.delays[c.Layout.GetRegion(from)].addDelay(c.ClusterTime-(c.Now-frame.ReceivedAt)-sendTime, frame.ReceivedAt)
@@ -240,7 +239,6 @@ func (m *Monitor) Poll(send SendFunc) {
 		m.sendHeartbeats(m.column, c.GetGroupPeer, groupInterval, send)
 	}
 	m.sendCongestion(send)
-	m.sendPadding(send)
 	c.WakeAt(min(m.updatedAt+localInterval, m.groupSentAt+groupInterval))
 }
 

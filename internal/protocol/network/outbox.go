@@ -39,6 +39,7 @@ type peerBuffer struct {
 	encoder  wire.Encoder
 	dueAt    time.Duration // protocol.Never while empty.
 	sentAt   time.Duration
+	minBytes int // See matchFrame.
 	// heartbeat joins the frame when it leaves, so that its clock sample has not waited.
 	heartbeat    wire.Heartbeat
 	hasHeartbeat bool
@@ -129,6 +130,7 @@ func (o *outbox) finishFrame(buffer *peerBuffer) {
 		o.monitor.RefreshHeartbeat(buffer.peer, &buffer.heartbeat)
 		o.encodeMessage(buffer, &buffer.heartbeat)
 	}
+	o.padFrame(buffer)
 	buffer.dueAt, buffer.sentAt, buffer.hasHeartbeat = protocol.Never, o.context.Now, false
 	o.emitFrame(buffer.peer, protocol.RoutePaced, buffer.encoder.TakeFrame(sendTime))
 }

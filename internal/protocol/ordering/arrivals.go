@@ -16,6 +16,8 @@ const (
 	maxBatchLead = 10 * time.Second
 	// prefetchInterval is the period over which keys to prefetch are collected.
 	prefetchInterval = 8 * time.Millisecond
+	// A replica that trails by more than maxPrefetchLag will get the batch's effects from records.
+	maxPrefetchLag = state.Slot(4 * time.Second / state.SlotWidth)
 )
 
 // arrivals holds the state of accepting batches.
@@ -106,6 +108,9 @@ func (r *Replica) emitPrefetch() {
 	a := &r.arrivals
 	switch {
 	case len(a.keys) == 0:
+	case r.context.View.GetPeerSlot() > r.bodies.consumed+maxPrefetchLag:
+		clear(a.keys)
+		a.keys = a.keys[:0]
 	case r.context.Now < a.firstKeyAt+prefetchInterval:
 		r.context.WakeAt(a.firstKeyAt + prefetchInterval)
 	default:

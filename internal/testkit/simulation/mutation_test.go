@@ -90,7 +90,7 @@ var disabledMechanisms = []struct {
 	{"evaluator choice", "TestHotAccountsKeepLatencyWhenEvaluatorsPause", newEdits("health/estimate.go", "m.chooseEvaluator(view)", "")},
 	{"close delay", "TestCloseDelayShortensStampsOfCentralRegion", newEdits("health/delays.go", "m.updateCloseDelay(view)", "")},
 	{"life cycle", "TestReturnOfARegionKeepsLatency", newEdits("health/life_cycle.go", "view.Stage = m.chooseStage(view)", "view.Stage = wire.Active")},
-	{"padding", "TestImmediateRestartOfARegionKeepsLatency", newEdits("health/monitor.go", "m.sendPadding(send)", "")},
+	{"padding", "TestImmediateRestartOfARegionKeepsLatency", newEdits("network/outbox.go", "o.padFrame(buffer)", "")},
 	{"joining", "TestImmediateRestartOfARegionKeepsLatency", newEdits("health/life_cycle.go", "joinRoundTripCount = 8", "joinRoundTripCount = 0")},
 	{"parallel fetches", "TestReturnOfANodeKeepsLatency", newEdits("catchup/fetcher.go", "len(fetches) < maxCount", "len(fetches) < min(maxCount, 1)")},
 	{"old slots are left to records", "TestInactiveReplicasAffectNoOtherNode", newEdits("catchup/fetcher.go", "if view.Stage == wire.Active {", "if view != nil {")},

@@ -168,10 +168,14 @@ func TestInactiveReplicasAffectNoOtherNode(t *testing.T) {
 			before[h] = h.process.view
 		}
 		o.observeEnvelope = func(p *process, output *protocol.Envelope) {
-			if p.view.Stage == wire.Active || output.To != protocol.RoleNetwork {
+			if p.view.Stage == wire.Active || output.To != protocol.RoleNetwork && output.To != protocol.RoleDriver {
 				return
 			}
 			switch body := output.Body.(type) {
+			case *protocol.Prefetch:
+				require.Less(o.t, p.view.GetPeerSlot().GetEndTime()-p.disk.visible.appliedSlot.GetEndTime(), 5*time.Second, "limit exceeded: lag at a prefetch")
+			case *wire.BodyRequest:
+				require.Less(o.t, p.view.GetPeerSlot().GetEndTime()-body.Slot.GetEndTime(), time.Second, "limit exceeded: age of a requested batch")
 			case *wire.Pull, *wire.Subscription, *wire.Dependencies, *wire.LateNotice:
 				o.failf("limit exceeded: inactive node %d sends a %T", p.id, body)
 			case *wire.Reports:
