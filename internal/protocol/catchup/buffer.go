@@ -11,7 +11,6 @@ type Buffer struct {
 	parts             []wire.Records
 	fetched, recorded state.Slot
 	size              int
-	freedBytes        int // Since the Fetcher last planned.
 }
 
 // HasRecords reports whether TakeRecords may be called.
@@ -37,8 +36,7 @@ func (b *Buffer) TakeRecords(limit state.Slot) (after, through state.Slot, recor
 		count++
 	}
 	records, part.Records = part.Records[:count], part.Records[count:]
-	size := getRecordsSize(records)
-	b.size, b.freedBytes = b.size-size, b.freedBytes+size
+	b.size -= getRecordsSize(records)
 	if part.After, b.recorded = through, max(b.recorded, through); through >= part.Through {
 		b.parts[0], b.parts = wire.Records{}, b.parts[1:]
 	}

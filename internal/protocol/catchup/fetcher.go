@@ -17,7 +17,7 @@ const (
 	// An active replica fetches records if a peer has applied fetchLag more than it has started.
 	fetchLag     = state.Slot(300 * time.Millisecond / state.SlotWidth)
 	pollInterval = 100 * time.Millisecond
-	// initialSpan is short, because the first answers travel on cold connections.
+	// initialSpan is short, so that the first requests open the connections of all peers at once.
 	initialSpan = fetchLag / 8
 	// idleSpanFactor lets a few empty answers cover the decades before a cluster's first slot.
 	idleSpanFactor = 8
@@ -107,10 +107,10 @@ func (f *Fetcher) MayExecute(slot state.Slot) bool {
 // Poll requests records if position trails the peers, or a snapshot if no peer has them.
 func (f *Fetcher) Poll(getPosition func() Position) {
 	isDue := f.pollTimer.Fire(f.context, pollInterval)
-	if f.snapshot.isCopying || !isDue && !f.hasAnswer && f.freedBytes < f.getAnswerBytes()/2 {
+	if f.snapshot.isCopying || !isDue && !f.hasAnswer {
 		return
 	}
-	f.hasAnswer, f.freedBytes = false, 0
+	f.hasAnswer = false
 	position := getPosition()
 	if !position.IsReading && !f.planDeferredFetch(position.Deferred) {
 		f.planFetches(&position, isDue)

@@ -30,8 +30,11 @@ var recordData = make([]byte, slotBytes)
 type source struct {
 	first, applied, compacted state.Slot
 	bytesPerSecond            int
-	isPaused                  bool
-	busyUntil                 time.Duration
+	requestCount              int
+	// If not 0, only every third slot has a record in every other run of this length.
+	sparseRun state.Slot
+	isPaused  bool
+	busyUntil time.Duration
 }
 
 func (s *source) GetAppliedSlot() state.Slot { return s.applied }
@@ -39,6 +42,9 @@ func (s *source) GetAppliedSlot() state.Slot { return s.applied }
 func (s *source) ReadRecords(read *state.RecordRead) error {
 	read.Compacted = read.After < s.compacted
 	for slot := max(read.After, s.first) + 1; slot <= read.Through && !read.Compacted; slot++ {
+		if s.sparseRun > 0 && slot/s.sparseRun%2 == 0 && slot%3 != 0 {
+			continue
+		}
 		if read.Records = append(read.Records, state.SlotRecord{Slot: slot, Data: recordData}); len(read.Records)*slotBytes >= read.MaxBytes {
 			read.Through = slot
 		}
@@ -97,7 +103,7 @@ func (g *group) runFor(duration time.Duration) {
 		output, _ := c.TakeOutput()
 		g.snapshotCount += len(protocoltest.ListBodies[protocol.SnapshotRequest](output))
 		for _, envelope := range output {
-			if request, ok := envelope.Body.(*wire.RecordRequest); ok && !g.sources[envelope.Peer].isPaused {
+			if request, ok := envelope.Body.(*wire.RecordRequest); ok {
 				g.answerRequest(envelope.Peer, request)
 			}
 		}
@@ -106,6 +112,9 @@ func (g *group) runFor(duration time.Duration) {
 
 func (g *group) answerRequest(from topology.NodeID, request *wire.RecordRequest) {
 	s := &g.sources[from]
+	if s.requestCount++; s.isPaused {
+		return
+	}
 	parts, err := catchup.AnswerRequest(s, request)
 	require.NoError(g.t, err)
 	for _, part := range parts {
@@ -155,6 +164,31 @@ func TestOnlyWorkingSourceIsFound(t *testing.T) {
 	g := newGroup(t, 10*state.SlotWidth)
 	g.sources[1].isPaused, g.sources[2].isPaused, g.sources[3].isPaused = true, true, true
 	g.requireCatchUp(15 * time.Second)
+}
+
+func TestFirstRequestsGoToAllPeersAndRepetitionsBackOff(t *testing.T) {
+	g := newGroup(t, 10*time.Second)
+	for region := range g.sources {
+		g.sources[region].isPaused = true
+	}
+	g.runFor(tick)
+	for _, s := range g.sources[1:] {
+		require.Equal(t, 1, s.requestCount)
+	}
+	g.runFor(time.Minute)
+	for _, s := range g.sources[1:] {
+		require.Less(t, s.requestCount, 20)
+	}
+}
+
+func TestAnswersThatEndEarlyWasteFewOthers(t *testing.T) {
+	g := newGroup(t, time.Minute)
+	for region := range g.sources {
+		g.sources[region].sparseRun = 500
+	}
+	g.runFor(10 * time.Second)
+	require.Equal(t, g.sources[1].applied, g.executed)
+	require.Less(t, g.sentRecordCount, g.recordCount*5/4)
 }
 
 func TestFetchingStopsWhileExecutionTakesNothing(t *testing.T) {

@@ -37,13 +37,12 @@ func (f *fetch) isUseful(progress *wire.Progress) bool {
 func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	c, isOutstanding := f.context, f.context.Now < next.deadline
 	best, bestRank := -1, 0
-	for index, region := range c.View.NearestRegions {
-		health := c.View.Health[c.GetGroupPeer(region)]
-		if health == wire.Silent || !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
+	for rank, region := range c.View.NearestRegions {
+		if c.View.Health[c.GetGroupPeer(region)] == wire.Silent || !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
 			continue
 		}
 		hasSource = true
-		candidate, fetchCount, rank := &f.sources[region], f.countFetches(region), int(health)*c.Layout.RegionCount+index
+		candidate, fetchCount := &f.sources[region], f.countFetches(region)
 		switch {
 		case fetchCount > min(candidate.answerCount, maxSourceFetchCount-1) || next.sendCount == 0 && c.Now < candidate.avoidedUntil:
 			continue

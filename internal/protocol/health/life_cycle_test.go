@@ -16,6 +16,10 @@ import (
 func startWithout(t *testing.T, region, group int, downRegions ...int) (*protocoltest.Grid, *protocoltest.GridNode) {
 	g := protocoltest.NewGrid(t, protocoltest.NewLayout(5, 2))
 	starting := g.GetNode(region, group)
+	for _, n := range g.Nodes {
+		n.WallError = time.Duration(n.Region) * 10 * time.Millisecond
+	}
+	g.GetNode(region, 1-group).View.CloseDelay = 5 * time.Millisecond // As the previous process had chosen.
 	for _, region := range append(downRegions, region) {
 		g.GetNode(region, group).IsPaused = true
 	}
@@ -78,7 +82,7 @@ func TestInactiveReplicaChangesNoViewButItsHealth(t *testing.T) {
 		for _, n := range g.Nodes {
 			before = append(before, n.View)
 		}
-		starting.ExecutionLag = time.Minute
+		starting.ExecutionLag, starting.WallError = time.Minute, time.Second
 		g.GetDelay = func(from, to topology.NodeID) time.Duration {
 			if from == starting.Self && g.Layout.GetRegion(to) != starting.Region {
 				return g.GetBaseDelay(from, to) + 500*time.Millisecond

@@ -42,6 +42,7 @@ type GridNode struct {
 	QueueDelay   time.Duration // The part of ExecutionLag that follows the delivery.
 	IsStalled    bool
 	Progress     wire.Progress
+	WallError    time.Duration
 	// Received holds the messages for its other roles.
 	Received []protocol.Envelope
 
@@ -124,7 +125,7 @@ func (g *Grid) RunUntil(description string, timeout time.Duration, condition fun
 }
 
 func (g *Grid) stepNode(n *GridNode) {
-	n.monitor.AdvanceClock(g.Now, StartTime+g.Now)
+	n.monitor.AdvanceClock(g.Now, StartTime+g.Now+n.WallError)
 	n.monitor.MarkActive()
 	n.inFlight = slices.DeleteFunc(n.inFlight, func(frame SentFrame) bool {
 		if frame.ArrivalAt <= g.Now {
