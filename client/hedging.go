@@ -18,9 +18,10 @@ const (
 // needs a new attempt, so it cannot wait. Nor can any if only other regions are left.
 func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 	needsHedge := func(a *attempt) bool { return a.call != nil && !a.isHedged && !a.call.isFinished }
-	// While e works, whatever delays its results would delay those of a farther region too.
+	// While e works, whatever delays its results would delay those of a farther region too. Without
+	// a connection the alternative is a retry, which gets no copy of a result, so a stalled node will do.
 	isCandidate := func(other *endpoint) bool {
-		return other.isUsable(now) && !other.isStalled() && (other.region.rank <= e.region.rank || e.isSilent || !e.isUsable(now))
+		return other.isUsable(now) && (!other.isStalled() || !e.isConnected) && (other.region.rank <= e.region.rank || e.isSilent || !e.isUsable(now))
 	}
 	if e.findAttempt(&e.unhedgedTag, needsHedge) == nil || !slices.ContainsFunc(c.endpoints, isCandidate) {
 		return

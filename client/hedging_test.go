@@ -292,3 +292,16 @@ func TestBrokenStreamIsHedgedAtOnce(t *testing.T) {
 	require.True(t, region.answerCall(1, &txn.Error{Code: txn.CodeOverloaded}).Hedge)
 	require.ErrorIs(t, o.err, ErrOutcomeUnknown, "the call on the broken stream may have committed")
 }
+
+// The standby's results are late after a crash in its region, until it gets reports from another.
+func TestBrokenStreamIsHedgedToAStalledStandby(t *testing.T) {
+	region := newScriptedRegion(t, 2, Options{})
+	o := region.submitWrite()
+	region.advanceTime(50 * time.Millisecond)
+	region.endpoints[1].lag = hedgeLag
+	region.disconnectNode(0)
+	region.advanceTime(tickInterval)
+	require.Equal(t, []int{1}, region.getCallCounts()[1:])
+	require.True(t, region.answerCall(1, nil).Hedge)
+	require.Zero(t, o.result.RetryCount)
+}
