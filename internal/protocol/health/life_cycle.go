@@ -15,8 +15,10 @@ import (
 const (
 	// joinRoundTripCount covers the slow start of a connection, from 10 packets to 2,560.
 	joinRoundTripCount = 8
-	// maxLiveLag is how far a replica that executes live slots may trail its peers.
-	maxLiveLag = 100 * time.Millisecond
+	// A replica executes live slots once it has not trailed by more than maxLiveLag for minLiveTime.
+	// Records can bring it there while its caches are still too cold to keep up.
+	maxLiveLag  = 100 * time.Millisecond
+	minLiveTime = 400 * time.Millisecond
 )
 
 // isActive reports whether peer is heard and has announced wire.Active.
@@ -38,11 +40,14 @@ func (m *Monitor) GetCatchUpLag() time.Duration {
 	return 0
 }
 
-// hasCaughtUp reports whether this replica executes the same slots as a peer. It may lack reports for
+// trackCatchUp reports whether this replica executes the same slots as peer. It may lack reports for
 // those, and then resolves them from records, a round trip later.
-func (m *Monitor) hasCaughtUp(peer *wire.Progress) bool {
-	return peer.Delivered.GetEndTime()-m.progress.Awaited.GetEndTime() <= maxLiveLag &&
-		peer.Resolved.GetEndTime()-m.progress.Resolved.GetEndTime() <= maxLiveLag+m.context.View.GetMaxRoundTrip()
+func (m *Monitor) trackCatchUp(peer *neighbor) bool {
+	c, progress := m.context, &peer.heartbeat.Progress
+	if progress.Delivered.GetEndTime()-m.progress.Awaited.GetEndTime() > maxLiveLag {
+		peer.aheadUntil = c.Now + minLiveTime
+	}
+	return c.Now >= peer.aheadUntil && progress.Resolved.GetEndTime()-m.progress.Resolved.GetEndTime() <= maxLiveLag+c.View.GetMaxRoundTrip()
 }
 
 func (m *Monitor) updateStage(view *protocol.View) {
@@ -68,7 +73,7 @@ func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
 			continue
 		}
 		activeCount, isNeeded = activeCount+1, isNeeded && peer.heartbeat.NeedsReceiver
-		if progress := &peer.heartbeat.Progress; m.isBehind(progress.Delivered) || view.Stage != wire.Active && !m.hasCaughtUp(progress) {
+		if view.Stage != wire.Active && !m.trackCatchUp(peer) || m.isBehind(peer.heartbeat.Progress.Delivered) {
 			aheadCount++
 		}
 	}

@@ -118,5 +118,7 @@ func TestReplicaThatHearsOnlyAPartOfTheActiveMajorityStaysInactive(t *testing.T)
 	require.Equal(t, wire.CatchingUp, starting.View.Stage)
 	starting.ExecutionLag = 0
 	g.RunFor(clusterTime)
+	require.Equal(t, wire.CatchingUp, starting.View.Stage, "a moment without lag proves nothing")
+	g.RunFor(clusterTime)
 	require.Equal(t, wire.Active, starting.View.Stage)
 }

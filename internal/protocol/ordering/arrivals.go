@@ -16,8 +16,9 @@ const (
 	maxBatchLead = 10 * time.Second
 	// prefetchInterval is the period over which keys to prefetch are collected.
 	prefetchInterval = 8 * time.Millisecond
-	// A replica that trails by more than maxPrefetchLag will get the batch's effects from records.
-	maxPrefetchLag = state.Slot(4 * time.Second / state.SlotWidth)
+	// A replica that trails by more than maxPrefetchLag will get the batch's effects from records. The
+	// rest of its catch-up takes about a second, in which the prefetches warm its caches.
+	maxPrefetchLag = state.Slot(8 * time.Second / state.SlotWidth)
 )
 
 // arrivals holds the state of accepting batches.

@@ -162,18 +162,21 @@ func TestReturnOfARegionKeepsLatency(t *testing.T) {
 func TestInactiveReplicasAffectNoOtherNode(t *testing.T) {
 	runOutages(t, newReturnProfile(3), func(o *outage) {
 		// One node of the region may stay up.
-		o.crashHosts(5*time.Second, o.getRegion(o.IntN(o.layout.RegionCount))[:2+o.IntN(2)]...)
+		o.crashHosts(9*time.Second, o.getRegion(o.IntN(o.layout.RegionCount))[:2+o.IntN(2)]...)
 		before := map[*host]*protocol.View{}
 		for _, h := range o.others {
 			before[h] = h.process.view
 		}
+		uselessPrefetchCount := 0
 		o.observeEnvelope = func(p *process, output *protocol.Envelope) {
 			if p.view.Stage == wire.Active || output.To != protocol.RoleNetwork && output.To != protocol.RoleDriver {
 				return
 			}
 			switch body := output.Body.(type) {
 			case *protocol.Prefetch:
-				require.Less(o.t, p.view.GetPeerSlot().GetEndTime()-p.disk.visible.appliedSlot.GetEndTime(), 5*time.Second, "limit exceeded: lag at a prefetch")
+				if p.view.GetPeerSlot().GetEndTime()-p.disk.visible.appliedSlot.GetEndTime() > 9*time.Second {
+					uselessPrefetchCount++
+				}
 			case *wire.BodyRequest:
 				require.Less(o.t, p.view.GetPeerSlot().GetEndTime()-body.Slot.GetEndTime(), time.Second, "limit exceeded: age of a requested batch")
 			case *wire.Pull, *wire.Subscription, *wire.Dependencies, *wire.LateNotice:
@@ -201,6 +204,7 @@ func TestInactiveReplicasAffectNoOtherNode(t *testing.T) {
 			}
 		}
 		o.restartHosts()
+		require.LessOrEqual(o.t, uselessPrefetchCount, len(o.affected), "limit exceeded: prefetches, beyond one that precedes the view")
 		require.Greater(o.t, len(refused), 50, "limit exceeded: the hosts are active at once")
 		for _, sent := range refused[:len(refused)-1] {
 			require.NotNil(o.t, o.waitForReply(sent).Err, "limit exceeded: an inactive node admits a call")
