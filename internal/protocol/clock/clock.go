@@ -104,6 +104,14 @@ func (c *Clock) discardMeasurements() {
 	c.base.started, c.base.startedAt = false, c.now
 }
 
+// ExtendSettling lets a starting clock step for another settlingTime. Heartbeats that wait for slow start
+// make offsets wrong by up to maxSlewError, which slewing would take many seconds to correct.
+func (c *Clock) ExtendSettling() {
+	if c.synchronizedAt = c.now; c.base.started && !c.base.settled {
+		c.base.startedAt = c.now
+	}
+}
+
 // slewOffset moves offset toward target by at most maxSlew.
 func slewOffset(offset, target, maxSlew time.Duration) time.Duration {
 	return max(offset-maxSlew, min(offset+maxSlew, target))

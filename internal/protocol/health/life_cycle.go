@@ -13,6 +13,8 @@ import (
 // is wire.Active. No safety decision reads the stage.
 
 const (
+	// maxDialTime is how long after its start a replica takes the peers that it has not heard for running.
+	maxDialTime = 2 * time.Second
 	// joinRoundTripCount covers the slow start of a connection, from 10 packets to 2,560.
 	joinRoundTripCount = 8
 	// A replica executes live slots once it has not trailed by more than maxLiveLag for minLiveTime.
@@ -51,12 +53,12 @@ func (m *Monitor) trackCatchUp(peer *neighbor) bool {
 }
 
 func (m *Monitor) updateStage(view *protocol.View) {
-	if !view.Connected || !view.Synchronized {
-		m.joinStartedAt = m.context.Now
-	}
 	previous := view.Stage
 	if view.Stage = m.chooseStage(view); previous == wire.Active && view.Stage != wire.Active {
 		m.context.Counters[protocol.Deactivations]++
+	}
+	if view.Stage == wire.Joining {
+		m.clock.ExtendSettling()
 	}
 }
 
@@ -76,6 +78,9 @@ func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
 		if view.Stage != wire.Active && !m.trackCatchUp(peer) || m.isBehind(peer.heartbeat.Progress.Delivered) {
 			aheadCount++
 		}
+	}
+	if isDialing := responsiveCount < majority && m.context.Now-m.startedAt < maxDialTime; isDialing || !view.Connected || !view.Synchronized {
+		m.joinStartedAt = m.context.Now
 	}
 	switch {
 	case aheadCount < majority && (view.Stage == wire.Active || isNeeded && responsiveCount >= majority):

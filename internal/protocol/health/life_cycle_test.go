@@ -64,7 +64,7 @@ func TestAtMostAMinorityIsDeactivated(t *testing.T) {
 	g := protocoltest.StartGrid(t, 5, 1)
 	for behindCount, expected := range []wire.Stage{wire.CatchingUp, wire.CatchingUp, wire.Active} {
 		g.Nodes[behindCount].ExecutionLag = 5 * time.Second
-		g.RunFor(clusterTime)
+		g.RunFor(time.Second)
 		for range 100 {
 			g.RunFor(10 * time.Millisecond)
 			for _, n := range g.Nodes[:behindCount+1] {
@@ -121,4 +121,27 @@ func TestReplicaThatHearsOnlyAPartOfTheActiveMajorityStaysInactive(t *testing.T)
 	require.Equal(t, wire.CatchingUp, starting.View.Stage, "a moment without lag proves nothing")
 	g.RunFor(clusterTime)
 	require.Equal(t, wire.Active, starting.View.Stage)
+}
+
+// Its region gives it cluster time and the health of all other nodes at once.
+func TestReplicaWaitsForItsDialsButNotForAGroupThatIsDown(t *testing.T) {
+	g, starting := startWithout(t, 1, 1, 0, 2, 3, 4)
+	g.RunFor(1800 * time.Millisecond)
+	require.Equal(t, wire.Joining, starting.View.Stage)
+	g.RunFor(2 * time.Second)
+	require.Equal(t, wire.Active, starting.View.Stage)
+}
+
+func TestClockIsRightOnActivationAlthoughTheFirstHeartbeatsHaveWaited(t *testing.T) {
+	g, starting := startWithout(t, 4, 0)
+	warmAt := g.Now + 2500*time.Millisecond
+	g.GetDelay = func(from, to topology.NodeID) time.Duration {
+		if to == starting.Self && g.Now < warmAt {
+			return g.GetBaseDelay(from, to) + 300*time.Millisecond
+		}
+		return g.GetBaseDelay(from, to)
+	}
+	g.RunUntil("the activation", 10*time.Second, func() bool { return starting.View.Stage == wire.Active })
+	g.RunFor(clusterTime)
+	require.InDelta(t, g.Nodes[0].View.ClockOffset, starting.View.ClockOffset, float64(5*time.Millisecond))
 }

@@ -72,7 +72,7 @@ type Monitor struct {
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
 	isLowOnSpace    bool
-	joinStartedAt   time.Duration // When the node last lacked a majority of the regions, or cluster time.
+	joinStartedAt   time.Duration // When the node last lacked its links or cluster time.
 	startedAt       time.Duration
 	activeUntil     time.Duration
 	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
