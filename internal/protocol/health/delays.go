@@ -30,6 +30,9 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 	var delays, jitters [topology.MaxRegionCount]time.Duration
 	nearest, unreachableCount := make([]int, 0, len(m.column)), 0
 	for region := range m.column {
+		if view.Stage != wire.Active || view.Health[c.GetGroupPeer(region)] == wire.Inactive { // The last samples may show why.
+			m.delays[region].count = 0
+		}
 		m.delays[region].updateEstimate()
 		view.RoundTrips[region] = cmp.Or(m.findRoundTrip(region), view.RoundTrips[region])
 		if region != c.Region {

@@ -125,7 +125,12 @@ func TestReplicaThatHearsOnlyAPartOfTheActiveMajorityStaysInactive(t *testing.T)
 
 // Its region gives it cluster time and the health of all other nodes at once.
 func TestReplicaWaitsForItsDialsButNotForAGroupThatIsDown(t *testing.T) {
-	g, starting := startWithout(t, 1, 1, 0, 2, 3, 4)
+	g := protocoltest.NewGrid(t, protocoltest.NewLayout(5, 2))
+	starting := g.GetNode(1, 1)
+	starting.View.Stage = wire.Joining
+	for _, n := range g.Nodes {
+		n.IsPaused = n.Group == starting.Group && n != starting
+	}
 	g.RunFor(1800 * time.Millisecond)
 	require.Equal(t, wire.Joining, starting.View.Stage)
 	g.RunFor(2 * time.Second)
@@ -144,4 +149,22 @@ func TestClockIsRightOnActivationAlthoughTheFirstHeartbeatsHaveWaited(t *testing
 	g.RunUntil("the activation", 10*time.Second, func() bool { return starting.View.Stage == wire.Active })
 	g.RunFor(clusterTime)
 	require.InDelta(t, g.Nodes[0].View.ClockOffset, starting.View.ClockOffset, float64(5*time.Millisecond))
+}
+
+func TestDelaysFromBeforeADeactivationAreForgotten(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 1)
+	n := g.Nodes[4]
+	expected := n.View.Headroom
+	g.GetDelay = func(from, to topology.NodeID) time.Duration {
+		if from == n.Self && n.ExecutionLag == 0 {
+			return g.GetBaseDelay(from, to) + 200*time.Millisecond
+		}
+		return g.GetBaseDelay(from, to)
+	}
+	g.RunFor(2 * time.Second)
+	n.ExecutionLag = time.Minute
+	g.RunFor(15 * time.Second)
+	g.GetDelay, n.ExecutionLag = g.GetBaseDelay, 0
+	g.RunUntil("the activation", time.Second, func() bool { return n.View.Stage == wire.Active })
+	require.InDelta(t, expected, n.View.Headroom, float64(20*time.Millisecond))
 }

@@ -10,14 +10,14 @@ const noColumn = -1
 
 // chooseColumn returns the column with the healthiest relays towards the node to, other
 // than excluded. Among equals it takes preferred, then the node's own, then the next.
-func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) int {
+func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (column int, health wire.Health) {
 	c := n.context
 	region, best, bestHealth := c.Layout.GetRegion(to), noColumn, wire.Silent+1
 	if region != c.Region && !n.monitor.IsColumnIntact(c.Group, to) { // Of the others, only this route is known in full.
 		preferred = c.Layout.GetGroup(to)
 	}
 	for i := -1; i < c.Layout.GroupCount && bestHealth != wire.Healthy; i++ {
-		column := preferred
+		column = preferred
 		if i >= 0 {
 			column = (c.Group + i) % c.Layout.GroupCount
 		}
@@ -37,7 +37,7 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) int 
 			best, bestHealth = column, worst
 		}
 	}
-	return best
+	return best, bestHealth
 }
 
 // sendMessage sends to any other node. It prefers the receiver's column, because a
@@ -49,7 +49,8 @@ func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message 
 		n.outbox.addMessage(to, route, message)
 		return
 	}
-	n.startForward(&wire.Forward{From: c.Self, Column: n.chooseColumn(to, group, noColumn), Group: group, Regions: 1 << region, Message: message}, route)
+	column, _ := n.chooseColumn(to, group, noColumn)
+	n.startForward(&wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, Message: message}, route)
 }
 
 // broadcastBatch sends batch to every replica of group on two routes that share no
@@ -74,17 +75,27 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 		}
 		forwards = append(forwards, wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
 	}
+	sendDirectly := func(region int) {
+		n.outbox.addForward(c.Layout.GetNode(region, group), protocol.RouteUrgent,
+			&wire.Forward{From: c.Self, Column: group, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
+	}
 	for region := range c.Layout.RegionCount {
 		to, first := c.Layout.GetNode(region, group), c.Group
 		if n.monitor.UsesDirectLink(to) {
-			n.outbox.addForward(to, protocol.RouteUrgent, &wire.Forward{From: c.Self, Column: group, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
+			sendDirectly(region)
 			continue
 		}
 		if region != c.Region {
-			first = n.chooseColumn(to, c.Group, noColumn)
+			first, _ = n.chooseColumn(to, c.Group, noColumn)
 		}
 		addRoute(first, region)
-		if second := n.chooseColumn(to, c.Group, first); hasSecondRoute && second != noColumn && to != c.Self {
+		second, health := n.chooseColumn(to, c.Group, first)
+		// With few groups, one node that is down and one that is slow leave no punctual relay. While a group
+		// has no spare replica, each batch that is late at one takes the slow path.
+		if hasSecondRoute && health != wire.Healthy && region != c.Region && group != c.Group && c.View.Health[to] < wire.Inactive {
+			sendDirectly(region)
+		}
+		if hasSecondRoute && second != noColumn && to != c.Self {
 			addRoute(second, region)
 		} else if to != c.Self {
 			ownRoute = protocol.RouteUrgent

@@ -94,6 +94,7 @@ var disabledMechanisms = []struct {
 	{"joining", "TestImmediateRestartOfARegionKeepsLatency", newEdits("health/life_cycle.go", "joinRoundTripCount = 8", "joinRoundTripCount = 0")},
 	{"parallel fetches", "TestReturnOfANodeKeepsLatency", newEdits("catchup/fetcher.go", "len(fetches) < maxCount", "len(fetches) < min(maxCount, 1)")},
 	{"old slots are left to records", "TestInactiveReplicasAffectNoOtherNode", newEdits("catchup/fetcher.go", "if view.Stage == wire.Active {", "if view != nil {")},
+	{"direct copy", "TestAbsentNodeAndSlowRelayKeepTheFastPath", newEdits("network/routing.go", "health != wire.Healthy &&", "health > wire.Silent+1 &&")},
 	{"activation on need", "TestReplicaThatItsGroupNeedsIsActiveAtOnce", newEdits("health/life_cycle.go", "isNeeded && responsiveCount", "false && isNeeded && responsiveCount")},
 	{"hold for a snapshot", "TestSlowSnapshotOfAPausedReplicaIsInstalled", newEdits("execution/delivery.go", " && !e.fetcher.IsWaitingForSnapshot()", "")},
 	{"rejoin", "TestCrashAndRejoinDelayNoDecision", newEdits("ordering/rejoin.go", " && r.isGenerationNeeded()", "")},

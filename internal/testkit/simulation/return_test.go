@@ -13,6 +13,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -210,6 +211,21 @@ func TestInactiveReplicasAffectNoOtherNode(t *testing.T) {
 			require.NotNil(o.t, o.waitForReply(sent).Err, "limit exceeded: an inactive node admits a call")
 		}
 		o.finishLoad()
+	})
+}
+
+// The region of the absent node reaches the other one only through the slow node, or directly.
+func TestAbsentNodeAndSlowRelayKeepTheFastPath(t *testing.T) {
+	runOutages(t, newReturnProfile(2), func(o *outage) {
+		relay, neighbor := o.getHost(4, 0), o.getHost(4, 1)
+		o.network.addLinkFault(100*millisecond, func(from, to topology.NodeID) bool { return from == relay.id && to == neighbor.id })
+		o.startExchange(o.hosts, 2*time.Second)
+		o.runFor(2 * time.Second)
+		o.crashHosts(2*time.Second, o.getHost(0, 1)) // The direct link needs a dial and slow start.
+		before := neighbor.process.node.GetStatus().Counters["late_batches"]
+		o.runFor(time.Second)
+		require.Equal(o.t, before, neighbor.process.node.GetStatus().Counters["late_batches"], "limit exceeded: late batches")
+		o.trades.endTime = o.now
 	})
 }
 
