@@ -103,6 +103,9 @@ type LowOnSpace bool
 // Draining, for RoleCoordinator, selects whether new calls are refused.
 type Draining bool
 
+// Stopping, for RoleNetwork, announces that the process will stop after node.Status.WarmUpTime.
+type Stopping struct{}
+
 // Answers goes from RoleCoordinator to the driver, and is valid until that role's
 // next step.
 type Answers struct {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/security"
@@ -201,6 +203,16 @@ func (s *Server) openTransport(cluster *config.Cluster) error {
 	return nil
 }
 
+// announceStop returns the time by which the other nodes will no longer depend on this one.
+func (s *Server) announceStop() time.Time {
+	status := s.published.Load()
+	if !status.running || status.Stage != wire.Active {
+		return time.Now()
+	}
+	s.replica.Load().postInput(protocol.RoleNetwork, protocol.Stopping{})
+	return time.Now().Add(status.WarmUpTime)
+}
+
 // Run serves until ctx ends, then drains and stops. After an error the process
 // must exit: nothing is closed, because the disk may no longer answer.
 func (s *Server) Run(ctx context.Context) error {
@@ -227,9 +239,11 @@ func (s *Server) Run(ctx context.Context) error {
 	}
 	drainContext, cancel := context.WithTimeout(s.ctx, drainTimeout)
 	defer cancel()
+	replacedAt := s.announceStop()
 	if err := s.Drain(drainContext); err != nil {
 		s.logger.Warn("stopping with calls in flight", "in_flight_count", s.published.Load().InFlightCount)
 	}
+	sleepContext(drainContext, time.Until(replacedAt))
 	if s.fail(nil); context.Cause(s.ctx) != context.Canceled {
 		return context.Cause(s.ctx)
 	}

@@ -122,6 +122,8 @@ type Heartbeat struct {
 	Stage  Stage
 	// NeedsReceiver is set if the group lacks an active majority without the receiver.
 	NeedsReceiver bool
+	// IsStopping is set if the sender is about to stop, and should be replaced as if it were slow.
+	IsStopping bool
 }
 
 func (*Heartbeat) getKind() messageKind { return kindHeartbeat }
@@ -153,6 +155,7 @@ func (m *Heartbeat) code(c *coder) {
 	}
 	codec.Uvarint(&c.Coder, &m.Stage)
 	codec.Bool(&c.Coder, &m.NeedsReceiver)
+	codec.Bool(&c.Coder, &m.IsStopping)
 }
 
 // Probe is the heartbeat of a direct link between nodes that share neither a region nor a group.

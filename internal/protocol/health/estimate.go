@@ -84,9 +84,9 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 		if lag, ok := getLag(group); ok {
 			heartbeat, status := m.row[group].heartbeat, &view.Groups[group]
 			if group == c.Group {
-				heartbeat = &wire.Heartbeat{QueueDelay: m.getQueueDelay(), IsStarved: m.isStarved()}
+				heartbeat = &wire.Heartbeat{QueueDelay: m.getQueueDelay(), IsStarved: m.isStarved(), IsStopping: m.isStopping}
 			}
-			isSlow := heartbeat.IsStarved || m.isOutlier(lag, max(regionLag, status.Lag)) || m.isOutlier(heartbeat.QueueDelay, max(regionQueueDelay, status.QueueDelay))
+			isSlow := heartbeat.IsStopping || heartbeat.IsStarved || m.isOutlier(lag, max(regionLag, status.Lag)) || m.isOutlier(heartbeat.QueueDelay, max(regionQueueDelay, status.QueueDelay))
 			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], isSlow)
 		} else if group == c.Group || m.isResponsive(&m.row[group]) {
 			view.Health[c.GetLocalReplica(group)] = wire.Inactive

@@ -23,6 +23,15 @@ const (
 	minLiveTime = 400 * time.Millisecond
 )
 
+// GetWarmUpTime returns how long new connections need until they carry their full load.
+func (m *Monitor) GetWarmUpTime() time.Duration {
+	return idleInterval + joinRoundTripCount*m.context.View.GetMaxRoundTrip()
+}
+
+// AnnounceStop makes this node count as slow from now on. The others then replace its reports, its
+// evaluator and its column while it still provides them.
+func (m *Monitor) AnnounceStop() { m.isStopping = true }
+
 // isActive reports whether peer is heard and has announced wire.Active.
 func (m *Monitor) isActive(peer *neighbor) bool {
 	return m.isHeard(peer) && peer.heartbeat.Stage == wire.Active
@@ -85,7 +94,7 @@ func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
 	switch {
 	case aheadCount < majority && (view.Stage == wire.Active || isNeeded && responsiveCount >= majority):
 		return wire.Active
-	case m.context.Now-m.joinStartedAt < idleInterval+joinRoundTripCount*view.GetMaxRoundTrip():
+	case m.context.Now-m.joinStartedAt < m.GetWarmUpTime():
 		return wire.Joining
 	case aheadCount >= majority || aheadCount == activeCount && !isNeeded: // It may hear only a part of the majority.
 		return wire.CatchingUp

@@ -68,6 +68,7 @@ type Monitor struct {
 	progress        wire.Progress
 	awaitedSince    time.Duration
 	stalls          stallMeter
+	isStopping      bool
 	starvedUntil    time.Duration
 	progressChanged bool
 	majorityDurable protocol.MajorityDurable
@@ -284,7 +285,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	c, view := m.context, m.context.View
 	heartbeat := wire.Heartbeat{
 		Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
-		Stage: view.Stage, Evaluator: m.evaluator, Groups: view.Groups, IsLowOnSpace: m.isLowOnSpace,
+		Stage: view.Stage, IsStopping: m.isStopping, Evaluator: m.evaluator, Groups: view.Groups, IsLowOnSpace: m.isLowOnSpace,
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {

@@ -66,6 +66,8 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 		n.receiveFrame(input.Peer, body)
 	case protocol.Stall:
 		n.monitor.AddStall(time.Duration(body))
+	case protocol.Stopping:
+		n.monitor.AnnounceStop()
 	case *protocol.Progress:
 		n.monitor.SetProgress(body.Progress, body.AwaitedSince)
 	case protocol.MajorityDurable:

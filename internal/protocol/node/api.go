@@ -69,6 +69,7 @@ type Status struct {
 	Stage      wire.Stage
 	// CatchUpLag is how far a replica that is behind trails its group, and otherwise 0.
 	CatchUpLag time.Duration
+	WarmUpTime time.Duration // How long other nodes need to replace this one.
 
 	DecidedSlot, AppliedSlot, DurableSlot state.Slot
 

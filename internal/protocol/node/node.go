@@ -104,7 +104,7 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 	switch role {
 	case protocol.RoleNetwork:
 		status.ClusterTime, status.ClockOffset, status.Synchronized = context.ClusterTime, n.monitor.GetWallOffset(), context.View.Synchronized
-		status.Stage, status.CatchUpLag = context.View.Stage, n.monitor.GetCatchUpLag()
+		status.Stage, status.CatchUpLag, status.WarmUpTime = context.View.Stage, n.monitor.GetCatchUpLag(), n.monitor.GetWarmUpTime()
 		status.Peers, isReady = n.monitor.ListPeers(), status.CatchUpLag == 0 && context.View.Connected && len(context.View.UnreachableGroups) == 0 && !context.IsGroupBlocked(context.Group)
 	case protocol.RoleCoordinator:
 		status.Headroom, status.InFlightCount, status.Draining = n.coordinator.GetHeadroom(), n.coordinator.GetCallCount(), n.coordinator.IsDraining()

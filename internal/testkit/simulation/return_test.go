@@ -214,17 +214,20 @@ func TestInactiveReplicasAffectNoOtherNode(t *testing.T) {
 	})
 }
 
-// The region of the absent node reaches the other one only through the slow node, or directly.
-func TestAbsentNodeAndSlowRelayKeepTheFastPath(t *testing.T) {
+// The region of the stopped node reaches the other one only through the slow node, or directly. That link
+// needs a dial and slow start.
+func TestStopBesideASlowRelayKeepsTheFastPath(t *testing.T) {
 	runOutages(t, newReturnProfile(2), func(o *outage) {
 		relay, neighbor := o.getHost(4, 0), o.getHost(4, 1)
 		o.network.addLinkFault(100*millisecond, func(from, to topology.NodeID) bool { return from == relay.id && to == neighbor.id })
-		o.startExchange(o.hosts, 2*time.Second)
+		stopped, trades := o.getHost(0, 1), o.startExchange(o.hosts, time.Hour)
 		o.runFor(2 * time.Second)
-		o.crashHosts(2*time.Second, o.getHost(0, 1)) // The direct link needs a dial and slow start.
-		before := neighbor.process.node.GetStatus().Counters["late_batches"]
-		o.runFor(time.Second)
-		require.Equal(o.t, before, neighbor.process.node.GetStatus().Counters["late_batches"], "limit exceeded: late batches")
+		before := neighbor.process.node.GetStatus().Counters["slots_decided_slow"]
+		stopped.process.postInput(protocol.RoleNetwork, protocol.Stopping{})
+		o.runFor(stopped.process.node.GetStatus().WarmUpTime)
+		trades.endTime = o.now
+		o.crashHosts(time.Second, stopped)
+		require.Equal(o.t, before, neighbor.process.node.GetStatus().Counters["slots_decided_slow"], "limit exceeded: slots on the slow path")
 		o.trades.endTime = o.now
 	})
 }
