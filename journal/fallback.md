@@ -49,6 +49,17 @@ Ten servers of 8 cores with TLS and five load machines, 30,000 trades/s. The fig
 The drain cost nothing, and no call was retried. The tail was not the client's: with four replicas, a batch that is late at one takes the slow path,
 which adds 95 ms. Coordinators now widen their margin while a node is absent.
 
+`scenarios/extra/maintenance.toml` then ran twice on another unselected set. In the second run, two of its servers lost 2.6 cores each to their hosts.
+The figures are the p99.99 of the worst region.
+
+| commit | rolling restart | region 0 stopped | its return | trades without a result | invariants |
+| --- | --- | --- | --- | --- | --- |
+| c4d6809, where a restart still changed the generation | 3.20 | 2.83 | 3.19 | 0 | all hold |
+| 3b6c7cb | 2.36 | infinite | 2.61 | 158 | the history check did not finish; the others hold |
+
+Both miss 2.5. In the second, 13,148 of the 13,220 late trades fell within five seconds in which admission refused calls in several regions. Outside
+them, 17 trades were late while the region was stopped. Its clients were back at their local median within 10 s of its nodes being ready.
+
 ## What remains
 
 - When all servers of a region crash, its calls in flight start over in the fallback, which can take their age plus 1.8 round trips. Only local

@@ -125,7 +125,7 @@ is bounded so that they take about half of the budget.
 | **The limit follows the measured heap,** 20 s | 19,953 of 19,953 | 1.8 | 807 |
 | The same with TLS and 5,300 clients, 25 s | 24,952 of 24,952 | 1.6 | 835 |
 
-An estimate that is 15% too low leaves no room at all, so it now only bounds the rise.
+With 3,000 small puts/s from the same clients, the node went from 5.8 cores to 1.5. An estimate that is 15% too low leaves no room at all, so it now only bounds the rise.
 
 ## Responses that outlive their RPC
 
