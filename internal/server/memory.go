@@ -8,6 +8,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/server/hugepage"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -71,6 +72,8 @@ func (s *Server) configureGC() {
 		debug.SetGCPercent(gcPercent)
 	}
 	if budgetMiB := s.cluster.Load().MemoryBudgetMiB; os.Getenv("GOMEMLIMIT") == "" {
+		// Near its limit the runtime releases and reuses pages in every cycle, so the top of the heap has small ones.
+		hugepage.EnableForHeap(int(getHeapLimit(budgetMiB) * 7 / 8))
 		debug.SetMemoryLimit(getHeapLimit(budgetMiB))
 		go s.balanceMemory(budgetMiB)
 	}
