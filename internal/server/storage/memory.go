@@ -5,6 +5,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/forestamp/forestamp/internal/server/hugepage"
 )
 
 const (
@@ -21,6 +23,14 @@ func mapMemory(size int) mappedMemory {
 	if err != nil {
 		panic(fmt.Sprintf("storage: map %d bytes of memory: %v", size, err))
 	}
+	hugepage.Disable(memory)
+	return memory
+}
+
+// mapDenseMemory is mapMemory with huge pages, which suit memory that the budget counts in full.
+func mapDenseMemory(size int) mappedMemory {
+	memory := mapMemory(size)
+	hugepage.Enable(memory)
 	return memory
 }
 
@@ -36,6 +46,7 @@ func (m mappedMemory) discardPages() {
 	if err != nil {
 		panic(fmt.Sprintf("storage: remap %d bytes of memory: %v", len(m), err))
 	}
+	hugepage.Disable(m)
 }
 
 // splitWords returns the first count words of memory, and the remainder.

@@ -88,7 +88,7 @@ func newRowCache(size int) *rowCache {
 	// A multiple of the words per cache line keeps the arena aligned.
 	slotCount := min(size, maxCacheArenaBytes) / cacheBytesPerSlot &^ (cacheLineBytes/wordBytes - 1)
 	arenaBytes := min(size-slotCount*wordBytes, maxCacheArenaBytes) / segmentBytes * segmentBytes
-	c := &rowCache{memory: mapMemory(slotCount*wordBytes + arenaBytes), segments: make([]cacheSegment, 1, arenaBytes/segmentBytes)}
+	c := &rowCache{memory: mapDenseMemory(slotCount*wordBytes + arenaBytes), segments: make([]cacheSegment, 1, arenaBytes/segmentBytes)}
 	c.index, c.arena = splitWords[uint64](c.memory, slotCount)
 	return c
 }

@@ -71,7 +71,7 @@ type rowTable struct {
 
 func newRowTable(arenaBytes int) *rowTable {
 	slotCount, chainCount := arenaBytes/arenaBytesPerSlot, arenaBytes/arenaBytesPerChain
-	t := &rowTable{memory: mapMemory(slotCount*8 + chainCount*4 + arenaBytes)}
+	t := &rowTable{memory: mapDenseMemory(slotCount*8 + chainCount*4 + arenaBytes)}
 	t.index, t.arena = splitWords[uint64](t.memory, slotCount)
 	t.chains, t.arena = splitWords[uint32](t.arena, chainCount)
 	t.flushedEnd, t.sealedEnd, t.end = firstRowOffset, firstRowOffset, firstRowOffset
