@@ -57,19 +57,3 @@ func splitWords[Word uint32 | uint64](memory []byte, count int) ([]Word, []byte)
 
 // reduceHash maps the low 32 bits of hash to [0, count).
 func reduceHash(hash uint64, count int) int { return int(uint64(uint32(hash)) * uint64(count) >> 32) }
-
-// preloadBytes loads the first maxPreloadedLineCount cache lines of data. Loops of such independent
-// loads overlap their cache misses, which makes each about 15 times cheaper. The
-// result goes to keepLoads.
-func preloadBytes[Data string | []byte](data Data) uint64 {
-	if len(data) == 0 {
-		return 0
-	}
-	last := len(data) - 1
-	return uint64(data[0] + data[min(cacheLineBytes, last)] + data[min(2*cacheLineBytes, last)] + data[min(3*cacheLineBytes, last)])
-}
-
-// keepLoads prevents the compiler from removing the loads of which its argument is the sum.
-//
-//go:noinline
-func keepLoads(uint64) {}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -68,11 +69,9 @@ type keyGroup struct {
 }
 
 func (g *keyGroup) setKeys(entries []state.Entry) {
-	var sum uint64
 	for i := range entries {
-		sum += preloadBytes(entries[i].Key)
+		cpucache.PrefetchString(entries[i].Key)
 	}
-	keepLoads(sum)
 	g.dataKeys = 0
 	for i := range entries {
 		if g.hashes[i] = hashKey(entries[i].Key); entries[i].Space == state.DataSpace {
@@ -84,10 +83,10 @@ func (g *keyGroup) setKeys(entries []state.Entry) {
 // lockGroup takes the mutex, having loaded what lookups of the entries will touch.
 // Of the cached row of a deletion that is only the key.
 func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, isWrite bool) {
-	var sum, uncachedKeys uint64
+	var uncachedKeys uint64
 	for i := range entries {
 		if g.dataKeys>>i&1 != 0 {
-			sum += m.cache.preloadIndex(g.hashes[i])
+			m.cache.preloadIndex(g.hashes[i])
 		}
 	}
 	for i := range entries {
@@ -96,25 +95,25 @@ func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, isWrite bool
 		}
 		if word := m.cache.findSlot(g.hashes[i]); word == 0 {
 			if !isWrite {
-				sum, uncachedKeys = sum+m.index.preloadKey(g.hashes[i]), uncachedKeys|1<<i
+				m.index.preloadKey(g.hashes[i])
+				uncachedKeys |= 1 << i
 			}
 		} else if isWrite && entries[i].Version == 0 {
-			sum += m.cache.preloadRow(word, cachedHeaderBytes+len(entries[i].Key))
+			m.cache.preloadRow(word, cachedHeaderBytes+len(entries[i].Key))
 		} else {
-			sum += m.cache.preloadRow(word, maxCachedRowBytes)
+			m.cache.preloadRow(word, maxCachedRowBytes)
 		}
 	}
 	m.mutex.Lock()
 	for i := range entries {
 		if entries[i].Space == state.ResultSpace {
-			sum += m.resultFilter.preloadKey(getResultInterval(entries[i].Key), g.hashes[i])
+			m.resultFilter.preloadKey(getResultInterval(entries[i].Key), g.hashes[i])
 		} else if uncachedKeys>>i&1 != 0 {
 			for _, table := range m.buffer.tables {
-				sum += table.preloadIndex(g.hashes[i])
+				table.preloadIndex(g.hashes[i])
 			}
 		}
 	}
-	keepLoads(sum)
 }
 
 // findEntry returns the key's state, valid while the mutex is held, unless it is only on disk.
@@ -173,19 +172,19 @@ func (m *memoryStore) readEntries(entries []state.Entry, copier *valueCopier, mo
 func (m *memoryStore) findMisses(keys []string) (misses []cacheMiss) {
 	var hashes [groupEntryCount]uint64
 	for group := range slices.Chunk(keys, groupEntryCount) {
-		var sum, uncachedKeys uint64
+		var uncachedKeys uint64
 		for i, key := range group {
 			hashes[i] = hashKey(key)
 		}
 		for i := range group {
-			sum += m.cache.preloadIndex(hashes[i])
+			m.cache.preloadIndex(hashes[i])
 		}
 		for i := range group {
 			if m.cache.findSlot(hashes[i]) == 0 {
-				sum, uncachedKeys = sum+m.index.preloadKey(hashes[i]), uncachedKeys|1<<i
+				m.index.preloadKey(hashes[i])
+				uncachedKeys |= 1 << i
 			}
 		}
-		keepLoads(sum)
 		for i, key := range group {
 			if uncachedKeys>>i&1 == 0 || !m.index.mayContain(hashes[i]) {
 				continue
@@ -269,27 +268,22 @@ func (m *memoryStore) writeEntries(entries []state.Entry) {
 }
 
 func preloadWrites(table *rowTable, group []state.Entry, g *keyGroup, partitionHashes *[groupEntryCount]uint64) {
-	var sum uint64
 	for i := range group {
-		sum += table.preloadIndex(g.hashes[i]) + uint64(*table.getChain(partitionHashes[i]))
+		table.preloadIndex(g.hashes[i])
+		cpucache.PrefetchObject(table.getChain(partitionHashes[i]))
+		cpucache.PrefetchBytes(group[i].Value)
 	}
 	for i := range group {
-		sum += preloadBytes(group[i].Value)
+		table.preloadRow(g.hashes[i])
 	}
-	for i := range group {
-		sum += table.preloadRow(g.hashes[i])
-	}
-	keepLoads(sum)
 }
 
 // admitInsertions caches the insertions. Without mayEvict, as in a bulk load, it stops once the cache has been full.
 func (m *memoryStore) admitInsertions(entries []state.Entry, mayEvict bool) {
 	for group := range slices.Chunk(m.insertions, groupEntryCount) {
-		var sum uint64
 		for _, inserted := range group {
-			sum += m.cache.preloadIndex(inserted.hashes.key)
+			m.cache.preloadIndex(inserted.hashes.key)
 		}
-		keepLoads(sum)
 		m.mutex.Lock()
 		for _, inserted := range group {
 			if entry := &entries[inserted.index]; mayEvict || m.cache.hasUnusedSegments() {

@@ -1,6 +1,10 @@
 package storage
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/forestamp/forestamp/internal/cpucache"
+)
 
 const (
 	filterBlockWordCount = cacheLineBytes / wordBytes
@@ -65,12 +69,11 @@ func newOverflowFilter(size int) *overflowFilter {
 
 func getFilterSection(key indexKey) int { return int(key % filterSectionCount) }
 
-func (f *overflowFilter) preloadKey(key indexKey) uint64 {
-	if !f.isUsed.Load() {
-		return 0
+func (f *overflowFilter) preloadKey(key indexKey) {
+	if f.isUsed.Load() {
+		block, _ := f.sections[getFilterSection(key)].Load().getBlock(key)
+		cpucache.PrefetchObject(block)
 	}
-	block, _ := f.sections[getFilterSection(key)].Load().getBlock(key)
-	return block[0]
 }
 
 func (f *overflowFilter) mayContain(key indexKey) bool {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/forestamp/forestamp/internal/cpucache"
 )
 
 // A row is preferred if it is large, was overwritten, or shares its partition. The others, such as receipts, are numerous
@@ -70,11 +72,12 @@ func (x *pointIndex) getKey(hash uint64) indexKey {
 
 func (x *pointIndex) getTable(key indexKey) *pointTable { return &x.tables[key>>slotFingerprintBits] }
 
-func (x *pointIndex) preloadKey(hash uint64) uint64 {
+func (x *pointIndex) preloadKey(hash uint64) {
 	key := x.getKey(hash)
 	table := x.getTable(key)
 	home := getHomePosition(key.getFingerprint(), table.getHomeCount())
-	return table.slots[home] + table.slots[home+cacheLineBytes/wordBytes-1] + x.overflow.preloadKey(key)
+	cpucache.PrefetchSlice(table.slots[home:][:cacheLineBytes/wordBytes])
+	x.overflow.preloadKey(key)
 }
 
 // findRow returns the pages that probably hold the key's row. Their count is 0 if they are unknown or the key is absent.
@@ -170,11 +173,9 @@ func (x *pointIndex) applyUpdates(u *indexUpdates, cause updateCause, files *row
 	defer x.writerMutex.Unlock()
 	garbage, staleCount := make([]pageRange, 0, groupEntryCount), 0
 	for group := range slices.Chunk(u.updates, groupEntryCount) {
-		var sum uint64
 		for _, update := range group {
-			sum += x.preloadKey(update.hash)
+			x.preloadKey(update.hash)
 		}
-		keepLoads(sum)
 		for _, update := range group {
 			replaced, mayHaveExisted := x.applyUpdate(update, cause)
 			if replaced.count > 1 {

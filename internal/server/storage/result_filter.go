@@ -6,6 +6,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/cpucache"
 )
 
 const (
@@ -51,11 +53,10 @@ func getResultInterval[Key string | []byte](key Key) uint64 {
 	return getCreationMilliseconds(key) >> intervalShift
 }
 
-func (f *resultFilter) preloadKey(interval, hash uint64) uint64 {
+func (f *resultFilter) preloadKey(interval, hash uint64) {
 	if set := f.sets[interval]; set != nil && set.slots != nil {
-		return uint64(set.slots[reduceHash(hash, len(set.slots))])
+		cpucache.PrefetchObject(&set.slots[reduceHash(hash, len(set.slots))])
 	}
-	return 0
 }
 
 func (f *resultFilter) mayContain(interval, hash uint64) bool {

@@ -3,6 +3,8 @@ package storage
 import (
 	"hash/maphash"
 	"unsafe"
+
+	"github.com/forestamp/forestamp/internal/cpucache"
 )
 
 // Offsets of the fields of a cached row. The key follows the header and the value follows the key.
@@ -116,7 +118,9 @@ func (c *rowCache) getNextPosition(position int) int {
 	return position
 }
 
-func (c *rowCache) preloadIndex(hash uint64) uint64 { return c.index[c.getHomePosition(hash)] }
+func (c *rowCache) preloadIndex(hash uint64) {
+	cpucache.PrefetchObject(&c.index[c.getHomePosition(hash)])
+}
 
 // findSlot returns the index word of the row that findRow would examine first, or 0.
 func (c *rowCache) findSlot(hash uint64) uint64 {
@@ -129,10 +133,10 @@ func (c *rowCache) findSlot(hash uint64) uint64 {
 }
 
 // preloadRow loads up to maxBytes of the row of an index word.
-func (c *rowCache) preloadRow(word uint64, maxBytes int) uint64 {
+func (c *rowCache) preloadRow(word uint64, maxBytes int) {
 	offset := getSlotOffset(word)
 	rowEnd := (offset/cacheLineBytes + 1 + int(word>>32%maxPreloadedLineCount)) * cacheLineBytes
-	return preloadBytes(c.arena[offset:min(offset+maxBytes, rowEnd)])
+	cpucache.PrefetchBytes(c.arena[offset:min(offset+maxBytes, rowEnd)])
 }
 
 // findRow returns the key's row and its position in the index, or nil and a free position.

@@ -1,6 +1,10 @@
 package storage
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/forestamp/forestamp/internal/cpucache"
+)
 
 const (
 	sampledSegmentCount = 32
@@ -69,17 +73,14 @@ func (c *rowCache) sampleSegments() (emptiest, oldest int) {
 func (c *rowCache) compactSegment(index int, minStatus byte) {
 	start := index * segmentBytes
 	end, target := start+c.segments[index].end, start
-	var sum uint64
-	for offset := start; offset < end; offset += cacheLineBytes {
-		sum += uint64(c.arena[offset])
-	}
+	cpucache.PrefetchSlice(c.arena[start:end])
 	squareSum := 0
 	for offset, size := start, 0; offset < end; offset += size {
 		r := cachedRow(c.arena[offset:])
 		size = r.getSize()
-		sum, squareSum = sum+c.preloadIndex(r.getHash()), squareSum+size*size
+		c.preloadIndex(r.getHash())
+		squareSum += size * size
 	}
-	keepLoads(sum)
 	// A miss costs the same whatever the size, so a row that is much smaller than those
 	// that fill the segment is evicted with a probability in proportion to the square of its size.
 	smallRowBytes := 1

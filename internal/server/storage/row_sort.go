@@ -97,11 +97,10 @@ func (s *rowSorter) distributeRows(ranges []rowRange, applied *metadata) {
 	clear(s.binEnds[:])
 	clear(s.binOffsets[:])
 	firstRecentPeriod := max(uint64(applied.AppliedSlot.GetEndTime().Milliseconds())>>periodShift, 1) - 1
-	var sum uint64
 	for index, sealed := range ranges {
 		for offset, size := sealed.start, 0; offset < sealed.end; offset += size {
 			// The offset of each row depends on the one before, so without this load the misses would not overlap.
-			sum += sealed.table.preloadRowAt(min(offset+32*typicalRowBytes, sealed.end))
+			sealed.table.preloadRowAt(min(offset+32*typicalRowBytes, sealed.end))
 			r := sealed.table.getRow(offset)
 			bin := getBin(r.getDatabaseKey(), applied.ShardCount, firstRecentPeriod)
 			s.bins, s.unsorted, size = append(s.bins, uint16(bin)), append(s.unsorted, newRowLocation(index, offset)), r.getSize()
@@ -109,7 +108,6 @@ func (s *rowSorter) distributeRows(ranges []rowRange, applied *metadata) {
 			s.binOffsets[bin+1] += size
 		}
 	}
-	keepLoads(sum)
 	start := 0
 	for bin, rowCount := range s.binEnds {
 		s.binEnds[bin], start = start, start+rowCount
@@ -128,11 +126,9 @@ func (s *rowSorter) sortBin(bin int) iter.Seq[row] {
 	if bin > 0 {
 		locations = locations[s.binEnds[bin-1]:]
 	}
-	var sum uint64
 	for _, location := range locations {
-		sum += location.getTable(s.ranges).preloadRowAt(location.getOffset())
+		location.getTable(s.ranges).preloadRowAt(location.getOffset())
 	}
-	keepLoads(sum)
 	s.references = s.references[:0]
 	for _, location := range locations {
 		s.references = append(s.references, newRowReference(location.getRow(s.ranges).getDatabaseKey(), location))

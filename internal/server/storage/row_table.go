@@ -3,6 +3,7 @@ package storage
 import (
 	"encoding/binary"
 
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -91,18 +92,19 @@ func (t *rowTable) getChain(partitionHash uint64) *uint32 {
 	return &t.chains[reduceHash(partitionHash>>32, len(t.chains))]
 }
 
-func (t *rowTable) preloadIndex(hash uint64) uint64 { return t.index[reduceHash(hash, len(t.index))] }
-
-// preloadRow loads the row that findRow would examine first.
-func (t *rowTable) preloadRow(hash uint64) uint64 {
-	if word := t.preloadIndex(hash); word>>32 == hash>>32 {
-		return t.preloadRowAt(int(uint32(word)))
-	}
-	return 0
+func (t *rowTable) preloadIndex(hash uint64) {
+	cpucache.PrefetchObject(&t.index[reduceHash(hash, len(t.index))])
 }
 
-func (t *rowTable) preloadRowAt(offset int) uint64 {
-	return preloadBytes(t.arena[offset:min(offset+typicalRowBytes, len(t.arena))])
+// preloadRow loads the row that findRow would examine first.
+func (t *rowTable) preloadRow(hash uint64) {
+	if word := t.index[reduceHash(hash, len(t.index))]; word>>32 == hash>>32 {
+		t.preloadRowAt(int(uint32(word)))
+	}
+}
+
+func (t *rowTable) preloadRowAt(offset int) {
+	cpucache.PrefetchBytes(t.arena[offset:min(offset+typicalRowBytes, len(t.arena))])
 }
 
 // findRow returns the key's position in the index, and the offset of its row or 0.

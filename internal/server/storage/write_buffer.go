@@ -79,11 +79,9 @@ func (b *writeBuffer) findRow(space state.Space, key string, hash uint64) row {
 			return table.getRow(offset)
 		}
 		if index == len(b.tables)-1 {
-			var sum uint64
 			for _, older := range b.tables[:index] {
-				sum += older.preloadIndex(hash)
+				older.preloadIndex(hash)
 			}
-			keepLoads(sum)
 		}
 	}
 	return nil

@@ -1,0 +1,27 @@
+// Package cpucache starts to load memory into the processor's cache without waiting for it. A pass
+// that prefetches many objects overlaps their cache and TLB misses, which makes each 5 to 20 times cheaper.
+// A prefetch is not a read: it cannot fault or race.
+package cpucache
+
+import "unsafe"
+
+// maxHeadBytes is the length beyond which the processor detects a sequential read by itself.
+const maxHeadBytes = 256
+
+// PrefetchObject prefetches all of object.
+func PrefetchObject[T any](object *T) { prefetchRange(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
+
+// PrefetchSlice prefetches all elements.
+func PrefetchSlice[T any](elements []T) {
+	prefetchRange(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+}
+
+// PrefetchBytes prefetches the start of data, which may have any length.
+func PrefetchBytes(data []byte) {
+	prefetchRange(unsafe.Pointer(unsafe.SliceData(data)), uintptr(min(len(data), maxHeadBytes)))
+}
+
+// PrefetchString is PrefetchBytes for a string.
+func PrefetchString(text string) {
+	prefetchRange(unsafe.Pointer(unsafe.StringData(text)), uintptr(min(len(text), maxHeadBytes)))
+}
