@@ -100,6 +100,9 @@ func (r *Region[T]) Allocate(length, chunkLength int) []T {
 	return r.Commit(r.Reserve(length, chunkLength)[:length])
 }
 
+// GetAllocated returns the elements of the current chunk that are in use.
+func (r *Region[T]) GetAllocated() []T { return r.chunk }
+
 // Reset makes the memory of the current chunk available again, zeroed.
 func (r *Region[T]) Reset() {
 	clear(r.chunk)

@@ -5,15 +5,19 @@ package cpucache
 
 import "unsafe"
 
-// maxHeadBytes is the length beyond which the processor detects a sequential read by itself.
-const maxHeadBytes = 256
+const (
+	// maxHeadBytes is the length beyond which the processor detects a sequential read by itself.
+	maxHeadBytes = 256
+	// maxSliceBytes keeps a prefetch from evicting its own start.
+	maxSliceBytes = 256 << 10
+)
 
 // PrefetchObject prefetches all of object.
 func PrefetchObject[T any](object *T) { prefetchRange(unsafe.Pointer(object), unsafe.Sizeof(*object)) }
 
-// PrefetchSlice prefetches all elements.
+// PrefetchSlice prefetches elements, up to maxSliceBytes.
 func PrefetchSlice[T any](elements []T) {
-	prefetchRange(unsafe.Pointer(unsafe.SliceData(elements)), uintptr(len(elements))*unsafe.Sizeof(elements[0]))
+	prefetchRange(unsafe.Pointer(unsafe.SliceData(elements)), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxSliceBytes))
 }
 
 // PrefetchBytes prefetches the start of data, which may have any length.

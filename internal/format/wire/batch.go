@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -76,6 +77,7 @@ func AppendAttempt(data []byte, index int, program []byte) []byte {
 // ListAttempts yields the ID and the encoded txn.Program of each attempt.
 func (m *Batch) ListAttempts() iter.Seq2[AttemptID, []byte] {
 	return func(yield func(AttemptID, []byte) bool) {
+		cpucache.PrefetchSlice(m.Data)
 		for c := codec.NewDecoder(m.Data); len(c.Data) > 0; {
 			if !yield(m.ID+AttemptID(c.ReadIndex(MaxBatchLength)), c.ReadBytes()) {
 				return

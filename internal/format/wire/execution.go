@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -16,7 +17,10 @@ import (
 type Reader struct{ decoder codec.Coder }
 
 // NewReader returns a Reader of the Data of a message.
-func NewReader(data []byte) Reader { return Reader{codec.NewDecoder(data)} }
+func NewReader(data []byte) Reader {
+	cpucache.PrefetchSlice(data) // The position of each entry depends on the one before.
+	return Reader{codec.NewDecoder(data)}
+}
 
 const groupBits = 12
 

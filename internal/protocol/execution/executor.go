@@ -265,6 +265,7 @@ func (e *Executor) scheduleTask(t *task) {
 
 func (e *Executor) runTasks() {
 	for index := 0; index < len(e.ready) || e.startLargeTask(); index++ {
+		prefetchTasks(e.ready, index)
 		t := e.ready[index]
 		t.isReady = false
 		switch {

@@ -1,6 +1,8 @@
 package execution
 
 import (
+	"slices"
+
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -180,7 +182,17 @@ func (o *overlay) createEntry(p *partition, key entryKey) *entry {
 
 // releaseTasks removes tasks whose writes the store has applied.
 func (o *overlay) releaseTasks(tasks []*task) {
-	o.table.touchCells(tasks)
+	for group := range slices.Chunk(tasks, prefetchGroupLength) {
+		prefetchKeys(group)
+		o.table.prefetchCells(group)
+		for _, t := range group {
+			t.prefetchOverlay()
+		}
+		o.unpinTasks(group)
+	}
+}
+
+func (o *overlay) unpinTasks(tasks []*task) {
 	for _, t := range tasks {
 		for i := range t.keys {
 			if key := &t.keys[i]; key.entry != nil {

@@ -1,6 +1,10 @@
 package execution
 
-import "math/bits"
+import (
+	"math/bits"
+
+	"github.com/forestamp/forestamp/internal/cpucache"
+)
 
 const minCellCount = 256
 
@@ -10,7 +14,6 @@ type partitionTable struct {
 	cells      []cell // A power of two of them, at most half in use.
 	count      int
 	multiplier uint64 // Odd and random, so that chosen keys cannot crowd one run of cells. No output depends on it.
-	touched    uint64 // Keeps the loads of touchCells from being removed.
 }
 
 // cell is in use if soleLink or partition is set.
@@ -31,13 +34,34 @@ func (t *partitionTable) getHomeIndex(hash uint64) int {
 	return int(index)
 }
 
-// touchCells brings the cells of the tasks' partitions into the cache.
-func (t *partitionTable) touchCells(tasks []*task) {
+// prefetchCells prefetches the cells of the tasks' partitions.
+func (t *partitionTable) prefetchCells(tasks []*task) {
 	for _, user := range tasks {
 		for i := range user.links {
-			t.touched += t.cells[t.getHomeIndex(user.links[i].hash)].hash
+			cpucache.PrefetchObject(&t.cells[t.getHomeIndex(user.links[i].hash)])
 		}
 	}
+}
+
+// prefetchPartitions is prefetchCells, and also prefetches what the cells point to.
+func (t *partitionTable) prefetchPartitions(tasks []*task) {
+	t.prefetchCells(tasks)
+	soleLinks := make([]*queueLink, 0, prefetchGroupLength)
+	for _, user := range tasks {
+		for i := range user.links {
+			if found := &t.cells[t.findIndex(user.links[i].hash)]; found.partition != nil {
+				cpucache.PrefetchObject(found.partition)
+			} else if found.soleLink != nil && len(soleLinks) < cap(soleLinks) {
+				cpucache.PrefetchObject(found.soleLink)
+				soleLinks = append(soleLinks, found.soleLink)
+			}
+		}
+	}
+	var soleUsers [prefetchGroupLength]*task
+	for i, link := range soleLinks {
+		soleUsers[i] = link.task
+	}
+	prefetchKeys(soleUsers[:len(soleLinks)])
 }
 
 // findIndex returns the index of the cell of hash, or of the unused one that it would take.

@@ -76,6 +76,7 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	if e.earlySize > e.context.GetQueueBytes(protocol.EarlyReportShare)/8 { // They will wait, and would keep their whole frame alive.
 		data = slices.Clone(data)
 	}
+	e.prefetchReceivers(data)
 	for reader := wire.NewReader(data); reader.ReadReport(&report) && report.Group < e.context.Layout.GroupCount; {
 		if reported := &e.sharing.watched[report.Group].reportedSlot; reports.Route == wire.RouteDirect {
 			*reported = max(*reported, report.Slot)

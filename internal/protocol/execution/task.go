@@ -207,8 +207,10 @@ func (e *Executor) addResultKey(t *task, id txn.RequestID, homePartition uint64)
 
 // queueTasks queues new tasks in order, and starts to load their keys.
 func (e *Executor) queueTasks(tasks []*task) {
-	e.overlay.table.touchCells(tasks)
-	for _, t := range tasks {
+	for index, t := range tasks {
+		if index%prefetchGroupLength == 0 {
+			e.overlay.table.prefetchPartitions(tasks[index:min(index+prefetchGroupLength, len(tasks))])
+		}
 		isBlocked := false
 		for i := range t.links {
 			if !e.overlay.joinPartition(&t.links[i]) {

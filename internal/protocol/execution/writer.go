@@ -131,8 +131,8 @@ func (e *Executor) collectSlot(s *slotState) {
 	if s.memory != nil && s.unresolvedCount == 0 {
 		next.memory = append(next.memory, s.memory)
 	}
-	for _, t := range s.tasks {
-		if t.stage != stageResolved {
+	for index, t := range s.tasks {
+		if prefetchTasks(s.tasks, index); t.stage != stageResolved {
 			e.deferTask(t)
 			continue
 		}
