@@ -74,12 +74,15 @@ func (p *Pool[T]) Put(object *T) {
 // allocation, so the processor prefetches a pass over them. The zero value is ready for use.
 type Region[T any] struct {
 	chunk []T // Its length is the part in use.
+	// outgrownLength is the part in use of the chunks that were replaced since the last Reset.
+	outgrownLength int
 }
 
 // Reserve returns an empty slice with a capacity of at least length. If the current chunk lacks
 // that, the next has chunkLength elements or more. Commit must follow.
 func (r *Region[T]) Reserve(length, chunkLength int) []T {
 	if cap(r.chunk)-len(r.chunk) < length {
+		r.outgrownLength += len(r.chunk)
 		r.chunk = make([]T, 0, max(length, chunkLength))
 	}
 	return r.chunk[len(r.chunk):]
@@ -103,8 +106,11 @@ func (r *Region[T]) Allocate(length, chunkLength int) []T {
 // GetAllocated returns the elements of the current chunk that are in use.
 func (r *Region[T]) GetAllocated() []T { return r.chunk }
 
-// Reset makes the memory of the current chunk available again, zeroed.
+// Reset makes the memory of the current chunk available again, zeroed. If one chunk was too
+// small, it replaces it with one that is up to half as large again.
 func (r *Region[T]) Reset() {
-	clear(r.chunk)
-	r.chunk = r.chunk[:0]
+	if clear(r.chunk); r.outgrownLength > 0 {
+		r.chunk = make([]T, 0, cap(r.chunk)+min(r.outgrownLength, cap(r.chunk)/2))
+	}
+	r.chunk, r.outgrownLength = r.chunk[:0], 0
 }

@@ -6,7 +6,11 @@ import (
 	"github.com/forestamp/forestamp/internal/cpucache"
 )
 
-const minCellCount = 256
+const (
+	minCellCount = 256
+	// A table of up to keptCellCount does not shrink, because each write to the store nearly empties it.
+	keptCellCount = 1 << 15
+)
 
 // partitionTable maps the hashes of the partitions in use to their state, by linear probing. Unlike
 // a built-in map it can load the cells of a whole slot at once, so that their cache misses overlap.
@@ -95,7 +99,7 @@ func (t *partitionTable) removeCell(hash uint64) {
 		}
 	}
 	t.cells[gap] = cell{}
-	if t.count--; 64*t.count < len(t.cells) && len(t.cells) > minCellCount {
+	if t.count--; 64*t.count < len(t.cells) && len(t.cells) > keptCellCount {
 		t.resizeTable(len(t.cells) / 2)
 	}
 }

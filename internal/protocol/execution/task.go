@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
@@ -69,36 +68,6 @@ type task struct {
 	scans   []txn.ScanResult
 	shareState
 	throttleState
-}
-
-// taskMemory holds the tasks of one slot. A cache miss costs as much as fifty sequential reads,
-// and each stage of a slot finds the cache cold, so every stage is a pass over adjacent objects.
-type taskMemory struct {
-	taskCount   int // Expected.
-	tasks       arena.Region[task]
-	keys        arena.Region[localKey]
-	links       arena.Region[queueLink]
-	reports     arena.Region[txn.Report]
-	programKeys arena.Region[txn.ProgramKey]
-	groups      arena.Region[uint16]
-}
-
-func (m *taskMemory) resetRegions() {
-	m.tasks.Reset()
-	m.keys.Reset()
-	m.links.Reset()
-	m.reports.Reset()
-	m.programKeys.Reset()
-	m.groups.Reset()
-}
-
-// prepareSlot makes room in s for taskCount more tasks.
-func (e *Executor) prepareSlot(s *slotState, taskCount int) {
-	if s.memory == nil {
-		s.memory = e.freeMemory.Get()
-	}
-	s.memory.taskCount = taskCount + taskCount/4
-	s.memory.tasks.Reserve(taskCount, s.memory.taskCount)
 }
 
 func (t *task) getAnswer() *answer { return &t.slot.answers[t.index] }

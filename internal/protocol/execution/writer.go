@@ -262,15 +262,12 @@ func (e *Executor) completeWrite() {
 // releaseMemory zeroes the tasks of an applied batch, and reuses their memory unless it also
 // holds a deferred task.
 func (e *Executor) releaseMemory(write *pendingWrite) {
-	const maxFreeMemories, maxReusedTaskCount = 16, 2048
 	for i := 0; write.hasUnlistedMemory && i < len(write.tasks); i++ {
 		clear(write.tasks[i].keys)
 		clear(write.tasks[i].reports)
 		*write.tasks[i] = task{}
 	}
 	for _, memory := range write.memory {
-		if memory.resetRegions(); e.freeMemory.GetLength() < maxFreeMemories && memory.taskCount <= maxReusedTaskCount {
-			e.freeMemory.Put(memory)
-		}
+		e.freeMemory.putMemory(memory)
 	}
 }
