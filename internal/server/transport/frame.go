@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -40,7 +41,15 @@ func newFrame(payload []byte) frame {
 	return frame{payload: payload, checksum: computeChecksum(payload)}
 }
 
-func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+// computeChecksum returns the CRC-32C of data. From 504 bytes on, hash/crc32 interleaves three
+// streams and joins them with tables, whose cache misses take longer than the rest.
+func computeChecksum(data []byte) (checksum uint32) {
+	const pieceBytes = 496
+	for piece := range slices.Chunk(data, pieceBytes) {
+		checksum = crc32.Update(checksum, castagnoliTable, piece)
+	}
+	return checksum
+}
 
 func (f *frame) getWireBytes() int { return headerBytes + len(f.payload) }
 
