@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -99,6 +100,12 @@ func (r *replica) deliverAnswers(answers *protocol.Answers) {
 		_, isOwnCall := stamp.Token.(replyChannel)
 		return isOwnCall
 	}))
+	for i := range answers.Replies {
+		cpucache.PrefetchObject(answers.Replies[i].Token.(*pendingCall))
+	}
+	for i := range answers.Replies {
+		api.PrefetchCall(answers.Replies[i].Token.(*pendingCall).token)
+	}
 	now := r.server.clock.GetMonotonic()
 	for i := range answers.Replies {
 		reply := &answers.Replies[i]

@@ -5,11 +5,13 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/arena"
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
@@ -44,6 +46,8 @@ const (
 	maxTimeout     = time.Minute
 	// maxAttemptCount bounds the attempts of one call.
 	maxAttemptCount = 6
+	// A call has left the cache when its result arrives, so those of a message are prefetched together.
+	maxPrefetchedCallCount = 128
 )
 
 // call is an admitted txn.Call. It is in a queue of the stamper, in batches, or both.
@@ -73,6 +77,8 @@ type attempt struct {
 	batch *batch
 	index int
 }
+
+func (a attempt) getCall() *call { return a.batch.calls[a.index] }
 
 // Coordinator is the state machine of protocol.RoleCoordinator. It has no durable state:
 // stored results make a repeated request harmless.
@@ -211,19 +217,43 @@ func (c *Coordinator) handleResults(from topology.NodeID, results *wire.Results)
 	}
 	remote := c.context.Layout.GetRegion(from) != c.context.Region
 	var result wire.Result
-	var b *batch
-	for reader := wire.NewReader(results.Data); reader.ReadResult(&result); {
-		if b == nil || result.ID-b.ID >= wire.MaxBatchLength || result.Slot != b.Slot {
-			b = c.findBatch(result.Ref)
+	calls := make([]*call, 0, maxPrefetchedCallCount)
+	for answered := range c.listOpenAttempts(results, &result) {
+		if cpucache.PrefetchObject(answered.getCall()); len(calls) < cap(calls) {
+			calls = append(calls, answered.getCall())
 		}
-		if b != nil && int(result.ID-b.ID) < len(b.calls) && b.calls[result.ID-b.ID] != nil {
-			c.handleResult(attempt{b, int(result.ID - b.ID)}, &result, remote)
+	}
+	if len(calls) == 0 { // Another region's copy came first.
+		return
+	}
+	for _, pending := range calls {
+		cpucache.PrefetchSlice(pending.plan.Keys)
+		cpucache.PrefetchSlice(pending.plan.Operations)
+		cpucache.PrefetchSlice(pending.plan.Groups)
+		cpucache.PrefetchSlice(pending.attempts)
+	}
+	for answered := range c.listOpenAttempts(results, &result) {
+		c.handleResult(answered, &result, remote)
+	}
+}
+
+// listOpenAttempts yields the attempts that await one of results, each with that one in result.
+func (c *Coordinator) listOpenAttempts(results *wire.Results, result *wire.Result) iter.Seq[attempt] {
+	return func(yield func(attempt) bool) {
+		var b *batch
+		for reader := wire.NewReader(results.Data); reader.ReadResult(result); {
+			if b == nil || result.ID-b.ID >= wire.MaxBatchLength || result.Slot != b.Slot {
+				b = c.findBatch(result.Ref)
+			}
+			if b != nil && int(result.ID-b.ID) < len(b.calls) && b.calls[result.ID-b.ID] != nil && !yield(attempt{b, int(result.ID - b.ID)}) {
+				return
+			}
 		}
 	}
 }
 
 func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote bool) {
-	pending := answered.batch.calls[answered.index]
+	pending := answered.getCall()
 	switch result.Verdict {
 	case txn.VerdictExcluded:
 		answered.removeCall()

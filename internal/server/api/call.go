@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -73,6 +74,13 @@ type call struct {
 	// wasDropped is set once a result has been discarded for lack of memory.
 	wasDropped     bool
 	reportsLatency bool
+}
+
+// PrefetchCall speeds up a later Complete for token.
+func PrefetchCall(token any) {
+	if c, ok := token.(*call); ok {
+		cpucache.PrefetchObject(c)
+	}
 }
 
 // encodedCall is a call that has not been decoded.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -133,6 +134,7 @@ func (s *stream) sendOutput(taken *output) (err error) {
 	for i := range taken.acknowledgements {
 		taken.acknowledgements[i].ResultDueIn -= elapsed
 	}
+	prefetchReplies(taken.replies)
 	replies, acknowledgements, pong := taken.replies, taken.acknowledgements, taken.isPongDue
 	for ; err == nil && (len(replies) > 0 || len(acknowledgements) > 0 || pong); pong = false {
 		count := min(len(acknowledgements), maxAcknowledgementCount)
@@ -155,6 +157,27 @@ func (s *stream) sendOutput(taken *output) (err error) {
 	releaseCalls(replies)
 	clear(taken.replies)
 	return err
+}
+
+// prefetchReplies prefetches what encoding reads. The keys are in requests that arrived a round trip ago.
+func prefetchReplies(calls []*call) {
+	for _, finished := range calls {
+		cpucache.PrefetchObject(finished)
+	}
+	for _, finished := range calls {
+		cpucache.PrefetchObject(finished.reply.Result)
+	}
+	for _, finished := range calls {
+		if result := finished.reply.Result; result != nil {
+			cpucache.PrefetchSlice(result.Versions)
+			cpucache.PrefetchSlice(result.Operations)
+		}
+	}
+	for _, finished := range calls {
+		for i := 0; finished.reply.Result != nil && i < len(finished.reply.Result.Versions); i++ {
+			cpucache.PrefetchString(finished.reply.Result.Versions[i].Key)
+		}
+	}
 }
 
 func (s *Service) newStreamMessage(header apicodec.Header) *outputMessage {
