@@ -4,6 +4,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/forestamp/forestamp/internal/server/hugepage"
 )
 
 // The generator's share of the host during the load, by its peak rate of
@@ -28,6 +30,7 @@ func getGarbageBytes(peakRate float64) int {
 func growHeap(peakRate float64) {
 	runtime.GC()
 	memory := make([]byte, getGarbageBytes(peakRate))
+	hugepage.Enable(memory)
 	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
 		memory[offset] = 1
 	}
