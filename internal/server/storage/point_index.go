@@ -58,7 +58,7 @@ func newPointIndex(budget memoryBudget, ignoredBitCount int) *pointIndex {
 	x.memory = mapMemory((len(x.tables) + 1) * pointTableBytes)
 	slots, _ := splitWords[uint64](x.memory, len(x.memory)/wordBytes)
 	for i := range x.tables {
-		x.tables[i].slots = (*[pointTableSlotCount]uint64)(slots[i*pointTableSlotCount:])
+		x.tables[i].slots = slots[i*pointTableSlotCount:][:pointTableSlotCount]
 		x.tables[i].homeCount.Store(minHomeCount)
 	}
 	x.scratch = (*[pointTableSlotCount]uint64)(slots[len(x.tables)*pointTableSlotCount:])

@@ -45,7 +45,8 @@ func decodeSlotPages(slot uint64) pageRange {
 type pointTable struct {
 	mutex     sync.Mutex
 	homeCount atomic.Int64
-	slots     *[pointTableSlotCount]uint64 // The last is always free.
+	// The last slot is always free. The nil check of a pointer to an array would load the first, a cache miss.
+	slots []uint64
 
 	// Only the writer uses these.
 	usedCount        int
@@ -109,7 +110,7 @@ func (t *pointTable) rebuildSlots(homeCount int, scratch *[pointTableSlotCount]u
 	}
 	t.touchedCount = max(t.touchedCount, end)
 	t.mutex.Lock()
-	copy(t.slots[:], scratch[:t.touchedCount])
+	copy(t.slots, scratch[:t.touchedCount])
 	t.homeCount.Store(int64(homeCount))
 	t.mutex.Unlock()
 	clear(scratch[:end])
