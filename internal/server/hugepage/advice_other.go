@@ -7,3 +7,6 @@ func Enable([]byte) {}
 
 // Disable has no effect on this system.
 func Disable([]byte) {}
+
+// Populate has no effect on this system.
+func Populate([]byte) {}

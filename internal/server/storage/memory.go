@@ -34,6 +34,15 @@ func mapDenseMemory(size int) mappedMemory {
 	return memory
 }
 
+// populateAhead makes the memory of arena just after usedBytes resident. populatedBytes is its state.
+func populateAhead(arena []byte, usedBytes int, populatedBytes *int) {
+	const hugePageBytes = 2 << 20
+	if *populatedBytes < min(usedBytes+hugePageBytes, len(arena)) {
+		*populatedBytes = min(usedBytes+2*hugePageBytes, len(arena))
+		hugepage.Populate(arena[usedBytes:*populatedBytes])
+	}
+}
+
 func (m mappedMemory) unmapPages() {
 	if err := unix.Munmap(m); err != nil {
 		panic(fmt.Sprintf("storage: unmap %d bytes of memory: %v", len(m), err))

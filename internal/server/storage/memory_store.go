@@ -32,8 +32,9 @@ type memoryStore struct {
 	lentBytes    atomic.Int64 // See Store.LendMemory.
 
 	// The state of writeEntries, which has one caller at a time.
-	insertions     []insertion
-	usedPartitions partitionSet
+	insertions          []insertion
+	usedPartitions      partitionSet
+	populatedCacheBytes int
 }
 
 // insertion is a written DataSpace entry that had no cached value.
@@ -225,7 +226,12 @@ func (m *memoryStore) writeEntries(entries []state.Entry) {
 	updatedCache := false
 	m.mutex.Lock()
 	table := m.buffer.getNewestTable() // Only this method makes another table the newest, and so lets this one be released.
+	cachedBytes := len(m.cache.segments) * segmentBytes
 	m.mutex.Unlock()
+	if len(entries) > 0 {
+		populateAhead(table.arena, table.end, &table.populatedBytes)
+		populateAhead(m.cache.arena, cachedBytes, &m.populatedCacheBytes)
+	}
 	for start := 0; start < len(entries); start += groupEntryCount {
 		group := entries[start:min(start+groupEntryCount, len(entries))]
 		g.setKeys(group)

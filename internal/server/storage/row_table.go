@@ -68,6 +68,7 @@ type rowTable struct {
 	// Rows before flushedEnd are in Pebble. Rows before sealedEnd are immutable.
 	flushedEnd, sealedEnd, end int
 	referenceCount             int // The write buffer's, and one for each range read.
+	populatedBytes             int // See populateAhead.
 }
 
 func newRowTable(arenaBytes int) *rowTable {
