@@ -145,6 +145,7 @@ The regression tests are in `internal/protocol/execution/outage_test.go`.
 Two limits remain, both from reading the code and not reached at these rates. Blocked attempts stay in memory, so about 100 MiB of them stop a
 group with the default budget. And a store is durable only every 4 s: after a crash of all its replicas, a group executes those seconds again
 and needs the lost group's reports for them. At tens of thousands of trades per second and group, that alone can exceed the first limit.
+`group-outage.md` continues with the first.
 
 Not covered: power loss (a killed process keeps its unsynced writes), clock faults, disk errors, packet loss, TLS, latency and memory use.
 

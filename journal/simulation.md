@@ -154,6 +154,13 @@ The first idea for 549824 was to keep a replica rebuilding until it has resolved
 One stall in 100,000 seeds was a weak signal, so the simulator now checks the rule itself whenever a rebuild ends. That check found the fault in 1 of 2,411 seeds. It also detects
 the planted early end of a rebuild, which no seed had found.
 
+### Runs with the rejoin
+
+About 30,000 seeds before it landed gave eight failures, none in ordering:
+
+- Two reported a lost commit that was the checker's own error. A result can precede the decision of its whole slot, and the last check waited only for decided slots.
+- Six moved cluster time after steps of one region's monotonic clocks. In one kind, the other replicas of group 0 had all restarted and adopted the stepped clock.
+
 ## Scale
 
 The figures are in `docs/simulator.md`. They were taken at 1f865af. With a full mesh, a loaded node of 1,000 had 969 peers and sent 12,515 frames and 1,174 kB a second.

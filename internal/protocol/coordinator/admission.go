@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"time"
 
@@ -60,6 +61,7 @@ type admission struct {
 	// blocked partition; those are too many for windows.
 	congestion []*wire.Congestion
 	hasBlocked bool
+	outage     outageState
 	// responses limits the calls with large responses, which thus cause no refusal of others.
 	responses       window
 	responseSizes   responseSizes
@@ -153,6 +155,9 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	})
 	if w := &c.admission.responses; err == nil && pending.responseCost > 0 && w.inFlight >= w.limit {
 		err = errResponsesOverloaded
+	}
+	if c.exceedsOutageBudget(&pending.plan) {
+		err = errGroupOverloaded
 	}
 	if c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) {
 		err = errPartitionBlocked
@@ -294,6 +299,7 @@ func (c *Coordinator) adjustWindows() {
 	if a.partitions = partitions; hasNewWindow {
 		c.countCallsInFlight()
 	}
+	c.updateOutage()
 }
 
 func (c *Coordinator) countCallsInFlight() {
@@ -304,15 +310,23 @@ func (c *Coordinator) countCallsInFlight() {
 	for _, w := range a.partitions {
 		w.inFlight = 0
 	}
-	for _, pending := range slices.Concat(c.stamper.fresh, c.stamper.repeated) {
-		if !pending.done && len(pending.attempts) == 0 {
-			a.addCall(pending)
-		}
+	for pending := range c.listCallsInFlight() {
+		a.addCall(pending)
 	}
-	for _, b := range c.batches {
-		for _, pending := range b.calls {
-			if pending != nil && pending.attempts[0].batch == b {
-				a.addCall(pending)
+}
+
+func (c *Coordinator) listCallsInFlight() iter.Seq[*call] {
+	return func(yield func(*call) bool) {
+		for _, pending := range slices.Concat(c.stamper.fresh, c.stamper.repeated) {
+			if !pending.done && len(pending.attempts) == 0 && !yield(pending) {
+				return
+			}
+		}
+		for _, b := range c.batches {
+			for _, pending := range b.calls {
+				if pending != nil && pending.attempts[0].batch == b && !yield(pending) {
+					return
+				}
 			}
 		}
 	}

@@ -11,9 +11,11 @@ import (
 
 const (
 	// A list is repeated every congestionInterval, and a long one less often.
-	congestionInterval   = 50 * time.Millisecond
-	intervalPerPartition = 60 * time.Microsecond
-	maxCongestedCount    = 16 << 10
+	congestionInterval    = 50 * time.Millisecond
+	intervalPerPartition  = 60 * time.Microsecond
+	maxCongestionInterval = time.Second
+	// blockedDelay is how long after its delivery an attempt counts as blocked while a group is.
+	blockedDelay = 200 * time.Millisecond
 	// overdueDelay is how long after its decision an attempt in a hot queue is overdue.
 	overdueDelay = 100 * time.Millisecond
 	// A backlog has spread if at least minSpreadCount overdue tasks, and one in spreadRatio, wait in
@@ -34,7 +36,7 @@ type congestion struct {
 func (e *Executor) reportCongestion() {
 	c, context := &e.congestion, e.context
 	if c.lastCount == 0 && e.executed == e.delivered && len(e.deferred.slots) == 0 ||
-		!c.timer.Fire(context, congestionInterval+time.Duration(c.lastCount)*intervalPerPartition) {
+		!c.timer.Fire(context, min(congestionInterval+time.Duration(c.lastCount)*intervalPerPartition, maxCongestionInterval)) {
 		return
 	}
 	var partitions []wire.PartitionDelay
@@ -42,14 +44,20 @@ func (e *Executor) reportCongestion() {
 	var spreadDelay time.Duration
 	// A later slot waits for a group that is behind, which is the one to limit.
 	frontier := slices.MinFunc(context.View.Groups, func(a, b wire.GroupStatus) int { return cmp.Compare(a.Frontier, b.Frontier) }).Frontier
+	maxWait := context.View.GetBlockedLag()
+	if e.hasBlockedGroup() {
+		maxWait = blockedDelay
+	}
 	for s := range e.listUnresolvedSlots() {
 		delay := context.ClusterTime - s.slot.GetEndTime()
-		if delay < context.View.GetDecisionDelay()+overdueDelay || len(partitions) >= maxCongestedCount {
+		if delay < context.View.GetDecisionDelay()+overdueDelay {
 			break
 		}
 		// A replica that catches up has old slots, but they do not wait.
-		isBlocked := context.Now-s.deliveredAt > context.View.GetBlockedLag()
-		if !isBlocked {
+		isBlocked := context.Now-s.deliveredAt > maxWait
+		if isBlocked { // Every coordinator must take it for blocked, whatever its round trips.
+			delay = max(delay, 2*context.View.GetBlockedLag())
+		} else {
 			delay = min(delay, context.View.GetBlockedLag())
 		}
 		coldCount := 0

@@ -39,7 +39,8 @@ func (e *Executor) findDeferrableSlot() (through state.Slot) {
 	}
 	// A batch without tasks frees no memory, and may wait for idleWriteInterval.
 	isFreeingMemory := e.writer.outstanding != nil || e.writer.next != nil && e.writer.next.size > 0
-	isFull := e.isFull() && e.resolvedSize > e.getMaxResolvedSize() && !isFreeingMemory
+	// In an outage the reserve beside the deferred tasks fills, and never holds that many resolved ones.
+	isFull := e.isFull() && (e.resolvedSize > e.getMaxResolvedSize() || e.hasBlockedGroup()) && !isFreeingMemory
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
 			return s.slot - 1

@@ -1,6 +1,7 @@
 package execution_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -97,4 +98,24 @@ func TestDeferredAttemptsThatFillTheBacklogBlockOnlyTheirPartitions(t *testing.T
 		}
 		require.Len(t, r.runFor(settlingTime).listResults(), freeCount, "operation kind %d", kind)
 	}
+}
+
+// A request for an unlisted one would block its other partitions too, for as long as the outage lasts.
+func TestEveryBlockedPartitionIsListedAtOnce(t *testing.T) {
+	const attemptCount, partitionsPerAttempt = 40, 500
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(t, layout, 0)
+	r.downGroups = []int{1}
+	for attempt := range attemptCount {
+		operations := newAdds(layout, 1)
+		for suffix := 0; len(operations) <= partitionsPerAttempt; suffix++ {
+			if key := fmt.Sprint(attempt, "/", suffix); layout.GetKeyGroup(key) == 0 {
+				operations = append(operations, txn.Operation{Kind: txn.Add, Key: key, Delta: 1})
+			}
+		}
+		r.deliverOperations(operations...)
+	}
+	r.runFor(r.context.View.GetBlockedLag() * 3 / 4)
+	require.NotNil(t, r.congestion)
+	require.Equal(t, attemptCount*partitionsPerAttempt, len(r.congestion.Partitions)) //nolint:testifylint // Len would print the list.
 }

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -71,6 +73,47 @@ func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
 		s.commitOnce(healthy[0], inFlight)
 		require.Equal(t, 1, s.readCounter(healthy[0]))
 	})
+}
+
+// Each load would block more attempts than fit in memory before the group is known to be blocked. The
+// rates, the queues of the default memory budget and the windows are all divided by scale.
+func TestAdmissionKeepsBlockedAttemptsWithinMemory(t *testing.T) {
+	const scale, refusalTime, outageTime = 32, 3 * time.Second, 14 * time.Second
+	for _, test := range []struct{ groupCount, rate, valueBytes int }{{2, 60_000, 0}, {3, 18_000, 3800}, {4, 90_000, 0}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			t.Parallel()
+			busy := newScriptProfile(3, test.groupCount)
+			busy.Delays[0][2], busy.Delays[2][0] = 95*millisecond, 95*millisecond
+			busy.Settings.QueueBytes = 176 << 20 / scale
+			busy.Settings.Tuning.Coordinator.BaseWindow /= scale
+			runScript(t, busy, func(s *script) {
+				s.warmUp()
+				coordinators, value := s.excludeHosts(s.getReplicas(1)...), make([]byte, test.valueBytes)
+				drawTag := func() string { return fmt.Sprintf("{trader%d}/", int(math.Pow(s.Float64(), 1/0.3)*1e6/scale)) }
+				s.startLoad(coordinators, float64(test.rate)/scale, time.Second+outageTime, func() txn.Request {
+					buyer := drawTag()
+					for len(value) > 0 && s.layout.GetKeyGroup(buyer) != 0 { // One group holds all values.
+						buyer = drawTag()
+					}
+					trade := newTransfer(buyer+"balance", drawTag()+"savings")
+					if len(value) > 0 {
+						trade.Operations = append(trade.Operations, txn.Operation{Kind: txn.Put, Key: buyer + "item", Value: value})
+					}
+					return trade
+				})
+				s.runFor(time.Second)
+				for _, h := range s.getReplicas(1)[1:] {
+					s.crashHost(h, 0)
+				}
+				s.runFor(refusalTime)
+				unrelated := s.startLoad(coordinators, 100, outageTime-refusalTime, func() txn.Request {
+					return newTransfer(s.drawAccount(s.layout.GetGroup(drawElement(s.scheduler, coordinators...).id)))
+				})
+				s.requireWithin(contractRatio, unrelated.summarizeCalls())
+				t.Logf("%d attempts are blocked", len(s.hosts[0].disk.visible.pending))
+			})
+		})
+	}
 }
 
 func TestGroupWithoutQuorumIsRefusedByEveryNode(t *testing.T) {
