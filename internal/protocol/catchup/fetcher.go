@@ -164,15 +164,12 @@ func (f *Fetcher) appendFetches(fetches []fetch, after, through state.Slot, maxC
 // HandleRecords accepts a part of the answer of a peer of the group.
 func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
 	region := f.context.Layout.GetRegion(from)
-	if part.More || part.After+1 < part.Through { // Answers to probes would renew a lost request for ever.
-		f.recordProgress(region)
-	}
 	index := slices.IndexFunc(f.fetches, func(sent fetch) bool { return sent.after == part.After && !sent.isComplete() })
 	if index < 0 || part.Through > f.fetches[index].through {
 		return
 	}
 	answered := &f.fetches[index]
-	if part.Compacted {
+	if f.recordProgress(region, answered); part.Compacted {
 		f.markCompacted(region, part.After)
 		f.hasAnswer, answered.deadline, answered.sendCount = true, 0, 0
 		return

@@ -160,6 +160,19 @@ func TestPausedAndCongestedSourcesDoNotHoldBackTheOthers(t *testing.T) {
 	g.requireCatchUp(backlog / 5)
 }
 
+// The only source keeps answering the requests for new slots.
+func TestLostRequestIsRepeatedWhileLaterOnesAreAnswered(t *testing.T) {
+	g := newGroup(t, time.Second)
+	clear(g.context.View.Peers[2:])
+	g.requireCatchUp(2 * time.Second)
+	for index := range 6 {
+		g.sources[1].applied += 10
+		g.context.View.Peers[1].Applied, g.sources[1].isPaused = g.sources[1].applied, index == 0
+		g.runFor(500 * time.Millisecond)
+	}
+	g.requireCatchUp(0)
+}
+
 func TestOnlyWorkingSourceIsFound(t *testing.T) {
 	g := newGroup(t, 10*state.SlotWidth)
 	g.sources[1].isPaused, g.sources[2].isPaused, g.sources[3].isPaused = true, true, true

@@ -81,10 +81,10 @@ func (f *Fetcher) renewDeadline(sent *fetch) {
 	sent.deadline = f.context.Now + (idleTimeout+2*f.context.View.GetMaxRoundTrip())<<min(sent.sendCount-1, 2)
 }
 
-// recordProgress follows a part from region, all of whose answers share one connection.
-func (f *Fetcher) recordProgress(region int) {
+// recordProgress follows a part from region, whose answers to later requests wait behind it.
+func (f *Fetcher) recordProgress(region int, answered *fetch) {
 	for i := range f.fetches {
-		if sent := &f.fetches[i]; sent.deadline != 0 && sent.region == region {
+		if sent := &f.fetches[i]; sent.deadline != 0 && sent.region == region && sent.sentAt >= answered.sentAt {
 			f.renewDeadline(sent)
 		}
 	}

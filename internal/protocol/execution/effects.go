@@ -163,6 +163,9 @@ func (e *Executor) supplyQueuedSlots() {
 // limit. It returns the number of entries.
 func (e *Executor) takeRecords(limit state.Slot) int {
 	after, slot, records := e.fetcher.TakeRecords(limit)
+	if after > e.delivered {
+		panic(fmt.Sprintf("records begin after slot %d, but only slot %d is delivered", after, e.delivered))
+	}
 	entries := catchup.DecodeRecords(records, e.context.Layout, e.context.Group)
 	for _, list := range [...]*slotList{&e.deferred, &e.slots} {
 		for _, s := range list.getRange(after, min(slot, e.delivered)) {
