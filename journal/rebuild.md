@@ -70,6 +70,25 @@ the others' disks. For the same reason a nearly full disk overrides pins: all so
 Two races, both now tests. A first source that failed before the others had cut ended the transfer and canceled their cuts; a test
 found that by failing intermittently. And a cut that completed after the fallback would have replaced the snapshot being copied.
 
+## Timeouts of a rebuild
+
+**Problem.** After a pause of 25 s, with a retention of 10 s, 140 MiB of data and 1 MiB/s, 37 transfers in a row failed. Execution was held only
+while a peer's "compacted" answer was believed, which was 10 s. It then deferred its way past the snapshot's slot, and the sources released the copy.
+Now the driver says when a transfer has failed, and the hold ends only when records arrive or the peers show that none are missing.
+`localcluster.TestPausedReplicaInstallsASlowSnapshot` finishes no transfer within two minutes on 236bde6. The other limits:
+
+| limit | could it fire during progress? | now |
+| --- | --- | --- |
+| stream write, 30 s | Yes: one deadline covered a chunk of 1 MiB or more. | One per 64 KiB. |
+| stream read, 30 s | Yes: the source waited for the rate of a whole chunk before it wrote any. | It paces every 128 KiB. |
+| lease, 10 minutes | Yes, within one range, if the progress reports timed out on the same link. | Every chunk renews it. |
+| wait for sources to return | Yes: it assumed the configured rate, so a short outage discarded hours on a slower link. | At least the time that the copy has taken, up to the lease. |
+| request for records, 1 to 4 s | Yes, which repeated the request. | Each part of 256 KiB renews it. A single part that takes longer is still requested twice. |
+| queued record frames, 2 s | Yes. | Only if the connection has taken no frame for that long. |
+| common cut, 10 s and 30 s; unacknowledged data, 30 s | No: they bound a wait in which nothing is sent. | Unchanged. |
+
+The staged database did ignore the limit on open files: it had Pebble's default of 1,000, and the streams and their tables were in no budget.
+
 ## Erasure
 
 **Problem.** A deleted value stayed in records for at least 28 minutes, and in four other places without any bound: a table whose

@@ -38,7 +38,7 @@ func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	c, isOutstanding := f.context, f.context.Now < next.deadline
 	best, bestRank := -1, 0
 	for rank, region := range c.View.NearestRegions {
-		if c.View.Health[c.GetGroupPeer(region)] == wire.Silent || !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
+		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
 			continue
 		}
 		hasSource = true
