@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// frameSplitBytes is the size at which a frame accepts no further message.
-	frameSplitBytes = 256 << 10
+	// frameSplitBytes is the size at which a frame accepts no further message. With one more of the usual
+	// maximum, its buffer is still reused and the transport still sends it without a copy.
+	frameSplitBytes   = 96 << 10
+	largeMessageBytes = 256 << 10
 	// Up to maxFreeBufferCount buffers of up to maxFreeBufferBytes are reused.
 	maxFreeBufferCount = 64
-	maxFreeBufferBytes = 2 * frameSplitBytes
+	maxFreeBufferBytes = 2 * largeMessageBytes
 )
 
 // outbox merges the messages of all roles into one frame per neighbor. A frame costs
@@ -97,11 +99,11 @@ func isLarge(message wire.Message) bool {
 	case *wire.Forward:
 		return isLarge(message.Message)
 	case *wire.Batch:
-		return len(message.Data) >= frameSplitBytes
+		return len(message.Data) >= largeMessageBytes
 	case *wire.Reports:
-		return len(message.Data) >= frameSplitBytes
+		return len(message.Data) >= largeMessageBytes
 	case *wire.Results:
-		return len(message.Data) >= frameSplitBytes
+		return len(message.Data) >= largeMessageBytes
 	}
 	return false
 }
