@@ -133,6 +133,8 @@ type LateNotice struct {
 	Lateness time.Duration
 	// Closed is the highest slot that the replica has closed.
 	Closed state.Slot
+	// IsDropped is set if the sender did not broadcast the batch, because it was too late for that.
+	IsDropped bool
 }
 
 func (*LateNotice) getKind() messageKind { return kindLateNotice }
@@ -141,4 +143,5 @@ func (m *LateNotice) code(c *coder) {
 	m.Ref.code(c)
 	codec.Varint(&c.Coder, &m.Lateness)
 	c.codeSlot(&m.Closed)
+	codec.Bool(&c.Coder, &m.IsDropped)
 }

@@ -252,7 +252,8 @@ func (c *coder) codeGroup(group *int) {
 type Forward struct {
 	From   topology.NodeID
 	Column int
-	// The receivers are the replicas of Group in the regions of the bit set Regions.
+	// The receivers are the replicas of Group in the regions of the bit set Regions. If that is empty, Message is
+	// a batch that the local replica of Column broadcasts in place of From.
 	Group   int
 	Regions uint8
 	// OnwardRegions holds further replicas of Group, to which each receiver passes the message.

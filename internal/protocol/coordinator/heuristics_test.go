@@ -159,3 +159,11 @@ func TestBriefDelayOfAPartitionCausesNoRefusal(t *testing.T) {
 	h.runFor(100 * time.Millisecond)
 	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
 }
+
+func TestDroppedBatchIsStampedAgainAtOnce(t *testing.T) {
+	h := newHarness(t)
+	require.True(t, h.isAdmitted(homeKey))
+	h.handleInput(0, &wire.LateNotice{Ref: h.takeAttempt().batch.Ref, IsDropped: true})
+	h.runTick()
+	require.Len(t, h.attempts, 1)
+}

@@ -56,6 +56,14 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 		return
 	}
 	c.recordLateness(b, notice.Lateness)
+	if notice.IsDropped {
+		for _, pending := range b.calls {
+			if pending != nil {
+				c.restampCall(pending, b)
+			}
+		}
+		return
+	}
 	group, region := context.Layout.GetGroup(from), context.Layout.GetRegion(from)
 	index := slices.IndexFunc(b.notices, func(n groupNotices) bool { return n.group == group })
 	if index < 0 {

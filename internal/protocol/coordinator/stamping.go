@@ -73,9 +73,6 @@ func (c *Coordinator) enqueueCall(pending *call) {
 	case pending.queued:
 	case pending.isBulk:
 		c.enqueueBulkCall(pending)
-	case pending.attemptCount == 0 && pending.hedge && c.context.View.IsStarved:
-		// Its client expects a copy of the result. The attempt is only a fallback, and would block its partitions if it were late.
-		pending.lead, s.repeated = c.context.View.GetMaxRoundTrip(), append(s.repeated, pending)
 	case pending.attemptCount > 0:
 		s.repeated = append(s.repeated, pending)
 	default:
@@ -138,7 +135,7 @@ func (c *Coordinator) stampCalls() {
 	if len(s.repeated) > 0 {
 		var margin time.Duration
 		for _, pending := range s.repeated {
-			margin = max(margin, c.tuning.RestampMargin<<max(pending.attemptCount-1, 0)+pending.lead)
+			margin = max(margin, c.tuning.RestampMargin<<(pending.attemptCount-1)+pending.lead)
 		}
 		s.repeated = c.sendBatches(s.repeated, c.getStampSlot(c.GetHeadroom()+margin))
 	}

@@ -94,3 +94,12 @@ func TestChainThatStaysBlockedLeavesTheShareWindow(t *testing.T) {
 	require.NotContains(t, r.runFor(100*time.Millisecond).listSharedRefs(), last)
 	require.Contains(t, r.runFor(2900*time.Millisecond).listSharedRefs(), last)
 }
+
+func TestStandbysGetLocalResultsOnlyWhileTheCoordinatorIsSlow(t *testing.T) {
+	for health, expectedCount := range map[wire.Health]int{wire.Healthy: 1, wire.Slow: 3} {
+		r := newReplica(t, sharingLayout, 0)
+		attempt := r.deliverOperations(newAdds(sharingLayout, 0)...)
+		r.context.View.Health[attempt.ID.GetCoordinator()] = health
+		require.Len(t, listReceivers[*wire.Results](r.runFor(50*time.Millisecond)), expectedCount)
+	}
+}

@@ -53,6 +53,7 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 		sorted = sorted[:last]
 	}
 	longest := max(sorted[len(sorted)-1], 0)
+	m.longestDelay = longest
 	view.NearestRegions, view.Headroom, view.MaxMargin = nearest, 0, max(longest/3, maxLocalMargin)
 	for region, delay := range delays[:len(m.column)] {
 		margin := time.Duration(m.tuning.JitterFactor * float64(jitters[region]))
@@ -67,6 +68,9 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 // GetHeadroom returns the time from sending a batch towards region until the end of a slot
 // for which it nearly always arrives in time.
 func (m *Monitor) GetHeadroom(region int) time.Duration { return m.headrooms[region] }
+
+// GetLongestDelay returns the headroom below which a batch is late at the farthest replica.
+func (m *Monitor) GetLongestDelay() time.Duration { return m.longestDelay }
 
 // findRoundTrip returns the round trip to region, or 0 if it is unknown.
 func (m *Monitor) findRoundTrip(region int) time.Duration {

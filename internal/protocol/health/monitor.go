@@ -60,25 +60,26 @@ type Monitor struct {
 
 	// row holds the nodes of the region by group, and column the replicas of the group by
 	// region. The elements for this node are unused, but for their congestion and slowUntil.
-	row, column []neighbor
-	delays      [topology.MaxRegionCount]delayWindow   // Of the frames from column.
-	paths       []groupPaths                           // By group.
-	headrooms   [topology.MaxRegionCount]time.Duration // See GetHeadroom.
+	row, column  []neighbor
+	delays       [topology.MaxRegionCount]delayWindow   // Of the frames from column.
+	paths        []groupPaths                           // By group.
+	headrooms    [topology.MaxRegionCount]time.Duration // See GetHeadroom.
+	longestDelay time.Duration
 
-	progress        wire.Progress
-	awaitedSince    time.Duration
-	stalls          stallMeter
-	isStopping      bool
-	starvedUntil    time.Duration
-	progressChanged bool
-	majorityDurable protocol.MajorityDurable
-	isLowOnSpace    bool
-	joinStartedAt   time.Duration // When the node last lacked its links or cluster time.
-	startedAt       time.Duration
-	activeUntil     time.Duration
-	stampingUntil   []time.Duration // By node: the end of activeHold after its last batch.
-	evaluator       wire.EvaluatorChoice
-	proposedAt      time.Duration
+	progress                   wire.Progress
+	awaitedSince               time.Duration
+	stalls                     stallMeter
+	isStopping                 bool
+	stalledUntil, starvedUntil time.Duration
+	progressChanged            bool
+	majorityDurable            protocol.MajorityDurable
+	isLowOnSpace               bool
+	joinStartedAt              time.Duration // When the node last lacked its links or cluster time.
+	startedAt                  time.Duration
+	activeUntil                time.Duration
+	stampingUntil              []time.Duration // By node: the end of activeHold after its last batch.
+	evaluator                  wire.EvaluatorChoice
+	proposedAt                 time.Duration
 
 	updatedAt, groupSentAt, delaysUpdatedAt, probedAt, resumedAt time.Duration
 	congestionChanged                                            bool

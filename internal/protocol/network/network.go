@@ -78,7 +78,7 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 		n.monitor.HandleCongestion(n.context.Self, (*wire.Congestion)(body))
 	case wire.Message:
 		if input.Route == protocol.RouteBroadcast {
-			n.broadcastBatch(n.context.Layout.GetGroup(input.Peer), body.(*wire.Batch))
+			n.sendBatch(n.context.Layout.GetGroup(input.Peer), body.(*wire.Batch))
 		} else {
 			n.sendMessage(input.Peer, input.Route, body)
 		}

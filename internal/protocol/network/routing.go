@@ -41,7 +41,7 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (col
 }
 
 // sendMessage sends to any other node. It prefers the receiver's column, because a
-// message from afar often stands in for a node of the receiver's region.
+// message from afar often stands in for a node of the receiver's region. An urgent message takes two routes.
 func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := n.context
 	region, group := c.Layout.GetRegion(to), c.Layout.GetGroup(to)
@@ -50,16 +50,46 @@ func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message 
 		return
 	}
 	column, _ := n.chooseColumn(to, group, noColumn)
-	n.startForward(&wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, Message: message}, route)
+	forward := wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, Message: message}
+	if n.startForward(&forward, route); route != protocol.RouteUrgent {
+		return
+	}
+	if forward.Column, _ = n.chooseColumn(to, group, column); forward.Column != noColumn {
+		n.startForward(&forward, route)
+	}
+}
+
+// sendBatch broadcasts a batch of this node. A stall between the frames would make it late at some replicas
+// only, so a node that may stall leaves the broadcast to a healthy one.
+func (n *Network) sendBatch(group int, batch *wire.Batch) {
+	c := n.context
+	n.monitor.MarkActive()
+	for relay := c.Layout.GetStandby(c.Self); relay != c.Self && n.monitor.MayStall(); relay = c.Layout.GetStandby(relay) {
+		if c.View.Health[relay] == wire.Healthy {
+			n.outbox.addForward(relay, protocol.RouteUrgent, &wire.Forward{From: c.Self, Column: c.Layout.GetGroup(relay), Group: group, Message: batch})
+			return
+		}
+	}
+	n.broadcastBatch(c.Self, group, batch)
 }
 
 // broadcastBatch sends batch to every replica of group on two routes that share no
 // relay, so that neither a relay's stall nor the jitter of one link makes it late. The
 // second route begins with a single local frame, which leaves first. A pause of this
 // node therefore cannot leave some replicas with the batch and others without.
-func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
+//
+// A batch that is already too late is dropped: while it was undecided, it would block its partitions.
+func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Batch) {
 	c := n.context
-	n.monitor.MarkActive()
+	if lateness := c.ClusterTime + n.monitor.GetLongestDelay() - batch.Slot.GetEndTime(); lateness > 0 {
+		notice := &wire.LateNotice{Ref: batch.Ref, Lateness: lateness, IsDropped: true}
+		if from == c.Self {
+			c.Post(protocol.RoleCoordinator, notice)
+		} else {
+			n.sendMessage(from, protocol.RouteUrgent, notice)
+		}
+		return
+	}
 	rate := n.tuning.SecondRouteBytesPerSecond
 	hasSecondRoute := c.Layout.RegionCount > 1 && n.secondRouteBudget.Take(c.Now, len(batch.Data), rate, rate/16)
 	onwardRegions := n.monitor.GetUnreachedRegions(group)
@@ -73,11 +103,11 @@ func (n *Network) broadcastBatch(group int, batch *wire.Batch) {
 				return
 			}
 		}
-		forwards = append(forwards, wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
+		forwards = append(forwards, wire.Forward{From: from, Column: column, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
 	}
 	sendDirectly := func(region int) {
 		n.outbox.addForward(c.Layout.GetNode(region, group), protocol.RouteUrgent,
-			&wire.Forward{From: c.Self, Column: group, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
+			&wire.Forward{From: from, Column: group, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
 	}
 	for region := range c.Layout.RegionCount {
 		to, first := c.Layout.GetNode(region, group), c.Group
@@ -137,10 +167,12 @@ func (n *Network) startForward(forward *wire.Forward, route protocol.Route) {
 
 func (n *Network) relayMessage(forward *wire.Forward, size int32) {
 	c := n.context
-	switch {
+	switch batch, isBatch := forward.Message.(*wire.Batch); {
+	case isBatch && forward.Regions == 0:
+		n.broadcastBatch(forward.From, forward.Group, batch)
 	case forward.Column == c.Group:
 		route := protocol.RoutePaced
-		if _, isBatch := forward.Message.(*wire.Batch); isBatch {
+		if isBatch {
 			route = protocol.RouteLazy
 		}
 		n.distributeForward(forward, route, size)

@@ -25,7 +25,7 @@ func sendMessage(from *protocoltest.GridNode, to topology.NodeID, route protocol
 // broadcastBatch sends a batch of size bytes, and returns the copies that each node received.
 func broadcastBatch(g *protocoltest.Grid, from *protocoltest.GridNode, group, size int) map[topology.NodeID]int {
 	g.Frames = []protocoltest.SentFrame{}
-	sendMessage(from, from.GetLocalReplica(group), protocol.RouteBroadcast, &wire.Batch{Ref: wire.Ref{ID: wire.NewAttemptID(from.Self, 1)}, Data: make([]byte, size)})
+	sendMessage(from, from.GetLocalReplica(group), protocol.RouteBroadcast, &wire.Batch{Ref: wire.Ref{Slot: state.GetEndedSlot(from.ClusterTime+from.View.Headroom) + 1, ID: wire.NewAttemptID(from.Self, 1)}, Data: make([]byte, size)})
 	g.FlushNode(from)
 	g.RunFor(transitTime)
 	copyCounts := map[topology.NodeID]int{}
@@ -252,4 +252,29 @@ func TestBatchPrefersTheRouteThatIsKnownInFull(t *testing.T) {
 	})
 	g.RunFor(time.Second)
 	require.Equal(t, 1, broadcastBatch(g, from, to.Group, 10)[to.Self])
+}
+
+func TestUrgentMessageTakesTwoRoutes(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 3)
+	from, to := g.GetNode(0, 0), g.GetNode(1, 1)
+	g.GetNode(0, 1).IsPaused = true
+	sendMessage(from, to.Self, protocol.RouteUrgent, &wire.Subscription{})
+	g.RunFor(transitTime)
+	require.Len(t, to.Received, 1)
+}
+
+// The sender has just stalled, and may stall again before its frames leave.
+func TestBatchOfAStalledNodeReachesAllReplicasInTimeOrNone(t *testing.T) {
+	for stall, expectedCount := range map[time.Duration]int{0: 3, 15 * time.Millisecond: 0} {
+		g := protocoltest.StartGrid(t, 3, 3)
+		from := g.GetNode(0, 0)
+		from.HandleInput(protocol.Envelope{Body: protocol.Stall(15 * time.Millisecond)})
+		g.GetDelay = func(sender, receiver topology.NodeID) time.Duration {
+			if sender == from.Self {
+				return stall + g.GetBaseDelay(sender, receiver)
+			}
+			return g.GetBaseDelay(sender, receiver)
+		}
+		require.Len(t, broadcastBatch(g, from, from.Group, 10), expectedCount)
+	}
 }
