@@ -142,6 +142,9 @@ type Decision struct {
 // that its Delivery may not have listed.
 type UnlistedBatch struct{ Batch *wire.Batch }
 
+// UndecidedSlot, from RoleOrdering to RoleNetwork, is the next slot that has a batch or closes when idle.
+type UndecidedSlot state.Slot
+
 // Prefetch, from RoleOrdering to the driver, lists keys that execution will read once
 // their slot is decided.
 type Prefetch struct{ Keys []string }

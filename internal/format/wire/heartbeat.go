@@ -71,6 +71,7 @@ const (
 type GroupStatus struct {
 	MajorityDurable state.Slot // Progress.Durable of a majority of the replicas.
 	Frontier        state.Slot // The highest Progress.Delivered of any replica.
+	Undecided       state.Slot // The first slot with work that no replica has decided in full.
 	// LowSpaceSlot is the last Frontier at which a majority of the replicas was low on disk space.
 	LowSpaceSlot state.Slot
 	// Lag and QueueDelay are the medians of the replicas' heartbeats, or 0 if they are unknown.
@@ -80,6 +81,7 @@ type GroupStatus struct {
 func (s *GroupStatus) code(c *coder) {
 	c.codeSlot(&s.MajorityDurable)
 	c.codeSlot(&s.Frontier)
+	c.codeSlot(&s.Undecided)
 	c.codeSlot(&s.LowSpaceSlot)
 	codec.Varint(&c.Coder, &s.Lag)
 	codec.Varint(&c.Coder, &s.QueueDelay)

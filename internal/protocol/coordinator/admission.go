@@ -212,7 +212,8 @@ func (c *Coordinator) updateDecisionLag() {
 	a.decisionLag -= a.decisionLag / 4
 	for group, status := range c.context.View.Groups {
 		if !c.context.IsGroupBlocked(group) {
-			a.decisionLag = max(a.decisionLag, min(status.Lag-status.QueueDelay, maxDecisionLag))
+			undecidedLag := c.context.ClusterTime - status.Undecided.GetEndTime() - c.context.View.GetDecisionDelay()
+			a.decisionLag = max(a.decisionLag, min(max(status.Lag-status.QueueDelay, undecidedLag), maxDecisionLag))
 		}
 	}
 }

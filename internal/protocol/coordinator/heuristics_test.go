@@ -8,6 +8,8 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -166,4 +168,15 @@ func TestDroppedBatchIsStampedAgainAtOnce(t *testing.T) {
 	h.handleInput(0, &wire.LateNotice{Ref: h.takeAttempt().batch.Ref, IsDropped: true})
 	h.runTick()
 	require.Len(t, h.attempts, 1)
+}
+
+func TestPartitionBehindAnUndecidedBatchIsNotCongested(t *testing.T) {
+	h := newHarness(t)
+	h.reportCongestion(otherKey, 400*time.Millisecond)
+	for range 5 {
+		protocoltest.AdvanceTime(h.context, 100*time.Millisecond)
+		h.context.View.Groups[homeGroup].Undecided = state.GetEndedSlot(h.context.ClusterTime - 400*time.Millisecond)
+		h.flushOutput()
+	}
+	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
 }

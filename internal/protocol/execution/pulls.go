@@ -156,12 +156,15 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 			continue
 		}
 		message, local := &wire.Pull{Slot: s.slot}, c.GetLocalReplica(pull.group)
-		// A region that skips a read answers "excluded", which would waste the local replica's work.
-		remoteMessage, hasRemoteReads := &wire.Pull{Slot: s.slot}, c.View.Health[local] >= wire.Inactive || c.Now-s.deliveredAt > 2*c.View.GetBlockedLag()
+		isOverdue := c.Now-s.deliveredAt > 2*c.View.GetBlockedLag()
+		var remoteIDs [topology.MaxRegionCount][]wire.AttemptID
 		for t := range s.listUnresolvedTasks() {
 			if participant := t.program.GetParticipant(pull.group); participant >= 0 && t.reports[participant] == nil && t.acceptsReports() {
-				if message.IDs = append(message.IDs, t.ID); hasRemoteReads || !t.program.ReadOnly || t.resultRegions != 1<<c.Region && !t.isLarge {
-					remoteMessage.IDs = append(remoteMessage.IDs, t.ID)
+				message.IDs = append(message.IDs, t.ID)
+				for _, region := range c.View.NearestRegions {
+					if isOverdue || e.mayPullFrom(t, region, pull.group) {
+						remoteIDs[region] = append(remoteIDs[region], t.ID)
+					}
 				}
 			}
 		}
@@ -175,12 +178,20 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 		if pull.count++; pull.count > 1 || c.View.Health[local] != wire.Healthy {
 			pull.repeatAt += min(max(c.View.GetMaxRoundTrip(), (c.Now-s.deliveredAt)/4), maxPullInterval)
 			for _, region := range c.View.NearestRegions {
-				if len(remoteMessage.IDs) > 0 {
-					c.Send(c.Layout.GetNode(region, pull.group), protocol.RoutePaced, remoteMessage)
+				if len(remoteIDs[region]) > 0 {
+					c.Send(c.Layout.GetNode(region, pull.group), protocol.RoutePaced, &wire.Pull{Slot: s.slot, IDs: remoteIDs[region]})
 				}
 			}
 		}
 	}
+}
+
+// mayPullFrom reports whether the replica of group in another region is asked for its report of t. A region
+// that skips a read answers "excluded", which costs a new attempt, so it is asked only if no other will answer.
+func (e *Executor) mayPullFrom(t *task, region, group int) bool {
+	c := e.context
+	return !t.program.ReadOnly || t.omitsValues || t.resultRegions>>region&1 != 0 && !t.isLarge ||
+		c.View.Health[c.GetLocalReplica(group)] >= wire.Inactive && (t.isLarge || !c.HasHealthyReplica(group, t.resultRegions))
 }
 
 // groupPull is the state of asking one group for the reports of one slot.

@@ -179,7 +179,7 @@ func (m *Monitor) isRepresentative(replicaCount int) bool {
 
 func mergeStatus(status *wire.GroupStatus, other wire.GroupStatus) {
 	status.MajorityDurable, status.Frontier = max(status.MajorityDurable, other.MajorityDurable), max(status.Frontier, other.Frontier)
-	status.LowSpaceSlot = max(status.LowSpaceSlot, other.LowSpaceSlot)
+	status.LowSpaceSlot, status.Undecided = max(status.LowSpaceSlot, other.LowSpaceSlot), max(status.Undecided, other.Undecided)
 }
 
 // getMedian returns the median of own and a field in the heartbeats of peers.
@@ -214,7 +214,7 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 			}
 		}
 	}
-	mergeStatus(&view.Groups[c.Group], wire.GroupStatus{MajorityDurable: state.Slot(m.majorityDurable), Frontier: m.progress.Delivered})
+	mergeStatus(&view.Groups[c.Group], wire.GroupStatus{MajorityDurable: state.Slot(m.majorityDurable), Frontier: m.progress.Delivered, Undecided: state.Slot(m.undecidedSlot)})
 	m.updateLowSpaceSlot(&view.Groups[c.Group])
 	for group := range m.row {
 		switch peer := &m.row[group]; {

@@ -67,6 +67,7 @@ type Monitor struct {
 	longestDelay time.Duration
 
 	progress                   wire.Progress
+	undecidedSlot              protocol.UndecidedSlot
 	awaitedSince               time.Duration
 	stalls                     stallMeter
 	isStopping                 bool
@@ -150,6 +151,9 @@ func (m *Monitor) SetProgress(progress wire.Progress, awaitedSince time.Duration
 
 // SetMajorityDurable reports the slot that a majority of the group has durably resolved.
 func (m *Monitor) SetMajorityDurable(slot protocol.MajorityDurable) { m.majorityDurable = slot }
+
+// SetUndecidedSlot reports the position of this node's ordering.
+func (m *Monitor) SetUndecidedSlot(slot protocol.UndecidedSlot) { m.undecidedSlot = slot }
 
 // findNeighbor returns nil for a node outside this one's region and group.
 func (m *Monitor) findNeighbor(node topology.NodeID) *neighbor {

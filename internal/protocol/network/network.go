@@ -64,6 +64,8 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 	switch body := input.Body.(type) {
 	case *protocol.Frame:
 		n.receiveFrame(input.Peer, body)
+	case protocol.UndecidedSlot:
+		n.monitor.SetUndecidedSlot(body)
 	case protocol.Stall:
 		n.monitor.AddStall(time.Duration(body))
 	case protocol.Stopping:

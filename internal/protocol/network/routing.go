@@ -81,8 +81,8 @@ func (n *Network) sendBatch(group int, batch *wire.Batch) {
 // A batch that is already too late is dropped: while it was undecided, it would block its partitions.
 func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Batch) {
 	c := n.context
-	if lateness := c.ClusterTime + n.monitor.GetLongestDelay() - batch.Slot.GetEndTime(); lateness > 0 {
-		notice := &wire.LateNotice{Ref: batch.Ref, Lateness: lateness, IsDropped: true}
+	if headroom := batch.Slot.GetEndTime() - c.ClusterTime; headroom < n.monitor.GetLongestDelay() {
+		notice := &wire.LateNotice{Ref: batch.Ref, Lateness: c.View.Headroom - headroom, IsDropped: true}
 		if from == c.Self {
 			c.Post(protocol.RoleCoordinator, notice)
 		} else {

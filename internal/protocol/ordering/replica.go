@@ -225,6 +225,7 @@ func (r *Replica) Flush() {
 	r.deliverSlots()
 	if len(r.newDecisions) > 0 { // Decisions hold in every generation.
 		r.context.SendToGroupPeers(protocol.RouteLazy, &wire.Consensus{Ballots: r.newDecisions})
+		r.context.PostLazily(protocol.RoleNetwork, protocol.UndecidedSlot(r.getNextSlot(r.decided)))
 		r.newDecisions = nil
 	}
 	r.requestResend()

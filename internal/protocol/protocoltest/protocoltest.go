@@ -54,6 +54,7 @@ func AdvanceTime(context *protocol.Context, duration time.Duration) {
 	context.SetTime(context.Now + duration)
 	for group := range context.View.Groups {
 		context.View.Groups[group].Frontier = context.GetEndedSlot()
+		context.View.Groups[group].Undecided = context.GetEndedSlot()
 	}
 }
 

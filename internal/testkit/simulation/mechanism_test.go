@@ -127,15 +127,31 @@ func TestHedgeGetsResultOfAttemptInFlight(t *testing.T) {
 	})
 }
 
-// Coordinators stall between stamping and sending, so that only far replicas find the batch
-// late. The stall itself is not counted.
+// Coordinators stall between stamping and sending.
+func TestBatchThatIsLateInItsRegionCostsNoDetour(t *testing.T) {
+	checkLateBatches(t, 1.6, func(s *script, coordinator *host, stall time.Duration) {
+		coordinator.process.runners[protocol.RoleNetwork].starvedUntil = s.now + stall
+	})
+}
+
+// The frames that carry the batch between the regions stall.
 func TestLateBatchCostsOneDetour(t *testing.T) {
+	checkLateBatches(t, 2.32, func(s *script, coordinator *host, stall time.Duration) {
+		region := s.layout.GetRegion(coordinator.id)
+		s.scheduleEvent(15*millisecond, s.network.addLinkFault(stall, func(from, to topology.NodeID) bool {
+			return s.layout.GetRegion(from) == region && s.layout.GetRegion(to) != region
+		}))
+	})
+}
+
+// checkLateBatches delays batches so that only far replicas would find them late. The stall itself is not counted.
+func checkLateBatches(t *testing.T, maxRatio float64, startStall func(s *script, coordinator *host, stall time.Duration)) {
 	runWorldScript(t, 2, func(s *script) {
 		var ratios []float64
 		for stall := 20 * millisecond; stall <= 60*millisecond; stall += 5 * millisecond {
 			for _, coordinator := range s.getReplicas(0) {
 				s.startLoad(s.getReplicas(1), 500, 150*millisecond, s.drawTrade) // Idle slots would close later.
-				coordinator.process.runners[protocol.RoleNetwork].starvedUntil = s.now + stall
+				startStall(s, coordinator, stall)
 				late := s.sendCall(coordinator, &call{request: s.newRequest(newTransfer(s.drawAccount(1)), coordinator)})
 				require.Nil(t, s.waitForReply(late).Err)
 				ratios = append(ratios, s.getRatio(late)*(1-float64(stall)/float64(late.replyTime-late.request.invokeTime)))
@@ -144,7 +160,11 @@ func TestLateBatchCostsOneDetour(t *testing.T) {
 		slices.Sort(ratios)
 		slowest := ratios[len(ratios)*3/4:]
 		t.Logf("the slowest quarter has the ratios %.2f", slowest)
-		require.Less(t, slowest[len(slowest)/2], 2.32, "limit exceeded: latency")
+		var meanRatio float64
+		for _, ratio := range slowest {
+			meanRatio += ratio / float64(len(slowest))
+		}
+		require.Less(t, meanRatio, maxRatio, "limit exceeded: latency")
 	})
 }
 

@@ -85,6 +85,7 @@ var disabledMechanisms = []struct {
 	{"result copies to standbys", "TestHedgeGetsResultOfAttemptInFlight", newEdits("execution/outbox.go", "index%2*standbyCount", "0")},
 	{"result from an unasked replica", "TestPausesOfBothResultSourcesKeepLatency", newEdits("execution/reports.go", " && !e.isResultSubstitute(t, len(data))", "")},
 	{"early pull of a result", "TestPausesOfBothResultSourcesKeepLatency", newEdits("coordinator/recovery.go", "c.lacksResultSource(b) {", "false {")},
+	{"drop of a late batch", "TestBatchThatIsLateInItsRegionCostsNoDetour", newEdits("network/routing.go", "headroom < n.monitor.GetLongestDelay()", "false")},
 	{"restamp on late notices", "TestLateBatchCostsOneDetour", newEdits("coordinator/recovery.go", "pending.lead = notices.lead\n\t\t\tc.restampCall(pending, b)", "")},
 	{"margin from lateness", "TestHabituallyLateCoordinatorAddsMargin", newEdits("coordinator/recovery.go", "c.recordLateness(b, notice.Lateness)", "")},
 	{"delivery of undecided slots", "TestUndecidedBatchDelaysNoUnrelatedAttempt", newEdits("ordering/delivery.go", "if !isBounded ||", "if !isBounded || !in.decided ||")},
