@@ -84,7 +84,9 @@ func (r *Replica) completeLogWrite() {
 			r.countBallot(&ballots[i])
 		}
 	}
-	r.completeAdoption()
+	if r.recovery.isLoggingVotes {
+		r.recovery.isLoggingVotes, r.membership.isTrusted = false, true
+	}
 }
 
 func (r *Replica) replayChunk(chunk []byte) error {

@@ -322,7 +322,7 @@ func (s *actionSearch) addActions(p *modelProcess) {
 	}
 }
 
-// adoptVotes mirrors Replica.adoptVotes and Replica.completeAdoption. It applies the fault
+// adoptVotes mirrors Replica.adoptVotes and Replica.completeLogWrite. It applies the fault
 // model only to the members' states, so the group may lose any number of disks.
 func (s *actionSearch) adoptVotes(p *modelProcess, members uint) {
 	var found evidence

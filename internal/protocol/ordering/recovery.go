@@ -67,12 +67,9 @@ func (r *Replica) enterGeneration() {
 }
 
 func (r *Replica) requestStates() {
-	if r.membership.isAdopting() && r.isPromiseDurable() && r.recovery.stateTimer.Fire(r.context, stateInterval) {
-		r.broadcastState()
+	if !r.membership.isAdopting() || !r.isPromiseDurable() || !r.recovery.stateTimer.Fire(r.context, stateInterval) {
+		return
 	}
-}
-
-func (r *Replica) broadcastState() {
 	for region := range r.quorums.total {
 		if peer := r.context.GetGroupPeer(region); region != r.context.Region {
 			r.context.Send(peer, protocol.RoutePaced, r.buildState(r.context.View.Peers[region].Applied))
@@ -224,18 +221,4 @@ func (in *instance) findAdoptedVote(members uint) (ids []wire.AttemptID, ok bool
 		}
 	}
 	return ids, highest != nil
-}
-
-// completeAdoption runs after a log write became durable.
-func (r *Replica) completeAdoption() {
-	if !r.recovery.isLoggingVotes {
-		return
-	}
-	r.recovery.isLoggingVotes = false
-	if !r.membership.isTrusted {
-		r.membership.isTrusted = true
-		if r.isPromiseDurable() {
-			r.broadcastState()
-		}
-	}
 }

@@ -73,7 +73,7 @@ func TestLearnerVotesBeforeItHasCaughtUpIfTheGroupStalls(t *testing.T) {
 func TestLearnersThatHearNoMajorityOfVotersStartAGenerationAtOnce(t *testing.T) {
 	for _, regionCount := range []int{1, 3, 5} {
 		g := startGroup(t, regionCount)
-		g.inFlight = nil
+		g.leaveVotesUndecided()
 		for region := range regionCount/2 + 1 {
 			g.startMember(region, false)
 		}
@@ -131,4 +131,47 @@ func TestIsolatedReplicaVotesOnlyUpToItsHorizon(t *testing.T) {
 	isolatedAt := g.members[0].context.ClusterTime
 	g.runFor(longTimeout)
 	require.InDelta(t, time.Second, lastVoted.GetEndTime()-isolatedAt, float64(250*time.Millisecond))
+}
+
+// leaveVotesUndecided makes every replica log a vote that no other receives.
+func (g *group) leaveVotesUndecided() *wire.Batch {
+	g.isDropped = isMessage[*wire.Consensus]
+	attempt := g.sendAttempt(len(g.members))
+	g.runFor(oneWayDelay)
+	g.isDropped, g.inFlight = nil, nil
+	return attempt
+}
+
+func TestFirstVotesOfAGenerationWaitForTheirReservation(t *testing.T) {
+	g := startGroup(t, 3)
+	attempt := g.leaveVotesUndecided()
+	g.isDropped = func(_, _ topology.NodeID, message wire.Message) bool {
+		announcement, ok := message.(*wire.Announcement)
+		return ok && announcement.IsParticipant
+	}
+	for region := range g.members {
+		g.startMember(region, false)
+	}
+	g.requireUndecided(attempt)
+	g.isDropped = nil
+	require.True(t, g.waitForDecision(attempt))
+}
+
+func TestReplicaAcknowledgesAnIncarnationOnlyAfterItsFsync(t *testing.T) {
+	g := startGroup(t, 3)
+	g.members[1].diskStalled = true
+	incarnations := map[uint64]bool{}
+	g.isDropped = func(from, _ topology.NodeID, message wire.Message) bool {
+		if announcement, ok := message.(*wire.Announcement); ok && from == 1 {
+			incarnations[announcement.Incarnations[0]] = true
+		}
+		return false
+	}
+	g.runFor(time.Second)
+	g.startMember(0, false)
+	g.runFor(time.Second)
+	require.Len(t, incarnations, 1)
+	g.members[1].diskStalled = false
+	g.runFor(time.Second)
+	require.Len(t, incarnations, 2)
 }
