@@ -26,6 +26,7 @@ var faultKinds = []faultKind{
 	{"empty_disk", (*faultInjector).injectEmptyDisk},
 	{"old_disk", (*faultInjector).injectOldDisk},
 	{"replaced_process", (*faultInjector).injectReplacedProcess},
+	{successiveLossesKind, (*faultInjector).injectSuccessiveLosses},
 	{"pause", (*faultInjector).injectPause},
 	{"role_starvation", (*faultInjector).injectRoleStarvation},
 	{"throttle", (*faultInjector).injectThrottle},
@@ -54,6 +55,7 @@ var faultKinds = []faultKind{
 type faultInjector struct {
 	*cluster
 	stopped, isRotating bool
+	losingGroups        []int // See successiveLossesKind.
 }
 
 func startFaults(c *cluster) *faultInjector {

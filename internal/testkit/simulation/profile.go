@@ -136,7 +136,7 @@ func drawProfile(s *scheduler) profile {
 		}
 	}
 	p.FaultInterval = p.FaultDuration / time.Duration(3+s.IntN(25))
-	if slices.Contains(p.FaultKinds, rotationKind) && s.drawBool(0.5) {
+	if (slices.Contains(p.FaultKinds, rotationKind) || slices.Contains(p.FaultKinds, successiveLossesKind)) && s.drawBool(0.5) {
 		p.FaultDuration, p.FaultInterval = p.FaultDuration+4*time.Second, 2*p.FaultInterval
 	}
 	p.FrameFaults = frameFaults{
