@@ -93,7 +93,8 @@ A node cannot tell a step from a pause, so after any gap of 2 s it takes a new b
 link, and withholds its base clock until it has compared it with its peers'. It then has the right time after about one round trip.
 
 A step below 2 s is not detected. The node is ahead for up to 4 s, and then slews the last 250 ms at 2%. If it is the only source of
-the reference time for a group, or the only replica that a restarting one hears, cluster time can move by that step.
+the reference time for a group, cluster time can move by that step. One seed in about 20,000 had two such steps adopted by a restarting
+majority, so a starting clock now ignores a single running one that is 500 ms ahead of both the decided slots and the wall clocks.
 
 The suspected omission in backups was real. The cut was two seconds after the chosen replica's clock, and a replica that had not yet
 seen a majority's step exported a state from before acknowledged writes (2 of 2 runs, with 1.9 s of inbound delay). Asking a majority for its time would

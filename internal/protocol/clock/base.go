@@ -99,7 +99,7 @@ func (b *baseClock) getBaseBounds(group *groupOffsets) (low, high time.Duration,
 // settleOffset steps a starting clock to the running base clocks of the group, or
 // without any to the time that a majority of the wall clocks has reached.
 func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
-	if offset, ok := group.settledBases.getMedian(); ok {
+	if offset, ok := group.settledBases.getMedian(); ok && !b.isLoneLead(now, offset, group) {
 		b.offset, b.settled = offset, now-b.startedAt >= settlingTime
 	} else if low, high, ok := group.walls.getMedianBounds(group.majority); ok {
 		if now+low >= b.floor && b.isPlausibleStart(now+low) {
@@ -112,6 +112,13 @@ func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
 		// Otherwise a replica that is still missing may complete a majority that is ahead.
 		b.settled = now-b.startedAt >= settlingTime && high-b.offset <= maxWallLead
 	}
+}
+
+// isLoneLead reports whether offset is that of the only running base clock, and ahead of both the decided
+// slots and the wall clocks. Its monotonic clock may have stepped while no majority could outvote it.
+func (b *baseClock) isLoneLead(now, offset time.Duration, group *groupOffsets) bool {
+	_, high, ok := group.walls.getMedianBounds(group.majority)
+	return group.settledBases.count == 1 && ok && offset > max(high, b.floor-now)+2*maxSlewError
 }
 
 // trackWalls slews the clock into the bounds of the median wall clock. A clock that

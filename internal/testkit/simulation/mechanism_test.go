@@ -49,7 +49,7 @@ func (s *script) throttleOnePerRegion(duration time.Duration) (others []*host) {
 func TestSlowNodeInEveryRegionKeepsLatency(t *testing.T) {
 	runWorldScript(t, 4, func(s *script) {
 		const duration = 3 * time.Second
-		s.requireWithin(1.8, s.startLoad(s.throttleOnePerRegion(duration), 2000, duration, s.drawTrade).summarizeCalls())
+		s.requireWithin(1.7, s.startLoad(s.throttleOnePerRegion(duration), 2000, duration, s.drawTrade).summarizeCalls())
 	})
 }
 

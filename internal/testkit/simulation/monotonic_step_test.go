@@ -93,3 +93,21 @@ func TestRestartedMajorityDoesNotAdoptASteppedClock(t *testing.T) {
 		s.requireClusterError(0, 20*millisecond, s.hosts...)
 	})
 }
+
+// Each step is too short to be told from a pause, and no peer runs to outvote it.
+func TestRestartedMajorityDoesNotAdoptSmallStepsOfTheOnlyRunningClock(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		s.runFor(2 * time.Second)
+		for _, h := range s.hosts[1:] {
+			s.crashHost(h, 0)
+		}
+		for range 5 {
+			s.stepMonotonicClock(s.hosts[0], 1500*millisecond)
+			s.runFor(200 * millisecond)
+		}
+		s.restartTogether(s.hosts[1:]...)
+		s.runFor(5 * time.Second)
+		s.requireClusterError(0, 20*millisecond, s.hosts[1:]...)
+	})
+}
