@@ -62,3 +62,26 @@ What failed on 60 machines:
   its heap reached the limit and it lagged more. It now copies them. With that, and the revert of 3ef2783 (`roles.md`), p99.99 was 1.78 from 3 s
   after the same burst, in one run. `real-machines.md` has the runs.
 - **A window per blocked partition.** Thousands of them made the feedback itself the largest cost. Blocked partitions are looked up instead.
+
+## Queueing alone
+
+On ten machines with data larger than memory, one replica lagged by 0.3 to 2 s. Trades of its region waited 270 ms for it, and some were
+refused. In the simulator, one slow disk among fast ones did nothing of the kind (1.57, no refusal). It took other disks that were busy, as they
+are with such data: with two slow disks and three of 15 ms, 26 of 6,000 calls were refused, and 333 with hot accounts.
+
+The one lag began at the time at which a slot *should* have been decided, so late decisions counted as a queue. Admission had an excuse
+for each known cause of those, the slow path and a stall, and none for slow syncs. The health estimate tripled the same lag, so 80 ms of late
+decisions hid a queue of 270 ms on one replica.
+
+| step | refused, with hot accounts |
+| --- | --- |
+| A queue delay that starts at the delivery, for admission and health; the rest of the lag is measured and replaces the excuses | 5 to 8 calls, in 2 of 9 seeds |
+| A new window's rate from its one interval, not two | the same |
+| A partition's delay must show in two samples | none in 9 seeds; 4 calls in 1 of 8 seeds with two slow disks among fast ones |
+| The wait for an undecided batch of a delivered slot counts as decision lag too | none in 8 seeds of each |
+
+Queue delay cannot be the only signal: a saturated vote log or link shows only as late decisions. A lag of 400 ms beyond the threshold therefore
+still counts. The rule for a replica that has just started and has heard few peers also remains.
+
+Reads had a fault of their own. A pull went to all regions, and one that had skipped the read answered first, with "excluded". Now only result
+regions are asked. A read whose result regions all slow down at once still needs a second attempt, and takes up to 4.6 round trips.
