@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -129,6 +130,18 @@ func TestContradictedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 	manifest, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
 	require.NoError(t, err)
 	require.Regexp(t, `"node": "r[0234]n0"`, string(manifest))
+
+	// A backup that took all rows from the node before its quarantine must copy them again.
+	slot, err := runCommand(cluster, 1, "backup", "--prepare")
+	require.NoError(t, err, slot)
+	directory = t.TempDir()
+	manifest = regexp.MustCompile(`"slot": \d+`).ReplaceAll(manifest, []byte(`"slot": `+slot))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "group-0000.json"), regexp.MustCompile(`r\dn0`).ReplaceAll(manifest, []byte("r1n0")), 0o600))
+	output, err = runCommand(cluster, 1, "backup", directory)
+	require.NoError(t, err, output)
+	require.Contains(t, output, "is copied again")
+	output, err = runCommand(cluster, 1, "restore", "--verify-only", directory)
+	require.NoError(t, err, output)
 
 	require.NoError(t, cluster.GetNode(2).Destroy())
 	require.NoError(t, cluster.GetNode(2).Restart())

@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/tools/progress"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -44,6 +46,39 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	_, byteCount := g.manifest.GetTotals()
 	g.meter.SkipBytes(byteCount)
 	g.updateEstimate()
+	for isTrusted := false; !isTrusted; {
+		err := g.copyParts(ctx)
+		if err == nil {
+			err = g.discardQuarantinedParts(ctx)
+		}
+		if isTrusted = g.group.IsComplete; err != nil {
+			return fmt.Errorf("group %d: %w", g.group.Index, err)
+		}
+	}
+	g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
+	return nil
+}
+
+// discardQuarantinedParts starts the copy again if a source has since been found corrupt.
+func (g *groupCopier) discardQuarantinedParts(ctx context.Context) error {
+	statuses, _ := g.probeNodes(ctx, g.listReplicas(g.group.Index)) // A node that has stopped is not known to be corrupt.
+	if !slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool {
+		return admin.GetState(node) == admin.StateQuarantined && slices.ContainsFunc(g.group.Parts, func(part Part) bool { return part.Node == node.Name })
+	}) {
+		return ctx.Err()
+	}
+	_, _ = fmt.Fprintf(g.options.Log, "Group %d is copied again, because a replica that served it is quarantined.\n", g.group.Index)
+	discarded := g.group.Parts
+	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index}, nil
+	err := g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+	for index := 0; err == nil && index < len(discarded); index++ {
+		g.meter.SkipBytes(-discarded[index].Bytes)
+		err = os.RemoveAll(g.manifest.getPartPath(g.directory, g.group.Index, index))
+	}
+	return err
+}
+
+func (g *groupCopier) copyParts(ctx context.Context) error {
 	for deadline := time.Now().Add(retryTimeout); !g.group.IsComplete; {
 		partCount := len(g.group.Parts)
 		isTransient, err := g.copyFromReplicas(ctx)
@@ -51,12 +86,11 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 			deadline = time.Now().Add(retryTimeout)
 		}
 		if err != nil && (!isTransient || time.Now().After(deadline)) {
-			return fmt.Errorf("group %d: %w", g.group.Index, err)
+			return err
 		} else if err != nil {
 			time.Sleep(retryInterval)
 		}
 	}
-	g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
 	return nil
 }
 

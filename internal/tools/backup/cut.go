@@ -37,17 +37,22 @@ func (c Cluster) listReplicas(group int) []*adminv1.Member {
 	return slices.Concat(replicas[region:], replicas[:region])
 }
 
-// listReadyReplicas returns those of listReplicas that are ready, by group. It asks the nodes
-// itself, because c.Status may be stale and does not show which of them this process can reach.
-func (c Cluster) listReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
-	clients, err := admin.DialCluster(c.Status.Members, c.TLS)
+// probeNodes returns the status of each of members, or nil for one that does not answer soon.
+func (c Cluster) probeNodes(ctx context.Context, members []*adminv1.Member) ([]*adminv1.NodeStatus, error) {
+	clients, err := admin.DialCluster(members, c.TLS)
 	if err != nil {
-		return nil, err
+		return make([]*adminv1.NodeStatus, len(members)), err
 	}
 	defer clients.Close()
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	statuses, probeErr := clients.GetStatuses(ctx)
+	return clients.GetStatuses(ctx)
+}
+
+// listReadyReplicas returns those of listReplicas that are ready, by group. It asks the nodes
+// itself, because c.Status may be stale and does not show which of them this process can reach.
+func (c Cluster) listReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
+	statuses, probeErr := c.probeNodes(ctx, c.Status.Members)
 	groups := make([][]*adminv1.Member, c.Status.GroupCount)
 	for group := range groups {
 		for _, member := range c.listReplicas(group) {
