@@ -14,6 +14,8 @@ import (
 const (
 	initialBulkWindowBytes = 512 << 10
 	minBulkWindowBytes     = 64 << 10
+	// Above fairWindowBytes a window grows more slowly than it shrinks, so the flows to a replica converge.
+	fairWindowBytes = 2 << 20
 	// maxWindowChange is the fraction by which a window can change in one cycle.
 	maxWindowChange = 0.25
 	// minBulkRoundTrip keeps a window on short links from growing faster than a replica's load shows.
@@ -144,6 +146,9 @@ func (f *bulkFlow) adjustWindow(transfer *bulkTransfer, cycle, now time.Duration
 	// The delay shows late, so a linear response to it would oscillate around the target.
 	delayError := 1 - float64(slices.Min(f.minDelays[:]))/float64(cycle/2)
 	change := maxWindowChange * max(min(1-float64(transfer.loadPercent)/100, delayError*math.Abs(delayError)), -1)
+	if change > 0 && f.windowBytes > fairWindowBytes {
+		change *= math.Sqrt(fairWindowBytes / f.windowBytes)
+	}
 	if change < 0 || transfer.wasLimited {
 		f.windowBytes = max(f.windowBytes+min(transfer.byteCount, f.windowBytes)*change, minBulkWindowBytes)
 	}
