@@ -99,11 +99,14 @@ func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slo
 	replicas := slices.Concat(groups...)
 	isHeld, err := c.holdCut(ctx, replicas, cutTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds()), IsNew: true})
 	isGroupHeld := make([]bool, len(groups))
+	var holders []*adminv1.Member
 	for index := range isHeld {
-		isGroupHeld[replicas[index].Group] = isGroupHeld[replicas[index].Group] || isHeld[index]
+		if isHeld[index] {
+			isGroupHeld[replicas[index].Group], holders = true, append(holders, replicas[index])
+		}
 	}
 	if group := slices.Index(isGroupHeld, false); group >= 0 {
-		c.setLease(context.WithoutCancel(ctx), replicas, slot, 0)
+		c.setLease(context.WithoutCancel(ctx), holders, slot, 0)
 		return 0, fmt.Errorf("no replica of group %d holds its state at slot %d:\n%w", group, slot, err)
 	}
 	return slot, nil

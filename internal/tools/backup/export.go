@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -61,8 +62,17 @@ func (c Cluster) runExport(ctx context.Context, replica *adminv1.Member, request
 	})
 }
 
-// checkEmpty returns errNotEmpty if the cluster holds a key.
+// checkEmpty returns errNotEmpty if the cluster holds a key. It retries other errors after a random
+// delay, because a replica refuses a cut whose slot has passed or is taken by another host.
 func (c Cluster) checkEmpty(ctx context.Context) error {
+	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(rand.N(retryInterval)) {
+		if err := c.checkNextCut(ctx); err == nil || errors.Is(err, errNotEmpty) || ctx.Err() != nil || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
+func (c Cluster) checkNextCut(ctx context.Context) error {
 	groups, slot, err := c.chooseCut(ctx)
 	if err != nil {
 		return err

@@ -60,9 +60,14 @@ func (r *Restore) readState(ctx context.Context) (isUnfinished bool, err error) 
 }
 
 func (r *Restore) closeCluster(ctx context.Context) error {
-	// The first check keeps a mistaken command from interrupting a cluster that is in use.
-	checkErr := r.cluster.checkEmpty(ctx)
-	switch isUnfinished, err := r.readState(ctx); {
+	var checkErr error
+	isUnfinished, err := r.readState(ctx)
+	if err == nil && !isUnfinished {
+		// This check keeps a mistaken command from interrupting a cluster that is in use. Another host may begin meanwhile.
+		checkErr = r.cluster.checkEmpty(ctx)
+		isUnfinished, err = r.readState(ctx)
+	}
+	switch {
 	case err != nil:
 		return err
 	case isUnfinished:

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/admin"
@@ -160,4 +161,23 @@ func getBackupCluster(c *localclustertest.Cluster) backup.Cluster {
 	status, err := adminClient.GetClusterStatus(c.NewTimeoutContext(), &adminv1.GetClusterStatusRequest{})
 	require.NoError(c.T, err)
 	return backup.Cluster{Status: status}
+}
+
+// A replica accepts 16 pending cuts, each for another slot.
+func TestManyHostsBeginOneRestoreTogether(t *testing.T) {
+	t.Parallel()
+	target := startCluster(t, 1, 1)
+	cluster, ctx := getBackupCluster(target), target.NewTimeoutContext()
+	var hosts errgroup.Group
+	for range 24 {
+		hosts.Go(func() error {
+			restore, err := cluster.BeginRestore(ctx, &backup.Manifest{ClusterID: "source", GroupCount: 24})
+			if err == nil {
+				restore.Close()
+			}
+			return err
+		})
+	}
+	require.NoError(t, hosts.Wait())
+	requireRefusals(target)
 }
