@@ -1,4 +1,22 @@
-# Retries across a restore
+# Restore
+
+## Refusing clients
+
+**Problem.** Interrupt a restore, write 32 of its keys and resume: all 32 writes were overwritten, and `status` said healthy.
+
+A flag in the replicated state would need no clock, but adds a verdict to execution, records and snapshots. The phase is instead part of
+the cluster identity, like the set below, so it is durable on every node and spreads by handshake. These races shaped it:
+
+| race | remedy |
+| --- | --- |
+| A mistaken command closes a cluster in use. | A first check for keys precedes any change. |
+| A write is in flight when a node closes. | The node answers once it has no call in flight. A second check follows, and a key cancels the restore. |
+| A call timed out, or its coordinator crashed, and its stamp is still ahead. | The node also waits until its group has decided 12 s past that moment; replicas accept no stamp over 10 s ahead. This rests on cluster time, but concerns only calls that were never acknowledged. |
+| A node returns with an old disk during the round, and asks peers that it has not reached. | Each round is repeated until it changes no node. |
+| The last round reaches only some nodes, clients write there, and the command is run again. | The loaded groups are in the state, so it loads nothing. |
+| A suspended or killed command's batch arrives after another has finished. | Batches carry the restore's ID, and a phase that admits nothing precedes the opening. |
+
+## Retries across a restore
 
 **Problem.** Commit `add {a}/n 1` with an ID, back up, restore, retry the ID: the counter was 2, because a backup holds rows and no
 stored results. An ID may be up to 24 hours ahead of cluster time, so its age alone does not identify it as old.
