@@ -3,7 +3,7 @@
 ## Problem
 
 A heuristic that no test needs cannot be told from a useless one. Each of 46 rules in the coordinator, the health estimate, routing, pulls,
-substitution, sharing and the evaluator was disabled in turn, and the tests of its package ran, without the random serial model. For 25 they still passed.
+substitution, sharing and the evaluator was disabled in turn, and the tests of its package ran, without the random serial model. For 26 they still passed.
 
 Each of those now has a test that was seen to fail without it. Such a test shows what a rule does, not what it gains;
 [the simulator's table](../docs/simulator.md#latency-mechanisms) has the gains of the larger mechanisms. None was deleted.
@@ -35,7 +35,7 @@ Each of those now has a test that was seen to fail without it. Such a test shows
 | `network` | Lazy batches | `TestBatchWaitsForAnotherFrameOnlyWithSlackAndASecondRoute` |
 | | Avoiding slow relays; preferring a known route | `TestRoutesAvoidTheColumnOfASlowRelay`; `TestBatchPrefersTheRouteThatIsKnownInFull` |
 | | A neighbor broadcasts for a stalled node | `TestBatchOfAStalledNodeReachesAllReplicasInTimeOrNone` |
-| | Subscriptions take two routes | `TestUrgentMessageTakesTwoRoutes` |
+| | Subscriptions take two routes; results avoid the sender's column | `TestUrgentMessageTakesTwoRoutes`; `TestMessageUsesTheSendersColumnLast` |
 | `execution` | Pulls cover two slots, and more after a useful answer (`widenPulls`) | `TestPullsCoverMoreSlotsOnlyAfterAUsefulAnswer` |
 | | The first pull is local; old slots are pulled at once | `TestFirstPullAsksOnlyTheLocalReplica`; `TestReportsOfAnOldSlotArePulledAtOnce` |
 | | A read is pulled from its result regions | `TestRegionsThatSkipAReadAreNotAskedForItsReport` |

@@ -9,17 +9,22 @@ import (
 const noColumn = -1
 
 // chooseColumn returns the column with the healthiest relays towards the node to, other
-// than excluded. Among equals it takes preferred, then the node's own, then the next.
+// than excluded. Among equals it takes preferred.
 func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (column int, health wire.Health) {
 	c := n.context
 	region, best, bestHealth := c.Layout.GetRegion(to), noColumn, wire.Silent+1
 	if region != c.Region && !n.monitor.IsColumnIntact(c.Group, to) { // Of the others, only this route is known in full.
 		preferred = c.Layout.GetGroup(to)
 	}
+	next := c.Group
+	// The message may stand in for this group's replica in that region, which is not yet known to be slow.
+	if region != c.Region && preferred != c.Group && n.monitor.IsColumnIntact(preferred, to) {
+		next++
+	}
 	for i := -1; i < c.Layout.GroupCount && bestHealth != wire.Healthy; i++ {
 		column = preferred
 		if i >= 0 {
-			column = (c.Group + i) % c.Layout.GroupCount
+			column = (next + i) % c.Layout.GroupCount
 		}
 		if column == excluded {
 			continue

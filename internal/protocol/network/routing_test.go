@@ -254,6 +254,17 @@ func TestBatchPrefersTheRouteThatIsKnownInFull(t *testing.T) {
 	require.Equal(t, 1, broadcastBatch(g, from, to.Group, 10)[to.Self])
 }
 
+func TestMessageUsesTheSendersColumnLast(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 3)
+	from, to := g.GetNode(0, 0), g.GetNode(1, 1)
+	g.GetNode(0, 1).ExecutionLag = 200 * time.Millisecond
+	g.RunFor(transitTime)
+	g.GetNode(1, 0).IsPaused = true
+	sendMessage(from, to.Self, protocol.RoutePaced, &wire.Results{})
+	g.RunFor(transitTime)
+	require.Len(t, to.Received, 1)
+}
+
 func TestUrgentMessageTakesTwoRoutes(t *testing.T) {
 	g := protocoltest.StartGrid(t, 3, 3)
 	from, to := g.GetNode(0, 0), g.GetNode(1, 1)
