@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"regexp"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -344,4 +347,50 @@ func TestUnsyncedPagesAfterTheLastRowAreIgnoredAndErased(t *testing.T) {
 	require.Equal(t, entry, read.Entries[0])
 	test.stayIdle()
 	require.Empty(t, findFiles(test.options.FS, testDirectory, unsynced))
+}
+
+// newPausingFS pauses the first read of a file whose stack matches pattern. It signals on the channel, and then waits for a signal.
+func newPausingFS(base vfs.FS, pattern string) (vfs.FS, chan struct{}) {
+	var hasPaused atomic.Bool
+	signals, expression := make(chan struct{}), regexp.MustCompile("(?s)"+pattern)
+	return errorfs.Wrap(base, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && expression.Match(debug.Stack()) && !hasPaused.Swap(true) {
+			signals <- struct{}{}
+			<-signals
+		}
+		return nil
+	})), signals
+}
+
+func TestRangeReadKeepsTheFilesThatItHasYetToRead(t *testing.T) {
+	fileSystem, signals := newPausingFS(vfs.NewMem(), "readPayload.*readRange")
+	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
+	overwriteRows(t, store, newRandom(1).Perm(100))
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer close(signals)
+	reader.Go(func() { assert.Len(t, readQueueKeys(t, store, 1000), 100) })
+	<-signals
+	collectAllFiles(t, store)
+	files := store.engine.Load().rows
+	require.Never(t, func() bool { return files.totalBytes.Load() < 2*100*1000 }, 100*time.Millisecond, time.Millisecond)
+}
+
+func TestBuildOfThePointIndexUndoesNoDeletion(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	storage := openTestStorage(t, options)
+	writeQueue(t, storage.Store, 0, 1, 1)
+	require.NoError(t, storage.Close())
+	var signals chan struct{}
+	options.FS, signals = newPausingFS(options.FS, "readDataBlock.*indexFirstKeys")
+	store := openTestStorage(t, options).Store
+	<-signals
+	// The flush waits for the paused step, which has not seen the deletion.
+	time.AfterFunc(200*time.Millisecond, func() { close(signals) })
+	writeQueue(t, store, 0, 1, 0)
+	clearMemory(t, store)
+	waitForFilters(t, store)
+	read := state.ReadBatch{Entries: []state.Entry{{Key: getQueueKey(0)}}}
+	require.NoError(t, store.Read(&read))
+	require.Zero(t, read.Entries[0].Version)
 }

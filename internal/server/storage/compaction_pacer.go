@@ -16,7 +16,7 @@ const (
 	// gets is decided by the rate, which doubles with every depthPerDoubling of them.
 	minCompactedDepth           = 4
 	depthPerDoubling            = 6
-	minCompactionBytesPerSecond = 256 << 10
+	minCompactionBytesPerSecond = 512 << 10
 	// Flushes wait while maxDepth sublevels overlap and are not being compacted.
 	maxDepth = 60
 	// One more compaction may run for each bytesPerSecondPerCompaction of the rate.
