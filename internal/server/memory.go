@@ -21,6 +21,10 @@ const (
 	unaccountedBytes = 32 << 20
 	// minPacedReadBytes is the size from which a storage read waits for the collector.
 	minPacedReadBytes = 256 << 10
+	// The heap's limit changes by multiples of loanStepBytes, because each change stops all goroutines briefly.
+	loanStepBytes = 4 << 20
+	// The loan for a backlog changes by at most these per statusInterval, because shrinking the row cache delays reads.
+	backlogLoanBytes, backlogReturnBytes = 8 << 20, 256 << 10
 	// handlersPerMiB of the budget bounds the streams and single calls in progress.
 	handlersPerMiB = 16
 )
@@ -79,12 +83,13 @@ func (s *Server) configureGC() {
 	}
 }
 
-// balanceMemory moves memory from the row cache to the heap while connections need
-// it, until the server stops. Their stacks and buffers count against the heap's
-// limit, and the collector would run continuously without freeing any.
+// balanceMemory moves memory from the row cache to the heap while connections or a backlog need it, until
+// the server stops. The collector would otherwise run continuously, which makes a backlog grow.
 func (s *Server) balanceMemory(budgetMiB int) {
-	for lentBytes := int64(0); sleepContext(s.ctx, statusInterval); {
-		if neededBytes := measureHeapShortage(s.cluster.Load()); neededBytes != lentBytes {
+	for lentBytes, backlogBytes := int64(0), int64(0); sleepContext(s.ctx, statusInterval); {
+		shortageBytes, connectionBytes := measureHeapShortage(s.cluster.Load())
+		backlogBytes = min(max(shortageBytes, backlogBytes-backlogReturnBytes, 0), backlogBytes+backlogLoanBytes, s.storage.Store.GetSpareMemoryBytes())
+		if neededBytes := max(min(shortageBytes, connectionBytes), backlogBytes) / loanStepBytes * loanStepBytes; neededBytes != lentBytes {
 			lentBytes = neededBytes
 			debug.SetMemoryLimit(getHeapLimit(budgetMiB) + lentBytes)
 		}
@@ -94,9 +99,8 @@ func (s *Server) balanceMemory(budgetMiB int) {
 }
 
 // measureHeapShortage returns by how much the heap's limit must rise to leave half of the runtime's
-// share free after a collection, but no more than the goroutines of connections can account for.
-func measureHeapShortage(cluster *config.Cluster) int64 {
-	const stepBytes = 4 << 20 // A change of the limit stops all goroutines briefly.
+// share free after a collection, and how much of that the goroutines of connections can account for.
+func measureHeapShortage(cluster *config.Cluster) (shortageBytes, connectionBytes int64) {
 	samples := []runtimemetrics.Sample{
 		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/sched/goroutines:goroutines"},
 	}
@@ -105,8 +109,7 @@ func measureHeapShortage(cluster *config.Cluster) int64 {
 	retainedBytes := int64(stackBytes + samples[1].Value.Uint64() + samples[2].Value.Uint64())
 	maxConnectionBytes := int64(stackBytes + samples[3].Value.Uint64()*getConnectionBudget(cluster).maxHeapBytesPerGoroutine)
 	_, runtimeBytes := splitMemoryBudget(cluster.MemoryBudgetMiB)
-	shortageBytes := min(retainedBytes+runtimeBytes/2-getHeapLimit(cluster.MemoryBudgetMiB), maxConnectionBytes-runtimeBytes/4)
-	return max(shortageBytes, 0) / stepBytes * stepBytes
+	return retainedBytes + runtimeBytes/2 - getHeapLimit(cluster.MemoryBudgetMiB), maxConnectionBytes - runtimeBytes/4
 }
 
 // waitForCollector delays a large read while the heap exceeds its goal near the memory limit. The

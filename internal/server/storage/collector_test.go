@@ -366,6 +366,7 @@ func TestRangeReadKeepsTheFilesThatItHasYetToRead(t *testing.T) {
 	fileSystem, signals := newPausingFS(vfs.NewMem(), "readPayload.*readRange")
 	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
 	overwriteRows(t, store, newRandom(1).Perm(100))
+	clearMemory(t, store)
 	var reader sync.WaitGroup
 	defer reader.Wait()
 	defer close(signals)

@@ -12,6 +12,12 @@ func (s *Store) LendMemory(byteCount int64) error {
 	})
 }
 
+// GetSpareMemoryBytes returns two thirds of the largest possible loan. It never blocks.
+func (s *Store) GetSpareMemoryBytes() int64 {
+	m := s.engine.Load().memory
+	return max(int64(len(m.cache.arena))*7/8-m.index.getResidentBytes(), 0) * 2 / 3
+}
+
 // shrinkCache makes the row cache leave room for lentBytes and for the point index.
 func (m *memoryStore) shrinkCache() {
 	// A few rows at a time, because reads wait for the mutex.
