@@ -380,7 +380,8 @@ func TestRangeReadKeepsTheFilesThatItHasYetToRead(t *testing.T) {
 func TestBuildOfThePointIndexUndoesNoDeletion(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	storage := openTestStorage(t, options)
-	writeQueue(t, storage.Store, 0, 1, 1)
+	const lastIndex = 3000
+	writeQueue(t, storage.Store, 0, lastIndex+1, 1)
 	require.NoError(t, storage.Close())
 	var signals chan struct{}
 	options.FS, signals = newPausingFS(options.FS, "readDataBlock.*indexFirstKeys")
@@ -388,10 +389,10 @@ func TestBuildOfThePointIndexUndoesNoDeletion(t *testing.T) {
 	<-signals
 	// The flush waits for the paused step, which has not seen the deletion.
 	time.AfterFunc(200*time.Millisecond, func() { close(signals) })
-	writeQueue(t, store, 0, 1, 0)
+	writeQueue(t, store, lastIndex, lastIndex+1, 0)
 	clearMemory(t, store)
 	waitForFilters(t, store)
-	read := state.ReadBatch{Entries: []state.Entry{{Key: getQueueKey(0)}}}
+	read := state.ReadBatch{Entries: []state.Entry{{Key: getQueueKey(lastIndex)}}}
 	require.NoError(t, store.Read(&read))
 	require.Zero(t, read.Entries[0].Version)
 }

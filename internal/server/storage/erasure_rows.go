@@ -57,8 +57,10 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
 // collectSome collects as many of pending as one collection may copy, and returns those that are not yet retired.
 func (e *engine) collectSome(ctx context.Context, pending []*fileUsage) ([]*fileUsage, error) {
 	var victims []*rowFile
-	maxGarbageBytes, _ := e.getGarbageLimits(e.rows.totalBytes.Load(), e.disk.measureSpace(e.directory))
-	remainingBytes := maxGarbageBytes / 2
+	liveBytes, garbageBytes := sumUsage(e.rows.listUsage())
+	maxGarbageBytes, collectedBytes := e.getGarbageLimits(liveBytes, e.disk.measureSpace(e.directory))
+	// The files stay within the size at which ordinary collections peak.
+	remainingBytes := max(maxGarbageBytes+3*collectedBytes-garbageBytes, collectedBytes)
 	for index := 0; index < len(pending) && remainingBytes > 0; index++ {
 		victims, remainingBytes = append(victims, pending[index].file), remainingBytes-pending[index].getLiveBytes()
 	}
