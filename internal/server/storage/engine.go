@@ -47,6 +47,7 @@ type engine struct {
 	sorter            rowSorter
 	flushedRows       *rowWriter
 	flushedUpdates    indexUpdates
+	changedKeys       *bloomFilter // Every DataSpace key that was written since the last commitRelocations.
 
 	// collectionMutex is held during a collection, and guards relocator. It is taken before flushMutex.
 	collectionMutex   sync.Mutex
@@ -106,10 +107,12 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys, newPointIndex(budget, options.ignoredFingerprintBitCount)), []deferredGeneration{{}}
+	e.changedKeys = newBloomFilter(changedKeyFilterBytes)
 	if err := e.upgradeFormat(); err != nil {
 		e.stopWorkers()
 		e.workers.Wait()
 		e.memory.releaseMemory()
+		e.changedKeys.memory.unmapPages()
 		return nil, errors.Join(err, e.database.Close(), e.records.close())
 	}
 	e.pacer.isPacing.Store(true)
@@ -205,5 +208,6 @@ func (e *engine) close() error {
 		err = cmp.Or(err, view.snapshot.Close())
 	}
 	e.memory.releaseMemory()
+	e.changedKeys.memory.unmapPages()
 	return cmp.Or(err, e.database.Close(), e.records.close(), e.flushedRows.closeFiles(), e.relocator.writer.closeFiles(), e.rows.close())
 }

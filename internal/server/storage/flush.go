@@ -125,6 +125,9 @@ func (e *engine) runJob(job *flushJob) error {
 	if err := e.ingestTables(func(tables *tableSetWriter) error { return e.writeTables(job, tables) }); err != nil {
 		return err
 	}
+	for _, update := range e.flushedUpdates.updates {
+		e.changedKeys.addKey(indexKey(update.hash))
+	}
 	e.memory.index.applyWrites(&e.flushedUpdates, causeFlush, e.rows)
 	e.flushedRows.finishFiles()
 	e.memory.markFlushed(job.ranges)

@@ -110,9 +110,7 @@ func (m *memoryStore) lockGroup(g *keyGroup, entries []state.Entry, isWrite bool
 		if entries[i].Space == state.ResultSpace {
 			m.resultFilter.preloadKey(getResultInterval(entries[i].Key), g.hashes[i])
 		} else if uncachedKeys>>i&1 != 0 {
-			for _, table := range m.buffer.tables {
-				table.preloadIndex(g.hashes[i])
-			}
+			m.buffer.preloadKey(g.hashes[i])
 		}
 	}
 }
@@ -186,16 +184,29 @@ func (m *memoryStore) findMisses(keys []string) (misses []cacheMiss) {
 				uncachedKeys |= 1 << i
 			}
 		}
+		for i := range group {
+			if uncachedKeys>>i&1 != 0 && !m.index.mayContain(hashes[i]) {
+				uncachedKeys &^= 1 << i
+			}
+		}
+		if uncachedKeys == 0 {
+			continue
+		}
+		m.mutex.Lock()
+		for i := range group {
+			if uncachedKeys>>i&1 != 0 {
+				m.buffer.preloadKey(hashes[i])
+			}
+		}
 		for i, key := range group {
-			if uncachedKeys>>i&1 == 0 || !m.index.mayContain(hashes[i]) {
+			if uncachedKeys>>i&1 == 0 {
 				continue
 			}
-			m.mutex.Lock()
 			if _, _, known := m.findEntry(state.DataSpace, key, hashes[i], workerLookup); !known {
 				misses = append(misses, cacheMiss{state.DataSpace, key, nil, m.buffer.removalCount})
 			}
-			m.mutex.Unlock()
 		}
+		m.mutex.Unlock()
 	}
 	return misses
 }
@@ -208,14 +219,51 @@ type cacheMiss struct {
 	removalCount uint64       // The write buffer's, at the miss.
 }
 
-// admitRow caches the state that the disk held after the miss, unless a write may have replaced it.
-func (m *memoryStore) admitRow(miss *cacheMiss, version uint64, value []byte) {
-	hash := hashKey(miss.key)
+// diskRows holds the states that the disk had after some misses. They enter the row cache together,
+// because each wait for the mutex also waits for a processor when the node is busy.
+type diskRows struct {
+	rows   []diskRow
+	values []byte
+}
+
+type diskRow struct {
+	miss          *cacheMiss
+	hash, version uint64
+	valueEnd      int
+}
+
+// maxAdmittedBytes bounds the time for which admitRows holds the mutex.
+const maxAdmittedBytes = 64 << 10
+
+// addDiskRow leaves rows in d that the caller passes to admitRows.
+func (m *memoryStore) addDiskRow(d *diskRows, miss *cacheMiss, version uint64, value []byte) {
+	if miss.space != state.DataSpace || len(value) > maxCachedRowBytes {
+		return
+	}
+	d.values = append(d.values, value...)
+	if d.rows = append(d.rows, diskRow{miss, hashKey(miss.key), version, len(d.values)}); len(d.rows) == groupEntryCount || len(d.values) >= maxAdmittedBytes {
+		m.admitRows(d)
+	}
+}
+
+// admitRows empties d into the row cache, except for the rows that a write may have replaced.
+func (m *memoryStore) admitRows(d *diskRows) {
+	if len(d.rows) == 0 {
+		return
+	}
+	for _, r := range d.rows {
+		m.cache.preloadIndex(r.hash)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.buffer.removalCount == miss.removalCount && m.buffer.findRow(state.DataSpace, miss.key, hash) == nil {
-		m.cache.addRow(miss.key, hash, version, value)
+	valueStart := 0
+	for _, r := range d.rows {
+		if m.buffer.removalCount == r.miss.removalCount && m.buffer.findRow(state.DataSpace, r.miss.key, r.hash) == nil {
+			m.cache.addRow(r.miss.key, r.hash, r.version, d.values[valueStart:r.valueEnd])
+		}
+		valueStart = r.valueEnd
 	}
+	d.rows, d.values = d.rows[:0], d.values[:0]
 }
 
 // writeEntries writes the DataSpace and ResultSpace entries.

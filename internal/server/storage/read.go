@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"math"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -66,6 +67,9 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 		return nil
 	}
 	defer e.rows.releasePin(e.rows.pinFiles())
+	results := &missResults{e.memory, copier, diskRowPool.Get().(*diskRows)}
+	defer diskRowPool.Put(results.rows)
+	defer e.memory.admitRows(results.rows)
 	located, ranges := make([]*cacheMiss, 0, len(misses)), make([]pageRange, 0, len(misses))
 	var unlocated []*cacheMiss
 	for i := range misses {
@@ -81,7 +85,7 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 		case mayExist:
 			unlocated = append(unlocated, miss)
 		default:
-			e.completeMiss(miss, copier, 0, nil)
+			results.addState(miss, 0, nil)
 		}
 	}
 	var decompressed []byte
@@ -95,16 +99,16 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 		if err != nil {
 			return err
 		}
-		return e.completeMissFromValue(located[index], copier, stored)
+		return results.addValue(located[index], stored)
 	})
 	if err != nil || len(unlocated) == 0 {
 		return err
 	}
-	return e.readThroughOrderedIndex(unlocated, copier)
+	return e.readThroughOrderedIndex(unlocated, results)
 }
 
 // readThroughOrderedIndex reads the keys for which the point index has no answer. The caller holds a pin.
-func (e *engine) readThroughOrderedIndex(misses []*cacheMiss, copier *valueCopier) error {
+func (e *engine) readThroughOrderedIndex(misses []*cacheMiss, results *missResults) error {
 	e.pacer.readCost.Add(pointReadCompactionBytes * int64(len(misses)))
 	e.orderedReadCount.Add(int64(len(misses)))
 	// The bottom level's filters are not used: they would not fit the block cache
@@ -124,32 +128,40 @@ func (e *engine) readThroughOrderedIndex(misses []*cacheMiss, copier *valueCopie
 			} else if iterator.Error() != nil {
 				return
 			} else {
-				e.completeMiss(miss, copier, 0, nil)
+				results.addState(miss, 0, nil)
 			}
 		}
 	}, math.MaxInt, math.MaxInt, func(_, stored []byte) (int, error) {
 		miss := found[0]
 		found = found[1:]
-		return 0, e.completeMissFromValue(miss, copier, stored)
+		return 0, results.addValue(miss, stored)
 	})
 	return cmp.Or(err, iterator.Close())
 }
 
-func (e *engine) completeMissFromValue(miss *cacheMiss, copier *valueCopier, stored []byte) error {
+var diskRowPool = sync.Pool{New: func() any { return new(diskRows) }}
+
+// missResults passes what the disk holds to the entries of misses and to the row cache.
+type missResults struct {
+	memory *memoryStore
+	copier *valueCopier
+	rows   *diskRows
+}
+
+// addValue takes an inline Pebble value.
+func (r *missResults) addValue(miss *cacheMiss, stored []byte) error {
 	version, value, err := decodeValue(stored)
 	if err == nil {
-		e.completeMiss(miss, copier, version, value)
+		r.addState(miss, version, value)
 	}
 	return err
 }
 
-func (e *engine) completeMiss(miss *cacheMiss, copier *valueCopier, version uint64, value []byte) {
+func (r *missResults) addState(miss *cacheMiss, version uint64, value []byte) {
 	if miss.entry != nil {
-		copier.setValue(miss.entry, version, value)
+		r.copier.setValue(miss.entry, version, value)
 	}
-	if miss.space == state.DataSpace {
-		e.memory.admitRow(miss, version, value)
-	}
+	r.memory.addDiskRow(r.rows, miss, version, value)
 }
 
 // readIteratorValue returns the version and the inline value, not a copy, at the iterator's position.

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"hash/maphash"
 	"math"
 )
 
@@ -11,6 +12,9 @@ const (
 	maxUncommittedRowBytes   = 32 << 20
 	maxUncommittedIndexBytes = 2 << 20
 )
+
+// changedKeyFilterBytes suffices for the flushes of about ten seconds.
+const changedKeyFilterBytes = 1 << 20
 
 // relocator copies live rows to new files. Its rows are in the encoding of View.readChunk.
 type relocator struct {
@@ -70,11 +74,13 @@ func (e *engine) commitRelocations() error {
 		}
 		index := -1
 		err = visitChunkRows(r.rows, func(key, expected []byte) error {
-			if index++; !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
-				return iterator.Error()
-			}
-			if stored, err := iterator.ValueAndErr(); err != nil || !bytes.Equal(stored, expected) {
-				return err
+			if index++; e.changedKeys.mayContain(indexKey(maphash.Bytes(hashSeed, getEntryKey(key)))) {
+				if !iterator.SeekPrefixGE(key) {
+					return iterator.Error()
+				}
+				if stored, err := iterator.ValueAndErr(); err != nil || !bytes.Equal(stored, expected) {
+					return err
+				}
 			}
 			r.updates.addRow(key, r.addresses[index])
 			return tables.writeAddress(key, r.addresses[index])
@@ -86,6 +92,7 @@ func (e *engine) commitRelocations() error {
 	}
 	e.memory.index.applyWrites(&r.updates, causeRelocation, e.rows)
 	r.writer.finishFiles()
+	clear(e.changedKeys.words)
 	r.rows, r.copiedEnd, r.addresses, r.copiedBytes = r.rows[:0], 0, r.addresses[:0], 0
 	return nil
 }

@@ -72,6 +72,12 @@ func (b *writeBuffer) putRow(entry *state.Entry, hashes keyHashes) (addedBytes i
 	}
 }
 
+func (b *writeBuffer) preloadKey(hash uint64) {
+	for _, table := range b.tables {
+		table.preloadIndex(hash)
+	}
+}
+
 // findRow returns the key's newest row or nil.
 func (b *writeBuffer) findRow(space state.Space, key string, hash uint64) row {
 	for index, table := range slices.Backward(b.tables) {
