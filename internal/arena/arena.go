@@ -11,6 +11,9 @@ const chunkBytes = 32 << 10
 // its elements point to, so those must not refer to data of unbounded size.
 type Arena[T any] struct{ free []T }
 
+// New returns an Arena whose first chunk has length elements.
+func New[T any](length int) Arena[T] { return Arena[T]{free: make([]T, length)} }
+
 // Allocate returns length zero elements, with no spare capacity.
 func (a *Arena[T]) Allocate(length int) []T {
 	if length > len(a.free) {

@@ -42,7 +42,7 @@ const (
 	maxDigitBytes = 20
 	// minBufferedSuffixBytes is the payload size from which an Add keeps its buffer.
 	minBufferedSuffixBytes = 256
-	maxScratchBytes        = 64 << 10
+	maxScratchBytes        = 1 << 20
 )
 
 type participantReader struct {
@@ -90,7 +90,7 @@ func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
 		key := &program.Keys[i]
 		reader := &e.participants[key.Participant]
 		prior := KeyState{Version: reader.decoder.ReadUvarint()}
-		if reader.hasValues && key.Need.isShared() && prior.Version != 0 {
+		if reader.hasValues && program.isReported(i) && prior.Version != 0 {
 			prior.Value = reader.decoder.ReadBytes()
 		}
 		if program.IsLocal(i) { // The report may lack the value, or its payload.

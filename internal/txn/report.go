@@ -123,7 +123,7 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 			continue
 		}
 		data = binary.AppendUvarint(data, states[0].Version)
-		if need := program.Keys[i].Need; hasValues && need.isShared() && states[0].Version != 0 {
+		if need := program.Keys[i].Need; hasValues && program.isReported(i) && states[0].Version != 0 {
 			data = codec.AppendBytes(data, getNeededPart(states[0].Value, need))
 		}
 		states = states[1:]
@@ -134,6 +134,9 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 	}
 	return e.memory.Take(&e.scratch.Data)
 }
+
+// isReported reports whether another participant needs a part of the value of key index.
+func (p *Program) isReported(index int) bool { return len(p.Groups) > 1 && p.Keys[index].Need.isShared() }
 
 // getNeededPart drops the payload of an integer value, unless the value is so
 // long that an Add could exceed MaxValueBytes.

@@ -43,7 +43,7 @@ type ResultDecoder struct {
 func (d *ResultDecoder) DecodeResult(plan *Plan, data []byte) (*Result, error) {
 	const maxSharedBytes = 32 << 10
 	if len(data)+plan.Size > maxSharedBytes { // A shared chunk would keep hundreds of these alive.
-		d = new(ResultDecoder)
+		d = &ResultDecoder{results: arena.New[Result](1), versions: arena.New[KeyVersion](len(plan.Keys)), operations: arena.New[OperationResult](len(plan.Operations))}
 	} else { // It would also keep alive the frame of each.
 		data = d.data.Clone(data)
 	}
