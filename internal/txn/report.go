@@ -136,7 +136,9 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 }
 
 // isReported reports whether another participant needs a part of the value of key index.
-func (p *Program) isReported(index int) bool { return len(p.Groups) > 1 && p.Keys[index].Need.isShared() }
+func (p *Program) isReported(index int) bool {
+	return len(p.Groups) > 1 && p.Keys[index].Need.isShared()
+}
 
 // getNeededPart drops the payload of an integer value, unless the value is so
 // long that an Add could exceed MaxValueBytes.

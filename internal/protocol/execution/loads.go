@@ -103,7 +103,7 @@ func (e *Executor) postRead(read *pendingRead) {
 // state.MaxOptionalBytes, which are charged only when it completes. So a disk that is the limit keeps
 // attempts in their encoded form, and shows in Progress.Awaited.
 func (e *Executor) mayLoad() bool {
-	const minBatchCount, maxBatchCount = 16, 64
+	const minBatchCount, maxBatchCount = 4, 64
 	return e.loader.firstLoadCount < min(max(e.getMaxBacklogSize()/2/state.MaxOptionalBytes, minBatchCount), maxBatchCount)
 }
 

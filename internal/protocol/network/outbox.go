@@ -14,8 +14,9 @@ const (
 	// maximum, its buffer is still reused and the transport still sends it without a copy.
 	frameSplitBytes   = 96 << 10
 	largeMessageBytes = 256 << 10
-	// Up to maxFreeBufferCount buffers of up to maxFreeBufferBytes are reused.
+	// Up to maxFreeBufferCount buffers of up to maxFreeBufferBytes are reused, within freeBufferShare of the queues' memory.
 	maxFreeBufferCount = 64
+	freeBufferShare    = 1
 	maxFreeBufferBytes = 2 * largeMessageBytes
 )
 
@@ -33,6 +34,7 @@ type outbox struct {
 	// buffers then move to free, and so are still in the processor's cache when reused.
 	frames, sent []protocol.Frame
 	free         [][]byte
+	freeBytes    int
 }
 
 type peerBuffer struct {
@@ -110,6 +112,7 @@ func isLarge(message wire.Message) bool {
 
 func (o *outbox) encodeMessage(buffer *peerBuffer, message wire.Message) {
 	if last := len(o.free) - 1; last >= 0 && buffer.encoder.GetSize() == 0 {
+		o.freeBytes -= cap(o.free[last])
 		buffer.encoder.SetBuffer(o.free[last])
 		o.free[last], o.free = nil, o.free[:last]
 	}
@@ -151,8 +154,8 @@ func (o *outbox) flushBuffers() {
 		}
 	}
 	for i := range o.sent {
-		if data := o.sent[i].Data; cap(data) <= maxFreeBufferBytes && len(o.free) < maxFreeBufferCount {
-			o.free = append(o.free, data)
+		if data := o.sent[i].Data; cap(data) <= maxFreeBufferBytes && len(o.free) < maxFreeBufferCount && o.freeBytes+cap(data) <= o.context.GetQueueBytes(freeBufferShare) {
+			o.free, o.freeBytes = append(o.free, data), o.freeBytes+cap(data)
 		}
 	}
 	clear(o.sent)
