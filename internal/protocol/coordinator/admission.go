@@ -67,6 +67,7 @@ type admission struct {
 	responseSizes   responseSizes
 	responseLatency time.Duration // The recent maximum among those calls.
 	adjustedAt      time.Duration
+	overloadedUntil time.Duration // The end of congestionHold after the last refusal for an overload.
 }
 
 // window limits one resource. By Little's law, the limit of a congested one is its
@@ -177,7 +178,10 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	case err == nil:
 		c.admission.addCall(pending)
 		c.admission.responses.inFlight += pending.responseCost
+		// In an overload, a second region's copy of a read would displace that region's own reads.
+		pending.hasLargeResponse = pending.responseCost >= protocol.LargeResultBytes/costUnitBytes || pending.responseCost > 0 && c.context.Now < c.admission.overloadedUntil
 	case err.Code == txn.CodeOverloaded:
+		c.admission.overloadedUntil = c.context.Now + congestionHold
 		c.context.Counters[protocol.CallsRefusedOverloaded]++
 	default:
 		c.context.Counters[protocol.CallsRefusedUnavailable]++

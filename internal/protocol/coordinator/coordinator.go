@@ -64,6 +64,7 @@ type callState struct {
 	token                 any
 	shape                 outputShape
 	cost, responseCost    int
+	hasLargeResponse      bool
 	submittedAt, deadline time.Duration
 	attemptCount          int
 	// lead is how far a participant's closed slots were found to be ahead of this node's clock.

@@ -2,6 +2,7 @@ package coordinator_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +42,17 @@ func TestOnlyCallsWithLargeResponsesAreRefusedForThem(t *testing.T) {
 	for range 1000 {
 		require.True(t, h.isGetAdmitted(otherKey) && h.isAdmitted(homeKey, otherKey))
 	}
+}
+
+func TestReadOfMediumSizeAsksOneRegionOnlyInAnOverload(t *testing.T) {
+	h := newHarness(t)
+	h.completeGet(homeKey, 16<<10)
+	require.True(t, h.isGetAdmitted(homeKey))
+	require.NotEqualValues(t, 0b1, h.takeAttempt().batch.ResultRegions)
+	for h.isAdmitted(otherKey) {
+	}
+	h.runFor(10 * time.Millisecond)
+	h.attempts = nil
+	require.True(t, h.isGetAdmitted(homeKey))
+	require.EqualValues(t, 0b1, h.takeAttempt().batch.ResultRegions)
 }

@@ -174,7 +174,7 @@ const (
 )
 
 func (pending *call) getBatchClass() batchClass {
-	if pending.responseCost >= protocol.LargeResultBytes/costUnitBytes && pending.plan.ReadOnly && pending.attemptCount == 0 {
+	if pending.hasLargeResponse && pending.plan.ReadOnly && pending.attemptCount == 0 {
 		return classLargeRead
 	}
 	return classOrdinary

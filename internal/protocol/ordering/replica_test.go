@@ -38,6 +38,7 @@ type member struct {
 	// undecided holds the candidates without a Decision; included has the outcome of the others.
 	undecided, included map[wire.Ref]bool
 	unlisted            []wire.Ref
+	prefetchedKeys      []string
 	notices             []*wire.LateNotice
 	// durable is the store's wire.Progress.Durable, and majorityDurable the last output.
 	durable, majorityDurable state.Slot
@@ -147,6 +148,8 @@ func (g *group) runMember(m *member) {
 		case protocol.UnlistedBatch:
 			require.LessOrEqual(g.t, body.Batch.Slot, m.deliveredTo)
 			m.unlisted = append(m.unlisted, body.Batch.Ref)
+		case *protocol.Prefetch:
+			m.prefetchedKeys = append(m.prefetchedKeys, body.Keys...)
 		case protocol.MajorityDurable:
 			m.majorityDurable = state.Slot(body)
 		case *wire.LateNotice:
@@ -433,4 +436,13 @@ func FuzzReplayLog(f *testing.F) {
 			replica.Flush()
 		}
 	})
+}
+
+func TestKeysArePrefetchedWhileTheirAttemptIsHeld(t *testing.T) {
+	g := startGroup(t, 3)
+	m, attempt := g.members[0], g.newAttempt(50*time.Millisecond)
+	m.receiveBatch(attempt)
+	g.runFor(20 * time.Millisecond)
+	require.Equal(t, []string{protocoltest.FindGroupKey(g.layout, 0)}, m.prefetchedKeys)
+	require.Less(t, m.deliveredTo, attempt.Slot)
 }
