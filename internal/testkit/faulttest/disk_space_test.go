@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,6 +61,9 @@ func TestDisksFilledDuringGroupOutageAreFreed(t *testing.T) {
 				}
 				for _, node := range replicas {
 					load.WaitUntil("a blocked write", func() bool {
+						// The node may have freed some space since.
+						time.Sleep(time.Second)
+						require.NoError(t, load.GetNode(node).FillDisk())
 						log := load.ReadLog(node)
 						return strings.LastIndex(log, "writes are blocked") > strings.LastIndex(log, "server stopped")
 					})
