@@ -239,17 +239,34 @@ func TestBriefSilencesAmongManyNodesCauseFewHedges(t *testing.T) {
 	}
 }
 
+// delayHotKeys delays a tenth of the requests by 10 to 250 ms.
+func (r *scriptedRegion) delayHotKeys(seed uint64) {
+	random, draws := rand.New(rand.NewPCG(seed, 1)), map[RequestID]int{}
+	r.getKeyDelay = func(id RequestID) time.Duration {
+		if _, isDrawn := draws[id]; !isDrawn {
+			draws[id] = random.IntN(256)
+		}
+		return time.Duration(max(draws[id]-230, 0)) * 10 * time.Millisecond
+	}
+}
+
+// The hedged share of one seed varies between 0 and 0.8%.
+func TestHotKeysCauseFewHedgesOnAverage(t *testing.T) {
+	const seedCount = 20
+	var meanShare float64
+	for seed := range uint64(seedCount) {
+		region := newScriptedRegion(t, 3, Options{})
+		region.delayHotKeys(seed)
+		region.runLoad(time.Second, nil)
+		_, hedgedShare := summarizeOutcomes(t, region.runLoad(5*time.Second, nil))
+		meanShare += hedgedShare / seedCount
+	}
+	require.Less(t, meanShare, 0.0035)
+}
+
 func TestDelayThatEveryNodeSharesCausesNoHedges(t *testing.T) {
 	for name, prepare := range map[string]func(*scriptedRegion){
-		"hot keys": func(region *scriptedRegion) {
-			random, draws := rand.New(rand.NewPCG(1, 1)), map[RequestID]int{}
-			region.getKeyDelay = func(id RequestID) time.Duration {
-				if _, isDrawn := draws[id]; !isDrawn {
-					draws[id] = random.IntN(256)
-				}
-				return time.Duration(max(draws[id]-230, 0)) * 10 * time.Millisecond
-			}
-		},
+		"hot keys": func(region *scriptedRegion) { region.delayHotKeys(1) },
 		"late results": func(region *scriptedRegion) {
 			region.getKeyDelay = func(id RequestID) time.Duration { return time.Duration(60+id[15]/8) * time.Millisecond }
 		},

@@ -136,7 +136,7 @@ func TestBatchThatIsLateInItsRegionCostsNoDetour(t *testing.T) {
 
 // The frames that carry the batch between the regions stall.
 func TestLateBatchCostsOneDetour(t *testing.T) {
-	checkLateBatches(t, 2.32, func(s *script, coordinator *host, stall time.Duration) {
+	checkLateBatches(t, 2.3, func(s *script, coordinator *host, stall time.Duration) {
 		region := s.layout.GetRegion(coordinator.id)
 		s.scheduleEvent(15*millisecond, s.network.addLinkFault(stall, func(from, to topology.NodeID) bool {
 			return s.layout.GetRegion(from) == region && s.layout.GetRegion(to) != region
@@ -165,6 +165,7 @@ func checkLateBatches(t *testing.T, maxRatio float64, startStall func(s *script,
 			meanRatio += ratio / float64(len(slowest))
 		}
 		require.Less(t, meanRatio, maxRatio, "limit exceeded: latency")
+		require.LessOrEqual(t, slices.Max(slowest), contractRatio, "limit exceeded: latency")
 	})
 }
 
@@ -199,14 +200,23 @@ func TestUndecidedBatchDelaysNoUnrelatedAttempt(t *testing.T) {
 
 // Region 0 has the shortest longest round trip, so the same milliseconds weigh most there.
 func TestCloseDelayShortensStampsOfCentralRegion(t *testing.T) {
-	runWorldScript(t, 2, func(s *script) {
-		newTrade := func() txn.Request { return newTransfer(s.drawAccount(1)) }
-		require.Less(t, s.startLoad(s.hosts[:1], 200, time.Second, newTrade).summarizeCalls().MedianRatio, 0.93, "limit exceeded: median latency")
-		trades := s.startLoad(s.hosts[:1], 200, time.Second, newTrade)
-		s.runFor(300 * millisecond)
-		s.getHost(0, 1).process.pausedUntil = s.now + 300*millisecond
-		s.requireWithin(1.5, trades.summarizeCalls())
-	})
+	t.Parallel()
+	const seedCount = 10 // The median of one seed with the pause varies between 0.95 and 1.01.
+	var meanMedian float64
+	for index := range uint64(seedCount) {
+		runSeededScript(t, *scriptSeed+index, newWorldProfile(2), func(s *script) {
+			s.warmUp()
+			newTrade := func() txn.Request { return newTransfer(s.drawAccount(1)) }
+			require.Less(t, s.startLoad(s.hosts[:1], 200, time.Second, newTrade).summarizeCalls().MedianRatio, 0.93, "limit exceeded: median latency")
+			trades := s.startLoad(s.hosts[:1], 200, time.Second, newTrade)
+			s.runFor(300 * millisecond)
+			s.getHost(0, 1).process.pausedUntil = s.now + 300*millisecond
+			summary := trades.summarizeCalls()
+			s.requireWithin(1.5, summary)
+			meanMedian += summary.MedianRatio / seedCount
+		})
+	}
+	require.Less(t, meanMedian, 1.0, "limit exceeded: median latency with a pause")
 }
 
 // checkOverload offers newExcess at excessRate, which is several times capacity, and then at

@@ -34,11 +34,16 @@ func newScriptProfile(regionCount, groupCount int) profile {
 // runScript runs body, heals the cluster and applies the checks of a random run.
 func runScript(t *testing.T, scriptProfile profile, body func(s *script)) {
 	t.Helper()
+	runSeededScript(t, *scriptSeed, scriptProfile, body)
+}
+
+func runSeededScript(t *testing.T, seed uint64, scriptProfile profile, body func(s *script)) {
+	t.Helper()
 	var options Options
 	if *logsScripts {
 		options = Options{Log: t.Output(), LogFrames: true}
 	}
-	c := newCluster(newScheduler(*scriptSeed), scriptProfile, options)
+	c := newCluster(newScheduler(seed), scriptProfile, options)
 	require.NoError(t, c.catchFailure(func() {
 		c.initializeCluster()
 		body(&script{c, t})
