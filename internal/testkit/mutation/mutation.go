@@ -30,6 +30,14 @@ type Edit struct {
 	Old, New string
 }
 
+// NewProtocolEdits returns an edit of file, below internal/protocol, for each pair of old and new text.
+func NewProtocolEdits(file string, pairs ...string) (edits []Edit) {
+	for ; len(pairs) > 0; pairs = pairs[2:] {
+		edits = append(edits, Edit{File: "internal/protocol/" + file, Old: pairs[0], New: pairs[1]})
+	}
+	return edits
+}
+
 // Mutation is a bug and the test that must detect it.
 type Mutation struct {
 	Edits []Edit

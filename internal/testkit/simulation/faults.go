@@ -50,6 +50,14 @@ var faultKinds = []faultKind{
 	{"cut", (*faultInjector).injectCut},
 }
 
+// ListFaultKinds returns the names of the faults that a seed may inject.
+func ListFaultKinds() (names []string) {
+	for _, kind := range faultKinds {
+		names = append(names, kind.name)
+	}
+	return names
+}
+
 // faultInjector injects the faults of a profile at random times. Nothing that
 // it scheduled happens after stopFaults.
 type faultInjector struct {

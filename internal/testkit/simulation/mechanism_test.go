@@ -12,7 +12,7 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// Each test here fails without one latency mechanism; TestScriptsDetectDisabledMechanisms
+// Each test here fails without one latency mechanism; package mechanismtest
 // shows that. The limits are in simulated time.
 
 func runWorldScript(t *testing.T, groupCount int, body func(s *script)) {

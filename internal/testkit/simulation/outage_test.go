@@ -80,8 +80,7 @@ func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
 func TestAdmissionKeepsBlockedAttemptsWithinMemory(t *testing.T) {
 	const scale, refusalTime, outageTime = 32, 3 * time.Second, 14 * time.Second
 	for _, test := range []struct{ groupCount, rate, valueBytes int }{{2, 60_000, 0}, {3, 18_000, 3800}, {4, 90_000, 0}} {
-		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
-			t.Parallel()
+		runCase(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
 			busy := newScriptProfile(3, test.groupCount)
 			busy.Delays[0][2], busy.Delays[2][0] = 95*millisecond, 95*millisecond
 			busy.Settings.QueueBytes = 176 << 20 / scale

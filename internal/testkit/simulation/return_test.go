@@ -51,8 +51,8 @@ type outage struct {
 func runOutages(t *testing.T, outageProfile profile, body func(o *outage)) {
 	t.Parallel()
 	for seed := range *returnSeedCount {
-		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
-			if t.Parallel(); seed > 0 && testing.Short() {
+		runCase(t, fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			if seed > 0 && testing.Short() {
 				t.Skip("simulates ten thousand trades")
 			}
 			c := newCluster(newScheduler(seed+1), outageProfile, Options{})

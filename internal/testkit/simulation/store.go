@@ -52,8 +52,8 @@ func hashEntry(entry state.Entry) uint64 {
 		return 0
 	}
 	data := binary.BigEndian.AppendUint64(make([]byte, 0, 64), entry.Version)
-	data = binary.AppendUvarint(data, uint64(len(entry.Key)))
-	return xxhash.Sum64(append(append(data, entry.Key...), entry.Value...))
+	data = binary.BigEndian.AppendUint64(data, xxhash.Sum64(entry.Value))
+	return xxhash.Sum64(append(data, entry.Key...))
 }
 
 func (s *store) applyUpdate(update *storeUpdate) {

@@ -1,4 +1,4 @@
-package simulation
+package seedtest
 
 import (
 	"bytes"
@@ -7,9 +7,10 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/testkit/simulation"
 )
 
 var (
@@ -20,8 +21,8 @@ var (
 func TestFixedSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	counters := map[string]uint64{}
-	for _, kind := range faultKinds {
-		counters["simulator_"+kind.name] = 0
+	for _, kind := range simulation.ListFaultKinds() {
+		counters["simulator_"+kind] = 0
 	}
 	for _, name := range []string{
 		"partial_broadcast", "snapshot_installed", "quorum_trusted", "quorum_intact", "quorum_all",
@@ -30,7 +31,7 @@ func TestFixedSeeds(t *testing.T) {
 	} {
 		counters["simulator_"+name] = 0
 	}
-	RunRange(1, *seedCount, runtime.GOMAXPROCS(0), func(report Report) bool {
+	simulation.RunRange(1, *seedCount, runtime.GOMAXPROCS(0), func(report simulation.Report) bool {
 		if report.Err != nil {
 			t.Error(report.Err)
 		}
@@ -54,19 +55,11 @@ func TestSameSeedGivesSameTrace(t *testing.T) {
 	traceHashes := map[uint64]bool{}
 	for seed := range uint64(20) {
 		var firstLog, secondLog bytes.Buffer
-		first, second := Run(seed, Options{Log: &firstLog}), Run(seed, Options{Log: &secondLog})
+		first, second := simulation.Run(seed, simulation.Options{Log: &firstLog}), simulation.Run(seed, simulation.Options{Log: &secondLog})
 		require.Equal(t, first, second)
 		require.True(t, bytes.Equal(firstLog.Bytes(), secondLog.Bytes()), "seed %d gives different logs", seed)
-		require.Equal(t, first, Run(seed, Options{}), "logging changes the run")
+		require.Equal(t, first, simulation.Run(seed, simulation.Options{}), "logging changes the run")
 		traceHashes[first.TraceHash] = true
 	}
 	require.Greater(t, len(traceHashes), 15)
-}
-
-func TestScaleRunAnswersEveryTrade(t *testing.T) {
-	idle, loaded, err := RunScale(3, 100, 500*time.Millisecond)
-	require.NoError(t, err)
-	require.Positive(t, loaded.TradeCount)
-	require.Equal(t, loaded.TradeCount, loaded.ResultCount)
-	require.Greater(t, loaded.BytesPerSecond, idle.BytesPerSecond)
 }

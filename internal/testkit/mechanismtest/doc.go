@@ -1,0 +1,3 @@
+// Package mechanismtest shows that the scripted tests of package simulation fail
+// without the mechanisms that they cover.
+package mechanismtest
