@@ -145,7 +145,7 @@ type RecordRead struct {
 // LogWrite is one chunk of the vote log, to be appended atomically and synced.
 // At most one is outstanding. A chunk may be deleted once MaxSlot is at most the
 // store's durable slot, provided that all earlier chunks are deleted too and
-// that a later chunk is durable.
+// that a later chunk is durable. Data is overwritten after the write has completed.
 type LogWrite struct {
 	Data    []byte
 	MaxSlot Slot

@@ -113,7 +113,8 @@ func (e *Encoder) Append(message Message) {
 		e.coder.Data = append(e.coder.Data, make([]byte, frameHeaderBytes)...)
 	}
 	// append grows a large buffer by a quarter, which copies a frame five times.
-	if size := len(e.coder.Data); cap(e.coder.Data)-size < size/4 {
+	const maxSpareBytes = 32 << 10
+	if size := len(e.coder.Data); cap(e.coder.Data)-size < min(size/4, maxSpareBytes) {
 		e.coder.Data = slices.Grow(e.coder.Data, size)
 	}
 	e.coder.codeMessage(&message)
@@ -145,7 +146,7 @@ func (e *Encoder) Finish(sendTime time.Duration) []byte {
 	return slices.Clone(data)
 }
 
-// LogEncoder builds chunks of the vote log in a buffer that it reuses.
+// LogEncoder builds chunks of the vote log.
 type LogEncoder struct{ encoder Encoder }
 
 // Append adds a Batch, LogHeader or Consensus to the chunk.
@@ -154,9 +155,17 @@ func (e *LogEncoder) Append(message Message) {
 	e.encoder.Append(message)
 }
 
-// Finish returns the chunk, which must have a message, in memory of its own.
+// ReuseChunk offers a result of Finish as the buffer of the next chunk.
+func (e *LogEncoder) ReuseChunk(chunk []byte) {
+	const maxReusedBytes = 4 << 20
+	if e.encoder.GetSize() == 0 && cap(chunk) <= maxReusedBytes {
+		e.encoder.SetBuffer(chunk)
+	}
+}
+
+// Finish returns the chunk, which must have a message, and gives up the buffer that holds it.
 func (e *LogEncoder) Finish() []byte {
-	data := e.encoder.Finish(0)
+	data := e.encoder.TakeFrame(0)
 	data[0] = FormatVersion
 	return data
 }

@@ -56,7 +56,7 @@ func (d *driver) postInput(envelope protocol.Envelope) {
 func (d *driver) runStep() {
 	if d.pendingLog != nil && !d.logStalled {
 		d.postInput(protocol.Envelope{To: protocol.RoleOrdering, Body: d.pendingLog})
-		d.logChunks, d.pendingLog = append(d.logChunks, d.pendingLog.Data), nil
+		d.logChunks, d.pendingLog = append(d.logChunks, slices.Clone(d.pendingLog.Data)), nil
 	}
 	role := protocol.Role(slices.Index(d.wakeAt[:], slices.Min(d.wakeAt[:])))
 	elapsed := max(d.wakeAt[role]-d.now.Monotonic, 10*time.Microsecond)

@@ -93,6 +93,7 @@ func (r *Replica) HandleInput(input *protocol.Envelope) {
 	case *wire.Batch:
 		r.handleBatch(input.Peer, body)
 	case *state.LogWrite:
+		r.log.encoder.ReuseChunk(body.Data)
 		r.completeLogWrite()
 	case *protocol.Progress:
 		r.handleProgress(body)

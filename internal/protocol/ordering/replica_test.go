@@ -125,7 +125,7 @@ func (g *group) runMember(m *member) {
 	protocoltest.AdvanceTime(m.context, time.Millisecond)
 	if m.pendingWrite != nil && !m.diskStalled {
 		m.handleInput(m.context.Self, m.pendingWrite)
-		m.chunks, m.pendingWrite = append(m.chunks, m.pendingWrite.Data), nil
+		m.chunks, m.pendingWrite = append(m.chunks, slices.Clone(m.pendingWrite.Data)), nil
 	}
 	if m.context.Now < m.wakeAt {
 		return

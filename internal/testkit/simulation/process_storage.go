@@ -30,7 +30,7 @@ func (p *process) startLogWrite(chunk *state.LogWrite) {
 	if p.disk.pendingLog != nil {
 		p.failf("node %d has two outstanding log writes", p.id)
 	}
-	p.disk.pendingLog = chunk
+	p.disk.pendingLog = &state.LogWrite{Data: slices.Clone(chunk.Data), MaxSlot: chunk.MaxSlot}
 	p.scheduleDiskOperation(p.profile.FsyncLatency, func() {
 		p.disk.syncLog()
 		if p.profile.TruncatesLog {
