@@ -39,6 +39,7 @@ type call struct {
 	submittedAt time.Duration
 	isReadOnly  bool
 	// reportsLatency is false for a client's first request, after which it may send nothing more.
+	// The node of its original attempt then measures it, unless that fails after a hedge.
 	reportsLatency bool
 
 	Delivery

@@ -234,6 +234,7 @@ func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []re
 		switch answered := e.getAttempt(reply.tag); {
 		case answered == nil: // The attempt has timed out.
 		case reply.err != nil:
+			answered.call.reportsLatency = answered.call.reportsLatency || answered.isHedged
 			c.endAttempt(e, e.takeAttempt(reply.tag), reply.err, now)
 		default:
 			// The result of a hedge may be a copy, which says nothing about earlier calls.

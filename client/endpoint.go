@@ -128,7 +128,7 @@ func (c *Client) takeUnsent(e *endpoint, batch []outgoingCall, now time.Duration
 		if next == nil {
 			break
 		}
-		encoded := apicodec.Call{Tag: e.unsentTag, Hedge: next.isHedge, Request: next.call.body, ReportsLatency: next.call.reportsLatency}
+		encoded := apicodec.Call{Tag: e.unsentTag, Hedge: next.isHedge, Request: next.call.body, ReportsLatency: next.call.reportsLatency || next.isHedge}
 		batch = append(batch, outgoingCall{encoded, next.call.RequestID, next.startedAt + c.options.AttemptTimeout - now})
 		byteCount += len(encoded.Request) + callOverheadBytes
 	}
