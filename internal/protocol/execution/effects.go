@@ -31,6 +31,8 @@ func (e *Executor) getPosition() catchup.Position {
 		position.IsStalled = e.context.Now-e.executedAt >= stallTimeout
 		if len(e.deferred.slots) > 0 && (!e.fetcher.HasRecords() || !e.hasCapacity()) {
 			position.Deferred = e.deferred.slots[0].slot
+		} else if len(e.deferred.slots) == 0 && position.IsStalled && e.executed < e.fetcher.GetRecordedSlot() { // The source had it deferred.
+			position.Deferred = e.executed + 1
 		}
 	}
 	return position

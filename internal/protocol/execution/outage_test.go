@@ -64,16 +64,7 @@ func TestDeferredAttemptTakesItsEffectsFromAPeerThatHasAnOlderOneDeferred(t *tes
 	peer.receiveEmptyReport(second, 1)
 	r.runFor(2 * r.tuning.DeferDelay)
 	peer.runFor(2 * r.tuning.DeferDelay)
-	r.context.View.Peers[1] = peer.GetProgress().Progress
-	for end := r.context.Now + time.Second; r.context.Now < end; {
-		for _, m := range append(r.runTick(), peer.runTick()...) {
-			for _, replica := range []*replica{r, peer} {
-				if m.to == replica.context.Self {
-					replica.handleMessage(m.from, m.body)
-				}
-			}
-		}
-	}
+	r.runWithPeer(peer, time.Second)
 	require.Equal(t, "7", string(r.spaces[state.DataSpace][key].Value))
 	require.Equal(t, peer.spaces[state.DataSpace], r.spaces[state.DataSpace])
 }
@@ -118,4 +109,32 @@ func TestEveryBlockedPartitionIsListedAtOnce(t *testing.T) {
 	r.runFor(r.context.View.GetBlockedLag() * 3 / 4)
 	require.NotNil(t, r.congestion)
 	require.Equal(t, attemptCount*partitionsPerAttempt, len(r.congestion.Partitions)) //nolint:testifylint // Len would print the list.
+}
+
+// The replica gets no report, and must not wait until it has deferred the attempt itself.
+func TestAttemptThatARecordLeftUnresolvedIsFetchedAgain(t *testing.T) {
+	layout := protocoltest.NewLayout(3, 2)
+	r, peer := newReplica(t, layout, 0), newReplica(t, layout, layout.GetNode(1, 0))
+	r.context.View.Stage, r.tuning.DeferDelay = wire.CatchingUp, time.Hour
+	r.restartExecutor()
+	attempt := peer.deliverOperations(newAdds(layout, 0, 1)...)
+	r.runWithPeer(peer, 2*peer.tuning.DeferDelay)
+	require.Equal(t, attempt.Slot, r.GetProgress().Recorded)
+	peer.receiveEmptyReport(attempt, 1)
+	r.runWithPeer(peer, time.Second)
+	require.Len(t, r.spaces[state.DataSpace], 1)
+}
+
+// runWithPeer runs both replicas for duration, and lets r hear the progress of peer.
+func (r *replica) runWithPeer(peer *replica, duration time.Duration) {
+	for end := r.context.Now + duration; r.context.Now < end; {
+		r.context.View.Peers[peer.context.Region] = peer.GetProgress().Progress
+		for _, m := range append(r.runTick(), peer.runTick()...) {
+			for _, replica := range []*replica{r, peer} {
+				if m.to == replica.context.Self {
+					replica.handleMessage(m.from, m.body)
+				}
+			}
+		}
+	}
 }
