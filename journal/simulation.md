@@ -161,6 +161,17 @@ About 30,000 seeds before it landed gave eight failures, none in ordering:
 - Two reported a lost commit that was the checker's own error. A result can precede the decision of its whole slot, and the last check waited only for decided slots.
 - Six moved cluster time after steps of one region's monotonic clocks. In one kind, the other replicas of group 0 had all restarted and adopted the stepped clock.
 
+12,000 seeds then passed on ea6144f. So did 12,000 of a temporary profile in which every seed loses one disk after another for over 6 s, with 65,000 rejoins.
+50,000 on be4201c gave no safety failure and five others:
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 12212723, 12313873 | A lost record request was not repeated while later ones were answered. | 9f7b902 |
+| 12305259, 12320893 | Restarting replicas adopted the only running base clock, which had stepped. | ef3f4ab |
+| 12321011 | A record held an attempt that its source had deferred. The replica that caught up pulled no report, and asked again only after its own deferral delay. | It asks again once it stalls. |
+
+Each seed passes with only those fixes applied to that commit.
+
 ## Scale
 
 The figures are in `docs/simulator.md`. They were taken at 1f865af. With a full mesh, a loaded node of 1,000 had 969 peers and sent 12,515 frames and 1,174 kB a second.
