@@ -21,6 +21,8 @@ const (
 	bucketWidth       = 100 * time.Millisecond
 	bucketCount       = 64
 	recentBucketCount = 15
+	// An estimate is reported from minBucketCount buckets on, when one outlier no longer moves it.
+	minBucketCount = 3
 )
 
 // updateDelays derives the round trips and the headroom. The link to the group peer
@@ -48,6 +50,9 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 		}
 	}
 	slices.SortStableFunc(nearest, func(a, b int) int { return cmp.Compare(view.RoundTrips[a], view.RoundTrips[b]) })
+	if len(nearest) > 0 { // A queue on the link to the standby must not lengthen every timeout.
+		view.RoundTrips[c.Region] = min(view.RoundTrips[c.Region], view.RoundTrips[nearest[len(nearest)-1]])
+	}
 	sorted := slices.Sorted(slices.Values(delays[:len(m.column)]))
 	if last := len(sorted) - 1; last-unreachableCount > len(sorted)/2 && sorted[last] > outlierFactor*max(sorted[last-1], 0)+outlierMargin {
 		sorted = sorted[:last]

@@ -119,3 +119,18 @@ func TestOutlyingRegionThatTheMajorityNeedsDelaysTheStamps(t *testing.T) {
 	g.RunFor(2 * silenceTime)
 	require.Greater(t, g.GetNode(0, 1).View.Headroom, 500*time.Millisecond)
 }
+
+func TestCongestedLinkToTheStandbyLengthensNoTimeout(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 2)
+	g.RunFor(4 * time.Second)
+	n := g.GetNode(4, 1)
+	expected := n.View.GetMaxRoundTrip()
+	g.GetDelay = func(from, to topology.NodeID) time.Duration {
+		if to == n.Self && from == g.Layout.GetStandby(n.Self) {
+			return time.Second
+		}
+		return g.GetBaseDelay(from, to)
+	}
+	g.RunFor(20 * time.Second)
+	require.InDelta(t, expected, n.View.GetMaxRoundTrip(), float64(3*time.Millisecond))
+}

@@ -168,3 +168,24 @@ func TestDelaysFromBeforeADeactivationAreForgotten(t *testing.T) {
 	g.RunUntil("the activation", time.Second, func() bool { return n.View.Stage == wire.Active })
 	require.InDelta(t, expected, n.View.Headroom, float64(20*time.Millisecond))
 }
+
+func TestFirstDelaysAfterActivationMoveNoHeadroom(t *testing.T) {
+	g, starting := startWithout(t, 1, 1)
+	n := g.GetNode(2, 1)
+	starting.ExecutionLag = time.Minute
+	g.RunFor(3 * time.Second)
+	starting.ExecutionLag = 0
+	g.RunFor(300 * time.Millisecond)
+	addDelay(g, func(fromRegion, toRegion int) time.Duration {
+		if fromRegion == n.Region && toRegion == starting.Region && starting.View.Stage != wire.Active {
+			return 60 * time.Millisecond
+		}
+		return 0
+	})
+	g.RunUntil("the activation", 10*time.Second, func() bool { return starting.View.Stage == wire.Active })
+	expected := n.View.Headroom
+	for range 100 {
+		g.RunFor(10 * time.Millisecond)
+		require.Less(t, n.View.Headroom, expected+maxQuietMargin)
+	}
+}

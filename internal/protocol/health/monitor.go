@@ -315,7 +315,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 		}
 		m.RefreshHeartbeat(node, &heartbeat)
 		heartbeat.HearsReceiver, heartbeat.NeedsReceiver = m.isHeard(&peers[index]), isColumn && m.isPeerNeeded(index)
-		if heartbeat.HasDelay = isColumn && m.delays[index].count > 0; heartbeat.HasDelay {
+		if heartbeat.HasDelay = isColumn && m.delays[index].count >= minBucketCount; heartbeat.HasDelay {
 			heartbeat.Delay, heartbeat.Jitter = m.delays[index].delay-view.CloseDelay, m.delays[index].jitter
 		}
 		send(node, route, &heartbeat)
