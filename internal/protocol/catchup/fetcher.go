@@ -22,6 +22,9 @@ const (
 	// idleSpanFactor lets a few empty answers cover the decades before a cluster's first slot.
 	idleSpanFactor = 8
 	maxSpan        = 1 << 40
+	// answerFill is the expected size of an answer, relative to its limit. One that reaches the limit
+	// needs a second request, and all later answers wait a round trip for that.
+	answerFill = 0.5
 )
 
 // Position is the state of execution, on which the need for records depends.
@@ -44,7 +47,7 @@ type Fetcher struct {
 	// fetches holds adjacent ranges of slots in order. The parts of the first move to the Buffer.
 	fetches []fetch
 	Buffer
-	// span is the number of slots that are expected to fill an answer.
+	// span is the number of slots in a request.
 	span    state.Slot
 	sources [topology.MaxRegionCount]source
 	// hasAnswer is set if a fetch has ended since the last Poll.
@@ -80,15 +83,15 @@ func NewFetcher(context *protocol.Context) *Fetcher {
 
 // getAnswerBytes returns the size at which an answer ends.
 func (f *Fetcher) getAnswerBytes() int {
-	return min(f.context.GetQueueBytes(protocol.EarlyReportShare)/2, maxSourceBytes) / maxSourceFetchCount
+	return min(f.context.GetQueueBytes(protocol.EarlyReportShare), maxSourceBytes) / maxSourceFetchCount
 }
 
-// getMaxFetchCount bounds the answers that are in flight or wait in memory. The evaluator of a replica
-// that is not active needs none, so its window covers the bandwidth-delay product several times.
+// getMaxFetchCount bounds the answers that are in flight or wait in memory. A replica that is not active
+// lends them the memory of its evaluator and of large reads, which covers the bandwidth-delay product.
 func (f *Fetcher) getMaxFetchCount() int {
 	windowBytes := f.context.GetQueueBytes(protocol.EarlyReportShare) / 2
 	if f.context.View.Stage != wire.Active {
-		windowBytes += f.context.GetQueueBytes(protocol.EvaluatorShare)
+		windowBytes += f.context.GetQueueBytes(protocol.EvaluatorShare + protocol.LargeReadShare)
 	}
 	return windowBytes / f.getAnswerBytes()
 }
@@ -206,7 +209,7 @@ func (f *Fetcher) finishAnswer(index int) {
 	span := 2 * float64(max(answered.after-answered.start, f.span/2))
 	if answered.receivedBytes > 0 {
 		bytesPerSlot := float64(answered.receivedBytes) / float64(1+answered.after-answered.firstSlot)
-		span = min(span, 0.75*float64(f.getAnswerBytes())/bytesPerSlot)
+		span = min(span, answerFill*float64(f.getAnswerBytes())/bytesPerSlot)
 	} else {
 		span *= idleSpanFactor
 	}

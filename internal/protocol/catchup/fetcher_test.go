@@ -2,6 +2,7 @@ package catchup_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -24,7 +25,7 @@ const (
 	slotBytes  = 13_500
 )
 
-var recordData = make([]byte, slotBytes)
+var recordData = make([]byte, 1<<20)
 
 // source is a peer whose slots in (first, applied] all have a record.
 type source struct {
@@ -33,19 +34,30 @@ type source struct {
 	requestCount              int
 	// If not 0, only every third slot has a record in every other run of this length.
 	sparseRun state.Slot
+	// If not 0, the sizes of the records are exponentially distributed with this mean.
+	meanBytes float64
 	isPaused  bool
 	busyUntil time.Duration
+}
+
+func (s *source) getRecordData(slot state.Slot) []byte {
+	if s.meanBytes == 0 {
+		return recordData[:slotBytes]
+	}
+	return recordData[:int(s.meanBytes*rand.New(rand.NewPCG(uint64(slot), 1)).ExpFloat64())]
 }
 
 func (s *source) GetAppliedSlot() state.Slot { return s.applied }
 
 func (s *source) ReadRecords(read *state.RecordRead) error {
 	read.Compacted = read.After < s.compacted
-	for slot := max(read.After, s.first) + 1; slot <= read.Through && !read.Compacted; slot++ {
+	for slot, byteCount := max(read.After, s.first)+1, 0; slot <= read.Through && !read.Compacted; slot++ {
 		if s.sparseRun > 0 && slot/s.sparseRun%2 == 0 && slot%3 != 0 {
 			continue
 		}
-		if read.Records = append(read.Records, state.SlotRecord{Slot: slot, Data: recordData}); len(read.Records)*slotBytes >= read.MaxBytes {
+		data := s.getRecordData(slot)
+		read.Records = append(read.Records, state.SlotRecord{Slot: slot, Data: data})
+		if byteCount += len(data); byteCount >= read.MaxBytes {
 			read.Through = slot
 		}
 	}
@@ -118,7 +130,9 @@ func (g *group) answerRequest(from topology.NodeID, request *wire.RecordRequest)
 	parts, err := catchup.AnswerRequest(s, request)
 	require.NoError(g.t, err)
 	for _, part := range parts {
-		s.busyUntil = max(s.busyUntil, g.context.Now) + time.Duration(len(part.Records)*slotBytes)*time.Second/time.Duration(s.bytesPerSecond)
+		for _, record := range part.Records {
+			s.busyUntil = max(s.busyUntil, g.context.Now) + time.Duration(len(record.Data))*time.Second/time.Duration(s.bytesPerSecond)
+		}
 		g.arrivals, g.sentRecordCount = append(g.arrivals, arrival{s.busyUntil + roundTrip, from, part}), g.sentRecordCount+len(part.Records)
 	}
 }
@@ -135,6 +149,16 @@ func TestWindowCoversTwelveTimesTheWriteRateOnTheLongestLinks(t *testing.T) {
 	g := newGroup(t, backlog)
 	g.requireCatchUp(backlog/12 + 5*roundTrip)
 	require.Equal(t, g.recordCount, g.sentRecordCount)
+}
+
+// Values of 1 KB make 21 MB of records per second. An answer that reaches its size limit stalls the window for a round trip.
+func TestWindowCoversFiveTimesTheWriteRateOfLargeUnevenSlots(t *testing.T) {
+	const backlog = time.Minute
+	g := newGroup(t, backlog)
+	for region := range g.sources {
+		g.sources[region].meanBytes, g.sources[region].bytesPerSecond = 42_000, 60<<20
+	}
+	g.requireCatchUp(backlog / 5)
 }
 
 func TestEmptyDiskCrossesTheSlotsBeforeTheFirstRecord(t *testing.T) {
@@ -208,7 +232,7 @@ func TestFetchingStopsWhileExecutionTakesNothing(t *testing.T) {
 	g := newGroup(t, time.Minute)
 	g.isFull = true
 	g.runFor(10 * time.Second)
-	require.LessOrEqual(t, g.sentRecordCount*slotBytes, g.context.GetQueueBytes(1+protocol.EvaluatorShare)*21/20)
+	require.LessOrEqual(t, g.sentRecordCount*slotBytes, g.context.GetQueueBytes(1+protocol.EvaluatorShare+protocol.LargeReadShare)*21/20)
 	g.isFull = false
 	g.requireCatchUp(10 * time.Second)
 }

@@ -13,8 +13,8 @@ const (
 	avoidanceTime = 2 * time.Second
 	// A source has at most maxSourceFetchCount requests, for maxSourceBytes. The answers then fit in
 	// the queue of its connection.
-	maxSourceFetchCount = 16
-	maxSourceBytes      = 12 << 20
+	maxSourceFetchCount = 8
+	maxSourceBytes      = 16 << 20
 )
 
 // source is what a Fetcher has learned of the peer in one region.
@@ -32,8 +32,8 @@ func (f *fetch) isUseful(progress *wire.Progress) bool {
 	return progress.Applied > f.after && (!f.isForDeferred || progress.Resolved > f.start)
 }
 
-// sendFetch asks the nearest peer with room for a request, if next is new or has timed out, or if that
-// peer is idle and would have answered twice by now. It reports whether any peer may have the records.
+// sendFetch asks the nearest of the peers with the fewest requests, if next is new or has timed out, or if
+// that peer is idle and would have answered twice by now. It reports whether any peer may have the records.
 func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	c, isOutstanding := f.context, f.context.Now < next.deadline
 	best, bestRank := -1, 0
@@ -50,6 +50,8 @@ func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 			continue
 		case !isOutstanding && next.sendCount > 0: // Timeouts rotate through the peers.
 			rank = (region - next.region + c.Layout.RegionCount - 1) % c.Layout.RegionCount
+		default:
+			rank += fetchCount * c.Layout.RegionCount
 		}
 		if best < 0 || rank < bestRank {
 			best, bestRank = region, rank
