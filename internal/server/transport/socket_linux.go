@@ -11,7 +11,15 @@ import (
 // remoteSendBufferBytes exceeds the bandwidth-delay product of 30 MB/s and 190 ms.
 const remoteSendBufferBytes = 8 << 20
 
+// initialWindowBytes is the receive window from which autotuning starts. From the kernel's 64 KiB it takes
+// seconds, and with large packets it may not start at all.
+const initialWindowBytes = 2 << 20
+
 func setSocketOptions(fd uintptr, userTimeout time.Duration, isRemote bool) {
+	// Linux enlarges the receive buffer to fit SO_RCVLOWAT, and does not shrink it again. Unlike
+	// SO_RCVBUF, this keeps autotuning and is not capped by net.core.rmem_max.
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, initialWindowBytes)
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(userTimeout.Milliseconds()))
 	// Every 10 s, BBR limits a connection to 4 packets in flight, which delays a
 	// stream of small frames by up to a round trip. Every process may select Reno.

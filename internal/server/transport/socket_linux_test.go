@@ -41,3 +41,19 @@ func TestOnlyAnEndThatSendsDataHasAUserTimeout(t *testing.T) {
 		}))
 	}
 }
+
+func TestReceiveBufferStartsLargeAndOneByteIsReadable(t *testing.T) {
+	conn, err := net.Dial("tcp", openListener(t).Addr().String())
+	require.NoError(t, err)
+	socket := newTestCluster(t, 3, 1).startNode(0).newSocket(conn)
+	t.Cleanup(socket.close)
+	socket.configureOptions(kindFrames, false, true)
+	require.NoError(t, socket.descriptor.Control(func(fd uintptr) {
+		bufferBytes, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, bufferBytes, initialWindowBytes)
+		minReadBytes, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
+		require.NoError(t, err)
+		require.Equal(t, 1, minReadBytes)
+	}))
+}
