@@ -2,6 +2,7 @@ package health
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const evaluatorProposalInterval = 200 * time.Millisecond
 // maxRegionLag bounds the lag that a node's region can excuse. A region that is far behind while its
 // groups are not, as after an outage, consists of slow nodes.
 const maxRegionLag = 100 * time.Millisecond
+
+// maxPastQueueDelay bounds what a group's past backlog can excuse, because slow nodes may have caused it.
+const maxPastQueueDelay = 120 * time.Millisecond
 
 // getLowerMedian sorts values, which must not be empty.
 func getLowerMedian[T cmp.Ordered](values []T) T {
@@ -86,12 +90,23 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 			if group == c.Group {
 				heartbeat = &wire.Heartbeat{QueueDelay: m.getQueueDelay(), IsStarved: m.isStarved(), IsStopping: m.isStopping}
 			}
-			isSlow := heartbeat.IsStopping || heartbeat.IsStarved || m.isOutlier(lag, max(regionLag, status.Lag)) || m.isOutlier(heartbeat.QueueDelay, max(regionQueueDelay, status.QueueDelay))
+			// The backlog of an overloaded group comes and goes with admission, and its replicas are not in phase.
+			groupDelay := m.row[group].groupQueueDelay.addSample(c.Now, min(status.QueueDelay, maxPastQueueDelay))
+			isSlow := heartbeat.IsStopping || heartbeat.IsStarved && groupDelay < m.tuning.SlowLag ||
+				m.isOutlier(lag, max(regionLag, status.Lag, groupDelay)) || m.isOutlier(heartbeat.QueueDelay, max(regionQueueDelay, status.QueueDelay, groupDelay))
 			view.Health[c.GetLocalReplica(group)] = m.holdOpinion(&m.row[group], isSlow)
 		} else if group == c.Group || m.isResponsive(&m.row[group]) {
 			view.Health[c.GetLocalReplica(group)] = wire.Inactive
 		}
 	}
+}
+
+// decayingMaximum is the maximum of samples that halve every second.
+type decayingMaximum struct{ value, updatedAt time.Duration }
+
+func (d *decayingMaximum) addSample(now, sample time.Duration) time.Duration {
+	*d = decayingMaximum{max(sample, time.Duration(float64(d.value)*math.Exp2((d.updatedAt-now).Seconds()))), now}
+	return d.value
 }
 
 // isOutlier allows for delays that scatter in proportion to an overload, to which substitution would add.

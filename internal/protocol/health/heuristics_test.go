@@ -52,6 +52,20 @@ func TestLateDecisionsOfAGroupDoNotHideTheQueueOfOneReplica(t *testing.T) {
 	require.Equal(t, 50*time.Millisecond, g.GetNode(0, 1).View.Groups[0].QueueDelay)
 }
 
+func TestLastReplicaToDrainItsGroupsBacklogIsSlowOnlyIfItStaysBehind(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 2)
+	for _, n := range g.Nodes {
+		n.ExecutionLag, n.QueueDelay = 150*time.Millisecond, 150*time.Millisecond
+	}
+	g.RunFor(2 * time.Second)
+	for _, n := range g.Nodes[1:] {
+		n.ExecutionLag, n.QueueDelay = 0, 0
+	}
+	requireOpinions(t, g, time.Second, opinions{})
+	g.RunFor(2 * time.Second)
+	requireOpinions(t, g, time.Second, opinions{0: wire.Slow})
+}
+
 func TestRegionThatTrailsAsAWholeIsSlow(t *testing.T) {
 	g := protocoltest.StartGrid(t, 3, 2)
 	first, second := g.GetNode(1, 0), g.GetNode(1, 1)

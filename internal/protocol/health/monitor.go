@@ -88,11 +88,13 @@ type Monitor struct {
 
 // neighbor is what a node has last heard from a node of its region or group.
 type neighbor struct {
-	heardAt    time.Duration // The last frame of any kind; valid if heartbeat is set.
-	heartbeat  *wire.Heartbeat
-	sendTime   time.Duration // The peer's cluster time in its last synchronized frame, or 0.
-	slowUntil  time.Duration
-	aheadUntil time.Duration // See trackCatchUp.
+	heardAt   time.Duration // The last frame of any kind; valid if heartbeat is set.
+	heartbeat *wire.Heartbeat
+	sendTime  time.Duration // The peer's cluster time in its last synchronized frame, or 0.
+	slowUntil time.Duration
+	// groupQueueDelay follows the QueueDelay of the node's group, in row only.
+	groupQueueDelay decayingMaximum
+	aheadUntil      time.Duration // See trackCatchUp.
 
 	congestion      *wire.Congestion
 	congestionUntil time.Duration
