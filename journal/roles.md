@@ -43,3 +43,11 @@ worst), at 1.3 cores per server. `real-machines.md` has the later runs, and `cpu
 - **Each restart stalls its group** for about 110 ms, while the replicas exchange states for the new generation. Ballots of the previous
   generation still decide their slots, which keeps that to about 1.9 round trips in the simulator. A region that returns does it to
   all groups at once, and that is not solved.
+
+## Who runs the network step
+
+Execution and the evaluator used to run the network step for their own messages, which saved up to a tick per hop. But the tick that
+votes waits for that step, so it waited for them too, also while they were preempted. Their messages now leave with the next tick.
+A goroutine for the network role was not built: it would cost a wake-up per step, and the tick would wait for it all the same.
+
+In one run each of `exchange.toml`, with other changes in between, the median was 1.137 before and 1.138 after, and p99.99 1.521 and 1.503.
