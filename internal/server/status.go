@@ -60,9 +60,10 @@ func (p *publishedStatus) getDecisionLag() time.Duration {
 	return max(p.ClusterTime-p.DecidedSlot.GetEndTime(), 0)
 }
 
-// isReady reports whether the node admits clients' requests.
+// isReady reports whether the node admits clients' requests. An outdated status does not count: after a step
+// of the monotonic clock GetClusterTime includes that step, and clients would derive request IDs from it.
 func (s *Server) isReady() bool {
-	return s.published.Load().Ready && !s.draining.Load() && !s.isQuarantined() && !admin.IsRestoring(s.getRestore())
+	return s.checkLiveness() == nil && s.published.Load().Ready && !s.draining.Load() && !s.isQuarantined() && !admin.IsRestoring(s.getRestore())
 }
 
 // GetNodeStatus implements admin.Backend.
