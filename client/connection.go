@@ -216,7 +216,11 @@ func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 }
 
 func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []receivedReply, now time.Duration) {
-	e.lastHeardAt, e.clockOffset, e.isLagging = now, header.ClusterTime-now, header.IsLagging
+	// The time of an unavailable node may include a step of its monotonic clock.
+	if !header.IsUnavailable || !e.isOffsetConfirmed {
+		e.clockOffset, e.isOffsetConfirmed = header.ClusterTime-now, !header.IsUnavailable
+	}
+	e.lastHeardAt, e.isLagging = now, header.IsLagging
 	e.isUnavailable, e.commitLatency = header.IsUnavailable, header.CommitLatency
 	if header.Pong && e.isPongAwaited {
 		if e.recordPong(now); e.region.roundTrip == 0 {

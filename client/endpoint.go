@@ -52,6 +52,8 @@ type connectionState struct {
 	session          session
 	extraStreamCount int
 	node             apicodec.Node
+	// isOffsetConfirmed is set if the node was available when it reported clockOffset.
+	isOffsetConfirmed bool
 	// clockOffset is the node's cluster time minus Client.getTime.
 	clockOffset    time.Duration
 	penalizedUntil time.Duration

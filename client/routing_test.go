@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -69,6 +70,15 @@ func TestIDFromAWrongClusterTimeIsReplacedOnlyIfItHadNoEffect(t *testing.T) {
 		require.Equal(t, isReplaced, second.id != first.id)
 		require.Equal(t, isReplaced, second.id.GetCreationTime() >= testClusterTime)
 	}
+}
+
+func TestTimeOfAnUnavailableNodeDoesNotReplaceAConfirmedOne(t *testing.T) {
+	region := newScriptedRegion(t, 1, Options{})
+	region.runLocked(func() {
+		region.handleMessage(region.endpoints[0], apicodec.Header{ClusterTime: testClusterTime + 240*time.Hour, IsUnavailable: true}, nil, region.now)
+	})
+	region.submitWrite()
+	require.InDelta(t, testClusterTime, region.answerCall(0, nil).id.GetCreationTime(), float64(time.Minute))
 }
 
 func TestOutcomeOfAFailedTransaction(t *testing.T) {
