@@ -177,6 +177,13 @@ func TestNoRequestIsRepeatedWhileASlowLinkMakesProgress(t *testing.T) {
 	require.Equal(t, g.recordCount, g.sentRecordCount)
 }
 
+func TestSourceThatDoesNotAnswerCostsOneTimeout(t *testing.T) {
+	const backlog = time.Minute
+	g := newGroup(t, backlog)
+	g.sources[1].isPaused = true
+	g.requireCatchUp(backlog/8 + 2*time.Second)
+}
+
 func TestPausedAndCongestedSourcesDoNotHoldBackTheOthers(t *testing.T) {
 	const backlog = 2 * time.Minute
 	g := newGroup(t, backlog)

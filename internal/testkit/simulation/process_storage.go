@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -30,8 +31,12 @@ func (p *process) startLogWrite(chunk *state.LogWrite) {
 	if p.disk.pendingLog != nil {
 		p.failf("node %d has two outstanding log writes", p.id)
 	}
-	p.disk.pendingLog = &state.LogWrite{Data: slices.Clone(chunk.Data), MaxSlot: chunk.MaxSlot}
+	data := slices.Clone(chunk.Data)
+	p.disk.pendingLog = &state.LogWrite{Data: data, MaxSlot: chunk.MaxSlot}
 	p.scheduleDiskOperation(p.profile.FsyncLatency, func() {
+		if !bytes.Equal(data, chunk.Data) {
+			p.failf("node %d modifies the data of an outstanding log write", p.id)
+		}
 		p.disk.syncLog()
 		if p.profile.TruncatesLog {
 			p.disk.truncateLog()

@@ -46,7 +46,7 @@ func TestSourceAcceptsEachFormatAndEncoding(t *testing.T) {
 		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
 		require.NoError(t, err)
 		for _, variant := range []string{text, "\ufeff" + text + "\n", utf16, compressText(t, utf16), compressText(t, text[:9]) + compressText(t, text[9:])} {
-			records, err := readAllRecords(variant, InputOptions{IsVerbatim: true})
+			records, err := readAllRecords(variant, InputOptions{IsVerbatim: !strings.Contains(text, "{")}) // Only CSV needs it for an empty value.
 			require.NoError(t, err, text)
 			require.Equal(t, []Record{{"é", []byte("a\nb")}, {"b", []byte{0xff, 0}}, {"c", []byte{}}}, records, text)
 		}
