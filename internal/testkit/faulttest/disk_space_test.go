@@ -20,7 +20,7 @@ import (
 const smallDiskMiB = 96
 
 // putUntil puts incompressible values of valueBytes to the keys of getKey until isFinished
-// accepts the error of a put, and returns the number of puts that it sent.
+// accepts the error of a put, and returns the number of keys that it used.
 func (l *tradeLoad) putUntil(valueBytes int, getKey func(index int) string, isFinished func(error) bool) (putCount int) {
 	l.T.Helper()
 	source := rand.NewChaCha8([32]byte{})
@@ -28,14 +28,14 @@ func (l *tradeLoad) putUntil(valueBytes int, getKey func(index int) string, isFi
 		for range 16 {
 			value := make([]byte, valueBytes)
 			_, _ = source.Read(value)
-			putCount++
-			if _, err := l.commitUnrecorded(0, client.NewTxn().Put(getKey(putCount-1), value)); err != nil {
+			if _, err := l.commitUnrecorded(0, client.NewTxn().Put(getKey(putCount), value)); err != nil {
 				return isFinished(err)
 			}
+			putCount++
 		}
 		return false
 	})
-	return putCount
+	return putCount + 1
 }
 
 func (l *tradeLoad) countFullDisks(nodes []topology.NodeID) (fullCount int) {
@@ -106,9 +106,16 @@ func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 	const valueBytes = 256 << 10
 	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB})
 	getKey := func(index int) string { return fmt.Sprint("bulk/", index) }
-	putCount := load.putUntil(valueBytes, getKey, func(err error) bool { return strings.Contains(err.Error(), "nearly full") })
-	load.WaitUntil("a sample of the nearly full disk", func() bool {
-		return load.GetMetric(0, "forestamp_disk_available_bytes") < load.GetMetric(0, "forestamp_disk_size_bytes")/4
+	// The first refusals end when the nodes have flushed and have deleted their records.
+	lastIndex, lastCommitAt := 0, time.Now()
+	putCount := load.putUntil(valueBytes, func(index int) string {
+		if index != lastIndex {
+			lastIndex, lastCommitAt = index, time.Now()
+		}
+		return getKey(index)
+	}, func(err error) bool {
+		return strings.Contains(err.Error(), "nearly full") && time.Since(lastCommitAt) > 6*time.Second &&
+			load.GetMetric(0, "forestamp_disk_available_bytes") < load.GetMetric(0, "forestamp_disk_size_bytes")/3
 	})
 	result := load.retryUnrecorded(1, client.NewTxn().Get(getKey(0)))
 	require.NotNil(t, result)
@@ -120,7 +127,7 @@ func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 	}
 	require.NotNil(t, load.retryUnrecorded(2, deletion))
 	for node := range topology.NodeID(3) {
-		load.WaitUntil("the release of disk space", func() bool { return load.GetMetric(node, "forestamp_disk_available_bytes") > smallDiskMiB<<20/4 })
+		load.WaitUntil("the release of disk space", func() bool { return load.GetMetric(node, "forestamp_disk_available_bytes") > smallDiskMiB<<20/2 })
 	}
 	load.checkInvariants()
 }
