@@ -19,60 +19,60 @@ import (
 func limitRecordRetention(file *config.Cluster) { file.RecordRetentionMiB = 1 }
 
 func TestFullDisksAcknowledgeNothingAndServiceResumes(t *testing.T) {
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
-	load.setDiskFull(true, 2)
-	load.waitForTrades(0, 1)
+	load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	load.SetDiskFull(true, 2)
+	load.WaitForTrades(0, 1)
 	require.Contains(t, load.ReadLog(2), "no space left on device")
 
-	load.setDiskFull(true, 1)
-	load.requireNoAnswer(0, 1, 2)
-	load.setDiskFull(true, 0)
-	load.requireNoAnswer(0, 1, 2)
+	load.SetDiskFull(true, 1)
+	load.RequireNoAnswer(0, 1, 2)
+	load.SetDiskFull(true, 0)
+	load.RequireNoAnswer(0, 1, 2)
 
 	// The majority that resumes includes the replica that is furthest behind.
-	load.setDiskFull(false, 1, 2)
-	load.waitForTrades(1, 2)
-	load.setDiskFull(false, 0)
-	load.checkInvariants()
+	load.SetDiskFull(false, 1, 2)
+	load.WaitForTrades(1, 2)
+	load.SetDiskFull(false, 0)
+	load.CheckInvariants()
 }
 
 func TestPowerLossWithFullDisksLosesNoCommit(t *testing.T) {
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
-	load.setDiskFull(true, 0, 1, 2)
-	load.applyToNodes((*localcluster.Node).Crash, 0, 1, 2)
-	load.applyToNodes((*localcluster.Node).Restart, 0, 1, 2)
-	load.requireNoAnswer(0)
-	load.setDiskFull(false, 0, 1, 2)
-	load.checkInvariants()
+	load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	load.SetDiskFull(true, 0, 1, 2)
+	load.ApplyToNodes((*localcluster.Node).Crash, 0, 1, 2)
+	load.ApplyToNodes((*localcluster.Node).Restart, 0, 1, 2)
+	load.RequireNoAnswer(0)
+	load.SetDiskFull(false, 0, 1, 2)
+	load.CheckInvariants()
 }
 
 func TestFailedFsyncStopsNodeAndPeersRebuildIt(t *testing.T) {
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	node := load.GetNode(0)
 	log, err := node.ExpectExit(localclustertest.WaitTimeout, func() error { return node.SetSyncFailing(true) })
 	require.NoError(t, err)
 	require.Regexp(t, "sync .*input/output error", log)
-	load.waitForTrades(1, 2)
+	load.WaitForTrades(1, 2)
 	require.NoError(t, node.SetSyncFailing(false))
 	load.rebuildNode(0)
-	load.checkInvariants()
+	load.CheckInvariants()
 }
 
 // rebuildNode starts a node of a group of three with an empty disk, and shows
 // that it then forms a majority with one of its peers.
-func (l *tradeLoad) rebuildNode(node topology.NodeID) {
-	l.applyToNodes((*localcluster.Node).Destroy, node)
-	l.applyToNodes((*localcluster.Node).Restart, node)
+func (l *TradeLoad) rebuildNode(node topology.NodeID) {
+	l.ApplyToNodes((*localcluster.Node).Destroy, node)
+	l.ApplyToNodes((*localcluster.Node).Restart, node)
 	l.RequireReady()
-	l.applyToNodes((*localcluster.Node).Crash, (node+1)%3)
-	l.waitForTrades(int(node))
-	l.applyToNodes((*localcluster.Node).Restart, (node+1)%3)
+	l.ApplyToNodes((*localcluster.Node).Crash, (node+1)%3)
+	l.WaitForTrades(int(node))
+	l.ApplyToNodes((*localcluster.Node).Restart, (node+1)%3)
 }
 
 func TestCorruptFileStopsNodeAndPeersRebuildIt(t *testing.T) {
 	for name, pattern := range map[string]string{"log": "log/*", "state": "store*/state/*.sst"} {
 		t.Run(name, func(t *testing.T) {
-			load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+			load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 			node := load.GetNode(2)
 			require.NoError(t, node.Stop())
 			paths, err := filepath.Glob(filepath.Join(node.GetDataDirectory(), pattern))
@@ -92,18 +92,18 @@ func TestCorruptFileStopsNodeAndPeersRebuildIt(t *testing.T) {
 			output, _ := server.CombinedOutput()
 			require.Equal(t, 1, server.ProcessState.ExitCode(), "%s", output)
 			require.Regexp(t, regexp.QuoteMeta(node.GetDataDirectory())+`\S+ is corrupt`, string(output))
-			load.waitForTrades(0, 1)
+			load.WaitForTrades(0, 1)
 			load.rebuildNode(2)
-			load.checkInvariants()
+			load.CheckInvariants()
 		})
 	}
 }
 
 func TestReplicaCatchesUpFromSnapshotAfterRecordsAreDeleted(t *testing.T) {
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
-	load.applyToNodes((*localcluster.Node).Crash, 2)
+	load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
+	load.ApplyToNodes((*localcluster.Node).Crash, 2)
 	const writtenBytes = 24 << 20
-	load.overwriteValues(writtenBytes)
+	load.OverwriteValues(writtenBytes)
 	for peer := range topology.NodeID(2) {
 		// Disk metrics are sampled periodically, and a sample from before the writes
 		// is small too. The second new one is taken a whole period after them.
@@ -115,14 +115,14 @@ func TestReplicaCatchesUpFromSnapshotAfterRecordsAreDeleted(t *testing.T) {
 			return load.GetMetric(peer, `forestamp_disk_usage_bytes{kind="records"}`) < writtenBytes/2
 		})
 	}
-	load.applyToNodes((*localcluster.Node).Restart, 2)
+	load.ApplyToNodes((*localcluster.Node).Restart, 2)
 	load.RequireReady()
 	require.Positive(t, load.GetMetric(2, "forestamp_installed_snapshots_total"))
 
 	// The installed snapshot is durable.
-	load.applyToNodes((*localcluster.Node).Crash, 2)
-	load.applyToNodes((*localcluster.Node).Restart, 2)
-	load.checkInvariants()
+	load.ApplyToNodes((*localcluster.Node).Crash, 2)
+	load.ApplyToNodes((*localcluster.Node).Restart, 2)
+	load.CheckInvariants()
 }
 
 // The peers commit more than the memory budget while the disk is blocked, so a
@@ -131,17 +131,17 @@ func TestBlockedFsyncKeepsMemoryWithinBudget(t *testing.T) {
 	if testing.Short() {
 		t.Skip("writes more than the memory budget")
 	}
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
+	load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
 	node, budgetBytes := load.GetNode(2), load.GetConfig().MemoryBudgetMiB<<20
 	require.NoError(t, node.SetDiskStalled(true))
 	for range 20 {
-		load.overwriteValues(budgetBytes / 16)
-		load.waitForTrades(0, 1)
+		load.OverwriteValues(budgetBytes / 16)
+		load.WaitForTrades(0, 1)
 	}
 	t.Logf("peak resident memory: %d MiB", node.GetUsage().PeakRSSBytes>>20)
 	require.Less(t, node.GetUsage().PeakRSSBytes, int64(budgetBytes))
 	require.NoError(t, node.SetDiskStalled(false))
-	load.checkInvariants()
+	load.CheckInvariants()
 }
 
 func measureDirectorySize(directory string) (byteCount int64) {
@@ -160,11 +160,11 @@ func measureDirectorySize(directory string) (byteCount int64) {
 // Every written byte passes through the vote log and the slot records, while
 // the live data stays at 2 MiB.
 func TestDiskUseFollowsLiveData(t *testing.T) {
-	load := startLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 1, Configure: limitRecordRetention})
+	load := StartLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 1, Configure: limitRecordRetention})
 	const writtenBytes = 256 << 20
-	load.overwriteValues(writtenBytes)
+	load.OverwriteValues(writtenBytes)
 	load.WaitUntil("the release of disk space", func() bool { return measureDirectorySize(load.GetNode(0).GetDataDirectory()) < writtenBytes/4 })
-	load.applyToNodes((*localcluster.Node).Crash, 0)
-	load.applyToNodes((*localcluster.Node).Restart, 0)
-	load.checkInvariants()
+	load.ApplyToNodes((*localcluster.Node).Crash, 0)
+	load.ApplyToNodes((*localcluster.Node).Restart, 0)
+	load.CheckInvariants()
 }

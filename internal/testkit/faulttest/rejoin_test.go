@@ -8,7 +8,7 @@ import (
 )
 
 func TestReplicaRejoinsWithoutAChangeOfGeneration(t *testing.T) {
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	countEvents := func(node topology.NodeID, event string) float64 {
 		return load.GetMetric(node, `forestamp_protocol_events_total{event="`+event+`"}`)
 	}
@@ -17,12 +17,12 @@ func TestReplicaRejoinsWithoutAChangeOfGeneration(t *testing.T) {
 		// A host that stalls both peers for a second causes a generation, so the restart may need repeating.
 		load.WaitUntil("a rejoin in the same generation", func() bool {
 			changeCount := countEvents(peer, "generation_changes")
-			load.applyToNodes(stop, restarted)
-			load.waitForTrades(int(peer)) // These need the votes of the replica that rejoined before.
-			load.applyToNodes((*localcluster.Node).Restart, restarted)
+			load.ApplyToNodes(stop, restarted)
+			load.WaitForTrades(int(peer)) // These need the votes of the replica that rejoined before.
+			load.ApplyToNodes((*localcluster.Node).Restart, restarted)
 			load.RequireReady()
 			return countEvents(restarted, "rejoins") > 0 && countEvents(peer, "generation_changes") == changeCount
 		})
 	}
-	load.checkInvariants()
+	load.CheckInvariants()
 }

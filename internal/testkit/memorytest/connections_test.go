@@ -1,4 +1,4 @@
-package faulttest
+package memorytest
 
 import (
 	"fmt"

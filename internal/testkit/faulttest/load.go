@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
@@ -28,17 +29,17 @@ const (
 	callTimeout = 3 * time.Second
 )
 
-// tradeLoad trades items for money from every region and records the history.
-type tradeLoad struct{ *localclustertest.Load }
+// TradeLoad trades items for money from every region and records the history.
+type TradeLoad struct{ *localclustertest.Load }
 
 func formatBalanceKey(player int) string { return fmt.Sprintf("{%d}/balance", player) }
 
 func formatItemPrefix(player int) string { return fmt.Sprintf("{%d}/item/", player) }
 
-// startLoad starts a cluster with disk faults, and trades on it.
-func startLoad(t *testing.T, options localcluster.Options) *tradeLoad {
+// StartLoad starts a cluster with disk faults, and trades on it.
+func StartLoad(t *testing.T, options localcluster.Options) *TradeLoad {
 	options.DiskFaults = true
-	l := &tradeLoad{localclustertest.StartParallel(t, options).NewLoad()}
+	l := &TradeLoad{localclustertest.StartParallel(t, options).NewLoad()}
 	population := client.NewTxn()
 	for player := range playerCount {
 		population.Add(formatBalanceKey(player), initialBalance)
@@ -46,31 +47,31 @@ func startLoad(t *testing.T, options localcluster.Options) *tradeLoad {
 			population.Put(formatItemPrefix(player)+strconv.Itoa(item), []byte(strconv.Itoa(item)))
 		}
 	}
-	require.True(t, l.commitUntilAnswered(0, population).IsCommitted())
+	require.True(t, l.CommitUntilAnswered(0, population).IsCommitted())
 	for worker := range options.RegionCount * workersPerRegion {
 		region, random := worker%options.RegionCount, rand.New(rand.NewPCG(uint64(worker), 0))
 		l.StartWorker(region, func() bool { return l.tryTrade(region, random) })
 	}
-	l.waitForTrades()
+	l.WaitForTrades()
 	return l
 }
 
-func (l *tradeLoad) tryTrade(region int, random *rand.Rand) (isCommitted bool) {
+func (l *TradeLoad) tryTrade(region int, random *rand.Rand) (isCommitted bool) {
 	seller, price := random.IntN(playerCount), 1+random.Int64N(initialBalance/2)
 	buyer := (seller + 1 + random.IntN(playerCount-1)) % playerCount
-	inventory, err := l.commitOnce(region, client.NewTxn().Scan(formatItemPrefix(seller), "", 0))
+	inventory, err := l.CommitOnce(region, client.NewTxn().Scan(formatItemPrefix(seller), "", 0))
 	if err != nil || len(inventory.Operations[0].Rows) == 0 {
 		return false
 	}
 	item := inventory.Operations[0].Rows[0]
-	result, err := l.commitOnce(region, client.NewTxn().
+	result, err := l.CommitOnce(region, client.NewTxn().
 		IfAtLeast(formatBalanceKey(buyer), price).Add(formatBalanceKey(buyer), -price).Add(formatBalanceKey(seller), price).
 		Move(item.Key, formatItemPrefix(buyer)+string(item.Value)))
 	return err == nil && result.IsCommitted()
 }
 
-// commitUnrecorded returns a result, or an error after at most callTimeout.
-func (l *tradeLoad) commitUnrecorded(region int, transaction *client.Txn) (*client.Result, error) {
+// CommitUnrecorded returns a result, or an error after at most callTimeout.
+func (l *TradeLoad) CommitUnrecorded(region int, transaction *client.Txn) (*client.Result, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	result, err := l.Clients[region].Commit(ctx, transaction)
@@ -80,17 +81,18 @@ func (l *tradeLoad) commitUnrecorded(region int, transaction *client.Txn) (*clie
 	return result, err
 }
 
-func (l *tradeLoad) commitOnce(region int, transaction *client.Txn) (*client.Result, error) {
-	return l.RecordCall(transaction, func() (*client.Result, error) { return l.commitUnrecorded(region, transaction) })
+// CommitOnce is CommitUnrecorded with an entry in the history.
+func (l *TradeLoad) CommitOnce(region int, transaction *client.Txn) (*client.Result, error) {
+	return l.RecordCall(transaction, func() (*client.Result, error) { return l.CommitUnrecorded(region, transaction) })
 }
 
-// commitUntilAnswered retries with one request ID and records a single call.
-func (l *tradeLoad) commitUntilAnswered(region int, transaction *client.Txn) *client.Result {
+// CommitUntilAnswered retries with one request ID and records a single call.
+func (l *TradeLoad) CommitUntilAnswered(region int, transaction *client.Txn) *client.Result {
 	l.T.Helper()
 	answer, _ := l.RecordCall(transaction, func() (result *client.Result, err error) {
 		l.WaitUntil(fmt.Sprintf("a result in region %d", region), func() bool {
 			var callError *client.Error
-			if result, err = l.commitUnrecorded(region, transaction); errors.Is(err, client.ErrOutcomeUnknown) && errors.As(err, &callError) {
+			if result, err = l.CommitUnrecorded(region, transaction); errors.Is(err, client.ErrOutcomeUnknown) && errors.As(err, &callError) {
 				transaction.ID = callError.RequestID
 			}
 			return err == nil
@@ -100,21 +102,21 @@ func (l *tradeLoad) commitUntilAnswered(region int, transaction *client.Txn) *cl
 	return answer
 }
 
-// waitForTrades waits for trades that started after this call to commit in the
+// WaitForTrades waits for trades that started after this call to commit in the
 // given regions, by default in all.
-func (l *tradeLoad) waitForTrades(regions ...int) {
+func (l *TradeLoad) WaitForTrades(regions ...int) {
 	l.T.Helper()
 	l.WaitForSuccesses(workersPerRegion+3, regions...)
 }
 
-// requireNoAnswer requires that neither a new write nor a new read gets a result
+// RequireNoAnswer requires that neither a new write nor a new read gets a result
 // in any of the regions.
-func (l *tradeLoad) requireNoAnswer(regions ...int) {
+func (l *TradeLoad) RequireNoAnswer(regions ...int) {
 	var calls sync.WaitGroup
 	for _, region := range regions {
 		for _, transaction := range []*client.Txn{client.NewTxn().Add("probe", 1), client.NewTxn().Get("probe")} {
 			calls.Go(func() {
-				if result, err := l.commitOnce(region, transaction); err == nil {
+				if result, err := l.CommitOnce(region, transaction); err == nil {
 					l.T.Errorf("region %d answered without a quorum: %+v", region, result)
 				}
 			})
@@ -123,9 +125,9 @@ func (l *tradeLoad) requireNoAnswer(regions ...int) {
 	calls.Wait()
 }
 
-// overwriteValues writes byteCount incompressible bytes over a few keys, outside
+// OverwriteValues writes byteCount incompressible bytes over a few keys, outside
 // the recorded history.
-func (l *tradeLoad) overwriteValues(byteCount int) {
+func (l *TradeLoad) OverwriteValues(byteCount int) {
 	l.T.Helper()
 	const keyCount, valueBytes = 2, 1 << 20
 	source := rand.NewChaCha8([32]byte{})
@@ -137,7 +139,7 @@ func (l *tradeLoad) overwriteValues(byteCount int) {
 				_, _ = source.Read(value)
 				transaction.Put(fmt.Sprint("{bulk}/", key), value)
 			}
-			if _, err := l.commitUnrecorded(0, transaction); err != nil {
+			if _, err := l.CommitUnrecorded(0, transaction); err != nil {
 				return false
 			}
 		}
@@ -145,12 +147,12 @@ func (l *tradeLoad) overwriteValues(byteCount int) {
 	})
 }
 
-// checkInvariants requires that every node serves again, then checks the
+// CheckInvariants requires that every node serves again, then checks the
 // replicas' checksums, the state as seen from every region, and the history.
-func (l *tradeLoad) checkInvariants() {
+func (l *TradeLoad) CheckInvariants() {
 	l.T.Helper()
 	l.RequireReady()
-	l.waitForTrades()
+	l.WaitForTrades()
 	require.NoError(l.T, l.CompareChecksums(l.NewTimeoutContext()))
 	l.StopWorkers()
 	for region := range l.Clients {
@@ -158,7 +160,7 @@ func (l *tradeLoad) checkInvariants() {
 		for player := range playerCount {
 			audit.Get(formatBalanceKey(player)).Scan(formatItemPrefix(player), "", 0)
 		}
-		outputs := l.commitUntilAnswered(region, audit).Operations[1:]
+		outputs := l.CommitUntilAnswered(region, audit).Operations[1:]
 		balanceSum, ownerCounts := 0, make([]int, playerCount*itemsPerPlayer)
 		for player := range playerCount {
 			balance, err := strconv.Atoi(string(outputs[2*player].Value))
@@ -175,4 +177,33 @@ func (l *tradeLoad) checkInvariants() {
 		require.Equal(l.T, slices.Repeat([]int{1}, len(ownerCounts)), ownerCounts)
 	}
 	l.CheckHistory()
+}
+
+// RetryUnrecorded returns the result of a transaction with an ID, or nil after localclustertest.WaitTimeout.
+func (l *TradeLoad) RetryUnrecorded(region int, transaction *client.Txn) *client.Result {
+	for deadline := time.Now().Add(localclustertest.WaitTimeout); time.Now().Before(deadline); {
+		if result, err := l.CommitUnrecorded(region, transaction); err == nil {
+			return result
+		}
+	}
+	return nil
+}
+
+// FindKey returns a key of group whose partition is determined by name.
+func (l *TradeLoad) FindKey(name string, group int) string {
+	for suffix := 0; ; suffix++ {
+		if key := fmt.Sprint(name, "/", suffix); l.GetLayout().GetKeyGroup(key) == group {
+			return key
+		}
+	}
+}
+
+// RequireMemoryWithinBudget checks the peak resident memory of every node.
+func (l *TradeLoad) RequireMemoryWithinBudget() {
+	l.T.Helper()
+	for _, node := range l.GetNodes() {
+		peakMiB := int(node.GetUsage().PeakRSSBytes >> 20)
+		l.T.Logf("peak resident memory of %s: %d MiB", node.GetName(), peakMiB)
+		assert.Less(l.T, peakMiB, l.GetConfig().MemoryBudgetMiB, "peak resident MiB of %s", node.GetName())
+	}
 }

@@ -1,4 +1,4 @@
-package faulttest
+package outagetest
 
 import (
 	"fmt"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/testkit/faulttest"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -21,14 +22,14 @@ const smallDiskMiB = 96
 
 // putUntil puts incompressible values of valueBytes to the keys of getKey until isFinished
 // accepts the error of a put, and returns the number of keys that it used.
-func (l *tradeLoad) putUntil(valueBytes int, getKey func(index int) string, isFinished func(error) bool) (putCount int) {
+func putUntil(l *faulttest.TradeLoad, valueBytes int, getKey func(index int) string, isFinished func(error) bool) (putCount int) {
 	l.T.Helper()
 	source := rand.NewChaCha8([32]byte{})
 	l.WaitUntil("full disks", func() bool {
 		for range 16 {
 			value := make([]byte, valueBytes)
 			_, _ = source.Read(value)
-			if _, err := l.commitUnrecorded(0, client.NewTxn().Put(getKey(putCount), value)); err != nil {
+			if _, err := l.CommitUnrecorded(0, client.NewTxn().Put(getKey(putCount), value)); err != nil {
 				return isFinished(err)
 			}
 			putCount++
@@ -38,7 +39,7 @@ func (l *tradeLoad) putUntil(valueBytes int, getKey func(index int) string, isFi
 	return putCount + 1
 }
 
-func (l *tradeLoad) countFullDisks(nodes []topology.NodeID) (fullCount int) {
+func countFullDisks(l *faulttest.TradeLoad, nodes []topology.NodeID) (fullCount int) {
 	for _, node := range nodes {
 		fullCount += int(l.GetMetric(node, "forestamp_disk_full"))
 	}
@@ -50,11 +51,11 @@ func (l *tradeLoad) countFullDisks(nodes []topology.NodeID) (fullCount int) {
 func TestDisksFilledDuringGroupOutageAreFreed(t *testing.T) {
 	for name, hasNoFreeBlock := range map[string]bool{"writes refused": false, "no free block": true} {
 		t.Run(name, func(t *testing.T) {
-			load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2, DiskMiB: smallDiskMiB,
+			load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2, DiskMiB: smallDiskMiB,
 				Configure: func(cluster *config.Cluster) { cluster.RequestWindowSeconds = 3600 }})
-			transfers, replicas := load.interruptTransfers(0, 1), load.listReplicas(0, 3)
-			getKey := func(index int) string { return load.findKey(fmt.Sprint("bulk", index%4), 0) }
-			load.putUntil(256<<10, getKey, func(error) bool { return load.countFullDisks(replicas) >= 2 })
+			transfers, replicas := interruptTransfers(load, 0, 1), load.ListReplicas(0, 3)
+			getKey := func(index int) string { return load.FindKey(fmt.Sprint("bulk", index%4), 0) }
+			putUntil(load, 256<<10, getKey, func(error) bool { return countFullDisks(load, replicas) >= 2 })
 			for restartCount := 0; hasNoFreeBlock && restartCount < 2; restartCount++ {
 				for _, node := range replicas {
 					require.NoError(t, load.GetNode(node).FillDisk())
@@ -68,10 +69,10 @@ func TestDisksFilledDuringGroupOutageAreFreed(t *testing.T) {
 						return strings.LastIndex(log, "writes are blocked") > strings.LastIndex(log, "server stopped")
 					})
 				}
-				load.applyToNodes((*localcluster.Node).Stop, replicas...)
-				load.applyToNodes((*localcluster.Node).Restart, replicas...)
+				load.ApplyToNodes((*localcluster.Node).Stop, replicas...)
+				load.ApplyToNodes((*localcluster.Node).Restart, replicas...)
 				for _, node := range replicas {
-					load.waitForHTTPListener(node)
+					waitForHTTPListener(load, node)
 					statusCode, _ := load.GetPage(node, nil, "/healthz")
 					require.Equal(t, http.StatusOK, statusCode)
 					load.WaitUntil("state disk-full", func() bool {
@@ -81,20 +82,20 @@ func TestDisksFilledDuringGroupOutageAreFreed(t *testing.T) {
 				}
 			}
 
-			load.applyToNodes((*localcluster.Node).Restart, load.listReplicas(1, 2)...)
-			load.WaitUntil("free space on all disks", func() bool { return load.countFullDisks(replicas) == 0 })
+			load.ApplyToNodes((*localcluster.Node).Restart, load.ListReplicas(1, 2)...)
+			load.WaitUntil("free space on all disks", func() bool { return countFullDisks(load, replicas) == 0 })
 			for _, transfer := range transfers {
-				require.NotNil(t, load.retryUnrecorded(1, transfer))
-				result := load.retryUnrecorded(2, client.NewTxn().Get(transfer.Operations[0].Key).Get(transfer.Operations[1].Key))
+				require.NotNil(t, load.RetryUnrecorded(1, transfer))
+				result := load.RetryUnrecorded(2, client.NewTxn().Get(transfer.Operations[0].Key).Get(transfer.Operations[1].Key))
 				require.NotNil(t, result)
 				require.Equal(t, []string{"1", "1"}, []string{string(result.Operations[0].Value), string(result.Operations[1].Value)})
 			}
-			load.checkInvariants()
+			load.CheckInvariants()
 		})
 	}
 }
 
-func (l *tradeLoad) waitForHTTPListener(node topology.NodeID) {
+func waitForHTTPListener(l *faulttest.TradeLoad, node topology.NodeID) {
 	l.T.Helper()
 	l.WaitUntil("the HTTP listener", func() bool {
 		connection, err := new(net.Dialer).DialContext(l.T.Context(), "tcp", l.GetConfig().Nodes[node].HTTPAddress)
@@ -104,11 +105,11 @@ func (l *tradeLoad) waitForHTTPListener(node topology.NodeID) {
 
 func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 	const valueBytes = 256 << 10
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB})
+	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB})
 	getKey := func(index int) string { return fmt.Sprint("bulk/", index) }
 	// The first refusals end when the nodes have flushed and have deleted their records.
 	lastIndex, lastCommitAt := 0, time.Now()
-	putCount := load.putUntil(valueBytes, func(index int) string {
+	putCount := putUntil(load, valueBytes, func(index int) string {
 		if index != lastIndex {
 			lastIndex, lastCommitAt = index, time.Now()
 		}
@@ -117,7 +118,7 @@ func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 		return strings.Contains(err.Error(), "nearly full") && time.Since(lastCommitAt) > 6*time.Second &&
 			load.GetMetric(0, "forestamp_disk_available_bytes") < load.GetMetric(0, "forestamp_disk_size_bytes")/3
 	})
-	result := load.retryUnrecorded(1, client.NewTxn().Get(getKey(0)))
+	result := load.RetryUnrecorded(1, client.NewTxn().Get(getKey(0)))
 	require.NotNil(t, result)
 	require.Len(t, result.Operations[0].Value, valueBytes)
 
@@ -125,9 +126,9 @@ func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 	for index := range putCount {
 		deletion.Delete(getKey(index))
 	}
-	require.NotNil(t, load.retryUnrecorded(2, deletion))
+	require.NotNil(t, load.RetryUnrecorded(2, deletion))
 	for node := range topology.NodeID(3) {
 		load.WaitUntil("the release of disk space", func() bool { return load.GetMetric(node, "forestamp_disk_available_bytes") > smallDiskMiB<<20/2 })
 	}
-	load.checkInvariants()
+	load.CheckInvariants()
 }

@@ -1,4 +1,4 @@
-package faulttest
+package outagetest
 
 import (
 	"errors"
@@ -13,32 +13,15 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/testkit/faulttest"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// findKey returns a key of group whose partition is determined by name.
-func (l *tradeLoad) findKey(name string, group int) string {
-	for suffix := 0; ; suffix++ {
-		if key := fmt.Sprint(name, "/", suffix); l.GetLayout().GetKeyGroup(key) == group {
-			return key
-		}
-	}
-}
-
-// listReplicas returns the replicas of group in the last replicaCount regions.
-func (l *tradeLoad) listReplicas(group, replicaCount int) (replicas []topology.NodeID) {
-	layout := l.GetLayout()
-	for region := layout.RegionCount - replicaCount; region < layout.RegionCount; region++ {
-		replicas = append(replicas, layout.GetNode(region, group))
-	}
-	return replicas
-}
-
 // commitPuts commits putCount single puts on group from all regions, outside the
 // recorded history. It fails the test only if they stop committing.
-func (l *tradeLoad) commitPuts(group int, putCount int64) {
+func commitPuts(l *faulttest.TradeLoad, group int, putCount int64) {
 	l.T.Helper()
 	const workerCount, progressStep = 600, 1000
 	var commitCount atomic.Int64
@@ -46,10 +29,10 @@ func (l *tradeLoad) commitPuts(group int, putCount int64) {
 	defer workers.Wait()
 	defer commitCount.Store(putCount) // Stops the workers after a failure.
 	for worker := range workerCount {
-		key := l.findKey(fmt.Sprint("unrelated", worker), group)
+		key := l.FindKey(fmt.Sprint("unrelated", worker), group)
 		workers.Go(func() {
 			for commitCount.Load() < putCount {
-				if _, err := l.commitUnrecorded(worker%len(l.Clients), client.NewTxn().Put(key, make([]byte, 100))); err == nil {
+				if _, err := l.CommitUnrecorded(worker%len(l.Clients), client.NewTxn().Put(key, make([]byte, 100))); err == nil {
 					commitCount.Add(1)
 				}
 			}
@@ -62,23 +45,23 @@ func (l *tradeLoad) commitPuts(group int, putCount int64) {
 
 // interruptTransfers crashes a majority of lostGroup with two transactions on both
 // groups in flight, one with each as its home group. Each adds 1 to two new keys.
-func (l *tradeLoad) interruptTransfers(healthyGroup, lostGroup int) (transfers []*client.Txn) {
-	majority := l.listReplicas(lostGroup, l.GetLayout().RegionCount/2+1)
+func interruptTransfers(l *faulttest.TradeLoad, healthyGroup, lostGroup int) (transfers []*client.Txn) {
+	majority := l.ListReplicas(lostGroup, l.GetLayout().RegionCount/2+1)
 	round := 0
 	// A coordinator that has already noticed the outage refuses them, so the pause may need repeating.
 	l.WaitUntil("transactions that hold their partitions", func() bool {
 		round, transfers = round+1, nil
-		l.applyToNodes((*localcluster.Node).Pause, majority...)
+		l.ApplyToNodes((*localcluster.Node).Pause, majority...)
 		var calls sync.WaitGroup
 		var heldCount atomic.Int64
 		for home := range 2 {
 			name := fmt.Sprint("transfer", round, "-", home)
-			transfer := client.NewTxn().Add(l.findKey(name, home), 1).Add(l.findKey(name, 1-home), 1)
+			transfer := client.NewTxn().Add(l.FindKey(name, home), 1).Add(l.FindKey(name, 1-home), 1)
 			transfer.ID = client.RequestID(txn.NewRequestID(time.Now(), uint64(home), 0))
 			transfers = append(transfers, transfer)
 			calls.Go(func() {
-				_, _ = l.commitUnrecorded(0, transfer)
-				if _, err := l.commitUnrecorded(0, client.NewTxn().Get(l.findKey(name, healthyGroup))); err != nil {
+				_, _ = l.CommitUnrecorded(0, transfer)
+				if _, err := l.CommitUnrecorded(0, client.NewTxn().Get(l.FindKey(name, healthyGroup))); err != nil {
 					heldCount.Add(1)
 				}
 			})
@@ -86,11 +69,11 @@ func (l *tradeLoad) interruptTransfers(healthyGroup, lostGroup int) (transfers [
 		if calls.Wait(); heldCount.Load() == 2 {
 			return true
 		}
-		l.applyToNodes((*localcluster.Node).Resume, majority...)
+		l.ApplyToNodes((*localcluster.Node).Resume, majority...)
 		l.RequireReady()
 		return false
 	})
-	l.applyToNodes((*localcluster.Node).Crash, majority...)
+	l.ApplyToNodes((*localcluster.Node).Crash, majority...)
 	return transfers
 }
 
@@ -101,39 +84,39 @@ func TestUnresolvedTransactionBlocksOnlyItsPartitions(t *testing.T) {
 	for lostGroup := range 2 {
 		t.Run(fmt.Sprint("group", lostGroup), func(t *testing.T) {
 			const regionCount = 3
-			load := startLoad(t, localcluster.Options{RegionCount: regionCount, GroupCount: 2,
+			load := faulttest.StartLoad(t, localcluster.Options{RegionCount: regionCount, GroupCount: 2,
 				Configure: func(cluster *config.Cluster) { cluster.RequestWindowSeconds = 3600 }})
 			healthyGroup := 1 - lostGroup
-			transfers := load.interruptTransfers(healthyGroup, lostGroup)
-			load.commitPuts(healthyGroup, 130_000)
+			transfers := interruptTransfers(load, healthyGroup, lostGroup)
+			commitPuts(load, healthyGroup, 130_000)
 
-			healthyReplicas := load.listReplicas(healthyGroup, regionCount)
-			load.applyToNodes((*localcluster.Node).Crash, healthyReplicas...)
-			load.applyToNodes((*localcluster.Node).Restart, healthyReplicas...)
-			load.commitPuts(healthyGroup, 70_000)
+			healthyReplicas := load.ListReplicas(healthyGroup, regionCount)
+			load.ApplyToNodes((*localcluster.Node).Crash, healthyReplicas...)
+			load.ApplyToNodes((*localcluster.Node).Restart, healthyReplicas...)
+			commitPuts(load, healthyGroup, 70_000)
 			for _, transfer := range transfers {
 				// The outcome still depends on the lost group, so any value would be a guess.
 				for _, operation := range transfer.Operations {
-					result, err := load.commitUnrecorded(0, client.NewTxn().Get(operation.Key))
+					result, err := load.CommitUnrecorded(0, client.NewTxn().Get(operation.Key))
 					require.Error(t, err, "key %s of an unresolved transaction was read as %+v", operation.Key, result)
 				}
 			}
-			load.requireMemoryWithinBudget()
+			load.RequireMemoryWithinBudget()
 
-			load.applyToNodes((*localcluster.Node).Restart, load.listReplicas(lostGroup, regionCount/2+1)...)
+			load.ApplyToNodes((*localcluster.Node).Restart, load.ListReplicas(lostGroup, regionCount/2+1)...)
 			for _, transfer := range transfers {
 				read := client.NewTxn().Get(transfer.Operations[0].Key).Get(transfer.Operations[1].Key)
 				for region := range regionCount {
-					result := load.retryUnrecorded(region, read)
+					result := load.RetryUnrecorded(region, read)
 					require.NotNil(t, result, "the transaction is still unresolved in region %d", region)
 					require.Equal(t, result.Operations[0], result.Operations[1])
 				}
-				require.NotNil(t, load.retryUnrecorded(1, transfer))
-				result := load.retryUnrecorded(2, read)
+				require.NotNil(t, load.RetryUnrecorded(1, transfer))
+				result := load.RetryUnrecorded(2, read)
 				require.NotNil(t, result)
 				require.Equal(t, []string{"1", "1"}, []string{string(result.Operations[0].Value), string(result.Operations[1].Value)})
 			}
-			load.checkInvariants()
+			load.CheckInvariants()
 		})
 	}
 }
@@ -141,9 +124,9 @@ func TestUnresolvedTransactionBlocksOnlyItsPartitions(t *testing.T) {
 func TestGroupWithoutQuorumIsRefusedInEveryRegion(t *testing.T) {
 	for _, test := range []struct{ regionCount, lostCount int }{{3, 2}, {3, 3}, {5, 3}} {
 		t.Run(fmt.Sprintf("%d_of_%d_down", test.lostCount, test.regionCount), func(t *testing.T) {
-			load := startLoad(t, localcluster.Options{RegionCount: test.regionCount, GroupCount: 2})
-			lostReplicas := load.listReplicas(1, test.lostCount)
-			load.applyToNodes((*localcluster.Node).Crash, lostReplicas...)
+			load := faulttest.StartLoad(t, localcluster.Options{RegionCount: test.regionCount, GroupCount: 2})
+			lostReplicas := load.ListReplicas(1, test.lostCount)
+			load.ApplyToNodes((*localcluster.Node).Crash, lostReplicas...)
 			callCount := 0
 			for region := range test.regionCount {
 				// The refusal must last, so that a flag that alternates does not pass.
@@ -151,39 +134,39 @@ func TestGroupWithoutQuorumIsRefusedInEveryRegion(t *testing.T) {
 				refusalCount := 0
 				load.WaitUntil(fmt.Sprintf("consecutive refusals in region %d", region), func() bool {
 					callCount++
-					healthyKey, lostKey := load.findKey(fmt.Sprint("call", callCount), 0), load.findKey(fmt.Sprint("call", callCount), 1)
-					_, err := load.commitOnce(region, client.NewTxn().Add(healthyKey, 1).Add(lostKey, 1))
+					healthyKey, lostKey := load.FindKey(fmt.Sprint("call", callCount), 0), load.FindKey(fmt.Sprint("call", callCount), 1)
+					_, err := load.CommitOnce(region, client.NewTxn().Add(healthyKey, 1).Add(lostKey, 1))
 					require.Error(t, err)
 					if failure, _ := errors.AsType[*client.Error](err); failure.OutcomeUnknown || failure.Code != client.CodeUnavailable {
 						refusalCount = 0
 						return false
 					}
-					require.False(t, load.commitUntilAnswered(region, client.NewTxn().Get(healthyKey)).Operations[0].Found)
+					require.False(t, load.CommitUntilAnswered(region, client.NewTxn().Get(healthyKey)).Operations[0].Found)
 					refusalCount++
 					return refusalCount == expectedRefusalCount
 				})
 			}
-			load.applyToNodes((*localcluster.Node).Restart, lostReplicas...)
-			load.checkInvariants()
+			load.ApplyToNodes((*localcluster.Node).Restart, lostReplicas...)
+			load.CheckInvariants()
 		})
 	}
 }
 
 func TestNodeThatCannotSendIsNotReady(t *testing.T) {
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
 	getReadiness := func(node topology.NodeID) int {
 		statusCode, _ := load.GetPage(node, nil, "/readyz")
 		return statusCode
 	}
-	removePartition := load.addPartition([]int{0}, []int{1, 2}, true)
+	removePartition := load.AddPartition([]int{0}, []int{1, 2}, true)
 	load.WaitUntil("a node that is not ready", func() bool { return getReadiness(0) == http.StatusServiceUnavailable })
 	for range 3 {
-		load.requireNoAnswer(0)
-		load.waitForTrades(1, 2)
+		load.RequireNoAnswer(0)
+		load.WaitForTrades(1, 2)
 		require.Equal(t, http.StatusServiceUnavailable, getReadiness(0))
 		require.Zero(t, load.GetMetric(0, "forestamp_ready"))
 	}
 	load.WaitUntil("a ready majority", func() bool { return getReadiness(1) == http.StatusOK && getReadiness(2) == http.StatusOK })
 	removePartition()
-	load.checkInvariants()
+	load.CheckInvariants()
 }

@@ -1,4 +1,4 @@
-package faulttest
+package memorytest
 
 import (
 	"bytes"
@@ -13,33 +13,25 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/testkit/faulttest"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-func (l *tradeLoad) requireMemoryWithinBudget() {
-	l.T.Helper()
-	for _, node := range l.GetNodes() {
-		peakMiB := int(node.GetUsage().PeakRSSBytes >> 20)
-		l.T.Logf("peak resident memory of %s: %d MiB", node.GetName(), peakMiB)
-		assert.Less(l.T, peakMiB, l.GetConfig().MemoryBudgetMiB, "peak resident MiB of %s", node.GetName())
-	}
-}
-
 // putLargeValues stores one incompressible value of the maximum size under each
 // key, outside the recorded history, and returns it. Its integer value is 1.
-func (l *tradeLoad) putLargeValues(keys ...string) []byte {
+func putLargeValues(l *faulttest.TradeLoad, keys ...string) []byte {
 	value := make([]byte, txn.MaxValueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value[copy(value, "1 "):])
 	for _, key := range keys {
-		require.NotNil(l.T, l.retryUnrecorded(0, client.NewTxn().Put(key, value)))
+		require.NotNil(l.T, l.RetryUnrecorded(0, client.NewTxn().Put(key, value)))
 	}
 	return value
 }
 
 // commitConcurrently starts all transactions at once in region 0, each on its own
 // connections, and repeats each until it commits with a result that satisfies isExpected.
-func (l *tradeLoad) commitConcurrently(transactions []*client.Txn, isExpected func(*client.Result) bool) {
+func commitConcurrently(l *faulttest.TradeLoad, transactions []*client.Txn, isExpected func(*client.Result) bool) {
 	ctx, start := l.NewTimeoutContext(), make(chan struct{})
 	var calls sync.WaitGroup
 	for index, transaction := range transactions {
@@ -67,13 +59,13 @@ func TestLargeReadsStayWithinMemoryBudget(t *testing.T) {
 	if testing.Short() {
 		t.Skip("reads more than the memory budget")
 	}
-	load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
+	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
 	const keyCount, readCount, keysPerRead = 24, 400, 3
 	var keys []string
 	for index := range keyCount {
-		keys = append(keys, load.findKey(fmt.Sprint("large", index), index%2))
+		keys = append(keys, load.FindKey(fmt.Sprint("large", index), index%2))
 	}
-	value := load.putLargeValues(keys...)
+	value := putLargeValues(load, keys...)
 	reads := make([]*client.Txn, readCount)
 	for index := range reads {
 		reads[index] = client.NewTxn()
@@ -81,7 +73,7 @@ func TestLargeReadsStayWithinMemoryBudget(t *testing.T) {
 			reads[index].Get(keys[(index+offset)%keyCount])
 		}
 	}
-	load.commitConcurrently(reads, func(result *client.Result) bool {
+	commitConcurrently(load, reads, func(result *client.Result) bool {
 		for _, output := range result.Operations {
 			if !bytes.Equal(output.Value, value) {
 				return false
@@ -89,8 +81,8 @@ func TestLargeReadsStayWithinMemoryBudget(t *testing.T) {
 		}
 		return len(result.Operations) == keysPerRead
 	})
-	load.requireMemoryWithinBudget()
-	load.checkInvariants()
+	load.RequireMemoryWithinBudget()
+	load.CheckInvariants()
 }
 
 func TestLargeScansStayWithinASmallMemoryBudget(t *testing.T) {
@@ -98,21 +90,21 @@ func TestLargeScansStayWithinASmallMemoryBudget(t *testing.T) {
 		t.Skip("reads more than the memory budget")
 	}
 	const partitionCount, rowCount, scanCount, valueBytes = 8, 256, 600, 4000
-	load := startLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 2, Configure: func(file *config.Cluster) { file.MemoryBudgetMiB = 225 }})
+	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 2, Configure: func(file *config.Cluster) { file.MemoryBudgetMiB = 225 }})
 	for partition := range partitionCount {
 		puts := client.NewTxn()
 		for row := range rowCount {
 			puts.Put(fmt.Sprintf("{scanned%d}/%d", partition, row), make([]byte, valueBytes))
 		}
-		require.NotNil(t, load.retryUnrecorded(0, puts))
+		require.NotNil(t, load.RetryUnrecorded(0, puts))
 	}
 	scans := make([]*client.Txn, scanCount)
 	for index := range scans {
 		scans[index] = client.NewTxn().Scan(fmt.Sprintf("{scanned%d}/", index%partitionCount), "", rowCount)
 	}
-	load.commitConcurrently(scans, func(result *client.Result) bool { return len(result.Operations[0].Rows) == rowCount })
-	load.requireMemoryWithinBudget()
-	load.checkInvariants()
+	commitConcurrently(load, scans, func(result *client.Result) bool { return len(result.Operations[0].Rows) == rowCount })
+	load.RequireMemoryWithinBudget()
+	load.CheckInvariants()
 }
 
 // Each write reads 7 MiB and has a small request and response, so that admission
@@ -127,31 +119,31 @@ func TestWritesOfLargeReadsStayWithinMemoryBudget(t *testing.T) {
 		"moves":      func(write *client.Txn, key, otherKey string) { write.Move(key, otherKey).Move(otherKey, key) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			load := startLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
+			load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
 			var keys []string
 			for index := range keyCount {
-				keys = append(keys, load.findKey(fmt.Sprint("large", index), index%2))
+				keys = append(keys, load.FindKey(fmt.Sprint("large", index), index%2))
 			}
-			value := load.putLargeValues(keys...)
+			value := putLargeValues(load, keys...)
 			writes := make([]*client.Txn, writeCount)
 			for index := range writes {
 				writes[index] = client.NewTxn().Add(fmt.Sprint("write", index), 1)
 				for keyIndex, key := range keys {
-					addAccess(writes[index], key, load.findKey(fmt.Sprint("other", keyIndex), 1-keyIndex%2))
+					addAccess(writes[index], key, load.FindKey(fmt.Sprint("other", keyIndex), 1-keyIndex%2))
 				}
 			}
-			load.commitConcurrently(writes, func(result *client.Result) bool { return result.Operations[0].Integer == 1 })
+			commitConcurrently(load, writes, func(result *client.Result) bool { return result.Operations[0].Integer == 1 })
 
 			// A replay of the same slots must fit too.
-			replicas := load.listReplicas(0, 3)
-			load.applyToNodes((*localcluster.Node).Crash, replicas...)
-			load.applyToNodes((*localcluster.Node).Restart, replicas...)
+			replicas := load.ListReplicas(0, 3)
+			load.ApplyToNodes((*localcluster.Node).Crash, replicas...)
+			load.ApplyToNodes((*localcluster.Node).Restart, replicas...)
 			for index, key := range keys {
-				result := load.retryUnrecorded(index%3, client.NewTxn().Get(key))
+				result := load.RetryUnrecorded(index%3, client.NewTxn().Get(key))
 				require.True(t, result != nil && bytes.Equal(result.Operations[0].Value, value), "key %s is unreadable or has changed", key)
 			}
-			load.checkInvariants()
-			load.requireMemoryWithinBudget()
+			load.CheckInvariants()
+			load.RequireMemoryWithinBudget()
 		})
 	}
 }
