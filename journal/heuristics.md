@@ -27,6 +27,7 @@ Each of those now has a test that was seen to fail without it. Such a test shows
 | | The response window | `TestOnlyCallsWithLargeResponsesAreRefusedForThem` |
 | `health` | The hold time; the factor of three | `TestNodeThatTrailsIsSlowUntilItHasKeptUpForTheHoldTime`; `TestOverloadOfAllReplicasMakesNoneSlow` |
 | | A region excuses at most 100 ms | `TestRegionThatTrailsAsAWholeIsSlow` |
+| | A group's past backlog excuses up to 120 ms | `TestLastReplicaToDrainItsGroupsBacklogIsSlowOnlyIfItStaysBehind` |
 | | Queue delay as a measure of its own | `TestLateDecisionsOfAGroupDoNotHideTheQueueOfOneReplica` |
 | | Stalls | `TestOnlyANodeThatStallsMostOfTheTimeAndMoreThanItsGroupIsSlow` |
 | | An overdue heartbeat | `TestPausedNodeWithoutLocalPeersIsSlowBeforeItIsSilent` |

@@ -81,7 +81,7 @@ func runMesh(b *testing.B, options meshOptions) {
 			for alarm.Wait() {
 				alarm.Reset(time.Millisecond - hrtimer.Now()%time.Millisecond)
 				transport.Poll()
-				data := make([]byte, options.frameBytes)
+				data := newIncompressibleData(options.frameBytes)
 				if isMeasured.Load() {
 					binary.LittleEndian.PutUint64(data, uint64(hrtimer.Now()))
 					sentCount.Add(nodeCount - 1)

@@ -22,6 +22,8 @@ const (
 	flagHasCopies = 1 << iota
 	// flagRequestsRedundancy asks the receiver to send copies of its own frames.
 	flagRequestsRedundancy
+	// flagCompressed marks a payload that is an S2 block.
+	flagCompressed
 )
 
 var (

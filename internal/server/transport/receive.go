@@ -121,5 +121,11 @@ func (r *receiver) deliverFrame(f frame) {
 		t.counters.duplicateFrames.Add(1)
 		return
 	}
-	t.config.HandleFrame(from.id, f.payload)
+	payload, err := f.decodePayload()
+	if err != nil {
+		t.counters.corruptFrames.Add(1)
+		t.logWarning("peer frame dropped", r.socket, err)
+		return
+	}
+	t.config.HandleFrame(from.id, payload)
 }

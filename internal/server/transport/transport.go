@@ -93,7 +93,13 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 		t.logWarning("frame dropped", nil, fmt.Errorf("frame has %d bytes, expected at most %d", len(data), wire.MaxFrameBytes))
 		return
 	}
-	t.peers[to].sendFrame(newFrame(data), bulk)
+	if bulk || !t.peers[to].isRemote {
+		t.peers[to].sendFrame(newFrame(data), bulk)
+		return
+	}
+	buffer := compressionBuffers.Get().(*[]byte)
+	t.peers[to].sendFrame(newCompressedFrame(data, buffer), false)
+	compressionBuffers.Put(buffer)
 }
 
 // GetSendBacklog returns the size of the longest queue of frames that are not bulk, or 0 if all are

@@ -112,7 +112,7 @@ func TestBlockedReceiverCausesDropsOnOneConnection(t *testing.T) {
 			handleFrame(from, data)
 		}
 		transports := cluster.startNodes()
-		sender, data := transports[0], make([]byte, 100_000)
+		sender, data := transports[0], newIncompressibleData(100_000)
 		cluster.sendUntilReceived(sender, 1, "before")
 		for range 2000 {
 			sender.Send(1, data, false)
@@ -140,7 +140,7 @@ func receiveOtherText(cluster *testCluster, index int, skipped string) string {
 func TestSendDoesNotRetainData(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, cluster *testCluster) {
 		const frameCount, frameBytes = 60, 200_000
-		transports, data := cluster.startNodes(), make([]byte, frameBytes)
+		transports, data := cluster.startNodes(), newIncompressibleData(frameBytes)
 		for range 2 {
 			transports[1].SetManualPolling(true)
 			for index := range frameCount {
@@ -222,7 +222,7 @@ func TestConnectionWithoutProgressIsReplaced(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	sender := cluster.startNode(0)
 	cluster.acceptWithoutReading(sender)
-	receiver, data := cluster.startNode(1), make([]byte, 20_000)
+	receiver, data := cluster.startNode(1), newIncompressibleData(20_000)
 	waitUntil(t, func() bool {
 		sender.Send(1, data, false)
 		return receiver.GetStats().ReceivedFrames > 0
