@@ -69,6 +69,25 @@ func TestSubscriberGetsNoCopyOfALargeReport(t *testing.T) {
 	require.Equal(t, []topology.NodeID{localCounterparty}, listReceivers[*wire.Reports](r.runFor(80*time.Millisecond)))
 }
 
+func TestReportsOfHighVolumeGetOneSubstituteAndOnlyAfterALag(t *testing.T) {
+	for health, expectedCount := range map[wire.Health]int{wire.Slow: 0, wire.Silent: 1} {
+		r, key := newReplica(t, sharingLayout, 0), protocoltest.FindGroupKey(sharingLayout, 0)
+		r.deliverOperations(txn.Operation{Kind: txn.Put, Key: key, Value: make([]byte, 50<<10)})
+		deliverRead := func() sentAttempt {
+			return r.deliverOperations(txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(sharingLayout, 1)}, txn.Operation{Kind: txn.Get, Key: key})
+		}
+		r.runFor(time.Second)
+		for range 100 {
+			r.receiveEmptyReport(deliverRead(), 1)
+		}
+		r.runFor(50 * time.Millisecond)
+		r.context.View.Health[localCounterparty] = health
+		deliverRead()
+		require.Len(t, listReceivers[*wire.Subscription](r.runFor(100*time.Millisecond)), expectedCount)
+		require.Len(t, listReceivers[*wire.Subscription](r.runFor(100*time.Millisecond)), 1)
+	}
+}
+
 func TestAttemptsOfAQuietPartitionAreNotShared(t *testing.T) {
 	r := newReplica(t, sharingLayout, 0)
 	r.deliverChain("account", 1)

@@ -17,6 +17,13 @@ const (
 	renewalInterval = 150 * time.Millisecond
 	// replayRetention covers the time from a replica's stall until a subscription arrives.
 	replayRetention = 300 * time.Millisecond
+
+	// Reports have a high volume for highVolumeHold after those for one group reach highVolumeBytes per replayRetention.
+	// A subscription then multiplies the traffic between two regions and delays their votes, which makes further
+	// nodes slow. So it has one source, and for a replica that is only slow it begins after a lag of minSubstitutedLag.
+	highVolumeBytes   = 2 << 20
+	highVolumeHold    = 10 * time.Second
+	minSubstitutedLag = 150 * time.Millisecond
 )
 
 // substitution replaces a slow local replica by its peers in other regions. It works per
@@ -25,9 +32,10 @@ const (
 type substitution struct {
 	subscriptions []subscription // This node's, by group.
 
-	subscribers []subscriber
-	sent        []sentReports // Oldest first.
-	sentSize    int
+	subscribers     []subscriber
+	sent            []sentReports // Oldest first.
+	sentSize        int
+	highVolumeUntil time.Duration
 }
 
 type subscription struct {
@@ -55,13 +63,18 @@ func (e *Executor) pollSubscriptions() {
 	c, s := e.context, &e.substitution
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub subscriber) bool { return c.Now >= sub.expiresAt })
 	for group := 0; group < len(s.subscriptions) && c.View.Stage == wire.Active; group++ {
-		if group == c.Group || c.View.Health[c.GetLocalReplica(group)] == wire.Healthy {
+		health, current, sourceCount := c.View.Health[c.GetLocalReplica(group)], &s.subscriptions[group], substituteCount
+		if group == c.Group || health == wire.Healthy {
 			continue
+		}
+		if c.Now < s.highVolumeUntil {
+			if sourceCount = 1; health == wire.Slow && c.Now >= current.renewAt+renewalInterval && e.GetLag() < minSubstitutedLag {
+				continue
+			}
 		}
 		var buffer [topology.MaxRegionCount]topology.NodeID
 		sources := c.AppendNearestReplicas(buffer[:0], group, wire.Healthy)
-		sources = sources[:min(len(sources), substituteCount)]
-		current := &s.subscriptions[group]
+		sources = sources[:min(len(sources), sourceCount)]
 		if c.Now >= current.renewAt || !slices.Equal(sources, current.sources[:len(sources)]) || current.evaluator != c.View.EvaluatorGroup {
 			copy(current.sources[:], sources)
 			current.evaluator, current.renewAt = c.View.EvaluatorGroup, c.Now+renewalInterval
@@ -105,5 +118,8 @@ func (e *Executor) serveSubscribers(group int, maxSlot state.Slot, message *wire
 	for len(s.sent) > 0 && (c.Now-s.sent[0].sentAt > replayRetention || s.sentSize > c.GetQueueBytes(protocol.AnswerShare)/2) {
 		s.sentSize -= len(s.sent[0].message.Data)
 		s.sent[0], s.sent = sentReports{}, s.sent[1:]
+	}
+	if s.sentSize >= highVolumeBytes*(c.Layout.GroupCount-1) {
+		s.highVolumeUntil = c.Now + highVolumeHold
 	}
 }
