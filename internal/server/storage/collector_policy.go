@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 )
 
 const (
@@ -14,6 +15,9 @@ const (
 	// Each collection passes all keys, so a small store keeps defaultMinGarbageBytes, or minGarbageDiskPercent of the disk if that is less.
 	defaultMinGarbageBytes = 1 << 30
 	minGarbageDiskPercent  = 2
+
+	// A view that is older than longViewAge belongs to a snapshot or a backup, and may stay for hours.
+	longViewAge = 20 * time.Second
 
 	// The rate of a collection doubles doublingsPerCollection times as the garbage exceeds its limit by what one collection frees.
 	minCollectionBytesPerSecond = 8 << 20
@@ -44,11 +48,24 @@ func (e *engine) getGarbageLimits(liveBytes int64, space diskSpace) (maxBytes, c
 	return maxBytes, collectedBytes
 }
 
+// getLongPinLimit returns the number below which a view of longViewAge pins the row files.
+func (e *engine) getLongPinLimit() (numberLimit uint64) {
+	e.viewMutex.Lock()
+	defer e.viewMutex.Unlock()
+	for view := range e.views {
+		if time.Since(view.pinnedAt) >= longViewAge {
+			numberLimit = max(numberLimit, view.pin.numberLimit)
+		}
+	}
+	return numberLimit
+}
+
 // chooseVictims returns the files with the highest share of garbage, in that order, if a collection is due.
 func (e *engine) chooseVictims() (victims []*rowFile) {
 	usages := e.rows.listUsage()
 	liveBytes, _ := sumUsage(usages)
-	usages = slices.DeleteFunc(usages, func(usage *fileUsage) bool { return !usage.isFinished })
+	numberLimit := e.getLongPinLimit() // Collecting those files would only add their copies.
+	usages = slices.DeleteFunc(usages, func(usage *fileUsage) bool { return !usage.isFinished || usage.file.number < numberLimit })
 	_, garbageBytes := sumUsage(usages)
 	maxBytes, remainingBytes := e.getGarbageLimits(liveBytes, e.disk.measureSpace(e.directory))
 	if garbageBytes <= maxBytes {

@@ -202,6 +202,22 @@ func TestCollectorBoundsGarbageAndAViewPinsOnlyItsFiles(t *testing.T) {
 	require.Eventually(t, func() bool { return getDirectoryBytes(options.FS, testRowDirectory) < 1.5*liveBytes }, time.Minute, time.Millisecond)
 }
 
+func TestFilesThatALongViewPinsAreNotCopied(t *testing.T) {
+	store, random := openTestStorage(t, newCollectingOptions(vfs.NewMem())).Store, newRandom(1)
+	e := store.engine.Load()
+	e.collectionMutex.Lock()
+	defer e.collectionMutex.Unlock()
+	overwriteRows(t, store, random.Perm(2000))
+	view := cutStore(t, store)
+	overwriteRows(t, store, random.Perm(2000)[:1000])
+	e.viewMutex.Lock()
+	view.pinnedAt = view.pinnedAt.Add(-longViewAge)
+	e.viewMutex.Unlock()
+	require.Empty(t, e.chooseVictims())
+	view.Close()
+	require.NotEmpty(t, e.chooseVictims())
+}
+
 func TestFilesWithoutLiveRowsAreDeletedOnAFullDisk(t *testing.T) {
 	fileSystem := faultfs.New(vfs.NewMem())
 	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store

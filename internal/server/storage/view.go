@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -32,6 +33,7 @@ type View struct {
 	// Guarded by engine.viewMutex.
 	snapshot *pebble.Snapshot
 	pin      rowPin
+	pinnedAt time.Time
 	closed   bool
 }
 
@@ -40,7 +42,7 @@ func (v *View) pinState() {
 	v.engine.viewMutex.Lock()
 	defer v.engine.viewMutex.Unlock()
 	if !v.closed {
-		v.pin = v.engine.rows.pinFilesBelow(v.engine.rows.getNextNumber())
+		v.pin, v.pinnedAt = v.engine.rows.pinFilesBelow(v.engine.rows.getNextNumber()), time.Now()
 		v.snapshot = v.engine.database.NewSnapshot()
 		v.engine.views[v] = struct{}{}
 	}
