@@ -84,7 +84,11 @@ func (s *socket) configureOptions(kind connectionKind, isDialer, isRemote bool) 
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
 		// The options affect only speed, so the connection proceeds without them.
 		_ = tcp.SetKeepAliveConfig(keepAlive)
-		_ = s.descriptor.Control(func(fd uintptr) { setSocketOptions(fd, userTimeout, isRemote) })
+		_ = s.descriptor.Control(func(fd uintptr) {
+			if setSocketOptions(fd, userTimeout, isRemote); isRemote && kind != kindFrames {
+				enablePacing(fd)
+			}
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"strings"
 	"time"
 	"unsafe"
@@ -33,6 +34,12 @@ func setSocketOptions(fd uintptr, userTimeout time.Duration, isRemote bool) {
 		// net.core.wmem_max, which is commonly far smaller.
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUFFORCE, remoteSendBufferBytes)
 	}
+}
+
+// enablePacing spreads a congestion window over the round trip, as Linux does for any finite
+// SO_MAX_PACING_RATE. A burst of megabytes would overflow queues that votes share.
+func enablePacing(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, math.MaxInt32)
 }
 
 // writeWithoutBlocking returns the number of bytes written, 0 on any error. The

@@ -25,35 +25,33 @@ func TestBlackHoledConnectionIsReplaced(t *testing.T) {
 	cluster.sendUntilReceived(sender, 1, "x")
 }
 
-// With a user timeout, one lost keepalive would close an idle connection.
-func TestOnlyAnEndThatSendsDataHasAUserTimeout(t *testing.T) {
-	transport := newTestCluster(t, 3, 1).startNode(0)
-	for isDialer, expected := range map[bool]time.Duration{true: frameProgressTimeout, false: 0} {
-		conn, err := net.Dial("tcp", openListener(t).Addr().String())
-		require.NoError(t, err)
-		socket := transport.newSocket(conn)
-		t.Cleanup(socket.close)
-		socket.configureOptions(kindFrames, isDialer, false)
-		require.NoError(t, socket.descriptor.Control(func(fd uintptr) {
-			milliseconds, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
-			require.NoError(t, err)
-			require.Equal(t, expected, time.Duration(milliseconds)*time.Millisecond)
-		}))
-	}
-}
-
-func TestReceiveBufferStartsLargeAndOneByteIsReadable(t *testing.T) {
+// getOption returns an option of a new connection to another region.
+func getOption(t *testing.T, kind connectionKind, isDialer bool, level, option int) (value int) {
 	conn, err := net.Dial("tcp", openListener(t).Addr().String())
 	require.NoError(t, err)
 	socket := newTestCluster(t, 3, 1).startNode(0).newSocket(conn)
 	t.Cleanup(socket.close)
-	socket.configureOptions(kindFrames, false, true)
-	require.NoError(t, socket.descriptor.Control(func(fd uintptr) {
-		bufferBytes, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF)
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, bufferBytes, initialWindowBytes)
-		minReadBytes, err := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT)
-		require.NoError(t, err)
-		require.Equal(t, 1, minReadBytes)
-	}))
+	socket.configureOptions(kind, isDialer, true)
+	require.NoError(t, socket.descriptor.Control(func(fd uintptr) { value, err = unix.GetsockoptInt(int(fd), level, option) }))
+	require.NoError(t, err)
+	return value
+}
+
+// With a user timeout, one lost keepalive would close an idle connection.
+func TestOnlyAnEndThatSendsDataHasAUserTimeout(t *testing.T) {
+	for isDialer, expected := range map[bool]time.Duration{true: frameProgressTimeout, false: 0} {
+		require.Equal(t, expected, time.Duration(getOption(t, kindFrames, isDialer, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT))*time.Millisecond)
+	}
+}
+
+func TestReceiveBufferStartsLargeAndOneByteIsReadable(t *testing.T) {
+	require.GreaterOrEqual(t, getOption(t, kindFrames, false, unix.SOL_SOCKET, unix.SO_RCVBUF), initialWindowBytes)
+	require.Equal(t, 1, getOption(t, kindFrames, false, unix.SOL_SOCKET, unix.SO_RCVLOWAT))
+}
+
+func TestOnlyConnectionsWithoutVotesArePaced(t *testing.T) {
+	const unlimited = -1
+	for kind, expected := range map[connectionKind]bool{kindFrames: false, kindBulk: true, kindStream: true} {
+		require.Equal(t, expected, getOption(t, kind, true, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE) != unlimited)
+	}
 }

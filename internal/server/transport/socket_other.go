@@ -9,3 +9,5 @@ func setSocketOptions(uintptr, time.Duration, bool) {}
 
 // writeWithoutBlocking leaves every write to the writer goroutine.
 func writeWithoutBlocking(uintptr, *[2][]byte) int { return 0 }
+
+func enablePacing(uintptr) {}
