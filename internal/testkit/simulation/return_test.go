@@ -232,6 +232,21 @@ func TestStopBesideASlowRelayKeepsTheFastPath(t *testing.T) {
 	})
 }
 
+// The counter late_batches would include copies that waited for a dial, of batches that came in time.
+func TestAbsentNodeAndSlowRelayKeepTheFastPath(t *testing.T) {
+	runOutages(t, newReturnProfile(2), func(o *outage) {
+		relay, neighbor := o.getHost(4, 0), o.getHost(4, 1)
+		o.network.addLinkFault(100*millisecond, func(from, to topology.NodeID) bool { return from == relay.id && to == neighbor.id })
+		o.startExchange(o.hosts, 2*time.Second)
+		o.runFor(2 * time.Second)
+		o.crashHosts(2*time.Second, o.getHost(0, 1)) // The direct link needs a dial and slow start.
+		before := neighbor.process.node.GetStatus().Counters["slots_decided_slow"]
+		o.runFor(3 * time.Second)
+		require.Equal(o.t, before, neighbor.process.node.GetStatus().Counters["slots_decided_slow"], "limit exceeded: slots on the slow path")
+		o.trades.endTime = o.now
+	})
+}
+
 // Two other replicas are down, so the group commits nothing until the returning one votes.
 func TestReplicaThatItsGroupNeedsIsActiveAtOnce(t *testing.T) {
 	runOutages(t, newReturnProfile(2), func(o *outage) {
