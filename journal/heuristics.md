@@ -43,6 +43,7 @@ Each of those now has a test that was seen to fail without it. Such a test shows
 | | Result from an unasked replica (`isResultSubstitute`) | `TestUnaskedReplicaSendsTheResultOfAWriteIfNoAskedOneIsHealthy` |
 | | Local results for the standbys of a slow coordinator | `TestStandbysGetLocalResultsOnlyWhileTheCoordinatorIsSlow` |
 | | Two substitutes; replay; no large copies | `TestReplicaSubscribesToTheNearestHealthyPeersOfASlowLocalReplica`; `TestSubscriberGetsRecentAndNewReportsUntilItsLeaseEnds`; `TestSubscriberGetsNoCopyOfALargeReport` |
+| | Reports of high volume get one substitute, and only after a lag ([row-files.md](row-files.md#on-ten-machines)) | `TestReportsOfHighVolumeGetOneSubstituteAndOnlyAfterALag` |
 | | Only busy partitions are shared; the delay before sharing | `TestAttemptsOfAQuietPartitionAreNotShared`; `TestChainIsSharedLateIfItsCounterpartyLagsAndAtOnceIfThatHasPassedIt` |
 | | The share window; its extension; its timeout | `TestOlderTaskIsSharedAlthoughTheWindowIsFull`; `TestWindowIsLongerForTasksOfTheOldestSlots`; `TestChainThatStaysBlockedLeavesTheShareWindow` |
 | | Sharing again after a stall | `TestOnlyProgressOfTheOldestChainPostponesResharing` |

@@ -69,6 +69,24 @@ Cached trades (`BenchmarkTrades`) cost 40.4 µs with the first version against 2
 - With 29 million keys, a start under full load completed 2,800 trades/s in its first 15 s: reads through the ordered index compete
   with the build. A checkpoint of the index was not tried.
 
+## On ten machines
+
+The data and load of `cluster/cold_steady.toml`, with TLS, on 8-core virtual machines of which some lost up to a quarter of their CPU time to
+their hosts. Each row is one shortened run, with a limit of 1 GiB.
+
+| build, each added to the one before | budget, MiB | result |
+| --- | --- | --- |
+| 3b6c7cb | 768 | Ratios near 1.3 for 26 s, and then 18% without a result until the end. The heap was collected 13 times per second. |
+| the row cache lends its memory to a backlog | 960 | 3 collections of the heap per second on average. Refusals from second 45 on. |
+| the same | 896 | Refusals from second 10 on. Up to 30 readers waited for the store's mutex. |
+| one lock per batch of misses; a slow node does not subscribe, and a slow node gets one substitute (these two were discarded) | 896 | The same. |
+| no substitute for a node that is only slow, and no copies against packet loss | 896 | p99.99 of 1.41 over 80 s, with collections running. |
+| one substitute for a node that is down; two pauses and a crash | 896 | 2.12, and no refusal. |
+
+**The wrong guess was that storage was the limit.** The disks had a queue of 8 to 30 reads at about 1 ms. But a report carries the item, so a
+subscription put 12 MB/s on a connection that carried 2.5, and the votes on it were late. That made more nodes slow, and their regions subscribed
+too. Each node then sent 90 MB/s in place of 25 and used 80% of its CPU. The rule that was kept applies only above 7 MB/s of reports.
+
 ## Migration from format 1
 
 The old tables were covered by range deletions and left to paced compactions, so 1,973 MiB peaked at 5,648. Excising them gave 3,068 MiB for

@@ -1,5 +1,7 @@
 # Storage: a write buffer and a row cache in front of Pebble
 
+This describes format 2. [row-files.md](row-files.md) took the values out of Pebble, and replaced the key filter.
+
 ## Problem
 
 At 120,000 trades/s on three groups, each node does the storage work of 40,000 trades/s: six reads, half of them of absent keys,
