@@ -2,44 +2,113 @@
 
 ## Problem
 
-The target is 150 µs of server CPU per trade in `scenarios/capacity.toml` (120,000 trades/s, 15 servers on 32 cores), or 0.4 of what fc8c833
-needs. **It is missed: a trade takes about 200 µs at 90,000 trades/s, and the host saturates near 105,000.** On the test machines a miss beyond L2
-costs 150 to 400 ns, the first touch of a 4 KiB page 14 µs, a loopback send 12 µs and a thread wake-up 30 to 50 µs. Every figure below is from a
-single run on a shared host; `docs/performance.md` has the repeated ones.
+The target is 150 µs of server CPU per trade in `scenarios/capacity.toml` (120,000 trades/s, 15 servers on 32 cores). **It is missed, and the
+scenario fails.** On the test machines a random memory access takes 670 to 1,060 ns, the first touch of a 4 KiB page up to 14 µs, a loopback send
+12 µs and a thread wake-up 30 to 50 µs.
+
+One run each on a 32-core AMD EPYC virtual machine that ran nothing else, without verification. a070201 has the
+[row files](../docs/storage-format.md#row-files) and the changes under [Memory latency](#memory-latency), but neither the
+[overload fix](#overload) nor [compression](cross-region-bytes.md).
+
+| load | 236bde6 | a070201 |
+| --- | --- | --- |
+| `extra/fee_account.toml`, 50,000/s | p99.99 1.25, 263 µs | p99.99 1.25, 256 µs |
+| `capacity.toml` at 85,000/s for 30 s | 82,620/s, 224 µs, refusals in 7 s | 79,731/s, 240 µs, refusals in 8 s |
+| `capacity.toml` for 45 s | 66,370/s, 362 µs | 67,742/s, 362 µs |
+
+**The disk is probably the first limit.** At 85,000/s both builds hold a maximum ratio of 1.2 to 1.6 until votes begin to wait, with a third of the
+cores idle on average. At 120,000/s both settle at 590 to 600 MB/s of writes, of the 1,070 MB/s that the rate needs; an earlier run on such a machine gave
+650 MB/s, with syncs of 61 ms.
 
 ## Roofline
 
-Per trade, summed over all 15 servers, from 12 s of `capacity.toml` at 90,000 trades/s. A trade comes with 0.06 reads, and is evaluated 10.2
-times: in about two groups, in five regions. Its request is about 330 bytes. The floors are estimates.
+Per trade, summed over all 15 servers. A trade comes with 0.06 reads, and is evaluated 10.2 times: in about two groups, in five regions. Its request
+has 267 bytes, and its groups' parts 333. The floors are estimates. The last two columns are the runs at 85,000/s, their overloaded seconds included.
 
-| resource | floor | fc8c833, at 50,000/s | now |
-| --- | --- | --- | --- |
-| CPU | about 55 µs: 22 for sends, 17 for one miss per key access in each region, 11 for evaluation, 5 for copies | 390 µs | 203 µs |
-| frames | 0.25 at one per stamping period and neighbor | 1.8 | 0.6 |
-| bytes to peers | 3.3 KB; 5.3 with the second route | 6.9 KB | 7.6 KB |
-| disk bytes | 4.2 KB: the request once per region, and the flushed state | 12.6 KB | 8.9 KB |
-| allocations | 0 | 155, 38 KB | 7.1, 21 KB |
+| resource | floor | fc8c833, at 50,000/s | 236bde6 | a070201 |
+| --- | --- | --- | --- | --- |
+| CPU | about 55 µs: 22 for sends, 17 for one miss per key access in each region, 11 for evaluation, 5 for copies | 390 µs | 224 µs | 240 µs |
+| frames | 0.25 at one per stamping period and neighbor | 1.8 | 0.63 | 0.61 |
+| bytes to peers | 3.3 KB; 5.3 with the second route | 6.9 KB | 7.8 KB | 9.9 KB |
+| disk bytes | 4.2 KB: the request once per region, and the flushed state | 12.6 KB | 9.1 KB | 8.9 KB |
+| allocations | 0 | 155, 38 KB | 8.0, 24 KB | 9.9, 30 KB |
 
-| share of the CPU | µs | what would remove it |
+The profile of c8e4465, with three regions of two groups at 25,000 trades/s on 8 cores:
+
+| part | share | what would reduce it; none is tried |
 | --- | --- | --- |
-| execution, of which 15 µs evaluate | 51 | Evaluating once per region instead of once per participant. |
-| the store's write buffer and row cache | 50 | Mostly cache misses: a key is looked up for its prefetch, its load and its write. A handle from the first would serve all three. |
-| sockets | 23 | Fewer bytes. Batches travel twice. |
-| flushes | 14 | |
-| vote log | 11 | |
-| scheduler | 10 | `wakeups.md` |
-| evaluator | 8 | |
-| ordering, coordinator, API and the rest | 36 | |
+| row cache, write buffer and point index | 17% | One lookup per key instead of three; a dense point index in huge pages. |
+| execution, of which a quarter evaluates | 17% | Evaluating once per region instead of once per participant. |
+| flushes, compactions and comparisons | 15% | Results in the slot records only, not also in Pebble. |
+| sockets, with compression | 12% | Fewer frames. |
+| ordering, coordinator and network role | 10% | |
+| gRPC and the API | 8% | Larger batches from clients, which cost latency. |
+| vote log and slot records | 7% | Writing records only while some replica lacks their slots. They are about 45% of the disk bytes, by estimate. |
+| scheduler | 7% | `wakeups.md` |
+| the rest | 7% | |
 
-None of those remedies is tried. Two more limits appeared before the CPU's:
+## Memory latency
 
-- **The disk.** 15 servers on one virtual disk need 1 GB/s at 120,000 trades/s. On one benchmark machine it gave 650 MB/s, syncs took 61 ms, and
-  admission held the cluster at 76,000 trades/s. `skewed_data.toml` writes 22 KB per trade, and fails the same way after 32 clean seconds, with syncs of 74 ms.
-- **A backlog costs more per trade.** Its tasks are cold, its buffers outgrew the size that was reused, and the heap reached its limit, where the
-  collector took 47% of the CPU. The cluster then completed 25,000 of 120,000 trades/s. A heap of 4 GiB was the first guess and was worse, for its page
-  faults. Smaller burst windows (`overload.md`) and reuse of larger buffers, made together, raised that to 107,500.
+The profile is flat, and most of its lines wait for memory. Nanoseconds per random access to 600 MiB, in groups of 64, one run on a busy host:
 
-The sections below describe the first release. `roles.md`, `wakeups.md` and `storage.md` have the steps since.
+| access | 4 KiB pages | after a sleep of 1 ms | huge pages | after a sleep of 1 ms |
+| --- | --- | --- | --- | --- |
+| each depends on the last | 668 | 1,063 | 326 | 552 |
+| independent loads | 62 | 191 | 19 | 88 |
+| prefetch instructions | 41 | 187 | 14 | 94 |
+
+Successive runs of one binary on one machine took from 178 to 345 µs per trade, so they cannot resolve a few percent. Three builds therefore ran in one
+cluster, each as one region of two servers, at 25,000 to 28,000 trades/s on 8 cores, with their regions rotated. Regions with the same build differ by
+up to 2%. This reverses two findings of the first release, below: huge pages and prefetch instructions do help.
+
+| change, against the build before it | CPU time, by run |
+| --- | --- |
+| the heap in huge pages (9a1c724) | −1.9, −3.6, −4.2, −5.6% |
+| the row cache and write buffer too (efd6f84) | −0.9, −1.1, −3.1, −3.1% |
+| prefetch instructions instead of loads in the store (369089a) | −3.3, −3.5, −4.1, −5.9% |
+| tasks prefetched before each stage (76f84d3) | −3.3, −3.6, −3.9, −3.9, −4.4, −5.4% |
+| task memory pooled by size class (c593e6a) | none without a backlog |
+| checksums without tables, and calls prefetched (41d1d30, 5774df0) | +1.9, +0.2, −1.9, −1.9%; the 1% of `castagnoliShift` left the profile |
+| a slice instead of an array pointer in the point index (1fa5c6d), with 4ecf1ff | −1.4, +2.5%; the nil check, which loaded the array's first word, left the profile, where it had 3.5% |
+| **all of these** | **−10.7, −11.3%** |
+
+The first touch of a huge page takes 7 ms on these machines. The store's writer therefore faults in the next ones before it takes the mutex. A growing heap
+has no such protection. The point index keeps small pages: with the kernel's default set to `always`, a node took 1,064 instead of 839 MiB.
+
+| tried and not kept | CPU time |
+| --- | --- |
+| Profile-guided optimization | −1.2, −1.8, −2.0, −3.1%. `go build` would compile every dependency a second time, also for each test that starts servers, and the profile goes stale. |
+| A tick of 2 ms | −3.1 to −5.7% in six runs. It delays each hop by another 0.5 ms on average, and the median has nothing to spare. |
+| Writes to the store every 40 ms; paced frames 4 ms apart between regions and 1.7 ms within one | none |
+| No prefetch of rows from disk, with cached data | +3.3 to −2.9% |
+| Records dropped from the page cache after 2 MiB, so that the next writes reuse those pages | +1.5 to +2.2%; `pwrite` did not get cheaper |
+| A random flush threshold, so that replicas do not flush together | no change in latency or refusals, on four machines |
+
+The fixed cost is still about 0.4 cores per node, against a target of 0.2: 60 nodes that shared 20,000 trades/s used 23.7 cores. The load generator with its
+clients takes 26 µs per trade at 85,000/s, as before; huge pages for its garbage changed nothing measurable.
+
+## Overload
+
+An overload costs more per trade, so it completes less than the capacity. In one full run of `capacity.toml`, 236bde6 completed 25,000 trades/s with 47% of the
+CPU time in memory management. That did not recur in the shorter runs above. With six servers on 8 cores and up to 70,000 trades/s offered, the collector took 5 to 7%.
+
+- A backlog allocated its tasks anew, because only 16 slots' memory was kept. Task regions were 13% of the allocated bytes near saturation, and are 5% beyond it.
+- Frames of over 256 KiB outgrew the reused buffers and were copied again by the transport: 26% of the allocated bytes. Frames now end at 96 KiB (a070201).
+- Admission makes a group's backlog come and go about every two seconds. Its replicas are not in phase, so some were always slow, and got substitutes,
+  result copies and hedges. A group's median queue delay now counts for a while longer (463b275).
+
+Completed trades/s, and in parentheses the times that a node was found slow in 20 s, on four 8-core machines:
+
+| regions × groups, offered | before | without a cap | before, again | capped at 120 ms (463b275) |
+| --- | --- | --- | --- | --- |
+| 3 × 2, 70,000/s | 39,729 (128) | 43,806 (14) | 41,220 | 44,173 (27) |
+| | 35,866 (116) | 39,712 (6) | 33,387 | 37,674 (25) |
+| 5 × 2, 30,000/s | 22,240 (235) | 25,016 (30) | 21,691 | 24,152 (87) |
+| | 18,284 (218) | 20,094 (34) | 18,943 | 20,833 (95) |
+
+The cap is a precaution: slow nodes in most regions fill the other groups' backlogs, which must not excuse them.
+
+The sections below describe the first release. `roles.md`, `wakeups.md` and `storage.md` have the steps of the second.
 
 ## Earlier steps
 

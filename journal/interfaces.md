@@ -159,6 +159,18 @@ Large values cost 8 to 10 ms of CPU per MiB on every interface. In profiles of 1
 copying them into frames, reports and results takes 25% and 15% of the node's CPU, on the event loop, where it delays
 other requests. The API's own copies take 14% and run beside the loop. Not fixed.
 
+The same benchmark with row files, one run of 300 ms on a busy host. Server µs:
+
+| request | stream | unary | HTTP |
+| --- | --- | --- | --- |
+| get 64 B; put 64 B; transfer | 32; 33; 40 | 119; 115; 85 | 161; 184; 199 |
+| scan 10 rows; 1,000 rows | 110; 4,178 | 133; 4,696 | 252; 4,518 |
+| get 1 MiB; put 1 MiB | 6,096; 10,098 | 7,662; 10,330 | 8,952; 14,321 |
+
+A fifth of a large put went into growing a new buffer for each write of the vote log. Reusing it (6133310) took a put on the stream from 7,537, 7,667 and
+34,898 µs, the last in a disturbed run, to 5,766, 5,809 and 5,908, in alternating runs of 2 s. A third of a long scan is one lock and two cache misses
+per row in the row cache. Looking up 32 rows at a time would overlap them, and is not built.
+
 ## The client's own types
 
 `go doc` showed aliases such as `Row = txn.Row` without their fields. Moving the types to a public package would keep the aliases, and copying them

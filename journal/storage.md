@@ -44,7 +44,7 @@ level that it passes, and the rest for the block. So the design avoids Pebble re
 | with transparent huge pages | 17.7 to 19.3 | 0.0007 | 0.03% |
 
 **The result depends on the data in use fitting the cache**, here 232 of 272 MB; when 7% of the reads miss, it more than doubles. Huge pages
-gain 6%, but the first touch of one took 5 to 8 ms, which a reader would wait for, so they are off. These seven stores
+gain 6%, but the first touch of one took 5 to 8 ms, which a reader would wait for, so the second release had them off ([now on](cpu.md#memory-latency)). These seven stores
 saturated the disk: the vote log's p99.9 was 80 to 95 ms. One store flushes 590 bytes per trade and compacted 170 to 240.
 
 Single runs on a busy host, each row against the one before:
