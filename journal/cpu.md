@@ -92,7 +92,7 @@ clients takes 26 µs per trade at 85,000/s, as before; huge pages for its garbag
 An overload costs more per trade, so it completes less than the capacity. In one full run of `capacity.toml`, 236bde6 completed 25,000 trades/s with 47% of the
 CPU time in memory management. That did not recur in the shorter runs above. With six servers on 8 cores and up to 70,000 trades/s offered, the collector took 5 to 7%.
 
-- A backlog allocated its tasks anew, because only 16 slots' memory was kept. Task regions were 13% of the allocated bytes near saturation, and are 5% beyond it.
+- A backlog allocated its tasks anew, because only 16 slots' memory was kept. They took 2.5 KB per trade near saturation, and 1.3 KB beyond it in a later run with one group fewer.
 - Frames of over 256 KiB outgrew the reused buffers and were copied again by the transport: 26% of the allocated bytes. Frames now end at 96 KiB (a070201).
 - Admission makes a group's backlog come and go about every two seconds. Its replicas are not in phase, so some were always slow, and got substitutes,
   result copies and hedges. A group's median queue delay now counts for a while longer (463b275).
@@ -107,6 +107,18 @@ Completed trades/s, and in parentheses the times that a node was found slow in 2
 | | 18,284 (218) | 20,094 (34) | 18,943 | 20,833 (95) |
 
 The cap is a precaution: slow nodes in most regions fill the other groups' backlogs, which must not excuse them.
+
+## Cores per node
+
+c8e4465 with one group on five shared machines, TLS and tunnelled links. The servers were pinned to some of their machines' five cores, and the rate rose
+every 10 s. One run each, without verification; p99.99 of the worst region:
+
+| cores | highest step within the contract | the next step |
+| --- | --- | --- |
+| 1 | 20,000/s: 2.27 | 24,000/s: 2.75 |
+| 4 | 60,000/s: 1.79 | 72,000/s: refusals |
+
+The factor of three is the target, but the steps allow 2.5 to 3.6. With 100,000 to 116,000/s offered, the four cores completed about 50,000/s.
 
 The sections below describe the first release. `roles.md`, `wakeups.md` and `storage.md` have the steps of the second.
 

@@ -20,15 +20,16 @@ Results, in up to three copies, and reads add about 0.4 KB. Votes, heartbeats an
 
 ## Measurements
 
-`cross_region_sent_bytes_total` per trade, without TLS and TCP headers, one run each:
+`cross_region_sent_bytes_total` per trade, without TLS and TCP headers, one run each unless stated:
 
 | cluster | trades/s | uncompressed | with S2 (c8e4465) |
 | --- | --- | --- | --- |
 | 5 regions × 2 groups, emulated | 11,000 | 3,365 | 2,568 |
 | 3 regions × 2 groups, emulated, on two machines | 25,000 | 1,598 and 1,540 | 1,181 and 1,316; in the second, nodes were often slow |
 | 5 × 2 on a saturated machine, with many slow nodes | 11,000 | 5,431 | 4,349 |
+| 5 × 1 on five machines | 6,000 to 28,000 | | 1,277 |
 | 5 × 12, emulated | 20,000 | 4,789 | |
-| 5 × 2 on ten machines, through outages and restarts | 28,000 to 30,000 | 3,784 to 5,470 | |
+| 5 × 2 on ten machines, through outages and restarts | 28,000 to 30,000 | 3,784 to 5,470 in six runs | |
 
 ## Decision
 

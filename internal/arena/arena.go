@@ -110,10 +110,11 @@ func (r *Region[T]) Allocate(length, chunkLength int) []T {
 func (r *Region[T]) GetAllocated() []T { return r.chunk }
 
 // Reset makes the memory of the current chunk available again, zeroed. If one chunk was too
-// small, it replaces it with one that is up to half as large again.
+// small, it replaces it with one that is up to about three times as large.
 func (r *Region[T]) Reset() {
-	if clear(r.chunk); r.outgrownLength > 0 {
-		r.chunk = make([]T, 0, cap(r.chunk)+min(r.outgrownLength, cap(r.chunk)/2))
+	clear(r.chunk)
+	if usedLength := r.outgrownLength + len(r.chunk); r.outgrownLength > 0 && usedLength <= 3*cap(r.chunk) {
+		r.chunk = make([]T, 0, max(usedLength*9/8, cap(r.chunk)))
 	}
 	r.chunk, r.outgrownLength = r.chunk[:0], 0
 }

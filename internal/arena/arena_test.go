@@ -81,3 +81,17 @@ func TestPoolReturnsEachObjectOnceAndIsBounded(t *testing.T) {
 	}
 	require.Zero(t, *pool.Get())
 }
+
+func TestOutgrownRegionStopsAllocating(t *testing.T) {
+	var region arena.Region[int]
+	fillRegion := func() {
+		for range 100 {
+			region.Allocate(1, 40)
+		}
+		region.Reset()
+	}
+	for range 5 {
+		fillRegion()
+	}
+	require.Zero(t, testing.AllocsPerRun(10, fillRegion))
+}
