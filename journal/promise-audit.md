@@ -239,3 +239,70 @@ The driver, checker and 39 rounds of faults of "After the redesign of the node",
 | `TestExecutionMatchesSerialModel` | Every request that its home group includes must get a result again. If the first attempt may go unanswered, the test stamps the request anew, as a coordinator does, and compares that result with the model. Of the 4,240 such attempts in the default seeds, 4,237 need one new attempt and 3 need two. A read may be reported as excluded only after a region that was not asked has omitted it. |
 | Simulator seeds | Every step has 30 s for progress. |
 | `TestLargeReadsWaitForRoomInTheBacklog` | It has the read-only case again, which bounds the bytes that are loaded and not yet answered at every step. It fails with `releaseReadData` disabled. |
+
+## After row files and the replica life cycle
+
+A third driver and checker, by someone who wrote none of the audited code, found no wrong answer, lost commit or crash in 25 runs on commits
+from f90948d to 4c0ddd9. They found one fault that refused valid calls, which is fixed.
+
+### Method
+
+Real server processes on loopback that lose unsynced writes when they are killed:
+
+- 5 regions x 2 groups, with 150 MB per node and a row cache of 42 MiB.
+- 3 x 1, with 3.6 million imported keys, which fill the point index.
+- 3 x 3, with up to 3,000 calls/s.
+- 3 x 2 on 236bde6, killed under load during a group's outage, upgraded, and killed three more times within seconds.
+
+Callers use all conditions and operations, values of up to 1 MiB, and the Go client with fallback endpoints, unary gRPC and HTTP. The checker orders and
+replays the transactions as before, and compares each backup with the replay. In every run it rejected seven mutations of that run's history: a stale read, a partial
+write, a lost commit, an effect of a refused write, a double application, an altered value and an omitted row of a scan. With a backup, it also rejected a stale one and an extra row.
+
+The 356 rounds of faults had 18 kinds: overlapping restarts; power loss, also during recovery; empty and old disks, also in a bare majority and with crashes during the
+copy; a second live process, also one that peers dial; outages of a region or group; partitions, pauses and packet loss; stalled and full disks; steps
+of wall and monotonic clocks; and a random mixture. Collections deleted thousands of row files meanwhile, and 175 snapshots were copied.
+
+| promise | volume | result |
+| --- | --- | --- |
+| Strict serializability, atomicity, versions, scans, no wrong data in a partition | 4,905,220 transactions | Holds |
+| Durability, also with lost disks and across the upgrade | A final read of every key, and equal checksums, in 24 runs; 5 upgrades | Holds |
+| At most once; a retry returns the original response | 298,292 unknown outcomes, 354,847 repeated responses | Holds |
+| "Not committed" is final | 269,784 writes | Holds |
+| A backup, resumed or not, is atomic and has every earlier commit and imported key | 157 backups; 78 more failed or timed out amid faults | Holds |
+| Recovery needs no operator | Health within 75 s of each round; a response within 100 s | Holds, but see the failed runs |
+| A minority of clocks costs only time | Steps of up to 240 h | **Violated**, then fixed |
+| Erasure; no effect after the request window | 4 values and 1 ID, with restarts, 3 runs | Holds |
+| No call fails when a region with fallback endpoints stops or crashes | 420,000 trades | Holds; ratios 1.43 and 1.73 for a stop, 2.29 and 2.52 for a crash |
+| p99.99 within 2.5 round trips, with clock errors and hot accounts | 8 runs of 180,000 trades, ten nodes on one 8-core machine | 1.30 to 1.48 in seven, **7.59** in one |
+
+After a step of its monotonic clock, a node reported the stepped cluster time until its next status, while it still appeared available. Clients derived
+IDs from that time, and after a step of over 24 h about ten calls ended as `INVALID`. 83c0ebc and 00cf505 fix that. Retrying `INVALID` with a new ID was
+tried first and did not help. A client that ignores `unavailable` can still receive such a time.
+
+### The faults that the audit of 236bde6 had found
+
+Each no longer occurs, neither as it was reported nor in a variation.
+
+| fault | variation | result |
+| --- | --- | --- |
+| Writes during an interrupted restore | SIGKILL, power loss, an old and an empty disk | All 49,588 calls are refused. |
+| A corrupt replica serves | A lost row, five regions | No read or backup has the wrong value. With three regions, rebuilding a correct peer stops the group. |
+| A monotonic step moves cluster time | A suspended region, two isolated ones, the only running node | No node is 3 s ahead afterwards. See the fix above. |
+| A full disk stays full | Restarts without a free block | Healthy 4 to 5 s after the other group returns. |
+| The migration's space | SIGTERM midway; format 2 on a disk that is 75% full | Format 1 is refused unchanged at 75%, and otherwise 1,955 MiB peak at 2,591. |
+| A rebuild fails for ever | Pauses of 35 s during the copy, 256 open files | One copy, in 72 s without the pauses. |
+| Blocked links | 13 other sets | Every node commits 10 of 10. |
+| The client prolongs an overload | Values of 100 KB | All calls commit from the first full second after it. The client peaks at 0.9 to 1.4 GiB, and at up to 2.6 GiB with 100 KB. |
+| Memory outside the budget | Values of 200 KB; 40 connections that read nothing | With 10,000 clients every put commits within 1 s, in 814 MiB. Unread responses: 426 MiB. |
+
+### Failed runs
+
+- With `memory_budget_mib = 192` the heap's limit is about the live heap under this load, and a node ran up to 40 garbage collections per second. On a saturated
+  machine one request then had no response for 100 s. That did not recur in two runs of the same seed alone. Later runs set `GOMEMLIMIT=352MiB`.
+- The ratio of 7.59, with one `OVERLOADED`, came from a run that shared its machine with another scenario. That machine later lost up to 26% of its CPU to the
+  host; the cause is not confirmed. The first 10 s after `init`, in which the clients also connect, are excluded from all eight runs and had 2.5 to 4.2.
+- Four failures were the audit's own: it reordered two updates of a partition, twice assumed the wrong free space for a migration, and once wrote too little
+  during a pause to need a snapshot.
+
+Not covered: TLS and roles, real networks, the user's rate, torn writes and unsynced directory operations, failed fsyncs and corrupt files, backups divided among hosts,
+a majority of wall clocks ahead, progress of unrelated partitions during a group's outage, and the Python and TypeScript clients.
