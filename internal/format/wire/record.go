@@ -55,6 +55,19 @@ func (e *RecordEntry) FindReport(group int) txn.Report {
 	return nil
 }
 
+// GetMaxBytes returns an upper bound of the size that AppendRecordEntry adds.
+func (e *RecordEntry) GetMaxBytes() int {
+	const fixedBytes, itemBytes = 64, 16
+	size := fixedBytes + len(e.Program) + len(e.StoredResult)
+	for _, report := range e.Reports {
+		size += itemBytes + len(report.Data)
+	}
+	for i := range e.Writes {
+		size += itemBytes + len(e.Writes[i].Key) + len(e.Writes[i].Value)
+	}
+	return size
+}
+
 // AppendRecordEntry appends e to a record.
 func AppendRecordEntry(data []byte, e *RecordEntry) []byte {
 	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, uint64(e.ID)), uint64(e.VersionIndex))

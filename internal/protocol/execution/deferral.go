@@ -91,7 +91,7 @@ func (e *Executor) markDeferred(t *task) {
 func (e *Executor) storeDeferred(ref wire.Ref, entry *wire.RecordEntry, version uint64) {
 	next, stored := e.getNextWrite(), state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(ref), Version: version}
 	if version != 0 {
-		stored.Value = wire.AppendRecordEntry([]byte{wire.FormatVersion}, entry)
+		stored.Value = wire.AppendRecordEntry(append(make([]byte, 0, 1+entry.GetMaxBytes()), wire.FormatVersion), entry)
 	}
 	size := len(stored.Value)
 	next.size, e.backlogSize, e.resolvedSize = next.size+size, e.backlogSize+size, e.resolvedSize+size

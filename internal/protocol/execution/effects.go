@@ -19,8 +19,18 @@ import (
 // stallTimeout is how long execution may stand still before it takes a peer's records.
 const stallTimeout = 600 * time.Millisecond
 
+// Each peer reads all reports of a probed slot, so the size of one of them paces the probes.
+const (
+	probeBytesPerSecond = 1 << 20
+	maxProbeInterval    = 2 * time.Second
+)
+
 func (e *Executor) pollFetcher() {
-	if e.fetcher.Poll(e.getPosition); len(e.deferred.slots) > 0 {
+	switch e.fetcher.Poll(e.getPosition); {
+	case len(e.deferred.slots) == 0:
+	case e.context.Now < e.nextProbeAt:
+		e.context.WakeAt(e.nextProbeAt)
+	default:
 		e.fetcher.ProbeDeferredSlots(e.findProbedSlot)
 	}
 }
@@ -47,6 +57,7 @@ func (e *Executor) findProbedSlot(after, through state.Slot) state.Slot {
 	for _, s := range e.deferred.getRange(after, through) {
 		for t := range s.listUnresolvedTasks() {
 			if t.stage == stageReported {
+				e.nextProbeAt = e.context.Now + min(time.Duration(len(t.getAnswer().report))*time.Second/probeBytesPerSecond, maxProbeInterval)
 				return s.slot
 			}
 		}

@@ -83,6 +83,7 @@ type Executor struct {
 	sharing      sharing
 	writer       writer
 	fetcher      *catchup.Fetcher
+	nextProbeAt  time.Duration
 	congestion   congestion
 	hot          hotPartitions
 	puller       puller
