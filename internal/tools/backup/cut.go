@@ -18,6 +18,8 @@ const (
 	DefaultLease = time.Hour
 
 	probeTimeout = 3 * time.Second
+	// readinessTimeout outlasts a brief stall of a whole group.
+	readinessTimeout = 10 * time.Second
 	// cutTimeout is how long a replica may take to reach the slot of a cut.
 	cutTimeout         = time.Minute
 	maxRenewalInterval = time.Minute
@@ -51,7 +53,16 @@ func (c Cluster) probeNodes(ctx context.Context, members []*adminv1.Member) ([]*
 
 // listReadyReplicas returns those of listReplicas that are ready, by group. It asks the nodes
 // itself, because c.Status may be stale and does not show which of them this process can reach.
+// It waits up to readinessTimeout for every group to have one.
 func (c Cluster) listReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
+	for deadline := time.Now().Add(readinessTimeout); ; time.Sleep(readinessTimeout / 50) {
+		if groups, err := c.probeReadyReplicas(ctx); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return groups, err
+		}
+	}
+}
+
+func (c Cluster) probeReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
 	statuses, probeErr := c.probeNodes(ctx, c.Status.Members)
 	groups := make([][]*adminv1.Member, c.Status.GroupCount)
 	for group := range groups {
