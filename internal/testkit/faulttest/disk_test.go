@@ -131,7 +131,7 @@ func TestBlockedFsyncKeepsMemoryWithinBudget(t *testing.T) {
 	if testing.Short() {
 		t.Skip("writes more than the memory budget")
 	}
-	load := StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
+	load := StartIntensiveLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: limitRecordRetention})
 	node, budgetBytes := load.GetNode(2), load.GetConfig().MemoryBudgetMiB<<20
 	require.NoError(t, node.SetDiskStalled(true))
 	for range 20 {

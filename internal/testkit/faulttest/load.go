@@ -38,8 +38,17 @@ func formatItemPrefix(player int) string { return fmt.Sprintf("{%d}/item/", play
 
 // StartLoad starts a cluster with disk faults, and trades on it.
 func StartLoad(t *testing.T, options localcluster.Options) *TradeLoad {
-	options.DiskFaults = true
-	l := &TradeLoad{localclustertest.StartParallel(t, options).NewLoad()}
+	return startLoad(t, options, localclustertest.StartParallel)
+}
+
+// StartIntensiveLoad is StartLoad with localclustertest.StartIntensive.
+func StartIntensiveLoad(t *testing.T, options localcluster.Options) *TradeLoad {
+	return startLoad(t, options, localclustertest.StartIntensive)
+}
+
+func startLoad(t *testing.T, options localcluster.Options, startCluster func(*testing.T, localcluster.Options) *localclustertest.Cluster) *TradeLoad {
+	options.DiskFaults, options.OmitsHostSyncs = true, true
+	l := &TradeLoad{startCluster(t, options).NewLoad()}
 	population := client.NewTxn()
 	for player := range playerCount {
 		population.Add(formatBalanceKey(player), initialBalance)

@@ -32,7 +32,7 @@ type Faults struct {
 // StartRequest is the first request to a child.
 type StartRequest struct {
 	ClusterFile, NodeName, DataDirectory string
-	DiskFaults                           bool
+	DiskFaults, OmitsHostSyncs           bool
 	DiskBytes                            int64
 	Faults                               Faults
 }
@@ -89,6 +89,7 @@ func (c *Controller) StartServer(request StartRequest, _ *struct{}) error {
 	options.Clock, options.Emulator = emulator.GetClock(), emulator
 	if request.DiskFaults {
 		c.disk.Store(faultfs.New(vfs.Default))
+		c.disk.Load().OmitsBaseSyncs = request.OmitsHostSyncs
 		options.FS = c.disk.Load()
 		c.setDiskFaults(request.Faults)
 	}

@@ -73,7 +73,8 @@ func (n *Node) Restart() (err error) {
 	n.faults.Emulation = n.cluster.getSettings()
 	err = n.process.callChild("StartServer", StartRequest{
 		ClusterFile: n.cluster.GetClusterFile(), NodeName: n.name, DataDirectory: n.GetDataDirectory(),
-		DiskFaults: n.cluster.options.DiskFaults, DiskBytes: int64(n.cluster.options.DiskMiB) << 20, Faults: n.faults,
+		DiskFaults: n.cluster.options.DiskFaults, OmitsHostSyncs: n.cluster.options.OmitsHostSyncs,
+		DiskBytes: int64(n.cluster.options.DiskMiB) << 20, Faults: n.faults,
 	}, nil)
 	return errors.Join(err, n.startThrottling())
 }

@@ -23,16 +23,19 @@ func TestPausedReplicaInstallsASlowSnapshot(t *testing.T) {
 		file.RecordRetentionSeconds, file.SnapshotRateMiB = 10, 1
 	}})
 	writer, layout := cluster.ConnectClient(0), cluster.GetConfig().GetLayout()
-	commitBatch := func(batch, valueBytes int) {
+	newBatch := func(batch, valueBytes int) *client.Txn {
 		transaction := client.NewTxn()
 		for index := range 16 {
 			transaction.Put(fmt.Sprint("item/", batch, "/", index), generateValue(valueBytes))
 		}
-		_, err := writer.Commit(cluster.NewTimeoutContext(), transaction)
+		return transaction
+	}
+	commitOnce := func() {
+		_, err := writer.Commit(cluster.NewTimeoutContext(), newBatch(-1, 10))
 		require.NoError(t, err)
 	}
 	for batch := range 70 {
-		commitBatch(batch, 64<<10)
+		cluster.RequireCommit(writer, newBatch(batch, 64<<10))
 	}
 	paused, crashed := layout.GetNode(2, 0), layout.GetNode(2, 1)
 	require.NoError(t, cluster.GetNode(paused).Pause())
@@ -40,14 +43,14 @@ func TestPausedReplicaInstallsASlowSnapshot(t *testing.T) {
 	pauseSeconds := float64(getClusterStatus(cluster).Members[0].Status.ClusterTimeNs) / 1e9
 	for index := range 2 * layout.GroupCount {
 		cluster.WaitUntil("the deletion of records", func() bool {
-			commitBatch(-1, 10)
+			commitOnce()
 			return cluster.GetMetric(layout.GetNode(index%2, index/2), "forestamp_records_start_timestamp_seconds") > pauseSeconds
 		})
 	}
 	require.NoError(t, cluster.GetNode(paused).Resume())
 	require.NoError(t, cluster.GetNode(crashed).Restart())
 	cluster.WaitUntil("the end of a transfer", func() bool {
-		commitBatch(-1, 10)
+		commitOnce()
 		return strings.Contains(cluster.ReadLog(paused), "snapshot transfer finished")
 	})
 	require.NotContains(t, cluster.ReadLog(paused), `"installed":false`)

@@ -59,7 +59,7 @@ func TestLargeReadsStayWithinMemoryBudget(t *testing.T) {
 	if testing.Short() {
 		t.Skip("reads more than the memory budget")
 	}
-	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
+	load := faulttest.StartIntensiveLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
 	const keyCount, readCount, keysPerRead = 24, 400, 3
 	var keys []string
 	for index := range keyCount {
@@ -90,7 +90,7 @@ func TestLargeScansStayWithinASmallMemoryBudget(t *testing.T) {
 		t.Skip("reads more than the memory budget")
 	}
 	const partitionCount, rowCount, scanCount, valueBytes = 8, 256, 600, 4000
-	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 2, Configure: func(file *config.Cluster) { file.MemoryBudgetMiB = 225 }})
+	load := faulttest.StartIntensiveLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 2, Configure: func(file *config.Cluster) { file.MemoryBudgetMiB = 225 }})
 	for partition := range partitionCount {
 		puts := client.NewTxn()
 		for row := range rowCount {
@@ -119,7 +119,7 @@ func TestWritesOfLargeReadsStayWithinMemoryBudget(t *testing.T) {
 		"moves":      func(write *client.Txn, key, otherKey string) { write.Move(key, otherKey).Move(otherKey, key) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
+			load := faulttest.StartIntensiveLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
 			var keys []string
 			for index := range keyCount {
 				keys = append(keys, load.FindKey(fmt.Sprint("large", index), index%2))

@@ -84,7 +84,7 @@ func TestUnresolvedTransactionBlocksOnlyItsPartitions(t *testing.T) {
 	for lostGroup := range 2 {
 		t.Run(fmt.Sprint("group", lostGroup), func(t *testing.T) {
 			const regionCount = 3
-			load := faulttest.StartLoad(t, localcluster.Options{RegionCount: regionCount, GroupCount: 2,
+			load := faulttest.StartIntensiveLoad(t, localcluster.Options{RegionCount: regionCount, GroupCount: 2,
 				Configure: func(cluster *config.Cluster) { cluster.RequestWindowSeconds = 3600 }})
 			healthyGroup := 1 - lostGroup
 			transfers := interruptTransfers(load, healthyGroup, lostGroup)

@@ -3,11 +3,15 @@ package localclustertest
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
+	"runtime"
 	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +25,8 @@ import (
 // WaitTimeout only ends a test that hangs. No test depends on the machine's speed.
 const WaitTimeout = 2 * time.Minute
 
+const coresPerIntensiveTest = 8
+
 // Cluster is a cluster whose additional operations fail the test on an error.
 type Cluster struct {
 	*localcluster.Cluster
@@ -31,6 +37,28 @@ type Cluster struct {
 // then mostly waits, so it runs in parallel with the others.
 func StartParallel(t *testing.T, options localcluster.Options) *Cluster {
 	t.Parallel()
+	return startWithRoundTrips(t, options)
+}
+
+// StartIntensive is StartParallel for a test that saturates the processors. At most one
+// such test runs per coresPerIntensiveTest, in all test processes of the checkout together.
+func StartIntensive(t *testing.T, options localcluster.Options) *Cluster {
+	t.Parallel()
+	lockCount, directory := max(runtime.GOMAXPROCS(0)/coresPerIntensiveTest, 1), filepath.Dir(BuildBinary(t))
+	for index := 0; ; index++ {
+		lock, err := os.Create(filepath.Join(directory, fmt.Sprintf("intensive%d.lock", index%lockCount)))
+		require.NoError(t, err)
+		if err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil {
+			t.Cleanup(func() { require.NoError(t, lock.Close()) })
+			return startWithRoundTrips(t, options)
+		}
+		require.ErrorIs(t, err, syscall.EWOULDBLOCK)
+		require.NoError(t, lock.Close())
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func startWithRoundTrips(t *testing.T, options localcluster.Options) *Cluster {
 	for first := range options.RegionCount {
 		for second := range first {
 			options.Emulation.Network.SetRTT(first, second, 20*time.Millisecond)
@@ -68,6 +96,21 @@ func (c *Cluster) ConnectClient(region int) *client.Client {
 	require.NoError(c.T, err)
 	c.T.Cleanup(regionClient.Close)
 	return regionClient
+}
+
+// RequireCommit repeats an idempotent transaction until it has a result. All replicas share
+// the host's disk, whose stalls can outlast the client's own retries.
+func (c *Cluster) RequireCommit(committer *client.Client, transaction *client.Txn) (result *client.Result) {
+	c.T.Helper()
+	c.WaitUntil("a result", func() bool {
+		var err error
+		if result, err = committer.Commit(c.T.Context(), transaction); err != nil {
+			c.T.Log(err)
+		}
+		return err == nil
+	})
+	require.True(c.T, result.IsCommitted())
+	return result
 }
 
 // GetPage requests path from the HTTP address of node, with TLS unless tlsConfig is nil.
