@@ -56,7 +56,7 @@ func TestSeedsDetectPlantedBugs(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Log(mutation.RequireDetection(t, mutation.Mutation{
-				Edits: bug.edits, Package: "./internal/testkit/seedtest", Run: "^TestFixedSeeds$", ExpectedFailure: bug.expectedFailure,
+				Edits: bug.edits, Package: "./internal/testkit/simulation/seedtest", Run: "^TestFixedSeeds$", ExpectedFailure: bug.expectedFailure,
 				Arguments: []string{"-seeds", "4000", "-stop-at", bug.expectedFailure},
 			}))
 		})
