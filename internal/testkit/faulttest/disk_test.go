@@ -144,10 +144,11 @@ func TestBlockedFsyncKeepsMemoryWithinBudget(t *testing.T) {
 	load.CheckInvariants()
 }
 
+// measureDirectorySize omits the space reserve, whose size depends only on that of the disk.
 func measureDirectorySize(directory string) (byteCount int64) {
 	// The server deletes files during the walk, so errors are ignored.
 	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() {
+		if err == nil && !entry.IsDir() && entry.Name() != "RESERVE" {
 			if info, err := entry.Info(); err == nil {
 				byteCount += info.Size()
 			}
