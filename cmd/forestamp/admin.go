@@ -60,12 +60,13 @@ func (f *connectFlags) dialMembers(members []*adminv1.Member) (*admin.ClusterCli
 	return admin.DialCluster(members, tlsConfig)
 }
 
-func describeLayout(layout topology.Layout) string {
-	formatCount := func(count int, noun string) string {
-		if count != 1 {
-			noun += "s"
-		}
-		return fmt.Sprint(count, " ", noun)
+func formatCount[T int | int64](count T, noun string) string {
+	if count != 1 {
+		noun += "s"
 	}
+	return fmt.Sprint(count, " ", noun)
+}
+
+func describeLayout(layout topology.Layout) string {
 	return formatCount(layout.RegionCount, "region") + ", " + formatCount(layout.GroupCount, "group") + ", " + formatCount(layout.ShardCount, "shard")
 }

@@ -68,12 +68,12 @@ func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.Cluster
 	meter.Stop()
 	switch {
 	case err == nil:
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Loaded %d records in %.1f s.\n", recordCount, time.Since(started).Seconds())
+		_, err = fmt.Fprintf(command.OutOrStdout(), "Loaded %s in %.1f s.\n", formatCount(recordCount, "record"), time.Since(started).Seconds())
 		return err
 	case recordCount == 0:
 		return err
 	case f.checkpointPath == "":
-		return fmt.Errorf("%w (%d records are written)", err, recordCount)
+		return fmt.Errorf("%w (%s written)", err, formatCount(recordCount, "record"))
 	}
-	return fmt.Errorf("%w (%d records are written; the same command resumes after them)", err, recordCount)
+	return fmt.Errorf("%w (%s written; the same command resumes with the next)", err, formatCount(recordCount, "record"))
 }

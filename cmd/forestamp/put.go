@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,9 @@ func newPutCommand() *cobra.Command {
 	flags := addCommitFlags(command)
 	addCondition := addVersionFlag(command)
 	path := command.Flags().StringP("file", "f", "", "read the value from `file`; - is standard input")
+	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+		return fmt.Errorf("%w\nwrite \"--\" before a VALUE that starts with a hyphen", err)
+	})
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		var value []byte
 		switch {

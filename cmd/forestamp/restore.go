@@ -91,13 +91,15 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		return err
 	}
 	restore, err := r.cluster.BeginRestore(r.Context(), r.manifest)
-	if err != nil {
+	if err != nil && r.Context().Err() != nil {
+		return fmt.Errorf("%w\nthe cluster may refuse clients until the same command succeeds", err)
+	} else if err != nil {
 		return err
 	}
 	defer restore.Close()
 	if !restore.IsLoaded() {
 		if err := r.loadGroups(restore, checkpoint); err != nil {
-			return err
+			return fmt.Errorf("%w\nthe cluster refuses clients until the restore is complete", err)
 		}
 	}
 	remainingGroups, err := restore.Finish(r.Context())

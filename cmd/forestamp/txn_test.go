@@ -92,6 +92,9 @@ func TestDataCommands(t *testing.T) {
 		{`{"operations": [{"get": {"key": "{b}/balance"}}]}`, []string{"txn", "-f", "-"}, `\{b}/balance = 60\n$`, 0},
 		{"{\n\"operation\": []}", []string{"txn", "-f", "-"}, `line 2.*unknown field`, exitError},
 		{"", []string{"get", "a", "--tls-ca", "ca.crt"}, `needs all of`, exitError},
+		{"", []string{"put", "debt", "-5"}, `write "--" before a VALUE`, exitError},
+		{"", []string{"put", "debt", "--", "-5"}, `^committed`, 0},
+		{"key,value\nimported,1", []string{"import", "-"}, `^Loaded 1 record in`, 0},
 	} {
 		output, exitCode := runDataCommand(t, step.input, step.arguments...)
 		require.Regexp(t, step.expectedPattern, output, "%q", step.arguments)

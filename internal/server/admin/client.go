@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -140,5 +141,9 @@ func (c *ClusterClient) describeError(index int, err error) error {
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("node %s (%s): %s", c.members[index].Name, c.members[index].ClientAddress, status.Convert(err).Message())
+	message := status.Convert(err).Message()
+	if status.Code(err) == codes.Unimplemented {
+		message += "; the node runs another release, so run this command with the node's binary"
+	}
+	return fmt.Errorf("node %s (%s): %s", c.members[index].Name, c.members[index].ClientAddress, message)
 }

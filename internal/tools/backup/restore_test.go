@@ -25,7 +25,10 @@ import (
 // interruptRestore makes a restore fail after it has written the rows.
 func interruptRestore(target *localclustertest.Cluster, directory string) {
 	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount++ })
-	requireFailure(target.T, "differs from the manifest's", target.Cluster, "restore", directory)
+	output, err := runCommand(target.T, target.Cluster, "restore", directory)
+	require.Error(target.T, err, output)
+	require.Contains(target.T, output, "differs from the manifest's")
+	require.Contains(target.T, output, "the cluster refuses clients until the restore is complete")
 	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount-- })
 }
 

@@ -21,6 +21,15 @@ const (
 	gzipMagic   = "\x1f\x8b"
 )
 
+// unsupportedFormats names binary formats by their magic bytes.
+var unsupportedFormats = map[string]string{
+	"PK\x03\x04":       "a ZIP archive or a spreadsheet",
+	"\xd0\xcf\x11\xe0": "a spreadsheet",
+	"PAR1\x15":         "a Parquet file",
+	"\x28\xb5\x2f\xfd": "compressed with zstd",
+	"\xfd7zXZ\x00":     "compressed with xz",
+}
+
 // jsonStart does not match a line of CSV that begins with a hash tag.
 var jsonStart = regexp.MustCompile(`^\s*($|\[|\{\s*["'}])`)
 
@@ -36,6 +45,11 @@ type InputOptions struct {
 // is UTF-8, or has the encoding that a byte order mark names. The Source's errors name the line.
 func NewSource(input io.Reader, options InputOptions) (Source, error) {
 	start, input, err := peekInput(input)
+	for magic, format := range unsupportedFormats {
+		if bytes.HasPrefix(start, []byte(magic)) {
+			return nil, fmt.Errorf("the input is %s, expected JSON or CSV, with or without gzip", format)
+		}
+	}
 	if bytes.HasPrefix(start, []byte(gzipMagic)) {
 		input, err = gzip.NewReader(input)
 	}

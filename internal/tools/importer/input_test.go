@@ -133,3 +133,13 @@ func TestUnknownFieldsAreIgnoredOnRequest(t *testing.T) {
 		require.Equal(t, []Record{{"a", []byte("b")}}, records)
 	}
 }
+
+func TestUnsupportedBinaryFormatIsNamed(t *testing.T) {
+	for text, expected := range map[string]string{
+		"PK\x03\x04\x14\x00\x00\x00\x08\x00": "the input is a ZIP archive or a spreadsheet, expected JSON or CSV",
+		"\x28\xb5\x2f\xfd\x04\x58":           "the input is compressed with zstd",
+	} {
+		_, err := readAllRecords(text, InputOptions{})
+		require.ErrorContains(t, err, expected)
+	}
+}
