@@ -195,11 +195,11 @@ A review, independent of the changes, of every edit to a test, scenario, checker
 | test and commit | change | now |
 | --- | --- | --- |
 | Slow disks, 65dc1a1 | Ten cases at a ratio of 2.5 became three. In two, reads start only after the disks are slow, and one has a limit of 5. | Three cases with one slow disk are back. **Open:** a read that is in flight when two disks of its group become slow, or one among four busy ones, may be stamped again. It then takes 3.2 to 4.6 round trips. |
-| `TestAbsentNodeAndSlowRelayKeepTheFastPath`, 2500a3d | An announced stop replaced the crash, and slots on the slow path replaced late batches. | **Open:** the old test fails 4 of 9 seeds, and failed 2 of 9 before. Seven seconds after the crash, 2 of 12 seeds still have late batches. |
+| `TestAbsentNodeAndSlowRelayKeepTheFastPath`, 2500a3d | An announced stop replaced the crash, and slots on the slow path replaced late batches. | The crash is back (8c14d82), and no slot may take the slow path for 3 s. The old count failed 4 of 9 seeds, because it included second copies of punctual batches. |
 | `TestLateBatchCostsOneDetour`, 1e135fc | After it failed with 2.3207, the mean of the slowest quarter replaced the median, with the same limit of 2.32. The median fails 3 of 12 seeds, because the ratios cluster at 2.2 and 2.33. | The limit is 2.30, and no call may exceed 2.5. The test's original fault has a limit of 1.6 in a new test. |
 | `TestCloseDelayShortensStampsOfCentralRegion`, e75d4b6 | A median of 0.93 without the pause replaced 1.0 with it, which 4 of 12 seeds missed. | Both limits apply, the second to the mean of ten seeds. |
 | `TestDelayThatEveryNodeSharesCausesNoHedges`, a844cc4 | A seed that passes replaced random hot keys. 9 of 300 seeds exceed the limit of 0.5%. | A second test limits the mean of 20 seeds to 0.35%. |
-| `scenarios/extra/disk_bound.toml` | The check for reads was still at 0.025. | It is 0.1 again (a087b4c). |
+| `scenarios/extra/disk_bound.toml` | The check for reads was still at 0.025. | It is 0.1 again (a087b4c). **Open:** on 86bfa91, with 8 cores and a disk of 190 MiB/s, three runs completed 0.087, 0.073 and 0.064 of the reads. The trades passed, with 0.13 to 0.20. |
 | `TestSourceThatDoesNotAnswerCostsOneTimeout`, f961994 | A harder case with a longer timeout replaced it. | Both run. |
 | The simulator's vote log, 6133310 | It copies the data when a write starts, so it no longer saw a buffer that is reused too early. | It compares the data when the write ends. |
 | `TestSourceAcceptsEachFormatAndEncoding`, 51c2cec | It read every format with `IsVerbatim`. | JSON is read with the default options. |
@@ -220,6 +220,8 @@ A wrong guess: the median of the close delay's test is not raised only by the pa
 | Unknown message kinds, clock confirmation, the durable slot of a group | Skipping a kind is intended and tested, and the vote log still rejects it. Confirmation has more cases. The third moved to `ordering` with the same values. |
 | `CompactionRate = 0` in the simulator's world profile, 65dc1a1 | An easier workload, but the old tests keep their old limits without it. Only the new limit of 1.7 for slow nodes needs it: the ratio is otherwise 1.91. |
 | The simulator's checkers and faults | Stricter: checks of second votes, lost effects and decided time, two more faults, and three more planted bugs. |
+| `TestDisksFilledWithLiveDataAcceptReadsAndDeletions`, 0adec01 | Looser on the free space at the refusal, a third instead of a quarter. Stricter otherwise: the refusal must last, and half of the disk must become free. |
+| Transport, c8e4465 | As strict: random bytes keep the sizes that compression would reduce. |
 | Limits that follow a constant of the product | The prefetch lag (4effee4), the catch-up window (f961994) and the least garbage (6d7e923) rose with their constants. |
 
 ## Repeats after the last fixes

@@ -1,0 +1,33 @@
+# A test suite that passes on 2 cores
+
+## Problem
+
+`go test ./...` has a timeout of 10 minutes per package, and on 2 cores it runs two packages at once. On 62ea16c, on virtual machines
+with 2 cores, `simulation` alone took 564 s. `faulttest` alone took 769 s on a machine that lost a tenth of its time to its host, and
+both cases of `TestWritesOfLargeReadsStayWithinMemoryBudget` exceeded their 2 minutes.
+
+## Options
+
+| option | result |
+| --- | --- |
+| Optimize the simulator | Its profile is flat: 56% is the protocol itself, and no function has over 3%. Only the collector's target and one copy in a checksum changed. Their gain was not measured. |
+| Split `simulation` in four and `faulttest` in three | Kept, but harmful alone. The large tests then ran together, and the memory test failed in 3 of 3 runs on 8 cores, where it had passed 2 of 2. |
+| Name the new packages freely | `go test` runs them in alphabetical order. Beside twelve servers, a mutation of a few seconds took 133 s. The simulator's packages are now adjacent. |
+| A lower `-parallel` in the memory tests | It does not keep the large tests of two packages apart. |
+| A file lock that admits one large test per 8 cores | Kept: `localclustertest.StartIntensive`. |
+| No sync to the host's disk below an emulated one | Kept for the fault tests, where a crash kills only a process. The benchmark still syncs. |
+| A timeout per completed write instead of one for all | Not tried: it would have hidden the defect below. |
+
+## Causes of flaky tests
+
+The tests of real processes ran repeatedly on two machines with 8 cores, one of them with its disk limited to 190 MiB/s.
+
+| test | cause | remedy |
+| --- | --- | --- |
+| `TestWritesOfLargeReadsStayWithinMemoryBudget` | A replica probed its peers for a deferred slot every 100 ms, and each answer read all reports of that slot. For 100 writes a node allocated 22 GB. Growing the buffers of deferred entries took 2.4 GB of that. Without the probes, allocations fell from 19 to 10 GB and CPU time from about 22 to 14 s per node, in one run each. | The size of a report paces the probes, and the buffer is allocated once. |
+| `TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt` | Nodes measure a client's first request, so both counted one that was hedged. | Only the node of the original attempt does. |
+| `TestHostsDivideBackupAndRestoreByGroup` | A backup failed at once if a group was unavailable for a second. | It waits up to 10 s. |
+| `TestDiskUseFollowsLiveData` | The new space reserve took 32 MiB of the limit of 64 MiB. The test failed 3 of 6 runs. | It omits that file, and counts what it counted before. |
+| `TestPausedReplicaInstallsASlowSnapshot`, `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` | The stall of a disk that all replicas share outlasted the client's five attempts during the set-up. | The set-up repeats its commits. |
+
+`TestReplacementMachineRebuildsFromSnapshot` failed once on the limited disk, for the last reason. It is unchanged, because it requires that no request fails.
