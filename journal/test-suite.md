@@ -15,7 +15,8 @@ both cases of `TestWritesOfLargeReadsStayWithinMemoryBudget` exceeded their 2 mi
 | Name the new packages freely | `go test` runs them in alphabetical order. Beside twelve servers, a mutation of a few seconds took 133 s. The simulator's packages are now adjacent. |
 | A lower `-parallel` in the memory tests | It does not keep the large tests of two packages apart. |
 | A file lock that admits one large test per 8 cores | Kept: `localclustertest.StartIntensive`. |
-| No sync to the host's disk below an emulated one | Kept for the fault tests, where a crash kills only a process. The benchmark still syncs. |
+| No sync to the host's disk | Kept for the tests' local clusters, where a crash kills only a process. The benchmark and the tests of the `forestamp` command still sync. It first covered only the fault tests, and six other tests then failed in one run, with syncs of 200 to 400 ms. |
+| CI runs the CPU-bound packages first, and then a few clusters at a time | Kept. |
 | A timeout per completed write instead of one for all | Not tried: it would have hidden the defect below. |
 
 ## Causes of flaky tests
@@ -29,5 +30,3 @@ The tests of real processes ran repeatedly on two machines with 8 cores, one of 
 | `TestHostsDivideBackupAndRestoreByGroup` | A backup failed at once if a group was unavailable for a second. | It waits up to 10 s. |
 | `TestDiskUseFollowsLiveData` | The new space reserve took 32 MiB of the limit of 64 MiB. The test failed 3 of 6 runs. | It omits that file, and counts what it counted before. |
 | `TestPausedReplicaInstallsASlowSnapshot`, `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` | The stall of a disk that all replicas share outlasted the client's five attempts during the set-up. | The set-up repeats its commits. |
-
-`TestReplacementMachineRebuildsFromSnapshot` failed once on the limited disk, for the last reason. It is unchanged, because it requires that no request fails.

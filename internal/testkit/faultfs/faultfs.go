@@ -18,8 +18,6 @@ import (
 // bounds the memory of bulk writers. Directory operations take effect at once.
 type FS struct {
 	vfs.FS
-	// OmitsBaseSyncs ends a sync in the page cache, which survives the crash of a process.
-	OmitsBaseSyncs    bool
 	full, syncFailing atomic.Bool
 	stall             atomic.Pointer[chan struct{}] // Closed when the stall ends.
 

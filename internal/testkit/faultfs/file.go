@@ -150,32 +150,24 @@ func (f *file) writeBack() error {
 }
 
 func (f *file) Sync() error {
-	if err := f.writeBack(); err != nil || f.fileSystem.OmitsBaseSyncs {
+	if err := f.writeBack(); err != nil {
 		return err
 	}
 	return f.File.Sync()
 }
 
 func (f *file) SyncData() error {
-	if err := f.writeBack(); err != nil || f.fileSystem.OmitsBaseSyncs {
+	if err := f.writeBack(); err != nil {
 		return err
 	}
 	return f.File.SyncData()
 }
 
 func (f *file) SyncTo(length int64) (bool, error) {
-	if err := f.writeBack(); err != nil || f.fileSystem.OmitsBaseSyncs {
+	if err := f.writeBack(); err != nil {
 		return false, err
 	}
 	return f.File.SyncTo(length)
-}
-
-// Fd hides the descriptor if syncs are omitted, since a caller could start a writeback with it.
-func (f *file) Fd() uintptr {
-	if f.fileSystem.OmitsBaseSyncs {
-		return vfs.InvalidFd
-	}
-	return f.File.Fd()
 }
 
 func (f *file) Close() error {

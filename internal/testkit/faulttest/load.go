@@ -47,7 +47,7 @@ func StartIntensiveLoad(t *testing.T, options localcluster.Options) *TradeLoad {
 }
 
 func startLoad(t *testing.T, options localcluster.Options, startCluster func(*testing.T, localcluster.Options) *localclustertest.Cluster) *TradeLoad {
-	options.DiskFaults, options.OmitsHostSyncs = true, true
+	options.DiskFaults = true
 	l := &TradeLoad{startCluster(t, options).NewLoad()}
 	population := client.NewTxn()
 	for player := range playerCount {

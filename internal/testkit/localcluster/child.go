@@ -87,9 +87,11 @@ func (c *Controller) StartServer(request StartRequest, _ *struct{}) error {
 	}
 	c.emulator.Store(emulator)
 	options.Clock, options.Emulator = emulator.GetClock(), emulator
+	if request.OmitsHostSyncs {
+		options.FS = faultfs.Unsynced{FS: vfs.Default}
+	}
 	if request.DiskFaults {
-		c.disk.Store(faultfs.New(vfs.Default))
-		c.disk.Load().OmitsBaseSyncs = request.OmitsHostSyncs
+		c.disk.Store(faultfs.New(cmp.Or(options.FS, vfs.Default)))
 		options.FS = c.disk.Load()
 		c.setDiskFaults(request.Faults)
 	}

@@ -43,7 +43,7 @@ type Options struct {
 	// DiskFaults holds unsynced writes in process memory, so that Node.Crash
 	// discards them, and enables the disk faults of Node.
 	DiskFaults bool
-	// OmitsHostSyncs, with DiskFaults, keeps syncs from the host's disk, which all replicas and
+	// OmitsHostSyncs keeps syncs from the host's disk, which all replicas and
 	// concurrent tests share. A crash loses the same writes. A benchmark must not set it.
 	OmitsHostSyncs bool
 	// DiskMiB, if not 0, gives each data directory an emulated disk of that size.

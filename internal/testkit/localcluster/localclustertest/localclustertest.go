@@ -60,6 +60,7 @@ func BuildBinary(t testing.TB) string {
 func Start(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
 	options.Binary = BuildBinary(t)
+	_, options.OmitsHostSyncs = t.(*testing.T) // A benchmark syncs.
 	cluster, err := localcluster.Start(t.Context(), options)
 	require.NoError(t, err)
 	t.Cleanup(func() {
