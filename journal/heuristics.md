@@ -6,7 +6,7 @@ A heuristic that no test needs cannot be told from a useless one. Each of 46 rul
 substitution, sharing and the evaluator was disabled in turn, and the tests of its package ran, without the random serial model. For 26 they still passed.
 
 Each of those now has a test that was seen to fail without it. Such a test shows what a rule does, not what it gains;
-[the simulator's table](../docs/simulator.md#latency-mechanisms) has the gains of the larger mechanisms. None was deleted.
+[the simulator's table](further-measurements.md#simulated-latency-mechanisms) has the gains of the larger mechanisms. None was deleted.
 
 ## Rules
 
