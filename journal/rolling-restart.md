@@ -26,7 +26,7 @@ the group's requests, and the clients backed off for 200 ms. The change is that 
 That change first reached the main line with its statements in the wrong order, where it had no effect. The table's last row has
 not been measured again since the correction. `simulation.TestRestartedReplicaCausesNoRefusalInItsRegion` fails without the change.
 
-The slowest requests that remain wait for a report or a vote for about a round trip, just after the start. One cause, found later, was the change of generation (`rejoin.md`).
+The slowest requests that remain wait for a report or a vote for about a round trip, just after the start. One cause, found later, was the change of generation (`rejoin.md`). `life-cycle.md` has the others.
 
 ## Status must be fresh
 
