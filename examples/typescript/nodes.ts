@@ -40,6 +40,7 @@ export class ServerNode {
   pollError = "";
   pollSentAt?: number;
   #poll = Promise.resolve();
+  #isOffsetConfirmed = false;
 
   constructor(readonly baseUrl: string) {}
 
@@ -51,7 +52,7 @@ export class ServerNode {
 
   async #sendPoll(): Promise<void> {
     const sentAt = (this.pollSentAt = performance.now());
-    const reply = await callNode<{ clusterTimeUs: string; lagging?: boolean }>(`${this.baseUrl}/v1/node`, pollTimeoutMs);
+    const reply = await callNode<{ clusterTimeUs: string; lagging?: boolean; unavailable?: boolean }>(`${this.baseUrl}/v1/node`, pollTimeoutMs);
     const delayMs = performance.now() - sentAt;
     this.pollSentAt = undefined;
     this.isStalled = "error" in reply;
@@ -59,7 +60,11 @@ export class ServerNode {
     if ("error" in reply) {
       this.pollError = reply.error.message ?? "no error message";
     } else {
-      this.clockOffsetMs = Number(reply.value.clusterTimeUs) / 1000 - performance.now();
+      // The time of an unavailable node may include a step of its monotonic clock.
+      if (!reply.value.unavailable || !this.#isOffsetConfirmed) {
+        this.clockOffsetMs = Number(reply.value.clusterTimeUs) / 1000 - performance.now();
+        this.#isOffsetConfirmed = !reply.value.unavailable;
+      }
       this.meanDelayMs = this.meanDelayMs === Infinity ? delayMs : this.meanDelayMs + (delayMs - this.meanDelayMs) / 8;
     }
   }

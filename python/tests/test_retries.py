@@ -23,6 +23,7 @@ class ScriptedNode:
         self.identity, self.is_running, self.has_stream, self.is_unavailable = identity, asyncio.Event(), asyncio.Event(), False
         self.errors: list[pb.Error] = []
         self.calls: list[pb.Call] = []
+        self.cluster_time = CLUSTER_TIME
         self.is_running.set()
         handler = grpc.stream_stream_rpc_method_handler(self.serve_stream, pb.CommitStreamRequest.FromString, pb.CommitStreamResponse.SerializeToString)
         self.server = grpc.aio.server(
@@ -34,7 +35,7 @@ class ScriptedNode:
         yield pb.CommitStreamResponse(node=self.identity, cluster_time_us=CLUSTER_TIME * 10**6)
         async for request in requests:
             await self.is_running.wait()
-            message = pb.CommitStreamResponse(pong=request.ping, cluster_time_us=CLUSTER_TIME * 10**6, unavailable=self.is_unavailable)
+            message = pb.CommitStreamResponse(pong=request.ping, cluster_time_us=self.cluster_time * 10**6, unavailable=self.is_unavailable)
             for call in request.calls:
                 self.calls.append(call)
                 if self.is_unavailable:
@@ -71,6 +72,15 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
         self.assertGreater(time.monotonic() - started_at, 0.6)
         self.assertEqual([UUID(call.request.request_id) for call in node.calls], [result.request_id] * 3)
         self.assertEqual(result.request_id.version, 7)
+        self.assertAlmostEqual((result.request_id.int >> 80) / 1000, CLUSTER_TIME, delta=60)
+
+    async def test_time_of_an_unavailable_node_does_not_replace_a_confirmed_one(self) -> None:
+        client, (node,) = await self.start_client(1)
+        node.is_unavailable, node.cluster_time = True, CLUSTER_TIME + 240 * 3600
+        with self.assertRaises(NotCommittedError):
+            await client.commit(WRITE)
+        node.is_unavailable, node.cluster_time = False, CLUSTER_TIME
+        result = await client.commit(WRITE)
         self.assertAlmostEqual((result.request_id.int >> 80) / 1000, CLUSTER_TIME, delta=60)
 
     async def test_outcome_covers_all_attempts(self) -> None:

@@ -75,7 +75,7 @@ class Node:
         # No attempt before the last two tags is unstamped, or is later than every result so far.
         self._next_tag = self._unstamped_tag = self._next_result_tag = 0
         self._heard_at = self._pinged_at = 0.0
-        self._is_ping_unsent = self._is_pong_awaited = False
+        self._is_ping_unsent = self._is_pong_awaited = self._is_offset_confirmed = False
         self._has_output = asyncio.Event()
 
     def is_usable(self) -> bool:
@@ -192,7 +192,10 @@ class Node:
         raise ConnectionError("the node ended the stream")
 
     def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
-        self._heard_at, self.clock_offset = now, message.cluster_time_us / 1e6 - now
+        self._heard_at = now
+        # The time of an unavailable node may include a step of its monotonic clock.
+        if not message.unavailable or not self._is_offset_confirmed:
+            self.clock_offset, self._is_offset_confirmed = message.cluster_time_us / 1e6 - now, not message.unavailable
         self.is_lagging, self.is_unavailable, self.commit_latency = message.lagging, message.unavailable, message.commit_latency_us / 1e6
         if message.HasField("node"):
             self.identity, self.is_connected, self.is_stalled, self.is_late = message.node, True, False, False
