@@ -204,7 +204,7 @@ func (c *Coordinator) dropEndedCalls(flow *bulkFlow) {
 	}
 }
 
-// sendBulkBatch sends batch straight to each replica of group. A relay or a second route would
+// sendBulkBatch sends batch on one route to each replica of group. A second would
 // multiply its cost, and its stamp has the margin to do without.
 func (c *Coordinator) sendBulkBatch(group int, batch *wire.Batch) {
 	for region := range c.context.Layout.RegionCount {

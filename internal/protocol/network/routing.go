@@ -151,6 +151,8 @@ func (n *Network) chooseRoute(message wire.Message, region int, route protocol.R
 	c := n.context
 	batch, isBatch := message.(*wire.Batch)
 	switch {
+	case isBatch && batch.IsBulk:
+		return protocol.RouteBulk
 	case isBatch && route == protocol.RouteLazy && c.View.Synchronized &&
 		batch.Slot.GetEndTime()-c.ClusterTime-n.monitor.GetHeadroom(region) >= n.tuning.LazySlack:
 		return protocol.RouteLazy

@@ -289,3 +289,22 @@ func TestBatchOfAStalledNodeReachesAllReplicasInTimeOrNone(t *testing.T) {
 		require.Len(t, broadcastBatch(g, from, from.Group, 10), expectedCount)
 	}
 }
+
+func TestBulkBatchSharesNoConnectionWithVotes(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 3)
+	from, to := g.GetNode(0, 0), g.GetNode(2, 1)
+	// The pauses move the route from the receiver's column to the sender's.
+	for _, paused := range []*protocoltest.GridNode{nil, g.GetNode(0, 1), g.GetNode(0, 2)} {
+		if paused != nil {
+			paused.IsPaused = true
+			g.RunFor(time.Second)
+		}
+		g.Frames, to.Received = []protocoltest.SentFrame{}, nil
+		sendMessage(from, to.Self, protocol.RouteBulk, &wire.Batch{Ref: wire.Ref{Slot: 1, ID: wire.NewAttemptID(from.Self, 1)}, IsBulk: true, Data: make([]byte, 10_000)})
+		g.RunFor(transitTime)
+		require.Len(t, to.Received, 1)
+		for _, sent := range g.Frames {
+			require.Equal(t, len(sent.Data) > 10_000, sent.Route == protocol.RouteBulk, "frame from node %d to node %d", sent.From, sent.To)
+		}
+	}
+}
