@@ -132,7 +132,7 @@ func (c *Coordinator) finishTransfers(flow *bulkFlow) {
 }
 
 func (f *bulkFlow) recordDelay(delay, now time.Duration) {
-	decayed := time.Duration(float64(f.peakDelay) * math.Exp2(-float64(now-f.peakAt)/float64(peakDelayHalfLife)))
+	decayed := protocol.DecayDuration(f.peakDelay, now-f.peakAt, peakDelayHalfLife)
 	f.peakDelay, f.peakAt = min(max(decayed, delay), maxPeakDelay), now
 }
 

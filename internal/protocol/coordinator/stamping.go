@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -101,7 +100,7 @@ func (c *Coordinator) GetHeadroom() time.Duration {
 
 func (c *Coordinator) getLateness() time.Duration {
 	s := &c.stamper
-	return time.Duration(float64(s.lateness) * math.Exp2(-float64(c.context.Now-s.latenessAt)/float64(c.tuning.LatenessHalfLife)))
+	return protocol.DecayDuration(s.lateness, c.context.Now-s.latenessAt, c.tuning.LatenessHalfLife)
 }
 
 // recordLateness raises the margin to one with which b would have been on time. No margin

@@ -2,7 +2,6 @@ package health
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -105,7 +104,7 @@ func (m *Monitor) judgeRegion(view *protocol.View) {
 type decayingMaximum struct{ value, updatedAt time.Duration }
 
 func (d *decayingMaximum) addSample(now, sample time.Duration) time.Duration {
-	*d = decayingMaximum{max(sample, time.Duration(float64(d.value)*math.Exp2((d.updatedAt-now).Seconds()))), now}
+	*d = decayingMaximum{max(sample, protocol.DecayDuration(d.value, now-d.updatedAt, time.Second)), now}
 	return d.value
 }
 
