@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -64,10 +63,8 @@ func (e *engine) getErasedSlot() state.Slot {
 func (e *engine) runEraser(ctx context.Context) {
 	path := e.disk.PathJoin(e.directory, erasureFileName)
 	var progress erasureProgress
-	body, err := e.disk.readFrameFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	} else if err == nil {
+	body, err := e.disk.readOptionalFrameFile(path)
+	if body != nil {
 		err = json.Unmarshal(body, &progress)
 	}
 	for err == nil && ctx.Err() == nil {

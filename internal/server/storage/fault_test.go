@@ -40,7 +40,7 @@ func TestWritesResumeAfterDiskFull(t *testing.T) {
 		require.Empty(t, result)
 		fileSystem.SetFull(false)
 		require.NoError(t, <-result)
-		require.Eventually(t, func() bool { return !storage.GetMetrics().DiskFull }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return !storage.IsLowOnSpace() }, time.Minute, time.Millisecond)
 	}
 	newModel(batches...).requireEqual(t, storage.Store)
 	chunks, err := storage.Log.ReadChunks()

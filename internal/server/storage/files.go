@@ -148,3 +148,12 @@ func (g *guardedFS) readFrameFile(path string) ([]byte, error) {
 	}
 	return body, nil
 }
+
+// readOptionalFrameFile is like readFrameFile, but returns nil if the file does not exist.
+func (g *guardedFS) readOptionalFrameFile(path string) ([]byte, error) {
+	body, err := g.readFrameFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return body, err
+}

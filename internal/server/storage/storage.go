@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -159,11 +158,7 @@ func (o *Options) applyDefaults() error {
 func (s *Storage) ReadIdentity() ([]byte, error) { return s.disk.readIdentity(s.directory) }
 
 func (g *guardedFS) readIdentity(directory string) ([]byte, error) {
-	identity, err := g.readFrameFile(g.PathJoin(directory, identityFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return identity, err
+	return g.readOptionalFrameFile(g.PathJoin(directory, identityFileName))
 }
 
 // WriteIdentity replaces the identity atomically and durably.
@@ -179,7 +174,6 @@ func (s *Storage) Err() error { return s.disk.getFailure() }
 
 // Metrics describes a Storage.
 type Metrics struct {
-	DiskFull                          bool  // As IsLowOnSpace.
 	DiskBytes, AvailableBytes         int64 // Of the file system.
 	LogBytes, RecordBytes, StateBytes int64
 	UnflushedBytes                    int64
@@ -201,7 +195,6 @@ type Metrics struct {
 // GetMetrics returns the current metrics. It may block on the disk.
 func (s *Storage) GetMetrics() Metrics {
 	metrics := Metrics{
-		DiskFull:       s.IsLowOnSpace(),
 		WrittenBytes:   s.disk.writtenBytes.Load(),
 		LogBytes:       s.Log.pool.totalBytes.Load(),
 		ReadCount:      s.Store.readCount.Load(),
