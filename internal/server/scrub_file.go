@@ -65,7 +65,7 @@ func (s *Server) publishScrubFile(file *scrubFile) {
 	s.scrub.file.Store(file)
 }
 
-// forgetStore must precede the replacement of the store by a peer's copy.
-func (s *Server) forgetStore() error {
+// resetFirstScrubSlot must precede the replacement of the store by a peer's copy.
+func (s *Server) resetFirstScrubSlot() error {
 	return s.updateScrubFile(func(file *scrubFile) { file.FirstSlot = 0 })
 }

@@ -121,7 +121,7 @@ func Open(options Options) (_ *Server, err error) {
 		}
 	}
 	s.listeners, err = startHTTPServer(s)
-	// A data directory that is in use explains an address that is.
+	// If a server is already running, the error of the directory lock is clearer than that of the address.
 	if err := cmp.Or(s.openStorage(cluster), err); err != nil {
 		return nil, err
 	}

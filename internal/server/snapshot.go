@@ -30,7 +30,7 @@ func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		if err := s.forgetStore(); err != nil {
+		if err := s.resetFirstScrubSlot(); err != nil {
 			return err
 		}
 		installed, err := s.storage.Store.InstallSnapshot()

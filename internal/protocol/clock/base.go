@@ -71,7 +71,7 @@ func (b *baseClock) deriveGroupOffset(now, elapsed time.Duration, group *groupOf
 		}
 		if offset, ok := group.settledBases.getMedian(); ok && b.settled { // Its monotonic clock may have stepped.
 			b.offset = min(b.offset, offset)
-		} else if b.settled { // No peer can tell, so it starts as they do.
+		} else if b.settled { // No peer has a running base clock, so it restarts this one.
 			*b = newBaseClock(now, b.floor)
 			b.started = true
 		}
@@ -99,7 +99,7 @@ func (b *baseClock) getBaseBounds(group *groupOffsets) (low, high time.Duration,
 // settleOffset steps a starting clock to the running base clocks of the group, or
 // without any to the time that a majority of the wall clocks has reached.
 func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
-	if offset, ok := group.settledBases.getMedian(); ok && !b.isLoneLead(now, offset, group) {
+	if offset, ok := group.settledBases.getMedian(); ok && !b.isSingleBaseAhead(now, offset, group) {
 		b.offset, b.settled = offset, now-b.startedAt >= settlingTime
 	} else if low, high, ok := group.walls.getMedianBounds(group.majority); ok {
 		if now+low >= b.floor && b.isPlausibleStart(now+low) {
@@ -114,9 +114,9 @@ func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
 	}
 }
 
-// isLoneLead reports whether offset is that of the only running base clock, and ahead of both the decided
+// isSingleBaseAhead reports whether offset is that of the only running base clock, and ahead of both the decided
 // slots and the wall clocks. Its monotonic clock may have stepped while no majority could outvote it.
-func (b *baseClock) isLoneLead(now, offset time.Duration, group *groupOffsets) bool {
+func (b *baseClock) isSingleBaseAhead(now, offset time.Duration, group *groupOffsets) bool {
 	_, high, ok := group.walls.getMedianBounds(group.majority)
 	return group.settledBases.count == 1 && ok && offset > max(high, b.floor-now)+2*maxSlewError
 }

@@ -101,7 +101,7 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 	}
 	n.monitor.ObserveFrame(from, frame.SendTime, received)
 	if view := n.context.View; view.Stage != wire.Active && view.Health[from] < wire.Inactive && frame.SendTime != 0 {
-		n.outbox.matchFrame(len(received.Data))
+		n.outbox.schedulePadding(len(received.Data))
 	}
 	size := int32(1 + len(received.Data)/max(len(frame.Messages), 1))
 	for _, message := range frame.Messages {

@@ -43,7 +43,7 @@ type peerBuffer struct {
 	encoder  wire.Encoder
 	dueAt    time.Duration // protocol.Never while empty.
 	sentAt   time.Duration
-	minBytes int // See matchFrame.
+	minBytes int // See schedulePadding.
 	// heartbeat joins the frame when it leaves, so that its clock sample has not waited.
 	heartbeat    wire.Heartbeat
 	hasHeartbeat bool

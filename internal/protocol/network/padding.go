@@ -7,8 +7,8 @@ import "github.com/forestamp/forestamp/internal/format/wire"
 
 var zeros [64 << 10]byte
 
-// matchFrame schedules frames to the group peers in return for one of byteCount from an active node.
-func (o *outbox) matchFrame(byteCount int) {
+// schedulePadding schedules frames to the group peers in return for one of byteCount from an active node.
+func (o *outbox) schedulePadding(byteCount int) {
 	c := o.context
 	for region := range c.Layout.RegionCount {
 		if buffer := &o.buffers[c.Layout.GroupCount+region]; region != c.Region && c.View.Health[buffer.peer] != wire.Silent {

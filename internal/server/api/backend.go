@@ -22,7 +22,7 @@ type Backend interface {
 	GetHealth() Health
 }
 
-// Health is what a client chooses its coordinator by.
+// Health holds the criteria by which a client selects its coordinator.
 type Health struct {
 	IsLagging     bool          // The node is behind its peers.
 	IsUnavailable bool          // It is not ready, and may refuse calls.

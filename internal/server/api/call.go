@@ -137,7 +137,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		call.request.Operations = apicodec.TakeElements(&operations, encoded[i].operationCount)
 		if err := call.decodeRequest(encoded[i].Request); err != nil {
 			call.deliverReply(txn.Reply{Err: err})
-		} else if waitTime >= call.timeout { // Nobody awaits its result any more.
+		} else if waitTime >= call.timeout { // Its timeout expired during the wait for memory.
 			call.deliverReply(txn.Reply{Err: errNoMemory})
 		} else {
 			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout - waitTime, IsBulk: c.isBulk, RestoreID: c.restoreID})

@@ -102,7 +102,7 @@ func (e *engine) collectGarbage(ctx context.Context, victims []*rowFile) (*colle
 	if c.refreshesIndex = e.isRefreshDue(1); c.refreshesIndex {
 		e.memory.index.startRefresh()
 	}
-	if err := c.passKeys(ctx); err != nil {
+	if err := c.scanAllKeys(ctx); err != nil {
 		if ctx.Err() == nil {
 			err = e.disk.recordFailure(fmt.Errorf("collect garbage: %w", err))
 		}
@@ -117,11 +117,11 @@ func (e *engine) collectGarbage(ctx context.Context, victims []*rowFile) (*colle
 	return c, nil
 }
 
-func (c *collection) passKeys(ctx context.Context) error {
+func (c *collection) scanAllKeys(ctx context.Context) error {
 	e := c.engine
 	for start := dataKeys.Start; !bytes.Equal(start, dataKeys.End); {
 		started, space := time.Now(), e.disk.measureSpace(e.directory)
-		bytesPerSecond := c.getRate(space, c.fitVictims(space))
+		bytesPerSecond := c.getBytesPerSecond(space, c.limitVictims(space))
 		end, scannedBytes, err := c.scanKeys(start, e.mayConvert(space))
 		if err != nil {
 			return err

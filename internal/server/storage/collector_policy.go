@@ -87,8 +87,8 @@ func (e *engine) isRefreshDue(factor int64) bool {
 	return index.staleCount.Load() > factor*max(e.keyCount.Load()/10, int64(len(index.tables))*pointTableSlotCount/24)
 }
 
-// fitVictims drops victims until the rest of their copies fit the disk, and returns the size of that rest.
-func (c *collection) fitVictims(space diskSpace) (remainingBytes int64) {
+// limitVictims drops victims until the rest of their copies fit the disk, and returns the size of that rest.
+func (c *collection) limitVictims(space diskSpace) (remainingBytes int64) {
 	for index, usage := range c.victims {
 		addedBytes := max(usage.totalBytes-usage.garbageBytes-usage.getLiveBytes(), 0)
 		if space.totalBytes > 0 && remainingBytes+addedBytes >= space.availableBytes/2 {
@@ -103,9 +103,9 @@ func (c *collection) fitVictims(space diskSpace) (remainingBytes int64) {
 	return remainingBytes
 }
 
-// getRate returns the bytes per second at which the collection keeps up with new garbage. At full speed
+// getBytesPerSecond returns the bytes per second at which the collection keeps up with new garbage. At full speed
 // it would delay the vote log's syncs and uncached reads.
-func (c *collection) getRate(space diskSpace, remainingBytes int64) float64 {
+func (c *collection) getBytesPerSecond(space diskSpace, remainingBytes int64) float64 {
 	e := c.engine
 	if space.totalBytes > 0 && remainingBytes > 0 && (remainingBytes > space.availableBytes/4 || e.disk.isLowOnSpace()) {
 		return maxCollectionBytesPerSecond

@@ -44,7 +44,7 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
 	slices.SortFunc(pending, func(a, b *fileUsage) int { return cmp.Compare(a.liveRowBytes, b.liveRowBytes) })
 	for len(pending) > 0 || e.rows.hasRetiredFileBelow(numberLimit) {
 		pendingCount := len(pending)
-		if pending, err = e.collectSome(ctx, pending); err != nil {
+		if pending, err = e.collectPendingFiles(ctx, pending); err != nil {
 			return err
 		}
 		if len(pending) == pendingCount && !waitUnlessStopping(min(collectionCheckInterval, e.options.FlushInterval), e.stopping) {
@@ -54,8 +54,8 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
 	return nil
 }
 
-// collectSome collects as many of pending as one collection may copy, and returns those that are not yet retired.
-func (e *engine) collectSome(ctx context.Context, pending []*fileUsage) ([]*fileUsage, error) {
+// collectPendingFiles collects as many of pending as one collection may copy, and returns those that are not yet retired.
+func (e *engine) collectPendingFiles(ctx context.Context, pending []*fileUsage) ([]*fileUsage, error) {
 	var victims []*rowFile
 	liveBytes, garbageBytes := sumUsage(e.rows.listUsage())
 	maxGarbageBytes, collectedBytes := e.getGarbageLimits(liveBytes, e.disk.measureSpace(e.directory))

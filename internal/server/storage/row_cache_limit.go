@@ -23,14 +23,14 @@ func (m *memoryStore) shrinkCache() {
 	// A few rows at a time, because reads wait for the mutex.
 	for isShrinking := true; isShrinking; {
 		m.mutex.Lock()
-		isShrinking = m.cache.shrinkBy(int(m.lentBytes.Load() + m.index.getResidentBytes()))
+		isShrinking = m.cache.shrinkSegments(int(m.lentBytes.Load() + m.index.getResidentBytes()))
 		m.mutex.Unlock()
 	}
 }
 
-// shrinkBy sets the limit on the segments. If they exceed it, it moves some
+// shrinkSegments sets the limit on the segments. If they exceed it, it moves some
 // rows out of the last, or frees that if it is empty, and returns true.
-func (c *rowCache) shrinkBy(byteCount int) bool {
+func (c *rowCache) shrinkSegments(byteCount int) bool {
 	c.lentSegmentCount = min(byteCount/segmentBytes, cap(c.segments)*7/8)
 	last := len(c.segments) - 1
 	if last < c.getMaxSegmentCount() {

@@ -13,7 +13,7 @@ func TestRowCacheShrinksAndGrowsAgain(t *testing.T) {
 	cache := newRowCache(20 * segmentBytes)
 	segmentCount := cap(cache.segments)
 	for _, test := range []struct{ lentCount, expectedCount int }{{0, segmentCount}, {10, segmentCount - 10}, {100, 3}, {0, segmentCount}} {
-		for cache.shrinkBy(test.lentCount * segmentBytes) {
+		for cache.shrinkSegments(test.lentCount * segmentBytes) {
 		}
 		require.LessOrEqual(t, len(cache.segments), test.expectedCount)
 		for index := rowCount; index > 0; index-- {
@@ -44,7 +44,7 @@ func TestShrinkingCacheKeepsTheRowsThatFit(t *testing.T) {
 		cache.updateRow(fmt.Sprint(index), hashKey(fmt.Sprint(index)), 0, nil)
 	}
 	for isShrinking := true; isShrinking; {
-		isShrinking = cache.shrinkBy(2 << 20)
+		isShrinking = cache.shrinkSegments(2 << 20)
 	}
 	require.Less(t, len(cache.segments), 2<<20/segmentBytes)
 	for index := rowCount * 3 / 4; index < rowCount; index++ {

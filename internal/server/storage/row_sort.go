@@ -99,7 +99,7 @@ func (s *rowSorter) distributeRows(ranges []rowRange, applied *metadata) {
 	firstRecentPeriod := max(uint64(applied.AppliedSlot.GetEndTime().Milliseconds())>>periodShift, 1) - 1
 	for index, sealed := range ranges {
 		for offset, size := sealed.start, 0; offset < sealed.end; offset += size {
-			// The offset of each row depends on the one before, so without this load the misses would not overlap.
+			// The offset of each row depends on the one before, so without this prefetch the misses would not overlap.
 			sealed.table.preloadRowAt(min(offset+32*typicalRowBytes, sealed.end))
 			r := sealed.table.getRow(offset)
 			bin := getBin(r.getDatabaseKey(), applied.ShardCount, firstRecentPeriod)

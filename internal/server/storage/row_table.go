@@ -65,7 +65,7 @@ type rowTable struct {
 	chains   []uint32 // By hash of the partition, the offset of its latest DataSpace row.
 	arena    []byte
 	rowCount int
-	// Rows before flushedEnd are in Pebble. Rows before sealedEnd are immutable.
+	// Rows before flushedEnd are on disk. Rows before sealedEnd are immutable.
 	flushedEnd, sealedEnd, end int
 	referenceCount             int // The write buffer's, and one for each range read.
 	populatedBytes             int // See populateAhead.

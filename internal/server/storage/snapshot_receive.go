@@ -51,9 +51,9 @@ func (t *snapshotTransfer) recordProgress(byteCount int) {
 	t.progressAt.Store(new(time.Now()))
 }
 
-// isWorthResuming reports whether the sources, which may return, have been unavailable for less
+// shouldResume reports whether the sources, which may return, have been unavailable for less
 // time than copying again would take. A link may be far slower than bytesPerSecond.
-func (t *snapshotTransfer) isWorthResuming(now time.Time, bytesPerSecond int64) bool {
+func (t *snapshotTransfer) shouldResume(now time.Time, bytesPerSecond int64) bool {
 	progressAt := *t.progressAt.Load()
 	copyTime := time.Duration(float64(t.copiedBytes.Load()) / float64(bytesPerSecond) * float64(time.Second))
 	return now.Sub(progressAt) < min(max(copyTime, progressAt.Sub(t.startedAt)), leaseTimeout)
@@ -89,7 +89,7 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, c
 	defer s.receiveMutex.Unlock()
 	if transfer := s.transfer.Load(); transfer != nil {
 		err := s.copySnapshot(ctx, transfer, sources)
-		if err == nil || ctx.Err() != nil || transfer.isWorthResuming(time.Now(), s.options.SnapshotBytesPerSecond) {
+		if err == nil || ctx.Err() != nil || transfer.shouldResume(time.Now(), s.options.SnapshotBytesPerSecond) {
 			return transfer.manifest.AppliedSlot, err
 		}
 		s.options.Logger.Warn("no peer serves the partly copied snapshot; requesting a new one", "error", err)

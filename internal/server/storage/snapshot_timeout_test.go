@@ -16,8 +16,8 @@ func TestTransferOnASlowLinkOutlastsAnOutageOfItsSources(t *testing.T) {
 	transfer := &snapshotTransfer{startedAt: time.Now().Add(-5 * time.Minute)}
 	transfer.copiedBytes.Store(DefaultSnapshotBytesPerSecond)
 	transfer.recordProgress(0)
-	require.True(t, transfer.isWorthResuming(time.Now().Add(4*time.Minute), DefaultSnapshotBytesPerSecond))
-	require.False(t, transfer.isWorthResuming(time.Now().Add(leaseTimeout), DefaultSnapshotBytesPerSecond))
+	require.True(t, transfer.shouldResume(time.Now().Add(4*time.Minute), DefaultSnapshotBytesPerSecond))
+	require.False(t, transfer.shouldResume(time.Now().Add(leaseTimeout), DefaultSnapshotBytesPerSecond))
 }
 
 type writeCounter struct {
