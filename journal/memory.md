@@ -70,6 +70,20 @@ measured directly; the share of admitted calls that were answered is the estimat
 limit: 5% completed in the final run and 33% in the one before it. Reserving a part of the window for them was rejected, because
 they alone could then starve the reads.
 
+With row files, and the check on reads back at 0.1, the scenario failed equally with and without that cgroup: the limit was the garbage
+collector, at a heap of about 100 MiB. The fraction of reads that completed in the worst region, on one 8-core machine, each change added to the last:
+
+| Change | No limit on the disk | 200 MB/s |
+| --- | --- | --- |
+| None | 0.057, 0.052 | 0.058 |
+| No values in the report of a single group; the output buffer is reused up to 1 MiB | 0.143 | |
+| Fewer reused frames and arena chunks, and at least 4 read batches in flight in place of 16. This halved the collections. | 0.108 | 0.107 |
+| In an overload, a read of over 4 KiB runs in one region | 0.127, 0.141 | 0.111, 0.123 |
+
+Trades were at 0.18 to 0.39 throughout. **The margin is thin:** another 8-core machine gave 0.087 and 0.073 for the final version at 200 MB/s.
+The last two changes are within the noise. At 60 MB/s the third version completed 2% of the reads and 5% of the trades, 2,763 calls
+timed out, and the cluster recovered. Admission that knows the disk's rate before the first burst was not tried.
+
 ## Scans
 
 A range read can skip any number of deleted keys. It used to share a batch with the loads of other tasks, which waited for it and
