@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { CommitError, commitTransaction } from "./forestamp.js";
+import { ServerNode } from "./nodes.js";
 
 const nodeUrl = process.env.FORESTAMP_URL ?? assert.fail("FORESTAMP_URL is not set");
 
@@ -98,3 +99,13 @@ for (const fault of ["pause", "unavailable"] as const) {
     assert.equal(await readValue(key), "1");
   });
 }
+
+test("the time of an unavailable node does not replace a confirmed one", async (context) => {
+  const replies = [{ clusterTimeUs: "1500000000000000" }, { clusterTimeUs: "1500864000000000", lagging: true, unavailable: true }];
+  const node = new ServerNode(await startServer(context, (_, response) => response.end(JSON.stringify(replies[0]))));
+  while (!node.isReady) await node.pollNode();
+  const expectedOffsetMs = node.clockOffsetMs;
+  replies.shift();
+  while (node.isReady || node.isStalled) await node.pollNode();
+  assert.equal(node.clockOffsetMs, expectedOffsetMs);
+});
