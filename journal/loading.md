@@ -64,6 +64,9 @@ invariants held in all four.
 
 Without trades, a restore from one region ran at 41 MB/s and an import at 40, which is about 90% of that region's slowest link.
 
+All these runs had one group, so no batch passed a relay. With several groups, relays at first sent bulk batches on the connections of votes.
+`TestBulkBatchSharesNoConnectionWithVotes` covers the correction; its effect on rates and latency is not measured.
+
 ## Not tried
 
 - Several connections per link, or BBR for bulk connections. From one region, one CUBIC connection under loss is the limit.
