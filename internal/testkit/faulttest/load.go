@@ -162,7 +162,12 @@ func (l *TradeLoad) CheckInvariants() {
 	l.T.Helper()
 	l.RequireReady()
 	l.WaitForTrades()
-	require.NoError(l.T, l.CompareChecksums(l.NewTimeoutContext()))
+	err := l.CompareChecksums(l.NewTimeoutContext())
+	if err != nil && strings.Contains(err.Error(), "the node is not serving") { // A replica that fell behind installs a snapshot.
+		l.RequireReady()
+		err = l.CompareChecksums(l.NewTimeoutContext())
+	}
+	require.NoError(l.T, err)
 	l.StopWorkers()
 	for region := range l.Clients {
 		audit := client.NewTxn().Get("probe")

@@ -115,6 +115,9 @@ func TestContradictedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 	}
 	waitForProblem(cluster, `^shard \d+ of group 0 is corrupt: the checksum on r1n0 is not`)
 	requireRefusal()
+	for _, id := range []topology.NodeID{0, 2, 3, 4} {
+		cluster.WaitUntil("the verdict on every replica", func() bool { return cluster.GetMetric(id, "forestamp_mismatched_shards") == 1 })
+	}
 
 	crashAndRestartNodes(cluster)
 	waitForState(cluster, 1, admin.StateQuarantined)
