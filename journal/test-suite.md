@@ -30,3 +30,19 @@ The tests of real processes ran repeatedly on two machines with 8 cores, one of 
 | `TestHostsDivideBackupAndRestoreByGroup` | A backup failed at once if a group was unavailable for a second. | It waits up to 10 s. |
 | `TestDiskUseFollowsLiveData` | The new space reserve took 32 MiB of the limit of 64 MiB. The test failed 3 of 6 runs. | It omits that file, and counts what it counted before. |
 | `TestPausedReplicaInstallsASlowSnapshot`, `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` | The stall of a disk that all replicas share outlasted the client's five attempts during the set-up. | The set-up repeats its commits. |
+| `TestContradictedReplicaServesNothingUntilItIsRebuilt`, once | Presumably it crashed the replicas before all had the verdict. | It waits for that first. |
+| The final checks of a memory test, once | A replica that had been healthy fell behind, and installed a snapshot during the comparison of checksums. | A comparison that a node refuses is repeated once. |
+
+## Result
+
+Seconds per package on 0ddd257, on four machines with 2 cores, two packages at a time. No test failed, and every other package took under 160 s.
+
+| package | seconds |
+| --- | --- |
+| `localcluster` | 272 to 355 |
+| `outagetest` | 247 to 334 |
+| `simulation` | 171 to 300 |
+| `memorytest` | 206 to 252 |
+| `plantedbugtest` | 251 |
+| `mechanismtest` | 118 to 190 |
+| `faulttest` | 167 to 182 |
