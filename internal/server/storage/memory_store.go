@@ -332,7 +332,7 @@ func preloadWrites(table *rowTable, group []state.Entry, g *keyGroup, partitionH
 	}
 }
 
-// admitInsertions caches the insertions. Without mayEvict, as in a bulk load, it stops once the cache has been full.
+// admitInsertions caches the insertions. Without mayEvict, as in a bulk load, it caches those that admitLoadedRow accepts.
 func (m *memoryStore) admitInsertions(entries []state.Entry, mayEvict bool) {
 	for group := range slices.Chunk(m.insertions, groupEntryCount) {
 		for _, inserted := range group {
@@ -340,7 +340,7 @@ func (m *memoryStore) admitInsertions(entries []state.Entry, mayEvict bool) {
 		}
 		m.mutex.Lock()
 		for _, inserted := range group {
-			if entry := &entries[inserted.index]; mayEvict || m.cache.hasUnusedSegments() {
+			if entry := &entries[inserted.index]; mayEvict || m.cache.admitLoadedRow(getCachedRowSize(entry.Key, entry.Value)) {
 				// The buffer's row is current even if the batch wrote the key twice.
 				version, value := m.buffer.findRow(state.DataSpace, entry.Key, inserted.hashes.key).getValue()
 				m.cache.addRow(entry.Key, inserted.hashes.key, version, value)

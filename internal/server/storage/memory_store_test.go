@@ -99,3 +99,21 @@ func TestDuplicateCheckOfNewRequestSkipsPebble(t *testing.T) {
 		storage = openTestStorage(t, options)
 	}
 }
+
+// The items total three times the row cache.
+func TestBulkLoadLeavesItsSmallRowsCached(t *testing.T) {
+	const loadedCount = 15_000
+	store, item := openTestStorage(t, newTestOptions(vfs.NewMem())).Store, make([]byte, 2000)
+	for owner := range loadedCount {
+		applyBatch(t, store, &state.WriteBatch{Entries: []state.Entry{
+			{Key: fmt.Sprintf("{%d}/balance", owner), Version: 1}, {Key: fmt.Sprintf("{%d}/item", owner), Value: item, Version: 1},
+		}})
+	}
+	cachedCount := 0
+	for owner := range loadedCount {
+		if store.ReadCached(&state.ReadBatch{Entries: []state.Entry{{Key: fmt.Sprintf("{%d}/balance", owner)}}}) {
+			cachedCount++
+		}
+	}
+	require.Greater(t, cachedCount, loadedCount*95/100)
+}

@@ -82,6 +82,7 @@ type rowCache struct {
 	segments         []cacheSegment // Those used so far.
 	active           int            // The segment that receives new rows.
 	activationCount  int64
+	loadedSmallBytes int
 	sampleStart      int
 	lentSegmentCount int // See memoryStore.shrinkCache.
 }

@@ -27,6 +27,16 @@ func (c *rowCache) hasUnusedSegments() bool {
 	return len(c.segments) < c.getMaxSegmentCount()
 }
 
+// admitLoadedRow reports whether a row of a bulk load is cached. All are until the cache has been full. Small
+// ones, which save the most misses per byte, are until they total two thirds of it.
+func (c *rowCache) admitLoadedRow(size int) bool {
+	if size < minLargeRowBytes && c.loadedSmallBytes < len(c.arena)*2/3 {
+		c.loadedSmallBytes += size
+		return true
+	}
+	return c.hasUnusedSegments()
+}
+
 func (c *rowCache) isIndexFull() bool { return c.rowCount >= len(c.index)*3/4 }
 
 func (c *rowCache) hasRoom(size int) bool {
