@@ -48,6 +48,7 @@ cache, so both paths and a rule to choose between them would be needed.
 | row files and the point index | 31 µs and 0.98 reads per uncached key, 0.002 reads per absent key; a load of 285 MB/s at 1.05 bytes written per byte |
 | separate files for small rows, with eviction by the square of a row's size (measured together) | 1.52 to 1.13 reads per trade in the first minute; later 1.70 to 1.42 misses, which is the eviction's part |
 | a shrinking row cache moves its rows and does not evict them | cached trades: 0.034 to 0.0007 misses per trade |
+| a bulk load leaves its small rows in the row cache (at 0.3 of the size) | 2.23 to 1.56 misses per trade in the first 10 s, and the same bytes read from disk |
 | building the index on four threads, before the first collection | trades in the first 15 s after a start: 9,100 to 15,000/s |
 | compactions from 256 KiB/s in place of 1 MiB/s | Cached trades compacted 55 bytes in place of 164. Cold trades cost the same, 138 µs, since collections then merged 30 to 45 sublevels. Now 512 KiB/s. |
 
@@ -87,7 +88,24 @@ their hosts. Each row is one shortened run, with a limit of 1 GiB.
 subscription put 12 MB/s on a connection that carried 2.5, and the votes on it were late. That made more nodes slow, and their regions subscribed
 too. Each node then sent 90 MB/s in place of 25 and used 80% of its CPU. The rule that was kept applies only above 7 MB/s of reports.
 
-## Migration from format 1
+**The whole scenario then failed,** in one run of 6ff1967 with a budget of 768 MiB and without verification: p99.99 was 5.26 in the first half
+and infinite in the second. It completed 29,934 trades/s at 979 µs each. Memory was flat, at most 689 MiB, and the rebuild took 129 s under load.
+Late trades fell in 40 of the 1,200 seconds:
 
-The old tables were covered by range deletions and left to paced compactions, so 1,973 MiB peaked at 5,648. Excising them gave 3,068 MiB for
+- In seconds 24 to 124, while one or two nodes lost over a core to their hosts, about 1,700 trades were late, most of them stamped again.
+- During the rebuild, 1,143 were late in two seconds.
+- In the last 28 s, 96,000 were late and 3,777 refused. Several nodes were losing a tenth of their CPU time at 65% use. The cause is not confirmed.
+
+Untried: a connection of its own for the reports of a substitute, and direct reads, which would leave more spare CPU.
+
+## On one host
+
+`cold_data.toml` failed narrowly in one run of 0adec01: 2.20 against 2.0, with no late or refused trade, at 327 µs per trade. That was before a bulk load
+kept its small rows cached. `extra/larger_than_memory.toml` passed three runs of 6ff1967 on a busy host, with 1.70 to 1.84.
+
+## Migrations
+
+A format 2 store of 1,476 MiB opened in 41 ms and was converted in 80 s on a busy host, with a peak of 1,863 MiB.
+
+The tables of format 1 were covered by range deletions and left to paced compactions, so 1,973 MiB peaked at 5,648. Excising them gave 3,068 MiB for
 1,961, and waiting for compactions after each step 2,772. SIGTERM needed no code in the store: the process abandons a start that is safe against a crash.
