@@ -121,3 +121,16 @@ func TestOverwritesOfOneKeyDoNotFillTheDisk(t *testing.T) {
 		applyBatch(t, storage.Store, batch)
 	}
 }
+
+func TestScrubFileIsDurableOnFullDisk(t *testing.T) {
+	storage, disk, base := openFullStorage(t)
+	defer time.AfterFunc(30*time.Second, storage.CancelSpaceWaits).Stop()
+	for seed := range uint64(3) {
+		expected := generateBytes(newRandom(seed), 20<<10)
+		require.NoError(t, disk.FillDisk(testDirectory))
+		require.NoError(t, storage.WriteScrubFile(expected))
+		actual, err := openTestStorage(t, newTestOptions(base.CrashClone(vfs.CrashCloneCfg{}))).ReadScrubFile()
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
