@@ -84,11 +84,11 @@ func (h *heldCuts) updateCut(slot state.Slot, update func(*heldCut)) (*heldCut, 
 	return cut, nil
 }
 
-// watchCut releases cut when its lease ends, or when the disk needs the space that it keeps.
+// watchCut releases cut when its lease ends, or when a write waits for disk space.
 func (s *Service) watchCut(slot state.Slot, cut *heldCut) {
 	for isHeld := true; isHeld; {
 		time.Sleep(leaseCheckInterval)
-		if s.backend.GetNodeStatus().DiskFull {
+		if cut.view.IsReleaseRequired() {
 			cut.release(errors.New("the node released the cut, because its disk is full"))
 		}
 		s.cuts.mutex.Lock()

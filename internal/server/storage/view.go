@@ -61,6 +61,10 @@ func (v *View) waitForFlush(ctx context.Context) error {
 // GetSlot returns the slot of the view.
 func (v *View) GetSlot() state.Slot { return v.job.metadata.AppliedSlot }
 
+// IsReleaseRequired reports whether a write waits for disk space. A backup or a snapshot must then close
+// its view, which pins row files. A disk that is only low on space keeps them. It never blocks.
+func (v *View) IsReleaseRequired() bool { return v.engine.disk.blockedWriterCount.Load() > 0 }
+
 // ComputeChecksum returns a hash of the entries, equal on all replicas of a group at the same slot.
 func (v *View) ComputeChecksum(ctx context.Context) (uint64, error) {
 	return v.ComputeShardChecksum(ctx, 0, v.engine.keys.shardCount)

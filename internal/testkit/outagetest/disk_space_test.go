@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ import (
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/testkit/faulttest"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -121,6 +124,7 @@ func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 	result := load.RetryUnrecorded(1, client.NewTxn().Get(getKey(0)))
 	require.NotNil(t, result)
 	require.Len(t, result.Operations[0].Value, valueBytes)
+	requireSlowBackup(load, putCount-1)
 
 	deletion := client.NewTxn()
 	for index := range putCount {
@@ -131,4 +135,17 @@ func TestDisksFilledWithLiveDataAcceptReadsAndDeletions(t *testing.T) {
 		load.WaitUntil("the release of disk space", func() bool { return load.GetMetric(node, "forestamp_disk_available_bytes") > smallDiskMiB<<20/2 })
 	}
 	load.CheckInvariants()
+}
+
+// requireSlowBackup limits the rate, so that the backup lasts for several of the replicas' lease checks.
+func requireSlowBackup(l *faulttest.TradeLoad, minRowCount int) {
+	l.T.Helper()
+	binary, directory := localclustertest.BuildBinary(l.T), l.T.TempDir()
+	output, err := exec.CommandContext(l.NewTimeoutContext(), binary,
+		"backup", directory, "--rate-mib-per-s", "12", "--endpoint", l.GetEndpoints(0)[0]).CombinedOutput()
+	require.NoError(l.T, err, string(output))
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(l.T, err)
+	rowCount, _ := manifest.GetTotals()
+	require.GreaterOrEqual(l.T, rowCount, int64(minRowCount))
 }
