@@ -134,3 +134,22 @@ func TestScrubFileIsDurableOnFullDisk(t *testing.T) {
 		require.Equal(t, expected, actual)
 	}
 }
+
+func TestSnapshotIsReleasedOnlyWhenAWriteBlocks(t *testing.T) {
+	fileSystem := faultfs.New(vfs.NewMem())
+	storage, _ := openLoadedStorage(t, newTestOptions(fileSystem), 4, 100)
+	_, err := receiveSnapshot(t, openTestStorage(t, newTestOptions(vfs.NewMem())).Store, &testSource{store: storage.Store})
+	require.NoError(t, err)
+	e := storage.Store.engine.Load()
+	storage.disk.wasLowOnSpace.Store(true)
+	e.leases.expireLeases(time.Now())
+	require.True(t, e.hasViewBefore(math.MaxUint64))
+
+	fileSystem.SetFull(true)
+	defer fileSystem.SetFull(false)
+	result := make(chan error, 1)
+	go func() { result <- storage.Log.Append(&state.LogWrite{Data: []byte("vote")}) }()
+	require.Eventually(t, func() bool { return !e.hasViewBefore(math.MaxUint64) }, 30*time.Second, time.Millisecond)
+	fileSystem.SetFull(false)
+	require.NoError(t, <-result)
+}

@@ -127,6 +127,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.workers.Go(e.runFlusher)
 	e.workers.Go(func() { e.runEraser(ctx) })
 	e.workers.Go(e.runGapDeleter)
+	e.workers.Go(e.runLeaseExpirer)
 	return e, nil
 }
 

@@ -13,6 +13,8 @@ import (
 // leaseTimeout is how long a snapshot and pinned records outlive a peer's last progress.
 const leaseTimeout = 10 * time.Minute
 
+const leaseCheckInterval = time.Second
+
 // progressReport describes a replica that is behind.
 type progressReport struct {
 	DurableSlot state.Slot `json:"durable_slot"`
@@ -118,13 +120,21 @@ func (t *leaseTable) useExport(peer int, id uint64) (export *snapshotExport, err
 	return export, err
 }
 
-// expireLeases releases the unused snapshots and returns the slot after which records are pinned.
+// runLeaseExpirer calls expireLeases independently of flushes, which block on a full disk.
+func (e *engine) runLeaseExpirer() {
+	for waitUnlessStopping(leaseCheckInterval, e.stopping) {
+		e.leases.expireLeases(time.Now())
+	}
+}
+
+// expireLeases releases the snapshots that are unused or whose disk space
+// a write needs, and returns the slot after which records are pinned.
 func (t *leaseTable) expireLeases(now time.Time) state.Slot {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	pinnedAfter := state.Slot(math.MaxUint64)
 	for _, lease := range t.leases {
-		if now.After(lease.exportExpiresAt) {
+		if now.After(lease.exportExpiresAt) || lease.export != nil && lease.export.view.IsReleaseRequired() {
 			lease.replaceExport(nil)
 		}
 		if lease.export != nil {
