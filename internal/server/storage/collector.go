@@ -65,7 +65,7 @@ func (e *engine) runCollector(ctx context.Context) {
 	for delay := time.Duration(0); waitUnlessStopping(delay, e.stopping); {
 		delay = min(collectionCheckInterval, e.options.FlushInterval)
 		victims := e.chooseVictims()
-		if len(victims) == 0 && e.hasCountedGarbage.Load() && !e.isRefreshDue(2) {
+		if len(victims) == 0 && e.hasCountedGarbage.Load() && !e.isRefreshDue(2) && !e.mayResumeConversion() {
 			continue
 		}
 		started := time.Now()
@@ -119,6 +119,9 @@ func (e *engine) collectGarbage(ctx context.Context, victims []*rowFile) (*colle
 
 func (c *collection) scanAllKeys(ctx context.Context) error {
 	e := c.engine
+	if err := e.resumeConversion(ctx); err != nil {
+		return err
+	}
 	for start := dataKeys.Start; !bytes.Equal(start, dataKeys.End); {
 		started, space := time.Now(), e.disk.measureSpace(e.directory)
 		bytesPerSecond := c.getBytesPerSecond(space, c.limitVictims(space))

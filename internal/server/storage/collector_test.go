@@ -412,3 +412,45 @@ func TestBuildOfThePointIndexUndoesNoDeletion(t *testing.T) {
 	require.NoError(t, store.Read(&read))
 	require.Zero(t, read.Entries[0].Version)
 }
+
+// adjustableSpaceFS reports availableBytes of a disk of 1 GiB.
+type adjustableSpaceFS struct {
+	vfs.FS
+	availableBytes atomic.Uint64
+}
+
+func (f *adjustableSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: f.availableBytes.Load()}, nil
+}
+
+func TestLongViewPausesConversionButNotCollection(t *testing.T) {
+	const rowCount = 40
+	fileSystem := &adjustableSpaceFS{FS: vfs.NewMem()}
+	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of mayConvert.
+	expected := writeInlineStore(t, fileSystem, rowCount)
+	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
+	waitForFilters(t, store)
+	e, view := store.engine.Load(), cutStore(t, store)
+	defer view.Close()
+	require.NoError(t, view.waitForFlush(t.Context()))
+	e.viewMutex.Lock()
+	view.pinnedAt = view.pinnedAt.Add(-longViewAge)
+	e.viewMutex.Unlock()
+
+	fileSystem.availableBytes.Store(1 << 30)
+	result := make(chan error, 1)
+	for range 2 {
+		go func() {
+			_, err := e.collectGarbage(t.Context(), nil)
+			result <- err
+		}()
+		require.Eventually(t, func() bool { return len(result) > 0 }, 30*time.Second, time.Millisecond)
+		require.NoError(t, <-result)
+	}
+	require.Equal(t, expected.getSortedRows(), readViewRows(t, view))
+	require.Greater(t, e.database.Metrics().Total().TablesSize, int64(rowCount*200))
+
+	view.Close()
+	require.Eventually(t, func() bool { return e.database.Metrics().Total().TablesSize < rowCount*200 }, time.Minute, time.Millisecond)
+	expected.requireEqual(t, store)
+}

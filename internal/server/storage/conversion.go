@@ -21,8 +21,25 @@ type conversion struct {
 }
 
 // mayConvert reports whether the disk has room for a step, and for the garbage that row files accumulate.
+// No step begins before the space of the previous one is reclaimed.
 func (e *engine) mayConvert(space diskSpace) bool {
+	if e.unreclaimedKeys.Load() != nil {
+		return false
+	}
 	return space.totalBytes == 0 || space.availableBytes > 2*space.getLowSpaceBytes()+e.rows.totalBytes.Load()/8
+}
+
+func (e *engine) mayResumeConversion() bool {
+	return e.unreclaimedKeys.Load() != nil && e.getLongPinLimit() == 0
+}
+
+// resumeConversion reclaims the space of unreclaimedKeys if no long view remains. It requires collectionMutex.
+func (e *engine) resumeConversion(ctx context.Context) error {
+	if !e.mayResumeConversion() {
+		return nil
+	}
+	keys := e.unreclaimedKeys.Swap(nil)
+	return (&conversion{start: keys.Start}).reclaimSpace(ctx, e, keys.End)
 }
 
 func (c *conversion) addRow(key, stored []byte) {
@@ -40,11 +57,17 @@ func (c *conversion) isReclaimDue(e *engine, space diskSpace, isLast bool) bool 
 }
 
 // reclaimSpace removes the inline values that were converted, up to the key end, from Pebble's tables.
+// It waits for a view only until that reaches longViewAge, and then leaves the range to resumeConversion.
 func (c *conversion) reclaimSpace(ctx context.Context, e *engine, end []byte) error {
 	if err := e.commitRelocations(); err != nil {
 		return err
 	}
 	for limit := state.Slot(e.durableSlot.Load()) + 1; e.hasViewBefore(limit); { // Compactions would keep its values.
+		if e.getLongPinLimit() > 0 {
+			e.unreclaimedKeys.Store(&keyRange{c.start, end})
+			*c = conversion{}
+			return nil
+		}
 		if !waitUnlessStopping(minFlushGap, e.stopping) {
 			return context.Canceled
 		}

@@ -55,6 +55,8 @@ type engine struct {
 	keyCount          atomic.Int64 // In DataSpace, as of the last collection.
 	hasCountedGarbage atomic.Bool
 	orderedReadCount  atomic.Int64
+	// unreclaimedKeys is nil, or the converted range whose inline values a long view has kept.
+	unreclaimedKeys atomic.Pointer[keyRange]
 
 	leases           leaseTable
 	tablesErasedSlot atomic.Uint64
