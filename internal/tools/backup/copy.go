@@ -30,6 +30,8 @@ const (
 
 var errCutLost = errors.New("no replica can serve the backup's state, which a restart, a full disk or the end of --hold releases; start a new backup in an empty directory")
 
+var errSourceQuarantined = errors.New("its copy is discarded, because a replica that served it is now quarantined; start a new backup in an empty directory")
+
 // groupCopier copies one group from whichever of its replicas hold the cut.
 type groupCopier struct {
 	Cluster
@@ -51,15 +53,26 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 		if err == nil {
 			err = g.discardQuarantinedParts(ctx)
 		}
-		if isTrusted = g.group.IsComplete; err != nil {
+		if err != nil {
 			return fmt.Errorf("group %d: %w", g.group.Index, err)
+		}
+		if isTrusted = g.group.IsComplete; !isTrusted {
+			_, _ = fmt.Fprintf(g.options.Log, "Group %d is copied again, because a replica that served it is quarantined.\n", g.group.Index)
 		}
 	}
 	g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
 	return nil
 }
 
-// discardQuarantinedParts starts the copy again if a source has since been found corrupt.
+// recheckSources fails if a source was quarantined after copyGroup, which has released the cut.
+func (g *groupCopier) recheckSources(ctx context.Context) error {
+	if err := g.discardQuarantinedParts(ctx); err != nil || g.group.IsComplete {
+		return err
+	}
+	return fmt.Errorf("group %d: %w", g.group.Index, errSourceQuarantined)
+}
+
+// discardQuarantinedParts resets the group to empty if a source has since been found corrupt.
 func (g *groupCopier) discardQuarantinedParts(ctx context.Context) error {
 	statuses, _ := g.probeNodes(ctx, g.listReplicas(g.group.Index)) // A node that has stopped is not known to be corrupt.
 	if !slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool {
@@ -67,7 +80,6 @@ func (g *groupCopier) discardQuarantinedParts(ctx context.Context) error {
 	}) {
 		return ctx.Err()
 	}
-	_, _ = fmt.Fprintf(g.options.Log, "Group %d is copied again, because a replica that served it is quarantined.\n", g.group.Index)
 	discarded := g.group.Parts
 	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index}, nil
 	err := g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))

@@ -129,20 +129,27 @@ func (c Cluster) findSlot(ctx context.Context, directory string, stored []*Manif
 
 func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*Manifest, options Options) error {
 	renewing, stopRenewing := context.WithCancel(ctx)
-	var renewer, workers sync.WaitGroup
+	var renewer sync.WaitGroup
 	renewer.Go(func() { c.renewLeases(renewing, manifests[0].Slot, options.Lease) })
 	defer renewer.Wait()
 	defer stopRenewing()
 	meter := progress.Start(options.Log, "copying", 0)
 	defer meter.Stop()
-	failures := make([]error, len(manifests))
-	for index, m := range manifests {
-		copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter}
-		workers.Go(func() { failures[index] = copier.copyGroup(ctx) })
+	runForEachGroup := func(operation func(*groupCopier, context.Context) error) error {
+		var workers sync.WaitGroup
+		failures := make([]error, len(manifests))
+		for index, m := range manifests {
+			copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter}
+			workers.Go(func() { failures[index] = operation(copier, ctx) })
+		}
+		workers.Wait()
+		return errors.Join(failures...)
 	}
-	workers.Wait()
-	err := errors.Join(failures...)
-	if err == nil || errors.Is(err, errCutLost) {
+	err := runForEachGroup((*groupCopier).copyGroup)
+	if err == nil {
+		err = runForEachGroup((*groupCopier).recheckSources)
+	}
+	if err == nil || errors.Is(err, errCutLost) || errors.Is(err, errSourceQuarantined) {
 		return err
 	}
 	return fmt.Errorf("%w\nthe same command resumes the backup within %v", cmp.Or(context.Cause(ctx), err), options.Lease)
