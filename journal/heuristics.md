@@ -22,7 +22,7 @@ Each of those now has a test that was seen to fail without it. Such a test shows
 | | Margin while starved; while a node is absent | `TestStarvedCoordinatorStampsWithMoreThanTheMaximumMargin`; `TestStampsGetAMarginWhileANodeIsAbsent` |
 | | Stamping at the last moment | `TestStampsAreMultiplesOfThePeriod` |
 | | A window shrinks gradually; reopens late and gradually | `TestWindowShrinksGraduallyAfterAStall`; `TestWindowReopensLateAndGraduallyWhileCallsAreRefused` |
-| | The decision lag decays | `TestAdmissionWindowShrinksUnderCongestionAndRecovers` |
+| | The decision lag decays; it widens no congested window | `TestPartitionMayDrainAfterAStallOfDecisions`; `TestLateDecisionsDoNotWidenTheWindowOfACongestedGroup` |
 | | A partition's delay must persist | `TestBriefDelayOfAPartitionCausesNoRefusal` |
 | | The response window | `TestOnlyCallsWithLargeResponsesAreRefusedForThem` |
 | `health` | The hold time; the factor of three | `TestNodeThatTrailsIsSlowUntilItHasKeptUpForTheHoldTime`; `TestOverloadOfAllReplicasMakesNoneSlow` |

@@ -76,12 +76,17 @@ decisions hid a queue of 270 ms on one replica.
 | step | refused, with hot accounts |
 | --- | --- |
 | A queue delay that starts at the delivery, for admission and health; the rest of the lag is measured and replaces the excuses | 5 to 8 calls, in 2 of 9 seeds |
-| A new window's rate from its one interval, not two | the same |
+| A new window's rate from its one interval, not two | the same; reverted |
 | A partition's delay must show in two samples | none in 9 seeds; 4 calls in 1 of 8 seeds with two slow disks among fast ones |
 | The wait for an undecided batch of a delivered slot counts as decision lag too | none in 8 seeds of each |
 
 Queue delay cannot be the only signal: a saturated vote log or link shows only as late decisions. A lag of 400 ms beyond the threshold therefore
 still counts. The rule for a replica that has just started and has heard few peers also remains.
+
+At first the decision lag also widened a congested window, up to twofold, and an overload delays decisions too. That is removed, on weak evidence.
+On a host that was itself starved, `hot_overload.toml` failed every run, also before its burst, and left 57,000 and 40,000 outcomes unknown with
+the widening and 7,700 without. A fifth of that scenario on 8 cores left 8,000 to 17,000 unknown with it, and 2,000 to 11,000 on 236bde6;
+they met the limit after the burst in 1 and 2 of 3 runs.
 
 Reads had a fault of their own. A pull went to all regions, and one that had skipped the read answered first, with "excluded". Now only result
 regions are asked. A read whose result regions all slow down at once still needs a second attempt, and takes up to 4.6 round trips.

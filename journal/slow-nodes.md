@@ -44,7 +44,8 @@ p99.99 of that window, on a quiet 32-core host. Other work landed between the ro
 | Local copies, and a round trip of margin for hedges at a starved node | 3.50, 2.33, 2.03 |
 | That margin removed; late batches dropped; the routes above (ea30a80) | 1.92, 1.99, 1.82 |
 
-The changes of the last row were measured together.
+The changes of the last row were measured together. A later run (a1a55ee), in which the virtual CPUs waited 533 s for their host, gave 2.76,
+and lost trades in the third window.
 
 - **Detecting its own stalls was expected to be the fix, and was not.** The margin arrives a few stalls too late, and no margin covers
   a step that spans several. In the simulator it takes five throttled nodes from 1.93-2.26 to 1.72-1.84 (six seeds; two of six more

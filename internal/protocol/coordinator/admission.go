@@ -76,11 +76,10 @@ type admission struct {
 type window struct {
 	limit, inFlight int
 	// completed holds the cost answered in the current and in the previous interval.
-	completed        [2]int
-	previousInterval time.Duration // 0 in a new window.
-	previousDelay    time.Duration // Of a partition.
-	congestedUntil   time.Duration
-	hasRefused       bool // In the current interval.
+	completed      [2]int
+	previousDelay  time.Duration // Of a partition.
+	congestedUntil time.Duration
+	hasRefused     bool // In the current interval.
 }
 
 // shrinkLimit lowers the limit of a congested resource towards target. The completion rate is a poor
@@ -248,17 +247,18 @@ func (c *Coordinator) adjustWindows() {
 	c.updateDecisionLag()
 	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()+a.decisionLag
 	takeSustainable := func(w *window, latency time.Duration) int {
-		completed, duration := w.completed[0]+w.completed[1], elapsed+w.previousInterval
-		w.completed, w.previousInterval = [2]int{0, w.completed[0]}, elapsed
-		return int(float64(completed) * float64(latency) / float64(duration))
+		completed := w.completed[0] + w.completed[1]
+		w.completed = [2]int{0, w.completed[0]}
+		return int(float64(completed) * float64(latency) / float64(elapsed+adjustInterval))
 	}
 	adjust := func(w *window, delay time.Duration, minLimit int) {
 		if delay > c.getCongestedDelay() {
 			w.congestedUntil = context.Now + congestionHold
 		}
-		if sustainable := takeSustainable(w, usualLatency+c.tuning.QueueAllowance); context.Now < w.congestedUntil {
-			w.shrinkLimit(minLimit + sustainable)
-		} else if w.hasRefused { // The overload may persist, and would fill the whole base window at once.
+		// An overload also delays decisions, which must not widen its window.
+		if latency := usualLatency + c.tuning.QueueAllowance; context.Now < w.congestedUntil {
+			w.shrinkLimit(minLimit + takeSustainable(w, latency-a.decisionLag))
+		} else if sustainable := takeSustainable(w, latency); w.hasRefused { // The overload may persist, and would fill the whole base window at once.
 			w.limit = max(min(baseWindow, 4*w.limit), sustainable*3/2)
 		} else {
 			w.limit = max(baseWindow, sustainable*3/2)

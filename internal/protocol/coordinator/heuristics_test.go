@@ -180,3 +180,16 @@ func TestPartitionBehindAnUndecidedBatchIsNotCongested(t *testing.T) {
 	}
 	require.Equal(t, congestedWindowLimit, h.countAdmitted(otherKey))
 }
+
+func TestLateDecisionsDoNotWidenTheWindowOfACongestedGroup(t *testing.T) {
+	measureWindow := func(decisionLag time.Duration) (size int) {
+		h := newHarness(t)
+		status := &h.context.View.Groups[otherGroup]
+		status.QueueDelay, status.Lag = time.Second, time.Second+decisionLag
+		for range 6 {
+			size = h.measureWindow(500 * time.Millisecond)
+		}
+		return size
+	}
+	require.Equal(t, measureWindow(0), measureWindow(400*time.Millisecond))
+}
