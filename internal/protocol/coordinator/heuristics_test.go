@@ -170,6 +170,20 @@ func TestDroppedBatchIsStampedAgainAtOnce(t *testing.T) {
 	require.Len(t, h.attempts, 1)
 }
 
+func TestOnlyARepeatedDropAddsItsLatenessToTheStamp(t *testing.T) {
+	const lateness = 300 * time.Millisecond
+	h := newHarness(t)
+	require.True(t, h.isAdmitted(homeKey))
+	dropped := h.takeAttempt().batch.Ref
+	for _, isRepeated := range []bool{false, true} {
+		h.handleInput(0, &wire.LateNotice{Ref: dropped, Lateness: lateness, IsDropped: true})
+		h.runTick()
+		next := h.takeAttempt().batch.Ref
+		require.Equal(t, isRepeated, (next.Slot-dropped.Slot).GetEndTime() >= lateness)
+		dropped = next
+	}
+}
+
 func TestPartitionBehindAnUndecidedBatchIsNotCongested(t *testing.T) {
 	h := newHarness(t)
 	h.reportCongestion(otherKey, 400*time.Millisecond)

@@ -58,9 +58,14 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 	c.recordLateness(b, notice.Lateness)
 	if notice.IsDropped {
 		for _, pending := range b.calls {
-			if pending != nil {
-				c.restampCall(pending, b)
+			if pending == nil {
+				continue
 			}
+			// After a repeated drop, the lateness that no stall explains is missing from the headroom.
+			if pending.attemptCount > 1 {
+				pending.lead = min(max(pending.lead, b.headroom-context.View.Headroom+notice.Lateness-(context.Now-b.stampedAt)), maxLead)
+			}
+			c.restampCall(pending, b)
 		}
 		return
 	}
