@@ -69,7 +69,7 @@ func (e *Executor) isServedByCoordinatorRegion(t *task) bool {
 func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	var report wire.Report
 	route, isUseful := reports.Route, false
-	if evaluators := e.sharing.evaluators; route == wire.RouteDerived && len(evaluators) > 0 && from != evaluators[0] {
+	if route == wire.RouteDerived && from != e.context.GetLocalReplica(e.context.View.EvaluatorGroup) {
 		route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
 	}
 	data := reports.Data
@@ -90,6 +90,7 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	}
 	if isUseful && reports.Route == wire.RoutePulled && report.Group < e.context.Layout.GroupCount {
 		e.widenPulls(report.Group)
+		e.detectLostChain(from)
 	}
 }
 
@@ -111,9 +112,8 @@ func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) boo
 		return false
 	}
 	isDerived := route == wire.RouteDerived
-	if t.hasDerivedReport = t.hasDerivedReport || isDerived; e.sharing.isShared(t) && (!isDerived || len(e.sharing.evaluators) > 1) {
-		e.forwardReport(t, report.Group, report.Data)
-	}
+	t.hasDerivedReport = t.hasDerivedReport || isDerived
+	e.forwardReport(t, report, isDerived)
 	return true
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
@@ -19,6 +18,13 @@ const (
 	reshareInterval = 120 * time.Millisecond
 	frontSlotCount  = 8
 	maxReshareShift = 6
+	// A report that is pulled from another region before a healthy local replica has made it also shows a
+	// lost chain, if the last reshare is at least lostChainInterval ago.
+	lostChainInterval = 500 * time.Millisecond
+	// The replicas of a region together describe at most resharedTasksPerSecond again to its evaluator, and as many
+	// to those of other regions. A burst may use the budget of reshareBurstTime.
+	resharedTasksPerSecond = 24_000
+	reshareBurstTime       = 250 * time.Millisecond
 	// The evaluator would forget a backlog that exceeds its memory, so a replica shares its oldest
 	// tasks first, within a window. One that stays blocked for windowTimeout no longer counts.
 	// A task that is older than another in the window is always shared: that one may wait for it.
@@ -50,16 +56,28 @@ type sharing struct {
 	windowStart int
 	newestSlot  state.Slot // Of shared.
 
-	evaluators []topology.NodeID
+	evaluators []evaluatorFeed
+	// The times at which the budgets of takeReshareBudget are full again.
+	localRefilledAt, remoteRefilledAt time.Duration
 	// epoch changes whenever an evaluator may not know what was shared.
 	epoch        uint64
-	advancedAt   time.Duration // The epoch's start, or when a derived report last advanced the oldest slots.
+	advancedAt   time.Duration // The local evaluator's last reshare, or when a derived report last advanced the oldest slots.
 	reshareCount int           // Since then.
+	resharedAt   time.Duration // To the local evaluator.
+	hasLostChain bool          // See lostChainInterval.
 
-	dependency            wire.Dependency // Scratch.
-	blockers              []*task         // Scratch, used as a stack.
-	dependencies, reports []byte          // For the evaluators.
+	dependency wire.Dependency // Scratch.
+	blockers   []*task         // Scratch, used as a stack.
 }
+
+// evaluatorFeed is the state for one evaluator. It has the tasks that were shared in firstEpoch or later.
+type evaluatorFeed struct {
+	node                  topology.NodeID
+	firstEpoch            uint64
+	dependencies, reports []byte
+}
+
+func (f *evaluatorFeed) hasTask(t *task) bool { return t.sharedEpoch >= f.firstEpoch }
 
 type sharedTask struct {
 	taskHandle
@@ -99,6 +117,15 @@ func (e *Executor) finishSharing(t *task) {
 		s.advancedAt, s.reshareCount = e.context.Now, 0
 	}
 	e.wakeShareWaiters(t)
+}
+
+// detectLostChain follows a pulled report of source that was missing.
+func (e *Executor) detectLostChain(source topology.NodeID) {
+	s, c := &e.sharing, e.context
+	local := c.GetLocalReplica(c.Layout.GetGroup(source))
+	if source != local && c.View.Health[local] == wire.Healthy && len(s.shared) > 0 && c.Now-s.resharedAt >= lostChainInterval {
+		s.hasLostChain = true
+	}
 }
 
 // wakeShareWaiters follows the sharing or the resolution of t.
@@ -149,20 +176,20 @@ func (e *Executor) shareTasks() {
 	if len(s.candidates)+len(s.shared) == 0 {
 		return
 	}
-	isStalled := false
+	isStalled := s.hasLostChain
 	if len(s.shared) > 0 {
-		deadline := max(s.shared[0].sharedAt, s.advancedAt) + reshareInterval<<min(s.reshareCount, maxReshareShift)
-		if isStalled = now >= deadline; isStalled {
-			s.reshareCount++
+		deadline := max(s.shared[0].sharedAt+reshareInterval, s.advancedAt+reshareInterval<<min(s.reshareCount, maxReshareShift))
+		if isStalled = isStalled || now >= deadline; !isStalled {
+			e.context.WakeAt(deadline)
 		}
-		e.context.WakeAt(deadline)
 	}
-	if e.updateEvaluators() || isStalled {
+	if e.updateEvaluators(isStalled) {
+		e.context.WakeAt(now + reshareInterval)
 		e.context.Counters[protocol.Reshares]++
 		for _, shared := range s.shared {
 			s.candidates.pushHandle(shared.taskHandle)
 		}
-		s.advancedAt, s.shared, s.windowStart, s.newestSlot = now, nil, 0, 0
+		s.shared, s.windowStart, s.newestSlot = nil, 0, 0
 		s.epoch++
 	}
 	windowLength := min(e.context.GetQueueBytes(protocol.EvaluatorShare)/sharedTaskBytes/e.context.Layout.GroupCount, maxWindowLength)
@@ -196,24 +223,52 @@ func (t *task) isBlocked() bool {
 	return false
 }
 
-// updateEvaluators reports whether there is an evaluator that was not one at the last call.
-func (e *Executor) updateEvaluators() (hasNew bool) {
-	s := &e.sharing
+// updateEvaluators lists the evaluators of this region and of the subscribers, and reports whether one needs all
+// tasks again: a new one, or the local one if isStalled. Each waits until its budget has room for that.
+func (e *Executor) updateEvaluators(isStalled bool) (needsReshare bool) {
+	s, c := &e.sharing, e.context
 	var buffer [2 * topology.MaxRegionCount]topology.NodeID
-	evaluators := buffer[:0]
-	if e.context.View.Stage == wire.Active {
-		evaluators = append(evaluators, e.context.GetLocalReplica(e.context.View.EvaluatorGroup))
+	nodes := buffer[:0]
+	if c.View.Stage == wire.Active {
+		nodes = append(nodes, c.GetLocalReplica(c.View.EvaluatorGroup))
 	}
 	for _, sub := range e.substitution.subscribers {
-		if !slices.Contains(evaluators, sub.evaluator) {
-			evaluators = append(evaluators, sub.evaluator)
+		if !slices.Contains(nodes, sub.evaluator) {
+			nodes = append(nodes, sub.evaluator)
 		}
 	}
-	for _, evaluator := range evaluators {
-		hasNew = hasNew || !slices.Contains(s.evaluators, evaluator)
+	s.evaluators = slices.DeleteFunc(s.evaluators, func(feed evaluatorFeed) bool { return !slices.Contains(nodes, feed.node) })
+	for _, node := range nodes {
+		index := slices.IndexFunc(s.evaluators, func(feed evaluatorFeed) bool { return feed.node == node })
+		isLocal := c.Layout.GetRegion(node) == c.Region
+		if index >= 0 && (!isStalled || !isLocal) || !e.takeReshareBudget(isLocal) {
+			continue
+		}
+		if needsReshare = true; index < 0 {
+			index, s.evaluators = len(s.evaluators), append(s.evaluators, evaluatorFeed{node: node})
+		}
+		if s.evaluators[index].firstEpoch = s.epoch + 1; isLocal {
+			if s.advancedAt, s.resharedAt, s.hasLostChain = c.Now, c.Now, false; isStalled {
+				s.reshareCount++
+			}
+		}
 	}
-	s.evaluators = append(s.evaluators[:0], evaluators...)
-	return hasNew
+	return needsReshare
+}
+
+// takeReshareBudget reports whether the shared tasks may be described again, to a local or a remote evaluator.
+func (e *Executor) takeReshareBudget(isLocal bool) bool {
+	s, c := &e.sharing, e.context
+	refilledAt := &s.remoteRefilledAt
+	if isLocal {
+		refilledAt = &s.localRefilledAt
+	}
+	if availableAt := *refilledAt - reshareBurstTime; c.Now < availableAt {
+		c.WakeAt(availableAt)
+		return false
+	}
+	*refilledAt = max(*refilledAt, c.Now) + time.Duration(len(s.shared)*c.Layout.GroupCount)*time.Second/resharedTasksPerSecond
+	return true
 }
 
 // shareTask shares t and the tasks ahead of it, and reports whether it could. Otherwise t is
@@ -242,18 +297,29 @@ func (e *Executor) shareTask(t *task) bool {
 	if !e.describeTask(t, blockers) {
 		return false
 	}
-	e.context.Counters[protocol.AttemptsShared]++
-	t.sharedEpoch, t.isUnsharable, s.shared = s.epoch, false, append(s.shared, sharedTask{t.getHandle(), e.context.Now})
-	s.dependencies, s.newestSlot = wire.AppendDependency(s.dependencies, &s.dependency), max(s.newestSlot, t.Slot)
-	for participant, report := range t.reports {
-		if report != nil && participant != t.program.Participant {
-			e.forwardReport(t, int(t.program.Groups[participant]), report)
+	for i := range s.evaluators {
+		if feed := &s.evaluators[i]; !feed.hasTask(t) {
+			e.appendTask(feed, t)
 		}
 	}
-	if e.wakeShareWaiters(t); len(s.dependencies) >= maxMessageBytes {
-		e.flushShares()
-	}
+	t.sharedEpoch, t.isUnsharable, s.shared = s.epoch, false, append(s.shared, sharedTask{t.getHandle(), e.context.Now})
+	s.newestSlot = max(s.newestSlot, t.Slot)
+	e.wakeShareWaiters(t)
 	return true
+}
+
+// appendTask adds sharing.dependency, which describes t, and the other groups' reports of t to feed.
+func (e *Executor) appendTask(feed *evaluatorFeed, t *task) {
+	e.context.Counters[protocol.AttemptsShared]++
+	feed.dependencies = wire.AppendDependency(feed.dependencies, &e.sharing.dependency)
+	for participant, report := range t.reports {
+		if report != nil && participant != t.program.Participant {
+			feed.reports = wire.AppendReport(feed.reports, wire.Report{Ref: t.Ref, Group: int(t.program.Groups[participant]), Data: report})
+		}
+		if max(len(feed.dependencies), len(feed.reports)) >= maxMessageBytes {
+			e.flushFeed(feed)
+		}
+	}
 }
 
 // describeTask sets sharing.dependency to the sources of the task's report, unless it is large.
@@ -282,24 +348,29 @@ func (e *Executor) describeTask(t *task, blockers []*task) bool {
 	return size <= maxSharedBytes
 }
 
-func (e *Executor) forwardReport(t *task, group int, data txn.Report) {
+// forwardReport passes a new report of t to the evaluators that have the task and may lack the report.
+func (e *Executor) forwardReport(t *task, report *wire.Report, isDerived bool) {
 	s := &e.sharing
-	if s.reports = wire.AppendReport(s.reports, wire.Report{Ref: t.Ref, Group: group, Data: data}); len(s.reports) >= maxMessageBytes {
-		e.flushShares()
+	for i := range s.evaluators {
+		if feed := &s.evaluators[i]; feed.hasTask(t) && (!isDerived || len(s.evaluators) > 1) {
+			if feed.reports = wire.AppendReport(feed.reports, *report); len(feed.reports) >= maxMessageBytes {
+				e.flushFeed(feed)
+			}
+		}
 	}
 }
 
 func (e *Executor) flushShares() {
-	s := &e.sharing
-	sendToEvaluators := func(message wire.Message) {
-		for _, evaluator := range s.evaluators {
-			e.context.Send(evaluator, protocol.RoutePaced, message)
-		}
+	for i := range e.sharing.evaluators {
+		e.flushFeed(&e.sharing.evaluators[i])
 	}
-	if len(s.dependencies) > 0 {
-		sendToEvaluators(&wire.Dependencies{Executed: e.getResolvedSlot(e.executed), Data: e.outbox.memory.Take(&s.dependencies)})
+}
+
+func (e *Executor) flushFeed(feed *evaluatorFeed) {
+	if len(feed.dependencies) > 0 {
+		e.context.Send(feed.node, protocol.RoutePaced, &wire.Dependencies{Executed: e.getResolvedSlot(e.executed), Data: e.outbox.memory.Take(&feed.dependencies)})
 	}
-	if len(s.reports) > 0 {
-		sendToEvaluators(e.outbox.takeReports(&s.reports, wire.RouteEvaluator))
+	if len(feed.reports) > 0 {
+		e.context.Send(feed.node, protocol.RoutePaced, e.outbox.takeReports(&feed.reports, wire.RouteEvaluator))
 	}
 }
