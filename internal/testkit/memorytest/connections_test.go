@@ -15,15 +15,16 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 )
 
+// The test is not parallel, because its clients starve those of other tests in this process.
 func TestManyClientsLeaveRoomOnTheHeap(t *testing.T) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || limit.Cur < 20_000 || testing.Short() {
 		t.Skip("opens 10,000 connections, which needs a limit of 20,000 open files")
 	}
 	const budgetMiB, clientCount = 1024, 10_000
-	cluster := localclustertest.StartParallel(t, localcluster.Options{
+	cluster := &localclustertest.Cluster{T: t, Cluster: localclustertest.Start(t, localcluster.Options{
 		RegionCount: 1, GroupCount: 1, Configure: func(file *config.Cluster) { file.MemoryBudgetMiB = budgetMiB },
-	})
+	})}
 	ctx := cluster.NewTimeoutContext()
 	var puts errgroup.Group
 	puts.SetLimit(32)
