@@ -28,7 +28,7 @@ The tests of real processes ran repeatedly on two machines with 8 cores, one of 
 | `TestWritesOfLargeReadsStayWithinMemoryBudget` | A replica probed its peers for a deferred slot every 100 ms, and each answer read all reports of that slot. For 100 writes a node allocated 22 GB. Growing the buffers of deferred entries took 2.4 GB of that. Without the probes, allocations fell from 19 to 10 GB and CPU time from about 22 to 14 s per node, in one run each. | The size of a report paces the probes, and the buffer is allocated once. |
 | `TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt` | Nodes measure a client's first request, so both counted one that was hedged. | Only the node of the original attempt does. |
 | `TestHostsDivideBackupAndRestoreByGroup` | A backup failed at once if a group was unavailable for a second. | It waits up to 10 s. |
-| `TestDiskUseFollowsLiveData` | The new space reserve took 32 MiB of the limit of 64 MiB. The test failed 3 of 6 runs. | It omits that file, and counts what it counted before. **Open:** it then failed 1 of 6 runs, on the limited disk. The log keeps up to 33 MiB and the records 21. Each flush during the writes leaves 2 MiB of garbage in a row file, which a small store does not collect, so writes that take over about 20 s can exceed the limit. |
+| `TestDiskUseFollowsLiveData` | The new space reserve took 32 MiB of the limit of 64 MiB. The test failed 3 of 6 runs. | It omits that file, and counts what it counted before. It then failed 1 of 6 runs, on the limited disk. The log keeps up to 33 MiB and the records kept 21. Each flush during the writes leaves 2 MiB of garbage in a row file, which a small store does not collect, so writes that took over about 20 s presumably exceeded the limit. A record file larger than the whole retention budget is no longer kept for reuse. |
 | `TestPausedReplicaInstallsASlowSnapshot`, `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` | The stall of a disk that all replicas share outlasted the client's five attempts during the set-up. | The set-up repeats its commits. |
 | `TestContradictedReplicaServesNothingUntilItIsRebuilt`, twice | Presumably it crashed the replicas before all had the verdict. | It waits for that first. |
 | The final checks of a memory test, once | A replica that had been healthy fell behind, and installed a snapshot during the comparison of checksums. | A comparison that a node refuses is repeated once. |

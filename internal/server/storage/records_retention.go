@@ -153,7 +153,7 @@ func (r *recordStore) deleteRecords(space diskSpace, neededAfter state.Slot) err
 	var freed []*recordSegment
 	for _, segment := range deleted {
 		removedPaths = append(removedPaths, r.getPath(segment.getIndexName()))
-		if len(freed) < maxFreedCount && isReusable(segment.residueSlot) {
+		if len(freed) < maxFreedCount && segment.Bytes <= r.retention.budgetBytes && isReusable(segment.residueSlot) {
 			freed = append(freed, segment)
 		} else {
 			removedPaths = append(removedPaths, r.getPath(segment.getFileName()))
