@@ -308,3 +308,46 @@ Each no longer occurs, neither as it was reported nor in a variation.
 
 Not covered: TLS and roles, real networks, the user's rate, torn writes and unsynced directory operations, failed fsyncs and corrupt files, backups divided among hosts,
 a majority of wall clocks ahead, progress of unrelated partitions during a group's outage, and the Python and TypeScript clients.
+
+## Repeat on 6ce08ad
+
+One run of each scenario of the third driver, with seed 1, independent of the code's authors: 15 on a shared host with 32 cores, and six measurements on
+machines with 8 cores. **One of the 21 failed.** None found a wrong answer or a lost commit.
+
+| promise | volume | result |
+| --- | --- | --- |
+| Strict serializability, atomicity, durability, partitions | 531,343 transactions; 44 rounds of all 18 kinds; one upgrade under load | Holds. The checker rejected all 36 mutated histories. |
+| At most once; "not committed" is final | 31,458 unknown outcomes, 19,959 refused writes | Holds |
+| Backups are atomic and complete | 23 backups; 5 more failed amid faults | Holds |
+| Erasure and the request window | One run | Holds |
+| p99.99 within 2.5 round trips | 180,000 trades | 1.45; 3.55 in the excluded first 10 s after `init` |
+| No call fails with fallback endpoints | 210,000 trades | Holds; 1.41 for a region's stop, 2.36 for its crash |
+| Recovery needs no operator | Health after each fault | **Failed once** |
+
+### Open: a snapshot that does not fit blocks its receiver
+
+Three replicas on disks that were 75% full converted format 2, and then all keys were overwritten in 6 s. One disk filled briefly. The peers were
+also short of space, and deleted the records that this replica needed. It began a snapshot of 499 MiB beside a store of 550 MiB, on a disk of 804 MiB.
+The receiver does not check its free space, so it blocked at 45% with no free block, and was still blocked when the scenario ended 94 s later. The group kept serving.
+
+The manual states that a copy needs that space. But nothing refuses or abandons one that cannot fit, so a replica whose store takes over half of its disk needs
+an operator whenever it needs a snapshot. The same scenario passed on d323506 and 4c0ddd9 with other seeds. It was not repeated.
+
+Also, the process of the Go client peaked at 6.1 GiB in a fivefold overload with values of 100 KB, against up to 2.6 GiB before. `MaxInFlight` limits calls, not bytes.
+
+The previous list "Not covered" applies. In addition, no scenario targets a quarantine on a full disk or at the end of a backup, a conversion during
+a long backup, or reshares among many groups. Those are four of the last fixes.
+
+### Review of the last changes to tests
+
+| change | verdict |
+| --- | --- |
+| Test clusters omit the host's syncs, 8e071e4 | As strict for durability: the layer above still holds unsynced writes in memory and injects the faults. Without the vote log's sync, `TestClusterRecoversFromPowerLossOfAllNodes` and `TestPowerLossWithFullDisksLosesNoCommit` both fail, because the cluster does not recover. Only a test sets the option, through the control pipe of a child process; `forestamp server` has no such path. Less coverage: clusters without disk faults now also bypass `writebackFS` and the eviction of cached pages. |
+| `TestDiskUseFollowsLiveData` omits `RESERVE`, 0ddd257 | As strict as before that file existed. The limit is the same, and the file has at most 32 MiB. |
+| `TestPausedReplicaInstallsASlowSnapshot` repeats commits, 39d0621 | As strict on its subject. Commits during the faults are not repeated. |
+| `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` repeats its commit, 39d0621 | **Weaker.** That commit is not set-up: the backup must follow it before the step reaches the region, 1.5 s later. Without `GetReadSlot` in `ChooseExportSlot` the test fails 3 of 3 runs, but passes 3 of 3 if the commit is 3 s late, as after a retry. It also passes 3 of 3 if that call remains and its result is ignored. |
+| `CheckInvariants` repeats a refused comparison, 78afd9f | As strict on checksums: a mismatch is never repeated. It now tolerates one replica's relapse from healthy to not serving, and does not log it. |
+| The quarantine test waits for every verdict, 78afd9f | As strict on the verdicts' durability. It no longer crashes, by chance, a correct replica that lacks the verdict. |
+
+A reading of the product commits after e2d315e found no defect. On 6ce08ad, `TestScriptsDetectDisabledMechanisms` fails: its outage test does not detect
+that the budget of overdue calls is disabled.
