@@ -31,7 +31,7 @@ the scale, each with only that part removed.
 
 | part | without it |
 | --- | --- |
-| Overdue calls get a budget of memory once any group is 400 ms late. | With 3.8 KB values, half of the unrelated calls fail. Small trades fit either way, because the windows limit their number. |
+| Overdue calls get a budget of memory once any group is 400 ms late. | With 3.8 KB values, half of the unrelated calls fail. Since e3c583e narrowed congested windows, that takes 4.4 KB, so the test also has a case with 5.2 KB. Small trades fit either way, because the windows limit their number. |
 | Calls on a listed partition leave the windows. | 18% to 62% of the unrelated calls are refused, until the blocked calls time out. |
 | A full backlog is deferred at once while a group is blocked. | Groups stall for 3 s at a time; 35% to 51% of the unrelated calls fail. |
 | Blocked partitions are listed after 200 ms while a group is blocked, and the list has no length limit. | 10% more blocked attempts with 2 groups, 40% more with 6. |

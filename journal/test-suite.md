@@ -29,7 +29,7 @@ The tests of real processes ran repeatedly on two machines with 8 cores, one of 
 | `TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt` | Nodes measure a client's first request, so both counted one that was hedged. | Only the node of the original attempt does. |
 | `TestHostsDivideBackupAndRestoreByGroup` | A backup failed at once if a group was unavailable for a second. | It waits up to 10 s. |
 | `TestDiskUseFollowsLiveData` | The new space reserve took 32 MiB of the limit of 64 MiB. The test failed 3 of 6 runs. | It omits that file, and counts what it counted before. It then failed 1 of 6 runs, on the limited disk. The log keeps up to 33 MiB and the records kept 21. Each flush during the writes leaves 2 MiB of garbage in a row file, which a small store does not collect, so writes that took over about 20 s presumably exceeded the limit. A record file larger than the whole retention budget is no longer kept for reuse. |
-| `TestPausedReplicaInstallsASlowSnapshot`, `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` | The stall of a disk that all replicas share outlasted the client's five attempts during the set-up. | The set-up repeats its commits. |
+| `TestPausedReplicaInstallsASlowSnapshot`, `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` | The stall of a disk that all replicas share outlasted the client's five attempts during the set-up. | The first repeats its set-up commits. The second must not, because a late commit would hide the fault that it tests. |
 | `TestContradictedReplicaServesNothingUntilItIsRebuilt`, twice | Presumably it crashed the replicas before all had the verdict. | It waits for that first. |
 | The final checks of a memory test, once | A replica that had been healthy fell behind, and installed a snapshot during the comparison of checksums. | A comparison that a node refuses is repeated once. |
 | `TestManyClientsLeaveRoomOnTheHeap` and the test beside it, in 1 of 4 runs on 2 cores | Presumably its 10,000 clients starved the test process. | It is not parallel. |
