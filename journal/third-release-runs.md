@@ -33,3 +33,11 @@ Ten servers did not predict sixty. `returns` passed there on the commit that col
 ## Simulator
 
 Two of the 100,000 seeds from 20000000 made no progress within 30 s on 6ce08ad: 20016265 and 20058525. None violated a safety check.
+Both finish with a timeout of 600 s. Neither remedy is on main; with both, 1,363 seeds passed.
+
+| seed | cause | remedy |
+| --- | --- | --- |
+| 20016265 | The monotonic clocks of two of three replicas stepped. One voted 96 s ahead and lost its disk, and a peer relayed that vote to a restarted replica. `adoptVotes` takes the rebuild's target from `timeline.getEnd()`, which included the vote although it was not adopted. The replica voted, but stayed `rebuilding` for as long as the step. | Take the highest adopted or decided slot as the target. That changes a durability rule, so it needs a full run of seeds. |
+| 20058525 | Three monotonic steps of one node, each under the 2 s that are detected, left cluster time 2.38 s ahead while replicas restarted. The probe's IDs come from true time, and that seed's request window is 2 s, where a server's is at least 5 s. | Renew an expired probe ID from cluster time. |
+
+In both, a base clock that had not settled kept a detected step and advertised it, since `deriveGroupOffset` corrects only settled clocks. Cluster time did not follow it.
