@@ -41,3 +41,9 @@ Both finish with a timeout of 600 s. Neither remedy is on main; with both, 1,363
 | 20058525 | Three monotonic steps of one node, each under the 2 s that are detected, left cluster time 2.38 s ahead while replicas restarted. The probe's IDs come from true time, and that seed's request window is 2 s, where a server's is at least 5 s. | Renew an expired probe ID from cluster time. |
 
 In both, a base clock that had not settled kept a detected step and advertised it, since `deriveGroupOffset` corrects only settled clocks. Cluster time did not follow it.
+
+## One host
+
+Four of ten runs of 6ce08ad failed, all with every invariant: `exchange` (2.03; 3 s of CPU wait), `skewed_data` (2.77; 1 s), the second `cold_data` (∞; 90 s)
+and `pauses` (∞; 13 s). Earlier builds gave 1.503 and 1.557 for `exchange`, and 1.51 for `skewed_data`, on other hosts. A regression after 58c1ebb
+is possible; contention for the host's disk was not measured.
