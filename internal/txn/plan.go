@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -48,8 +49,11 @@ type Plan struct {
 	// first key and the request's result.
 	Groups   []int
 	ReadOnly bool
-	// Digest tells different requests with one ID apart.
-	Digest uint64
+	// Both digests are zero for a read.
+	Digest       Digest
+	LegacyDigest uint64
+	// IsLookup makes the attempts of a write return its stored result, and never evaluate it.
+	IsLookup bool
 	// Size is the length of the request's canonical encoding.
 	Size int
 	// OutputBudget bounds the outputs of the gets and scans, as Request.GetOutputBudget.
@@ -75,8 +79,11 @@ func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
 	request.code(&b.encoder)
 	*p = Plan{
 		Request: *request, Keys: p.Keys[:0], Groups: p.Groups[:0], keyIndexes: p.keyIndexes[:0],
-		ReadOnly: request.IsReadOnly(), Digest: xxhash.Sum64(b.encoder.Data), Size: len(b.encoder.Data),
+		ReadOnly: request.IsReadOnly(), Size: len(b.encoder.Data),
 		OutputBudget: request.GetOutputBudget(),
+	}
+	if !p.ReadOnly {
+		p.Digest, p.LegacyDigest = sha256.Sum256(b.encoder.Data), xxhash.Sum64(b.encoder.Data)
 	}
 	if p.Size > maxRetainedBytes {
 		b.encoder.Data = nil

@@ -13,15 +13,17 @@ import (
 //
 // A decoded Program aliases its encoding, in which the steps stay.
 type Program struct {
-	ID       RequestID
-	Digest   uint64
-	ReadOnly bool
+	ID           RequestID
+	Digest       Digest // Set in the home group only.
+	LegacyDigest uint64
+	ReadOnly     bool
 	// Participant is the index in Groups of the group that runs this program.
 	Participant int
 	Groups      []uint16
 	Keys        []ProgramKey  // Parallel to Plan.Keys.
 	Scans       []ProgramScan // Parallel to Plan.Scans.
 
+	isLookup     bool
 	outputBudget int
 	steps        []byte
 }
@@ -42,14 +44,36 @@ type ProgramScan struct {
 
 const needBits = 2
 
+// The first byte of a program. The last two kinds have a Digest.
+const (
+	programWrite = iota
+	programRead
+	programHomeWrite
+	programHomeLookup
+)
+
+func (p *Plan) getProgramKind(participant int) byte {
+	switch {
+	case p.ReadOnly:
+		return programRead
+	case participant != 0 || p.Digest == (Digest{}):
+		return programWrite
+	case p.IsLookup:
+		return programHomeLookup
+	}
+	return programHomeWrite
+}
+
 // AppendProgram appends the encoded Program of participant to buffer.
 func (p *Plan) AppendProgram(buffer []byte, participant int) []byte {
-	if p.ReadOnly {
-		buffer = append(buffer, 1)
-	} else {
-		buffer = binary.LittleEndian.AppendUint64(append(append(buffer, 0), p.ID[:]...), p.Digest)
+	kind := p.getProgramKind(participant)
+	if buffer = append(buffer, kind); kind != programRead {
+		buffer = binary.LittleEndian.AppendUint64(append(buffer, p.ID[:]...), p.LegacyDigest)
 	}
-	buffer = appendCount(appendCount(buffer, p.OutputBudget), len(p.Groups))
+	if kind >= programHomeWrite {
+		buffer = append(buffer, p.Digest[:]...)
+	}
+	buffer = appendCount(appendCount(buffer, max(p.OutputBudget, 0)), len(p.Groups)) // A lookup's budget may be negative.
 	for _, group := range p.Groups {
 		buffer = appendCount(buffer, group)
 	}
@@ -123,11 +147,15 @@ func (p *Plan) appendSteps(buffer []byte, participant int) []byte {
 func (p *Program) Decode(data []byte, groupCount int) error {
 	const maxKeyCount = MaxConditionCount + 2*MaxOperationCount
 	c := codec.NewDecoder(data)
-	if p.ReadOnly = c.ReadUvarint() != 0; p.ReadOnly {
-		p.ID, p.Digest = RequestID{}, 0
-	} else {
+	kind := c.ReadIndex(programHomeLookup + 1)
+	p.ReadOnly, p.isLookup = kind == programRead, kind == programHomeLookup
+	p.ID, p.Digest, p.LegacyDigest = RequestID{}, Digest{}, 0
+	if !p.ReadOnly {
 		codec.Array(&c, p.ID[:])
-		p.Digest = c.ReadFixed64()
+		p.LegacyDigest = c.ReadFixed64()
+	}
+	if kind >= programHomeWrite {
+		codec.Array(&c, p.Digest[:])
 	}
 	p.outputBudget = c.ReadIndex(UnlimitedOutput + 1)
 	p.Groups, p.Keys, p.Scans = p.Groups[:0], p.Keys[:0], nil

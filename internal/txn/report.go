@@ -17,7 +17,7 @@ const (
 	VerdictEvaluated Verdict = iota // The attempt commits or fails by its conditions.
 	VerdictExcluded                 // A group's slot lacks the attempt; it has no effect.
 	VerdictDuplicate                // An earlier attempt of the request was evaluated.
-	VerdictIDReused                 // A different request with this ID was evaluated.
+	VerdictIDReused                 // A different request with this ID was evaluated, or a lookup found no result of its own.
 	VerdictExpired                  // The attempt's slot is past the request's window.
 )
 
@@ -84,21 +84,18 @@ type ReportInput struct {
 	StoredResult []byte
 }
 
-// digestBytes is the size of the request digest that begins a stored result.
-const digestBytes = 8
-
-// GetResult returns the part of a stored result that a ResultDecoder reads.
-func GetResult(stored []byte) []byte { return stored[digestBytes:] }
-
 var idReusedReport = Report{byte(VerdictIDReused)}
 
 // BuildReport returns the report of an attempt that has not expired.
 func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 	if len(input.StoredResult) > 0 {
-		if binary.LittleEndian.Uint64(input.StoredResult) != program.Digest {
+		if !program.matchesStoredResult(input.StoredResult) {
 			return idReusedReport
 		}
 		return append(Report{byte(VerdictDuplicate)}, GetResult(input.StoredResult)...)
+	}
+	if program.isLookup {
+		return idReusedReport
 	}
 	readBytes, states := input.OmittedBytes, input.Keys
 	for i := range program.Keys {
@@ -113,7 +110,7 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 		readBytes += input.Scans[i].GetSize()
 	}
 	hasValues := readBytes <= MaxReadBytes
-	if hasValues && input.OmittedBytes > 0 {
+	if hasValues && input.OmittedBytes != 0 {
 		panic(fmt.Sprintf("report for request %v lacks %d of %d bytes of values", program.ID, input.OmittedBytes, readBytes))
 	}
 	data := appendCount(binary.AppendUvarint(append(e.scratch.Data[:0], byte(VerdictEvaluated)), input.WriteVersion), readBytes)

@@ -15,7 +15,7 @@ import (
 // EncodeStoredResult returns, after VerdictEvaluated in the home group, the record
 // that makes later attempts duplicates.
 func (e *Evaluation) EncodeStoredResult() []byte {
-	data := binary.LittleEndian.AppendUint64(e.scratch.Data[:0], e.program.Digest)
+	data := e.program.appendDigests(e.scratch.Data[:0])
 	data = appendCount(appendCount(data, int(e.failure)), e.failedIndex)
 	var previous uint64
 	for _, version := range e.priorVersions {

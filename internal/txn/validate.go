@@ -8,11 +8,17 @@ import (
 )
 
 // Validate returns an error with CodeInvalid if the request is malformed or
-// exceeds a limit. It does not examine the ID.
+// exceeds a limit. A request with an ID may be the retry of one that committed in a
+// release without a bound on the response, so its coordinator calls ValidateResponseSize.
 func (r *Request) Validate() *Error {
-	if err := r.validateFields(); err != nil {
+	if err := r.validateFields(); err != nil || r.ID != (RequestID{}) {
 		return err
 	}
+	return r.ValidateResponseSize()
+}
+
+// ValidateResponseSize returns an error with CodeInvalid if the keys alone exceed the bound on the response.
+func (r *Request) ValidateResponseSize() *Error {
 	if budget := r.GetOutputBudget(); budget < 0 {
 		return newInvalidError("the keys of the request make its response %d bytes larger than the limit of %d for a request that writes",
 			-budget, MaxWriteResponseBytes)

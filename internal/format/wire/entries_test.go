@@ -27,7 +27,7 @@ var reportFormat = entryFormat[wire.Report]{
 var resultFormat = entryFormat[wire.Result]{
 	[]wire.Result{
 		{Ref: ref, Verdict: txn.VerdictExcluded}, {Ref: ref, Verdict: txn.VerdictExpired}, {Ref: ref, Verdict: txn.VerdictDuplicate, Data: []byte{1}},
-		{Ref: ref, RequestID: txn.RequestID{1}, Digest: 2, Data: []byte{3}, Trace: txn.Trace{
+		{Ref: ref, RequestID: txn.RequestID{1}, Digest: txn.Digest{2}, Data: []byte{3}, Trace: txn.Trace{
 			FastPath: true, Fsync: 4 * time.Microsecond, VoteWait: -5 * time.Microsecond, ExecutionQueue: time.Hour, ReportWait: time.Second,
 		}},
 	},

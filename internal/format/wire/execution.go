@@ -131,7 +131,7 @@ type Result struct {
 	Verdict txn.Verdict
 	// The remaining fields are set only if HasData, and the next two only for a write.
 	RequestID txn.RequestID
-	Digest    uint64
+	Digest    txn.Digest
 	Data      []byte // For a txn.ResultDecoder.
 	Trace     txn.Trace
 }
@@ -152,7 +152,9 @@ func AppendResult(data []byte, result *Result) []byte {
 	if data = appendRef(data, result.Ref, flags); !result.HasData() {
 		return data
 	}
-	data = binary.LittleEndian.AppendUint64(append(data, result.RequestID[:]...), result.Digest)
+	if data = append(data, result.RequestID[:]...); result.RequestID != (txn.RequestID{}) {
+		data = append(data, result.Digest[:]...)
+	}
 	for _, duration := range [...]time.Duration{trace.Fsync, trace.VoteWait, trace.ExecutionQueue, trace.ReportWait} {
 		data = binary.AppendVarint(data, duration.Microseconds())
 	}
@@ -170,8 +172,9 @@ func (r *Reader) ReadResult(result *Result) bool {
 	if !result.HasData() {
 		return result.ID != 0 && result.Verdict <= txn.VerdictExpired
 	}
-	codec.Array(c, result.RequestID[:])
-	result.Digest = c.ReadFixed64()
+	if codec.Array(c, result.RequestID[:]); result.RequestID != (txn.RequestID{}) {
+		codec.Array(c, result.Digest[:])
+	}
 	readDuration := func() time.Duration { return time.Duration(c.ReadVarint()) * time.Microsecond }
 	trace := &result.Trace
 	trace.Fsync, trace.VoteWait, trace.ExecutionQueue, trace.ReportWait = readDuration(), readDuration(), readDuration(), readDuration()

@@ -19,9 +19,9 @@ import (
 
 const (
 	// ProtocolVersion is the first byte of every frame. Nodes that differ in it do not connect.
-	ProtocolVersion = 3
+	ProtocolVersion = 4
 	// FormatVersion is the first byte of every log chunk and slot record.
-	FormatVersion = 2
+	FormatVersion = 3
 	// MaxFrameBytes bounds the encoded size of a frame.
 	MaxFrameBytes = 64 << 20
 

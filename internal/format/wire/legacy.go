@@ -14,12 +14,18 @@ import (
 // have kept their encoding.
 const legacyFormatVersion = 1
 
-// DecodeLogChunk parses a chunk of the vote log of group, in either format.
-func DecodeLogChunk(data []byte, layout topology.Layout, group int) (*Frame, error) {
-	c, frame, version := &coder{isStored: true}, new(Frame), byte(FormatVersion)
-	if len(data) > 0 && data[0] == legacyFormatVersion {
-		version = legacyFormatVersion
+// getFormatVersion returns the version of a log chunk or record if this release reads it, or else
+// FormatVersion. The contents of format 2 are valid in format 3, which added kinds of programs.
+func getFormatVersion(data []byte) byte {
+	if len(data) > 0 && legacyFormatVersion <= data[0] && data[0] < FormatVersion {
+		return data[0]
 	}
+	return FormatVersion
+}
+
+// DecodeLogChunk parses a chunk of the vote log of group, in any format.
+func DecodeLogChunk(data []byte, layout topology.Layout, group int) (*Frame, error) {
+	c, frame, version := &coder{isStored: true}, new(Frame), getFormatVersion(data)
 	if err := c.startDecoding(data, layout, version); err != nil {
 		return nil, err
 	}
@@ -48,8 +54,8 @@ func (c *coder) readLegacyAttempt(group int) (ref Ref, program []byte, groups []
 	}
 	var plan txn.Plan
 	new(txn.Planner).BuildPlan(&plan, &request, c.layout)
-	// Other replicas may have executed the attempt without a bound on its response or a failed value.
-	plan.OutputBudget, plan.OmitsFailedValue = txn.UnlimitedOutput, true
+	// Other replicas may have executed the attempt without a bound on its response, a failed value or a Digest.
+	plan.OutputBudget, plan.OmitsFailedValue, plan.Digest = txn.UnlimitedOutput, true, txn.Digest{}
 	for i := range plan.Keys { // Their reports hold every moved value.
 		plan.Keys[i].Need = min(plan.Keys[i].Need, txn.NeedValue)
 	}

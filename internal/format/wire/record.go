@@ -99,7 +99,7 @@ func DecodeRecord(entries []RecordEntry, data []byte, layout topology.Layout, gr
 		return decodeLegacyRecord(entries, data, layout, group)
 	}
 	var c coder
-	if err := c.startDecoding(data, layout, FormatVersion); err != nil {
+	if err := c.startDecoding(data, layout, getFormatVersion(data)); err != nil {
 		return nil, err
 	}
 	// The entries share these, so that each costs no allocation of its own.

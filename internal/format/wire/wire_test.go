@@ -190,10 +190,10 @@ func TestOtherFormatVersionIsNamed(t *testing.T) {
 // The disk holds these encodings, so they change only with FormatVersion.
 func TestLogEncodingIsStable(t *testing.T) {
 	plan := newPlan(1)
-	plan.OmitsFailedValue = true // That flag came with version 3 of the data directory.
-	require.Equal(t, "0200000000000000000180d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e000103808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
+	plan.OmitsFailedValue, plan.Digest = true, txn.Digest{} // Those came with versions 3 and 4 of the data directory.
+	require.Equal(t, "0300000000000000000180d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e000103808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
 		hex.EncodeToString(encodeLogChunk(protocoltest.NewBatch(layout, 0, ref, plan), &wire.LogHeader{Incarnations: generation, Complete: true}, newConsensus())))
-	require.Equal(t, "020100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000",
+	require.Equal(t, "030100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000",
 		hex.EncodeToString(encodeRecord(newRecordEntries()[:1])))
 }
 
@@ -205,7 +205,7 @@ func TestLogChunkOfFormat1IsConvertedForEachGroup(t *testing.T) {
 	require.NoError(t, err)
 	for group := range layout.GroupCount {
 		plan := newPlan(1)
-		plan.OutputBudget, plan.OmitsFailedValue = txn.UnlimitedOutput, true
+		plan.OutputBudget, plan.OmitsFailedValue, plan.Digest = txn.UnlimitedOutput, true, txn.Digest{}
 		expected := protocoltest.NewBatch(layout, group, wire.Ref{Slot: ref.Slot, ID: wire.NewAttemptID(5, 77)}, plan)
 		expected.ResultRegions, expected.Legacy = 0, true
 		frame, err := wire.DecodeLogChunk(data, layout, group)

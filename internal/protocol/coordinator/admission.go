@@ -24,11 +24,6 @@ const (
 	// congested. No smaller window would shorten those. Beyond it, the vote log or the links are the limit.
 	maxDecisionLag = 400 * time.Millisecond
 
-	// maxRequestLead bounds how long a stored result can outlast the request window.
-	// It is generous because an ID made while cluster time was wrongly ahead must
-	// still be retryable once that is corrected.
-	maxRequestLead = 24 * time.Hour
-
 	overloadRetryAfter    = 50 * time.Millisecond
 	unavailableRetryAfter = 200 * time.Millisecond
 )
@@ -351,15 +346,11 @@ func (c *Coordinator) checkRequest(request *txn.Request) *txn.Error {
 		return errDisconnected
 	}
 	// An expiry is final, so this node's clock alone must not cause it. Execution checks again.
-	createdAt := request.ID.GetCreationTime()
-	age, lead := min(c.context.ClusterTime, c.context.View.ConfirmedTime)-createdAt, createdAt-c.context.ClusterTime
-	switch {
-	case age <= c.context.RequestWindow && lead <= maxRequestLead || request.IsReadOnly():
-		return nil
-	case age > 0:
+	age := min(c.context.ClusterTime, c.context.View.ConfirmedTime) - request.ID.GetCreationTime()
+	if age > c.context.RequestWindow && !request.IsReadOnly() {
 		return c.newExpiredError(request.ID)
 	}
-	return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", request.ID, lead, maxRequestLead)}
+	return nil
 }
 
 func (c *Coordinator) newExpiredError(id txn.RequestID) *txn.Error {

@@ -170,6 +170,7 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	}
 	now, pending := c.context.Now, c.freeCalls.Get()
 	c.planner.BuildPlan(&pending.plan, submitted.Request, c.context.Layout)
+	pending.plan.IsLookup = !pending.plan.ReadOnly && c.validateNewWrite(&pending.plan) != nil
 	shape := getOutputShape(&pending.plan)
 	pending.callState = callState{
 		shape: shape, responseCost: c.admission.responseSizes.estimateCost(shape),
@@ -273,7 +274,7 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
 		}
 	case txn.VerdictIDReused:
-		c.finishCall(pending, txn.Reply{Err: &txn.Error{Code: txn.CodeIDReused, Message: fmt.Sprintf("request ID %v belongs to a different request", pending.plan.ID)}})
+		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(&pending.plan)})
 	case txn.VerdictExpired:
 		c.finishCall(pending, txn.Reply{Err: c.newExpiredError(pending.plan.ID)})
 	default:
@@ -283,6 +284,10 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 
 func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom time.Duration, remote bool) {
 	decoded, err := c.decoder.DecodeResult(&pending.plan, result.Data)
+	if err != nil && result.Verdict == txn.VerdictDuplicate { // The legacy digests of two requests collide.
+		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(&pending.plan)})
+		return
+	}
 	if err != nil {
 		panic(fmt.Sprintf("result of attempt %v does not match request %v: %v", result.Ref, pending.plan.ID, err))
 	}

@@ -283,7 +283,6 @@ func TestRefusedCallSendsNothing(t *testing.T) {
 		"disconnected":   {func(h *harness) { h.context.View.Connected = false }, txn.CodeUnavailable},
 		"blocked group":  {func(h *harness) { h.context.View.Groups[otherGroup].Frontier -= 1000 }, txn.CodeUnavailable},
 		"old ID":         {func(h *harness) { h.context.ClusterTime += protocoltest.RequestWindow + time.Second }, txn.CodeExpired},
-		"future ID":      {func(h *harness) { h.context.ClusterTime -= 24*time.Hour + time.Second }, txn.CodeInvalid},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

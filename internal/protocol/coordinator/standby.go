@@ -16,7 +16,7 @@ const (
 
 type requestKey struct {
 	id     txn.RequestID
-	digest uint64
+	digest txn.Digest
 }
 
 // standby holds copies of the results of writes that another coordinator stamped. When

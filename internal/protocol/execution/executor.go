@@ -343,7 +343,7 @@ func (e *Executor) buildReport(t *task) txn.Report {
 	case e.context.IsExpired(&t.program, t.Slot):
 		return txn.ExpiredReport
 	}
-	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: int(t.omittedBytes), StoredResult: t.getStoredResult()}
+	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: t.omittedBytes, StoredResult: t.getStoredResult()}
 	return e.evaluation.BuildReport(&t.program, &input)
 }
 

@@ -40,7 +40,7 @@ type throttle struct {
 
 // throttleState is a task's part of the throttle.
 type throttleState struct {
-	omittedBytes int32 // Of the values that it needs.
+	omittedBytes int   // Of the values that it needs.
 	readBytes    int32 // What it may read once it is large.
 	// isWaiting is set while it is in throttle.waiting, and isReading from then until its report.
 	isWaiting, isReading, isLarge bool
@@ -76,7 +76,7 @@ func (e *Executor) prepareReport(t *task) bool {
 			omittedBytes += int(current.omittedBytes)
 		}
 	}
-	if t.omittedBytes = int32(omittedBytes); readBytes > txn.MaxReadBytes { // The report holds no values.
+	if t.omittedBytes = omittedBytes; readBytes > txn.MaxReadBytes { // The report holds no values.
 		readBytes, omittedBytes = 0, 0
 	}
 	switch {

@@ -16,7 +16,7 @@ import (
 const (
 	databaseDirectoryName = "state"
 	// storeFormatVersion covers Pebble's keys and values and the row files. Frames have their own version.
-	storeFormatVersion = 3
+	storeFormatVersion = 4
 )
 
 // appendValue appends the inline Pebble value of an entry, which is empty for a deletion.

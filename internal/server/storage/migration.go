@@ -46,7 +46,7 @@ func (e *engine) upgradeFormat() error {
 		e.applied.Version, e.applied.ShardCount = storeFormatVersion, e.options.ShardCount
 		err = e.flushBeforeStart()
 	}
-	if e.applied.Version == 2 { // Its contents are valid in the current format, so a start needs no space.
+	if e.applied.Version < storeFormatVersion { // Its contents are valid in the current format, so a start needs no space.
 		e.applied.Version, e.modified = storeFormatVersion, true
 	}
 	if err == nil && hasLegacyEntries {

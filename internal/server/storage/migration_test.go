@@ -79,13 +79,13 @@ func TestOpenWritesFormatVersion(t *testing.T) {
 		useDatabase(t, options.FS, func(database *pebble.DB) {
 			stored, err := readMetadata(database)
 			require.NoError(t, err)
-			require.Equal(t, 3, stored.Version)
+			require.Equal(t, 4, stored.Version)
 			stored.Version++
 			value, err := json.Marshal(stored)
 			require.NoError(t, errors.Join(err, database.Set(metadataKey, value, pebble.NoSync)))
 		})
 		_, err := Open(testDirectory, options)
-		require.ErrorContains(t, err, "format version is 4, expected 1 to 3")
+		require.ErrorContains(t, err, "format version is 5, expected 1 to 4")
 	}
 }
 

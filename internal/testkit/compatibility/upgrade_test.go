@@ -196,9 +196,9 @@ func requireBackupRestores(t *testing.T, path string) {
 	requireBalancesMatchReceipts(t, history.Calls, rows)
 }
 
-// Both earlier releases make the same test of the version, so neither end accepts the other.
+// All earlier releases make the same test of the version, so neither end accepts the other.
 func TestPeerOfAnEarlierProtocolVersionIsRefusedInTheHandshake(t *testing.T) {
-	for _, version := range []byte{1, 2} {
+	for _, version := range []byte{1, 2, 3} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 1})
 			connection, err := net.Dial("tcp", cluster.GetConfig().Nodes[0].PeerAddress)
@@ -209,7 +209,7 @@ func TestPeerOfAnEarlierProtocolVersionIsRefusedInTheHandshake(t *testing.T) {
 			reply, err := io.ReadAll(connection)
 			require.NoError(t, err)
 			require.Empty(t, reply)
-			expected := fmt.Sprintf("peer protocol version is %d, expected 3", version)
+			expected := fmt.Sprintf("peer protocol version is %d, expected 4", version)
 			cluster.WaitUntil("the warning", func() bool { return strings.Contains(cluster.ReadLog(0), expected) })
 		})
 	}

@@ -1,0 +1,39 @@
+package coordinator
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// A write that is invalid here may have committed elsewhere: in an earlier release, or through a
+// node that has followed a step of cluster time that this one has missed. Its attempts are
+// therefore lookups, and it is refused only if its home group has no result for it.
+
+// maxRequestLead bounds how long a stored result can outlast the request window.
+// It is generous because an ID made while cluster time was wrongly ahead must
+// still be retryable once that is corrected.
+const maxRequestLead = 24 * time.Hour
+
+var errClockStepped = newRefusal(txn.CodeUnavailable, "the node's cluster time was behind when the call arrived", 0)
+
+// validateNewWrite returns the reason why this node may not have plan evaluated.
+func (c *Coordinator) validateNewWrite(plan *txn.Plan) *txn.Error {
+	if plan.OutputBudget < 0 {
+		return plan.ValidateResponseSize()
+	}
+	if lead := plan.ID.GetCreationTime() - c.context.ClusterTime; lead > maxRequestLead {
+		return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", plan.ID, lead, maxRequestLead)}
+	}
+	return nil
+}
+
+// newMismatchError returns the error of a call with txn.VerdictIDReused.
+func (c *Coordinator) newMismatchError(plan *txn.Plan) *txn.Error {
+	if plan.IsLookup {
+		return cmp.Or(c.validateNewWrite(plan), errClockStepped)
+	}
+	return &txn.Error{Code: txn.CodeIDReused, Message: fmt.Sprintf("request ID %v belongs to a different request", plan.ID)}
+}
