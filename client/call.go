@@ -49,6 +49,7 @@ type call struct {
 	// hasUnknownAttempt is set for good once any send of this ID has ended without
 	// a statement that it had no effect.
 	hasUnknownAttempt bool
+	isIDRefused       bool // A node has refused the time in the ID that the client created.
 	redirectCount     int
 	refusers          [maxRefusalCount]*endpoint
 	retryAt           time.Duration

@@ -44,6 +44,7 @@ type Client struct {
 
 	mutex            sync.Mutex
 	endpoints        []*endpoint
+	clusterID        string        // What a listed endpoint has last reported.
 	regions          []*region     // In order of preference.
 	currentIndex     int           // Of the endpoint that collects the current batch.
 	lastFlushAt      time.Duration // Of a batch on any endpoint.
@@ -64,6 +65,8 @@ type Client struct {
 	isClosed                    bool
 	// connectionChanged is closed and replaced when a connection opens or fails.
 	connectionChanged chan struct{}
+	// messageReceived, if not nil, is closed by the next message from any node.
+	messageReceived chan struct{}
 
 	unreportedFailures []apicodec.Latency
 }

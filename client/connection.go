@@ -32,7 +32,10 @@ func (c *Client) maintainConnection(e *endpoint) {
 		err := c.runSession(e)
 		c.mutex.Lock()
 		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
-		c.unlockAndNotify()
+		isRemoved := errors.Is(err, errOtherCluster) && c.removeFormerStandby(e)
+		if c.unlockAndNotify(); isRemoved {
+			return
+		}
 		select {
 		case <-time.After(reconnectDelay/2 + rand.N(reconnectDelay)):
 		case <-c.ctx.Done():
@@ -138,11 +141,10 @@ func openStream(ctx context.Context, channel *grpc.ClientConn) (grpc.ClientStrea
 
 func (c *Client) recordConnection(e *endpoint, header apicodec.Header, session session, now time.Duration) {
 	e.connectionErr = nil
-	e.connectionState = connectionState{isConnected: true, session: session, node: *header.Node}
+	e.connectionState = connectionState{isConnected: true, session: session}
 	c.handleMessage(e, header, nil, now)
 	c.assignRegion(e)
 	e.sendPing(c.requestCount, now)
-	c.discoverStandby(e)
 	c.announceConnectionChange()
 }
 
@@ -216,10 +218,13 @@ func (c *Client) runReceiver(e *endpoint, stream grpc.ClientStream) error {
 }
 
 func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []receivedReply, now time.Duration) {
-	// The time of an unavailable node may include a step of its monotonic clock.
-	if !header.IsUnavailable || !e.isOffsetConfirmed {
-		e.clockOffset, e.isOffsetConfirmed = header.ClusterTime-now, !header.IsUnavailable
+	if header.Node != nil {
+		c.recordNode(e, header)
 	}
+	if !e.isConnected {
+		return
+	}
+	c.recordClusterTime(e, header, now)
 	e.lastHeardAt, e.isLagging = now, header.IsLagging
 	e.isUnavailable, e.commitLatency = header.IsUnavailable, header.CommitLatency
 	if header.Pong && e.isPongAwaited {
@@ -239,7 +244,8 @@ func (c *Client) handleMessage(e *endpoint, header apicodec.Header, replies []re
 		case answered == nil: // The attempt has timed out.
 		case reply.err != nil:
 			answered.call.reportsLatency = answered.call.reportsLatency || answered.isHedged
-			c.endAttempt(e, e.takeAttempt(reply.tag), reply.err, now)
+			failure := answered.call.convertIDRefusal(reply.err, header.ClusterTime)
+			c.endAttempt(e, e.takeAttempt(reply.tag), failure, now)
 		default:
 			// The result of a hedge may be a copy, which says nothing about earlier calls.
 			if answered.isStamped && !answered.isHedge && reply.tag >= e.nextResultTag {

@@ -52,10 +52,7 @@ type connectionState struct {
 	session          session
 	extraStreamCount int
 	node             apicodec.Node
-	// isOffsetConfirmed is set if the node was available when it reported clockOffset.
-	isOffsetConfirmed bool
-	// clockOffset is the node's cluster time minus Client.getTime.
-	clockOffset    time.Duration
+	timeEstimate
 	penalizedUntil time.Duration
 	// These are what the node last said.
 	isUnavailable bool
@@ -113,8 +110,8 @@ func (c *Client) enqueueCall(e *endpoint, call *call, isHedge bool, now time.Dur
 	// call. Replacing the ID is safe as long as no send of it can have an effect.
 	clusterTime := now + e.clockOffset
 	if !call.hasUnknownAttempt && !call.isOutstanding() &&
-		(call.RequestID == RequestID{} || (clusterTime-call.RequestID.GetCreationTime()).Abs() > maxIDSkew) {
-		call.RequestID = newRequestID(clusterTime)
+		(call.RequestID == RequestID{} || call.isIDRefused || (clusterTime-call.RequestID.GetCreationTime()).Abs() > maxIDSkew) {
+		call.RequestID, call.isIDRefused = newRequestID(clusterTime), false
 	}
 	if call.FirstEndpoint == "" {
 		call.FirstEndpoint = e.address

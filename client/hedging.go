@@ -95,23 +95,9 @@ func (c *Client) findStandbys(e *endpoint) (standbys [2]*endpoint) {
 // findStandby returns the connected endpoint of the standby of e, or nil.
 func (c *Client) findStandby(e *endpoint) *endpoint {
 	for _, other := range c.endpoints {
-		if other.isConnected && other.node.Name == e.node.StandbyName && other.node.Name != e.node.Name {
+		if other.isConnected && other.node.Name == e.node.StandbyName && other.node.Name != e.node.Name && other.node.ClusterID == e.node.ClusterID {
 			return other
 		}
 	}
 	return nil
-}
-
-// discoverStandby connects to the standby of a listed endpoint if no endpoint has
-// its address. New requests go there only when no listed endpoint takes them.
-func (c *Client) discoverStandby(e *endpoint) {
-	address := e.node.StandbyAddress
-	if c.options.DisableHedging || c.isClosed || e.isDiscovered || address == "" || e.node.StandbyName == e.node.Name ||
-		c.findStandby(e) != nil || slices.ContainsFunc(c.endpoints, func(other *endpoint) bool { return other.address == address }) {
-		return
-	}
-	standby := newEndpoint(address, e.isFallback)
-	standby.isDiscovered = true
-	c.endpoints = append(c.endpoints, standby)
-	c.goroutines.Go(func() { c.maintainConnection(standby) })
 }

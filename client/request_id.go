@@ -20,28 +20,13 @@ type RequestID [16]byte
 // applies at most once. The ID expires after the cluster's request_window_s.
 //
 // It carries the cluster time, so NewRequestID waits for a connection as
-// WaitUntilConnected does. It sends nothing.
+// WaitUntilConnected does. An idle client then asks its nodes for that time.
 func (c *Client) NewRequestID(ctx context.Context) (RequestID, error) {
-	for {
-		if err := c.WaitUntilConnected(ctx); err != nil {
-			return RequestID{}, err
-		}
-		if clusterTime, ok := c.findClusterTime(); ok {
-			return newRequestID(clusterTime), nil
-		}
+	clusterTime, err := c.waitForClusterTime(ctx)
+	if err != nil {
+		return RequestID{}, err
 	}
-}
-
-// findClusterTime prefers the time of a node that is ready, because one that starts reports its own clock.
-func (c *Client) findClusterTime() (clusterTime time.Duration, ok bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, e := range c.endpoints {
-		if e.isConnected && (!ok || !e.isUnavailable) {
-			clusterTime, ok = c.getTime()+e.clockOffset, true
-		}
-	}
-	return clusterTime, ok
+	return newRequestID(clusterTime), nil
 }
 
 func newRequestID(clusterTime time.Duration) RequestID {

@@ -25,11 +25,15 @@ async function forwardRequest(request: IncomingMessage): Promise<{ status: numbe
 }
 
 /** Starts a proxy of the node that injects one of faults into each commit, in order. */
-function startProxy(context: TestContext, faults: ("drop reply" | "refuse")[]): Promise<string> {
+function startProxy(context: TestContext, faults: ("drop reply" | "refuse" | "expire")[]): Promise<string> {
   return startServer(context, async (request, response) => {
     const fault = request.method === "POST" && faults.shift();
     if (fault === "refuse") {
       response.writeHead(429).end(JSON.stringify({ code: "OVERLOADED", outcome: "NOT_COMMITTED", retryAfterMs: 5 }));
+      return;
+    }
+    if (fault === "expire") {
+      response.writeHead(410).end(JSON.stringify({ code: "EXPIRED", outcome: "UNKNOWN", notAttempted: true }));
       return;
     }
     const reply = await forwardRequest(request);
@@ -108,4 +112,30 @@ test("the time of an unavailable node does not replace a confirmed one", async (
   replies.shift();
   while (node.isReady || node.isStalled) await node.pollNode();
   assert.equal(node.clockOffsetMs, expectedOffsetMs);
+});
+
+test("a write with an empty requestId applies once", async (context) => {
+  const key = randomUUID();
+  await commitTransaction([await startProxy(context, ["drop reply"])], { ...newIncrement(key), requestId: "" });
+  assert.equal(await readValue(key), "1");
+});
+
+for (const errorHours of [-1, 48]) {
+  test(`an ID from a cluster time that is wrong by ${errorHours} hours is replaced`, async (context) => {
+    let errorUs = errorHours * 3600e6;
+    const proxyUrl = await startServer(context, async (request, response) => {
+      if (request.method === "POST") errorUs = 0;
+      const reply = await forwardRequest(request);
+      const body = JSON.parse(reply.body);
+      if (body.clusterTimeUs) body.clusterTimeUs = String(Number(body.clusterTimeUs) + errorUs);
+      response.writeHead(reply.status).end(JSON.stringify(body));
+    });
+    const response = await commitTransaction([proxyUrl], newIncrement(randomUUID()), { timeoutMs: 30_000 });
+    assert.equal(response.results![0].integer, "1");
+  });
+}
+
+test("an ID that expires after a lost reply is not replaced", async (context) => {
+  const proxyUrl = await startProxy(context, ["drop reply", "expire"]);
+  await assert.rejects(commitTransaction([proxyUrl], newIncrement(randomUUID())), { isOutcomeUnknown: true });
 });

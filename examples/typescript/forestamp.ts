@@ -1,7 +1,7 @@
 // A client of the JSON API that applies a write at most once, however often it retries or hedges.
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { callNode, Region, type Reply, type ServerNode } from "./nodes.js";
+import { callNode, Region, type ErrorBody, type Reply, type ServerNode } from "./nodes.js";
 
 /** JSON carries a 64-bit integer as a string; a request may also use a number. */
 type Int64 = string | number;
@@ -23,7 +23,7 @@ export type Operation =
   | { move: { key: string; target: string } };
 
 export interface Transaction {
-  /** Set it to CommitError.requestId to resolve an unknown outcome. */
+  /** Set it to CommitError.requestId to resolve an unknown outcome. If it is absent or "", the client creates one. */
   requestId?: string;
   conditions?: Condition[];
   operations: Operation[];
@@ -51,12 +51,22 @@ export class CommitError extends Error {
 
 const finalCodes = new Set(["INVALID", "ID_REUSED", "EXPIRED", "PERMISSION_DENIED"]);
 const maxRedirectCount = 2;
+/** An ID is replaced if the estimate of the cluster time was this far ahead. */
+const maxIdSkewMs = 10_000;
 const regions = new Map<string, Region>();
 
 /** Returns a version 7 UUID. */
 function createRequestId(clusterTimeMs: number): string {
   const time = Math.floor(clusterTimeMs).toString(16).padStart(12, "0");
   return `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`;
+}
+
+/** Returns whether error, from node, refuses the time in requestId and states that the call had no effect. */
+async function isIdRefusal(error: ErrorBody, requestId: string, node: ServerNode): Promise<boolean> {
+  if (error.code !== "INVALID" || error.outcome !== "NOT_COMMITTED") return error.notAttempted === true;
+  await node.pollNode(); // It may have been sent before the call.
+  await node.pollNode();
+  return parseInt(requestId.replace("-", "").slice(0, 12), 16) - (performance.now() + node.clockOffsetMs!) > maxIdSkewMs;
 }
 
 /**
@@ -101,7 +111,7 @@ export async function commitTransaction(
 ): Promise<CommitResponse> {
   const region = regions.get(baseUrls.join()) ?? new Region(baseUrls);
   regions.set(baseUrls.join(), region);
-  let requestId = transaction.requestId;
+  let requestId = transaction.requestId || undefined;
   let isOutcomeUnknown = requestId !== undefined;
 
   async function sendCall(node: ServerNode): Promise<Reply<CommitResponse>> {
@@ -110,6 +120,9 @@ export async function commitTransaction(
     // the cluster time, so the local clock does not matter.
     requestId ??= createRequestId(performance.now() + node.clockOffsetMs);
     const reply = await callNode<CommitResponse>(`${node.baseUrl}/v1/commit`, timeoutMs, { ...transaction, requestId, timeoutMs });
+    if ("error" in reply && !isOutcomeUnknown && (await isIdRefusal(reply.error, requestId, node))) {
+      return { error: { code: "UNAVAILABLE", message: "the client's estimate of the cluster time was wrong" } };
+    }
     // A later refusal says nothing about an earlier call, so "unknown" is permanent.
     isOutcomeUnknown ||= "error" in reply && reply.error.outcome !== "NOT_COMMITTED";
     return reply;
@@ -122,6 +135,7 @@ export async function commitTransaction(
     if (attemptCount >= maxAttempts || finalCodes.has(code)) {
       throw new CommitError(message, isOutcomeUnknown, requestId);
     }
+    if (!isOutcomeUnknown) requestId = undefined; // No send had an effect, and its time may be wrong.
     await sleep(retryAfterMs + 10 + Math.random() * 190);
   }
 }

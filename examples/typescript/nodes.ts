@@ -5,6 +5,7 @@ export interface ErrorBody {
   outcome?: string;
   message?: string;
   retryAfterMs?: number;
+  notAttempted?: boolean;
 }
 
 export type Reply<T> = { value: T } | { error: ErrorBody };
@@ -62,7 +63,9 @@ export class ServerNode {
     } else {
       // The time of an unavailable node may include a step of its monotonic clock.
       if (!reply.value.unavailable || !this.#isOffsetConfirmed) {
-        this.clockOffsetMs = Number(reply.value.clusterTimeUs) / 1000 - performance.now();
+        // The node read its clock at any time during the poll, which may include a pause of this process.
+        const maxOffsetMs = Number(reply.value.clusterTimeUs) / 1000 - sentAt;
+        this.clockOffsetMs = Math.min(Math.max(this.clockOffsetMs ?? -Infinity, maxOffsetMs - delayMs), maxOffsetMs);
         this.#isOffsetConfirmed = !reply.value.unavailable;
       }
       this.meanDelayMs = this.meanDelayMs === Infinity ? delayMs : this.meanDelayMs + (delayMs - this.meanDelayMs) / 8;

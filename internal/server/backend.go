@@ -47,7 +47,7 @@ func (s *Server) GetHealth() api.Health {
 // GetIdentity implements api.Backend.
 func (s *Server) GetIdentity() api.Identity {
 	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]
-	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress, Region: standby.Region}
+	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress, Region: standby.Region, ClusterID: s.getClusterID()}
 }
 
 // Drain implements admin.Backend.

@@ -9,7 +9,7 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-var errBeforeRestore = &txn.Error{Code: txn.CodeExpired, Message: "the request ID may be from before this cluster was restored " +
+var errBeforeRestore = &txn.Error{Code: txn.CodeExpired, IsNotAttempted: true, Message: "the request ID may be from before this cluster was restored " +
 	"from a backup, so whether an earlier call with it committed is unknown; GetNode returns a valid ID for a new request"}
 
 // expiringBackend is the api.Backend of a Server. It refuses the writes that the

@@ -78,6 +78,8 @@ type Error struct {
 	Code       ErrorCode
 	Message    string
 	RetryAfter time.Duration
+	// IsNotAttempted states, with CodeExpired, that this call had no effect.
+	IsNotAttempted bool
 }
 
 func (e *Error) Error() string { return e.Message }

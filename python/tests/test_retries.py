@@ -4,10 +4,13 @@ import asyncio
 import time
 import unittest
 from collections.abc import AsyncIterator, Sequence
+from typing import cast
+from unittest import mock
 from uuid import UUID
 
 import grpc
 from forestamp import AsyncClient, NotCommittedError, Options, OutcomeUnknownError, Txn
+from forestamp._node import Node
 from forestamp.v1 import forestamp_pb2 as pb
 
 CLUSTER_TIME = 1_500_000_000
@@ -82,6 +85,42 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
         node.is_unavailable, node.cluster_time = False, CLUSTER_TIME
         result = await client.commit(WRITE)
         self.assertAlmostEqual((result.request_id.int >> 80) / 1000, CLUSTER_TIME, delta=60)
+
+    async def test_empty_request_id_is_replaced_by_one_for_all_attempts(self) -> None:
+        client, (node,) = await self.start_client(1, max_attempts=2)
+        node.errors = [NO_RESULT]
+        result = await client.commit(WRITE, cast(UUID, ""))
+        self.assertEqual([call.request.request_id for call in node.calls], [str(result.request_id)] * 2)
+
+    async def test_expired_id_is_replaced_only_if_no_send_had_an_effect(self) -> None:
+        client, (node,) = await self.start_client(1, max_attempts=3)
+        not_attempted = pb.Error(code=pb.Error.EXPIRED, outcome=pb.Error.UNKNOWN, not_attempted=True)
+        node.errors = [not_attempted]
+        result = await client.commit(WRITE)
+        self.assertNotEqual(str(result.request_id), node.calls[0].request.request_id)
+        for request_id, errors in (
+            (None, [NO_RESULT, not_attempted]),
+            (None, [pb.Error(code=pb.Error.EXPIRED, outcome=pb.Error.UNKNOWN)]),
+            (result.request_id, [not_attempted]),
+        ):
+            node.errors = errors
+            with self.assertRaises(OutcomeUnknownError):
+                await client.commit(WRITE, request_id)
+
+    async def test_idle_client_asks_for_the_time_of_a_new_id(self) -> None:
+        client, (node,) = await self.start_client(1)
+        await client.commit(WRITE)
+        node.cluster_time += 3600
+        with mock.patch("forestamp._async_client._TIME_REFRESH_TIMEOUT", 60), mock.patch("forestamp._node._BUSY_PING_INTERVAL", 0):
+            await client.create_request_id()  # A pong with the earlier time may be in transit.
+            self.assertAlmostEqual(((await client.create_request_id()).int >> 80) / 1000, node.cluster_time, delta=60)
+
+    async def test_delayed_message_does_not_move_the_cluster_time_back(self) -> None:
+        node = Node("node:1", False, Options())
+        node._handle_message(pb.CommitStreamResponse(node=pb.Node(), cluster_time_us=CLUSTER_TIME * 10**6), 0)
+        for is_pong in (False, True):
+            node._handle_message(pb.CommitStreamResponse(pong=is_pong, cluster_time_us=(CLUSTER_TIME + 1) * 10**6), 3600)
+            self.assertEqual(node.clock_offset, CLUSTER_TIME)
 
     async def test_outcome_covers_all_attempts(self) -> None:
         client, (node,) = await self.start_client(1, max_attempts=2)

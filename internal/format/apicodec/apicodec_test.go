@@ -86,17 +86,19 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 		},
 		{Result: &txn.Result{Failure: txn.FailureCondition, FailedValue: []byte{}}},
 		{Err: &txn.Error{Code: txn.CodeOverloaded, Message: "busy", RetryAfter: 20 * time.Millisecond}},
+		{Err: &txn.Error{Code: txn.CodeExpired, IsNotAttempted: true}},
 	}
-	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu"}, IsUnavailable: true, CommitLatency: time.Second,
+	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu", "c"}, IsUnavailable: true, CommitLatency: time.Second,
 		Acknowledgements: []Acknowledgement{{0, 2, time.Millisecond}, {9, 1, 0}}, IsLagging: true}
-	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1", "region": "eu"},
+	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1", "region": "eu", "clusterId": "c"},
 		"unavailable": true, "commitLatencyUs": 1000000,
 		"acknowledgements": [{"callCount": 2, "resultDueInUs": 1000}, {"firstTag": 9, "callCount": 1}], "lagging": true, "replies": [
 		{"response": {"requestId": "` + testIDText + `", "committed": true, "versions": [{"key": "a", "before": 1, "after": "9223372036854775808"}],
 			"results": [{"found": true, "value": "é"}, {}, {"integer": -5}, {"more": true, "rows": [{"key": "r", "valueBytes": "/w==", "version": 3}]}],
 			"trace": {"headroomUs": 1, "fsyncUs": 2, "voteWaitUs": -3, "executionQueueUs": 4, "reportWaitUs": 5, "fastPath": true, "remote": true, "attemptCount": 2}}},
 		{"tag": 1, "response": {"requestId": "` + testIDText + `", "committed": false, "failure": {"reason": "CONDITION_FALSE", "index": 0, "value": ""}, "trace": {}}},
-		{"tag": 2, "error": {"code": "OVERLOADED", "outcome": "NOT_COMMITTED", "message": "busy", "retryAfterMs": 20}}]}`
+		{"tag": 2, "error": {"code": "OVERLOADED", "outcome": "NOT_COMMITTED", "message": "busy", "retryAfterMs": 20}},
+		{"tag": 3, "error": {"code": "EXPIRED", "outcome": "UNKNOWN", "notAttempted": true}}]}`
 	data := AppendHeader(nil, header)
 	for i := range replies {
 		data = AppendReply(data, uint64(i), testID, &replies[i])

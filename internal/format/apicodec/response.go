@@ -216,7 +216,7 @@ func AppendError(data []byte, err *txn.Error) []byte {
 	}
 	data = appendVarint(appendVarint(data, 1, uint64(err.Code)), 2, uint64(outcome))
 	data = appendString(data, 3, strings.ToValidUTF8(err.Message, "?"))
-	return appendNonzero(data, 4, convertToMilliseconds(err.RetryAfter))
+	return appendFlag(appendNonzero(data, 4, convertToMilliseconds(err.RetryAfter)), 6, err.IsNotAttempted)
 }
 
 // convertToMilliseconds rounds duration up to a value of a uint32 field.
@@ -239,6 +239,8 @@ func DecodeError(message []byte) (*txn.Error, error) {
 			decoded.Message = string(r.bytes)
 		case 4<<3 | varintField:
 			decoded.RetryAfter = time.Duration(uint32(r.varint)) * time.Millisecond
+		case 6<<3 | varintField:
+			decoded.IsNotAttempted = r.varint != 0
 		}
 	}
 	if !hasNoEffect && !decoded.IsOutcomeUnknown() {

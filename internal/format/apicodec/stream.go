@@ -75,7 +75,7 @@ func decodeCall(message []byte, call *Call) error {
 }
 
 // Node is the message of that name.
-type Node struct{ Name, StandbyName, StandbyAddress, Region string }
+type Node struct{ Name, StandbyName, StandbyAddress, Region, ClusterID string }
 
 // Header holds the fields of a CommitStreamResponse other than its replies.
 type Header struct {
@@ -110,7 +110,8 @@ func AppendHeader(data []byte, header Header) []byte {
 	}
 	data, offset = beginMessage(data, 4)
 	data = appendString(appendString(data, 1, header.Node.Name), 2, header.Node.StandbyName)
-	return endMessage(appendString(appendString(data, 3, header.Node.StandbyAddress), 4, header.Node.Region), offset)
+	data = appendString(appendString(data, 3, header.Node.StandbyAddress), 4, header.Node.Region)
+	return endMessage(appendString(data, 5, header.Node.ClusterID), offset)
 }
 
 // AppendReply appends reply to a CommitStreamResponse.
@@ -213,6 +214,8 @@ func decodeNode(message []byte, node *Node) error {
 			node.StandbyAddress = string(r.bytes)
 		case 4<<3 | bytesField:
 			node.Region = string(r.bytes)
+		case 5<<3 | bytesField:
+			node.ClusterID = string(r.bytes)
 		}
 	}
 	return r.err

@@ -348,7 +348,9 @@ func (c *Coordinator) checkRequest(request *txn.Request) *txn.Error {
 	// An expiry is final, so this node's clock alone must not cause it. Execution checks again.
 	age := min(c.context.ClusterTime, c.context.View.ConfirmedTime) - request.ID.GetCreationTime()
 	if age > c.context.RequestWindow && !request.IsReadOnly() {
-		return c.newExpiredError(request.ID)
+		err := c.newExpiredError(request.ID)
+		err.IsNotAttempted = true
+		return err
 	}
 	return nil
 }

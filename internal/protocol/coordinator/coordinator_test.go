@@ -289,7 +289,7 @@ func TestRefusedCallSendsNothing(t *testing.T) {
 			request := h.newRequest(txn.Add)
 			test.prepare(h)
 			h.submitCall(txn.Call{Request: request})
-			h.requireError(test.expected)
+			require.Equal(t, test.expected == txn.CodeExpired, h.requireError(test.expected).Err.IsNotAttempted)
 			h.runFor(time.Second)
 			require.Empty(t, h.sent)
 		})

@@ -35,6 +35,7 @@ type Identity struct {
 	StandbyName    string // Equal to Name if the region has no other node.
 	StandbyAddress string // The standby's client address.
 	Region         string
+	ClusterID      string // Empty until the node has joined a cluster.
 }
 
 // Acknowledge tells the clients that their calls have been stamped. The Backend

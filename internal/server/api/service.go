@@ -114,7 +114,9 @@ func (s *Service) GetNode(ctx context.Context, _ *pb.GetNodeRequest) (*pb.GetNod
 func (s *Service) describeNode() *pb.GetNodeResponse {
 	identity, health := s.backend.GetIdentity(), s.backend.GetHealth()
 	return &pb.GetNodeResponse{
-		Node:            &pb.Node{Name: identity.Name, StandbyName: identity.StandbyName, StandbyAddress: identity.StandbyAddress, Region: identity.Region},
+		Node: &pb.Node{
+			Name: identity.Name, StandbyName: identity.StandbyName, StandbyAddress: identity.StandbyAddress, Region: identity.Region, ClusterId: identity.ClusterID,
+		},
 		ClusterTimeUs:   s.backend.GetClusterTime().Microseconds(),
 		RequestId:       s.newRequestID().String(),
 		Lagging:         health.IsLagging,

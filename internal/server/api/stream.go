@@ -30,6 +30,7 @@ type stream struct {
 	*rpc
 	senderSignal, receiverSignal chan struct{}
 	replyTimer                   *time.Timer
+	hasSentClusterID             bool // Only the sender uses it.
 
 	// The receiver's next batch.
 	source       message
@@ -71,6 +72,7 @@ func (s *Service) CommitStream(serverStream pb.Forestamp_CommitStreamServer) err
 	}
 	rpc.stream = &stream{
 		rpc: rpc, senderSignal: make(chan struct{}, 1), receiverSignal: make(chan struct{}, 1), replyTimer: time.NewTimer(0),
+		hasSentClusterID: node.ClusterID != "",
 	}
 	wakeSender := func() { sendSignal(rpc.stream.senderSignal) }
 	defer context.AfterFunc(rpc.ctx, wakeSender)()

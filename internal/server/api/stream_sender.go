@@ -138,7 +138,7 @@ func (s *stream) sendOutput(taken *output) (err error) {
 	replies, acknowledgements, pong := taken.replies, taken.acknowledgements, taken.isPongDue
 	for ; err == nil && (len(replies) > 0 || len(acknowledgements) > 0 || pong); pong = false {
 		count := min(len(acknowledgements), maxAcknowledgementCount)
-		message := s.service.newStreamMessage(apicodec.Header{Pong: pong, Acknowledgements: acknowledgements[:count]})
+		message := s.service.newStreamMessage(apicodec.Header{Pong: pong, Node: s.takeNodeUpdate(), Acknowledgements: acknowledgements[:count]})
 		acknowledgements = acknowledgements[count:]
 		replyCount := 0
 		for ; replyCount < len(replies) && len(acknowledgements) == 0; replyCount++ {
@@ -157,6 +157,18 @@ func (s *stream) sendOutput(taken *output) (err error) {
 	releaseCalls(replies)
 	clear(taken.replies)
 	return err
+}
+
+// takeNodeUpdate returns the Node once if it has joined a cluster since the first message, and otherwise nil.
+func (s *stream) takeNodeUpdate() *apicodec.Node {
+	if s.hasSentClusterID {
+		return nil
+	}
+	identity := s.service.backend.GetIdentity()
+	if s.hasSentClusterID = identity.ClusterID != ""; !s.hasSentClusterID {
+		return nil
+	}
+	return new(apicodec.Node(identity))
 }
 
 // prefetchReplies prefetches what encoding reads. The keys are in requests that arrived a round trip ago.

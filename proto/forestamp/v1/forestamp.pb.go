@@ -1178,7 +1178,10 @@ type Error struct {
 	Message      string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// Set by the unary call if the request had or was given an ID.
-	RequestId     string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// With EXPIRED: this call had no effect. A caller whose other calls with the ID had none
+	// either may send the transaction again with a new ID.
+	NotAttempted  bool `protobuf:"varint,6,opt,name=not_attempted,json=notAttempted,proto3" json:"not_attempted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1246,6 +1249,13 @@ func (x *Error) GetRequestId() string {
 		return x.RequestId
 	}
 	return ""
+}
+
+func (x *Error) GetNotAttempted() bool {
+	if x != nil {
+		return x.NotAttempted
+	}
+	return false
 }
 
 // CommitStreamRequest is a batch of calls.
@@ -1403,7 +1413,7 @@ type CommitStreamResponse struct {
 	// Microseconds since the Unix epoch: the time base of request IDs.
 	ClusterTimeUs int64 `protobuf:"varint,2,opt,name=cluster_time_us,json=clusterTimeUs,proto3" json:"cluster_time_us,omitempty"`
 	Pong          bool  `protobuf:"varint,3,opt,name=pong,proto3" json:"pong,omitempty"`
-	// Set in the first message.
+	// Set in the first message, and again once a node without a cluster_id has one.
 	Node             *Node              `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
 	Acknowledgements []*Acknowledgement `protobuf:"bytes,5,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
 	// The node is behind its peers: send new calls to another node.
@@ -1666,8 +1676,11 @@ type Node struct {
 	StandbyName    string `protobuf:"bytes,2,opt,name=standby_name,json=standbyName,proto3" json:"standby_name,omitempty"`
 	StandbyAddress string `protobuf:"bytes,3,opt,name=standby_address,json=standbyAddress,proto3" json:"standby_address,omitempty"`
 	Region         string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Empty until the node has joined a cluster. The node at standby_address is the standby
+	// only if it has the same ID.
+	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -1724,6 +1737,13 @@ func (x *Node) GetStandbyAddress() string {
 func (x *Node) GetRegion() string {
 	if x != nil {
 		return x.Region
+	}
+	return ""
+}
+
+func (x *Node) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
 	}
 	return ""
 }
@@ -2315,14 +2335,15 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x0ereport_wait_us\x18\x05 \x01(\x05R\freportWaitUs\x12\x1b\n" +
 	"\tfast_path\x18\x06 \x01(\bR\bfastPath\x12\x16\n" +
 	"\x06remote\x18\a \x01(\bR\x06remote\x12#\n" +
-	"\rattempt_count\x18\b \x01(\rR\fattemptCount\"\x9e\x03\n" +
+	"\rattempt_count\x18\b \x01(\rR\fattemptCount\"\xc3\x03\n" +
 	"\x05Error\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.forestamp.v1.Error.CodeR\x04code\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.forestamp.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x05 \x01(\tR\trequestId\"\x8c\x01\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
+	"\rnot_attempted\x18\x06 \x01(\bR\fnotAttempted\"\x8c\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x0e\n" +
@@ -2365,12 +2386,14 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12:\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1c.forestamp.v1.CommitResponseH\x00R\bresponse\x12+\n" +
 	"\x05error\x18\x03 \x01(\v2\x13.forestamp.v1.ErrorH\x00R\x05errorB\t\n" +
-	"\aoutcome\"~\n" +
+	"\aoutcome\"\x9d\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstandby_name\x18\x02 \x01(\tR\vstandbyName\x12'\n" +
 	"\x0fstandby_address\x18\x03 \x01(\tR\x0estandbyAddress\x12\x16\n" +
-	"\x06region\x18\x04 \x01(\tR\x06region\"\x10\n" +
+	"\x06region\x18\x04 \x01(\tR\x06region\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\"\x10\n" +
 	"\x0eGetNodeRequest\"\xe8\x01\n" +
 	"\x0fGetNodeResponse\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.forestamp.v1.NodeR\x04node\x12&\n" +

@@ -7,7 +7,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from uuid import UUID
 
-from ._node import Call, Node
+from ._node import MAX_ID_SKEW, Call, Node
 from ._options import Options
 from ._result import ErrorCode, NotCommittedError, OutcomeUnknownError, Result, Row, convert_response
 from ._router import TICK_INTERVAL, Budget, Router
@@ -16,7 +16,8 @@ from .v1 import forestamp_pb2 as pb
 
 _RETRYABLE_CODES = (pb.Error.OVERLOADED, pb.Error.UNAVAILABLE, pb.Error.NO_RESULT)
 _MAX_REDIRECT_COUNT = 2
-_MAX_ID_SKEW = 10.0
+# After this wait for a fresh cluster time, the last estimate is used.
+_TIME_REFRESH_TIMEOUT = 1.0
 # A larger request is invalid. Above 8 MiB it would also end the stream, with the other calls on it.
 _MAX_REQUEST_BYTES = 5 << 20
 
@@ -52,6 +53,15 @@ class AsyncClient:
         node = await self._wait_for_node()
         if isinstance(node, pb.Error):
             raise NotCommittedError(ErrorCode(node.code), node.message, None)
+        requested_at = time.monotonic()
+        while time.monotonic() < requested_at + _TIME_REFRESH_TIMEOUT:
+            connected_nodes = [other for other in self._router.nodes if other.is_connected]
+            refreshed_nodes = [other for other in connected_nodes if other.refresh_cluster_time(requested_at)]
+            if available_nodes := [other for other in refreshed_nodes if not other.is_unavailable]:
+                return _create_request_id(available_nodes[0])
+            if refreshed_nodes == connected_nodes:
+                break
+            await asyncio.sleep(TICK_INTERVAL)
         return _create_request_id(node)
 
     async def commit(self, transaction: Txn, request_id: UUID | None = None) -> Result:
@@ -61,7 +71,7 @@ class AsyncClient:
         earlier call with that ID may have had an effect. After a cancellation the outcome is unknown too.
         """
         is_read_only = all(operation.WhichOneof("kind") in ("get", "scan") for operation in transaction.message.operations)
-        call = Call(pb.CommitRequest(request_id=str(request_id or "")), is_read_only, may_have_applied=request_id is not None)
+        call = Call(pb.CommitRequest(request_id=str(request_id or "")), is_read_only, may_have_applied=bool(request_id))
         call.request.conditions.extend(transaction.message.conditions)
         call.request.operations.extend(transaction.message.operations)
         try:
@@ -120,7 +130,7 @@ class AsyncClient:
         target: Node | None = node
         while target:
             # A node that starts may report a wrong cluster time. An ID can be replaced while no send of it can have an effect.
-            if not call.may_have_applied and abs(target.clock_offset - call.id_clock_offset) > _MAX_ID_SKEW:
+            if not call.may_have_applied and abs(target.clock_offset - call.id_clock_offset) > MAX_ID_SKEW:
                 call.request.request_id, call.id_clock_offset = str(_create_request_id(target)), target.clock_offset
             target.start_attempt(call)
             outcome = await call.outcomes.get()

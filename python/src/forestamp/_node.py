@@ -7,6 +7,7 @@ import random
 import time
 from collections import OrderedDict, deque
 from dataclasses import dataclass, field
+from uuid import UUID
 
 import grpc
 
@@ -23,6 +24,8 @@ _BUSY_PING_INTERVAL = 0.25
 _IDLE_PING_INTERVAL = 10.0
 _CONNECTION_TIMEOUT = 3.0
 _RECONNECT_DELAY = 0.1
+# The distance from the cluster time at which an ID is replaced.
+MAX_ID_SKEW = 10.0
 _BATCH_BYTES = 64 << 10
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 16 << 20),
@@ -47,6 +50,16 @@ class Call:
     """Those that have not ended."""
     tried_nodes: list[Node] = field(default_factory=list)
     outcomes: asyncio.Queue[pb.CommitResponse | pb.Error] = field(default_factory=asyncio.Queue)
+
+    def convert_id_refusal(self, error: pb.Error, cluster_time: float) -> pb.Error:
+        """Return error, or a retryable one if it refuses the time in an ID that the client may still replace."""
+        if self.may_have_applied:
+            return error
+        is_ahead = error.code == pb.Error.INVALID and (UUID(self.request.request_id).int >> 80) / 1000 - cluster_time > MAX_ID_SKEW
+        if not is_ahead and not error.not_attempted:
+            return error
+        self.id_clock_offset = float("inf")
+        return pb.Error(code=pb.Error.UNAVAILABLE, outcome=pb.Error.NOT_COMMITTED, message="the client's estimate of the cluster time was wrong")
 
 
 @dataclass(eq=False)
@@ -116,6 +129,13 @@ class Node:
             self.end_attempt(oldest, pb.Error(code=pb.Error.NO_RESULT, message=f"no reply from {self.address} within {timeout} s"))
         if not self._is_pong_awaited and now - self._pinged_at >= (_BUSY_PING_INTERVAL if is_busy else _IDLE_PING_INTERVAL):
             self._send_ping(now)
+
+    def refresh_cluster_time(self, requested_at: float) -> bool:
+        """Return whether clock_offset was recent at requested_at or is newer, and ping the node if not."""
+        is_recent = self._heard_at >= requested_at - _BUSY_PING_INTERVAL
+        if not is_recent and not self._is_pong_awaited:
+            self._send_ping(time.monotonic())
+        return is_recent
 
     def _send_ping(self, now: float) -> None:
         self._is_ping_unsent, self._is_pong_awaited, self._pinged_at = True, True, now
@@ -191,14 +211,24 @@ class Node:
             self._handle_message(message, time.monotonic())
         raise ConnectionError("the node ended the stream")
 
+    def _record_cluster_time(self, message: pb.CommitStreamResponse, now: float) -> None:
+        """Update clock_offset. A message may have waited for any time, so only a pong gives an upper bound."""
+        cluster_time = message.cluster_time_us / 1e6
+        if not self._is_offset_confirmed or not self.is_connected and not message.unavailable:
+            self.clock_offset, self._is_offset_confirmed = cluster_time - now, not message.unavailable
+        elif not message.unavailable:  # The time of an unavailable node may include a step of its monotonic clock.
+            self.clock_offset = max(self.clock_offset, cluster_time - now)
+            if message.pong and self._is_pong_awaited:
+                self.clock_offset = min(self.clock_offset, cluster_time - self._pinged_at)
+
     def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
         self._heard_at = now
-        # The time of an unavailable node may include a step of its monotonic clock.
-        if not message.unavailable or not self._is_offset_confirmed:
-            self.clock_offset, self._is_offset_confirmed = message.cluster_time_us / 1e6 - now, not message.unavailable
+        self._record_cluster_time(message, now)
         self.is_lagging, self.is_unavailable, self.commit_latency = message.lagging, message.unavailable, message.commit_latency_us / 1e6
         if message.HasField("node"):
-            self.identity, self.is_connected, self.is_stalled, self.is_late = message.node, True, False, False
+            self.identity = message.node
+        if not self.is_connected:
+            self.is_connected, self.is_stalled, self.is_late = True, False, False
             self._send_ping(now)
         if message.pong and self._is_pong_awaited:
             # The estimate rises slowly, so it follows a new route but not a pause.
@@ -213,4 +243,5 @@ class Node:
                 # The result of a hedge may be a copy, which says nothing about earlier calls.
                 if reply.HasField("response") and not attempt.is_hedge:
                     self._next_result_tag = max(self._next_result_tag, reply.tag + 1)
-                self.end_attempt(attempt, reply.response if reply.HasField("response") else reply.error)
+                outcome = reply.response if reply.HasField("response") else attempt.call.convert_id_refusal(reply.error, message.cluster_time_us / 1e6)
+                self.end_attempt(attempt, outcome)

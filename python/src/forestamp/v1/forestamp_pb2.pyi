@@ -107,7 +107,7 @@ class Condition(_message.Message):
     def __init__(self, key: _Optional[str] = ..., exists: bool = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., version: _Optional[int] = ..., at_least: _Optional[int] = ..., at_most: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["code", "message", "outcome", "request_id", "retry_after_ms"]
+    __slots__ = ["code", "message", "not_attempted", "outcome", "request_id", "retry_after_ms"]
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -118,6 +118,7 @@ class Error(_message.Message):
     ID_REUSED: Error.Code
     INVALID: Error.Code
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    NOT_ATTEMPTED_FIELD_NUMBER: _ClassVar[int]
     NOT_COMMITTED: Error.Outcome
     NO_RESULT: Error.Code
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
@@ -130,10 +131,11 @@ class Error(_message.Message):
     UNKNOWN: Error.Outcome
     code: Error.Code
     message: str
+    not_attempted: bool
     outcome: Error.Outcome
     request_id: str
     retry_after_ms: int
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., outcome: _Optional[_Union[Error.Outcome, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., request_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., outcome: _Optional[_Union[Error.Outcome, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., not_attempted: bool = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ["index", "reason", "value", "value_bytes"]
@@ -187,16 +189,18 @@ class KeyVersion(_message.Message):
     def __init__(self, key: _Optional[str] = ..., before: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
 
 class Node(_message.Message):
-    __slots__ = ["name", "region", "standby_address", "standby_name"]
+    __slots__ = ["cluster_id", "name", "region", "standby_address", "standby_name"]
+    CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
     STANDBY_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     STANDBY_NAME_FIELD_NUMBER: _ClassVar[int]
+    cluster_id: str
     name: str
     region: str
     standby_address: str
     standby_name: str
-    def __init__(self, name: _Optional[str] = ..., standby_name: _Optional[str] = ..., standby_address: _Optional[str] = ..., region: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., standby_name: _Optional[str] = ..., standby_address: _Optional[str] = ..., region: _Optional[str] = ..., cluster_id: _Optional[str] = ...) -> None: ...
 
 class Operation(_message.Message):
     __slots__ = ["add", "delete", "get", "move", "put", "scan"]

@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/api/apitest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// refusingNode refuses every call, so that its standby gets them.
+type refusingNode struct {
+	apitest.Backend
+	server           *apitest.Server
+	hasJoined        atomic.Bool
+	standbyCallCount atomic.Int32
+}
+
+func (n *refusingNode) GetIdentity() api.Identity {
+	identity := n.Identity
+	if !n.hasJoined.Load() {
+		identity.ClusterID = ""
+	}
+	return identity
+}
+
+func startRefusingNode(t *testing.T, clusterID string, hasJoined bool) *refusingNode {
+	n := new(refusingNode)
+	standby := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: api.Identity{Name: "b", ClusterID: clusterID}, Handle: func(call txn.Call) {
+		n.standbyCallCount.Add(1)
+		apitest.CommitCall(call)
+	}})
+	n.Identity = api.Identity{Name: "a", StandbyName: "b", StandbyAddress: standby.Address, ClusterID: clusterID}
+	n.Refusal.Store(&txn.Error{Code: txn.CodeUnavailable, Message: "refused in " + clusterID})
+	n.hasJoined.Store(hasJoined)
+	n.server = apitest.StartServer(t, apitest.Listen(t), n)
+	return n
+}
+
+func TestStandbyOfAnEarlierClusterGetsNoCalls(t *testing.T) {
+	for name, hasJoined := range map[string]bool{"after init": true, "before init": false} {
+		t.Run(name, func(t *testing.T) {
+			const listedAddress = "listed:1"
+			earlier, later := startRefusingNode(t, "earlier", true), startRefusingNode(t, "later", hasJoined)
+			var listed atomic.Pointer[refusingNode]
+			listed.Store(earlier)
+			c := connectClient(t, client.Options{Endpoints: []string{listedAddress}, MaxAttempts: 1, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+				if address == listedAddress {
+					address = listed.Load().server.Address
+				}
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			}})
+			writeUntil := func(condition func(error) bool) {
+				require.Eventually(t, func() bool {
+					_, err := c.Put(t.Context(), "key", nil)
+					return condition(err)
+				}, 30*time.Second, time.Millisecond)
+			}
+			writeUntil(func(err error) bool { return err == nil })
+
+			listed.Store(later)
+			earlier.server.Stop()
+			writeUntil(func(err error) bool {
+				return later.standbyCallCount.Load() > 0 || err != nil && err.(*client.Error).Message == "refused in later"
+			})
+			expectedCount := earlier.standbyCallCount.Load()
+			later.hasJoined.Store(true)
+			writeUntil(func(error) bool { return later.standbyCallCount.Load() >= 50 })
+			require.Equal(t, expectedCount, earlier.standbyCallCount.Load())
+		})
+	}
+}
