@@ -52,12 +52,12 @@ func (f *connectFlags) getClusterStatus(ctx context.Context) (cluster *adminv1.C
 }
 
 // dialMembers returns a client of the admin services of members.
-func (f *connectFlags) dialMembers(members []*adminv1.Member) (*admin.ClusterClient, error) {
+func (f *connectFlags) dialMembers(clusterID string, members []*adminv1.Member) (*admin.ClusterClient, error) {
 	tlsConfig, err := f.loadTLSConfig()
 	if err != nil {
 		return nil, err
 	}
-	return admin.DialCluster(members, tlsConfig)
+	return admin.DialCluster(clusterID, members, tlsConfig)
 }
 
 func formatCount[T int | int64](count T, noun string) string {

@@ -30,7 +30,7 @@ transactions. Every node must be reachable and reads all its data. The exit code
 		if err != nil {
 			return err
 		}
-		client, err := connect.dialMembers(cluster.Members)
+		client, err := connect.dialMembers(cluster.ClusterId, cluster.Members)
 		if err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/server/admin"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -35,11 +34,12 @@ and wait until it has none in flight. The node keeps voting. The drain lasts unt
 		if index < 0 {
 			return fmt.Errorf("the cluster has no node with name %q", arguments[0])
 		}
-		err = connect.callAdmin(cluster.Members[index].ClientAddress, func(client *admin.Client) error {
-			_, err := client.Drain(ctx, &adminv1.DrainRequest{Cancel: *isCancel})
-			return err
-		})
+		client, err := connect.dialMembers(cluster.ClusterId, cluster.Members[index:index+1])
 		if err != nil {
+			return err
+		}
+		defer client.Close()
+		if err := client.DrainNodes(ctx, &adminv1.DrainRequest{Cancel: *isCancel}); err != nil {
 			return err
 		}
 		outcome := "is drained"

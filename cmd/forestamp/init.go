@@ -33,7 +33,7 @@ With TLS, this needs a certificate with the admin role.`,
 		if cluster.TLSDirectory != "" && connect.authorityPath == "" {
 			return errors.New("the cluster file sets tls_directory, so init needs --tls-ca, --tls-cert and --tls-key")
 		}
-		client, err := connect.dialMembers(admin.ListMembers(cluster))
+		client, err := connect.dialMembers("", admin.ListMembers(cluster))
 		if err != nil {
 			return err
 		}

@@ -42,6 +42,9 @@ func (l *listeners) startServices(s *Server) error {
 		return fmt.Errorf("client_address: %w", err)
 	}
 	options := append(api.GetServerOptions(), grpc.ChainStreamInterceptor(s.guardAdminStream))
+	options = append(options, admin.GetRecipientOptions(func() admin.Recipient {
+		return admin.Recipient{ClusterID: s.getClusterID(), Node: s.options.NodeName, Group: s.layout.GetGroup(s.self)}
+	})...)
 	if s.credentials != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.GetServerConfig())))
 		// TLS has its own buffer, and keeps gRPC from releasing this one while a connection is idle.

@@ -82,6 +82,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		CatchUp:           s.catchUp.progress.Load(),
 		ShardMismatches:   s.listShardMismatches(),
 		Quarantine:        quarantine.convertToMessage(),
+		StoreFirstSlot:    uint64(s.scrub.file.Load().FirstSlot),
 		Slowness:          s.slowness.Load(),
 		Configuration:     admin.DescribeConfiguration(s.cluster.Load(), s.self),
 		DiskFull:          s.storage.IsLowOnSpace(),

@@ -17,16 +17,25 @@ import (
 
 // GetAuthorizationOptions returns the options that make a TLS server check the
 // client's role on the methods of the admin service.
-func GetAuthorizationOptions() []grpc.ServerOption {
+func GetAuthorizationOptions() []grpc.ServerOption { return getGuardOptions(authorizeCall) }
+
+// getGuardOptions returns the options that make a server run check before each method of the admin service.
+func getGuardOptions(check func(ctx context.Context, method string) error) []grpc.ServerOption {
+	checkCall := func(ctx context.Context, method string) error {
+		if !strings.HasPrefix(method, methodPrefix) {
+			return nil
+		}
+		return check(ctx, method)
+	}
 	return []grpc.ServerOption{
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			if err := authorizeCall(ctx, info.FullMethod); err != nil {
+			if err := checkCall(ctx, info.FullMethod); err != nil {
 				return nil, err
 			}
 			return handler(ctx, request)
 		}),
 		grpc.ChainStreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-			if err := authorizeCall(stream.Context(), info.FullMethod); err != nil {
+			if err := checkCall(stream.Context(), info.FullMethod); err != nil {
 				return err
 			}
 			return handler(service, stream)
@@ -37,9 +46,6 @@ func GetAuthorizationOptions() []grpc.ServerOption {
 var methodPrefix = "/" + adminv1.Admin_ServiceDesc.ServiceName + "/"
 
 func authorizeCall(ctx context.Context, method string) error {
-	if !strings.HasPrefix(method, methodPrefix) {
-		return nil
-	}
 	required := security.RoleAdmin
 	if method == adminv1.Admin_GetNodeStatus_FullMethodName || method == adminv1.Admin_GetClusterStatus_FullMethodName {
 		required = security.RoleReadOnly

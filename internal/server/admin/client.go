@@ -24,6 +24,8 @@ const (
 	pollInterval     = 100 * time.Millisecond
 	// connectTimeout is how long an operation waits for a node that is starting.
 	connectTimeout = 10 * time.Second
+	// defaultCallTimeout applies to each unary call whose context has no deadline.
+	defaultCallTimeout = time.Minute
 )
 
 // Client is a connection to the admin service of one node.
@@ -34,13 +36,32 @@ type Client struct {
 
 // Dial returns a Client that connects on first use. A nil tlsConfig disables TLS.
 func Dial(address string, tlsConfig *tls.Config) (*Client, error) {
+	return dialAddress(address, tlsConfig, grpc.EmptyDialOption{})
+}
+
+// DialMember is like Dial, but only that member of cluster clusterID accepts the calls; see Recipient.
+func DialMember(clusterID string, member *adminv1.Member, tlsConfig *tls.Config) (*Client, error) {
+	return dialAddress(member.ClientAddress, tlsConfig, grpc.WithPerRPCCredentials(Recipient{clusterID, member.Name, int(member.Group)}))
+}
+
+func applyDefaultTimeout(ctx context.Context, method string, request, response any, connection *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, defaultCallTimeout)
+		defer cancel()
+	}
+	return invoke(ctx, method, request, response, connection, options...)
+}
+
+func dialAddress(address string, tlsConfig *tls.Config, option grpc.DialOption) (*Client, error) {
 	transportCredentials := insecure.NewCredentials()
 	if tlsConfig != nil {
 		transportCredentials = credentials.NewTLS(tlsConfig)
 	}
 	retry := backoff.DefaultConfig
 	retry.BaseDelay, retry.MaxDelay = pollInterval/2, 5*pollInterval
-	connection, err := grpc.NewClient(address,
+	connection, err := grpc.NewClient(address, option,
+		grpc.WithUnaryInterceptor(applyDefaultTimeout),
 		grpc.WithTransportCredentials(transportCredentials),
 		grpc.WithNoProxy(),
 		grpc.WithDisableServiceConfig(),
@@ -70,11 +91,11 @@ func ListMembers(cluster *config.Cluster) []*adminv1.Member {
 	return members
 }
 
-// DialCluster returns a ClusterClient of members.
-func DialCluster(members []*adminv1.Member, tlsConfig *tls.Config) (*ClusterClient, error) {
+// DialCluster returns a ClusterClient with the DialMember of each of members.
+func DialCluster(clusterID string, members []*adminv1.Member, tlsConfig *tls.Config) (*ClusterClient, error) {
 	c := &ClusterClient{members: members}
 	for _, member := range members {
-		client, err := Dial(member.ClientAddress, tlsConfig)
+		client, err := DialMember(clusterID, member, tlsConfig)
 		if err != nil {
 			c.Close()
 			return nil, err
@@ -99,6 +120,14 @@ func (c *ClusterClient) GetStatuses(ctx context.Context) ([]*adminv1.NodeStatus,
 	statuses := make([]*adminv1.NodeStatus, len(c.clients))
 	return statuses, c.callNodes(func(index int, client *Client) (err error) {
 		statuses[index], err = client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{}, grpc.WaitForReady(true))
+		return err
+	})
+}
+
+// DrainNodes sends request to each node.
+func (c *ClusterClient) DrainNodes(ctx context.Context, request *adminv1.DrainRequest) error {
+	return c.callNodes(func(_ int, client *Client) error {
+		_, err := client.Drain(ctx, request)
 		return err
 	})
 }

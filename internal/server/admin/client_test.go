@@ -16,7 +16,7 @@ func TestUnimplementedMethodIsReportedAsReleaseMismatch(t *testing.T) {
 	server := grpc.NewServer()
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
-	cluster, err := DialCluster([]*adminv1.Member{{Name: "eu-0", ClientAddress: listener.Addr().String()}}, nil)
+	cluster, err := DialCluster("", []*adminv1.Member{{Name: "eu-0", ClientAddress: listener.Addr().String()}}, nil)
 	require.NoError(t, err)
 	defer cluster.Close()
 

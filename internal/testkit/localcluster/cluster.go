@@ -214,7 +214,7 @@ func (c *Cluster) EvictPageCache() error {
 
 // useAdminClient runs use until it returns or a process exits unexpectedly.
 func (c *Cluster) useAdminClient(ctx context.Context, use func(context.Context, *admin.ClusterClient) error) error {
-	client, err := admin.DialCluster(admin.ListMembers(c.GetConfig()), c.clientTLS)
+	client, err := admin.DialCluster("", admin.ListMembers(c.GetConfig()), c.clientTLS)
 	if err != nil {
 		return err
 	}

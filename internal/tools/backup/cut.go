@@ -41,7 +41,7 @@ func (c Cluster) listReplicas(group int) []*adminv1.Member {
 
 // probeNodes returns the status of each of members, or nil for one that does not answer soon.
 func (c Cluster) probeNodes(ctx context.Context, members []*adminv1.Member) ([]*adminv1.NodeStatus, error) {
-	clients, err := admin.DialCluster(members, c.TLS)
+	clients, err := admin.DialCluster(c.Status.ClusterId, members, c.TLS)
 	if err != nil {
 		return make([]*adminv1.NodeStatus, len(members)), err
 	}
@@ -89,7 +89,7 @@ func (c Cluster) chooseCut(ctx context.Context) ([][]*adminv1.Member, state.Slot
 	for _, replicas := range groups {
 		nearest = append(nearest, replicas[0])
 	}
-	clients, err := admin.DialCluster(nearest, c.TLS)
+	clients, err := admin.DialCluster(c.Status.ClusterId, nearest, c.TLS)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -124,7 +124,7 @@ func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slo
 }
 
 func (c Cluster) holdCut(ctx context.Context, members []*adminv1.Member, timeout time.Duration, request *adminv1.HoldCutRequest) ([]bool, error) {
-	clients, err := admin.DialCluster(members, c.TLS)
+	clients, err := admin.DialCluster(c.Status.ClusterId, members, c.TLS)
 	if err != nil {
 		return nil, err
 	}

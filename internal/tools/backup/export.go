@@ -33,7 +33,7 @@ func (e *replicaError) Error() string { return "node " + e.node + ": " + e.messa
 type batchReceiver func() (*adminv1.ExportResponse, error)
 
 func (c Cluster) runExport(ctx context.Context, replica *adminv1.Member, request *adminv1.ExportRequest, consume func(batchReceiver) error) error {
-	client, err := admin.Dial(replica.ClientAddress, c.TLS)
+	client, err := admin.DialMember(c.Status.ClusterId, replica, c.TLS)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ type Restore struct {
 // BeginRestore closes an empty cluster to clients, or joins its unfinished restore of
 // manifest. The caller must close the Restore.
 func (c Cluster) BeginRestore(ctx context.Context, manifest *Manifest) (*Restore, error) {
-	clients, err := admin.DialCluster(c.Status.Members, c.TLS)
+	clients, err := admin.DialCluster(c.Status.ClusterId, c.Status.Members, c.TLS)
 	if err != nil {
 		return nil, err
 	}

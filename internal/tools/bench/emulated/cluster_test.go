@@ -101,7 +101,7 @@ type restartObserver struct {
 }
 
 func (o *restartObserver) readRestartCount(ctx context.Context) uint64 {
-	c, err := admin.DialCluster(admin.ListMembers(o.processes.GetConfig())[:1], nil)
+	c, err := admin.DialCluster("", admin.ListMembers(o.processes.GetConfig())[:1], nil)
 	require.NoError(o.t, err)
 	defer c.Close()
 	statuses, err := c.GetStatuses(ctx)

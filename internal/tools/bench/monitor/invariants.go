@@ -43,7 +43,7 @@ func (m *Monitor) CompareReplicas(ctx context.Context, findings *audit.Findings)
 			members = append(members, member)
 		}
 	}
-	nodes, err := admin.DialCluster(members, m.tlsConfig)
+	nodes, err := admin.DialCluster("", members, m.tlsConfig)
 	if err != nil {
 		findings.SetNotVerified(audit.EqualReplicas, "%v", err)
 		return

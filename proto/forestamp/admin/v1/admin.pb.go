@@ -1074,8 +1074,11 @@ type NodeStatus struct {
 	Quarantine    *ShardMismatch `protobuf:"bytes,50,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	Slowness      *Slowness      `protobuf:"bytes,51,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,52,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first slot at which the scrubber may compare the replica's store, or 0 until then.
+	// It changes whenever the store is replaced.
+	StoreFirstSlot uint64 `protobuf:"varint,70,opt,name=store_first_slot,json=storeFirstSlot,proto3" json:"store_first_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1309,6 +1312,13 @@ func (x *NodeStatus) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetStoreFirstSlot() uint64 {
+	if x != nil {
+		return x.StoreFirstSlot
+	}
+	return 0
 }
 
 // Slowness describes about the last 10 seconds.
@@ -2015,7 +2025,8 @@ func (x *GetReadSlotResponse) GetSlot() uint64 {
 type HoldCutRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slot  uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	// The time from now until the cut is released. No later request reverses 0.
+	// The time from now until the cut is released. The longest one so far applies.
+	// 0 releases the cut, which no later request reverses.
 	LeaseS        uint32 `protobuf:"varint,2,opt,name=lease_s,json=leaseS,proto3" json:"lease_s,omitempty"`
 	IsNew         bool   `protobuf:"varint,3,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2230,9 +2241,11 @@ type ExportResponse struct {
 	// Only in the last message: a superset of the IDs that have affected the rows.
 	AppliedRequests *RequestSet `protobuf:"bytes,2,opt,name=applied_requests,json=appliedRequests,proto3" json:"applied_requests,omitempty"`
 	// With held_shards, in a message without rows: all rows of the lower shards have been sent.
-	NextShard     uint32 `protobuf:"varint,3,opt,name=next_shard,json=nextShard,proto3" json:"next_shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextShard uint32 `protobuf:"varint,3,opt,name=next_shard,json=nextShard,proto3" json:"next_shard,omitempty"`
+	// With next_shard or applied_requests: that field of the replica's NodeStatus.
+	StoreFirstSlot uint64 `protobuf:"varint,4,opt,name=store_first_slot,json=storeFirstSlot,proto3" json:"store_first_slot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -2282,6 +2295,13 @@ func (x *ExportResponse) GetAppliedRequests() *RequestSet {
 func (x *ExportResponse) GetNextShard() uint32 {
 	if x != nil {
 		return x.NextShard
+	}
+	return 0
+}
+
+func (x *ExportResponse) GetStoreFirstSlot() uint64 {
+	if x != nil {
+		return x.StoreFirstSlot
 	}
 	return 0
 }
@@ -2339,7 +2359,9 @@ func (x *ExpireRequestsRequest) GetRequests() *RequestSet {
 }
 
 type ExpireRequestsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// That field of the node's merged set.
+	BeforeMs      int64 `protobuf:"varint,1,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2372,6 +2394,13 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
 	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ExpireRequestsResponse) GetBeforeMs() int64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
 }
 
 type AdvanceRestoreRequest struct {
@@ -2621,7 +2650,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12!\n" +
-	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xd4\n" +
+	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xfe\n" +
 	"\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
@@ -2660,7 +2689,8 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"quarantine\x182 \x01(\v2!.forestamp.admin.v1.ShardMismatchR\n" +
 	"quarantine\x128\n" +
 	"\bslowness\x183 \x01(\v2\x1c.forestamp.admin.v1.SlownessR\bslowness\x12G\n" +
-	"\rconfiguration\x184 \x01(\v2!.forestamp.admin.v1.ConfigurationR\rconfiguration\x1a;\n" +
+	"\rconfiguration\x184 \x01(\v2!.forestamp.admin.v1.ConfigurationR\rconfiguration\x12(\n" +
+	"\x10store_first_slot\x18F \x01(\x04R\x0estoreFirstSlot\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"o\n" +
@@ -2723,17 +2753,19 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12?\n" +
 	"\vheld_shards\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.ShardRangeR\n" +
 	"heldShards\x12\x1e\n" +
-	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\"\xa7\x01\n" +
+	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\"\xd1\x01\n" +
 	"\x0eExportResponse\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\x12I\n" +
 	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\x12\x1d\n" +
 	"\n" +
-	"next_shard\x18\x03 \x01(\rR\tnextShard\"r\n" +
+	"next_shard\x18\x03 \x01(\rR\tnextShard\x12(\n" +
+	"\x10store_first_slot\x18\x04 \x01(\x04R\x0estoreFirstSlot\"r\n" +
 	"\x15ExpireRequestsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
-	"\brequests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\brequests\"\x18\n" +
-	"\x16ExpireRequestsResponse\"m\n" +
+	"\brequests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\brequests\"5\n" +
+	"\x16ExpireRequestsResponse\x12\x1b\n" +
+	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\"m\n" +
 	"\x15AdvanceRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +

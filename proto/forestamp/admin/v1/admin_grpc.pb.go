@@ -37,7 +37,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Admin operates a cluster. Every node serves it on its client address. With
-// TLS, the status calls need any role and all others need the admin role.
+// TLS, the status calls need any role and all others need the admin role. A node answers
+// UNAVAILABLE to a call whose forestamp-recipient-* metadata name another cluster, node or group.
 type AdminClient interface {
 	// PrepareInit returns the nonce of a process whose data directory is empty.
 	PrepareInit(ctx context.Context, in *PrepareInitRequest, opts ...grpc.CallOption) (*PrepareInitResponse, error)
@@ -199,7 +200,8 @@ func (c *adminClient) AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequ
 // for forward compatibility.
 //
 // Admin operates a cluster. Every node serves it on its client address. With
-// TLS, the status calls need any role and all others need the admin role.
+// TLS, the status calls need any role and all others need the admin role. A node answers
+// UNAVAILABLE to a call whose forestamp-recipient-* metadata name another cluster, node or group.
 type AdminServer interface {
 	// PrepareInit returns the nonce of a process whose data directory is empty.
 	PrepareInit(context.Context, *PrepareInitRequest) (*PrepareInitResponse, error)
