@@ -29,6 +29,7 @@ var (
 	errClosed          = &txn.Error{Code: txn.CodeUnavailable, Message: ErrClosed.Error()}
 	errNotSent         = &txn.Error{Code: txn.CodeOverloaded, Message: "the node did not accept the request within half of AttemptTimeout"}
 	errTooManyInFlight = &txn.Error{Code: txn.CodeOverloaded, Message: "client has MaxInFlight unfinished transactions"}
+	errTooManyBytes    = &txn.Error{Code: txn.CodeOverloaded, Message: "client has MaxInFlightBytes of unfinished transactions"}
 )
 
 // call is one transaction, from its submission to its callback. At any time it
@@ -207,8 +208,13 @@ func (c *Client) failCall(call *call, failure *txn.Error, cause error) {
 }
 
 func (c *Client) finishCall(call *call) {
+	c.inFlightCount, c.inFlightBytes = c.inFlightCount-1, c.inFlightBytes-len(call.body)
 	call.isFinished, call.body = true, nil
-	c.inFlightCount--
+	c.queueCallback(call)
+}
+
+// queueCallback makes the callback of call run when the mutex is released.
+func (c *Client) queueCallback(call *call) {
 	if c.firstFinished == nil {
 		c.firstFinished = call
 	} else {

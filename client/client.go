@@ -19,6 +19,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/apicodec"
@@ -42,6 +43,8 @@ type Client struct {
 	goroutines    sync.WaitGroup
 	monitorSignal chan struct{}
 
+	isDeliveringRefusal atomic.Bool
+
 	mutex            sync.Mutex
 	endpoints        []*endpoint
 	clusterID        string        // What a listed endpoint has last reported.
@@ -51,12 +54,14 @@ type Client struct {
 	lastTickAt       time.Duration
 	briefStallsUntil time.Duration // See briefStallMemory.
 	requestCount     int
+	inFlightBytes    int
 	inFlightCount    int
 	// recentRequestBytes counts from rateMeasuredAt.
 	recentRequestBytes int
 	rateMeasuredAt     time.Duration
 	retries            retryHeap
 	unrouted           []attempt // Wait for a connection, oldest first.
+	refused            []*call   // See deliverRefusal.
 	// The callbacks of this list run when the mutex is released.
 	firstFinished, lastFinished *call
 	retryBudget                 budget
@@ -176,12 +181,18 @@ func (c *Client) Commit(ctx context.Context, transaction *Txn) (result *Result, 
 	}
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
-	c.startCall(call, w.callback)
+	if err := c.startCall(call, w.callback); err != nil {
+		return nil, err
+	}
 	select {
 	case <-w.done:
 	case <-ctx.Done():
 		c.mutex.Lock()
-		c.failCall(call, &txn.Error{Code: txn.CodeUnknown, Message: ctx.Err().Error()}, ctx.Err())
+		failure := &txn.Error{Code: txn.CodeUnknown, Message: ctx.Err().Error()}
+		if _, err := c.getConnectionState(); err != nil {
+			failure.Message += ": " + err.Error()
+		}
+		c.failCall(call, failure, ctx.Err())
 		c.unlockAndNotify()
 		<-w.done
 	}
@@ -196,37 +207,70 @@ func (c *Client) Commit(ctx context.Context, transaction *Txn) (result *Result, 
 // call CommitAsync, but not Close.
 func (c *Client) CommitAsync(transaction *Txn, callback func(*Result, error)) {
 	if call, invalid := newCall(transaction); invalid != nil {
-		callback(nil, call.newError(invalid, nil))
-	} else {
-		c.startCall(call, callback)
+		c.deliverRefusal(callback, call.newError(invalid, nil))
+	} else if err := c.startCall(call, callback); err != nil {
+		c.deliverRefusal(callback, err)
 	}
 }
 
-func (c *Client) startCall(call *call, callback func(*Result, error)) {
-	call.callback, call.submittedAt = callback, c.getTime()
+// deliverRefusal runs the callback of a call that has not started. A callback may submit again and be
+// refused again, so while one runs, further ones are left to the monitor. That bounds the stack.
+func (c *Client) deliverRefusal(callback func(*Result, error), err error) {
+	if c.isDeliveringRefusal.CompareAndSwap(false, true) {
+		defer c.isDeliveringRefusal.Store(false)
+		callback(nil, err)
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isClosed {
+		time.AfterFunc(tickInterval, func() { callback(nil, err) })
+		return
+	}
+	c.refused = append(c.refused, &call{callback: callback, err: err})
+	c.wakeMonitor()
+}
+
+func (c *Client) queueRefusals() {
+	for _, refused := range c.refused {
+		c.queueCallback(refused)
+	}
+	c.refused = nil
+}
+
+// startCall returns an error if it refuses call, and otherwise passes its outcome to callback.
+func (c *Client) startCall(call *call, callback func(*Result, error)) (err error) {
+	call.submittedAt = c.getTime()
 	c.mutex.Lock()
 	defer c.unlockAndNotify()
-	c.inFlightCount++
 	switch {
 	case c.isClosed:
-		c.failCall(call, errClosed, ErrClosed)
-	case c.inFlightCount > c.options.MaxInFlight:
-		c.failCall(call, errTooManyInFlight, nil)
-	default:
-		c.requestCount++
-		call.reportsLatency = c.requestCount > 1
-		c.recentRequestBytes += len(call.body)
-		c.retryBudget.addRequest()
-		c.hedgeBudget.addRequest()
-		c.startAttempt(call, call.submittedAt)
-		c.wakeMonitor()
+		err = call.newError(errClosed, ErrClosed)
+	case c.inFlightCount >= c.options.MaxInFlight:
+		err = call.newError(errTooManyInFlight, nil)
+	case c.inFlightBytes >= c.options.MaxInFlightBytes:
+		err = call.newError(errTooManyBytes, nil)
 	}
+	if err != nil {
+		call.body = nil // Its slab may stay in memory much longer.
+		return err
+	}
+	c.inFlightCount, c.inFlightBytes = c.inFlightCount+1, c.inFlightBytes+len(call.body)
+	c.requestCount++
+	call.callback, call.reportsLatency = callback, c.requestCount > 1
+	c.recentRequestBytes += len(call.body)
+	c.retryBudget.addRequest()
+	c.hedgeBudget.addRequest()
+	c.startAttempt(call, call.submittedAt)
+	c.wakeMonitor()
+	return nil
 }
 
 // Close ends all unfinished transactions with an error and closes the connections.
 func (c *Client) Close() {
 	c.mutex.Lock()
 	c.isClosed = true
+	c.queueRefusals()
 	for _, call := range c.retries {
 		c.failCall(call, errClosed, ErrClosed)
 	}

@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -248,4 +250,18 @@ func TestFirstCallWaitsForALocalConnection(t *testing.T) {
 	c.CommitAsync(client.NewTxn().Delete("a"), func(result *client.Result, _ error) { results <- result })
 	close(submitted)
 	require.Equal(t, local.Address, (<-results).FirstEndpoint)
+}
+
+func TestContextErrorNamesTheConnectionError(t *testing.T) {
+	c, err := client.New(client.Options{Endpoints: []string{"node:1"}, AttemptTimeout: time.Hour, Dialer: func(context.Context, string) (net.Conn, error) {
+		return nil, net.ErrClosed
+	}})
+	require.NoError(t, err)
+	defer c.Close()
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		defer cancel()
+		_, err := c.Put(ctx, "key", nil)
+		return errors.Is(err, context.DeadlineExceeded) && strings.Contains(err.Error(), net.ErrClosed.Error())
+	}, 30*time.Second, time.Millisecond)
 }

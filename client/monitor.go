@@ -86,6 +86,7 @@ func (c *Client) runTick(now time.Duration) time.Duration {
 	}
 	interval := max(c.getNextEventTime(now)-now, tickInterval)
 	c.isMonitorIdle = interval > tickInterval
+	c.queueRefusals()
 	return interval
 }
 
@@ -93,6 +94,8 @@ func (c *Client) runTick(now time.Duration) time.Duration {
 // or an error wakes it. Calls that only wait for their results need no ticks.
 func (c *Client) getNextEventTime(now time.Duration) time.Duration {
 	switch {
+	case len(c.refused) > 0: // Their callbacks may submit again, which must not wake the monitor at once.
+		return now
 	case c.inFlightCount == 0:
 		return now + idleTickInterval
 	case len(c.unrouted) > 0:

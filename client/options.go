@@ -13,11 +13,12 @@ import (
 
 // Defaults of the Options fields.
 const (
-	DefaultAttemptTimeout = 2 * time.Second
-	DefaultMaxAttempts    = 5
-	DefaultMinBackoff     = 10 * time.Millisecond
-	DefaultMaxBackoff     = 200 * time.Millisecond
-	DefaultMaxInFlight    = 1 << 18
+	DefaultAttemptTimeout   = 2 * time.Second
+	DefaultMaxAttempts      = 5
+	DefaultMinBackoff       = 10 * time.Millisecond
+	DefaultMaxBackoff       = 200 * time.Millisecond
+	DefaultMaxInFlight      = 1 << 18
+	DefaultMaxInFlightBytes = 256 << 20
 )
 
 // Options configures a Client. Only Endpoints is required.
@@ -52,6 +53,9 @@ type Options struct {
 	// MaxInFlight bounds the unfinished requests. Further ones fail at once with
 	// CodeOverloaded.
 	MaxInFlight int
+	// MaxInFlightBytes likewise bounds their encoded size, since the client keeps a copy
+	// of each. The request that reaches the bound may exceed it.
+	MaxInFlightBytes int
 	// DisableHedging makes requests wait for an overdue node until AttemptTimeout.
 	// That saves duplicate work, but a pause of that node reaches their latency;
 	// see journal/hedging.md. Set it for bulk jobs, whose latency is irrelevant.
@@ -63,6 +67,7 @@ func (o *Options) applyDefaults() error {
 	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, DefaultAttemptTimeout)
 	o.MaxAttempts = cmp.Or(o.MaxAttempts, DefaultMaxAttempts)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, DefaultMaxInFlight)
+	o.MaxInFlightBytes = cmp.Or(o.MaxInFlightBytes, DefaultMaxInFlightBytes)
 	if o.MaxBackoff == 0 {
 		o.MinBackoff = cmp.Or(o.MinBackoff, DefaultMinBackoff)
 		o.MaxBackoff = max(o.MinBackoff, DefaultMaxBackoff)
@@ -79,6 +84,8 @@ func (o *Options) applyDefaults() error {
 		return fmt.Errorf("option MaxAttempts is %d, expected a positive count", o.MaxAttempts)
 	case o.MaxInFlight < 0:
 		return fmt.Errorf("option MaxInFlight is %d, expected a positive count", o.MaxInFlight)
+	case o.MaxInFlightBytes < 0:
+		return fmt.Errorf("option MaxInFlightBytes is %d, expected a positive size", o.MaxInFlightBytes)
 	case o.MinBackoff < 0 || o.MinBackoff > o.MaxBackoff:
 		return fmt.Errorf("option MinBackoff is %v, expected 0 to MaxBackoff (%v)", o.MinBackoff, o.MaxBackoff)
 	}

@@ -110,6 +110,59 @@ func TestMaxInFlightRefusesAtOnce(t *testing.T) {
 	require.Zero(t, region.submitWrite().callbackCount)
 }
 
+func TestMaxInFlightBytesRefusesAtOnce(t *testing.T) {
+	region := newScriptedRegion(t, 1, Options{MaxInFlightBytes: 1500})
+	write := NewTxn().Put("a", make([]byte, 1000))
+	region.submitTransaction(write)
+	for range 3 {
+		require.Zero(t, region.submitTransaction(write).callbackCount)
+		refused := region.submitTransaction(write)
+		require.ErrorIs(t, refused.err, ErrNotCommitted)
+		require.ErrorContains(t, refused.err, "MaxInFlightBytes")
+		region.advanceTime(2 * tickInterval)
+		region.answerCall(0, nil)
+	}
+}
+
+func TestCallbackThatResubmitsAfterARefusalDoesNotRecurse(t *testing.T) {
+	region := newScriptedRegion(t, 1, Options{MaxInFlight: 1})
+	region.answersWhenDue = true
+	region.submitWrite()
+	var callback func(*Result, error)
+	depth, refusalCount, resultCount := 0, 0, 0
+	callback = func(_ *Result, err error) {
+		depth++
+		require.LessOrEqual(t, depth, 2)
+		if err != nil {
+			refusalCount++
+			region.CommitAsync(NewTxn().Get("a"), callback)
+		} else {
+			resultCount++
+		}
+		depth--
+	}
+	region.CommitAsync(NewTxn().Get("a"), callback)
+	region.advanceTime(time.Second)
+	require.Equal(t, 1, resultCount)
+	require.InDelta(t, int(2*testLatency/tickInterval), refusalCount, 10, "two refusals per tick")
+}
+
+func TestCloseDeliversDeferredRefusals(t *testing.T) {
+	region := newScriptedRegion(t, 1, Options{})
+	errs := make(chan error, 1)
+	submitTwice := func() {
+		region.CommitAsync(NewTxn(), func(*Result, error) {
+			region.CommitAsync(NewTxn(), func(_ *Result, err error) { errs <- err })
+		})
+	}
+	submitTwice()
+	region.Close()
+	require.Len(t, errs, 1)
+	require.ErrorIs(t, <-errs, ErrNotCommitted)
+	submitTwice()
+	require.ErrorIs(t, <-errs, ErrNotCommitted)
+}
+
 // TestNotCommittedIsNeverWrong runs random replies, pauses, timeouts and
 // disconnections. A transaction reported as not committed must have been refused
 // by every node that it was sent to, and each has exactly one callback.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -58,6 +59,7 @@ func (f *connectFlags) connectClient(ctx context.Context, options client.Options
 		return nil, err
 	}
 	options.Endpoints = f.endpoints
+	options.MaxInFlightBytes = math.MaxInt // Each command bounds its own calls.
 	c, err := client.New(options)
 	if err != nil {
 		return nil, err
