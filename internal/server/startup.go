@@ -7,6 +7,9 @@ import (
 	"log/slog"
 	"net/http"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // openUntilCanceled is like Open, but returns no Server and no error as soon as ctx ends. The process
@@ -40,6 +43,7 @@ func startHTTPServer(s *Server) (*listeners, error) {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", s.serveLiveness)
+	mux.Handle("/v1/", api.NewRefusalHandler(&txn.Error{Code: txn.CodeUnavailable, Message: "the node is starting"}))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
 		http.Error(writer, "starting", http.StatusServiceUnavailable)
 	})
@@ -54,6 +58,7 @@ func startHTTPServer(s *Server) (*listeners, error) {
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
 	}
+	limitRequestMemory(l.httpServer)
 	go func() { s.fail(fmt.Errorf("serve http_address: %w", l.httpServer.Serve(listener))) }()
 	return l, nil
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,6 +57,16 @@ node = [{name = "a0", region = "a", group = 0, peer_address = "127.0.0.1:1", cli
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, expectedStatus, response.StatusCode, path)
+	}
+	for headerBytes, expectedBody := range map[int]string{7 << 10: `"outcome":\s*"NOT_COMMITTED"`, 20 << 10: "431"} {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+listener.Addr().String()+"/v1/commit", nil)
+		require.NoError(t, err)
+		request.Header.Set("Cookie", strings.Repeat("c", headerBytes))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Regexp(t, expectedBody, string(body))
 	}
 	cancel()
 	require.NoError(t, <-stopped)

@@ -18,32 +18,32 @@ import (
 	"github.com/forestamp/forestamp/internal/server/security"
 )
 
-// authorizeConnection returns whether a client may write, or an error if it may
+// authorizeConnection returns the role of a client, or an error if it may
 // not even read. state is nil on a listener without TLS, which has no roles.
-func authorizeConnection(state *tls.ConnectionState) (canWrite bool, err error) {
+func authorizeConnection(state *tls.ConnectionState) (security.Role, error) {
 	if state == nil {
-		return true, nil
+		return security.RoleAdmin, nil
 	}
-	role, err := security.GetRole(state)
-	return role.Allows(security.RoleReadWrite), err
+	return security.GetRole(state)
 }
 
-func authorizeCaller(ctx context.Context) (canWrite bool, err error) {
+func authorizeCaller(ctx context.Context) (security.Role, error) {
 	var state *tls.ConnectionState
 	if caller, ok := peer.FromContext(ctx); ok {
 		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
 			state = &info.State
 		}
 	}
-	if canWrite, err = authorizeConnection(state); err != nil {
-		return false, status.Error(codes.Unauthenticated, err.Error())
+	role, err := authorizeConnection(state)
+	if err != nil {
+		return 0, status.Error(codes.Unauthenticated, err.Error())
 	}
-	return canWrite, nil
+	return role, nil
 }
 
-func authorizeHTTPCaller(r *http.Request) (canWrite bool, err error) {
+func authorizeHTTPCaller(r *http.Request) (security.Role, error) {
 	if err := CheckOrigin(r); err != nil {
-		return false, err
+		return 0, err
 	}
 	return authorizeConnection(r.TLS)
 }

@@ -4,16 +4,19 @@ import (
 	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
 	"github.com/forestamp/forestamp/internal/server/security"
+	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
@@ -49,11 +52,16 @@ func TestRolesOnEveryInterface(t *testing.T) {
 		_, err = client.Commit(t.Context(), newWrite("a"))
 		require.Equal(t, expectedCode, status.Code(err))
 
-		stream := openStream(t, client)
+		_, err = client.Commit(metadata.AppendToOutgoingContext(t.Context(), txn.RestoreIDHeader, "1:backup"), newRead("a"))
+		require.Equal(t, role != security.RoleAdmin, status.Code(err) == codes.PermissionDenied, "restore ID with role %v", role)
+
+		stream, initialLatencyCount := openStream(t, client), server.WriteLatencyCount.Load()
+		require.NoError(t, stream.Send(&pb.CommitStreamRequest{LatenciesUs: []uint32{1}}))
 		require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newRead("a")}, {Tag: 1, Request: newWrite("a")}}}))
 		replies := receiveReplies(t, stream, 2)
 		require.True(t, replies[0].GetResponse().GetCommitted())
 		require.Equal(t, expectedDetail, replies[1].GetError().GetCode())
+		require.Equal(t, canWrite, server.WriteLatencyCount.Load() > initialLatencyCount, "write latency from role %v", role)
 
 		require.Equal(t, http.StatusOK, getHTTPStatus(config, readJSON))
 		require.Equal(t, expectedStatus, getHTTPStatus(config, writeJSON))
@@ -64,4 +72,12 @@ func TestRolesOnEveryInterface(t *testing.T) {
 		_, err = pb.NewForestampClient(dialServer(t, server, credentials.NewTLS(anonymous))).Commit(t.Context(), newRead("a"))
 		require.Error(t, err)
 	}
+}
+
+func TestOversizedMetadataIsRefused(t *testing.T) {
+	client, _ := startClient(t, &apitest.Backend{Handle: apitest.CommitCall})
+	_, err := client.Commit(metadata.AppendToOutgoingContext(t.Context(), "padding", strings.Repeat("p", 15<<10)), newRead("a"))
+	require.NoError(t, err)
+	_, err = client.Commit(metadata.AppendToOutgoingContext(t.Context(), "padding", strings.Repeat("p", 17<<10)), newRead("a"))
+	require.Error(t, err)
 }

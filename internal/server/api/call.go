@@ -7,6 +7,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/server/security"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -18,6 +19,7 @@ const (
 
 var (
 	errReadOnlyRole = &txn.Error{Code: apicodec.CodePermissionDenied, Message: "the request writes, and the caller's role is read-only"}
+	errRestoreRole  = &txn.Error{Code: apicodec.CodePermissionDenied, Message: "the metadata " + txn.RestoreIDHeader + " needs the role admin"}
 	errClosed       = &txn.Error{Code: txn.CodeUnavailable, Message: "node is shutting down"}
 	errNoMemory     = &txn.Error{Code: txn.CodeOverloaded, RetryAfter: 50 * time.Millisecond,
 		Message: "the node's memory for clients is exhausted; the call had no effect"}
@@ -29,12 +31,16 @@ var (
 type caller struct {
 	service   *Service
 	ctx       context.Context
-	canWrite  bool
+	role      security.Role
 	isBulk    bool
 	restoreID string
 	// The finished calls go to stream, or to finished if stream is nil.
 	stream   *stream
 	finished chan struct{}
+}
+
+func (c *caller) maySubmit(isReadOnly bool) bool {
+	return isReadOnly || c.role.Allows(security.RoleReadWrite)
 }
 
 func (c *caller) getMemoryBudget() *memoryBudget {
@@ -157,8 +163,11 @@ func (c *call) decodeRequest(message []byte) *txn.Error {
 	if err := c.request.Validate(); err != nil {
 		return err
 	}
-	if !c.batch.caller.canWrite && !c.request.IsReadOnly() {
+	switch caller := c.batch.caller; {
+	case !caller.maySubmit(c.request.IsReadOnly()):
 		return errReadOnlyRole
+	case caller.restoreID != "" && !caller.role.Allows(security.RoleAdmin):
+		return errRestoreRole
 	}
 	if c.request.ID == (txn.RequestID{}) {
 		c.request.ID = c.batch.caller.service.newRequestID()
@@ -205,9 +214,10 @@ func (c *call) deliverReply(reply txn.Reply) {
 	}
 }
 
-// recordLatency leaves out the requests to which the latency contract does not apply.
+// recordLatency leaves out the requests to which the latency contract does not apply, and those
+// that the caller cannot have submitted.
 func (c *caller) recordLatency(latency apicodec.Latency) {
-	if !c.isBulk {
+	if !c.isBulk && c.maySubmit(latency.IsReadOnly) {
 		c.service.observeLatency(latency.Duration, latency.IsReadOnly)
 	}
 }

@@ -37,6 +37,13 @@ func (s *Service) NewHTTPHandler() http.Handler {
 	return mux
 }
 
+// NewRefusalHandler returns a handler of the JSON API that answers every request with refusal.
+func NewRefusalHandler(refusal *txn.Error) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		writeFailure(w, apicodec.NewErrorMessage(refusal, txn.RequestID{}))
+	}
+}
+
 func (s *Service) serveNode(w http.ResponseWriter, r *http.Request) {
 	if _, err := authorizeHTTPCaller(r); err != nil {
 		writeError(w, apicodec.CodePermissionDenied, err)
@@ -46,7 +53,7 @@ func (s *Service) serveNode(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
-	canWrite, err := authorizeHTTPCaller(r)
+	role, err := authorizeHTTPCaller(r)
 	if err != nil {
 		writeError(w, apicodec.CodePermissionDenied, err)
 		return
@@ -61,7 +68,7 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 		writeFailure(w, apicodec.NewErrorMessage(refusal, txn.RequestID{}))
 		return
 	}
-	finished, failure := (&caller{service: s, ctx: r.Context(), canWrite: canWrite}).runCall(request)
+	finished, failure := (&caller{service: s, ctx: r.Context(), role: role}).runCall(request)
 	if failure != nil {
 		writeFailure(w, failure)
 		return

@@ -38,7 +38,7 @@ type rpc struct {
 
 func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	ctx := serverStream.Context()
-	canWrite, err := authorizeCaller(ctx)
+	role, err := authorizeCaller(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +53,7 @@ func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	isBulk := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.PriorityHeader)...) == txn.BulkPriority
 	restoreID := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.RestoreIDHeader)...)
 	return &rpc{
-		caller:     caller{service: s, ctx: ctx, canWrite: canWrite, isBulk: isBulk, restoreID: restoreID},
+		caller:     caller{service: s, ctx: ctx, role: role, isBulk: isBulk, restoreID: restoreID},
 		connection: getConnection(ctx), serverStream: serverStream, reader: reader,
 	}, nil
 }

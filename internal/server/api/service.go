@@ -19,6 +19,8 @@ import (
 const (
 	// maxMessageBytes holds the largest valid request, also in base64.
 	maxMessageBytes = 2 * txn.MaxRequestBytes
+	// maxMetadataBytes bounds the headers of an RPC, which gRPC parses outside the memory budget.
+	maxMetadataBytes = 16 << 10
 	// maxRPCCount bounds the concurrent RPCs of one connection.
 	maxRPCCount = 4096
 	// rpcWorkerCount goroutines keep their grown stacks from one RPC to the next.
@@ -84,6 +86,7 @@ func GetServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(apicodec.Codec),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.MaxConcurrentStreams(maxRPCCount),
 		grpc.NumStreamWorkers(rpcWorkerCount),
 		grpc.StaticStreamWindowSize(streamWindowBytes),

@@ -31,6 +31,15 @@ func TestFramesAreCompressedOnlyBetweenRegions(t *testing.T) {
 	}
 }
 
+func TestFramesAreNotCompressedWithTLS(t *testing.T) {
+	cluster := newTestCluster(t, 3, 1)
+	cluster.addCredentials()
+	sender, data := cluster.startNodes()[0], make([]byte, 10_000)
+	sender.Send(1, data, false)
+	require.Equal(t, data, cluster.receiveFrame(1).data)
+	require.GreaterOrEqual(t, int(sender.GetStats().SentBytes), len(data))
+}
+
 func TestCompressedFramePassesAnEmulatedLink(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	cluster.addEmulators(newUniformSettings(time.Millisecond, 0))

@@ -93,7 +93,8 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 		t.logWarning("frame dropped", nil, fmt.Errorf("frame has %d bytes, expected at most %d", len(data), wire.MaxFrameBytes))
 		return
 	}
-	if bulk || !t.peers[to].isRemote {
+	// TLS does not hide sizes, and that of a compressed frame shows whether its requests hold the same bytes.
+	if bulk || !t.peers[to].isRemote || t.config.Credentials != nil {
 		t.peers[to].sendFrame(newFrame(data), bulk)
 		return
 	}

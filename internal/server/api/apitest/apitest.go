@@ -81,6 +81,8 @@ type Server struct {
 	*grpc.Server
 	Service *api.Service
 	Address string
+	// WriteLatencyCount counts the observed latencies of writes.
+	WriteLatencyCount *atomic.Int64
 }
 
 // Listen opens a free loopback port.
@@ -117,12 +119,18 @@ func StartServer(t testing.TB, listener net.Listener, backend api.Backend, optio
 // StartServerWithMemory is StartServer with a choice of api.Options.MemoryBytes.
 func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Backend, memoryBytes int, options ...grpc.ServerOption) *Server {
 	tracker := &trackingListener{Listener: listener}
+	writeLatencyCount := new(atomic.Int64)
+	observeLatency := func(_ time.Duration, isReadOnly bool) {
+		if !isReadOnly {
+			writeLatencyCount.Add(1)
+		}
+	}
 	server := &Server{
 		Server: grpc.NewServer(append(api.GetServerOptions(), options...)...),
 		Service: api.NewService(backend, api.Options{
-			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: func(time.Duration, bool) {},
+			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: observeLatency,
 		}),
-		Address: listener.Addr().String(),
+		Address: listener.Addr().String(), WriteLatencyCount: writeLatencyCount,
 	}
 	server.Service.Register(server.Server)
 	go func() { _ = server.Serve(tracker) }() // Returns when the server stops.

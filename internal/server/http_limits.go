@@ -1,0 +1,41 @@
+package server
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync/atomic"
+)
+
+const (
+	maxHeaderBytes = 8 << 10
+	// maxHTTP2FrameBytes is the smallest limit that HTTP/2 allows. Each connection keeps a buffer for one frame.
+	maxHTTP2FrameBytes = 16 << 10
+	// maxAnonymousStreamCount bounds the concurrent requests of a connection without a client certificate.
+	maxAnonymousStreamCount = 4
+)
+
+type streamCountKey struct{}
+
+// limitRequestMemory bounds what net/http holds for a connection before a handler checks a role or reserves memory.
+func limitRequestMemory(server *http.Server) {
+	server.MaxHeaderBytes, server.HTTP2 = maxHeaderBytes, &http.HTTP2Config{MaxReadFrameSize: maxHTTP2FrameBytes}
+	server.ConnContext = func(ctx context.Context, _ net.Conn) context.Context {
+		return context.WithValue(ctx, streamCountKey{}, new(atomic.Int32))
+	}
+	handler := server.Handler
+	server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.TLS == nil || request.ProtoMajor < 2 || len(request.TLS.VerifiedChains) > 0 {
+			handler.ServeHTTP(writer, request)
+			return
+		}
+		streamCount := request.Context().Value(streamCountKey{}).(*atomic.Int32)
+		defer streamCount.Add(-1)
+		if streamCount.Add(1) > maxAnonymousStreamCount {
+			panic(http.ErrAbortHandler) // It resets the stream. A response would wait for the client's window.
+		}
+		_ = request.Body.Close() // It discards the buffered body, and cannot fail.
+		handler.ServeHTTP(writer, request)
+		_ = http.NewResponseController(writer).Flush() // The stream counts until its response is sent. The caller has gone if this fails.
+	})
+}
