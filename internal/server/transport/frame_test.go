@@ -57,7 +57,7 @@ func TestHelloOfAnotherVersionIsRejected(t *testing.T) {
 	encoded := hello{}.encodePayload()
 	encoded[len(helloMagic)] = 1
 	_, err := readHello(bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "peer protocol version is 1, expected 3")
+	require.ErrorContains(t, err, "peer protocol version is 1, expected 4")
 }
 
 func FuzzReadFrame(f *testing.F) {
