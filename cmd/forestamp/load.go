@@ -60,9 +60,10 @@ func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.Cluster
 		return err
 	}
 	defer c.Close()
-	started := time.Now()
+	started, session := time.Now(), importer.NewSession(c)
+	session.TrackRequests(checkpoint, c.NewRequestID)
 	recordCount, err := importer.Load(command.Context(), source, checkpoint, importer.Options{
-		Committer: importer.NewSession(c), Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20),
+		Committer: session, Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20),
 		Layout: topology.Layout{RegionCount: len(cluster.Regions), GroupCount: int(cluster.GroupCount), ShardCount: int(cluster.ShardCount)},
 	})
 	meter.Stop()

@@ -8,9 +8,11 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/storage"
 )
 
@@ -36,8 +38,17 @@ type Checkpoint struct {
 	// any other is read from its start and compared.
 	SourceID string `json:"source_id,omitempty"`
 	Position
+	// PendingRequests holds the first key of each batch that may have been sent and has no result.
+	// A paused node can apply such a batch long after the command has ended.
+	PendingRequests map[client.RequestID][]byte `json:"pending_requests,omitempty"`
 
 	path string
+	// During a load, mutex guards the fields above and updateCount.
+	mutex       sync.Mutex
+	updateCount int
+	// saveMutex guards the file, which holds savedUpdateCount updates.
+	saveMutex        sync.Mutex
+	savedUpdateCount int
 }
 
 // OpenCheckpoint reads the checkpoint at path, or returns an empty one if there
@@ -83,13 +94,28 @@ func (c *Checkpoint) skipRecords(ctx context.Context, source Source) error {
 	return nil
 }
 
-func (c *Checkpoint) savePosition(position Position) error {
-	if c.Position = position; c.path == "" {
+// saveUpdate calls update and makes its effect durable. Concurrent calls share one write.
+func (c *Checkpoint) saveUpdate(update func()) error {
+	c.mutex.Lock()
+	update()
+	c.updateCount++
+	updateCount := c.updateCount
+	c.mutex.Unlock()
+
+	c.saveMutex.Lock()
+	defer c.saveMutex.Unlock()
+	if c.path == "" || c.savedUpdateCount >= updateCount {
 		return nil
 	}
-	if err := storage.ReplaceFile(c.path, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(c) }); err != nil {
+	if err := storage.ReplaceFile(c.path, func(writer io.Writer) error {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		updateCount = c.updateCount
+		return json.NewEncoder(writer).Encode(c)
+	}); err != nil {
 		return fmt.Errorf("save the checkpoint (--checkpoint chooses another path): %w", err)
 	}
+	c.savedUpdateCount = updateCount
 	return nil
 }
 

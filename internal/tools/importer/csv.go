@@ -15,15 +15,20 @@ const (
 	headerSyntax = `expected JSON, or CSV whose first row names the columns "key" and "value"`
 	verbatimHint = "correct it, or pass --verbatim to import it as it is"
 	// maxNumberBytes exceeds the length of any formatted int64.
-	maxNumberBytes = 64
+	maxNumberBytes  = 64
+	currencyPattern = `\p{Lu}{0,3}\p{Sc}|USD|EUR|GBP|CHF|JPY|kr\.?|zł|Kč`
 )
 
 var (
 	delimiterPattern = regexp.MustCompile(`[,;\t|]`)
 	// formattedInteger matches a whole number with the padding, currency, sign, digit grouping, zero
 	// decimals or exponent of a spreadsheet, and a plainInteger.
-	formattedInteger = regexp.MustCompile(`^[\s\pZ\p{Sc}('−-]*(\d+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+\d+)?[\s\pZ\p{Sc})-]*$`)
-	plainInteger     = regexp.MustCompile(`^-?\d+$`)
+	formattedInteger = regexp.MustCompile(`^([\s\pZ('−+-]|` + currencyPattern + `)*` +
+		`(\d+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\s\pZ)-]|` + currencyPattern + `)*$`)
+	// plainInteger matches what transactions read as that integer. They keep the text after a space.
+	plainInteger = regexp.MustCompile(`^[+-]?\d+( \pL+)?$`)
+	// loneCarriageReturn matches a first line that ends with neither LF nor CRLF.
+	loneCarriageReturn = regexp.MustCompile(`^[^\r\n]*\r[^\n]`)
 )
 
 // csvSource is a Source of the rows that follow a header.
@@ -33,10 +38,15 @@ type csvSource struct {
 	reader *csv.Reader
 	// columns holds the field of each column, or fieldCount for one without a name.
 	columns []field
+	// names holds the cells of the header, up to the last that is not blank.
+	names []string
 }
 
 // newCSVSource takes the first delimiter in start, the beginning of input, as that of all rows.
 func newCSVSource(input io.Reader, start []byte, options InputOptions) (Source, error) {
+	if loneCarriageReturn.Match(start) {
+		return nil, errors.New("line 1 ends with a CR that no LF follows; save the file with LF or CRLF line ends")
+	}
 	s := &csvSource{InputOptions: options, input: recordLimiter{Reader: input}}
 	s.reader = csv.NewReader(&s.input)
 	s.reader.ReuseRecord, s.reader.FieldsPerRecord = true, -1
@@ -66,9 +76,39 @@ func (s *csvSource) parseHeader(header []string) error {
 		case column != ignoredField && slices.Contains(s.columns, column):
 			return fmt.Errorf("column %q occurs twice", name)
 		}
-		s.columns = append(s.columns, column)
+		if s.columns = append(s.columns, column); !isBlank(name) {
+			s.names = append(s.names, header[len(s.names):index+1]...)
+		}
+	}
+	if !hasKeyAndValue(s.columns) {
+		return errors.New("the key column or the value column is missing")
 	}
 	return nil
+}
+
+func hasKeyAndValue(columns []field) bool {
+	return slices.Contains(columns, keyField) && (slices.Contains(columns, valueField) || slices.Contains(columns, valueBytesField))
+}
+
+// isHeader reports whether row is the header of a concatenated file, with its columns in any order.
+func (s *csvSource) isHeader(row []string) bool {
+	keyIndex := slices.Index(s.columns, keyField)
+	if keyIndex >= len(row) {
+		return false
+	}
+	getName := func(index int) string { return strings.TrimPrefix(row[index], string(byteOrderMark)) }
+	getField := func(index int) field {
+		column, _ := InputOptions{IgnoresUnknownFields: true}.parseFieldName(getName(index)) // It then accepts any name.
+		return column
+	}
+	if getField(keyIndex) == ignoredField && !slices.Contains(s.names, getName(keyIndex)) {
+		return false
+	}
+	columns := make([]field, len(row))
+	for index := range row {
+		columns[index] = getField(index)
+	}
+	return hasKeyAndValue(columns)
 }
 
 func isBlank(text string) bool { return strings.TrimSpace(text) == "" }
@@ -108,6 +148,9 @@ func (s *csvSource) ReadRecord() (Record, error) {
 }
 
 func (s *csvSource) parseRow(row []string) (Record, error) {
+	if s.isHeader(row) {
+		return Record{}, errors.New("the row is a second header; import each file by itself, or use JSON if the row is a record")
+	}
 	var fields fieldValues
 	for index, cell := range row {
 		if index < len(s.columns) && s.columns[index] != fieldCount {
@@ -126,6 +169,9 @@ func (s *csvSource) parseRow(row []string) (Record, error) {
 		fields[valueBytesField] = nil
 	}
 	record, err := fields.buildRecord()
+	if err == nil && len(row) < len(s.names) {
+		return Record{}, fmt.Errorf("the row has %d cells, and the header has %d", len(row), len(s.names))
+	}
 	if err == nil && len(record.Value) == 0 && !s.IsVerbatim { // CSV cannot tell it from a missing one.
 		return Record{}, errors.New("the value is empty; " + verbatimHint)
 	}

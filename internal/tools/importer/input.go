@@ -3,10 +3,12 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
@@ -17,8 +19,9 @@ const (
 	// maxRecordBytes holds the largest record with every byte written as a \u escape.
 	maxRecordBytes = 8 << 20
 	// bufferBytes is also how far into the input its format must show.
-	bufferBytes = 64 << 10
-	gzipMagic   = "\x1f\x8b"
+	bufferBytes   = 64 << 10
+	byteOrderMark = '\ufeff'
+	gzipMagic     = "\x1f\x8b"
 )
 
 // unsupportedFormats names binary formats by their magic bytes.
@@ -56,13 +59,30 @@ func NewSource(input io.Reader, options InputOptions) (Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the input: %w", err)
 	}
-	if start, input, err = peekInput(transform.NewReader(input, unicode.BOMOverride(transform.Nop))); err != nil {
+	if start, input, err = peekInput(input); err == nil {
+		start, input, err = peekInput(transform.NewReader(input, newTextDecoder(start)))
+	}
+	if err != nil && err != errInvalidUTF16 { // The parser receives that error too, and knows its line.
 		return nil, fmt.Errorf("read the input: %w", err)
+	}
+	if slices.Contains(start[:min(len(start), 2)], 0) {
+		return nil, errors.New("line 1: the input is UTF-32, or UTF-16 without a byte order mark; save it as UTF-8")
 	}
 	if jsonStart.Match(start) {
 		return newJSONSource(input, options), nil
 	}
 	return newCSVSource(input, start, options)
+}
+
+// newTextDecoder returns a conversion to UTF-8, without a byte order mark, for the text that begins with start.
+func newTextDecoder(start []byte) transform.Transformer {
+	removeMark := unicode.BOMOverride(transform.Nop)
+	for _, order := range []binary.ByteOrder{binary.LittleEndian, binary.BigEndian} {
+		if len(start) >= 2 && order.Uint16(start) == byteOrderMark {
+			return transform.Chain(utf16Decoder{order: order}, removeMark)
+		}
+	}
+	return removeMark
 }
 
 // peekInput returns the start of input, and a reader of all of it.

@@ -87,15 +87,23 @@ func TestJSONNamesBadLine(t *testing.T) {
 
 func TestCSVNamesBadLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"{a}/balance,100":         `line 1: unknown field "{a}/balance"`,
-		"key,value,owner":         `line 1: unknown field "owner"`,
-		"key,value,Value":         `line 1: column "Value" occurs twice`,
-		"key,value\n\na,1,000":    `line 3: column 3 holds "000"`,
-		"key,value\na,":           "line 2: the value is empty",
-		"key,value\na":            `line 2: "value" is missing`,
-		"key,value\na,\xe9":       "line 2: invalid UTF-8",
-		"key,value\na ,1":         `line 2: key "a " begins or ends with a space`,
-		"key,value\na,\"1\nb,2\n": `line 2: extraneous or missing "`,
+		"{a}/balance,100":                             `line 1: unknown field "{a}/balance"`,
+		"key,value,owner":                             `line 1: unknown field "owner"`,
+		"key,value,Value":                             `line 1: column "Value" occurs twice`,
+		"key,value\n\na,1,000":                        `line 3: column 3 holds "000"`,
+		"key,value\ra,1\rb,2\r":                       "line 1 ends with a CR",
+		"key,value\r\r\na,b\r\r\n":                    "line 1 ends with a CR",
+		"k\x00e\x00y\x00":                             "UTF-16 without a byte order mark",
+		"key,version":                                 "line 1: the key column or the value column is missing",
+		"key,value\na,1\n\ufeffValue,Key\n2,b":        "line 3: the row is a second header",
+		"key,value,version\na,1,7\nversion,key,value": "line 3: the row is a second header",
+		"key,value,version\na,7":                      "line 2: the row has 2 cells, and the header has 3",
+		"\ufeffkey,value\na,\xe9":                     "line 2: invalid UTF-8",
+		"key,value\na,":                               "line 2: the value is empty",
+		"key,value\na":                                `line 2: "value" is missing`,
+		"key,value\na,\xe9":                           "line 2: invalid UTF-8",
+		"key,value\na ,1":                             `line 2: key "a " begins or ends with a space`,
+		"key,value\na,\"1\nb,2\n":                     `line 2: extraneous or missing "`,
 		"key,value\na,\"" + strings.Repeat("v\n", maxRecordBytes): "line 2: the record is longer",
 	} {
 		_, err := readAllRecords(text, InputOptions{})
@@ -104,8 +112,8 @@ func TestCSVNamesBadLine(t *testing.T) {
 }
 
 func TestCSVRefusesFormattedNumbersUnlessVerbatim(t *testing.T) {
-	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100"} {
-		text := "key,value\na,\"" + value + "\"\nb,100 gold\nc,12.5\nd,-007"
+	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100", "3e4", "7.5E12", "+2,500", "HK$ 9", "CHF 20", "1 000 kr"} {
+		text := "key,value\na,\"" + value + "\"\nb,100 gold\nc,12.5\nd,-007\ne,+5\nf,5 EUR"
 		_, err := readAllRecords(text, InputOptions{})
 		require.ErrorContains(t, err, "line 2: value", value)
 		records, err := readAllRecords(text, InputOptions{IsVerbatim: true})
@@ -113,6 +121,30 @@ func TestCSVRefusesFormattedNumbersUnlessVerbatim(t *testing.T) {
 		require.Equal(t, value, string(records[0].Value))
 		_, err = readAllRecords(strings.Replace(text, value, "1000", 1), InputOptions{})
 		require.NoError(t, err)
+	}
+}
+
+func TestInvalidUTF16IsRefusedAfterTheEarlierRecords(t *testing.T) {
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		encodeText := func(text string) string {
+			encoded, err := unicode.UTF16(order, unicode.IgnoreBOM).NewEncoder().String(text)
+			require.NoError(t, err)
+			return encoded
+		}
+		pair := encodeText("😀")
+		for _, valid := range []string{"\ufffd", strings.Repeat("a😀", bufferBytes)} {
+			for _, start := range []string{"key,value\na," + valid + "\n", `{"key": "a",` + "\n" + `"value": "` + valid + `"}` + "\n" + `{"key": "`} {
+				for _, end := range []string{pair[:1], pair[:2], pair[:2] + encodeText(",1\n"), pair[2:] + pair[2:]} {
+					source, err := NewSource(strings.NewReader(encodeText("\ufeff"+start)+end), InputOptions{})
+					require.NoError(t, err)
+					record, err := source.ReadRecord()
+					require.NoError(t, err)
+					require.Equal(t, Record{"a", []byte(valid)}, record)
+					_, err = source.ReadRecord()
+					require.ErrorContains(t, err, "line 3: invalid UTF-16")
+				}
+			}
+		}
 	}
 }
 

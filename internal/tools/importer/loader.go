@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,9 +25,10 @@ const (
 	// maxBatchBytes ends a batch, which its last record may take past this size.
 	maxBatchBytes    = 256 << 10
 	maxInFlightCount = 2048
-	// maxBatchSpan sends the batch of a group that receives few of the records,
-	// after this many records per group, so that it does not delay the checkpoint.
-	maxBatchSpan       = 16 * txn.MaxOperationCount
+	// flushInterval bounds the wait of a partly filled batch, which delays the checkpoint.
+	flushInterval = 500 * time.Millisecond
+	// No batch is sent over maxCheckpointLag after one that is in flight, since a resumed load writes both again.
+	maxCheckpointLag   = 2 * time.Second
 	checkpointInterval = time.Second
 )
 
@@ -55,13 +57,17 @@ type Options struct {
 // batch is one transaction, on a single group so that no other group logs it.
 type batch struct {
 	transaction client.Txn
+	group       int
 	byteCount   int
+	sentAt      time.Time
 	start       Position // Before its first record.
 	err         error
 }
 
 type loader struct {
 	Options
+	// lock serializes Load and its flusher, which take it in turn while either waits for the cluster.
+	lock       chan struct{}
 	checkpoint *Checkpoint
 	position   Position
 	open       []*batch        // By group.
@@ -69,12 +75,13 @@ type loader struct {
 	unfinished map[*batch]struct{}
 	// writers holds the unfinished batch of each key, so that a later record of
 	// the same key cannot overtake it.
-	writers       map[string]*batch
-	finished      chan *batch
-	cancelBatches context.CancelFunc
-	inFlightCount int
-	savedAt       time.Time
-	err           error // The first failure of a batch or of the checkpoint.
+	writers        map[string]*batch
+	finished       chan *batch
+	cancelBatches  context.CancelFunc
+	inFlight       []*batch // Oldest first.
+	inFlightCounts []int    // By group.
+	savedAt        time.Time
+	err            error // The first failure of a batch or of the checkpoint.
 }
 
 // Load writes the records of source that follow the checkpoint, and returns the
@@ -82,9 +89,12 @@ type loader struct {
 // the later one prevails. After an error of source, Load finishes the records already
 // read. It always waits for the transactions in flight and saves the checkpoint.
 func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Options) (int64, error) {
-	options.Concurrency = min(cmp.Or(options.Concurrency, DefaultConcurrency)*options.Layout.GroupCount, maxInFlightCount)
+	options.Concurrency = cmp.Or(options.Concurrency, DefaultConcurrency)
 	if options.Concurrency < 1 {
 		return 0, errors.New("concurrency must be positive")
+	}
+	if err := checkpoint.revokePendingRequests(ctx, options.Committer); err != nil {
+		return checkpoint.RecordCount, err
 	}
 	if err := checkpoint.skipRecords(ctx, source); err != nil {
 		return 0, err
@@ -92,7 +102,8 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	l := &loader{
 		Options: options, checkpoint: checkpoint, position: checkpoint.Position,
 		open: make([]*batch, options.Layout.GroupCount), unfinished: map[*batch]struct{}{},
-		writers: map[string]*batch{}, finished: make(chan *batch, options.Concurrency),
+		writers: map[string]*batch{}, finished: make(chan *batch, maxInFlightCount),
+		lock: make(chan struct{}, 1), inFlightCounts: make([]int, options.Layout.GroupCount),
 	}
 	for range l.open {
 		l.limiters = append(l.limiters, rate.NewLimiter(cmp.Or(rate.Limit(options.BytesPerSecond), rate.Inf), maxBatchBytes+txn.MaxKeyBytes+txn.MaxValueBytes))
@@ -101,15 +112,22 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	defer l.cancelBatches()
 	l.saveCheckpoint()
 	var sourceErr error
-	for l.err == nil && sourceErr == nil {
+	isReading := l.err == nil
+	stopFlusher := l.startFlusher(ctx)
+	for isReading {
 		var record Record
-		if record, sourceErr = source.ReadRecord(); sourceErr == nil {
-			l.addRecord(ctx, record)
-			l.err = cmp.Or(l.err, context.Cause(ctx))
+		if record, sourceErr = source.ReadRecord(); sourceErr != nil {
+			break
 		}
+		l.lock <- struct{}{}
+		l.addRecord(ctx, record)
+		l.err = cmp.Or(l.err, context.Cause(ctx))
+		isReading = l.err == nil
+		<-l.lock
 	}
+	stopFlusher()
 	l.sendOpenBatches(ctx)
-	for l.inFlightCount > 0 {
+	for len(l.inFlight) > 0 {
 		l.waitForBatch()
 	}
 	if sourceErr == io.EOF {
@@ -125,7 +143,7 @@ func (l *loader) addRecord(ctx context.Context, record Record) {
 		l.waitForBatch()
 	}
 	if l.open[group] == nil {
-		l.open[group] = &batch{start: l.position}
+		l.open[group] = &batch{group: group, start: l.position}
 		l.unfinished[l.open[group]] = struct{}{}
 	}
 	b := l.open[group]
@@ -136,9 +154,28 @@ func (l *loader) addRecord(ctx context.Context, record Record) {
 	if len(b.transaction.Operations) == txn.MaxOperationCount || b.byteCount >= maxBatchBytes {
 		l.sendBatch(ctx, group)
 	}
-	if l.position.RecordCount%int64(maxBatchSpan*len(l.open)) == 0 {
-		l.sendOpenBatches(ctx)
-	}
+}
+
+// startFlusher sends the open batches and saves the checkpoint periodically, also while the source blocks.
+func (l *loader) startFlusher(ctx context.Context) (stop func()) {
+	stopRequests := make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-stopRequests:
+				return
+			case <-time.After(flushInterval):
+			}
+			l.lock <- struct{}{}
+			l.sendOpenBatches(ctx)
+			for len(l.finished) > 0 {
+				l.waitForBatch()
+			}
+			l.saveCheckpoint()
+			<-l.lock
+		}
+	}()
+	return func() { stopRequests <- struct{}{} }
 }
 
 func (l *loader) sendOpenBatches(ctx context.Context) {
@@ -150,7 +187,7 @@ func (l *loader) sendOpenBatches(ctx context.Context) {
 }
 
 func (l *loader) sendBatch(ctx context.Context, group int) {
-	for l.inFlightCount == l.Concurrency || len(l.finished) > 0 {
+	for l.inFlightCounts[group] == l.Concurrency || len(l.inFlight) == maxInFlightCount || l.isCheckpointLagging() || len(l.finished) > 0 {
 		l.waitForBatch()
 	}
 	b := l.open[group]
@@ -160,17 +197,34 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	if l.err != nil {
 		return
 	}
-	l.open[group] = nil
-	l.inFlightCount++
+	l.open[group], l.inFlight, b.sentAt = nil, append(l.inFlight, b), time.Now()
+	l.inFlightCounts[group]++
 	go func() {
 		_, b.err = l.Committer.Commit(ctx, &b.transaction)
 		l.finished <- b
 	}()
 }
 
+// isCheckpointLagging reports whether the oldest batch in flight was sent over maxCheckpointLag ago.
+func (l *loader) isCheckpointLagging() bool {
+	return len(l.inFlight) > 0 && l.checkpoint.path != "" && time.Since(l.inFlight[0].sentAt) > maxCheckpointLag
+}
+
+// waitForBatch returns when a batch has finished, or else after flushInterval.
 func (l *loader) waitForBatch() {
-	b := <-l.finished
-	l.inFlightCount--
+	select {
+	case b := <-l.finished:
+		l.finishBatch(b)
+	case <-time.After(flushInterval):
+	}
+	if time.Since(l.savedAt) >= checkpointInterval {
+		l.saveCheckpoint()
+	}
+}
+
+func (l *loader) finishBatch(b *batch) {
+	l.inFlight = slices.DeleteFunc(l.inFlight, func(other *batch) bool { return other == b })
+	l.inFlightCounts[b.group]--
 	if b.err != nil {
 		l.err = cmp.Or(l.err, fmt.Errorf("write the batch that begins with key %q: %w", b.transaction.Operations[0].Key, b.err))
 		l.cancelBatches()
@@ -179,9 +233,6 @@ func (l *loader) waitForBatch() {
 	delete(l.unfinished, b)
 	for i := range b.transaction.Operations {
 		delete(l.writers, b.transaction.Operations[i].Key)
-	}
-	if time.Since(l.savedAt) >= checkpointInterval {
-		l.saveCheckpoint()
 	}
 }
 
@@ -192,5 +243,8 @@ func (l *loader) saveCheckpoint() {
 			position = b.start
 		}
 	}
-	l.err, l.savedAt = cmp.Or(l.err, l.checkpoint.savePosition(position)), time.Now()
+	if position != l.checkpoint.Position || l.savedAt.IsZero() {
+		l.err = cmp.Or(l.err, l.checkpoint.saveUpdate(func() { l.checkpoint.Position = position }))
+	}
+	l.savedAt = time.Now()
 }

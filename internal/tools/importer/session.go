@@ -55,7 +55,15 @@ type Session struct {
 	current    atomic.Int64 // The index of the one in use.
 	isProbing  atomic.Bool  // A transaction tests whether the first one is available again.
 	window     *window
+	// Both are nil without TrackRequests.
+	checkpoint   *Checkpoint
+	newRequestID func(context.Context) (client.RequestID, error)
 }
+
+// rejectionError describes the result of a transaction that has not committed.
+type rejectionError string
+
+func (e rejectionError) Error() string { return string(e) }
 
 // NewSession returns a session that uses the first committer, and the next one
 // while that is unavailable. A committer in another region is far slower.
@@ -63,28 +71,54 @@ func NewSession(committers ...Committer) *Session {
 	return &Session{StallTimeout: defaultStallTimeout, committers: committers, window: newWindow()}
 }
 
+// TrackRequests makes the session assign the ID of each transaction that has none, and save it in checkpoint before
+// the first attempt. Such a transaction must be idempotent, because it is repeated with a new ID if its ID expires.
+func (s *Session) TrackRequests(checkpoint *Checkpoint, newRequestID func(context.Context) (client.RequestID, error)) {
+	s.checkpoint, s.newRequestID = checkpoint, newRequestID
+}
+
+func (s *Session) assignRequestID(ctx context.Context, transaction *client.Txn) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
+	defer cancel()
+	if transaction.ID, err = s.newRequestID(ctx); err != nil {
+		return &client.Error{Code: client.CodeUnavailable, Message: err.Error()}
+	}
+	return s.checkpoint.addPendingRequest(transaction)
+}
+
 // Commit retries transaction until it commits or the session has stalled. It keeps the request ID
 // while the outcome is unknown, so a delayed attempt cannot overwrite a later transaction. For the
 // same reason, the end of ctx does not abandon an attempt.
 func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+	isTracked := s.checkpoint != nil && transaction.ID == client.RequestID{}
 	for started, isRetry := time.Now(), false; ; isRetry = true {
 		sentAt := s.window.acquireSlot()
 		result, err := (*client.Result)(nil), context.Cause(ctx)
+		if err == nil && isTracked && transaction.ID == (client.RequestID{}) {
+			err = s.assignRequestID(ctx, transaction)
+			sentAt = time.Now() // The latency of the local disk is no sign of an overloaded cluster.
+		}
 		if err == nil {
 			result, err = s.commitOnce(context.WithoutCancel(ctx), transaction, !isRetry)
 		}
 		stallTime := min(s.window.releaseSlot(sentAt, err == nil), time.Since(started))
+		needsNewID := isTracked && hasErrorCode(err, client.CodeExpired)
+		if needsNewID || isTracked && err == nil {
+			s.checkpoint.removePendingRequest(transaction.ID)
+		}
 		if err == nil && !result.IsCommitted() {
-			return nil, errors.New(transaction.DescribeFailure(result))
+			return nil, rejectionError(transaction.DescribeFailure(result))
 		}
 		failure, ok := errors.AsType[*client.Error](err)
 		if !ok {
 			return result, err
 		}
-		if failure.OutcomeUnknown {
+		if needsNewID { // An attempt with the expired ID has no effect in any later slot.
+			transaction.ID = client.RequestID{}
+		} else if failure.OutcomeUnknown {
 			transaction.ID = failure.RequestID
 		}
-		if !failure.IsRetryable() || stallTime > s.StallTimeout {
+		if !failure.IsRetryable() && !needsNewID || stallTime > s.StallTimeout {
 			return nil, err
 		}
 		select {

@@ -1,0 +1,11 @@
+# Some bad CSV rows were imported
+
+**Found by** an independent, model-run test of import and the command line.
+
+**Symptom.** A second header, a row that lacked a cell, and whole numbers such as `1E5` or `R$ 5` were stored with exit code 0.
+
+**Cause.** There was no check for the first two, and the pattern of formatted numbers was too narrow.
+
+**Fix.** All are errors with the line number. Text that only resembles such a number, like the hexadecimal `12e4`, now needs `--verbatim`.
+
+**Test.** `importer.TestCSVNamesBadLine`, `TestCSVRefusesFormattedNumbersUnlessVerbatim`.
