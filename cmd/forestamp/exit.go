@@ -19,17 +19,22 @@ const exitCodeHelp = `Exit codes:
   1  invalid input or another error
   2  a condition is false, an operation failed or a key is absent
   3  not committed: the cluster is unavailable or overloaded
-  4  outcome unknown: repeat the command with the printed --request-id`
+  4  outcome unknown or not printed: repeat the command with the printed --request-id`
 
 // rejectionError is a final, negative answer of the cluster.
 type rejectionError string
 
 func (e rejectionError) Error() string { return string(e) }
 
+var errResultNotPrinted = errors.New("the transaction committed, but its result could not be printed")
+
 // getExitCode returns the exit code for the error of a command.
 func getExitCode(err error) int {
 	if _, ok := errors.AsType[rejectionError](err); ok {
 		return exitRejected
+	}
+	if errors.Is(err, errResultNotPrinted) {
+		return exitOutcomeUnknown
 	}
 	failure, ok := errors.AsType[*client.Error](err)
 	switch {

@@ -19,6 +19,7 @@ func main() {
 	command, err := newRootCommand().ExecuteContextC(ctx)
 	if err != nil {
 		command.PrintErrln("forestamp:", err)
+		printInputErrorAsJSON(command, os.Args[1:], err)
 	}
 	if log, ok := command.ErrOrStderr().(*server.LogWriter); ok {
 		log.Flush()

@@ -3,11 +3,14 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
 
+	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -39,6 +42,22 @@ func newErrorMessage(failure *client.Error) *pb.Error {
 		message.Outcome = pb.Error_UNKNOWN
 	}
 	return message
+}
+
+// printInputErrorAsJSON applies --json to an error with which a data command has ended before its request.
+func printInputErrorAsJSON(command *cobra.Command, arguments []string, err error) {
+	_, isPrinted := errors.AsType[*client.Error](err)
+	if isPrinted || getExitCode(err) != exitError || !slices.Contains([]string{"get", "put", "delete", "scan", "txn"}, command.Name()) {
+		return
+	}
+	if end := slices.Index(arguments, "--"); end >= 0 {
+		arguments = arguments[:end]
+	}
+	// The flags after an invalid one are not parsed.
+	if isJSON, _ := command.Flags().GetBool("json"); isJSON || slices.Contains(arguments, "--json") {
+		failure := &client.Error{Code: client.CodeInvalid, Message: strings.ToValidUTF8(err.Error(), "?")}
+		_ = printJSON(command.OutOrStdout(), newErrorMessage(failure)) // Standard error has the message too.
+	}
 }
 
 // printRow prints a row as JSON, or as its key, a tab and its value.

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -89,20 +91,24 @@ func addCommitFlags(command *cobra.Command) *commitFlags {
 
 // commitTransaction commits transaction and prints its result.
 func (f *commitFlags) commitTransaction(command *cobra.Command, transaction *client.Txn) (err error) {
-	if f.requestID != "" {
+	if command.Flags().Changed("request-id") {
 		if transaction.ID, err = client.ParseRequestID(f.requestID); err != nil {
-			return err
+			return fmt.Errorf("--request-id: %w", err)
 		}
 	}
+	signal.Ignore(syscall.SIGPIPE) // It would end the process without a sign of the outcome.
 	return f.runWithClient(command, transaction.ID, func(c *client.Client) error {
 		result, err := c.Commit(command.Context(), transaction)
 		if err != nil {
 			return err
 		}
-		if err := f.printResult(command.OutOrStdout(), transaction, result); err != nil || result.IsCommitted() {
-			return err
+		switch err = f.printResult(command.OutOrStdout(), transaction, result); {
+		case !result.IsCommitted():
+			return errors.Join(rejectionError("not committed: "+transaction.DescribeFailure(result)), err)
+		case err != nil && !clienttxn.GetRequest(transaction).IsReadOnly():
+			return fmt.Errorf("%w: %w; the same command with --request-id %v prints it", errResultNotPrinted, err, result.RequestID)
 		}
-		return rejectionError("not committed: " + transaction.DescribeFailure(result))
+		return err
 	})
 }
 

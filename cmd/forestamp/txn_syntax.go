@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
@@ -115,6 +116,8 @@ func (p *statementParser) readWord(name string) string {
 		quoted, err := strconv.QuotedPrefix(p.rest)
 		if err != nil {
 			p.setError("%.60q is not a valid quoted string", p.rest)
+		} else if !utf8.ValidString(quoted) { // Unquote would substitute U+FFFD.
+			p.setError(`%.60q is not valid UTF-8; write other bytes of a quoted string as \xNN`, quoted)
 		}
 		word, _ = strconv.Unquote(quoted) // QuotedPrefix has validated it.
 		length = len(quoted)

@@ -44,6 +44,7 @@ func TestParseTransaction(t *testing.T) {
 		"if a > 1":        `test is ">"`,
 		"if a version -1": `version is "-1"`,
 		"get a b":         `unexpected "b"`,
+		"put \"\xe9\" 1":  "not valid UTF-8",
 		`put a "open`:     "not a valid quoted string",
 	} {
 		_, err := parseTransaction([]string{"get a", statement}, "argument")
