@@ -24,7 +24,7 @@ var (
 	// formattedInteger matches a whole number with the padding, currency, sign, digit grouping, zero
 	// decimals or exponent of a spreadsheet, and a plainInteger.
 	formattedInteger = regexp.MustCompile(`^([\s\pZ('−+-]|` + currencyPattern + `)*` +
-		`(\d+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\s\pZ)-]|` + currencyPattern + `)*$`)
+		`(\p{Nd}+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\s\pZ)-]|` + currencyPattern + `)*$`)
 	// plainInteger matches what transactions read as that integer. They keep the text after a space.
 	plainInteger = regexp.MustCompile(`^[+-]?\d+( \pL+)?$`)
 	// loneCarriageReturn matches a first line that ends with neither LF nor CRLF.

@@ -112,7 +112,7 @@ func TestCSVNamesBadLine(t *testing.T) {
 }
 
 func TestCSVRefusesFormattedNumbersUnlessVerbatim(t *testing.T) {
-	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100", "3e4", "7.5E12", "+2,500", "HK$ 9", "CHF 20", "1 000 kr"} {
+	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100", "3e4", "7.5E12", "+2,500", "HK$ 9", "CHF 20", "1 000 kr", "１５"} {
 		text := "key,value\na,\"" + value + "\"\nb,100 gold\nc,12.5\nd,-007\ne,+5\nf,5 EUR"
 		_, err := readAllRecords(text, InputOptions{})
 		require.ErrorContains(t, err, "line 2: value", value)
