@@ -16,10 +16,16 @@ const (
 	laggingExportDelay       = 100 * time.Millisecond
 )
 
+// progressInterval is the longest silence of an export that advances without finding rows.
+const progressInterval = time.Second
+
 // Export implements adminv1.AdminServer.
 func (s *Service) Export(request *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) error {
 	ctx, slot := stream.Context(), state.Slot(request.GetSlot())
-	e := &exporter{backend: s.backend, stream: stream, bytesPerSecond: float64(request.GetBytesPerS())}
+	e := &exporter{
+		backend: s.backend, stream: stream, bytesPerSecond: float64(request.GetBytesPerS()),
+		reportedAt: time.Now(), storeFirstSlot: s.backend.GetNodeStatus().StoreFirstSlot,
+	}
 	if request.GetHeldShards() != nil {
 		return convertError(s.exportHeldCut(ctx, e, slot, request.HeldShards))
 	}
@@ -60,6 +66,8 @@ type exporter struct {
 	stream         adminv1.Admin_ExportServer
 	bytesPerSecond float64 // 0 for no limit.
 	nextReadAt     time.Time
+	reportedAt     time.Time // Of the last message without rows.
+	storeFirstSlot uint64    // As of the start of the export.
 }
 
 func (e *exporter) sendShards(ctx context.Context, view *storage.View, shards *adminv1.ShardRange) error {
@@ -69,14 +77,20 @@ func (e *exporter) sendShards(ctx context.Context, view *storage.View, shards *a
 			hasRows = true
 			return e.sendRows(rows)
 		})
-		if err == nil && hasRows {
-			err = e.stream.Send(&adminv1.ExportResponse{NextShard: uint32(shard + 1)})
+		if err == nil && (hasRows || time.Since(e.reportedAt) >= progressInterval) {
+			err = e.sendProgress(&adminv1.ExportResponse{NextShard: uint32(shard + 1)})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return e.sendAppliedRequests(ctx, view)
+}
+
+// sendProgress sends a message without rows.
+func (e *exporter) sendProgress(response *adminv1.ExportResponse) error {
+	response.StoreFirstSlot, e.reportedAt = e.storeFirstSlot, time.Now()
+	return e.stream.Send(response)
 }
 
 // sendRows sends rows, and returns when the next may be read.
@@ -110,8 +124,12 @@ func (e *exporter) sendRows(rows []txn.Row) error {
 func (e *exporter) sendAppliedRequests(ctx context.Context, view *storage.View) error {
 	// The results of earlier IDs may be deleted, so the set holds all of those.
 	applied := MergeRequestSets(e.backend.GetExpiredRequests(), &adminv1.RequestSet{BeforeMs: view.GetSlot().GetEndTime().Milliseconds() + 1})
-	if err := view.VisitRequestIDs(ctx, func(id txn.RequestID) { addRequestID(applied, id) }); err != nil {
+	if err := view.VisitRequestIDs(ctx, func(id txn.RequestID) {
+		if addRequestID(applied, id); time.Since(e.reportedAt) >= progressInterval {
+			_ = e.sendProgress(&adminv1.ExportResponse{}) // A failed Send cancels ctx.
+		}
+	}); err != nil {
 		return err
 	}
-	return e.stream.Send(&adminv1.ExportResponse{AppliedRequests: applied})
+	return e.sendProgress(&adminv1.ExportResponse{AppliedRequests: applied})
 }

@@ -28,10 +28,12 @@ type heldCuts struct {
 type heldCut struct {
 	view *storage.View
 	// ctx ends when the cut is released. Its exports then end, and after them the view.
-	ctx       context.Context
-	release   context.CancelCauseFunc
-	exports   sync.WaitGroup
-	expiresAt time.Time // Guarded by heldCuts.mutex.
+	ctx     context.Context
+	release context.CancelCauseFunc
+	exports sync.WaitGroup
+	// Guarded by heldCuts.mutex. The hosts of one backup share the cut, so lease is the longest of theirs.
+	lease     time.Duration
+	expiresAt time.Time
 }
 
 // HoldCut implements adminv1.AdminServer.
@@ -39,7 +41,8 @@ func (s *Service) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) 
 	slot, lease := state.Slot(request.GetSlot()), min(time.Duration(request.GetLeaseS())*time.Second, MaxCutLease)
 	if !request.GetIsNew() {
 		_, err := s.cuts.updateCut(slot, func(cut *heldCut) {
-			if cut.expiresAt = time.Now().Add(lease); lease == 0 {
+			cut.lease = max(cut.lease, lease)
+			if cut.expiresAt = time.Now().Add(cut.lease); lease == 0 {
 				cut.release(errors.New("another backup command released the cut"))
 			}
 		})
@@ -49,7 +52,7 @@ func (s *Service) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) 
 	if err != nil {
 		return nil, convertError(err)
 	}
-	cut := &heldCut{view: view, expiresAt: time.Now().Add(lease)}
+	cut := &heldCut{view: view, lease: lease, expiresAt: time.Now().Add(lease)}
 	cut.ctx, cut.release = context.WithCancelCause(context.Background())
 	s.cuts.addCut(slot, cut)
 	go s.watchCut(slot, cut)

@@ -59,11 +59,15 @@ func addRequestID(set *adminv1.RequestSet, id txn.RequestID) {
 }
 
 // ExpireRequests makes every node of cluster clusterID refuse the writes with an ID in requests.
-func (c *ClusterClient) ExpireRequests(ctx context.Context, clusterID string, requests *adminv1.RequestSet) error {
+// It returns the highest BeforeMs of the nodes' merged sets, which can exceed that of every set in the merge.
+func (c *ClusterClient) ExpireRequests(ctx context.Context, clusterID string, requests *adminv1.RequestSet) (int64, error) {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	return c.callNodes(func(_ int, client *Client) error {
-		_, err := client.ExpireRequests(ctx, &adminv1.ExpireRequestsRequest{ClusterId: clusterID, Requests: requests}, grpc.WaitForReady(true))
+	limits := make([]int64, len(c.clients))
+	err := c.callNodes(func(index int, client *Client) error {
+		response, err := client.ExpireRequests(ctx, &adminv1.ExpireRequestsRequest{ClusterId: clusterID, Requests: requests}, grpc.WaitForReady(true))
+		limits[index] = max(response.GetBeforeMs(), requests.GetBeforeMs())
 		return err
 	})
+	return slices.Max(limits), err
 }

@@ -103,7 +103,8 @@ func (s *Service) GetReadSlot(ctx context.Context, _ *adminv1.GetReadSlotRequest
 
 // ExpireRequests implements adminv1.AdminServer.
 func (s *Service) ExpireRequests(_ context.Context, request *adminv1.ExpireRequestsRequest) (*adminv1.ExpireRequestsResponse, error) {
-	return &adminv1.ExpireRequestsResponse{}, convertError(s.backend.ExpireRequests(request.GetClusterId(), request.GetRequests()))
+	err := s.backend.ExpireRequests(request.GetClusterId(), request.GetRequests())
+	return &adminv1.ExpireRequestsResponse{BeforeMs: s.backend.GetExpiredRequests().GetBeforeMs()}, convertError(err)
 }
 
 func convertError(err error) error {

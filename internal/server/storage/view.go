@@ -133,9 +133,22 @@ func (v *View) VisitShards(ctx context.Context, space state.Space, firstShard, e
 	return ctx.Err()
 }
 
+// getShardBounds confines an iterator of DataSpace to [firstShard, endShard). A seek would
+// otherwise step over the deleted and later entries of all shards up to the next visible row.
+func getShardBounds(start []byte, firstShard, endShard int) *pebble.IterOptions {
+	options := &pebble.IterOptions{LowerBound: start, UpperBound: []byte{start[0] + 1}}
+	if start[0] == dataPrefix && firstShard < endShard && endShard <= maxShardCount {
+		options.UpperBound = getPrefixEnd(appendShard([]byte{dataPrefix}, endShard-1))
+		if len(start) == 1 {
+			options.LowerBound = appendShard([]byte{dataPrefix}, firstShard)
+		}
+	}
+	return options
+}
+
 // readRows returns one batch from the Pebble key start on, and the start of the next or nil.
 func (v *View) readRows(start []byte, firstShard, endShard int) (rows []txn.Row, next []byte, err error) {
-	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: []byte{start[0] + 1}})
+	iterator, err := v.snapshot.NewIter(getShardBounds(start, firstShard, endShard))
 	if err != nil {
 		return nil, nil, err
 	}

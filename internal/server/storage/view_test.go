@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,27 @@ func TestViewSelectsShards(t *testing.T) {
 		view.Close()
 	}
 	require.Equal(t, checksums[0], checksums[1])
+}
+
+func TestReadOfAnEmptyShardSkipsNoEntriesOfOtherShards(t *testing.T) {
+	const shardCount, deletedCount = 100, 1000
+	options := newTestOptions(vfs.NewMem())
+	options.ShardCount = shardCount
+	store := openTestStorage(t, options).Store
+	view := cutStore(t, store)
+	defer view.Close()
+	require.Empty(t, readViewRows(t, view))
+	for index := range deletedCount {
+		key := fmt.Append(appendShard([]byte{dataPrefix}, index%shardCount), index)
+		require.NoError(t, view.engine.database.Delete(key, pebble.NoSync))
+	}
+	var visitedCount uint64
+	for shard := range shardCount {
+		iterator, err := view.engine.database.NewIter(getShardBounds([]byte{dataPrefix}, shard, shard+1))
+		require.NoError(t, err)
+		require.False(t, iterator.First())
+		visitedCount += iterator.Stats().InternalStats.PointCount
+		require.NoError(t, iterator.Close())
+	}
+	require.LessOrEqual(t, visitedCount, uint64(deletedCount))
 }

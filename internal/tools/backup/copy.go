@@ -14,9 +14,9 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
-	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/tools/progress"
+	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -30,8 +30,6 @@ const (
 
 var errCutLost = errors.New("no replica can serve the backup's state, which a restart, a full disk or the end of --hold releases; start a new backup in an empty directory")
 
-var errSourceQuarantined = errors.New("its copy is discarded, because a replica that served it is now quarantined; start a new backup in an empty directory")
-
 // groupCopier copies one group from whichever of its replicas hold the cut.
 type groupCopier struct {
 	Cluster
@@ -42,52 +40,30 @@ type groupCopier struct {
 	meter     *progress.Meter
 	// estimatedBytes is the group's share of the meter's total.
 	estimatedBytes int64
+	// corruptNodes names the replicas that a majority has contradicted.
+	corruptNodes []string
 }
 
 func (g *groupCopier) copyGroup(ctx context.Context) error {
 	_, byteCount := g.manifest.GetTotals()
 	g.meter.SkipBytes(byteCount)
 	g.updateEstimate()
-	for isTrusted := false; !isTrusted; {
+	for {
+		var reason string
 		err := g.copyParts(ctx)
 		if err == nil {
-			err = g.discardQuarantinedParts(ctx)
+			reason, err = g.discardUntrustedParts(ctx)
 		}
-		if err != nil {
+		switch {
+		case err != nil:
 			return fmt.Errorf("group %d: %w", g.group.Index, err)
+		case reason != "":
+			_, _ = fmt.Fprintf(g.options.Log, "Group %d is copied again, because %s.\n", g.group.Index, reason)
+		default:
+			g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
+			return nil
 		}
-		if isTrusted = g.group.IsComplete; !isTrusted {
-			_, _ = fmt.Fprintf(g.options.Log, "Group %d is copied again, because a replica that served it is quarantined.\n", g.group.Index)
-		}
 	}
-	g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
-	return nil
-}
-
-// recheckSources fails if a source was quarantined after copyGroup, which has released the cut.
-func (g *groupCopier) recheckSources(ctx context.Context) error {
-	if err := g.discardQuarantinedParts(ctx); err != nil || g.group.IsComplete {
-		return err
-	}
-	return fmt.Errorf("group %d: %w", g.group.Index, errSourceQuarantined)
-}
-
-// discardQuarantinedParts resets the group to empty if a source has since been found corrupt.
-func (g *groupCopier) discardQuarantinedParts(ctx context.Context) error {
-	statuses, _ := g.probeNodes(ctx, g.listReplicas(g.group.Index)) // A node that has stopped is not known to be corrupt.
-	if !slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool {
-		return admin.GetState(node) == admin.StateQuarantined && slices.ContainsFunc(g.group.Parts, func(part Part) bool { return part.Node == node.Name })
-	}) {
-		return ctx.Err()
-	}
-	discarded := g.group.Parts
-	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index}, nil
-	err := g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
-	for index := 0; err == nil && index < len(discarded); index++ {
-		g.meter.SkipBytes(-discarded[index].Bytes)
-		err = os.RemoveAll(g.manifest.getPartPath(g.directory, g.group.Index, index))
-	}
-	return err
 }
 
 func (g *groupCopier) copyParts(ctx context.Context) error {
@@ -109,7 +85,11 @@ func (g *groupCopier) copyParts(ctx context.Context) error {
 // copyFromReplicas tries each replica once. isTransient is set if one of them may still hold the cut.
 func (g *groupCopier) copyFromReplicas(ctx context.Context) (isTransient bool, err error) {
 	var failures []error
+	layout := topology.Layout{GroupCount: g.manifest.GroupCount, ShardCount: int(g.Status.ShardCount)}
 	for _, replica := range g.listReplicas(g.group.Index) {
+		if slices.Contains(g.corruptNodes, replica.Name) {
+			continue
+		}
 		hasStarted := false
 		err := g.runExport(ctx, replica, &adminv1.ExportRequest{
 			Slot: uint64(g.manifest.Slot), BytesPerS: g.options.BytesPerSecond, HeldShards: &adminv1.ShardRange{First: g.group.NextShard, End: g.Status.ShardCount},
@@ -118,6 +98,9 @@ func (g *groupCopier) copyFromReplicas(ctx context.Context) (isTransient bool, e
 				err = g.copyPart(replica.Name, func() (*adminv1.ExportResponse, error) {
 					batch, err := receiveBatch()
 					hasStarted = hasStarted || err == nil
+					if err := checkRowGroups(batch.GetRows(), layout, g.group.Index); err != nil {
+						return nil, &replicaError{replica.Name, err.Error(), true}
+					}
 					return batch, err
 				})
 			}
@@ -160,7 +143,7 @@ func (g *groupCopier) copyPart(node string, receiveBatch batchReceiver) error {
 	if err != nil {
 		return err
 	}
-	part.Bytes, part.SHA256 = info.Size(), hex.EncodeToString(digest.Sum(nil))
+	part.Bytes, part.SHA256, part.StoreFirstSlot = info.Size(), hex.EncodeToString(digest.Sum(nil)), last.StoreFirstSlot
 	g.group.Parts, g.group.NextShard, g.manifest.AppliedRequests = append(g.group.Parts, part), last.NextShard, last.AppliedRequests
 	if last.AppliedRequests != nil {
 		g.group.NextShard, g.group.IsComplete = g.Status.ShardCount, true

@@ -9,8 +9,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +20,9 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/progress"
 )
+
+// unfinishedFileName matches the files that an interrupted Create can leave.
+var unfinishedFileName = regexp.MustCompile(`^(group-\d{4}|manifest\.json\.tmp$)`)
 
 // Options configures Create. The zero value copies all groups at a new cut, without a rate limit.
 type Options struct {
@@ -42,6 +45,9 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 	groups, err := selectGroups(options.Groups, int(c.Status.GroupCount))
 	if err != nil {
 		return nil, err
+	}
+	if len(options.Groups) > 0 && options.Slot == 0 {
+		return nil, errors.New(`--groups needs the --slot that "forestamp backup --prepare" prints, so that all hosts copy one state`)
 	}
 	if err := prepareDirectory(directory); err != nil {
 		return nil, err
@@ -73,7 +79,7 @@ func prepareDirectory(directory string) error {
 		return err
 	}
 	entries, err := os.ReadDir(directory)
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !strings.HasPrefix(entry.Name(), "group-") }) {
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !unfinishedFileName.MatchString(entry.Name()) }) {
 		return fmt.Errorf("directory %s is not empty, and holds no unfinished backup", directory)
 	}
 	return err
@@ -90,14 +96,14 @@ func (c Cluster) openGroups(ctx context.Context, directory string, groups []int,
 		return nil, err
 	}
 	for _, group := range groups {
-		if index := slices.IndexFunc(stored, func(m *Manifest) bool { return m.Groups[0].Index == group }); index >= 0 {
-			manifests = append(manifests, stored[index])
-			continue
-		}
 		m := &Manifest{
 			Version: formatVersion, ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
 			GroupCount: int(c.Status.GroupCount), Groups: []Group{{Index: group}},
 		}
+		if index := slices.IndexFunc(stored, func(m *Manifest) bool { return m.Groups[0].Index == group }); index >= 0 {
+			m = stored[index]
+		}
+		m.IsUndivided = options.Slot == 0
 		if err := m.writeFile(getGroupPath(directory, group, "json")); err != nil {
 			return nil, err
 		}
@@ -114,6 +120,9 @@ func (c Cluster) findSlot(ctx context.Context, directory string, stored []*Manif
 		if m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
 			return 0, fmt.Errorf("directory %s is not empty: it holds another backup, of cluster %s at slot %d", directory, m.ClusterID, m.Slot)
 		}
+		if options.Slot == 0 && slices.ContainsFunc(stored, func(m *Manifest) bool { return !m.IsUndivided }) {
+			return 0, fmt.Errorf("directory %s is not empty: it holds a backup as of %s, which only a command with --slot %d continues", directory, m.ClusterTime.Format(time.RFC3339), m.Slot)
+		}
 		_, _ = fmt.Fprintf(options.Log, "Continuing the backup as of %s.\n", m.ClusterTime.Format(time.RFC3339))
 		return m.Slot, nil
 	case options.Slot != 0:
@@ -121,18 +130,12 @@ func (c Cluster) findSlot(ctx context.Context, directory string, stored []*Manif
 			return 0, fmt.Errorf(`no node holds the state at --slot %d; take the slot from "forestamp backup --prepare"`, options.Slot)
 		}
 		return options.Slot, nil
-	case len(options.Groups) > 0:
-		return 0, errors.New(`--groups needs the --slot that "forestamp backup --prepare" prints, so that all hosts copy one state`)
 	}
 	return c.PrepareCut(ctx, options.Lease)
 }
 
 func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*Manifest, options Options) error {
-	renewing, stopRenewing := context.WithCancel(ctx)
-	var renewer sync.WaitGroup
-	renewer.Go(func() { c.renewLeases(renewing, manifests[0].Slot, options.Lease) })
-	defer renewer.Wait()
-	defer stopRenewing()
+	defer c.startLeaseRenewal(ctx, manifests[0].Slot, options.Lease)()
 	meter := progress.Start(options.Log, "copying", 0)
 	defer meter.Stop()
 	runForEachGroup := func(operation func(*groupCopier, context.Context) error) error {
@@ -149,7 +152,7 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 	if err == nil {
 		err = runForEachGroup((*groupCopier).recheckSources)
 	}
-	if err == nil || errors.Is(err, errCutLost) || errors.Is(err, errSourceQuarantined) {
+	if err == nil || errors.Is(err, errCutLost) || errors.Is(err, errCopyDiscarded) {
 		return err
 	}
 	return fmt.Errorf("%w\nthe same command resumes the backup within %v", cmp.Or(context.Cause(ctx), err), options.Lease)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
@@ -80,22 +81,33 @@ func (c Cluster) probeReadyReplicas(ctx context.Context) ([][]*adminv1.Member, e
 }
 
 // chooseCut returns listReadyReplicas, and a future slot that follows every acknowledged transaction.
+// After a replica's failure it asks those of the next region.
 func (c Cluster) chooseCut(ctx context.Context) ([][]*adminv1.Member, state.Slot, error) {
-	groups, err := c.listReadyReplicas(ctx)
-	if err != nil {
-		return nil, 0, err
+	for attempt, deadline := 0, time.Now().Add(retryTimeout); ; attempt++ {
+		groups, err := c.listReadyReplicas(ctx)
+		if err != nil {
+			return nil, 0, err
+		}
+		var members []*adminv1.Member
+		for _, replicas := range groups {
+			members = append(members, replicas[attempt%len(replicas)])
+		}
+		if slot, err := c.chooseSlot(ctx, members); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			return groups, slot, err
+		}
+		time.Sleep(retryInterval)
 	}
-	var nearest []*adminv1.Member
-	for _, replicas := range groups {
-		nearest = append(nearest, replicas[0])
-	}
-	clients, err := admin.DialCluster(c.Status.ClusterId, nearest, c.TLS)
+}
+
+func (c Cluster) chooseSlot(ctx context.Context, members []*adminv1.Member) (state.Slot, error) {
+	clients, err := admin.DialCluster(c.Status.ClusterId, members, c.TLS)
 	if err != nil {
-		return nil, 0, err
+		return 0, err
 	}
 	defer clients.Close()
-	slot, err := clients.ChooseExportSlot(ctx)
-	return groups, slot, err
+	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
+	defer cancel()
+	return clients.ChooseExportSlot(ctx)
 }
 
 // PrepareCut makes every ready replica hold its state as of one future slot for lease, and returns that slot.
@@ -107,6 +119,7 @@ func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slo
 	if err != nil {
 		return 0, err
 	}
+	defer c.startLeaseRenewal(ctx, slot, lease)() // The wait for one replica may outlast the lease of the others.
 	replicas := slices.Concat(groups...)
 	isHeld, err := c.holdCut(ctx, replicas, cutTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds()), IsNew: true})
 	isGroupHeld := make([]bool, len(groups))
@@ -141,13 +154,21 @@ func (c Cluster) setLease(ctx context.Context, members []*adminv1.Member, slot s
 	return slices.Contains(isHeld, true)
 }
 
-// renewLeases keeps the cut at slot until ctx ends. It includes the groups of other hosts, which may start later.
-func (c Cluster) renewLeases(ctx context.Context, slot state.Slot, lease time.Duration) {
-	for ticks := time.Tick(min(lease/4, maxRenewalInterval)); ctx.Err() == nil; {
-		c.setLease(ctx, c.Status.Members, slot, lease)
-		select {
-		case <-ticks:
-		case <-ctx.Done():
+// startLeaseRenewal keeps the cut at slot until stop is called. It includes the groups of other hosts, which may start later.
+func (c Cluster) startLeaseRenewal(ctx context.Context, slot state.Slot, lease time.Duration) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewer sync.WaitGroup
+	renewer.Go(func() {
+		for ticks := time.Tick(min(lease/4, maxRenewalInterval)); ctx.Err() == nil; {
+			c.setLease(ctx, c.Status.Members, slot, lease)
+			select {
+			case <-ticks:
+			case <-ctx.Done():
+			}
 		}
+	})
+	return func() {
+		cancel()
+		renewer.Wait()
 	}
 }

@@ -25,7 +25,8 @@ func (r *Restore) ExpireOldRequests(ctx context.Context, maxLead *time.Duration)
 	if err != nil {
 		return 0, err
 	}
-	return time.Duration(expired.BeforeMs)*time.Millisecond - now, r.clients.ExpireRequests(ctx, r.cluster.Status.ClusterId, expired)
+	beforeMs, err := r.clients.ExpireRequests(ctx, r.cluster.Status.ClusterId, expired)
+	return time.Duration(beforeMs)*time.Millisecond - now, err
 }
 
 func (m *Manifest) getOldRequests(now time.Duration, maxLead *time.Duration) (*adminv1.RequestSet, error) {

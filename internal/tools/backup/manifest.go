@@ -42,13 +42,15 @@ type Manifest struct {
 	// AppliedRequests is a superset of the request IDs whose results those groups stored.
 	// It is absent if a source node was of the first release.
 	AppliedRequests *adminv1.RequestSet `json:"applied_requests,omitempty"`
+	// IsUndivided is set while no command with --slot has copied these groups. Only then may one without it resume them.
+	IsUndivided bool `json:"is_undivided,omitempty"`
 }
 
 // Group describes the copy of one replica group.
 type Group struct {
 	Index int    `json:"index"`
 	Parts []Part `json:"parts"`
-	// The parts hold the shards below NextShard, or all if IsComplete.
+	// The parts hold the shards below NextShard, which is the cluster's shard count if IsComplete. Format 1 has none.
 	NextShard  uint32 `json:"next_shard"`
 	IsComplete bool   `json:"is_complete"`
 	// Part is the only file of a group in format 1. readManifestFile moves it to Parts.
@@ -61,6 +63,8 @@ type Part struct {
 	RowCount int64  `json:"row_count"`
 	Bytes    int64  `json:"bytes"`
 	SHA256   string `json:"sha256"`
+	// StoreFirstSlot identifies the store of Node; see adminv1.NodeStatus.
+	StoreFirstSlot uint64 `json:"store_first_slot,omitempty"`
 }
 
 func (m *Manifest) getPartPath(directory string, group, part int) string {
@@ -120,6 +124,9 @@ func readManifestFile(path string) (*Manifest, error) {
 	case m.GroupCount < 1 || m.GroupCount > topology.MaxNodeCount || len(m.Groups) != m.GroupCount && (len(m.Groups) != 1 || filepath.Base(path) == manifestFileName):
 		return nil, fmt.Errorf("%s lists %d groups, but group_count is %d", path, len(m.Groups), m.GroupCount)
 	}
+	if err := m.checkIntegrity(data); err != nil {
+		return nil, fmt.Errorf("%s is corrupt: %w", path, err)
+	}
 	if err := admin.CheckRequestSet(m.AppliedRequests); err != nil {
 		return nil, fmt.Errorf("%s: applied_requests: %w", path, err)
 	}
@@ -144,6 +151,8 @@ func readGroupManifests(directory string) (manifests []*Manifest, err error) {
 		}
 		if manifests = append(manifests, m); m.getID() != manifests[0].getID() {
 			return nil, fmt.Errorf("%s mixes two backups: group %d is of %s, and group %d of %s", directory, manifests[0].Groups[0].Index, manifests[0].getID(), m.Groups[0].Index, m.getID())
+		} else if !m.isSameBackup(manifests[0]) {
+			return nil, fmt.Errorf("%s is corrupt: version, group_count or cluster_time differs between groups %d and %d", directory, manifests[0].Groups[0].Index, m.Groups[0].Index)
 		}
 	}
 	return manifests, err
@@ -181,6 +190,8 @@ func ReadManifest(directory string, groups ...int) (*Manifest, error) {
 			return nil, fmt.Errorf("%s is not a complete backup: %w", directory, cmp.Or(groupErr, err))
 		}
 		m, err = mergeManifests(manifests), groupErr
+	} else if err == nil {
+		err = m.compareGroupManifests(directory)
 	}
 	if err == nil {
 		groups, err = selectGroups(groups, m.GroupCount)
@@ -191,7 +202,7 @@ func ReadManifest(directory string, groups ...int) (*Manifest, error) {
 	listed := m.Groups
 	m.Groups = nil
 	for _, group := range groups {
-		index := slices.IndexFunc(listed, func(g Group) bool { return g.Index == group && g.IsComplete })
+		index := slices.IndexFunc(listed, func(g Group) bool { return g.Index == group && g.IsComplete && len(g.Parts) > 0 })
 		if index < 0 {
 			return nil, fmt.Errorf("%s is not a complete backup: group %d is absent or unfinished", directory, group)
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/forestamp/forestamp/internal/tools/importer"
+	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -28,7 +30,19 @@ type Files struct {
 
 type partFile struct {
 	Part
-	path string
+	path   string
+	group  int
+	layout topology.Layout // Of the source cluster.
+}
+
+// checkRowGroups returns an error unless group stores all of rows. Without a ShardCount, as in format 1, it accepts any.
+func checkRowGroups(rows []*adminv1.Row, layout topology.Layout, group int) error {
+	for index := 0; index < len(rows) && layout.ShardCount > 0; index++ {
+		if actual := layout.GetKeyGroup(string(rows[index].Key)); actual != group {
+			return fmt.Errorf("key %.100q belongs to group %d, expected %d", rows[index].Key, actual, group)
+		}
+	}
+	return nil
 }
 
 // ListFiles returns the files in directory that hold the rows after the first skippedRowCount of a Reader.
@@ -39,7 +53,8 @@ func (m *Manifest) ListFiles(directory string, skippedRowCount int64) Files {
 		var rowCount int64
 		for _, group := range m.Groups {
 			if index < len(group.Parts) {
-				round = append(round, partFile{group.Parts[index], m.getPartPath(directory, group.Index, index)})
+				layout := topology.Layout{GroupCount: m.GroupCount, ShardCount: int(group.NextShard)}
+				round = append(round, partFile{group.Parts[index], m.getPartPath(directory, group.Index, index), group.Index, layout})
 				rowCount += group.Parts[index].RowCount
 			}
 		}
@@ -62,27 +77,27 @@ func (f Files) GetByteCount() (byteCount int64) {
 	return byteCount
 }
 
-// Verify compares every file with its checksum. It copies the bytes that it reads to progress, concurrently.
+// Verify checks every file's checksum, its row count and the group of each row.
+// It copies the bytes that it reads to progress, concurrently.
 func (f Files) Verify(ctx context.Context, progress io.Writer) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(runtime.GOMAXPROCS(0))
 	for _, file := range slices.Concat(f.rounds...) {
-		workers.Go(func() error { return file.verifyChecksum(ctx, progress) })
+		workers.Go(func() error { return file.verifyContents(ctx, progress) })
 	}
 	return workers.Wait()
 }
 
-func (p partFile) verifyChecksum(ctx context.Context, progress io.Writer) error {
-	const stepBytes = 16 << 20
-	file, err := os.Open(p.path)
+func (p partFile) verifyContents(ctx context.Context, progress io.Writer) error {
+	digest := sha256.New()
+	reader, err := p.openReader(io.MultiWriter(digest, progress))
 	if err != nil {
 		return err
 	}
-	defer func() { _ = file.Close() }() // Read-only.
-	digest := sha256.New()
+	defer func() { _ = reader.file.Close() }() // Read-only.
 	for err == nil {
 		if err = context.Cause(ctx); err == nil {
-			_, err = io.CopyN(io.MultiWriter(digest, progress), file, stepBytes)
+			_, err = reader.readRows()
 		}
 	}
 	if err != io.EOF {
@@ -104,9 +119,34 @@ type Reader struct {
 }
 
 type partReader struct {
+	partFile
 	file              *os.File
 	decompressor      *bufio.Reader
 	remainingRowCount int64
+}
+
+func (p partFile) openReader(progress io.Writer) (*partReader, error) {
+	file, err := os.Open(p.path)
+	if err != nil {
+		return nil, err
+	}
+	return &partReader{p, file, bufio.NewReader(s2.NewReader(io.TeeReader(file, progress))), p.RowCount}, nil
+}
+
+// readRows returns the next batch, or io.EOF after the last.
+func (p *partReader) readRows() ([]*adminv1.Row, error) {
+	var batch adminv1.ExportResponse
+	err := protodelim.UnmarshalFrom(p.decompressor, &batch)
+	if err == nil {
+		p.remainingRowCount -= int64(len(batch.Rows))
+		err = checkRowGroups(batch.Rows, p.layout, p.group)
+	} else if err == io.EOF && p.remainingRowCount != 0 {
+		err = fmt.Errorf("its row count differs from the manifest's by %d", -p.remainingRowCount)
+	}
+	if _, isReadError := errors.AsType[*os.PathError](err); err != nil && err != io.EOF && !isReadError {
+		err = fmt.Errorf("%s is corrupt: %w", p.path, err)
+	}
+	return batch.Rows, err
 }
 
 // NewReader returns a Reader that copies the bytes that it reads to progress.
@@ -130,16 +170,12 @@ func (r *Reader) readBatch() error {
 	if len(r.queue) == 0 {
 		return r.openRound()
 	}
-	var batch adminv1.ExportResponse
 	part := r.queue[0]
-	switch err := protodelim.UnmarshalFrom(part.decompressor, &batch); {
+	switch rows, err := part.readRows(); {
 	case err == nil:
-		part.remainingRowCount -= int64(len(batch.Rows))
-		r.rows, r.queue = batch.Rows, append(r.queue[1:], part)
+		r.rows, r.queue = rows, append(r.queue[1:], part)
 	case err != io.EOF:
-		return fmt.Errorf("read %s: %w", part.file.Name(), err)
-	case part.remainingRowCount != 0:
-		return fmt.Errorf("the row count of %s differs from the manifest's by %d", part.file.Name(), -part.remainingRowCount)
+		return err
 	default:
 		_ = part.file.Close() // Read-only.
 		r.queue = r.queue[1:]
@@ -152,11 +188,11 @@ func (r *Reader) openRound() error {
 		return io.EOF
 	}
 	for _, part := range r.files.rounds[0] {
-		file, err := os.Open(part.path)
+		reader, err := part.openReader(r.progress)
 		if err != nil {
 			return err
 		}
-		r.queue = append(r.queue, &partReader{file, bufio.NewReader(s2.NewReader(io.TeeReader(file, r.progress))), part.RowCount})
+		r.queue = append(r.queue, reader)
 	}
 	r.files.rounds = r.files.rounds[1:]
 	return nil

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -24,12 +26,16 @@ import (
 
 // interruptRestore makes a restore fail after it has written the rows.
 func interruptRestore(target *localclustertest.Cluster, directory string) {
-	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount++ })
-	output, err := runCommand(target.T, target.Cluster, "restore", directory)
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(target.T, err)
+	counterGroup := slices.IndexFunc(manifest.Groups, func(group backup.Group) bool {
+		return slices.ContainsFunc(group.Parts, func(part backup.Part) bool { return part.RowCount > 0 })
+	})
+	requireSuccess(target.T, target.Cluster, "restore", directory, "--groups", strconv.Itoa(counterGroup))
+	output, err := runCommand(target.T, target.Cluster, "restore", directory, "--checkpoint", filepath.Join(directory, "absent", "checkpoint"))
 	require.Error(target.T, err, output)
-	require.Contains(target.T, output, "differs from the manifest's")
+	require.Contains(target.T, output, "save the checkpoint")
 	require.Contains(target.T, output, "the cluster refuses clients until the restore is complete")
-	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount-- })
 }
 
 func requireRefusals(c *localclustertest.Cluster) {

@@ -75,10 +75,14 @@ func requireExpired(c *localclustertest.Cluster, ids ...client.RequestID) {
 	}
 }
 
+// editManifest leaves a manifest.json without a checksum, as earlier releases wrote it, and no other manifest.
 func editManifest(t *testing.T, directory string, edit func(*backup.Manifest)) {
 	manifest, err := backup.ReadManifest(directory)
 	require.NoError(t, err)
 	edit(manifest)
+	for _, group := range manifest.Groups {
+		require.NoError(t, os.RemoveAll(filepath.Join(directory, fmt.Sprintf("group-%04d.json", group.Index))))
+	}
 	data, err := json.Marshal(manifest)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), data, 0o600))

@@ -1,0 +1,71 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/tools/backup"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+func createFirstPart(t *testing.T, cluster backup.Cluster) backup.Part {
+	manifest, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	require.NoError(t, err)
+	return manifest.Groups[0].Parts[0]
+}
+
+func TestBackupRefusesRowsOfAnotherGroup(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 2)
+	replicas[0].exportedGroup.Store(1)
+	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
+}
+
+func TestBackupDiscardsPartsOfAStoppedSourceThatItsPeersContradict(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].afterRows.Store(new(func() {
+		replicas[0].status.Store(nil)
+		replicas[2].updateStatus(&adminv1.NodeStatus{ShardMismatches: []*adminv1.ShardMismatch{{Replicas: []string{"node0"}, HasMajority: true}}})
+	}))
+	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
+}
+
+func TestBackupDiscardsPartsOfAReplacedStore(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].afterRows.Store(new(func() { replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 9}) }))
+	require.EqualValues(t, 9, createFirstPart(t, cluster).StoreFirstSlot)
+}
+
+func TestBackupChoosesItsSlotWithoutAnUnresponsiveReplica(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 2)
+	replicas[0].blocksReads.Store(true)
+	require.Positive(t, createFirstPart(t, cluster).RowCount)
+}
+
+func TestNewBackupRefusesTheDirectoryOfADividedOne(t *testing.T) {
+	cluster, _ := startMockCluster(t, 2)
+	directory := t.TempDir()
+	for group := range 2 {
+		_, err := cluster.Create(t.Context(), directory, backup.Options{Slot: 2, Groups: []int{group}})
+		require.NoError(t, err)
+		_, err = cluster.Create(t.Context(), directory, backup.Options{})
+		require.ErrorContains(t, err, "only a command with --slot 2 continues")
+		_, err = cluster.Create(t.Context(), directory, backup.Options{Groups: []int{group}})
+		require.ErrorContains(t, err, "--groups needs the --slot")
+	}
+}
+
+func TestBackupResumesAfterACrashBeforeTheManifestIsRenamed(t *testing.T) {
+	cluster, _ := startMockCluster(t, 1)
+	directory := t.TempDir()
+	path := filepath.Join(directory, "manifest.json")
+	_, err := cluster.Create(t.Context(), directory, backup.Options{})
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(path, path+".tmp"))
+	_, err = cluster.Create(t.Context(), directory, backup.Options{})
+	require.NoError(t, err)
+	require.FileExists(t, path)
+}

@@ -1,0 +1,76 @@
+package backup_test
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/tools/backup"
+)
+
+func createMockBackup(t *testing.T) string {
+	cluster, _ := startMockCluster(t, 2)
+	directory := t.TempDir()
+	_, err := cluster.Create(t.Context(), directory, backup.Options{Slot: 2})
+	require.NoError(t, err)
+	return directory
+}
+
+func verifyBackup(t *testing.T, directory string) (*backup.Manifest, error) {
+	manifest, err := backup.ReadManifest(directory)
+	if err != nil {
+		return nil, err
+	}
+	return manifest, manifest.ListFiles(directory, 0).Verify(t.Context(), io.Discard)
+}
+
+// removeManifestChecksums gives the manifests the form that earlier releases wrote.
+func removeManifestChecksums(t *testing.T, directory string) {
+	paths, err := filepath.Glob(filepath.Join(directory, "*.json"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, regexp.MustCompile(`,\s*"checksum": "\w+"`).ReplaceAll(data, nil), 0o600))
+	}
+}
+
+func TestVerificationDetectsAFlippedBitInEachManifestByte(t *testing.T) {
+	for _, hasChecksum := range []bool{true, false} {
+		directory := createMockBackup(t)
+		if !hasChecksum {
+			removeManifestChecksums(t, directory)
+		}
+		_, err := verifyBackup(t, directory)
+		require.NoError(t, err)
+		path := filepath.Join(directory, "manifest.json")
+		data, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for index := range data {
+			data[index] ^= 1
+			require.NoError(t, os.Remove(path)) // A truncation would flush the file.
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+			_, err := verifyBackup(t, directory)
+			require.Error(t, err, "byte %d of %s", index, data)
+			data[index] ^= 1
+		}
+	}
+}
+
+func TestVerificationChecksRowCountsAndGroups(t *testing.T) {
+	directory := createMockBackup(t)
+	editManifest(t, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount++ })
+	_, err := verifyBackup(t, directory)
+	require.ErrorContains(t, err, "its row count differs from the manifest's by -1")
+
+	rows, err := os.ReadFile(filepath.Join(directory, "group-0001-000000.rows"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "group-0000-000000.rows"), rows, 0o600))
+	editManifest(t, directory, func(m *backup.Manifest) { m.Groups[0].Parts = m.Groups[1].Parts })
+	_, err = verifyBackup(t, directory)
+	require.ErrorContains(t, err, "belongs to group 1, expected 0")
+}
