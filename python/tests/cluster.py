@@ -37,9 +37,11 @@ class Cluster:
     def get_endpoints(self, region: int) -> list[str]:
         return [self.addresses[f"r{region}n{group}"] for group in range(GROUP_COUNT)]
 
+    def get_credential_paths(self, name: str = "admin") -> list[Path]:
+        return [self._directory / "certs" / file for file in ("ca.crt", f"client.{name}.key", f"client.{name}.crt")]
+
     def get_credentials(self, name: str = "admin") -> grpc.ChannelCredentials:
-        files = ("ca.crt", f"client.{name}.key", f"client.{name}.crt")
-        return grpc.ssl_channel_credentials(*((self._directory / "certs" / file).read_bytes() for file in files))
+        return grpc.ssl_channel_credentials(*(path.read_bytes() for path in self.get_credential_paths(name)))
 
     def send_signal(self, number: signal.Signals, *names: str) -> None:
         for name in names:

@@ -2,11 +2,14 @@
 
 import asyncio
 import signal
+import subprocess
+import sys
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
+from pathlib import Path
 from uuid import UUID
 
 from cluster import Cluster
@@ -77,6 +80,11 @@ class BlockingClientTest(unittest.TestCase):
                 with self.assertRaises(NotCommittedError) as raised:
                     client.commit(transaction)
                 self.assertEqual(raised.exception.code, expected)
+
+    def test_forked_child_works_unless_a_client_was_open(self) -> None:
+        program = Path(__file__).with_name("fork_program.py")
+        subprocess.run([sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()], check=True)
+        self.assertEqual(self.client.commit(Txn().get("forks")).operations[0].value, b"7")
 
     def test_threads_share_a_client(self) -> None:
         with ThreadPoolExecutor(20) as threads:

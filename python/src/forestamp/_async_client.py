@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from uuid import UUID
 
+from ._fork import check_process, grpc_users, register_client
 from ._node import MAX_ID_SKEW, Call, Node
 from ._options import Options
 from ._result import ErrorCode, NotCommittedError, OutcomeUnknownError, Result, Row, convert_response
@@ -29,11 +30,13 @@ class AsyncClient:
     """
 
     def __init__(self, endpoints: Sequence[str], options: Options = Options()) -> None:
+        check_process()
         self._options, self._router, self._retry_budget = options, Router(endpoints, options), Budget()
         self._is_closed = False
         loop = asyncio.get_running_loop()
         self._tasks = [loop.create_task(node.maintain_connection()) for node in self._router.nodes]
         self._tasks.append(loop.create_task(self._router.run_monitor()))
+        register_client(self)
 
     async def __aenter__(self) -> AsyncClient:
         return self
@@ -46,7 +49,10 @@ class AsyncClient:
         self._is_closed = True
         for task in self._tasks:
             task.cancel()
-        await asyncio.wait(self._tasks)
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+        self._tasks = []  # Their tracebacks refer to the channels.
+        grpc_users.discard(self)
 
     async def create_request_id(self) -> UUID:
         """Return an ID for commit. Store it first to be able to commit again after a crash or a cancellation."""

@@ -9,6 +9,7 @@ from typing import TypeVar
 from uuid import UUID
 
 from ._async_client import AsyncClient
+from ._fork import check_process
 from ._options import Options
 from ._result import Result, Row
 from ._txn import Txn
@@ -18,21 +19,20 @@ _loop_lock = threading.Lock()
 
 
 @functools.cache
-def _start_loop() -> tuple[asyncio.AbstractEventLoop, int]:
-    """Return the event loop of all blocking clients, and the ID of the process that runs it."""
+def _start_loop(process_id: int) -> asyncio.AbstractEventLoop:
+    """Return the event loop of all blocking clients. process_id is the cache key, since a fork copies no thread."""
     loop = asyncio.new_event_loop()
     threading.Thread(target=loop.run_forever, name="forestamp", daemon=True).start()
-    return loop, os.getpid()
+    return loop
 
 
 def _wait_for_result(work: Awaitable[_T]) -> _T:
     async def await_work() -> _T:
         return await work
 
+    check_process()
     with _loop_lock:
-        loop, process_id = _start_loop()
-    if process_id != os.getpid():
-        raise RuntimeError("a Client does not survive a fork; create the first one in the child process")
+        loop = _start_loop(os.getpid())
     return asyncio.run_coroutine_threadsafe(await_work(), loop).result()
 
 

@@ -11,6 +11,7 @@ from uuid import UUID
 
 import grpc
 
+from ._fork import grpc_users
 from ._options import Options
 from .v1 import forestamp_pb2 as pb
 
@@ -167,6 +168,7 @@ class Node:
             stream = channel.stream_stream(
                 "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
             )()
+            grpc_users.update((channel, stream))
             self._heard_at, self.round_trip = time.monotonic(), 0.0
             tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
             try:

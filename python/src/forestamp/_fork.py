@@ -1,0 +1,57 @@
+"""gRPC's threads do not survive a fork, and they stop only when its last channel has been freed."""
+
+import gc
+import glob
+import os
+import sys
+import threading
+import time
+from weakref import WeakSet
+
+_SHUTDOWN_TIMEOUT = 3.0
+
+grpc_users: WeakSet[object] = WeakSet()
+"""The open clients, and the channels and streams that have not been freed."""
+_has_inherited_grpc = False
+_initial_thread_ids: set[int] | None = None
+"""The native threads from before the first client since the last fork, if there was one."""
+
+
+def check_process() -> None:
+    """Raise RuntimeError if this process shares gRPC's state with its parent. Using that could crash both."""
+    if _has_inherited_grpc:
+        raise RuntimeError('this process was forked while a client was open; close every client before a fork, or use the "spawn" start method')
+
+
+def register_client(client: object) -> None:
+    """Add client to grpc_users, before it opens a channel."""
+    global _initial_thread_ids
+    if _initial_thread_ids is None:
+        _initial_thread_ids = _list_native_threads()
+    grpc_users.add(client)
+
+
+def _list_native_threads() -> set[int]:
+    return {int(os.path.basename(path)) for path in glob.glob("/proc/self/task/*")} - {thread.native_id for thread in threading.enumerate()}
+
+
+def _wait_for_grpc_shutdown() -> None:
+    global _initial_thread_ids
+    if (initial_thread_ids := _initial_thread_ids) is None:
+        return
+    gc.collect()
+    if grpc_users:
+        return
+    # gRPC shuts down in the background, and has no call that waits for that.
+    deadline, _initial_thread_ids = time.monotonic() + _SHUTDOWN_TIMEOUT, None
+    while _list_native_threads() - initial_thread_ids and time.monotonic() < deadline:
+        time.sleep(0.001)
+
+
+def _record_inherited_state() -> None:
+    global _has_inherited_grpc
+    _has_inherited_grpc = _has_inherited_grpc or bool(grpc_users)
+
+
+if sys.platform != "win32":
+    os.register_at_fork(before=_wait_for_grpc_shutdown, after_in_child=_record_inherited_state)
