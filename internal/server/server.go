@@ -286,7 +286,7 @@ func (s *Server) readClocks() node.Time {
 }
 
 func (s *Server) describeStorageError(err error) error {
-	if errors.Is(err, storage.ErrDirectoryInUse) || errors.Is(err, storage.ErrInsufficientSpace) {
+	if errors.Is(err, storage.ErrDirectoryInUse) || errors.Is(err, storage.ErrInsufficientSpace) || errors.Is(err, storage.ErrForeignFiles) {
 		return err
 	}
 	return fmt.Errorf("storage failure: %w. Correct the cause and restart. If the data is damaged, move %s away and "+

@@ -20,6 +20,7 @@ import (
 type engine struct {
 	disk            *guardedFS
 	directory       string
+	inventory       *inventory
 	options         Options
 	keys            keyCodec
 	database        *pebble.DB
@@ -73,11 +74,11 @@ type engine struct {
 	workers         sync.WaitGroup
 }
 
-func openEngine(disk *guardedFS, directory string, options Options) (*engine, error) {
+func openEngine(disk *guardedFS, directory string, inventory *inventory, options Options) (*engine, error) {
 	budget := newMemoryBudget(options.MemoryBytes)
 	ctx, stopWorkers := context.WithCancel(context.Background())
 	e := &engine{
-		disk: disk, directory: directory, options: options, keys: keyCodec{options.ShardCount}, databaseOptions: newDatabaseOptions(disk, budget),
+		disk: disk, directory: directory, inventory: inventory, options: options, keys: keyCodec{options.ShardCount}, databaseOptions: newDatabaseOptions(disk, budget),
 		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
 		stopping: ctx.Done(), stopWorkers: stopWorkers, sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
 	}
@@ -110,7 +111,10 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys, newPointIndex(budget, options.ignoredFingerprintBitCount)), []deferredGeneration{{}}
 	e.changedKeys = newBloomFilter(changedKeyFilterBytes)
-	if err := e.upgradeFormat(); err != nil {
+	if err = e.upgradeFormat(); err == nil {
+		err = inventory.recordDurableSlot(e.durable.AppliedSlot)
+	}
+	if err != nil {
 		e.stopWorkers()
 		e.workers.Wait()
 		e.memory.releaseMemory()
@@ -130,6 +134,7 @@ func openEngine(disk *guardedFS, directory string, options Options) (*engine, er
 	e.workers.Go(func() { e.runEraser(ctx) })
 	e.workers.Go(e.runGapDeleter)
 	e.workers.Go(e.runLeaseExpirer)
+	e.workers.Go(e.runFileMonitor)
 	return e, nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -75,6 +76,28 @@ func (g *guardedFS) checkExists(path string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+func newMissingFileError(path string) error { return fmt.Errorf("%s: %w", path, fs.ErrNotExist) }
+
+// checkFileSize returns an error that names path if the file is missing or has fewer than minBytes.
+func (g *guardedFS) checkFileSize(path string, minBytes int64) (fs.FileInfo, error) {
+	info, err := g.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, newMissingFileError(path)
+	}
+	if err == nil && info.Size() < minBytes {
+		err = fmt.Errorf("file %s is truncated: expected at least %d bytes", path, minBytes)
+	}
+	return info, err
+}
+
+// getInodeNumber returns 0 for a file system in memory.
+func getInodeNumber(info fs.FileInfo) uint64 {
+	if status, ok := info.Sys().(*syscall.Stat_t); ok {
+		return status.Ino
+	}
+	return 0
 }
 
 func (g *guardedFS) renameDurably(oldPath, newPath string) error {

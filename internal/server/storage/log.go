@@ -12,7 +12,10 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-const maxRetainedBufferBytes = 4 << 20
+const (
+	logDirectoryName       = "log"
+	maxRetainedBufferBytes = 4 << 20
+)
 
 var errClosed = errors.New("storage is closed")
 
@@ -44,8 +47,9 @@ type chunkLocation struct {
 
 func (c *chunkLocation) getEnd() int64 { return c.offset + c.size }
 
-func openLog(disk *guardedFS, directory string, maxSegmentAge time.Duration) (*Log, error) {
-	pool, err := openSegmentPool(disk, directory, maxSegmentAge)
+// openLog recovers the chunks. The caller starts the pool's worker before the first Append.
+func openLog(disk *guardedFS, inventory *inventory, maxSegmentAge time.Duration) (*Log, error) {
+	pool, err := openSegmentPool(disk, inventory, maxSegmentAge)
 	if err != nil {
 		return nil, err
 	}
@@ -53,7 +57,6 @@ func openLog(disk *guardedFS, directory string, maxSegmentAge time.Duration) (*L
 	if err := l.recoverChunks(); err != nil {
 		return nil, errors.Join(err, pool.closeFiles())
 	}
-	pool.startWorker(l.chunks)
 	return l, nil
 }
 
@@ -115,11 +118,12 @@ func (l *Log) Append(write *state.LogWrite) error {
 		l.buffer = frame
 	}
 	start := time.Now()
-	if err := chunk.segment.writeDurably(frame, chunk.offset); err != nil {
+	if err := chunk.segment.writeDurably(l.disk, frame, chunk.offset); err != nil {
 		return err
 	}
 	l.disk.logSyncs.addDuration(time.Since(start))
 	l.pool.recordGrowth(chunk.segment, chunk.offset+int64(len(frame)))
+	l.pool.inventory.updateContents(func(contents *inventoryContents) { contents.LogSequence = chunk.sequence })
 	l.nextSequence++
 	l.chunks = append(l.chunks, chunk)
 	for i := range deletedCount {

@@ -86,6 +86,28 @@ func newMissingChunkError(earlier []chunkLocation, next *chunkLocation) error {
 	return newCorruptionError(path, offset, fmt.Errorf("vote log chunk %d is damaged or missing", next.sequence-1))
 }
 
+// reconcileInventory returns an error if the log has lost more than its last chunk.
+// intactChunks is in order, and ends with the retained chunks.
+func (l *Log) reconcileInventory(intactChunks []chunkLocation) error {
+	inventory, lastSequence, path, offset := l.pool.inventory, uint64(0), l.disk.PathJoin(l.pool.directory, "*.log"), int64(segmentHeaderBytes)
+	if len(l.chunks) > 0 {
+		last := &l.chunks[len(l.chunks)-1]
+		lastSequence, path, offset = last.sequence, last.segment.path, last.getEnd()
+	}
+	if expected := inventory.getContents().LogSequence; lastSequence+1 < expected {
+		return newCorruptionError(path, offset, fmt.Errorf("the vote log ends with chunk %d, but chunk %d was durable", lastSequence, expected))
+	}
+	inventory.updateContents(func(contents *inventoryContents) {
+		if contents.LogSequence = lastSequence; inventory.wasMissing {
+			// A chunk was deleted only after its slots were durable.
+			for _, deleted := range intactChunks[:len(intactChunks)-len(l.chunks)] {
+				contents.DurableSlot = max(contents.DurableSlot, deleted.maxSlot)
+			}
+		}
+	})
+	return nil
+}
+
 func (l *Log) recoverChunks() error {
 	var chunks []chunkLocation
 	for _, segment := range l.pool.segments {
@@ -100,7 +122,10 @@ func (l *Log) recoverChunks() error {
 		chunks = append(chunks, found...)
 	}
 	var err error
-	if l.chunks, err = selectRetainedChunks(chunks); err != nil || len(l.chunks) == 0 {
+	if l.chunks, err = selectRetainedChunks(chunks); err != nil {
+		return err
+	}
+	if err := l.reconcileInventory(chunks); err != nil || len(l.chunks) == 0 {
 		return err
 	}
 	// The last chunk may exist only in the page cache, even marked clean if its sync failed.
@@ -110,5 +135,5 @@ func (l *Log) recoverChunks() error {
 	if err != nil {
 		return newCorruptionError(last.segment.path, last.offset, err)
 	}
-	return last.segment.writeDurably(frame, last.offset)
+	return last.segment.writeDurably(l.disk, frame, last.offset)
 }

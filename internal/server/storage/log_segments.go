@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -31,24 +32,34 @@ const (
 )
 
 type logSegment struct {
-	path       string
-	file       vfs.File
-	salt       uint32
-	size       int64
-	createdAt  time.Time
-	releasedAt time.Time
+	path        string
+	file        vfs.File
+	inodeNumber uint64
+	salt        uint32
+	size        int64
+	createdAt   time.Time
+	releasedAt  time.Time
 }
 
-func (s *logSegment) writeDurably(frame []byte, offset int64) error {
+// writeDurably also fails if the next start would not find the file, because a deleted one still accepts writes and syncs.
+func (s *logSegment) writeDurably(disk *guardedFS, frame []byte, offset int64) error {
 	if _, err := s.file.WriteAt(frame, offset); err != nil {
 		return err
 	}
-	return s.file.SyncData()
+	if err := s.file.SyncData(); err != nil {
+		return err
+	}
+	info, err := disk.checkFileSize(s.path, s.size)
+	if err == nil && getInodeNumber(info) != s.inodeNumber {
+		err = fmt.Errorf("file %s was replaced while it was open", s.path)
+	}
+	return disk.recordFailure(err)
 }
 
 // segmentPool owns the log's files, and creates and deletes them in the background.
 type segmentPool struct {
 	disk      *guardedFS
+	inventory *inventory
 	directory string
 	// An older segment is replaced, because bytes that no later chunk overwrites would stay for good.
 	maxAge     time.Duration
@@ -62,8 +73,11 @@ type segmentPool struct {
 	free     []*logSegment // A stack, so that the surplus stays unused.
 }
 
-func openSegmentPool(disk *guardedFS, directory string, maxAge time.Duration) (*segmentPool, error) {
-	p := &segmentPool{disk: disk, directory: directory, maxAge: maxAge, acquired: make(chan struct{}, 1), stopping: make(chan struct{})}
+func openSegmentPool(disk *guardedFS, inventory *inventory, maxAge time.Duration) (*segmentPool, error) {
+	p := &segmentPool{
+		disk: disk, inventory: inventory, directory: disk.PathJoin(inventory.directory, logDirectoryName), maxAge: maxAge,
+		acquired: make(chan struct{}, 1), stopping: make(chan struct{}),
+	}
 	if err := p.openFiles(); err != nil {
 		return nil, errors.Join(err, p.closeFiles())
 	}
@@ -78,10 +92,16 @@ func (p *segmentPool) openFiles() error {
 	if err != nil {
 		return err
 	}
+	// The previous process may have exited between a change of the directory and its sync.
+	if err := p.disk.syncDirectory(p.directory); err != nil {
+		return err
+	}
 	for _, name := range names {
 		switch path := p.disk.PathJoin(p.directory, name); {
-		case strings.HasSuffix(name, ".log"):
+		case strings.HasSuffix(name, ".log") && !slices.Contains(names, name+removalMarkerSuffix):
 			_, err = p.openSegment(path, 0)
+		case strings.HasSuffix(name, removalMarkerSuffix):
+			err = p.inventory.finishSegmentRemoval(strings.TrimSuffix(path, removalMarkerSuffix))
 		case strings.HasSuffix(name, temporarySuffix):
 			err = p.disk.Remove(path)
 		}
@@ -89,12 +109,17 @@ func (p *segmentPool) openFiles() error {
 			return err
 		}
 	}
-	if len(p.segments) == 0 {
-		_, err = p.createSegment()
-		return err
+	if err := p.disk.checkFileSizes(p.inventory.listRequiredFiles()); err != nil {
+		return fmt.Errorf("a vote log segment is damaged or missing: %w", err)
 	}
-	// The previous process may have exited between a rename and its sync.
-	return p.disk.syncDirectory(p.directory)
+	if len(p.segments) > 0 {
+		return nil
+	}
+	if wasOpened, err := checkWasOpened(p.disk, p.inventory.directory); err != nil || wasOpened {
+		return cmp.Or(err, newMissingFileError(p.disk.PathJoin(p.directory, "*.log")))
+	}
+	_, err = p.createSegment()
+	return err
 }
 
 func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error) {
@@ -106,7 +131,7 @@ func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error)
 	if err != nil {
 		return nil, err
 	}
-	segment := &logSegment{path: path, file: file, salt: salt, size: info.Size()}
+	segment := &logSegment{path: path, file: file, inodeNumber: getInodeNumber(info), salt: salt, size: info.Size()}
 	// A name of format 1 has no creation time, and the segment counts as expired.
 	var seconds int64
 	if _, err := fmt.Sscanf(p.disk.PathBase(path), "%d-", &seconds); err == nil {
@@ -136,11 +161,18 @@ func (p *segmentPool) createSegment() (*logSegment, error) {
 	if err != nil {
 		return nil, err
 	}
-	return p.openSegment(path, salt)
+	segment, err := p.openSegment(path, salt)
+	if err != nil {
+		return nil, err
+	}
+	return segment, p.inventory.addSegments(segment)
 }
 
 // startWorker frees the segments that hold none of the retained chunks and starts the worker.
-func (p *segmentPool) startWorker(retained []chunkLocation) {
+func (p *segmentPool) startWorker(retained []chunkLocation) error {
+	if err := p.inventory.addSegments(p.segments...); err != nil {
+		return err
+	}
 	inUse := map[*logSegment]bool{}
 	for i := range retained {
 		inUse[retained[i].segment] = true
@@ -160,6 +192,7 @@ func (p *segmentPool) startWorker(retained []chunkLocation) {
 			}
 		}
 	})
+	return nil
 }
 
 func (p *segmentPool) adjustFreeSegments() error {
@@ -195,7 +228,7 @@ func (p *segmentPool) removeSurplus(timeout time.Duration) error {
 		p.free, p.segments = slices.DeleteFunc(p.free, isSurplus), slices.DeleteFunc(p.segments, isSurplus)
 		p.mutex.Unlock()
 		p.totalBytes.Add(-surplus.size)
-		if err := errors.Join(surplus.file.Close(), p.disk.Remove(surplus.path)); err != nil {
+		if err := errors.Join(surplus.file.Close(), p.inventory.removeSegment(surplus.path)); err != nil {
 			return err
 		}
 	}

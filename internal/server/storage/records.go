@@ -236,7 +236,7 @@ func (r *recordStore) syncRecords(work recordSync) (err error) {
 	return err
 }
 
-// recoverSegments finds the segments that stored covers and removes all other files.
+// recoverSegments finds the segments that stored covers and removes the store's other files.
 func (r *recordStore) recoverSegments(stored *metadata) error {
 	names, err := r.disk.List(r.directory)
 	if err != nil {
@@ -271,7 +271,9 @@ func (r *recordStore) recoverSegments(stored *metadata) error {
 		r.totalBytes += segment.Bytes
 	}
 	for name := range unused {
-		err = cmp.Or(err, r.disk.Remove(r.getPath(name)))
+		if recordFileNamePattern.MatchString(name) {
+			err = cmp.Or(err, r.disk.Remove(r.getPath(name)))
+		}
 	}
 	// The index file of a discarded batch must not reappear once its slots are written again.
 	return cmp.Or(err, r.disk.syncDirectory(r.directory))

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +17,8 @@ const (
 	indexEntryBytes     = 16
 	maxCachedIndexCount = 16
 )
+
+var recordFileNamePattern = regexp.MustCompile(`^\d{20}[-\d]*\.(rec|rec\.free|idx|deleted)$`)
 
 // recordExtent is the valid prefix of a record file, which holds all records of
 // the slots in (AfterSlot, LastSlot]. Bytes after it belong to batches that a

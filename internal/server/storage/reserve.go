@@ -19,7 +19,7 @@ const (
 )
 
 // metadataFilePrefixes begin the names of the files that a start or a quarantine writes.
-var metadataFilePrefixes = []string{"MANIFEST-", "temporary.", identityFileName, scrubFileName}
+var metadataFilePrefixes = []string{"MANIFEST-", "temporary.", identityFileName, inventoryFileName, scrubFileName}
 
 // spaceReserve is a file of preallocated blocks, with which a node on a full disk can start and free
 // space. Only directory operations and metadata files use it, and they release about as much again.

@@ -44,6 +44,8 @@ type snapshotTransfer struct {
 	receivedBytes atomic.Int64
 	copiedBytes   atomic.Int64
 	progressAt    atomic.Pointer[time.Time]
+	// isComplete is set once this process has found every range. A copy may lose files between two processes. Guarded by Store.receiveMutex.
+	isComplete bool
 }
 
 func (t *snapshotTransfer) recordProgress(byteCount int) {
@@ -180,7 +182,7 @@ func requestCommonCut(ctx context.Context, sources []SnapshotSource, cutSlot sta
 
 // copySnapshot copies what the incoming directory lacks: the ranges, and then the records from one source.
 func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, sources []SnapshotSource) error {
-	if s.isIncomingComplete() {
+	if transfer.isComplete {
 		return nil
 	}
 	staged, err := s.openStagedStore(transfer)
@@ -199,7 +201,7 @@ func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, so
 		return err
 	}
 	manifest := transfer.manifest
-	manifest.Complete = true
+	manifest.Complete, transfer.isComplete = true, true
 	return s.writeIncomingManifest(manifest)
 }
 

@@ -69,7 +69,10 @@ type Options struct {
 	ignoredFingerprintBitCount int
 }
 
-const identityFileName = "IDENTITY"
+const (
+	identityFileName = "IDENTITY"
+	lockFileName     = "LOCK"
+)
 
 // Storage is a locked data directory. While the disk is full, writes block and
 // are retried. Any other I/O error, and corruption, is fatal: see Failed.
@@ -79,6 +82,7 @@ type Storage struct {
 
 	disk                *guardedFS
 	directory           string
+	inventory           *inventory
 	lock                io.Closer
 	pulledRecordsBound  atomic.Uint64
 	spaceMonitor        sync.WaitGroup
@@ -98,7 +102,10 @@ func Open(directory string, options Options) (*Storage, error) {
 	if err := disk.createDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", directory, err)
 	}
-	lock, err := disk.Lock(disk.PathJoin(directory, "LOCK"))
+	if err := checkOwnership(disk, directory); err != nil {
+		return nil, fmt.Errorf("open data directory %s: %w", directory, err)
+	}
+	lock, err := disk.Lock(disk.PathJoin(directory, lockFileName))
 	if errors.Is(err, syscall.EAGAIN) {
 		return nil, fmt.Errorf("lock data directory %s: %w", directory, ErrDirectoryInUse)
 	}
@@ -107,20 +114,35 @@ func Open(directory string, options Options) (*Storage, error) {
 	}
 	s := &Storage{disk: disk, directory: directory, lock: lock}
 	disk.createReserve(directory)
-	err = disk.runUntilFailed(func() (err error) {
-		if s.Log, err = openLog(disk, disk.PathJoin(directory, "log"), options.getErasureQuarter()); err != nil {
-			return err
-		}
-		if s.Store, err = openStore(disk, directory, options); err != nil {
-			return errors.Join(err, s.Log.close())
-		}
-		return nil
-	})
-	if err != nil {
+	if err := disk.runUntilFailed(func() error { return s.recoverContents(options) }); err != nil {
 		return nil, errors.Join(fmt.Errorf("open data directory %s: %w", directory, err), lock.Close())
 	}
 	s.spaceMonitor.Go(s.runSpaceMonitor)
 	return s, nil
+}
+
+func (s *Storage) recoverContents(options Options) (err error) {
+	if s.inventory, err = readInventory(s.disk, s.directory); err != nil {
+		return err
+	}
+	if s.inventory.wasMissing && !s.inventory.hasIdentity.Load() { // After a crash, checkOwnership needs one of the two files.
+		if err := s.inventory.writeFile(); err != nil {
+			return err
+		}
+	}
+	if s.Log, err = openLog(s.disk, s.inventory, options.getErasureQuarter()); err != nil {
+		return err
+	}
+	if err = checkStore(s.disk, s.directory, s.inventory); err == nil {
+		err = s.Log.pool.startWorker(s.Log.chunks)
+	}
+	if err == nil {
+		s.Store, err = openStore(s.disk, s.directory, s.inventory, options)
+	}
+	if err != nil {
+		return errors.Join(err, s.Log.close())
+	}
+	return nil
 }
 
 func (o *Options) applyDefaults() error {
@@ -163,7 +185,11 @@ func (g *guardedFS) readIdentity(directory string) ([]byte, error) {
 
 // WriteIdentity replaces the identity atomically and durably.
 func (s *Storage) WriteIdentity(identity []byte) error {
-	return s.disk.writeFrameFile(s.disk.PathJoin(s.directory, identityFileName), identity)
+	if err := s.disk.writeFrameFile(s.disk.PathJoin(s.directory, identityFileName), identity); err != nil {
+		return err
+	}
+	s.inventory.hasIdentity.Store(true)
+	return nil
 }
 
 // Failed returns a channel that is closed after a fatal error. The process must then exit with Err.

@@ -17,6 +17,7 @@ const storeDirectoryName = "store"
 type Store struct {
 	disk      *guardedFS
 	directory string // The data directory.
+	inventory *inventory
 	options   Options
 
 	readCount, stateReadCount atomic.Int64
@@ -30,9 +31,9 @@ type Store struct {
 	closed bool
 }
 
-func openStore(disk *guardedFS, directory string, options Options) (*Store, error) {
+func openStore(disk *guardedFS, directory string, inventory *inventory, options Options) (*Store, error) {
 	s := &Store{
-		disk: disk, directory: directory, options: options,
+		disk: disk, directory: directory, inventory: inventory, options: options,
 		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
 	}
 	if err := s.openEngine(); err != nil {
@@ -45,7 +46,7 @@ func (s *Store) openEngine() error {
 	if err := s.finishInstallation(); err != nil {
 		return err
 	}
-	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, storeDirectoryName), s.options)
+	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, storeDirectoryName), s.inventory, s.options)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,59 @@
+package storage
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+func TestAppendFailsIfTheNextStartWouldNotFindIt(t *testing.T) {
+	for name, change := range map[string]func(path string) error{
+		"removed":   os.Remove,
+		"renamed":   func(path string) error { return os.Rename(path, path+".1") },
+		"truncated": func(path string) error { return os.Truncate(path, 0) },
+		"replaced": func(path string) error {
+			data, err := os.ReadFile(path)
+			return errors.Join(err, os.Remove(path), os.WriteFile(path, data, 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			storage, err := Open(t.TempDir(), newTestOptions(nil))
+			require.NoError(t, err)
+			defer storage.Log.pool.worker.Wait() // After a failure Close does not wait for it.
+			defer func() { _ = storage.Close() }()
+			write := &state.LogWrite{Data: []byte("vote")}
+			require.NoError(t, storage.Log.Append(write))
+			path := storage.Log.chunks[0].segment.path
+			require.NoError(t, change(path))
+			require.ErrorContains(t, storage.Log.Append(write), path)
+			require.ErrorContains(t, storage.Err(), path)
+		})
+	}
+}
+
+func TestDeletionOfAFileOfAnOpenStorageIsFatal(t *testing.T) {
+	for _, prefix := range []string{"IDENTITY", "log/", "store/rows/", "store/records/", "store/state/0", "store/state/MANIFEST", "store/state/marker.manifest"} {
+		t.Run(prefix, func(t *testing.T) {
+			t.Parallel()
+			fileSystem := vfs.NewMem()
+			storage, _ := openLoadedStorage(t, newTestOptions(fileSystem), 2, 100)
+			require.NoError(t, errors.Join(storage.WriteIdentity([]byte("cluster")), storage.Store.Flush()))
+			waitForFilters(t, storage.Store)
+			for _, path := range listPaths(t, fileSystem, filepath.Dir("/data/"+prefix), "") {
+				if strings.HasPrefix(path, "/data/"+prefix) {
+					require.NoError(t, fileSystem.RemoveAll(path))
+				}
+			}
+			require.Eventually(t, func() bool { return storage.Err() != nil }, time.Minute, time.Millisecond)
+			require.ErrorContains(t, storage.Err(), "data/"+prefix)
+		})
+	}
+}

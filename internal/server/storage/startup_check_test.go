@@ -1,0 +1,252 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// readTree returns the contents of all files below directory, by path.
+func readTree(t *testing.T, fileSystem vfs.FS, directory string) map[string][]byte {
+	files := map[string][]byte{}
+	for _, filePath := range listPaths(t, fileSystem, directory, "") {
+		info, err := fileSystem.Stat(filePath)
+		if require.NoError(t, err); info.IsDir() {
+			maps.Copy(files, readTree(t, fileSystem, filePath))
+			continue
+		}
+		files[filePath], err = newGuardedFS(fileSystem, nil).readFileRange(filePath, 0, -1)
+		require.NoError(t, err)
+	}
+	return files
+}
+
+func createTree(t *testing.T, files map[string][]byte) vfs.FS {
+	fileSystem := vfs.NewMem()
+	for filePath, data := range files {
+		require.NoError(t, fileSystem.MkdirAll(path.Dir(filePath), 0o700))
+		file, err := fileSystem.Create(filePath, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(slices.Clone(data))
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	return fileSystem
+}
+
+// closedDirectory is the data directory of a stopped node.
+type closedDirectory struct {
+	files   map[string][]byte
+	batches []*state.WriteBatch
+	chunks  [][]byte
+}
+
+// addBatches returns the directory after a process that has logged, applied and flushed batchCount more batches.
+func (d closedDirectory) addBatches(t *testing.T, batchCount int) closedDirectory {
+	fileSystem, random := createTree(t, d.files), newRandom(uint64(len(d.batches)))
+	storage := openTestStorage(t, newTestOptions(fileSystem))
+	require.NoError(t, storage.WriteIdentity([]byte("cluster")))
+	for range batchCount {
+		batch := generateBatch(random, len(d.batches)+1, 500)
+		for range 3 {
+			require.NoError(t, storage.Log.Append(&state.LogWrite{Data: generateBytes(random, 15_000), MaxSlot: batch.AppliedSlot}))
+		}
+		applyBatch(t, storage.Store, batch)
+		require.NoError(t, storage.Store.Flush())
+		storage.Log.Truncate(batch.AppliedSlot)
+		d.batches = append(d.batches, batch)
+	}
+	var err error
+	d.chunks, err = storage.Log.ReadChunks()
+	require.NoError(t, errors.Join(err, storage.Close()))
+	d.files = readTree(t, fileSystem, testDirectory)
+	return d
+}
+
+// openChanged opens a changed copy, and returns the error of the start or of reading everything. Without an
+// error, nothing but the last chunk may be lost. A refused start must keep every file that holds data.
+func (d closedDirectory) openChanged(t *testing.T, change func(files map[string][]byte)) error {
+	files := maps.Clone(d.files)
+	change(files)
+	fileSystem := createTree(t, files)
+	storage, err := Open(testDirectory, newTestOptions(fileSystem))
+	if err != nil {
+		if regexp.MustCompile(`\.sst is corrupt|\.rows|ERASURE`).MatchString(err.Error()) {
+			return err // A background worker has found it, just before Open returned.
+		}
+		keptSuffixes := []string{rowFileSuffix, ".rec"}
+		if strings.Contains(err.Error(), "store/state") {
+			keptSuffixes = append(keptSuffixes, ".sst")
+		}
+		remaining := readTree(t, fileSystem, testDirectory)
+		for filePath, data := range files {
+			if len(data) > 0 && slices.Contains(keptSuffixes, path.Ext(filePath)) || path.Dir(filePath) == "/data/log" {
+				require.True(t, slices.Equal(data, remaining[filePath]), "%s changed before the error: %v", filePath, err)
+			}
+		}
+		_, secondErr := Open(testDirectory, newTestOptions(createTree(t, remaining)))
+		require.Error(t, secondErr)
+		return err
+	}
+	defer func() { _ = storage.Close() }()
+	expected, e := newModel(d.batches...), storage.Store.engine.Load()
+	records := state.RecordRead{After: e.records.getCompactedSlot(), Through: expected.last.AppliedSlot, MaxBytes: 1 << 30}
+	read := state.ReadBatch{Ranges: getAccountRanges()}
+	for key := range expected.rows {
+		read.Entries = append(read.Entries, state.Entry{Key: key})
+	}
+	for key := range expected.results {
+		read.Entries = append(read.Entries, state.Entry{Space: state.ResultSpace, Key: key})
+	}
+	if err := cmp.Or(storage.Store.ReadRecords(&records), storage.Store.Read(&read)); err != nil {
+		return err
+	}
+	// A background worker may find the damage at any time, so only the results so far are compared.
+	require.Equal(t, expected.last.AppliedSlot, storage.Store.GetAppliedSlot())
+	require.LessOrEqual(t, records.After, expected.last.RecordsNeededAfter)
+	require.Equal(t, expected.readRecords(state.RecordRead{After: records.After, Through: records.Through, MaxBytes: 1 << 30}), records)
+	for i, rangeRead := range getAccountRanges() {
+		require.Equal(t, expected.readRange(rangeRead), read.Ranges[i])
+	}
+	for _, entry := range read.Entries {
+		require.Equal(t, slices.Concat(expected.rows[entry.Key].Value, expected.results[entry.Key].Value), entry.Value)
+	}
+	chunks, err := storage.Log.ReadChunks()
+	require.NoError(t, err)
+	require.Equal(t, d.chunks[:max(len(chunks), len(d.chunks)-1)], chunks)
+	return nil
+}
+
+func removePrefixes(prefixes ...string) func(map[string][]byte) {
+	return func(files map[string][]byte) {
+		for _, prefix := range prefixes {
+			maps.DeleteFunc(files, func(filePath string, _ []byte) bool { return strings.HasPrefix(filePath, "/data/"+prefix) })
+		}
+	}
+}
+
+func TestLossOrDamageOfAnyFileIsReportedOrHarmless(t *testing.T) {
+	t.Parallel()
+	directory := closedDirectory{}.addBatches(t, 3).addBatches(t, 3)
+	require.NoError(t, directory.openChanged(t, removePrefixes()))
+	for filePath, data := range directory.files {
+		t.Run(filePath, func(t *testing.T) {
+			changes := []func(map[string][]byte){func(files map[string][]byte) { delete(files, filePath) }}
+			for _, offset := range []int{0, 80, len(data) / 10, len(data) / 2, len(data) - 1} {
+				if offset >= 0 && offset < len(data) {
+					changes = append(changes, func(files map[string][]byte) { files[filePath] = data[:offset] }, func(files map[string][]byte) {
+						files[filePath] = slices.Clone(data)
+						files[filePath][offset] ^= 4
+					})
+				}
+			}
+			// Pebble names a table by its number, and the full name of a marker is unknown once it is lost.
+			expectedName, _, _ := strings.Cut(path.Base(filePath), ".")
+			for index, change := range changes {
+				if err := directory.openChanged(t, change); err != nil {
+					require.ErrorContains(t, err, expectedName, "change %d", index)
+				}
+			}
+		})
+	}
+}
+
+func TestMissingDirectoryOrMarkerPreventsTheStart(t *testing.T) {
+	directory := closedDirectory{}.addBatches(t, 6)
+	for _, prefix := range []string{"log", "store", "store/state", "store/state/marker.manifest", "store/state/marker.format-version", "store/records", "store/rows"} {
+		require.ErrorContains(t, directory.openChanged(t, removePrefixes(prefix)), "/data/"+prefix)
+		require.ErrorContains(t, directory.openChanged(t, removePrefixes(prefix, "INVENTORY")), "/data/"+prefix)
+	}
+	require.ErrorContains(t, directory.openChanged(t, removePrefixes("log", "store", "INVENTORY")), "/data/store")
+}
+
+func TestOlderCopyOfOneDirectoryPreventsTheStart(t *testing.T) {
+	older := closedDirectory{}.addBatches(t, 1)
+	directory := older.addBatches(t, 2)
+	for _, name := range []string{"log", "store", "store/state"} {
+		err := directory.openChanged(t, func(files map[string][]byte) {
+			removePrefixes(name)(files)
+			maps.Copy(files, readTree(t, createTree(t, older.files), "/data/"+name))
+		})
+		require.ErrorContains(t, err, "/data/"+name)
+	}
+}
+
+// The directory of an earlier release has no inventory.
+func TestVoteLogRevealsLostFlushesWithoutAnInventory(t *testing.T) {
+	directory := closedDirectory{}.addBatches(t, 3)
+	delete(directory.files, "/data/INVENTORY")
+	require.NoError(t, directory.openChanged(t, removePrefixes()))
+	err := directory.openChanged(t, func(files map[string][]byte) {
+		for filePath, data := range files {
+			if strings.Contains(filePath, "MANIFEST") {
+				files[filePath] = data[:len(data)/3]
+			}
+		}
+	})
+	require.ErrorContains(t, err, "MANIFEST")
+}
+
+func TestReceivedSnapshotIsCheckedAfterARestart(t *testing.T) {
+	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 4, 100)
+	options := newTestOptions(vfs.NewMem())
+	target := openTestStorage(t, options)
+	_, err := receiveSnapshot(t, target.Store, &testSource{store: source.Store})
+	require.NoError(t, errors.Join(err, target.Close()))
+	files := readTree(t, options.FS, testDirectory)
+	removePrefixes("incoming/state/marker.manifest")(files)
+	target = openTestStorage(t, newTestOptions(createTree(t, files)))
+	installSnapshot(t, source.Store, target.Store)
+	newModel(batches...).requireEqual(t, target.Store)
+}
+
+func TestFilesOfOtherProgramsAreKept(t *testing.T) {
+	for name, isRefused := range map[string]bool{
+		"incoming/a.csv": true, "installing/a.csv": true, "store/scratch/a.csv": true, "log/a.tmp": true, "LOCK": true, "RESERVE": true, "INVENTORY": true,
+		"cluster.toml": false, "lost+found/1": false, "log/lost+found/1": false,
+	} {
+		files := map[string][]byte{"/data/" + name: []byte("contents")}
+		fileSystem := createTree(t, files)
+		if storage, err := Open(testDirectory, newTestOptions(fileSystem)); isRefused {
+			require.ErrorContains(t, err, "/data/"+strings.Split(name, "/")[0])
+			require.Equal(t, files, readTree(t, fileSystem, testDirectory))
+		} else {
+			require.NoError(t, err)
+			require.NoError(t, storage.Close())
+			require.Subset(t, readTree(t, fileSystem, testDirectory), files)
+		}
+	}
+	directory := closedDirectory{}.addBatches(t, 1)
+	directory.files["/data/store/records/notes.txt"] = []byte("contents")
+	require.Equal(t, []byte("contents"), directory.addBatches(t, 1).files["/data/store/records/notes.txt"])
+}
+
+func TestRemovalOfLogSegmentsSurvivesCrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	recorder := newCrashRecorder()
+	recorder.enabled = false
+	storage, _ := openLoadedStorage(t, newTestOptions(recorder), 1, 100)
+	require.NoError(t, storage.Log.Append(&state.LogWrite{Data: []byte("vote"), MaxSlot: 100}))
+	for range spareSegmentCount + 1 {
+		segment, err := storage.Log.pool.createSegment()
+		require.NoError(t, err)
+		storage.Log.pool.releaseSegment(segment)
+	}
+	recorder.setEnabled(true)
+	require.NoError(t, storage.Log.pool.removeSurplus(0))
+	require.NotEmpty(t, listPaths(t, recorder, "/data/log", "marker"))
+	require.NoError(t, storage.Store.Flush())
+	require.Empty(t, listPaths(t, recorder, "/data/log", "marker"))
+	require.NoError(t, storage.Close())
+	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) { requireChunks(t, recovered.Log, [][]byte{[]byte("vote")}) })
+	require.Greater(t, imageCount, 20)
+}
