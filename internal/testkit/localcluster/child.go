@@ -11,6 +11,7 @@ import (
 	"net/rpc/jsonrpc"
 	"os"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,12 +57,18 @@ func RunChild(ctx context.Context) error {
 	if input, err := os.Stdin.Stat(); err != nil || input.Mode()&fs.ModeNamedPipe == 0 {
 		return errors.New(ChildCommand + " is started by `forestamp dev` and `forestamp bench`; use `forestamp server`")
 	}
+	// The Go 1.26 runtime can miss a goroutine that enters a blocking system call as a collection begins. All
+	// others then stay stopped until that call returns, a timer is due, or a minute has passed.
+	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+		return err
+	}
+	requests := os.NewFile(uintptr(syscall.Stdin), "control pipe")
 	controller := &Controller{ctx: ctx, stopped: make(chan error, 2)}
 	if err := rpc.Register(controller); err != nil {
 		return err
 	}
 	go func() {
-		jsonrpc.ServeConn(pipePair{os.Stdin, os.Stdout})
+		jsonrpc.ServeConn(pipePair{requests, os.Stdout})
 		controller.stopped <- errors.New("the parent process closed the control pipe")
 	}()
 	return <-controller.stopped
