@@ -115,7 +115,7 @@ func (f *benchFlags) runBench(command *cobra.Command, scenarioPath string) error
 			return errors.New("--reuse-data needs --data-directory or --generator")
 		}
 		launcher := &emulated.Launcher{ReusesData: f.reusesData, Scenario: description, DataDirectory: f.dataDirectory, Profile: f.profile, TLS: f.useTLS, Progress: progress}
-		result, err = bench.RunLocal(command.Context(), description, bench.LocalOptions{
+		result, err = bench.RunLocal(cancelOnHangup(command.Context()), description, bench.LocalOptions{
 			StartCluster: launcher.StartCluster, HistoryPath: f.historyPath, HistoryBufferBytes: int64(f.historyBufferMiB) << 20,
 			SkipVerification: f.skipVerification, ReusesData: f.reusesData, Progress: progress,
 		})

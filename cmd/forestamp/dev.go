@@ -57,7 +57,7 @@ trips of 70 to 190 ms. Its data is deleted when it stops.`,
 				}
 			}
 		}
-		ctx := command.Context()
+		ctx := cancelOnHangup(command.Context())
 		command.PrintErrf("Starting %d nodes...\n", options.RegionCount*options.GroupCount)
 		cluster, err := localcluster.Start(ctx, options)
 		switch {

@@ -29,6 +29,15 @@ func main() {
 	}
 }
 
+// cancelOnHangup lets a command delete its temporary data when its terminal closes. Under nohup
+// the signal stays ignored.
+func cancelOnHangup(ctx context.Context) context.Context {
+	if !signal.Ignored(syscall.SIGHUP) {
+		ctx, _ = signal.NotifyContext(ctx, syscall.SIGHUP) // The shell and the terminal each send one.
+	}
+	return ctx
+}
+
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:               "forestamp",
