@@ -33,6 +33,8 @@ type Evaluation struct {
 	// addBuffers holds, by key, the memory of a large value that an Add made and
 	// that nothing else refers to. Later Adds rewrite only its digits.
 	addBuffers [][]byte
+	// integers holds, by key, what a condition has parsed. Leading zeros can make that take a millisecond.
+	integers []parsedInteger
 
 	scratch codec.Coder
 	memory  arena.Arena[byte]
@@ -44,6 +46,11 @@ const (
 	minBufferedSuffixBytes = 256
 	maxScratchBytes        = 1 << 20
 )
+
+type parsedInteger struct {
+	value   int64
+	isValid bool
+}
 
 type participantReader struct {
 	decoder      codec.Coder
@@ -116,11 +123,11 @@ func (e *Evaluation) runSteps() (Failure, int) {
 	if e.outputs.Data, e.outputCost = e.outputs.Data[:0], 0; cap(e.outputs.Data) > maxScratchBytes {
 		e.outputs.Data = nil
 	}
-	e.addBuffers = resizeSlice(e.addBuffers, len(e.program.Keys))
+	e.addBuffers, e.integers = resizeSlice(e.addBuffers, len(e.program.Keys)), resizeSlice(e.integers, len(e.program.Keys))
 	steps, conditionCount, operationCount, getBytes := codec.NewDecoder(e.program.steps), 0, 0, 0
 	for s := (step{}); len(steps.Data) > 0; {
 		if e.program.readStep(&steps, &s); s.kind < operationBase {
-			if !s.isSatisfied(e.After[s.index]) {
+			if !s.isSatisfied(e.After[s.index], &e.integers[s.index]) {
 				e.recordFailedValue(&s)
 				return FailureCondition, conditionCount
 			}
@@ -152,7 +159,8 @@ func (e *Evaluation) recordFailedValue(s *step) {
 	}
 }
 
-func (s *step) isSatisfied(state KeyState) bool {
+// isSatisfied evaluates a condition. integer stays valid because all conditions precede the operations.
+func (s *step) isSatisfied(state KeyState, integer *parsedInteger) bool {
 	switch ConditionKind(s.kind) {
 	case Exists:
 		return state.Version != 0
@@ -163,11 +171,13 @@ func (s *step) isSatisfied(state KeyState) bool {
 	case VersionEquals:
 		return state.Version == uint64(s.number)
 	}
-	integer, _, ok := state.parseInteger()
-	if ConditionKind(s.kind) == IntegerAtLeast {
-		return ok && integer >= s.number
+	if !integer.isValid {
+		integer.value, _, integer.isValid = state.parseInteger()
 	}
-	return ok && integer <= s.number
+	if ConditionKind(s.kind) == IntegerAtLeast {
+		return integer.isValid && integer.value >= s.number
+	}
+	return integer.isValid && integer.value <= s.number
 }
 
 func (e *Evaluation) applyOperation(s *step) Failure {

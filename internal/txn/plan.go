@@ -58,6 +58,8 @@ type Plan struct {
 	Size int
 	// OutputBudget bounds the outputs of the gets and scans, as Request.GetOutputBudget.
 	OutputBudget int
+	// ReadAllowance, unless it is 0, bounds the bytes that the next attempt reads in each group.
+	ReadAllowance int
 	// OmitsFailedValue keeps Result.FailedValue nil, for a request of format 1.
 	OmitsFailedValue bool
 

@@ -23,9 +23,10 @@ type Program struct {
 	Keys        []ProgramKey  // Parallel to Plan.Keys.
 	Scans       []ProgramScan // Parallel to Plan.Scans.
 
-	isLookup     bool
-	outputBudget int
-	steps        []byte
+	isLookup      bool
+	outputBudget  int
+	readAllowance int
+	steps         []byte
 }
 
 // ProgramKey is a key of a Program. Key is set only if it is local.
@@ -50,6 +51,8 @@ const (
 	programRead
 	programHomeWrite
 	programHomeLookup
+	// allowanceFlag is added to the kind if a read allowance follows. Earlier releases had none.
+	allowanceFlag
 )
 
 func (p *Plan) getProgramKind(participant int) byte {
@@ -67,7 +70,12 @@ func (p *Plan) getProgramKind(participant int) byte {
 // AppendProgram appends the encoded Program of participant to buffer.
 func (p *Plan) AppendProgram(buffer []byte, participant int) []byte {
 	kind := p.getProgramKind(participant)
-	if buffer = append(buffer, kind); kind != programRead {
+	if p.ReadAllowance > 0 {
+		buffer = appendCount(append(buffer, kind|allowanceFlag), p.ReadAllowance)
+	} else {
+		buffer = append(buffer, kind)
+	}
+	if kind != programRead {
 		buffer = binary.LittleEndian.AppendUint64(append(buffer, p.ID[:]...), p.LegacyDigest)
 	}
 	if kind >= programHomeWrite {
@@ -147,7 +155,10 @@ func (p *Plan) appendSteps(buffer []byte, participant int) []byte {
 func (p *Program) Decode(data []byte, groupCount int) error {
 	const maxKeyCount = MaxConditionCount + 2*MaxOperationCount
 	c := codec.NewDecoder(data)
-	kind := c.ReadIndex(programHomeLookup + 1)
+	kind := c.ReadIndex(2 * allowanceFlag)
+	if p.readAllowance = 0; kind&allowanceFlag != 0 {
+		kind, p.readAllowance = kind&^allowanceFlag, c.ReadIndex(MaxReadBytes+1)
+	}
 	p.ReadOnly, p.isLookup = kind == programRead, kind == programHomeLookup
 	p.ID, p.Digest, p.LegacyDigest = RequestID{}, Digest{}, 0
 	if !p.ReadOnly {

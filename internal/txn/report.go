@@ -15,7 +15,7 @@ type Verdict uint8
 // The verdicts, in increasing precedence.
 const (
 	VerdictEvaluated Verdict = iota // The attempt commits or fails by its conditions.
-	VerdictExcluded                 // A group's slot lacks the attempt; it has no effect.
+	VerdictExcluded                 // A group's slot lacks the attempt, or it exceeds its read allowance; it has no effect.
 	VerdictDuplicate                // An earlier attempt of the request was evaluated.
 	VerdictIDReused                 // A different request with this ID was evaluated, or a lookup found no result of its own.
 	VerdictExpired                  // The attempt's slot is past the request's window.
@@ -78,7 +78,7 @@ type ReportInput struct {
 	// unless the needed values exceed MaxReadBytes.
 	OmittedBytes int
 	// Scans holds the local elements of Program.Scans, in order. It may end early
-	// once its size exceeds MaxReadBytes.
+	// once its size exceeds MaxReadBytes, and is ignored if the values exceed the allowance.
 	Scans []ScanResult
 	// StoredResult is the record of an earlier attempt, in the home group only.
 	StoredResult []byte
@@ -88,6 +88,9 @@ var idReusedReport = Report{byte(VerdictIDReused)}
 
 // BuildReport returns the report of an attempt that has not expired.
 func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
+	if resultBytes := len(input.StoredResult); program.ExceedsAllowance(resultBytes) {
+		return NewAllowanceReport(resultBytes)
+	}
 	if len(input.StoredResult) > 0 {
 		if !program.matchesStoredResult(input.StoredResult) {
 			return idReusedReport
@@ -106,8 +109,13 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 			states = states[1:]
 		}
 	}
-	for i := range input.Scans {
-		readBytes += input.Scans[i].GetSize()
+	if !program.ExceedsAllowance(readBytes) {
+		for i := range input.Scans {
+			readBytes += input.Scans[i].GetSize()
+		}
+	}
+	if program.ExceedsAllowance(readBytes) {
+		return NewAllowanceReport(readBytes)
 	}
 	hasValues := readBytes <= MaxReadBytes
 	if hasValues && input.OmittedBytes != 0 {

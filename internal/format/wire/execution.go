@@ -129,6 +129,8 @@ func (m *Results) code(c *coder) {
 type Result struct {
 	Ref
 	Verdict txn.Verdict
+	// NeededBytes is txn.GetNeededAllowance of an excluded attempt.
+	NeededBytes int
 	// The remaining fields are set only if HasData, and the next two only for a write.
 	RequestID txn.RequestID
 	Digest    txn.Digest
@@ -149,7 +151,10 @@ func AppendResult(data []byte, result *Result) []byte {
 	if trace.FastPath {
 		flags |= fastPathFlag
 	}
-	if data = appendRef(data, result.Ref, flags); !result.HasData() {
+	if data = appendRef(data, result.Ref, flags); result.Verdict == txn.VerdictExcluded {
+		return binary.AppendUvarint(data, uint64(result.NeededBytes)+1) // A truncated entry reads as 0.
+	}
+	if !result.HasData() {
 		return data
 	}
 	if data = append(data, result.RequestID[:]...); result.RequestID != (txn.RequestID{}) {
@@ -169,6 +174,10 @@ func (r *Reader) ReadResult(result *Result) bool {
 	}
 	ref, flags := r.readRef()
 	*result = Result{Ref: ref, Verdict: txn.Verdict(flags &^ fastPathFlag), Trace: txn.Trace{FastPath: flags&fastPathFlag != 0}}
+	if result.Verdict == txn.VerdictExcluded {
+		result.NeededBytes = int(c.ReadUvarint()) - 1
+		return result.ID != 0 && result.NeededBytes >= 0
+	}
 	if !result.HasData() {
 		return result.ID != 0 && result.Verdict <= txn.VerdictExpired
 	}

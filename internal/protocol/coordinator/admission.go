@@ -57,8 +57,9 @@ type admission struct {
 	congestion []*wire.Congestion
 	hasBlocked bool
 	outage     outageState
-	// responses limits the calls with large responses, which thus cause no refusal of others.
+	// responses limits the calls with large responses or reads, which thus cause no refusal of others.
 	responses       window
+	reservations    reservationQueue
 	responseSizes   responseSizes
 	responseLatency time.Duration // The recent maximum among those calls.
 	adjustedAt      time.Duration
@@ -88,10 +89,15 @@ func newAdmission(context *protocol.Context, tuning Tuning) admission {
 	}
 }
 
-// getBaseWindow returns the least window of a group that is not congested. Congestion shows only after
-// a round trip, so the coordinators that are in use divide what a group can queue meanwhile.
+// getCoordinatorShare returns this node's part of an amount that suits one coordinator per region. Congestion
+// shows only after a round trip, so the coordinators that are in use divide what a group can queue meanwhile.
+func getCoordinatorShare(context *protocol.Context, amount int) int {
+	return amount * topology.MaxRegionCount / max(context.View.CoordinatorCount, topology.MaxRegionCount)
+}
+
+// getBaseWindow returns the least window of a group that is not congested.
 func getBaseWindow(context *protocol.Context, tuning Tuning) int {
-	return max(tuning.BaseWindow*topology.MaxRegionCount/max(context.View.CoordinatorCount, topology.MaxRegionCount), minGroupWindow)
+	return max(getCoordinatorShare(context, tuning.BaseWindow), minGroupWindow)
 }
 
 // getCost returns 1 for a small request.
@@ -130,7 +136,7 @@ func (a *admission) removeCall(pending *call, isAnswered bool) {
 
 // recordResponse follows the result of pending, which has size bytes.
 func (a *admission) recordResponse(pending *call, size int) {
-	a.responses.completed[0] += size / costUnitBytes
+	a.responses.completed[0] += max(size, pending.neededBytes) / costUnitBytes
 	a.responseSizes.recordResponse(pending.shape, size)
 }
 
@@ -271,6 +277,7 @@ func (c *Coordinator) adjustWindows() {
 	} else {
 		w.limit = min(baseResponseWindow+sustainable, w.limit+w.limit/4)
 	}
+	a.responses.limit = min(a.responses.limit, max(getSharedReadBytes(context)/costUnitBytes, minResponseWindow))
 	a.responseLatency /= 2
 	partitions, hasNewWindow := map[uint64]*window(nil), false
 	a.congestion, a.hasBlocked = context.View.Congestion, false

@@ -175,7 +175,7 @@ func (c *Coordinator) stampBulkCalls(flow *bulkFlow) {
 		// The margin also covers the growth of a queue that no acknowledgment shows yet.
 		cycle := c.getBulkCycle()
 		headroom := c.GetHeadroom() + minBulkMargin + max(flow.peakDelay, cycle/4) + cycle/2
-		c.sendBatch(calls, c.getStampSlot(headroom))
+		c.sendBatch(calls, c.getStampSlot(headroom), len(calls))
 		transfer.expiresAt, transfer.wasLimited = context.Now+headroom+context.View.GetMaxRoundTrip(), len(flow.queue) > 0
 		flow.transfers, flow.unacknowledgedBytes = append(flow.transfers, transfer), flow.unacknowledgedBytes+transfer.byteCount
 		flow.nextSendAt = max(flow.nextSendAt, context.Now-pollInterval) + time.Duration(float64(cycle)*transfer.byteCount/flow.windowBytes)

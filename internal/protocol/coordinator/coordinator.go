@@ -67,6 +67,10 @@ type callState struct {
 	hasLargeResponse      bool
 	submittedAt, deadline time.Duration
 	attemptCount          int
+	// neededBytes is what an attempt that exceeded its read allowance would have read. The call is then
+	// admitted again; admittedAt is the time of its last admission.
+	neededBytes int
+	admittedAt  time.Duration
 	// lead is how far a participant's closed slots were found to be ahead of this node's clock.
 	lead                time.Duration
 	hedge, queued, done bool
@@ -152,6 +156,7 @@ func (c *Coordinator) Flush() {
 	c.hasBeenActive = c.hasBeenActive || c.IsAdmitting()
 	c.adjustWindows()
 	c.pollBatches()
+	c.grantReservations()
 	c.stampCalls()
 	c.pollBulkFlows()
 	c.standby.expireCopies(c.context.Now)
@@ -175,7 +180,7 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	pending.callState = callState{
 		shape: shape, responseCost: c.admission.responseSizes.estimateCost(shape),
 		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan),
-		submittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
+		submittedAt: now, admittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
 	}
 	if submitted.IsBulk && !pending.plan.ReadOnly && len(pending.plan.Groups) == 1 {
 		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
@@ -259,10 +264,16 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 	switch result.Verdict {
 	case txn.VerdictExcluded:
 		answered.removeCall()
+		pending.neededBytes = max(pending.neededBytes, result.NeededBytes)
 		if pending.attempts = slices.DeleteFunc(pending.attempts, func(a attempt) bool { return a == answered }); len(pending.attempts) > 0 {
 			return
 		}
-		if pending.attemptCount < maxAttemptCount {
+		switch {
+		case pending.attemptCount >= maxAttemptCount:
+			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
+		case pending.neededBytes > pending.responseCost*costUnitBytes && !pending.queued:
+			c.awaitReservation(pending)
+		default:
 			// The local replica's verdict can precede the second notice of its group.
 			for _, notices := range answered.batch.notices {
 				if slices.Contains(pending.plan.Groups, notices.group) {
@@ -270,8 +281,6 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 				}
 			}
 			c.enqueueCall(pending)
-		} else {
-			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
 		}
 	case txn.VerdictIDReused:
 		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(&pending.plan)})
@@ -320,7 +329,7 @@ func (c *Coordinator) finishCall(pending *call, reply txn.Reply) {
 	reply.Token, pending.attempts, pending.done = pending.token, pending.attempts[:0], true
 	c.answers.Replies = append(c.answers.Replies, reply)
 	if c.admission.removeCall(pending, reply.Result != nil); pending.responseCost > 0 {
-		c.admission.responseLatency = max(c.admission.responseLatency, c.context.Now-pending.submittedAt)
+		c.admission.responseLatency = max(c.admission.responseLatency, c.context.Now-pending.admittedAt)
 	}
 	if c.callCount--; !pending.queued {
 		c.releaseCall(pending)

@@ -39,10 +39,14 @@ func (c *Coordinator) updateOutage() {
 	o.overdueBytes = make([]int, context.Layout.GroupCount)
 	overdueAge := context.View.Headroom + context.View.GetMaxRoundTrip()
 	for pending := range c.listCallsInFlight() {
+		hasBlockedPartition := a.hasBlocked && c.hasBlockedPartition(&pending.plan)
+		if pending.responseCost > 0 && (hasBlockedPartition || slices.ContainsFunc(pending.plan.Groups, context.IsGroupBlocked)) { // All groups share that window.
+			a.responses.inFlight, pending.responseCost = a.responses.inFlight-pending.responseCost, 0
+		}
 		switch {
-		case pending.cost == 0 || context.Now-pending.submittedAt < overdueAge:
+		case pending.cost == 0 || context.Now-pending.admittedAt < overdueAge:
 		// No further request can queue behind it. Its share of the windows would refuse unrelated ones until its timeout.
-		case a.hasBlocked && c.hasBlockedPartition(&pending.plan):
+		case hasBlockedPartition:
 			a.visitWindows(&pending.plan, func(w *window, _ bool) { w.inFlight -= pending.cost })
 			pending.cost = 0
 		default:

@@ -157,7 +157,7 @@ func (c *Coordinator) sendBatches(queue []*call, slot state.Slot) []*call {
 		for size := 0; count < min(len(remaining), wire.MaxBatchLength) && size < maxBatchBytes && remaining[count].getBatchClass() == class; count++ {
 			size += remaining[count].plan.Size
 		}
-		c.sendBatch(c.stamper.calls.Clone(remaining[:count]), slot)
+		c.sendBatch(c.stamper.calls.Clone(remaining[:count]), slot, len(queue))
 		remaining = remaining[count:]
 	}
 	clear(queue)
@@ -179,7 +179,8 @@ func (pending *call) getBatchClass() batchClass {
 	return classOrdinary
 }
 
-func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
+// sendBatch stamps calls, which are among stampedCount that get slot now.
+func (c *Coordinator) sendBatch(calls []*call, slot state.Slot, stampedCount int) {
 	s, context, class := &c.stamper, c.context, calls[0].getBatchClass()
 	b := &batch{
 		Ref: wire.Ref{Slot: slot, ID: s.nextID}, calls: calls, openCount: len(calls),
@@ -189,6 +190,7 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot) {
 	b.pullAt = context.Now + dueIn + c.getPullDelay()
 	b.pollAt, c.batches, s.nextID = b.pullAt, append(c.batches, b), s.nextID+wire.MaxBatchLength
 	for index, pending := range calls {
+		pending.plan.ReadAllowance = c.getReadAllowance(pending, stampedCount)
 		for participant, group := range pending.plan.Groups {
 			s.program = pending.plan.AppendProgram(s.program[:0], participant)
 			s.shares[group] = share{wire.AppendAttempt(s.shares[group].data, index, s.program), s.shares[group].count + 1}

@@ -6,11 +6,12 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// A request of a few bytes can read megabytes, so the size of its attempt does not bound
-// the memory of its execution. The store may therefore omit a value from an entry's first
+// Read allowances bound what the attempts in flight read, but not a backlog of attempts whose calls
+// have ended, as after a restart. The store may therefore omit a value from an entry's first
 // load, and a task gets its large values and builds its report only while there is memory
 // for them and the connections have room for its messages. journal/memory.md has the figures.
 
@@ -42,6 +43,7 @@ type throttle struct {
 type throttleState struct {
 	omittedBytes int   // Of the values that it needs.
 	readBytes    int32 // What it may read once it is large.
+	neededBytes  int32 // What it would read, if that exceeds its allowance.
 	// isWaiting is set while it is in throttle.waiting, and isReading from then until its report.
 	isWaiting, isReading, isLarge bool
 }
@@ -65,8 +67,14 @@ func (t *throttle) maySendAnswer(size int) bool {
 // prepareReport reports whether a task that is granted its queues has all that its report
 // needs. Otherwise the task becomes ready again later.
 func (e *Executor) prepareReport(t *task) bool {
-	if t.omitsValues || len(t.getStoredResult()) > 0 || e.context.IsExpired(&t.program, t.Slot) { // The report holds no values.
+	if t.omitsValues || e.context.IsExpired(&t.program, t.Slot) { // The report holds no values.
 		return true
+	}
+	isDuplicate := t.storesResult && t.keys[len(t.keys)-1].getCurrent().Version != 0
+	if isDuplicate { // It reads only the stored result.
+		for i := range t.keys {
+			t.keys[i].needsValue = t.keys[i].space == state.ResultSpace
+		}
 	}
 	readBytes, omittedBytes := 0, 0
 	for i := range t.keys {
@@ -80,7 +88,10 @@ func (e *Executor) prepareReport(t *task) bool {
 		readBytes, omittedBytes = 0, 0
 	}
 	switch {
-	case len(t.program.Scans) > 0 && !e.advanceScans(t, readBytes):
+	case t.program.ExceedsAllowance(readBytes):
+		t.neededBytes = int32(readBytes)
+		return true
+	case len(t.program.Scans) > 0 && !isDuplicate && !e.advanceScans(t, readBytes):
 	case readBytes >= minThrottledBytes && !t.isLarge && (t.isWaiting || readBytes >= e.getThrottledBytes()):
 		e.throttleTask(t, readBytes)
 	case omittedBytes > 0:
@@ -165,10 +176,10 @@ func (e *Executor) startLargeTask() bool {
 
 // findUnblockedLargeTask returns the index of a waiting task that may pass those for a blocked group,
 // or -1. Those keep their memory until the group returns, so the rule for the oldest task applies
-// without them, up to twice the share.
+// without them. The read allowances that were in flight when the group failed bound that memory.
 func (e *Executor) findUnblockedLargeTask() int {
 	th := &e.throttle
-	if len(e.deferred.slots) == 0 || th.size >= 2*e.context.GetQueueBytes(protocol.LargeReadShare) || !e.hasBlockedGroup() {
+	if len(e.deferred.slots) == 0 || e.resolvedSize > e.getMaxResolvedSize() || !e.hasBlockedGroup() {
 		return -1
 	}
 	index := slices.IndexFunc(th.waiting, func(h taskHandle) bool {

@@ -66,7 +66,7 @@ func (e *Executor) loadKey(t *task, key *localKey) {
 	}
 	read := e.getNextRead()
 	read.targets = append(read.targets, loadTarget{t, key})
-	read.batch.Entries = append(read.batch.Entries, state.Entry{Space: key.space, Key: key.key, MayOmit: key.space == state.DataSpace && current.omittedBytes == 0})
+	read.batch.Entries = append(read.batch.Entries, state.Entry{Space: key.space, Key: key.key, MayOmit: current.omittedBytes == 0})
 	if read.slot == 0 && current.omittedBytes == 0 {
 		read.slot = t.Slot
 	}

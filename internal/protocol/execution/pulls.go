@@ -49,7 +49,7 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 		}
 		switch {
 		case pull.Results && known.hasResult && e.throttle.maySendAnswer(len(known.result)):
-			e.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, Data: known.result}, false)
+			e.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, NeededBytes: known.neededBytes, Data: known.result}, false)
 		case !pull.Results && known.report != nil:
 			reports = e.appendPulledReport(from, reports, ref, known.report)
 		}

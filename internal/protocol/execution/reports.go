@@ -12,7 +12,12 @@ import (
 
 // emitReport sends a task's report to the other participants in this region.
 func (e *Executor) emitReport(t *task) {
-	report := e.buildReport(t)
+	var report txn.Report
+	if e.assignVersion(t); t.neededBytes > 0 { // Its values need not be loaded.
+		report = txn.NewAllowanceReport(int(t.neededBytes))
+	} else {
+		report = e.buildReport(t)
+	}
 	e.finishReading(t)
 	t.stage, t.reports[t.program.Participant], t.reportedAt, t.scans = stageReported, report, e.context.Now, nil
 	if len(t.reports) == 1 { // No other group can ask for it.
@@ -37,7 +42,9 @@ func (e *Executor) broadcastReport(ref wire.Ref, program *txn.Program, data txn.
 // coordinator asked this region for it.
 func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	known := t.getAnswer()
-	known.verdict, known.result, known.hasResult = verdict, data, true
+	if known.verdict, known.result, known.hasResult = verdict, data, true; verdict == txn.VerdictExcluded {
+		known.neededBytes = txn.GetNeededAllowance(t.reports)
+	}
 	if e.addAnswerSize(t, len(data)); t.resultRegions>>e.context.Region&1 == 0 && !e.isResultSubstitute(t, len(data)) {
 		return
 	}
@@ -45,7 +52,7 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 		return
 	}
 	e.throttle.emittedBytes += len(data)
-	result := wire.Result{Ref: t.Ref, Verdict: verdict, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
+	result := wire.Result{Ref: t.Ref, Verdict: verdict, NeededBytes: known.neededBytes, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
 	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-cmp.Or(t.slot.postedAt, t.slot.deliveredAt), e.context.Now-t.reportedAt
 	e.sendResult(&result, !t.program.ReadOnly)
 }
@@ -99,7 +106,7 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) bool {
 	s, index := e.findAttempt(report.Ref)
 	if s == nil {
-		if e.isRetained(report.Slot) && report.Data.GetVerdict() != txn.VerdictExcluded && report.Group != e.context.Group {
+		if e.isRetained(report.Slot) && !slices.Equal(report.Data, txn.ExcludedReport) && report.Group != e.context.Group {
 			e.sendReport(report.Group, report.Ref, txn.ExcludedReport)
 		}
 		return false

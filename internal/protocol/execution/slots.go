@@ -24,9 +24,10 @@ const (
 type answer struct {
 	report txn.Report
 	// The result is known in the home group only.
-	result    []byte
-	verdict   txn.Verdict
-	hasResult bool
+	result      []byte
+	neededBytes int // As in wire.Result.
+	verdict     txn.Verdict
+	hasResult   bool
 }
 
 type earlyReport struct {

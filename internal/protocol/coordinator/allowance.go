@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// The size of a request does not bound what it reads, and so neither its reports, its effects nor its
+// result. The read allowances of the attempts do. The calls in flight share a fixed amount, and one
+// that needs more than its share waits until it can reserve that in the window of large responses.
+
+const (
+	// minReadAllowance is the share of a call however many are in flight.
+	minReadAllowance = 16 << 10
+	// Beyond maxWaitingCallCount, a call that needs a reservation is refused.
+	maxWaitingCallCount = 1024
+)
+
+// reservationQueue holds the calls that wait for a reservation, oldest first. They have no attempt
+// that can take effect, and no share of any window.
+type reservationQueue struct {
+	calls []*call
+	// No call's deadline is before expiresAt.
+	expiresAt time.Duration
+}
+
+// getSharedReadBytes returns the bytes that the calls in flight to one group share. It also bounds
+// the sum of the reservations.
+func getSharedReadBytes(context *protocol.Context) int {
+	return getCoordinatorShare(context, context.GetQueueBytes(protocol.BacklogShare))
+}
+
+// getReadAllowance returns the allowance of an attempt that is stamped with stampedCount-1 others.
+// Those get a quarter of the shared bytes, because a replica holds a slot in memory as a whole.
+func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
+	inFlightCost := 1
+	for _, group := range pending.plan.Groups {
+		inFlightCost = max(inFlightCost, c.admission.groups[group].inFlight)
+	}
+	sharedBytes := getSharedReadBytes(c.context)
+	share := max(min(sharedBytes*pending.cost/inFlightCost, sharedBytes/4/stampedCount), getCost(&pending.plan)*costUnitBytes, minReadAllowance)
+	// The factor allows for values that have grown since their size was measured.
+	return min(max(share, 2*pending.responseCost*costUnitBytes), txn.MaxReadBytes)
+}
+
+// awaitReservation takes a call whose attempts are all excluded out of the windows, until it can
+// reserve its neededBytes.
+func (c *Coordinator) awaitReservation(pending *call) {
+	queue := &c.admission.reservations
+	if len(queue.calls) >= maxWaitingCallCount {
+		c.context.Counters[protocol.CallsRefusedOverloaded]++
+		c.finishCall(pending, txn.Reply{Err: errResponsesOverloaded})
+		return
+	}
+	c.admission.removeCall(pending, false)
+	pending.cost, pending.responseCost, pending.queued = 0, 0, true
+	queue.calls, queue.expiresAt = append(queue.calls, pending), min(queue.expiresAt, pending.deadline)
+}
+
+// grantReservations admits the waiting calls again while the window has room, and refuses those
+// that have reached their deadline.
+func (c *Coordinator) grantReservations() {
+	queue, w, now := &c.admission.reservations, &c.admission.responses, c.context.Now
+	if len(queue.calls) > 0 && (w.inFlight < w.limit || now >= queue.expiresAt) {
+		queue.expiresAt = protocol.Never
+		queue.calls = slices.DeleteFunc(queue.calls, func(pending *call) bool {
+			if !pending.done && now < pending.deadline && w.inFlight >= w.limit {
+				queue.expiresAt = min(queue.expiresAt, pending.deadline)
+				return false
+			}
+			c.readmitCall(pending)
+			return true
+		})
+	}
+	if len(queue.calls) > 0 {
+		c.context.WakeAt(queue.expiresAt)
+	}
+}
+
+func (c *Coordinator) readmitCall(pending *call) {
+	if pending.queued = false; pending.done { // A copy of its result has arrived.
+		c.releaseCall(pending)
+		return
+	}
+	err := errResponsesOverloaded
+	if now := c.context.Now; now < pending.deadline {
+		if pending.responseCost, pending.admittedAt = 1+pending.neededBytes/costUnitBytes, now; !pending.isBulk {
+			pending.cost = getCost(&pending.plan)
+		}
+		err = c.admitCall(pending, false)
+	} else {
+		c.context.Counters[protocol.CallsRefusedOverloaded]++
+	}
+	if err != nil {
+		pending.cost, pending.responseCost = 0, 0
+		c.finishCall(pending, txn.Reply{Err: err})
+		return
+	}
+	c.enqueueCall(pending)
+}

@@ -1,0 +1,94 @@
+package coordinator_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// submitLargeAdds submits callCount calls that each read txn.MaxValueBytes, and excludes the attempts
+// that may not. It returns the others.
+func (h *harness) submitLargeAdds(callCount int) []*attempt {
+	h.context.QueueBytes = 176 << 20
+	for range callCount {
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
+	}
+	return append(h.excludeLargeAdds(), h.excludeLargeAdds()...)
+}
+
+func (h *harness) excludeLargeAdds() (allowed []*attempt) {
+	h.runFor(10 * time.Millisecond)
+	for _, a := range h.attempts {
+		if program := decodeProgram(h.t, a.program); program.ExceedsAllowance(txn.MaxValueBytes) {
+			h.receiveResult(0, &wire.Result{Ref: a.Ref, Verdict: txn.VerdictExcluded, NeededBytes: txn.MaxValueBytes})
+		} else {
+			allowed = append(allowed, a)
+		}
+	}
+	h.attempts = nil
+	return allowed
+}
+
+func TestSingleCallMayReadUpToTheLimitInItsFirstAttempt(t *testing.T) {
+	h := newHarness(t)
+	program := decodeProgram(t, h.submitLargeAdds(1)[0].program)
+	require.False(t, program.ExceedsAllowance(txn.MaxReadBytes))
+	require.Len(t, h.stamps, 1)
+}
+
+func TestBurstOfLargeReadsCompletesWithBoundedBytesInFlight(t *testing.T) {
+	const callCount = 600
+	h := newHarness(t)
+	for allowed := h.submitLargeAdds(callCount); len(h.replies) < callCount; allowed = h.excludeLargeAdds() {
+		require.NotEmpty(t, allowed)
+		require.LessOrEqual(t, len(allowed)*txn.MaxValueBytes, h.context.GetQueueBytes(protocol.BacklogShare))
+		for _, a := range allowed {
+			h.sendResult(a)
+		}
+	}
+	require.False(t, slices.ContainsFunc(h.replies, func(reply txn.Reply) bool { return reply.Err != nil }))
+	require.Zero(t, h.GetCallCount())
+}
+
+func TestCallsThatAwaitAReservationAreBoundedAndEndWithoutEffect(t *testing.T) {
+	const callCount = 6000
+	h := newHarness(t)
+	allowed := h.submitLargeAdds(callCount)
+	require.Greater(t, len(h.replies), callCount/2)
+	h.runFor(10 * time.Second)
+	codeCounts := map[txn.ErrorCode]int{}
+	for _, reply := range h.replies {
+		codeCounts[reply.Err.Code]++
+	}
+	require.Equal(t, map[txn.ErrorCode]int{txn.CodeUnknown: len(allowed), txn.CodeOverloaded: callCount - len(allowed)}, codeCounts)
+}
+
+func TestCallsThatAwaitAReservationDisplaceNoSmallCall(t *testing.T) {
+	h := newHarness(t)
+	h.submitLargeAdds(1000)
+	for range 6000 {
+		require.True(t, h.isAdmitted(homeKey, otherKey))
+	}
+}
+
+func TestReadsOfABlockedGroupLeaveTheResponseWindow(t *testing.T) {
+	h := newHarness(t)
+	h.completeGet(homeKey, txn.MaxValueBytes)
+	h.completeGet(otherKey, 5000)
+	for h.isGetAdmitted(homeKey) {
+	}
+	require.False(t, h.isGetAdmitted(otherKey))
+	for range 10 {
+		protocoltest.AdvanceTime(h.context, 100*time.Millisecond)
+		h.context.View.Groups[homeGroup].Frontier = 0
+		h.flushOutput()
+	}
+	require.True(t, h.isGetAdmitted(otherKey))
+}

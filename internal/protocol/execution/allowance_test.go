@@ -1,0 +1,82 @@
+package execution_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// deliverAgain delivers, in one slot, a further attempt of each request with the read allowance.
+func (r *replica) deliverAgain(allowance int, attempts ...sentAttempt) {
+	var candidates []protocol.Candidate
+	for _, attempt := range attempts {
+		ref := attempt.Ref
+		ref.Slot, attempt.plan.ReadAllowance = r.orderedSlot+1, allowance
+		candidates = append(candidates, protocol.Candidate{Batch: protocoltest.NewBatch(r.context.Layout, r.context.Group, ref, attempt.plan)})
+	}
+	r.deliverBatches(r.orderedSlot+1, candidates...)
+}
+
+func TestAllowanceCoversValuesScansAndStoredResults(t *testing.T) {
+	for _, read := range []txn.Operation{{Kind: txn.Get, Key: "{a}/large"}, {Kind: txn.Scan, Key: "{a}/"}} {
+		r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
+		r.spaces[state.DataSpace]["{a}/large"] = txn.Row{Key: "{a}/large", Value: make([]byte, txn.MaxValueBytes), Version: 1}
+		attempt := r.newNextAttempt(txn.Operation{Kind: txn.Add, Key: "count", Delta: 1}, read)
+		for _, expected := range []txn.Verdict{txn.VerdictEvaluated, txn.VerdictDuplicate} {
+			r.deliverAgain(1000, attempt)
+			excluded := r.runFor(100 * time.Millisecond).listResults()[0]
+			require.Equal(t, txn.VerdictExcluded, excluded.Verdict)
+			require.InDelta(t, txn.MaxValueBytes, excluded.NeededBytes, 100)
+			r.deliverAgain(excluded.NeededBytes, attempt)
+			require.Equal(t, expected, r.runFor(100 * time.Millisecond).listResults()[0].Verdict)
+		}
+		require.Equal(t, "1", string(r.spaces[state.DataSpace]["count"].Value))
+	}
+}
+
+// The vote log of an earlier release can hold any number of these, without allowances.
+func TestDuplicatesWithLargeResultsWaitForRoomInTheBacklog(t *testing.T) {
+	const requestCount = 40
+	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
+	r.context.QueueBytes, r.context.RequestWindow = 16<<20, time.Hour
+	get := r.storeLargeValues(1)[0]
+	var attempts []sentAttempt
+	for index := range requestCount {
+		attempts = append(attempts, r.newAttempt(index, []txn.Operation{{Kind: txn.Put, Key: fmt.Sprint("order", index)}, get}))
+	}
+	for _, expected := range []txn.Verdict{txn.VerdictEvaluated, txn.VerdictDuplicate} {
+		r.deliverAgain(0, attempts...)
+		for resultCount, deadline := 0, r.context.Now+time.Minute; resultCount < requestCount; {
+			for _, result := range traffic(r.runTick()).listResults() {
+				require.Equal(t, expected, result.Verdict)
+				resultCount++
+			}
+			require.Less(t, r.ListHeldSizes()["backlog"], r.context.QueueBytes)
+			require.Less(t, r.context.Now, deadline)
+		}
+		r.runFor(settlingTime)
+	}
+}
+
+// Group 2 runs, but owes its reports for as long as they wait there for group 1.
+func TestLargeReadPassesAttemptsThatAreBlockedIndirectly(t *testing.T) {
+	const blockedCount = 16
+	layout := protocoltest.NewLayout(1, 3)
+	r := newReplica(t, layout, 0)
+	r.context.QueueBytes, r.downGroups = 48<<20, []int{1}
+	gets := slices.DeleteFunc(r.storeLargeValues(6*blockedCount), func(get txn.Operation) bool { return layout.GetKeyGroup(get.Key) != 0 })
+	for _, get := range gets[:blockedCount] {
+		r.deliverOperations(append(newAdds(layout, 2), get)...)
+	}
+	r.runFor(3 * r.tuning.DeferDelay)
+	r.deliverOperations(gets[blockedCount])
+	require.Len(t, r.runFor(settlingTime).listResults(), 1)
+}

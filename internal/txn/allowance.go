@@ -1,0 +1,40 @@
+package txn
+
+import "github.com/forestamp/forestamp/internal/codec"
+
+// A request of a few bytes can read, rewrite and return megabytes. Each attempt therefore has a read
+// allowance, which its coordinator accounts for. A group in which it would read more reports it as
+// excluded, together with the bytes that it needs.
+
+// ExceedsAllowance reports whether the attempt is excluded if it needs readBytes in the program's
+// group. One above MaxReadBytes is not, because it fails without its values.
+func (p *Program) ExceedsAllowance(readBytes int) bool {
+	return p.readAllowance > 0 && p.readAllowance < readBytes && readBytes <= MaxReadBytes
+}
+
+// NewAllowanceReport returns the report of an attempt for which readBytes exceed the allowance.
+func NewAllowanceReport(readBytes int) Report {
+	return appendCount([]byte{byte(VerdictExcluded)}, readBytes)
+}
+
+// IsOverAllowance reports whether the group has the attempt, but excludes it for its read allowance.
+func (r Report) IsOverAllowance() bool { return r.GetVerdict() == VerdictExcluded && len(r) > 1 }
+
+// GetNeededAllowance returns the bytes that an attempt with VerdictExcluded would have read in all
+// its groups, or 0 if it exceeded its allowance in none.
+func GetNeededAllowance(reports []Report) int {
+	totalBytes, isOverAllowance := 0, false
+	for _, report := range reports {
+		switch decoder := codec.NewDecoder(report[1:]); {
+		case report.IsOverAllowance():
+			totalBytes, isOverAllowance = totalBytes+int(decoder.ReadUvarint()), true
+		case report.GetVerdict() == VerdictEvaluated:
+			decoder.ReadUvarint() // The write version.
+			totalBytes += int(decoder.ReadUvarint())
+		}
+	}
+	if !isOverAllowance {
+		return 0
+	}
+	return totalBytes
+}
