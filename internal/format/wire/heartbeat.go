@@ -201,6 +201,10 @@ type Congestion struct {
 // WholeGroup is the Partition of an entry for a backlog that has spread over many partitions.
 const WholeGroup = 0
 
+// GetListedHash returns the Partition of the entry for the partition with hash. One that equals
+// WholeGroup shares the entry of another, as partitions with equal hashes do.
+func GetListedHash(hash uint64) uint64 { return max(hash, WholeGroup+1) }
+
 // FindDelay returns the delay of partition, or 0 if it is not listed or m is nil.
 func (m *Congestion) FindDelay(partition uint64) time.Duration {
 	if m != nil {

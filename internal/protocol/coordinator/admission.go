@@ -114,7 +114,7 @@ func (a *admission) visitWindows(plan *txn.Plan, visit func(w *window, isGroup b
 	}
 	for _, uses := range [...][]txn.KeyUse{plan.Keys, plan.Scans} {
 		for i := range uses {
-			if w := a.partitions[uses[i].Partition]; w != nil {
+			if w := a.partitions[wire.GetListedHash(uses[i].Partition)]; w != nil {
 				visit(w, false)
 			}
 		}
@@ -140,9 +140,9 @@ func (a *admission) recordResponse(pending *call, size int) {
 	a.responseSizes.recordResponse(pending.shape, size)
 }
 
-// admitCall counts a call as in flight, or returns the reason to refuse it. A request for
+// findRefusal returns the reason to refuse a call, or nil. A request for
 // a group that cannot execute it would hold partitions in the other groups meanwhile.
-func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
+func (c *Coordinator) findRefusal(pending *call, isHedge bool) (err *txn.Error) {
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) {
 		switch {
 		case isHedge && isGroup && c.context.Now < w.congestedUntil: // It would join its original in the same backlog.
@@ -174,6 +174,11 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 			err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("the node cannot reach replica group %d", group), 0)
 		}
 	}
+	return err
+}
+
+// recordAdmission counts a call as in flight, or as refused with err.
+func (c *Coordinator) recordAdmission(pending *call, err *txn.Error) {
 	switch {
 	case err == nil:
 		c.admission.addCall(pending)
@@ -186,12 +191,11 @@ func (c *Coordinator) admitCall(pending *call, isHedge bool) (err *txn.Error) {
 	default:
 		c.context.Counters[protocol.CallsRefusedUnavailable]++
 	}
-	return err
 }
 
 func (c *Coordinator) hasBlockedPartition(plan *txn.Plan) bool {
 	isBlocked := func(use txn.KeyUse) bool {
-		return c.admission.congestion[plan.Groups[use.Participant]].FindDelay(use.Partition) > c.context.View.GetBlockedLag()
+		return c.admission.congestion[plan.Groups[use.Participant]].FindDelay(wire.GetListedHash(use.Partition)) > c.context.View.GetBlockedLag()
 	}
 	return slices.ContainsFunc(plan.Keys, isBlocked) || slices.ContainsFunc(plan.Scans, isBlocked)
 }

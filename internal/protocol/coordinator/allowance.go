@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,15 +17,17 @@ const (
 	// minReadAllowance is the share of a call however many are in flight.
 	minReadAllowance = 16 << 10
 	// Beyond maxWaitingCallCount, a call that needs a reservation is refused.
-	maxWaitingCallCount = 1024
+	maxWaitingCallCount     = 1024
+	reservationPollInterval = 20 * time.Millisecond
 )
 
 // reservationQueue holds the calls that wait for a reservation, oldest first. They have no attempt
 // that can take effect, and no share of any window.
 type reservationQueue struct {
 	calls []*call
-	// No call's deadline is before expiresAt.
-	expiresAt time.Duration
+	// The calls are examined periodically, and as soon as the reservations fall below reservedCost.
+	pollTimer    protocol.Timer
+	reservedCost int
 }
 
 // getSharedReadBytes returns the bytes that the calls in flight to one group share. It also bounds
@@ -51,53 +54,51 @@ func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
 func (c *Coordinator) awaitReservation(pending *call) {
 	queue := &c.admission.reservations
 	if len(queue.calls) >= maxWaitingCallCount {
-		c.context.Counters[protocol.CallsRefusedOverloaded]++
+		c.recordAdmission(pending, errResponsesOverloaded)
 		c.finishCall(pending, txn.Reply{Err: errResponsesOverloaded})
 		return
 	}
 	c.admission.removeCall(pending, false)
 	pending.cost, pending.responseCost, pending.queued = 0, 0, true
-	queue.calls, queue.expiresAt = append(queue.calls, pending), min(queue.expiresAt, pending.deadline)
+	queue.calls, queue.reservedCost = append(queue.calls, pending), math.MaxInt
 }
 
-// grantReservations admits the waiting calls again while the window has room, and refuses those
-// that have reached their deadline.
+// grantReservations admits the waiting calls again while the window has room.
 func (c *Coordinator) grantReservations() {
 	queue, w, now := &c.admission.reservations, &c.admission.responses, c.context.Now
-	if len(queue.calls) > 0 && (w.inFlight < w.limit || now >= queue.expiresAt) {
-		queue.expiresAt = protocol.Never
+	if len(queue.calls) == 0 {
+		return
+	}
+	if queue.pollTimer.Fire(c.context, reservationPollInterval) || w.inFlight < min(w.limit, queue.reservedCost) {
 		queue.calls = slices.DeleteFunc(queue.calls, func(pending *call) bool {
-			if !pending.done && now < pending.deadline && w.inFlight >= w.limit {
-				queue.expiresAt = min(queue.expiresAt, pending.deadline)
-				return false
-			}
-			c.readmitCall(pending)
-			return true
+			return (w.inFlight < w.limit || now >= pending.deadline) && c.readmitCall(pending)
 		})
 	}
-	if len(queue.calls) > 0 {
-		c.context.WakeAt(queue.expiresAt)
-	}
+	queue.reservedCost = w.inFlight
 }
 
-func (c *Coordinator) readmitCall(pending *call) {
-	if pending.queued = false; pending.done { // A copy of its result has arrived.
+// readmitCall reports whether pending leaves the queue. Until its deadline it outlasts an overload,
+// which its own burst may have caused, but not an outage.
+func (c *Coordinator) readmitCall(pending *call) bool {
+	if pending.done { // A copy of its result has arrived.
 		c.releaseCall(pending)
-		return
+		return true
 	}
 	err := errResponsesOverloaded
-	if now := c.context.Now; now < pending.deadline {
-		if pending.responseCost, pending.admittedAt = 1+pending.neededBytes/costUnitBytes, now; !pending.isBulk {
-			pending.cost = getCost(&pending.plan)
+	if c.context.Now < pending.deadline {
+		if err = c.findRefusal(pending, false); err != nil && (err.Code == txn.CodeOverloaded || err == errPartitionBlocked && c.admission.outage.stalledGroups == nil) {
+			return false
 		}
-		err = c.admitCall(pending, false)
-	} else {
-		c.context.Counters[protocol.CallsRefusedOverloaded]++
 	}
-	if err != nil {
-		pending.cost, pending.responseCost = 0, 0
+	if pending.queued = false; err != nil {
+		c.recordAdmission(pending, err)
 		c.finishCall(pending, txn.Reply{Err: err})
-		return
+		return true
 	}
+	if pending.responseCost, pending.admittedAt = 1+pending.neededBytes/costUnitBytes, c.context.Now; !pending.isBulk {
+		pending.cost = getCost(&pending.plan)
+	}
+	c.recordAdmission(pending, nil)
 	c.enqueueCall(pending)
+	return true
 }

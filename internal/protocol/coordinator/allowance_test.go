@@ -62,7 +62,7 @@ func TestCallsThatAwaitAReservationAreBoundedAndEndWithoutEffect(t *testing.T) {
 	h := newHarness(t)
 	allowed := h.submitLargeAdds(callCount)
 	require.Greater(t, len(h.replies), callCount/2)
-	h.runFor(10 * time.Second)
+	h.runFor(10*time.Second + 20*time.Millisecond)
 	codeCounts := map[txn.ErrorCode]int{}
 	for _, reply := range h.replies {
 		codeCounts[reply.Err.Code]++

@@ -185,7 +185,8 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	if submitted.IsBulk && !pending.plan.ReadOnly && len(pending.plan.Groups) == 1 {
 		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
 	}
-	if err := c.admitCall(pending, submitted.Hedge); err != nil {
+	err := c.findRefusal(pending, submitted.Hedge)
+	if c.recordAdmission(pending, err); err != nil {
 		c.answers.Replies = append(c.answers.Replies, txn.Reply{Token: submitted.Token, Err: err})
 		c.releaseCall(pending)
 		return

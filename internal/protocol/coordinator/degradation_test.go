@@ -111,3 +111,12 @@ func TestBlockedGroupExcusesNoDelayOfAnotherGroupsPartition(t *testing.T) {
 	require.Less(t, h.countAdmitted(otherKey), congestedWindowLimit)
 	require.Contains(t, h.requireError(txn.CodeOverloaded).Err.Message, "partition")
 }
+
+func TestBlockedPartitionWithHashZeroIsRefused(t *testing.T) {
+	h := newHarness(t)
+	h.context.View.Congestion[0] = &wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: wire.GetListedHash(0), Delay: time.Minute}}}
+	h.runFor(time.Second)
+	require.False(t, h.isAdmitted(protocoltest.ZeroHashKey))
+	h.requireError(txn.CodeUnavailable)
+	require.True(t, h.isAdmitted(protocoltest.FindGroupKey(layout, 0)))
+}

@@ -67,7 +67,7 @@ func (e *Executor) reportCongestion() {
 				link := &t.links[i]
 				isHot := link.partition != nil && link.partition.queueLength >= hotQueueLength
 				if isCold = isCold && !isHot; link.previous == nil && (isBlocked || isHot) {
-					partitions = append(partitions, wire.PartitionDelay{Partition: link.hash, Delay: delay})
+					partitions = append(partitions, wire.PartitionDelay{Partition: wire.GetListedHash(link.hash), Delay: delay})
 				}
 			}
 			if isCold {

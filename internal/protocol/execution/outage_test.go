@@ -138,3 +138,14 @@ func (r *replica) runWithPeer(peer *replica, duration time.Duration) {
 		}
 	}
 }
+
+func TestBlockedPartitionWithHashZeroIsNotListedAsTheWholeGroup(t *testing.T) {
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(t, layout, 0)
+	r.downGroups = []int{1}
+	r.deliverOperations(append(newAdds(layout, 1), txn.Operation{Kind: txn.Put, Key: protocoltest.ZeroHashKey})...)
+	r.runFor(time.Second)
+	congestion := wire.Congestion(*r.congestion)
+	require.Positive(t, congestion.FindDelay(wire.GetListedHash(0)))
+	require.Zero(t, congestion.FindDelay(wire.WholeGroup))
+}

@@ -143,3 +143,6 @@ func NewBatch(layout topology.Layout, group int, ref wire.Ref, plans ...*txn.Pla
 	}
 	return batch
 }
+
+// ZeroHashKey is in a partition whose hash is 0.
+const ZeroHashKey = "{nIMhci1GcnceofEe}"
