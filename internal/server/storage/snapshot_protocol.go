@@ -73,6 +73,13 @@ func (r keyRange) containsKey(key []byte) bool {
 	return bytes.Compare(r.Start, key) <= 0 && bytes.Compare(key, r.End) < 0
 }
 
+func (m *snapshotManifest) getTotalBytes() (byteCount int64) {
+	for _, next := range m.Ranges {
+		byteCount += next.Bytes
+	}
+	return byteCount
+}
+
 // validateRanges checks that the ranges cover replicatedKeys in order.
 func (m *snapshotManifest) validateRanges() error {
 	end := replicatedKeys.Start

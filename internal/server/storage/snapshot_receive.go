@@ -20,6 +20,10 @@ const (
 	// 4 MiB in 190 ms, less the pauses between ranges. It sets the number of streams.
 	streamBytesPerSecond = 12 << 20
 	maxStreamsPerSource  = 32
+	// streamMemoryBytes is the heap of one stream: a frame, its decoded chunk, and the buffers of the writers.
+	// All streams together may take streamMemoryPercent of Options.MemoryBytes.
+	streamMemoryBytes   = 5 << 20
+	streamMemoryPercent = 25
 	// A source that failed is retried after a delay that doubles between these.
 	minSourceRetryDelay = 250 * time.Millisecond
 	maxSourceRetryDelay = 30 * time.Second
@@ -66,6 +70,12 @@ func getMaxStreamCount(openTableCount int) int {
 	return min(max(openTableCount/MinOpenTableCount, 1), maxStreamsPerSource)
 }
 
+// getStreamCount returns the number of streams per source, which is at least 1.
+func (o *Options) getStreamCount(sourceCount int) int {
+	countWithinMemory := int(o.MemoryBytes/100*streamMemoryPercent/streamMemoryBytes) / max(sourceCount, 1)
+	return min(int(o.SnapshotBytesPerSecond/streamBytesPerSecond)+1, getMaxStreamCount(o.OpenTableCount), max(countWithinMemory, 1))
+}
+
 // GetSnapshotFileCount returns the number of descriptors that receiving a snapshot needs. The first stream
 // of each source is not included, nor are its files: the store flushes nothing meanwhile.
 func GetSnapshotFileCount(openTableCount, sourceCount int) int {
@@ -75,10 +85,8 @@ func GetSnapshotFileCount(openTableCount, sourceCount int) int {
 // GetSnapshotProgress returns zeros unless a snapshot is being received or awaits installation.
 func (s *Store) GetSnapshotProgress() (progress SnapshotProgress) {
 	if transfer := s.transfer.Load(); transfer != nil {
-		progress.CopiedBytes = transfer.copiedBytes.Load()
-		for _, next := range transfer.manifest.Ranges {
-			progress.TotalBytes += next.Bytes
-		}
+		progress.TotalBytes = transfer.manifest.getTotalBytes()
+		progress.CopiedBytes = min(transfer.copiedBytes.Load(), progress.TotalBytes)
 	}
 	return progress
 }
@@ -191,8 +199,7 @@ func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, so
 	}
 	tasks, err := staged.listRangeTasks()
 	if err == nil {
-		streamCount := min(int(s.options.SnapshotBytesPerSecond/streamBytesPerSecond)+1, getMaxStreamCount(s.options.OpenTableCount))
-		err = runCopyTasks(ctx, sources, streamCount, tasks)
+		err = runCopyTasks(ctx, sources, s.options.getStreamCount(len(sources)), tasks)
 	}
 	if err == nil {
 		err = runCopyTasks(ctx, sources, 1, []copyTask{staged.copyRecords})

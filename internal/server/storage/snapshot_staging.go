@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync/atomic"
 
@@ -27,8 +28,8 @@ const (
 	stagedFileCount      = 10
 )
 
-// stagedStore builds a store in the incoming directory. Each range is ingested in
-// one atomic step, so a range with any key is complete. The tables do not overlap,
+// stagedStore builds a store in the incoming directory. Each range is ingested in key
+// order, in atomic steps, so it is complete up to its last key. The tables do not overlap,
 // so they go to the bottom level and leave nothing to compact.
 type stagedStore struct {
 	store      *Store
@@ -37,10 +38,13 @@ type stagedStore struct {
 	options    *pebble.Options
 	rows       *rowFiles
 	tableCount atomic.Int64
+	// maxPartBytes is the size at which the first part of a range is ingested.
+	maxPartBytes int64
 }
 
 func (s *Store) openStagedStore(transfer *snapshotTransfer) (*stagedStore, error) {
 	staged := &stagedStore{store: s, transfer: transfer, options: newDatabaseOptions(s.disk, newMemoryBudget(MinMemoryBytes))}
+	staged.maxPartBytes = min(2*getSnapshotRangeBytes(transfer.manifest.getTotalBytes()), maxRangeBytes)
 	staged.options.DisableAutomaticCompactions, staged.options.DisableTableStats = true, true
 	staged.options.FileCache = pebble.NewFileCache(1, stagedOpenTableCount)
 	defer staged.options.FileCache.Unref()
@@ -60,46 +64,105 @@ func (s *Store) openStagedStore(transfer *snapshotTransfer) (*stagedStore, error
 	return staged, nil
 }
 
-// listRangeTasks returns a task for each range that is not yet copied, and counts the others.
+// removeUnreferencedRows deletes the row files that a process wrote after its last ingestion.
+func (t *stagedStore) removeUnreferencedRows() error {
+	unreferenced := map[uint64]*rowFile{}
+	for _, usage := range t.rows.listUsage() {
+		unreferenced[usage.file.number] = usage.file
+	}
+	iterator, err := t.database.NewIter(&pebble.IterOptions{LowerBound: dataKeys.Start, UpperBound: dataKeys.End})
+	if err != nil {
+		return err
+	}
+	for _, stored := range getIteratorRows(iterator) {
+		var address rowAddress
+		if address, err = decodeAddress(stored); err != nil {
+			break
+		}
+		delete(unreferenced, address.fileNumber)
+	}
+	if err := cmp.Or(err, iterator.Close()); err != nil {
+		return err
+	}
+	t.rows.setState(slices.Collect(maps.Values(unreferenced)), fileRetired)
+	return t.rows.deleteRetiredFiles()
+}
+
+// listRangeTasks returns a task for the keys of each range after the last one that is ingested, and measures the rest.
 func (t *stagedStore) listRangeTasks() (tasks []copyTask, _ error) {
+	if t.transfer.copiedBytes.Load() == 0 { // Otherwise this process has already removed them.
+		if err := t.removeUnreferencedRows(); err != nil {
+			return nil, err
+		}
+	}
+	t.transfer.copiedBytes.Store(t.store.disk.measureTree(t.store.getIncomingPath(rowDirectoryName)) + t.database.Metrics().Total().TablesSize)
+	if isComplete, err := t.hasMetadata(); isComplete || err != nil {
+		return nil, err
+	}
 	// This opens no table. Pebble closes those that leave its cache only later.
 	levels, err := t.database.SSTables()
 	if err != nil {
 		return nil, err
 	}
-	var firstKeys [][]byte
+	var lastKeys [][]byte
 	for _, table := range slices.Concat(levels...) {
-		firstKeys = append(firstKeys, table.Smallest.UserKey)
+		lastKeys = append(lastKeys, table.Largest.UserKey)
 	}
-	slices.SortFunc(firstKeys, bytes.Compare)
-	var copiedBytes int64
+	slices.SortFunc(lastKeys, bytes.Compare)
 	for _, next := range t.transfer.manifest.Ranges {
-		if index, _ := slices.BinarySearchFunc(firstKeys, next.Start, bytes.Compare); index < len(firstKeys) && next.containsKey(firstKeys[index]) {
-			copiedBytes += next.Bytes
-		} else {
-			tasks = append(tasks, func(stream io.ReadWriter) error { return t.copyRange(stream, next) })
+		remaining := next.keyRange
+		if index, _ := slices.BinarySearchFunc(lastKeys, next.End, bytes.Compare); index > 0 && next.containsKey(lastKeys[index-1]) {
+			remaining.Start = getSuccessorKey(lastKeys[index-1])
 		}
+		tasks = append(tasks, func(stream io.ReadWriter) error { return t.copyRange(stream, &remaining) })
 	}
-	t.transfer.copiedBytes.Store(copiedBytes)
 	return tasks, nil
 }
 
-func (t *stagedStore) copyRange(stream io.ReadWriter, keys sizedRange) error {
-	if _, err := exchangeMessages(stream, snapshotRequest{Kind: rowsRequest, ID: t.transfer.manifest.ID, Range: keys.keyRange}); err != nil {
+func getSuccessorKey(key []byte) []byte { return slices.Concat(key, []byte{0}) }
+
+// hasMetadata reports whether copyRecords, which follows all ranges, has succeeded.
+func (t *stagedStore) hasMetadata() (bool, error) {
+	return checkKeysExist(t.database, metadataKey, []byte{metadataPrefix + 1})
+}
+
+// copyRange advances remaining.Start with each ingestion. A range may be of any size, because the
+// source splits no shard within a table, and so one that exceeds the expected size is ingested in parts.
+func (t *stagedStore) copyRange(stream io.ReadWriter, remaining *keyRange) error {
+	if !remaining.containsKey(remaining.Start) {
+		return nil
+	}
+	if _, err := exchangeMessages(stream, snapshotRequest{Kind: rowsRequest, ID: t.transfer.manifest.ID, Range: *remaining}); err != nil {
 		return err
 	}
-	tables := stagedTables{staged: t, rows: newRowWriter(t.rows)}
-	if err := tables.ingestOrDiscard(tables.receiveRows(stream, keys.keyRange)); err != nil {
+	tables := &stagedTables{staged: t, rows: newRowWriter(t.rows)}
+	err := t.receiveChunks(stream, func(chunk []byte) error {
+		lastKey, err := tables.writeChunk(chunk, *remaining)
+		if err != nil || tables.getWrittenBytes() < t.maxPartBytes {
+			return err
+		}
+		err = tables.ingestOrDiscard(nil)
+		if tables = (&stagedTables{staged: t, rows: newRowWriter(t.rows)}); err == nil {
+			remaining.Start = getSuccessorKey(lastKey)
+		}
 		return err
-	}
-	t.transfer.copiedBytes.Add(keys.Bytes)
-	return nil
+	})
+	return tables.ingestOrDiscard(err)
+}
+
+// receiveChunks is readChunks for the chunks that the staged store writes.
+func (t *stagedStore) receiveChunks(stream io.Reader, write func(chunk []byte) error) error {
+	return readChunks(stream, func(chunk []byte) error {
+		t.transfer.recordProgress(len(chunk))
+		return write(chunk)
+	})
 }
 
 // copyRecords copies what differs between replicas, and so must come from one
 // source: the needed records, their deferred entries and the metadata.
 func (t *stagedStore) copyRecords(stream io.ReadWriter) error {
-	if isCopied, err := checkKeysExist(t.database, metadataKey, []byte{metadataPrefix + 1}); isCopied || err != nil {
+	t.transfer.copiedBytes.Store(t.transfer.manifest.getTotalBytes())
+	if isCopied, err := t.hasMetadata(); isCopied || err != nil {
 		return err
 	}
 	response, err := exchangeMessages(stream, snapshotRequest{Kind: recordsRequest, ID: t.transfer.manifest.ID})
@@ -116,7 +179,10 @@ func (t *stagedStore) copyRecords(stream io.ReadWriter) error {
 	}
 	tables := stagedTables{staged: t, rows: newRowWriter(t.rows)}
 	if err = cmp.Or(tables.writeRow(metadataKey, value), tables.finishTable()); err == nil {
-		err = tables.receiveRows(stream, getDeferredRange(stored.getDeletedDeferredSlot()))
+		err = t.receiveChunks(stream, func(chunk []byte) error {
+			_, err := tables.writeChunk(chunk, getDeferredRange(stored.getDeletedDeferredSlot()))
+			return err
+		})
 	}
 	return tables.ingestOrDiscard(err)
 }
@@ -128,8 +194,7 @@ func (t *stagedStore) receiveRecords(stream io.Reader, stored *metadata) error {
 		return err
 	}
 	var received []state.SlotRecord
-	err = readChunks(stream, func(chunk []byte) (err error) {
-		t.transfer.recordProgress(len(chunk))
+	err = t.receiveChunks(stream, func(chunk []byte) (err error) {
 		if received, err = appendDecodedRecords(received[:0], chunk); err != nil {
 			return err
 		}
@@ -148,22 +213,30 @@ type stagedTables struct {
 	writer  *sstable.Writer
 	rows    *rowWriter
 	address []byte
+
+	finishedTableBytes int64
 }
 
-func (w *stagedTables) receiveRows(stream io.Reader, keys keyRange) error {
-	return readChunks(stream, func(chunk []byte) error {
-		w.staged.transfer.recordProgress(len(chunk))
-		err := visitChunkRows(chunk, func(key, value []byte) error {
-			if !keys.containsKey(key) {
-				return errSnapshotRows
-			}
-			return w.writeRow(key, value)
-		})
-		if err == nil && w.writer != nil && w.writer.Raw().EstimatedSize() >= stagedTableBytes {
-			err = w.finishTable()
+// writeChunk writes the rows of chunk, which must be within keys. lastKey is part of chunk.
+func (w *stagedTables) writeChunk(chunk []byte, keys keyRange) (lastKey []byte, err error) {
+	err = visitChunkRows(chunk, func(key, value []byte) error {
+		if lastKey = key; !keys.containsKey(key) {
+			return errSnapshotRows
 		}
-		return err
+		return w.writeRow(key, value)
 	})
+	if err == nil && w.writer != nil && w.writer.Raw().EstimatedSize() >= stagedTableBytes {
+		err = w.finishTable()
+	}
+	return lastKey, err
+}
+
+func (w *stagedTables) getWrittenBytes() int64 {
+	byteCount := w.rows.getWrittenBytes() + w.finishedTableBytes
+	if w.writer != nil {
+		byteCount += int64(w.writer.Raw().EstimatedSize())
+	}
+	return byteCount
 }
 
 func (w *stagedTables) writeRow(key, value []byte) error {
@@ -192,6 +265,7 @@ func (w *stagedTables) writeRow(key, value []byte) error {
 
 func (w *stagedTables) finishTable() (err error) {
 	if w.writer != nil {
+		w.finishedTableBytes += int64(w.writer.Raw().EstimatedSize())
 		err, w.writer = w.writer.Close(), nil
 	}
 	return err
@@ -200,6 +274,7 @@ func (w *stagedTables) finishTable() (err error) {
 // ingestOrDiscard ingests the tables if err is nil, and otherwise removes them.
 func (w *stagedTables) ingestOrDiscard(err error) error {
 	if err = cmp.Or(err, w.finishTable(), w.rows.syncRows(), w.rows.closeFiles()); err == nil && len(w.paths) > 0 {
+		w.staged.transfer.copiedBytes.Add(w.getWrittenBytes())
 		return w.staged.store.disk.recordFailure(w.staged.database.Ingest(context.Background(), w.paths))
 	}
 	for _, file := range w.rows.takeClosedFiles() {
