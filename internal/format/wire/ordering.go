@@ -95,13 +95,35 @@ type LogHeader struct {
 	// Complete is set once the disk has held everything that the replica ever
 	// confirmed; a disk without it counts as empty in recovery.
 	Complete bool
+	// Owners holds, by region, the latest incarnation that is known to have claimed the right to vote.
+	Owners Generation
 }
+
+// The flags of an encoded LogHeader. Logs up to version 3 of the data directory have no owners.
+const (
+	logFlagComplete uint8 = 1 << iota
+	logFlagOwners
+)
 
 func (*LogHeader) getKind() messageKind { return kindLogHeader }
 
 func (m *LogHeader) code(c *coder) {
 	m.Incarnations.code(c)
-	codec.Bool(&c.Coder, &m.Complete)
+	var flags uint8
+	if m.Complete {
+		flags |= logFlagComplete
+	}
+	if m.Owners != (Generation{}) {
+		flags |= logFlagOwners
+	}
+	codec.Uvarint(&c.Coder, &flags)
+	c.Require(flags <= logFlagComplete|logFlagOwners, "log header has an unknown flag")
+	if c.IsDecoding() {
+		m.Complete = flags&logFlagComplete != 0
+	}
+	if flags&logFlagOwners != 0 {
+		m.Owners.code(c)
+	}
 }
 
 // State is a replica's promise to cast no ballot below Generation, with its last
@@ -109,9 +131,11 @@ func (m *LogHeader) code(c *coder) {
 type State struct {
 	Incarnations Generation // See Announcement.
 	Generation   Generation
-	Trusted      bool // The process knows that its log lost no write.
-	Complete     bool // See LogHeader.
-	NeedsReply   bool // The sender does not vote yet.
+	Owners       Generation // See LogHeader.
+	Trusted      bool       // The process knows that its log lost no write.
+	Complete     bool       // See LogHeader.
+	Replaced     bool       // Another disk has become the owner since the process ended a rebuild.
+	NeedsReply   bool       // The sender does not vote yet.
 	// The sender has decided all slots up to Decided, and omits those up to Floor.
 	Floor, Decided state.Slot
 	HighestDurable state.Slot // See Announcement.
@@ -123,8 +147,10 @@ func (*State) getKind() messageKind { return kindState }
 func (m *State) code(c *coder) {
 	m.Incarnations.code(c)
 	m.Generation.code(c)
+	m.Owners.code(c)
 	codec.Bool(&c.Coder, &m.Trusted)
 	codec.Bool(&c.Coder, &m.Complete)
+	codec.Bool(&c.Coder, &m.Replaced)
 	codec.Bool(&c.Coder, &m.NeedsReply)
 	c.codeSlot(&m.Floor)
 	c.codeSlot(&m.Decided)
@@ -139,6 +165,7 @@ func (m *State) code(c *coder) {
 type Announcement struct {
 	// Incarnations are the latest that the sender knows.
 	Incarnations, Generation Generation
+	Owners                   Generation // See LogHeader.
 	// A process that is no participant only learns decisions.
 	IsParticipant, IsVoting bool
 	// Reserved is the highest slot that is known to be reserved in Generation, by a participant also
@@ -146,6 +173,8 @@ type Announcement struct {
 	Reserved, Horizon state.Slot
 	// Acknowledged is the bit set of the regions whose element of Incarnations a majority of voters knows.
 	Acknowledged uint8
+	// LoggedOwners is the bit set of the regions whose element of Owners a majority of other replicas has logged.
+	LoggedOwners uint8
 	Decided      state.Slot
 	// Durable is the sender's Progress.Durable, or 0 if it is not trusted. HighestDurable is the
 	// highest that it has heard of.
@@ -157,9 +186,11 @@ func (*Announcement) getKind() messageKind { return kindAnnouncement }
 func (m *Announcement) code(c *coder) {
 	m.Incarnations.code(c)
 	m.Generation.code(c)
+	m.Owners.code(c)
 	codec.Bool(&c.Coder, &m.IsParticipant)
 	codec.Bool(&c.Coder, &m.IsVoting)
 	codec.Uvarint(&c.Coder, &m.Acknowledged)
+	codec.Uvarint(&c.Coder, &m.LoggedOwners)
 	for _, slot := range [...]*state.Slot{&m.Reserved, &m.Horizon, &m.Decided, &m.Durable, &m.HighestDurable} {
 		c.codeSlot(slot)
 	}

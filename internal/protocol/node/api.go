@@ -22,10 +22,8 @@ type Config struct {
 	Tuning Tuning
 	// Seed must be random and differ for every Node ever created.
 	Seed uint64
-	// Trusted states that the log lacks no write that this replica ever synced.
-	// That is known only to a process that took part in init, and to one whose
-	// previous Node had Status.Trusted and was replaced to install a snapshot.
-	Trusted bool
+	// These are Status.Standing of the previous Node, if that was replaced to install a snapshot.
+	Trusted, WasRebuilt bool
 }
 
 // Tuning holds the constants of the roles. None affects safety, and nodes may differ in them.
@@ -56,10 +54,11 @@ type Time struct {
 
 // Status is a description of a Node. Each role fills in its part.
 type Status struct {
+	ordering.Standing
 	ClusterTime  time.Duration // Since the Unix epoch.
 	ClockOffset  time.Duration // ClusterTime minus the wall clock.
 	Synchronized bool          // ClusterTime follows a majority of reference clocks.
-	Trusted      bool          // See Config.Trusted.
+	Replaced     bool          // Another process of this node has taken over while this one ran.
 	Voting       bool          // The replica votes in its current generation.
 	// Rebuilding is set until every slot from before this start is durably
 	// applied. Until then the replica counts against the fault model.

@@ -51,7 +51,8 @@ func New(config Config, disk Disk, now Time) (_ *Node, err error) {
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	boot := random.Uint64() | 1
 	n.coordinator = coordinator.New(n.contexts[protocol.RoleCoordinator], tuning.Coordinator, random)
-	if n.replica, err = ordering.NewReplica(n.contexts[protocol.RoleOrdering], tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, config.Trusted); err != nil {
+	standing := ordering.Standing{Trusted: config.Trusted, WasRebuilt: config.WasRebuilt}
+	if n.replica, err = ordering.NewReplica(n.contexts[protocol.RoleOrdering], tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, standing); err != nil {
 		return nil, err
 	}
 	if n.executor, err = execution.New(n.contexts[protocol.RoleExecution], tuning.Execution, disk.AppliedSlot, disk.PendingAttempts); err != nil {
@@ -111,7 +112,7 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 		isReady = n.coordinator.IsAdmitting() && context.View.Stage == wire.Active
 	case protocol.RoleOrdering:
 		status.Rebuilding, status.Voting, status.DecidedSlot = n.replica.IsRebuilding(), n.replica.IsVoting(), n.replica.GetDecidedSlot()
-		status.Trusted, isReady = !status.Rebuilding, status.Voting
+		status.Standing, status.Replaced, isReady = n.replica.GetStanding(), n.replica.IsReplaced(), status.Voting
 	case protocol.RoleExecution:
 		progress := n.executor.GetProgress()
 		status.AppliedSlot, status.DurableSlot = progress.Applied, progress.Synced

@@ -38,7 +38,8 @@ func startDriver(t *testing.T) *driver {
 }
 
 func (d *driver) startNode() {
-	config := node.Config{Parameters: protocoltest.NewParameters(protocoltest.NewLayout(1, 1), 0), Tuning: node.DefaultTuning, Seed: uint64(d.stepCount), Trusted: d.Node == nil}
+	config := node.Config{Parameters: protocoltest.NewParameters(protocoltest.NewLayout(1, 1), 0), Tuning: node.DefaultTuning, Seed: uint64(d.stepCount)}
+	config.Trusted = d.Node == nil
 	config.RequestWindow = node.DefaultRequestWindow
 	started, err := node.New(config, node.Disk{LogChunks: d.logChunks}, d.now)
 	require.NoError(d.t, err)

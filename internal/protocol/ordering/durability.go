@@ -38,7 +38,7 @@ func (r *Replica) trackRebuild() {
 	switch d := &r.durability; {
 	case !r.membership.isTrusted || d.isRebuilt:
 	case d.stored.Applied >= d.target.Applied && d.stored.Resolved >= d.target.Resolved:
-		d.isRebuilt, r.membership.isComplete = true, true
+		d.isRebuilt = r.membership.completeRebuild()
 	case d.requested != d.target:
 		d.requested = d.target
 		r.context.Post(protocol.RoleExecution, d.target)

@@ -48,12 +48,12 @@ func (r *Replica) writeLog() {
 	if log.outstanding {
 		return
 	}
-	header := r.membership.promise
 	if !r.membership.isVoting {
 		r.adoptVotes()
 	} else {
 		r.castBallots()
 	}
+	header := r.membership.promise
 	if len(log.ballots) == 0 && header == log.written && !r.recovery.isLoggingVotes {
 		if r.membership.isVoting {
 			r.scheduleBallots()
@@ -61,7 +61,7 @@ func (r *Replica) writeLog() {
 		return
 	}
 	write := &state.LogWrite{}
-	log.encoder.Append(&wire.LogHeader{Incarnations: header.incarnations, Complete: header.isComplete})
+	log.encoder.Append(&wire.LogHeader{Incarnations: header.incarnations, Complete: header.isComplete, Owners: header.owners})
 	for _, ballots := range [...][]wire.Ballot{log.ballots, log.decisions} {
 		log.encoder.Append(&wire.Consensus{Generation: header.generation, Ballots: ballots})
 		for i := range ballots {
@@ -98,6 +98,7 @@ func (r *Replica) replayChunk(chunk []byte) error {
 		switch message := message.(type) {
 		case *wire.LogHeader:
 			r.membership.incarnations, r.membership.isComplete = message.Incarnations, message.Complete
+			r.membership.owners = message.Owners
 		case *wire.Batch:
 			if err := message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
 				return err

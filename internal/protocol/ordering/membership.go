@@ -30,6 +30,8 @@ const incarnationRandomBits = 36
 // Reservations are not logged. A process that has forgotten its own gets them back with its fence,
 // provided that no majority combines a message of an earlier incarnation with one whose sender
 // knew the later. So what a peer has said is dropped as soon as its incarnation changes.
+//
+// Either way ends with a claim of ownership, which ownership.go describes.
 type membership struct {
 	self       int
 	quorums    quorums
@@ -43,6 +45,9 @@ type membership struct {
 
 	fence                 state.Slot
 	hasFence, hasRejoined bool
+	// isOwnerConfirmed is set once a majority of other replicas has logged this incarnation as the owner.
+	isOwnerConfirmed bool
+	wasRebuilt       bool // The process has been both trusted and complete since its start.
 
 	peers [topology.MaxRegionCount]peerRecord
 }
@@ -50,20 +55,23 @@ type membership struct {
 // promise is the part of a membership that the log holds. Peers learn of it only once it is durable.
 type promise struct {
 	incarnations, generation wire.Generation
-	isComplete               bool // See wire.LogHeader.
+	owners                   wire.Generation // See wire.LogHeader.
+	isComplete               bool            // See wire.LogHeader.
 }
 
-// peerRecord is what the current incarnation of a peer has said in the current generation.
+// peerRecord is what the current incarnation of a peer has said in the current generation,
+// while it knew the current owner of its replica.
 type peerRecord struct {
 	reserved, horizon, durable state.Slot
 	// isVoting is set if it votes, and incarnations are then those that it has known meanwhile.
 	isVoting     bool
 	incarnations wire.Generation
+	owners       wire.Generation
 	state        stateSummary
 }
 
 // stateSummary is a wire.State without its slots.
-type stateSummary struct{ isPresent, isTrusted, isComplete, isVoting bool }
+type stateSummary struct{ isPresent, isTrusted, isComplete, isReplaced, isVoting bool }
 
 // newMembership returns a learner whose incarnation is above the one in logged.
 func newMembership(self int, q quorums, logged promise, random uint64) membership {
@@ -76,6 +84,7 @@ func (m *membership) startIncarnation() {
 	counter := m.incarnations[m.self]>>incarnationRandomBits + 1
 	m.incarnations[m.self] = counter<<incarnationRandomBits | m.randomBits
 	m.isVoting, m.isTrusted, m.fence, m.hasFence, m.hasRejoined = false, false, 0, false, false
+	m.isOwnerConfirmed = false
 }
 
 // isParticipant reports whether the process may reserve slots, exchange states and then vote.
@@ -103,9 +112,10 @@ func (m *membership) mergeVectors(incarnations, generation wire.Generation) {
 	}
 }
 
-// isCurrent reports whether a merged message is from the current incarnation of region, in the current generation.
-func (m *membership) isCurrent(region int, incarnations, generation wire.Generation) bool {
-	return incarnations[region] == m.incarnations[region] && generation == m.generation
+// isCurrent reports whether a merged message is from the current incarnation of region, in the
+// current generation, and names the current owner of region.
+func (m *membership) isCurrent(region int, incarnations, generation, owners wire.Generation) bool {
+	return incarnations[region] == m.incarnations[region] && generation == m.generation && owners[region] == m.owners[region]
 }
 
 func (m *membership) reserveSlots(through state.Slot) { m.reserved = max(m.reserved, through) }
@@ -139,13 +149,17 @@ func (m *membership) isAcknowledged(region int) bool {
 // the acknowledgements, for peers that reach no majority themselves.
 func (m *membership) buildAnnouncement() wire.Announcement {
 	message := wire.Announcement{
-		Incarnations: m.incarnations, Generation: m.generation, IsParticipant: m.isParticipant(), IsVoting: m.isVoting, Reserved: m.reserved,
+		Incarnations: m.incarnations, Generation: m.generation, Owners: m.owners,
+		IsParticipant: m.isParticipant(), IsVoting: m.isVoting, Reserved: m.reserved,
 	}
 	if m.isVoting {
 		message.Horizon = m.getHorizon()
 		for region := range m.quorums.total {
 			if m.isAcknowledged(region) {
 				message.Acknowledged |= 1 << region
+			}
+			if m.isOwnerLogged(region) {
+				message.LoggedOwners |= 1 << region
 			}
 		}
 	}
@@ -154,9 +168,11 @@ func (m *membership) buildAnnouncement() wire.Announcement {
 
 // addAnnouncement reports whether the announcement of the peer in region is current.
 func (m *membership) addAnnouncement(region int, message *wire.Announcement) bool {
-	if m.mergeVectors(message.Incarnations, message.Generation); !m.isCurrent(region, message.Incarnations, message.Generation) {
+	m.mergeVectors(message.Incarnations, message.Generation)
+	if m.mergeOwners(message.Owners); !m.isCurrent(region, message.Incarnations, message.Generation, message.Owners) {
 		return false
 	}
+	m.recordPeerOwners(region, message)
 	peer := &m.peers[region]
 	if m.reserveSlots(message.Reserved); message.IsParticipant {
 		peer.reserved = max(peer.reserved, message.Reserved)
@@ -171,10 +187,10 @@ func (m *membership) addAnnouncement(region int, message *wire.Announcement) boo
 	return true
 }
 
-// completeRejoin makes the process a trusted participant if the slots up to its fence are decided,
-// and reports whether it did.
+// completeRejoin makes the process a trusted participant if the slots up to its fence are decided
+// and its ownership is confirmed, and reports whether it did.
 func (m *membership) completeRejoin(decided state.Slot) bool {
-	if !m.hasFence || decided < m.fence {
+	if !m.hasFence || !m.claimOwnership() || decided < m.fence {
 		return false
 	}
 	m.fence, m.hasFence, m.hasRejoined, m.isTrusted = 0, false, true, true
@@ -183,15 +199,18 @@ func (m *membership) completeRejoin(decided state.Slot) bool {
 
 // buildState returns the state of a participant, without its slots.
 func (m *membership) buildState() wire.State {
-	return wire.State{Incarnations: m.incarnations, Generation: m.generation, Trusted: m.isTrusted, Complete: m.isComplete, NeedsReply: !m.isVoting}
+	return wire.State{
+		Incarnations: m.incarnations, Generation: m.generation, Owners: m.owners,
+		Trusted: m.isTrusted, Complete: m.isComplete, Replaced: m.isReplaced(), NeedsReply: !m.isVoting,
+	}
 }
 
 // addState reports whether the merged state of the peer in region is current.
 func (m *membership) addState(region int, message *wire.State) bool {
-	if !m.isCurrent(region, message.Incarnations, message.Generation) {
+	if !m.isCurrent(region, message.Incarnations, message.Generation, message.Owners) {
 		return false
 	}
-	m.peers[region].state = stateSummary{true, message.Trusted, message.Complete, !message.NeedsReply}
+	m.peers[region].state = stateSummary{true, message.Trusted, message.Complete, message.Replaced, !message.NeedsReply}
 	return true
 }
 
@@ -202,11 +221,11 @@ func (m *membership) isAdopting() bool { return m.isParticipant() && !m.isVoting
 // include a majority with no lost write, given that at most a minority has lost
 // writes and at most one of those has a disk that claims to be complete.
 func (m *membership) checkQuorum(members uint) (isTrusted, ok bool) {
-	trustedCount, completeCount := 0, 0
+	trustedCount, completeCount, hasReplaced := 0, 0, false
 	for region := range m.quorums.total {
 		summary := m.peers[region].state
 		if region == m.self {
-			summary = stateSummary{true, m.isTrusted, m.isComplete, false}
+			summary = stateSummary{true, m.isTrusted, m.isComplete, m.isReplaced(), false}
 		}
 		if members>>region&1 == 0 {
 			continue
@@ -223,13 +242,14 @@ func (m *membership) checkQuorum(members uint) (isTrusted, ok bool) {
 		if summary.isTrusted || summary.isComplete {
 			completeCount++
 		}
+		hasReplaced = hasReplaced || summary.isReplaced
 	}
 	switch {
 	case members>>m.self&1 == 0:
 		return false, false
 	case trustedCount >= m.quorums.majority:
 		return true, true
-	case bits.OnesCount(members) == m.quorums.total:
+	case bits.OnesCount(members) == m.quorums.total && !hasReplaced:
 		return false, completeCount >= m.quorums.majority
 	}
 	return false, completeCount > m.quorums.majority

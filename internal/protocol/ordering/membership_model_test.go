@@ -18,6 +18,7 @@ import (
 //     longer current, which is checked.
 //   - A step is logged at once. Nothing is sent before that, so a crash in between equals one before the step.
 //   - The decision is available whenever a process waits for it.
+//   - Every claim of ownership is confirmed at once, and no peer learns of it. That only permits more.
 
 const modelSlot state.Slot = 1
 
@@ -148,6 +149,7 @@ func (m *processModel) internSet(elements []int32) int32 {
 
 func (m *processModel) internProcess(p modelProcess) int32 {
 	p.self, p.peers = 0, [topology.MaxRegionCount]peerRecord{}
+	p.owners, p.isOwnerConfirmed = wire.Generation{}, true
 	return m.processes.internValue(p)
 }
 
@@ -256,7 +258,7 @@ func (m *processModel) computeActions(current situation) actions {
 	s, p := actionSearch{processModel: m, situation: current}, m.getProcess(current.process, current.self)
 	message := p.buildState()
 	s.chosen[p.self] = &output{
-		kind: outputState, promise: promise{message.Incarnations, message.Generation, message.Complete},
+		kind: outputState, promise: promise{message.Incarnations, message.Generation, message.Owners, message.Complete},
 		evidence: p.evidence, isTrusted: message.Trusted, isVoting: !message.NeedsReply,
 	}
 	if s.chosen[p.self].hasLostWrites = p.hasLostWrites && !p.isTrusted; p.isParticipant() {

@@ -41,3 +41,26 @@ func TestMembershipCheckerDetectsShortcuts(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacementCheckerDetectsShortcuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the package once per mutation")
+	}
+	const lowestIncarnation = "m.incarnations[self] = logged.incarnations[self] + 1"
+	for _, test := range []struct{ name, file, old, new, search string }{
+		{"init takes a random incarnation", "ownership.go", lowestIncarnation, "", "unheard"},
+		{"a snapshot takes a random incarnation", "ownership.go", lowestIncarnation, "if logged.incarnations[self] == 0 { m.incarnations[self] = 1 }", "voter"},
+		{"a replaced disk stays complete", "ownership.go", "m.isComplete = false", "", "voter"},
+		{"a replaced process completes the quorum of all", "membership.go", " && !hasReplaced", "", "voter"},
+		{"a rebuild ends before the confirmation", "ownership.go", "!m.isOwnerConfirmed && m.quorums.total > 1", "false", "voter"},
+		{"a minority confirms a claim", "ownership.go", "replicaCount >= m.quorums.majority", "replicaCount >= m.quorums.majority-1", "voter"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			t.Log(mutation.RequireDetection(t, mutation.Mutation{
+				Edits:   []mutation.Edit{{File: "internal/protocol/ordering/" + test.file, Old: test.old, New: test.new}},
+				Package: "./internal/protocol/ordering", Run: "^TestExhaustiveReplacement$/3_regions/" + test.search, ExpectedFailure: "durability is violated",
+			}))
+		})
+	}
+}

@@ -23,7 +23,8 @@ import (
 // learns of incarnations, generations and the reservation. For one schedule it then computes the fixed
 // point of all that the processes can do, when every point of every process can receive any message that
 // teaches it nothing. That ignores causality and real time, and so includes every real execution.
-// A process that raises its own incarnation counts as a restart on its disk.
+// A process that raises its own incarnation counts as a restart on its disk. An earlier disk never outranks
+// a later one here; TestExhaustiveReplacement covers that.
 
 var membershipBounds = flag.String("membership.bounds", "",
 	`bounds for TestExhaustiveMembership: the restarts of each region and the new generations, such as "21000/1"`)
@@ -73,7 +74,7 @@ func newMembershipChecker(q quorums, bounds *scheduleBounds, isLastGeneration bo
 
 // computeFirstProcesses returns the initial voter, or else a learner on an empty disk and one on an old disk.
 func (c *membershipChecker) computeFirstProcesses(key [2]uint64) (numbers []int32) {
-	region, logged := int(key[0]), promise{c.bounds.first, c.bounds.first, true}
+	region, logged := int(key[0]), promise{incarnations: c.bounds.first, generation: c.bounds.first, isComplete: true}
 	if key[1] == incarnationStep {
 		return []int32{c.internProcess(modelProcess{membership: membership{quorums: c.quorums, promise: logged, isVoting: true, isTrusted: true}})}
 	}

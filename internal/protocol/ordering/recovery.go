@@ -106,6 +106,7 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 func (r *Replica) handleState(region int, message *wire.State) {
 	m := &r.membership
 	m.mergeVectors(message.Incarnations, message.Generation)
+	m.mergeOwners(message.Owners)
 	r.followMembership()
 	r.durability.highest = max(r.durability.highest, message.HighestDurable)
 	switch {
@@ -150,7 +151,11 @@ func (r *Replica) adoptVotes() {
 	for members := allMembers; members > 0; members-- {
 		isTrusted, ok := m.checkQuorum(members)
 		isEarly := !isTrusted && members != allMembers && r.context.Now-recovery.changedAt < untrustedRecoveryDelay
-		if !ok || isEarly || !r.castAdoptedVotes(members) {
+		if !ok || isEarly {
+			continue
+		}
+		isOwner := m.claimOwnership()
+		if r.followMembership(); !isOwner || !r.castAdoptedVotes(members) {
 			continue
 		}
 		if isTrusted {

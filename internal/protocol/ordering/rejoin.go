@@ -45,7 +45,7 @@ func (r *Replica) isIncarnationDurable() bool {
 	return r.log.durable.incarnations[r.context.Region] == r.membership.incarnations[r.context.Region]
 }
 
-// followMembership must follow every call that may change the generation or the own incarnation.
+// followMembership must follow every call that may change the generation, the own incarnation or an owner.
 func (r *Replica) followMembership() {
 	m, followed := &r.membership, &r.announcer.followed
 	if m.incarnations[m.self] != followed.incarnations[m.self] {
@@ -53,6 +53,9 @@ func (r *Replica) followMembership() {
 		r.recovery.isLoggingVotes, r.durability.isRebuilt = false, false
 	} else if m.incarnations != followed.incarnations {
 		r.context.Counters[protocol.PeerRestarts]++
+	}
+	if m.owners != followed.owners { // A claim waits for announcements, and invalidates the earlier state of its replica.
+		r.announcer.timer, r.recovery.stateTimer = protocol.Timer{}, protocol.Timer{}
 	}
 	if m.generation != followed.generation {
 		r.announcer.timer, r.announcer.isHeard = protocol.Timer{}, [topology.MaxRegionCount]bool{}
@@ -74,6 +77,9 @@ func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
 // reserves the slots that are due soon.
 func (r *Replica) pollMembership() {
 	m := &r.membership
+	if m.hasFence { // The confirmation overlaps the catch-up.
+		m.claimOwnership()
+	}
 	if fence, wasTrusted := m.fence, m.isTrusted; (r.context.View.Stage == wire.Active || m.isParticipant()) && m.completeRejoin(r.decided) {
 		if r.context.Counters[protocol.Rejoins]++; !wasTrusted {
 			r.startRebuild(fence)
@@ -81,8 +87,8 @@ func (r *Replica) pollMembership() {
 	}
 	if !m.isParticipant() && r.isGenerationNeeded() {
 		m.startGeneration()
-		r.followMembership()
 	}
+	r.followMembership()
 	if m.isParticipant() {
 		m.reserveSlots(max(r.timeline.getEnd(), r.getClosableSlot()) + r.tuning.ReservedSlots)
 	}

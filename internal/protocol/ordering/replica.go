@@ -64,8 +64,8 @@ type Replica struct {
 }
 
 // NewReplica returns a replica that resumes after the applied slot from the
-// chunks of its log. trusted states that the log has lost no write.
-func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chunks [][]byte, applied state.Slot, trusted bool) (*Replica, error) {
+// chunks of its log.
+func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chunks [][]byte, applied state.Slot, standing Standing) (*Replica, error) {
 	r := &Replica{
 		context: context, quorums: newQuorums(context.Layout.RegionCount), tuning: tuning,
 		timeline: timeline{floor: applied}, bodies: bodyStore{consumed: applied}, decided: applied, delivered: applied, closed: applied,
@@ -76,11 +76,13 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 		}
 	}
 	r.newDecisions, r.log.decisions, r.durability.stored.Applied = nil, nil, applied
-	r.membership = newMembership(context.Region, r.quorums, r.membership.promise, random.Uint64())
-	r.announcer.followed = r.membership.promise
-	if trusted {
-		r.membership.isTrusted, r.membership.isComplete, r.durability.isRebuilt = true, true, true
+	if standing.Trusted {
+		r.membership, r.durability.isRebuilt = newTrustedMembership(context.Region, r.quorums, r.membership.promise, random.Uint64()), true
+	} else {
+		r.membership = newMembership(context.Region, r.quorums, r.membership.promise, random.Uint64())
+		r.membership.wasRebuilt = standing.WasRebuilt
 	}
+	r.announcer.followed = r.membership.promise
 	return r, nil
 }
 

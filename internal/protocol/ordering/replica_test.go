@@ -84,7 +84,7 @@ func (g *group) startMember(region int, trusted bool) {
 	protocoltest.AdvanceTime(m.context, g.now)
 	m.context.View.RoundTrips[(region+1)%len(g.members)] = 2 * oneWayDelay
 	var err error
-	m.Replica, err = ordering.NewReplica(m.context, ordering.DefaultTuning, g.random, m.chunks, startSlot, trusted)
+	m.Replica, err = ordering.NewReplica(m.context, ordering.DefaultTuning, g.random, m.chunks, startSlot, ordering.Standing{Trusted: trusted})
 	require.NoError(g.t, err)
 	m.deliveries, m.undecided, m.included, g.members[region] = map[state.Slot]*protocol.Delivery{}, map[wire.Ref]bool{}, map[wire.Ref]bool{}, m
 }
@@ -415,7 +415,7 @@ func TestInvalidLogChunkIsNamed(t *testing.T) {
 	var encoder wire.LogEncoder
 	encoder.Append(&wire.ResendRequest{})
 	for _, invalid := range [][]byte{nil, encoder.Finish(), g.members[0].chunks[0][:10]} {
-		_, err := ordering.NewReplica(g.members[0].context, ordering.DefaultTuning, g.random, [][]byte{g.members[0].chunks[0], invalid}, startSlot, false)
+		_, err := ordering.NewReplica(g.members[0].context, ordering.DefaultTuning, g.random, [][]byte{g.members[0].chunks[0], invalid}, startSlot, ordering.Standing{})
 		require.ErrorContains(t, err, "vote log chunk 1")
 	}
 }
@@ -431,7 +431,7 @@ func FuzzReplayLog(f *testing.F) {
 		f.Add(chunks[i], chunks[i])
 	}
 	f.Fuzz(func(_ *testing.T, first, second []byte) {
-		replica, err := ordering.NewReplica(protocoltest.NewContext(g.layout, 0), ordering.DefaultTuning, rand.New(rand.NewPCG(1, 1)), [][]byte{first, second}, startSlot, false)
+		replica, err := ordering.NewReplica(protocoltest.NewContext(g.layout, 0), ordering.DefaultTuning, rand.New(rand.NewPCG(1, 1)), [][]byte{first, second}, startSlot, ordering.Standing{})
 		if err == nil {
 			replica.Flush()
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -67,6 +68,8 @@ type host struct {
 	// replacedShare of the frames for id.
 	replaced      *process
 	replacedShare float64
+	// replacedPeers, if not nil, are the hosts that exchange frames with replaced instead of process.
+	replacedPeers []*host
 }
 
 // violation is the panic value with which a failed check ends the run.
@@ -86,7 +89,7 @@ func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 		created := &host{id: id, clock: &hostClock{}, disk: newDisk()}
 		c.correctClock(created)
 		c.hosts = append(c.hosts, created)
-		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() { c.startProcess(created, true) })
+		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() { c.startProcess(created, ordering.Standing{Trusted: true}) })
 	}
 	return c
 }
@@ -117,12 +120,12 @@ func (c *cluster) hashFrame(data []byte) {
 	c.traceHash = xxhash.Sum64(buffer[:])
 }
 
-func (c *cluster) startProcess(h *host, trusted bool) {
-	c.logf("node %d starts: trusted %v, applied slot %d, %d log chunks", h.id, trusted, h.disk.durable.appliedSlot, len(h.disk.log))
+func (c *cluster) startProcess(h *host, standing ordering.Standing) {
+	c.logf("node %d starts: %+v, applied slot %d, %d log chunks", h.id, standing, h.disk.durable.appliedSlot, len(h.disk.log))
 	settings := drawSettings(c.scheduler, c.profile.Settings, c.profile.NodeVariation)
 	parameters := protocol.Parameters{Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: settings.QueueBytes}
 	now := h.clock.getTime(c.now)
-	started, err := node.New(node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Trusted: trusted}, h.disk.getRecoveredState(), now)
+	started, err := node.New(node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Trusted: standing.Trusted, WasRebuilt: standing.WasRebuilt}, h.disk.getRecoveredState(), now)
 	if err != nil {
 		c.failf("node %d cannot start: %v", h.id, err)
 	}
@@ -193,13 +196,17 @@ func (c *cluster) crashHost(h *host, survivalProbability float64) {
 func (c *cluster) restartHost(h *host) {
 	if h.process == nil {
 		h.clock.resetMonotonic(c.now, c.drawLogUniform(microsecond, 1000*time.Hour))
-		c.startProcess(h, false)
+		c.startProcess(h, ordering.Standing{})
 	}
 }
 
+// hasContendingProcess reports whether a replaced process can take over through the peers of the
+// current one, which keeps h counted against the fault model.
+func (h *host) hasContendingProcess() bool { return h.replaced != nil && h.replacedPeers == nil }
+
 // updateLoss stops counting h against the fault model once it is rebuilt.
 func (c *cluster) updateLoss(h *host) {
-	if h.loss != noLoss && h.process != nil && h.replaced == nil && h.disk.durable.appliedSlot >= h.lostThrough &&
+	if h.loss != noLoss && h.process != nil && !h.hasContendingProcess() && h.disk.durable.appliedSlot >= h.lostThrough &&
 		!h.process.node.GetStatus().Rebuilding {
 		h.loss, h.resolvedSlot = noLoss, h.disk.durable.getResolvedSlot()
 		if !c.hasMajorityResolved(c.layout.GetGroup(h.id), c.deletableSlot) {

@@ -31,7 +31,7 @@ type connection struct {
 
 // sendOnConnection dials if necessary. It drops the frame if no process listens.
 func (n *network) sendOnConnection(from *process, to topology.NodeID, data []byte, isBulk bool) {
-	key := connectionKey{from, n.cluster.chooseReceiver(to), isBulk}
+	key := connectionKey{from, n.cluster.chooseReceiver(from.id, to), isBulk}
 	if key.to == nil {
 		return
 	}

@@ -200,13 +200,18 @@ func (f *faultInjector) injectReplacedProcess(h *host) bool {
 	if h.process == nil || h.replaced != nil || !f.canLoseWrites(h, oldDisk) {
 		return false
 	}
-	clock := *h.clock
-	h.replaced, h.replacedShare = h.process, drawElement(f.scheduler, 0, 0.1, 0.5, 0.9)
-	h.process, h.disk, h.clock = nil, newDisk(), &clock
-	h.loss, h.hasEverLostWrites = oldDisk, true
-	f.restartHost(h)
+	h.replacedShare = drawElement(f.scheduler, 0, 0.1, 0.5, 0.9)
+	f.startReplacement(h, newDisk(), oldDisk)
 	f.scheduleUnlessStopped(f.drawFaultDuration(), func() { f.stopReplacedProcess(h) })
 	return true
+}
+
+// startReplacement starts a second process of h, on the disk replacement.
+func (c *cluster) startReplacement(h *host, replacement *disk, loss writeLoss) {
+	clock := *h.clock
+	h.replaced, h.process, h.disk, h.clock = h.process, nil, replacement, &clock
+	h.loss, h.hasEverLostWrites = loss, true
+	c.restartHost(h)
 }
 
 func (f *faultInjector) stopReplacedProcess(h *host) {
@@ -219,7 +224,7 @@ func (f *faultInjector) stopReplacedProcess(h *host) {
 		h.lostThrough = max(h.lostThrough, chunk.MaxSlot)
 	}
 	f.stopProcess(h.replaced)
-	h.replaced = nil
+	h.replaced, h.replacedPeers = nil, nil
 }
 
 func (f *faultInjector) injectPause(h *host) bool {

@@ -81,6 +81,9 @@ func (n *network) sendFrame(sender *process, to topology.NodeID, data []byte, is
 	if open, _ := n.getLinkState(from, to); !open || c.drawBool(n.frameFaults.Loss) {
 		return
 	}
+	if h := c.hosts[from]; h.replacedPeers != nil && slices.Contains(h.replacedPeers, c.hosts[to]) != (sender == h.replaced) {
+		return
+	}
 	if slices.Contains(n.uninformedHosts, c.hosts[to]) && !slices.Contains(n.uninformedHosts, c.hosts[from]) {
 		if data = c.removeHeartbeats(data); data == nil {
 			return
@@ -103,7 +106,7 @@ func (n *network) scheduleDelivery(from, to topology.NodeID, data []byte, delay 
 		delay += c.drawLogUniform(10*time.Millisecond, maxFrameDelay)
 	}
 	c.scheduleEvent(delay, func() {
-		if receiver := c.chooseReceiver(to); receiver != nil {
+		if receiver := c.chooseReceiver(from, to); receiver != nil {
 			receiver.receiveFrame(from, data)
 		}
 	})
@@ -121,8 +124,8 @@ func (n *network) addJitter(delay time.Duration) time.Duration {
 
 // chooseReceiver returns the process that gets a frame for id, or nil. While a replaced process
 // still runs, each frame reaches one of the two.
-func (c *cluster) chooseReceiver(id topology.NodeID) *process {
-	if h := c.hosts[id]; h.replaced != nil && c.drawBool(h.replacedShare) {
+func (c *cluster) chooseReceiver(from, id topology.NodeID) *process {
+	if h := c.hosts[id]; h.replaced != nil && (slices.Contains(h.replacedPeers, c.hosts[from]) || c.drawBool(h.replacedShare)) {
 		return h.replaced
 	}
 	return c.hosts[id].process

@@ -170,7 +170,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 			p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
 			return
 		}
-		trusted := p.node.GetStatus().Trusted
+		standing := p.node.GetStatus().Standing
 		p.stopProcess(p)
 		p.disk.syncLog()
 		p.disk.syncStore(len(p.disk.unsynced))
@@ -178,7 +178,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 			p.disk.replaceStore(snapshot)
 			p.countEvent("snapshot_installed")
 		}
-		p.startProcess(p.hosts[p.id], trusted)
+		p.startProcess(p.hosts[p.id], standing)
 	}
 	p.scheduleEvent(p.profile.MinSnapshotLatency, func() { p.scheduleDiskOperation(p.profile.SnapshotLatency, installSnapshot) })
 }

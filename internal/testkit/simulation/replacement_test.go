@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// replacementScript replaces the process of region 0 while it keeps running. The replacement commits with
+// the writers, a bare majority, and the earlier process then reaches the others.
+type replacementScript struct {
+	*script
+	replaced          *host
+	writers, minority []*host
+}
+
+// runReplacementScripts calls body before any process has started. The seeds vary the order of the incarnations.
+func runReplacementScripts(t *testing.T, seedCount uint64, body func(s replacementScript)) {
+	for _, regionCount := range []int{3, 5} {
+		for seed := range seedCount {
+			t.Run(fmt.Sprintf("%d regions, seed %d", regionCount, seed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(newScheduler(*scriptSeed+seed), newScriptProfile(regionCount, 1), Options{})
+				require.NoError(t, c.catchFailure(func() {
+					body(replacementScript{&script{c, t}, c.hosts[0], c.hosts[1 : regionCount/2+1], c.hosts[regionCount/2+1:]})
+					c.checkRecovery()
+				}))
+			})
+		}
+	}
+}
+
+func (s replacementScript) isolateHosts(hosts ...*host) (remove func()) {
+	var regions []int
+	for _, h := range hosts {
+		regions = append(regions, s.layout.GetRegion(h.id))
+	}
+	return s.isolateRegions(regions...)
+}
+
+// commitWithReplacement leaves the minority and the earlier process cut off.
+func (s replacementScript) commitWithReplacement(replacement *disk, loss writeLoss) {
+	s.replaced.replacedPeers, s.network.linkFaults = []*host{}, nil
+	s.startReplacement(s.replaced, replacement, loss)
+	if s.waitUntilReady(); s.ledgers[0].writes == nil {
+		s.initializeCluster()
+	}
+	s.isolateHosts(s.minority...)
+	s.commitOnce(s.writers[0], s.newIncrement())
+}
+
+// requireCommitSurvives connects the earlier process to peers alone, and later stops it and heals the cluster.
+func (s replacementScript) requireCommitSurvives(peers []*host) {
+	s.replaced.replacedPeers, s.network.linkFaults = peers, nil
+	s.isolateHosts(append(slices.Clone(peers), s.replaced)...)
+	require.Nil(s.t, s.commitWithRetries(s.newCounterRequest(txn.Get), s.minority[0], 6*time.Second, true), "replicas without the commit answer a read")
+	(&faultInjector{cluster: s.cluster}).stopReplacedProcess(s.replaced)
+	s.healCluster()
+	require.Equal(s.t, 1, s.readCounter(s.minority[0]))
+}
+
+func TestUnheardProcessOfInitIsNotTrustedAfterItsReplacement(t *testing.T) {
+	runReplacementScripts(t, 6, func(s replacementScript) {
+		s.isolateHosts(s.replaced)
+		s.runFor(2 * time.Second)
+		s.commitWithReplacement(newDisk(), emptyDisk)
+		s.requireCommitSurvives(s.minority)
+	})
+}
+
+func TestSnapshotDoesNotKeepAReplacedProcessTrusted(t *testing.T) {
+	runReplacementScripts(t, 2, func(s replacementScript) {
+		s.initializeCluster()
+		for range 2 { // The second would outrank the replacement whatever the random bits.
+			copying := s.replaced.process
+			s.network.linkFaults = nil
+			copying.startSnapshot([]topology.NodeID{s.writers[0].id})
+			s.isolateHosts(s.replaced)
+			s.requireProgress("the end of the copy", func() bool { return s.replaced.process != copying && isRebuilt(s.replaced) })
+		}
+		s.commitWithReplacement(newDisk(), emptyDisk)
+		s.requireCommitSurvives(s.minority)
+	})
+}
+
+func TestCommitOfAReplacementSurvivesOneMoreLostDisk(t *testing.T) {
+	for name, test := range map[string]struct {
+		restartCount                int // Of the earlier process, while it is cut off.
+		replacementLoss, writerLoss writeLoss
+	}{
+		"empty writer":              {0, emptyDisk, emptyDisk},
+		"old writer":                {0, emptyDisk, oldDisk},
+		"unheard restarts":          {2, emptyDisk, emptyDisk},
+		"unheard restarts and copy": {2, oldDisk, emptyDisk},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runReplacementScripts(t, 1, func(s replacementScript) {
+				s.initializeCluster()
+				createDisk := func(h *host, loss writeLoss) *disk {
+					if loss == oldDisk {
+						return h.disk.cloneDurable()
+					}
+					return newDisk()
+				}
+				writer := s.writers[0]
+				replacementDisk, writerDisk := createDisk(s.replaced, test.replacementLoss), createDisk(writer, test.writerLoss)
+				s.isolateHosts(s.replaced)
+				for range test.restartCount {
+					s.crashHost(s.replaced, 0)
+					s.restartHost(s.replaced)
+					s.runFor(100 * millisecond)
+				}
+				s.commitWithReplacement(replacementDisk, test.replacementLoss)
+				require.True(s.t, s.canLoseWrites(writer, test.writerLoss))
+				s.replaceDisk(writer, writerDisk, test.writerLoss)
+				s.isolateHosts(writer)
+				s.runFor(time.Second) // The frames in flight find no process.
+				s.restartHost(writer)
+				s.requireCommitSurvives(append([]*host{writer}, s.minority...))
+			})
+		})
+	}
+}
