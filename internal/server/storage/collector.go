@@ -24,9 +24,10 @@ type fileUsage struct {
 	// At the start of the collection:
 	isFinished               bool
 	totalBytes, garbageBytes int64
+	tally                    rowTally
 
-	isVictim     bool
-	liveRowBytes int64 // Of the rows passed so far.
+	isVictim                   bool
+	liveRowCount, liveRowBytes int64 // Of the rows passed so far.
 }
 
 // getLiveBytes adds the page headers to liveRowBytes.
@@ -41,6 +42,7 @@ func (r *rowFiles) listUsage() []*fileUsage {
 		if file.state != fileRetired {
 			usages = append(usages, &fileUsage{
 				file: file, isFinished: file.state == fileFinished, totalBytes: file.getBytes(), garbageBytes: min(file.garbageBytes, file.getBytes()),
+				tally: file.tally,
 			})
 		}
 	}
@@ -65,7 +67,7 @@ func (e *engine) runCollector(ctx context.Context) {
 	for delay := time.Duration(0); waitUnlessStopping(delay, e.stopping); {
 		delay = min(collectionCheckInterval, e.options.FlushInterval)
 		victims := e.chooseVictims()
-		if len(victims) == 0 && e.hasCountedGarbage.Load() && !e.isRefreshDue(2) && !e.mayResumeConversion() {
+		if len(victims) == 0 && e.hasCountedGarbage.Load() && !e.isRefreshDue(2) && !e.isRecountDue() && !e.mayResumeConversion() {
 			continue
 		}
 		started := time.Now()
@@ -179,6 +181,7 @@ func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scanne
 		case usage == nil || int64(address.offset+address.length) > usage.totalBytes/rowPageBytes*rowPayloadBytes:
 			err = e.rows.validateAddress(address) // The row is later than the start of the collection, or lost.
 		default:
+			usage.liveRowCount++
 			if usage.liveRowBytes += int64(address.length); usage.isVictim {
 				victimBytes += int(address.length)
 				e.relocator.addRow(key, stored)
@@ -208,6 +211,9 @@ func (c *collection) finishFiles() {
 		// The count includes an unknown part of the rows that were replaced during the collection.
 		file, countedBytes := usage.file, usage.totalBytes-usage.getLiveBytes()
 		file.garbageBytes = min(max(file.garbageBytes, countedBytes), countedBytes+file.garbageBytes-usage.garbageBytes)
+		file.tally.rowCount += usage.liveRowCount - usage.tally.rowCount
+		file.tally.rowBytes += usage.liveRowBytes - usage.tally.rowBytes
+		file.tally.replacedCount -= usage.tally.replacedCount
 	}
 	files.mutex.Unlock()
 	files.setState(unused, fileRetired)

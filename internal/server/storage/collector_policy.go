@@ -15,6 +15,9 @@ const (
 	// Each collection passes all keys, so a small store keeps defaultMinGarbageBytes, or minGarbageDiskPercent of the disk if that is less.
 	defaultMinGarbageBytes = 1 << 30
 	minGarbageDiskPercent  = 2
+	// That allowance is at most smallStoreGarbageFactor times the live rows, or smallStoreGarbageBytes if that is more.
+	smallStoreGarbageFactor = 4
+	smallStoreGarbageBytes  = 8 << 20
 
 	// A view that is older than longViewAge belongs to a snapshot or a backup, and may stay for hours.
 	longViewAge = 20 * time.Second
@@ -40,7 +43,8 @@ func sumUsage(usages []*fileUsage) (liveBytes, garbageBytes int64) {
 
 // getGarbageLimits returns the size of the garbage at which a collection is due, and what one frees.
 func (e *engine) getGarbageLimits(liveBytes int64, space diskSpace) (maxBytes, collectedBytes int64) {
-	maxBytes = max(liveBytes/100*maxGarbagePercent, e.options.getMinGarbageBytes(space))
+	allowedBytes := min(e.options.getMinGarbageBytes(space), max(smallStoreGarbageFactor*liveBytes, smallStoreGarbageBytes))
+	maxBytes = max(liveBytes/100*maxGarbagePercent, allowedBytes)
 	collectedBytes = min(maxBytes-liveBytes/100*(maxGarbagePercent-collectedPercent), maxBytes/2)
 	if space.totalBytes > 0 { // On a disk that is nearly full, more copying is the lesser cost.
 		maxBytes = min(maxBytes, max(2*(space.availableBytes-space.getLowSpaceBytes()), maxBytes/8))
@@ -78,6 +82,21 @@ func (e *engine) chooseVictims() (victims []*rowFile) {
 		victims, remainingBytes = append(victims, usages[0].file), remainingBytes-usages[0].garbageBytes
 	}
 	return victims
+}
+
+// isRecountDue reports whether the number of replaced rows suggests garbage beyond the limit that the estimates
+// have missed. They miss rows that rarely cross a page boundary, as if their length divides the page's payload.
+func (e *engine) isRecountDue() bool {
+	usages := e.rows.listUsage()
+	var liveBytes, garbageBytes, missedBytes int64
+	for _, usage := range usages {
+		fileGarbageBytes := max(usage.totalBytes-usage.tally.estimateLiveBytes(), usage.garbageBytes)
+		if liveBytes += usage.totalBytes - fileGarbageBytes; usage.isFinished {
+			garbageBytes, missedBytes = garbageBytes+fileGarbageBytes, missedBytes+fileGarbageBytes-usage.garbageBytes
+		}
+	}
+	maxBytes, _ := e.getGarbageLimits(liveBytes, e.disk.measureSpace(e.directory))
+	return garbageBytes > maxBytes && missedBytes > maxBytes/4
 }
 
 // isRefreshDue reports whether the point index has too many slots of deleted keys, or the estimates of garbage too many

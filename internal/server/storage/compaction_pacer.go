@@ -100,20 +100,20 @@ func (e *engine) runPacer() {
 		erasureRate := e.options.getErasureRate(int64(metrics.DiskSpaceUsage()))
 		readCost := float64(e.pacer.readCost.Swap(0)) / pacingInterval.Seconds()
 		bytesPerSecond := getCompactionRate(int(metrics.Levels[0].Sublevels), readCost, e.disk.logSyncs.decayDuration())
-		if e.pacer.isConverting.Load() {
+		if e.scheduler.manual.isWaiting() || e.pacer.isConverting.Load() {
 			bytesPerSecond = max(bytesPerSecond, startupBytesPerSecond)
 		}
 		e.pacer.limiter.SetLimit(rate.Limit(max(bytesPerSecond, erasureRate, minCompactionBytesPerSecond)))
 	}
 }
 
-// waitForCompactions waits while level 0 is too full. It uses the measure by which Pebble starts
-// compactions, not the sublevel count: a load in key order raises that without ever causing one.
+// waitForCompactions waits while a manual compaction is overdue or level 0 is too full. It uses the measure by which Pebble
+// starts compactions, not the sublevel count: a load in key order raises that without ever causing one.
 func (e *engine) waitForCompactions() {
 	isFull := func(metrics *pebble.Metrics) bool {
 		return metrics.Levels[0].FillFactor >= maxDepth/minCompactedDepth && metrics.Compact.NumInProgress > 0
 	}
-	for e.disk.getFailure() == nil && isFull(e.database.Metrics()) {
+	for e.disk.getFailure() == nil && (e.scheduler.manual.isOverdue() || isFull(e.database.Metrics())) {
 		time.Sleep(minFlushGap)
 	}
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // openDatabase is pebble.Open without compactions, which it would wait for and which need space.
-func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error) {
+func openDatabase(directory string, options *pebble.Options) (*pebble.DB, *compactionScheduler, error) {
 	scheduler := &compactionScheduler{changed: make(chan struct{}, 1), unregistered: make(chan struct{})}
 	options = options.Clone()
 	options.Experimental.CompactionScheduler = scheduler
@@ -16,7 +16,7 @@ func openDatabase(directory string, options *pebble.Options) (*pebble.DB, error)
 	if err == nil {
 		scheduler.granter.Go(scheduler.grantCompactions)
 	}
-	return database, err
+	return database, scheduler, err
 }
 
 // compactionScheduler permits as many compactions as Pebble's default does, but only while grantCompactions runs.
@@ -25,6 +25,7 @@ type compactionScheduler struct {
 	runningCount          atomic.Int64
 	changed, unregistered chan struct{}
 	granter               sync.WaitGroup
+	manual                manualCompactions
 }
 
 func (s *compactionScheduler) grantCompactions() {
@@ -35,12 +36,26 @@ func (s *compactionScheduler) grantCompactions() {
 		case <-s.changed:
 		}
 		for s.runningCount.Load() < int64(s.database.GetAllowedWithoutPermission()) {
-			if isWaiting, _ := s.database.GetWaitingCompaction(); !isWaiting || !s.database.Schedule(s) {
+			if !s.grantCompaction() {
 				break
 			}
 			s.runningCount.Add(1)
+			s.manual.abortRequests()
 		}
 	}
+}
+
+// grantCompaction reports whether a compaction has started.
+func (s *compactionScheduler) grantCompaction() bool {
+	isWaiting, waiting := s.database.GetWaitingCompaction()
+	if waiting.Priority != manualCompactionPriority {
+		return isWaiting && s.database.Schedule(s)
+	}
+	hasStarted := s.database.Schedule(manualGrant{s})
+	if hasStarted {
+		s.manual.runningCount.Add(1)
+	}
+	return hasStarted
 }
 
 func (s *compactionScheduler) Register(_ int, database pebble.DBForCompaction) { s.database = database }

@@ -4,14 +4,16 @@ import (
 	"bytes"
 	"context"
 	"errors"
-
-	"github.com/cockroachdb/pebble/v2"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 // The space of converted values is reclaimed in about conversionStepCount steps, or more if the disk lacks room for that.
 const conversionStepCount = 16
+
+// conversionCompactionTimeout sets the deadline of compactRange. No garbage is collected while a conversion waits.
+const conversionCompactionTimeout = time.Minute
 
 // conversion is the part of a collection that moves the DataSpace values of format 2, which are inline
 // in Pebble, to row files. They stay valid until then, so the node serves throughout.
@@ -76,8 +78,8 @@ func (c *conversion) reclaimSpace(ctx context.Context, e *engine, end []byte) er
 	defer e.pacer.isConverting.Store(false)
 	for !bytes.Equal(c.start, end) {
 		var err error
-		if c.start, err = e.rewriteFirstTables(ctx, keyRange{c.start, end}); errors.Is(err, pebble.ErrCancelledCompaction) {
-			break // For lack of space. The next erasure pass tries again.
+		if c.start, err = e.rewriteFirstTables(ctx, keyRange{c.start, end}, time.Now().Add(conversionCompactionTimeout)); errors.Is(err, errNoCompactionSpace) {
+			break // The next erasure pass tries again.
 		} else if err != nil {
 			return err
 		}

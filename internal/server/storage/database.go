@@ -85,7 +85,7 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 		MaxManifestFileSize: 4 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				if !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) {
+				if !errors.Is(err, errNoCompactionSpace) && !errors.Is(err, pebble.ErrCancelledCompaction) && !errors.Is(err, pebble.ErrClosed) {
 					_ = disk.recordFailure(fmt.Errorf("compaction: %w", err))
 				}
 			},

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/forestamp/forestamp/internal/state"
@@ -91,10 +90,20 @@ type compactionFile struct {
 	directory string
 }
 
+// errNoCompactionSpace is not pebble.ErrCancelledCompaction, after which DB.Compact would retry for ever.
+var errNoCompactionSpace = errors.New("too little free space for a compaction")
+
+func (g *guardedFS) checkCompactionSpace(directory string) error {
+	if space := g.measureSpace(directory); space.availableBytes < space.getLowSpaceBytes()/4 {
+		return errNoCompactionSpace
+	}
+	return nil
+}
+
 func (f *compactionFile) Write(data []byte) (int, error) {
-	if space := f.disk.measureSpace(f.directory); space.availableBytes < space.getLowSpaceBytes()/4 {
+	if err := f.disk.checkCompactionSpace(f.directory); err != nil {
 		waitUnlessStopping(compactionRetryInterval, f.disk.closing)
-		return 0, pebble.ErrCancelledCompaction
+		return 0, err
 	}
 	return f.File.Write(data)
 }

@@ -26,6 +26,7 @@ type engine struct {
 	database        *pebble.DB
 	databaseOptions *pebble.Options
 	pacer           *compactionPacer
+	scheduler       *compactionScheduler
 	memory          *memoryStore
 	deferred        deferredBuffer
 	records         *recordStore
@@ -96,7 +97,8 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 		return nil, err
 	}
 	e.flushedRows, e.relocator.writer = newRowWriter(e.rows), newRowWriter(e.rows)
-	if e.database, err = openDatabase(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
+	e.flushedRows.appendBlock = new(compressor).appendBlock // Only the first write of a row may skip its compression.
+	if e.database, e.scheduler, err = openDatabase(disk.PathJoin(directory, databaseDirectoryName), e.databaseOptions); err != nil {
 		return nil, fmt.Errorf("open state database: %w", err)
 	}
 	if e.durable, err = readMetadata(e.database); err == nil {

@@ -109,8 +109,9 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 		progress.RowFileLimit = 0
 		return true, e.eraseRows(ctx, numberLimit)
 	}
-	end, err := e.rewriteFirstTables(ctx, keyRange{progress.NextKey, replicatedKeys.End})
-	if errors.Is(err, pebble.ErrCancelledCompaction) { // For lack of space.
+	deadline := time.Now().Add(period/2 - getSlotAge(progress.PassSlot, durableSlot))
+	end, err := e.rewriteFirstTables(ctx, keyRange{progress.NextKey, replicatedKeys.End}, deadline)
+	if errors.Is(err, errNoCompactionSpace) {
 		return false, nil
 	}
 	if progress.NextKey = end; bytes.Equal(end, replicatedKeys.End) {
@@ -120,7 +121,7 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 }
 
 // rewriteFirstTables applies rewriteTables to one step's share of keys, and returns the end of that.
-func (e *engine) rewriteFirstTables(ctx context.Context, keys keyRange) ([]byte, error) {
+func (e *engine) rewriteFirstTables(ctx context.Context, keys keyRange, deadline time.Time) ([]byte, error) {
 	ranges, err := e.splitKeys(0, func(totalBytes int64) int64 {
 		return min(max(totalBytes/256, minErasureStepBytes), maxErasureStepBytes)
 	})
@@ -132,7 +133,7 @@ func (e *engine) rewriteFirstTables(ctx context.Context, keys keyRange) ([]byte,
 	} else if keys.containsKey(ranges[index].End) {
 		keys.End = ranges[index].End
 	}
-	return keys.End, e.rewriteTables(ctx, keys)
+	return keys.End, e.rewriteTables(ctx, keys, deadline)
 }
 
 func (e *engine) hasViewBefore(slot state.Slot) bool {
@@ -146,12 +147,12 @@ func (e *engine) hasViewBefore(slot state.Slot) bool {
 	return false
 }
 
-// rewriteTables merges all tables in keys into the bottom level, unless they hold only live values.
-func (e *engine) rewriteTables(ctx context.Context, keys keyRange) error {
+// rewriteTables merges all tables in keys into the bottom level, unless they hold only live values. deadline is that of compactRange.
+func (e *engine) rewriteTables(ctx context.Context, keys keyRange, deadline time.Time) error {
 	// Compact descends to one level below the last that holds tables of the range.
 	for range bottomLevel + 1 {
 		levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))
-		if err := cmp.Or(err, ctx.Err()); err != nil {
+		if err := cmp.Or(err, ctx.Err(), e.disk.checkCompactionSpace(e.directory)); err != nil {
 			return err
 		}
 		// Pebble zeroes the sequence number of a key that has no older version and no tombstone.
@@ -162,8 +163,7 @@ func (e *engine) rewriteTables(ctx context.Context, keys keyRange) error {
 		if err := e.ingestEmptySpan(ctx, keys); err != nil {
 			return err
 		}
-		// Pebble 2.1.7 panics if a compaction is canceled after it was picked and before it starts.
-		if err := e.database.Compact(context.WithoutCancel(ctx), keys.Start, keys.End, false); err != nil || len(levels[bottomLevel]) > 0 {
+		if err := e.compactRange(ctx, keys, deadline); err != nil || len(levels[bottomLevel]) > 0 {
 			return err
 		}
 	}

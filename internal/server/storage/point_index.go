@@ -178,7 +178,7 @@ func (x *pointIndex) applyUpdates(u *indexUpdates, cause updateCause, files *row
 		}
 		for _, update := range group {
 			replaced, mayHaveExisted := x.applyUpdate(update, cause)
-			if replaced.count > 1 {
+			if replaced.count > 0 {
 				garbage = append(garbage, replaced)
 			}
 			if cause == causeFlush && mayHaveExisted && (update.slot == deletedRow || replaced.count == 0) {

@@ -71,7 +71,7 @@ func (m *indexModel) writeKeys(start, end int, flags uint64, isDeletion bool) {
 		}
 		u.updates = append(u.updates, indexUpdate{getModelHash(key), m.slots[getModelHash(key)]})
 	}
-	m.index.applyWrites(&u, causeFlush, nil)
+	m.index.applyWrites(&u, causeFlush, &rowFiles{})
 }
 
 func (m *indexModel) refreshIndex(writeBehindScan func()) {
@@ -80,7 +80,7 @@ func (m *indexModel) refreshIndex(writeBehindScan func()) {
 	for hash, slot := range m.slots {
 		u.updates = append(u.updates, indexUpdate{hash, slot})
 	}
-	m.index.applyWrites(&u, causeRefresh, nil)
+	m.index.applyWrites(&u, causeRefresh, &rowFiles{})
 	writeBehindScan()
 	m.index.finishRefresh()
 }

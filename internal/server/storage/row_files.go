@@ -38,12 +38,22 @@ type rowFile struct {
 	state          rowFileState
 	pageCount      int   // Those that are durable.
 	garbageBytes   int64 // An estimate, which each collection corrects.
+	tally          rowTally
 	retiredEpoch   uint64
 	reader         vfs.File
 	readerCount    int
 }
 
 func (f *rowFile) getBytes() int64 { return int64(f.pageCount) * rowPageBytes }
+
+// rowTally describes the rows of a file that were live at the last collection or were appended since.
+type rowTally struct{ rowCount, rowBytes, replacedCount int64 }
+
+// estimateLiveBytes assumes that the replaced rows have the mean length. It includes the page headers.
+func (t rowTally) estimateLiveBytes() int64 {
+	liveShare := float64(max(t.rowCount-t.replacedCount, 0)) / float64(max(t.rowCount, 1))
+	return int64(float64(t.rowBytes)*liveShare) * rowPageBytes / rowPayloadBytes
+}
 
 // rowPin keeps the files below numberLimit that are retired after epoch.
 type rowPin struct{ epoch, numberLimit uint64 }
@@ -117,7 +127,10 @@ func (r *rowFiles) syncDirectory() error {
 
 // getMaxPageCount returns the length from which no further row starts in a file.
 func (r *rowFiles) getMaxPageCount() int {
-	return int(min(max(r.totalBytes.Load()/targetRowFileCount, r.minFileBytes, rowPageBytes)/rowPageBytes, 1<<slotPageBits))
+	totalBytes := r.totalBytes.Load()
+	// A growing file is not collected, so it must not be most of a small store.
+	minBytes := min(r.minFileBytes, max(totalBytes, smallStoreGarbageBytes)/4)
+	return int(min(max(totalBytes/targetRowFileCount, minBytes, rowPageBytes)/rowPageBytes, 1<<slotPageBits))
 }
 
 // addFile reserves the number of a growing file, which the caller creates.
@@ -137,11 +150,13 @@ func (r *rowFiles) addFile() (*rowFile, error) {
 }
 
 // extendFile makes the file's first pageCount pages readable.
-func (r *rowFiles) extendFile(file *rowFile, pageCount, paddingBytes int) {
+func (r *rowFiles) extendFile(file *rowFile, pageCount, paddingBytes int, added rowTally) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.totalBytes.Add(int64(pageCount-file.pageCount) * rowPageBytes)
 	file.pageCount, file.garbageBytes = pageCount, file.garbageBytes+int64(paddingBytes)
+	file.tally.rowCount += added.rowCount
+	file.tally.rowBytes += added.rowBytes
 }
 
 func (r *rowFiles) setState(files []*rowFile, state rowFileState) {
@@ -157,13 +172,14 @@ func (r *rowFiles) setState(files []*rowFile, state rowFileState) {
 }
 
 // addGarbage accounts for rows of which only the pages are known. The number of page
-// boundaries that a row crosses is an unbiased estimate of its size in pages.
+// boundaries that a row crosses estimates its size in pages, if its offset is random. See isRecountDue.
 func (r *rowFiles) addGarbage(rows []pageRange) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, pages := range rows {
 		if file := r.files[pages.file]; file != nil {
 			file.garbageBytes += int64(pages.count-1) * rowPageBytes
+			file.tally.replacedCount++
 		}
 	}
 }

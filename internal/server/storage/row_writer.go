@@ -22,21 +22,22 @@ const (
 // rowWriter appends rows to files of its own. Its owner calls syncRows before
 // the ordered index receives the addresses, and finishFiles afterwards.
 type rowWriter struct {
-	files      *rowFiles
-	classes    [sizeClassCount]pageWriter
-	compressor compressor
-	block      []byte
+	files   *rowFiles
+	classes [sizeClassCount]pageWriter
+	// appendBlock compresses a value. By default it tries every one, so no copy of a row is larger than its original.
+	appendBlock func(buffer, data []byte) []byte
+	block       []byte
 }
 
 func newRowWriter(files *rowFiles) *rowWriter {
-	return &rowWriter{files: files, classes: [sizeClassCount]pageWriter{{files: files}, {files: files}}}
+	return &rowWriter{files: files, appendBlock: appendCompressed, classes: [sizeClassCount]pageWriter{{files: files}, {files: files}}}
 }
 
 // appendRow writes the DataSpace row with a Pebble key and an inline value.
 func (w *rowWriter) appendRow(databaseKey, value []byte) (rowAddress, error) {
 	r := storedRow{key: getEntryKey(databaseKey), body: value}
 	if len(value) >= minCompressedValueBytes {
-		if w.block = w.compressor.appendBlock(w.block[:0], value); len(w.block) < len(value) {
+		if w.block = w.appendBlock(w.block[:0], value); len(w.block) < len(value) {
 			r.body, r.isCompressed = w.block, true
 		}
 	}
@@ -87,8 +88,9 @@ type pageWriter struct {
 	output       vfs.File
 	isListed     bool // The file's directory entry is durable.
 	maxPageCount int
-	offset       int    // In the file's stream.
-	rowBytes     int    // offset, less the padding.
+	offset       int // In the file's stream.
+	rowBytes     int // offset, less the padding.
+	unsynced     rowTally
 	pages        []byte // Not yet written. Only the last may be incomplete.
 }
 
@@ -101,6 +103,8 @@ func (w *pageWriter) appendRow(r storedRow) (rowAddress, error) {
 	header := appendRowHeader(make([]byte, 0, 2*binary.MaxVarintLen32), r)
 	address := rowAddress{w.file.number, uint32(w.offset), uint32(len(header) + len(r.key) + len(r.body))}
 	w.rowBytes += int(address.length)
+	w.unsynced.rowCount++
+	w.unsynced.rowBytes += int64(address.length)
 	firstRow := w.getCurrentPage()[pageFirstRowOffset:]
 	byteOrder.PutUint16(firstRow, min(byteOrder.Uint16(firstRow), uint16(w.offset%rowPayloadBytes)))
 	w.appendBytes(header)
@@ -170,7 +174,8 @@ func (w *pageWriter) syncRows() error {
 	if err := w.output.Sync(); err != nil {
 		return err
 	}
-	w.files.extendFile(w.file, w.offset/rowPayloadBytes, paddingBytes)
+	w.files.extendFile(w.file, w.offset/rowPayloadBytes, paddingBytes, w.unsynced)
+	w.unsynced = rowTally{}
 	if w.isListed {
 		return nil
 	}
