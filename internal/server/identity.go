@@ -26,14 +26,15 @@ const (
 
 var errPeerUninitialized = errors.New("the peer has no cluster identity yet")
 
-// membership is the node's knowledge of its cluster. An empty log is complete
+// membership is the node's knowledge of its cluster. An empty log is trusted
 // only for the process that init itself found empty, and the nonce identifies
 // that process: any later one may have lost votes together with its disk.
 type membership struct {
-	nonce    uint64
-	mutex    sync.Mutex // Serializes adoption.
-	identity atomic.Pointer[encodedIdentity]
-	known    chan struct{} // Closed when identity is set.
+	nonce            uint64
+	isNonceInherited bool       // From an earlier process on this data directory.
+	mutex            sync.Mutex // Serializes adoption.
+	identity         atomic.Pointer[encodedIdentity]
+	known            chan struct{} // Closed when identity is set.
 
 	contacted []bool // By NodeID: the node's identity is merged into this one. Guarded by mutex.
 	// isCurrent is set once that holds for a majority of some group. One of those
@@ -52,6 +53,9 @@ func (s *Server) loadIdentity() error {
 	s.callBarrier.startedAt = s.clock.GetMonotonic()
 	s.membership.contacted = make([]bool, s.layout.NodeCount())
 	s.recordContact(s.self)
+	if err := s.loadNonce(); err != nil {
+		return s.describeStorageError(err)
+	}
 	data, err := s.storage.ReadIdentity()
 	if err != nil {
 		return s.describeStorageError(err)
@@ -135,13 +139,15 @@ func (s *Server) getEncodedIdentity() []byte {
 
 // PrepareInit implements admin.Backend.
 func (s *Server) PrepareInit(proposal *adminv1.StoredIdentity) (uint64, error) {
+	s.membership.mutex.Lock()
+	defer s.membership.mutex.Unlock()
 	if id := s.getClusterID(); id != "" {
 		return 0, fmt.Errorf("already belongs to cluster %s", id)
 	}
 	if err := checkStoredIdentity(proposal, s.cluster.Load(), s.self); err != nil {
 		return 0, err
 	}
-	return s.membership.nonce, nil
+	return s.membership.nonce, s.storeNonce()
 }
 
 // AdoptIdentity implements admin.Backend.
@@ -249,7 +255,7 @@ func (s *Server) checkPeerIdentity(peer topology.NodeID, data []byte) error {
 
 // isFirstProcess reports whether this process took part in init. The node must have an identity.
 func (s *Server) isFirstProcess() bool {
-	return s.membership.identity.Load().Nonces[s.self] == s.membership.nonce
+	return !s.membership.isNonceInherited && s.membership.identity.Load().Nonces[s.self] == s.membership.nonce
 }
 
 // waitForIdentity asks the peers in turn, this node's group first, until the
@@ -263,6 +269,10 @@ func (s *Server) waitForIdentity(ctx context.Context) (trusted bool, err error) 
 	for {
 		select {
 		case <-s.membership.known:
+			if err := s.consumeNonce(); err != nil {
+				s.fail(s.describeStorageError(err))
+				return false, err
+			}
 			return s.isFirstProcess(), nil
 		case <-ctx.Done():
 			return false, ctx.Err()
