@@ -152,7 +152,7 @@ func (c *Coordinator) pollBatch(b *batch) {
 		if b.pollAt = min(b.pollAt, pending.deadline); !isPullDue || c.isBacklogged(pending) {
 			continue
 		}
-		if overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) {
+		if overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) && !c.isDecisionOverdue(pending, b) {
 			c.restampCall(pending, b)
 		}
 		// Every region would answer, and a replica keeps a large result only briefly.
@@ -176,4 +176,13 @@ func (c *Coordinator) pollBatch(b *batch) {
 			context.Send(context.Layout.GetNode(region, group), protocol.RoutePaced, pulls[group])
 		}
 	}
+}
+
+// isDecisionOverdue reports whether a group of the call is late with the decision of a slot up to that of b.
+// The attempt is then not known to be lost, and another would only queue behind it.
+func (c *Coordinator) isDecisionOverdue(pending *call, b *batch) bool {
+	return slices.ContainsFunc(pending.plan.Groups, func(group int) bool {
+		undecided := c.context.View.Groups[group].Undecided
+		return undecided <= b.Slot && c.context.ClusterTime-undecided.GetEndTime() > lostAttemptTimeout
+	})
 }

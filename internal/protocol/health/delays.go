@@ -49,6 +49,7 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 			unreachableCount++
 		}
 	}
+	m.limitStaleRoundTrips(view)
 	slices.SortStableFunc(nearest, func(a, b int) int { return cmp.Compare(view.RoundTrips[a], view.RoundTrips[b]) })
 	if len(nearest) > 0 { // A queue on the link to the standby must not lengthen every timeout.
 		view.RoundTrips[c.Region] = min(view.RoundTrips[c.Region], view.RoundTrips[nearest[len(nearest)-1]])
@@ -141,4 +142,20 @@ func (w *delayWindow) updateEstimate() {
 	sorted = append(buffer[:0], w.maximums[:min(w.count, bucketCount)]...)
 	slices.Sort(sorted)
 	w.jitter = max(sorted[(len(sorted)-1)*9/10]-w.delay, 0)
+}
+
+// limitStaleRoundTrips keeps the round trip to a peer that is not heard from being an outlier. It may have
+// been measured through a queue, and would lengthen every timeout until the peer returns.
+func (m *Monitor) limitStaleRoundTrips(view *protocol.View) {
+	var longest time.Duration
+	for region := range m.column {
+		if m.isHeard(&m.column[region]) {
+			longest = max(longest, view.RoundTrips[region])
+		}
+	}
+	for region := range m.column {
+		if longest > 0 && region != m.context.Region {
+			view.RoundTrips[region] = min(view.RoundTrips[region], outlierFactor*longest+2*outlierMargin)
+		}
+	}
 }

@@ -268,3 +268,21 @@ func TestClockIsConfirmedOnlyByAMajority(t *testing.T) {
 	require.False(t, context.IsClockConfirmed(), "a step of the monotonic clock before the next view")
 	require.False(t, isConfirmed())
 }
+
+func TestQueueOnTheLinkToASilentPeerLengthensNoTimeout(t *testing.T) {
+	for _, queueDelay := range []time.Duration{0, 700 * time.Millisecond} {
+		g := protocoltest.NewGrid(t, protocoltest.NewLayout(5, 1))
+		g.GetDelay = func(from, to topology.NodeID) time.Duration {
+			if from == 4 || to == 4 {
+				return g.GetBaseDelay(from, to) + queueDelay
+			}
+			return g.GetBaseDelay(from, to)
+		}
+		observer, roundTrip := g.Nodes[0], 2*g.GetDelay(0, 4)
+		g.RunFor(20 * time.Second)
+		require.Equal(t, roundTrip, observer.View.GetMaxRoundTrip())
+		g.Nodes[4].IsPaused = true
+		g.RunFor(queueDelay + silenceTime)
+		require.Equal(t, min(roundTrip, 480*time.Millisecond), observer.View.GetMaxRoundTrip())
+	}
+}

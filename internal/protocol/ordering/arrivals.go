@@ -40,7 +40,7 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 		c.Send(from, protocol.RoutePaced, &wire.BulkAck{Ref: batch.Ref, LoadPercent: r.getBulkLoadPercent()})
 	}
 	isSettled := batch.Slot <= r.getSettledSlot()
-	if r.bodies.findBatch(batch.Ref) != nil || !isSettled && !r.hasRoom(batch) {
+	if r.bodies.findBatch(batch.Ref) != nil || !isSettled && !r.makeRoom(batch) {
 		return
 	}
 	if r.bodies.heldSize > r.getMaxHeldSize()/8 { // It will wait, and would keep the other groups' batches of its frame alive.
@@ -118,4 +118,19 @@ func (r *Replica) emitPrefetch() {
 		r.context.Post(protocol.RoleDriver, &protocol.Prefetch{Keys: a.keys})
 		a.keys = make([]string, 0, min(len(a.keys)+len(a.keys)/4, 1<<14))
 	}
+}
+
+// makeRoom reports whether batch may be held, if necessary after evicting the batches beyond maxBatchLead. Those were
+// accepted while the clock was ahead, and would occupy the memory until their slots. No ballot known to this replica
+// covers a slot after the timeline, so evicting a batch of such a slot is equivalent to the loss of its message.
+func (r *Replica) makeRoom(batch *wire.Batch) bool {
+	if r.hasRoom(batch) {
+		return true
+	}
+	if !r.context.View.Synchronized {
+		return false
+	}
+	lastSlot := max(state.GetEndedSlot(r.context.ClusterTime+maxBatchLead), r.timeline.getEnd(), r.bodies.consumed)
+	r.bodies.evictSlotsAfter(lastSlot)
+	return r.hasRoom(batch)
 }

@@ -146,3 +146,12 @@ func subtractIDs(a, b []wire.AttemptID) (difference []wire.AttemptID) {
 	}
 	return difference
 }
+
+// evictSlotsAfter drops the sets above slot, which must be at least consumed.
+func (b *bodyStore) evictSlotsAfter(slot state.Slot) {
+	index := b.findIndexAfter(slot)
+	for _, set := range b.sets[index:] {
+		b.heldSize -= set.size
+	}
+	b.sets = slices.Delete(b.sets, index, len(b.sets))
+}

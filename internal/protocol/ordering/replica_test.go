@@ -446,3 +446,43 @@ func TestKeysArePrefetchedWhileTheirAttemptIsHeld(t *testing.T) {
 	require.Equal(t, []string{protocoltest.FindGroupKey(g.layout, 0)}, m.prefetchedKeys)
 	require.Less(t, m.deliveredTo, attempt.Slot)
 }
+
+// fillMemoryDuringClockStep steps the member's clock forward by step, and returns a batch of that time that exceeds its memory.
+func (g *group) fillMemoryDuringClockStep(m *member, step time.Duration) *wire.Batch {
+	attempt := g.newAttempt(step + 10*time.Millisecond)
+	m.context.QueueBytes = attempt.GetMemorySize()
+	m.context.View.ClockOffset += step
+	protocoltest.AdvanceTime(m.context, 0)
+	m.receiveBatch(attempt)
+	return attempt
+}
+
+func TestBatchAcceptedDuringAClockStepDoesNotBlockLaterBatches(t *testing.T) {
+	g := startGroup(t, 1)
+	m := g.members[0]
+	g.fillMemoryDuringClockStep(m, time.Hour)
+	m.context.View.ClockOffset -= time.Hour
+	g.runFor(time.Second)
+	require.True(t, g.waitForDecision(g.sendAttempt(1)))
+}
+
+func TestFutureBatchWithAVoteIsNotEvicted(t *testing.T) {
+	g := startGroup(t, 3)
+	m := g.members[0]
+	g.isDropped = isMessage[*wire.Consensus]
+	attempt := g.fillMemoryDuringClockStep(m, time.Hour)
+	g.runFor(time.Second)
+	m.context.View.ClockOffset -= time.Hour
+	g.runTick()
+	g.sendAttempt(1)
+
+	isServed := false
+	g.isDropped = func(_, _ topology.NodeID, message wire.Message) bool {
+		batch, ok := message.(*wire.Batch)
+		isServed = isServed || ok && batch.Ref == attempt.Ref
+		return true
+	}
+	m.handleInput(1, &wire.BodyRequest{Slot: attempt.Slot, IDs: []wire.AttemptID{attempt.ID}})
+	g.runTick()
+	require.True(t, isServed)
+}
