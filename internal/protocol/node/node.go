@@ -58,9 +58,11 @@ func New(config Config, disk Disk, now Time) (_ *Node, err error) {
 	if n.executor, err = execution.New(n.contexts[protocol.RoleExecution], tuning.Execution, disk.AppliedSlot, disk.PendingAttempts); err != nil {
 		return nil, err
 	}
+	progress := n.executor.GetProgress()
+	n.replica.HandleInput(&protocol.Envelope{Body: &progress}) // Its first state must cover the store.
 	n.monitor = health.NewMonitor(n.contexts[protocol.RoleNetwork], tuning.Health,
 		clock.New(config.Layout, config.Self, boot, now.Monotonic, now.Wall, n.replica.GetDecidedSlot().GetEndTime()),
-		tuning.Network.GetLocalInterval(config.Layout), n.executor.GetProgress().Progress)
+		tuning.Network.GetLocalInterval(config.Layout), progress.Progress)
 	n.machines = [...]machine{
 		protocol.RoleNetwork:     network.New(n.contexts[protocol.RoleNetwork], tuning.Network, n.monitor),
 		protocol.RoleCoordinator: n.coordinator,

@@ -92,4 +92,5 @@ func (r *Replica) handleProgress(progress *protocol.Progress) {
 	r.timeline.raiseFloor(min(progress.Applied, max(settled, decisionRetention)-decisionRetention))
 	r.bodies.discardSlots(min(progress.Applied, max(settled, bodyRetention)-bodyRetention))
 	r.durability.stored = protocol.SyncRequest{Applied: progress.Synced, Resolved: progress.Durable}
+	r.durability.highest = max(r.durability.highest, progress.Durable)
 }

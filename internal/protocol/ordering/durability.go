@@ -20,6 +20,8 @@ type durability struct {
 	stored, target, requested protocol.SyncRequest
 	isRebuilt                 bool
 
+	// highest is the highest slot that any store is known to have durably resolved. It includes the own store's
+	// before the replica is trusted, since after a restart of all replicas only the stores know it.
 	highest, majority state.Slot
 }
 
@@ -55,7 +57,7 @@ func (r *Replica) updateMajorityDurable() (own state.Slot) {
 	for region := range announced {
 		announced[region] = m.peers[region].durable
 	}
-	announced[m.self], d.highest = own, max(d.highest, own)
+	announced[m.self] = own
 	if majority := r.quorums.getMajoritySlot(announced); majority > d.majority {
 		d.majority = majority
 		r.context.PostLazily(protocol.RoleNetwork, protocol.MajorityDurable(majority))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 func (g *group) requireMajorityDurable(expected state.Slot) {
@@ -63,4 +64,44 @@ func TestDelayedAnnouncementOfALostDiskCompletesNoMajority(t *testing.T) {
 
 	g.members[1].durable, g.inFlight = 20, append(g.inFlight, delayed...)
 	g.requireMajorityDurable(0)
+}
+
+func TestRebuildLastsUntilTheAdoptedSlotsAreApplied(t *testing.T) {
+	g := startGroup(t, 3)
+	attempt := g.leaveVotesUndecided()
+	g.isDropped, g.members[0].chunks = isMessage[*wire.Consensus], nil
+	g.startMember(0, false)
+	rebuilt := g.members[0]
+	g.requireUndecided(attempt)
+	require.True(t, rebuilt.IsVoting() && rebuilt.IsRebuilding())
+	g.isDropped = nil
+	g.runUntil("the end of the rebuild", func() bool { return !rebuilt.IsRebuilding() })
+	require.True(t, rebuilt.included[attempt.Ref])
+}
+
+func TestRebuildTargetSurvivesARestartOfAllReplicas(t *testing.T) {
+	for _, regionCount := range []int{3, 5} {
+		g := startGroup(t, regionCount)
+		g.members[0].chunks = nil
+		for region := range g.members {
+			g.startMember(region, false)
+		}
+		rebuilt := g.members[0]
+		rebuilt.durable, g.members[1].durable = 19, 20
+		g.isDropped = func(from, _ topology.NodeID, message wire.Message) bool { // Only its messages as an untrusted replica carry the slot.
+			switch message := message.(type) {
+			case *wire.Announcement:
+				if from == 1 && message.IsVoting {
+					message.HighestDurable = 0
+				}
+			case *wire.State:
+				return from == 1 && message.Trusted
+			}
+			return false
+		}
+		g.runFor(longTimeout)
+		require.True(t, rebuilt.IsVoting() && rebuilt.IsRebuilding())
+		rebuilt.durable = 20
+		g.runUntil("the end of the rebuild", func() bool { return !rebuilt.IsRebuilding() })
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -195,4 +196,18 @@ func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) erro
 		}
 	}
 	return nil
+}
+
+// checkPendingAttemptExists reports whether the tables of database hold a pending attempt in a slot up to through.
+func checkPendingAttemptExists(database *pebble.DB, through state.Slot) (exists bool, _ error) {
+	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{deferredPrefix}, UpperBound: getDeferredBound(through)})
+	if err != nil {
+		return false, err
+	}
+	for valid := iterator.First(); valid && !exists && err == nil; valid = iterator.Next() {
+		var version uint64
+		version, _, err = readIteratorValue(iterator)
+		exists = version == state.DeferredPending
+	}
+	return exists, errors.Join(err, iterator.Close())
 }

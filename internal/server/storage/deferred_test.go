@@ -109,3 +109,28 @@ func TestDeferredEntriesAreCopiedAndDeletedWithRecords(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, entries[4:], pending)
 }
+
+func TestSnapshotNeverLowersTheResolvedSlot(t *testing.T) {
+	const sourcePendingSlot = 5
+	openWithPending := func(appliedSlot, pendingSlot state.Slot) *Store {
+		store, batch := openTestStorage(t, newTestOptions(vfs.NewMem())).Store, &state.WriteBatch{AppliedSlot: appliedSlot}
+		if pendingSlot > 0 {
+			batch.Entries = []state.Entry{newDeferredEntry(pendingSlot, "attempt", state.DeferredPending, []byte("program"))}
+		}
+		applyBatch(t, store, batch)
+		return store
+	}
+	source := openWithPending(10, sourcePendingSlot)
+	for _, test := range []struct {
+		appliedSlot, pendingSlot state.Slot
+		isInstalled              bool
+	}{{4, 0, true}, {5, 0, false}, {8, 5, true}, {8, 6, false}} {
+		target := openWithPending(test.appliedSlot, test.pendingSlot)
+		_, err := receiveSnapshot(t, target, &testSource{store: source})
+		require.NoError(t, err)
+		isInstalled, err := target.InstallSnapshot()
+		require.NoError(t, err)
+		require.Equal(t, test.isInstalled, isInstalled, "%+v", test)
+		require.Zero(t, target.GetSnapshotProgress())
+	}
+}

@@ -97,8 +97,8 @@ func (s *Store) resetIncoming(manifest snapshotManifest) error {
 	return nil
 }
 
-// InstallSnapshot atomically replaces the store with the received copy if that is ahead, and reports
-// whether it was. Either way the applied slot is durable afterwards. No Apply may be outstanding.
+// InstallSnapshot atomically replaces the store with the received copy if that is ahead, also in its
+// resolved slot, and reports whether it was. Either way the applied slot is durable afterwards. No Apply may be outstanding.
 func (s *Store) InstallSnapshot() (bool, error) {
 	s.receiveMutex.Lock()
 	defer s.receiveMutex.Unlock()
@@ -115,10 +115,36 @@ func (s *Store) InstallSnapshot() (bool, error) {
 	if !s.isIncomingComplete() {
 		return false, errors.New("the received snapshot is incomplete")
 	}
+	isBehind, err := s.checkIncomingResolvedLess(transfer)
+	if err != nil {
+		return false, s.disk.recordFailure(err)
+	}
+	if isBehind {
+		return false, s.removeIncoming()
+	}
 	if err := s.disk.runUntilFailed(s.replaceEngine); err != nil {
 		return false, s.disk.recordFailure(fmt.Errorf("install snapshot of slot %d: %w", transfer.manifest.AppliedSlot, err))
 	}
 	return true, nil
+}
+
+// checkIncomingResolvedLess reports whether the copy has a pending attempt at or below the resolved slot of
+// the store. The replica may have announced that slot as durable, which lets other groups delete their reports.
+func (s *Store) checkIncomingResolvedLess(transfer *snapshotTransfer) (bool, error) {
+	pending, err := s.ReadPendingAttempts()
+	if err != nil {
+		return false, err
+	}
+	resolvedSlot := s.GetAppliedSlot()
+	if len(pending) > 0 {
+		resolvedSlot = getDeferredSlot(pending[0].Key) - 1
+	}
+	staged, err := s.openStagedStore(transfer)
+	if err != nil {
+		return false, err
+	}
+	hasPending, err := checkPendingAttemptExists(staged.database, resolvedSlot)
+	return hasPending, errors.Join(err, staged.database.Close())
 }
 
 func (s *Store) replaceEngine() error {

@@ -174,7 +174,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 		p.stopProcess(p)
 		p.disk.syncLog()
 		p.disk.syncStore(len(p.disk.unsynced))
-		if snapshot.appliedSlot > p.disk.durable.appliedSlot {
+		if snapshot.appliedSlot > p.disk.durable.appliedSlot && snapshot.getResolvedSlot() >= p.disk.durable.getResolvedSlot() {
 			p.disk.replaceStore(snapshot)
 			p.countEvent("snapshot_installed")
 		}

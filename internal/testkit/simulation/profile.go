@@ -165,3 +165,17 @@ func drawProfile(s *scheduler) profile {
 	}
 	return p
 }
+
+// deferralSeedInterval is the distance between the seeds to which biasTowardsDeferral applies.
+const deferralSeedInterval = 16
+
+// biasTowardsDeferral makes disks fail in turn while attempts are deferred and records are deleted early.
+// Independent draws rarely combine all of that.
+func (p *profile) biasTowardsDeferral(s *scheduler) {
+	p.Settings.Tuning.Execution.DeferDelay = drawElement(s, 0, 20*millisecond)
+	p.Settings.Tuning.Ordering.ReservedSlots = 100
+	p.CompactionRate, p.UnrequestedSyncRate, p.OutageDuration = 1, 1, 0
+	p.FaultKinds = []string{successiveLossesKind, "power_loss", "crash", "partial_partition", "role_starvation", "role_starvation", "role_starvation"}
+	p.FaultDuration, p.FaultInterval = s.drawUniform(4*time.Second, 8*time.Second), s.drawUniform(100*millisecond, 400*millisecond)
+	p.RequestInterval, p.TradeShare, p.UsesRegisters = 50*millisecond, 0.8, false
+}

@@ -42,7 +42,11 @@ type Report struct {
 func Run(seed uint64, options Options) Report {
 	s := newScheduler(seed)
 	s.maxEventCount = maxSeedEventCount
-	c := newCluster(s, drawProfile(s), options)
+	runProfile := drawProfile(s)
+	if seed%deferralSeedInterval == 0 && runProfile.Layout.GroupCount > 1 {
+		runProfile.biasTowardsDeferral(s)
+	}
+	c := newCluster(s, runProfile, options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {
 		c.initializeCluster()
