@@ -162,9 +162,13 @@ func (c *Coordinator) stampBulkCalls(flow *bulkFlow) {
 			return
 		}
 		var calls []*call
+		var restampMargin time.Duration
 		transfer := bulkTransfer{id: c.stamper.nextID, sentAt: context.Now}
 		for ; len(flow.queue) > 0 && len(calls) < wire.MaxBatchLength && transfer.byteCount < maxBatchBytes; c.dropEndedCalls(flow) {
 			pending := flow.popCall()
+			if pending.attemptCount > 0 {
+				restampMargin = max(restampMargin, time.Duration(pending.sentBytes)*time.Second/restampBytesPerSecond<<(pending.attemptCount-1)+pending.lead)
+			}
 			calls, transfer.byteCount = append(calls, pending), transfer.byteCount+float64(pending.plan.Size)
 		}
 		var currentDelay time.Duration
@@ -174,7 +178,7 @@ func (c *Coordinator) stampBulkCalls(flow *bulkFlow) {
 		flow.recordDelay(currentDelay, context.Now)
 		// The margin also covers the growth of a queue that no acknowledgment shows yet.
 		cycle := c.getBulkCycle()
-		headroom := c.GetHeadroom() + minBulkMargin + max(flow.peakDelay, cycle/4) + cycle/2
+		headroom := min(c.GetHeadroom()+minBulkMargin+max(flow.peakDelay, cycle/4)+cycle/2+restampMargin, maxLead)
 		c.sendBatch(calls, c.getStampSlot(headroom), len(calls))
 		transfer.expiresAt, transfer.wasLimited = context.Now+headroom+context.View.GetMaxRoundTrip(), len(flow.queue) > 0
 		flow.transfers, flow.unacknowledgedBytes = append(flow.transfers, transfer), flow.unacknowledgedBytes+transfer.byteCount

@@ -86,3 +86,22 @@ func TestBulkCallsFollowTheSlowestLinkAndTheMostLoadedReplica(t *testing.T) {
 	links.runLoad(8 * time.Second)
 	require.Greater(t, links.runLoad(2*time.Second), 35e6)
 }
+
+func TestLargeWriteIsStampedAgainWithTimeForItsTransfer(t *testing.T) {
+	const bytesPerSecond = 2 << 20
+	h := newHarness(t)
+	request := h.newRequest(txn.Put)
+	for i := range request.Operations {
+		request.Operations[i].Value = make([]byte, txn.MaxValueBytes)
+	}
+	h.submitCall(txn.Call{Request: request, Timeout: time.Minute})
+	h.sendVerdict(h.takeAttempt(), txn.VerdictExcluded)
+	h.Flush()
+	output, _ := protocoltest.TakeOutput(t, h.context)
+	batches := protocoltest.ListBodies[*wire.Batch](output)
+	require.NotEmpty(t, batches)
+	for _, batch := range batches {
+		require.True(t, batch.IsBulk)
+		require.Greater(t, batch.Slot.GetEndTime()-h.context.ClusterTime, 2*txn.MaxValueBytes*time.Second/bytesPerSecond)
+	}
+}

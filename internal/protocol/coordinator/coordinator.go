@@ -67,6 +67,7 @@ type callState struct {
 	hasLargeResponse      bool
 	submittedAt, deadline time.Duration
 	attemptCount          int
+	sentBytes             int // Of the programs of its last attempt.
 	// neededBytes is what an attempt that exceeded its read allowance would have read. The call is then
 	// admitted again; admittedAt is the time of its last admission.
 	neededBytes int

@@ -20,6 +20,10 @@ const (
 	absenceDelay = 250 * time.Millisecond
 	// maxBatchBytes is the size at which a batch accepts no further attempt.
 	maxBatchBytes = 128 << 10
+	// A call whose programs total minBulkRestampBytes is stamped again as a bulk call. Its margin is their
+	// transfer time at restampBytesPerSecond, and doubles.
+	minBulkRestampBytes   = 512 << 10
+	restampBytesPerSecond = 32 << 20
 )
 
 // batch is the attempts that were stamped together.
@@ -68,6 +72,9 @@ type share struct {
 
 func (c *Coordinator) enqueueCall(pending *call) {
 	s := &c.stamper
+	if pending.attemptCount > 0 && pending.sentBytes >= minBulkRestampBytes { // Its transfer may be why it was late.
+		pending.isBulk = true
+	}
 	switch {
 	case pending.queued:
 	case pending.isBulk:
@@ -190,9 +197,10 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot, stampedCount int
 	b.pullAt = context.Now + dueIn + c.getPullDelay()
 	b.pollAt, c.batches, s.nextID = b.pullAt, append(c.batches, b), s.nextID+wire.MaxBatchLength
 	for index, pending := range calls {
-		pending.plan.ReadAllowance = c.getReadAllowance(pending, stampedCount)
+		pending.plan.ReadAllowance, pending.sentBytes = c.getReadAllowance(pending, stampedCount), 0
 		for participant, group := range pending.plan.Groups {
 			s.program = pending.plan.AppendProgram(s.program[:0], participant)
+			pending.sentBytes += len(s.program)
 			s.shares[group] = share{wire.AppendAttempt(s.shares[group].data, index, s.program), s.shares[group].count + 1}
 		}
 		if pending.attemptCount++; pending.attemptCount > 1 {
