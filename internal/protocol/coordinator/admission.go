@@ -57,7 +57,7 @@ type admission struct {
 	congestion []*wire.Congestion
 	hasBlocked bool
 	outage     outageState
-	// responses limits the calls with large responses or reads, which thus cause no refusal of others.
+	// responses limits the calls with large responses, which thus cause no refusal of others.
 	responses       window
 	reservations    reservationQueue
 	responseSizes   responseSizes
@@ -84,8 +84,9 @@ func (w *window) shrinkLimit(target int) { w.limit = max(target, min(w.limit, w.
 
 func newAdmission(context *protocol.Context, tuning Tuning) admission {
 	return admission{
-		groups:    slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
-		responses: window{limit: baseResponseWindow}, adjustedAt: context.Now,
+		groups:       slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
+		reservations: reservationQueue{reservedBytes: make([]int, context.Layout.GroupCount)},
+		responses:    window{limit: baseResponseWindow}, adjustedAt: context.Now,
 	}
 }
 
@@ -126,7 +127,7 @@ func (a *admission) addCall(pending *call) {
 }
 
 func (a *admission) removeCall(pending *call, isAnswered bool) {
-	a.responses.inFlight -= pending.responseCost
+	a.releaseReads(pending)
 	a.visitWindows(&pending.plan, func(w *window, _ bool) {
 		if w.inFlight -= pending.cost; isAnswered {
 			w.completed[0] += pending.cost
@@ -136,7 +137,7 @@ func (a *admission) removeCall(pending *call, isAnswered bool) {
 
 // recordResponse follows the result of pending, which has size bytes.
 func (a *admission) recordResponse(pending *call, size int) {
-	a.responses.completed[0] += max(size, pending.neededBytes) / costUnitBytes
+	a.responses.completed[0] += size / costUnitBytes
 	a.responseSizes.recordResponse(pending.shape, size)
 }
 
@@ -281,7 +282,6 @@ func (c *Coordinator) adjustWindows() {
 	} else {
 		w.limit = min(baseResponseWindow+sustainable, w.limit+w.limit/4)
 	}
-	a.responses.limit = min(a.responses.limit, max(getSharedReadBytes(context)/costUnitBytes, minResponseWindow))
 	a.responseLatency /= 2
 	partitions, hasNewWindow := map[uint64]*window(nil), false
 	a.congestion, a.hasBlocked = context.View.Congestion, false

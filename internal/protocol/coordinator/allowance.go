@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 
 // The size of a request does not bound what it reads, and so neither its reports, its effects nor its
 // result. The read allowances of the attempts do. The calls in flight share a fixed amount, and one
-// that needs more than its share waits until it can reserve that in the window of large responses.
+// that needs more than its share waits until it can reserve that.
 
 const (
 	// minReadAllowance is the share of a call however many are in flight.
@@ -24,16 +23,11 @@ const (
 // reservationQueue holds the calls that wait for a reservation, oldest first. They have no attempt
 // that can take effect, and no share of any window.
 type reservationQueue struct {
-	calls []*call
-	// The calls are examined periodically, and as soon as the reservations fall below reservedCost.
-	pollTimer    protocol.Timer
-	reservedCost int
-}
-
-// getSharedReadBytes returns the bytes that the calls in flight to one group share. It also bounds
-// the sum of the reservations.
-func getSharedReadBytes(context *protocol.Context) int {
-	return getCoordinatorShare(context, context.GetQueueBytes(protocol.BacklogShare))
+	calls         []*call
+	reservedBytes []int // Of the calls in flight, by group.
+	// The calls are examined periodically, and after a call has arrived or a reservation has ended.
+	pollTimer  protocol.Timer
+	hasChanged bool
 }
 
 // getReadAllowance returns the allowance of an attempt that is stamped with stampedCount-1 others.
@@ -43,10 +37,14 @@ func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
 	for _, group := range pending.plan.Groups {
 		inFlightCost = max(inFlightCost, c.admission.groups[group].inFlight)
 	}
-	sharedBytes := getSharedReadBytes(c.context)
+	sharedBytes := getCoordinatorShare(c.context, c.context.GetQueueBytes(protocol.BacklogShare))
 	share := max(min(sharedBytes*pending.cost/inFlightCost, sharedBytes/4/stampedCount), getCost(&pending.plan)*costUnitBytes, minReadAllowance)
+	expectedBytes := pending.reservedBytes
+	if pending.plan.ReadOnly { // It stores nothing, so the window of responses suffices.
+		expectedBytes = max(expectedBytes, pending.responseCost*costUnitBytes)
+	}
 	// The factor allows for values that have grown since their size was measured.
-	return min(max(share, 2*pending.responseCost*costUnitBytes), txn.MaxReadBytes)
+	return min(max(share, 2*expectedBytes), txn.MaxReadBytes)
 }
 
 // awaitReservation takes a call whose attempts are all excluded out of the windows, until it can
@@ -59,22 +57,35 @@ func (c *Coordinator) awaitReservation(pending *call) {
 		return
 	}
 	c.admission.removeCall(pending, false)
-	pending.cost, pending.responseCost, pending.queued = 0, 0, true
-	queue.calls, queue.reservedCost = append(queue.calls, pending), math.MaxInt
+	pending.cost, pending.queued = 0, true
+	queue.calls, queue.hasChanged = append(queue.calls, pending), true
 }
 
-// grantReservations admits the waiting calls again while the window has room.
+func (q *reservationQueue) setReservation(pending *call, byteCount int) {
+	for _, group := range pending.plan.Groups {
+		q.reservedBytes[group] += byteCount - pending.reservedBytes
+	}
+	pending.reservedBytes, q.hasChanged = byteCount, true
+}
+
+// releaseReads returns the call's reservation and its share of the window of responses.
+func (a *admission) releaseReads(pending *call) {
+	if pending.reservedBytes > 0 {
+		a.reservations.setReservation(pending, 0)
+	}
+	a.responses.inFlight, pending.responseCost = a.responses.inFlight-pending.responseCost, 0
+}
+
+// grantReservations admits the waiting calls again while their groups have room.
 func (c *Coordinator) grantReservations() {
-	queue, w, now := &c.admission.reservations, &c.admission.responses, c.context.Now
-	if len(queue.calls) == 0 {
-		return
+	if queue := &c.admission.reservations; len(queue.calls) > 0 && (queue.pollTimer.Fire(c.context, reservationPollInterval) || queue.hasChanged) {
+		queue.calls, queue.hasChanged = slices.DeleteFunc(queue.calls, c.readmitCall), false
 	}
-	if queue.pollTimer.Fire(c.context, reservationPollInterval) || w.inFlight < min(w.limit, queue.reservedCost) {
-		queue.calls = slices.DeleteFunc(queue.calls, func(pending *call) bool {
-			return (w.inFlight < w.limit || now >= pending.deadline) && c.readmitCall(pending)
-		})
-	}
-	queue.reservedCost = w.inFlight
+}
+
+// isFullyReserved reports whether this node has used its part of the bytes that group can hold.
+func (c *Coordinator) isFullyReserved(group int) bool {
+	return c.admission.reservations.reservedBytes[group] >= c.context.GetQueueBytes(protocol.LargeReadShare)/max(c.context.View.CoordinatorCount, 1)
 }
 
 // readmitCall reports whether pending leaves the queue. Until its deadline it outlasts an overload,
@@ -86,6 +97,9 @@ func (c *Coordinator) readmitCall(pending *call) bool {
 	}
 	err := errResponsesOverloaded
 	if c.context.Now < pending.deadline {
+		if slices.ContainsFunc(pending.plan.Groups, c.isFullyReserved) {
+			return false
+		}
 		if err = c.findRefusal(pending, false); err != nil && (err.Code == txn.CodeOverloaded || err == errPartitionBlocked && c.admission.outage.stalledGroups == nil) {
 			return false
 		}
@@ -95,7 +109,8 @@ func (c *Coordinator) readmitCall(pending *call) bool {
 		c.finishCall(pending, txn.Reply{Err: err})
 		return true
 	}
-	if pending.responseCost, pending.admittedAt = 1+pending.neededBytes/costUnitBytes, c.context.Now; !pending.isBulk {
+	c.admission.reservations.setReservation(pending, pending.neededBytes)
+	if pending.admittedAt = c.context.Now; !pending.isBulk {
 		pending.cost = getCost(&pending.plan)
 	}
 	c.recordAdmission(pending, nil)

@@ -69,9 +69,9 @@ type callState struct {
 	attemptCount          int
 	sentBytes             int // Of the programs of its last attempt.
 	// neededBytes is what an attempt that exceeded its read allowance would have read. The call is then
-	// admitted again; admittedAt is the time of its last admission.
-	neededBytes int
-	admittedAt  time.Duration
+	// admitted again with that as reservedBytes; admittedAt is the time of its last admission.
+	neededBytes, reservedBytes int
+	admittedAt                 time.Duration
 	// lead is how far a participant's closed slots were found to be ahead of this node's clock.
 	lead                time.Duration
 	hedge, queued, done bool
@@ -273,7 +273,7 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 		switch {
 		case pending.attemptCount >= maxAttemptCount:
 			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
-		case pending.neededBytes > pending.responseCost*costUnitBytes && !pending.queued:
+		case pending.neededBytes > pending.reservedBytes && !pending.queued:
 			c.awaitReservation(pending)
 		default:
 			// The local replica's verdict can precede the second notice of its group.

@@ -40,8 +40,8 @@ func (c *Coordinator) updateOutage() {
 	overdueAge := context.View.Headroom + context.View.GetMaxRoundTrip()
 	for pending := range c.listCallsInFlight() {
 		hasBlockedPartition := a.hasBlocked && c.hasBlockedPartition(&pending.plan)
-		if pending.responseCost > 0 && (hasBlockedPartition || slices.ContainsFunc(pending.plan.Groups, context.IsGroupBlocked)) { // All groups share that window.
-			a.responses.inFlight, pending.responseCost = a.responses.inFlight-pending.responseCost, 0
+		if hasBlockedPartition || slices.ContainsFunc(pending.plan.Groups, context.IsGroupBlocked) { // It would hold up the reads of healthy groups.
+			a.releaseReads(pending)
 		}
 		switch {
 		case pending.cost == 0 || context.Now-pending.admittedAt < overdueAge:

@@ -80,3 +80,29 @@ func TestLargeReadPassesAttemptsThatAreBlockedIndirectly(t *testing.T) {
 	r.deliverOperations(gets[blockedCount])
 	require.Len(t, r.runFor(settlingTime).listResults(), 1)
 }
+
+// After a restart, the other group can replay its slots faster than this replica's store takes them.
+func TestLargeReportsOfAnotherGroupWaitForRoomInTheBacklog(t *testing.T) {
+	const attemptCount = 40
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(t, layout, 0)
+	r.context.QueueBytes = 16 << 20
+	var attempts []sentAttempt
+	for range attemptCount {
+		attempts = append(attempts, r.deliverOperations(append(newAdds(layout, 0), txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(layout, 1)})...))
+	}
+	input := &txn.ReportInput{Keys: []txn.KeyState{{Value: make([]byte, txn.MaxValueBytes), Version: 1}}}
+	report := new(txn.Evaluation).BuildReport(protocoltest.NewProgram(layout, attempts[0].plan, 1), input)
+	r.runFor(100 * time.Millisecond)
+	resultCount := 0
+	for _, attempt := range attempts {
+		r.receiveReport(attempt, 1, report)
+		resultCount += len(traffic(r.runOnce()).listResults())
+		require.Less(t, r.ListHeldSizes()["backlog"], r.context.QueueBytes)
+	}
+	for _, attempt := range attempts {
+		resultCount += len(r.runFor(100 * time.Millisecond).listResults())
+		r.receiveReport(attempt, 1, report)
+	}
+	require.Equal(t, attemptCount, resultCount+len(r.runFor(settlingTime).listResults()))
+}

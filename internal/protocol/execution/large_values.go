@@ -203,12 +203,15 @@ func (e *Executor) isServingLargeReads() bool {
 }
 
 // mayHoldLargeReport reports whether t should keep another group's large report. Otherwise it is
-// pulled again when t starts. A replica that is ahead must not fill the backlog for later tasks.
+// pulled again later. A replica that is ahead must not fill the backlog for later tasks.
 func (e *Executor) mayHoldLargeReport(t *task) bool {
+	if t.stage != stageQueued && !t.isLarge { // The oldest slot may exceed the limit, as in startLargeTask.
+		return e.hasCapacity() || t.Slot <= e.executed+1 && e.resolvedSize <= e.getMaxResolvedSize()
+	}
 	const nextTaskCount = 8
 	waiting := e.throttle.waiting
 	isNext := t.isWaiting && (len(waiting) <= nextTaskCount || t.Compare(waiting[nextTaskCount].ref) < 0)
-	return t.stage != stageQueued || t.isLarge || isNext && e.hasCapacity() || e.getSmallBacklogSize() < e.getMaxBacklogSize()/2
+	return t.isLarge || isNext && e.hasCapacity() || e.getSmallBacklogSize() < e.getMaxBacklogSize()/2
 }
 
 // finishReading follows the report of a large task, or its resolution without one. From then on the

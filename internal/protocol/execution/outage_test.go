@@ -11,6 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -148,4 +149,21 @@ func TestBlockedPartitionWithHashZeroIsNotListedAsTheWholeGroup(t *testing.T) {
 	congestion := wire.Congestion(*r.congestion)
 	require.Positive(t, congestion.FindDelay(wire.GetListedHash(0)))
 	require.Zero(t, congestion.FindDelay(wire.WholeGroup))
+}
+
+func TestDeferredAttemptsBeyondTheMemoryBlockOnlyTheirPartitions(t *testing.T) {
+	const blockedCount = 40
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(t, layout, 0)
+	r.context.QueueBytes, r.downGroups = 48<<20, []int{1}
+	keys := slices.DeleteFunc(r.storeLargeValues(4*blockedCount), func(get txn.Operation) bool { return layout.GetKeyGroup(get.Key) != 0 })
+	for _, blocked := range keys[:blockedCount] {
+		r.deliverOperations(append(newAdds(layout, 1), txn.Operation{Kind: txn.Put, Key: blocked.Key, Value: make([]byte, txn.MaxValueBytes)})...)
+	}
+	r.deliverOperations(txn.Operation{Kind: txn.Delete, Key: keys[blockedCount].Key})
+	var violation error
+	if len(r.runFor(time.Minute).listResults()) == 0 {
+		violation = fmt.Errorf("a write to a free partition has no result behind %d MiB of blocked attempts", blockedCount)
+	}
+	knownbug.ExpectFailure(t, "blocked_attempts_exceed_memory", violation)
 }
