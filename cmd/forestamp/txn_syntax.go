@@ -23,10 +23,12 @@ func parseTransaction(statements []string, unit string) (*client.Txn, error) {
 	transaction := client.NewTxn()
 	for i, statement := range statements {
 		parser := statementParser{rest: strings.TrimSpace(statement)}
-		if parser.rest == "" || parser.rest[0] == '#' {
-			continue
+		if strings.ContainsAny(parser.rest, "\r\n") {
+			parser.setError(`contains a line break; pass one statement per argument or per LF-terminated line of --file, and write \n or \r in a quoted string`)
+		} else if parser.rest != "" && parser.rest[0] != '#' {
+			parser.parseStatement(transaction)
 		}
-		if parser.parseStatement(transaction); parser.err != nil {
+		if parser.err != nil {
 			return nil, fmt.Errorf("%s %d (%.60q): %w", unit, i+1, statement, parser.err)
 		}
 	}

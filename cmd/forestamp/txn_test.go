@@ -137,3 +137,14 @@ func TestExitCodeTellsTheOutcome(t *testing.T) {
 		require.Equal(t, test.expectedExitCode, exitCode, "%q: %s", test.arguments, output)
 	}
 }
+
+func TestStatementWithALineBreakIsRefused(t *testing.T) {
+	for _, statement := range []string{"# A comment.\nif a >= 1", "put a 1\nput b 2", "if a = 1\rdelete b", "delete\na"} {
+		_, err := parseTransaction([]string{"get a", statement}, "argument")
+		require.ErrorContains(t, err, "argument 2")
+		require.ErrorContains(t, err, "line break")
+	}
+	transaction, err := parseTransaction([]string{"\nput a 1\r\n", `put b "1\n2"`}, "argument")
+	require.NoError(t, err)
+	require.Equal(t, client.NewTxn().Put("a", []byte("1")).Put("b", []byte("1\n2")), transaction)
+}
