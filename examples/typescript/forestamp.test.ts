@@ -6,7 +6,7 @@ import { createServer, type IncomingMessage, type RequestListener } from "node:h
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
-import { CommitError, commitTransaction } from "./forestamp.js";
+import { CommitError, commitTransaction, type Transaction } from "./forestamp.js";
 import { ServerNode } from "./nodes.js";
 
 const nodeUrl = process.env.FORESTAMP_URL ?? assert.fail("FORESTAMP_URL is not set");
@@ -138,4 +138,21 @@ for (const errorHours of [-1, 48]) {
 test("an ID that expires after a lost reply is not replaced", async (context) => {
   const proxyUrl = await startProxy(context, ["drop reply", "expire"]);
   await assert.rejects(commitTransaction([proxyUrl], newIncrement(randomUUID())), { isOutcomeUnknown: true });
+});
+
+test("a transaction with an absent or inexact operand has no effect", async () => {
+  const key = randomUUID();
+  const invalidOperations = [
+    ...[NaN, Infinity, null, undefined, 1.5, 2 ** 60].map((delta) => ({ add: { key, delta } })),
+    ...[NaN, null, undefined].map((value) => ({ put: { key: randomUUID(), value } })),
+    { add: { key } },
+  ];
+  const invalidTransactions = [
+    ...invalidOperations.map((operation) => ({ operations: [...newIncrement(key).operations, operation] })),
+    ...[NaN, null, undefined, 2 ** 60].map((atMost) => ({ ...newIncrement(key), conditions: [{ key, atMost }] })),
+  ];
+  for (const transaction of invalidTransactions) {
+    await assert.rejects(commitTransaction([nodeUrl], transaction as Transaction), { isOutcomeUnknown: false }, JSON.stringify(transaction));
+  }
+  assert.equal(await readValue(key), undefined);
 });

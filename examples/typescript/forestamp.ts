@@ -55,6 +55,25 @@ const maxRedirectCount = 2;
 const maxIdSkewMs = 10_000;
 const regions = new Map<string, Region>();
 
+/** Describes the first operand that JSON would omit or round. The node reads an absent delta as 0. */
+function findInvalidOperand({ conditions, operations }: Transaction): string | undefined {
+  const expectedInteger = "expected a safe integer or a decimal string";
+  for (const [index, condition] of (conditions ?? []).entries()) {
+    for (const [name, operand] of Object.entries(condition)) {
+      if (typeof operand === "number" && !Number.isSafeInteger(operand)) return `conditions[${index}].${name} is ${operand}, ${expectedInteger}`;
+    }
+  }
+  for (const [index, operation] of (operations ?? []).entries()) {
+    if ("add" in operation && typeof operation.add.delta !== "string" && !Number.isSafeInteger(operation.add.delta)) {
+      return `operations[${index}].add.delta is ${operation.add.delta}, ${expectedInteger}`;
+    }
+    if ("put" in operation && typeof operation.put.value !== "string") {
+      return `operations[${index}].put.value is ${operation.put.value}, expected a string`;
+    }
+  }
+  return undefined;
+}
+
 /** Returns a version 7 UUID. */
 function createRequestId(clusterTimeMs: number): string {
   const time = Math.floor(clusterTimeMs).toString(16).padStart(12, "0");
@@ -113,6 +132,8 @@ export async function commitTransaction(
   regions.set(baseUrls.join(), region);
   let requestId = transaction.requestId || undefined;
   let isOutcomeUnknown = requestId !== undefined;
+  const invalidOperand = findInvalidOperand(transaction);
+  if (invalidOperand) throw new CommitError(invalidOperand, isOutcomeUnknown, requestId);
 
   async function sendCall(node: ServerNode): Promise<Reply<CommitResponse>> {
     if (node.clockOffsetMs === undefined) return { error: { message: node.pollError } };

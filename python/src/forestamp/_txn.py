@@ -1,11 +1,18 @@
 from __future__ import annotations
 
+import operator
+
 from .v1 import forestamp_pb2 as pb
 
 
 def _encode_value(value: str | bytes) -> bytes:
     # Protobuf would take None for an empty value.
     return value.encode() if isinstance(value, str) else bytes(memoryview(value))
+
+
+def _encode_integer(value: int) -> int:
+    # Protobuf would take None for an absent field, and an absent delta is 0.
+    return operator.index(value)
 
 
 class Txn:
@@ -31,15 +38,15 @@ class Txn:
 
     def if_version(self, key: str, version: int) -> Txn:
         """Require that key has version; 0 means absent."""
-        return self._add_condition(pb.Condition(key=key, version=version))
+        return self._add_condition(pb.Condition(key=key, version=_encode_integer(version)))
 
     def if_at_least(self, key: str, minimum: int) -> Txn:
         """Require that the integer value of key, 0 if absent, is at least minimum."""
-        return self._add_condition(pb.Condition(key=key, at_least=minimum))
+        return self._add_condition(pb.Condition(key=key, at_least=_encode_integer(minimum)))
 
     def if_at_most(self, key: str, maximum: int) -> Txn:
         """Require that the integer value of key, 0 if absent, is at most maximum."""
-        return self._add_condition(pb.Condition(key=key, at_most=maximum))
+        return self._add_condition(pb.Condition(key=key, at_most=_encode_integer(maximum)))
 
     def get(self, key: str) -> Txn:
         """Read key, including the effects of earlier operations."""
@@ -59,7 +66,7 @@ class Txn:
 
     def add(self, key: str, delta: int) -> Txn:
         """Add delta to the decimal integer value of key, 0 if absent."""
-        return self._add_operation(pb.Operation(add=pb.Operation.Add(key=key, delta=delta)))
+        return self._add_operation(pb.Operation(add=pb.Operation.Add(key=key, delta=_encode_integer(delta))))
 
     def move(self, source: str, target: str) -> Txn:
         """Rename source, which must exist, to target, which must be absent."""
