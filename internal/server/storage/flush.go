@@ -72,6 +72,13 @@ func (e *engine) waitForJob(ctx context.Context, job *flushJob) error {
 		return nil
 	case <-e.disk.failed:
 		return e.disk.failure
+	case <-e.stopping:
+		select {
+		case <-job.done:
+			return nil
+		default:
+			return fmt.Errorf("%w: %w", errStoreReplaced, errWriteCanceled)
+		}
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -18,6 +18,9 @@ import (
 // The interval between the retries of a write to a full disk doubles within these bounds.
 const minDiskFullRetryInterval, maxDiskFullRetryInterval = time.Millisecond, 100 * time.Millisecond
 
+// errWriteCanceled is the error of a write that lacks space and must not wait for it. It is not fatal.
+var errWriteCanceled = errors.New("the write was canceled")
+
 // guardedFS applies one error policy to all files, Pebble's included. A write
 // that finds the disk full waits for space, so a full disk behaves as a stalled
 // one. Any other failed write, and every failed sync, is fatal: the kernel may
@@ -27,6 +30,8 @@ type guardedFS struct {
 	vfs.FS
 	logger  *slog.Logger
 	closing chan struct{} // Closed to end the waits for space.
+	// shouldCancelWait, if set, selects by their paths the waits that end with errWriteCanceled.
+	shouldCancelWait atomic.Pointer[func(path string) bool]
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -42,10 +47,10 @@ func newGuardedFS(base vfs.FS, logger *slog.Logger) *guardedFS {
 	return &guardedFS{FS: base, logger: logger, closing: make(chan struct{}), failed: make(chan struct{})}
 }
 
-// recordFailure makes err fatal and returns the first fatal error. It returns nil if err is nil.
+// recordFailure makes err fatal and returns the first fatal error. It returns nil and errWriteCanceled unchanged.
 func (g *guardedFS) recordFailure(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, errWriteCanceled) {
+		return err
 	}
 	g.failOnce.Do(func() {
 		g.failure = err
@@ -88,6 +93,10 @@ func (g *guardedFS) retryWhileFull(path string, mayUseReserve bool, operation fu
 	}
 	defer g.blockedWriterCount.Add(-1)
 	for interval := minDiskFullRetryInterval; IsDiskFull(err); err = g.attemptWrite(mayUseReserve, operation) {
+		// Pebble does not survive a failed write of its metadata.
+		if shouldCancel := g.shouldCancelWait.Load(); !mayUseReserve && shouldCancel != nil && (*shouldCancel)(path) {
+			return errWriteCanceled
+		}
 		select {
 		case <-time.After(interval):
 			interval = min(2*interval, maxDiskFullRetryInterval)

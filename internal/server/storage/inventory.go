@@ -102,7 +102,7 @@ func (v *inventory) writeFile() error {
 
 // recordDurableSlot must return before the vote log may delete the chunks up to slot.
 func (v *inventory) recordDurableSlot(slot state.Slot) error {
-	if v.getContents().DurableSlot == slot {
+	if v.getContents().DurableSlot >= slot {
 		return nil
 	}
 	v.updateContents(func(contents *inventoryContents) { contents.DurableSlot = slot })

@@ -18,8 +18,8 @@ const (
 	reserveStepCount                 = 256
 )
 
-// metadataFilePrefixes begin the names of the files that a start or a quarantine writes.
-var metadataFilePrefixes = []string{"MANIFEST-", "temporary.", identityFileName, inventoryFileName, scrubFileName}
+// metadataFilePrefixes begin the names of the files that a start, a quarantine or DiscardStore writes.
+var metadataFilePrefixes = []string{"MANIFEST-", "temporary.", identityFileName, inventoryFileName, scrubFileName, discardedFileName}
 
 // spaceReserve is a file of preallocated blocks, with which a node on a full disk can start and free
 // space. Only directory operations and metadata files use it, and they release about as much again.

@@ -39,6 +39,8 @@ type SnapshotSource struct {
 // SnapshotProgress describes a transfer, by the sources' estimate of the size on disk.
 type SnapshotProgress struct {
 	CopiedBytes, TotalBytes int64
+	// MissingBytes is the disk space without which the transfer cannot continue, as of its last attempt.
+	MissingBytes int64
 }
 
 // snapshotTransfer is the receiver's state of one snapshot, kept across calls of ReceiveSnapshot.
@@ -47,6 +49,7 @@ type snapshotTransfer struct {
 	startedAt     time.Time
 	receivedBytes atomic.Int64
 	copiedBytes   atomic.Int64
+	missingBytes  atomic.Int64
 	progressAt    atomic.Pointer[time.Time]
 	// isComplete is set once this process has found every range. A copy may lose files between two processes. Guarded by Store.receiveMutex.
 	isComplete bool
@@ -85,7 +88,7 @@ func GetSnapshotFileCount(openTableCount, sourceCount int) int {
 // GetSnapshotProgress returns zeros unless a snapshot is being received or awaits installation.
 func (s *Store) GetSnapshotProgress() (progress SnapshotProgress) {
 	if transfer := s.transfer.Load(); transfer != nil {
-		progress.TotalBytes = transfer.manifest.getTotalBytes()
+		progress.TotalBytes, progress.MissingBytes = transfer.manifest.getTotalBytes(), transfer.missingBytes.Load()
 		progress.CopiedBytes = min(transfer.copiedBytes.Load(), progress.TotalBytes)
 	}
 	return progress
@@ -94,6 +97,7 @@ func (s *Store) GetSnapshotProgress() (progress SnapshotProgress) {
 // ReceiveSnapshot copies the state of a group beside this store and returns the copy's applied slot.
 // All sources that can cut at the result of chooseCutSlot serve parts of it; if none can, the first
 // that answers serves its current state. After an error or a restart, another call resumes the copy.
+// A copy that does not fit ends with ErrDiscardRequired or ErrInsufficientSpace.
 func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, chooseCutSlot func() state.Slot) (state.Slot, error) {
 	s.receiveMutex.Lock()
 	defer s.receiveMutex.Unlock()
@@ -198,11 +202,17 @@ func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, so
 		return err
 	}
 	tasks, err := staged.listRangeTasks()
+	if err == nil && len(tasks) > 0 {
+		err = s.checkSnapshotSpace(transfer, false)
+	}
 	if err == nil {
 		err = runCopyTasks(ctx, sources, s.options.getStreamCount(len(sources)), tasks)
 	}
 	if err == nil {
 		err = runCopyTasks(ctx, sources, 1, []copyTask{staged.copyRecords})
+	}
+	if errors.Is(err, errWriteCanceled) {
+		err = s.checkSnapshotSpace(transfer, true)
 	}
 	if err := errors.Join(err, staged.database.Close()); err != nil {
 		return err
@@ -225,7 +235,7 @@ type copyQueue struct {
 	failures       []error // By source, since the last completed task.
 }
 
-// runCopyTasks fails once every source has failed with no task completed in between.
+// runCopyTasks fails once every source has failed with no task completed in between, or when the disk is full.
 func runCopyTasks(ctx context.Context, sources []SnapshotSource, streamCount int, tasks []copyTask) error {
 	if len(tasks) == 0 {
 		return nil
@@ -297,7 +307,7 @@ func (q *copyQueue) recordOutcome(index int, err error) {
 		if q.remainingCount--; q.remainingCount == 0 {
 			q.finish(nil)
 		}
-	} else if !slices.Contains(q.failures, nil) {
+	} else if !slices.Contains(q.failures, nil) || errors.Is(err, errWriteCanceled) {
 		q.finish(errors.Join(q.failures...))
 	}
 }

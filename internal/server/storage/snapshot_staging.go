@@ -150,10 +150,12 @@ func (t *stagedStore) copyRange(stream io.ReadWriter, remaining *keyRange) error
 	return tables.ingestOrDiscard(err)
 }
 
-// receiveChunks is readChunks for the chunks that the staged store writes.
+// receiveChunks is readChunks for the chunks that the staged store writes. It ends a copy before that fills the disk.
 func (t *stagedStore) receiveChunks(stream io.Reader, write func(chunk []byte) error) error {
 	return readChunks(stream, func(chunk []byte) error {
-		t.transfer.recordProgress(len(chunk))
+		if t.transfer.recordProgress(len(chunk)); t.store.disk.measureSpace(t.store.directory).getSpareBytes() < 0 {
+			return errWriteCanceled
+		}
 		return write(chunk)
 	})
 }

@@ -69,6 +69,9 @@ func checkStore(disk *guardedFS, directory string, inventory *inventory) error {
 	if isInstalling {
 		databasePath = disk.PathJoin(directory, installingDirectoryName, databaseDirectoryName)
 	}
+	if slot, err := disk.readDiscardedSlot(disk.PathDir(databasePath)); err != nil || slot >= uint64(max(durableSlot, 1)) {
+		return err
+	}
 	description, err := describeDatabase(disk, databasePath)
 	if err != nil {
 		return err

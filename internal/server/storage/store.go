@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,9 @@ type Store struct {
 	receiveMutex              sync.Mutex                       // Guards the incoming directory.
 	transfer                  atomic.Pointer[snapshotTransfer] // Describes the incoming directory, if it exists.
 
+	redundantSlot, discardedSlot atomic.Uint64 // The latter is 0 unless the store is discarded.
+	isDiscarding                 atomic.Bool   // DiscardStore is closing the engine.
+
 	// mutex is held exclusively to close or replace the engine.
 	mutex  sync.RWMutex
 	engine atomic.Pointer[engine]
@@ -39,6 +43,7 @@ func openStore(disk *guardedFS, directory string, inventory *inventory, options 
 	if err := s.openEngine(); err != nil {
 		return nil, err
 	}
+	disk.shouldCancelWait.Store(new(s.delaysDiscard))
 	return s, disk.recordFailure(s.recoverIncoming())
 }
 
@@ -46,11 +51,16 @@ func (s *Store) openEngine() error {
 	if err := s.finishInstallation(); err != nil {
 		return err
 	}
+	discardedSlot, err := s.disk.readDiscardedSlot(s.disk.PathJoin(s.directory, storeDirectoryName))
+	if err := cmp.Or(err, s.inventory.recordDurableSlot(state.Slot(discardedSlot))); err != nil {
+		return err
+	}
 	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, storeDirectoryName), s.inventory, s.options)
 	if err != nil {
 		return err
 	}
 	s.engine.Store(e)
+	s.discardedSlot.Store(discardedSlot)
 	s.closed = false
 	return nil
 }
@@ -65,14 +75,21 @@ func (s *Store) useEngine(operation func(*engine) error) error {
 	if s.closed {
 		return errClosed
 	}
+	if s.IsDiscarded() {
+		return errStoreDiscarded
+	}
 	return operation(s.engine.Load())
 }
 
 // GetAppliedSlot returns the slot of the last batch. After Open and InstallSnapshot it is durable.
-func (s *Store) GetAppliedSlot() state.Slot { return state.Slot(s.engine.Load().appliedSlot.Load()) }
+func (s *Store) GetAppliedSlot() state.Slot {
+	return state.Slot(max(s.discardedSlot.Load(), s.engine.Load().appliedSlot.Load()))
+}
 
 // GetDurableSlot returns a slot that the store would recover to at least.
-func (s *Store) GetDurableSlot() state.Slot { return state.Slot(s.engine.Load().durableSlot.Load()) }
+func (s *Store) GetDurableSlot() state.Slot {
+	return state.Slot(max(s.discardedSlot.Load(), s.engine.Load().durableSlot.Load()))
+}
 
 // Read fills in batch. The prefix of each range must contain a hash tag.
 func (s *Store) Read(batch *state.ReadBatch) error {
@@ -99,7 +116,7 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 		return false
 	}
 	defer s.mutex.RUnlock()
-	if s.closed {
+	if s.closed || s.IsDiscarded() {
 		return false
 	}
 	if _, isComplete := s.engine.Load().memory.readEntries(batch.Entries, newValueCopier(len(batch.Entries)), inlineLookup); !isComplete {
@@ -136,10 +153,18 @@ func (s *Store) Apply(batch *state.WriteBatch) (*View, error) {
 }
 
 // Flush returns when every applied batch is durable.
-func (s *Store) Flush() error { return s.useEngine((*engine).flushBatches) }
+func (s *Store) Flush() error {
+	if s.IsDiscarded() {
+		return nil
+	}
+	return s.useEngine((*engine).flushBatches)
+}
 
 // ReadRecords fills in read.
 func (s *Store) ReadRecords(read *state.RecordRead) error {
+	if read.Compacted = s.IsDiscarded(); read.Compacted {
+		return nil
+	}
 	return s.useEngine(func(e *engine) error {
 		err := e.records.readRecords(read)
 		if err == nil && !read.Compacted {
@@ -151,6 +176,9 @@ func (s *Store) ReadRecords(read *state.RecordRead) error {
 
 // ReadPendingAttempts returns the DeferredSpace entries whose Version is DeferredPending, in key order.
 func (s *Store) ReadPendingAttempts() (pending []state.Entry, err error) {
+	if s.IsDiscarded() {
+		return nil, nil
+	}
 	err = s.useEngine(func(e *engine) (err error) {
 		pending, err = e.readPendingAttempts()
 		return s.disk.recordFailure(err)
