@@ -6,8 +6,6 @@ import (
 	"context"
 	"fmt"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 const (
@@ -64,14 +62,18 @@ type collection struct {
 
 // runCollector starts a collection whenever one is due. The first counts the garbage of earlier processes.
 func (e *engine) runCollector(ctx context.Context) {
+	var recount lowSpaceRecount
 	for delay := time.Duration(0); waitUnlessStopping(delay, e.stopping); {
 		delay = min(collectionCheckInterval, e.options.FlushInterval)
 		victims := e.chooseVictims()
-		if len(victims) == 0 && e.hasCountedGarbage.Load() && !e.isRefreshDue(2) && !e.isRecountDue() && !e.mayResumeConversion() {
+		if len(victims) == 0 && e.hasCountedGarbage.Load() && !e.isRefreshDue(2) && !e.isRecountDue() && !e.mayResumeConversion() &&
+			!e.hasRoomForPausedConversion() && !recount.isDue(e) {
 			continue
 		}
 		started := time.Now()
+		recount.staleCount = e.memory.index.staleCount.Load()
 		c, err := e.collectGarbage(ctx, victims)
+		recount.earliestAt = time.Now().Add(recountPauseFactor * time.Since(started))
 		if err != nil {
 			return
 		}
@@ -124,9 +126,12 @@ func (c *collection) scanAllKeys(ctx context.Context) error {
 	if err := e.resumeConversion(ctx); err != nil {
 		return err
 	}
+	e.isConversionPaused.Store(false)
+	defer e.isCopyingVictims.Store(false)
 	for start := dataKeys.Start; !bytes.Equal(start, dataKeys.End); {
 		started, space := time.Now(), e.disk.measureSpace(e.directory)
 		bytesPerSecond := c.getBytesPerSecond(space, c.limitVictims(space))
+		e.isCopyingVictims.Store(len(c.victims) > 0)
 		end, scannedBytes, err := c.scanKeys(start, e.mayConvert(space))
 		if err != nil {
 			return err
@@ -158,7 +163,7 @@ func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scanne
 		index.scanMutex.RLock()
 		defer index.scanMutex.RUnlock()
 	}
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: dataKeys.End})
+	iterator, err := e.newDataIterator(keyRange{start, dataKeys.End})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -174,10 +179,13 @@ func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scanne
 		}
 		usage := c.usages[address.fileNumber]
 		switch {
-		case address.length == 0 && mayConvert:
-			c.conversion.addRow(key, stored)
-			e.relocator.addRow(key, stored)
 		case address.length == 0:
+			if e.hasFoundInlineValue.Store(true); mayConvert {
+				c.conversion.addRow(key, stored)
+				e.relocator.addRow(key, stored)
+			} else {
+				e.isConversionPaused.Store(true)
+			}
 		case usage == nil || int64(address.offset+address.length) > usage.totalBytes/rowPageBytes*rowPayloadBytes:
 			err = e.rows.validateAddress(address) // The row is later than the start of the collection, or lost.
 		default:

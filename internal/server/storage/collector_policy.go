@@ -99,6 +99,19 @@ func (e *engine) isRecountDue() bool {
 	return garbageBytes > maxBytes && missedBytes > maxBytes/4
 }
 
+// recountPauseFactor is the pause before a lowSpaceRecount, relative to the duration of the last collection.
+const recountPauseFactor = 2
+
+// lowSpaceRecount makes a nearly full disk count the garbage of keys outside the point index, which no estimate includes.
+type lowSpaceRecount struct {
+	staleCount int64 // Of the point index, before the last collection.
+	earliestAt time.Time
+}
+
+func (r *lowSpaceRecount) isDue(e *engine) bool {
+	return e.memory.index.staleCount.Load() != r.staleCount && time.Now().After(r.earliestAt) && e.disk.measureSpace(e.directory).getShortage() > 0
+}
+
 // isRefreshDue reports whether the point index has too many slots of deleted keys, or the estimates of garbage too many
 // gaps, by factor. A refresh costs less as part of a collection that is due anyway.
 func (e *engine) isRefreshDue(factor int64) bool {
@@ -108,9 +121,12 @@ func (e *engine) isRefreshDue(factor int64) bool {
 
 // limitVictims drops victims until the rest of their copies fit the disk, and returns the size of that rest.
 func (c *collection) limitVictims(space diskSpace) (remainingBytes int64) {
+	var indexBytes int64
 	for index, usage := range c.victims {
 		addedBytes := max(usage.totalBytes-usage.garbageBytes-usage.getLiveBytes(), 0)
-		if space.totalBytes > 0 && remainingBytes+addedBytes >= space.availableBytes/2 {
+		// Each copy adds an entry with its key to the ordered index, which is as large as a small row.
+		indexBytes += int64(float64(addedBytes) * min(minLargeRowBytes*float64(usage.tally.rowCount)/float64(usage.tally.rowBytes+1), 1))
+		if space.totalBytes > 0 && remainingBytes+addedBytes+indexBytes >= space.availableBytes/2 {
 			for _, dropped := range c.victims[index:] {
 				dropped.isVictim = false
 			}

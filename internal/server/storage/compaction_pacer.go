@@ -52,6 +52,8 @@ type compactionPacer struct {
 	isPacing atomic.Bool
 	// isConverting is set while a collection waits for the compaction of converted values.
 	isConverting atomic.Bool
+	// isShrinking is set during replaceRange, and aborts compactions: they take the space that it needs, and keep the tables that it replaces.
+	isShrinking atomic.Bool
 	// readCost sums the CompactionBytes constants of the reads since the last update.
 	readCost atomic.Int64
 }
@@ -100,11 +102,17 @@ func (e *engine) runPacer() {
 		erasureRate := e.options.getErasureRate(int64(metrics.DiskSpaceUsage()))
 		readCost := float64(e.pacer.readCost.Swap(0)) / pacingInterval.Seconds()
 		bytesPerSecond := getCompactionRate(int(metrics.Levels[0].Sublevels), readCost, e.disk.logSyncs.decayDuration())
-		if e.scheduler.manual.isWaiting() || e.pacer.isConverting.Load() {
+		if e.scheduler.manual.isWaiting() || e.pacer.isConverting.Load() || e.isCompactionUrgent() {
 			bytesPerSecond = max(bytesPerSecond, startupBytesPerSecond)
 		}
 		e.pacer.limiter.SetLimit(rate.Limit(max(bytesPerSecond, erasureRate, minCompactionBytesPerSecond)))
 	}
+}
+
+// isCompactionUrgent reports whether a compaction of level 0 may not fit the disk if that level grows deeper.
+func (e *engine) isCompactionUrgent() bool {
+	space := e.disk.measureSpace(e.directory)
+	return space.availableBytes < 4*space.getLowSpaceBytes()
 }
 
 // waitForCompactions waits while a manual compaction is overdue or level 0 is too full. It uses the measure by which Pebble
@@ -114,7 +122,9 @@ func (e *engine) waitForCompactions() {
 		return metrics.Levels[0].FillFactor >= maxDepth/minCompactedDepth && metrics.Compact.NumInProgress > 0
 	}
 	for e.disk.getFailure() == nil && (e.scheduler.manual.isOverdue() || isFull(e.database.Metrics())) {
-		time.Sleep(minFlushGap)
+		if !waitUnlessStopping(minFlushGap, e.stopping) {
+			return
+		}
 	}
 }
 
@@ -135,6 +145,10 @@ type pacedFile struct {
 }
 
 func (f *pacedFile) Write(data []byte) (int, error) {
+	if f.pacer.isShrinking.Load() {
+		waitUnlessStopping(minFlushGap, f.pacer.stopping) // Pebble retries one of level 0 at once.
+		return 0, errNoCompactionSpace
+	}
 	for f.unpacedBytes += len(data); f.unpacedBytes >= tableBufferBytes; f.unpacedBytes -= tableBufferBytes {
 		waitUnlessStopping(f.pacer.limiter.ReserveN(time.Now(), tableBufferBytes).Delay(), f.pacer.stopping)
 	}

@@ -74,15 +74,8 @@ func (c *conversion) reclaimSpace(ctx context.Context, e *engine, end []byte) er
 			return context.Canceled
 		}
 	}
-	e.pacer.isConverting.Store(true)
-	defer e.pacer.isConverting.Store(false)
-	for !bytes.Equal(c.start, end) {
-		var err error
-		if c.start, err = e.rewriteFirstTables(ctx, keyRange{c.start, end}, time.Now().Add(conversionCompactionTimeout)); errors.Is(err, errNoCompactionSpace) {
-			break // The next erasure pass tries again.
-		} else if err != nil {
-			return err
-		}
+	if err := e.removeInlineValues(ctx, keyRange{c.start, end}); err != nil {
+		return err
 	}
 	percent := 100
 	if dataKeys.containsKey(end) {
@@ -91,4 +84,33 @@ func (c *conversion) reclaimSpace(ctx context.Context, e *engine, end []byte) er
 	e.options.Logger.Info("converting the store in the background", "format_version", storeFormatVersion, "percent_done", percent)
 	*c = conversion{}
 	return nil
+}
+
+// removeInlineValues compacts the converted range keys while the disk has room for any compaction, and shrinks the rest.
+func (e *engine) removeInlineValues(ctx context.Context, keys keyRange) error {
+	e.pacer.isConverting.Store(true)
+	defer e.pacer.isConverting.Store(false)
+	for !bytes.Equal(keys.Start, keys.End) {
+		if space := e.disk.measureSpace(e.directory); space.totalBytes > 0 && space.getSpareBytes() < maxMigrationCompactionBytes {
+			return e.shrinkTables(ctx, keys)
+		}
+		end, err := e.rewriteFirstTables(ctx, keys, time.Now().Add(conversionCompactionTimeout))
+		if errors.Is(err, errNoCompactionSpace) {
+			return e.shrinkTables(ctx, keys)
+		} else if err != nil {
+			return err
+		}
+		keys.Start = end
+	}
+	return nil
+}
+
+// hasRoomForPausedConversion requires more space than mayConvert, so that each pass over all keys converts at least that much.
+func (e *engine) hasRoomForPausedConversion() bool {
+	if !e.isConversionPaused.Load() {
+		return false
+	}
+	space := e.disk.measureSpace(e.directory)
+	space.availableBytes = space.getSpareBytes()
+	return e.mayConvert(space)
 }

@@ -82,6 +82,11 @@ func (s *Storage) checkSpace() error {
 	return nil
 }
 
+// hasRoomForCompaction reports whether a compaction may write byteCount more bytes.
+func (s diskSpace) hasRoomForCompaction(byteCount int64) bool {
+	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getLowSpaceBytes()/4
+}
+
 // compactionFile cancels its compaction, which deletes all its output, before that takes the last
 // space. A compaction that waited instead would keep the deletions from being written that make it fit.
 type compactionFile struct {
@@ -94,16 +99,29 @@ type compactionFile struct {
 var errNoCompactionSpace = errors.New("too little free space for a compaction")
 
 func (g *guardedFS) checkCompactionSpace(directory string) error {
-	if space := g.measureSpace(directory); space.availableBytes < space.getLowSpaceBytes()/4 {
+	if !g.measureSpace(directory).hasRoomForCompaction(0) {
 		return errNoCompactionSpace
 	}
 	return nil
 }
 
 func (f *compactionFile) Write(data []byte) (int, error) {
-	if err := f.disk.checkCompactionSpace(f.directory); err != nil {
+	if !f.disk.measureSpace(f.directory).hasRoomForCompaction(int64(len(data))) {
+		// vfs.NewSyncingFile does not close a file after a failed sync, and a deleted file keeps its blocks while it is open.
+		err := f.Close()
+		if f.File = (abortedFile{f.File}); err != nil {
+			return 0, err
+		}
 		waitUnlessStopping(compactionRetryInterval, f.disk.closing)
-		return 0, err
 	}
 	return f.File.Write(data)
 }
+
+// abortedFile is the closed output of a compaction that lacked space.
+type abortedFile struct{ vfs.File }
+
+func (abortedFile) Write([]byte) (int, error)  { return 0, errNoCompactionSpace }
+func (abortedFile) Sync() error                { return errNoCompactionSpace }
+func (abortedFile) SyncData() error            { return errNoCompactionSpace }
+func (abortedFile) SyncTo(int64) (bool, error) { return false, errNoCompactionSpace }
+func (abortedFile) Close() error               { return nil }

@@ -58,7 +58,17 @@ type engine struct {
 	hasCountedGarbage atomic.Bool
 	orderedReadCount  atomic.Int64
 	// unreclaimedKeys is nil, or the converted range whose inline values a long view has kept.
-	unreclaimedKeys atomic.Pointer[keyRange]
+	unreclaimedKeys     atomic.Pointer[keyRange]
+	hasFoundInlineValue atomic.Bool // In any collection of this process.
+	isConversionPaused  atomic.Bool // Inline values were left since the last collection began.
+	isCopyingVictims    atomic.Bool
+
+	// shrinkMutex is held during shrinkRange. It is taken after collectionMutex and before flushMutex.
+	shrinkMutex            sync.Mutex
+	areTablesShrunk        atomic.Bool  // Another pass of runShrinker would free nothing.
+	shrinkerPauseCount     atomic.Int64 // Rises whenever runShrinker is idle, leaves a range unchanged or begins a pass.
+	shrinkerPassCount      atomic.Int64 // Rises between two passes, and while none is needed.
+	reclamationWaiterCount atomic.Int64
 
 	leases           leaseTable
 	tablesErasedSlot atomic.Uint64
@@ -93,6 +103,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 	if err != nil {
 		return nil, err
 	}
+	scaleTableSizes(e.databaseOptions, disk.measureSpace(directory))
 	if e.rows, err = openRowFiles(disk, disk.PathJoin(directory, rowDirectoryName), options); err != nil {
 		return nil, err
 	}
@@ -134,6 +145,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 	e.workers.Go(func() { e.rows.runDeleter(e.stopping) })
 	e.workers.Go(e.runFlusher)
 	e.workers.Go(func() { e.runEraser(ctx) })
+	e.workers.Go(func() { e.runShrinker(ctx) })
 	e.workers.Go(e.runGapDeleter)
 	e.workers.Go(e.runLeaseExpirer)
 	e.workers.Go(e.runFileMonitor)

@@ -109,6 +109,9 @@ func (e *engine) runFlusher() {
 		e.sealedJobs = nil
 		e.applyMutex.Unlock()
 		for _, job := range jobs {
+			if e.durable.Version == storeFormatVersion { // A collection waits for the flush of the format version.
+				e.waitForReclamation(e.memory.buffer.unflushedBytes.Load(), e.isCopyingVictims.Load)
+			}
 			if err := e.runJob(job); err != nil {
 				_ = e.disk.recordFailure(fmt.Errorf("flush the store at slot %d: %w", job.metadata.AppliedSlot, err))
 				return
@@ -131,6 +134,9 @@ func (e *engine) runJob(job *flushJob) error {
 	defer e.flushMutex.Unlock()
 	if err := e.ingestTables(func(tables *tableSetWriter) error { return e.writeTables(job, tables) }); err != nil {
 		return err
+	}
+	if len(e.flushedUpdates.updates) > 0 {
+		e.areTablesShrunk.Store(false)
 	}
 	for _, update := range e.flushedUpdates.updates {
 		e.changedKeys.addKey(indexKey(update.hash))

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"runtime"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
@@ -64,7 +63,7 @@ func (e *engine) indexFirstKeys(keys keyRange, updates *indexUpdates) (nextKey [
 	index := e.memory.index
 	index.scanMutex.RLock()
 	defer index.scanMutex.RUnlock()
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: keys.Start, UpperBound: keys.End})
+	iterator, err := e.newDataIterator(keys)
 	if err != nil {
 		return nil, 0, err
 	}

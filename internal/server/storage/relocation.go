@@ -64,6 +64,7 @@ func (e *engine) commitRelocations() error {
 	if err := cmp.Or(r.writer.syncRows(), e.flushFormatVersion()); err != nil {
 		return err
 	}
+	e.waitForReclamation(int64(len(r.rows)), func() bool { return false })
 	e.waitForCompactions()
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
@@ -91,6 +92,7 @@ func (e *engine) commitRelocations() error {
 		return err
 	}
 	e.memory.index.applyWrites(&r.updates, causeRelocation, e.rows)
+	e.areTablesShrunk.Store(false)
 	r.writer.finishFiles()
 	clear(e.changedKeys.words)
 	r.rows, r.copiedEnd, r.addresses, r.copiedBytes = r.rows[:0], 0, r.addresses[:0], 0

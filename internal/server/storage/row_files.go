@@ -76,6 +76,9 @@ type rowFiles struct {
 	nextNumber   uint64
 	epoch        uint64
 	pinUseCounts map[rowPin]int
+
+	areReadsExcluded bool // See excludeReads.
+	readsAdmitted    sync.Cond
 }
 
 // splitOpenFiles divides Options.OpenTableCount between Pebble's tables and the row files.
@@ -92,7 +95,7 @@ func openRowFiles(disk *guardedFS, directory string, options Options) (*rowFiles
 		disk: disk, directory: directory, minFileBytes: options.getMinGarbageBytes(disk.measureSpace(directory)) / 32, mayDelete: make(chan struct{}, 1),
 		files: map[fileID]*rowFile{}, openFiles: map[*rowFile]struct{}{}, nextNumber: 1, pinUseCounts: map[rowPin]int{},
 	}
-	r.readerIdle.L = &r.mutex
+	r.readerIdle.L, r.readsAdmitted.L = &r.mutex, &r.mutex
 	_, r.maxOpenCount = splitOpenFiles(options.OpenTableCount)
 	names, err := disk.List(directory)
 	for _, name := range names {
@@ -203,6 +206,9 @@ func (r *rowFiles) pinFiles() rowPin { return r.pinFilesBelow(math.MaxUint64) }
 func (r *rowFiles) pinFilesBelow(numberLimit uint64) rowPin {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	for r.areReadsExcluded {
+		r.readsAdmitted.Wait()
+	}
 	pin := rowPin{r.epoch, numberLimit}
 	r.pinUseCounts[pin]++
 	return pin

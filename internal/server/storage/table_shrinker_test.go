@@ -1,0 +1,334 @@
+package storage
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+)
+
+func getTableBytes(store *Store) int64 {
+	return store.engine.Load().database.Metrics().Total().TablesSize
+}
+
+// writeInlineTables writes a store of format 2 whose bottom level has tableCount tables of 1 MB.
+func writeInlineTables(t *testing.T, fileSystem vfs.FS, tableCount int) *model {
+	expected := writeInlineStore(t, vfs.NewMem(), 500*tableCount)
+	writeInlineStore(t, fileSystem, 0)
+	useDatabase(t, fileSystem, func(database *pebble.DB) {
+		for rows := range slices.Chunk(expected.getSortedRows(), 500) {
+			for _, row := range rows {
+				require.NoError(t, database.Set(keyCodec{4000}.appendKey(nil, state.DataSpace, row.Key), appendValue(nil, row.Version, row.Value), pebble.NoSync))
+			}
+			require.NoError(t, database.Compact(t.Context(), dataKeys.Start, dataKeys.End, false))
+		}
+	})
+	return expected
+}
+
+// The disk lacks room for the conversion, and for a compaction of the tables below one flush. As in a minority, no write is refused.
+func TestOverwritesOfInlineValuesDoNotFillTheDisk(t *testing.T) {
+	t.Parallel()
+	base := vfs.NewMem()
+	expected := writeInlineTables(t, base, 24)
+	disk, err := faultfs.NewLimited(base, testDirectory, 36<<20)
+	require.NoError(t, err)
+	storage := openTestStorage(t, newCollectingOptions(unlockedFS{disk}))
+	defer time.AfterFunc(2*time.Minute, storage.CancelSpaceWaits).Stop()
+	rows, random := expected.getSortedRows(), newRandom(2)
+	for indexes := range slices.Chunk(random.Perm(len(rows)), 500) {
+		batch := &state.WriteBatch{AppliedSlot: 6}
+		for _, index := range indexes {
+			batch.Entries = append(batch.Entries, state.Entry{Key: rows[index].Key, Value: generateBytes(random, 2000), Version: 4})
+		}
+		applyBatch(t, storage.Store, batch)
+		expected.applyBatch(batch)
+		require.NoError(t, storage.Store.Flush())
+		require.NoError(t, storage.checkSpace())
+	}
+	require.NoError(t, storage.Close())
+	expected.requireEqual(t, openTestStorage(t, newCollectingOptions(disk)).Store)
+}
+
+// openShrinkableStorage returns a store that cannot convert its inline values, a view of it, and the model of both.
+func openShrinkableStorage(t *testing.T, fileSystem *adjustableSpaceFS) (*Storage, *View, *model) {
+	fileSystem.availableBytes.Store(60 << 20)
+	expected := writeInlineStore(t, fileSystem, 40)
+	storage := openTestStorage(t, newCollectingOptions(fileSystem))
+	waitForFilters(t, storage.Store)
+	view := cutStore(t, storage.Store)
+	require.NoError(t, view.waitForFlush(t.Context()))
+	return storage, view, expected
+}
+
+// deleteRows deletes and flushes every period-th row.
+func deleteRows(t *testing.T, store *Store, expected *model, period int) {
+	batch := &state.WriteBatch{AppliedSlot: store.GetAppliedSlot() + 1}
+	for rows := range slices.Chunk(expected.getSortedRows(), period) {
+		batch.Entries = append(batch.Entries, state.Entry{Key: rows[0].Key})
+	}
+	applyBatch(t, store, batch)
+	expected.applyBatch(batch)
+	require.NoError(t, store.Flush())
+}
+
+func TestShrinkerWaitsForViewsAndSurvivesCrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	recorder := newCrashRecorder()
+	recorder.setEnabled(false)
+	storage, view, expected := openShrinkableStorage(t, &adjustableSpaceFS{FS: recorder})
+	store, viewRows, tableBytes := storage.Store, expected.getSortedRows(), getTableBytes(storage.Store)
+	deleteRows(t, store, expected, 2)
+	require.Eventually(t, store.engine.Load().pacer.isShrinking.Load, time.Minute, time.Millisecond)
+	require.Never(t, func() bool { return getTableBytes(store) < tableBytes }, 4*minFlushGap, time.Millisecond)
+	require.Equal(t, viewRows, readViewRows(t, view))
+
+	recorder.setEnabled(true)
+	view.Close()
+	require.Eventually(t, func() bool {
+		return getTableBytes(store) < tableBytes*2/3 && !store.engine.Load().pacer.isShrinking.Load()
+	}, time.Minute, time.Millisecond)
+	recorder.setEnabled(false)
+	require.Greater(t, recorder.checkImages(t, func(recovered *Storage, _ int64) { expected.requireEqual(t, recovered.Store) }), 5)
+
+	deleteRows(t, store, expected, 1)
+	require.Eventually(t, func() bool { return getTableBytes(store) < tableBytes/8 }, time.Minute, time.Millisecond)
+	expected.requireEqual(t, store)
+}
+
+func TestReadsAndTheReplacementOfARangeExcludeEachOther(t *testing.T) {
+	t.Parallel()
+	fileSystem, signals := newPausingFS(vfs.NewMem(), "IngestAndExcise")
+	store := openTestStorage(t, newTestOptions(fileSystem)).Store
+	writeQueue(t, store, 0, 2, 1)
+	clearMemory(t, store)
+	e := store.engine.Load()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer close(signals)
+
+	var isPinReleased, hasRead atomic.Bool
+	pin := e.rows.pinFiles()
+	time.AfterFunc(4*minFlushGap, func() {
+		isPinReleased.Store(true)
+		e.rows.releasePin(pin)
+	})
+	workers.Go(func() {
+		for !hasRead.Load() && assert.NoError(t, e.replaceRange(t.Context(), dataKeys)) {
+			time.Sleep(time.Millisecond)
+		}
+	})
+	<-signals
+	assert.True(t, isPinReleased.Load())
+	workers.Go(func() {
+		defer hasRead.Store(true)
+		assert.Len(t, readQueueKeys(t, store, 3), 2)
+	})
+	workers.Go(func() {
+		defer hasRead.Store(true)
+		if iterator, err := e.newDataIterator(dataKeys); assert.NoError(t, err) {
+			assert.True(t, iterator.First())
+			assert.NoError(t, iterator.Close())
+		}
+	})
+	require.Never(t, hasRead.Load, 4*minFlushGap, time.Millisecond)
+}
+
+// The write of the manifest finds no space, as on a file system without a reserve.
+func TestReplacementThatWaitsForSpaceBlocksNoDeletion(t *testing.T) {
+	t.Parallel()
+	var isFull atomic.Bool
+	storage := openTestStorage(t, newTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST-") {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))))
+	writeQueue(t, storage.Store, 0, 2, 1)
+	clearMemory(t, storage.Store)
+	e := storage.Store.engine.Load()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	isFull.Store(true)
+	defer isFull.Store(false)
+	workers.Go(func() { assert.NoError(t, e.replaceRange(t.Context(), dataKeys)) })
+	require.Eventually(t, func() bool { return e.disk.blockedWriterCount.Load() > 0 }, time.Minute, time.Millisecond)
+
+	var hasReturned atomic.Bool
+	workers.Go(func() {
+		defer hasReturned.Store(true)
+		assert.NoError(t, storage.checkSpace())
+		assert.NoError(t, e.rows.deleteRetiredFiles())
+	})
+	require.Eventually(t, hasReturned.Load, 10*time.Second, time.Millisecond)
+}
+
+// compactionCountingFS counts the open outputs of compactions, and reports a full disk after a write to one.
+type compactionCountingFS struct {
+	*adjustableSpaceFS
+	openCount atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	fileSystem *compactionCountingFS
+}
+
+func (f *compactionCountingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(path, category)
+	if err != nil || category != compactionWriteCategory {
+		return file, err
+	}
+	f.openCount.Add(1)
+	return countedFile{file, f}, nil
+}
+
+func (f countedFile) Write(data []byte) (int, error) {
+	f.fileSystem.availableBytes.Store(1 << 20)
+	return f.File.Write(data)
+}
+
+func (f countedFile) Close() error {
+	f.fileSystem.openCount.Add(-1)
+	return f.File.Close()
+}
+
+func TestCompactionWithoutSpaceEndsAndClosesItsOutput(t *testing.T) {
+	t.Parallel()
+	fileSystem := &compactionCountingFS{adjustableSpaceFS: &adjustableSpaceFS{FS: vfs.NewMem()}}
+	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of mayConvert.
+	expected := writeInlineStore(t, fileSystem.FS, 1000)
+	storage := openTestStorage(t, newTestOptions(fileSystem))
+	result := make(chan error, 1)
+	go func() { result <- storage.Store.engine.Load().rewriteTables(t.Context(), dataKeys, time.Now()) }()
+	require.Eventually(t, func() bool { return len(result) > 0 }, 30*time.Second, time.Millisecond)
+	require.ErrorIs(t, <-result, errNoCompactionSpace)
+	expected.requireEqual(t, storage.Store)
+	require.NoError(t, storage.Close())
+	require.Zero(t, fileSystem.openCount.Load())
+}
+
+func TestFlushLeavesTheLastSpaceToACollection(t *testing.T) {
+	t.Parallel()
+	fileSystem := &adjustableSpaceFS{}
+	fileSystem.availableBytes.Store(1 << 30)
+	var signals chan struct{}
+	fileSystem.FS, signals = newPausingFS(vfs.NewMem(), "copyRows")
+	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
+	resumeCollection := sync.OnceFunc(func() { close(signals) })
+	defer resumeCollection()
+	overwriteRows(t, store, newRandom(1).Perm(2000))
+	overwriteRows(t, store, newRandom(2).Perm(2000)[:1000])
+	<-signals
+	fileSystem.availableBytes.Store(20 << 20)
+	require.Eventually(t, store.disk.isLowOnSpace, time.Minute, time.Millisecond)
+	writeQueue(t, store, 0, 1, 2)
+	result := make(chan error, 1)
+	go func() { result <- store.Flush() }()
+	require.Never(t, func() bool { return len(result) > 0 }, 10*minFlushGap, time.Millisecond)
+	resumeCollection()
+	require.NoError(t, <-result)
+}
+
+func TestConversionResumesWhenSpaceIsFreed(t *testing.T) {
+	t.Parallel()
+	const rowCount = 40
+	fileSystem := &adjustableSpaceFS{FS: vfs.NewMem()}
+	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of mayConvert.
+	expected := writeInlineStore(t, fileSystem, rowCount)
+	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
+	waitForFilters(t, store)
+	require.Greater(t, getTableBytes(store), int64(rowCount*200))
+	fileSystem.availableBytes.Store(200 << 20)
+	require.Eventually(t, func() bool { return getTableBytes(store) < rowCount*200 }, 30*time.Second, time.Millisecond)
+	expected.requireEqual(t, store)
+}
+
+// The overwritten values are in the last tables, so the shrinker first passes ranges that it leaves unchanged.
+func TestFlushThatDoesNotFitWaitsForTheShrinker(t *testing.T) {
+	t.Parallel()
+	base := vfs.NewMem()
+	expected := writeInlineTables(t, base, 24)
+	disk, err := faultfs.NewLimited(base, testDirectory, 36<<20)
+	require.NoError(t, err)
+	options := newCollectingOptions(unlockedFS{disk})
+	options.MemoryBytes = 256 << 20
+	storage := openTestStorage(t, options)
+	defer time.AfterFunc(time.Minute, storage.CancelSpaceWaits).Stop()
+	e := storage.Store.engine.Load()
+	e.shrinkMutex.Lock()
+	resumeShrinker := sync.OnceFunc(e.shrinkMutex.Unlock)
+	defer resumeShrinker()
+	deletions, rows := &state.WriteBatch{AppliedSlot: 6}, expected.getSortedRows()
+	for index, row := range rows[len(rows)/4:] {
+		if index%4 > 0 {
+			deletions.Entries = append(deletions.Entries, state.Entry{Key: row.Key})
+		}
+	}
+	applyBatch(t, storage.Store, deletions)
+	expected.applyBatch(deletions)
+	require.NoError(t, storage.Store.Flush())
+
+	batch := newRowBatch(7, 13)
+	applyBatch(t, storage.Store, batch)
+	expected.applyBatch(batch)
+	result := make(chan error, 1)
+	go func() { result <- storage.Store.Flush() }()
+	require.Eventually(t, func() bool {
+		return e.reclamationWaiterCount.Load() > 0 || e.disk.blockedWriterCount.Load() > 0 || len(result) > 0
+	}, time.Minute, time.Millisecond)
+	resumeShrinker()
+	require.NoError(t, <-result)
+	expected.requireEqual(t, storage.Store)
+}
+
+// An entry of the ordered index is as large as its row, and the point index has no slot for most of the keys.
+func TestDeletingSmallKeysEndsLowSpace(t *testing.T) {
+	t.Parallel()
+	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 64<<20)
+	require.NoError(t, err)
+	options := newCollectingOptions(disk)
+	options.MemoryBytes = MinMemoryBytes
+	storage := openTestStorage(t, options)
+	defer time.AfterFunc(4*time.Minute, storage.CancelSpaceWaits).Stop()
+	const batchKeyCount = 4000
+	writeKeys := func(batchIndex int, version uint64) {
+		batch, random := &state.WriteBatch{AppliedSlot: storage.Store.GetAppliedSlot() + 1}, newRandom(uint64(batchIndex))
+		for range batchKeyCount {
+			key := fmt.Sprintf("%016x%016x%016x", random.Uint64(), random.Uint64(), random.Uint64())
+			batch.Entries = append(batch.Entries, state.Entry{Key: key, Value: make([]byte, 8*version), Version: version})
+		}
+		applyBatch(t, storage.Store, batch)
+		require.NoError(t, storage.Store.Flush())
+	}
+	const batchCount = 60
+	for index := range batchCount {
+		writeKeys(index, 1)
+	}
+	_, err = storage.Store.engine.Load().collectGarbage(t.Context(), nil) // With the keys counted, the deletions are too few for a refresh.
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return storage.Store.engine.Load().database.Metrics().Compact.NumInProgress == 0 }, time.Minute, time.Millisecond)
+	filler, err := disk.Create(disk.PathJoin(testDirectory, "filler"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, filler.Preallocate(0, max(storage.disk.measureSpace(testDirectory).getSpareBytes()+1<<20, 1)))
+	rowBytes := storage.GetMetrics().RowBytes
+	for index := batchCount * 5 / 6; index < batchCount; index++ {
+		writeKeys(index, 0)
+	}
+	require.Eventually(t, func() bool {
+		return storage.GetMetrics().RowBytes < rowBytes*9/10 && storage.disk.measureSpace(testDirectory).getSpareBytes() > 1<<20
+	}, 2*time.Minute, 10*time.Millisecond)
+}
