@@ -34,6 +34,8 @@ type bulkFlow struct {
 	group     int
 	queue     []*call
 	transfers []bulkTransfer // Oldest first.
+	// minDeadline is at most the earliest deadline in queue.
+	minDeadline time.Duration
 	// windowBytes limits unacknowledgedBytes, and the bytes that are sent in one cycle.
 	windowBytes, unacknowledgedBytes float64
 	nextSendAt, activeAt             time.Duration
@@ -75,7 +77,7 @@ func (c *Coordinator) enqueueBulkCall(pending *call) {
 		}
 		c.bulkFlows = append(c.bulkFlows, flow)
 	}
-	flow.queue = append(flow.queue, pending)
+	flow.queue, flow.minDeadline = append(flow.queue, pending), min(flow.minDeadline, pending.deadline)
 }
 
 func (c *Coordinator) handleBulkAck(from topology.NodeID, ack *wire.BulkAck) {
@@ -192,19 +194,29 @@ func (f *bulkFlow) popCall() *call {
 	return pending
 }
 
-// dropEndedCalls removes the calls at the head of the queue that are answered or past their deadline.
+// dropEndedCalls fails the queued calls that are past their deadline, and removes the answered calls at the head of the queue.
 func (c *Coordinator) dropEndedCalls(flow *bulkFlow) {
-	for len(flow.queue) > 0 {
-		switch pending, now := flow.queue[0], c.context.Now; {
-		case pending.done:
-			c.releaseCall(flow.popCall())
-		case now >= pending.deadline:
-			c.context.Counters[protocol.CallsTimedOut]++
-			c.failCall(pending, fmt.Sprintf("the bulk call waited %v for capacity", now-pending.submittedAt))
-		default:
-			c.context.WakeAt(pending.deadline)
-			return
-		}
+	if now := c.context.Now; now >= flow.minDeadline {
+		flow.minDeadline = math.MaxInt64
+		flow.queue = slices.DeleteFunc(flow.queue, func(pending *call) bool {
+			if now < pending.deadline {
+				flow.minDeadline = min(flow.minDeadline, pending.deadline)
+				return false
+			}
+			if !pending.done {
+				c.context.Counters[protocol.CallsTimedOut]++
+				c.failCall(pending, fmt.Sprintf("the bulk call waited %v for capacity", now-pending.submittedAt))
+			}
+			pending.queued = false
+			c.releaseCall(pending)
+			return true
+		})
+	}
+	for len(flow.queue) > 0 && flow.queue[0].done {
+		c.releaseCall(flow.popCall())
+	}
+	if len(flow.queue) > 0 {
+		c.context.WakeAt(flow.minDeadline)
 	}
 }
 
