@@ -81,7 +81,7 @@ func (c *Client) runSession(e *endpoint) error {
 // runStream opens one stream and returns why it ended. Each stream has its
 // own gRPC channel, so that a connection whose peer has vanished is replaced.
 func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicodec.Header)) error {
-	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions()...)
+	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions(e)...)
 	if err != nil {
 		return err
 	}
@@ -104,13 +104,13 @@ func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicode
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-func (c *Client) getDialOptions() []grpc.DialOption {
+func (c *Client) getDialOptions(e *endpoint) []grpc.DialOption {
 	transport := insecure.NewCredentials()
 	if c.options.TLS != nil {
 		transport = credentials.NewTLS(c.options.TLS)
 	}
 	options := []grpc.DialOption{
-		grpc.WithTransportCredentials(transport),
+		grpc.WithTransportCredentials(observedCredentials{transport, func() { e.lastReadAt.Store(int64(c.getTime())) }}),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(apicodec.WindowBytes),
@@ -184,6 +184,7 @@ func (c *Client) runSender(ctx context.Context, e *endpoint, stream grpc.ClientS
 		message.Data = c.appendLatencies(message.Data, e)
 		if e.isPingUnsent {
 			message.Data, e.isPingUnsent = apicodec.AppendPing(message.Data), false
+			e.bytesBeforePing, e.bytesAfterPing = e.bytesAfterPing, 0
 		}
 		c.unlockAndNotify()
 

@@ -29,13 +29,15 @@ type outgoingCall struct {
 	timeout time.Duration // What remains of Options.AttemptTimeout.
 }
 
-// endpoint is one node. Client.mutex guards all but its first four fields.
+// endpoint is one node. Client.mutex guards all but its first five fields.
 type endpoint struct {
 	address      string
 	isFallback   bool
 	senderSignal chan struct{}
 	// receivingCount counts the streams that handle a message, during which they read none.
 	receivingCount atomic.Int32
+	// lastReadAt is the time.Duration at which bytes last arrived, even of an incomplete message.
+	lastReadAt atomic.Int64
 
 	// isDiscovered marks a standby that Options.Endpoints does not list.
 	isDiscovered  bool
@@ -65,6 +67,8 @@ type connectionState struct {
 	isPingUnsent, isPongAwaited bool
 	lastPingAt                  time.Duration
 	requestCountAtPing          int // Client.requestCount at lastPingAt.
+	// The bytes of the calls that were sent between the last two pings, and after the last.
+	bytesBeforePing, bytesAfterPing int
 }
 
 func newEndpoint(address string, isFallback bool) *endpoint {
@@ -130,6 +134,7 @@ func (c *Client) takeUnsent(e *endpoint, batch []outgoingCall, now time.Duration
 		encoded := apicodec.Call{Tag: e.unsentTag, Hedge: next.isHedge, Request: next.call.body, ReportsLatency: next.call.reportsLatency || next.isHedge}
 		batch = append(batch, outgoingCall{encoded, next.call.RequestID, next.startedAt + c.options.AttemptTimeout - now})
 		byteCount += len(encoded.Request) + callOverheadBytes
+		e.bytesAfterPing += len(encoded.Request)
 	}
 	return batch
 }

@@ -18,7 +18,7 @@ const (
 	// node or a dead connection and refreshes the cluster time.
 	busyPingInterval = 250 * time.Millisecond
 	idlePingInterval = 10 * time.Second
-	// connectionTimeout bounds the opening of a stream and the wait for a pong.
+	// connectionTimeout bounds the opening of a stream and the wait for a pong while no message is in transit.
 	connectionTimeout = 3 * time.Second
 )
 
@@ -128,7 +128,7 @@ func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
 		c.hedgeAttempts(e, now)
 	}
 	switch quietTime := now - max(e.lastPingAt, e.lastHeardAt); {
-	case e.isPongAwaited && quietTime >= connectionTimeout && e.receivingCount.Load() == 0:
+	case e.isPongAwaited && quietTime >= c.getPongTimeout(e) && !e.isReceiving(now):
 		e.session.disconnect(errConnectionTimeout)
 	case quietTime >= idlePingInterval, e.outstandingCount > 0 && min(quietTime, now-e.attempts[0].startedAt) >= busyPingInterval,
 		e.isUnavailable && c.inFlightCount > 0 && quietTime >= busyPingInterval:

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc/credentials"
+)
+
+// maxTransferTimePerByte is the slowest rate that a node accepts: 5 s per MiB.
+const maxTransferTimePerByte = 5 * time.Second / (1 << 20)
+
+// getPongTimeout adds the transfer time of the calls ahead of the ping to connectionTimeout,
+// up to Options.AttemptTimeout. Socket buffers and proxies hide the progress of that transfer.
+func (c *Client) getPongTimeout(e *endpoint) time.Duration {
+	transferTime := time.Duration(e.bytesBeforePing) * maxTransferTimePerByte
+	return max(connectionTimeout, min(connectionTimeout+transferTime, c.options.AttemptTimeout))
+}
+
+// isReceiving reports whether a pong may be queued behind a message that is arriving or being handled.
+func (e *endpoint) isReceiving(now time.Duration) bool {
+	return e.receivingCount.Load() > 0 || now-time.Duration(e.lastReadAt.Load()) < connectionTimeout
+}
+
+// observedCredentials calls onRead whenever one of its connections receives bytes.
+type observedCredentials struct {
+	credentials.TransportCredentials
+	onRead func()
+}
+
+func (c observedCredentials) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return c.TransportCredentials.ClientHandshake(ctx, authority, &observedConn{conn, c.onRead})
+}
+
+func (c observedCredentials) Clone() credentials.TransportCredentials {
+	return observedCredentials{c.TransportCredentials.Clone(), c.onRead}
+}
+
+type observedConn struct {
+	net.Conn
+	onRead func()
+}
+
+func (c *observedConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if byteCount > 0 {
+		c.onRead()
+	}
+	return byteCount, err
+}

@@ -1,0 +1,59 @@
+package client
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/api/apitest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// throttledConn takes 4 s per MiB in each direction.
+type throttledConn struct{ net.Conn }
+
+const throttledTimePerByte = 4 * time.Second / (1 << 20)
+
+func (c throttledConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	time.Sleep(time.Duration(byteCount) * throttledTimePerByte)
+	return byteCount, err
+}
+
+func (c throttledConn) Write(data []byte) (int, error) {
+	time.Sleep(time.Duration(len(data)) * throttledTimePerByte)
+	return c.Conn.Write(data)
+}
+
+func TestTransferMayTakeLongerThanConnectionTimeout(t *testing.T) {
+	value := make([]byte, txn.MaxValueBytes)
+	for name, transaction := range map[string]*Txn{"upload": NewTxn().Put("key", value), "download": NewTxn().Get("key")} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			server := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: func(call txn.Call) {
+				if call.Request.IsReadOnly() {
+					api.Complete(txn.Reply{Token: call.Token, Result: &txn.Result{
+						Versions: []txn.KeyVersion{{Key: "key"}}, Operations: []txn.OperationResult{{Found: true, Value: value}},
+					}})
+				} else {
+					apitest.CommitCall(call)
+				}
+			}})
+			c, err := New(Options{
+				Endpoints: []string{server.Address}, MaxAttempts: 1, AttemptTimeout: time.Minute,
+				Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+					return throttledConn{conn}, err
+				},
+			})
+			require.NoError(t, err)
+			defer c.Close()
+			_, err = c.Commit(t.Context(), transaction)
+			require.NoError(t, err)
+		})
+	}
+}
