@@ -55,6 +55,8 @@ type message struct {
 	data []byte
 	// memory is nil for a small message, which is charged with its calls.
 	memory *sharedReservation
+	// waitTime is how long the message waited for memory, which counts toward the timeouts of its calls.
+	waitTime time.Duration
 }
 
 // batch holds calls that share their allocations, and thus their reservation.
@@ -120,7 +122,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	} else {
 		byteCount += minOutputCapacity
 	}
-	budget, receivedAt := c.getMemoryBudget(), time.Now()
+	budget, receivedAt := c.getMemoryBudget(), time.Now().Add(-source.waitTime)
 	reserved, ok := budget.reserveInput(c.ctx, budget.calls, byteCount, bufferedBytes)
 	waitTime := time.Since(receivedAt).Truncate(time.Millisecond)
 
@@ -192,10 +194,15 @@ func (s *Service) submitCalls(calls []txn.Call) {
 // deliverReply finishes the call, unless its result does not fit in memory.
 func (c *call) deliverReply(reply txn.Reply) {
 	caller := c.batch.caller
+	if delay, ok := c.getRepeatDelay(reply.Err); ok {
+		c.resultMemory.releaseMemory()
+		time.AfterFunc(delay, c.repeatCall)
+		return
+	}
 	if c.resultBytes = getResultBytes(reply.Result); c.resultBytes > inlineResultBytes && !c.resultMemory.coversBytes(c.resultBytes) {
 		c.resultMemory.releaseMemory()
 		var ok bool
-		if c.resultMemory, ok = caller.service.memory.results.tryReserve(c.resultBytes); !ok {
+		if c.resultMemory, ok = caller.service.memory.tryReserveResult(c.resultBytes); !ok {
 			c.wasDropped = true
 			go c.repeatCall()
 			return
@@ -222,6 +229,17 @@ func (c *caller) recordLatency(latency apicodec.Latency) {
 	}
 }
 
+// getRepeatDelay reports whether err is a temporary refusal to fetch the dropped result
+// of a write, and if so the delay after which the call still has time to try again.
+func (c *call) getRepeatDelay(err *txn.Error) (time.Duration, bool) {
+	if !c.wasDropped || err == nil || c.request.IsReadOnly() {
+		return 0, false
+	}
+	isTemporary := err.Code == txn.CodeOverloaded || err.Code == txn.CodeUnavailable && err.RetryAfter > 0
+	delay := max(err.RetryAfter, errNoMemory.RetryAfter)
+	return delay, isTemporary && c.batch.caller.ctx.Err() == nil && time.Since(c.batch.receivedAt)+delay < c.timeout
+}
+
 // repeatCall submits the call again once there is memory for its result, whose
 // size was unknown before. A read runs anew, and a write gets its stored result.
 func (c *call) repeatCall() {
@@ -229,7 +247,7 @@ func (c *call) repeatCall() {
 	ctx, cancel := context.WithDeadline(caller.ctx, deadline)
 	defer cancel()
 	var ok bool
-	if c.resultMemory, ok = caller.service.memory.results.waitToReserve(ctx, c.resultBytes); !ok {
+	if c.resultMemory, ok = caller.service.memory.getResultPool(c.resultBytes).waitToReserve(ctx, c.resultBytes); !ok {
 		c.deliverReply(txn.Reply{Err: errNoMemory})
 		return
 	}

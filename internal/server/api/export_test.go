@@ -7,7 +7,7 @@ func (s *Service) SetTransferTimeout(timeout time.Duration) { s.transferTimeout 
 
 // IsMemoryFree reports whether the Service has no reservation.
 func (s *Service) IsMemoryFree() bool {
-	for _, pool := range []*memoryPool{s.memory.largeMessages, s.memory.calls, s.memory.results, s.memory.waiting} {
+	for _, pool := range []*memoryPool{s.memory.largeMessages, s.memory.mediumMessages, s.memory.calls, s.memory.results, s.memory.smallResults, s.memory.waiting} {
 		reserved, ok := pool.tryReserve(pool.capacity)
 		if reserved.releaseMemory(); !ok {
 			return false
@@ -19,6 +19,12 @@ func (s *Service) IsMemoryFree() bool {
 // HasWaitingRequest reports whether a request waits for memory.
 func (s *Service) HasWaitingRequest() bool {
 	_, ok := s.memory.calls.tryReserve(0) // Fails only behind a waiter.
+	return !ok
+}
+
+// HasWaitingLargeMessage reports whether a message waits for the pool largeMessages.
+func (s *Service) HasWaitingLargeMessage() bool {
+	_, ok := s.memory.largeMessages.tryReserve(0)
 	return !ok
 }
 

@@ -88,7 +88,7 @@ func (s *Service) readCommitRequest(w http.ResponseWriter, r *http.Request) (req
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != "application/json" {
 		return message{}, newInvalidError(fmt.Errorf("header Content-Type is %.100q, expected application/json", contentType))
 	}
-	body, memory, refusal := s.readBody(w, r)
+	body, memory, refusal := s.readBody(w, r, &request.waitTime)
 	if refusal != nil {
 		return message{}, refusal
 	}
@@ -100,11 +100,12 @@ func (s *Service) readCommitRequest(w http.ResponseWriter, r *http.Request) (req
 	if memory.shrinkTo(len(data)); memory.pool == nil {
 		return message{data: data}, nil
 	}
-	return message{data, newSharedReservation(memory)}, nil
+	return message{data, newSharedReservation(memory), request.waitTime}, nil
 }
 
 // readBody returns the body and, unless it is small, the memory to convert it.
-func (s *Service) readBody(w http.ResponseWriter, r *http.Request) (body []byte, memory reservation, refusal *txn.Error) {
+// It adds the time that it waited for that memory to waitTime.
+func (s *Service) readBody(w http.ResponseWriter, r *http.Request, waitTime *time.Duration) (body []byte, memory reservation, refusal *txn.Error) {
 	// The body, its generated message and its encoding exist at the same time.
 	const maxSmallBodyBytes, copyCount = 16 << 10, 3
 	reader := http.MaxBytesReader(w, r.Body, maxMessageBytes)
@@ -116,7 +117,7 @@ func (s *Service) readBody(w http.ResponseWriter, r *http.Request) (body []byte,
 			byteCount = int(min(r.ContentLength, maxMessageBytes))
 		}
 		var ok bool
-		if memory, ok = s.memory.reserveInput(r.Context(), s.memory.largeMessages, copyCount*byteCount, buffer.Cap()); !ok {
+		if memory, ok = s.memory.reserveMessageMemory(r.Context(), byteCount, copyCount*byteCount, buffer.Cap(), waitTime); !ok {
 			return nil, memory, errNoMemory
 		}
 		if r.ContentLength >= 0 {

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 )
@@ -19,22 +20,30 @@ const (
 	rpcBytes = 8 << 10
 )
 
+// Messages and results up to these sizes have pools that larger ones cannot occupy.
+const (
+	maxMediumMessageBytes = 2 * streamWindowBytes
+	maxSmallResultBytes   = 64<<10 - 1
+)
+
 // memoryBudget bounds the bytes that a node holds for all its clients. The pools
 // are separate so that large values never delay small transactions. To exclude
 // deadlock, the holder of one pool waits only for those declared below it.
 type memoryBudget struct {
-	largeMessages *memoryPool // Messages that exceed the stream window.
-	calls         *memoryPool // Other messages, and decoded calls until their replies are sent.
-	results       *memoryPool // Results beyond inlineResultBytes, until they are sent.
-	// waiting holds what the RPCs that wait for the first two pools have buffered.
+	largeMessages  *memoryPool // Messages that exceed the stream window.
+	mediumMessages *memoryPool // Those up to maxMediumMessageBytes, while largeMessages is full.
+	calls          *memoryPool // Other messages, and decoded calls until their replies are sent.
+	results        *memoryPool // Results beyond inlineResultBytes, until they are sent.
+	smallResults   *memoryPool // Those up to maxSmallResultBytes, which use results only while this pool is full.
+	// waiting holds what the RPCs that wait for the first three pools have buffered.
 	// Nothing waits for it: a request that does not fit is refused.
 	waiting *memoryPool
 }
 
 func newMemoryBudget(byteCount int) memoryBudget {
 	return memoryBudget{
-		largeMessages: newMemoryPool(byteCount / 8), calls: newMemoryPool(byteCount * 3 / 8),
-		results: newMemoryPool(byteCount / 4), waiting: newMemoryPool(byteCount / 4),
+		largeMessages: newMemoryPool(byteCount / 8), mediumMessages: newMemoryPool(byteCount / 32), calls: newMemoryPool(byteCount * 5 / 16),
+		results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32), waiting: newMemoryPool(byteCount / 4),
 	}
 }
 
@@ -43,7 +52,40 @@ func newMemoryBudget(byteCount int) memoryBudget {
 func (b *memoryBudget) newBulkBudget(byteCount int) memoryBudget {
 	bulk := *b
 	bulk.largeMessages, bulk.calls = newMemoryPool(byteCount*3/8), newMemoryPool(byteCount/8)
+	bulk.mediumMessages = bulk.largeMessages
 	return bulk
+}
+
+// reserveMessageMemory reserves byteCount bytes to receive a message of up to messageBytes,
+// and adds the time that it waited to waitTime. It fails like reserveInput.
+func (b *memoryBudget) reserveMessageMemory(ctx context.Context, messageBytes, byteCount, bufferedBytes int, waitTime *time.Duration) (reservation, bool) {
+	pool := b.largeMessages
+	if reserved, ok := pool.tryReserve(byteCount); ok {
+		return reserved, true
+	}
+	if messageBytes <= maxMediumMessageBytes {
+		pool = b.mediumMessages
+	}
+	startedAt := time.Now()
+	reserved, ok := b.reserveInput(ctx, pool, byteCount, bufferedBytes)
+	*waitTime += time.Since(startedAt)
+	return reserved, ok
+}
+
+// getResultPool returns the pool that a result of byteCount bytes waits for.
+func (b *memoryBudget) getResultPool(byteCount int) *memoryPool {
+	if byteCount <= maxSmallResultBytes {
+		return b.smallResults
+	}
+	return b.results
+}
+
+func (b *memoryBudget) tryReserveResult(byteCount int) (reservation, bool) {
+	pool := b.getResultPool(byteCount)
+	if reserved, ok := pool.tryReserve(byteCount); ok || pool == b.results {
+		return reserved, ok
+	}
+	return b.results.tryReserve(byteCount)
 }
 
 // reserveInput reserves byteCount bytes of pool for an RPC that occupies

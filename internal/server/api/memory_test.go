@@ -180,7 +180,7 @@ func TestResultsBeyondTheBudgetAreDeliveredLater(t *testing.T) {
 			largeCount atomic.Int32
 			group      errgroup.Group
 		)
-		answer, calls := answerLargeKeys(32<<10, &largeCount), make(chan txn.Call, 2*callCount)
+		answer, calls := answerLargeKeys(64<<10, &largeCount), make(chan txn.Call, 2*callCount)
 		node := startNode(t, time.Hour, func(call txn.Call) { calls <- call })
 		blocker := node.sendWithoutReading("unary", newRead("large"))
 		answerLargeKeys(testMemoryBytes/4, &largeCount)(<-calls)

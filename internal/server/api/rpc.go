@@ -72,7 +72,7 @@ func (r *rpc) receiveMessage() (received message, err error) {
 	if isCompressed {
 		extraBytes = maxMessageBytes
 	}
-	if received.memory, err = r.reserveMessage(byteCount, extraBytes); err != nil {
+	if received.memory, err = r.reserveMessage(byteCount, extraBytes, &received.waitTime); err != nil {
 		return message{}, err
 	}
 	if received.data, err = r.readBody(int(byteCount)); err == nil && isCompressed {
@@ -87,15 +87,15 @@ func (r *rpc) receiveMessage() (received message, err error) {
 
 // reserveMessage returns nil for a message that fits the stream's window. Of a
 // larger one, flow control holds back the rest until it is read.
-func (r *rpc) reserveMessage(byteCount int64, extraBytes int) (*sharedReservation, error) {
+func (r *rpc) reserveMessage(byteCount int64, extraBytes int, waitTime *time.Duration) (*sharedReservation, error) {
 	switch {
 	case byteCount > maxMessageBytes:
 		return nil, status.Errorf(codes.ResourceExhausted, "message has %d bytes, the limit is %d", byteCount, maxMessageBytes)
 	case byteCount <= streamWindowBytes:
 		return nil, nil
 	}
-	budget := r.getMemoryBudget()
-	reserved, ok := budget.reserveInput(r.ctx, budget.largeMessages, int(byteCount)+extraBytes, streamWindowBytes)
+	totalBytes := int(byteCount) + extraBytes
+	reserved, ok := r.getMemoryBudget().reserveMessageMemory(r.ctx, totalBytes, totalBytes, streamWindowBytes, waitTime)
 	if !ok {
 		return nil, errNoMemory
 	}
@@ -125,7 +125,7 @@ func (r *rpc) decompressMessage(received *message) (err error) {
 	}
 	if received.memory == nil || byteCount > maxMessageBytes {
 		received.memory.dropReference()
-		if received.memory, err = r.reserveMessage(byteCount, 0); err != nil {
+		if received.memory, err = r.reserveMessage(byteCount, 0, &received.waitTime); err != nil {
 			return err
 		}
 	} else {
