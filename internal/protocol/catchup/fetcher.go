@@ -55,6 +55,9 @@ type Fetcher struct {
 	pollTimer, probeTimer protocol.Timer
 	probedSlot            state.Slot
 
+	contradictedRegions protocol.ContradictedRegions
+	excludedUntil       time.Duration
+
 	snapshot snapshotState
 }
 
@@ -114,6 +117,7 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 		return
 	}
 	f.hasAnswer = false
+	f.renewExclusion()
 	position := getPosition()
 	if !position.IsReading && !f.planDeferredFetch(position.Deferred) {
 		f.planFetches(&position, isDue)

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -11,6 +12,8 @@ const (
 	// idleTimeout, plus two round trips, is how long a source with a request may send nothing.
 	idleTimeout   = time.Second
 	avoidanceTime = 2 * time.Second
+	// exclusionTimeout is how long a replica waits for a peer that is not contradicted. After a start, it may hear that one last.
+	exclusionTimeout = 10 * time.Second
 	// A source has at most maxSourceFetchCount requests, for maxSourceBytes. The answers then fit in
 	// the queue of its connection.
 	maxSourceFetchCount = 8
@@ -32,13 +35,32 @@ func (f *fetch) isUseful(progress *wire.Progress) bool {
 	return progress.Applied > f.after && (!f.isForDeferred || progress.Resolved > f.start)
 }
 
+// SetContradictedRegions accepts a protocol.ContradictedRegions.
+func (f *Fetcher) SetContradictedRegions(regions protocol.ContradictedRegions) {
+	f.contradictedRegions, f.excludedUntil = regions, f.context.Now+exclusionTimeout
+}
+
+// renewExclusion keeps the contradicted peers excluded while another peer is active.
+func (f *Fetcher) renewExclusion() {
+	c := f.context
+	if f.contradictedRegions != 0 && slices.ContainsFunc(c.View.NearestRegions, func(region int) bool {
+		return f.contradictedRegions>>region&1 == 0 && c.View.Health[c.GetGroupPeer(region)] < wire.Inactive
+	}) {
+		f.excludedUntil = c.Now + exclusionTimeout
+	}
+}
+
+func (f *Fetcher) isExcluded(region int) bool {
+	return f.contradictedRegions>>region&1 != 0 && f.context.Now < f.excludedUntil
+}
+
 // sendFetch asks the nearest of the peers with the fewest requests, if next is new or has timed out, or if
 // that peer is idle and would have answered twice by now. It reports whether any peer may have the records.
 func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	c, isOutstanding := f.context, f.context.Now < next.deadline
 	best, bestRank := -1, 0
 	for rank, region := range c.View.NearestRegions {
-		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
+		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) || f.isExcluded(region) {
 			continue
 		}
 		hasSource = true

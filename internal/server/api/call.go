@@ -213,6 +213,8 @@ func (c *call) deliverReply(reply txn.Reply) {
 	}
 	if reply.Err == nil && !c.reportsLatency {
 		caller.recordLatency(apicodec.Latency{Duration: time.Since(c.batch.receivedAt), IsReadOnly: c.request.IsReadOnly()})
+	} else if !c.reportsLatency && isClusterFailure(reply.Err.Code) {
+		caller.recordLatency(apicodec.Latency{Duration: apicodec.NoResultLatency, IsReadOnly: c.request.IsReadOnly()})
 	}
 	if c.reply = reply; caller.stream != nil {
 		caller.stream.addReply(c)
@@ -238,6 +240,10 @@ func (c *call) getRepeatDelay(err *txn.Error) (time.Duration, bool) {
 	isTemporary := err.Code == txn.CodeOverloaded || err.Code == txn.CodeUnavailable && err.RetryAfter > 0
 	delay := max(err.RetryAfter, errNoMemory.RetryAfter)
 	return delay, isTemporary && c.batch.caller.ctx.Err() == nil && time.Since(c.batch.receivedAt)+delay < c.timeout
+}
+
+func isClusterFailure(code txn.ErrorCode) bool {
+	return code == txn.CodeOverloaded || code == txn.CodeUnavailable || code == txn.CodeUnknown
 }
 
 // repeatCall submits the call again once there is memory for its result, whose
