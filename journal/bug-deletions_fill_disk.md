@@ -14,3 +14,5 @@ Pebble's `IngestAndExcise` removes a range before it publishes the new table, an
 exists, and excludes reads for that moment. A range deletion with the live entries was rejected: it lands in level 0 and needs the same compaction.
 
 **Tests.** `storage.TestDeletingSmallKeysEndsLowSpace`, and the others in `table_shrinker_test.go`.
+
+`TestDeletingSmallKeysEndsLowSpace` has not been seen to fail without the fix.
