@@ -59,6 +59,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has a full or nearly full disk. If most replicas of its group have, writes are refused."
+      - alert: ForestampDiskStalled
+        expr: forestamp_disk_stalled == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot sync its vote log, so it does not vote. Do not restart other replicas of its group."
       - alert: ForestampDiskFilling
         expr: |
           forestamp_disk_available_bytes < 0.15 * forestamp_disk_size_bytes
@@ -83,6 +89,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} has corrupt data and serves nothing. `forestamp status` says how to rebuild it."
+      - alert: ForestampScrubTimingOut
+        expr: forestamp_scrub_consecutive_timeouts > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not compared with its group, because its scrub rounds time out. Check its disk."
       - alert: ForestampErasureLate
         expr: forestamp_erasure_lag_seconds > 0.75 * forestamp_erasure_bound_seconds
         for: 5m

@@ -81,3 +81,17 @@ tests:
         exp_samples:
           - {labels: '{alertname="ForestampConfigurationsDiffer"}', value: 1}
           - {labels: '{alertname="ForestampReplicaQuarantined"}', value: 1}
+  # From minute 5, the disk of one node is stalled and that of another is too slow for the scrubber. A third pauses once.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="forestamp", instance="stalled"}', values: '1+0x10'}
+      - {series: 'forestamp_disk_stalled{instance="stalled"}', values: '0+0x4 1+0x5'}
+      - {series: 'forestamp_scrub_consecutive_timeouts{instance="slow"}', values: '0+0x4 3+3x5'}
+      - {series: 'forestamp_disk_stalled{instance="paused"}', values: '0+0x6 1 0'}
+      - {series: 'forestamp_scrub_consecutive_timeouts{instance="paused"}', values: '0+0x6 1 0'}
+    promql_expr_test:
+      - eval_time: 7m
+        expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        exp_samples:
+          - {labels: '{alertname="ForestampDiskStalled", instance="stalled"}', value: 1}
+          - {labels: '{alertname="ForestampScrubTimingOut", instance="slow"}', value: 1}

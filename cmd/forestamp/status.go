@@ -36,8 +36,9 @@ func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the state of every node and link",
-		Long: `Show the state of every node and link, as seen from one endpoint.
-The exit code is 0 only if all of them are healthy. With --node, --group or --region,
+		Long: `Show the state of every node and link, as seen from one endpoint. List endpoints
+of several regions, so that one answers while a region is down.
+The exit code is 0 only if no problem is listed. With --node, --group or --region,
 only the nodes that match any of these count, and the problems of the whole cluster.
 
 LAG is the age of the last executed slot; up to one round trip is normal. The

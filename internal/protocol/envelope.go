@@ -189,6 +189,10 @@ type CutAnswer struct {
 	Err  error
 }
 
+// ContradictedRegions, from the driver to RoleExecution, is the bit set of the group's replicas whose data a majority
+// contradicts. They supply records and snapshots only while no other peer is active.
+type ContradictedRegions uint8
+
 // SnapshotInterruption, from the driver to RoleExecution, reports that no transfer runs although a
 // copy may be incomplete: that of a SnapshotRequest has failed, or an earlier process has left one.
 type SnapshotInterruption struct{}

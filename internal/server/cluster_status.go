@@ -45,6 +45,10 @@ func (s *Server) GetClusterStatus() *adminv1.ClusterStatus {
 		time.Sleep(clusterStatusInterval - time.Since(cache.startedAt))
 		cache.startedAt = time.Now()
 		cache.status = s.collectClusterStatus()
+		// A query outlasts its timeout only if this process was paused, which says nothing about the peers.
+		if time.Since(cache.startedAt) > memberStatusTimeout+statusInterval {
+			cache.status = s.collectClusterStatus()
+		}
 	}
 	return cache.status
 }

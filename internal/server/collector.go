@@ -77,6 +77,7 @@ func (c statusCollector) collectNode(writer metricWriter) {
 	writer.writeFlag("ready", "The node admits requests.", s.isReady(), nil)
 	writer.writeFlag("voting", "The replica votes.", status.Voting, nil)
 	writer.writeFlag("rebuilding", "The replica has not durably applied every slot from before its start.", status.Rebuilding, nil)
+	writer.writeFlag("disk_stalled", "A write of the vote log takes over 2 seconds, so the replica does not vote.", status.isDiskStalled, nil)
 	slowness := s.slowness.Load()
 	writer.writeFlag("slow", "The node has been stalled or has trailed its peers for much of the last 10 seconds.", slowness.GetIsSlow(), nil)
 	for cause, share := range map[string]float64{"stalled": slowness.GetStalledShare(), "trailing": slowness.GetTrailingShare()} {

@@ -17,6 +17,7 @@ func (c statusCollector) collectMaintenance(writer metricWriter) {
 
 	writer.writeCounter("scrub_rounds_total", "Rounds in which this group compared its replicas' checksums.", s.scrub.comparedRoundCount.Load(), nil)
 	writer.writeCounter("scrub_mismatches_total", "Shards of this group in which replicas were found to differ.", s.scrub.mismatchReportCount.Load(), nil)
+	writer.writeGauge("scrub_consecutive_timeouts", "Consecutive scrub rounds in which this replica hashed nothing in time.", float64(s.scrub.timeoutCount.Load()), nil)
 	writer.writeFlag("quarantined", "A majority of the group contradicts this replica's data, so it serves nothing.", s.isQuarantined(), nil)
 	writer.writeGauge("mismatched_shards", "Shards of this group whose replicas differ now. The status names them.", float64(len(s.listShardMismatches())), nil)
 }

@@ -93,7 +93,7 @@ func (s *Server) serveReadiness(writer http.ResponseWriter, _ *http.Request) {
 	if !status.Ready {
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
-	_, _ = fmt.Fprintln(writer, admin.GetState(status))
+	_, _ = fmt.Fprintln(writer, admin.DescribeState(status))
 }
 
 func (s *Server) serveClusterStatus(writer http.ResponseWriter, _ *http.Request) {

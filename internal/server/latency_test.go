@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 func TestLatencyWindowExpiresWhileTheProcessIsSuspended(t *testing.T) {
@@ -22,4 +25,17 @@ func TestLatencyWindowExpiresWhileTheProcessIsSuspended(t *testing.T) {
 	summary = window.getSummary(time.Hour + 27*time.Second)
 	require.Zero(t, summary.ResultsPerS)
 	require.Zero(t, summary.P9999Ms)
+}
+
+func TestResultRateCountsEachAnsweredWriteOnce(t *testing.T) {
+	s := &Server{}
+	s.metrics = newMetrics(s)
+	s.metrics.recentLatency.startedAt += time.Hour // No interval ends during the test.
+	for range 3 {                                  // A write, its hedge and a read.
+		s.metrics.recordReply(&txn.Reply{Result: &txn.Result{}}, time.Second)
+	}
+	s.observeClientLatency(time.Second, false)
+	s.observeClientLatency(time.Second, true)
+	s.observeClientLatency(apicodec.NoResultLatency, false)
+	require.EqualValues(t, 1, s.metrics.recentLatency.resultCount.Load())
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -84,6 +85,9 @@ func (s *Server) observeClientLatency(latency time.Duration, isReadOnly bool) {
 	}
 	s.metrics.clientSeconds.Observe(latency.Seconds())
 	s.metrics.recentLatency.recordLatency(latency, hrtimer.Now())
+	if latency < apicodec.NoResultLatency {
+		s.metrics.recentLatency.resultCount.Add(1)
+	}
 }
 
 // recordReply runs in the coordinator role.
@@ -93,7 +97,6 @@ func (m *metrics) recordReply(reply *txn.Reply, latency time.Duration) {
 		return
 	}
 	m.requestSeconds.Observe(latency.Seconds())
-	m.recentLatency.resultCount.Add(1)
 	if reply.Result.IsCommitted() {
 		m.committedResults.Inc()
 	} else {

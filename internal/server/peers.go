@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -22,6 +23,7 @@ const (
 	snapshotStream   streamKind = 3
 	scrubStream      streamKind = 4
 	quarantineStream streamKind = 5
+	mismatchStream   streamKind = 6
 )
 
 // streamIdleTimeout ends a stream whose other end is paused or has a stalled disk.
@@ -67,7 +69,7 @@ func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
 		return
 	}
 	// Every other kind carries data, which a quarantined replica must not serve.
-	if !slices.Contains([]streamKind{statusStream, scrubStream, quarantineStream}, streamKind(kind[0])) {
+	if !slices.Contains([]streamKind{statusStream, scrubStream, quarantineStream, mismatchStream}, streamKind(kind[0])) {
 		if s.replicaContext.Err() != nil {
 			return
 		}
@@ -81,6 +83,8 @@ func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
 		err = s.followScrubRound(stream)
 	case quarantineStream:
 		err = s.receiveQuarantineNotice(stream)
+	case mismatchStream:
+		err = json.NewEncoder(stream).Encode(s.scrub.file.Load().Mismatches)
 	case statusStream:
 		_, err = protodelim.MarshalTo(stream, s.getMemberStatus())
 	default:

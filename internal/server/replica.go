@@ -39,6 +39,7 @@ type replica struct {
 	commitLatency atomic.Int64   // A time.Duration.
 	diskReadCount atomic.Int32   // Of the batches that the readers have not completed.
 	slowReads     slownessFilter // See observeRead.
+	diskStall     diskStallDetector
 
 	calls       callTable // Of the coordinator role.
 	cuts        cutTable
@@ -56,6 +57,8 @@ type replica struct {
 	draining     bool
 	isLowOnSpace bool
 	baseCounters map[string]uint64 // Of the earlier Nodes of this process.
+
+	contradictedRegions protocol.ContradictedRegions
 }
 
 // newReplica creates a Node from the log and the store.
@@ -163,7 +166,9 @@ func (r *replica) startWork(output *protocol.Envelope) (isCompleted bool) {
 
 func (r *replica) appendLog(write *state.LogWrite) {
 	start := time.Now()
+	r.diskStall.startWrite(hrtimer.Now())
 	err := r.server.storage.Log.Append(write)
+	r.diskStall.finishWrite(hrtimer.Now())
 	duration := time.Since(start)
 	if runner := r.runners[protocol.RoleOrdering]; r.checkStorage(err) { // The votes leave from this goroutine.
 		r.pushEnvelopes(runner, []protocol.Envelope{{To: protocol.RoleOrdering, Peer: r.server.self, Body: write}})
@@ -173,6 +178,9 @@ func (r *replica) appendLog(write *state.LogWrite) {
 }
 
 func (r *replica) applyWrite(batch *state.WriteBatch) {
+	if batch.FirstCopiedSlot != 0 {
+		r.server.recordCopiedSlots(batch)
+	}
 	view, err := r.server.storage.Store.Apply(batch)
 	if view != nil {
 		r.cuts.finishCut(view)
@@ -199,6 +207,7 @@ func (r *replica) requestStop() { r.stopping.Store(true) }
 
 // runLoop runs the Node until ctx ends or requestStop is called.
 func (r *replica) runLoop(ctx context.Context) error {
+	r.reportServerState()
 	var goroutines sync.WaitGroup
 	goroutines.Go(r.runPacer)
 	for _, runner := range r.runners[protocol.RoleNetwork+1:] {
@@ -237,6 +246,10 @@ func (r *replica) reportServerState() {
 	if isLow := s.storage.IsLowOnSpace(); isLow != r.isLowOnSpace {
 		r.isLowOnSpace = isLow
 		r.postInput(protocol.RoleNetwork, protocol.LowOnSpace(isLow))
+	}
+	if regions := s.getContradictedRegions(); regions != r.contradictedRegions {
+		r.contradictedRegions = regions
+		r.postInput(protocol.RoleExecution, regions)
 	}
 	if draining := s.draining.Load(); draining != r.draining {
 		r.draining = draining

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -25,15 +27,17 @@ const (
 	scrubStagger  = 2 * time.Second
 	// scrubHashTime leaves the rest of the interval for the cut and the next flush.
 	scrubHashTime = 6 * time.Second
-	// scrubTimeout is below streamIdleTimeout, for which a follower waits for the verdict.
+	// scrubHashTimeout ends the hashing of a slow replica, which then answers with the spans that it has finished.
+	scrubHashTimeout = 18 * time.Second
+	// scrubTimeout is below streamIdleTimeout, for which a follower waits for the leader.
 	scrubTimeout         = 25 * time.Second
 	maxScrubMessageBytes = 64 << 20
 	// scrubPollInterval is also the period of quarantine notices, for a replica that missed the first.
 	scrubPollInterval = 500 * time.Millisecond
 )
 
-// A scrub stream carries three JSON values: the leader's scrubRequest, the
-// follower's scrubAnswer, and the leader's scrubVerdict.
+// A scrub stream carries five JSON values: the leader's scrubRequest, the follower's scrubAnswer,
+// the leader's list of undecided spans, the follower's spanRows of those, and the leader's scrubVerdict.
 type scrubRequest struct {
 	Slot     state.Slot        `json:"slot"`
 	Start    storage.SpanStart `json:"start"`
@@ -44,6 +48,8 @@ type scrubRequest struct {
 type scrubVerdict struct {
 	Position   scrubPosition   `json:"position"`
 	Mismatches []shardMismatch `json:"mismatches"`
+	// AgreedSpanCount is the number of the round's first spans on which all replicas agree.
+	AgreedSpanCount int `json:"agreed_span_count"`
 }
 
 type scrubPosition struct {
@@ -55,12 +61,14 @@ type scrubPosition struct {
 type scrubState struct {
 	file                    atomic.Pointer[scrubFile]
 	updateMutex, writeMutex sync.Mutex // See updateScrubFile.
+	copies                  copyTracker
 
 	position            atomic.Pointer[scrubPosition]
 	joinedAt            atomic.Pointer[time.Time]
 	cutSlot             atomic.Uint64
 	comparedRoundCount  atomic.Uint64
 	mismatchReportCount atomic.Uint64
+	timeoutCount        atomic.Uint32 // Of the consecutive rounds in which this replica hashed no span in time.
 }
 
 // runScrubber compares the group's replicas, a few shards per round, at a bounded rate.
@@ -74,22 +82,33 @@ func (s *Server) runScrubber() {
 	for sleepContext(s.replicaContext, scrubPollInterval) {
 		file, status := s.scrub.file.Load(), s.published.Load()
 		s.sendQuarantineNotices(file.Mismatches)
-		if file.FirstSlot == 0 && status.Ready && !status.Rebuilding {
+		if file.FirstSlot == 0 && status.isCaughtUp() && !status.Rebuilding {
 			if s.updateScrubFile(func(file *scrubFile) { file.FirstSlot = status.AppliedSlot + 1 }) != nil {
 				return
 			}
 		}
 		if maxBytes > 0 && time.Since(*s.scrub.joinedAt.Load()) >= scrubInterval+scrubStagger*time.Duration(s.layout.GetRegion(s.self)) {
-			if s.scrub.joinedAt.Store(new(time.Now())); status.Ready {
+			if s.scrub.joinedAt.Store(new(time.Now())); status.isCaughtUp() {
 				s.leadScrubRound(maxBytes)
 			}
 		}
 	}
 }
 
+// isCaughtUp reports whether the replica follows its group's decisions, whether or not the node admits requests.
+func (p *publishedStatus) isCaughtUp() bool {
+	return p.Voting && p.Stage == wire.Active && p.CatchUpLag == 0 && p.getDecisionLag() <= admin.MaxLag
+}
+
+// joinScrubRound keeps this replica from leading another round until leaveRound is called.
+func (s *Server) joinScrubRound() (leaveRound func()) {
+	joinedAt := time.Now()
+	s.scrub.joinedAt.Store(new(joinedAt.Add(scrubTimeout)))
+	return func() { s.scrub.joinedAt.Store(new(joinedAt.Add(max(time.Since(joinedAt)-scrubInterval, 0)))) }
+}
+
 func (s *Server) leadScrubRound(maxBytes int64) {
-	ctx, cancel := context.WithTimeout(s.ctx, scrubTimeout)
-	defer cancel()
+	defer s.joinScrubRound()()
 	verdict := scrubVerdict{Position: scrubPosition{Next: storage.SpanStart{Shard: rand.IntN(s.layout.ShardCount)}}}
 	if previous := s.scrub.position.Load(); previous != nil {
 		verdict.Position = *previous
@@ -101,50 +120,69 @@ func (s *Server) leadScrubRound(maxBytes int64) {
 	if isRepeat {
 		request.Start = known[verdict.Position.RoundCount/2%len(known)].Start
 	}
-	round := scrubRound{request.Slot, s.layout.RegionCount/2 + 1, make([]scrubAnswer, s.layout.RegionCount)}
-	var answers, streams sync.WaitGroup
-	decided := make(chan struct{})
+	round := scrubRound{request.Slot, s.layout.RegionCount, make([]scrubAnswer, s.layout.RegionCount)}
+	var undecidedSpans []storage.SpanStart
+	var answers, rowAnswers, streams sync.WaitGroup
+	compared, decided := make(chan struct{}), make(chan struct{})
 	for _, peer := range s.listGroupPeers() {
 		answers.Add(1)
+		rowAnswers.Add(1)
 		streams.Go(func() {
-			markAnswered := sync.OnceFunc(answers.Done)
+			markAnswered, markRowsAnswered := sync.OnceFunc(answers.Done), sync.OnceFunc(rowAnswers.Done)
 			defer markAnswered()
+			defer markRowsAnswered()
 			// A replica that is down, behind or unable to cut misses this round.
 			_ = s.useStream(s.ctx, peer, scrubStream, func(stream net.Conn) error {
-				stopTimeout := context.AfterFunc(ctx, func() { _ = stream.Close() })
-				answer := scrubAnswer{name: s.getName(peer)}
-				err := json.NewEncoder(stream).Encode(request)
-				if err == nil {
-					err = newScrubDecoder(stream).Decode(&answer)
+				answer, decoder := scrubAnswer{name: s.getName(peer)}, newScrubDecoder(stream)
+				exchangeInTime := func(sent, received any) error {
+					defer time.AfterFunc(scrubTimeout, func() { _ = stream.Close() }).Stop()
+					return exchangeScrubMessages(stream, decoder, sent, received)
 				}
-				if stopTimeout(); err != nil {
+				if err := exchangeInTime(request, &answer); err != nil {
 					return err
 				}
 				round.answers[s.layout.GetRegion(peer)] = answer
 				markAnswered()
+				<-compared
+				if err := exchangeInTime(undecidedSpans, &answer.rows); err != nil {
+					return err
+				}
+				round.answers[s.layout.GetRegion(peer)] = answer
+				markRowsAnswered()
 				<-decided
 				return json.NewEncoder(stream).Encode(verdict)
 			})
 		})
 	}
-	answer, next := s.answerScrubRequest(ctx, request)
+	answer, view := s.answerScrubRequest(request)
 	round.answers[s.layout.GetRegion(s.self)] = answer
 	answers.Wait()
-	if len(slices.DeleteFunc(slices.Clone(round.answers), func(a scrubAnswer) bool { return len(a.Spans) == 0 })) > 1 {
+	undecidedSpans = round.listUndecidedSpans()
+	close(compared)
+	round.answers[s.layout.GetRegion(s.self)].rows = finishScrubView(view, answer, undecidedSpans)
+	rowAnswers.Wait()
+	if next, isCompared := round.findNextStart(); isCompared {
 		if verdict.Position.RoundCount++; !isRepeat {
 			verdict.Position.Next = next
 		}
 	}
-	verdict.Mismatches = round.listMismatches()
+	verdict.Mismatches, verdict.AgreedSpanCount = round.listMismatches(), round.countAgreedSpans()
 	// No status blames a replica that still serves, unless that is unreachable.
 	s.sendQuarantineNotices(verdict.Mismatches)
-	_ = s.adoptScrubVerdict(verdict) // An error stops the server.
+	_ = s.finishScrubRound(request, answer, verdict) // An error stops the server.
 	close(decided)
 	streams.Wait()
 }
 
 func newScrubDecoder(stream io.Reader) *json.Decoder {
 	return json.NewDecoder(io.LimitReader(stream, maxScrubMessageBytes))
+}
+
+func exchangeScrubMessages(stream io.Writer, decoder *json.Decoder, sent, received any) error {
+	if err := json.NewEncoder(stream).Encode(sent); err != nil {
+		return err
+	}
+	return decoder.Decode(received)
 }
 
 // followScrubRound answers leadScrubRound.
@@ -154,43 +192,69 @@ func (s *Server) followScrubRound(stream net.Conn) error {
 	if err := decoder.Decode(&request); err != nil {
 		return err
 	}
-	s.scrub.joinedAt.Store(new(time.Now()))
-	ctx, cancel := context.WithTimeout(s.ctx, scrubTimeout)
-	defer cancel()
-	answer, _ := s.answerScrubRequest(ctx, request)
-	if err := json.NewEncoder(stream).Encode(answer); err != nil {
+	defer s.joinScrubRound()()
+	answer, view := s.answerScrubRequest(request)
+	var undecidedSpans []storage.SpanStart
+	err := exchangeScrubMessages(stream, decoder, answer, &undecidedSpans)
+	rows := finishScrubView(view, answer, undecidedSpans)
+	if err != nil {
 		return err
 	}
 	var verdict scrubVerdict
-	if err := decoder.Decode(&verdict); err != nil {
+	if err := exchangeScrubMessages(stream, decoder, rows, &verdict); err != nil {
 		return err
 	}
-	return s.adoptScrubVerdict(verdict)
+	return s.finishScrubRound(request, answer, verdict)
 }
 
-// answerScrubRequest also returns where the next round starts. A replica that
+// answerScrubRequest also returns the hashed state, or nil, for finishScrubView. A replica that
 // cannot take part answers without checksums, and still learns the verdict.
-func (s *Server) answerScrubRequest(ctx context.Context, request scrubRequest) (scrubAnswer, storage.SpanStart) {
-	file := s.scrub.file.Load()
-	spans, next, err := s.computeSpanChecksums(ctx, request, file.FirstSlot)
-	if err != nil {
-		next = request.Start
-	}
-	return scrubAnswer{s.options.NodeName, file.FirstSlot, spans, file.Mismatches}, next
-}
-
-func (s *Server) computeSpanChecksums(ctx context.Context, request scrubRequest, firstSlot state.Slot) ([]storage.SpanChecksum, storage.SpanStart, error) {
+func (s *Server) answerScrubRequest(request scrubRequest) (scrubAnswer, *storage.View) {
+	ctx, cancel := context.WithTimeout(s.ctx, scrubHashTimeout)
+	defer cancel()
+	file, startedAt := s.scrub.file.Load(), time.Now()
+	answer := scrubAnswer{name: s.options.NodeName, FirstSlot: file.FirstSlot, Mismatches: file.Mismatches}
 	// At most one cut is pending, so a stalled replica keeps room for those of backups.
 	status, pendingSlot := s.published.Load(), s.scrub.cutSlot.Load()
-	if !status.Ready || uint64(status.AppliedSlot) < pendingSlot || firstSlot == 0 || request.Slot < firstSlot {
-		return nil, request.Start, errors.New("the replica is behind")
+	if !status.isCaughtUp() || uint64(status.AppliedSlot) < pendingSlot || file.FirstSlot == 0 || request.Slot < file.FirstSlot {
+		return answer, nil
 	}
 	view, err := s.CutState(ctx, request.Slot, func() { s.scrub.cutSlot.Store(uint64(request.Slot)) })
-	if err != nil {
-		return nil, request.Start, err
+	if err == nil {
+		answer.FirstCopiedSlot = s.scrub.file.Load().FirstCopiedSlot // It may have fallen before the cut.
+		answer.Spans, answer.Next, err = view.ComputeSpanChecksums(ctx, request.Start, request.MaxBytes, scrubHashTime)
+	}
+	if duration := time.Since(startedAt); len(answer.Spans) > 0 && duration < scrubTimeout {
+		s.scrub.timeoutCount.Store(0)
+	} else if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		s.logger.Warn("scrub round timed out", "duration", duration, "consecutive_count", s.scrub.timeoutCount.Add(1), "error", err)
+	}
+	return answer, view
+}
+
+// finishScrubView closes view, and returns the rows of the spans of answer that begin at one of starts.
+func finishScrubView(view *storage.View, answer scrubAnswer, starts []storage.SpanStart) (spans []spanRows) {
+	if view == nil {
+		return nil
 	}
 	defer view.Close()
-	return view.ComputeSpanChecksums(ctx, request.Start, request.MaxBytes, scrubHashTime)
+	for _, span := range answer.Spans {
+		if !slices.ContainsFunc(starts, span.Equal) {
+			continue
+		}
+		// A replica whose store has been replaced or has failed gives no evidence.
+		if rows, err := view.ComputeRowChecksums(span.SpanStart); err == nil {
+			spans = append(spans, spanRows{span.SpanStart, rows})
+		}
+	}
+	return spans
+}
+
+func (s *Server) finishScrubRound(request scrubRequest, answer scrubAnswer, verdict scrubVerdict) error {
+	if err := s.adoptScrubVerdict(verdict); err != nil {
+		return err
+	}
+	return s.verifyCopiedSlots(request.Slot, answer.listBounds()[:min(verdict.AgreedSpanCount, len(answer.Spans))+1])
 }
 
 func (s *Server) adoptScrubVerdict(verdict scrubVerdict) error {
@@ -204,19 +268,24 @@ func (s *Server) adoptScrubVerdict(verdict scrubVerdict) error {
 	if slices.EqualFunc(previous, verdict.Mismatches, shardMismatch.isSameFault) {
 		return nil
 	}
-	for _, mismatch := range verdict.Mismatches {
-		if !slices.ContainsFunc(previous, mismatch.isSameFault) {
-			s.scrub.mismatchReportCount.Add(1)
-			s.logger.Error("replicas of a shard differ",
-				"shard", mismatch.Start.Shard, "differing_replicas", mismatch.Replicas, "has_majority", mismatch.HasMajority, "slot", mismatch.Slot)
-		}
-	}
+	s.reportNewMismatches(verdict.Mismatches)
 	for _, mismatch := range previous {
 		if !slices.ContainsFunc(verdict.Mismatches, func(m shardMismatch) bool { return m.Start.Shard == mismatch.Start.Shard }) {
 			s.logger.Info("replicas of a shard agree again", "shard", mismatch.Start.Shard)
 		}
 	}
 	return s.updateScrubFile(func(file *scrubFile) { file.Mismatches = verdict.Mismatches })
+}
+
+// reportNewMismatches logs and counts the mismatches that the scrub file lacks.
+func (s *Server) reportNewMismatches(mismatches []shardMismatch) {
+	for _, mismatch := range mismatches {
+		if !slices.ContainsFunc(s.scrub.file.Load().Mismatches, mismatch.isSameFault) {
+			s.scrub.mismatchReportCount.Add(1)
+			s.logger.Error("replicas of a shard differ",
+				"shard", mismatch.Start.Shard, "differing_replicas", mismatch.Replicas, "has_majority", mismatch.HasMajority, "slot", mismatch.Slot)
+		}
+	}
 }
 
 func (s *Server) listShardMismatches() (mismatches []*adminv1.ShardMismatch) {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -14,8 +15,10 @@ type scrubFile struct {
 	Version int `json:"version"`
 	// FirstSlot is the first slot at which this store may be compared. It exceeds every
 	// slot at which an earlier store of the node was, and is 0 until the store has caught up.
-	FirstSlot  state.Slot      `json:"first_slot"`
-	Mismatches []shardMismatch `json:"mismatches"`
+	FirstSlot state.Slot `json:"first_slot"`
+	// FirstCopiedSlot is as in admin.Evidence. It is 0 for a store of unknown origin.
+	FirstCopiedSlot state.Slot      `json:"first_copied_slot"`
+	Mismatches      []shardMismatch `json:"mismatches"`
 	// Quarantine is the mismatch that blames this store. It is never cleared.
 	Quarantine *shardMismatch `json:"quarantine"`
 }
@@ -32,18 +35,30 @@ func (s *Server) loadScrubFile() error {
 	if file.Version != scrubFileVersion {
 		return fmt.Errorf("the file SCRUB in %s has format version %d, expected %d", s.options.DataDirectory, file.Version, scrubFileVersion)
 	}
+	if s.storage.Store.GetAppliedSlot() == 0 {
+		file.FirstCopiedSlot = admin.NoCopiedSlot
+	}
+	s.scrub.copies.agreedSlots = make([]state.Slot, s.layout.ShardCount)
 	s.publishScrubFile(file)
 	return nil
 }
 
 // updateScrubFile returns when the update is durable. It takes effect at once, because the disk may be full.
 func (s *Server) updateScrubFile(update func(*scrubFile)) error {
+	s.changeScrubFile(update)
+	return s.writeScrubFile()
+}
+
+// changeScrubFile applies update in memory only.
+func (s *Server) changeScrubFile(update func(*scrubFile)) {
 	s.scrub.updateMutex.Lock()
+	defer s.scrub.updateMutex.Unlock()
 	file := *s.scrub.file.Load()
 	update(&file)
 	s.publishScrubFile(&file)
-	s.scrub.updateMutex.Unlock()
+}
 
+func (s *Server) writeScrubFile() error {
 	s.scrub.writeMutex.Lock()
 	defer s.scrub.writeMutex.Unlock()
 	data, err := json.Marshal(s.scrub.file.Load())
@@ -67,5 +82,5 @@ func (s *Server) publishScrubFile(file *scrubFile) {
 
 // resetFirstScrubSlot must precede the replacement of the store by a peer's copy.
 func (s *Server) resetFirstScrubSlot() error {
-	return s.updateScrubFile(func(file *scrubFile) { file.FirstSlot = 0 })
+	return s.updateScrubFile(func(file *scrubFile) { file.FirstSlot, file.FirstCopiedSlot = 0, 0 })
 }

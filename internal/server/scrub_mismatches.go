@@ -1,10 +1,9 @@
 package server
 
 import (
-	"bytes"
-	"math"
 	"slices"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -13,12 +12,27 @@ import (
 // maxMismatchCount bounds the mismatches without a majority. Those with one are bounded by the replicas.
 const maxMismatchCount = 16
 
+// maxRowSpanCount keeps the rows of a round's spans within maxScrubMessageBytes.
+const maxRowSpanCount = 4
+
 // scrubAnswer is one replica's part of a scrub round.
 type scrubAnswer struct {
-	name       string
-	FirstSlot  state.Slot             `json:"first_slot"` // See scrubFile.
-	Spans      []storage.SpanChecksum `json:"spans"`
-	Mismatches []shardMismatch        `json:"mismatches"` // Known before the round.
+	name string
+	rows []spanRows // Of the spans that the leader has asked for.
+	// FirstSlot and FirstCopiedSlot are those of the scrubFile.
+	FirstSlot       state.Slot             `json:"first_slot"`
+	FirstCopiedSlot state.Slot             `json:"first_copied_slot"`
+	Spans           []storage.SpanChecksum `json:"spans"`
+	Next            storage.SpanStart      `json:"next"`       // The end of Spans.
+	Mismatches      []shardMismatch        `json:"mismatches"` // Known before the round.
+}
+
+// listBounds returns the start of each span, and the end of the last.
+func (a scrubAnswer) listBounds() (bounds []storage.SpanStart) {
+	for _, span := range a.Spans {
+		bounds = append(bounds, span.SpanStart)
+	}
+	return append(bounds, a.Next)
 }
 
 // shardMismatch is the first span of a shard that was found to differ.
@@ -29,6 +43,8 @@ type shardMismatch struct {
 	HasMajority bool       `json:"has_majority"`
 	Replicas    []string   `json:"replicas"`
 	Slot        state.Slot `json:"slot"` // Of the round that found it.
+	// Row may be set without a majority, so that a replica that was down can complete one.
+	Row *differingRow `json:"row,omitzero"`
 }
 
 func (m shardMismatch) isSameFault(other shardMismatch) bool {
@@ -47,74 +63,144 @@ func (m *shardMismatch) convertToMessage() *adminv1.ShardMismatch {
 	return &adminv1.ShardMismatch{Shard: uint32(m.Start.Shard), Replicas: m.Replicas, Slot: uint64(m.Slot), HasMajority: m.HasMajority}
 }
 
+// mergeMismatches returns the union of known and added, with the evidence of both. It modifies neither.
+func mergeMismatches(known, added []shardMismatch) []shardMismatch {
+	merged := slices.Clone(known)
+	for _, mismatch := range added {
+		if index := slices.IndexFunc(merged, mismatch.isSameFault); index < 0 {
+			merged = append(merged, mismatch)
+		} else if merged[index].Row != nil && mismatch.Row != nil {
+			merged[index].Row = merged[index].Row.addEvidence(mismatch.Row.Evidence...)
+		}
+	}
+	return merged
+}
+
 // scrubRound holds the answers of the replicas that hashed their state at slot.
 type scrubRound struct {
-	slot          state.Slot
-	majorityCount int // Of the group, however many replicas answered.
-	answers       []scrubAnswer
+	slot         state.Slot
+	replicaCount int // Of the group, however many replicas answered.
+	answers      []scrubAnswer
+}
+
+// listEvidence returns the checksums of the replicas that hashed the span at start.
+func (r scrubRound) listEvidence(start storage.SpanStart) (evidence []admin.Evidence) {
+	for _, answer := range r.answers {
+		if index := slices.IndexFunc(answer.Spans, func(span storage.SpanChecksum) bool { return span.Equal(start) }); index >= 0 {
+			evidence = append(evidence, admin.Evidence{Node: answer.name, Checksum: answer.Spans[index].Checksum, FirstCopiedSlot: answer.FirstCopiedSlot})
+		}
+	}
+	return evidence
+}
+
+func (r scrubRound) listKnownMismatches() (mismatches []shardMismatch) {
+	for _, answer := range r.answers {
+		mismatches = mergeMismatches(mismatches, answer.Mismatches)
+	}
+	return mismatches
 }
 
 // compareSpan returns the replicas that hashed the span at start, and their mismatch or nil.
-// Only the stores from before disputedSlot count toward a majority.
-func (r scrubRound) compareSpan(start storage.SpanStart, disputedSlot state.Slot) (compared []string, mismatch *shardMismatch) {
-	var checksums []uint64
-	counts := map[uint64]int{}
-	for _, answer := range r.answers {
-		index := slices.IndexFunc(answer.Spans, func(span storage.SpanChecksum) bool {
-			return span.Shard == start.Shard && bytes.Equal(span.Key, start.Key)
-		})
-		if index < 0 {
-			continue
-		}
-		compared, checksums = append(compared, answer.name), append(checksums, answer.Spans[index].Checksum)
-		if answer.FirstSlot <= disputedSlot {
-			counts[answer.Spans[index].Checksum]++
-		}
+func (r scrubRound) compareSpan(start storage.SpanStart) (compared []string, mismatch *shardMismatch) {
+	evidence := r.listEvidence(start)
+	for _, item := range evidence {
+		compared = append(compared, item.Node)
 	}
-	if len(compared) == 0 || slices.Min(checksums) == slices.Max(checksums) {
+	if !admin.HasDifference(evidence) {
 		return compared, nil
 	}
-	mismatch = &shardMismatch{Start: start, Slot: r.slot}
-	for index, name := range compared {
-		if counts[checksums[index]] >= r.majorityCount {
-			mismatch.HasMajority = true
-		} else {
-			mismatch.Replicas = append(mismatch.Replicas, name)
+	row := r.findDifferingRow(start)
+	for _, contradicted := range [][]string{
+		admin.ListContradicted(evidence, r.slot, r.replicaCount), row.listContradicted(r.replicaCount), r.listStillContradicted(start),
+	} {
+		if len(contradicted) > 0 {
+			return compared, &shardMismatch{Start: start, HasMajority: true, Replicas: contradicted, Slot: r.slot}
 		}
 	}
-	return compared, mismatch
+	return compared, &shardMismatch{Start: start, Replicas: compared, Slot: r.slot, Row: row}
+}
+
+// listStillContradicted returns the replicas that a known mismatch of the span at start proves wrong, and that
+// still differ from a majority. Copies count toward that one, since it only shows that there was no repair.
+func (r scrubRound) listStillContradicted(start storage.SpanStart) []string {
+	var contradicted []string
+	for _, known := range r.listKnownMismatches() {
+		switch {
+		case !known.Start.Equal(start):
+		case known.HasMajority:
+			contradicted = append(contradicted, known.Replicas...)
+		default:
+			contradicted = append(contradicted, known.Row.listContradicted(r.replicaCount)...)
+		}
+	}
+	evidence := r.listEvidence(start)
+	for index := range evidence {
+		evidence[index].FirstCopiedSlot = admin.NoCopiedSlot
+	}
+	return slices.DeleteFunc(admin.ListContradicted(evidence, r.slot, r.replicaCount), func(name string) bool { return !slices.Contains(contradicted, name) })
+}
+
+// listFoundMismatches returns one mismatch for each span that differs in this round.
+func (r scrubRound) listFoundMismatches() (mismatches []shardMismatch) {
+	for _, answer := range r.answers {
+		for _, span := range answer.Spans {
+			if slices.ContainsFunc(mismatches, func(m shardMismatch) bool { return span.Equal(m.Start) }) {
+				continue
+			}
+			if _, found := r.compareSpan(span.SpanStart); found != nil {
+				mismatches = append(mismatches, *found)
+			}
+		}
+	}
+	return mismatches
 }
 
 // listMismatches returns the mismatches that any replica knew and that the round has not settled, and those that it found.
-func (r scrubRound) listMismatches() (mismatches []shardMismatch) {
-	// A store that was created during a mismatch without a majority is a copy of one side, and so no evidence for it.
-	disputedSlot := state.Slot(math.MaxUint64)
-	for _, answer := range r.answers {
-		for _, known := range answer.Mismatches {
-			if !slices.ContainsFunc(mismatches, known.isSameFault) {
-				mismatches = append(mismatches, known)
-			}
-			if !known.HasMajority {
-				disputedSlot = min(disputedSlot, known.Slot)
-			}
-		}
-	}
-	mismatches = slices.DeleteFunc(mismatches, func(known shardMismatch) bool {
-		compared, found := r.compareSpan(known.Start, disputedSlot)
+func (r scrubRound) listMismatches() []shardMismatch {
+	mismatches := slices.DeleteFunc(r.listKnownMismatches(), func(known shardMismatch) bool {
+		compared, found := r.compareSpan(known.Start)
 		if found != nil {
 			return found.HasMajority && !known.HasMajority && containsAll(compared, known.Replicas)
 		}
 		return len(compared) > 1 && containsAll(compared, known.Replicas)
 	})
-	for _, answer := range r.answers {
-		for _, span := range answer.Spans {
-			if _, found := r.compareSpan(span.SpanStart, disputedSlot); found != nil && r.isNewMismatch(*found, mismatches) {
-				mismatches = append(mismatches, *found)
-			}
+	for _, found := range r.listFoundMismatches() {
+		if r.isNewMismatch(found, mismatches) {
+			mismatches = append(mismatches, found)
 		}
 	}
 	slices.SortStableFunc(mismatches, func(a, b shardMismatch) int { return a.Start.Shard - b.Start.Shard })
 	return mismatches
+}
+
+// listUndecidedSpans returns the first spans that differ without a majority, whose rows may show one.
+func (r scrubRound) listUndecidedSpans() (starts []storage.SpanStart) {
+	for _, found := range r.listFoundMismatches() {
+		if !found.HasMajority && len(starts) < maxRowSpanCount {
+			starts = append(starts, found.Start)
+		}
+	}
+	return starts
+}
+
+// countAgreedSpans returns how many of the first spans have one checksum on all replicas of the group.
+func (r scrubRound) countAgreedSpans() (count int) {
+	for _, span := range r.answers[0].Spans {
+		if evidence := r.listEvidence(span.SpanStart); len(evidence) < r.replicaCount || admin.HasDifference(evidence) {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+// findNextStart returns where the slowest replica has stopped, or false unless two have hashed a span.
+func (r scrubRound) findNextStart() (storage.SpanStart, bool) {
+	answers := slices.DeleteFunc(slices.Clone(r.answers), func(a scrubAnswer) bool { return len(a.Spans) == 0 })
+	if len(answers) < 2 {
+		return storage.SpanStart{}, false
+	}
+	return slices.MinFunc(answers, func(a, b scrubAnswer) int { return len(a.Spans) - len(b.Spans) }).Next, true
 }
 
 // isNewMismatch reports whether found blames another store than known does or, without a majority, concerns another shard.

@@ -5,13 +5,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 // newScrubAnswer returns the answer of a replica that hashed shards 0, 1 and so on.
 func newScrubAnswer(name string, checksums ...uint64) scrubAnswer {
-	answer := scrubAnswer{name: name, FirstSlot: 1}
+	answer := scrubAnswer{name: name, FirstSlot: 1, FirstCopiedSlot: admin.NoCopiedSlot, Next: storage.SpanStart{Shard: len(checksums)}}
 	for shard, checksum := range checksums {
 		answer.Spans = append(answer.Spans, storage.SpanChecksum{SpanStart: storage.SpanStart{Shard: shard}, Checksum: checksum})
 	}
@@ -21,13 +23,13 @@ func newScrubAnswer(name string, checksums ...uint64) scrubAnswer {
 // runScrubRound gives known only to the last replica, as if the leader had lost its disk.
 func runScrubRound(slot state.Slot, majorityCount int, known []shardMismatch, answers ...scrubAnswer) []shardMismatch {
 	answers[len(answers)-1].Mismatches = known
-	return scrubRound{slot, majorityCount, answers}.listMismatches()
+	return scrubRound{slot, 2*majorityCount - 1, answers}.listMismatches()
 }
 
 func TestMismatchLastsUntilItsReplicasAgree(t *testing.T) {
 	a, b, c := newScrubAnswer("a", 1, 2, 3), newScrubAnswer("b", 1, 2), newScrubAnswer("c", 1, 9)
 	mismatches := runScrubRound(5, 2, nil, a, b, c)
-	expected := []shardMismatch{{storage.SpanStart{Shard: 1}, true, []string{"c"}, 5}}
+	expected := []shardMismatch{{storage.SpanStart{Shard: 1}, true, []string{"c"}, 5, nil}}
 	require.Equal(t, expected, mismatches)
 	require.Equal(t, expected, runScrubRound(6, 2, mismatches, a, b, c), "the replica still differs")
 	require.Equal(t, expected, runScrubRound(6, 2, mismatches, a, b), "the replica is absent")
@@ -56,7 +58,7 @@ func TestMismatchWithoutMajorityOfTheGroupBlamesNoReplica(t *testing.T) {
 
 func TestCopyOfOneSideDoesNotDecideAMismatch(t *testing.T) {
 	a, b, rebuilt := newScrubAnswer("a", 1, 1), newScrubAnswer("b", 9, 9), newScrubAnswer("c", 9, 9)
-	rebuilt.FirstSlot = 6
+	rebuilt.FirstSlot, rebuilt.FirstCopiedSlot = 6, 0
 	mismatches := runScrubRound(5, 2, nil, a, newScrubAnswer("b", 9))
 	for slot := state.Slot(7); slot < 9; slot++ {
 		mismatches = runScrubRound(slot, 2, mismatches, a, b, rebuilt)
@@ -73,4 +75,76 @@ func TestMismatchLimitHidesNoContradictedReplica(t *testing.T) {
 	}
 	mismatches := runScrubRound(5, 3, known, newScrubAnswer("a", 1), newScrubAnswer("b", 1), newScrubAnswer("c", 1), newScrubAnswer("d", 9))
 	require.ElementsMatch(t, append(known, shardMismatch{HasMajority: true, Replicas: []string{"d"}, Slot: 5}), mismatches)
+}
+
+// newRowAnswer returns the answer of a replica whose span has a recently written row, and then one with checksum unless that is 0.
+func newRowAnswer(name string, firstCopiedSlot, writeSlot state.Slot, checksum uint64) scrubAnswer {
+	answer := newScrubAnswer(name, checksum)
+	rows := []storage.RowChecksum{{Key: []byte("active"), Version: 90 << wire.VersionIndexBits, Checksum: 7}}
+	if checksum != 0 {
+		rows = append(rows, storage.RowChecksum{Key: []byte("balance"), Version: uint64(writeSlot) << wire.VersionIndexBits, Checksum: checksum})
+	}
+	answer.FirstCopiedSlot, answer.rows = firstCopiedSlot, []spanRows{{Rows: rows}}
+	return answer
+}
+
+func listBlamedReplicas(mismatches []shardMismatch) (names []string) {
+	for _, mismatch := range mismatches {
+		if mismatch.HasMajority {
+			names = append(names, mismatch.Replicas...)
+		}
+	}
+	return names
+}
+
+func TestReplicaCountsOnlyForRowsFromBeforeItsFirstCopy(t *testing.T) {
+	for name, test := range map[string]struct {
+		minority        scrubAnswer
+		firstCopiedSlot state.Slot
+		expected        []string
+	}{
+		"records after the write":      {newRowAnswer("a", 0, 10, 1), 11, []string{"a"}},
+		"records of the write":         {newRowAnswer("a", 0, 10, 1), 10, nil},
+		"snapshot":                     {newRowAnswer("a", 0, 10, 1), 0, nil},
+		"records that omit a write":    {newRowAnswer("a", 0, 20, 1), 11, nil},
+		"records that omit a deletion": {newRowAnswer("a", 0, 0, 0), 11, nil},
+	} {
+		mismatches := runScrubRound(100, 2, nil, test.minority, newRowAnswer("b", admin.NoCopiedSlot, 10, 9), newRowAnswer("c", test.firstCopiedSlot, 10, 9))
+		require.Len(t, mismatches, 1, name)
+		require.Equal(t, test.expected, listBlamedReplicas(mismatches), name)
+	}
+}
+
+func TestRowFromBeforeCatchUpDecidesAMismatch(t *testing.T) {
+	known := runScrubRound(20, 2, nil, newRowAnswer("a", admin.NoCopiedSlot, 10, 1), newRowAnswer("b", admin.NoCopiedSlot, 10, 9))
+	a, b := newRowAnswer("a", admin.NoCopiedSlot, 30, 2), newRowAnswer("b", admin.NoCopiedSlot, 30, 8)
+	a.Mismatches = known
+	require.Empty(t, listBlamedReplicas(runScrubRound(100, 2, known, a, b, newRowAnswer("c", 30, 30, 2))))
+
+	extended := []shardMismatch{known[0]}
+	extended[0].Row = known[0].Row.addEvidence(admin.Evidence{Node: "c", Checksum: 1, FirstCopiedSlot: admin.NoCopiedSlot})
+	require.Equal(t, []string{"b"}, listBlamedReplicas(runScrubRound(100, 2, extended, a, b, newRowAnswer("c", 30, 30, 2))))
+	require.Empty(t, listBlamedReplicas(runScrubRound(100, 2, extended, a, b, newRowAnswer("c", 30, 30, 8))), "c has since copied b")
+}
+
+func TestReplicaWithoutItsScrubFileOutvotesNoOther(t *testing.T) {
+	known := []shardMismatch{{HasMajority: true, Replicas: []string{"b"}, Slot: 20}}
+	correct, released := newRowAnswer("a", admin.NoCopiedSlot, 10, 1), newRowAnswer("b", 0, 10, 9)
+	released.FirstSlot = 50
+	require.Equal(t, []string{"b"}, listBlamedReplicas(runScrubRound(100, 2, known, correct, released, newRowAnswer("c", 0, 10, 9))))
+	require.Contains(t, runScrubRound(100, 2, known, correct, released, newRowAnswer("c", 0, 10, 1)),
+		shardMismatch{HasMajority: true, Replicas: []string{"b"}, Slot: 100})
+}
+
+func TestRoundContinuesWhereItsSlowestReplicaStopped(t *testing.T) {
+	round := scrubRound{5, 3, []scrubAnswer{newScrubAnswer("a", 1, 2, 3), newScrubAnswer("b", 1, 2), newScrubAnswer("c", 1, 9, 3)}}
+	next, isCompared := round.findNextStart()
+	require.True(t, isCompared)
+	require.Equal(t, 2, next.Shard)
+	require.Equal(t, 1, round.countAgreedSpans())
+
+	round.answers[1] = newScrubAnswer("b")
+	next, _ = round.findNextStart()
+	require.Equal(t, 3, next.Shard)
+	require.Zero(t, round.countAgreedSpans(), "the missing replica may be the only correct one")
 }

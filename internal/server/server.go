@@ -149,7 +149,7 @@ func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *
 	s.replicaContext, s.stopReplica = context.WithCancel(s.ctx)
 	s.scrub.file.Store(&scrubFile{})
 	s.cluster.Store(cluster)
-	s.published.Store(&publishedStatus{})
+	s.published.Store(&publishedStatus{Status: node.Status{Rebuilding: true}})
 	s.storageMetrics.Store(&storage.Metrics{})
 	s.metrics = newMetrics(s)
 	return s
@@ -227,7 +227,8 @@ func (s *Server) Run(ctx context.Context) error {
 			if err := s.runReplicas(s.replicaContext, trusted); err != nil {
 				s.fail(err)
 			}
-			s.published.Store(&publishedStatus{Status: node.Status{Counters: s.published.Load().Counters}})
+			last := s.published.Load()
+			s.published.Store(&publishedStatus{Status: node.Status{Rebuilding: last.Rebuilding, Counters: last.Counters}})
 		}
 	})
 	select {

@@ -16,6 +16,10 @@ import (
 // runReplicas runs one replica after another, with a snapshot installed between
 // them, until ctx ends.
 func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
+	if err := s.addStoredEvidence(ctx); err != nil {
+		return err
+	}
+	s.background.Go(s.probeUntilCurrent)
 	s.background.Go(s.monitorCatchUp)
 	s.background.Go(s.runScrubber)
 	for {

@@ -22,8 +22,9 @@ const (
 // publishedStatus is the immutable copy of the roles' state that other goroutines read.
 type publishedStatus struct {
 	node.Status
-	publishedAt time.Duration // Monotonic.
-	running     bool          // The roles are running.
+	publishedAt   time.Duration // Monotonic.
+	running       bool          // The roles are running.
+	isDiskStalled bool
 }
 
 func (r *replica) publishStatus() node.Status {
@@ -36,6 +37,9 @@ func (r *replica) publishStatus() node.Status {
 			status.publishedAt = runner.steppedAt
 		}
 		runner.stepMutex.Unlock()
+	}
+	if status.isDiskStalled = r.diskStall.isStalled(hrtimer.Now()); status.isDiskStalled {
+		status.Voting, status.Ready = false, false
 	}
 	r.server.published.Store(status)
 	return status.Status
@@ -63,7 +67,8 @@ func (p *publishedStatus) getDecisionLag() time.Duration {
 // isReady reports whether the node admits clients' requests. An outdated status does not count: after a step
 // of the monotonic clock GetClusterTime includes that step, and clients would derive request IDs from it.
 func (s *Server) isReady() bool {
-	return s.checkLiveness() == nil && s.published.Load().Ready && !s.draining.Load() && !s.isQuarantined() && !admin.IsRestoring(s.getRestore())
+	return s.checkLiveness() == nil && s.published.Load().Ready && s.membership.isCurrent.Load() &&
+		!s.draining.Load() && !s.isQuarantined() && !admin.IsRestoring(s.getRestore())
 }
 
 // GetNodeStatus implements admin.Backend.
@@ -83,6 +88,9 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		ShardMismatches:   s.listShardMismatches(),
 		Quarantine:        quarantine.convertToMessage(),
 		StoreFirstSlot:    uint64(s.scrub.file.Load().FirstSlot),
+		FirstCopiedSlot:   uint64(s.scrub.file.Load().FirstCopiedSlot),
+		ScrubTimeoutCount: s.scrub.timeoutCount.Load(),
+		DiskStalled:       published.isDiskStalled,
 		Slowness:          s.slowness.Load(),
 		Configuration:     admin.DescribeConfiguration(s.cluster.Load(), s.self),
 		DiskFull:          s.storage.IsLowOnSpace(),

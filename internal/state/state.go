@@ -104,6 +104,8 @@ type WriteBatch struct {
 	// RecordsNeededAfter permits the deletion of the records up to this slot.
 	// The store keeps more, within its budget, for cheap catch-up.
 	RecordsNeededAfter Slot
+	// FirstCopiedSlot is the lowest slot of a write whose effects are from a peer's records, or 0. The store ignores it.
+	FirstCopiedSlot Slot
 	// Sync asks the store to make this batch durable soon.
 	Sync bool
 	// Cut is set if AppliedSlot was passed to Node.RequestCut.

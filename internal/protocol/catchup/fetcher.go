@@ -55,6 +55,8 @@ type Fetcher struct {
 	pollTimer, probeTimer protocol.Timer
 	probedSlot            state.Slot
 
+	contradictedRegions protocol.ContradictedRegions
+
 	snapshot snapshotState
 }
 

@@ -286,3 +286,16 @@ func TestSnapshotNeverComesFromAPeerThatHasResolvedLess(t *testing.T) {
 	g.runFor(time.Second)
 	require.Equal(t, 1, g.snapshotCount)
 }
+
+func TestContradictedPeerIsASourceOnlyWhileNoOtherIsActive(t *testing.T) {
+	g := newGroup(t, 10*time.Second)
+	g.SetContradictedRegions(0b01110)
+	g.context.View.Health[4] = wire.Slow
+	g.requireCatchUp(time.Minute)
+	require.Zero(t, g.sources[1].requestCount+g.sources[2].requestCount+g.sources[3].requestCount)
+
+	g = newGroup(t, 10*time.Second)
+	g.SetContradictedRegions(0b01110)
+	g.context.View.Health[4], g.sources[4].isPaused = wire.Silent, true
+	g.requireCatchUp(time.Minute)
+}

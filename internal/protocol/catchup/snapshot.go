@@ -52,7 +52,7 @@ func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded b
 	var sources []topology.NodeID
 	for _, peer := range c.AppendNearestReplicas(nil, c.Group, wire.Inactive) {
 		switch progress := &c.View.Peers[c.Layout.GetRegion(peer)]; {
-		case !failed.isUseful(progress):
+		case !failed.isUseful(progress) || f.isExcluded(c.Layout.GetRegion(peer)):
 		// A copy that is not ahead would only restart this replica, or turn effects that it has
 		// reported as durable back into deferred attempts.
 		case progress.Applied > position.Delivered && progress.Resolved >= position.Resolved:

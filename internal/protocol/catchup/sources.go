@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -32,13 +33,26 @@ func (f *fetch) isUseful(progress *wire.Progress) bool {
 	return progress.Applied > f.after && (!f.isForDeferred || progress.Resolved > f.start)
 }
 
+// SetContradictedRegions accepts a protocol.ContradictedRegions.
+func (f *Fetcher) SetContradictedRegions(regions protocol.ContradictedRegions) {
+	f.contradictedRegions = regions
+}
+
+// isExcluded reports whether the peer in region is contradicted, and an active peer is not.
+func (f *Fetcher) isExcluded(region int) bool {
+	c := f.context
+	return f.contradictedRegions>>region&1 != 0 && slices.ContainsFunc(c.View.NearestRegions, func(other int) bool {
+		return f.contradictedRegions>>other&1 == 0 && c.View.Health[c.GetGroupPeer(other)] < wire.Inactive
+	})
+}
+
 // sendFetch asks the nearest of the peers with the fewest requests, if next is new or has timed out, or if
 // that peer is idle and would have answered twice by now. It reports whether any peer may have the records.
 func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	c, isOutstanding := f.context, f.context.Now < next.deadline
 	best, bestRank := -1, 0
 	for rank, region := range c.View.NearestRegions {
-		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) {
+		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) || f.isExcluded(region) {
 			continue
 		}
 		hasSource = true

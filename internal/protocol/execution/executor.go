@@ -127,6 +127,8 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 		e.handlePull(input.Peer, body)
 	case *wire.Subscription:
 		e.handleSubscription(input.Peer, body)
+	case protocol.ContradictedRegions:
+		e.fetcher.SetContradictedRegions(body)
 	case protocol.SnapshotInterruption:
 		e.fetcher.HandleInterruption()
 	case *wire.Records:

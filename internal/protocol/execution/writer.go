@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -190,6 +191,9 @@ func (e *Executor) collectTask(t *task) {
 		if shared != nil {
 			shared.batchNumber, shared.batchIndex = w.batchNumber, key.batchIndex
 		}
+	}
+	if t.effects != nil {
+		next.batch.FirstCopiedSlot = min(cmp.Or(next.batch.FirstCopiedSlot, t.Slot), t.Slot)
 	}
 	t.batchNumber, next.tasks, next.size = w.batchNumber, append(next.tasks, t), next.size+t.size
 	if t.isLarge {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,17 +33,25 @@ func TestDiagnoseClusterListsEachProblemOnce(t *testing.T) {
 }
 
 func TestCompareNamesOnlyTheGroupThatDiffers(t *testing.T) {
-	report := &ChecksumReport{Slot: 7, Replicas: []ReplicaChecksum{{"a0", 0, "11"}, {"b0", 0, "11"}, {"a1", 1, "22"}, {"b1", 1, "22"}}}
+	newReplica := func(node string, group uint32, checksum uint64) ReplicaChecksum {
+		return ReplicaChecksum{node, group, fmt.Sprint(checksum), Evidence{node, checksum, NoCopiedSlot}}
+	}
+	report := &ChecksumReport{Slot: 7, Replicas: []ReplicaChecksum{newReplica("a0", 0, 11), newReplica("b0", 0, 11), newReplica("a1", 1, 22), newReplica("b1", 1, 22)}}
 	require.NoError(t, report.Compare())
-	report.Replicas[3].Checksum = "23"
+	report.Replicas[3] = newReplica("b1", 1, 23)
 	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
 group 1, node a1: 22 (no majority shows which replica is correct)
 group 1, node b1: 23 (no majority shows which replica is correct)`)
-	report.Replicas = append(report.Replicas, ReplicaChecksum{"c1", 1, "22"})
+	report.Replicas = append(report.Replicas, newReplica("c1", 1, 22))
 	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
 group 1, node a1: 22
 group 1, node b1: 23 (a majority contradicts it: stop it now, and rebuild it)
 group 1, node c1: 22`)
+	report.Replicas[4].evidence.FirstCopiedSlot = 7
+	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
+group 1, node a1: 22 (no majority shows which replica is correct)
+group 1, node b1: 23 (no majority shows which replica is correct)
+group 1, node c1: 22 (no majority shows which replica is correct; this one has copied from a peer, so it does not count)`)
 }
 
 func TestChooseCutSlotIgnoresOneWrongClock(t *testing.T) {

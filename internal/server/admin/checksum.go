@@ -68,6 +68,12 @@ type ReplicaChecksum struct {
 	Node     string `json:"node"`
 	Group    uint32 `json:"group"`
 	Checksum string `json:"checksum"`
+
+	evidence Evidence
+}
+
+func newReplicaChecksum(group uint32, evidence Evidence) ReplicaChecksum {
+	return ReplicaChecksum{evidence.Node, group, fmt.Sprintf("%016x", evidence.Checksum), evidence}
 }
 
 // ComputeChecksums returns the checksum of every node at one future slot.
@@ -79,8 +85,13 @@ func (c *ClusterClient) ComputeChecksums(ctx context.Context) (*ChecksumReport, 
 	report := &ChecksumReport{Slot: ChooseCutSlot(statuses...), Replicas: make([]ReplicaChecksum, len(c.members))}
 	err = c.callNodes(func(index int, client *Client) error {
 		response, err := client.ComputeChecksum(ctx, &adminv1.ComputeChecksumRequest{Slot: uint64(report.Slot)})
+		if err != nil {
+			return err
+		}
+		// The replica may have copied from a peer since its earlier status.
+		status, err := client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
 		member := c.members[index]
-		report.Replicas[index] = ReplicaChecksum{member.Name, member.Group, fmt.Sprintf("%016x", response.GetChecksum())}
+		report.Replicas[index] = newReplicaChecksum(member.Group, Evidence{member.Name, response.Checksum, state.Slot(status.GetFirstCopiedSlot())})
 		return err
 	})
 	if err != nil {
@@ -92,24 +103,23 @@ func (c *ClusterClient) ComputeChecksums(ctx context.Context) (*ChecksumReport, 
 // Compare returns an error that lists the replicas of each group whose checksums differ,
 // and names those that a majority of the group contradicts.
 func (r *ChecksumReport) Compare() error {
-	counts, groupSizes := map[ReplicaChecksum]int{}, map[uint32]int{}
-	largestCounts := map[uint32]int{}
+	groups := map[uint32][]Evidence{}
 	for _, replica := range r.Replicas {
-		replica.Node = ""
-		counts[replica]++
-		groupSizes[replica.Group]++
-		largestCounts[replica.Group] = max(largestCounts[replica.Group], counts[replica])
+		groups[replica.Group] = append(groups[replica.Group], replica.evidence)
 	}
 	var lines []string
 	for _, replica := range r.Replicas {
-		line := fmt.Sprintf("group %d, node %s: %s", replica.Group, replica.Node, replica.Checksum)
-		switch largestCount := largestCounts[replica.Group]; {
-		case largestCount == groupSizes[replica.Group]:
+		line, evidence := fmt.Sprintf("group %d, node %s: %s", replica.Group, replica.Node, replica.Checksum), groups[replica.Group]
+		switch contradicted := ListContradicted(evidence, r.Slot, len(evidence)); {
+		case !HasDifference(evidence):
 			continue
-		case 2*largestCount <= groupSizes[replica.Group]:
-			line += " (no majority shows which replica is correct)"
-		case counts[ReplicaChecksum{Group: replica.Group, Checksum: replica.Checksum}] < largestCount:
+		case slices.Contains(contradicted, replica.Node):
 			line += " (a majority contradicts it: stop it now, and rebuild it)"
+		case len(contradicted) > 0:
+		case replica.evidence.FirstCopiedSlot <= r.Slot:
+			line += " (no majority shows which replica is correct; this one has copied from a peer, so it does not count)"
+		default:
+			line += " (no majority shows which replica is correct)"
 		}
 		lines = append(lines, line)
 	}

@@ -3,8 +3,8 @@ package admin
 import (
 	"fmt"
 	"slices"
-	"strconv"
 	"strings"
+	"time"
 
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -14,9 +14,10 @@ const (
 	StateUnreachable   = "unreachable"
 	StateUninitialized = "uninitialized"
 	StateQuarantined   = "quarantined"
-	StateDiskFull      = "disk-full"
-	StateDraining      = "draining"
 	StateRebuilding    = "rebuilding"
+	StateDiskFull      = "disk-full"
+	StateDiskStalled   = "disk-stalled"
+	StateDraining      = "draining"
 	StateLagging       = "lagging"
 	StateRestoring     = "restoring"
 	StateUnavailable   = "unavailable"
@@ -24,8 +25,10 @@ const (
 	StateHealthy       = "healthy"
 )
 
-// maxLagMilliseconds is the lag above which a replica has StateLagging.
-const maxLagMilliseconds = 2000
+// MaxLag is the lag above which a replica has StateLagging.
+const MaxLag = 2 * time.Second
+
+const maxLagMilliseconds = float64(MaxLag / time.Millisecond)
 
 // GetState classifies a node by its status, which is nil if it did not answer.
 func GetState(status *adminv1.NodeStatus) string {
@@ -36,12 +39,10 @@ func GetState(status *adminv1.NodeStatus) string {
 		return StateUninitialized
 	case status.Quarantine != nil:
 		return StateQuarantined
-	case status.DiskFull:
-		return StateDiskFull
-	case status.Draining:
-		return StateDraining
 	case status.Rebuilding || status.ReceivingSnapshot:
 		return StateRebuilding
+	case getBlockingState(status) != "":
+		return getBlockingState(status)
 	case status.DecisionLagMs+status.ExecutionLagMs > maxLagMilliseconds:
 		return StateLagging
 	case IsRestoring(status.Restore) && status.Voting:
@@ -50,6 +51,28 @@ func GetState(status *adminv1.NodeStatus) string {
 		return StateUnavailable
 	}
 	return StateHealthy
+}
+
+// getBlockingState returns the state that keeps a node from serving however far it has caught up, or "".
+func getBlockingState(status *adminv1.NodeStatus) string {
+	switch {
+	case status.DiskFull:
+		return StateDiskFull
+	case status.DiskStalled:
+		return StateDiskStalled
+	case status.Draining:
+		return StateDraining
+	}
+	return ""
+}
+
+// DescribeState returns the result of GetState, and after StateRebuilding the state that it hides.
+func DescribeState(status *adminv1.NodeStatus) string {
+	state := GetState(status)
+	if state == StateRebuilding && getBlockingState(status) != "" {
+		return state + " and " + getBlockingState(status)
+	}
+	return state
 }
 
 // DiagnoseCluster sets the state of each member, the availability, the findings and the problems.
@@ -65,7 +88,7 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 			"node %s belongs to no cluster yet: run `forestamp init` for a new cluster, or check that it reaches its peers", cluster.Reporter)}
 	} else {
 		cluster.Findings = slices.Concat(diagnoseQuorums(cluster), diagnoseRestore(cluster), diagnoseClocks(cluster), diagnoseShards(cluster),
-			diagnoseMembers(cluster), diagnoseAddresses(cluster), diagnoseSettings(cluster))
+			diagnoseMembers(cluster), diagnoseScrubTimeouts(cluster), diagnoseAddresses(cluster), diagnoseSettings(cluster))
 	}
 	cluster.Problems = Selection{}.listProblems(cluster.Findings)
 }
@@ -86,42 +109,6 @@ func listReplicas(cluster *adminv1.ClusterStatus, group uint32, matches func(*ad
 }
 
 func matchAnyStatus(*adminv1.NodeStatus) bool { return true }
-
-func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability, string) {
-	// A replica that is cut off still votes, so it counts only while it decides slots.
-	isWorking := func(status *adminv1.NodeStatus) bool {
-		return status.GetVoting() && !status.DiskFull && status.DecisionLagMs <= maxLagMilliseconds
-	}
-	var stoppedGroups, groupsAtRisk []string
-	for group := range cluster.GroupCount {
-		switch count, majority := len(listReplicas(cluster, group, isWorking)), len(cluster.Regions)/2+1; {
-		case count < majority:
-			stoppedGroups = append(stoppedGroups, strconv.Itoa(int(group)))
-		case count == majority && count < len(cluster.Regions):
-			groupsAtRisk = append(groupsAtRisk, strconv.Itoa(int(group)))
-		}
-	}
-	formatGroups := func(groups []string) string {
-		if len(groups) == 1 {
-			return "group " + groups[0]
-		}
-		return "groups " + formatNames(groups)
-	}
-	switch {
-	case cluster.ClusterId == "":
-		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through %s, which belongs to no cluster yet.", cluster.Reporter)
-	case len(diagnoseRestore(cluster)) > 0:
-		return adminv1.Availability_AVAILABILITY_NONE, "Clients are refused until the restore is complete."
-	case len(stoppedGroups) == int(cluster.GroupCount):
-		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Commits have stopped: %s reaches no working majority of any group.", cluster.Reporter)
-	case len(stoppedGroups) > 0:
-		return adminv1.Availability_AVAILABILITY_PARTIAL,
-			fmt.Sprintf("Commits have stopped for the keys of %s, of which %s reaches no working majority.", formatGroups(stoppedGroups), cluster.Reporter)
-	case len(groupsAtRisk) > 0:
-		return adminv1.Availability_AVAILABILITY_AT_RISK, fmt.Sprintf("Commits continue, but one more failure would stop %s.", formatGroups(groupsAtRisk))
-	}
-	return adminv1.Availability_AVAILABILITY_FULL, "Commits continue in every group."
-}
 
 func diagnoseQuorums(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding) {
 	for group := range cluster.GroupCount {
@@ -150,7 +137,7 @@ func diagnoseMembers(cluster *adminv1.ClusterStatus) (findings []*adminv1.Findin
 				"node %s is slow: its process could not run for %.0f%% of the last 10 s, and its execution trailed its peers for another %.0f%%",
 				member.Name, 100*member.Status.Slowness.StalledShare, 100*member.Status.Slowness.TrailingShare)})
 		default:
-			findings = append(findings, newFault(nodes, "node %s is %s%s", member.Name, member.State, describeCatchUp(member.Status.CatchUp)))
+			findings = append(findings, newFault(nodes, "node %s is %s%s", member.Name, DescribeState(member.Status), describeCatchUp(member.Status.CatchUp)))
 		}
 		if finding := diagnoseLinks(member, statuses); finding != nil {
 			findings = append(findings, finding)

@@ -65,3 +65,16 @@ func diagnoseShards(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding
 	}
 	return findings
 }
+
+// maxScrubTimeoutCount is the number of consecutive timeouts that pauses can explain.
+const maxScrubTimeoutCount = 2
+
+func diagnoseScrubTimeouts(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding) {
+	for _, member := range cluster.Members {
+		if count := member.Status.GetScrubTimeoutCount(); count > maxScrubTimeoutCount {
+			findings = append(findings, newFault([]string{member.Name},
+				"node %s is not compared with its group: its last %d scrub rounds timed out. Check its disk", member.Name, count))
+		}
+	}
+	return findings
+}

@@ -206,6 +206,8 @@ func (c *call) deliverReply(reply txn.Reply) {
 	}
 	if reply.Err == nil && !c.reportsLatency {
 		caller.recordLatency(apicodec.Latency{Duration: time.Since(c.batch.receivedAt), IsReadOnly: c.request.IsReadOnly()})
+	} else if !c.reportsLatency && isClusterFailure(reply.Err.Code) {
+		caller.recordLatency(apicodec.Latency{Duration: apicodec.NoResultLatency, IsReadOnly: c.request.IsReadOnly()})
 	}
 	if c.reply = reply; caller.stream != nil {
 		caller.stream.addReply(c)
@@ -220,6 +222,10 @@ func (c *caller) recordLatency(latency apicodec.Latency) {
 	if !c.isBulk && c.maySubmit(latency.IsReadOnly) {
 		c.service.observeLatency(latency.Duration, latency.IsReadOnly)
 	}
+}
+
+func isClusterFailure(code txn.ErrorCode) bool {
+	return code == txn.CodeOverloaded || code == txn.CodeUnavailable || code == txn.CodeUnknown
 }
 
 // repeatCall submits the call again once there is memory for its result, whose

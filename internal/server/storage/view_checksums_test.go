@@ -56,6 +56,30 @@ func TestSpanChecksumsLocateEveryKindOfDifference(t *testing.T) {
 	}
 }
 
+func TestSpanChecksumsKeepTheirProgressAtADeadline(t *testing.T) {
+	store, batch := openTestStorage(t, newTestOptions(vfs.NewMem())).Store, &state.WriteBatch{AppliedSlot: 1}
+	for index := range 30 {
+		batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("{large}/%02d", index), Value: make([]byte, spanBytes/10), Version: 1})
+	}
+	applyBatch(t, store, batch)
+	view := cutStore(t, store)
+	defer view.Close()
+	require.NoError(t, store.Flush())
+	// The rate limiter fails at once for a span that would end after the deadline.
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	start := SpanStart{Shard: testLayout.GetShard("{large}")}
+	spans, next, err := view.ComputeSpanChecksums(ctx, start, 3*spanBytes, time.Hour)
+	require.Error(t, err)
+	require.Len(t, spans, 1)
+	require.Equal(t, "{large}/10", string(next.Key))
+
+	rows, err := view.ComputeRowChecksums(start)
+	require.NoError(t, err)
+	require.Len(t, rows, 10)
+	require.Equal(t, RowChecksum{[]byte("{large}/00"), 1, ComputeRowChecksum(1, batch.Entries[0].Value)}, rows[0])
+}
+
 func TestCutAndItsChecksumsRequestNoFlush(t *testing.T) {
 	store := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
 	view, err := store.Apply(&state.WriteBatch{AppliedSlot: 1, Cut: true})

@@ -133,8 +133,7 @@ func TestScrubberNamesTheShardAndReplicaOfAnAlteredValue(t *testing.T) {
 	version, err := c.Put(cluster.NewTimeoutContext(), key, []byte("sword"))
 	require.NoError(t, err)
 	load := startLoad(cluster, 128)
-	slot := getClusterStatus(cluster).Members[0].Status.GetDecidedSlot()
-	cluster.WaitUntil("the flush of the value", func() bool { return getClusterStatus(cluster).Members[1].Status.GetDurableSlot() >= slot })
+	waitForIndependentRows(cluster, version)
 
 	alterEntry(cluster, node, state.Entry{Key: key, Value: []byte("sworn"), Version: version})
 

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/storage"
@@ -53,8 +55,20 @@ func waitForState(cluster *localclustertest.Cluster, id topology.NodeID, expecte
 	})
 }
 
+// waitForIndependentRows waits until every replica has flushed all writes so far, and counts toward a majority for those up to version.
+func waitForIndependentRows(cluster *localclustertest.Cluster, version uint64) {
+	cluster.T.Helper()
+	writeSlot := version >> wire.VersionIndexBits
+	decidedSlot := max(writeSlot, getClusterStatus(cluster).Members[0].Status.GetDecidedSlot())
+	cluster.WaitUntil("the flush and verification of the rows", func() bool {
+		return !slices.ContainsFunc(getClusterStatus(cluster).Members, func(member *adminv1.Member) bool {
+			return member.Status.GetDurableSlot() < decidedSlot || member.Status.GetFirstCopiedSlot() <= writeSlot
+		})
+	})
+}
+
 // startWithBalance starts one group, of which a scrub round covers all shards. It
-// returns a corrupt entry for a key whose value of 100 is durable on node 1.
+// returns a corrupt entry for a key whose value of 100 is durable on every node.
 func startWithBalance(t *testing.T, regionCount int) (*localclustertest.Cluster, state.Entry) {
 	if testing.Short() {
 		t.Skip("waits for several scrub rounds")
@@ -70,8 +84,7 @@ func startWithBalance(t *testing.T, regionCount int) (*localclustertest.Cluster,
 		_, err := writer.Commit(cluster.NewTimeoutContext(), client.NewTxn().Put(fmt.Sprint("item/", index), generateValue(128<<10)))
 		require.NoError(t, err)
 	}
-	slot := getClusterStatus(cluster).Members[0].Status.GetDecidedSlot()
-	cluster.WaitUntil("the flush of the balance", func() bool { return getClusterStatus(cluster).Members[1].Status.GetDurableSlot() >= slot })
+	waitForIndependentRows(cluster, version)
 	return cluster, state.Entry{Key: "balance", Value: []byte("900"), Version: version}
 }
 
@@ -213,4 +226,50 @@ func TestMismatchWithoutMajorityQuarantinesNoReplica(t *testing.T) {
 	cluster.WaitUntil("a round of all replicas", func() bool { return cluster.GetMetric(2, "forestamp_scrub_rounds_total") >= roundCount+2 })
 	waitForProblem(cluster, problem)
 	require.NotRegexp(t, "corrupt|quarantined", strings.Join(getClusterStatus(cluster).Problems, "\n"))
+	output, err := runCommand(cluster, 0, "checksum")
+	require.Error(t, err)
+	require.Regexp(t, "node r2n0: .* this one has copied from a peer", output)
+	require.NotContains(t, output, "a majority contradicts it")
+}
+
+// The restart of all nodes postpones the first scrub round until the copy exists.
+func TestCopyFromBeforeAMismatchOutvotesNoReplica(t *testing.T) {
+	cluster, corrupt := startWithBalance(t, 3)
+	alterEntry(cluster, cluster.GetNode(1), corrupt)
+	crashAndRestartNodes(cluster)
+	cluster.RequireReady()
+	require.NoError(t, cluster.GetNode(2).Stop())
+	cluster.RequireCommit(cluster.ConnectClient(0), client.NewTxn().Add("balance", 5))
+	// A returning replica executes only the most recent slots itself.
+	laterSlot := getClusterStatus(cluster).Members[0].Status.DecidedSlot + uint64(state.GetEndedSlot(admin.MaxLag))
+	cluster.WaitUntil("the flush of later slots", func() bool { return getClusterStatus(cluster).Members[0].Status.DurableSlot > laterSlot })
+	require.NoError(t, cluster.GetNode(2).Restart())
+	waitForProblem(cluster, `^shard \d+ of group 0`)
+	require.NotRegexp(t, "checksum on r0n0|r0n0 is quarantined", strings.Join(getClusterStatus(cluster).Problems, "\n"))
+	waitForState(cluster, 2, admin.StateHealthy)
+	firstCopiedSlot := getClusterStatus(cluster).Members[2].Status.GetFirstCopiedSlot()
+	require.Less(t, firstCopiedSlot, uint64(admin.NoCopiedSlot))
+}
+
+// The altered replica is also drained, which must not exempt it from the comparison.
+func TestReturningReplicaDecidesAMismatchWhoseRowWasOverwritten(t *testing.T) {
+	cluster, corrupt := startWithBalance(t, 3)
+	alterEntry(cluster, cluster.GetNode(1), corrupt)
+	crashAndRestartNodes(cluster)
+	cluster.RequireReady()
+	require.NoError(t, cluster.GetNode(2).Stop())
+	output, err := runCommand(cluster, 0, "drain", "r1n0")
+	require.NoError(t, err, output)
+	waitForProblem(cluster, "differs among r0n0, r1n0, and no majority")
+	cluster.RequireCommit(cluster.ConnectClient(0), client.NewTxn().Add("balance", 5))
+	cluster.RequireCommit(cluster.ConnectClient(0), client.NewTxn().Add("balance", -5))
+
+	require.NoError(t, cluster.GetNode(2).Restart())
+	waitForProblem(cluster, "^node r1n0 is quarantined")
+	waitForState(cluster, 2, admin.StateHealthy)
+	requireBalance(cluster, 2)
+	require.NoError(t, cluster.GetNode(1).Destroy())
+	require.NoError(t, cluster.GetNode(1).Restart())
+	cluster.RequireReady()
+	require.NoError(t, cluster.CompareChecksums(cluster.NewTimeoutContext()))
 }

@@ -1,6 +1,7 @@
 package localcluster_test
 
 import (
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -9,8 +10,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 // requireStatus runs `forestamp status` against node 0.
@@ -90,4 +94,75 @@ func TestStatusNamesTheNodesWhoseConfigurationDiffers(t *testing.T) {
 	const digest = "forestamp_configuration_digest"
 	require.Equal(t, cluster.GetMetric(0, digest), cluster.GetMetric(1, digest))
 	require.NotEqual(t, cluster.GetMetric(0, digest), cluster.GetMetric(2, digest))
+}
+
+func TestSummaryAgreesWithCommits(t *testing.T) {
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskFaults: true})
+	writer := cluster.ConnectClient(1)
+	waitForSummary := func(prefix string) {
+		t.Helper()
+		cluster.WaitUntil("the summary "+prefix, func() bool { return strings.HasPrefix(getClusterStatus(cluster).Summary, prefix) })
+	}
+	requireNoCommit := func() {
+		t.Helper()
+		output, err := runCommand(cluster, 1, "put", "key", "value", "--timeout=1s")
+		require.Error(t, err, output)
+	}
+
+	require.NoError(t, cluster.GetNode(2).SetDiskStalled(true))
+	waitForProblem(cluster, "^node r2n0 is .*disk-stalled")
+	waitForSummary("Commits continue, but one more failure would stop group 0")
+	cluster.RequireCommit(writer, client.NewTxn().Put("key", nil))
+	requireStatus(cluster, false, "Problem: node r2n0", "--group=0", "--allow-slow")
+	statusCode, _ := cluster.GetPage(2, nil, "/readyz")
+	require.Equal(t, http.StatusServiceUnavailable, statusCode)
+	require.Zero(t, cluster.GetMetric(2, "forestamp_voting"))
+	require.NoError(t, cluster.GetNode(0).SetDiskStalled(true))
+	waitForSummary("Commits have stopped")
+	requireNoCommit()
+	require.NoError(t, cluster.GetNode(0).SetDiskStalled(false))
+	require.NoError(t, cluster.GetNode(2).SetDiskStalled(false))
+	waitForSummary("Commits continue in every group")
+
+	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) { settings.Network.AddPartition([]int{0}, []int{1, 2}, false) }))
+	waitForSummary("Unknown whether commits continue in group 0")
+	cluster.RequireCommit(writer, client.NewTxn().Put("key", nil))
+	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) { settings.Network.RemovePartition([]int{0}, []int{1, 2}, false) }))
+	waitForSummary("Commits continue in every group")
+
+	for _, node := range cluster.GetNodes() {
+		output, err := runCommand(cluster, 0, "drain", node.GetName())
+		require.NoError(t, err, output)
+	}
+	waitForSummary("Nothing commits")
+	requireNoCommit()
+	response, err := http.Post("http://"+cluster.GetConfig().Nodes[2].HTTPAddress+"/v1/commit", "application/json",
+		strings.NewReader(`{"operations": [{"put": {"key": "key", "value": "value"}}]}`))
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+	require.Greater(t, cluster.GetMetric(2, "forestamp_client_latency_seconds_sum"), time.Hour.Seconds(), "the refused write counts as infinitely late")
+}
+
+// The paused peer keeps the query open until the reporter is paused too.
+func TestPauseOfTheReporterMakesNoPeerUnreachable(t *testing.T) {
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
+	reporter, peer := cluster.GetNode(0), cluster.GetNode(1)
+	adminClient := dialNode(cluster, 0)
+	// On a starved host the peer may also be late by itself.
+	cluster.WaitUntil("a status with the peer across a pause", func() bool {
+		statuses := make(chan *adminv1.ClusterStatus, 1)
+		require.NoError(t, peer.Pause())
+		go func() {
+			status, _ := adminClient.GetClusterStatus(t.Context(), &adminv1.GetClusterStatusRequest{})
+			statuses <- status
+		}()
+		time.Sleep(500 * time.Millisecond)
+		require.NoError(t, reporter.Pause())
+		require.NoError(t, peer.Resume())
+		time.Sleep(2500 * time.Millisecond)
+		require.NoError(t, reporter.Resume())
+		status := <-statuses
+		return status != nil && status.Members[1].Status != nil
+	})
 }

@@ -937,7 +937,7 @@ type Member struct {
 	Status *NodeStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	// Why status is absent.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	// unreachable, uninitialized, quarantined, disk-full, draining, rebuilding, lagging, restoring, unavailable, slow or healthy.
+	// unreachable, uninitialized, quarantined, rebuilding, disk-full, disk-stalled, draining, lagging, restoring, unavailable, slow or healthy.
 	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	HttpAddress   string `protobuf:"bytes,8,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1074,6 +1074,13 @@ type NodeStatus struct {
 	Quarantine    *ShardMismatch `protobuf:"bytes,50,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	Slowness      *Slowness      `protobuf:"bytes,51,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,52,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The first slot whose writes the store may have taken from a peer, and that no complete
+	// comparison has verified. It is the maximum value if there is none.
+	FirstCopiedSlot uint64 `protobuf:"varint,60,opt,name=first_copied_slot,json=firstCopiedSlot,proto3" json:"first_copied_slot,omitempty"`
+	// The consecutive scrub rounds in which this replica hashed nothing in time.
+	ScrubTimeoutCount uint32 `protobuf:"varint,61,opt,name=scrub_timeout_count,json=scrubTimeoutCount,proto3" json:"scrub_timeout_count,omitempty"`
+	// A write of the vote log takes over 2 s, so the replica does not vote.
+	DiskStalled bool `protobuf:"varint,62,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// The first slot at which the scrubber may compare the replica's store, or 0 until then.
 	// It changes whenever the store is replaced.
 	StoreFirstSlot uint64 `protobuf:"varint,70,opt,name=store_first_slot,json=storeFirstSlot,proto3" json:"store_first_slot,omitempty"`
@@ -1312,6 +1319,27 @@ func (x *NodeStatus) GetConfiguration() *Configuration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetFirstCopiedSlot() uint64 {
+	if x != nil {
+		return x.FirstCopiedSlot
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetScrubTimeoutCount() uint32 {
+	if x != nil {
+		return x.ScrubTimeoutCount
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDiskStalled() bool {
+	if x != nil {
+		return x.DiskStalled
+	}
+	return false
 }
 
 func (x *NodeStatus) GetStoreFirstSlot() uint64 {
@@ -1590,8 +1618,8 @@ func (x *ShardMismatch) GetHasMajority() bool {
 	return false
 }
 
-// Latency describes the results that a coordinator returned in the last 10 seconds.
-// The percentiles are those of writes, as clients report them.
+// Latency describes a coordinator's writes of the last 10 seconds, as clients report them.
+// A write without a result counts as 60 s in the percentiles, and not in the rate.
 type Latency struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ResultsPerS   float64                `protobuf:"fixed64,1,opt,name=results_per_s,json=resultsPerS,proto3" json:"results_per_s,omitempty"`
@@ -2650,8 +2678,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12!\n" +
-	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xfe\n" +
-	"\n" +
+	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xfd\v\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2689,7 +2716,10 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"quarantine\x182 \x01(\v2!.forestamp.admin.v1.ShardMismatchR\n" +
 	"quarantine\x128\n" +
 	"\bslowness\x183 \x01(\v2\x1c.forestamp.admin.v1.SlownessR\bslowness\x12G\n" +
-	"\rconfiguration\x184 \x01(\v2!.forestamp.admin.v1.ConfigurationR\rconfiguration\x12(\n" +
+	"\rconfiguration\x184 \x01(\v2!.forestamp.admin.v1.ConfigurationR\rconfiguration\x12*\n" +
+	"\x11first_copied_slot\x18< \x01(\x04R\x0ffirstCopiedSlot\x12.\n" +
+	"\x13scrub_timeout_count\x18= \x01(\rR\x11scrubTimeoutCount\x12!\n" +
+	"\fdisk_stalled\x18> \x01(\bR\vdiskStalled\x12(\n" +
 	"\x10store_first_slot\x18F \x01(\x04R\x0estoreFirstSlot\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

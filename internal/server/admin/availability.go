@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability, string) {
+	// A replica that is cut off still votes, so it counts only while it decides slots.
+	isWorking := func(status *adminv1.NodeStatus) bool {
+		return status.GetVoting() && !status.DiskFull && status.DecisionLagMs <= maxLagMilliseconds
+	}
+	isUnreachable := func(status *adminv1.NodeStatus) bool { return status == nil }
+	var unreachableGroups, stoppedGroups, groupsAtRisk []string
+	for group := range cluster.GroupCount {
+		switch count, majority := len(listReplicas(cluster, group, isWorking)), len(cluster.Regions)/2+1; {
+		case len(listReplicas(cluster, group, isUnreachable)) >= majority: // They may commit beyond a partition.
+			unreachableGroups = append(unreachableGroups, strconv.Itoa(int(group)))
+		case count < majority:
+			stoppedGroups = append(stoppedGroups, strconv.Itoa(int(group)))
+		case count == majority && count < len(cluster.Regions):
+			groupsAtRisk = append(groupsAtRisk, strconv.Itoa(int(group)))
+		}
+	}
+	switch outageCount := len(unreachableGroups) + len(stoppedGroups); {
+	case cluster.ClusterId == "":
+		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through %s, which belongs to no cluster yet.", cluster.Reporter)
+	case len(diagnoseRestore(cluster)) > 0:
+		return adminv1.Availability_AVAILABILITY_NONE, "Clients are refused until the restore is complete."
+	case len(stoppedGroups) == int(cluster.GroupCount):
+		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Commits have stopped: %s reaches no working majority of any group.", cluster.Reporter)
+	case outageCount == int(cluster.GroupCount):
+		return adminv1.Availability_AVAILABILITY_NONE, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups)
+	case !slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return member.Status.GetReady() }):
+		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through the nodes that %s reaches: none of them admits requests.", cluster.Reporter)
+	case outageCount > 0:
+		return adminv1.Availability_AVAILABILITY_PARTIAL, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) +
+			" A transaction that was in flight to a stopped group also blocks its partitions in the other groups."
+	case len(groupsAtRisk) > 0:
+		return adminv1.Availability_AVAILABILITY_AT_RISK, fmt.Sprintf("Commits continue, but one more failure would stop %s.", formatGroups(groupsAtRisk))
+	}
+	return adminv1.Availability_AVAILABILITY_FULL, "Commits continue in every group."
+}
+
+func describeOutages(reporter string, stoppedGroups, unreachableGroups []string) string {
+	var sentences []string
+	if len(stoppedGroups) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Commits have stopped for the keys of %s, of which %s reaches no working majority.", formatGroups(stoppedGroups), reporter))
+	}
+	if len(unreachableGroups) > 0 {
+		sentences = append(sentences, fmt.Sprintf("Unknown whether commits continue in %s: a majority of the replicas is down, or %s is cut off from it.",
+			formatGroups(unreachableGroups), reporter))
+	}
+	return strings.Join(sentences, " ")
+}
+
+func formatGroups(groups []string) string {
+	if len(groups) == 1 {
+		return "group " + groups[0]
+	}
+	return "groups " + formatNames(groups)
+}

@@ -1,0 +1,49 @@
+package admin
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+func TestNoStateOfARunningReplicaHidesItsRebuild(t *testing.T) {
+	for hidden, status := range map[string]*adminv1.NodeStatus{
+		StateDraining: {Draining: true}, StateDiskFull: {DiskFull: true, DiskStalled: true}, StateDiskStalled: {DiskStalled: true},
+	} {
+		status.ClusterId = "id"
+		require.Equal(t, hidden, DescribeState(status))
+		status.Rebuilding = true
+		require.Equal(t, StateRebuilding, GetState(status))
+		require.Equal(t, "rebuilding and "+hidden, DescribeState(status))
+	}
+}
+
+func TestRepeatedScrubTimeoutsAreAProblem(t *testing.T) {
+	cluster := newHealthyStatus()
+	cluster.Members[0].Status.ScrubTimeoutCount, cluster.Members[1].Status.ScrubTimeoutCount = 2, 3
+	require.Equal(t, []string{"node b0 is not compared with its group: its last 3 scrub rounds timed out. Check its disk"}, listSelectedProblems(t, cluster, Selection{}))
+}
+
+func TestCommitsContinueOnlyWhileANodeAdmitsRequests(t *testing.T) {
+	cluster := newHealthyStatus()
+	for _, member := range cluster.Members {
+		DiagnoseCluster(cluster)
+		require.Equal(t, adminv1.Availability_AVAILABILITY_FULL, cluster.Availability)
+		member.Status.Ready, member.Status.Draining = false, true
+	}
+	DiagnoseCluster(cluster)
+	require.Equal(t, adminv1.Availability_AVAILABILITY_NONE, cluster.Availability)
+	require.Contains(t, cluster.Summary, "none of them admits requests")
+}
+
+func TestSummaryStatesNoOutageOfAnUnreachableMajority(t *testing.T) {
+	cluster := newHealthyStatus()
+	for _, member := range cluster.Members[7:] {
+		member.Status = nil
+	}
+	DiagnoseCluster(cluster)
+	require.Equal(t, adminv1.Availability_AVAILABILITY_PARTIAL, cluster.Availability)
+	require.Regexp(t, "^Unknown whether commits continue in group 1: .* also blocks its partitions in the other groups", cluster.Summary)
+}

@@ -1,0 +1,80 @@
+package server
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// A replica that was down when a mismatch was found may hold the deciding copy of its row.
+// Catch-up can overwrite that with one side's value, so the replica reads it first.
+
+const mismatchQueryTimeout = 2 * time.Second
+
+// fetchMismatches returns the mismatches of the first peer that answers, or nil.
+func (s *Server) fetchMismatches(ctx context.Context) (mismatches []shardMismatch) {
+	ctx, cancel := context.WithTimeout(ctx, mismatchQueryTimeout)
+	defer cancel()
+	var queries sync.WaitGroup
+	var once sync.Once
+	for _, peer := range s.listGroupPeers() {
+		queries.Go(func() {
+			var received []shardMismatch
+			if s.useStream(ctx, peer, mismatchStream, func(stream net.Conn) error { return newScrubDecoder(stream).Decode(&received) }) == nil {
+				once.Do(func() { mismatches = received })
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	return mismatches
+}
+
+// addStoredEvidence adds this store's rows to the group's open mismatches. It must precede the first replica.
+func (s *Server) addStoredEvidence(ctx context.Context) error {
+	received := s.fetchMismatches(ctx)
+	if len(received) == 0 {
+		return nil
+	}
+	for index, mismatch := range received {
+		if mismatch.Row == nil || mismatch.Row.Version == 0 {
+			continue
+		}
+		batch := &state.ReadBatch{Entries: []state.Entry{{Key: string(mismatch.Row.Key)}}}
+		if err := s.storage.Store.Read(batch); err != nil {
+			return s.describeStorageError(err)
+		}
+		if entry := batch.Entries[0]; entry.Version == mismatch.Row.Version {
+			received[index].Row = mismatch.Row.addEvidence(admin.Evidence{
+				Node: s.options.NodeName, Checksum: storage.ComputeRowChecksum(entry.Version, entry.Value), FirstCopiedSlot: s.scrub.file.Load().FirstCopiedSlot})
+		}
+	}
+	s.reportNewMismatches(received)
+	s.changeScrubFile(func(file *scrubFile) { file.Mismatches = mergeMismatches(file.Mismatches, received) })
+	// The start does not wait for a full disk. An error stops the server.
+	s.background.Go(func() { _ = s.writeScrubFile() })
+	return nil
+}
+
+// getContradictedRegions returns the regions of the group's replicas that a majority is known to contradict.
+func (s *Server) getContradictedRegions() (regions protocol.ContradictedRegions) {
+	for _, mismatch := range s.scrub.file.Load().Mismatches {
+		names := mismatch.Replicas
+		if !mismatch.HasMajority {
+			names = mismatch.Row.listContradicted(s.layout.RegionCount)
+		}
+		for _, peer := range s.listGroupPeers() {
+			if slices.Contains(names, s.getName(peer)) {
+				regions |= 1 << s.layout.GetRegion(peer)
+			}
+		}
+	}
+	return regions
+}

@@ -1,0 +1,15 @@
+# A copy from before a finding outvoted the correct replica
+
+The project's own journal recorded it as a limit. A replica that had copied a wrong value formed a majority with its source.
+
+**Cause.** Only a snapshot that followed the finding excluded a replica from the majority.
+
+**Fix.** `SCRUB` records the first slot that the store took from a peer. The replica counts only for rows whose versions precede that slot, because later writes may derive from the copy.
+A round therefore compares the rows of a span without a majority. A complete pass in which all replicas agree clears the slot.
+Excluding the whole replica was rejected: one rolling restart under load would disable quarantines for a pass.
+
+The cost is that, for one pass after a copy, a difference in a later row can remain without a majority, and both sides then keep serving.
+A wrong value is still served until a round reaches it. Copies through another group's reports are not tracked,
+nor is a value that moves into a shard that the pass has already compared.
+
+**Test.** `TestReplicaCountsOnlyForRowsFromBeforeItsFirstCopy`, `TestCopyIsVerifiedOnlyByAgreementOnEverySpan`, `TestCopyFromBeforeAMismatchOutvotesNoReplica`.
