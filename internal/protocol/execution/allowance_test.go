@@ -47,9 +47,8 @@ func TestDuplicatesWithLargeResultsWaitForRoomInTheBacklog(t *testing.T) {
 	const requestCount = 40
 	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
 	r.context.QueueBytes, r.context.RequestWindow = 16<<20, time.Hour
-	get := r.storeLargeValues(1)[0]
 	var attempts []sentAttempt
-	for index := range requestCount {
+	for index, get := range r.storeLargeValues(requestCount) {
 		attempts = append(attempts, r.newAttempt(index, []txn.Operation{{Kind: txn.Put, Key: fmt.Sprint("order", index)}, get}))
 	}
 	for _, expected := range []txn.Verdict{txn.VerdictEvaluated, txn.VerdictDuplicate} {
