@@ -7,6 +7,7 @@ import time
 from collections.abc import AsyncIterator, Sequence
 from uuid import UUID
 
+from ._call_limiter import MAX_IN_FLIGHT_COUNT, CallLimiter
 from ._fork import check_process, grpc_users, register_client
 from ._node import MAX_ID_SKEW, Call, Node
 from ._options import Options
@@ -32,7 +33,7 @@ class AsyncClient:
     def __init__(self, endpoints: Sequence[str], options: Options = Options()) -> None:
         check_process()
         self._options, self._router, self._retry_budget = options, Router(endpoints, options), Budget()
-        self._is_closed = False
+        self._is_closed, self._call_limiter = False, CallLimiter()
         loop = asyncio.get_running_loop()
         self._tasks = [loop.create_task(node.maintain_connection()) for node in self._router.nodes]
         self._tasks.append(loop.create_task(self._router.run_monitor()))
@@ -117,6 +118,16 @@ class AsyncClient:
     async def _run_call(self, call: Call) -> pb.CommitResponse | pb.Error:
         if (byte_count := call.request.ByteSize()) > _MAX_REQUEST_BYTES:
             return pb.Error(code=pb.Error.INVALID, message=f"the request has {byte_count} bytes, but its keys and values may have 4 MiB")
+        # Without a bound, the timeouts and retries of waiting calls leave the event loop no time to read replies.
+        timeout = self._options.max_attempts * self._options.attempt_timeout
+        if not await self._call_limiter.acquire_slot(timeout):
+            return pb.Error(code=pb.Error.OVERLOADED, message=f"the client has had {MAX_IN_FLIGHT_COUNT} other calls in flight for {timeout} s")
+        try:
+            return await self._run_attempts(call)
+        finally:
+            self._call_limiter.release_slot()
+
+    async def _run_attempts(self, call: Call) -> pb.CommitResponse | pb.Error:
         self._retry_budget.add_request()
         self._router.hedge_budget.add_request()
         outcome = await self._run_attempt(call)

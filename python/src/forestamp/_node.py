@@ -28,10 +28,14 @@ _RECONNECT_DELAY = 0.1
 # The distance from the cluster time at which an ID is replaced.
 MAX_ID_SKEW = 10.0
 _BATCH_BYTES = 64 << 10
+# gRPC delivers a message that has already arrived within this many iterations of the event loop.
+_READ_ITERATION_COUNT = 4
 _CHANNEL_OPTIONS = [
     ("grpc.max_receive_message_length", 16 << 20),
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
+    ("grpc.initial_reconnect_backoff_ms", round(1000 * _RECONNECT_DELAY)),
+    ("grpc.max_reconnect_backoff_ms", round(1000 * _RECONNECT_DELAY)),
     # Otherwise a new channel inherits the connection, or the backoff, of the one that it replaces.
     ("grpc.use_local_subchannel_pool", 1),
 ]
@@ -145,39 +149,45 @@ class Node:
     async def maintain_connection(self) -> None:
         """Keep a stream open until canceled."""
         while True:
-            cause = "the client is closed"
-            try:
-                await self._run_stream()
-            except grpc.aio.AioRpcError as error:
-                cause = error.details()
-            except ConnectionError as error:
-                cause = str(error)
-            finally:
-                self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
-                self._unsent.clear()
-                for attempt in list(self.attempts.values()):
-                    self.end_attempt(attempt, pb.Error(code=pb.Error.UNAVAILABLE, message=self.connection_error))
-            await asyncio.sleep(random.uniform(0.5, 1.5) * _RECONNECT_DELAY)
+            # Closing a channel inspects every task of the event loop, so streams that fail at once share one.
+            # Replacing it ends a connection that is silent, and gRPC's backoff after a failed name resolution.
+            async with self._create_channel() as channel:
+                replace_at = time.monotonic() + _CONNECTION_TIMEOUT
+                await self._run_stream(channel)
+                while time.monotonic() < replace_at:
+                    await _wait_before_reconnect()
+                    await self._run_stream(channel)
+            await _wait_before_reconnect()
 
-    async def _run_stream(self) -> None:
+    def _create_channel(self) -> grpc.aio.Channel:
         if self._options.credentials:
-            channel = grpc.aio.secure_channel(self.address, self._options.credentials, _CHANNEL_OPTIONS)
-        else:
-            channel = grpc.aio.insecure_channel(self.address, _CHANNEL_OPTIONS)
-        async with channel:
-            stream = channel.stream_stream(
-                "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
-            )()
-            grpc_users.update((channel, stream))
-            self._heard_at, self.round_trip = time.monotonic(), 0.0
-            tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
-            try:
-                await next(asyncio.as_completed(tasks[:2]))  # If the sender fails, the receiver learns why.
-            finally:
-                self.is_connected = False
-                for task in tasks:
-                    task.cancel()
-                await asyncio.gather(*tasks, return_exceptions=True)
+            return grpc.aio.secure_channel(self.address, self._options.credentials, _CHANNEL_OPTIONS)
+        return grpc.aio.insecure_channel(self.address, _CHANNEL_OPTIONS)
+
+    async def _run_stream(self, channel: grpc.aio.Channel) -> None:
+        """Run one stream until it fails, and end its attempts."""
+        stream = channel.stream_stream(
+            "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
+        )()
+        grpc_users.update((channel, stream))
+        self._heard_at, self.round_trip = time.monotonic(), 0.0
+        tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
+        cause = "the client is closed"
+        try:
+            await next(asyncio.as_completed(tasks[:2]))  # If the sender fails, the receiver learns why.
+        except grpc.aio.AioRpcError as error:
+            cause = error.details()
+        except ConnectionError as error:
+            cause = str(error)
+        finally:
+            self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
+            for task in tasks:
+                task.cancel()
+            stream.cancel()
+            self._unsent.clear()
+            for attempt in list(self.attempts.values()):
+                self.end_attempt(attempt, pb.Error(code=pb.Error.UNAVAILABLE, message=self.connection_error))
+            await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _detect_silence(self) -> None:
         # It counts its own wake-ups, so that a blocked event loop does not count against the node.
@@ -189,7 +199,11 @@ class Node:
         raise ConnectionError(f"no message within {_CONNECTION_TIMEOUT} s")
 
     async def _run_sender(self, stream: grpc.aio.StreamStreamCall) -> None:
+        end_tag = 0  # The attempts before it have waited for the receiver.
         while await self._has_output.wait():
+            if self._unsent and self._unsent[0] >= end_tag:
+                await self._wait_for_idle_receiver()
+                end_tag = self._next_tag
             message, byte_count, timeout = pb.CommitStreamRequest(ping=self._is_ping_unsent), 0, self._options.attempt_timeout
             self._is_ping_unsent = False
             while self._unsent and byte_count < _BATCH_BYTES:
@@ -207,6 +221,14 @@ class Node:
                 self._has_output.clear()
             if message.ping or message.calls:
                 await stream.write(message)
+
+    async def _wait_for_idle_receiver(self) -> None:
+        """Return once no message is unread. A write causes several messages, and a busy event loop reads no faster than it writes."""
+        heard_at = None
+        while heard_at != self._heard_at:
+            heard_at = self._heard_at
+            for _ in range(_READ_ITERATION_COUNT):
+                await asyncio.sleep(0)
 
     async def _run_receiver(self, stream: grpc.aio.StreamStreamCall) -> None:
         async for message in stream:
@@ -247,3 +269,7 @@ class Node:
                     self._next_result_tag = max(self._next_result_tag, reply.tag + 1)
                 outcome = reply.response if reply.HasField("response") else attempt.call.convert_id_refusal(reply.error, message.cluster_time_us / 1e6)
                 self.end_attempt(attempt, outcome)
+
+
+async def _wait_before_reconnect() -> None:
+    await asyncio.sleep(random.uniform(0.5, 1.5) * _RECONNECT_DELAY)
