@@ -19,6 +19,9 @@ a later admission of its replica. `init` is the admission before all others.
 - **Presence.** A process that lost the ownership while it ran does not complete the quorum of all replicas. The checker found that it otherwise
   loses a commit together with one old disk of three. If that quorum is the only one left, the owner must return, or the process must be restarted.
 
+Presence must outlast a snapshot, which replaces the protocol's state within one process. The first fix carried it over in the simulator, but the server passed
+only trust, so the same loss remained possible after a snapshot. Both drivers now pass one `ordering.Standing`.
+
 A process that has not been admitted since its start cannot tell a replacement that still runs from a restored copy of its own disk, after which a
 group must recover. It therefore counts against the fault model, but no longer as a complete disk.
 
@@ -30,3 +33,4 @@ clear the replacement's flag too, which stops the group for good.
 **Tests.** The membership checker never let an earlier disk outrank a later one, and the simulator counted a running earlier process as an old disk.
 `ordering.TestExhaustiveReplacement` drops both assumptions, and `TestReplacementCheckerDetectsShortcuts` requires it to find all three bugs.
 The simulator scripts them in `replacement_test.go`; its random faults do not yet give each process its own peers.
+`server.TestStandingOutlastsTheInstallationOfASnapshot` covers the server.

@@ -13,6 +13,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -62,7 +63,7 @@ type replica struct {
 }
 
 // newReplica creates a Node from the log and the store.
-func newReplica(s *Server, trusted bool) (_ *replica, err error) {
+func newReplica(s *Server, standing ordering.Standing) (_ *replica, err error) {
 	store := s.storage.Store
 	disk := node.Disk{AppliedSlot: store.GetAppliedSlot()}
 	if disk.LogChunks, err = s.storage.Log.ReadChunks(); err != nil {
@@ -77,7 +78,7 @@ func newReplica(s *Server, trusted bool) (_ *replica, err error) {
 		Layout: s.layout, Self: s.self, RequestWindow: time.Duration(s.cluster.Load().RequestWindowSeconds) * time.Second,
 		QueueBytes: int(runtimeBytes / 2), // The rest is for mailboxes, clients and garbage.
 	}
-	if r.node, err = node.New(node.Config{Parameters: parameters, Tuning: node.DefaultTuning, Seed: rand.Uint64(), Trusted: trusted}, disk, s.readClocks()); err != nil {
+	if r.node, err = node.New(node.Config{Parameters: parameters, Tuning: node.DefaultTuning, Seed: rand.Uint64(), Standing: standing}, disk, s.readClocks()); err != nil {
 		return nil, s.describeStorageError(fmt.Errorf("recover from the vote log: %w", err))
 	}
 	if r.pacer.alarm, err = hrtimer.NewAlarm(); err != nil {

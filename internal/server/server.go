@@ -17,6 +17,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
+	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/security"
 	"github.com/forestamp/forestamp/internal/server/storage"
@@ -224,7 +225,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.background.Go(s.monitorSlowness)
 	s.background.Go(func() {
 		if trusted, err := s.waitForIdentity(s.ctx); err == nil && !s.isQuarantined() {
-			if err := s.runReplicas(s.replicaContext, trusted); err != nil {
+			if err := s.runReplicas(s.replicaContext, ordering.Standing{Trusted: trusted}); err != nil {
 				s.fail(err)
 			}
 			last := s.published.Load()

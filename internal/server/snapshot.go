@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
@@ -15,7 +16,7 @@ import (
 
 // runReplicas runs one replica after another, with a snapshot installed between
 // them, until ctx ends.
-func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
+func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) error {
 	if err := s.addStoredEvidence(ctx); err != nil {
 		return err
 	}
@@ -23,13 +24,13 @@ func (s *Server) runReplicas(ctx context.Context, trusted bool) error {
 	s.background.Go(s.monitorCatchUp)
 	s.background.Go(s.runScrubber)
 	for {
-		r, err := newReplica(s, trusted)
+		r, err := newReplica(s, standing)
 		if err != nil {
 			return err
 		}
 		s.replica.Store(r)
 		err = r.runLoop(ctx)
-		trusted = r.discardNode().Trusted
+		standing = r.discardNode().Standing
 		r.stopWorkers()
 		if err != nil || ctx.Err() != nil {
 			return err

@@ -122,7 +122,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 // change of the node's state and of its links.
 func (s *Server) monitorHealth() {
 	var previousState string
-	var wasSlow bool
+	var wasSlow, wasReplaced bool
 	silentPeers := map[string]bool{}
 	for sleepContext(s.ctx, monitorInterval) {
 		status := s.GetNodeStatus()
@@ -133,6 +133,10 @@ func (s *Server) monitorHealth() {
 		if slowness := status.Slowness; slowness.GetIsSlow() != wasSlow {
 			wasSlow = slowness.IsSlow
 			s.logger.Warn("slowness changed", "is_slow", wasSlow, "stalled_share", slowness.StalledShare, "trailing_share", slowness.TrailingShare)
+		}
+		if !wasReplaced && s.published.Load().Replaced {
+			wasReplaced = true
+			s.logger.Warn("another process has taken over this node; stop this one, or restart it after the other has stopped")
 		}
 		for _, link := range status.Links {
 			if silentPeers[link.Peer] == link.Responsive {

@@ -78,7 +78,8 @@ type group struct {
 	sources  [topology.MaxRegionCount]source
 	arrivals []arrival
 
-	executed                                    state.Slot
+	// If queued is above executed, execution is stalled there.
+	executed, queued                            state.Slot
 	isFull                                      bool
 	recordCount, sentRecordCount, snapshotCount int
 }
@@ -110,7 +111,10 @@ func (g *group) runFor(duration time.Duration) {
 			g.executed, g.recordCount = through, g.recordCount+len(records)
 		}
 		g.Poll(func() catchup.Position {
-			return catchup.Position{Progress: wire.Progress{Awaited: g.executed + 1, Delivered: g.executed, Resolved: g.executed}, Executed: g.executed}
+			delivered := max(g.executed, g.queued)
+			return catchup.Position{
+				Progress: wire.Progress{Awaited: delivered + 1, Delivered: delivered, Applied: g.executed, Resolved: g.executed}, Executed: g.executed, IsStalled: delivered > g.executed,
+			}
 		})
 		output, _ := c.TakeOutput()
 		g.snapshotCount += len(protocoltest.ListBodies[protocol.SnapshotRequest](output))
@@ -302,4 +306,19 @@ func TestContradictedPeerIsASourceOnlyWhileNoOtherIsActive(t *testing.T) {
 	g.SetContradictedRegions(0b01110)
 	g.context.View.Health[4], g.sources[4].isPaused = wire.Silent, true
 	g.requireCatchUp(time.Minute)
+}
+
+// In an idle group no backlog stops the replica, so it has queued more than any peer has applied.
+func TestStalledReplicaThatQueuesLiveSlotsGetsASnapshot(t *testing.T) {
+	g := newGroup(t, time.Minute)
+	for region := range g.sources {
+		g.sources[region].compacted = g.sources[1].applied
+	}
+	for g.context.View.Stage = wire.Active; g.snapshotCount == 0; g.runFor(tick) {
+		require.Less(t, g.context.Now, 5*time.Second)
+		if !g.IsWaitingForSnapshot() {
+			g.queued = g.context.GetEndedSlot()
+		}
+		g.context.View.Peers[1].Applied = g.context.GetEndedSlot() - 100
+	}
 }

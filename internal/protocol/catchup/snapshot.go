@@ -57,7 +57,8 @@ func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded b
 		// reported as durable back into deferred attempts.
 		case progress.Applied > position.Delivered && progress.Resolved >= position.Resolved:
 			sources, isNeeded = append(sources, peer), true
-		case failed.isForDeferred:
+		// Execution queues slots beyond one that it cannot resolve, so no peer gets ahead unless it is held.
+		case failed.isForDeferred, position.IsStalled && progress.Resolved >= position.Resolved:
 			isNeeded = true
 		}
 	}

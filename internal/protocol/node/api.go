@@ -22,8 +22,8 @@ type Config struct {
 	Tuning Tuning
 	// Seed must be random and differ for every Node ever created.
 	Seed uint64
-	// These are Status.Standing of the previous Node, if that was replaced to install a snapshot.
-	Trusted, WasRebuilt bool
+	// Standing is that of the previous Node's Status, if that was replaced to install a snapshot.
+	ordering.Standing
 }
 
 // Tuning holds the constants of the roles. None affects safety, and nodes may differ in them.

@@ -51,8 +51,7 @@ func New(config Config, disk Disk, now Time) (_ *Node, err error) {
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	boot := random.Uint64() | 1
 	n.coordinator = coordinator.New(n.contexts[protocol.RoleCoordinator], tuning.Coordinator, random)
-	standing := ordering.Standing{Trusted: config.Trusted, WasRebuilt: config.WasRebuilt}
-	if n.replica, err = ordering.NewReplica(n.contexts[protocol.RoleOrdering], tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, standing); err != nil {
+	if n.replica, err = ordering.NewReplica(n.contexts[protocol.RoleOrdering], tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, config.Standing); err != nil {
 		return nil, err
 	}
 	if n.executor, err = execution.New(n.contexts[protocol.RoleExecution], tuning.Execution, disk.AppliedSlot, disk.PendingAttempts); err != nil {

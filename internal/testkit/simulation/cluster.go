@@ -125,7 +125,7 @@ func (c *cluster) startProcess(h *host, standing ordering.Standing) {
 	settings := drawSettings(c.scheduler, c.profile.Settings, c.profile.NodeVariation)
 	parameters := protocol.Parameters{Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: settings.QueueBytes}
 	now := h.clock.getTime(c.now)
-	started, err := node.New(node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Trusted: standing.Trusted, WasRebuilt: standing.WasRebuilt}, h.disk.getRecoveredState(), now)
+	started, err := node.New(node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Standing: standing}, h.disk.getRecoveredState(), now)
 	if err != nil {
 		c.failf("node %d cannot start: %v", h.id, err)
 	}
