@@ -160,9 +160,9 @@ type MajorityDurable state.Slot
 // to at least this applied slot.
 type DurableSlot state.Slot
 
-// SendBacklog, from the driver to RoleExecution, is the size of the frames that wait for the
+// SendBacklog, from the driver to RoleExecution, is by region the size of the frames that wait for the
 // slowest connection that is not stalled. It holds until the next one.
-type SendBacklog int
+type SendBacklog [topology.MaxRegionCount]int
 
 // Progress goes from RoleExecution to RoleNetwork and RoleOrdering.
 type Progress struct {

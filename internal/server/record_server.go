@@ -25,7 +25,7 @@ func (r *replica) acceptRecordRequest(request recordRequest) {
 
 // serveRecords reads, encodes and sends an answer without involving any role.
 func (r *replica) serveRecords(request recordRequest) {
-	parts, err := catchup.AnswerRequest(r.server.storage.Store, request.RecordRequest)
+	parts, err := catchup.AnswerRequest(r.server.storage.Store, request.RecordRequest, r.server.layout, r.server.layout.GetGroup(r.server.self))
 	r.checkStorage(err)
 	var encoder wire.Encoder
 	for _, part := range parts {

@@ -158,6 +158,9 @@ func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *
 
 func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 	storageBytes, _ := splitMemoryBudget(cluster.MemoryBudgetMiB)
+	if err := storage.CheckMemory(storageBytes); err != nil {
+		return fmt.Errorf("cluster file %s: memory_budget_mib is %d, expected at most this machine's memory in MiB: %w", s.options.ClusterFile, cluster.MemoryBudgetMiB, err)
+	}
 	s.storage, err = storage.Open(s.options.DataDirectory, storage.Options{
 		FS:          s.options.FS,
 		MemoryBytes: storageBytes,

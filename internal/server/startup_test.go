@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/server/config"
 )
 
 // blockingFS keeps storage.Open from returning, as a long migration does.
@@ -70,4 +72,11 @@ node = [{name = "a0", region = "a", group = 0, peer_address = "127.0.0.1:1", cli
 	}
 	cancel()
 	require.NoError(t, <-stopped)
+}
+
+func TestBudgetThatCannotBeMappedIsAnErrorThatNamesIt(t *testing.T) {
+	cluster := config.NewCluster()
+	cluster.MemoryBudgetMiB = 1 << 40 // It exceeds the address space, whatever the kernel's overcommit policy.
+	s := &Server{options: Options{DataDirectory: "/data", FS: vfs.NewMem()}}
+	require.ErrorContains(t, s.openStorage(cluster), "memory_budget_mib is 1099511627776")
 }

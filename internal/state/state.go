@@ -142,6 +142,8 @@ type RecordRead struct {
 	DeferredKeys     []string
 	MaxDeferredBytes int
 	IsTruncated      bool
+	// A driver that may set IsTruncated must omit the entries with keys up to DeferredAfter.
+	DeferredAfter string
 }
 
 // LogWrite is one chunk of the vote log, to be appended atomically and synced.

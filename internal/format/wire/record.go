@@ -150,6 +150,8 @@ type RecordRequest struct {
 	After, Through state.Slot
 	// MaxBytes is the size at which the answer accepts no further slot.
 	MaxBytes int
+	// AfterID, unless it is 0, asks for the fragment that follows a Records.ThroughID.
+	AfterID AttemptID
 }
 
 func (*RecordRequest) getKind() messageKind { return kindRecordRequest }
@@ -158,6 +160,7 @@ func (m *RecordRequest) code(c *coder) {
 	c.codeSlot(&m.After)
 	c.codeSlot(&m.Through)
 	codec.Uvarint(&c.Coder, &m.MaxBytes)
+	codec.Uvarint(&c.Coder, &m.AfterID)
 }
 
 // Records is a part of the answer to a RecordRequest. It has everything in (After, Through], or
@@ -170,6 +173,9 @@ type Records struct {
 	Records []state.SlotRecord
 	// More is set if another part follows.
 	More bool
+	// A fragment has the entries of slot After+1 with IDs in (AfterID, ThroughID], and Through equal to After.
+	// In the last one, Through is that slot and ThroughID is 0.
+	AfterID, ThroughID AttemptID
 }
 
 func (*Records) getKind() messageKind { return kindRecords }
@@ -184,4 +190,6 @@ func (m *Records) code(c *coder) {
 		codec.Bytes(&c.Coder, &m.Records[i].Data)
 	}
 	codec.Bool(&c.Coder, &m.More)
+	codec.Uvarint(&c.Coder, &m.AfterID)
+	codec.Uvarint(&c.Coder, &m.ThroughID)
 }

@@ -67,6 +67,9 @@ type fetch struct {
 	// isForDeferred is set if only a peer that has resolved the first slot is useful.
 	isForDeferred bool
 	parts         []*wire.Records
+	// fragments holds the entries through afterID of the slot that follows after.
+	fragments []state.SlotRecord
+	afterID   wire.AttemptID
 	// The current answer has had receivedBytes so far, from firstSlot on.
 	receivedBytes int
 	firstSlot     state.Slot
@@ -123,6 +126,9 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 		f.planFetches(&position, isDue)
 	}
 	for index := range f.fetches {
+		if f.fetches[index].afterID != 0 && index > 0 { // Only one such slot is in memory at a time.
+			continue
+		}
 		if next := f.fetches[index]; !next.isComplete() && !f.sendFetch(&f.fetches[index]) {
 			if f.fetches = slices.Delete(f.fetches, index, len(f.fetches)); index == 0 && f.requestSnapshot(&next, &position) {
 				return
@@ -171,13 +177,20 @@ func (f *Fetcher) appendFetches(fetches []fetch, after, through state.Slot, maxC
 // HandleRecords accepts a part of the answer of a peer of the group.
 func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
 	region := f.context.Layout.GetRegion(from)
-	index := slices.IndexFunc(f.fetches, func(sent fetch) bool { return sent.after == part.After && !sent.isComplete() })
+	index := slices.IndexFunc(f.fetches, func(sent fetch) bool {
+		return sent.after == part.After && sent.afterID == part.AfterID && !sent.isComplete()
+	})
 	if index < 0 || part.Through > f.fetches[index].through {
 		return
 	}
 	answered := &f.fetches[index]
 	if f.recordProgress(region, answered); part.Compacted {
 		f.markCompacted(region, part.After)
+		part = nil
+	} else {
+		part = answered.joinFragments(part)
+	}
+	if part == nil {
 		f.hasAnswer, answered.deadline, answered.sendCount = true, 0, 0
 		return
 	}

@@ -131,7 +131,7 @@ func (g *group) answerRequest(from topology.NodeID, request *wire.RecordRequest)
 	if s.requestCount++; s.isPaused {
 		return
 	}
-	parts, err := catchup.AnswerRequest(s, request)
+	parts, err := catchup.AnswerRequest(s, request, g.context.Layout, g.context.Group)
 	require.NoError(g.t, err)
 	for _, part := range parts {
 		for _, record := range part.Records {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
@@ -16,8 +17,6 @@ const (
 	// partBytes is the size at which a part of an answer accepts no further slot. The receiver
 	// applies each part as it arrives, and takes it as a sign of progress.
 	partBytes = 256 << 10
-	// maxPartBytes is the size of the records that fit in a frame.
-	maxPartBytes = wire.MaxFrameBytes - 1<<20
 )
 
 // RecordReader is the part of a store from which peers are served.
@@ -28,30 +27,51 @@ type RecordReader interface {
 
 // AnswerRequest returns the parts of the answer to a peer's request, in order. The driver sends
 // each in a frame of its own, as protocol.RouteBulk.
-func AnswerRequest(store RecordReader, request *wire.RecordRequest) (parts []*wire.Records, _ error) {
+func AnswerRequest(store RecordReader, request *wire.RecordRequest, layout topology.Layout, group int) (parts []*wire.Records, _ error) {
 	read := state.RecordRead{
 		After: request.After, Through: min(request.Through, store.GetAppliedSlot()),
-		MaxBytes: min(max(request.MaxBytes, 1), maxAnswerBytes), MaxDeferredBytes: 2 * maxAnswerBytes,
+		MaxBytes: min(max(request.MaxBytes, 1), maxAnswerBytes), MaxDeferredBytes: maxAnswerBytes,
 	}
 	if read.After >= read.Through {
 		return nil, nil
 	}
+	if request.AfterID != 0 {
+		read.Through, read.DeferredAfter = read.After+1, wire.NewDeferredKey(wire.Ref{Slot: read.After + 1, ID: request.AfterID})
+	}
 	if err := store.ReadRecords(&read); err != nil {
 		return nil, err
 	}
-	for records, after := listRecords(&read), read.After; ; after = parts[len(parts)-1].Through {
+	if read.Compacted {
+		return []*wire.Records{{After: read.After, AfterID: request.AfterID, Compacted: true}}, nil
+	}
+	records := listRecords(&read)
+	// A read ends with the slot that fills it.
+	last := sort.Search(len(records), func(i int) bool { return records[i].Slot >= read.Through })
+	switch {
+	case request.AfterID == 0 && !read.IsTruncated && getRecordsSize(records[last:]) <= maxAnswerBytes:
+	case read.Through > read.After+1:
+		records, read.Through = records[:last], read.Through-1
+	default:
+		entries := slices.DeleteFunc(DecodeRecords(records, layout, group), func(entry wire.RecordEntry) bool {
+			return isTruncatedBefore(&read, wire.Ref{Slot: read.Through, ID: entry.ID})
+		})
+		return []*wire.Records{newFragment(read.Through, request.AfterID, entries, !read.IsTruncated)}, nil
+	}
+	for after := read.After; ; after = parts[len(parts)-1].Through {
 		count, size := 0, 0
 		for ; count < len(records) && (size < partBytes || records[count].Slot == records[count-1].Slot); count++ {
 			size += getRecordsSize(records[count : count+1])
 		}
-		switch {
-		case read.Compacted || read.IsTruncated || size > maxPartBytes: // Only a snapshot can carry such a slot.
-			return append(parts, &wire.Records{After: after, Compacted: true}), nil
-		case count == len(records):
+		if count == len(records) {
 			return append(parts, &wire.Records{After: after, Through: read.Through, Records: records}), nil
 		}
 		parts, records = append(parts, &wire.Records{After: after, Through: records[count-1].Slot, Records: records[:count], More: true}), records[count:]
 	}
+}
+
+// isTruncatedBefore reports whether a completed read may have omitted the entry of ref.
+func isTruncatedBefore(read *state.RecordRead, ref wire.Ref) bool {
+	return read.IsTruncated && wire.NewDeferredKey(ref) > read.Deferred[len(read.Deferred)-1].Key
 }
 
 // listRecords returns the records and the deferred attempts of a completed read, by slot.

@@ -38,7 +38,7 @@ func (q *ReportQuery) ReadReports(store RecordReader, layout topology.Layout, gr
 	entries := DecodeRecords(listRecords(&read), layout, group)
 	for _, id := range q.IDs {
 		report, ref := txn.ExcludedReport, wire.Ref{Slot: q.Slot, ID: id}
-		if read.IsTruncated && wire.NewDeferredKey(ref) > read.Deferred[len(read.Deferred)-1].Key {
+		if isTruncatedBefore(&read, ref) {
 			continue
 		}
 		if entry := entries.FindEntry(id); entry != nil {

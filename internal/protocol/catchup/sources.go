@@ -84,7 +84,7 @@ func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 			f.sources[next.region] = source{avoidedUntil: c.Now + avoidanceTime}
 		}
 		c.Counters[protocol.RecordFetches]++
-		c.Send(c.GetGroupPeer(best), protocol.RoutePaced, &wire.RecordRequest{After: next.after, Through: next.through, MaxBytes: f.getAnswerBytes()})
+		c.Send(c.GetGroupPeer(best), protocol.RoutePaced, &wire.RecordRequest{After: next.after, AfterID: next.afterID, Through: next.through, MaxBytes: f.getAnswerBytes()})
 		next.region, next.sentAt = best, c.Now
 		next.sendCount++
 		f.renewDeadline(next)

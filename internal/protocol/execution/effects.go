@@ -70,7 +70,7 @@ func (e *Executor) handleRecords(from topology.NodeID, message *wire.Records) {
 	if c.Layout.GetGroup(from) != c.Group {
 		return
 	}
-	if s := e.deferred.findSlot(message.Through); s != nil && message.After+1 == message.Through && !message.Compacted {
+	if s := e.deferred.findSlot(message.Through); s != nil && message.After+1 == message.Through && message.AfterID == 0 && !message.Compacted {
 		e.supplySlot(s, catchup.DecodeRecords(message.Records, c.Layout, c.Group))
 	}
 	e.fetcher.HandleRecords(from, message)

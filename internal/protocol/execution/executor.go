@@ -142,7 +142,7 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 	case protocol.DurableSlot:
 		e.setDurableSlot(state.Slot(body))
 	case protocol.SendBacklog:
-		e.throttle.queuedBytes = int(body)
+		e.throttle.queuedBytes = body
 	case protocol.SyncRequest:
 		e.writer.syncRequest = body
 	case protocol.CutRequest:

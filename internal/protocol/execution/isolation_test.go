@@ -102,12 +102,12 @@ func TestReadsThatAreGrantedAtOnceStayWithinTheBacklog(t *testing.T) {
 
 func TestOnlyLargeReadsWaitForTheSendBacklog(t *testing.T) {
 	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
-	r.postInput(protocol.SendBacklog(16 << 20))
+	r.postInput(protocol.SendBacklog{16 << 20})
 	large, small := r.deliverOperations(r.storeLargeValues(1)...), r.deliverOperations(txn.Operation{Kind: txn.Put, Key: "small"})
 	results := r.runFor(settlingTime).listResults()
 	require.Len(t, results, 1)
 	require.True(t, small.decodeResult(t, results).IsCommitted())
-	r.postInput(protocol.SendBacklog(0))
+	r.postInput(protocol.SendBacklog{})
 	require.Len(t, large.decodeResult(t, r.runFor(settlingTime).listResults()).Operations[0].Value, txn.MaxValueBytes)
 }
 
@@ -120,4 +120,11 @@ func TestSlowDiskGetsABoundedNumberOfReads(t *testing.T) {
 	}
 	require.Less(t, len(r.reads)*state.MaxOptionalBytes, r.context.QueueBytes/4)
 	require.Len(t, r.runFor(settlingTime).listResults(), slotCount)
+}
+
+func TestLargeReadDoesNotWaitForTheLinkToAnotherRegion(t *testing.T) {
+	r := newReplica(t, protocoltest.NewLayout(3, 1), 0)
+	r.postInput(protocol.SendBacklog{2: 16 << 20})
+	r.deliverOperations(r.storeLargeValues(1)...)
+	require.Len(t, r.runFor(settlingTime).listResults(), 1)
 }

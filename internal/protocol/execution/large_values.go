@@ -20,7 +20,7 @@ const (
 	// minThrottledBytes that below which it never is.
 	largeReadBytes    = 64 << 10
 	minThrottledBytes = 1 << 10
-	// No large task starts while maxUnsentBytes are on their way to a socket. Twice as much fits
+	// No large task starts while maxUnsentBytes are on their way to this region. Twice as much fits
 	// the transport's queue; the second half is for the answers to pulls.
 	maxUnsentBytes = 6 << 20
 	// sendPollInterval is the period at which the driver reports a send backlog that is too long.
@@ -36,7 +36,8 @@ type throttle struct {
 	size int
 	// The bytes for other nodes that started tasks are reading, that this step has emitted, and
 	// that the driver has queued.
-	readingBytes, emittedBytes, queuedBytes int
+	readingBytes, emittedBytes int
+	queuedBytes                protocol.SendBacklog
 }
 
 // throttleState is a task's part of the throttle.
@@ -52,12 +53,12 @@ type throttleState struct {
 // report and the result.
 func (s *throttleState) getReservedSize() int { return 3 * int(s.readBytes) }
 
-func (t *throttle) getUnsentBytes() int { return t.readingBytes + t.emittedBytes + t.queuedBytes }
+func (t *throttle) getUnsentBytes(region int) int { return t.emittedBytes + t.queuedBytes[region] }
 
-// maySendAnswer reports whether a pulled report or result of size bytes may be sent, and counts it.
+// maySendAnswer reports whether a report or result of size bytes may be sent to region, and counts it.
 // The requester of one that may not asks again.
-func (t *throttle) maySendAnswer(size int) bool {
-	if size >= largeReadBytes && t.emittedBytes+t.queuedBytes >= 2*maxUnsentBytes {
+func (t *throttle) maySendAnswer(region, size int) bool {
+	if size >= largeReadBytes && t.getUnsentBytes(region) >= 2*maxUnsentBytes {
 		return false
 	}
 	t.emittedBytes += size
@@ -105,7 +106,7 @@ func (e *Executor) prepareReport(t *task) bool {
 // getThrottledBytes returns the size of the values from which a task is throttled. Thousands of
 // smaller reads can be granted at once, so it falls if they fill the memory or the connections.
 func (e *Executor) getThrottledBytes() int {
-	if e.getSmallBacklogSize() > e.getMaxBacklogSize()*9/8 || e.throttle.emittedBytes+e.throttle.queuedBytes >= 2*maxUnsentBytes {
+	if e.getSmallBacklogSize() > e.getMaxBacklogSize()*9/8 || e.throttle.getUnsentBytes(e.context.Region) >= 2*maxUnsentBytes {
 		return minThrottledBytes
 	}
 	return largeReadBytes
@@ -154,7 +155,7 @@ func (e *Executor) startLargeTask() bool {
 			return false
 		}
 	}
-	if th.getUnsentBytes() >= maxUnsentBytes {
+	if th.readingBytes+th.getUnsentBytes(e.context.Region) >= maxUnsentBytes {
 		e.context.WakeAt(e.context.Now + sendPollInterval)
 		return false
 	}

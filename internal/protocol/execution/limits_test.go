@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -227,4 +228,30 @@ func TestLargeReadsWaitForRoomInTheBacklog(t *testing.T) {
 			require.Equal(t, readCount+1, resultCount+len(r.runFor(settlingTime).listResults()))
 		})
 	}
+}
+
+// Every other attempt is deferred, so the slot's entries alternate between its record and the deferred space.
+func TestRecordsCarryASlotThatExceedsAFrame(t *testing.T) {
+	const attemptCount = 70
+	layout := protocoltest.NewLayout(3, 2)
+	r, peer := newReplica(t, layout, 0), newReplica(t, layout, layout.GetNode(1, 0))
+	peer.deliverOperations(newAdds(layout, 0)...)
+	var attempts []sentAttempt
+	for suffix := 0; len(attempts) < attemptCount; suffix++ {
+		if key, index := fmt.Sprint("large", suffix), len(attempts); layout.GetKeyGroup(key) == 0 {
+			put := txn.Operation{Kind: txn.Put, Key: key, Value: make([]byte, txn.MaxValueBytes)}
+			attempts = append(attempts, peer.newAttempt(1+index, append(newAdds(layout, 1)[:index%2], put)))
+		}
+	}
+	peer.deliverAgain(0, attempts...)
+	peer.deliverOperations(newAdds(layout, 0)...)
+	peer.runFor(2 * peer.tuning.DeferDelay)
+	for index := 1; index < attemptCount; index += 2 {
+		peer.receiveEmptyReport(attempts[index], 1)
+	}
+	peer.runFor(settlingTime)
+	r.runWithPeer(peer, 2*settlingTime)
+	require.Empty(t, r.snapshotSources)
+	require.Equal(t, attemptCount+1, len(r.spaces[state.DataSpace])) //nolint:testifylint // Len would print the values.
+	require.True(t, reflect.DeepEqual(peer.spaces[state.DataSpace], r.spaces[state.DataSpace]))
 }

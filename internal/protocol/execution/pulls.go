@@ -48,7 +48,7 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 			continue
 		}
 		switch {
-		case pull.Results && known.hasResult && e.throttle.maySendAnswer(len(known.result)):
+		case pull.Results && known.hasResult && e.throttle.maySendAnswer(e.context.Layout.GetRegion(from), len(known.result)):
 			e.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, NeededBytes: known.neededBytes, Data: known.result}, false)
 		case !pull.Results && known.report != nil:
 			reports = e.appendPulledReport(from, reports, ref, known.report)
@@ -76,7 +76,7 @@ func (e *Executor) completeReportQuery(query *catchup.ReportQuery) {
 }
 
 func (e *Executor) appendPulledReport(to topology.NodeID, reports []byte, ref wire.Ref, data txn.Report) []byte {
-	if !e.throttle.maySendAnswer(len(data)) {
+	if !e.throttle.maySendAnswer(e.context.Layout.GetRegion(to), len(data)) {
 		return reports
 	}
 	if reports = wire.AppendReport(reports, wire.Report{Ref: ref, Group: e.context.Group, Data: data}); len(reports) < maxMessageBytes {

@@ -151,7 +151,7 @@ func (r *replica) completeRecordReads(maxCount int) {
 		r.postInput(query)
 	}
 	for _, request := range r.recordRequests {
-		parts, err := catchup.AnswerRequest(reader, request.body.(*wire.RecordRequest))
+		parts, err := catchup.AnswerRequest(reader, request.body.(*wire.RecordRequest), r.context.Layout, r.context.Group)
 		require.NoError(r.t, err)
 		for _, part := range parts {
 			r.recordAnswers = append(r.recordAnswers, message{r.context.Self, request.from, part})

@@ -51,7 +51,12 @@ func (e *Executor) emitResult(t *task, verdict txn.Verdict, data []byte) {
 	if len(data) >= protocol.LargeResultBytes && e.isServedByCoordinatorRegion(t) {
 		return
 	}
-	e.throttle.emittedBytes += len(data)
+	// No task waits for a link to another region, whose coordinator pulls what does not fit.
+	if region := e.context.Layout.GetRegion(t.ID.GetCoordinator()); region == e.context.Region || region >= e.context.Layout.RegionCount {
+		e.throttle.emittedBytes += len(data)
+	} else if !e.throttle.maySendAnswer(region, len(data)) {
+		return
+	}
 	result := wire.Result{Ref: t.Ref, Verdict: verdict, NeededBytes: known.neededBytes, RequestID: t.program.ID, Digest: t.program.Digest, Data: data, Trace: t.slot.trace}
 	result.Trace.ExecutionQueue, result.Trace.ReportWait = t.reportedAt-cmp.Or(t.slot.postedAt, t.slot.deliveredAt), e.context.Now-t.reportedAt
 	e.sendResult(&result, !t.program.ReadOnly)

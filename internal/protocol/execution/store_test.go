@@ -110,5 +110,14 @@ func (s *store) fillRecordRead(read *state.RecordRead, maxCount int) {
 	if read.Deferred = s.listDeferred(read.After, read.Through); len(read.DeferredKeys) > 0 {
 		read.Deferred = slices.DeleteFunc(read.Deferred, func(entry state.Entry) bool { return !slices.Contains(read.DeferredKeys, entry.Key) })
 		read.Deferred, read.IsTruncated = read.Deferred[:min(len(read.Deferred), maxCount)], len(read.Deferred) > maxCount
+		return
+	}
+	read.Deferred = slices.DeleteFunc(read.Deferred, func(entry state.Entry) bool { return entry.Key <= read.DeferredAfter })
+	for index, byteCount := 0, 0; index < len(read.Deferred)-1; index++ {
+		if byteCount += len(read.Deferred[index].Value); byteCount >= read.MaxDeferredBytes && read.MaxDeferredBytes > 0 {
+			read.Deferred, read.IsTruncated = read.Deferred[:index+1], true
+			read.Through = wire.ListDeferredRecords(read.Deferred)[index].Slot
+			read.Records = slices.DeleteFunc(read.Records, func(record state.SlotRecord) bool { return record.Slot > read.Through })
+		}
 	}
 }

@@ -139,6 +139,9 @@ func (e *engine) addDeferred(read *state.RecordRead) error {
 	}
 	full, deferredBytes := false, 0
 	err := e.visitDeferred(read.After, read.Through, read.DeferredKeys, func(entry state.Entry) bool {
+		if entry.Key <= read.DeferredAfter {
+			return true
+		}
 		if next := getDeferredSlot(entry.Key); next != slot {
 			full = advanceSlot(next)
 		}

@@ -134,3 +134,21 @@ func TestSnapshotNeverLowersTheResolvedSlot(t *testing.T) {
 		require.Zero(t, target.GetSnapshotProgress())
 	}
 }
+
+func TestTruncatedRecordReadContinuesAfterItsLastEntry(t *testing.T) {
+	storage, batch := openTestStorage(t, newTestOptions(vfs.NewMem())), &state.WriteBatch{AppliedSlot: 2}
+	for index := range 5 {
+		batch.Entries = append(batch.Entries, newDeferredEntry(1, fmt.Sprint(index), state.DeferredResolved, make([]byte, 10)))
+	}
+	expected := slices.Clone(batch.Entries)
+	applyBatch(t, storage.Store, batch)
+	var entries []state.Entry
+	for lastKey := ""; len(entries) < len(expected); lastKey = entries[len(entries)-1].Key {
+		read := state.RecordRead{Through: 2, MaxBytes: 20, MaxDeferredBytes: 20, DeferredAfter: lastKey}
+		require.NoError(t, storage.Store.ReadRecords(&read))
+		entries = append(entries, read.Deferred...)
+		require.Equal(t, len(entries) < len(expected), read.IsTruncated)
+		require.Equal(t, read.IsTruncated, read.Through == 1)
+	}
+	require.Equal(t, expected, entries)
+}

@@ -27,6 +27,15 @@ func mapMemory(size int) mappedMemory {
 	return memory
 }
 
+// CheckMemory returns an error unless the kernel lets the process map size bytes. It touches none.
+func CheckMemory(size int64) error {
+	memory, err := unix.Mmap(-1, 0, int(size), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		return fmt.Errorf("map %d MiB: %w", size>>20, err)
+	}
+	return unix.Munmap(memory)
+}
+
 // mapDenseMemory is mapMemory with huge pages, which suit memory that the budget counts in full.
 func mapDenseMemory(size int) mappedMemory {
 	memory := mapMemory(size)

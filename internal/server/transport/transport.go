@@ -103,18 +103,19 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 	compressionBuffers.Put(buffer)
 }
 
-// GetSendBacklog returns the size of the longest queue of frames that are not bulk, or 0 if all are
+// GetSendBacklog returns, by region, the size of the longest queue of frames that are not bulk, or 0 if all are
 // short. It ignores a stalled connection, for which no sender should wait.
-func (t *Transport) GetSendBacklog() (backlogBytes int) {
+func (t *Transport) GetSendBacklog() (backlogBytes [topology.MaxRegionCount]int) {
 	if t.counters.queuedBytes.Load() < maxBatchBytes {
-		return 0
+		return backlogBytes
 	}
 	now := hrtimer.Now()
-	for _, p := range t.peers {
+	for id, p := range t.peers {
+		region := t.config.Layout.GetRegion(topology.NodeID(id))
 		p.mutex.Lock()
 		for _, c := range p.rotation.connections {
 			if c.socket != nil && len(c.queue) > 0 && now-c.queue[0].queuedAt < maxQueueAge/2 {
-				backlogBytes = max(backlogBytes, c.queuedBytes)
+				backlogBytes[region] = max(backlogBytes[region], c.queuedBytes)
 			}
 		}
 		p.mutex.Unlock()

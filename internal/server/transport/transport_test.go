@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -173,7 +174,8 @@ func TestSendBacklogIgnoresAStalledConnection(t *testing.T) {
 	defer func() { c.socket = nil }()
 	c.sendFrame(newFrame(make([]byte, 1<<20)), 0)
 	c.queue[0].queuedAt = hrtimer.Now() + time.Hour
-	require.Greater(t, transport.GetSendBacklog(), 1<<20)
+	backlog := transport.GetSendBacklog()
+	require.Greater(t, slices.Max(backlog[:]), 1<<20)
 	c.queue[0].queuedAt = hrtimer.Now() - maxQueueAge
 	require.Zero(t, transport.GetSendBacklog())
 }

@@ -87,7 +87,7 @@ func (r recordReader) ReadRecords(read *state.RecordRead) error {
 
 func (p *process) serveRecords(peer topology.NodeID, request *wire.RecordRequest) {
 	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
-		parts, _ := catchup.AnswerRequest(recordReader{p}, request)
+		parts, _ := catchup.AnswerRequest(recordReader{p}, request, p.layout, p.layout.GetGroup(p.id))
 		for _, part := range parts {
 			var encoder wire.Encoder
 			encoder.Append(part)
