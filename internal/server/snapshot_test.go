@@ -18,7 +18,7 @@ func TestStandingOutlastsTheInstallationOfASnapshot(t *testing.T) {
 	for _, region := range cluster.Regions {
 		silentPeer, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
-		defer silentPeer.Close()
+		t.Cleanup(func() { require.NoError(t, silentPeer.Close()) })
 		cluster.Nodes = append(cluster.Nodes, config.Node{Name: region, Region: region, PeerAddress: silentPeer.Addr().String()})
 	}
 	s, err := openOffline(t, t.TempDir(), cluster, 0)
