@@ -44,6 +44,8 @@ type Manifest struct {
 	AppliedRequests *adminv1.RequestSet `json:"applied_requests,omitempty"`
 	// IsUndivided is set while no command with --slot has copied these groups. Only then may one without it resume them.
 	IsUndivided bool `json:"is_undivided,omitempty"`
+	// Checksum is the SHA-256 of the file as compact JSON, with checksumPlaceholder here. Earlier releases wrote none.
+	Checksum string `json:"checksum,omitempty"`
 }
 
 // Group describes the copy of one replica group.
@@ -103,6 +105,9 @@ func (m *Manifest) GetTotals() (rowCount, byteCount int64) {
 }
 
 func (m *Manifest) writeFile(path string) error {
+	if err := m.updateChecksum(); err != nil {
+		return err
+	}
 	return storage.ReplaceFile(path, func(writer io.Writer) error {
 		encoder := json.NewEncoder(writer)
 		encoder.SetIndent("", "  ")
@@ -190,7 +195,7 @@ func ReadManifest(directory string, groups ...int) (*Manifest, error) {
 			return nil, fmt.Errorf("%s is not a complete backup: %w", directory, cmp.Or(groupErr, err))
 		}
 		m, err = mergeManifests(manifests), groupErr
-	} else if err == nil {
+	} else if err == nil && m.Checksum == "" {
 		err = m.compareGroupManifests(directory)
 	}
 	if err == nil {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -10,11 +11,31 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// checkIntegrity detects a damaged member name in data, from which m was decoded.
+// checksumPlaceholder stands for Manifest.Checksum in the text that is hashed.
+const checksumPlaceholder = "0"
+
+func (m *Manifest) updateChecksum() error {
+	m.Checksum = checksumPlaceholder
+	data, err := json.Marshal(m)
+	m.Checksum = fmt.Sprintf("%x", sha256.Sum256(data))
+	return err
+}
+
+// checkIntegrity checks data, from which m was decoded.
 func (m *Manifest) checkIntegrity(data []byte) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(new(Manifest))
+	if m.Checksum == "" { // The manifest is of an earlier release, or that member's name is damaged.
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		decoder.DisallowUnknownFields()
+		return decoder.Decode(new(Manifest))
+	}
+	var compact bytes.Buffer
+	if err := json.Compact(&compact, bytes.Replace(data, []byte(m.Checksum), []byte(checksumPlaceholder), 1)); err != nil {
+		return err
+	}
+	if actual := fmt.Sprintf("%x", sha256.Sum256(compact.Bytes())); actual != m.Checksum {
+		return fmt.Errorf("its checksum is %s, expected %q", actual, m.Checksum)
+	}
+	return nil
 }
 
 // compareGroupManifests checks m, a manifest.json without a checksum, against the manifests of single groups in directory.

@@ -80,6 +80,7 @@ func editManifest(t *testing.T, directory string, edit func(*backup.Manifest)) {
 	manifest, err := backup.ReadManifest(directory)
 	require.NoError(t, err)
 	edit(manifest)
+	manifest.Checksum = ""
 	for _, group := range manifest.Groups {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, fmt.Sprintf("group-%04d.json", group.Index))))
 	}

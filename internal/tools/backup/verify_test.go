@@ -45,8 +45,9 @@ func TestVerificationDetectsAFlippedBitInEachManifestByte(t *testing.T) {
 		if !hasChecksum {
 			removeManifestChecksums(t, directory)
 		}
-		_, err := verifyBackup(t, directory)
+		manifest, err := verifyBackup(t, directory)
 		require.NoError(t, err)
+		require.Equal(t, hasChecksum, manifest.Checksum != "")
 		path := filepath.Join(directory, "manifest.json")
 		data, err := os.ReadFile(path)
 		require.NoError(t, err)
