@@ -34,6 +34,8 @@ type Driver struct {
 	runCount  uint64 // On the reused data, this one included.
 	generator *load.Generator
 	cpuTime   time.Duration
+	// omittedDuration is the part of the measured load that an abort prevented.
+	omittedDuration time.Duration
 }
 
 // Contribution is what one process knows at the end of its load.
@@ -58,6 +60,7 @@ func (d *Driver) GenerateLoad(ctx context.Context, start time.Time) {
 		before := getProcessCPUTime()
 		_ = load.SleepUntil(observing, start.Add(duration))
 		d.cpuTime = getProcessCPUTime() - before
+		d.omittedDuration = min(max(time.Until(start.Add(duration)), 0), duration)
 	})
 	d.generator.Run(ctx, start)
 	_ = load.SleepUntil(ctx, start.Add(duration)) // The last arrival can be much earlier.
@@ -133,6 +136,7 @@ func (d *Driver) CheckReceipts(ctx context.Context) []audit.Invariant {
 // Share.Index and has nil for a process that was lost, but not at index 0.
 func (d *Driver) Conclude(ctx context.Context, contributions []*Contribution, measurements *report.Measurements) {
 	findings, ledger := &measurements.Findings, contributions[0].Ledger
+	measurements.OmittedDuration += d.omittedDuration
 	var isShareLost func(workload.Item) bool
 	for index, contribution := range contributions {
 		if contribution == nil {

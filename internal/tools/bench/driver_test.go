@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"context"
 	"io"
 	"maps"
 	"slices"
@@ -94,6 +95,10 @@ func (s *memoryStore) executeRequest(request *txn.Request, isApplied func(key st
 
 // runOnMemoryStore runs the small scenario without waiting for its arrival times.
 func runOnMemoryStore(t *testing.T, store *memoryStore, configure ...func(*Driver)) *report.Report {
+	return runLoadOnMemoryStore(t, store, func(driver *Driver) { driver.GenerateLoad(t.Context(), time.Now().Add(-time.Minute)) }, configure...)
+}
+
+func runLoadOnMemoryStore(t *testing.T, store *memoryStore, generateLoad func(*Driver), configure ...func(*Driver)) *report.Report {
 	description, err := scenario.ReadFile("testdata/small.toml")
 	require.NoError(t, err)
 	description.Client.Timeout = 1
@@ -111,7 +116,7 @@ func runOnMemoryStore(t *testing.T, store *memoryStore, configure ...func(*Drive
 	}
 	require.NoError(t, driver.LoadData(t.Context()))
 	require.NoError(t, driver.BeginRun(t.Context()))
-	driver.GenerateLoad(t.Context(), time.Now().Add(-time.Minute))
+	generateLoad(driver)
 	measurements := &report.Measurements{Summary: summary.New(description)}
 	driver.Conclude(t.Context(), []*Contribution{driver.GetContribution()}, measurements)
 	measurements.Findings.Merge(driver.CheckReceipts(t.Context())...)
@@ -127,6 +132,19 @@ func TestCorrectStorePassesAndLatenessCounts(t *testing.T) {
 	require.Positive(t, result.Trades.RejectedCount)
 	require.Greater(t, result.GeneratorLateness.P50, 55_000.0)
 	require.Equal(t, result.Trades.Count, result.Trades.LateCount, "latency runs from the scheduled arrival")
+}
+
+func TestAbortedRunReportsItsMeasuredDuration(t *testing.T) {
+	result := runLoadOnMemoryStore(t, &memoryStore{keys: map[string]txn.KeyState{}}, func(driver *Driver) {
+		ctx, abort := context.WithCancel(t.Context())
+		abort()
+		driver.GenerateLoad(ctx, time.Now().Add(time.Hour))
+	})
+	require.Zero(t, result.Duration)
+	require.NoError(t, result.WriteJSON(io.Discard))
+	var page strings.Builder
+	require.NoError(t, result.WriteHTML(&page))
+	require.Contains(t, page.String(), "aborted: 0.0 of 4 s were measured")
 }
 
 func TestAuditDetectsPlantedFaults(t *testing.T) {

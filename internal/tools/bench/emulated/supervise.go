@@ -49,13 +49,27 @@ func (c *cluster) listCPUTimes() (times []time.Duration) {
 	return times
 }
 
-// getHostCPUTime returns the busy time of all cores since boot, or 0 on a system without /proc.
+// getHostCPUTime returns the busy time since boot of the cores in this process's affinity mask,
+// which the servers inherit, or 0 on a system without /proc.
 func getHostCPUTime() time.Duration {
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0
 	}
-	stat, _ := files.Stat() // It is zero after an error.
-	cpu := stat.CPUTotal
-	return scenario.Seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal).ToDuration()
+	return sumAllowedCPUTimes(files)
+}
+
+func sumAllowedCPUTimes(files procfs.FS) (sum time.Duration) {
+	self, err := files.Self()
+	if err != nil {
+		return 0
+	}
+	// Both are zero after an error.
+	status, _ := self.NewStatus()
+	stat, _ := files.Stat()
+	for _, index := range status.CpusAllowedList {
+		cpu := stat.CPU[int64(index)]
+		sum += scenario.Seconds(cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal).ToDuration()
+	}
+	return sum
 }

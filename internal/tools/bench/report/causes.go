@@ -27,14 +27,15 @@ func listCauses(causes *summary.Causes) []CauseRow {
 	return rows
 }
 
-// getSlowestTrades returns the slowest 0.01% of the trades with a final result.
-func (r *Report) getSlowestTrades(completedCount int64) []summary.SlowTrade {
-	return r.summary.Slowest[:min(int((completedCount+9999)/10_000), len(r.summary.Slowest))]
+// getSlowestTrades returns the slowest 0.01% of the trades. Those without a final result come first.
+func (r *Report) getSlowestTrades() []summary.SlowTrade {
+	trades := slices.Concat(r.summary.Failed, r.summary.Slowest)
+	return trades[:min(int((r.Trades.Count+9999)/10_000), len(trades), summary.MaxSlowestCount)]
 }
 
-func (r *Report) addCauses(completedCount int64) {
+func (r *Report) addCauses() {
 	var slowest summary.Causes
-	for _, trade := range r.getSlowestTrades(completedCount) {
+	for _, trade := range r.getSlowestTrades() {
 		slowest.AddTrade(&trade)
 	}
 	r.LateCauses, r.SlowestCauses = listCauses(&r.summary.LateCauses), listCauses(&slowest)

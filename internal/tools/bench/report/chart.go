@@ -155,10 +155,10 @@ func (r *Report) getPercentileChart() *chart {
 
 func (r *Report) getTimeChart() *chart {
 	const failureBandHeight = 4
-	width := r.Duration / summary.IntervalCount
+	width := r.PlannedDuration / summary.IntervalCount
 	c, y := r.newRatioChart(fmt.Sprintf("Highest ratio in each %.3g s", width),
 		"scheduled arrival in s; events are shaded, and bars at the top mark trades without a result")
-	x := axis{low: 0, high: r.Duration, start: plotLeft, end: plotRight}
+	x := axis{low: 0, high: r.PlannedDuration, start: plotLeft, end: plotRight}
 	c.XTicks = x.getTicks()
 	unlabeledCount := 0
 	for _, event := range r.Events {

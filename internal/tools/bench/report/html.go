@@ -68,7 +68,7 @@ func (r *Report) WriteHTML(output io.Writer) error {
 		tables = append(tables, events)
 	}
 	return pageTemplate.Execute(output, map[string]any{
-		"Report": r, "Verdict": formatVerdict(r.OK), "Failures": r.listFailures(), "Disturbances": r.listDisturbances(), "LateRatio": summary.LateRatio,
+		"Report": r, "Verdict": formatVerdict(r.OK), "VerdictScope": r.formatVerdictScope(), "Failures": r.listFailures(), "Disturbances": r.listDisturbances(), "LateRatio": summary.LateRatio,
 		"LeadingTables": []*table{r.getCheckTable(), r.getInvariantTable(), r.getRegionTable()},
 		"Charts":        []*chart{r.getPercentileChart(), r.getTimeChart()},
 		"Bars":          r.getBars(), "PartNames": partNames, "Tables": tables,

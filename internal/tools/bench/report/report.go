@@ -26,9 +26,11 @@ type Measurements struct {
 	CheckedCallCount int
 	// PartialCheckCount is the sum of history.Report.PartialCheckCount.
 	PartialCheckCount int
+	// OmittedDuration is the part of the measured load that aborts prevented, summed over the runs.
+	OmittedDuration time.Duration
 	// GeneratorCPUTime covers time 0 to the end of the load.
 	GeneratorCPUTime time.Duration
-	// HostCPUTime is the busy time of all cores in the same period, or 0 if it is not measured.
+	// HostCPUTime is the busy time of the cores of the affinity mask in the same period, or 0 if it is not measured.
 	HostCPUTime time.Duration
 	// GeneratorCount is the number of load machines that drove an existing cluster, or else 0.
 	GeneratorCount int
@@ -38,12 +40,13 @@ type Measurements struct {
 
 // Report is the result of a benchmark. docs/benchmarks.md describes its fields.
 type Report struct {
-	FormatVersion  int     `json:"format_version"`
-	Scenario       string  `json:"scenario"`
-	Seed           uint64  `json:"seed"`
-	Duration       float64 `json:"duration_s"`
-	RepeatCount    int     `json:"repeat_count"`
-	GeneratorCount int     `json:"generator_count,omitempty"`
+	FormatVersion   int     `json:"format_version"`
+	Scenario        string  `json:"scenario"`
+	Seed            uint64  `json:"seed"`
+	Duration        float64 `json:"duration_s"` // The mean over the runs.
+	PlannedDuration float64 `json:"planned_duration_s"`
+	RepeatCount     int     `json:"repeat_count"`
+	GeneratorCount  int     `json:"generator_count,omitempty"`
 
 	OK                bool                  `json:"ok"`
 	InvariantsOK      bool                  `json:"invariants_ok"`
@@ -51,6 +54,7 @@ type Report struct {
 	CheckedCallCount  int                   `json:"checked_call_count"`
 	PartialCheckCount int                   `json:"partial_check_count"`
 	Checks            []summary.CheckResult `json:"checks"`
+	LatencyChecked    bool                  `json:"latency_checked"`
 
 	CompletedPerSecond   float64  `json:"completed_per_s"`
 	ServerCPUPerTrade    *float64 `json:"server_cpu_us_per_trade"`
@@ -73,6 +77,7 @@ type Report struct {
 	PerTrade       *Costs            `json:"per_trade,omitempty"`
 	Servers        []Server          `json:"servers,omitempty"`
 	SlowEpisodes   []Episode         `json:"slow_episodes"`
+	FailedEpisodes []FailedEpisode   `json:"failed_episodes"`
 	ServerCounters map[string]uint64 `json:"server_counters"`
 	Events         []Event           `json:"events"`
 	Seconds        []Second          `json:"seconds"`
@@ -158,11 +163,15 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	s := measurements.Summary
 	r := &Report{
 		FormatVersion: FormatVersion, Scenario: description.Name, Seed: description.Seed,
-		Duration: float64(description.Duration), RepeatCount: description.RepeatCount, GeneratorCount: measurements.GeneratorCount,
+		PlannedDuration: float64(description.Duration), RepeatCount: description.RepeatCount, GeneratorCount: measurements.GeneratorCount,
 		Invariants: measurements.Findings.GetInvariants(), CheckedCallCount: measurements.CheckedCallCount, PartialCheckCount: measurements.PartialCheckCount,
 		Checks:      s.EvaluateChecks(description),
 		LostRegions: slices.Compact(slices.Sorted(slices.Values(s.LostRegions))), Events: []Event{}, summary: s,
 	}
+	r.Duration = max(r.PlannedDuration-measurements.OmittedDuration.Seconds()/float64(r.RepeatCount), 0)
+	r.LatencyChecked = slices.ContainsFunc(description.Checks, func(check scenario.Check) bool {
+		return check.MaxP50Ratio != nil || check.MaxP9999Ratio != nil || check.Deadline != nil
+	})
 	r.InvariantsOK = !slices.ContainsFunc(r.Invariants, func(invariant audit.Invariant) bool { return !invariant.OK })
 	r.OK = r.InvariantsOK && !slices.ContainsFunc(r.Checks, func(check summary.CheckResult) bool { return !check.OK })
 
@@ -179,17 +188,25 @@ func New(description *scenario.Scenario, measurements *Measurements) *Report {
 	lateness := s.Lateness.GetQuantiles(0.5, 0.99, 0.9999, 1)
 	r.GeneratorLateness = Lateness{lateness[0], lateness[1], lateness[2], lateness[3]}
 	r.addSeconds(measurements.Servers)
+	end := min(r.PlannedDuration, r.getMeasuredSeconds()) // No run lasted longer.
 	for _, occurrence := range description.GetOccurrences() {
-		r.Events = append(r.Events, Event{occurrence.Label, occurrence.Start.Seconds(), min(occurrence.End.Seconds(), r.Duration)})
+		if start := occurrence.Start.Seconds(); start <= end {
+			r.Events = append(r.Events, Event{occurrence.Label, start, min(occurrence.End.Seconds(), end)})
+		}
 	}
 	r.addSlowTrades(trades.GetCompletedCount())
-	r.addCauses(trades.GetCompletedCount())
+	r.addCauses()
 	r.addServers(measurements.Servers, trades.GetCompletedCount())
 	return r
 }
 
+// getMeasuredSeconds returns the divisor of all rates. It is positive even after an abort during the warm-up.
+func (r *Report) getMeasuredSeconds() float64 {
+	return max(r.Duration*float64(r.RepeatCount), time.Millisecond.Seconds())
+}
+
 func (r *Report) setRates(trades *summary.Tally, measurements *Measurements) {
-	seconds := r.Duration * float64(r.RepeatCount)
+	seconds := r.getMeasuredSeconds()
 	r.CompletedPerSecond = float64(trades.GetCompletedCount()) / seconds
 	divisor := float64(max(trades.GetCompletedCount(), 1))
 	r.FastPathFraction = float64(trades.FastPathCount) / divisor
@@ -201,7 +218,7 @@ func (r *Report) setRates(trades *summary.Tally, measurements *Measurements) {
 	for _, server := range measurements.Servers {
 		serverCPUSeconds, peakRSSBytes = serverCPUSeconds+server.Metrics[monitor.CPUMetric], max(peakRSSBytes, server.PeakRSSBytes)
 	}
-	if measurements.HostCPUTime > 0 {
+	if measurements.HostCPUTime > 0 && r.Duration > 0 {
 		other := max((measurements.HostCPUTime-measurements.GeneratorCPUTime).Seconds()-serverCPUSeconds, 0)
 		r.Host = &Host{runtime.NumCPU(), measurements.HostCPUTime.Seconds() / seconds, other / seconds}
 	}

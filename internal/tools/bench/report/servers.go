@@ -75,7 +75,7 @@ func (r *Report) addServers(observations []monitor.Observation, completedCount i
 	if observations == nil {
 		return
 	}
-	slowest := r.getSlowestTrades(completedCount)
+	slowest := r.getSlowestTrades()
 	var slowestInvolvements summary.Involvements
 	for _, trade := range slowest {
 		slowestInvolvements.AddTrade(&trade.Sample, trade.Groups, len(r.Regions))
@@ -94,7 +94,7 @@ func (r *Report) addServers(observations []monitor.Observation, completedCount i
 		node := topology.NodeID(id)
 		r.Servers = append(r.Servers, Server{
 			Name: o.Name, Region: o.Region, Group: o.Group, PeakRSSMiB: float64(o.PeakRSSBytes) / (1 << 20),
-			CPUCores:    o.Metrics[monitor.CPUMetric] / (r.Duration * float64(r.RepeatCount)),
+			CPUCores:    o.Metrics[monitor.CPUMetric] / r.getMeasuredSeconds(),
 			DecisionLag: newGauge(samples.DecisionLag, samples.Count), ExecutionLag: newGauge(samples.ExecutionLag, samples.Count),
 			Headroom: newGauge(samples.Headroom, samples.Count), UnansweredCount: samples.UnansweredCount,
 			MeanLogSync:      1000 * o.Metrics[monitor.LogSyncMetric+"_sum"] / max(o.Metrics[monitor.LogSyncMetric+"_count"], 1),

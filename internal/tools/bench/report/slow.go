@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/tools/bench/summary"
@@ -33,10 +34,22 @@ type Episode struct {
 	Count    int64   `json:"count"`
 	MaxRatio float64 `json:"max_ratio"`
 	Regions  []int   `json:"regions"`
-	// Event is the label of the latest event that overlaps the slowest trade, if any.
+	// Event lists the events that overlap the slowest trade; see formatEvents.
 	Event string `json:"event,omitempty"`
 	// Slowest is the breakdown of the episode's slowest trade.
 	Slowest summary.Breakdown `json:"slowest"`
+}
+
+// FailedEpisode describes trades without a final result whose scheduled arrivals have no gap above episodeRadius.
+type FailedEpisode struct {
+	Start   float64 `json:"start_s"`
+	End     float64 `json:"end_s"`
+	Count   int64   `json:"count"`
+	Regions []int   `json:"regions"`
+	// Event lists the events that overlap the trades; see formatEvents.
+	Event string `json:"event,omitempty"`
+
+	lastFailure time.Duration
 }
 
 // SlowTrade is one of the slowest trades with a final result.
@@ -85,7 +98,40 @@ func (r *Report) addSlowTrades(completedCount int64) {
 			Cause: trade.Cause.String(), Groups: trade.Groups, CoordinatorGroup: int(trade.Coordinator),
 		})
 	}
-	r.SlowEpisodes = r.findEpisodes(slices.Clone(slowest))
+	r.SlowEpisodes, r.FailedEpisodes = r.findEpisodes(slices.Clone(slowest)), r.findFailedEpisodes()
+}
+
+// formatEvents returns the labels of all events that overlap the seconds from start to end, separated by "; ".
+func (r *Report) formatEvents(start, end float64) string {
+	var labels []string
+	for _, event := range r.Events {
+		if event.Start <= end && start <= event.End+eventMargin && !slices.Contains(labels, event.Label) {
+			labels = append(labels, event.Label)
+		}
+	}
+	return strings.Join(labels, "; ")
+}
+
+// findFailedEpisodes returns all episodes of trades without a final result, in order of time.
+func (r *Report) findFailedEpisodes() []FailedEpisode {
+	episodes, width := []FailedEpisode{}, r.PlannedDuration/summary.IntervalCount
+	for index := range summary.IntervalCount {
+		for region := range r.summary.Intervals {
+			interval, start := r.summary.Intervals[region][index], float64(index)*width
+			if interval.FailedCount == 0 {
+				continue
+			}
+			if len(episodes) == 0 || start-episodes[len(episodes)-1].End > episodeRadius.Seconds() {
+				episodes = append(episodes, FailedEpisode{Start: start})
+			}
+			episode := &episodes[len(episodes)-1]
+			episode.End, episode.Count = start+width, episode.Count+interval.FailedCount
+			episode.Regions = slices.Compact(slices.Sorted(slices.Values(append(episode.Regions, region))))
+			episode.lastFailure = max(episode.lastFailure, interval.LastFailure)
+			episode.Event = r.formatEvents(episode.Start, episode.lastFailure.Seconds())
+		}
+	}
+	return episodes
 }
 
 // findEpisodes returns, in order of time, the episodes with the highest ratios.
@@ -106,11 +152,7 @@ func (r *Report) findEpisodes(trades []summary.SlowTrade) []Episode {
 			return isNear
 		})
 		episode.Regions = slices.Compact(slices.Sorted(slices.Values(episode.Regions)))
-		for _, event := range r.Events {
-			if event.Start <= peakTime+episode.Slowest.Total/1000 && peakTime <= event.End+eventMargin {
-				episode.Event = event.Label
-			}
-		}
+		episode.Event = r.formatEvents(peakTime, peakTime+episode.Slowest.Total/1000)
 		episodes = append(episodes, episode)
 	}
 	slices.SortFunc(episodes, func(a, b Episode) int { return cmp.Compare(a.Start, b.Start) })

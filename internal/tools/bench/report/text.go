@@ -121,12 +121,19 @@ func (r *Report) getBreakdownTable() *table {
 	return t
 }
 
+func formatRegions(regions []int) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(regions), "[]"), " ", ",")
+}
+
 func (r *Report) getEpisodeTable() *table {
 	header := append([]any{"peak s", "extent s", "count", "regions", "max ratio"}, breakdownHeader...)
-	t := newTable("Highest peaks, each with the breakdown of its slowest trade", append(header, "event")...)
+	t := newTable("Highest peaks, each with the breakdown of its slowest trade", append(header, "overlapping events")...)
+	for _, episode := range r.FailedEpisodes {
+		cells := []any{"", fmt.Sprintf("%.2f-%.2f", episode.Start, episode.End), episode.Count, formatRegions(episode.Regions), "inf", "no result"}
+		t.addRow(slices.Concat(cells, slices.Repeat([]any{""}, len(breakdownHeader)-1), []any{episode.Event})...)
+	}
 	for _, episode := range r.SlowEpisodes {
-		regions := strings.ReplaceAll(strings.Trim(fmt.Sprint(episode.Regions), "[]"), " ", ",")
-		cells := []any{fmt.Sprintf("%.2f", episode.Peak), fmt.Sprintf("%.2f-%.2f", episode.Start, episode.End), episode.Count, regions, summary.Number(episode.MaxRatio)}
+		cells := []any{fmt.Sprintf("%.2f", episode.Peak), fmt.Sprintf("%.2f-%.2f", episode.Start, episode.End), episode.Count, formatRegions(episode.Regions), summary.Number(episode.MaxRatio)}
 		t.addRow(append(append(cells, formatBreakdown(episode.Slowest)...), episode.Event)...)
 	}
 	return t
@@ -185,7 +192,7 @@ func writeTables(output io.Writer, tables []*table, lastLine string) error {
 func (r *Report) WriteText(output io.Writer) error {
 	// The result comes last, where a terminal leaves it visible.
 	tables := append(r.getDetailTables(), r.getRegionTable(), r.getTotalTable(), r.getDisturbanceTable(), r.getInvariantTable(), r.getCheckTable())
-	return writeTables(output, tables, formatVerdict(r.OK)+" "+r.Scenario)
+	return writeTables(output, tables, formatVerdict(r.OK)+" "+r.Scenario+r.formatVerdictScope())
 }
 
 // WriteComparison writes the reports of one scenario on several systems side by side.

@@ -27,6 +27,17 @@ func describeInvariant(invariant audit.Invariant) string {
 	return invariant.Name
 }
 
+// formatVerdictScope returns a suffix for the verdict that names what it does not cover.
+func (r *Report) formatVerdictScope() (scope string) {
+	if r.Duration < r.PlannedDuration {
+		scope = fmt.Sprintf(" (aborted: %.1f of %.5g s were measured)", r.getMeasuredSeconds(), r.PlannedDuration*float64(r.RepeatCount))
+	}
+	if !r.LatencyChecked {
+		scope += " (no latency limit was checked)"
+	}
+	return scope
+}
+
 // listFailures returns one sentence for each reason why the report is not OK.
 func (r *Report) listFailures() (failures []string) {
 	for _, invariant := range r.Invariants {

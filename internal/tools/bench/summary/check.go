@@ -150,8 +150,13 @@ func (s *Summary) evaluateLimits(description *scenario.Scenario, check *scenario
 				worst = region
 			}
 		}
-		value := measure(&tallies[worst])
-		limits = append(limits, LimitResult{name, fmt.Sprint(relation, " ", *limit), Number(value), fmt.Sprintf("region %d", worst), sign*value <= sign**limit})
+		value, detail := measure(&tallies[worst]), fmt.Sprint("region ", worst)
+		for _, region := range regions {
+			if other := measure(&tallies[region]); region != worst && sign*other > sign**limit {
+				detail += fmt.Sprintf("; also region %d with %.5g", region, other)
+			}
+		}
+		limits = append(limits, LimitResult{name, fmt.Sprint(relation, " ", *limit), Number(value), detail, sign*value <= sign**limit})
 	}
 	addRegionalLimit("p50_ratio", "<=", 1, check.MaxP50Ratio, func(t *CheckTally) float64 { return t.Ratios.GetQuantiles(0.5)[0] })
 	addRegionalLimit("p9999_ratio", "<=", 1, check.MaxP9999Ratio, func(t *CheckTally) float64 { return t.Ratios.GetQuantiles(0.9999)[0] })

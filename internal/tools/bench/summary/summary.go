@@ -85,6 +85,8 @@ type Interval struct {
 	// MaxRatio is that of the slowest trade with a final result.
 	MaxRatio    float64
 	FailedCount int64
+	// LastFailure is the latest time at which a trade ended without a final result.
+	LastFailure time.Duration
 }
 
 // SlowTrade is a trade that was late or among the slowest.
@@ -118,6 +120,8 @@ type Summary struct {
 	Breakdown Breakdown
 	// Slowest holds trades with a final result, in descending order of ratio.
 	Slowest []SlowTrade
+	// Failed holds the earliest MaxSlowestCount trades without a final result.
+	Failed []SlowTrade
 	// LateCauses holds all late trades.
 	LateCauses Causes
 	// Involvements covers all trades, without participants, and LateInvolvements the late ones.
@@ -183,6 +187,10 @@ func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summa
 		interval := &s.Intervals[sample.Region][scheduled*IntervalCount/duration]
 		if !sample.Outcome.IsFinal() {
 			interval.FailedCount++
+			interval.LastFailure = max(interval.LastFailure, sample.Scheduled+latency)
+			if s.Failed = append(s.Failed, SlowTrade{Sample: *sample, Ratio: ratio}); len(s.Failed) == 2*MaxSlowestCount {
+				s.trimFailed()
+			}
 			continue
 		}
 		interval.MaxRatio = max(interval.MaxRatio, ratio)
@@ -201,7 +209,16 @@ func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summa
 	for i := range s.Slowest {
 		s.Slowest[i].diagnoseTrade(dataset, baselines)
 	}
+	s.trimFailed()
+	for i := range s.Failed {
+		s.Failed[i].diagnoseTrade(dataset, baselines)
+	}
 	return s
+}
+
+func (s *Summary) trimFailed() {
+	slices.SortFunc(s.Failed, func(a, b SlowTrade) int { return cmp.Compare(a.Scheduled, b.Scheduled) })
+	s.Failed = s.Failed[:min(len(s.Failed), MaxSlowestCount)]
 }
 
 func (s *Summary) trimSlowest() {
@@ -218,6 +235,7 @@ func (s *Summary) Merge(other *Summary) {
 			interval := &s.Intervals[region][index]
 			interval.MaxRatio = max(interval.MaxRatio, added.MaxRatio)
 			interval.FailedCount += added.FailedCount
+			interval.LastFailure = max(interval.LastFailure, added.LastFailure)
 		}
 		for index := range s.Checks {
 			s.Checks[index][region].Merge(&other.Checks[index][region].Tally)
@@ -240,6 +258,8 @@ func (s *Summary) Merge(other *Summary) {
 	s.Breakdown.Merge(other.Breakdown)
 	s.Slowest = append(s.Slowest, other.Slowest...)
 	s.trimSlowest()
+	s.Failed = append(s.Failed, other.Failed...)
+	s.trimFailed()
 	s.Contests = append(s.Contests, other.Contests...)
 	s.LostRegions = append(s.LostRegions, other.LostRegions...)
 }
