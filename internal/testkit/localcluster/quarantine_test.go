@@ -152,6 +152,7 @@ func TestContradictedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 	require.NoError(t, err, slot)
 	directory = t.TempDir()
 	manifest = regexp.MustCompile(`"slot": \d+`).ReplaceAll(manifest, []byte(`"slot": `+slot))
+	manifest = regexp.MustCompile(`,\s*"checksum": "\w+"`).ReplaceAll(manifest, nil)
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "group-0000.json"), regexp.MustCompile(`r\dn0`).ReplaceAll(manifest, []byte("r1n0")), 0o600))
 	output, err = runCommand(cluster, 1, "backup", directory)
 	require.NoError(t, err, output)
