@@ -114,7 +114,7 @@ func formatBreakdown(b summary.Breakdown) []any {
 }
 
 func (r *Report) getBreakdownTable() *table {
-	t := newTable("Mean latency breakdown in ms", append([]any{"trades", "count"}, breakdownHeader...)...)
+	t := newTable("Mean latency breakdown in ms, of the trades with a result", append([]any{"trades", "count"}, breakdownHeader...)...)
 	for _, row := range r.Breakdowns {
 		t.addRow(append([]any{row.Label, row.Count}, formatBreakdown(row.Breakdown)...)...)
 	}
