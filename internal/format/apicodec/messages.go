@@ -2,7 +2,9 @@ package apicodec
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -22,7 +24,32 @@ func ConvertJSONRequest(text []byte) ([]byte, error) {
 	if err := protojson.Unmarshal(text, message); err != nil {
 		return nil, fmt.Errorf("parse JSON: %w", err)
 	}
+	if err := checkDeltas(text, message); err != nil {
+		return nil, err
+	}
 	return proto.Marshal(message)
+}
+
+// checkDeltas refuses a delta of null in text, which protojson has read into message as 0. JSON
+// encoders write null for NaN and for a missing number. An absent delta is how protobuf encodes 0.
+func checkDeltas(text []byte, message *pb.CommitRequest) error {
+	if !slices.ContainsFunc(message.Operations, func(o *pb.Operation) bool { return o.GetAdd() != nil && o.GetAdd().Delta == 0 }) {
+		return nil
+	}
+	var request struct {
+		Operations []struct {
+			Add struct{ Delta json.RawMessage }
+		}
+	}
+	if err := json.Unmarshal(text, &request); err != nil {
+		return fmt.Errorf("parse JSON: %w", err)
+	}
+	for index, operation := range request.Operations {
+		if string(operation.Add.Delta) == "null" {
+			return fmt.Errorf("operation %d: delta is null, expected an integer", index)
+		}
+	}
+	return nil
 }
 
 // countJSONObjects counts the opening braces outside strings.

@@ -217,6 +217,9 @@ func decodeOperation(message []byte, operation *txn.Operation) error {
 	if r.err == nil && operation.Kind == 0 {
 		return errors.New("expected one of get, scan, put, delete, add and move")
 	}
+	if r.err == nil && operation.Kind == txn.Put && operation.Value == nil { // An empty value is not nil: it aliases message.
+		return errors.New("put has neither value nor value_bytes")
+	}
 	return r.err
 }
 

@@ -57,6 +57,15 @@ func TestHTTPCommit(t *testing.T) {
 	require.JSONEq(t, `{"code": "OVERLOADED", "outcome": "NOT_COMMITTED", "message": "busy", "retryAfterMs": 30, "requestId": "`+testID+`"}`, body)
 }
 
+// A protobuf encoder omits a delta of 0, and other encoders write null for an unused field.
+func TestHTTPAcceptsDefaultValuesAndNullInOptionalFields(t *testing.T) {
+	server := startHTTPServer(t, &apitest.Backend{Handle: apitest.CommitCall})
+	response, body := postCommit(t, server.Client(), server.URL, `{"requestId": null, "conditions": null, "timeoutMs": null, "operations": [
+		{"scan": {"prefix": "{b}", "startAfter": null, "limit": null}}, {"add": {"key": "null"}, "put": null}, {"add": {"key": "a", "delta": 0}},
+		{"put": {"key": "a", "value": "", "valueBytes": null}}, {"put": {"key": "a", "valueBytes": ""}, "add": null}]}`)
+	require.Equal(t, http.StatusOK, response.StatusCode, body)
+}
+
 func TestHTTPRefusalsNeverReachTheBackend(t *testing.T) {
 	server := startHTTPServer(t, &apitest.Backend{Handle: func(call txn.Call) {
 		t.Error("the backend received a call")
@@ -69,6 +78,11 @@ func TestHTTPRefusalsNeverReachTheBackend(t *testing.T) {
 		expectedMessage string
 	}{
 		{"misspelled field", `{"condition": []}`, nil, http.StatusBadRequest, "unknown field"},
+		{"null delta", `{"operations": [{"add": {"key": "a", "delta": -1}}, {"add": {"key": "b", "d\u0065lta" : null}}]}`, nil, http.StatusBadRequest, "operation 1: delta is null"},
+		{"null value", `{"operations": [{"put": {"key": "a", "value": null}}]}`, nil, http.StatusBadRequest, "operation 0: put has neither"},
+		{"absent value", `{"operations": [{"put": {"key": "a"}}]}`, nil, http.StatusBadRequest, "operation 0: put has neither"},
+		{"null bound", `{"conditions": [{"key": "a", "atLeast": null}]}`, nil, http.StatusBadRequest, "condition 0: expected one of"},
+		{"null target", `{"operations": [{"move": {"key": "a", "target": null}}]}`, nil, http.StatusBadRequest, "key is empty"},
 		{"long key", `{"operations": [{"get": {"key": "` + strings.Repeat("k", 5000) + `"}}]}`, nil, http.StatusBadRequest, "the limit is 4096"},
 		{"many operations", `{"operations": [` + strings.Repeat("{},", 1<<20) + `{}]}`, nil, http.StatusBadRequest, "more than 1024"},
 		{"braces in a key", `{"operations": [{"get": {"key": "` + strings.Repeat(`\"{`, 5000) + `"}}]}`, nil, http.StatusBadRequest, "the limit is 4096"},
