@@ -29,15 +29,18 @@ var errConnectionTimeout = fmt.Errorf("no message within %v", connectionTimeout)
 // maintainConnection keeps a session open to e until the Client is closed.
 func (c *Client) maintainConnection(e *endpoint) {
 	for {
+		// The delay counts from the start, so a session that has lasted is reopened at once.
+		isRetryDue := time.After(reconnectDelay/2 + rand.N(reconnectDelay))
 		err := c.runSession(e)
 		c.mutex.Lock()
+		e.mayHaveMoved = !e.isDiscovered && e.isConnected && !errors.Is(err, errConnectionTimeout)
 		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
 		isRemoved := errors.Is(err, errOtherCluster) && c.removeFormerStandby(e)
 		if c.unlockAndNotify(); isRemoved {
 			return
 		}
 		select {
-		case <-time.After(reconnectDelay/2 + rand.N(reconnectDelay)):
+		case <-isRetryDue:
 		case <-c.ctx.Done():
 			return
 		}
@@ -140,7 +143,7 @@ func openStream(ctx context.Context, channel *grpc.ClientConn) (grpc.ClientStrea
 }
 
 func (c *Client) recordConnection(e *endpoint, header apicodec.Header, session session, now time.Duration) {
-	e.connectionErr = nil
+	e.connectionErr, e.mayHaveMoved = nil, false
 	e.connectionState = connectionState{isConnected: true, session: session}
 	c.handleMessage(e, header, nil, now)
 	c.assignRegion(e)

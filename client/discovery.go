@@ -28,6 +28,12 @@ func (c *Client) recordNode(e *endpoint, header apicodec.Header) {
 	c.discoverStandby(e)
 }
 
+// isClusterInDoubt reports whether a connection that is being opened may show that the discovered
+// endpoints belong to an earlier cluster. They get no new call until then.
+func (c *Client) isClusterInDoubt() bool {
+	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.mayHaveMoved })
+}
+
 // endSession disconnects e, which at once gets no further call and delivers no further reply.
 func (e *endpoint) endSession(cause error) {
 	e.isConnected = false

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -76,4 +77,53 @@ func TestStandbyOfAnEarlierClusterGetsNoCalls(t *testing.T) {
 			require.Equal(t, expectedCount, earlier.standbyCallCount.Load())
 		})
 	}
+}
+
+// connectToMovingAddress returns a client that has written through the standby of earlier, and a function
+// that stops earlier. That function returns once the client has dialed again, which dialLater then handles.
+func connectToMovingAddress(t *testing.T, earlier *refusingNode, dialLater func(context.Context) (net.Conn, error)) (c *client.Client, stopEarlier func()) {
+	const listedAddress = "listed:1"
+	var hasMoved, hasRedialed atomic.Bool
+	c = connectClient(t, client.Options{Endpoints: []string{listedAddress}, AttemptTimeout: time.Minute, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		if address == listedAddress && hasMoved.Load() {
+			hasRedialed.Store(true)
+			return dialLater(ctx)
+		} else if address == listedAddress {
+			address = earlier.server.Address
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
+	require.Eventually(t, func() bool {
+		_, err := c.Put(t.Context(), "key", nil)
+		return err == nil
+	}, 30*time.Second, time.Millisecond)
+	return c, func() {
+		hasMoved.Store(true)
+		earlier.server.Stop()
+		require.Eventually(t, hasRedialed.Load, 30*time.Second, time.Millisecond)
+	}
+}
+
+func TestStandbyGetsNoCallsWhileTheListedEndpointReconnects(t *testing.T) {
+	earlier, isReachable := startRefusingNode(t, "earlier", true), make(chan struct{})
+	later := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: api.Identity{Name: "a", ClusterID: "later"}, Handle: apitest.CommitCall})
+	c, stopEarlier := connectToMovingAddress(t, earlier, func(ctx context.Context) (net.Conn, error) {
+		<-isReachable
+		return new(net.Dialer).DialContext(ctx, "tcp", later.Address)
+	})
+	expectedCount := earlier.standbyCallCount.Load()
+	stopEarlier()
+	time.AfterFunc(100*time.Millisecond, func() { close(isReachable) })
+	_, err := c.Put(t.Context(), "key", nil)
+	require.NoError(t, err)
+	require.Equal(t, expectedCount, earlier.standbyCallCount.Load())
+}
+
+func TestStandbyGetsCallsOnceTheListedEndpointIsDown(t *testing.T) {
+	c, stopEarlier := connectToMovingAddress(t, startRefusingNode(t, "earlier", true), func(context.Context) (net.Conn, error) {
+		return nil, syscall.ECONNREFUSED
+	})
+	stopEarlier()
+	_, err := c.Put(t.Context(), "key", nil)
+	require.NoError(t, err)
 }

@@ -40,7 +40,9 @@ type endpoint struct {
 	lastReadAt atomic.Int64
 
 	// isDiscovered marks a standby that Options.Endpoints does not list.
-	isDiscovered  bool
+	isDiscovered bool
+	// mayHaveMoved is set from the reset of a listed endpoint's session until the next one opens or fails to.
+	mayHaveMoved  bool
 	connectionErr error
 	region        *region // Nil until the first connection.
 	connectionState
@@ -83,7 +85,8 @@ func (c *Client) selectEndpoint(call *call, filter func(*endpoint) bool, now tim
 	for offset := range c.endpoints {
 		index := (c.currentIndex + offset) % len(c.endpoints)
 		e := c.endpoints[index]
-		if !e.isConnected || e.isFallback && isStarting || slices.Contains(call.outstanding[:], e) || filter != nil && !filter(e) {
+		if !e.isConnected || e.isFallback && isStarting || slices.Contains(call.outstanding[:], e) || filter != nil && !filter(e) ||
+			e.isDiscovered && c.isClusterInDoubt() {
 			continue
 		}
 		cost := convertToBit(!e.isUsable(now))*len(c.regions) + e.region.rank

@@ -9,7 +9,13 @@ writes went to the old cluster.
 
 **Fix.** `Node` has a `cluster_id`. A discovered endpoint is disconnected as soon as its ID differs from the one that a listed endpoint has
 last reported, and its pending replies are dropped. While a listed node has no ID, before `init` or just after its disk was emptied, no
-discovered node is used. Until the client has reached the new cluster once, it cannot tell the move from a crash of its node, and still uses
-the old standby. The Python and TypeScript clients discover nothing.
+discovered node is used. The Python and TypeScript clients discover nothing.
 
-**Test.** `TestStandbyOfAnEarlierClusterGetsNoCalls`.
+That left the 50 to 150 ms between the reset of the connection and the next one, in which every call went to the old standby. The client
+now reconnects at once, and gives discovered nodes no new call until that has succeeded or failed. An address that leads to no running
+node cannot be told from a crash, nor a connection that falls silent from a pause, and the standby must take the calls in both. The
+restore procedure therefore stops the old cluster first, which a change of DNS needs anyway, since it moves no open connection.
+
+**Cost.** After a crash of the only listed node, new calls wait for one refused connection, or for 3 s behind a proxy that accepts it and hangs.
+
+**Tests.** `TestStandbyOfAnEarlierClusterGetsNoCalls`, `TestStandbyGetsNoCallsWhileTheListedEndpointReconnects`.
