@@ -20,7 +20,8 @@ import (
 
 // A replica that a majority contradicts is quarantined: its roles stop, and do not start again
 // with this data directory. To its peers it has crashed, which the fault model allows at any time.
-// It deletes nothing, because only an operator can keep the replicas with lost writes within their limit.
+// It keeps its rows and its ballots in undecided slots, because only an operator can keep
+// the replicas with lost writes within their limit.
 
 const quarantineNoticeTimeout = 2 * time.Second
 

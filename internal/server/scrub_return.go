@@ -47,11 +47,11 @@ func (s *Server) addStoredEvidence(ctx context.Context) error {
 		if mismatch.Row == nil || mismatch.Row.Version == 0 {
 			continue
 		}
-		batch := &state.ReadBatch{Entries: []state.Entry{{Key: string(mismatch.Row.Key)}}}
-		if err := s.storage.Store.Read(batch); err != nil {
+		entries := []state.Entry{{Key: string(mismatch.Row.Key)}}
+		if err := s.storage.Store.ReadEvidence(entries); err != nil {
 			return s.describeStorageError(err)
 		}
-		if entry := batch.Entries[0]; entry.Version == mismatch.Row.Version {
+		if entry := entries[0]; entry.Version == mismatch.Row.Version {
 			received[index].Row = mismatch.Row.addEvidence(admin.Evidence{
 				Node: s.options.NodeName, Checksum: storage.ComputeRowChecksum(entry.Version, entry.Value), FirstCopiedSlot: s.scrub.file.Load().FirstCopiedSlot})
 		}

@@ -7,6 +7,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // maxUnloggedDecisions bounds memory while the disk stalls. Logged decisions
@@ -87,6 +88,25 @@ func (r *Replica) completeLogWrite() {
 	if r.recovery.isLoggingVotes {
 		r.recovery.isLoggingVotes, r.membership.isTrusted = false, true
 	}
+}
+
+// ExtractPromise returns a chunk with the header and the generation of chunk, and no ballot or batch.
+// As the last chunk of a log, it lets all others be deleted once their slots are durable.
+func ExtractPromise(chunk []byte, layout topology.Layout, group int) ([]byte, error) {
+	frame, err := wire.DecodeLogChunk(chunk, layout, group)
+	if err != nil {
+		return nil, err
+	}
+	var encoder wire.LogEncoder
+	for _, message := range frame.Messages {
+		switch message := message.(type) {
+		case *wire.LogHeader:
+			encoder.Append(message)
+		case *wire.Consensus:
+			encoder.Append(&wire.Consensus{Generation: message.Generation})
+		}
+	}
+	return encoder.Finish(), nil
 }
 
 func (r *Replica) replayChunk(chunk []byte) error {

@@ -58,18 +58,26 @@ func (t *erasureTest) applyAfter(elapsed time.Duration, batch state.WriteBatch) 
 	require.NoError(t, t.storage.Store.Flush())
 }
 
+func (t *erasureTest) waitForEraser() {
+	require.Eventually(t, func() bool {
+		erasedSlot := state.Slot(t.storage.Store.engine.Load().tablesErasedSlot.Load())
+		return t.getTime()-erasedSlot.GetEndTime() < t.storage.Store.options.getErasurePeriod()
+	}, time.Minute, time.Millisecond)
+}
+
+func (t *erasureTest) restartStorage() {
+	require.NoError(t, t.storage.Close())
+	t.storage = openTestStorage(t, t.options)
+}
+
 // stayIdle advances by the bound, with a restart in the middle.
 func (t *erasureTest) stayIdle() {
 	const stepCount = 60
 	for step := range stepCount {
 		t.applyAfter(DefaultErasureBound/stepCount, state.WriteBatch{})
-		require.Eventually(t, func() bool {
-			erasedSlot := state.Slot(t.storage.Store.engine.Load().tablesErasedSlot.Load())
-			return t.getTime()-erasedSlot.GetEndTime() < t.storage.Store.options.getErasurePeriod()
-		}, time.Minute, time.Millisecond)
+		t.waitForEraser()
 		if step == stepCount/2 {
-			require.NoError(t, t.storage.Close())
-			t.storage = openTestStorage(t, t.options)
+			t.restartStorage()
 		}
 	}
 	t.storage.Store.engine.Load().database.TestOnlyWaitForCleaning()

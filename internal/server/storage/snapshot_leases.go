@@ -120,6 +120,15 @@ func (t *leaseTable) useExport(peer int, id uint64) (export *snapshotExport, err
 	return export, err
 }
 
+func (t *leaseTable) releaseLeases() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, lease := range t.leases {
+		lease.replaceExport(nil)
+	}
+	clear(t.leases)
+}
+
 // runLeaseExpirer calls expireLeases independently of flushes, which block on a full disk.
 func (e *engine) runLeaseExpirer() {
 	for waitUnlessStopping(leaseCheckInterval, e.stopping) {

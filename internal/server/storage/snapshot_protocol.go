@@ -22,6 +22,7 @@ const (
 	rowsRequest     requestKind = "rows"     // Answered with the rows of one key range.
 	recordsRequest  requestKind = "records"  // Answered with the metadata, the needed records and the deferred entries.
 	progressRequest requestKind = "progress" // Renews the sender's lease.
+	boundsRequest   requestKind = "bounds"   // Answered with the metadata of the source's last batch.
 )
 
 const (

@@ -29,7 +29,7 @@ type snapshotSender struct {
 	frame      []byte
 }
 
-// ServeSnapshot answers the ReceiveSnapshot or ReportProgress of peer on the other end of stream,
+// ServeSnapshot answers the ReceiveSnapshot, ReportProgress or SkipSlots of peer on the other end of stream,
 // until that closes it. The store holds one snapshot per peer. To interrupt a blocked transfer, close the stream.
 func (s *Store) ServeSnapshot(ctx context.Context, peer int, stream io.ReadWriter, cutState CutFunc) error {
 	sender := &snapshotSender{ctx: ctx, store: s, engine: s.engine.Load(), peer: peer, stream: stream}
@@ -57,6 +57,8 @@ func (w *snapshotSender) serveRequest(request snapshotRequest, cutState CutFunc)
 		response.Manifest, err = w.createExport(request.CutSlot, cutState)
 	case progressRequest:
 		err = w.updateLease(func(lease *peerLease) { lease.applyReport(request.Progress, w.engine.records.getCompactedSlot()) })
+	case boundsRequest:
+		response.Metadata, err = w.store.getAppliedMetadata()
 	case rowsRequest, recordsRequest:
 		if export, err = w.engine.leases.useExport(w.peer, request.ID); err == nil {
 			response.Metadata = export.view.job.metadata

@@ -31,13 +31,16 @@ var (
 // SetRedundantSlot permits DiscardStore up to the applied slot given. It never blocks.
 func (s *Store) SetRedundantSlot(slot state.Slot) { s.redundantSlot.Store(uint64(slot)) }
 
-// IsDiscarded reports whether the store holds nothing but its applied slot. It then has no
+// IsDiscarded reports whether nothing of the store is valid but its applied slot. It then has no
 // records and no pending attempts, and refuses reads, batches and snapshot requests.
 func (s *Store) IsDiscarded() bool { return s.discardedSlot.Load() != 0 }
 
-// IsRedundant reports whether the store may be discarded once it has applied appliedSlot.
+// IsRedundant reports whether DiscardStore would free space, and is permitted once the store has applied appliedSlot.
 func (s *Store) IsRedundant(appliedSlot state.Slot) bool {
-	return !s.IsDiscarded() && appliedSlot > 0 && uint64(appliedSlot) <= s.redundantSlot.Load()
+	if s.IsDiscarded() {
+		return s.engine.Load().appliedSlot.Load() > 0 // SkipSlots keeps the rows.
+	}
+	return appliedSlot > 0 && uint64(appliedSlot) <= s.redundantSlot.Load()
 }
 
 // getSpareBytes returns how much may be written before the disk is low on space. It is 0 if the size is unknown.

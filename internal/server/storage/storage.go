@@ -233,7 +233,7 @@ func (s *Storage) GetMetrics() Metrics {
 		metrics.DiskReadBytes = 512 * int64(usage.Inblock) //nolint:unconvert // The field has 32 bits on some platforms.
 	}
 	// A closed or failed store has no sizes to add.
-	_ = s.Store.useEngine(func(e *engine) error {
+	_ = s.Store.useOpenEngine(func(e *engine) error {
 		database := e.database.Metrics()
 		metrics.RowBytes, metrics.CollectedBytes = e.rows.totalBytes.Load(), e.relocator.writer.getWrittenBytes()
 		metrics.LiveRowBytes, _ = sumUsage(e.rows.listUsage())

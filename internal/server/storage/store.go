@@ -59,14 +59,27 @@ func (s *Store) openEngine() error {
 	if err != nil {
 		return err
 	}
+	if e.applied.HasSkippedSlots {
+		discardedSlot = e.appliedSlot.Load()
+	}
 	s.engine.Store(e)
 	s.discardedSlot.Store(discardedSlot)
 	s.closed = false
 	return nil
 }
 
-// useEngine keeps the engine open while operation runs.
+// useEngine is useOpenEngine for a store that must not be discarded.
 func (s *Store) useEngine(operation func(*engine) error) error {
+	return s.useOpenEngine(func(e *engine) error {
+		if s.IsDiscarded() {
+			return errStoreDiscarded
+		}
+		return operation(e)
+	})
+}
+
+// useOpenEngine keeps the engine open while operation runs.
+func (s *Store) useOpenEngine(operation func(*engine) error) error {
 	if err := s.disk.getFailure(); err != nil {
 		return err
 	}
@@ -74,9 +87,6 @@ func (s *Store) useEngine(operation func(*engine) error) error {
 	defer s.mutex.RUnlock()
 	if s.closed {
 		return errClosed
-	}
-	if s.IsDiscarded() {
-		return errStoreDiscarded
 	}
 	return operation(s.engine.Load())
 }
@@ -105,6 +115,14 @@ func (s *Store) Read(batch *state.ReadBatch) error {
 		for i := 0; i < len(batch.Ranges) && err == nil; i++ {
 			err = e.readRange(&batch.Ranges[i])
 		}
+		return s.disk.recordFailure(err)
+	})
+}
+
+// ReadEvidence fills in entries with what the files hold. Unlike Read, it accepts a discarded store.
+func (s *Store) ReadEvidence(entries []state.Entry) error {
+	return s.useOpenEngine(func(e *engine) error {
+		_, err := e.readEntries(entries)
 		return s.disk.recordFailure(err)
 	})
 }

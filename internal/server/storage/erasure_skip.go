@@ -1,0 +1,56 @@
+package storage
+
+import (
+	"io"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// Erasure and retention measure time in applied slots, so a store without batches erases nothing. That
+// of a quarantined replica therefore skips the slots that the cluster has resolved without it. Its stored
+// results, records and garbage then expire as on an idle node. Its rows stay, but are older than its
+// applied slot, so it counts as discarded.
+
+// getMinSkippedAge returns how far a store must trail before it first skips slots. Until then it can
+// still catch up from records. The delay fits the twelfth of the bound that erasure leaves unused.
+func (o *Options) getMinSkippedAge() time.Duration { return o.ErasureBound / 16 }
+
+func (s *Store) getAppliedMetadata() (applied metadata, err error) {
+	err = s.useEngine(func(e *engine) error {
+		e.applyMutex.Lock()
+		defer e.applyMutex.Unlock()
+		applied = e.applied
+		return nil
+	})
+	return applied, err
+}
+
+// SkipSlots durably advances the store, without changing a row, to a slot that a majority of every group has
+// durably resolved. It learns that from the peer that runs ServeSnapshot on the other end of stream. No Apply may follow.
+func (s *Store) SkipSlots(stream io.ReadWriter) error {
+	response, err := exchangeMessages(stream, snapshotRequest{Kind: boundsRequest})
+	if err != nil {
+		return err
+	}
+	// The majority stays strictly ahead, so that none of its replicas counts on this one when it discards its store.
+	slot := max(response.Metadata.RecordsNeededAfter, 1) - 1
+	if applied := s.GetAppliedSlot(); slot <= applied || !s.IsDiscarded() && getSlotAge(applied, slot) < s.options.getMinSkippedAge() {
+		return nil
+	}
+	return s.useOpenEngine(func(e *engine) error {
+		e.leases.releaseLeases()
+		e.applyMutex.Lock()
+		e.applied.HasSkippedSlots = true
+		e.applyMutex.Unlock()
+		batch := &state.WriteBatch{AppliedSlot: slot, RecordsNeededAfter: slot, ResultsExpireBefore: string(response.Metadata.ResultsExpireBefore)}
+		err := e.applyBatch(batch, nil)
+		if err == nil {
+			err = e.flushBatches()
+		}
+		if err == nil {
+			s.discardedSlot.Store(uint64(slot))
+		}
+		return s.disk.recordFailure(err)
+	})
+}
