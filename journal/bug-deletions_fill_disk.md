@@ -15,4 +15,5 @@ exists, and excludes reads for that moment. A range deletion with the live entri
 
 **Tests.** `storage.TestDeletingSmallKeysEndsLowSpace`, and the others in `table_shrinker_test.go`.
 
-`TestDeletingSmallKeysEndsLowSpace` has not been seen to fail without the fix.
+The first version of that test deleted too few keys, and passed without the fix. It now fills the disk with rows that are mostly key and deletes 60% of them,
+and failed in 3 of 3 runs without the fix.

@@ -6,6 +6,6 @@ Found by an independent, model-run test of full disks. After the deletion of 47 
 
 **Fix.** A node that is short of space counts its garbage after any deletion. That scans the ordered index, for at most a third of the time.
 
-**Test.** `storage.TestDeletingSmallKeysEndsLowSpace`.
+**Test.** `storage.TestDeletingKeysOutsideThePointIndexEndsLowSpace`.
 
-`TestDeletingSmallKeysEndsLowSpace` has not been seen to fail without the fix.
+`TestDeletingKeysOutsideThePointIndexEndsLowSpace` has not been seen to fail without the fix.

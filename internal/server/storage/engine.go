@@ -125,7 +125,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys, newPointIndex(budget, options.ignoredFingerprintBitCount)), []deferredGeneration{{}}
 	e.changedKeys = newBloomFilter(changedKeyFilterBytes)
 	if err = e.upgradeFormat(); err == nil {
-		err = inventory.recordDurableSlot(e.durable.AppliedSlot)
+		err = inventory.recordDurableState(e.durable.AppliedSlot, e.durable.Version)
 	}
 	if err != nil {
 		e.stopWorkers()
@@ -136,7 +136,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 	}
 	e.pacer.isPacing.Store(true)
 	e.workers.Go(e.runPacer)
-	appliedTime := e.applied.AppliedSlot.GetEndTime()
+	appliedTime, mayHoldGarbage := e.applied.AppliedSlot.GetEndTime(), e.durable.AppliedSlot > 0 && e.durable.Version == storeFormatVersion
 	e.workers.Go(func() {
 		e.buildResultFilter(appliedTime)
 		e.buildPointIndex(ctx)
@@ -144,7 +144,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 	})
 	e.workers.Go(func() { e.rows.runDeleter(e.stopping) })
 	e.workers.Go(e.runFlusher)
-	e.workers.Go(func() { e.runEraser(ctx) })
+	e.workers.Go(func() { e.runEraser(ctx, mayHoldGarbage) })
 	e.workers.Go(func() { e.runShrinker(ctx) })
 	e.workers.Go(e.runGapDeleter)
 	e.workers.Go(e.runLeaseExpirer)

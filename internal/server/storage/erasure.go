@@ -60,12 +60,19 @@ func (e *engine) getErasedSlot() state.Slot {
 
 // runEraser rewrites the row files and the tables once per period, because collections and compactions
 // never reach one that has little garbage. It is driven by flushes, which an idle node also has.
-func (e *engine) runEraser(ctx context.Context) {
-	path := e.disk.PathJoin(e.directory, erasureFileName)
+// mayHoldGarbage states that the store had rows of the current format when it was opened.
+func (e *engine) runEraser(ctx context.Context, mayHoldGarbage bool) {
+	path, manifestPath := e.disk.PathJoin(e.directory, erasureFileName), e.disk.PathJoin(e.directory, manifestFileName)
 	var progress erasureProgress
 	body, err := e.disk.readOptionalFrameFile(path)
 	if body != nil {
 		err = json.Unmarshal(body, &progress)
+	} else if err == nil && mayHoldGarbage {
+		// Unless the store is a snapshot that was just installed, the file is lost, and a pass is due.
+		var isNew bool
+		if isNew, err = e.disk.checkExists(manifestPath); !isNew {
+			progress.ErasedSlot = 1
+		}
 	}
 	for err == nil && ctx.Err() == nil {
 		e.tablesErasedSlot.Store(uint64(progress.ErasedSlot))
@@ -73,6 +80,9 @@ func (e *engine) runEraser(ctx context.Context) {
 		if hasAdvanced, err = e.advanceErasure(ctx, &progress); err == nil && hasAdvanced {
 			if body, err = json.Marshal(progress); err == nil {
 				err = e.disk.writeFrameFile(path, body)
+			}
+			if err == nil {
+				err = e.disk.RemoveAll(manifestPath)
 			}
 		} else if err == nil {
 			select {

@@ -176,3 +176,16 @@ func TestVoteLogErasesDeletedChunks(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, [][]byte{binary.AppendUvarint(nil, uint64(slot))}, chunks)
 }
+
+func TestLossOfTheErasureFileStartsAPass(t *testing.T) {
+	test, secret := newErasureTest(t), generateBytes(newRandom(1), 64)
+	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "key", Value: secret, Version: 1}, {Key: "live", Value: []byte("value"), Version: 1}}})
+	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "key"}}})
+	deletedSlot := test.storage.Store.GetAppliedSlot()
+	test.waitForEraser()
+	require.NoError(t, test.storage.Close())
+	require.NoError(t, test.options.FS.Remove("/data/store/"+erasureFileName))
+	test.storage = openTestStorage(t, test.options)
+	require.Eventually(t, func() bool { return test.storage.GetMetrics().ErasedSlot >= deletedSlot }, time.Minute, time.Millisecond)
+	require.Empty(t, findFiles(test.options.FS, testDirectory, secret))
+}

@@ -2,7 +2,9 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -12,13 +14,18 @@ const fileCheckInterval = time.Second
 func (e *engine) runFileMonitor() {
 	for waitUnlessStopping(fileCheckInterval, e.stopping) {
 		// A file can become obsolete and be deleted during one check, but the next does not require it.
-		if first := e.checkFiles(); first != nil {
+		if first := e.checkFiles(); first != nil && !isResourceShortage(first) {
 			if second := e.checkFiles(); second != nil && second.Error() == first.Error() {
 				_ = e.disk.recordFailure(second)
 				return
 			}
 		}
 	}
+}
+
+// isResourceShortage reports whether err says nothing about the files.
+func isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 type requiredFile struct {

@@ -148,7 +148,7 @@ func (e *engine) runJob(job *flushJob) error {
 	e.deferred.dropOldestGeneration()
 	e.memory.buffer.unflushedBytes.Add(-job.deferred.getBytes())
 	e.durable = job.metadata
-	if err := e.inventory.recordDurableSlot(job.metadata.AppliedSlot); err != nil {
+	if err := e.inventory.recordDurableState(job.metadata.AppliedSlot, job.metadata.Version); err != nil {
 		return err
 	}
 	if slot := job.metadata.AppliedSlot; e.durableSlot.Swap(uint64(slot)) < uint64(slot) {

@@ -25,6 +25,8 @@ type inventoryContents struct {
 	DurableSlot state.Slot       `json:"durable_slot"`
 	LogSequence uint64           `json:"log_sequence"`
 	LogSegments map[string]int64 `json:"log_segments"` // The minimum size, by file name.
+	// StoreVersion is the durable format version. Below the current one, an earlier release may have used the directory since.
+	StoreVersion int `json:"store_version"`
 }
 
 // inventory maintains the file by which a start tells lost files and writes from those that never existed.
@@ -59,6 +61,9 @@ func readInventory(disk *guardedFS, directory string) (*inventory, error) {
 	}
 	if err := json.Unmarshal(body, &v.contents); err != nil {
 		return nil, newCorruptionError(v.getPath(), 0, err)
+	}
+	if v.contents.StoreVersion < storeFormatVersion { // That release only raises the slot and the sequence number.
+		clear(v.contents.LogSegments)
 	}
 	return v, nil
 }
@@ -100,12 +105,14 @@ func (v *inventory) writeFile() error {
 	return err
 }
 
-// recordDurableSlot must return before the vote log may delete the chunks up to slot.
-func (v *inventory) recordDurableSlot(slot state.Slot) error {
-	if v.getContents().DurableSlot >= slot {
+// recordDurableState must return before the vote log may delete the chunks up to slot.
+func (v *inventory) recordDurableState(slot state.Slot, storeVersion int) error {
+	if contents := v.getContents(); contents.DurableSlot >= slot && contents.StoreVersion >= storeVersion {
 		return nil
 	}
-	v.updateContents(func(contents *inventoryContents) { contents.DurableSlot = slot })
+	v.updateContents(func(contents *inventoryContents) {
+		contents.DurableSlot, contents.StoreVersion = max(contents.DurableSlot, slot), max(contents.StoreVersion, storeVersion)
+	})
 	return v.writeFile()
 }
 

@@ -14,6 +14,8 @@ const (
 	maxRangeCount    = 16384
 	minRangeBytes    = 256 << 10
 	maxRangeBytes    = 64 << 20
+	// maxBoundaryBytes keeps a manifest of maxRangeCount ranges within maxSnapshotMessageBytes.
+	maxBoundaryBytes = 1 << 10
 )
 
 // replicatedKeys are equal on all replicas at a cut, except for expired results.
@@ -49,7 +51,7 @@ func (e *engine) splitKeys(rowBytes int64, getTargetBytes func(totalBytes int64)
 			table.Size += uint64(float64(table.Size) / float64(dataTableBytes) * float64(rowBytes))
 		}
 		if totalBytes += int64(table.Size); replicatedKeys.containsKey(table.Smallest.UserKey) {
-			keys = append(keys, table.Smallest.UserKey)
+			keys = append(keys, table.Smallest.UserKey[:min(len(table.Smallest.UserKey), maxBoundaryBytes)])
 		}
 	}
 	slices.SortFunc(keys, bytes.Compare)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -249,4 +250,30 @@ func TestRemovalOfLogSegmentsSurvivesCrashAtEveryWrite(t *testing.T) {
 	require.NoError(t, storage.Close())
 	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) { requireChunks(t, recovered.Log, [][]byte{[]byte("vote")}) })
 	require.Greater(t, imageCount, 20)
+}
+
+// An earlier release accepts the directory until the first flush of this one, and does not update the inventory.
+func TestInventoryOfAnAbortedUpgradeRequiresNoLogSegment(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	require.NoError(t, openTestStorage(t, newTestOptions(fileSystem)).Close())
+	require.NoError(t, errors.Join(fileSystem.RemoveAll("/data/store"), fileSystem.Remove("/data/INVENTORY")))
+	useDatabase(t, fileSystem, func(database *pebble.DB) {
+		require.NoError(t, database.Set(metadataKey, []byte(`{"version":3,"shard_count":4000,"applied_slot":5}`), pebble.NoSync))
+	})
+	replaceSegments := func(files map[string][]byte) vfs.FS {
+		for _, filePath := range slices.Collect(maps.Keys(files)) {
+			if path.Ext(filePath) == ".log" && path.Dir(filePath) == "/data/log" {
+				files[filePath+"2.log"] = files[filePath]
+				delete(files, filePath)
+			}
+		}
+		return createTree(t, files)
+	}
+	storage := openTestStorage(t, newTestOptions(fileSystem))
+	require.Equal(t, state.Slot(5), storage.Store.GetAppliedSlot())
+
+	upgraded := replaceSegments(readTree(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), testDirectory))
+	require.NoError(t, openTestStorage(t, newTestOptions(upgraded)).Close())
+	_, err := Open(testDirectory, newTestOptions(replaceSegments(readTree(t, upgraded, testDirectory))))
+	require.ErrorContains(t, err, "a vote log segment is damaged or missing")
 }

@@ -52,7 +52,7 @@ func (s *Store) openEngine() error {
 		return err
 	}
 	discardedSlot, err := s.disk.readDiscardedSlot(s.disk.PathJoin(s.directory, storeDirectoryName))
-	if err := cmp.Or(err, s.inventory.recordDurableSlot(state.Slot(discardedSlot))); err != nil {
+	if err := cmp.Or(err, s.inventory.recordDurableState(state.Slot(discardedSlot), 0)); err != nil {
 		return err
 	}
 	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, storeDirectoryName), s.inventory, s.options)

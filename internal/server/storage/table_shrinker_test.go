@@ -296,7 +296,32 @@ func TestFlushThatDoesNotFitWaitsForTheShrinker(t *testing.T) {
 }
 
 // An entry of the ordered index is as large as its row, and the point index has no slot for most of the keys.
+// Most of a row is its key, so the ordered index takes half of the disk, and each tombstone or copy adds to it.
 func TestDeletingSmallKeysEndsLowSpace(t *testing.T) {
+	t.Parallel()
+	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 64<<20)
+	require.NoError(t, err)
+	storage := openTestStorage(t, newTestOptions(disk))
+	defer time.AfterFunc(2*time.Minute, storage.CancelSpaceWaits).Stop()
+	writeKeys := func(batchIndex int, version uint64) {
+		batch, random := &state.WriteBatch{AppliedSlot: storage.Store.GetAppliedSlot() + 1}, newRandom(uint64(batchIndex))
+		for range 4000 {
+			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("%x", generateBytes(random, 100)), Value: make([]byte, 8*version), Version: version})
+		}
+		applyBatch(t, storage.Store, batch)
+		require.NoError(t, storage.Store.Flush())
+	}
+	batchCount := 0
+	for ; storage.disk.measureSpace(testDirectory).getSpareBytes() > 0; batchCount++ {
+		writeKeys(batchCount, 1)
+	}
+	for index := range batchCount * 3 / 5 {
+		writeKeys(index, 0)
+	}
+	require.Eventually(t, func() bool { return storage.disk.measureSpace(testDirectory).getSpareBytes() > 1<<20 }, 2*time.Minute, 10*time.Millisecond)
+}
+
+func TestDeletingKeysOutsideThePointIndexEndsLowSpace(t *testing.T) {
 	t.Parallel()
 	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 64<<20)
 	require.NoError(t, err)
