@@ -195,11 +195,15 @@ type ContradictedRegions uint8
 
 // SnapshotInterruption, from the driver to RoleExecution, reports that no transfer runs although a
 // copy may be incomplete: that of a SnapshotRequest has failed, or an earlier process has left one.
-type SnapshotInterruption struct{}
+type SnapshotInterruption struct {
+	LacksSpace bool // The copy does not fit on the disk.
+}
 
 // SnapshotRequest, from RoleExecution to the driver, lists the peers that are ahead,
 // nearest first, when none of them retains the records that this replica needs. The driver
 // copies their store (entries, retained records and applied slot) while the node keeps running,
 // then discards the node, finishes its outstanding log write, replaces the store if the copy is
-// ahead, and creates a new node on the same log. Otherwise it sends a SnapshotInterruption.
+// ahead, and creates a new node on the same log. Otherwise it sends a SnapshotInterruption. If the copy
+// needs the space of a store that is within View.GetRedundantSlot, the driver discards that
+// store and creates a new node, which repeats the request.
 type SnapshotRequest struct{ Sources []topology.NodeID }

@@ -36,6 +36,7 @@ type replica struct {
 	runners       [protocol.RoleCount]*roleRunner
 	pacer         pacer
 	stopping      atomic.Bool
+	needsDiscard  atomic.Bool // It stops for storage.ErrDiscardRequired.
 	isLagging     atomic.Bool
 	commitLatency atomic.Int64   // A time.Duration.
 	diskReadCount atomic.Int32   // Of the batches that the readers have not completed.
@@ -44,6 +45,7 @@ type replica struct {
 
 	calls       callTable // Of the coordinator role.
 	cuts        cutTable
+	writtenSlot state.Slot           // Of the execution role's last batch.
 	sendBacklog protocol.SendBacklog // As last reported to the execution role.
 
 	logWriter     *workerPool[*state.LogWrite]
@@ -65,7 +67,7 @@ type replica struct {
 // newReplica creates a Node from the log and the store.
 func newReplica(s *Server, standing ordering.Standing) (_ *replica, err error) {
 	store := s.storage.Store
-	disk := node.Disk{AppliedSlot: store.GetAppliedSlot()}
+	disk := node.Disk{AppliedSlot: store.GetAppliedSlot(), IsStoreDiscarded: store.IsDiscarded()}
 	if disk.LogChunks, err = s.storage.Log.ReadChunks(); err != nil {
 		return nil, s.describeStorageError(err)
 	}
@@ -138,6 +140,7 @@ func (r *replica) startWork(output *protocol.Envelope) (isCompleted bool) {
 		r.isLagging.Store(body.Health[r.server.self] != wire.Healthy)
 		r.commitLatency.Store(int64(max(body.Headroom+body.GetDecisionDelay(), 0)))
 		r.server.storage.SetPulledRecordsBound(body.GetPulledRecordsBound(r.server.layout.GetGroup(r.server.self)))
+		r.server.storage.Store.SetRedundantSlot(body.GetRedundantSlot(r.server.layout, r.server.self))
 	case *protocol.Prefetch:
 		for keys := range slices.Chunk(body.Keys, maxPrefetchKeys) {
 			r.prefetchers.offerItem(keys)
@@ -156,6 +159,7 @@ func (r *replica) startWork(output *protocol.Envelope) (isCompleted bool) {
 	case *catchup.ReportQuery:
 		r.reportReaders.submitItems(body)
 	case *state.WriteBatch:
+		r.writtenSlot = body.AppliedSlot
 		r.storeWriter.submitItems(body)
 	case protocol.CutAnswer:
 		r.cuts.answerCut(body)
@@ -196,8 +200,9 @@ func (r *replica) completeRequest(role protocol.Role, request any, err error) {
 	}
 }
 
+// checkStorage reports whether err is nil. A discarded store refuses requests, and reports a real failure through Storage.Failed.
 func (r *replica) checkStorage(err error) bool {
-	if err != nil {
+	if err != nil && !r.server.storage.Store.IsDiscarded() {
 		r.server.fail(r.server.describeStorageError(err))
 	}
 	return err == nil

@@ -72,12 +72,11 @@ func (s *Server) writeScrubFile() error {
 }
 
 func (s *Server) publishScrubFile(file *scrubFile) {
-	if file.Quarantine != nil && s.replicaContext.Err() == nil {
+	if s.scrub.file.Store(file); file.Quarantine != nil && s.replicaContext.Err() == nil {
 		s.stopReplica()
 		s.logger.Error("replica quarantined: a majority of its group contradicts its data; `forestamp status` says how to rebuild it",
 			"shard", file.Quarantine.Start.Shard, "slot", file.Quarantine.Slot)
 	}
-	s.scrub.file.Store(file)
 }
 
 // resetFirstScrubSlot must precede the replacement of the store by a peer's copy.

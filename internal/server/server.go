@@ -234,6 +234,11 @@ func (s *Server) Run(ctx context.Context) error {
 			last := s.published.Load()
 			s.published.Store(&publishedStatus{Status: node.Status{Rebuilding: last.Rebuilding, Counters: last.Counters}})
 		}
+		if s.ctx.Err() == nil && s.isQuarantined() {
+			if err := s.runQuarantineEraser(); err != nil {
+				s.fail(s.describeStorageError(err))
+			}
+		}
 	})
 	select {
 	case <-s.storage.Failed():

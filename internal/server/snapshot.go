@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"time"
@@ -14,8 +15,8 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// runReplicas runs one replica after another, with a snapshot installed between
-// them, until ctx ends.
+// runReplicas runs one replica after another, with a snapshot installed or the store discarded
+// between them, until ctx ends.
 func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) error {
 	if err := s.addStoredEvidence(ctx); err != nil {
 		return err
@@ -31,9 +32,21 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 		s.replica.Store(r)
 		err = r.runLoop(ctx)
 		standing = r.discardNode().Standing
+		needsDiscard := r.needsDiscard.Load()
+		if err == nil && ctx.Err() == nil && needsDiscard {
+			err = s.discardStore(r) // The workers may be waiting for the space.
+		}
 		r.stopWorkers()
 		if err != nil || ctx.Err() != nil {
 			return err
+		}
+		if needsDiscard {
+			// A store that is kept after all must be durable for the next replica.
+			if err := s.storage.Store.Flush(); err != nil {
+				return s.describeStorageError(err)
+			}
+			s.receivingSnapshot.Store(false)
+			continue
 		}
 		if err := s.resetFirstScrubSlot(); err != nil {
 			return err
@@ -48,6 +61,22 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 		s.logger.Info("snapshot transfer finished", "installed", installed, "applied_slot", s.storage.Store.GetAppliedSlot())
 		s.receivingSnapshot.Store(false)
 	}
+}
+
+// discardStore deletes the store of r, whose roles have stopped, if it is still redundant.
+func (s *Server) discardStore(r *replica) error {
+	appliedSlot := max(r.writtenSlot, r.durableSlot)
+	if !s.storage.Store.IsRedundant(appliedSlot) {
+		return nil
+	}
+	if err := s.resetFirstScrubSlot(); err != nil {
+		return err
+	}
+	s.logger.Warn("deleting the outdated store, because the snapshot does not fit beside it", "applied_slot", appliedSlot)
+	if err := s.storage.Store.DiscardStore(appliedSlot); err != nil {
+		return s.describeStorageError(err)
+	}
+	return nil
 }
 
 // startSnapshotFetch copies the state from sources in the background, and then stops r so that the
@@ -65,13 +94,22 @@ func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 	}
 	s.background.Go(func() {
 		s.logger.Info("requesting snapshot", "peers", names)
-		if _, err := s.storage.Store.ReceiveSnapshot(s.replicaContext, peers, s.chooseCutSlot); err != nil {
-			s.logger.Warn("snapshot transfer failed", "error", err)
-			s.receivingSnapshot.Store(false)
-			r.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
-		} else {
+		_, err := s.storage.Store.ReceiveSnapshot(s.replicaContext, peers, s.chooseCutSlot)
+		if r.needsDiscard.Store(errors.Is(err, storage.ErrDiscardRequired)); err == nil || r.needsDiscard.Load() {
 			r.requestStop()
+			return
 		}
+		lacksSpace := errors.Is(err, storage.ErrInsufficientSpace)
+		if lacksSpace {
+			s.logger.Error("the snapshot does not fit on the disk; waiting for free space", "error", err)
+		} else {
+			s.logger.Warn("snapshot transfer failed", "error", err)
+		}
+		if lacksSpace && s.storage.Store.GetSnapshotProgress().CopiedBytes == 0 {
+			s.reportProgress(true) // The sources need not hold their cuts.
+		}
+		s.receivingSnapshot.Store(false)
+		r.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{LacksSpace: lacksSpace})
 	})
 }
 

@@ -83,7 +83,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		Voting:            published.Voting,
 		Rebuilding:        published.Rebuilding,
 		Draining:          draining,
-		ReceivingSnapshot: s.receivingSnapshot.Load(),
+		ReceivingSnapshot: s.receivingSnapshot.Load() || s.storage.Store.IsDiscarded() && quarantine == nil,
 		CatchUp:           s.catchUp.progress.Load(),
 		ShardMismatches:   s.listShardMismatches(),
 		Quarantine:        quarantine.convertToMessage(),

@@ -122,6 +122,12 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 	f.hasAnswer = false
 	f.renewExclusion()
 	position := getPosition()
+	if f.snapshot.isRequired {
+		if f.context.View.Stage != wire.Joining { // It has heard the peers that can be sources.
+			f.requestSnapshot(&fetch{after: position.Applied}, &position)
+		}
+		return
+	}
 	if !position.IsReading && !f.planDeferredFetch(position.Deferred) {
 		f.planFetches(&position, isDue)
 	}

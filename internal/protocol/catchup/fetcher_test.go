@@ -265,16 +265,16 @@ func TestExecutionIsHeldUntilRecordsMakeTheSnapshotUnnecessary(t *testing.T) {
 
 	peers := g.context.View.Peers
 	clear(g.context.View.Peers[:])
-	g.HandleInterruption()
+	g.HandleInterruption(protocol.SnapshotInterruption{})
 	requireHold(time.Minute)
 	g.context.View.Peers = peers
 	requireHold(5 * time.Second)
 	require.Equal(t, 2, g.snapshotCount)
 
 	g.sources[3].compacted = 0
-	g.HandleInterruption()
+	g.HandleInterruption(protocol.SnapshotInterruption{})
 	g.runFor(time.Minute) // Its last answer is still believed, so the copy resumes first.
-	g.HandleInterruption()
+	g.HandleInterruption(protocol.SnapshotInterruption{})
 	g.requireCatchUp(5 * time.Second)
 	require.False(t, g.IsWaitingForSnapshot())
 }
@@ -321,4 +321,26 @@ func TestStalledReplicaThatQueuesLiveSlotsGetsASnapshot(t *testing.T) {
 		}
 		g.context.View.Peers[1].Applied = g.context.GetEndedSlot() - 100
 	}
+}
+
+func TestSnapshotThatDoesNotFitHoldsExecutionOnlyBehindAMajority(t *testing.T) {
+	g := newGroup(t, time.Second)
+	for region := range g.sources {
+		g.sources[region].compacted = g.executed + 1
+	}
+	g.runFor(2 * time.Second)
+	g.HandleInterruption(protocol.SnapshotInterruption{LacksSpace: true})
+	g.runFor(3 * time.Second)
+	require.False(t, g.IsWaitingForSnapshot())
+	require.Equal(t, 1, g.snapshotCount)
+
+	g.context.View.Groups[0].MajorityDurable = g.executed + 1
+	g.runFor(time.Second)
+	require.Equal(t, 2, g.snapshotCount, "the store may now be discarded")
+	g.HandleInterruption(protocol.SnapshotInterruption{LacksSpace: true})
+	g.runFor(9 * time.Second)
+	require.True(t, g.IsWaitingForSnapshot())
+	require.Equal(t, 2, g.snapshotCount)
+	g.runFor(3 * time.Second)
+	require.Equal(t, 3, g.snapshotCount)
 }

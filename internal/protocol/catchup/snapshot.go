@@ -15,6 +15,8 @@ const (
 	compactedLifetime = 10 * time.Second
 	// snapshotInterval is the least time between the starts of two transfers.
 	snapshotInterval = 3 * time.Second
+	// spaceRetryInterval follows a copy that did not fit. Each attempt costs the sources a cut.
+	spaceRetryInterval = 10 * time.Second
 )
 
 // snapshotState tracks the need for a snapshot. No timeout ends a transfer or the hold on
@@ -28,15 +30,29 @@ type snapshotState struct {
 	isCopying bool
 	// holdsExecution outlasts an interruption, until the peers show that no snapshot is needed.
 	holdsExecution bool
-	timer          protocol.Timer
+	// isRequired is set if the store is discarded, so that no record can be applied.
+	isRequired bool
+	timer      protocol.Timer
+	// No copy is requested until lacksSpaceUntil, unless the store has become redundant since the last request.
+	lacksSpaceUntil time.Duration
+	wasRedundant    bool
 }
 
 // IsWaitingForSnapshot reports whether execution must queue no slot. It would otherwise overtake
 // the copy, by deferring the attempts that it cannot resolve, and make it useless.
-func (f *Fetcher) IsWaitingForSnapshot() bool { return f.snapshot.holdsExecution }
+func (f *Fetcher) IsWaitingForSnapshot() bool {
+	return f.snapshot.holdsExecution || f.snapshot.isRequired
+}
 
-// HandleInterruption accepts a protocol.SnapshotInterruption.
-func (f *Fetcher) HandleInterruption() { f.snapshot.isCopying, f.snapshot.holdsExecution = false, true }
+// RequireSnapshot makes the Fetcher request only snapshots, and hold execution for good.
+func (f *Fetcher) RequireSnapshot() { f.snapshot.isRequired = true }
+
+// HandleInterruption ends the wait for a transfer.
+func (f *Fetcher) HandleInterruption(interruption protocol.SnapshotInterruption) {
+	if f.snapshot.isCopying, f.snapshot.holdsExecution = false, true; interruption.LacksSpace {
+		f.snapshot.lacksSpaceUntil = f.context.Now + spaceRetryInterval
+	}
+}
 
 func (f *Fetcher) markCompacted(region int, after state.Slot) {
 	f.snapshot.compactedAfter[region], f.snapshot.compactedUntil[region] = after, f.context.Now+compactedLifetime
@@ -49,6 +65,13 @@ func (f *Fetcher) isCompacted(region int, after state.Slot) bool {
 // requestSnapshot follows a fetch that no peer can serve, and reports whether a snapshot is needed.
 func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded bool) {
 	c, s := f.context, &f.snapshot
+	isRedundant := position.Applied <= c.View.GetRedundantSlot(c.Layout, c.Self)
+	lacksSpace := c.Now < s.lacksSpaceUntil && (s.wasRedundant || !isRedundant)
+	// A store that no majority has passed must be kept, and perhaps none can pass it without this
+	// replica. But then the logs still hold its next slots, and the other groups their reports.
+	if lacksSpace && c.View.Groups[c.Group].MajorityDurable <= position.Resolved {
+		return false
+	}
 	var sources []topology.NodeID
 	for _, peer := range c.AppendNearestReplicas(nil, c.Group, wire.Inactive) {
 		switch progress := &c.View.Peers[c.Layout.GetRegion(peer)]; {
@@ -62,8 +85,8 @@ func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded b
 			isNeeded = true
 		}
 	}
-	if s.holdsExecution = s.holdsExecution || isNeeded; len(sources) > 0 && s.timer.Fire(c, snapshotInterval) {
-		s.isCopying = true
+	if s.holdsExecution = s.holdsExecution || isNeeded; len(sources) > 0 && !lacksSpace && s.timer.Fire(c, snapshotInterval) {
+		s.isCopying, s.wasRedundant = true, isRedundant
 		c.Counters[protocol.SnapshotRequests]++
 		c.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: sources})
 	}

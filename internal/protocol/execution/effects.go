@@ -35,6 +35,9 @@ func (e *Executor) pollFetcher() {
 	}
 }
 
+// RequireSnapshot must precede the first input. The Executor then never reads or writes its store.
+func (e *Executor) RequireSnapshot() { e.fetcher.RequireSnapshot() }
+
 func (e *Executor) getPosition() catchup.Position {
 	position := catchup.Position{Progress: e.GetProgress().Progress, Executed: e.executed, IsReading: e.isLoadingLocalReads()}
 	if !e.isServingLargeReads() {

@@ -130,7 +130,7 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 	case protocol.ContradictedRegions:
 		e.fetcher.SetContradictedRegions(body)
 	case protocol.SnapshotInterruption:
-		e.fetcher.HandleInterruption()
+		e.fetcher.HandleInterruption(body)
 	case *wire.Records:
 		e.handleRecords(input.Peer, body)
 	case *state.ReadBatch:

@@ -44,6 +44,9 @@ type Disk struct {
 	AppliedSlot state.Slot // Of the store; it must be durable.
 	// PendingAttempts holds the store's entries with state.DeferredPending, in key order.
 	PendingAttempts []state.Entry
+	// IsStoreDiscarded is set if only AppliedSlot is left of the store. The Node then executes
+	// nothing, and requests a snapshot.
+	IsStoreDiscarded bool
 }
 
 // Time is a reading of the node's own clocks, which may be arbitrarily wrong.

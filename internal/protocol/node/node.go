@@ -57,6 +57,9 @@ func New(config Config, disk Disk, now Time) (_ *Node, err error) {
 	if n.executor, err = execution.New(n.contexts[protocol.RoleExecution], tuning.Execution, disk.AppliedSlot, disk.PendingAttempts); err != nil {
 		return nil, err
 	}
+	if disk.IsStoreDiscarded {
+		n.executor.RequireSnapshot()
+	}
 	progress := n.executor.GetProgress()
 	n.replica.HandleInput(&protocol.Envelope{Body: &progress}) // Its first state must cover the store.
 	n.monitor = health.NewMonitor(n.contexts[protocol.RoleNetwork], tuning.Health,

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
@@ -119,6 +120,42 @@ func TestIdleClusterErasesDeletedAndOverwrittenValues(t *testing.T) {
 	row, err := c.Get(cluster.NewTimeoutContext(), "live")
 	require.NoError(t, err)
 	require.Equal(t, live, row.Value)
+}
+
+func TestQuarantinedNodeErasesDeletedValuesAndKeepsItsRows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for much of the minimum erasure bound")
+	}
+	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: func(file *config.Cluster) {
+		file.ShardCount, file.RequestWindowSeconds, file.ErasureBoundSeconds = 16, 30, 120
+	}})
+	c, node, deleted, altered := cluster.ConnectClient(0), cluster.GetNode(1), generateValue(100), generateValue(100)
+	version, err := c.Put(cluster.NewTimeoutContext(), "balance", []byte("100"))
+	require.NoError(t, err)
+	hasValue := func(value []byte, suffix string) bool {
+		return slices.ContainsFunc(findFilesWithValue(cluster, value), func(path string) bool {
+			return strings.HasPrefix(path, node.GetDataDirectory()) && strings.HasSuffix(path, suffix)
+		})
+	}
+	// The stored result repeats the value until after the quarantine.
+	cluster.RequireCommit(c, client.NewTxn().Put("deleted", deleted).Get("deleted"))
+	cluster.RequireCommit(c, client.NewTxn().Delete("deleted"))
+	waitForIndependentRows(cluster, version)
+	require.True(t, hasValue(deleted, ""))
+
+	alterEntry(cluster, node, state.Entry{Key: "balance", Value: altered, Version: version})
+	waitForState(cluster, 1, admin.StateQuarantined)
+	for _, suffix := range []string{".log", ".rec", ""} {
+		cluster.WaitUntil("the erasure of the files *"+suffix, func() bool { return !hasValue(deleted, suffix) })
+	}
+	require.True(t, hasValue(altered, ".rows"))
+
+	require.NoError(t, node.Stop())
+	require.NoError(t, os.Remove(filepath.Join(node.GetDataDirectory(), "SCRUB")))
+	require.NoError(t, node.Restart())
+	cluster.RequireReady()
+	require.Positive(t, cluster.GetMetric(1, "forestamp_installed_snapshots_total"))
+	requireBalance(cluster, 1)
 }
 
 func TestScrubberNamesTheShardAndReplicaOfAnAlteredValue(t *testing.T) {

@@ -195,6 +195,9 @@ func (c *cluster) crashHost(h *host, survivalProbability float64) {
 
 func (c *cluster) restartHost(h *host) {
 	if h.process == nil {
+		if c.profile.QuarantineRate > 0 && c.drawBool(c.profile.QuarantineRate) {
+			c.skipSlots(h)
+		}
 		h.clock.resetMonotonic(c.now, c.drawLogUniform(microsecond, 1000*time.Hour))
 		c.startProcess(h, ordering.Standing{})
 	}

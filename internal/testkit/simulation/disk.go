@@ -65,7 +65,7 @@ func (d *disk) replaceStore(snapshot *store) {
 }
 
 func (d *disk) getRecoveredState() node.Disk {
-	recovered := node.Disk{AppliedSlot: d.durable.appliedSlot}
+	recovered := node.Disk{AppliedSlot: d.durable.appliedSlot, IsStoreDiscarded: d.durable.isDiscarded}
 	for _, chunk := range d.log {
 		recovered.LogChunks = append(recovered.LogChunks, chunk.Data)
 	}

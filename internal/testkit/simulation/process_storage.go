@@ -48,6 +48,7 @@ func (p *process) startLogWrite(chunk *state.LogWrite) {
 // startRead reads some entries at once and the others later, so one batch can
 // reflect different WriteBatches. A batch that is cached completes within the step.
 func (p *process) startRead(batch *state.ReadBatch) {
+	p.requireStore()
 	if len(batch.Ranges) == 0 && p.disk.extraLatency == 0 && p.drawBool(p.profile.CachedReadRate) {
 		p.disk.visible.readEntries(batch.Entries)
 		p.pushInput(protocol.Envelope{To: protocol.RoleExecution, Peer: p.id, Body: batch})
@@ -109,6 +110,7 @@ func (p *process) startWrite(batch *state.WriteBatch) {
 		p.failf("node %d has two outstanding write batches", p.id)
 	}
 	p.writePending = true
+	p.requireStore()
 	p.checkCut(batch)
 	update := &storeUpdate{batch: *batch.Clone()}
 	if p.drawBool(p.profile.CompactionRate) {
@@ -152,7 +154,7 @@ func (p *process) startStoreSync() {
 // replaces the Node, as protocol.SnapshotRequest specifies.
 func (p *process) startSnapshot(sources []topology.NodeID) {
 	index := slices.IndexFunc(sources, func(source topology.NodeID) bool {
-		return p.hosts[source].process != nil && p.network.isConnected(p.id, source)
+		return p.hosts[source].process != nil && !p.hosts[source].disk.visible.isDiscarded && p.network.isConnected(p.id, source)
 	})
 	if p.snapshotPending {
 		p.failf("node %d has two outstanding snapshot requests", p.id)
@@ -162,6 +164,11 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 		return
 	}
 	p.snapshotPending = true
+	for _, source := range sources { // A cut is durable, which only the permission to discard a store depends on.
+		if peer := p.hosts[source].process; peer != nil && p.profile.LacksSnapshotSpace {
+			peer.startStoreSync()
+		}
+	}
 	snapshot := p.hosts[sources[index]].disk.visible.cloneStore()
 	p.logf("node %d copies the store of node %d at slot %d", p.id, sources[index], snapshot.appliedSlot)
 	installSnapshot := func() {
@@ -170,11 +177,19 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 			p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
 			return
 		}
+		lacksSpace := p.lacksSnapshotSpace()
+		if lacksSpace && !p.isStoreRedundant() {
+			p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{LacksSpace: true})
+			return
+		}
 		standing := p.node.GetStatus().Standing
 		p.stopProcess(p)
 		p.disk.syncLog()
 		p.disk.syncStore(len(p.disk.unsynced))
-		if snapshot.appliedSlot > p.disk.durable.appliedSlot && snapshot.getResolvedSlot() >= p.disk.durable.getResolvedSlot() {
+		if lacksSpace {
+			p.discardStore(p.hosts[p.id], p.disk.durable.appliedSlot)
+			p.countEvent("store_discarded")
+		} else if snapshot.appliedSlot > p.disk.durable.appliedSlot && snapshot.getResolvedSlot() >= p.disk.durable.getResolvedSlot() {
 			p.disk.replaceStore(snapshot)
 			p.countEvent("snapshot_installed")
 		}

@@ -34,6 +34,11 @@ type profile struct {
 	FsyncLatency, ReadLatency, WriteLatency, DurabilityLag, SnapshotLatency time.Duration
 	MinSnapshotLatency                                                      time.Duration
 
+	// LacksSnapshotSpace makes a snapshot fit only in place of the store.
+	LacksSnapshotSpace bool
+	// QuarantineRate is the share of restarts before which the store has skipped slots.
+	QuarantineRate float64
+
 	TruncatesLog        bool
 	CachedReadRate      float64 // Share of read batches that complete at once.
 	CompactionRate      float64 // Share of batches that delete all that they permit.

@@ -46,6 +46,9 @@ func Run(seed uint64, options Options) Report {
 	if seed%deferralSeedInterval == 0 && runProfile.Layout.GroupCount > 1 {
 		runProfile.biasTowardsDeferral(s)
 	}
+	if seed >= FirstDiscardSeed {
+		runProfile.LacksSnapshotSpace, runProfile.QuarantineRate = true, discardSeedQuarantineRate
+	}
 	c := newCluster(s, runProfile, options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {

@@ -25,6 +25,7 @@ type store struct {
 	pending             []wire.Ref // The keys with state.DeferredPending, ascending.
 	dataChecksum        uint64
 	resultsExpireBefore string
+	isDiscarded         bool // See node.Disk.
 }
 
 // storeUpdate is a WriteBatch and the deletions that the store performs with it.

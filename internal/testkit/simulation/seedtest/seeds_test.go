@@ -18,6 +18,21 @@ var (
 	failurePattern = flag.String("stop-at", "", "regular expression for the failure at which TestFixedSeeds stops")
 )
 
+func TestSeedsThatDiscardStores(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var discardCount, skipCount uint64
+	simulation.RunRange(simulation.FirstDiscardSeed, *seedCount/6, runtime.GOMAXPROCS(0), func(report simulation.Report) bool {
+		if report.Err != nil {
+			t.Error(report.Err)
+		}
+		discardCount, skipCount = discardCount+report.Counters["simulator_store_discarded"], skipCount+report.Counters["simulator_slots_skipped"]
+		return true
+	})
+	if discardCount == 0 || skipCount == 0 {
+		t.Errorf("%d stores were discarded and %d skipped slots, expected some of each", discardCount, skipCount)
+	}
+}
+
 func TestFixedSeeds(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	counters := map[string]uint64{}

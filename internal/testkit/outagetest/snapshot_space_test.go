@@ -1,0 +1,68 @@
+package outagetest
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/testkit/faulttest"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	itemCount      = 54 // Of 1 MiB each, on disks of smallDiskMiB.
+	outdatedNode   = topology.NodeID(2)
+	discardMessage = "deleting the outdated store"
+)
+
+func generateItem(index int) []byte {
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(value)
+	return value
+}
+
+// startWithOutdatedReplica returns a group whose stores take over half of their disks, and in
+// which outdatedNode is down and needs a snapshot.
+func startWithOutdatedReplica(t *testing.T) *faulttest.TradeLoad {
+	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB, Configure: func(file *config.Cluster) {
+		file.RecordRetentionSeconds, file.RecordRetentionMiB, file.SnapshotRateMiB = 10, 1, 3
+	}})
+	for index := range itemCount {
+		require.NotNil(t, load.RetryUnrecorded(0, client.NewTxn().Put(fmt.Sprint("item/", index), generateItem(index))))
+	}
+	load.WaitUntil("the flush of the items", func() bool {
+		return load.GetMetric(outdatedNode, `forestamp_disk_usage_bytes{kind="state"}`) >= itemCount<<20
+	})
+	load.ApplyToNodes((*localcluster.Node).Crash, outdatedNode)
+	crashSeconds := float64(time.Now().Unix() + 1)
+	for peer := range outdatedNode {
+		load.WaitUntil("the deletion of records", func() bool { return load.GetMetric(peer, "forestamp_records_start_timestamp_seconds") > crashSeconds })
+	}
+	return load
+}
+
+func TestSnapshotReplacesAStoreOfOverHalfTheDiskThroughAPowerLoss(t *testing.T) {
+	load := startWithOutdatedReplica(t)
+	load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
+	load.WaitUntil("a copy without the store", func() bool {
+		_, log, _ := strings.Cut(load.ReadLog(outdatedNode), discardMessage)
+		return strings.Contains(log, "requesting snapshot")
+	})
+	load.WaitForTrades(0, 1)
+	load.ApplyToNodes((*localcluster.Node).Crash, 0, 1, 2)
+	load.ApplyToNodes((*localcluster.Node).Restart, 0, 1, 2)
+	load.CheckInvariants()
+	require.Positive(t, load.GetMetric(outdatedNode, "forestamp_installed_snapshots_total"))
+	for index := range itemCount {
+		result := load.RetryUnrecorded(2, client.NewTxn().Get(fmt.Sprint("item/", index)))
+		require.NotNil(t, result)
+		require.Equal(t, generateItem(index), result.Operations[0].Value)
+	}
+}
