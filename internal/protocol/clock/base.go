@@ -1,6 +1,9 @@
 package clock
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// A wall clock outside the years 2020 to 2199 is ignored. The last slot ends in
@@ -21,6 +24,9 @@ const (
 	// maxDowntime is how far past the last decided slot a starting group steps
 	// without stepDelay.
 	maxDowntime = 366 * 24 * time.Hour
+	// maxEstimationError bounds the lead of a node's cluster time over the base clocks of
+	// group 0. Time crosses up to three links, each with an error of half its round trip.
+	maxEstimationError = 3 * maxRoundTrip / 2
 )
 
 func isValidWall(wall time.Duration) bool { return minWall <= wall && wall < maxWall }
@@ -32,6 +38,8 @@ func isValidWall(wall time.Duration) bool { return minWall <= wall && wall < max
 type baseClock struct {
 	offset time.Duration
 	floor  time.Duration // The end of the highest decided slot.
+	// maxOffset limits the steps of the start-up. After a reading gap it is the previous offset.
+	maxOffset time.Duration
 	// started is set once offset comes from a majority. startedAt is when that was
 	// first measured, or the time of a later large step of the start-up.
 	started   bool
@@ -43,7 +51,30 @@ type baseClock struct {
 }
 
 func newBaseClock(now, floor time.Duration) baseClock {
-	return baseClock{offset: max(floor, minWall) - now, floor: floor, startedAt: now}
+	return baseClock{offset: max(floor, minWall) - now, floor: floor, maxOffset: math.MaxInt64, startedAt: now}
+}
+
+// restartClock repeats the start-up from the decided slots, with steps up to maxOffset.
+func (b *baseClock) restartClock(now, maxOffset time.Duration) {
+	*b = newBaseClock(now, b.floor)
+	b.maxOffset = maxOffset
+}
+
+// stopClock withholds the clock after a possible step of the monotonic clock. One that has not
+// settled restarts from the decided slots, since settleOffset may leave its offset unchanged.
+func (b *baseClock) stopClock(now time.Duration) {
+	if b.started, b.startedAt = false, now; !b.settled {
+		b.restartClock(now, b.maxOffset)
+	}
+}
+
+// applyFloor returns offset, or that of the decided slots if they lead it by over maxEstimationError.
+// A smaller lead may be an erroneous estimate of this clock, and following it would accumulate the error.
+func (b *baseClock) applyFloor(now, offset time.Duration) time.Duration {
+	if now+offset < b.floor-maxEstimationError {
+		return b.floor - now
+	}
+	return offset
 }
 
 // isPlausibleStart reports whether a starting group may step to wall at once. A
@@ -55,7 +86,7 @@ func (b *baseClock) isPlausibleStart(wall time.Duration) bool {
 // setOffset makes the clock follow the reference time, from which the group
 // continues without a step if it loses group 0.
 func (b *baseClock) setOffset(now, offset time.Duration) {
-	b.offset, b.started, b.settled, b.wallLeadDuration = max(offset, b.floor-now), true, true, 0
+	b.offset, b.started, b.settled, b.wallLeadDuration = b.applyFloor(now, offset), true, true, 0
 }
 
 // deriveGroupOffset steers the clock for the elapsed time, and returns the offset
@@ -72,8 +103,11 @@ func (b *baseClock) deriveGroupOffset(now, elapsed time.Duration, group *groupOf
 		if offset, ok := group.settledBases.getMedian(); ok && b.settled { // Its monotonic clock may have stepped.
 			b.offset = min(b.offset, offset)
 		} else if b.settled { // No peer has a running base clock, so it restarts this one.
-			*b = newBaseClock(now, b.floor)
+			// A pause leaves the offset correct and a monotonic step makes it too high, so it must not rise.
+			b.restartClock(now, b.offset)
 			b.started = true
+		} else {
+			b.offset = max(b.offset, b.floor-now)
 		}
 	}
 	if group.replicaCount >= group.majority {
@@ -84,7 +118,7 @@ func (b *baseClock) deriveGroupOffset(now, elapsed time.Duration, group *groupOf
 		}
 		b.stepAfterDelay(elapsed, group)
 	}
-	b.offset = max(b.offset, b.floor-now)
+	b.offset = b.applyFloor(now, b.offset)
 	low, _, ok := b.getBaseBounds(group)
 	return low, ok
 }
@@ -100,9 +134,10 @@ func (b *baseClock) getBaseBounds(group *groupOffsets) (low, high time.Duration,
 // without any to the time that a majority of the wall clocks has reached.
 func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
 	if offset, ok := group.settledBases.getMedian(); ok && !b.isSingleBaseAhead(now, offset, group) {
-		b.offset, b.settled = offset, now-b.startedAt >= settlingTime
+		b.offset, b.settled = min(offset, b.maxOffset), now-b.startedAt >= settlingTime
 	} else if low, high, ok := group.walls.getMedianBounds(group.majority); ok {
-		if now+low >= b.floor && b.isPlausibleStart(now+low) {
+		low, high = min(low, b.maxOffset), min(high, b.maxOffset)
+		if b.applyFloor(now, low) == low && b.isPlausibleStart(now+low) {
 			// A settled clock would step back to peers that have not stepped yet.
 			if low-b.offset > maxWallLead {
 				b.startedAt = now
@@ -118,13 +153,14 @@ func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
 // slots and the wall clocks. Its monotonic clock may have stepped while no majority could outvote it.
 func (b *baseClock) isSingleBaseAhead(now, offset time.Duration, group *groupOffsets) bool {
 	_, high, ok := group.walls.getMedianBounds(group.majority)
-	return group.settledBases.count == 1 && ok && offset > max(high, b.floor-now)+2*maxSlewError
+	return group.settledBases.count == 1 && ok && offset > b.applyFloor(now, high)+2*maxSlewError
 }
 
 // trackWalls slews the clock into the bounds of the median wall clock. A clock that
 // has left a majority of its peers, as after a suspension, first steps back to them.
 func (b *baseClock) trackWalls(elapsed time.Duration, group *groupOffsets) {
-	if low, high, ok := b.getBaseBounds(group); ok && (b.offset < low-maxSlewError || b.offset > high+maxSlewError) {
+	tolerance := max(maxSlewError, group.longestRoundTrip) // Asymmetric delay can explain a smaller distance.
+	if low, high, ok := b.getBaseBounds(group); ok && (b.offset < low-tolerance || b.offset > high+tolerance) {
 		b.offset = max(low, min(high, b.offset))
 	}
 	// A wall clock that is far off counts as missing, or it would shift the median

@@ -1,5 +1,5 @@
-// Package clock derives a cluster clock and round trips from heartbeats. Both
-// affect only latency; no safety decision reads them.
+// Package clock derives a cluster clock and round trips from heartbeats. They affect
+// latency and the expiry of request IDs, but never the serial order's correctness.
 //
 // Time flows in one direction, so estimation errors cannot accumulate:
 //
@@ -8,6 +8,7 @@
 //  3. Every other node measures the reference time at the replica of group 0 in its
 //     region, shares that with its group, and follows the median of the measurements.
 //
+// Decided slots raise a base clock only if they lead it by more than any estimation error.
 // A group without any such measurement applies steps 1 and 2 to its own clocks. A
 // node thus needs samples only from its group and from one node of its region.
 // See journal/cluster-time.md.
@@ -101,7 +102,10 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 func (c *Clock) discardMeasurements() {
 	c.boot = (c.boot + 2) | 1
 	clear(c.links)
-	c.base.started, c.base.startedAt = false, c.now
+	c.base.stopClock(c.now)
+	if !c.synchronized { // The gap does not count toward fallbackDelay.
+		c.startedAt = c.now
+	}
 }
 
 // ExtendSettling lets a starting clock step for another settlingTime. Heartbeats that wait for slow start
@@ -156,6 +160,8 @@ func (c *Clock) measureGroup() groupOffsets {
 	for region := range c.layout.RegionCount {
 		if l := c.getMeasuredLink(c.layout.GetNode(region, c.layout.GetGroup(c.self))); l != nil {
 			group.replicaCount++
+			roundTrip, _ := l.getRoundTrip(c.boot)
+			group.longestRoundTrip = max(group.longestRoundTrip, roundTrip)
 			group.walls.insertReading(l, l.last.Wall)
 			group.bases.insertReading(l, l.last.Base)
 			group.references.insertReading(l, l.last.Reference)

@@ -62,6 +62,7 @@ type network struct {
 	tick       time.Duration
 	downtime   time.Duration // True time is StartTime + downtime + now.
 	extraDelay time.Duration
+	linkDelays map[[2]topology.NodeID]time.Duration // Additional one-way delay by sender and receiver.
 }
 
 // newNetwork returns hosts whose clocks are 50 ms off in alternating directions
@@ -165,7 +166,7 @@ func (n *network) sendHeartbeats(from topology.NodeID) {
 	}
 	for to := range topology.NodeID(len(n.hosts)) {
 		if n.isNeighbor(from, to) {
-			delay := n.getBaseDelay(from, to) + n.extraDelay + time.Duration(n.random.ExpFloat64()*float64(time.Millisecond))
+			delay := n.getBaseDelay(from, to) + n.extraDelay + n.linkDelays[[2]topology.NodeID{from, to}] + time.Duration(n.random.ExpFloat64()*float64(time.Millisecond))
 			message := heartbeat{from: from, decidedTime: sender.decidedTime, sample: sender.NewSample(to), arrivalAt: n.now + delay}
 			n.hosts[to].inbox = append(n.hosts[to].inbox, message)
 		}

@@ -14,6 +14,8 @@ type groupOffsets struct {
 	walls        offsetSet // Includes the node's own.
 	// These hold only the peers' clocks.
 	bases, settledBases, references offsetSet
+	// longestRoundTrip is that of the measured peers, and twice the bound of each offset's error.
+	longestRoundTrip time.Duration
 }
 
 // offsetSet holds at most one clock offset per region, in ascending order.

@@ -147,3 +147,23 @@ func TestWallOffsetDoesNotOverflow(t *testing.T) {
 	c := clock.New(protocoltest.NewLayout(1, 1), 0, 1, 0, math.MinInt64, protocoltest.StartTime)
 	require.Equal(t, protocoltest.StartTime, c.GetWallOffset())
 }
+
+// The wall clocks are behind the decided slots, so they do not set a starting base clock.
+func TestStartingBaseClockDiscardsAMonotonicStep(t *testing.T) {
+	for _, uptime := range []time.Duration{tickInterval, 600 * time.Millisecond} {
+		t.Run(uptime.String(), func(t *testing.T) {
+			n, _ := startNetwork(t)
+			n.stepWalls(-time.Hour, 0, 1, 2)
+			n.restartAllHosts(0)
+			n.runFor(uptime)
+			stepped := n.hosts[0]
+			stepped.monotonicOrigin += time.Hour
+			for range 3 * time.Second / n.tick {
+				n.runTick()
+				require.Less(t, stepped.NewSample(1).Base, protocoltest.StartTime+n.now+maxWallError)
+			}
+			require.True(t, stepped.NewSample(1).Settled)
+			n.requireError(t, time.Second, 0, time.Second)
+		})
+	}
+}

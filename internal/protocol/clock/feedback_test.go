@@ -1,0 +1,124 @@
+package clock_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// delayLinks delays only the given pairs of sender and receiver, and runs until the minimum filters have adapted.
+func (n *network) delayLinks(delay time.Duration, links ...[2]topology.NodeID) {
+	n.linkDelays = map[[2]topology.NodeID]time.Duration{}
+	for _, link := range links {
+		n.linkDelays[link] = delay
+	}
+	n.runFor(7 * time.Second)
+}
+
+func listLinks(senders, receivers []topology.NodeID) (links [][2]topology.NodeID) {
+	for _, sender := range senders {
+		for _, receiver := range receivers {
+			links = append(links, [2]topology.NodeID{sender, receiver})
+		}
+	}
+	return links
+}
+
+func (n *network) pauseAllHosts(duration time.Duration) { n.now += duration }
+
+func TestOneWayDelayBetweenGroupsDoesNotAccumulate(t *testing.T) {
+	for _, delay := range []time.Duration{600 * time.Millisecond, 1900 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			n, initialError := startNetwork(t)
+			for range 4 {
+				n.delayLinks(delay, listLinks([]topology.NodeID{5, 6, 7}, []topology.NodeID{0, 1, 2})...)
+				n.delayLinks(0)
+			}
+			n.runFor(settlingTime)
+			n.requireError(t, time.Second, initialError, maxShift)
+		})
+	}
+}
+
+// One replica after another overestimates its peers, until a majority has.
+func TestOneWayDelayWithinTheReferenceGroupDoesNotAccumulate(t *testing.T) {
+	n, _ := startNetwork(t)
+	replicas := []topology.NodeID{0, 1, 2, 3, 4}
+	for count := 1; count <= 3; count++ {
+		n.delayLinks(1600*time.Millisecond, listLinks(replicas[:count], replicas[count:])...)
+	}
+	n.delayLinks(0)
+	n.runFor(settlingTime)
+	n.requireError(t, time.Second, 0, maxWallError)
+}
+
+func TestSmallMonotonicStepOfAnotherGroupDoesNotMoveTheReferenceTime(t *testing.T) {
+	n, initialError := startNetwork(t)
+	for _, h := range n.hosts[5:10] {
+		h.monotonicOrigin += 1500 * time.Millisecond
+	}
+	n.runFor(2 * settlingTime)
+	n.requireError(t, time.Second, initialError, maxShift)
+}
+
+// The restarted replicas adopt the stepped replica's votes, and so decide slots that are ahead.
+func TestSmallMonotonicStepsDoNotAccumulateThroughRestarts(t *testing.T) {
+	for _, firstRestarted := range []topology.NodeID{0, 1} {
+		t.Run(fmt.Sprint("restart from node ", firstRestarted), func(t *testing.T) {
+			n, _ := startNetwork(t)
+			for range 3 {
+				n.hosts[0].monotonicOrigin += 1900 * time.Millisecond
+				n.runTick()
+				n.hosts[1].decidedTime = n.hosts[0].GetClusterTime()
+				for node := firstRestarted; node < 5; node++ {
+					n.restartHost(node)
+				}
+				n.runFor(2 * settlingTime)
+			}
+			n.requireError(t, time.Second, 0, maxWallError)
+		})
+	}
+}
+
+func TestPausesDoNotStepToWallClocksThatAreAhead(t *testing.T) {
+	for _, nodes := range [][]topology.NodeID{{0, 1, 2}, {5, 6, 7}} {
+		for _, interval := range []time.Duration{50 * time.Millisecond, time.Second, 5 * time.Second} {
+			t.Run(fmt.Sprint(nodes, interval), func(t *testing.T) {
+				n, _ := startNetwork(t)
+				n.stepWalls(time.Hour, nodes...)
+				for range 3 {
+					n.pauseAllHosts(2500 * time.Millisecond)
+					n.runFor(interval)
+				}
+				n.runFor(settlingTime)
+				n.requireError(t, time.Second, 0, maxWallError)
+			})
+		}
+	}
+}
+
+func TestRestartOfAMinorityDuringAPauseDoesNotStepToWallClocks(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(time.Hour, 0, 1, 2)
+	n.pauseAllHosts(2500 * time.Millisecond)
+	n.restartHost(0)
+	n.restartHost(1)
+	n.runFor(settlingTime)
+	n.requireError(t, time.Second, 0, maxWallError)
+}
+
+func TestPauseOfAStartingGroupDoesNotEndItsWaitForTheReferenceTime(t *testing.T) {
+	t.Parallel()
+	n := newNetwork()
+	n.stepWalls(time.Hour, 5, 6, 7)
+	n.pauseAllHosts(4 * time.Second)
+	for _, isSilent := range []bool{true, false} {
+		for _, h := range n.hosts[:5] {
+			h.silent = isSilent
+		}
+		n.runFor(1500 * time.Millisecond)
+	}
+	n.requireError(t, time.Second, 0, maxWallError)
+}
