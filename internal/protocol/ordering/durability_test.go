@@ -105,3 +105,21 @@ func TestRebuildTargetSurvivesARestartOfAllReplicas(t *testing.T) {
 		g.runUntil("the end of the rebuild", func() bool { return !rebuilt.IsRebuilding() })
 	}
 }
+
+func TestRebuildDoesNotWaitForAFutureVoteThatNoStateHolds(t *testing.T) {
+	g := startGroup(t, 3)
+	futureSlot := startSlot + state.Slot(time.Hour/state.SlotWidth)
+	relayed := &wire.Consensus{Ballots: []wire.Ballot{{Kind: wire.Vote, Phase: 1, Replica: 1, First: futureSlot, Last: futureSlot}}}
+	g.isDropped = func(_, _ topology.NodeID, message wire.Message) bool {
+		if announcement, ok := message.(*wire.Announcement); ok {
+			relayed.Generation = announcement.Generation
+		}
+		return false
+	}
+	g.runFor(time.Second)
+	g.members[1].chunks = nil
+	g.startMember(0, false)
+	g.startMember(1, false)
+	g.members[0].handleInput(2, relayed)
+	require.True(t, g.waitForDecision(g.sendAttemptOnceVoting()))
+}

@@ -164,11 +164,24 @@ func (r *Replica) adoptVotes() {
 			r.context.Counters[protocol.RecoveriesUntrusted]++
 		}
 		if !m.isTrusted {
-			r.startRebuild(r.timeline.getEnd())
+			r.startRebuild(r.findLastAdoptedSlot())
 		}
 		m.isVoting, recovery.isLoggingVotes, r.changed, r.announcer.timer = true, true, true, protocol.Timer{}
 		return
 	}
+}
+
+// findLastAdoptedSlot returns the highest slot that is decided or has a vote from castAdoptedVotes.
+// Every quorum of an older generation includes one of the members, so no lost ballot counts in a later slot.
+// The timeline may end far beyond it, at the vote of a replica whose clock was ahead.
+func (r *Replica) findLastAdoptedSlot() state.Slot {
+	last := max(r.decided, r.closed)
+	for _, in := range r.timeline.getAfter(last) {
+		if in.decided {
+			last = in.last
+		}
+	}
+	return last
 }
 
 func (r *Replica) castAdoptedVotes(members uint) bool {
