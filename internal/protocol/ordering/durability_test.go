@@ -123,3 +123,16 @@ func TestRebuildDoesNotWaitForAFutureVoteThatNoStateHolds(t *testing.T) {
 	g.members[0].handleInput(2, relayed)
 	require.True(t, g.waitForDecision(g.sendAttemptOnceVoting()))
 }
+
+// A decision replaces the ballots of its slot, so no vote is adopted for it.
+func TestRebuildLastsUntilADecidedSlotAboveTheAdoptedOnesIsApplied(t *testing.T) {
+	g := startGroup(t, 3)
+	decidedSlot := startSlot + state.Slot(5*time.Second/state.SlotWidth)
+	g.members[1].chunks = nil
+	g.startMember(0, false)
+	g.startMember(1, false)
+	rebuilt := g.members[1]
+	rebuilt.handleInput(2, &wire.Consensus{Ballots: []wire.Ballot{{Kind: wire.Decision, First: decidedSlot, Last: decidedSlot}}})
+	g.runUntil("the end of the rebuild", func() bool { return !rebuilt.IsRebuilding() })
+	require.GreaterOrEqual(t, rebuilt.deliveredTo, decidedSlot)
+}
