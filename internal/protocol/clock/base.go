@@ -101,7 +101,7 @@ func (b *baseClock) deriveGroupOffset(now, elapsed time.Duration, group *groupOf
 			return 0, false
 		}
 		if offset, ok := group.settledBases.getMedian(); ok && b.settled { // Its monotonic clock may have stepped.
-			b.offset = min(b.offset, offset)
+			b.offset = min(b.offset, group.correctPeerOffset(offset))
 		} else if b.settled { // No peer has a running base clock, so it restarts this one.
 			// A pause leaves the offset correct and a monotonic step makes it too high, so it must not rise.
 			b.restartClock(now, b.offset)
@@ -134,7 +134,7 @@ func (b *baseClock) getBaseBounds(group *groupOffsets) (low, high time.Duration,
 // without any to the time that a majority of the wall clocks has reached.
 func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
 	if offset, ok := group.settledBases.getMedian(); ok && !b.isSingleBaseAhead(now, offset, group) {
-		b.offset, b.settled = min(offset, b.maxOffset), now-b.startedAt >= settlingTime
+		b.offset, b.settled = min(group.correctPeerOffset(offset), b.maxOffset), now-b.startedAt >= settlingTime
 	} else if low, high, ok := group.walls.getMedianBounds(group.majority); ok {
 		low, high = min(low, b.maxOffset), min(high, b.maxOffset)
 		if b.applyFloor(now, low) == low && b.isPlausibleStart(now+low) {
@@ -161,7 +161,7 @@ func (b *baseClock) isSingleBaseAhead(now, offset time.Duration, group *groupOff
 func (b *baseClock) trackWalls(elapsed time.Duration, group *groupOffsets) {
 	tolerance := max(maxSlewError, group.longestRoundTrip) // Asymmetric delay can explain a smaller distance.
 	if low, high, ok := b.getBaseBounds(group); ok && (b.offset < low-tolerance || b.offset > high+tolerance) {
-		b.offset = max(low, min(high, b.offset))
+		b.offset = group.correctPeerOffset(max(low, min(high, b.offset)))
 	}
 	// A wall clock that is far off counts as missing, or it would shift the median
 	// to another correct one.

@@ -83,7 +83,9 @@ func New(layout topology.Layout, self topology.NodeID, boot uint64, monotonic, w
 // Advance moves to a new reading of the local clocks.
 func (c *Clock) Advance(monotonic, wall time.Duration) {
 	elapsed := monotonic - c.now
-	if c.now, c.wall = monotonic, wall; elapsed > maxReadingGap {
+	// A pause advances the wall clock too, and a step of the wall clock does not advance the monotonic one.
+	hasStepped := elapsed-max(wall-c.wall, 0) > maxSlewError
+	if c.now, c.wall = monotonic, wall; elapsed > maxReadingGap || hasStepped {
 		c.discardMeasurements()
 	}
 	if monotonic-c.targetAt >= targetInterval {
@@ -97,8 +99,8 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 	}
 }
 
-// discardMeasurements follows a gap between two readings, which is either a pause or a step of the
-// monotonic clock. Only new measurements can tell, and until then no peer may use this node's offsets.
+// discardMeasurements follows a step of the monotonic clock, or a gap between two readings that may
+// be one. Only new measurements can tell, and until then no peer may use this node's offsets.
 func (c *Clock) discardMeasurements() {
 	c.boot = (c.boot + 2) | 1
 	clear(c.links)

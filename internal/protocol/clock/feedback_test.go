@@ -54,6 +54,72 @@ func TestOneWayDelayWithinTheReferenceGroupDoesNotAccumulate(t *testing.T) {
 	n.requireError(t, time.Second, 0, maxWallError)
 }
 
+// Each restarted replica overestimates its peers, and is then a source for the next one.
+func TestRollingRestartsDuringOneWayDelayDoNotAccumulate(t *testing.T) {
+	n, _ := startNetwork(t)
+	replicas := []topology.NodeID{0, 1, 2, 3, 4}
+	for range 4 {
+		for index, node := range replicas {
+			n.delayLinks(300*time.Millisecond, listLinks(replicas[index:index+1], replicas)...)
+			n.restartHost(node)
+			n.runFor(3 * time.Second)
+		}
+	}
+	n.delayLinks(0)
+	n.runFor(settlingTime)
+	n.requireError(t, time.Second, 0, maxWallError+150*time.Millisecond)
+}
+
+// Every replica overestimates two peers and underestimates the other two, by half of the delay.
+func TestSteadyOneWayDelayDoesNotAccumulate(t *testing.T) {
+	const delay = 600 * time.Millisecond
+	for name, injectFault := range map[string]func(n *network, first topology.NodeID){
+		"no other fault": func(*network, topology.NodeID) {},
+		"restarts of a majority": func(n *network, first topology.NodeID) {
+			for index := range topology.NodeID(3) {
+				n.restartHost((first + index) % 5)
+			}
+		},
+		"pauses of one replica": func(n *network, first topology.NodeID) {
+			n.hosts[first].paused = true
+			n.runFor(3 * time.Second)
+			n.hosts[first].paused = false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, _ := startNetwork(t)
+			var links [][2]topology.NodeID
+			for node := range topology.NodeID(5) {
+				links = append(links, [2]topology.NodeID{node, (node + 1) % 5}, [2]topology.NodeID{node, (node + 2) % 5})
+			}
+			n.delayLinks(delay, links...)
+			for round := range topology.NodeID(30) {
+				injectFault(n, round%5)
+				n.runFor(6 * time.Second)
+			}
+			n.delayLinks(0)
+			n.runFor(settlingTime)
+			n.requireError(t, time.Second, 0, maxWallError+delay/2)
+		})
+	}
+}
+
+// No peer outvotes the step, as in a cluster of one region.
+func TestSmallMonotonicStepsOfTheReferenceGroupDoNotMoveClusterTime(t *testing.T) {
+	for _, step := range []time.Duration{300 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(step.String(), func(t *testing.T) {
+			n, _ := startNetwork(t)
+			for range 3 {
+				for _, h := range n.hosts[:5] {
+					h.monotonicOrigin += step
+				}
+				n.runFor(settlingTime)
+				n.requireError(t, time.Second, 0, maxWallError)
+			}
+		})
+	}
+}
+
 func TestSmallMonotonicStepOfAnotherGroupDoesNotMoveTheReferenceTime(t *testing.T) {
 	n, initialError := startNetwork(t)
 	for _, h := range n.hosts[5:10] {

@@ -18,6 +18,18 @@ type groupOffsets struct {
 	longestRoundTrip time.Duration
 }
 
+// correctPeerOffset moves a measured offset of the peers' base clocks toward the wall clocks, by at most its
+// possible error. Replicas that copy each other in turn would otherwise add up their errors. Wall clocks
+// that are over maxWallLead away are no reference.
+func (g *groupOffsets) correctPeerOffset(offset time.Duration) time.Duration {
+	walls := g.walls.selectNear(offset, maxWallLead)
+	low, high, ok := walls.getMedianBounds(g.majority)
+	if !ok {
+		return offset
+	}
+	return slewOffset(offset, max(low, min(high, offset)), g.longestRoundTrip/2)
+}
+
 // offsetSet holds at most one clock offset per region, in ascending order.
 type offsetSet struct {
 	offsets [topology.MaxRegionCount]time.Duration
