@@ -198,7 +198,7 @@ func (c *Clock) GetWallOffset() time.Duration { return c.GetClusterTime() - max(
 func (c *Clock) IsSynchronized() bool { return c.synchronized }
 
 // RaiseFloor reports that a slot ending at decidedTime is decided in some group.
-// Base clocks stay above it, so time continues from the decided slots even if
+// Base clocks stay within maxEstimationError of it, so time continues from the decided slots even if
 // every wall clock is set back. The caller reports the slots of its own group and
 // those in every heartbeat, before the next Advance.
 func (c *Clock) RaiseFloor(decidedTime time.Duration) { c.base.floor = max(c.base.floor, decidedTime) }
