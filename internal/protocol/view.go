@@ -103,7 +103,12 @@ func (c *Context) HasHealthyReplica(group int, regions uint8) bool {
 
 // IsGroupBlocked reports whether no replica of group is known to make progress.
 func (c *Context) IsGroupBlocked(group int) bool {
-	return c.ClusterTime-c.View.Groups[group].Frontier.GetEndTime() > c.View.GetBlockedLag()
+	return c.IsFrontierOverdue(c.View.Groups[group].Frontier)
+}
+
+// IsFrontierOverdue reports whether a group that has delivered no slot after frontier is blocked.
+func (c *Context) IsFrontierOverdue(frontier state.Slot) bool {
+	return c.ClusterTime-frontier.GetEndTime() > c.View.GetBlockedLag()
 }
 
 // AppendNearestReplicas appends the replicas of group in the other regions whose health

@@ -78,30 +78,34 @@ const (
 	kindBulkAck
 	kindProbe
 	kindPadding
+	kindFrontierRequest
+	kindFrontier
 )
 
 var messageFactories = [...]func() Message{
-	kindBatch:         func() Message { return new(Batch) },
-	kindConsensus:     func() Message { return new(Consensus) },
-	kindLogHeader:     func() Message { return new(LogHeader) },
-	kindState:         func() Message { return new(State) },
-	kindResendRequest: func() Message { return new(ResendRequest) },
-	kindBodyRequest:   func() Message { return new(BodyRequest) },
-	kindReports:       func() Message { return new(Reports) },
-	kindPull:          func() Message { return new(Pull) },
-	kindResults:       func() Message { return new(Results) },
-	kindHeartbeat:     func() Message { return new(Heartbeat) },
-	kindRecordRequest: func() Message { return new(RecordRequest) },
-	kindRecords:       func() Message { return new(Records) },
-	kindDependencies:  func() Message { return new(Dependencies) },
-	kindLateNotice:    func() Message { return new(LateNotice) },
-	kindSubscription:  func() Message { return new(Subscription) },
-	kindCongestion:    func() Message { return new(Congestion) },
-	kindForward:       func() Message { return new(Forward) },
-	kindAnnouncement:  func() Message { return new(Announcement) },
-	kindBulkAck:       func() Message { return new(BulkAck) },
-	kindProbe:         func() Message { return new(Probe) },
-	kindPadding:       func() Message { return new(Padding) },
+	kindBatch:           func() Message { return new(Batch) },
+	kindConsensus:       func() Message { return new(Consensus) },
+	kindLogHeader:       func() Message { return new(LogHeader) },
+	kindState:           func() Message { return new(State) },
+	kindResendRequest:   func() Message { return new(ResendRequest) },
+	kindBodyRequest:     func() Message { return new(BodyRequest) },
+	kindReports:         func() Message { return new(Reports) },
+	kindPull:            func() Message { return new(Pull) },
+	kindResults:         func() Message { return new(Results) },
+	kindHeartbeat:       func() Message { return new(Heartbeat) },
+	kindRecordRequest:   func() Message { return new(RecordRequest) },
+	kindRecords:         func() Message { return new(Records) },
+	kindDependencies:    func() Message { return new(Dependencies) },
+	kindLateNotice:      func() Message { return new(LateNotice) },
+	kindSubscription:    func() Message { return new(Subscription) },
+	kindCongestion:      func() Message { return new(Congestion) },
+	kindForward:         func() Message { return new(Forward) },
+	kindAnnouncement:    func() Message { return new(Announcement) },
+	kindBulkAck:         func() Message { return new(BulkAck) },
+	kindProbe:           func() Message { return new(Probe) },
+	kindPadding:         func() Message { return new(Padding) },
+	kindFrontierRequest: func() Message { return new(FrontierRequest) },
+	kindFrontier:        func() Message { return new(Frontier) },
 }
 
 // Encoder builds frames in a buffer that it reuses.

@@ -179,6 +179,31 @@ func (m *Probe) code(c *coder) {
 	m.Group.code(c)
 }
 
+// FrontierRequest lists the groups of whose progress the sender hears nothing.
+type FrontierRequest struct{ Groups []int }
+
+func (*FrontierRequest) getKind() messageKind { return kindFrontierRequest }
+
+func (m *FrontierRequest) code(c *coder) {
+	codec.Length(&c.Coder, &m.Groups)
+	for i := range m.Groups {
+		c.codeGroup(&m.Groups[i])
+	}
+}
+
+// Frontier answers a FrontierRequest for one group, with the highest GroupStatus.Frontier that the sender knows of.
+type Frontier struct {
+	Group int
+	Slot  state.Slot
+}
+
+func (*Frontier) getKind() messageKind { return kindFrontier }
+
+func (m *Frontier) code(c *coder) {
+	c.codeGroup(&m.Group)
+	c.codeSlot(&m.Slot)
+}
+
 // Padding has no meaning. It opens the congestion window of a connection.
 type Padding struct{ Data []byte }
 

@@ -94,6 +94,7 @@ func listMessages() []wire.Message {
 		&wire.BulkAck{Ref: ref, LoadPercent: 200}, &wire.Batch{Ref: ref, IsBulk: true, Count: 1, Data: []byte{1}},
 		&wire.LateNotice{Ref: ref, Lateness: -1, Closed: 2}, &wire.Subscription{After: 3, EvaluatorGroup: 1},
 		&wire.Probe{NeedsAnswer: true, Health: wire.Slow, Group: wire.GroupStatus{Frontier: 7, Lag: 3}},
+		&wire.FrontierRequest{Groups: []int{0, 1}}, &wire.Frontier{Group: 1, Slot: 7},
 		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1 << 63, Delay: 4}}},
 		&wire.Forward{From: 5, Column: 1, Group: 1, Regions: 0b101, Message: newBatch()},
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -26,6 +27,8 @@ type groupPaths struct {
 	reachedTime      time.Duration
 	unreachedRegions uint8
 	direct           [topology.MaxRegionCount]directLink
+	// relayedFrontier is the highest slot of any wire.Frontier for the group.
+	relayedFrontier state.Slot
 }
 
 // directLink is what a node has last heard from one that is not its neighbor.
@@ -104,10 +107,11 @@ func (m *Monitor) updatePaths(view *protocol.View) {
 		if gridCount > len(m.column)/2 || paths.unreachedRegions == 0 {
 			paths.sufficientAt = c.Now
 		}
+		frontier := m.getKnownFrontier(view, group)
 		// One replica that votes suffices, because it passes batches on. Every majority includes one.
-		if gridCount+directCount > 0 || bits.OnesCount8(paths.unreachedRegions) <= len(m.column)/2 || c.IsGroupBlocked(group) {
+		if gridCount+directCount > 0 || bits.OnesCount8(paths.unreachedRegions) <= len(m.column)/2 || c.IsFrontierOverdue(frontier) {
 			paths.reachedTime = c.ClusterTime
-		} else if view.Groups[group].Frontier.GetEndTime() > paths.reachedTime+unreachableDelay {
+		} else if frontier.GetEndTime() > paths.reachedTime+unreachableDelay {
 			view.UnreachableGroups = append(view.UnreachableGroups, group)
 		}
 	}
@@ -132,6 +136,7 @@ func (m *Monitor) sendProbes(send SendFunc) {
 		return
 	}
 	m.probedAt = c.Now
+	m.sendFrontierRequests(send)
 	for node := range topology.NodeID(c.Layout.NodeCount()) {
 		isNeeded := m.needsDetour(c.Layout.GetGroup(node)) && m.findNeighbor(node) == nil && !m.hasGridPath(node)
 		if received := m.findProbe(node); isNeeded || received != nil && received.NeedsAnswer {

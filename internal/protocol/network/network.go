@@ -110,6 +110,10 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 			n.monitor.HandleHeartbeat(from, message, received.ReceivedAt)
 		case *wire.Probe:
 			n.monitor.HandleProbe(from, message)
+		case *wire.FrontierRequest:
+			n.monitor.HandleFrontierRequest(from, message, n.outbox.addMessage)
+		case *wire.Frontier:
+			n.monitor.HandleFrontier(message)
 		case *wire.Congestion:
 			n.monitor.HandleCongestion(from, message)
 		case *wire.Padding:

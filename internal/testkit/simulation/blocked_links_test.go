@@ -70,8 +70,9 @@ func TestRandomBlockedLinks(t *testing.T) {
 					})
 					s.runFor(6 * time.Second)
 					isConnected := func(h *host) bool { return s.isLinkedToMajorities(h, func(*host) bool { return true }) }
+					isOutage := !slices.ContainsFunc(s.hosts, func(h *host) bool { return !h.process.seesGroupOutage() })
 					for _, h := range s.hosts {
-						isReady := h.process.node.GetStatus().Ready && !h.process.seesGroupOutage()
+						isReady := h.process.node.GetStatus().Ready && !isOutage
 						require.True(t, isReady || !s.isLinkedToMajorities(h, isConnected), "node %d is not ready", h.id)
 						if isReady {
 							s.requireCommit("with blocked links", h)
@@ -83,8 +84,8 @@ func TestRandomBlockedLinks(t *testing.T) {
 	}
 }
 
-// seesGroupOutage reports whether p has heard of no progress of some group for two seconds. It then
-// stays ready for the other groups.
+// seesGroupOutage reports whether p has heard of no progress of some group for two seconds. If every node
+// has, they may stay ready for the other groups.
 func (p *process) seesGroupOutage() bool {
 	return slices.ContainsFunc(p.view.Groups, func(group wire.GroupStatus) bool {
 		return p.getClusterTime()-group.Frontier.GetEndTime() > 2*time.Second
