@@ -25,4 +25,4 @@ the new target, so its safety never depended on them. The other half of the targ
 
 **Tests.** `ordering.TestRebuildDoesNotWaitForAFutureVoteThatNoStateHolds` times out without the fix. `TestRebuildLastsUntilTheAdoptedSlotsAreApplied`
 fails if the target omits the adopted slots, and `TestRebuildLastsUntilADecidedSlotAboveTheAdoptedOnesIsApplied` if it omits the decided ones.
-On 6ce08ad, the seed passes with this change alone.
+On 6ce08ad, the seed passes with this change alone. With it, the 10,000 seeds from 30000000 passed, and every planted bug was still detected.
