@@ -103,6 +103,9 @@ type LowOnSpace bool
 // Draining, for RoleCoordinator, selects whether new calls are refused.
 type Draining bool
 
+// MemoryShortage, for RoleCoordinator, is how many bytes a call waits for, of the memory that admitted calls hold in the driver.
+type MemoryShortage int
+
 // Stopping, for RoleNetwork, announces that the process will stop after node.Status.WarmUpTime.
 type Stopping struct{}
 

@@ -132,3 +132,29 @@ func FuzzDecodeCalls(f *testing.F) {
 	f.Add(embedMessages(1, embedMessages(3, request, request)))
 	f.Fuzz(func(t *testing.T, message []byte) { compareRequestDecoders(t, message) })
 }
+
+func TestSkimmedMessageKeepsTagsAndPing(t *testing.T) {
+	listTags := func(message []byte) (tags []uint64, ping bool, err error) {
+		ping, err = VisitCalls(message, func(call Call) error {
+			tags = append(tags, call.Tag)
+			return nil
+		})
+		return tags, ping, err
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		message := drawMessage(t, new(pb.CommitStreamRequest).ProtoReflect().Descriptor())
+		if rapid.Bool().Draw(t, "isTruncated") {
+			message = message[:rapid.IntRange(0, len(message)).Draw(t, "length")]
+		}
+		expectedTags, expectedPing, expectedErr := listTags(message)
+		skimmed, err := SkimCalls(bytes.NewReader(message), math.MaxInt)
+		if require.Equal(t, expectedErr, err); err == nil {
+			tags, ping, err := listTags(skimmed)
+			require.NoError(t, err)
+			require.Equal(t, expectedTags, tags)
+			require.Equal(t, expectedPing, ping)
+		}
+	})
+	_, err := SkimCalls(bytes.NewReader(embedMessages(1, nil, nil, nil)), 5)
+	require.ErrorContains(t, err, "exceed 5 bytes")
+}

@@ -17,6 +17,7 @@ import (
 const (
 	conditionTag = 2<<3 | bytesField
 	operationTag = 3<<3 | bytesField
+	timeoutTag   = 4<<3 | varintField
 )
 
 // ParseRequestID parses a version 7 UUID.
@@ -135,8 +136,8 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 			if err := decodeOperation(r.bytes, &request.Operations[index]); err != nil {
 				return 0, fmt.Errorf("operation %d: %w", index, err)
 			}
-		case 4<<3 | varintField:
-			timeout = time.Duration(uint32(r.varint)) * time.Millisecond
+		case timeoutTag:
+			timeout = r.getTimeout()
 		default:
 			r.rejectField()
 		}
@@ -145,6 +146,20 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 		request.ID, r.err = ParseRequestID(id)
 	}
 	return timeout, r.err
+}
+
+// FindTimeout returns the timeout that DecodeRequest would, without allocating.
+func FindTimeout(message []byte) (timeout time.Duration) {
+	for r := (fieldReader{data: message}); r.readField(); {
+		if r.tag == timeoutTag {
+			timeout = r.getTimeout()
+		}
+	}
+	return timeout
+}
+
+func (r *fieldReader) getTimeout() time.Duration {
+	return time.Duration(uint32(r.varint)) * time.Millisecond
 }
 
 func newCountError(message []byte) error {

@@ -92,3 +92,20 @@ func TestReadsOfABlockedGroupLeaveTheResponseWindow(t *testing.T) {
 	}
 	require.True(t, h.isGetAdmitted(otherKey))
 }
+
+func TestMemoryShortageEndsOnlyTheCallsOfABlockedGroup(t *testing.T) {
+	h := newHarness(t)
+	require.True(t, h.isAdmitted(homeKey))
+	require.True(t, h.isAdmitted(otherKey))
+	h.runFor(10 * time.Millisecond)
+	h.handleInput(0, protocol.MemoryShortage(1))
+	for range 20 {
+		protocoltest.AdvanceTime(h.context, 100*time.Millisecond)
+		h.context.View.Groups[homeGroup].Frontier = 0
+		h.flushOutput()
+	}
+	require.Equal(t, 2, h.GetCallCount())
+	h.handleInput(0, protocol.MemoryShortage(1))
+	require.Equal(t, 1, h.GetCallCount())
+	h.requireError(txn.CodeUnknown)
+}

@@ -143,6 +143,8 @@ func (c *Coordinator) HandleInput(input *protocol.Envelope) {
 		}
 	case protocol.Draining:
 		c.draining = bool(body)
+	case protocol.MemoryShortage:
+		c.failBlockedCalls(int(body))
 	case *wire.Results:
 		c.handleResults(input.Peer, body)
 	case *wire.LateNotice:

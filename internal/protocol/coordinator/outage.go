@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -39,14 +40,13 @@ func (c *Coordinator) updateOutage() {
 	o.overdueBytes = make([]int, context.Layout.GroupCount)
 	overdueAge := context.View.Headroom + context.View.GetMaxRoundTrip()
 	for pending := range c.listCallsInFlight() {
-		hasBlockedPartition := a.hasBlocked && c.hasBlockedPartition(&pending.plan)
-		if hasBlockedPartition || slices.ContainsFunc(pending.plan.Groups, context.IsGroupBlocked) { // It would hold up the reads of healthy groups.
+		if c.isCallBlocked(pending) { // It would hold up the reads of healthy groups.
 			a.releaseReads(pending)
 		}
 		switch {
 		case pending.cost == 0 || context.Now-pending.admittedAt < overdueAge:
 		// No further request can queue behind it. Its share of the windows would refuse unrelated ones until its timeout.
-		case hasBlockedPartition:
+		case a.hasBlocked && c.hasBlockedPartition(&pending.plan):
 			a.visitWindows(&pending.plan, func(w *window, _ bool) { w.inFlight -= pending.cost })
 			pending.cost = 0
 		default:
@@ -54,6 +54,26 @@ func (c *Coordinator) updateOutage() {
 				o.overdueBytes[group] += attemptMemoryBytes + keyMemoryBytes*len(pending.plan.Keys) + pending.plan.Size
 			}
 		}
+	}
+}
+
+// isCallBlocked reports whether pending waits for a failed group, or behind an attempt that does.
+func (c *Coordinator) isCallBlocked(pending *call) bool {
+	return slices.ContainsFunc(pending.plan.Groups, c.context.IsGroupBlocked) || c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan)
+}
+
+// failBlockedCalls ends blocked calls before their timeouts, so that the driver can use byteCount bytes of their
+// memory for others. It takes the largest, so that most calls can still get their results.
+func (c *Coordinator) failBlockedCalls(byteCount int) {
+	const minFreedBytes = 512 << 10 // A small call that waits has many behind it.
+	if c.admission.outage.stalledGroups == nil {
+		return
+	}
+	blocked := slices.DeleteFunc(slices.Collect(c.listCallsInFlight()), func(pending *call) bool { return !c.isCallBlocked(pending) })
+	slices.SortStableFunc(blocked, func(a, b *call) int { return cmp.Compare(b.plan.Size, a.plan.Size) })
+	for byteCount = max(byteCount, minFreedBytes); byteCount > 0 && len(blocked) > 0; blocked = blocked[1:] {
+		byteCount -= attemptMemoryBytes + blocked[0].plan.Size
+		c.failCall(blocked[0], "the call waits for an unavailable replica group, and other calls need its memory")
 	}
 }
 

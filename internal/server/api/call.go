@@ -57,6 +57,8 @@ type message struct {
 	memory *sharedReservation
 	// waitTime is how long the message waited for memory, which counts toward the timeouts of its calls.
 	waitTime time.Duration
+	// isRefused is set for a message that got no memory. data has only the tags of its calls.
+	isRefused bool
 }
 
 // batch holds calls that share their allocations, and thus their reservation.
@@ -123,7 +125,10 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		byteCount += minOutputCapacity
 	}
 	budget, receivedAt := c.getMemoryBudget(), time.Now().Add(-source.waitTime)
-	reserved, ok := budget.reserveInput(c.ctx, budget.calls, byteCount, bufferedBytes)
+	reserved, ok := budget.calls.tryReserve(byteCount)
+	if !ok && !source.isRefused {
+		reserved, ok = budget.reserveInput(c.ctx, budget.calls, byteCount, bufferedBytes, receivedAt.Add(getMinTimeout(encoded)))
+	}
 	waitTime := time.Since(receivedAt).Truncate(time.Millisecond)
 
 	b := &batch{caller: c, receivedAt: receivedAt, messageMemory: source.memory, calls: make([]call, len(encoded))}
@@ -132,7 +137,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	for i := range b.calls {
 		b.calls[i].batch, b.calls[i].tag, b.calls[i].reportsLatency = b, encoded[i].Tag, encoded[i].ReportsLatency
 	}
-	if !ok {
+	if !ok || source.isRefused {
 		for i := range b.calls {
 			b.calls[i].deliverReply(txn.Reply{Err: errNoMemory})
 		}
@@ -154,6 +159,14 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	c.service.submitCalls(buffer)
 	clear(buffer)
 	return b.calls
+}
+
+func getMinTimeout(encoded []encodedCall) time.Duration {
+	timeout := maxTimeout
+	for i := range encoded {
+		timeout = min(timeout, cmp.Or(apicodec.FindTimeout(encoded[i].Request), defaultTimeout))
+	}
+	return timeout
 }
 
 // decodeRequest returns an error unless the call may be submitted.

@@ -124,10 +124,12 @@ func TestCallThatTimesOutWhileItWaitsForMemoryIsNotSubmitted(t *testing.T) {
 	first, late := <-calls, newWrite("a")
 	late.TimeoutMs = 10
 	go commit(late)
-	waitUntil(t, "a call that waits", server.Service.HasWaitingRequest)
-	time.Sleep(20 * time.Millisecond)
+	waitUntil(t, "the refusal", func() bool { return len(errs) > 0 })
+	require.Equal(t, codes.ResourceExhausted, status.Code(<-errs))
+	require.Positive(t, server.Service.TakeMemoryShortage())
+	require.Zero(t, server.Service.TakeMemoryShortage())
 	apitest.CommitCall(first)
-	require.ElementsMatch(t, []codes.Code{codes.OK, codes.ResourceExhausted}, []codes.Code{status.Code(<-errs), status.Code(<-errs)})
+	require.NoError(t, <-errs)
 	require.Empty(t, calls)
 }
 

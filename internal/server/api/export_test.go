@@ -7,19 +7,14 @@ func (s *Service) SetTransferTimeout(timeout time.Duration) { s.transferTimeout 
 
 // IsMemoryFree reports whether the Service has no reservation.
 func (s *Service) IsMemoryFree() bool {
-	for _, pool := range []*memoryPool{s.memory.largeMessages, s.memory.mediumMessages, s.memory.calls, s.memory.results, s.memory.smallResults, s.memory.waiting} {
+	for _, pool := range []*memoryPool{s.memory.largeMessages, s.memory.mediumMessages, s.memory.calls, s.memory.results, s.memory.smallResults, s.memory.waiting,
+		s.memory.slowUploads, s.memory.conversions} {
 		reserved, ok := pool.tryReserve(pool.capacity)
 		if reserved.releaseMemory(); !ok {
 			return false
 		}
 	}
 	return true
-}
-
-// HasWaitingRequest reports whether a request waits for memory.
-func (s *Service) HasWaitingRequest() bool {
-	_, ok := s.memory.calls.tryReserve(0) // Fails only behind a waiter.
-	return !ok
 }
 
 // HasWaitingLargeMessage reports whether a message waits for the pool largeMessages.
@@ -30,3 +25,6 @@ func (s *Service) HasWaitingLargeMessage() bool {
 
 // SetMaxHandlerCount must precede the first request.
 func (s *Service) SetMaxHandlerCount(count int64) { s.freeHandlerCount.Store(count) }
+
+// SetMaxMessageWait must not run during an upload.
+func (s *Service) SetMaxMessageWait(wait time.Duration) { s.memory.maxMessageWait = wait }

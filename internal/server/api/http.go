@@ -18,6 +18,9 @@ import (
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
+// conversionCopyCount counts the generated message and the encoding, which exist beside a body while it is converted.
+const conversionCopyCount = 2
+
 // httpStatusCodes maps the code of an Error to the status that carries it.
 var httpStatusCodes = map[pb.Error_Code]int{
 	pb.Error_INVALID:           http.StatusBadRequest,
@@ -92,6 +95,15 @@ func (s *Service) readCommitRequest(w http.ResponseWriter, r *http.Request) (req
 	if refusal != nil {
 		return message{}, refusal
 	}
+	if len(body) > maxMediumMessageBytes {
+		startedAt := time.Now()
+		copies, ok := s.memory.conversions.waitToReserve(r.Context(), conversionCopyCount*len(body))
+		if request.waitTime += time.Since(startedAt); !ok {
+			memory.releaseMemory()
+			return message{}, errNoMemory
+		}
+		defer copies.releaseMemory()
+	}
 	data, err := apicodec.ConvertJSONRequest(body)
 	if err != nil {
 		memory.releaseMemory()
@@ -100,14 +112,13 @@ func (s *Service) readCommitRequest(w http.ResponseWriter, r *http.Request) (req
 	if memory.shrinkTo(len(data)); memory.pool == nil {
 		return message{data: data}, nil
 	}
-	return message{data, newSharedReservation(memory), request.waitTime}, nil
+	return message{data: data, memory: newSharedReservation(memory), waitTime: request.waitTime}, nil
 }
 
-// readBody returns the body and, unless it is small, the memory to convert it.
-// It adds the time that it waited for that memory to waitTime.
+// readBody returns the body and, unless it is small, its memory. Up to maxMediumMessageBytes, that includes
+// the conversion. It adds the time that it waited for that memory to waitTime.
 func (s *Service) readBody(w http.ResponseWriter, r *http.Request, waitTime *time.Duration) (body []byte, memory reservation, refusal *txn.Error) {
-	// The body, its generated message and its encoding exist at the same time.
-	const maxSmallBodyBytes, copyCount = 16 << 10, 3
+	const maxSmallBodyBytes = 16 << 10
 	reader := http.MaxBytesReader(w, r.Body, maxMessageBytes)
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxSmallBodyBytes)+bytes.MinRead))
 	_, err := buffer.ReadFrom(io.LimitReader(reader, maxSmallBodyBytes+1))
@@ -117,15 +128,28 @@ func (s *Service) readBody(w http.ResponseWriter, r *http.Request, waitTime *tim
 			byteCount = int(min(r.ContentLength, maxMessageBytes))
 		}
 		var ok bool
-		if memory, ok = s.memory.reserveMessageMemory(r.Context(), byteCount, copyCount*byteCount, buffer.Cap(), waitTime); !ok {
+		reservedBytes := byteCount
+		if byteCount <= maxMediumMessageBytes {
+			reservedBytes += conversionCopyCount * byteCount
+		}
+		memory, ok = s.memory.reserveMessageMemory(r.Context(), byteCount, reservedBytes, buffer.Cap(), waitTime)
+		controller := http.NewResponseController(w) // If it fails, so does the read.
+		_ = controller.SetReadDeadline(time.Now().Add(s.getTransferTimeout(byteCount)))
+		if !ok {
+			_, _ = io.Copy(io.Discard, reader) // Many clients read no response until they have sent the body.
 			return nil, memory, errNoMemory
 		}
 		if r.ContentLength >= 0 {
 			buffer.Grow(byteCount - buffer.Len() + bytes.MinRead)
 		}
-		controller := http.NewResponseController(w) // If it fails, so does the read.
-		_ = controller.SetReadDeadline(time.Now().Add(s.getTransferTimeout(byteCount)))
-		if _, err = buffer.ReadFrom(reader); err == nil {
+		if finished, ok := s.memory.runUpload(&memory, func() { _, err = buffer.ReadFrom(reader) }); !ok {
+			_ = controller.SetReadDeadline(time.Now())
+			<-finished
+			w.Header().Set("Connection", "close") // The failed read has canceled the connection's context.
+			memory.releaseMemory()
+			return nil, memory, errNoMemory
+		}
+		if err == nil {
 			_ = controller.SetReadDeadline(time.Time{})
 		}
 	}

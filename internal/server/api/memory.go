@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -32,19 +33,26 @@ const (
 type memoryBudget struct {
 	largeMessages  *memoryPool // Messages that exceed the stream window.
 	mediumMessages *memoryPool // Those up to maxMediumMessageBytes, while largeMessages is full.
+	slowUploads    *memoryPool // Takes over from those two, so that they are free for others. It is a part of waiting.
+	conversions    *memoryPool // The copies of a JSON body over maxMediumMessageBytes, while it is parsed.
 	calls          *memoryPool // Other messages, and decoded calls until their replies are sent.
 	results        *memoryPool // Results beyond inlineResultBytes, until they are sent.
 	smallResults   *memoryPool // Those up to maxSmallResultBytes, which use results only while this pool is full.
-	// waiting holds what the RPCs that wait for the first three pools have buffered.
+	// waiting holds what the RPCs that wait for a message pool or for calls have buffered.
 	// Nothing waits for it: a request that does not fit is refused.
 	waiting *memoryPool
+	// maxMessageWait bounds the wait for a message pool.
+	maxMessageWait time.Duration
 }
 
 func newMemoryBudget(byteCount int) memoryBudget {
-	return memoryBudget{
+	b := memoryBudget{
 		largeMessages: newMemoryPool(byteCount / 8), mediumMessages: newMemoryPool(byteCount / 32), calls: newMemoryPool(byteCount * 5 / 16),
-		results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32), waiting: newMemoryPool(byteCount / 4),
+		results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32), waiting: newMemoryPool(byteCount * 7 / 32),
+		slowUploads: newMemoryPool(byteCount / 8), conversions: newMemoryPool(byteCount / 32), maxMessageWait: defaultMaxMessageWait,
 	}
+	b.slowUploads.parent = b.waiting
+	return b
 }
 
 // newBulkBudget returns the budget of the bulk RPCs. A load keeps its pools for input full, so
@@ -52,24 +60,19 @@ func newMemoryBudget(byteCount int) memoryBudget {
 func (b *memoryBudget) newBulkBudget(byteCount int) memoryBudget {
 	bulk := *b
 	bulk.largeMessages, bulk.calls = newMemoryPool(byteCount*3/8), newMemoryPool(byteCount/8)
-	bulk.mediumMessages = bulk.largeMessages
+	bulk.mediumMessages, bulk.slowUploads, bulk.maxMessageWait = bulk.largeMessages, nil, math.MaxInt64/2
 	return bulk
 }
 
-// reserveMessageMemory reserves byteCount bytes to receive a message of up to messageBytes,
-// and adds the time that it waited to waitTime. It fails like reserveInput.
-func (b *memoryBudget) reserveMessageMemory(ctx context.Context, messageBytes, byteCount, bufferedBytes int, waitTime *time.Duration) (reservation, bool) {
-	pool := b.largeMessages
-	if reserved, ok := pool.tryReserve(byteCount); ok {
-		return reserved, true
+// TakeMemoryShortage returns how many bytes a call, other than a bulk call, has waited for since its last use,
+// or 0. The Backend should then end calls that wait for a failed group, which hold theirs until their timeouts.
+func (s *Service) TakeMemoryShortage() (byteCount int) {
+	for _, pool := range [...]*memoryPool{s.memory.largeMessages, s.memory.mediumMessages, s.memory.calls, s.memory.results, s.memory.smallResults} {
+		if pool.hasWaited.Swap(false) || pool.waiterCount.Load() > 0 {
+			byteCount = max(byteCount, int(pool.lastWaitBytes.Load()))
+		}
 	}
-	if messageBytes <= maxMediumMessageBytes {
-		pool = b.mediumMessages
-	}
-	startedAt := time.Now()
-	reserved, ok := b.reserveInput(ctx, pool, byteCount, bufferedBytes)
-	*waitTime += time.Since(startedAt)
-	return reserved, ok
+	return byteCount
 }
 
 // getResultPool returns the pool that a result of byteCount bytes waits for.
@@ -89,8 +92,8 @@ func (b *memoryBudget) tryReserveResult(byteCount int) (reservation, bool) {
 }
 
 // reserveInput reserves byteCount bytes of pool for an RPC that occupies
-// bufferedBytes while it waits. It fails if too many wait, or when ctx ends.
-func (b *memoryBudget) reserveInput(ctx context.Context, pool *memoryPool, byteCount, bufferedBytes int) (reservation, bool) {
+// bufferedBytes while it waits. It fails if too many wait, at deadline, or when ctx ends.
+func (b *memoryBudget) reserveInput(ctx context.Context, pool *memoryPool, byteCount, bufferedBytes int, deadline time.Time) (reservation, bool) {
 	if reserved, ok := pool.tryReserve(byteCount); ok {
 		return reserved, true
 	}
@@ -99,6 +102,8 @@ func (b *memoryBudget) reserveInput(ctx context.Context, pool *memoryPool, byteC
 		return reservation{}, false
 	}
 	defer buffered.releaseMemory()
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
 	return pool.waitToReserve(ctx, byteCount)
 }
 
@@ -107,6 +112,12 @@ func (b *memoryBudget) reserveInput(ctx context.Context, pool *memoryPool, byteC
 type memoryPool struct {
 	semaphore *semaphore.Weighted
 	capacity  int
+	// parent, if not nil, is charged too. Nothing waits for such a pool.
+	parent      *memoryPool
+	waiterCount atomic.Int32
+	// These describe the latest wait, for TakeMemoryShortage.
+	hasWaited     atomic.Bool
+	lastWaitBytes atomic.Int64
 }
 
 func newMemoryPool(capacity int) *memoryPool {
@@ -114,13 +125,21 @@ func newMemoryPool(capacity int) *memoryPool {
 }
 
 func (p *memoryPool) tryReserve(byteCount int) (reservation, bool) {
-	if byteCount = min(byteCount, p.capacity); p.semaphore.TryAcquire(int64(byteCount)) {
-		return reservation{p, byteCount}, true
+	if byteCount = min(byteCount, p.capacity); !p.semaphore.TryAcquire(int64(byteCount)) {
+		return reservation{}, false
 	}
-	return reservation{}, false
+	if p.parent != nil && !p.parent.semaphore.TryAcquire(int64(byteCount)) {
+		p.semaphore.Release(int64(byteCount))
+		return reservation{}, false
+	}
+	return reservation{p, byteCount}, true
 }
 
 func (p *memoryPool) waitToReserve(ctx context.Context, byteCount int) (reservation, bool) {
+	p.lastWaitBytes.Store(int64(byteCount))
+	p.hasWaited.Store(true)
+	p.waiterCount.Add(1)
+	defer p.waiterCount.Add(-1)
 	if byteCount = min(byteCount, p.capacity); p.semaphore.Acquire(ctx, int64(byteCount)) == nil {
 		return reservation{p, byteCount}, true
 	}
@@ -140,7 +159,9 @@ func (r *reservation) coversBytes(byteCount int) bool {
 // shrinkTo releases all but byteCount bytes.
 func (r *reservation) shrinkTo(byteCount int) {
 	if r.byteCount > byteCount {
-		r.pool.semaphore.Release(int64(r.byteCount - byteCount))
+		for pool := r.pool; pool != nil; pool = pool.parent {
+			pool.semaphore.Release(int64(r.byteCount - byteCount))
+		}
 		r.byteCount = byteCount
 	}
 }

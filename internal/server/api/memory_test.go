@@ -32,19 +32,22 @@ const testMemoryBytes = 32 << 20
 
 // testNode serves one Service on every interface.
 type testNode struct {
-	t       *testing.T
-	service *api.Service
-	channel *grpc.ClientConn
-	address string
-	http    *httptest.Server
+	t          *testing.T
+	service    *api.Service
+	channel    *grpc.ClientConn
+	address    string
+	http       *httptest.Server
+	httpClient *http.Client
 }
 
 func startNode(t *testing.T, transferTimeout time.Duration, handle func(txn.Call)) *testNode {
 	server := apitest.StartServerWithMemory(t, apitest.Listen(t), &apitest.Backend{Handle: handle}, testMemoryBytes)
 	n := &testNode{t: t, service: server.Service}
 	n.service.SetTransferTimeout(transferTimeout)
+	n.service.SetMaxMessageWait(time.Hour)
 	n.address, n.channel = server.Address, dialServer(t, server, insecure.NewCredentials())
 	n.http = httptest.NewServer(n.service.NewHTTPHandler())
+	n.httpClient = n.http.Client()
 	t.Cleanup(n.http.Close)
 	return n
 }
@@ -75,7 +78,7 @@ func (n *testNode) commitOn(name string, request *pb.CommitRequest) error {
 		}
 		return err
 	}
-	response, err := n.http.Client().Post(n.http.URL+"/v1/commit", "application/json", strings.NewReader(protojson.Format(request)))
+	response, err := n.httpClient.Post(n.http.URL+"/v1/commit", "application/json", strings.NewReader(protojson.Format(request)))
 	if err != nil {
 		return err
 	}

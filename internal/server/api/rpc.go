@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -72,11 +73,21 @@ func (r *rpc) receiveMessage() (received message, err error) {
 	if isCompressed {
 		extraBytes = maxMessageBytes
 	}
-	if received.memory, err = r.reserveMessage(byteCount, extraBytes, &received.waitTime); err != nil {
+	if received.memory, err = r.reserveMessage(byteCount, extraBytes, &received.waitTime); err == errNoMemory {
+		defer r.startTransferTimer(int(byteCount)).Stop()
+		return r.refuseMessage(&bodyReader{r.reader, int(byteCount)}, isCompressed)
+	} else if err != nil {
 		return message{}, err
 	}
-	if received.data, err = r.readBody(int(byteCount)); err == nil && isCompressed {
-		err = r.decompressMessage(&received)
+	if received.memory == nil {
+		received.data, err = r.readBody(int(byteCount))
+	} else {
+		err = r.readLargeBody(&received, int(byteCount))
+	}
+	if err == nil && isCompressed {
+		if err = r.decompressMessage(&received); err == errNoMemory {
+			return r.refuseMessage(bytes.NewReader(received.data), true)
+		}
 	}
 	if err != nil {
 		received.memory.dropReference()
@@ -102,10 +113,75 @@ func (r *rpc) reserveMessage(byteCount int64, extraBytes int, waitTime *time.Dur
 	return newSharedReservation(reserved), nil
 }
 
-func (r *rpc) readBody(byteCount int) ([]byte, error) {
-	if byteCount > streamWindowBytes {
-		defer time.AfterFunc(r.service.getTransferTimeout(byteCount), r.closeConnection).Stop()
+// refuseMessage handles a message that has no memory. That of a stream is skimmed, so that
+// its calls get their refusals and the stream continues.
+func (r *rpc) refuseMessage(body io.Reader, isCompressed bool) (refused message, err error) {
+	if r.stream == nil {
+		return message{}, errNoMemory
 	}
+	content := body
+	if isCompressed {
+		if content, err = encoding.GetCompressor(gzip.Name).Decompress(body); err != nil {
+			return message{}, errNoMemory
+		}
+		defer content.(io.Closer).Close() //nolint:errcheck // As in decompressGzip.
+	}
+	limited := &io.LimitedReader{R: content, N: maxMessageBytes + 1}
+	if refused.data, err = apicodec.SkimCalls(limited, streamWindowBytes); err != nil || limited.N == 0 {
+		return message{}, errNoMemory
+	}
+	refused.isRefused = true
+	return refused, nil
+}
+
+// bodyReader reads the remaining bytes of a message, without widening the stream's window.
+type bodyReader struct {
+	reader         messageReader
+	remainingBytes int
+}
+
+func (b *bodyReader) Read(buffer []byte) (int, error) {
+	if b.remainingBytes == 0 {
+		return 0, io.EOF
+	}
+	buffers, err := b.reader.Read(min(len(buffer), b.remainingBytes))
+	if err != nil {
+		return 0, fmt.Errorf("read the message: %v", err) //nolint:errorlint // An io.EOF is not the end of the message.
+	}
+	defer buffers.Free()
+	b.remainingBytes -= buffers.Len()
+	return buffers.CopyTo(buffer), nil
+}
+
+func (r *rpc) startTransferTimer(byteCount int) *time.Timer {
+	return time.AfterFunc(r.service.getTransferTimeout(byteCount), r.closeConnection)
+}
+
+// readLargeBody sets the data of received, which has its memory. After errNoMemory the RPC must end,
+// which ends the read and then releases that memory.
+func (r *rpc) readLargeBody(received *message, byteCount int) error {
+	var (
+		data []byte
+		err  error
+	)
+	memory := received.memory
+	finished, ok := r.getMemoryBudget().runUpload(&memory.reservation, func() {
+		defer r.startTransferTimer(byteCount).Stop()
+		data, err = r.readBody(byteCount)
+	})
+	if !ok {
+		received.memory = nil
+		go func() {
+			<-finished
+			memory.dropReference()
+		}()
+		return errNoMemory
+	}
+	received.data = data
+	return err
+}
+
+func (r *rpc) readBody(byteCount int) ([]byte, error) {
 	buffers, err := r.reader.Read(byteCount)
 	if errors.Is(err, io.EOF) {
 		return nil, io.ErrUnexpectedEOF

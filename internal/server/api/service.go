@@ -19,6 +19,9 @@ import (
 const (
 	// maxMessageBytes holds the largest valid request, also in base64.
 	maxMessageBytes = 2 * txn.MaxRequestBytes
+	// maxUnpooledMessageBytes bounds the requests of the methods that commit nothing, which gRPC receives
+	// outside the memory budget. The largest is the admin service's set of request IDs, with 18 KiB.
+	maxUnpooledMessageBytes = 64 << 10
 	// maxMetadataBytes bounds the headers of an RPC, which gRPC parses outside the memory budget.
 	maxMetadataBytes = 16 << 10
 	// maxRPCCount bounds the concurrent RPCs of one connection.
@@ -85,7 +88,7 @@ func NewService(backend Backend, options Options) *Service {
 func GetServerOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.ForceServerCodecV2(apicodec.Codec),
-		grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.MaxRecvMsgSize(maxUnpooledMessageBytes),
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.MaxConcurrentStreams(maxRPCCount),
 		grpc.NumStreamWorkers(rpcWorkerCount),
