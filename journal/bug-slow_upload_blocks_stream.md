@@ -4,6 +4,6 @@ Found by an independent, model-run test. A put of 20 KB committed 11 s after its
 
 **Cause.** The upload held the only pool for messages, and the timeout started after the wait for it.
 
-**Fix.** Messages up to 256 KiB have a second pool: 1/32 of the memory for clients, taken from the pool for calls. The wait counts toward the timeout. Still open: a larger message waits, and so do the later calls of its stream.
+**Fix.** Messages up to 256 KiB have a second pool: 1/32 of the memory for clients, taken from the pool for calls. The wait counts toward the timeout. [A later fix](bug-large_message_late_refusal.md) covers larger messages.
 
 **Test.** `TestWaitingLargeMessageDoesNotDelayMediumMessages`.

@@ -114,7 +114,7 @@ func TestWaitForMessageMemoryCountsTowardTimeout(t *testing.T) {
 		waitUntil(t, "a waiting message", node.service.HasWaitingLargeMessage)
 		time.Sleep(100 * time.Millisecond) // Exceeds TimeoutMs.
 		require.Positive(t, node.service.TakeMemoryShortage())
-		var violation error
+		var violation error // A node refuses the message after 1 s, whatever its TimeoutMs.
 		if len(errs) == 0 {
 			violation = errors.New("a message that waits for memory has no reply after its timeoutMs")
 		}
