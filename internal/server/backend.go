@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -48,6 +49,15 @@ func (s *Server) GetHealth() api.Health {
 func (s *Server) GetIdentity() api.Identity {
 	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]
 	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress, Region: standby.Region, ClusterID: s.getClusterID()}
+}
+
+// reportMemoryShortages tells the coordinator when calls of service wait for memory, until the server stops.
+func (s *Server) reportMemoryShortages(service *api.Service) {
+	for sleepContext(s.ctx, statusInterval) {
+		if r, byteCount := s.replica.Load(), service.TakeMemoryShortage(); r != nil && byteCount > 0 {
+			r.postInput(protocol.RoleCoordinator, protocol.MemoryShortage(byteCount))
+		}
+	}
 }
 
 // Drain implements admin.Backend.

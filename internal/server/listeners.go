@@ -56,6 +56,7 @@ func (l *listeners) startServices(s *Server) error {
 	admin.NewService(s).Register(l.grpcServer)
 	registerHealthService(s, l.grpcServer)
 	l.service.Register(l.grpcServer)
+	s.background.Go(func() { s.reportMemoryShortages(l.service) })
 	l.httpHandler.Store(new(s.newHTTPHandler(l.service.NewHTTPHandler())))
 	// Serve returns early only after a failure; once s.ctx has ended, fail does nothing.
 	go func() { s.fail(fmt.Errorf("serve client_address: %w", l.grpcServer.Serve(grpcListener))) }()

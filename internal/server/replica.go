@@ -261,9 +261,6 @@ func (r *replica) reportServerState() {
 		r.draining = draining
 		r.postInput(protocol.RoleCoordinator, protocol.Draining(draining))
 	}
-	if byteCount := s.listeners.service.TakeMemoryShortage(); byteCount > 0 {
-		r.postInput(protocol.RoleCoordinator, protocol.MemoryShortage(byteCount))
-	}
 }
 
 // discardNode answers every call that the Node will no longer answer, and returns its final status.
