@@ -18,6 +18,7 @@ import (
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 const (
@@ -158,16 +159,13 @@ func (l *TradeLoad) OverwriteValues(byteCount int) {
 
 // CheckInvariants requires that every node serves again, then checks the
 // replicas' checksums, the state as seen from every region, and the history.
+// No replica may need a snapshot once all are healthy.
 func (l *TradeLoad) CheckInvariants() {
 	l.T.Helper()
 	l.RequireReady()
+	snapshotCounts := l.listSnapshotCounts()
 	l.WaitForTrades()
-	err := l.CompareChecksums(l.NewTimeoutContext())
-	if err != nil && strings.Contains(err.Error(), "the node is not serving") { // A replica that fell behind installs a snapshot.
-		l.RequireReady()
-		err = l.CompareChecksums(l.NewTimeoutContext())
-	}
-	require.NoError(l.T, err)
+	require.NoError(l.T, l.CompareChecksums(l.NewTimeoutContext()))
 	l.StopWorkers()
 	for region := range l.Clients {
 		audit := client.NewTxn().Get("probe")
@@ -191,6 +189,15 @@ func (l *TradeLoad) CheckInvariants() {
 		require.Equal(l.T, slices.Repeat([]int{1}, len(ownerCounts)), ownerCounts)
 	}
 	l.CheckHistory()
+	require.Equal(l.T, snapshotCounts, l.listSnapshotCounts(), "a replica installed a snapshot after it was healthy")
+}
+
+// listSnapshotCounts returns the number of snapshots that each node's process has installed.
+func (l *TradeLoad) listSnapshotCounts() (counts []float64) {
+	for id := range topology.NodeID(len(l.GetNodes())) {
+		counts = append(counts, l.GetMetric(id, "forestamp_installed_snapshots_total"))
+	}
+	return counts
 }
 
 // RetryUnrecorded returns the result of a transaction with an ID, or nil after localclustertest.WaitTimeout.
