@@ -6,4 +6,4 @@ on eu-0, where a retry then applied a second time.
 Admin calls did not name their recipient. The fix of [backup_stale_address](bug-backup_stale_address.md) covers this at no further cost:
 `restore` now exits 1 and names the node.
 
-Test: `TestNodeRefusesAdminCallsForAnotherRecipient` covers the shared check; it does not run `restore`.
+Tests: `TestNodeRefusesAdminCallsForAnotherRecipient` and `TestRestoreFailsIfAnAddressLeadsToAnotherNode`.

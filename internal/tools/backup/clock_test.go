@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
@@ -37,4 +38,14 @@ func TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete(t *testing.T
 	_, err = source.Create(t.Context(), directory, backup.Options{})
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"key": "acknowledged"}, readBackup(t, directory))
+}
+
+// Unlike the test above, this one does not depend on when a region learns of the step.
+func TestCutFollowsTheLatestReadSlotOfAnyGroup(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 2)
+	readSlot := state.GetEndedSlot(time.Hour) // Every replica reports a cluster time of 0.
+	replicas[3].readSlot.Store(uint64(readSlot))
+	slot, err := cluster.PrepareCut(t.Context(), time.Minute)
+	require.NoError(t, err)
+	require.Greater(t, slot, readSlot)
 }

@@ -25,7 +25,9 @@ type mockReplica struct {
 	exportedGroup atomic.Int64
 	status        atomic.Pointer[adminv1.NodeStatus] // Nil once the node has stopped.
 	blocksReads   atomic.Bool
+	readSlot      atomic.Uint64
 	afterRows     atomic.Pointer[func()] // Runs in the first export.
+	onRelease     atomic.Pointer[func()] // Runs when the cut is released.
 }
 
 func (r *mockReplica) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (*adminv1.NodeStatus, error) {
@@ -45,10 +47,13 @@ func (r *mockReplica) GetReadSlot(ctx context.Context, _ *adminv1.GetReadSlotReq
 	if r.blocksReads.Load() {
 		<-ctx.Done()
 	}
-	return &adminv1.GetReadSlotResponse{Slot: 2}, ctx.Err()
+	return &adminv1.GetReadSlotResponse{Slot: max(r.readSlot.Load(), 2)}, ctx.Err()
 }
 
-func (r *mockReplica) HoldCut(context.Context, *adminv1.HoldCutRequest) (*adminv1.HoldCutResponse, error) {
+func (r *mockReplica) HoldCut(_ context.Context, request *adminv1.HoldCutRequest) (*adminv1.HoldCutResponse, error) {
+	if callback := r.onRelease.Load(); callback != nil && request.LeaseS == 0 {
+		(*callback)()
+	}
 	return &adminv1.HoldCutResponse{}, nil
 }
 

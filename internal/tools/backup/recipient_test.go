@@ -30,3 +30,20 @@ func TestNodeRefusesAdminCallsForAnotherRecipient(t *testing.T) {
 	require.NotEqual(t, first.Name, manifest.Groups[0].Parts[0].Node)
 	require.Equal(t, values, readBackup(t, directory))
 }
+
+func TestRestoreFailsIfAnAddressLeadsToAnotherNode(t *testing.T) {
+	t.Parallel()
+	directory, ids := createCounterBackup(t)
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(t, err)
+	target := startCluster(t, 3, 1)
+	cluster := getBackupCluster(target)
+	members := cluster.Status.Members
+	members[1].ClientAddress = members[0].ClientAddress
+	_, err = cluster.BeginRestore(target.NewTimeoutContext(), manifest)
+	require.ErrorContains(t, err, "node "+members[1].Name)
+	require.ErrorContains(t, err, "the address leads to another node: "+members[0].Name)
+
+	requireSuccess(t, target.Cluster, "restore", directory)
+	requireExpired(target, ids...)
+}

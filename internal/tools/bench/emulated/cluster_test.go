@@ -125,7 +125,7 @@ func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	description, err := scenario.Parse(append(text, everyEvent...))
 	require.NoError(t, err)
 	progress, historyPath := bench.NewProgress(t.Output()), filepath.Join(t.TempDir(), "history")
-	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress, omitsHostSyncs: true}
 	launcher.Profile = bench.ProfileOptions{Directory: t.TempDir(), Servers: []string{"r0n1"}}
 	observer := &restartObserver{t: t}
 	startCluster := func(ctx context.Context, seed uint64, reportExit func(error)) (bench.Cluster, error) {
@@ -168,7 +168,7 @@ func TestFallbackServesARegionWhoseServersAreStopped(t *testing.T) {
 	description, err := scenario.Parse(append(text, "\n[[event]]\nkind = \"stop\"\nat_s = 0\ntargets = [\"r0\"]\n"...))
 	require.NoError(t, err)
 	progress := bench.NewProgress(t.Output())
-	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress}
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress, omitsHostSyncs: true}
 	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, Progress: progress})
 	require.NoError(t, err)
 	require.NoError(t, result.WriteText(t.Output()))
