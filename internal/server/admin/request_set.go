@@ -60,14 +60,20 @@ func addRequestID(set *adminv1.RequestSet, id txn.RequestID) {
 
 // ExpireRequests makes every node of cluster clusterID refuse the writes with an ID in requests.
 // It returns the highest BeforeMs of the nodes' merged sets, which can exceed that of every set in the merge.
+//
+// Like AdvanceRestore, it repeats the request until that changes no node.
 func (c *ClusterClient) ExpireRequests(ctx context.Context, clusterID string, requests *adminv1.RequestSet) (int64, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
-	limits := make([]int64, len(c.clients))
-	err := c.callNodes(func(index int, client *Client) error {
-		response, err := client.ExpireRequests(ctx, &adminv1.ExpireRequestsRequest{ClusterId: clusterID, Requests: requests}, grpc.WaitForReady(true))
-		limits[index] = max(response.GetBeforeMs(), requests.GetBeforeMs())
-		return err
-	})
-	return slices.Max(limits), err
+	limits, isChanged := make([]int64, len(c.clients)), make([]bool, len(c.clients))
+	for {
+		err := c.callNodes(func(index int, client *Client) error {
+			ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+			defer cancel()
+			response, err := client.ExpireRequests(ctx, &adminv1.ExpireRequestsRequest{ClusterId: clusterID, Requests: requests}, grpc.WaitForReady(true))
+			limits[index], isChanged[index] = max(response.GetBeforeMs(), requests.GetBeforeMs()), response.GetIsChanged()
+			return err
+		})
+		if err != nil || !slices.Contains(isChanged, true) {
+			return slices.Max(limits), err
+		}
+	}
 }

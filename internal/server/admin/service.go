@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
@@ -103,8 +104,10 @@ func (s *Service) GetReadSlot(ctx context.Context, _ *adminv1.GetReadSlotRequest
 
 // ExpireRequests implements adminv1.AdminServer.
 func (s *Service) ExpireRequests(_ context.Context, request *adminv1.ExpireRequestsRequest) (*adminv1.ExpireRequestsResponse, error) {
+	previous := s.backend.GetExpiredRequests()
 	err := s.backend.ExpireRequests(request.GetClusterId(), request.GetRequests())
-	return &adminv1.ExpireRequestsResponse{BeforeMs: s.backend.GetExpiredRequests().GetBeforeMs()}, convertError(err)
+	current := s.backend.GetExpiredRequests()
+	return &adminv1.ExpireRequestsResponse{BeforeMs: current.GetBeforeMs(), IsChanged: !proto.Equal(previous, current)}, convertError(err)
 }
 
 func convertError(err error) error {

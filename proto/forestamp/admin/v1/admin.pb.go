@@ -2389,7 +2389,9 @@ func (x *ExpireRequestsRequest) GetRequests() *RequestSet {
 type ExpireRequestsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That field of the node's merged set.
-	BeforeMs      int64 `protobuf:"varint,1,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	BeforeMs int64 `protobuf:"varint,1,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	// The node's set has grown during the call.
+	IsChanged     bool `protobuf:"varint,2,opt,name=is_changed,json=isChanged,proto3" json:"is_changed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2429,6 +2431,13 @@ func (x *ExpireRequestsResponse) GetBeforeMs() int64 {
 		return x.BeforeMs
 	}
 	return 0
+}
+
+func (x *ExpireRequestsResponse) GetIsChanged() bool {
+	if x != nil {
+		return x.IsChanged
+	}
+	return false
 }
 
 type AdvanceRestoreRequest struct {
@@ -2793,9 +2802,11 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x15ExpireRequestsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
-	"\brequests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\brequests\"5\n" +
+	"\brequests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\brequests\"T\n" +
 	"\x16ExpireRequestsResponse\x12\x1b\n" +
-	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\"m\n" +
+	"\tbefore_ms\x18\x01 \x01(\x03R\bbeforeMs\x12\x1d\n" +
+	"\n" +
+	"is_changed\x18\x02 \x01(\bR\tisChanged\"m\n" +
 	"\x15AdvanceRestoreRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x125\n" +
