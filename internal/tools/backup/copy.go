@@ -101,6 +101,10 @@ func (g *groupCopier) copyFromReplicas(ctx context.Context) (isTransient bool, e
 					if err := checkRowGroups(batch.GetRows(), layout, g.group.Index); err != nil {
 						return nil, &replicaError{replica.Name, err.Error(), true}
 					}
+					// The store's identity would change after the copy, which recheckSources takes for a rebuild.
+					if err == nil && len(batch.Rows) == 0 && batch.StoreFirstSlot == 0 && len(g.Status.Regions) > 1 {
+						return nil, &replicaError{replica.Name, "its store has not finished rebuilding", false}
+					}
 					return batch, err
 				})
 			}

@@ -69,3 +69,11 @@ func TestBackupResumesAfterACrashBeforeTheManifestIsRenamed(t *testing.T) {
 	require.NoError(t, err)
 	require.FileExists(t, path)
 }
+
+func TestBackupAvoidsASourceThatHasNotFinishedRebuilding(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 2)
+	replicas[0].status.Store(&adminv1.NodeStatus{Name: "node0", ClusterId: "cluster", Ready: true, Rebuilding: true})
+	// The rebuild ends after the copy of group 0 and before the end of the backup.
+	replicas[0].onRelease.Store(new(func() { replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 9}) }))
+	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
+}
