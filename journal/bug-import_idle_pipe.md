@@ -1,8 +1,12 @@
-# `import` saved no checkpoint while its input stalled
+# `import` ignored SIGTERM while its input pipe was idle
 
-An independent, model-run test of the operator's tools stalled a pipe, updated an imported key, and killed and resumed the import, which overwrote the update.
+**Found by** a model-run test of import.
 
-One goroutine both read the input and saved the checkpoint. The fix of [import_checkpoint_lag](bug-import_checkpoint_lag.md) covers this:
-in the same test, the checkpoint now holds all 20,480 records and the update survives. SIGTERM still did not end the import while its input stalled.
+**Symptom.** The first SIGTERM or Ctrl-C had no effect until more input arrived. `txn --file` and `put --file` did the same.
 
-Test: `TestCheckpointPassesPartlyFilledBatchesWhileTheSourceBlocks`.
+**Cause.** The signal cancels a context, which neither opening a FIFO nor reading a pipe observes.
+
+**Fix.** A goroutine opens and copies the input, and the command reads from an in-memory pipe that the cancellation closes with an error. An
+incomplete last record is therefore not imported. The cost is one more copy of the input.
+
+**Test.** `TestCommandsWithAnIdleInputPipe` in `cmd/forestamp`.

@@ -11,6 +11,9 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
+// admissionTimeout is how long a node may take to become healthy after its drain is canceled.
+const admissionTimeout = 10 * time.Second
+
 func newDrainCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NODE",
@@ -45,6 +48,11 @@ and wait until it has none in flight. The node keeps voting. The drain lasts unt
 		outcome := "is drained"
 		if *isCancel {
 			outcome = "admits requests"
+			ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+			defer cancel()
+			if err := client.WaitUntilHealthy(ctx); err != nil {
+				outcome = fmt.Sprint("is not drained, but is not healthy: ", err)
+			}
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Node %s %s.\n", arguments[0], outcome)
 		return err

@@ -17,7 +17,7 @@ const (
 const exitCodeHelp = `Exit codes:
   0  success
   1  invalid input or another error
-  2  a condition is false, an operation failed or a key is absent
+  2  a condition is false, an operation failed, or "get" found a key absent
   3  not committed: the cluster is unavailable or overloaded
   4  outcome unknown or not printed: repeat the command with the printed --request-id`
 

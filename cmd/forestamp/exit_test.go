@@ -39,3 +39,11 @@ func TestInputErrorsArePrintedAsJSON(t *testing.T) {
 		requireBinaryOutput(t, exitError, `(?m)^\{"code":"INVALID",.*"NOT_COMMITTED".*\}$`, append(arguments, "--json")...)
 	}
 }
+
+func TestOnlyAWriteHasAnUnknownOutcome(t *testing.T) {
+	cluster := localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 1})
+	require.NoError(t, cluster.GetNode(0).Stop())
+	arguments := []string{"txn", "--request-id", "01900000-0000-7000-8000-000000000000", "--endpoint", cluster.GetEndpoints(0)[0]}
+	requireBinaryOutput(t, exitOutcomeUnknown, "outcome unknown", append(arguments, "get key", "delete key")...)
+	requireBinaryOutput(t, exitUnavailable, "not committed", append(arguments, "get key")...)
+}

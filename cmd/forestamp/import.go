@@ -29,20 +29,18 @@ or an interruption, the same command resumes it.`,
   zstdcat items.json.zst | forestamp import - --checkpoint items.checkpoint`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addLoadFlags(command, "FILE.checkpoint; none for a pipe")
+	flags := addLoadFlags(command, "FILE.checkpoint; without it, an import from a pipe starts over")
 	var options importer.InputOptions
 	command.Flags().BoolVar(&options.IsVerbatim, "verbatim", false, `import CSV fields such as "1,000", " a" or "" as that text, instead of stopping at them`)
 	command.Flags().BoolVar(&options.IgnoresUnknownFields, "ignore-unknown-fields", false, "drop the JSON members and CSV columns with other names")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		input, size := command.InOrStdin(), int64(0)
-		if path := arguments[0]; path != "-" {
-			file, err := os.Open(path)
+		path, size := arguments[0], int64(0)
+		if path != "-" {
+			info, err := os.Stat(path)
 			if err != nil {
 				return err
 			}
-			defer func() { _ = file.Close() }() // Read-only.
-			input = file
-			if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			if info.Mode().IsRegular() {
 				size = info.Size()
 				flags.setDefaultCheckpoint(path)
 			}
@@ -51,10 +49,14 @@ or an interruption, the same command resumes it.`,
 		if err != nil {
 			return err
 		}
-		checkpoint, err := flags.openCheckpoint(command, cluster, "")
+		checkpoint, release, err := importer.AcquireCheckpoint(flags.checkpointPath, cluster.ClusterId)
 		if err != nil {
 			return err
 		}
+		defer release()
+		flags.printResumption(command, checkpoint)
+		input := openInput(command, path)
+		defer func() { _ = input.Close() }() // It cannot fail.
 		meter := progress.Start(command.ErrOrStderr(), "importing", size)
 		defer meter.Stop()
 		source, err := importer.NewSource(io.TeeReader(input, meter), options)

@@ -46,12 +46,10 @@ func (f *connectFlags) getInitializedStatus(ctx context.Context) (*adminv1.Clust
 	return cluster, err
 }
 
-func (f *loadFlags) openCheckpoint(command *cobra.Command, cluster *adminv1.ClusterStatus, sourceID string) (*importer.Checkpoint, error) {
-	checkpoint, err := importer.OpenCheckpoint(f.checkpointPath, cluster.ClusterId, sourceID)
-	if err == nil && checkpoint.RecordCount > 0 {
+func (f *loadFlags) printResumption(command *cobra.Command, checkpoint *importer.Checkpoint) {
+	if checkpoint.RecordCount > 0 {
 		command.PrintErrf("Resuming after record %d, from %s.\n", checkpoint.RecordCount, f.checkpointPath)
 	}
-	return checkpoint, err
 }
 
 func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, meter *progress.Meter, metadata map[string]string) error {

@@ -83,17 +83,16 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		r.setDefaultCheckpoint(r.directory + ".groups-" + r.groups.text)
 	}
 	r.setDefaultCheckpoint(r.directory)
-	checkpoint, err := r.openCheckpoint(r.Command, r.cluster.Status, r.manifest.GetSourceID())
+	checkpoint, err := importer.OpenCheckpoint(r.checkpointPath, r.cluster.Status.ClusterId, r.manifest.GetSourceID())
 	if err != nil {
 		return err
 	}
+	r.printResumption(r.Command, checkpoint)
 	if err := r.verifyFiles(checkpoint.RecordCount); err != nil {
 		return err
 	}
 	restore, err := r.cluster.BeginRestore(r.Context(), r.manifest)
-	if err != nil && r.Context().Err() != nil {
-		return fmt.Errorf("%w\nthe cluster may refuse clients until the same command succeeds", err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	defer restore.Close()

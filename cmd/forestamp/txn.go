@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"os/signal"
 	"strings"
 	"syscall"
@@ -61,15 +60,8 @@ instead a JSON CommitRequest, as in the HTTP API.`,
 
 // readInput returns the contents of path, or of standard input if path is "-".
 func readInput(command *cobra.Command, path string, maxBytes int) ([]byte, error) {
-	input := command.InOrStdin()
-	if path != "-" {
-		file, err := os.Open(path)
-		if err != nil {
-			return nil, err
-		}
-		defer func() { _ = file.Close() }() // The file is only read.
-		input = file
-	}
+	input := openInput(command, path)
+	defer func() { _ = input.Close() }() // It cannot fail.
 	data, err := io.ReadAll(io.LimitReader(input, int64(maxBytes)+1))
 	if len(data) > maxBytes {
 		return nil, fmt.Errorf("--file %s exceeds the limit of %d bytes", path, maxBytes)
@@ -97,7 +89,11 @@ func (f *commitFlags) commitTransaction(command *cobra.Command, transaction *cli
 		}
 	}
 	signal.Ignore(syscall.SIGPIPE) // It would end the process without a sign of the outcome.
-	return f.runWithClient(command, transaction.ID, func(c *client.Client) error {
+	retriedID, isReadOnly := transaction.ID, clienttxn.GetRequest(transaction).IsReadOnly()
+	if isReadOnly { // No earlier run has had an effect.
+		retriedID = client.RequestID{}
+	}
+	return f.runWithClient(command, retriedID, func(c *client.Client) error {
 		result, err := c.Commit(command.Context(), transaction)
 		if err != nil {
 			return err
@@ -105,7 +101,7 @@ func (f *commitFlags) commitTransaction(command *cobra.Command, transaction *cli
 		switch err = f.printResult(command.OutOrStdout(), transaction, result); {
 		case !result.IsCommitted():
 			return errors.Join(rejectionError("not committed: "+transaction.DescribeFailure(result)), err)
-		case err != nil && !clienttxn.GetRequest(transaction).IsReadOnly():
+		case err != nil && !isReadOnly:
 			return fmt.Errorf("%w: %w; the same command with --request-id %v prints it", errResultNotPrinted, err, result.RequestID)
 		}
 		return err

@@ -140,8 +140,12 @@ func TestContradictedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 	}
 	requireRefusal()
 
+	output, err := runCommand(cluster, 0, "drain", "r1n0", "--cancel")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "state is quarantined")
+
 	directory := filepath.Join(t.TempDir(), "backup")
-	output, err := runCommand(cluster, 1, "backup", directory)
+	output, err = runCommand(cluster, 1, "backup", directory)
 	require.NoError(t, err, output)
 	manifest, err := os.ReadFile(filepath.Join(directory, "manifest.json"))
 	require.NoError(t, err)

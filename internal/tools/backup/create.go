@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/progress"
@@ -54,11 +52,11 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 	}
 	for _, group := range groups {
 		path := getGroupPath(directory, group, "lock")
-		lock, err := vfs.Default.Lock(path)
+		unlock, err := storage.LockFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("lock %s, which another backup command may hold: %w", path, err)
 		}
-		defer func() { _, _ = os.Remove(path), lock.Close() }() // A leftover file is harmless.
+		defer unlock()
 	}
 	manifests, err := c.openGroups(ctx, directory, groups, options)
 	if err != nil {

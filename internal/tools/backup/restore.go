@@ -22,6 +22,8 @@ type Restore struct {
 	manifest *Manifest
 	clients  *admin.ClusterClient
 	state    *adminv1.Restore
+	// mayRefuseClients is set if this process may have closed a node to clients.
+	mayRefuseClients bool
 }
 
 // BeginRestore closes an empty cluster to clients, or joins its unfinished restore of
@@ -33,7 +35,9 @@ func (c Cluster) BeginRestore(ctx context.Context, manifest *Manifest) (*Restore
 	}
 	r := &Restore{IsResumed: true, cluster: c, manifest: manifest, clients: clients}
 	if err := r.closeCluster(ctx); err != nil {
-		r.Close()
+		if r.Close(); r.mayRefuseClients {
+			err = fmt.Errorf("%w\nthe cluster may refuse clients; run the same command again", err)
+		}
 		return nil, err
 	}
 	return r, nil
@@ -99,6 +103,7 @@ func (r *Restore) advancePhase(ctx context.Context, phase adminv1.Restore_Phase)
 	proposed := proto.CloneOf(r.state)
 	proposed.Phase = phase
 	latest, err := r.clients.AdvanceRestore(ctx, r.cluster.Status.ClusterId, proposed)
+	r.mayRefuseClients = err != nil || admin.IsRestoring(latest)
 	if err == nil {
 		r.state = latest
 	}

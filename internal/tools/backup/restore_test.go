@@ -190,3 +190,16 @@ func TestManyHostsBeginOneRestoreTogether(t *testing.T) {
 	require.NoError(t, hosts.Wait())
 	requireRefusals(target)
 }
+
+func TestFailedBeginningSaysWhetherTheClusterMayRefuseClients(t *testing.T) {
+	const notice = "the cluster may refuse clients"
+	cluster, replicas := startMockCluster(t, 1)
+	manifest := &backup.Manifest{ClusterID: "source", GroupCount: 1}
+	_, err := cluster.BeginRestore(t.Context(), manifest)
+	require.ErrorContains(t, err, "the cluster is not empty")
+	require.NotContains(t, err.Error(), notice)
+
+	replicas[0].exportedGroup.Store(-1) // The first check finds no key, and the mock fails AdvanceRestore.
+	_, err = cluster.BeginRestore(t.Context(), manifest)
+	require.ErrorContains(t, err, notice)
+}
