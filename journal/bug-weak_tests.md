@@ -11,4 +11,5 @@
 With syncs blocked for 5.4 s from just before the load, the last test committed no trade in 2 of 2 runs before the change, and passed 2 of 2 after it.
 
 **Still open:** `scenarios/extra/disk_bound.toml` on a disk of 190 MiB/s. Its limit of 760 reads/s, each of about 90 KiB, needs about 70 MiB/s if
-one replica loads each value, and 200 MiB/s if all three do. The limit is thus attainable there, and the scenario is unchanged. It was not run again.
+one replica loads each value, and 200 MiB/s if all three do. The limit is thus attainable there, and the scenario is unchanged. One run on a host where other work used
+23 of 32 cores completed 4% of the reads and 9% of the trades in the worst region; it kept every invariant and recovered. What is missing is throughput.
