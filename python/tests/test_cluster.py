@@ -86,6 +86,12 @@ class BlockingClientTest(unittest.TestCase):
         subprocess.run([sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()], check=True)
         self.assertEqual(self.client.commit(Txn().get("forks")).operations[0].value, b"7")
 
+    def test_finalizers_do_not_block_the_exit(self) -> None:
+        program = Path(__file__).with_name("exit_program.py")
+        arguments: list[str | Path] = [sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()]
+        output = subprocess.run(arguments, check=True, timeout=120, stdout=subprocess.PIPE, text=True).stdout
+        self.assertRegex(output, "^atexit: stored\nthe interpreter is shutting down.*\nclosed\n$")
+
     def test_threads_share_a_client(self) -> None:
         with ThreadPoolExecutor(20) as threads:
             sums = threads.map(lambda _: self.client.commit(Txn().add("threads", 1)).operations[0].integer, range(100))

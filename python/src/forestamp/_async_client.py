@@ -13,6 +13,7 @@ from ._options import Options
 from ._result import ErrorCode, NotCommittedError, OutcomeUnknownError, Result, Row, convert_response
 from ._router import TICK_INTERVAL, Budget, Router
 from ._txn import Txn
+from ._waiters import MAX_IN_FLIGHT_COUNT
 from .v1 import forestamp_pb2 as pb
 
 _RETRYABLE_CODES = (pb.Error.OVERLOADED, pb.Error.UNAVAILABLE, pb.Error.NO_RESULT)
@@ -47,6 +48,7 @@ class AsyncClient:
     async def close(self) -> None:
         """End all unfinished transactions with an error, and close the connections."""
         self._is_closed = True
+        self._router.connection_waiters.wake_all()
         for task in self._tasks:
             task.cancel()
         if self._tasks:
@@ -86,6 +88,7 @@ class AsyncClient:
             for node, attempt in list(call.attempts.items()):
                 node.end_attempt(attempt, pb.Error())
         if isinstance(outcome, pb.CommitResponse):
+            self._router.call_limiter.waiters.restart_timeouts()
             return convert_response(outcome)
         error_type = OutcomeUnknownError if call.may_have_applied and not is_read_only else NotCommittedError
         raise error_type(ErrorCode(outcome.code), outcome.message, UUID(call.request.request_id) if call.request.request_id else None)
@@ -117,6 +120,17 @@ class AsyncClient:
     async def _run_call(self, call: Call) -> pb.CommitResponse | pb.Error:
         if (byte_count := call.request.ByteSize()) > _MAX_REQUEST_BYTES:
             return pb.Error(code=pb.Error.INVALID, message=f"the request has {byte_count} bytes, but its keys and values may have 4 MiB")
+        # Without a bound, the timeouts and retries of waiting calls leave the event loop no time to read replies.
+        limiter = self._router.call_limiter
+        if not await limiter.acquire_slot():
+            cause = f"the client has {MAX_IN_FLIGHT_COUNT} other calls in flight, and no result for {limiter.waiters.timeout:g} s"
+            return pb.Error(code=pb.Error.OVERLOADED, message=cause)
+        try:
+            return await self._run_attempts(call)
+        finally:
+            limiter.release_slot()
+
+    async def _run_attempts(self, call: Call) -> pb.CommitResponse | pb.Error:
         self._retry_budget.add_request()
         self._router.hedge_budget.add_request()
         outcome = await self._run_attempt(call)
@@ -152,14 +166,12 @@ class AsyncClient:
         return self._router.select_node(node for node in self._router.nodes if node.is_usable() and node not in call.tried_nodes)
 
     async def _wait_for_node(self, avoided: Sequence[Node] = ()) -> Node | pb.Error:
-        deadline = time.monotonic() + self._options.attempt_timeout
         while not self._is_closed:
             if node := self._router.select_node(self._router.nodes, avoided):
                 return node
-            if time.monotonic() >= deadline:
+            if not await self._router.connection_waiters.add_waiter():
                 causes = "".join(f"; {node.connection_error}" for node in self._router.nodes)
                 return pb.Error(code=pb.Error.UNAVAILABLE, message=f"no connection within {self._options.attempt_timeout} s{causes}")
-            await asyncio.sleep(TICK_INTERVAL)
         return pb.Error(code=pb.Error.UNAVAILABLE, message="the client is closed")
 
 

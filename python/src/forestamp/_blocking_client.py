@@ -3,6 +3,7 @@ from __future__ import annotations
 import asyncio
 import functools
 import os
+import sys
 import threading
 from collections.abc import Awaitable, Iterator, Sequence
 from typing import TypeVar
@@ -30,6 +31,8 @@ def _wait_for_result(work: Awaitable[_T]) -> _T:
     async def await_work() -> _T:
         return await work
 
+    if sys.is_finalizing():  # Daemon threads have stopped, so the wait would never end.
+        raise RuntimeError("the interpreter is shutting down; use a Client from an atexit handler at the latest")
     check_process()
     with _loop_lock:
         loop = _start_loop(os.getpid())
@@ -53,7 +56,8 @@ class Client:
 
     def close(self) -> None:
         """See AsyncClient.close."""
-        _wait_for_result(self._client.close())
+        if not sys.is_finalizing():
+            _wait_for_result(self._client.close())
 
     def create_request_id(self) -> UUID:
         """See AsyncClient.create_request_id."""

@@ -11,7 +11,9 @@ from weakref import WeakSet
 _SHUTDOWN_TIMEOUT = 3.0
 
 grpc_users: WeakSet[object] = WeakSet()
-"""The open clients, and the channels and streams that have not been freed."""
+"""The open clients."""
+grpc_objects: WeakSet[object] = WeakSet()
+"""The channels and streams that have not been freed."""
 _has_inherited_grpc = False
 _initial_thread_ids: set[int] | None = None
 """The native threads from before the first client since the last fork, if there was one."""
@@ -42,15 +44,18 @@ def _wait_for_grpc_shutdown() -> None:
     gc.collect()
     if grpc_users:
         return
-    # gRPC shuts down in the background, and has no call that waits for that.
     deadline, _initial_thread_ids = time.monotonic() + _SHUTDOWN_TIMEOUT, None
+    while grpc_objects and time.monotonic() < deadline:  # The threads of a closed stream refer to it until they end.
+        time.sleep(0.001)
+        gc.collect()
+    # gRPC shuts down in the background, and has no call that waits for that.
     while _list_native_threads() - initial_thread_ids and time.monotonic() < deadline:
         time.sleep(0.001)
 
 
 def _record_inherited_state() -> None:
     global _has_inherited_grpc
-    _has_inherited_grpc = _has_inherited_grpc or bool(grpc_users)
+    _has_inherited_grpc = _has_inherited_grpc or bool(grpc_users) or bool(grpc_objects)
 
 
 if sys.platform != "win32":

@@ -9,10 +9,9 @@ from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 from uuid import UUID
 
-import grpc
-
-from ._fork import grpc_users
 from ._options import Options
+from ._probe import probe_address
+from ._stream import Stream
 from .v1 import forestamp_pb2 as pb
 
 # A node is stalled when a pong or an acknowledgement takes _MAX_STAMP_DELAY longer than
@@ -24,17 +23,15 @@ _MIN_LATE_DELAY = 0.1
 _BUSY_PING_INTERVAL = 0.25
 _IDLE_PING_INTERVAL = 10.0
 _CONNECTION_TIMEOUT = 3.0
+# The slowest rate that a node accepts.
+_MAX_TRANSFER_TIME_PER_BYTE = 5.0 / (1 << 20)
+_MAX_OUTPUT_BYTES: dict[str | None, int] = {"get": 1 << 20, "scan": 8 << 20}
 _RECONNECT_DELAY = 0.1
+# The delay doubles up to this while an address accepts TCP connections but sends no message.
+_MAX_RECONNECT_DELAY = 1.0
 # The distance from the cluster time at which an ID is replaced.
 MAX_ID_SKEW = 10.0
 _BATCH_BYTES = 64 << 10
-_CHANNEL_OPTIONS = [
-    ("grpc.max_receive_message_length", 16 << 20),
-    ("grpc.enable_http_proxy", 0),
-    ("grpc.enable_retries", 0),
-    # Otherwise a new channel inherits the connection, or the backoff, of the one that it replaces.
-    ("grpc.use_local_subchannel_pool", 1),
-]
 
 
 @dataclass(eq=False)
@@ -51,6 +48,11 @@ class Call:
     """Those that have not ended."""
     tried_nodes: list[Node] = field(default_factory=list)
     outcomes: asyncio.Queue[pb.CommitResponse | pb.Error] = field(default_factory=asyncio.Queue)
+
+    def estimate_transfer_bytes(self) -> int:
+        """Return about the most that the request and its reply, which repeats the keys, can have."""
+        request_bytes: int = self.request.ByteSize()
+        return 2 * request_bytes + sum(_MAX_OUTPUT_BYTES.get(operation.WhichOneof("kind"), 0) for operation in self.request.operations)
 
     def convert_id_refusal(self, error: pb.Error, cluster_time: float) -> pb.Error:
         """Return error, or a retryable one if it refuses the time in an ID that the client may still replace."""
@@ -70,6 +72,8 @@ class Attempt:
     call: Call
     tag: int
     is_hedge: bool
+    initial_write_wait: float
+    """Node._total_write_wait at its start."""
     started_at: float = field(default_factory=time.monotonic)
     due_at: float | None = None
     """When its result is expected, once it is stamped."""
@@ -86,17 +90,25 @@ class Node:
         self.round_trip = self.commit_latency = self.clock_offset = 0.0
         self.attempts: OrderedDict[int, Attempt] = OrderedDict()
         self._unsent: deque[int] = deque()
+        # The sent calls without a reply, by tag, including those whose attempt has ended.
+        self._unanswered_calls: dict[int, Call] = {}
         # No attempt before the last two tags is unstamped, or is later than every result so far.
         self._next_tag = self._unstamped_tag = self._next_result_tag = 0
         self._heard_at = self._pinged_at = 0.0
-        self._is_ping_unsent = self._is_pong_awaited = self._is_offset_confirmed = False
+        # The receiver has read every message that had arrived by this time.
+        self._read_until = 0.0
+        # A write is blocked if it lasts for more iterations than the event loop needs. Until an attempt
+        # is sent, only such writes count towards its timeout, since the node causes no other delay.
+        self._write_started_at: float | None = None
+        self._is_write_blocked, self._total_write_wait = False, 0.0
+        self._is_ping_unsent = self._is_pong_awaited = self._is_offset_confirmed = self._has_received = False
         self._has_output = asyncio.Event()
 
     def is_usable(self) -> bool:
         return self.is_connected and not self.is_unavailable and not self.is_late
 
     def start_attempt(self, call: Call, is_hedge: bool = False) -> None:
-        call.attempts[self] = self.attempts[self._next_tag] = Attempt(call, self._next_tag, is_hedge)
+        call.attempts[self] = self.attempts[self._next_tag] = Attempt(call, self._next_tag, is_hedge, self._total_write_wait)
         call.tried_nodes.append(self)
         self._unsent.append(self._next_tag)
         self._next_tag += 1
@@ -123,10 +135,18 @@ class Node:
         self.is_stalled = wait - self.round_trip > _MAX_STAMP_DELAY or result_delay > _MAX_RESULT_DELAY
         self.is_late = wait - self.round_trip > max(self.commit_latency, _MIN_LATE_DELAY)
 
-    def check_timeouts(self, now: float, is_busy: bool) -> None:
-        """End the attempts that have timed out, and ping the node if that is due."""
+    def check_timeouts(self, now: float, polled_since: float, is_busy: bool) -> None:
+        """End the attempts that have timed out, and ping the node if that is due.
+
+        The event loop has run enough iterations since polled_since to read a message that had arrived by then.
+        """
+        if self._heard_at < polled_since:
+            self._read_until = max(self._read_until, polled_since)
+        self._is_write_blocked = self._write_started_at is not None and self._write_started_at < polled_since
         timeout = self._options.attempt_timeout
-        while (oldest := next(iter(self.attempts.values()), None)) and now - oldest.started_at >= timeout:
+        while (oldest := next(iter(self.attempts.values()), None)) and self._read_until - oldest.started_at >= timeout:
+            if not oldest.is_sent and not self._is_write_blocked:
+                break
             self.end_attempt(oldest, pb.Error(code=pb.Error.NO_RESULT, message=f"no reply from {self.address} within {timeout} s"))
         if not self._is_pong_awaited and now - self._pinged_at >= (_BUSY_PING_INTERVAL if is_busy else _IDLE_PING_INTERVAL):
             self._send_ping(now)
@@ -144,74 +164,87 @@ class Node:
 
     async def maintain_connection(self) -> None:
         """Keep a stream open until canceled."""
+        delay = _RECONNECT_DELAY
         while True:
-            cause = "the client is closed"
+            cause, self._has_received = "the client is closed", False
             try:
                 await self._run_stream()
-            except grpc.aio.AioRpcError as error:
-                cause = error.details()
             except ConnectionError as error:
                 cause = str(error)
             finally:
                 self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
                 self._unsent.clear()
+                self._unanswered_calls.clear()
                 for attempt in list(self.attempts.values()):
                     self.end_attempt(attempt, pb.Error(code=pb.Error.UNAVAILABLE, message=self.connection_error))
-            await asyncio.sleep(random.uniform(0.5, 1.5) * _RECONNECT_DELAY)
+            delay = _RECONNECT_DELAY if self._has_received else min(2 * delay, _MAX_RECONNECT_DELAY)
+            await asyncio.sleep(random.uniform(0.5, 1.5) * delay)
+            while probe_error := await probe_address(self.address, _CONNECTION_TIMEOUT):
+                self.connection_error, delay = f"connection to {self.address}: {probe_error}", _RECONNECT_DELAY
+                await asyncio.sleep(random.uniform(0.5, 1.5) * delay)
 
     async def _run_stream(self) -> None:
-        if self._options.credentials:
-            channel = grpc.aio.secure_channel(self.address, self._options.credentials, _CHANNEL_OPTIONS)
-        else:
-            channel = grpc.aio.insecure_channel(self.address, _CHANNEL_OPTIONS)
-        async with channel:
-            stream = channel.stream_stream(
-                "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
-            )()
-            grpc_users.update((channel, stream))
-            self._heard_at, self.round_trip = time.monotonic(), 0.0
-            tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
-            try:
-                await next(asyncio.as_completed(tasks[:2]))  # If the sender fails, the receiver learns why.
-            finally:
-                self.is_connected = False
-                for task in tasks:
-                    task.cancel()
-                await asyncio.gather(*tasks, return_exceptions=True)
+        stream = Stream(self.address, self._options.credentials)
+        self._heard_at, self.round_trip = time.monotonic(), 0.0
+        tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
+        try:
+            await next(asyncio.as_completed(tasks))
+        finally:
+            self.is_connected = False
+            for task in tasks:
+                task.cancel()
+            stream.close()
+            await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _detect_silence(self) -> None:
         # It counts its own wake-ups, so that a blocked event loop does not count against the node.
         silent_time, interval = 0.0, _CONNECTION_TIMEOUT / 3
-        while silent_time < _CONNECTION_TIMEOUT:
+        while silent_time < _CONNECTION_TIMEOUT or silent_time < self._get_transfer_timeout():
             heard_at, is_waiting = self._heard_at, self._is_pong_awaited or not self.is_connected
             await asyncio.sleep(interval)
             silent_time = silent_time + interval if is_waiting and heard_at == self._heard_at else 0.0
-        raise ConnectionError(f"no message within {_CONNECTION_TIMEOUT} s")
+        raise ConnectionError(f"no message within {silent_time:g} s")
 
-    async def _run_sender(self, stream: grpc.aio.StreamStreamCall) -> None:
+    def _get_transfer_timeout(self) -> float:
+        """Return how long a pong may be queued behind the unanswered calls. gRPC does not report a message's progress."""
+        byte_count = sum(call.estimate_transfer_bytes() for call in self._unanswered_calls.values())
+        return min(_CONNECTION_TIMEOUT + round(byte_count * _MAX_TRANSFER_TIME_PER_BYTE), self._options.attempt_timeout)
+
+    async def _run_sender(self, stream: Stream) -> None:
         while await self._has_output.wait():
             message, byte_count, timeout = pb.CommitStreamRequest(ping=self._is_ping_unsent), 0, self._options.attempt_timeout
             self._is_ping_unsent = False
             while self._unsent and byte_count < _BATCH_BYTES:
                 if not (attempt := self.attempts.get(self._unsent.popleft())):
                     continue
-                remaining_time = attempt.started_at + timeout - time.monotonic()
+                now = time.monotonic()
+                attempt.started_at = max(attempt.started_at, now - (self._total_write_wait - attempt.initial_write_wait))
+                remaining_time = attempt.started_at + timeout - now
                 if remaining_time < timeout / 2:  # Under overload, such attempts would use the node and never finish in time.
                     cause = f"{self.address} did not accept the request within half of attempt_timeout"
                     self.end_attempt(attempt, pb.Error(code=pb.Error.OVERLOADED, message=cause))
                     continue
                 call = message.calls.add(tag=attempt.tag, hedge=attempt.is_hedge, request=attempt.call.request)
                 call.request.timeout_ms, attempt.is_sent = max(round(1000 * remaining_time), 1), True
+                self._unanswered_calls[attempt.tag] = attempt.call
                 byte_count += call.ByteSize()
             if not self._unsent:
                 self._has_output.clear()
             if message.ping or message.calls:
-                await stream.write(message)
+                await self._write_message(stream, message)
 
-    async def _run_receiver(self, stream: grpc.aio.StreamStreamCall) -> None:
+    async def _write_message(self, stream: Stream, message: pb.CommitStreamRequest) -> None:
+        self._write_started_at = started_at = time.monotonic()
+        try:
+            await stream.write_request(message)
+        finally:
+            if self._is_write_blocked:
+                self._total_write_wait += time.monotonic() - started_at
+            self._write_started_at, self._is_write_blocked = None, False
+
+    async def _run_receiver(self, stream: Stream) -> None:
         async for message in stream:
             self._handle_message(message, time.monotonic())
-        raise ConnectionError("the node ended the stream")
 
     def _record_cluster_time(self, message: pb.CommitStreamResponse, now: float) -> None:
         """Update clock_offset. A message may have waited for any time, so only a pong gives an upper bound."""
@@ -224,7 +257,7 @@ class Node:
                 self.clock_offset = min(self.clock_offset, cluster_time - self._pinged_at)
 
     def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
-        self._heard_at = now
+        self._heard_at, self._has_received = now, True
         self._record_cluster_time(message, now)
         self.is_lagging, self.is_unavailable, self.commit_latency = message.lagging, message.unavailable, message.commit_latency_us / 1e6
         if message.HasField("node"):
@@ -234,13 +267,14 @@ class Node:
             self._send_ping(now)
         if message.pong and self._is_pong_awaited:
             # The estimate rises slowly, so it follows a new route but not a pause.
-            sample = now - self._pinged_at
+            sample, self._read_until = now - self._pinged_at, max(self._read_until, self._pinged_at)
             self._is_pong_awaited, self.round_trip = False, min(sample, self.round_trip * 1.1 or sample)
         for acknowledgement in message.acknowledgements:
             for tag in range(acknowledgement.first_tag, acknowledgement.first_tag + acknowledgement.call_count):
                 if attempt := self.attempts.get(tag):
                     attempt.due_at = now + acknowledgement.result_due_in_us / 1e6
         for reply in message.replies:
+            self._unanswered_calls.pop(reply.tag, None)
             if attempt := self.attempts.get(reply.tag):
                 # The result of a hedge may be a copy, which says nothing about earlier calls.
                 if reply.HasField("response") and not attempt.is_hedge:

@@ -6,9 +6,12 @@ from collections.abc import Iterable, Sequence
 
 from ._node import Node
 from ._options import Options
+from ._waiters import CallLimiter, WaitQueue
 
 TICK_INTERVAL = 0.005
 _IDLE_TICK_INTERVAL = 1.0
+# The most that one tick counts towards the timeouts of waiting calls. A blocked event loop can neither connect nor free a slot.
+_MAX_TICK_DURATION = 0.1
 # A new client waits this long for its endpoints before it uses a fallback.
 _START_TIMEOUT = 0.25
 
@@ -40,6 +43,8 @@ class Router:
         self.hedge_budget = Budget()
         self._has_new_call, self._monitor_signal = False, asyncio.Event()
         self._started_at = time.monotonic()
+        self.connection_waiters = WaitQueue(options.attempt_timeout)
+        self.call_limiter = CallLimiter(options.max_attempts * options.attempt_timeout)
 
     def select_node(self, candidates: Iterable[Node], avoided: Sequence[Node] = ()) -> Node | None:
         """Return the best connected one of candidates, and start the monitor."""
@@ -62,25 +67,31 @@ class Router:
 
     async def run_monitor(self) -> None:
         """Do all time-driven work until canceled."""
-        previous_tick_at = time.monotonic()
+        previous_tick_at = earlier_tick_at = slept_at = time.monotonic()
         while True:
             now, is_busy = time.monotonic(), self._has_new_call or any(node.attempts for node in self.nodes)
+            if self.connection_waiters and self.select_node(self.nodes):
+                self.connection_waiters.wake_all()
             self._has_new_call = False
+            for waiters in (self.connection_waiters, self.call_limiter.waiters):
+                is_busy = is_busy or bool(waiters)
+                waiters.advance_time(min(now - slept_at, _MAX_TICK_DURATION))
             connected_nodes = [node for node in self.nodes if node.is_connected]
             for node in connected_nodes:
                 # If the event loop was blocked before the previous tick, it has since read what had arrived.
                 node.measure_delays(previous_tick_at)
-                node.check_timeouts(now, is_busy)
+                node.check_timeouts(now, earlier_tick_at, is_busy)
             for node in connected_nodes:
                 if node.is_stalled:
                     self._hedge_attempts(node, now)
-            previous_tick_at = now
+            earlier_tick_at, previous_tick_at = previous_tick_at, now
             self.nodes.append(self.nodes.pop(0))  # Among equal nodes, the first gets the calls of a tick as one batch.
             if not is_busy:
                 self._monitor_signal.clear()
                 timer = asyncio.get_running_loop().call_later(_IDLE_TICK_INTERVAL, self._monitor_signal.set)
                 await self._monitor_signal.wait()
                 timer.cancel()
+            slept_at = now if is_busy else time.monotonic()
             await asyncio.sleep(TICK_INTERVAL)
 
     def _hedge_attempts(self, stalled: Node, now: float) -> None:
