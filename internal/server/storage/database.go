@@ -67,12 +67,14 @@ func readMetadata(database *pebble.DB) (metadata, error) {
 	return stored, nil
 }
 
+// databaseFormat is the last with row-oriented blocks, which are faster to write and to seek in. tableFooter depends on it.
+const databaseFormat = pebble.FormatFlushableIngestExcises
+
 func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options := &pebble.Options{
-		FS:     disk,
-		Logger: databaseLogger{disk},
-		// The last format with row-oriented blocks, which are faster to write and to seek in.
-		FormatMajorVersion: pebble.FormatFlushableIngestExcises,
+		FS:                 disk,
+		Logger:             databaseLogger{disk},
+		FormatMajorVersion: databaseFormat,
 		CacheSize:          int64(budget.blockCacheBytes),
 		// All writes arrive as ingested tables.
 		DisableWAL:            true,

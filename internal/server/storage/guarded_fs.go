@@ -138,8 +138,11 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err == nil && category == compactionWriteCategory {
 		file = &compactionFile{file, g, g.PathDir(path)}
 	}
-	if err == nil && strings.HasSuffix(path, ".sst") {
-		return &bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}, nil
+	if err == nil && strings.HasSuffix(path, tableSuffix) {
+		file = &bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}
+	}
+	if err == nil && g.isDatabaseTable(path) {
+		file = identifiedTable{file, g, path}
 	}
 	return file, err
 }
@@ -153,7 +156,10 @@ func (g *guardedFS) OpenDir(path string) (vfs.File, error) {
 }
 
 func (g *guardedFS) Link(oldPath, newPath string) error {
-	return g.retryWhileFull(newPath, true, func() error { return g.FS.Link(oldPath, newPath) })
+	if err := g.retryWhileFull(newPath, true, func() error { return g.FS.Link(oldPath, newPath) }); err != nil || !g.isDatabaseTable(newPath) {
+		return err
+	}
+	return g.writeTableIdentity(newPath)
 }
 
 func (g *guardedFS) Rename(oldPath, newPath string) error {

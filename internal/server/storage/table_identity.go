@@ -1,0 +1,102 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble's checksums do not cover which file a block belongs to, so a table with the contents of another
+// of its size is valid. Each table therefore gets an identity, derived from its name, in the unused bytes
+// that precede the version and the magic number of its footer. Tables of earlier releases have zeros there.
+const (
+	tableSuffix = ".sst"
+	// tableVersionDistance is the distance of the version from the end of a table.
+	tableVersionDistance = 12
+	tableIdentityBytes   = 4
+)
+
+var tableMagic, maxTableVersion = databaseFormat.MaxTableFormat().AsTuple()
+
+// tableFooter is the end of a table.
+type tableFooter struct {
+	identityOffset int64  // Aligned, so that no write of the identity is torn.
+	identity       []byte // Without trailing zeros, which a short write may also leave.
+	version        uint32
+}
+
+func (g *guardedFS) isDatabaseTable(path string) bool {
+	return strings.HasSuffix(path, tableSuffix) && g.PathBase(g.PathDir(path)) == databaseDirectoryName
+}
+
+func (g *guardedFS) computeTableIdentity(path string) []byte {
+	return byteOrder.AppendUint32(nil, crc32.Checksum([]byte(g.PathBase(path)), checksumTable)|1<<31)
+}
+
+// readTableFooter returns the zero value for a file that does not end as a table does.
+func readTableFooter(file vfs.File) (footer tableFooter, _ error) {
+	info, err := file.Stat()
+	if err != nil || info.Size() < int64(sstable.TableFormatPebblev4.FooterSize()) {
+		return footer, err
+	}
+	offset := (info.Size() - tableVersionDistance - tableIdentityBytes) &^ (tableIdentityBytes - 1)
+	data := make([]byte, info.Size()-offset)
+	if count, err := file.ReadAt(data, offset); count < len(data) {
+		return footer, err
+	}
+	if !strings.HasSuffix(string(data), tableMagic) {
+		return footer, nil
+	}
+	return tableFooter{offset, bytes.TrimRight(data[:tableIdentityBytes], "\x00"), byteOrder.Uint32(data[len(data)-tableVersionDistance:])}, nil
+}
+
+// writeTableIdentity neither syncs nor waits for space, because the table is valid without an identity.
+func (g *guardedFS) writeTableIdentity(path string) error {
+	file, err := g.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		var footer tableFooter
+		if footer, err = readTableFooter(file); footer.identityOffset > 0 && len(footer.identity) == 0 {
+			_, err = file.WriteAt(g.computeTableIdentity(path), footer.identityOffset)
+		}
+		err = errors.Join(err, file.Close())
+	}
+	if err == nil || IsDiskFull(err) {
+		return nil
+	}
+	return g.recordFailure(fmt.Errorf("write %s: %w", path, err))
+}
+
+// Open verifies the footer of a table. Pebble would panic at a version that is too high.
+func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := g.FS.Open(path, options...)
+	if err != nil || !g.isDatabaseTable(path) {
+		return file, err
+	}
+	footer, err := readTableFooter(file)
+	if !bytes.HasPrefix(g.computeTableIdentity(path), footer.identity) || footer.version > maxTableVersion {
+		err = g.recordFailure(newCorruptionError(path, footer.identityOffset, errors.New("the footer is damaged, or belongs to another table")))
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+// identifiedTable is a table that Pebble writes under its final name.
+type identifiedTable struct {
+	vfs.File
+	disk *guardedFS
+	path string
+}
+
+func (t identifiedTable) Close() error {
+	if err := t.File.Close(); err != nil {
+		return err
+	}
+	return t.disk.writeTableIdentity(t.path)
+}

@@ -1,0 +1,66 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// A device that drops the write of a new table can leave it with the blocks of a deleted one.
+func TestTableWithTheContentsOfAnEarlierOneIsReported(t *testing.T) {
+	for _, isCompacted := range []bool{false, true} {
+		t.Run(fmt.Sprint(isCompacted), func(t *testing.T) {
+			options := newTestOptions(vfs.NewMem())
+			var contents []byte
+			var path string
+			var tables [][]byte
+			for _, value := range []string{"100", "200", "300"} {
+				storage := openTestStorage(t, options)
+				waitForFilters(t, storage.Store)
+				entries := []state.Entry{{Key: "balance", Value: []byte(value), Version: 1}}
+				applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: entries})
+				require.NoError(t, storage.Store.Flush())
+				if isCompacted {
+					require.NoError(t, storage.Store.engine.Load().database.Compact(t.Context(), dataKeys.Start, dataKeys.End, false))
+				}
+				require.NoError(t, storage.Close())
+				files := readTree(t, options.FS, testDirectory)
+				for _, tablePath := range listPaths(t, options.FS, "/data/store/state", ".sst") {
+					if bytes.Contains(files[tablePath], []byte("balance")) {
+						path, contents = tablePath, files[tablePath]
+					}
+				}
+				tables = append(tables, contents)
+			}
+			require.Len(t, tables[1], len(tables[2]))
+			files := readTree(t, options.FS, testDirectory)
+			files[path] = tables[1]
+
+			storage, err := Open(testDirectory, newTestOptions(createTree(t, files)))
+			read := state.ReadBatch{Entries: []state.Entry{{Key: "balance"}}}
+			if err == nil {
+				err = storage.Store.Read(&read)
+				_ = storage.Close()
+			}
+			require.ErrorContains(t, err, path, "the read returned %q", read.Entries[0].Value)
+		})
+	}
+}
+
+func TestDamagedFooterOfATableIsReportedOrHarmless(t *testing.T) {
+	t.Parallel()
+	directory := closedDirectory{}.addBatches(t, 1)
+	path := slices.Max(listPaths(t, createTree(t, directory.files), "/data/store/state", ".sst"))
+	for distance := 1; distance <= 53; distance++ {
+		_ = directory.openChanged(t, func(files map[string][]byte) { // It verifies every result unless there is an error.
+			files[path] = slices.Clone(files[path])
+			files[path][len(files[path])-distance] ^= 1
+		})
+	}
+}
