@@ -17,3 +17,9 @@ exists, and excludes reads for that moment. A range deletion with the live entri
 
 The first version of that test deleted too few keys, and passed without the fix. It now fills the disk with rows that are mostly key and deletes 60% of them,
 and failed in 3 of 3 runs without the fix.
+
+It also failed in 2 of 25 runs with it. The tables of level 0 span all ranges, so the shrinker needs more space until it has passed them all. It gave up on such ranges below half of the
+low-space bound, and on all below a quarter, where a failing compaction leaves the disk. It now accepts growth down to a quarter, and writes its table down to a sixteenth. Flushes also wait
+for compactions while level 0 exceeds a quarter of the free space; that alone left 1 failure in 19 runs. With both, 200 of 200 passed.
+
+The conversion from format 2 waits for manual compactions with the same deadline as [erasure](bug-erasure_starves_under_load.md), so it cannot starve either.

@@ -28,6 +28,11 @@ If the copy does not fit and no majority has passed the replica, its group may n
 
 **Cost.** While the copy runs, the group has one copy of its older data less. A replica that is not redundant, or whose disk is smaller than the live data, still needs space or fewer keys.
 
+A copy that has resolved less than the store is not installed. By the code, that cannot repeat throughout another group's outage: the next node takes its resolved slot from the store, and asks only peers that have reached it.
+
+**Runs.** 10,400 simulator seeds with 6,995 discards and 4,458 stores that skipped slots had no failure. With real processes on a tmpfs of 300 MiB and a store of 171 MiB, the replica discarded its store, was killed
+during the copy, and became ready with equal checksums. Without the fix it had copied nothing after 100 s.
+
 **Tests.** `outagetest.TestSnapshotReplacesAStoreOfOverHalfTheDiskThroughAPowerLoss`, `outagetest.TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted`,
 `simulation.TestGroupRecoversFromPowerLossWhileAStoreIsDiscarded`, `simulation.TestMajorityWithoutSpaceForASnapshotDiscardsItsStoresInTurn`, `seedtest.TestSeedsThatDiscardStores`,
 `catchup.TestSnapshotThatDoesNotFitHoldsExecutionOnlyBehindAMajority`, and those in `storage/snapshot_space_test.go`.

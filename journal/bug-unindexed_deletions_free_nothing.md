@@ -6,6 +6,4 @@ Found by an independent, model-run test of full disks. After the deletion of 47 
 
 **Fix.** A node that is short of space counts its garbage after any deletion. That scans the ordered index, for at most a third of the time.
 
-**Test.** `storage.TestDeletingKeysOutsideThePointIndexEndsLowSpace`.
-
-`TestDeletingKeysOutsideThePointIndexEndsLowSpace` has not been seen to fail without the fix.
+**Test.** `storage.TestNearlyFullDiskCollectsDeletedRowsOutsideThePointIndex`.

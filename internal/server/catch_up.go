@@ -43,7 +43,7 @@ func (s *Server) monitorCatchUp() {
 		copied, lag := store.GetSnapshotProgress(), published.CatchUpLag
 		switch {
 		case copied.TotalBytes > 0:
-			progress = &adminv1.CatchUpProgress{SnapshotBytes: uint64(copied.TotalBytes), CopiedBytes: uint64(copied.CopiedBytes)}
+			progress = &adminv1.CatchUpProgress{SnapshotBytes: uint64(copied.TotalBytes), CopiedBytes: uint64(copied.CopiedBytes), MissingBytes: uint64(copied.MissingBytes)}
 			progress.RemainingS = copyEstimator.addSample(now, float64(copied.TotalBytes-copied.CopiedBytes)).Seconds()
 			lagEstimator = nil
 		case lag > 0 && store.GetAppliedSlot() > 0:

@@ -16,8 +16,12 @@ func describeCatchUp(progress *adminv1.CatchUpProgress) string {
 	}
 	formatSeconds := func(seconds float64) time.Duration { return time.Duration(max(seconds, 1)) * time.Second }
 	text := fmt.Sprintf(": %v behind", formatSeconds(progress.LagS))
+	roundUpToMiB := func(byteCount uint64) uint64 { return (byteCount + 1<<20 - 1) >> 20 }
+	if progress.MissingBytes > 0 {
+		return fmt.Sprintf(": it needs %d MiB more disk space for a snapshot of %d MiB", roundUpToMiB(progress.MissingBytes), roundUpToMiB(progress.SnapshotBytes))
+	}
 	if progress.SnapshotBytes > 0 {
-		text = fmt.Sprintf(": copied %d%% of a snapshot of %d MiB", 100*progress.CopiedBytes/progress.SnapshotBytes, (progress.SnapshotBytes+1<<20-1)>>20)
+		text = fmt.Sprintf(": copied %d%% of a snapshot of %d MiB", 100*progress.CopiedBytes/progress.SnapshotBytes, roundUpToMiB(progress.SnapshotBytes))
 	}
 	if progress.RemainingS > 0 {
 		text += fmt.Sprintf(", about %v left", formatSeconds(progress.RemainingS))

@@ -119,7 +119,10 @@ func (e *engine) isCompactionUrgent() bool {
 // starts compactions, not the sublevel count: a load in key order raises that without ever causing one.
 func (e *engine) waitForCompactions() {
 	isFull := func(metrics *pebble.Metrics) bool {
-		return metrics.Levels[0].FillFactor >= maxDepth/minCompactedDepth && metrics.Compact.NumInProgress > 0
+		// Once the disk is low on space, neither a compaction nor the shrinker could merge a larger level 0.
+		space := e.disk.measureSpace(e.directory)
+		outgrowsDisk := space.getSpareBytes() > 0 && metrics.Levels[0].TablesSize > space.availableBytes/4
+		return (outgrowsDisk || metrics.Levels[0].FillFactor >= maxDepth/minCompactedDepth) && metrics.Compact.NumInProgress > 0
 	}
 	for e.disk.getFailure() == nil && (e.scheduler.manual.isOverdue() || isFull(e.database.Metrics())) {
 		if !waitUnlessStopping(minFlushGap, e.stopping) {

@@ -87,12 +87,18 @@ func (s diskSpace) hasRoomForCompaction(byteCount int64) bool {
 	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getLowSpaceBytes()/4
 }
 
+// hasRoomForShrinking is hasRoomForCompaction for the shrinker, which must still work once compactions have failed.
+func (s diskSpace) hasRoomForShrinking(byteCount int64) bool {
+	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getLowSpaceBytes()/16
+}
+
 // compactionFile cancels its compaction, which deletes all its output, before that takes the last
 // space. A compaction that waited instead would keep the deletions from being written that make it fit.
 type compactionFile struct {
 	vfs.File
 	disk      *guardedFS
 	directory string
+	hasRoom   func(diskSpace, int64) bool
 }
 
 // errNoCompactionSpace is not pebble.ErrCancelledCompaction, after which DB.Compact would retry for ever.
@@ -106,7 +112,7 @@ func (g *guardedFS) checkCompactionSpace(directory string) error {
 }
 
 func (f *compactionFile) Write(data []byte) (int, error) {
-	if !f.disk.measureSpace(f.directory).hasRoomForCompaction(int64(len(data))) {
+	if !f.hasRoom(f.disk.measureSpace(f.directory), int64(len(data))) {
 		// vfs.NewSyncingFile does not close a file after a failed sync, and a deleted file keeps its blocks while it is open.
 		err := f.Close()
 		if f.File = (abortedFile{f.File}); err != nil {

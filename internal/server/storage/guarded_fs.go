@@ -136,7 +136,11 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	file, err := g.openGuarded(path, func() (vfs.File, error) { return g.FS.Create(path, category) })
 	if err == nil && category == compactionWriteCategory {
-		file = &compactionFile{file, g, g.PathDir(path)}
+		hasRoom := diskSpace.hasRoomForCompaction
+		if g.PathBase(path) == shrunkTableName {
+			hasRoom = diskSpace.hasRoomForShrinking
+		}
+		file = &compactionFile{file, g, g.PathDir(path), hasRoom}
 	}
 	if err == nil && strings.HasSuffix(path, tableSuffix) {
 		file = &bufferedFile{file, bufio.NewWriterSize(file, tableBufferBytes)}

@@ -31,6 +31,8 @@ const (
 
 	readExclusionTimeout      = 2 * time.Second
 	readExclusionPollInterval = 50 * time.Microsecond
+
+	shrunkTableName = "shrunk.sst"
 )
 
 func (e *engine) isShrinkDue() bool {
@@ -169,7 +171,7 @@ func (e *engine) shrinkRange(ctx context.Context, keys keyRange) (keptBytes int6
 	err = errNoCompactionSpace
 	// A table that spans later ranges keeps its space until they are shrunk too, so this range may add to the disk use.
 	space, addedBytes := e.disk.measureSpace(e.directory), counter.byteCount-freedBytes
-	if space.hasRoomForCompaction(counter.byteCount) && addedBytes <= max(space.availableBytes-space.getShrinkerBytes(), 0) {
+	if space.hasRoomForShrinking(counter.byteCount) && (addedBytes <= 0 || space.hasRoomForCompaction(addedBytes)) {
 		err = e.replaceRange(ctx, keys)
 	}
 	if errors.Is(err, errNoCompactionSpace) {
@@ -191,7 +193,7 @@ func (e *engine) replaceRange(ctx context.Context, keys keyRange) error {
 		}
 	}
 	defer e.flushMutex.Unlock()
-	path := e.getScratchPath("shrunk.sst")
+	path := e.getScratchPath(shrunkTableName)
 	file, err := e.disk.Create(path, compactionWriteCategory)
 	if err != nil {
 		return err

@@ -321,7 +321,35 @@ func TestDeletingSmallKeysEndsLowSpace(t *testing.T) {
 	require.Eventually(t, func() bool { return storage.disk.measureSpace(testDirectory).getSpareBytes() > 1<<20 }, 2*time.Minute, 10*time.Millisecond)
 }
 
-func TestDeletingKeysOutsideThePointIndexEndsLowSpace(t *testing.T) {
+func TestNearlyFullDiskCollectsDeletedRowsOutsideThePointIndex(t *testing.T) {
+	t.Parallel()
+	disk := &adjustableSpaceFS{FS: vfs.NewMem()}
+	disk.availableBytes.Store(1 << 30)
+	options := newTestOptions(disk)
+	options.minGarbageBytes = 16 << 20
+	storage := openTestStorage(t, options)
+	e := storage.Store.engine.Load()
+	writeKeys := func(prefix string, keyCount, valueBytes int, version uint64) {
+		batch, random := &state.WriteBatch{AppliedSlot: 1}, newRandom(1)
+		for index := range keyCount {
+			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint(prefix, index), Value: generateBytes(random, valueBytes), Version: version})
+		}
+		applyBatch(t, storage.Store, batch)
+		require.NoError(t, storage.Store.Flush())
+	}
+	for index := range 12 { // The point index then admits no further small row.
+		writeKeys(fmt.Sprint(index, "/"), len(e.memory.index.tables)*maxUnselectiveCount/10, 1, 1)
+	}
+	writeKeys("receipt/", 20_000, 180, 1)
+	_, err := e.collectGarbage(t.Context(), nil)
+	require.NoError(t, err)
+	rowBytes := storage.GetMetrics().RowBytes
+	writeKeys("receipt/", 20_000, 0, 0)
+	disk.availableBytes.Store(uint64(e.disk.measureSpace(testDirectory).getLowSpaceBytes() - 1))
+	require.Eventually(t, func() bool { return storage.GetMetrics().RowBytes < rowBytes-2<<20 }, time.Minute, 10*time.Millisecond)
+}
+
+func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	t.Parallel()
 	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 64<<20)
 	require.NoError(t, err)

@@ -3,6 +3,10 @@ package outagetest
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +17,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/testkit/faulttest"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -65,4 +70,24 @@ func TestSnapshotReplacesAStoreOfOverHalfTheDiskThroughAPowerLoss(t *testing.T) 
 		require.NotNil(t, result)
 		require.Equal(t, generateItem(index), result.Operations[0].Value)
 	}
+}
+
+func TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted(t *testing.T) {
+	load := startWithOutdatedReplica(t)
+	require.NoError(t, os.WriteFile(filepath.Join(load.GetNode(outdatedNode).GetDataDirectory(), "filler"), make([]byte, 28<<20), 0o600))
+	load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
+	problem := regexp.MustCompile(`node r2n0 is rebuilding( and disk-full)?: it needs \d+ MiB more disk space for a snapshot of 5\d MiB`)
+	load.WaitUntil("the report of the missing space", func() bool {
+		output, _ := exec.CommandContext(load.NewTimeoutContext(), localclustertest.BuildBinary(t), "status", "--endpoint", load.GetEndpoints(2)[0]).CombinedOutput()
+		return problem.Match(output)
+	})
+	require.NotContains(t, load.ReadLog(outdatedNode), discardMessage)
+	load.WaitForTrades(0, 1)
+
+	deletion := client.NewTxn()
+	for index := range itemCount / 2 {
+		deletion.Delete(fmt.Sprint("item/", index))
+	}
+	require.NotNil(t, load.RetryUnrecorded(0, deletion))
+	load.CheckInvariants()
 }
