@@ -23,6 +23,12 @@ func (s *Service) HasWaitingLargeMessage() bool {
 	return !ok
 }
 
+// FillSmallResults reserves the whole pool smallResults until the returned function is called.
+func (s *Service) FillSmallResults() (releaseMemory func(), ok bool) {
+	reserved, ok := s.memory.smallResults.tryReserve(s.memory.smallResults.capacity)
+	return reserved.releaseMemory, ok
+}
+
 // SetMaxHandlerCount must precede the first request.
 func (s *Service) SetMaxHandlerCount(count int64) { s.freeHandlerCount.Store(count) }
 

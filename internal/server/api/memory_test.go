@@ -177,16 +177,24 @@ func TestClientThatDoesNotReadLosesItsConnection(t *testing.T) {
 }
 
 func TestResultsBeyondTheBudgetAreDeliveredLater(t *testing.T) {
+	t.Run("small", func(t *testing.T) { requireLaterDelivery(t, 32<<10) })
+	t.Run("large", func(t *testing.T) { requireLaterDelivery(t, 64<<10) })
+}
+
+// requireLaterDelivery answers writes with results of resultBytes while both pools for results are full.
+func requireLaterDelivery(t *testing.T, resultBytes int) {
 	runOnEveryInterface(t, func(t *testing.T, name string) {
 		const callCount = 30
 		var (
 			largeCount atomic.Int32
 			group      errgroup.Group
 		)
-		answer, calls := answerLargeKeys(64<<10, &largeCount), make(chan txn.Call, 2*callCount)
+		answer, calls := answerLargeKeys(resultBytes, &largeCount), make(chan txn.Call, 2*callCount)
 		node := startNode(t, time.Hour, func(call txn.Call) { calls <- call })
 		blocker := node.sendWithoutReading("unary", newRead("large"))
 		answerLargeKeys(testMemoryBytes/4, &largeCount)(<-calls)
+		releaseSmallResults, ok := node.service.FillSmallResults()
+		require.True(t, ok)
 		request := newWrite("large")
 		request.TimeoutMs = 60000
 		for range callCount {
@@ -199,6 +207,7 @@ func TestResultsBeyondTheBudgetAreDeliveredLater(t *testing.T) {
 			answer(call)
 		}
 		require.NoError(t, blocker.Close())
+		releaseSmallResults()
 		for range callCount {
 			call := <-calls
 			require.True(t, firstIDs[call.Request.ID], "a repeated write must keep its ID")

@@ -24,14 +24,20 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// interruptRestore makes a restore fail after it has written the rows.
+// interruptRestore makes a restore of a cluster that serves clients fail, and another after the rows are written.
 func interruptRestore(target *localclustertest.Cluster, directory string) {
+	failRestore(target, directory)
+	requireRefusals(target)
 	manifest, err := backup.ReadManifest(directory)
 	require.NoError(target.T, err)
 	counterGroup := slices.IndexFunc(manifest.Groups, func(group backup.Group) bool {
 		return slices.ContainsFunc(group.Parts, func(part backup.Part) bool { return part.RowCount > 0 })
 	})
 	requireSuccess(target.T, target.Cluster, "restore", directory, "--groups", strconv.Itoa(counterGroup))
+	failRestore(target, directory)
+}
+
+func failRestore(target *localclustertest.Cluster, directory string) {
 	output, err := runCommand(target.T, target.Cluster, "restore", directory, "--checkpoint", filepath.Join(directory, "absent", "checkpoint"))
 	require.Error(target.T, err, output)
 	require.Contains(target.T, output, "save the checkpoint")
