@@ -269,8 +269,10 @@ type Forward struct {
 	// a batch that the local replica of Column broadcasts in place of From.
 	Group   int
 	Regions uint8
-	// OnwardRegions holds further replicas of Group, to which each receiver passes the message.
+	// OnwardRegions holds further replicas of Group, to which each receiver passes the message. It omits
+	// those that it finds silent, unless NeedsSilent is set: a link may work in one direction only.
 	OnwardRegions uint8
+	NeedsSilent   bool
 	Message       Message
 }
 
@@ -281,7 +283,9 @@ func (m *Forward) code(c *coder) {
 	c.codeGroup(&m.Column)
 	c.codeGroup(&m.Group)
 	codec.Uvarint(&c.Coder, &m.Regions)
-	codec.Uvarint(&c.Coder, &m.OnwardRegions)
+	if codec.Uvarint(&c.Coder, &m.OnwardRegions); m.OnwardRegions != 0 {
+		codec.Bool(&c.Coder, &m.NeedsSilent)
+	}
 	c.Require(int(m.From) < c.layout.NodeCount() && m.Regions|m.OnwardRegions < 1<<c.layout.RegionCount, "sender or region is out of range")
 	c.Require(len(c.Data) == 0 || c.Data[0] != byte(kindForward), "forwarded message is itself a forward")
 	c.codeMessage(&m.Message)

@@ -96,7 +96,7 @@ func listMessages() []wire.Message {
 		&wire.Probe{NeedsAnswer: true, Health: wire.Slow, Group: wire.GroupStatus{Frontier: 7, Lag: 3}},
 		&wire.FrontierRequest{Groups: []int{0, 1}}, &wire.Frontier{Group: 1, Slot: 7},
 		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1 << 63, Delay: 4}}},
-		&wire.Forward{From: 5, Column: 1, Group: 1, Regions: 0b101, Message: newBatch()},
+		&wire.Forward{From: 5, Column: 1, Group: 1, Regions: 0b101, OnwardRegions: 0b10, NeedsSilent: true, Message: newBatch()},
 	}
 }
 

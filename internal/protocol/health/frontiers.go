@@ -21,7 +21,7 @@ func (m *Monitor) sendFrontierRequests(send SendFunc) {
 	c := m.context
 	var groups []int
 	for group := range m.paths {
-		if group != c.Group && c.IsGroupBlocked(group) && m.needsDetour(group) {
+		if group != c.Group && c.IsGroupBlocked(group) && m.NeedsDetour(group) {
 			groups = append(groups, group)
 		}
 	}

@@ -117,15 +117,13 @@ func (m *Monitor) updatePaths(view *protocol.View) {
 	}
 }
 
-func (m *Monitor) needsDetour(group int) bool {
+// NeedsDetour reports whether the routes that are known in full have not reached a healthy majority of group for detourDelay.
+func (m *Monitor) NeedsDetour(group int) bool {
 	return m.context.Now-m.paths[group].sufficientAt > detourDelay
 }
 
 // GetUnreachedRegions returns, as a bit set, the replicas of group that must get this node's batches from their peers.
 func (m *Monitor) GetUnreachedRegions(group int) uint8 {
-	if !m.needsDetour(group) {
-		return 0
-	}
 	return m.paths[group].unreachedRegions
 }
 
@@ -138,7 +136,7 @@ func (m *Monitor) sendProbes(send SendFunc) {
 	m.probedAt = c.Now
 	m.sendFrontierRequests(send)
 	for node := range topology.NodeID(c.Layout.NodeCount()) {
-		isNeeded := m.needsDetour(c.Layout.GetGroup(node)) && m.findNeighbor(node) == nil && !m.hasGridPath(node)
+		isNeeded := m.NeedsDetour(c.Layout.GetGroup(node)) && m.findNeighbor(node) == nil && !m.hasGridPath(node)
 		if received := m.findProbe(node); isNeeded || received != nil && received.NeedsAnswer {
 			send(node, protocol.RouteUrgent, &wire.Probe{NeedsAnswer: isNeeded, HearsReceiver: received != nil, Health: c.View.Health[c.Self], Group: c.View.Groups[c.Group]})
 		}

@@ -37,6 +37,8 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (col
 		}
 		if region != c.Region && !n.monitor.IsColumnIntact(column, to) {
 			worst = wire.Silent
+		} else if group := c.Layout.GetGroup(to); region != c.Region && column != c.Group && column != group && n.monitor.NeedsDetour(group) {
+			worst = max(worst, wire.Slow) // Its last link may be blocked too, so it does not replace a slow relay.
 		}
 		if worst < bestHealth {
 			best, bestHealth = column, worst
@@ -97,7 +99,12 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 	}
 	rate := n.tuning.SecondRouteBytesPerSecond
 	hasSecondRoute := c.Layout.RegionCount > 1 && n.secondRouteBudget.Take(c.Now, len(batch.Data), rate, rate/16)
-	onwardRegions := n.monitor.GetUnreachedRegions(group)
+	newForward := func(column, region int) wire.Forward {
+		return wire.Forward{
+			From: from, Column: column, Group: group, Regions: 1 << region, Message: batch,
+			OnwardRegions: n.monitor.GetUnreachedRegions(group), NeedsSilent: n.monitor.NeedsDetour(group),
+		}
+	}
 	var buffer [2 * topology.MaxRegionCount]wire.Forward
 	// Only a second route makes it harmless to pause with the batch in a buffer.
 	forwards, ownRoute := buffer[:0], protocol.RouteLazy
@@ -108,11 +115,11 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 				return
 			}
 		}
-		forwards = append(forwards, wire.Forward{From: from, Column: column, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
+		forwards = append(forwards, newForward(column, region))
 	}
 	sendDirectly := func(region int) {
-		n.outbox.addForward(c.Layout.GetNode(region, group), protocol.RouteUrgent,
-			&wire.Forward{From: from, Column: group, Group: group, Regions: 1 << region, OnwardRegions: onwardRegions, Message: batch})
+		forward := newForward(group, region)
+		n.outbox.addForward(c.Layout.GetNode(region, group), protocol.RouteUrgent, &forward)
 	}
 	for region := range c.Layout.RegionCount {
 		to, first := c.Layout.GetNode(region, group), c.Group
@@ -189,9 +196,13 @@ func (n *Network) relayMessage(forward *wire.Forward, size int32) {
 }
 
 func (n *Network) deliverForward(forward *wire.Forward, size int32) {
-	if n.deliverMessage(forward.From, forward.Message, size); forward.OnwardRegions != 0 {
-		onward := wire.Forward{From: forward.From, Column: forward.Group, Group: forward.Group, Regions: forward.OnwardRegions, Message: forward.Message}
-		n.distributeForward(&onward, protocol.RouteUrgent, size)
+	c := n.context
+	n.deliverMessage(forward.From, forward.Message, size)
+	for region := range c.Layout.RegionCount {
+		if forward.OnwardRegions>>region&1 != 0 && (forward.NeedsSilent || c.View.Health[c.GetGroupPeer(region)] != wire.Silent) {
+			onward := wire.Forward{From: forward.From, Column: forward.Group, Group: forward.Group, Regions: 1 << region, Message: forward.Message}
+			n.distributeForward(&onward, protocol.RouteUrgent, size)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -120,5 +122,48 @@ func TestLossOfAGroupLeavesTheOtherNodesReady(t *testing.T) {
 				require.True(t, h.process.node.GetStatus().Ready, "node %d", h.id)
 			}
 		}
+	})
+}
+
+// commitsWithBlockedPairs blocks the links between each pair of nodes, and reports whether coordinator, which must stay ready, commits.
+func (s *script) commitsWithBlockedPairs(coordinator topology.NodeID, pairs [][2]topology.NodeID) bool {
+	for _, pair := range pairs {
+		s.blockPairs([2]*host{s.hosts[pair[0]], s.hosts[pair[1]]})
+	}
+	s.runFor(6 * time.Second)
+	require.True(s.t, s.hosts[coordinator].process.node.GetStatus().Ready)
+	return s.commitWithRetries(s.workload.newProbe(), s.hosts[coordinator], 4*time.Second, true) != nil
+}
+
+// Node 0 reaches the majority 7, 8 and 9 of group 1, whose votes lose, since 7 and 8 do not hear each other.
+func TestBatchIsPassedOnAlthoughItReachesAMajority(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(5, 2), func(s *script) {
+		require.True(t, s.commitsWithBlockedPairs(0, [][2]topology.NodeID{{0, 5}, {0, 6}, {0, 9}, {1, 6}, {4, 8}, {5, 9}, {6, 9}, {7, 8}}))
+	})
+}
+
+// Node 3 reaches the majority of group 3 only through node 5, which is slow. The last link of each other column to node 11 is blocked.
+func TestBatchTakesASlowRelayIfNoOtherRouteIsKnownToWork(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 4), func(s *script) {
+		require.True(t, s.commitsWithBlockedPairs(3, [][2]topology.NodeID{
+			{0, 5}, {0, 8}, {0, 9}, {0, 10}, {1, 3}, {1, 4}, {1, 6}, {1, 10}, {1, 11}, {2, 4}, {2, 5}, {2, 6}, {2, 7}, {2, 11}, {3, 4}, {3, 9},
+			{3, 10}, {4, 5}, {4, 6}, {4, 9}, {4, 10}, {6, 7}, {6, 10}, {7, 9}, {8, 10}, {8, 11}, {9, 10}, {9, 11},
+		}))
+	})
+}
+
+func TestReadyNodeCommitsWithMostLinksBlocked(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(5, 2), func(s *script) {
+		var err error
+		if !s.commitsWithBlockedPairs(2, [][2]topology.NodeID{
+			{0, 1}, {0, 2}, {0, 3}, {0, 4}, {0, 5}, {0, 6}, {0, 8}, {1, 3}, {1, 4}, {1, 5}, {1, 6}, {1, 7}, {2, 5}, {2, 6}, {2, 7},
+			{2, 9}, {3, 4}, {3, 6}, {3, 7}, {3, 8}, {3, 9}, {4, 5}, {4, 6}, {4, 8}, {4, 9}, {5, 7}, {5, 8}, {6, 8}, {8, 9},
+		}) {
+			err = errors.New("node 2 is ready, but its calls have no result")
+		}
+		knownbug.ExpectFailure(t, "ready_node_lacks_route", err)
 	})
 }
