@@ -79,7 +79,7 @@ func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
 // rates, the queues of the default memory budget and the windows are all divided by scale.
 func TestAdmissionKeepsBlockedAttemptsWithinMemory(t *testing.T) {
 	const scale, refusalTime, outageTime = 32, 3 * time.Second, 14 * time.Second
-	for _, test := range []struct{ groupCount, rate, valueBytes int }{{2, 60_000, 0}, {3, 18_000, 3800}, {3, 18_000, 5200}, {3, 18_000, 7000}, {4, 90_000, 0}} {
+	for _, test := range []struct{ groupCount, rate, valueBytes int }{{2, 60_000, 0}, {3, 18_000, 3800}, {3, 18_000, 5200}, {3, 18_000, 7000}, {3, 36_000, 3800}, {4, 90_000, 0}} {
 		runCase(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
 			busy := newScriptProfile(3, test.groupCount)
 			busy.Delays[0][2], busy.Delays[2][0] = 95*millisecond, 95*millisecond

@@ -42,7 +42,7 @@ var disabledMechanisms = []struct {
 	{"hold for a snapshot", "TestSlowSnapshotOfAPausedReplicaIsInstalled", newEdits("execution/delivery.go", " && !e.fetcher.IsWaitingForSnapshot()", "")},
 	{"rejoin", "TestCrashAndRejoinDelayNoDecision", newEdits("ordering/rejoin.go", " && r.isGenerationNeeded()", "")},
 	{"budget of overdue calls", outageTest, newEdits("coordinator/outage.go", "o.overdueBytes[group] > budget", "o.overdueBytes[group] > budget<<20")},
-	{"blocked calls leave the windows", outageTest, newEdits("coordinator/outage.go", "case hasBlockedPartition:", "case false:")},
+	{"blocked calls leave the windows", outageTest, newEdits("coordinator/outage.go", "case a.hasBlocked &&", "case false &&")},
 	{"early deferral in an outage", outageTest, newEdits("execution/deferral.go", " || e.hasBlockedGroup()", "")},
 	{"group windows", "TestOverloadedGroupRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(&a.groups[group], true)", "_ = group")},
 	{"partition windows", "TestOverloadedPartitionRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(w, false)", "")},
