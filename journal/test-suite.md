@@ -50,3 +50,26 @@ Seconds per package on 0ddd257, on four machines with 2 cores, two packages at a
 | `faulttest` | 167 to 182 |
 
 No run covered all packages at once. `.ci/run` passed on 8e071e4 in 773 s, on a shared host with 32 cores.
+
+## Review of changed tests
+
+An independent, model-run review read the changes to existing tests from 83e5266 to 4441df7. No limit, timeout or seed count was loosened, no
+test file was deleted, and no scenario changed. Changes that only add tests are not listed.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestResultsBeyondTheBudgetAreDeliveredLater` | Results grew from 32 to 64 KiB, past the new pool for small ones. | Weaker. Restored: it runs both sizes with both pools full, and passed 10 of 10 runs. |
+| `TestPartlyRestoredClusterRefusesClients` | A successful `restore --groups` closed the cluster before the restore that fails. | Weaker. Restored: an undivided restore fails first, and clients must be refused. It passed 3 of 3 runs. It fails at its checkpoint, no longer at a wrong row count. |
+| `TestScrubberNamesTheShardAndReplicaOfAnAlteredValue`, and the three earlier tests that use `startWithBalance` | They wait until every replica counts toward a majority, not only for one replica's flush. | A narrower precondition, with the same assertions. Kept, because a replica that copied a row must not outvote another. With the earlier wait each passed 2 of 2 runs. |
+| `TestFixedSeeds` | Every 16th seed with several groups runs a workload that favours deferral instead of its own. | A changed workload, not a lighter one. All 37 of those seeds also pass with their own. |
+| `TestRefusedCallSendsNothing` | The future ID is gone, since it now causes a lookup. | As strict, with `TestWriteBeyondALimitIsInvalidOnlyWithoutAStoredResult`. |
+| `TestExhaustiveMembership` | The model confirms every claim of ownership at once. | As strict for what it covered; `TestExhaustiveReplacement` covers ownership. |
+| `TestCopyOfOneSideDoesNotDecideAMismatch`, `TestMismatchLastsUntilItsReplicasAgree` | Their inputs have the new fields. | As strict. |
+| The mutation "blocked calls leave the windows" | It follows the renamed condition. | As strict. |
+| `TestLogEncodingIsStable`, `TestLogChunkOfFormat1IsConvertedForEachGroup`, `TestOpenWritesFormatVersion`, `TestHelloOfAnotherVersionIsRejected` | New version numbers, and an empty digest. | As strict. The first does not pin the encoding of the new digest. |
+| `TestAdmissionKeepsBlockedAttemptsWithinMemory`, `TestPeerOfAnEarlierProtocolVersionIsRefusedInTheHandshake`, `TestRolesOnEveryInterface`, `TestResponseMatchesGeneratedCode`, `TestCompareNamesOnlyTheGroupThatDiffers`, `TestCSVNamesBadLine`, `TestCSVRefusesFormattedNumbersUnlessVerbatim`, `TestMismatchWithoutMajorityQuarantinesNoReplica`, `TestTypeScriptExample` | More cases or assertions. | Stricter. |
+| The others | New signatures or helpers. | As strict. |
+
+`docs/guarantees.md` gained two caveats in that range. A retry resolves an unknown outcome only "until that ID expires", and other partitions
+keep serving through an outage only "given disk space for its records". Both are narrower than the released text. The paragraph on replaced
+processes adds a promise. The README only gained its known issues, and the note that its figures are of the third release.
