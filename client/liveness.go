@@ -14,7 +14,11 @@ const maxTransferTimePerByte = 5 * time.Second / (1 << 20)
 // getPongTimeout adds the transfer time of the calls ahead of the ping to connectionTimeout,
 // up to Options.AttemptTimeout. Socket buffers and proxies hide the progress of that transfer.
 func (c *Client) getPongTimeout(e *endpoint) time.Duration {
-	transferTime := time.Duration(e.bytesBeforePing) * maxTransferTimePerByte
+	byteCount := e.bytesBeforePing
+	if e.isPingUnsent { // The sender is blocked, and both counts still refer to the previous ping.
+		byteCount += e.bytesAfterPing
+	}
+	transferTime := time.Duration(byteCount) * maxTransferTimePerByte
 	return max(connectionTimeout, min(connectionTimeout+transferTime, c.options.AttemptTimeout))
 }
 

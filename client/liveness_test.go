@@ -57,3 +57,14 @@ func TestTransferMayTakeLongerThanConnectionTimeout(t *testing.T) {
 		})
 	}
 }
+
+func TestPongTimeoutCoversTheCallsAheadOfAnUnsentPing(t *testing.T) {
+	c, e := &Client{options: Options{AttemptTimeout: time.Minute}}, newEndpoint("node", false)
+	e.isConnected = true
+	for range 2 { // The sender then blocks in the second message.
+		c.enqueueCall(e, &call{body: make([]byte, 2<<20)}, false, 0)
+		require.Len(t, c.takeUnsent(e, nil, 0), 1)
+	}
+	e.sendPing(0, 0)
+	require.Equal(t, connectionTimeout+4<<20*maxTransferTimePerByte, c.getPongTimeout(e))
+}
