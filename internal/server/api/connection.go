@@ -3,8 +3,8 @@ package api
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/stats"
@@ -53,13 +53,16 @@ func getConnection(ctx context.Context) *connection {
 	return ctx.Value(connectionTracker{}).(*connection)
 }
 
-// releaseMessage releases the calls of a queued message, and reports whether its
-// timer was stopped in time for the message to be reused. The caller holds the mutex.
-func (c *connection) releaseMessage(output *outputMessage) bool {
+// releaseMessage releases the calls of a queued message. The caller holds the mutex.
+func (c *connection) releaseMessage(output *outputMessage) {
+	sender := c.queued[output]
+	index := slices.Index(sender.queuedMessages, output)
+	if sender.queuedMessages = slices.Delete(sender.queuedMessages, index, index+1); index == 0 {
+		sender.restartSendTimer()
+	}
 	delete(c.queued, output)
 	releaseCalls(output.calls)
 	output.calls = output.calls[:0]
-	return output.timer.Stop()
 }
 
 // outputMessage is an encoded message with the calls that it answers, whose memory
@@ -68,7 +71,6 @@ type outputMessage struct {
 	apicodec.Message
 	calls      []*call
 	connection *connection
-	timer      *time.Timer
 }
 
 // outputMessages is shared, so that an idle stream has no buffer.
@@ -89,7 +91,10 @@ func (m *outputMessage) Get(length int) *[]byte { return new(make([]byte, length
 func (m *outputMessage) Put(*[]byte) {
 	c := m.connection
 	c.mutex.Lock()
-	isReusable := c.queued[m] != nil && c.releaseMessage(m)
+	isReusable := c.queued[m] != nil
+	if isReusable {
+		c.releaseMessage(m)
+	}
 	c.mutex.Unlock()
 	if isReusable {
 		m.Reset()
@@ -97,26 +102,26 @@ func (m *outputMessage) Put(*[]byte) {
 	}
 }
 
-// handleTimeout closes the connection of a client that has not taken m in time.
-func (m *outputMessage) handleTimeout() {
-	c := m.connection
-	c.mutex.Lock()
-	sender := c.queued[m]
-	c.mutex.Unlock()
-	if sender != nil {
-		sender.closeConnection()
+// restartSendTimer starts the timeout of the first queued message of r. The others cannot be sent
+// before it, so their timeouts have not begun. The caller holds the connection's mutex.
+func (r *rpc) restartSendTimer() {
+	switch {
+	case len(r.queuedMessages) == 0:
+		r.sendTimer.Stop()
+	case r.sendTimer == nil:
+		r.sendTimer = r.startTransferTimer(len(r.queuedMessages[0].Data))
+	default:
+		r.sendTimer.Reset(r.service.getTransferTimeout(len(r.queuedMessages[0].Data)))
 	}
 }
 
 // sendMessage takes over output and its calls, also after an error.
 func (r *rpc) sendMessage(output *outputMessage) error {
-	c, timeout := r.connection, r.service.getTransferTimeout(len(output.Data))
+	c := r.connection
 	c.mutex.Lock()
 	output.connection, c.queued[output] = c, r
-	if output.timer == nil {
-		output.timer = time.AfterFunc(timeout, output.handleTimeout)
-	} else {
-		output.timer.Reset(timeout)
+	if r.queuedMessages = append(r.queuedMessages, output); len(r.queuedMessages) == 1 {
+		r.restartSendTimer()
 	}
 	isClosed := c.isClosed
 	c.mutex.Unlock()

@@ -84,6 +84,36 @@ func TestResponsesThatOutliveTheirRPCsHoldBoundedMemory(t *testing.T) {
 	}
 }
 
+// The large reply has 17 s. The client reads nothing for longer than the 1 s that the pong has.
+func TestTimeoutOfAMessageExcludesTheMessagesAheadOfIt(t *testing.T) {
+	const transferTimeout = time.Second
+	var largeCount atomic.Int32
+	node := startNode(t, transferTimeout, answerLargeKeys(16<<20, &largeCount))
+	channel := node.dialWithOptions(grpc.WithStaticStreamWindowSize(1<<16), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(32<<20)))
+	stream := openStream(t, pb.NewForestampClient(channel))
+	require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newRead("large")}}}))
+	waitUntil(t, "the result", func() bool { return largeCount.Load() == 1 })
+	for range 4 {
+		time.Sleep(transferTimeout / 2)
+		require.NoError(t, stream.Send(&pb.CommitStreamRequest{Ping: true}))
+	}
+	for hasReply, hasPong := false, false; !hasReply || !hasPong; {
+		message, err := stream.Recv()
+		require.NoError(t, err)
+		hasPong, hasReply = hasReply && message.Pong, hasReply || len(message.Replies) > 0
+	}
+}
+
+func TestMessageBehindAReadMessageHasATimeout(t *testing.T) {
+	var largeCount atomic.Int32
+	node := startNode(t, 500*time.Millisecond, answerLargeKeys(2<<20, &largeCount))
+	stream := openStream(t, pb.NewForestampClient(node.dialWithOptions(grpc.WithStaticStreamWindowSize(1<<16))))
+	require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newRead("large")}, {Tag: 1, Request: newRead("large")}}}))
+	waitUntil(t, "the results", func() bool { return largeCount.Load() == 2 })
+	_, _ = stream.Recv() // On a slow machine the first reply times out too.
+	waitUntil(t, "the release of all memory", node.service.IsMemoryFree)
+}
+
 func TestCanceledCallsReleaseTheirMemory(t *testing.T) {
 	var largeCount atomic.Int32
 	node := startNode(t, time.Hour, answerLargeKeys(20<<10, &largeCount))

@@ -35,6 +35,9 @@ type rpc struct {
 	serverStream grpc.ServerStream
 	reader       messageReader
 	header       [5]byte
+	// The connection's mutex guards these.
+	queuedMessages []*outputMessage // Oldest first.
+	sendTimer      *time.Timer
 }
 
 func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
