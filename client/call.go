@@ -208,7 +208,8 @@ func (c *Client) failCall(call *call, failure *txn.Error, cause error) {
 }
 
 func (c *Client) finishCall(call *call) {
-	c.inFlightCount, c.inFlightBytes = c.inFlightCount-1, c.inFlightBytes-len(call.body)
+	c.inFlightCount--
+	c.totals.addCalls(-1, -int64(len(call.body)))
 	call.isFinished, call.body = true, nil
 	c.queueCallback(call)
 }

@@ -8,10 +8,10 @@
 //		Add("{bob}/balance", 30).
 //		Move("{bob}/item/7", "{alice}/item/7"))
 //
-// A Client batches concurrent transactions on one stream per node, retries with
-// the same request ID, avoids and hedges around a slow or paused node, and can fall
-// back to other regions. A transaction applies at most once, and an *Error tells
-// whether it may have applied.
+// A Client batches concurrent transactions on one stream per node, with a second
+// for large ones, retries with the same request ID, avoids and hedges around a slow or
+// paused node, and can fall back to other regions. A transaction applies at most once,
+// and an *Error tells whether it may have applied.
 package client
 
 import (
@@ -42,6 +42,9 @@ type Client struct {
 	cancel        context.CancelFunc
 	goroutines    sync.WaitGroup
 	monitorSignal chan struct{}
+	totals        *inFlightTotals
+
+	separatesLargeCalls bool
 
 	isDeliveringRefusal atomic.Bool
 
@@ -54,8 +57,8 @@ type Client struct {
 	lastTickAt       time.Duration
 	briefStallsUntil time.Duration // See briefStallMemory.
 	requestCount     int
-	inFlightBytes    int
 	inFlightCount    int
+	largeCallClient  *Client
 	// recentRequestBytes counts from rateMeasuredAt.
 	recentRequestBytes int
 	rateMeasuredAt     time.Duration
@@ -82,28 +85,25 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.separatesLargeCalls = true
+	c.startGoroutines()
+	return c, nil
+}
+
+func (c *Client) startGoroutines() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, e := range c.endpoints {
 		c.goroutines.Go(func() { c.maintainConnection(e) })
 	}
 	c.goroutines.Go(c.runMonitor)
-	return c, nil
 }
 
 func newDisconnectedClient(options Options) (*Client, error) {
 	if err := options.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{
-		options:           options,
-		origin:            options.Clock(),
-		monitorSignal:     make(chan struct{}, 1),
-		retryBudget:       newBudget(retryTokensPerRequest, maxRetryTokens),
-		hedgeBudget:       newBudget(hedgeTokensPerRequest, maxHedgeTokens),
-		connectionChanged: make(chan struct{}),
-	}
-	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c := createClient(options)
 	for _, address := range options.Endpoints {
 		c.endpoints = append(c.endpoints, newEndpoint(address, false))
 	}
@@ -113,6 +113,21 @@ func newDisconnectedClient(options Options) (*Client, error) {
 		}
 	}
 	return c, nil
+}
+
+// createClient returns a Client without endpoints.
+func createClient(options Options) *Client {
+	c := &Client{
+		options:           options,
+		origin:            options.Clock(),
+		totals:            new(inFlightTotals),
+		monitorSignal:     make(chan struct{}, 1),
+		retryBudget:       newBudget(retryTokensPerRequest, maxRetryTokens),
+		hedgeBudget:       newBudget(hedgeTokensPerRequest, maxHedgeTokens),
+		connectionChanged: make(chan struct{}),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	return c
 }
 
 // WaitUntilConnected returns when an endpoint is connected, or with the error of
@@ -172,13 +187,17 @@ var waiters = sync.Pool{New: func() any {
 }}
 
 // Commit runs the transaction and returns its Result or an *Error.
-func (c *Client) Commit(ctx context.Context, transaction *Txn) (result *Result, err error) {
+func (c *Client) Commit(ctx context.Context, transaction *Txn) (*Result, error) {
 	call, invalid := newCall(transaction)
 	if err := ctx.Err(); err != nil {
 		return nil, call.newError(&txn.Error{Code: txn.CodeUnknown, Message: err.Error()}, err)
 	} else if invalid != nil {
 		return nil, call.newError(invalid, nil)
 	}
+	return c.selectClient(call).runCall(ctx, call)
+}
+
+func (c *Client) runCall(ctx context.Context, call *call) (result *Result, err error) {
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	if err := c.startCall(call, w.callback); err != nil {
@@ -208,7 +227,7 @@ func (c *Client) Commit(ctx context.Context, transaction *Txn) (result *Result, 
 func (c *Client) CommitAsync(transaction *Txn, callback func(*Result, error)) {
 	if call, invalid := newCall(transaction); invalid != nil {
 		c.deliverRefusal(callback, call.newError(invalid, nil))
-	} else if err := c.startCall(call, callback); err != nil {
+	} else if err := c.selectClient(call).startCall(call, callback); err != nil {
 		c.deliverRefusal(callback, err)
 	}
 }
@@ -243,19 +262,21 @@ func (c *Client) startCall(call *call, callback func(*Result, error)) (err error
 	call.submittedAt = c.getTime()
 	c.mutex.Lock()
 	defer c.unlockAndNotify()
-	switch {
+	byteCount := int64(len(call.body))
+	switch previousCount, previousBytes := c.totals.addCalls(1, byteCount); {
 	case c.isClosed:
 		err = call.newError(errClosed, ErrClosed)
-	case c.inFlightCount >= c.options.MaxInFlight:
+	case previousCount >= int64(c.options.MaxInFlight):
 		err = call.newError(errTooManyInFlight, nil)
-	case c.inFlightBytes >= c.options.MaxInFlightBytes:
+	case previousBytes >= int64(c.options.MaxInFlightBytes):
 		err = call.newError(errTooManyBytes, nil)
 	}
 	if err != nil {
+		c.totals.addCalls(-1, -byteCount)
 		call.body = nil // Its slab may stay in memory much longer.
 		return err
 	}
-	c.inFlightCount, c.inFlightBytes = c.inFlightCount+1, c.inFlightBytes+len(call.body)
+	c.inFlightCount++
 	c.requestCount++
 	call.callback, call.reportsLatency = callback, c.requestCount > 1
 	c.recentRequestBytes += len(call.body)
@@ -278,7 +299,10 @@ func (c *Client) Close() {
 	for _, e := range c.endpoints {
 		c.failAttempts(e.attempts)
 	}
-	c.unlockAndNotify()
+	large := c.largeCallClient
+	if c.unlockAndNotify(); large != nil {
+		large.Close()
+	}
 	c.cancel()
 	c.goroutines.Wait()
 }

@@ -124,6 +124,8 @@ func TestStandbyGetsCallsOnceTheListedEndpointIsDown(t *testing.T) {
 		return nil, syscall.ECONNREFUSED
 	})
 	stopEarlier()
-	_, err := c.Put(t.Context(), "key", nil)
-	require.NoError(t, err)
+	for _, byteCount := range []int{0, txn.MaxValueBytes} {
+		_, err := c.Put(t.Context(), "key", make([]byte, byteCount))
+		require.NoError(t, err)
+	}
 }

@@ -1,0 +1,42 @@
+package client
+
+import "sync/atomic"
+
+// A stream is ordered, so a large call delays all later ones while it is sent or waits for the node's memory.
+// It would also make its node seem slow to them. Large calls therefore go through a second Client, with its
+// own connections and measurements, which the first such call starts.
+
+// minLargeCallBytes keeps a batch of the other calls within the size that a node receives without waiting.
+const minLargeCallBytes = 60 << 10
+
+// inFlightTotals is what Options.MaxInFlight and Options.MaxInFlightBytes bound, over both Clients.
+type inFlightTotals struct{ callCount, byteCount atomic.Int64 }
+
+// addCalls returns the totals before the addition.
+func (t *inFlightTotals) addCalls(callCount, byteCount int64) (previousCount, previousBytes int64) {
+	return t.callCount.Add(callCount) - callCount, t.byteCount.Add(byteCount) - byteCount
+}
+
+// selectClient returns the Client that runs call.
+func (c *Client) selectClient(call *call) *Client {
+	if len(call.body) < minLargeCallBytes {
+		return c
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.separatesLargeCalls || c.isClosed {
+		return c
+	}
+	if c.largeCallClient == nil {
+		large := createClient(c.options)
+		large.totals, large.clusterID = c.totals, c.clusterID
+		for _, e := range c.endpoints { // A discovered one may be the only node that runs.
+			copied := newEndpoint(e.address, e.isFallback)
+			copied.isDiscovered, copied.mayHaveMoved = e.isDiscovered, e.mayHaveMoved
+			large.endpoints = append(large.endpoints, copied)
+		}
+		large.startGoroutines()
+		c.largeCallClient = large
+	}
+	return c.largeCallClient
+}
