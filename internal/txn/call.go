@@ -25,6 +25,9 @@ type Call struct {
 	// IsBulk trades latency for throughput: a write to one group then waits for capacity that
 	// other calls leave, and travels apart from them.
 	IsBulk bool
+	// HasResultMemory states that the caller holds scarce memory for the result, which it has had to
+	// drop once. The call then precedes the others that wait to read large values.
+	HasResultMemory bool
 	// RestoreID names the restore that the call belongs to, and is empty for a client's call.
 	RestoreID string
 }

@@ -18,16 +18,20 @@ const (
 	// Beyond maxWaitingCallCount, a call that needs a reservation is refused.
 	maxWaitingCallCount     = 1024
 	reservationPollInterval = 20 * time.Millisecond
+	// resultShortageHold spans the time from one fetch of a dropped result to the next.
+	resultShortageHold = 500 * time.Millisecond
 )
 
-// reservationQueue holds the calls that wait for a reservation, oldest first. They have no attempt
-// that can take effect, and no share of any window.
+// reservationQueue holds the calls that wait for a reservation, oldest first, after those whose callers
+// hold memory for the result. They have no attempt that can take effect, and no share of any window.
 type reservationQueue struct {
 	calls         []*call
 	reservedBytes []int // Of the calls in flight, by group.
 	// The calls are examined periodically, and after a call has arrived or a reservation has ended.
 	pollTimer  protocol.Timer
 	hasChanged bool
+	// Until resultShortageUntil the driver is taken to drop large results, so the calls that would add to them wait.
+	resultShortageUntil time.Duration
 }
 
 // getReadAllowance returns the allowance of an attempt that is stamped with stampedCount-1 others.
@@ -51,14 +55,21 @@ func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
 // reserve its neededBytes.
 func (c *Coordinator) awaitReservation(pending *call) {
 	queue := &c.admission.reservations
-	if len(queue.calls) >= maxWaitingCallCount {
+	if len(queue.calls) >= maxWaitingCallCount && !pending.hasResultMemory { // That memory bounds the number of those.
 		c.recordAdmission(pending, errResponsesOverloaded)
 		c.finishCall(pending, txn.Reply{Err: errResponsesOverloaded})
 		return
 	}
 	c.admission.removeCall(pending, false)
 	pending.cost, pending.queued = 0, true
-	queue.calls, queue.hasChanged = append(queue.calls, pending), true
+	index := len(queue.calls)
+	if pending.hasResultMemory { // The results of the calls ahead of it would find no memory, and be dropped too.
+		index = 0
+		for index < len(queue.calls) && queue.calls[index].hasResultMemory {
+			index++
+		}
+	}
+	queue.calls, queue.hasChanged = slices.Insert(queue.calls, index, pending), true
 }
 
 func (q *reservationQueue) setReservation(pending *call, byteCount int) {
@@ -97,7 +108,8 @@ func (c *Coordinator) readmitCall(pending *call) bool {
 	}
 	err := errResponsesOverloaded
 	if c.context.Now < pending.deadline {
-		if slices.ContainsFunc(pending.plan.Groups, c.isFullyReserved) {
+		wouldBeDropped := c.context.Now < c.admission.reservations.resultShortageUntil && pending.shape.count > 0 && !pending.hasResultMemory
+		if wouldBeDropped || slices.ContainsFunc(pending.plan.Groups, c.isFullyReserved) {
 			return false
 		}
 		if err = c.findRefusal(pending, false); err != nil && (err.Code == txn.CodeOverloaded || err == errPartitionBlocked && c.admission.outage.stalledGroups == nil) {

@@ -109,3 +109,48 @@ func TestMemoryShortageEndsOnlyTheCallsOfABlockedGroup(t *testing.T) {
 	require.Equal(t, 1, h.GetCallCount())
 	h.requireError(txn.CodeUnknown)
 }
+
+func TestCallWithResultMemoryPrecedesThoseThatAwaitAReservation(t *testing.T) {
+	h := newHarness(t)
+	allowed := h.submitLargeAdds(2000)
+	request := h.newRequest(txn.Add)
+	h.submitCall(txn.Call{Request: request, HasResultMemory: true})
+	h.receiveResult(0, &wire.Result{Ref: h.takeAttempt().Ref, Verdict: txn.VerdictExcluded, NeededBytes: txn.MaxValueBytes})
+	for _, a := range allowed {
+		h.sendResult(a)
+	}
+	require.True(t, slices.ContainsFunc(h.excludeLargeAdds(), func(a *attempt) bool { return decodeProgram(t, a.program).ID == request.ID }))
+}
+
+func TestCallOutlastsValuesThatOutgrowEachAllowance(t *testing.T) {
+	h := newHarness(t)
+	h.context.QueueBytes, h.context.View.CoordinatorCount = 176<<20, 1<<16 // Leaves each call the least allowance.
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
+	for neededBytes := 17 << 10; neededBytes <= txn.MaxReadBytes; neededBytes = 2*neededBytes + 1 {
+		a := h.takeAttempt()
+		program := decodeProgram(t, a.program)
+		require.True(t, program.ExceedsAllowance(neededBytes))
+		require.Less(t, h.getLead(a), headroom+50*time.Millisecond, "no attempt was late, so the margin must not grow")
+		h.receiveResult(0, &wire.Result{Ref: a.Ref, Verdict: txn.VerdictExcluded, NeededBytes: neededBytes})
+		h.flushOutput()
+		require.Empty(t, h.replies)
+	}
+	h.sendResult(h.takeAttempt())
+	require.Nil(t, h.takeReply().Err)
+}
+
+func TestLargeOutputsWaitWhileDroppedResultsAreFetchedAgain(t *testing.T) {
+	h := newHarness(t)
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add), HasResultMemory: true})
+	h.sendResult(h.takeAttempt())
+	for _, kind := range []txn.OperationKind{txn.Get, txn.Add} {
+		h.submitCall(txn.Call{Request: h.newRequest(kind)})
+		h.receiveResult(0, &wire.Result{Ref: h.takeAttempt().Ref, Verdict: txn.VerdictExcluded, NeededBytes: 100 << 10})
+	}
+	withoutOutput := h.takeAttempt()
+	require.False(t, decodeProgram(t, withoutOutput.program).ReadOnly)
+	h.sendResult(withoutOutput)
+	h.runFor(400 * time.Millisecond)
+	require.Empty(t, h.attempts)
+	require.True(t, decodeProgram(t, h.takeAttempt().program).ReadOnly)
+}

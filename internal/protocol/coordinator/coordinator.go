@@ -44,7 +44,7 @@ var DefaultTuning = Tuning{
 const (
 	defaultTimeout = 10 * time.Second
 	maxTimeout     = time.Minute
-	// maxAttemptCount bounds the attempts of one call.
+	// maxAttemptCount bounds the attempts of one call, apart from those that exceed their read allowance.
 	maxAttemptCount = 6
 	// A call has left the cache when its result arrives, so those of a message are prefetched together.
 	maxPrefetchedCallCount = 128
@@ -67,6 +67,7 @@ type callState struct {
 	hasLargeResponse      bool
 	submittedAt, deadline time.Duration
 	attemptCount          int
+	overAllowanceCount    int // Of the attempts that exceeded their read allowance.
 	sentBytes             int // Of the programs of its last attempt.
 	// neededBytes is what an attempt that exceeded its read allowance would have read. The call is then
 	// admitted again with that as reservedBytes; admittedAt is the time of its last admission.
@@ -76,7 +77,15 @@ type callState struct {
 	lead                time.Duration
 	hedge, queued, done bool
 	isBulk              bool
+	hasResultMemory     bool
 }
+
+// countRegularAttempts omits the attempts that exceeded their read allowance. Those were neither late
+// nor lost, so they use up no retry and widen no margin.
+func (s *callState) countRegularAttempts() int { return s.attemptCount - s.overAllowanceCount }
+
+// getBackoffExponent returns how often the margins and timeouts of the call have doubled.
+func (s *callState) getBackoffExponent() int { return max(s.countRegularAttempts()-1, 0) }
 
 // attempt is the position of a call in a batch.
 type attempt struct {
@@ -182,11 +191,14 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	shape := getOutputShape(&pending.plan)
 	pending.callState = callState{
 		shape: shape, responseCost: c.admission.responseSizes.estimateCost(shape),
-		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan),
+		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan), hasResultMemory: submitted.HasResultMemory,
 		submittedAt: now, admittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
 	}
 	if submitted.IsBulk && !pending.plan.ReadOnly && len(pending.plan.Groups) == 1 {
 		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
+	}
+	if pending.hasResultMemory && !pending.plan.ReadOnly {
+		c.admission.reservations.resultShortageUntil = now + resultShortageHold
 	}
 	err := c.findRefusal(pending, submitted.Hedge)
 	if c.recordAdmission(pending, err); err != nil {
@@ -268,13 +280,16 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 	switch result.Verdict {
 	case txn.VerdictExcluded:
 		answered.removeCall()
-		pending.neededBytes = max(pending.neededBytes, result.NeededBytes)
+		if result.NeededBytes > 0 {
+			pending.neededBytes = max(pending.neededBytes, result.NeededBytes)
+			pending.overAllowanceCount++
+		}
 		if pending.attempts = slices.DeleteFunc(pending.attempts, func(a attempt) bool { return a == answered }); len(pending.attempts) > 0 {
 			return
 		}
 		switch {
-		case pending.attemptCount >= maxAttemptCount:
-			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.attemptCount))
+		case pending.countRegularAttempts() >= maxAttemptCount:
+			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.countRegularAttempts()))
 		case pending.neededBytes > pending.reservedBytes && !pending.queued:
 			c.awaitReservation(pending)
 		default:

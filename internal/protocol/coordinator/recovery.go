@@ -62,7 +62,7 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 				continue
 			}
 			// After a repeated drop, the lateness that no stall explains is missing from the headroom.
-			if pending.attemptCount > 1 {
+			if pending.countRegularAttempts() > 1 {
 				pending.lead = min(max(pending.lead, b.headroom-context.View.Headroom+notice.Lateness-(context.Now-b.stampedAt)), maxLead)
 			}
 			c.restampCall(pending, b)
@@ -94,7 +94,7 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 
 // restampCall adds an attempt beside that in b, unless there is a later one.
 func (c *Coordinator) restampCall(pending *call, b *batch) {
-	if !pending.queued && pending.attempts[len(pending.attempts)-1].batch == b && pending.attemptCount < maxAttemptCount &&
+	if !pending.queued && pending.attempts[len(pending.attempts)-1].batch == b && pending.countRegularAttempts() < maxAttemptCount &&
 		c.takeBudget(&c.recovery.retryBudget, pending) {
 		c.enqueueCall(pending)
 	}
@@ -152,7 +152,7 @@ func (c *Coordinator) pollBatch(b *batch) {
 		if b.pollAt = min(b.pollAt, pending.deadline); !isPullDue || c.isBacklogged(pending) {
 			continue
 		}
-		if overdue >= (lostAttemptTimeout+roundTrip)<<(pending.attemptCount-1) && !c.isDecisionOverdue(pending, b) {
+		if overdue >= (lostAttemptTimeout+roundTrip)<<pending.getBackoffExponent() && !c.isDecisionOverdue(pending, b) {
 			c.restampCall(pending, b)
 		}
 		// Every region would answer, and a replica keeps a large result only briefly.

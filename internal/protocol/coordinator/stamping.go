@@ -141,7 +141,7 @@ func (c *Coordinator) stampCalls() {
 	if len(s.repeated) > 0 {
 		var margin time.Duration
 		for _, pending := range s.repeated {
-			margin = max(margin, c.tuning.RestampMargin<<(pending.attemptCount-1)+pending.lead)
+			margin = max(margin, c.tuning.RestampMargin<<pending.getBackoffExponent()+pending.lead)
 		}
 		s.repeated = c.sendBatches(s.repeated, c.getStampSlot(c.GetHeadroom()+margin))
 	}

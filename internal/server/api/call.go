@@ -270,7 +270,8 @@ func (c *call) repeatCall() {
 		c.deliverReply(txn.Reply{Err: errNoMemory})
 		return
 	}
-	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond), IsBulk: caller.isBulk, RestoreID: caller.restoreID}})
+	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond),
+		IsBulk: caller.isBulk, HasResultMemory: true, RestoreID: caller.restoreID}})
 }
 
 // releaseCall returns the memory of a finished call whose reply is sent or discarded.
