@@ -7,6 +7,7 @@ import (
 	"io"
 	"mime"
 	"net/http"
+	"os"
 	"strconv"
 	"time"
 
@@ -20,6 +21,10 @@ import (
 
 // conversionCopyCount counts the generated message and the encoding, which exist beside a body while it is converted.
 const conversionCopyCount = 2
+
+// HTTP2StreamWindowBytes must be the HTTP/2 stream window of the server of NewHTTPHandler:
+// what net/http buffers while a request waits for memory.
+const HTTP2StreamWindowBytes = streamWindowBytes
 
 // httpStatusCodes maps the code of an Error to the status that carries it.
 var httpStatusCodes = map[pb.Error_Code]int{
@@ -122,30 +127,32 @@ func (s *Service) readBody(w http.ResponseWriter, r *http.Request, waitTime *tim
 	reader := http.MaxBytesReader(w, r.Body, maxMessageBytes)
 	buffer := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), maxSmallBodyBytes)+bytes.MinRead))
 	_, err := buffer.ReadFrom(io.LimitReader(reader, maxSmallBodyBytes+1))
-	if err == nil && buffer.Len() > maxSmallBodyBytes {
-		byteCount := maxMessageBytes
-		if r.ContentLength >= 0 {
-			byteCount = int(min(r.ContentLength, maxMessageBytes))
-		}
+	for byteCount := maxSmallBodyBytes; err == nil && buffer.Len() > byteCount; {
+		byteCount = getNextBodyLimit(r, byteCount)
 		var ok bool
-		reservedBytes := byteCount
+		reservedBytes, bufferedBytes := byteCount, buffer.Cap()
 		if byteCount <= maxMediumMessageBytes {
 			reservedBytes += conversionCopyCount * byteCount
 		}
-		memory, ok = s.memory.reserveMessageMemory(r.Context(), byteCount, reservedBytes, buffer.Cap(), waitTime)
+		if r.ProtoMajor > 1 {
+			bufferedBytes += min(byteCount, HTTP2StreamWindowBytes)
+		}
+		memory.releaseMemory() // A holder of a message pool must not wait for one.
+		memory, ok = s.memory.reserveMessageMemory(r.Context(), byteCount, reservedBytes, bufferedBytes, waitTime)
 		controller := http.NewResponseController(w) // If it fails, so does the read.
 		_ = controller.SetReadDeadline(time.Now().Add(s.getTransferTimeout(byteCount)))
 		if !ok {
 			_, _ = io.Copy(io.Discard, reader) // Many clients read no response until they have sent the body.
 			return nil, memory, errNoMemory
 		}
-		if r.ContentLength >= 0 {
-			buffer.Grow(byteCount - buffer.Len() + bytes.MinRead)
-		}
-		if finished, ok := s.memory.runUpload(&memory, func() { _, err = buffer.ReadFrom(reader) }); !ok {
+		remainingBytes := byteCount + 1 - buffer.Len()
+		buffer.Grow(remainingBytes + bytes.MinRead)
+		if finished, ok := s.memory.runUpload(&memory, func() { _, err = buffer.ReadFrom(io.LimitReader(reader, int64(remainingBytes))) }); !ok {
 			_ = controller.SetReadDeadline(time.Now())
 			<-finished
-			w.Header().Set("Connection", "close") // The failed read has canceled the connection's context.
+			if r.ProtoMajor == 1 {
+				w.Header().Set("Connection", "close") // The failed read has canceled the connection's context.
+			}
 			memory.releaseMemory()
 			return nil, memory, errNoMemory
 		}
@@ -160,7 +167,20 @@ func (s *Service) readBody(w http.ResponseWriter, r *http.Request, waitTime *tim
 	if tooLarge := new(http.MaxBytesError); errors.As(err, &tooLarge) {
 		return nil, memory, newInvalidError(fmt.Errorf("body exceeds the limit of %d bytes", tooLarge.Limit))
 	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, memory, &txn.Error{Code: txn.CodeUnavailable, Message: "the body did not arrive within its timeout; the call had no effect"}
+	}
 	return nil, memory, newInvalidError(fmt.Errorf("read body: %w", err))
+}
+
+// getNextBodyLimit returns the size to reserve for the body of r, which exceeds previousLimit.
+// Without a Content-Length it grows in steps, so that a short body does not take the memory of the longest.
+func getNextBodyLimit(r *http.Request, previousLimit int) int {
+	const growthFactor = 8
+	if r.ContentLength >= 0 {
+		return int(min(r.ContentLength, maxMessageBytes))
+	}
+	return min(max(previousLimit*growthFactor, maxMediumMessageBytes), maxMessageBytes)
 }
 
 func newInvalidError(err error) *txn.Error {

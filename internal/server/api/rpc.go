@@ -71,12 +71,7 @@ func (r *rpc) receiveMessage() (received message, err error) {
 		return message{}, err
 	}
 	isCompressed, byteCount := r.header[0] != 0, int64(binary.BigEndian.Uint32(r.header[1:]))
-	// A holder of this pool must not wait for it, so it reserves for the decompression now.
-	extraBytes := 0
-	if isCompressed {
-		extraBytes = maxMessageBytes
-	}
-	if received.memory, err = r.reserveMessage(byteCount, extraBytes, &received.waitTime); err == errNoMemory {
+	if received.memory, err = r.reserveMessage(byteCount, 0, &received.waitTime); err == errNoMemory {
 		defer r.startTransferTimer(int(byteCount)).Stop()
 		return r.refuseMessage(&bodyReader{r.reader, int(byteCount)}, isCompressed)
 	} else if err != nil {
@@ -100,16 +95,17 @@ func (r *rpc) receiveMessage() (received message, err error) {
 }
 
 // reserveMessage returns nil for a message that fits the stream's window. Of a
-// larger one, flow control holds back the rest until it is read.
-func (r *rpc) reserveMessage(byteCount int64, extraBytes int, waitTime *time.Duration) (*sharedReservation, error) {
+// larger one, flow control holds back the rest until it is read. compressedBytes is
+// the size of the compressed form that the caller holds, or 0.
+func (r *rpc) reserveMessage(byteCount int64, compressedBytes int, waitTime *time.Duration) (*sharedReservation, error) {
+	messageBytes := max(int(byteCount), compressedBytes)
 	switch {
 	case byteCount > maxMessageBytes:
 		return nil, status.Errorf(codes.ResourceExhausted, "message has %d bytes, the limit is %d", byteCount, maxMessageBytes)
-	case byteCount <= streamWindowBytes:
+	case messageBytes <= streamWindowBytes:
 		return nil, nil
 	}
-	totalBytes := int(byteCount) + extraBytes
-	reserved, ok := r.getMemoryBudget().reserveMessageMemory(r.ctx, totalBytes, totalBytes, streamWindowBytes, waitTime)
+	reserved, ok := r.getMemoryBudget().reserveMessageMemory(r.ctx, messageBytes, int(byteCount)+compressedBytes, streamWindowBytes+compressedBytes, waitTime)
 	if !ok {
 		return nil, errNoMemory
 	}
@@ -202,12 +198,11 @@ func (r *rpc) decompressMessage(received *message) (err error) {
 	if len(compressed) >= sizeFieldBytes {
 		byteCount = int64(binary.LittleEndian.Uint32(compressed[len(compressed)-sizeFieldBytes:]))
 	}
-	if received.memory == nil || byteCount > maxMessageBytes {
-		received.memory.dropReference()
-		if received.memory, err = r.reserveMessage(byteCount, 0, &received.waitTime); err != nil {
-			return err
-		}
-	} else {
+	received.memory.dropReference() // A holder of a message pool must not wait for one.
+	if received.memory, err = r.reserveMessage(byteCount, len(compressed), &received.waitTime); err != nil {
+		return err
+	}
+	if received.memory != nil {
 		defer received.memory.shrinkTo(int(byteCount))
 	}
 	if received.data, err = decompressGzip(compressed, byteCount); err != nil {

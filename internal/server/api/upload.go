@@ -15,7 +15,7 @@ const (
 )
 
 // reserveMessageMemory reserves byteCount bytes to receive a message of up to messageBytes,
-// and adds the time that it waited to waitTime. It fails like reserveInput.
+// and adds the time that it waited to waitTime, which maxMessageWait bounds. It fails like reserveInput.
 func (b *memoryBudget) reserveMessageMemory(ctx context.Context, messageBytes, byteCount, bufferedBytes int, waitTime *time.Duration) (reservation, bool) {
 	pool := b.largeMessages
 	if reserved, ok := pool.tryReserve(byteCount); ok {
@@ -25,7 +25,7 @@ func (b *memoryBudget) reserveMessageMemory(ctx context.Context, messageBytes, b
 		pool = b.mediumMessages
 	}
 	startedAt := time.Now()
-	reserved, ok := b.reserveInput(ctx, pool, byteCount, bufferedBytes, startedAt.Add(b.maxMessageWait))
+	reserved, ok := b.reserveInput(ctx, pool, byteCount, bufferedBytes, startedAt.Add(b.maxMessageWait-*waitTime))
 	*waitTime += time.Since(startedAt)
 	return reserved, ok
 }

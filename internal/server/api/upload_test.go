@@ -1,16 +1,24 @@
 package api_test
 
 import (
+	"bufio"
 	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
 )
@@ -75,4 +83,50 @@ func TestSlowUploadsLeaveTheirMemoryToOthers(t *testing.T) {
 		require.Contains(t, finishUploads(), nil, "an upload that has room must finish")
 		waitUntil(t, "the release of all memory", node.service.IsMemoryFree)
 	})
+}
+
+// postChunked sends body without a Content-Length, and returns the status code.
+func (n *testNode) postChunked(body io.Reader) int {
+	response, err := n.httpClient.Post(n.http.URL+"/v1/commit", "application/json", io.MultiReader(body))
+	require.NoError(n.t, err)
+	require.NoError(n.t, response.Body.Close())
+	return response.StatusCode
+}
+
+func TestMediumMessageOfUnknownSizeDoesNotWaitForLargeMessages(t *testing.T) {
+	value := make([]byte, 150<<10)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	node, answerWrites := startNodeWithPendingWrites(t, time.Second)
+	assert.Equal(t, http.StatusOK, node.postChunked(strings.NewReader(protojson.Format(newPut(value)))))
+	node.channel = node.dialWithOptions(grpc.WithDefaultCallOptions(grpc.UseCompressor(gzip.Name)))
+	assert.NoError(t, node.commitOn("unary", newPut(value)))
+	answerWrites()
+	waitUntil(t, "the release of all memory", node.service.IsMemoryFree)
+}
+
+func TestChunkedBodyOfAnySizeUpToTheLimitIsAccepted(t *testing.T) {
+	node := startNode(t, time.Hour, apitest.CommitCall)
+	for _, boundary := range []int{16 << 10, 256 << 10, 2 << 20, 8 << 20} {
+		for byteCount := boundary - 1; byteCount <= boundary+1; byteCount++ {
+			expected := http.StatusOK
+			if byteCount > 8<<20 {
+				expected = http.StatusBadRequest
+			}
+			require.Equal(t, expected, node.postChunked(strings.NewReader(strings.Repeat(" ", byteCount-len(readJSON))+readJSON)), byteCount)
+		}
+	}
+	waitUntil(t, "the release of all memory", node.service.IsMemoryFree)
+}
+
+func TestBodyThatTimesOutIsRetryable(t *testing.T) {
+	node := startNode(t, 10*time.Millisecond, apitest.CommitCall)
+	conn, err := net.Dial("tcp", node.http.Listener.Addr().String())
+	require.NoError(t, err)
+	defer func() { require.NoError(t, conn.Close()) }()
+	_, err = fmt.Fprintf(conn, "POST /v1/commit HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: 30000\r\n\r\n%20000s", "")
+	require.NoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
 }
