@@ -20,10 +20,9 @@ a later admission of its replica. `init` is the admission before all others.
   loses a commit together with one old disk of three. If that quorum is the only one left, the owner must return, or the process must be restarted.
 
 Presence must outlast a snapshot, which replaces the protocol's state within one process. The first fix carried it over in the simulator, but the server passed
-only trust, so the same loss remained possible after a snapshot. Both drivers now pass one `ordering.Standing`.
+only trust, so the same loss remained possible after a snapshot. An independent, model-run test confirmed that on real processes. Both drivers now pass one `ordering.Standing`.
 
-A process that has not been admitted since its start cannot tell a replacement that still runs from a restored copy of its own disk, after which a
-group must recover. It therefore counts against the fault model, but no longer as a complete disk.
+A process that has not been admitted since its start no longer counts as a complete disk either. Its presence [depends on when it started](bug-restarted_process_counts.md).
 
 Clearing completeness on any higher incarnation was rejected on paper. It misses a process that restarted unheard, and it lets the earlier process
 clear the replacement's flag too, which stops the group for good.

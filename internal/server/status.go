@@ -136,7 +136,7 @@ func (s *Server) monitorHealth() {
 		}
 		if !wasReplaced && s.published.Load().Replaced {
 			wasReplaced = true
-			s.logger.Warn("another process has taken over this node; stop this one, or restart it after the other has stopped")
+			s.logger.Warn("another process has taken over this node; stop this one, or restart it if the node has no other process")
 		}
 		for _, link := range status.Links {
 			if silentPeers[link.Peer] == link.Responsive {

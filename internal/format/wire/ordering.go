@@ -97,6 +97,8 @@ type LogHeader struct {
 	Complete bool
 	// Owners holds, by region, the latest incarnation that is known to have claimed the right to vote.
 	Owners Generation
+	// Admissions holds, by region, the latest decided slot by which a process is known to have become trusted.
+	Admissions Generation
 }
 
 // The flags of an encoded LogHeader. Logs up to version 3 of the data directory have no owners.
@@ -113,7 +115,7 @@ func (m *LogHeader) code(c *coder) {
 	if m.Complete {
 		flags |= logFlagComplete
 	}
-	if m.Owners != (Generation{}) {
+	if m.Owners != (Generation{}) || m.Admissions != (Generation{}) {
 		flags |= logFlagOwners
 	}
 	codec.Uvarint(&c.Coder, &flags)
@@ -123,19 +125,20 @@ func (m *LogHeader) code(c *coder) {
 	}
 	if flags&logFlagOwners != 0 {
 		m.Owners.code(c)
+		m.Admissions.code(c)
 	}
 }
 
 // State is a replica's promise to cast no ballot below Generation, with its last
 // vote and confirm, or the decision, for every slot above Floor.
 type State struct {
-	Incarnations Generation // See Announcement.
-	Generation   Generation
-	Owners       Generation // See LogHeader.
-	Trusted      bool       // The process knows that its log lost no write.
-	Complete     bool       // See LogHeader.
-	Replaced     bool       // Another disk has become the owner since the process ended a rebuild.
-	NeedsReply   bool       // The sender does not vote yet.
+	Incarnations       Generation // See Announcement.
+	Generation         Generation
+	Owners, Admissions Generation // See LogHeader.
+	Trusted            bool       // The process knows that its log lost no write.
+	Complete           bool       // See LogHeader.
+	Replaced           bool       // Another disk has become the owner while the process ran.
+	NeedsReply         bool       // The sender does not vote yet.
 	// The sender has decided all slots up to Decided, and omits those up to Floor.
 	Floor, Decided state.Slot
 	HighestDurable state.Slot // See Announcement.
@@ -148,6 +151,7 @@ func (m *State) code(c *coder) {
 	m.Incarnations.code(c)
 	m.Generation.code(c)
 	m.Owners.code(c)
+	m.Admissions.code(c)
 	codec.Bool(&c.Coder, &m.Trusted)
 	codec.Bool(&c.Coder, &m.Complete)
 	codec.Bool(&c.Coder, &m.Replaced)
@@ -165,7 +169,7 @@ func (m *State) code(c *coder) {
 type Announcement struct {
 	// Incarnations are the latest that the sender knows.
 	Incarnations, Generation Generation
-	Owners                   Generation // See LogHeader.
+	Owners, Admissions       Generation // See LogHeader.
 	// A process that is no participant only learns decisions.
 	IsParticipant, IsVoting bool
 	// Reserved is the highest slot that is known to be reserved in Generation, by a participant also
@@ -187,6 +191,7 @@ func (m *Announcement) code(c *coder) {
 	m.Incarnations.code(c)
 	m.Generation.code(c)
 	m.Owners.code(c)
+	m.Admissions.code(c)
 	codec.Bool(&c.Coder, &m.IsParticipant)
 	codec.Bool(&c.Coder, &m.IsVoting)
 	codec.Uvarint(&c.Coder, &m.Acknowledged)

@@ -62,7 +62,7 @@ func (r *Replica) writeLog() {
 		return
 	}
 	write := &state.LogWrite{}
-	log.encoder.Append(&wire.LogHeader{Incarnations: header.incarnations, Complete: header.isComplete, Owners: header.owners})
+	log.encoder.Append(&wire.LogHeader{Incarnations: header.incarnations, Complete: header.isComplete, Owners: header.owners, Admissions: r.admissions.slots})
 	for _, ballots := range [...][]wire.Ballot{log.ballots, log.decisions} {
 		log.encoder.Append(&wire.Consensus{Generation: header.generation, Ballots: ballots})
 		for i := range ballots {
@@ -118,7 +118,7 @@ func (r *Replica) replayChunk(chunk []byte) error {
 		switch message := message.(type) {
 		case *wire.LogHeader:
 			r.membership.incarnations, r.membership.isComplete = message.Incarnations, message.Complete
-			r.membership.owners = message.Owners
+			r.membership.owners, r.admissions.slots = message.Owners, message.Admissions
 		case *wire.Batch:
 			if err := message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
 				return err

@@ -48,6 +48,7 @@ type membership struct {
 	// isOwnerConfirmed is set once a majority of other replicas has logged this incarnation as the owner.
 	isOwnerConfirmed bool
 	wasRebuilt       bool // The process has been both trusted and complete since its start.
+	precedesOwner    bool // Another process may have been admitted after this one started; see admission_order.go.
 
 	peers [topology.MaxRegionCount]peerRecord
 }

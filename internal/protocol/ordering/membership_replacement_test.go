@@ -189,6 +189,7 @@ func (c *replacementSearch) explorePhases(s *replacementState, phaseCount int, s
 		return
 	}
 	// A process that has not ended a rebuild since its restart equals one that started later, with an old disk.
+	// Only admission_order.go tells them apart, by a clock.
 	if set&1 != 0 && !s.processes[0].wasRebuilt && s.processes[replacementIndex].wasRebuilt && s.processes[1].loss == oldDisk &&
 		!c.isWithinFaultModel(emptyDisk, oldDisk) {
 		return

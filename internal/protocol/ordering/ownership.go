@@ -1,6 +1,10 @@
 package ordering
 
-import "github.com/forestamp/forestamp/internal/format/wire"
+import (
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+)
 
 // This file decides which process and disk count for a replica, given that a process can take an
 // incarnation without any peer, and so outrank its replacement. TestExhaustiveReplacement explores it.
@@ -37,7 +41,9 @@ func (m *membership) mergeOwners(owners wire.Generation) {
 
 // isReplaced reports whether the process has lost the ownership while it ran. It lacks writes without
 // counting against the fault model, so it cannot stand for its replica in a quorum of all replicas.
-func (m *membership) isReplaced() bool { return m.wasRebuilt && !m.isComplete && !m.isTrusted }
+func (m *membership) isReplaced() bool {
+	return (m.wasRebuilt || m.precedesOwner) && !m.isComplete && !m.isTrusted
+}
 
 // completeRebuild records that the disk of a trusted process holds all that its replica has confirmed.
 // It reports false, and does nothing, until the ownership is confirmed.
@@ -56,15 +62,17 @@ type Standing struct {
 	Trusted bool
 	// WasRebuilt states that the process has been Trusted at some time.
 	WasRebuilt bool
+	// AdmissionAge is the time since the process started or last became trusted.
+	AdmissionAge time.Duration
 }
 
 // GetStanding returns the Standing for a Replica that succeeds r in the same process.
 func (r *Replica) GetStanding() Standing {
-	return Standing{Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt}
+	return Standing{Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt, AdmissionAge: r.context.Now - r.admissions.admittedAt}
 }
 
 // IsReplaced reports whether another process of this node has taken over while this one ran.
-func (r *Replica) IsReplaced() bool { return r.membership.isReplaced() }
+func (r *Replica) IsReplaced() bool { return r.membership.isReplaced() && r.context.View.Synchronized }
 
 // claimOwnership makes a process with a fence or a quorum of states the owner, and reports whether it
 // may go on to vote. A complete disk need not wait: if it is a copy, its replica counts as an old

@@ -80,6 +80,7 @@ func (r *Replica) requestStates() {
 // buildState returns the state for a peer that has the slots up to peerDecided.
 func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 	message := r.membership.buildState()
+	message.Admissions = r.admissions.slots
 	message.Floor, message.Decided, message.HighestDurable = max(r.timeline.floor, min(r.decided, peerDecided)), r.decided, r.durability.highest
 	add := func(generation wire.Generation, ballot wire.Ballot) {
 		if count := len(message.History); count == 0 || message.History[count-1].Generation != generation {
@@ -108,7 +109,7 @@ func (r *Replica) handleState(region int, message *wire.State) {
 	m.mergeVectors(message.Incarnations, message.Generation)
 	m.mergeOwners(message.Owners)
 	r.followMembership()
-	r.durability.highest = max(r.durability.highest, message.HighestDurable)
+	r.durability.highest, r.admissions.slots = max(r.durability.highest, message.HighestDurable), r.admissions.slots.Merge(message.Admissions)
 	switch {
 	case m.isVoting:
 		if message.NeedsReply && message.Decided >= r.timeline.floor && r.isPromiseDurable() {

@@ -67,7 +67,7 @@ func (r *Replica) followMembership() {
 func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
 	isCurrent, a := r.membership.addAnnouncement(region, message), &r.announcer
 	r.followMembership()
-	r.durability.highest = max(r.durability.highest, message.HighestDurable)
+	r.durability.highest, r.admissions.slots = max(r.durability.highest, message.HighestDurable), r.admissions.slots.Merge(message.Admissions)
 	if a.isHeard[region] = a.isHeard[region] || isCurrent; message.Decided > a.peerDecided {
 		a.peerDecided, a.stalledIntervalCount = message.Decided, 0
 	}
@@ -117,6 +117,6 @@ func (r *Replica) announceMembership() {
 	}
 	message := r.membership.buildAnnouncement()
 	message.Decided, message.Durable = r.decided, r.updateMajorityDurable()
-	message.HighestDurable = r.durability.highest
+	message.HighestDurable, message.Admissions = r.durability.highest, r.admissions.slots
 	r.context.SendToGroupPeers(protocol.RoutePaced, &message)
 }

@@ -56,6 +56,7 @@ type Replica struct {
 	arrivals   arrivals
 	log        voteLog
 	membership membership
+	admissions admissionOrder
 	announcer  announcer
 	recovery   recovery
 	repair     repair
@@ -82,7 +83,7 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 		r.membership = newMembership(context.Region, r.quorums, r.membership.promise, random.Uint64())
 		r.membership.wasRebuilt = standing.WasRebuilt
 	}
-	r.announcer.followed = r.membership.promise
+	r.announcer.followed, r.admissions.admittedAt = r.membership.promise, context.Now-standing.AdmissionAge
 	return r, nil
 }
 
@@ -220,6 +221,7 @@ func (r *Replica) advanceDecided() {
 
 // Flush emits what is due: deliveries, messages and the next log write.
 func (r *Replica) Flush() {
+	r.trackAdmissions()
 	r.pollMembership()
 	r.trackRebuild()
 	r.announceMembership()

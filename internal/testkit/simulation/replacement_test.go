@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -94,10 +95,12 @@ func TestCommitOfAReplacementSurvivesOneMoreLostDisk(t *testing.T) {
 		restartCount                int // Of the earlier process, while it is cut off.
 		replacementLoss, writerLoss writeLoss
 	}{
-		"empty writer":              {0, emptyDisk, emptyDisk},
-		"old writer":                {0, emptyDisk, oldDisk},
-		"unheard restarts":          {2, emptyDisk, emptyDisk},
-		"unheard restarts and copy": {2, oldDisk, emptyDisk},
+		"empty writer":                         {0, emptyDisk, emptyDisk},
+		"old writer":                           {0, emptyDisk, oldDisk},
+		"unheard restarts":                     {2, emptyDisk, emptyDisk},
+		"unheard restarts and copy":            {2, oldDisk, emptyDisk},
+		"unheard restart and old writer":       {1, emptyDisk, oldDisk},
+		"unheard restart, copy and old writer": {1, oldDisk, oldDisk},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runReplacementScripts(t, 1, func(s replacementScript) {
@@ -126,4 +129,64 @@ func TestCommitOfAReplacementSurvivesOneMoreLostDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas(t *testing.T) {
+	for name, loss := range map[string]writeLoss{"empty": emptyDisk, "old": oldDisk} {
+		t.Run(name, func(t *testing.T) {
+			runReplacementScripts(t, 1, func(s replacementScript) {
+				s.initializeCluster()
+				lostDisk := newDisk()
+				if loss == oldDisk {
+					lostDisk = s.replaced.disk.cloneDurable()
+				}
+				s.crashHost(s.replaced, 0)
+				s.restartHost(s.replaced)
+				s.waitUntilReady()
+				s.commitOnce(s.replaced, s.newIncrement())
+				s.replaceDisk(s.replaced, lostDisk, loss)
+				s.isolateHosts(s.replaced)
+				s.restartHost(s.replaced)
+				s.runFor(5 * time.Second) // The others decide slots long after its start.
+				if len(s.hosts) == 5 {
+					s.replaceDisk(s.hosts[1], newDisk(), emptyDisk)
+				}
+				for _, h := range s.hosts[1:] {
+					s.crashHost(h, 0)
+				}
+				s.healCluster()
+				require.Equal(s.t, 1, s.readCounter(s.replaced))
+			})
+		})
+	}
+}
+
+// The monotonic clock of the earlier process nearly stands still, so it seems to have started after its replacement.
+func TestRestartedProcessWithAStoppedClockCountsInNoQuorum(t *testing.T) {
+	t.Parallel()
+	c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
+	s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
+	require.NoError(t, c.catchFailure(func() {
+		s.initializeCluster()
+		writerDisk := writer.disk.cloneDurable()
+		s.isolateHosts(s.replaced)
+		s.crashHost(s.replaced, 0)
+		s.restartHost(s.replaced)
+		earlierClock := s.replaced.clock
+		earlierClock.setDrift(s.now, -0.999)
+		s.scheduleEvent(0, func() { s.replaced.clock.setDrift(s.now, 0) }) // That of the replacement.
+		s.commitWithReplacement(newDisk(), emptyDisk)
+		earlierClock.setDrift(s.now, 0)
+		s.replaceDisk(writer, writerDisk, oldDisk)
+		s.isolateHosts(writer)
+		s.runFor(time.Second)
+		s.restartHost(writer)
+		s.replaced.replacedPeers, s.network.linkFaults = []*host{writer, reader}, nil
+	}))
+	violation := c.catchFailure(func() {
+		if s.commitWithRetries(s.newCounterRequest(txn.Get), reader, 10*time.Second, true) != nil {
+			c.failf("replicas without the commit answer a read")
+		}
+	})
+	knownbug.ExpectFailure(t, "restarted_process_counts", violation)
 }

@@ -57,6 +57,7 @@ func Run(seed uint64, options Options) Report {
 			c.runOutagePhase()
 		}
 		c.runFaultPhase()
+		c.scheduleEvent(replacedRestartDelay, c.restartReplacedProcesses)
 		c.runQuorumPhase()
 		c.healCluster()
 		c.checkRecovery()

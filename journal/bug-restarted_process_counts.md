@@ -1,0 +1,37 @@
+# A process that restarted behind a partition counted after its replacement (open with a wrong clock)
+
+An independent, model-run test of the core found it on real processes, with three regions. A node rebooted while it was cut off, and was replaced.
+The replacement and one peer committed a write. That peer returned with an old disk, the replacement was cut off, and the earlier process became
+reachable. It completed the quorum of all replicas, and the commit was lost.
+
+**Cause.** [The rule](bug-replaced_process_complete.md) excluded only a process that had ended a rebuild since its start.
+
+## No rule without a clock can exclude it
+
+Take the three running processes in two histories:
+
+| | The process of region 0 | The later owner of region 0 | The disk of region 1 |
+| --- | --- | --- | --- |
+| A | Started before that owner was admitted | Cut off, with a commit | An old copy |
+| B | Started on an old disk after that owner was gone | Gone | Current, after a restart |
+
+Both are within the fault model. All three have the same logs and messages in both, since a message only shows that its receiver started before it arrived.
+In B the group must recover, and in A it must not. The same holds if region 0 has an empty disk.
+
+Never counting such a process would stop a group for good after one lost disk and one restart. That was rejected.
+
+## Fix
+
+Each trusted process publishes the slot of its admission, at most its decided slot, and all replicas log those. A process without a complete disk
+subtracts its uptime from cluster time. If its replica has an admission over 500 ms after that, it does not complete the quorum of all replicas.
+The comparison only removes a process from a quorum, so no clock error makes the group less safe than before.
+
+**What remains.** History A still loses the commit if the earlier process's monotonic clock stood still, or if cluster time stepped forward, by more than
+the time from its start to the replacement. Stopping that process, as the procedure for a replacement says, rules it out.
+
+**Cost.** In history B, a clock error in the other direction keeps the group waiting until that process is restarted; its log says so. Without that
+restart, 9 of 2,000 seeds stalled. The simulator now performs it 10 s after the last fault, and fails if no clock fault or second process explains the need.
+Announcements, states and log headers carry one more vector.
+
+**Tests.** Two cases of `simulation.TestCommitOfAReplacementSurvivesOneMoreLostDisk` fail without the fix, and
+`TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas` covers history B. `TestRestartedProcessWithAStoppedClockCountsInNoQuorum` is expected to fail.
