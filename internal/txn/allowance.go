@@ -1,6 +1,10 @@
 package txn
 
-import "github.com/forestamp/forestamp/internal/codec"
+import (
+	"slices"
+
+	"github.com/forestamp/forestamp/internal/codec"
+)
 
 // A request of a few bytes can read, rewrite and return megabytes. Each attempt therefore has a read
 // allowance, which its coordinator accounts for. A group in which it would read more reports it as
@@ -37,4 +41,39 @@ func GetNeededAllowance(reports []Report) int {
 		return 0
 	}
 	return totalBytes
+}
+
+// measureGets sets RepeatCount and EchoedBytes. An allowance counts a value once, but each get copies it.
+func (p *Plan) measureGets() {
+	// A valueSource is the key that held a value before the request, or else the size of its put.
+	type valueSource struct {
+		keyIndex, putBytes int
+		isWritten          bool
+	}
+	p.RepeatCount = 1
+	if len(p.Operations) < 2 || !slices.ContainsFunc(p.Operations, func(operation Operation) bool { return operation.Kind == Get }) {
+		return
+	}
+	sources, getCounts := make([]valueSource, len(p.Keys)), make([]int, len(p.Keys))
+	for i := range sources {
+		sources[i].keyIndex = i
+	}
+	indexes := p.keyIndexes[len(p.Conditions):]
+	for i := range p.Operations {
+		operation, index := &p.Operations[i], indexes[0]
+		switch indexes = indexes[1:]; operation.Kind {
+		case Get:
+			if source := sources[index]; source.isWritten {
+				p.EchoedBytes = min(p.EchoedBytes+source.putBytes, MaxWriteResponseBytes)
+			} else {
+				getCounts[source.keyIndex]++
+				p.RepeatCount = max(p.RepeatCount, getCounts[source.keyIndex])
+			}
+		case Put:
+			sources[index] = valueSource{putBytes: len(operation.Value), isWritten: true}
+		case Move:
+			sources[indexes[0]], indexes = sources[index], indexes[1:]
+		case Delete, Add, Scan: // None makes a value much longer.
+		}
+	}
 }

@@ -60,6 +60,9 @@ type Plan struct {
 	OutputBudget int
 	// ReadAllowance, unless it is 0, bounds the bytes that the next attempt reads in each group.
 	ReadAllowance int
+	// RepeatCount is the most gets that return one stored value, or 1 if none repeats a value.
+	// EchoedBytes is the size of the values that the gets return from the request's own puts.
+	RepeatCount, EchoedBytes int
 	// OmitsFailedValue keeps Result.FailedValue nil, for a request of format 1.
 	OmitsFailedValue bool
 
@@ -110,6 +113,7 @@ func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
 	}
 	b.indexByKey = nil
 	p.setMoveNeeds()
+	p.measureGets()
 }
 
 // setMoveNeeds visits the moves last to first, so that a target's need covers all later uses of its value.

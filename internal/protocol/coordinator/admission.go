@@ -102,7 +102,9 @@ func getBaseWindow(context *protocol.Context, tuning Tuning) int {
 }
 
 // getCost returns 1 for a small request.
-func getCost(plan *txn.Plan) int { return 1 + plan.Size/costUnitBytes + len(plan.Keys)/8 }
+func getCost(plan *txn.Plan) int {
+	return 1 + (plan.Size+plan.EchoedBytes)/costUnitBytes + len(plan.Keys)/8
+}
 
 // visitWindows calls visit with each window that limits plan; twice with that of a
 // partition that has two of its keys.
@@ -328,7 +330,11 @@ func (c *Coordinator) countCallsInFlight() {
 
 func (c *Coordinator) listCallsInFlight() iter.Seq[*call] {
 	return func(yield func(*call) bool) {
-		for _, pending := range slices.Concat(c.stamper.fresh, c.stamper.repeated) {
+		queued := slices.Concat(c.stamper.fresh, c.stamper.repeated)
+		for _, flow := range c.bulkFlows {
+			queued = append(queued, flow.queue...)
+		}
+		for _, pending := range queued {
 			if !pending.done && len(pending.attempts) == 0 && !yield(pending) {
 				return
 			}

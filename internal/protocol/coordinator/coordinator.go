@@ -69,7 +69,7 @@ type callState struct {
 	attemptCount          int
 	overAllowanceCount    int // Of the attempts that exceeded their read allowance.
 	sentBytes             int // Of the programs of its last attempt.
-	// neededBytes is what an attempt that exceeded its read allowance would have read. The call is then
+	// neededBytes is what an attempt that exceeded its read allowance would have read or returned. The call is then
 	// admitted again with that as reservedBytes; admittedAt is the time of its last admission.
 	neededBytes, reservedBytes int
 	admittedAt                 time.Duration
@@ -281,7 +281,7 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 	case txn.VerdictExcluded:
 		answered.removeCall()
 		if result.NeededBytes > 0 {
-			pending.neededBytes = max(pending.neededBytes, result.NeededBytes)
+			pending.neededBytes = max(pending.neededBytes, result.NeededBytes*pending.plan.RepeatCount)
 			pending.overAllowanceCount++
 		}
 		if pending.attempts = slices.DeleteFunc(pending.attempts, func(a attempt) bool { return a == answered }); len(pending.attempts) > 0 {

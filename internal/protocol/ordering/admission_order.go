@@ -25,7 +25,7 @@ type admissionOrder struct {
 }
 
 // trackAdmissions publishes the own admission, and notes whether another process was admitted after it.
-// No published slot is undecided, so cluster time has passed it at every later start.
+// No published slot is undecided, so a clock that was ahead for a moment cannot exclude all later processes.
 func (r *Replica) trackAdmissions() {
 	c, m, a := r.context, &r.membership, &r.admissions
 	ownSlot := state.GetEndedSlot(c.ClusterTime - (c.Now - a.admittedAt))
