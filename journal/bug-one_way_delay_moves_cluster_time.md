@@ -33,3 +33,4 @@ nothing until its time passes its closed slots again.
 **What remains.** While most wall clocks are over 2 s from cluster time, a copy has no reference. With walls an hour behind, the 100 rolling restarts
 under 0.3 s of one-way delay still added 3.6 s. Taking the lower bound of the estimate would end that, but would set time back by half a round trip
 at every restart, which `TestRunningClusterIgnoresAStepOfAMajority` forbids. It was not built.
+`TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithWrongWallClocks` is expected to fail.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -55,8 +56,7 @@ func TestOneWayDelayWithinTheReferenceGroupDoesNotAccumulate(t *testing.T) {
 }
 
 // Each restarted replica overestimates its peers, and is then a source for the next one.
-func TestRollingRestartsDuringOneWayDelayDoNotAccumulate(t *testing.T) {
-	n, _ := startNetwork(t)
+func (n *network) restartAllDuringOneWayDelay() {
 	replicas := []topology.NodeID{0, 1, 2, 3, 4}
 	for range 4 {
 		for index, node := range replicas {
@@ -67,7 +67,23 @@ func TestRollingRestartsDuringOneWayDelayDoNotAccumulate(t *testing.T) {
 	}
 	n.delayLinks(0)
 	n.runFor(settlingTime)
+}
+
+func TestRollingRestartsDuringOneWayDelayDoNotAccumulate(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.restartAllDuringOneWayDelay()
 	n.requireError(t, time.Second, 0, maxWallError+150*time.Millisecond)
+}
+
+func TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithWrongWallClocks(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(-time.Hour, 0, 1, 2, 3, 4)
+	n.restartAllDuringOneWayDelay()
+	var violation error
+	if timeError := n.listErrors()[0]; timeError.Abs() > maxWallError+150*time.Millisecond {
+		violation = fmt.Errorf("cluster time has moved by %v", timeError)
+	}
+	knownbug.ExpectFailure(t, "one_way_delay_moves_cluster_time", violation)
 }
 
 // Every replica overestimates two peers and underestimates the other two, by half of the delay.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -28,4 +29,24 @@ func TestCallsInFlightWhenADiskBecomesSlowKeepTheContract(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadsInFlightWhenTwoDisksBecomeSlowKeepTheContract(t *testing.T) {
+	runWorldScript(t, 2, func(s *script) {
+		drawTrade := s.newHotTrades(2)
+		calls := s.startLoad(s.hosts, 1500, 2*time.Second, func() txn.Request { return s.drawTradeOrRead(drawTrade) })
+		s.runFor(300 * millisecond)
+		slowHosts := []*host{s.getHost(0, 0), s.getHost(1, 0)}
+		for _, h := range slowHosts {
+			h.disk.extraLatency = 300 * millisecond
+		}
+		var violation error
+		if summary := calls.summarizeCalls(); summary.MaxRatio > contractRatio {
+			violation = fmt.Errorf("a call took %.1f round trips", summary.MaxRatio)
+		}
+		knownbug.ExpectFailure(t, "read_with_two_slow_replicas", violation)
+		for _, h := range slowHosts {
+			h.disk.extraLatency = 0
+		}
+	})
 }
