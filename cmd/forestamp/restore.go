@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -54,7 +55,10 @@ IDs from before the restore, so that no retry applies twice.`,
 			return err
 		}
 		if *isVerifyOnly {
-			return r.verifyFiles(0)
+			return cmp.Or(r.verifyFiles(0), r.manifest.CheckDisputedShards())
+		}
+		if err := r.manifest.CheckDisputedShards(); err != nil {
+			r.PrintErrln("Warning:", err)
 		}
 		return r.restoreBackup()
 	}

@@ -48,6 +48,13 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	_, byteCount := g.manifest.GetTotals()
 	g.meter.SkipBytes(byteCount)
 	g.updateEstimate()
+	var statuses []*adminv1.NodeStatus
+	for _, replica := range g.listReplicas(g.group.Index) {
+		statuses = append(statuses, replica.Status)
+	}
+	if err := g.recordDisputedShards(statuses); err != nil {
+		return err
+	}
 	for {
 		var reason string
 		err := g.copyParts(ctx)

@@ -67,9 +67,9 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 	}
 	m := mergeManifests(manifests)
 	if len(m.Groups) < m.GroupCount {
-		return m, nil
+		return m, m.CheckDisputedShards()
 	}
-	return m, m.writeFile(filepath.Join(directory, manifestFileName))
+	return m, cmp.Or(m.writeFile(filepath.Join(directory, manifestFileName)), m.CheckDisputedShards())
 }
 
 func prepareDirectory(directory string) error {

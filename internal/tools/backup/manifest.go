@@ -55,6 +55,8 @@ type Group struct {
 	// The parts hold the shards below NextShard, which is the cluster's shard count if IsComplete. Format 1 has none.
 	NextShard  uint32 `json:"next_shard"`
 	IsComplete bool   `json:"is_complete"`
+	// DisputedShards differed among the replicas during the copy, without a majority for one version.
+	DisputedShards []uint32 `json:"disputed_shards,omitempty"`
 	// Part is the only file of a group in format 1. readManifestFile moves it to Parts.
 	*Part
 }

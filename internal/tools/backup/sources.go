@@ -29,7 +29,7 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 		return "", err
 	}
 	if reason = g.describeUntrustedSource(statuses); reason == "" {
-		return "", nil
+		return "", g.recordDisputedShards(statuses)
 	}
 	discarded := g.group.Parts
 	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index}, nil
@@ -46,16 +46,7 @@ func (g *groupCopier) probeReplicas(ctx context.Context) ([]*adminv1.NodeStatus,
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryInterval) {
 		statuses, err := g.probeNodes(ctx, g.listReplicas(g.group.Index))
 		statuses = slices.DeleteFunc(statuses, func(node *adminv1.NodeStatus) bool { return node == nil })
-		for _, node := range statuses {
-			if node.Quarantine != nil {
-				g.corruptNodes = append(g.corruptNodes, node.Name)
-			}
-			for _, mismatch := range node.ShardMismatches { // The peers still name a quarantined node that has stopped.
-				if mismatch.HasMajority {
-					g.corruptNodes = append(g.corruptNodes, mismatch.Replicas...)
-				}
-			}
-		}
+		g.corruptNodes = append(g.corruptNodes, listCorruptNodes(statuses)...)
 		if len(statuses) > 0 || ctx.Err() != nil {
 			return statuses, ctx.Err()
 		} else if time.Now().After(deadline) {
@@ -78,4 +69,52 @@ func (g *groupCopier) describeUntrustedSource(statuses []*adminv1.NodeStatus) st
 		}
 	}
 	return ""
+}
+
+// listCorruptNodes returns the replicas that a majority has contradicted. An element of statuses may be nil.
+func listCorruptNodes(statuses []*adminv1.NodeStatus) (names []string) {
+	for _, node := range statuses {
+		if node.GetQuarantine() != nil {
+			names = append(names, node.Name)
+		}
+		for _, mismatch := range node.GetShardMismatches() { // The peers still name a quarantined node that has stopped.
+			if mismatch.HasMajority {
+				names = append(names, mismatch.Replicas...)
+			}
+		}
+	}
+	return names
+}
+
+// recordDisputedShards durably adds to Group.DisputedShards. The replicas forget a mismatch
+// once the differing row is overwritten, but the cut still holds that row.
+func (g *groupCopier) recordDisputedShards(statuses []*adminv1.NodeStatus) error {
+	corruptNodes, shardCount := listCorruptNodes(statuses), len(g.group.DisputedShards)
+	for _, node := range statuses {
+		for _, mismatch := range node.GetShardMismatches() {
+			isExplained := slices.ContainsFunc(mismatch.Replicas, func(name string) bool { return slices.Contains(corruptNodes, name) })
+			if !isExplained && !slices.Contains(g.group.DisputedShards, mismatch.Shard) {
+				g.group.DisputedShards = append(g.group.DisputedShards, mismatch.Shard)
+			}
+		}
+	}
+	if len(g.group.DisputedShards) == shardCount {
+		return nil
+	}
+	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+}
+
+// CheckDisputedShards returns an error that lists the Group.DisputedShards, if there are any.
+func (m *Manifest) CheckDisputedShards() error {
+	var failures []error
+	for _, group := range m.Groups {
+		if len(group.DisputedShards) > 0 {
+			failures = append(failures, fmt.Errorf("the backup may hold wrong values in shards %v of group %d: its replicas differed, and no majority showed which is correct",
+				group.DisputedShards, group.Index))
+		}
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return errors.Join(append(failures, errors.New(`the backup can be restored, but replace it once "forestamp status" reports no difference`))...)
 }
