@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,7 +36,7 @@ The exit status is 1 if a violation is found or a file is malformed.`,
 			options.BufferBytes = int64(bufferMiB) << 20
 			// The heap is large and nearly free of pointers, so collections are cheap.
 			defer debug.SetGCPercent(debug.SetGCPercent(20))
-			report, err := history.CheckFiles(inputs, options)
+			report, err := checkFilesUntilCanceled(command.Context(), inputs, options)
 			if err != nil {
 				return err
 			}
@@ -57,6 +58,23 @@ The exit status is 1 if a violation is found or a file is malformed.`,
 	flags.Uint32Var(&bufferMiB, "buffer-mib", history.DefaultBufferBytes>>20, "memory for key accesses; a larger history takes several passes")
 	flags.BoolVar(&isJSON, "json", false, "print the report as JSON")
 	return command
+}
+
+// checkFilesUntilCanceled abandons the check when ctx ends. The check writes no file, and ends with the process.
+func checkFilesUntilCanceled(ctx context.Context, inputs []history.Input, options history.Options) (*history.Report, error) {
+	var report *history.Report
+	errs := make(chan error, 1)
+	go func() {
+		var err error
+		report, err = history.CheckFiles(inputs, options)
+		errs <- err
+	}()
+	select {
+	case err := <-errs:
+		return report, err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
 }
 
 func printCheckReport(output io.Writer, report *history.Report) error {

@@ -2,7 +2,11 @@ package main
 
 import (
 	"bytes"
+	"context"
+	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -27,4 +31,16 @@ func TestCheckCommand(t *testing.T) {
 	output, err = runCheck("--clock-uncertainty", "5ns")
 	require.NoError(t, err)
 	require.Contains(t, output, "The history is strictly serializable.")
+}
+
+func TestCheckCommandEndsWhenCanceled(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "history")
+	require.NoError(t, syscall.Mkfifo(path, 0o600)) // Opening it blocks, like the check of a long history.
+	ctx, cancel := context.WithCancel(t.Context())
+	root, errs := newRootCommand(), make(chan error, 1)
+	root.SetArgs([]string{"check", path})
+	go func() { errs <- root.ExecuteContext(ctx) }()
+	cancel()
+	require.Eventually(t, func() bool { return len(errs) > 0 }, 20*time.Second, time.Millisecond)
+	require.ErrorIs(t, <-errs, context.Canceled)
 }

@@ -56,14 +56,15 @@ or an interruption, the same command resumes it.`,
 		defer release()
 		flags.printResumption(command, checkpoint)
 		input := openInput(command, path)
-		defer func() { _ = input.Close() }() // It cannot fail.
+		closeInput := func() { _ = input.Close() } // It cannot fail.
+		defer closeInput()
 		meter := progress.Start(command.ErrOrStderr(), "importing", size)
 		defer meter.Stop()
 		source, err := importer.NewSource(io.TeeReader(input, meter), options)
 		if err != nil {
 			return err
 		}
-		if err := flags.loadRecords(command, cluster, source, checkpoint, meter, nil); err != nil {
+		if err := flags.loadRecords(command, cluster, source, checkpoint, meter, nil, closeInput); err != nil {
 			return err
 		}
 		return checkpoint.RemoveFile()

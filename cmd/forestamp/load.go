@@ -52,7 +52,7 @@ func (f *loadFlags) printResumption(command *cobra.Command, checkpoint *importer
 	}
 }
 
-func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, meter *progress.Meter, metadata map[string]string) error {
+func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, meter *progress.Meter, metadata map[string]string, interruptSource func()) error {
 	c, err := f.connectClient(command.Context(), importer.GetClientOptions(client.Options{Metadata: metadata}))
 	if err != nil {
 		return err
@@ -61,7 +61,7 @@ func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.Cluster
 	started, session := time.Now(), importer.NewSession(c)
 	session.TrackRequests(checkpoint, c.NewRequestID)
 	recordCount, err := importer.Load(command.Context(), source, checkpoint, importer.Options{
-		Committer: session, Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20),
+		Committer: session, Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20), InterruptSource: interruptSource,
 		Layout: topology.Layout{RegionCount: len(cluster.Regions), GroupCount: int(cluster.GroupCount), ShardCount: int(cluster.ShardCount)},
 	})
 	meter.Stop()

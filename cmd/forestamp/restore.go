@@ -137,5 +137,5 @@ func (r *restoreCommand) loadGroups(restore *backup.Restore, checkpoint *importe
 	defer meter.Stop()
 	reader := files.NewReader(meter)
 	defer reader.Close()
-	return r.loadRecords(r.Command, r.cluster.Status, reader, checkpoint, meter, restore.GetMetadata())
+	return r.loadRecords(r.Command, r.cluster.Status, reader, checkpoint, meter, restore.GetMetadata(), nil)
 }

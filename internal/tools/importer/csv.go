@@ -128,10 +128,21 @@ func (s *csvSource) readRow() ([]string, error) {
 		} else if err != nil && len(row) > 0 {
 			return nil, s.describeError(err)
 		}
-		if err != nil || slices.ContainsFunc(row, func(cell string) bool { return !isBlank(cell) }) {
+		if err != nil || s.hasContent(row) {
 			return row, err
 		}
 	}
+}
+
+// hasContent reports whether row is not blank. In a row with a delimiter, the spaces of a key or a value are content.
+func (s *csvSource) hasContent(row []string) bool {
+	for index, cell := range row {
+		isStored := len(row) > 1 && index < len(s.columns) && (s.columns[index] == keyField || s.columns[index] == valueField)
+		if !isBlank(cell) || isStored && cell != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // ReadRecord implements Source.

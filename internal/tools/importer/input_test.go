@@ -175,3 +175,14 @@ func TestUnsupportedBinaryFormatIsNamed(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 }
+
+func TestCSVRowOfSpacesIsARecord(t *testing.T) {
+	const text = " , \nkey,value\n,\n  \n\" \",\"  \"\n\t,\na,b\n"
+	_, err := readAllRecords(text, InputOptions{})
+	require.ErrorContains(t, err, `line 5: key " " begins or ends with a space`)
+	records, err := readAllRecords(text, InputOptions{IsVerbatim: true})
+	require.NoError(t, err)
+	require.Equal(t, []Record{{" ", []byte("  ")}, {"\t", []byte{}}, {"a", []byte("b")}}, records)
+	_, err = readAllRecords("key,value\n, \n", InputOptions{IsVerbatim: true})
+	require.ErrorContains(t, err, "line 2: ")
+}

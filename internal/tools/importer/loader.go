@@ -52,6 +52,8 @@ type Options struct {
 	Concurrency int
 	// BytesPerSecond, if not 0, limits the keys and values for each replica group.
 	BytesPerSecond float64
+	// InterruptSource, if not nil, makes a blocked ReadRecord fail. It is called, possibly several times, after the load has failed.
+	InterruptSource func()
 }
 
 // batch is one transaction, on a single group so that no other group logs it.
@@ -82,6 +84,8 @@ type loader struct {
 	inFlightCounts []int    // By group.
 	savedAt        time.Time
 	err            error // The first failure of a batch or of the checkpoint.
+
+	isSourceInterrupted bool
 }
 
 // Load writes the records of source that follow the checkpoint, and returns the
@@ -130,7 +134,7 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	for len(l.inFlight) > 0 {
 		l.waitForBatch()
 	}
-	if sourceErr == io.EOF {
+	if sourceErr == io.EOF || l.isSourceInterrupted {
 		sourceErr = nil
 	}
 	l.saveCheckpoint()
@@ -172,6 +176,10 @@ func (l *loader) startFlusher(ctx context.Context) (stop func()) {
 				l.waitForBatch()
 			}
 			l.saveCheckpoint()
+			if l.err != nil && l.InterruptSource != nil {
+				l.isSourceInterrupted = true
+				l.InterruptSource()
+			}
 			<-l.lock
 		}
 	}()

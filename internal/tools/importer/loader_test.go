@@ -2,9 +2,11 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -87,5 +89,24 @@ func TestConcurrencyLimitsEachGroup(t *testing.T) {
 		source := &generatedSource{recordCount: 10, getRecord: func(index int) Record { return newGroupRecord(0, index, maxBatchBytes) }}
 		_, err := Load(t.Context(), source, new(Checkpoint), Options{Committer: committer, Layout: testLayout, Concurrency: 2})
 		require.NoError(t, err)
+	})
+}
+
+func TestFailedBatchEndsTheLoadWhileTheSourceBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		input, producer := io.Pipe()
+		go func() {
+			_, _ = io.WriteString(producer, "key,value\n"+strings.Repeat("a,"+strings.Repeat("v", 1000)+"\n", 200)+"b,12") // It fails if the load has ended.
+		}()
+		timeout := time.AfterFunc(time.Hour, func() { producer.CloseWithError(errors.New("the load has not ended")) })
+		defer timeout.Stop()
+		source, err := NewSource(input, InputOptions{})
+		require.NoError(t, err)
+		refusal := errors.New("refused")
+		committer := CommitterFunc(func(context.Context, *client.Txn) (*client.Result, error) { return nil, refusal })
+		options := Options{Committer: committer, Layout: testLayout, InterruptSource: func() { assert.NoError(t, input.Close()) }}
+		recordCount, err := Load(t.Context(), source, new(Checkpoint), options)
+		require.EqualError(t, err, `write the batch that begins with key "a": refused`)
+		require.Zero(t, recordCount)
 	})
 }
