@@ -82,9 +82,12 @@ func (s *Storage) checkSpace() error {
 	return nil
 }
 
+// getCompactionFloorBytes returns the free space that compactions leave to the shrinker.
+func (s diskSpace) getCompactionFloorBytes() int64 { return s.getLowSpaceBytes() / 4 }
+
 // hasRoomForCompaction reports whether a compaction may write byteCount more bytes.
 func (s diskSpace) hasRoomForCompaction(byteCount int64) bool {
-	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getLowSpaceBytes()/4
+	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getCompactionFloorBytes()
 }
 
 // hasRoomForShrinking is hasRoomForCompaction for the shrinker, which must still work once compactions have failed.
@@ -111,6 +114,13 @@ func (g *guardedFS) checkCompactionSpace(directory string) error {
 	return nil
 }
 
+// waitForCompactionRetry precedes the output of a compaction. One that waited before its failure would keep its space meanwhile.
+func (g *guardedFS) waitForCompactionRetry() {
+	if abortedAt := g.compactionAbortedAt.Load(); abortedAt != nil {
+		waitUnlessStopping(compactionRetryInterval-time.Since(*abortedAt), g.closing)
+	}
+}
+
 func (f *compactionFile) Write(data []byte) (int, error) {
 	if !f.hasRoom(f.disk.measureSpace(f.directory), int64(len(data))) {
 		// vfs.NewSyncingFile does not close a file after a failed sync, and a deleted file keeps its blocks while it is open.
@@ -118,7 +128,7 @@ func (f *compactionFile) Write(data []byte) (int, error) {
 		if f.File = (abortedFile{f.File}); err != nil {
 			return 0, err
 		}
-		waitUnlessStopping(compactionRetryInterval, f.disk.closing)
+		f.disk.compactionAbortedAt.Store(new(time.Now()))
 	}
 	return f.File.Write(data)
 }

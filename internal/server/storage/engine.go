@@ -67,8 +67,11 @@ type engine struct {
 	shrinkMutex            sync.Mutex
 	areTablesShrunk        atomic.Bool  // Another pass of runShrinker would free nothing.
 	shrinkerPauseCount     atomic.Int64 // Rises whenever runShrinker is idle, leaves a range unchanged or begins a pass.
-	shrinkerPassCount      atomic.Int64 // Rises between two passes, and while none is needed.
+	shrinkerPassCount      atomic.Int64 // Rises after a pass that has shrunk nothing, and while none is needed.
+	shrunkRangeCount       atomic.Int64
+	hasSkippedGarbage      atomic.Bool // A pass has found a range that it shrinks only for a waiter.
 	reclamationWaiterCount atomic.Int64
+	viewWaiterCount        atomic.Int64 // The waiters for which the views must be released.
 
 	leases           leaseTable
 	tablesErasedSlot atomic.Uint64

@@ -40,7 +40,8 @@ type guardedFS struct {
 	blockedWriterCount, writtenBytes atomic.Int64
 	logSyncs                         syncTimer
 	reserve                          spaceReserve
-	wasLowOnSpace                    atomic.Bool // In the last sample.
+	wasLowOnSpace                    atomic.Bool               // In the last sample.
+	compactionAbortedAt              atomic.Pointer[time.Time] // For lack of space.
 }
 
 func newGuardedFS(base vfs.FS, logger *slog.Logger) *guardedFS {
@@ -139,6 +140,8 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 		hasRoom := diskSpace.hasRoomForCompaction
 		if g.PathBase(path) == shrunkTableName {
 			hasRoom = diskSpace.hasRoomForShrinking
+		} else {
+			g.waitForCompactionRetry()
 		}
 		file = &compactionFile{file, g, g.PathDir(path), hasRoom}
 	}

@@ -66,10 +66,21 @@ func (e *engine) waitForReclamation(byteCount int64, isCollecting func() bool) {
 	}
 	e.reclamationWaiterCount.Add(1)
 	defer e.reclamationWaiterCount.Add(-1)
-	pauseCount, passCount := e.shrinkerPauseCount.Load(), e.shrinkerPassCount.Load()
-	// The last space is taken only after a whole pass.
+	if e.hasSkippedGarbage.Swap(false) {
+		e.areTablesShrunk.Store(false)
+	}
+	pauseCount, passCount, isWaitingForView := e.shrinkerPauseCount.Load(), e.shrinkerPassCount.Load(), false
+	// The last space is taken only after a whole pass that has shrunk nothing, and that no view has hindered.
 	for !hasRoom(getCollectorBytes) && (isCollecting() || e.shrinkerPauseCount.Load() == pauseCount) ||
 		!hasRoom(diskSpace.getShrinkerBytes) && e.shrinkerPassCount.Load() < passCount+2 {
+		if byteCount > 0 && e.getLongPinLimit() > 0 && !hasRoom(diskSpace.getCompactionFloorBytes) {
+			passCount = e.shrinkerPassCount.Load()
+			if !isWaitingForView {
+				isWaitingForView = true
+				e.viewWaiterCount.Add(1)
+				defer e.viewWaiterCount.Add(-1)
+			}
+		}
 		select {
 		case <-time.After(minFlushGap):
 			continue
@@ -81,9 +92,10 @@ func (e *engine) waitForReclamation(byteCount int64, isCollecting func() bool) {
 }
 
 // runShrinker passes the ranges of DataSpace while the disk is nearly full. It repeats a pass
-// only if that left garbage or a flush has changed keys since it began.
+// only if that changed a range or left garbage, or a flush has changed keys since it began.
 func (e *engine) runShrinker(ctx context.Context) {
 	var ranges []keyRange
+	shrunkRangeCount := int64(0) // At the start of the pass.
 	for delay := collectionCheckInterval; waitUnlessStopping(delay, e.stopping); {
 		if delay > 0 {
 			e.shrinkerPauseCount.Add(1)
@@ -96,8 +108,15 @@ func (e *engine) runShrinker(ctx context.Context) {
 			var keptBytes int64
 			keptBytes, err = e.shrinkRange(ctx, ranges[0])
 			ranges, delay = ranges[1:], time.Duration(keptBytes)*time.Second/startupBytesPerSecond
-		} else if e.shrinkerPassCount.Add(1); !e.areTablesShrunk.Swap(true) {
-			ranges, err = e.listTableRanges(dataKeys)
+		} else {
+			if count := e.shrunkRangeCount.Load(); count == shrunkRangeCount {
+				e.shrinkerPassCount.Add(1)
+			} else {
+				shrunkRangeCount = count
+			}
+			if !e.areTablesShrunk.Swap(true) {
+				ranges, err = e.listTableRanges(dataKeys)
+			}
 		}
 		if err != nil && ctx.Err() == nil {
 			_ = e.disk.recordFailure(fmt.Errorf("shrink tables: %w", err))
@@ -153,24 +172,20 @@ func (e *engine) shrinkRange(ctx context.Context, keys keyRange) (keptBytes int6
 		e.areTablesShrunk.Store(false)
 		return 0, ctx.Err()
 	}
-	levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End), pebble.WithApproximateSpanBytes())
-	var rangeBytes, freedBytes int64
-	for _, table := range slices.Concat(levels...) {
-		// The ranges are shrunk in key order, so a table is deleted with its last one.
-		if rangeBytes += int64(table.ApproximateSpanBytes); keys.containsKey(table.Largest.UserKey) {
-			freedBytes += int64(table.ApproximateSpanBytes)
-		}
-	}
+	rangeBytes, heldBytes, freedBytes, err := e.measureRange(keys)
 	if err := cmp.Or(err, ctx.Err()); err != nil || freedBytes == 0 || rangeBytes > maxShrunkRangeBytes {
 		return 0, err
 	}
 	var counter byteCounter
-	if _, err := e.writeLiveEntries(keys, &counter); err != nil || 100*(rangeBytes-counter.byteCount) < minShrinkPercent*rangeBytes {
+	if _, err := e.writeLiveEntries(keys, &counter); err != nil {
 		return rangeBytes, err
 	}
-	err = errNoCompactionSpace
 	// A table that spans later ranges keeps its space until they are shrunk too, so this range may add to the disk use.
 	space, addedBytes := e.disk.measureSpace(e.directory), counter.byteCount-freedBytes
+	if !e.isWorthShrinking(1-float64(counter.byteCount)/float64(heldBytes), space) {
+		return rangeBytes, nil
+	}
+	err = errNoCompactionSpace
 	if space.hasRoomForShrinking(counter.byteCount) && (addedBytes <= 0 || space.hasRoomForCompaction(addedBytes)) {
 		err = e.replaceRange(ctx, keys)
 	}
@@ -181,10 +196,46 @@ func (e *engine) shrinkRange(ctx context.Context, keys keyRange) (keptBytes int6
 	return 0, err
 }
 
+// measureRange returns the size of the tables' entries in keys, their share of the files, and the part of that share which
+// replaceRange frees. A table that is partly replaced is virtual: its remaining entries keep its whole file.
+func (e *engine) measureRange(keys keyRange) (rangeBytes, heldBytes, freedBytes int64, _ error) {
+	allLevels, allErr := e.database.SSTables()
+	levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End), pebble.WithApproximateSpanBytes())
+	remainingBytes := map[uint64]uint64{} // By file number.
+	for _, table := range slices.Concat(allLevels...) {
+		if table.Virtual {
+			remainingBytes[uint64(table.BackingSSTNum)] += table.Size
+		}
+	}
+	for _, table := range slices.Concat(levels...) {
+		byteCount := int64(table.ApproximateSpanBytes)
+		if rangeBytes += byteCount; remainingBytes[uint64(table.BackingSSTNum)] > 0 {
+			fileBytes := e.disk.measureTree(e.disk.PathJoin(e.directory, databaseDirectoryName, table.BackingSSTNum.String()+tableSuffix))
+			byteCount = int64(float64(byteCount) * float64(fileBytes) / float64(remainingBytes[uint64(table.BackingSSTNum)]))
+		}
+		// The ranges are shrunk in key order, so a table is deleted with its last one.
+		if heldBytes += byteCount; keys.containsKey(table.Largest.UserKey) {
+			freedBytes += byteCount
+		}
+	}
+	return rangeBytes, heldBytes, freedBytes, cmp.Or(allErr, err)
+}
+
+// isWorthShrinking decides on a range of which garbageShare is garbage. While a flush waits, the ranges that
+// are left must not keep the space that it needs, however large the ordered index is.
+func (e *engine) isWorthShrinking(garbageShare float64, space diskSpace) bool {
+	if 100*garbageShare >= minShrinkPercent {
+		return true
+	}
+	if garbageShare*float64(e.database.Metrics().Total().TablesSize) < float64(space.getCompactionFloorBytes()) {
+		return false
+	}
+	e.hasSkippedGarbage.Store(true)
+	return e.reclamationWaiterCount.Load() > 0
+}
+
 // replaceRange waits until there is no view, whose Pebble snapshot would lose the range, unless one reaches longViewAge.
 func (e *engine) replaceRange(ctx context.Context, keys keyRange) error {
-	e.pacer.isShrinking.Store(true)
-	defer e.pacer.isShrinking.Store(false)
 	for e.flushMutex.Lock(); e.hasViewBefore(math.MaxUint64); e.flushMutex.Lock() { // Only a flush adds a view.
 		e.flushMutex.Unlock()
 		if e.getLongPinLimit() > 0 || !waitUnlessStopping(minFlushGap, e.stopping) {
@@ -193,6 +244,8 @@ func (e *engine) replaceRange(ctx context.Context, keys keyRange) error {
 		}
 	}
 	defer e.flushMutex.Unlock()
+	e.pacer.isShrinking.Store(true)
+	defer e.pacer.isShrinking.Store(false)
 	path := e.getScratchPath(shrunkTableName)
 	file, err := e.disk.Create(path, compactionWriteCategory)
 	if err != nil {
@@ -209,9 +262,9 @@ func (e *engine) replaceRange(ctx context.Context, keys keyRange) error {
 			isIngested = true
 		}
 		e.rows.admitReads()
-	} else {
-		e.areTablesShrunk.Store(false)
+		e.shrunkRangeCount.Add(1)
 	}
+	e.areTablesShrunk.Store(false) // Earlier ranges may now keep a file that spans this one.
 	if isIngested {
 		return err
 	}

@@ -92,7 +92,7 @@ func TestShrinkerWaitsForViewsAndSurvivesCrashAtEveryWrite(t *testing.T) {
 	storage, view, expected := openShrinkableStorage(t, &adjustableSpaceFS{FS: recorder})
 	store, viewRows, tableBytes := storage.Store, expected.getSortedRows(), getTableBytes(storage.Store)
 	deleteRows(t, store, expected, 2)
-	require.Eventually(t, store.engine.Load().pacer.isShrinking.Load, time.Minute, time.Millisecond)
+	waitUntilShrinkerWaits(t, store.engine.Load())
 	require.Never(t, func() bool { return getTableBytes(store) < tableBytes }, 4*minFlushGap, time.Millisecond)
 	require.Equal(t, viewRows, readViewRows(t, view))
 

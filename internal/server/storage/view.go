@@ -63,7 +63,9 @@ func (v *View) GetSlot() state.Slot { return v.job.metadata.AppliedSlot }
 
 // IsReleaseRequired reports whether a write waits for disk space. A backup or a snapshot must then close
 // its view, which pins row files. A disk that is only low on space keeps them. It never blocks.
-func (v *View) IsReleaseRequired() bool { return v.engine.disk.blockedWriterCount.Load() > 0 }
+func (v *View) IsReleaseRequired() bool {
+	return v.engine.disk.blockedWriterCount.Load() > 0 || v.engine.viewWaiterCount.Load() > 0
+}
 
 // ComputeChecksum returns a hash of the entries, equal on all replicas of a group at the same slot.
 func (v *View) ComputeChecksum(ctx context.Context) (uint64, error) {
