@@ -34,6 +34,7 @@ type caller struct {
 	role      security.Role
 	isBulk    bool
 	restoreID string
+	callPools *callPools
 	// The finished calls go to stream, or to finished if stream is nil.
 	stream   *stream
 	finished chan struct{}
@@ -125,9 +126,10 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		byteCount += minOutputCapacity
 	}
 	budget, receivedAt := c.getMemoryBudget(), time.Now().Add(-source.waitTime)
-	reserved, ok := budget.calls.tryReserve(byteCount)
+	pool := c.callPools.getCallPool(len(encoded), byteCount)
+	reserved, ok := pool.tryReserve(byteCount)
 	if !ok && !source.isRefused {
-		reserved, ok = budget.reserveInput(c.ctx, budget.calls, byteCount, bufferedBytes, receivedAt.Add(getMinTimeout(encoded)))
+		reserved, ok = budget.reserveInput(c.ctx, pool, byteCount, bufferedBytes, receivedAt.Add(getMinTimeout(encoded)))
 	}
 	waitTime := time.Since(receivedAt).Truncate(time.Millisecond)
 
@@ -215,7 +217,7 @@ func (c *call) deliverReply(reply txn.Reply) {
 	if c.resultBytes = getResultBytes(reply.Result); c.resultBytes > inlineResultBytes && !c.resultMemory.coversBytes(c.resultBytes) {
 		c.resultMemory.releaseMemory()
 		var ok bool
-		if c.resultMemory, ok = caller.service.memory.tryReserveResult(c.resultBytes); !ok {
+		if c.resultMemory, ok = caller.callPools.tryReserveResult(c.resultBytes); !ok {
 			c.wasDropped = true
 			go c.repeatCall()
 			return
@@ -266,7 +268,7 @@ func (c *call) repeatCall() {
 	ctx, cancel := context.WithDeadline(caller.ctx, deadline)
 	defer cancel()
 	var ok bool
-	if c.resultMemory, ok = caller.service.memory.getResultPool(c.resultBytes).waitToReserve(ctx, c.resultBytes); !ok {
+	if c.resultMemory, ok = caller.callPools.getResultPool(c.resultBytes).waitToReserve(ctx, c.resultBytes); !ok {
 		c.deliverReply(txn.Reply{Err: errNoMemory})
 		return
 	}

@@ -19,7 +19,9 @@ const minOutputCapacity = 1<<10 + 1
 // in memory after their RPC has ended, until the client reads or the connection
 // closes. gRPC reports only the former, by freeing the message.
 type connection struct {
-	remote net.Addr
+	remote     net.Addr
+	sharesOnce sync.Once
+	shares     *callPools
 
 	mutex    sync.Mutex
 	queued   map[*outputMessage]*rpc

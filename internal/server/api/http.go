@@ -76,7 +76,7 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 		writeFailure(w, apicodec.NewErrorMessage(refusal, txn.RequestID{}))
 		return
 	}
-	finished, failure := (&caller{service: s, ctx: r.Context(), role: role}).runCall(request)
+	finished, failure := (&caller{service: s, ctx: r.Context(), role: role, callPools: &s.memory.callPools}).runCall(request)
 	if failure != nil {
 		writeFailure(w, failure)
 		return

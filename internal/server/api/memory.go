@@ -21,9 +21,10 @@ const (
 	rpcBytes = 8 << 10
 )
 
-// Messages and results up to these sizes have pools that larger ones cannot occupy.
+// Messages, calls and results up to these sizes have pools that larger ones cannot occupy.
 const (
 	maxMediumMessageBytes = 2 * streamWindowBytes
+	maxSmallCallBytes     = 8 << 10
 	maxSmallResultBytes   = 64<<10 - 1
 )
 
@@ -35,9 +36,7 @@ type memoryBudget struct {
 	mediumMessages *memoryPool // Those up to maxMediumMessageBytes, while largeMessages is full.
 	slowUploads    *memoryPool // Takes over from those two, so that they are free for others. It is a part of waiting.
 	conversions    *memoryPool // The copies of a JSON body over maxMediumMessageBytes, while it is parsed.
-	calls          *memoryPool // Other messages, and decoded calls until their replies are sent.
-	results        *memoryPool // Results beyond inlineResultBytes, until they are sent.
-	smallResults   *memoryPool // Those up to maxSmallResultBytes, which use results only while this pool is full.
+	callPools
 	// waiting holds what the RPCs that wait for a message pool or for calls have buffered.
 	// Nothing waits for it: a request that does not fit is refused.
 	waiting *memoryPool
@@ -45,13 +44,38 @@ type memoryBudget struct {
 	maxMessageWait time.Duration
 }
 
+// callPools holds the pools whose memory a call keeps until its client reads the reply.
+type callPools struct {
+	largeCalls   *memoryPool // The part of calls for those above maxSmallCallBytes.
+	calls        *memoryPool // Messages without a pool of their own, and decoded calls until their replies are sent.
+	results      *memoryPool // Results beyond inlineResultBytes, until they are sent.
+	smallResults *memoryPool // Those up to maxSmallResultBytes, which use results only while this pool is full.
+}
+
+// newConnectionShares returns a part of each pool, so that a connection whose client stops reading leaves memory for the others.
+func (p *callPools) newConnectionShares() *callPools {
+	newShare := func(pool *memoryPool) *memoryPool { return pool.newChildPool(pool.capacity / 2) }
+	calls := p.calls.newChildPool(p.calls.capacity * 3 / 4)
+	// Large calls count toward that share too, through a pool with the same semaphore.
+	largeCalls := &memoryPool{semaphore: calls.semaphore, capacity: calls.capacity, parent: p.largeCalls}
+	return &callPools{largeCalls.newChildPool(p.largeCalls.capacity / 2), calls, newShare(p.results), newShare(p.smallResults)}
+}
+
+// getCallPool returns the pool for callCount calls with a total of byteCount bytes.
+func (p *callPools) getCallPool(callCount, byteCount int) *memoryPool {
+	if byteCount > callCount*maxSmallCallBytes {
+		return p.largeCalls
+	}
+	return p.calls
+}
+
 func newMemoryBudget(byteCount int) memoryBudget {
 	b := memoryBudget{
-		largeMessages: newMemoryPool(byteCount / 8), mediumMessages: newMemoryPool(byteCount / 32), calls: newMemoryPool(byteCount * 5 / 16),
-		results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32), waiting: newMemoryPool(byteCount * 7 / 32),
+		largeMessages: newMemoryPool(byteCount / 8), mediumMessages: newMemoryPool(byteCount / 32), waiting: newMemoryPool(byteCount * 7 / 32),
 		slowUploads: newMemoryPool(byteCount / 8), conversions: newMemoryPool(byteCount / 32), maxMessageWait: defaultMaxMessageWait,
 	}
-	b.slowUploads.parent = b.waiting
+	b.callPools = callPools{calls: newMemoryPool(byteCount * 5 / 16), results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32)}
+	b.slowUploads.parent, b.largeCalls = b.waiting, b.calls.newChildPool(b.calls.capacity*3/4)
 	return b
 }
 
@@ -60,7 +84,7 @@ func newMemoryBudget(byteCount int) memoryBudget {
 func (b *memoryBudget) newBulkBudget(byteCount int) memoryBudget {
 	bulk := *b
 	bulk.largeMessages, bulk.calls = newMemoryPool(byteCount*3/8), newMemoryPool(byteCount/8)
-	bulk.mediumMessages, bulk.slowUploads, bulk.maxMessageWait = bulk.largeMessages, nil, math.MaxInt64/2
+	bulk.mediumMessages, bulk.largeCalls, bulk.slowUploads, bulk.maxMessageWait = bulk.largeMessages, bulk.calls, nil, math.MaxInt64/2
 	return bulk
 }
 
@@ -76,19 +100,19 @@ func (s *Service) TakeMemoryShortage() (byteCount int) {
 }
 
 // getResultPool returns the pool that a result of byteCount bytes waits for.
-func (b *memoryBudget) getResultPool(byteCount int) *memoryPool {
+func (p *callPools) getResultPool(byteCount int) *memoryPool {
 	if byteCount <= maxSmallResultBytes {
-		return b.smallResults
+		return p.smallResults
 	}
-	return b.results
+	return p.results
 }
 
-func (b *memoryBudget) tryReserveResult(byteCount int) (reservation, bool) {
-	pool := b.getResultPool(byteCount)
-	if reserved, ok := pool.tryReserve(byteCount); ok || pool == b.results {
+func (p *callPools) tryReserveResult(byteCount int) (reservation, bool) {
+	pool := p.getResultPool(byteCount)
+	if reserved, ok := pool.tryReserve(byteCount); ok || pool == p.results {
 		return reserved, ok
 	}
-	return b.results.tryReserve(byteCount)
+	return p.results.tryReserve(byteCount)
 }
 
 // reserveInput reserves byteCount bytes of pool for an RPC that occupies
@@ -112,7 +136,7 @@ func (b *memoryBudget) reserveInput(ctx context.Context, pool *memoryPool, byteC
 type memoryPool struct {
 	semaphore *semaphore.Weighted
 	capacity  int
-	// parent, if not nil, is charged too. Nothing waits for such a pool.
+	// parent, if not nil, is charged too, and records the waits.
 	parent      *memoryPool
 	waiterCount atomic.Int32
 	// These describe the latest wait, for TakeMemoryShortage.
@@ -124,26 +148,46 @@ func newMemoryPool(capacity int) *memoryPool {
 	return &memoryPool{semaphore: semaphore.NewWeighted(int64(capacity)), capacity: capacity}
 }
 
-func (p *memoryPool) tryReserve(byteCount int) (reservation, bool) {
-	if byteCount = min(byteCount, p.capacity); !p.semaphore.TryAcquire(int64(byteCount)) {
-		return reservation{}, false
+func (p *memoryPool) newChildPool(capacity int) *memoryPool {
+	child := newMemoryPool(capacity)
+	child.parent = p
+	return child
+}
+
+func (p *memoryPool) getRootPool() *memoryPool {
+	for p.parent != nil {
+		p = p.parent
 	}
-	if p.parent != nil && !p.parent.semaphore.TryAcquire(int64(byteCount)) {
-		p.semaphore.Release(int64(byteCount))
-		return reservation{}, false
+	return p
+}
+
+// getCharge returns what a reservation of byteCount bytes takes of p.
+func (p *memoryPool) getCharge(byteCount int) int64 { return int64(min(byteCount, p.capacity)) }
+
+// chargePools takes byteCount bytes of p and then of its ancestors through acquire, or takes nothing.
+func (p *memoryPool) chargePools(byteCount int, acquire func(*semaphore.Weighted, int64) bool) (reservation, bool) {
+	for pool := p; pool != nil; pool = pool.parent {
+		if !acquire(pool.semaphore, pool.getCharge(byteCount)) {
+			for charged := p; charged != pool; charged = charged.parent {
+				charged.semaphore.Release(charged.getCharge(byteCount))
+			}
+			return reservation{}, false
+		}
 	}
 	return reservation{p, byteCount}, true
 }
 
+func (p *memoryPool) tryReserve(byteCount int) (reservation, bool) {
+	return p.chargePools(byteCount, (*semaphore.Weighted).TryAcquire)
+}
+
 func (p *memoryPool) waitToReserve(ctx context.Context, byteCount int) (reservation, bool) {
-	p.lastWaitBytes.Store(int64(byteCount))
-	p.hasWaited.Store(true)
-	p.waiterCount.Add(1)
-	defer p.waiterCount.Add(-1)
-	if byteCount = min(byteCount, p.capacity); p.semaphore.Acquire(ctx, int64(byteCount)) == nil {
-		return reservation{p, byteCount}, true
-	}
-	return reservation{}, false
+	root := p.getRootPool()
+	root.lastWaitBytes.Store(int64(byteCount))
+	root.hasWaited.Store(true)
+	root.waiterCount.Add(1)
+	defer root.waiterCount.Add(-1)
+	return p.chargePools(byteCount, func(pool *semaphore.Weighted, charge int64) bool { return pool.Acquire(ctx, charge) == nil })
 }
 
 // reservation is a part of a memoryPool. The zero value is empty.
@@ -153,14 +197,14 @@ type reservation struct {
 }
 
 func (r *reservation) coversBytes(byteCount int) bool {
-	return r.pool != nil && r.byteCount >= min(byteCount, r.pool.capacity)
+	return r.pool != nil && r.byteCount >= min(byteCount, r.pool.getRootPool().capacity)
 }
 
 // shrinkTo releases all but byteCount bytes.
 func (r *reservation) shrinkTo(byteCount int) {
 	if r.byteCount > byteCount {
 		for pool := r.pool; pool != nil; pool = pool.parent {
-			pool.semaphore.Release(int64(r.byteCount - byteCount))
+			pool.semaphore.Release(pool.getCharge(r.byteCount) - pool.getCharge(byteCount))
 		}
 		r.byteCount = byteCount
 	}

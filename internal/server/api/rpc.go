@@ -56,9 +56,14 @@ func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	}
 	isBulk := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.PriorityHeader)...) == txn.BulkPriority
 	restoreID := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.RestoreIDHeader)...)
+	connection, pools := getConnection(ctx), &s.bulkMemory.callPools
+	if !isBulk {
+		connection.sharesOnce.Do(func() { connection.shares = s.memory.newConnectionShares() })
+		pools = connection.shares
+	}
 	return &rpc{
-		caller:     caller{service: s, ctx: ctx, role: role, isBulk: isBulk, restoreID: restoreID},
-		connection: getConnection(ctx), serverStream: serverStream, reader: reader,
+		caller:     caller{service: s, ctx: ctx, role: role, isBulk: isBulk, restoreID: restoreID, callPools: pools},
+		connection: connection, serverStream: serverStream, reader: reader,
 	}, nil
 }
 

@@ -136,6 +136,7 @@ func (s *stream) startBatch() error {
 	if len(s.encoded) == 0 {
 		return nil
 	}
+	startedAt := time.Now()
 	s.mutex.Lock()
 	for len(s.pending.replies) >= maxUnsentReplyCount {
 		s.mutex.Unlock()
@@ -151,7 +152,10 @@ func (s *stream) startBatch() error {
 	if cap(s.submitted) < len(s.encoded) {
 		s.submitted = make([]txn.Call, 0, cap(s.encoded))
 	}
-	s.startCalls(s.source, s.encoded, s.submitted)
+	source := s.source
+	source.waitTime += time.Since(startedAt)
+	s.startCalls(source, s.encoded, s.submitted)
+	s.source.waitTime += time.Since(startedAt) // The later batches of the message have waited too.
 	clear(s.encoded)
 	s.encoded, s.elementCount = s.encoded[:0], 0
 	return nil
