@@ -45,6 +45,8 @@ type metadata struct {
 	RecordsNeededAfter  state.Slot     `json:"records_needed_after"`
 	CompactedSlot       state.Slot     `json:"compacted_slot"`
 	RecordExtents       []recordExtent `json:"record_extents"`
+	// NextRowFileNumber keeps a start from reusing the number of a lost file, which would hide the loss.
+	NextRowFileNumber uint64 `json:"next_row_file_number,omitzero"`
 	// HasSkippedSlots is set if the rows are older than AppliedSlot. The store then counts as discarded.
 	HasSkippedSlots bool `json:"has_skipped_slots,omitzero"`
 }

@@ -122,7 +122,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 		e.stopWorkers()
 		return nil, errors.Join(err, e.database.Close())
 	}
-	e.applied = e.durable
+	e.applied, e.rows.nextNumber = e.durable, max(e.rows.nextNumber, e.durable.NextRowFileNumber)
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys, newPointIndex(budget, options.ignoredFingerprintBitCount)), []deferredGeneration{{}}

@@ -121,6 +121,9 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 	}
 	deadline := time.Now().Add(period/2 - getSlotAge(progress.PassSlot, durableSlot))
 	end, err := e.rewriteFirstTables(ctx, keyRange{progress.NextKey, replicatedKeys.End}, deadline)
+	if errors.Is(err, errNoCompactionSpace) && dataKeys.containsKey(progress.NextKey) {
+		err = e.replaceTables(ctx, keyRange{progress.NextKey, end})
+	}
 	if errors.Is(err, errNoCompactionSpace) {
 		return false, nil
 	}
@@ -128,6 +131,24 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 		progress.ErasedSlot, progress.NextKey = progress.PassSlot, nil
 	}
 	return true, err
+}
+
+// replaceTables is rewriteTables for DataSpace on a nearly full disk: it needs room for one table at a time.
+// It fails with errNoCompactionSpace if a range remains.
+func (e *engine) replaceTables(ctx context.Context, keys keyRange) error {
+	ranges, err := e.listTableRanges(keys)
+	for ; err == nil && len(ranges) > 0; ranges = ranges[1:] {
+		e.shrinkMutex.Lock()
+		rangeCount := e.shrunkRangeCount.Load()
+		if err = cmp.Or(ctx.Err(), e.disk.checkCompactionSpace(e.directory)); err == nil {
+			err = e.replaceRange(ctx, ranges[0])
+		}
+		if err == nil && e.shrunkRangeCount.Load() == rangeCount {
+			err = errNoCompactionSpace
+		}
+		e.shrinkMutex.Unlock()
+	}
+	return err
 }
 
 // rewriteFirstTables applies rewriteTables to one step's share of keys, and returns the end of that.

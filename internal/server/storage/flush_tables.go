@@ -45,13 +45,6 @@ func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 // writeTables writes the job's metadata, deletions, rows and deferred entries, and syncs its records.
 func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 	tables.syncs.Go(func() error { return e.records.syncRecords(job.recordSync) })
-	value, err := json.Marshal(job.metadata)
-	if err != nil {
-		return err
-	}
-	if err := tables.writeKey(metadataKey, value); err != nil {
-		return err
-	}
 	if firstPeriod := getResultPeriod(job.metadata.ResultsExpireBefore); firstPeriod > e.firstResultPeriod {
 		if err := tables.writeRangeDeletions(pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: appendPeriodStart(nil, firstPeriod)}); err != nil {
 			return err
@@ -69,7 +62,17 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 	if err := e.writeBins(tables, dataBinCount, binCount); err != nil {
 		return err
 	}
-	return e.writeDeferredTables(job, tables)
+	if err := e.writeDeferredTables(job, tables); err != nil {
+		return err
+	}
+	stored := job.metadata
+	stored.NextRowFileNumber = e.rows.getNextNumber()
+	value, err := json.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	tables.finishTable()
+	return tables.writeKey(metadataKey, value)
 }
 
 func (e *engine) writeDataBins(tables *tableSetWriter, start, end int) error {

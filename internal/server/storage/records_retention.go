@@ -109,6 +109,44 @@ func (r *recordStore) reclaimSpace(space diskSpace, unneededSlot state.Slot) err
 	return r.deleteRecords(space, max(r.bounds.neededAfter, unneededSlot))
 }
 
+// makeRoom deletes the records that a shortage would, once byteCount more bytes are written.
+func (r *recordStore) makeRoom(byteCount int64) error {
+	for previousBytes := int64(-1); previousBytes != r.getTotalBytes(); { // Each call deletes about maxDeletedBytesPerFlush at most.
+		space := r.disk.measureSpace(r.directory)
+		if space.availableBytes -= byteCount; space.totalBytes == 0 || space.getShortage() <= 0 {
+			break
+		}
+		previousBytes = r.getTotalBytes()
+		if err := r.reclaimSpace(space, 0); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getDeletableBytes returns the most that makeRoom can free.
+func (r *recordStore) getDeletableBytes() (byteCount int64) {
+	r.deletionMutex.Lock()
+	defer r.deletionMutex.Unlock()
+	r.mutex.Lock()
+	freeFiles := slices.Clone(r.freeFiles)
+	for _, segment := range r.segments {
+		if r.isDeletable(segment, r.bounds.neededAfter) {
+			byteCount += segment.Bytes
+		}
+	}
+	r.mutex.Unlock()
+	for _, free := range freeFiles {
+		byteCount += r.disk.measureTree(free.path)
+	}
+	return byteCount
+}
+
+// isDeletable reports whether only the retention or a pin keeps segment. The caller holds both mutexes.
+func (r *recordStore) isDeletable(segment *recordSegment, neededAfter state.Slot) bool {
+	return segment.indexed && segment.LastSlot <= min(neededAfter, r.bounds.durableSlot)
+}
+
 // deleteRecords deletes the oldest segments while they exceed the retention. It keeps the slots above
 // neededAfter, and the pinned ones unless the disk is nearly full. The caller holds deletionMutex.
 func (r *recordStore) deleteRecords(space diskSpace, neededAfter state.Slot) error {
@@ -125,7 +163,7 @@ func (r *recordStore) deleteRecords(space diskSpace, neededAfter state.Slot) err
 	for deletedBytes := int64(0); len(r.segments) > 0 && deletedBytes < maxDeletedBytesPerFlush; {
 		oldest := r.segments[0]
 		isRetained := oldest.LastSlot > pinnedAfter || r.totalBytes <= budgetBytes && getSlotAge(oldest.LastSlot, durableSlot) < r.retention.maxAge
-		if isRetained && deletedBytes >= shortage || !oldest.indexed || oldest.LastSlot > min(neededAfter, durableSlot) {
+		if isRetained && deletedBytes >= shortage || !r.isDeletable(oldest, neededAfter) {
 			break
 		}
 		deleted, deletedBytes = append(deleted, oldest), deletedBytes+oldest.Bytes

@@ -46,17 +46,21 @@ func (s *Store) IsRedundant(appliedSlot state.Slot) bool {
 // getSpareBytes returns how much may be written before the disk is low on space. It is 0 if the size is unknown.
 func (s diskSpace) getSpareBytes() int64 { return s.availableBytes - s.getLowSpaceBytes() }
 
-// checkSnapshotSpace returns nil if the rest of transfer fits, and otherwise ErrDiscardRequired or
-// ErrInsufficientSpace. isExhausted states that it does not, whatever the sources have estimated.
+// checkSnapshotSpace returns nil if the rest of transfer fits, if necessary by deleting slot records, and otherwise
+// ErrDiscardRequired or ErrInsufficientSpace. isExhausted states that it does not, whatever the sources have estimated.
 func (s *Store) checkSnapshotSpace(transfer *snapshotTransfer, isExhausted bool) error {
 	space, remainingBytes := s.disk.measureSpace(s.directory), max(transfer.manifest.getTotalBytes()-transfer.copiedBytes.Load(), 0)
 	missingBytes := remainingBytes - space.getSpareBytes()
-	if !isExhausted && (missingBytes <= 0 || space.totalBytes == 0) {
+	records := s.engine.Load().records
+	recordBytes := records.getDeletableBytes()
+	if !isExhausted && (missingBytes <= recordBytes || space.totalBytes == 0) {
 		transfer.missingBytes.Store(0)
-		return nil
+		return s.disk.recordFailure(records.makeRoom(remainingBytes))
 	}
-	if missingBytes = max(missingBytes, 1); s.IsRedundant(s.GetAppliedSlot()) {
-		missingBytes -= s.disk.measureTree(s.disk.PathJoin(s.directory, storeDirectoryName))
+	if s.IsRedundant(s.GetAppliedSlot()) {
+		missingBytes = max(missingBytes, 1) - s.disk.measureTree(s.disk.PathJoin(s.directory, storeDirectoryName))
+	} else {
+		missingBytes = max(missingBytes-recordBytes, 1)
 	}
 	if transfer.missingBytes.Store(max(missingBytes, 0)); missingBytes <= 0 {
 		return ErrDiscardRequired

@@ -182,3 +182,29 @@ func TestDiscardAndSnapshotSurviveCrashAtEveryWrite(t *testing.T) {
 	slices.Sort(slots)
 	require.Equal(t, []state.Slot{10, 20, 60}, slices.Compact(slots))
 }
+
+func TestSnapshotTakesTheSpaceOfRecordsOnlyIfItThenFits(t *testing.T) {
+	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 32<<20)
+	require.NoError(t, err)
+	options := newTestOptions(disk)
+	options.RecordBytes = 32 << 20
+	target := openTestStorage(t, options).Store
+	for slot := range state.Slot(outdatedSlot) {
+		batch := newRecordBatch(slot + 1)
+		batch.RecordsNeededAfter, batch.Records[0].Data = slot, generateBytes(newRandom(uint64(slot)), 3<<19)
+		applyBatch(t, target, batch)
+		require.NoError(t, target.Flush())
+	}
+	largeSource := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	applyBatch(t, largeSource, newRowBatch(100, 28))
+	_, err = receiveSnapshot(t, target, &testSource{store: largeSource})
+	require.ErrorIs(t, err, ErrInsufficientSpace)
+	require.False(t, isCompacted(t, target, 0))
+	require.Less(t, target.GetSnapshotProgress().MissingBytes, int64(10<<20))
+
+	sources, expected := openReplicas(t, 1)
+	_, err = receiveSnapshot(t, target, sources...)
+	require.NoError(t, err)
+	require.False(t, isCompacted(t, target, outdatedSlot-1))
+	requireInstallation(t, target, expected)
+}

@@ -64,7 +64,7 @@ func (s *Store) openStagedStore(transfer *snapshotTransfer) (*stagedStore, error
 	return staged, nil
 }
 
-// removeUnreferencedRows deletes the row files that a process wrote after its last ingestion.
+// removeUnreferencedRows deletes the row files that a process wrote after its last ingestion. It fails if an earlier one is lost.
 func (t *stagedStore) removeUnreferencedRows() error {
 	unreferenced := map[uint64]*rowFile{}
 	for _, usage := range t.rows.listUsage() {
@@ -76,7 +76,10 @@ func (t *stagedStore) removeUnreferencedRows() error {
 	}
 	for _, stored := range getIteratorRows(iterator) {
 		var address rowAddress
-		if address, err = decodeAddress(stored); err != nil {
+		if address, err = decodeAddress(stored); err == nil {
+			err = t.rows.validateAddress(address)
+		}
+		if err != nil {
 			break
 		}
 		delete(unreferenced, address.fileNumber)
@@ -172,6 +175,7 @@ func (t *stagedStore) copyRecords(stream io.ReadWriter) error {
 		return err
 	}
 	stored := response.Metadata
+	stored.NextRowFileNumber = t.rows.getNextNumber()
 	if err := t.receiveRecords(stream, &stored); err != nil {
 		return err
 	}

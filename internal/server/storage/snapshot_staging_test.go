@@ -65,3 +65,21 @@ func TestSnapshotStreamsFitTheMemoryBudget(t *testing.T) {
 	}
 	requireInstallation(t, target, expected)
 }
+
+func TestCopyThatHasLostARowFileStartsAgain(t *testing.T) {
+	batch := newRowBatch(10, 12)
+	source := &testSource{store: openTestStorage(t, newTestOptions(vfs.NewMem())).Store, endOffset: 9 << 20}
+	applyBatch(t, source.store, batch)
+	options := newTestOptions(vfs.NewMem())
+	target := openTestStorage(t, options)
+	_, err := receiveSnapshot(t, target.Store, source)
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	require.NoError(t, target.Close())
+	paths := listPaths(t, options.FS, target.Store.getIncomingPath(rowDirectoryName), rowFileSuffix)
+	require.NoError(t, options.FS.Remove(paths[len(paths)-1]))
+
+	target = openTestStorage(t, options)
+	_, err = receiveSnapshot(t, target.Store, &testSource{store: source.store})
+	require.NoError(t, err)
+	requireInstallation(t, target.Store, newModel(batch))
+}
