@@ -7,12 +7,17 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 // cutLead is the time that a request for a cut has to reach every node.
 const cutLead = 2 * time.Second
+
+// CutTimeout is how long a replica may take to reach the slot of a cut.
+const CutTimeout = time.Minute
 
 // ChooseCutSlot returns a slot that no node will have executed when a request
 // reaches it, given statuses that were just received. Nil elements are ignored.
@@ -76,25 +81,33 @@ func newReplicaChecksum(group uint32, evidence Evidence) ReplicaChecksum {
 	return ReplicaChecksum{evidence.Node, group, fmt.Sprintf("%016x", evidence.Checksum), evidence}
 }
 
-// ComputeChecksums returns the checksum of every node at one future slot.
+// ComputeChecksums returns the checksum of every node at one future slot. It returns as soon as one node fails.
 func (c *ClusterClient) ComputeChecksums(ctx context.Context) (*ChecksumReport, error) {
 	statuses, err := c.GetStatuses(ctx)
 	if err != nil {
 		return nil, err
 	}
-	report := &ChecksumReport{Slot: ChooseCutSlot(statuses...), Replicas: make([]ReplicaChecksum, len(c.members))}
-	err = c.callNodes(func(index int, client *Client) error {
-		response, err := client.ComputeChecksum(ctx, &adminv1.ComputeChecksumRequest{Slot: uint64(report.Slot)})
-		if err != nil {
-			return err
+	for index, status := range statuses {
+		if status.GetCatchUp().GetSnapshotBytes() > 0 {
+			return nil, fmt.Errorf("node %s has no current state until its snapshot is installed%s", c.members[index].Name, describeCatchUp(status.CatchUp))
 		}
-		// The replica may have copied from a peer since its earlier status.
-		status, err := client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
-		member := c.members[index]
-		report.Replicas[index] = newReplicaChecksum(member.Group, Evidence{member.Name, response.Checksum, state.Slot(status.GetFirstCopiedSlot())})
-		return err
-	})
-	if err != nil {
+	}
+	report := &ChecksumReport{Slot: ChooseCutSlot(statuses...), Replicas: make([]ReplicaChecksum, len(c.members))}
+	calls, ctx := errgroup.WithContext(ctx)
+	for index, client := range c.clients {
+		calls.Go(func() error {
+			response, err := client.ComputeChecksum(ctx, &adminv1.ComputeChecksumRequest{Slot: uint64(report.Slot)})
+			if err != nil {
+				return c.describeError(index, err)
+			}
+			// The replica may have copied from a peer since its earlier status.
+			status, err := client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
+			member := c.members[index]
+			report.Replicas[index] = newReplicaChecksum(member.Group, Evidence{member.Name, response.Checksum, state.Slot(status.GetFirstCopiedSlot())})
+			return c.describeError(index, err)
+		})
+	}
+	if err := calls.Wait(); err != nil {
 		return nil, err
 	}
 	return report, nil

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/server/config"
@@ -26,6 +27,8 @@ const (
 	connectTimeout = 10 * time.Second
 	// defaultCallTimeout applies to each unary call whose context has no deadline.
 	defaultCallTimeout = time.Minute
+	// A call fails if its node sends nothing for pingTimeout, and then answers no ping within another.
+	pingTimeout = 30 * time.Second
 )
 
 // Client is a connection to the admin service of one node.
@@ -63,6 +66,7 @@ func dialAddress(address string, tlsConfig *tls.Config, option grpc.DialOption) 
 	connection, err := grpc.NewClient(address, option,
 		grpc.WithUnaryInterceptor(applyDefaultTimeout),
 		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingTimeout, Timeout: pingTimeout}),
 		grpc.WithNoProxy(),
 		grpc.WithDisableServiceConfig(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: connectTimeout}),

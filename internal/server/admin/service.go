@@ -3,8 +3,10 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -87,11 +89,16 @@ func (s *Service) Drain(ctx context.Context, request *adminv1.DrainRequest) (*ad
 
 // ComputeChecksum implements adminv1.AdminServer.
 func (s *Service) ComputeChecksum(ctx context.Context, request *adminv1.ComputeChecksumRequest) (*adminv1.ComputeChecksumResponse, error) {
-	view, err := s.backend.CutState(ctx, state.Slot(request.GetSlot()), func() {})
-	if err != nil {
-		return nil, convertError(err)
+	cutContext, cancel := context.WithTimeoutCause(ctx, CutTimeout, fmt.Errorf(`the node has not stored slot %d within %v; see "forestamp status"`, request.GetSlot(), CutTimeout))
+	defer cancel()
+	view, err := s.backend.CutState(cutContext, state.Slot(request.GetSlot()), func() {})
+	if err == nil {
+		defer view.Close()
+		err = view.WaitForFlush(cutContext)
 	}
-	defer view.Close()
+	if err != nil {
+		return nil, convertError(cmp.Or(context.Cause(cutContext), err))
+	}
 	checksum, err := view.ComputeChecksum(ctx)
 	return &adminv1.ComputeChecksumResponse{Checksum: checksum}, convertError(err)
 }

@@ -432,7 +432,7 @@ func TestLongViewPausesConversionButNotCollection(t *testing.T) {
 	waitForFilters(t, store)
 	e, view := store.engine.Load(), cutStore(t, store)
 	defer view.Close()
-	require.NoError(t, view.waitForFlush(t.Context()))
+	require.NoError(t, view.WaitForFlush(t.Context()))
 	e.viewMutex.Lock()
 	view.pinnedAt = view.pinnedAt.Add(-longViewAge)
 	e.viewMutex.Unlock()

@@ -110,7 +110,7 @@ func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (man
 	}
 	cut := &export.view.job.metadata
 	manifest = snapshotManifest{ID: export.id, AppliedSlot: cut.AppliedSlot}
-	if err = export.view.waitForFlush(w.ctx); err == nil {
+	if err = export.view.WaitForFlush(w.ctx); err == nil {
 		err = w.store.useSameEngine(w.engine, func() (err error) {
 			liveBytes, _ := sumUsage(w.engine.rows.listUsage())
 			manifest.Ranges, err = w.engine.splitKeys(liveBytes, getSnapshotRangeBytes)

@@ -70,7 +70,7 @@ func openShrinkableStorage(t *testing.T, fileSystem *adjustableSpaceFS) (*Storag
 	storage := openTestStorage(t, newCollectingOptions(fileSystem))
 	waitForFilters(t, storage.Store)
 	view := cutStore(t, storage.Store)
-	require.NoError(t, view.waitForFlush(t.Context()))
+	require.NoError(t, view.WaitForFlush(t.Context()))
 	return storage, view, expected
 }
 

@@ -48,8 +48,8 @@ func (v *View) pinState() {
 	}
 }
 
-// waitForFlush makes the view readable without waiting for the periodic flush.
-func (v *View) waitForFlush(ctx context.Context) error {
+// WaitForFlush makes the view readable without waiting for the periodic flush.
+func (v *View) WaitForFlush(ctx context.Context) error {
 	select {
 	case <-v.job.done:
 	default:
@@ -113,7 +113,7 @@ func (v *View) VisitRequestIDs(ctx context.Context, visit func(txn.RequestID)) e
 // VisitShards is like VisitRows for the shards in [firstShard, endShard) of
 // DataSpace or ResultSpace. It omits the expired results.
 func (v *View) VisitShards(ctx context.Context, space state.Space, firstShard, endShard int, visit func([]txn.Row) error) error {
-	if err := v.waitForFlush(ctx); err != nil {
+	if err := v.WaitForFlush(ctx); err != nil {
 		return err
 	}
 	for position := []byte{getSpacePrefix(space)}; position != nil && ctx.Err() == nil; {

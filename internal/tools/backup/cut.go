@@ -20,9 +20,7 @@ const (
 
 	probeTimeout = 3 * time.Second
 	// readinessTimeout outlasts a brief stall of a whole group.
-	readinessTimeout = 10 * time.Second
-	// cutTimeout is how long a replica may take to reach the slot of a cut.
-	cutTimeout         = time.Minute
+	readinessTimeout   = 10 * time.Second
 	maxRenewalInterval = time.Minute
 )
 
@@ -121,7 +119,7 @@ func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slo
 	}
 	defer c.startLeaseRenewal(ctx, slot, lease)() // The wait for one replica may outlast the lease of the others.
 	replicas := slices.Concat(groups...)
-	isHeld, err := c.holdCut(ctx, replicas, cutTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds()), IsNew: true})
+	isHeld, err := c.holdCut(ctx, replicas, admin.CutTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds()), IsNew: true})
 	isGroupHeld := make([]bool, len(groups))
 	var holders []*adminv1.Member
 	for index := range isHeld {
