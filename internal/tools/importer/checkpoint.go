@@ -43,6 +43,8 @@ type Checkpoint struct {
 	PendingRequests map[client.RequestID][]byte `json:"pending_requests,omitempty"`
 
 	path string
+	// isImport makes Load also revoke the requests in abandoned temporary checkpoints.
+	isImport bool
 	// During a load, mutex guards the fields above and updateCount.
 	mutex       sync.Mutex
 	updateCount int

@@ -100,6 +100,11 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	if err := checkpoint.revokePendingRequests(ctx, options.Committer); err != nil {
 		return checkpoint.RecordCount, err
 	}
+	if checkpoint.isImport {
+		if err := revokeAbandonedRequests(ctx, options.Committer, checkpoint.ClusterID); err != nil {
+			return checkpoint.RecordCount, err
+		}
+	}
 	if err := checkpoint.skipRecords(ctx, source); err != nil {
 		return 0, err
 	}

@@ -1,14 +1,15 @@
 package importer
 
 import (
+	"context"
+	"errors"
 	"fmt"
-	"maps"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
 
-	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/storage"
 )
 
@@ -17,31 +18,20 @@ const temporaryCheckpointName = "checkpoint"
 func getTemporaryPrefix(clusterID string) string { return "forestamp-import-" + clusterID + "-" }
 
 // AcquireCheckpoint is OpenCheckpoint for an import, whose batches must not apply out of order. It locks the file
-// until release is called. With path "" the file is temporary: no import resumes from it, but the next one
-// of this user and cluster takes over its PendingRequests.
+// until release is called. With path "" the file is temporary: no import resumes from it, but it remains
+// until an import of this user and cluster has revoked its PendingRequests.
 func AcquireCheckpoint(path, clusterID string) (c *Checkpoint, release func(), err error) {
-	isTemporary := path == ""
-	if isTemporary {
-		directory, err := os.MkdirTemp("", getTemporaryPrefix(clusterID))
-		if err != nil {
-			return nil, nil, fmt.Errorf("create a temporary checkpoint (--checkpoint chooses another path): %w", err)
+	if path == "" {
+		if c, release, err = createTemporaryCheckpoint(clusterID); err != nil {
+			err = fmt.Errorf("create a temporary checkpoint (--checkpoint chooses another path): %w", err)
 		}
-		path = filepath.Join(directory, temporaryCheckpointName)
+	} else {
+		c, release, err = lockCheckpoint(path, clusterID)
 	}
-	c, unlock, err := lockCheckpoint(path, clusterID)
 	if err != nil {
 		return nil, nil, err
 	}
-	release = func() {
-		if isTemporary && len(c.PendingRequests) == 0 {
-			_ = os.RemoveAll(filepath.Dir(path)) // A later import deletes what remains.
-		}
-		unlock()
-	}
-	if err := c.adoptAbandonedRequests(); err != nil {
-		release()
-		return nil, nil, err
-	}
+	c.isImport = true
 	return c, release, nil
 }
 
@@ -56,40 +46,76 @@ func lockCheckpoint(path, clusterID string) (c *Checkpoint, unlock func(), err e
 	return c, unlock, nil
 }
 
-// adoptAbandonedRequests moves the PendingRequests of all temporary checkpoints whose import has ended to c.
-func (c *Checkpoint) adoptAbandonedRequests() error {
+func createTemporaryCheckpoint(clusterID string) (c *Checkpoint, release func(), err error) {
+	directory, err := os.MkdirTemp("", getTemporaryPrefix(clusterID))
+	if err != nil {
+		return nil, nil, err
+	}
+	unlock, err := lockDirectory(directory, syscall.LOCK_EX)
+	if err != nil {
+		return nil, nil, err
+	}
+	c = &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, path: filepath.Join(directory, temporaryCheckpointName)}
+	return c, func() {
+		if len(c.PendingRequests) == 0 {
+			_ = os.RemoveAll(directory) // A later import deletes what remains.
+		}
+		unlock()
+	}, nil
+}
+
+// lockDirectory takes a flock with mode LOCK_EX or LOCK_SH. It fails with EWOULDBLOCK if another one conflicts.
+func lockDirectory(directory string, mode int) (unlock func(), err error) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return nil, err
+	}
+	unlock = func() { _ = file.Close() } // Nothing was written.
+	if err := syscall.Flock(int(file.Fd()), mode|syscall.LOCK_NB); err != nil {
+		unlock()
+		return nil, fmt.Errorf("lock %s: %w", directory, err)
+	}
+	return unlock, nil
+}
+
+// revokeAbandonedRequests revokes the PendingRequests of all temporary checkpoints whose import has ended.
+func revokeAbandonedRequests(ctx context.Context, committer Committer, clusterID string) error {
 	entries, _ := os.ReadDir(os.TempDir()) // No import has written to a directory that is absent.
 	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), getTemporaryPrefix(c.ClusterID)) {
+		if !strings.HasPrefix(entry.Name(), getTemporaryPrefix(clusterID)) {
 			continue
 		}
 		if info, err := entry.Info(); err == nil && info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
-			if err := c.adoptRequests(filepath.Join(os.TempDir(), entry.Name())); err != nil {
-				return err
+			directory := filepath.Join(os.TempDir(), entry.Name())
+			if err := revokeTemporaryCheckpoint(ctx, committer, directory, clusterID); err != nil {
+				return fmt.Errorf("temporary checkpoint %s of an earlier import: %w", directory, err)
 			}
 		}
 	}
 	return nil
 }
 
-func (c *Checkpoint) adoptRequests(directory string) error {
+// revokeTemporaryCheckpoint deletes directory only after the revocation. Its lock is shared, so that a concurrent
+// import does not mistake it for the owner's, and also revokes the requests before it writes.
+func revokeTemporaryCheckpoint(ctx context.Context, committer Committer, directory, clusterID string) error {
 	path := filepath.Join(directory, temporaryCheckpointName)
-	if _, err := os.Stat(path); err != nil { // Its import has sent nothing, and may be about to take the lock.
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) { // Its import has sent nothing, and may be about to take the lock.
 		return nil
 	}
-	abandoned, unlock, err := lockCheckpoint(path, c.ClusterID)
-	if err != nil { // Its import is running.
+	unlock, err := lockDirectory(directory, syscall.LOCK_SH)
+	if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, fs.ErrNotExist) { // Its import is running, or no request is pending.
 		return nil
-	}
-	defer unlock()
-	if err := c.saveUpdate(func() {
-		if c.PendingRequests == nil {
-			c.PendingRequests = map[client.RequestID][]byte{}
-		}
-		maps.Copy(c.PendingRequests, abandoned.PendingRequests)
-	}); err != nil {
+	} else if err != nil {
 		return err
 	}
-	_ = os.RemoveAll(directory) // Another import may create a lock file there meanwhile.
+	defer unlock()
+	abandoned, err := OpenCheckpoint(path, clusterID, "")
+	if err != nil {
+		return err
+	}
+	if err := abandoned.revokePendingRequests(ctx, committer); err != nil {
+		return err
+	}
+	_ = os.RemoveAll(directory) // A repeated revocation is harmless.
 	return nil
 }

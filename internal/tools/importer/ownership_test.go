@@ -2,51 +2,116 @@ package importer
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
 )
 
-func TestImportTakesOverThePendingRequestsOfEndedImportsFromPipes(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "checkpoint")
-	t.Setenv("TMPDIR", t.TempDir())
-	startImport := func(clusterID string, id client.RequestID) (release func()) {
-		checkpoint, release, err := AcquireCheckpoint("", clusterID)
-		require.NoError(t, err)
-		require.Empty(t, checkpoint.PendingRequests)
-		transaction := client.NewTxn().Put("key", nil)
-		transaction.ID, checkpoint.RecordCount = id, 7
-		require.NoError(t, checkpoint.addPendingRequest(transaction))
-		return release
-	}
-	releaseRunning := startImport("cluster", client.RequestID{6: 0x70, 8: 0x80, 15: 1})
-	endedID := client.RequestID{6: 0x70, 8: 0x80, 15: 2}
-	startImport("cluster", endedID)()
-	startImport("other", client.RequestID{6: 0x70, 8: 0x80, 15: 3})()
+var endedRequestID = client.RequestID{6: 0x70, 8: 0x80, 15: 2}
 
-	// The second import from a pipe ends before it has revoked the request.
-	for _, path := range []string{"", path} {
-		checkpoint, release, err := AcquireCheckpoint(path, "cluster")
-		require.NoError(t, err)
-		require.Equal(t, map[client.RequestID][]byte{endedID: []byte("key")}, checkpoint.PendingRequests)
-		require.Zero(t, checkpoint.RecordCount)
-		release()
-	}
-	require.Contains(t, openTestCheckpoint(t, path).PendingRequests, endedID)
-
-	releaseRunning()
-	checkpoint, release, err := AcquireCheckpoint("", "cluster")
+// startPipeImport acquires a temporary checkpoint, and saves id in it as a pending request.
+func startPipeImport(t *testing.T, clusterID string, id client.RequestID) (release func()) {
+	checkpoint, release, err := AcquireCheckpoint("", clusterID)
 	require.NoError(t, err)
-	require.Len(t, checkpoint.PendingRequests, 1)
-	require.NoError(t, checkpoint.revokePendingRequests(t.Context(), CommitterFunc(func(context.Context, *client.Txn) (*client.Result, error) {
-		return nil, rejectionError("a condition is false")
-	})))
-	release()
+	require.Empty(t, checkpoint.PendingRequests)
+	transaction := client.NewTxn().Put("key", nil)
+	transaction.ID, checkpoint.RecordCount = id, 7
+	require.NoError(t, checkpoint.addPendingRequest(transaction))
+	return release
+}
+
+// importEmptySource returns the IDs that an import with the checkpoint at path revokes.
+func importEmptySource(t *testing.T, path string) (revokedIDs []client.RequestID) {
+	checkpoint, release, err := AcquireCheckpoint(path, "cluster")
+	require.NoError(t, err)
+	defer release()
+	recordCount, err := Load(t.Context(), &generatedSource{}, checkpoint, Options{Layout: testLayout, Committer: CommitterFunc(
+		func(_ context.Context, transaction *client.Txn) (*client.Result, error) {
+			assert.Equal(t, "key", transaction.Operations[0].Key)
+			revokedIDs = append(revokedIDs, transaction.ID)
+			return nil, rejectionError("a condition is false")
+		})})
+	require.NoError(t, err)
+	require.Zero(t, recordCount)
+	return revokedIDs
+}
+
+func TestImportTakesOverThePendingRequestsOfEndedImportsFromPipes(t *testing.T) {
+	path, runningRequestID := filepath.Join(t.TempDir(), "checkpoint"), client.RequestID{6: 0x70, 8: 0x80, 15: 1}
+	t.Setenv("TMPDIR", t.TempDir())
+	releaseRunning := startPipeImport(t, "cluster", runningRequestID)
+	startPipeImport(t, "cluster", endedRequestID)()
+	startPipeImport(t, "other", client.RequestID{6: 0x70, 8: 0x80, 15: 3})()
+
+	require.Equal(t, []client.RequestID{endedRequestID}, importEmptySource(t, path))
+	releaseRunning()
+	require.Equal(t, []client.RequestID{runningRequestID}, importEmptySource(t, ""))
 	entries, err := os.ReadDir(os.TempDir())
 	require.NoError(t, err)
 	require.Len(t, entries, 1, "only the checkpoint of the other cluster remains")
+}
+
+func TestAbandonedRequestsRemainVisibleUntilTheyAreRevoked(t *testing.T) {
+	// Each stage is one of an unrelated import, and calls check at that point.
+	stages := map[string]func(t *testing.T, checkpoint *Checkpoint, release, check func()){
+		"waiting for input": func(_ *testing.T, _ *Checkpoint, release, check func()) {
+			defer release()
+			check()
+		},
+		"input refused": func(_ *testing.T, _ *Checkpoint, release, check func()) {
+			release()
+			check()
+		},
+		"revocation in progress": func(t *testing.T, checkpoint *Checkpoint, release, check func()) {
+			defer release()
+			defer startBlockedRevocation(t, checkpoint)()
+			check()
+		},
+		"revocation interrupted": func(t *testing.T, checkpoint *Checkpoint, release, check func()) {
+			startBlockedRevocation(t, checkpoint)()
+			release()
+			check()
+		},
+	}
+	for name, runStage := range stages {
+		t.Run(name, func(t *testing.T) {
+			for _, path := range []string{filepath.Join(t.TempDir(), "checkpoint"), ""} {
+				t.Setenv("TMPDIR", t.TempDir())
+				startPipeImport(t, "cluster", endedRequestID)()
+				checkpoint, release, err := AcquireCheckpoint(path, "cluster")
+				require.NoError(t, err)
+				runStage(t, checkpoint, release, func() {
+					require.Equal(t, []client.RequestID{endedRequestID}, importEmptySource(t, ""))
+				})
+			}
+		})
+	}
+}
+
+// startBlockedRevocation returns once a Load has sent its only revocation, which fails when interrupt is called.
+func startBlockedRevocation(t *testing.T, checkpoint *Checkpoint) (interrupt func()) {
+	commitErrors, loadErrors, commitStarts := make(chan error), make(chan error), make(chan struct{})
+	go func() {
+		_, err := Load(t.Context(), &generatedSource{}, checkpoint, Options{Layout: testLayout, Committer: CommitterFunc(
+			func(context.Context, *client.Txn) (*client.Result, error) {
+				close(commitStarts)
+				return nil, <-commitErrors
+			})})
+		loadErrors <- err
+	}()
+	select {
+	case <-commitStarts:
+	case err := <-loadErrors:
+		require.FailNow(t, "Load revoked no request", "its error is %v", err)
+	}
+	return func() {
+		commitErrors <- errors.New("interrupted")
+		require.ErrorContains(t, <-loadErrors, "interrupted")
+	}
 }
