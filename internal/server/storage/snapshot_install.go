@@ -37,8 +37,8 @@ func (s *Store) isIncomingComplete() bool {
 	return err == nil && manifest.Complete
 }
 
-func (s *Store) startTransfer(manifest snapshotManifest) {
-	transfer := &snapshotTransfer{manifest: manifest, startedAt: time.Now()}
+func (s *Store) startTransfer(manifest snapshotManifest, hasDirectory bool) {
+	transfer := &snapshotTransfer{manifest: manifest, startedAt: time.Now(), hasDirectory: hasDirectory}
 	transfer.recordProgress(0)
 	s.transfer.Store(transfer)
 }
@@ -46,7 +46,7 @@ func (s *Store) startTransfer(manifest snapshotManifest) {
 // recoverIncoming prepares to resume the copy of an earlier process, or removes it if that is impossible.
 func (s *Store) recoverIncoming() error {
 	if manifest, err := s.readIncomingManifest(); err == nil && manifest.validateRanges() == nil && manifest.AppliedSlot > s.GetAppliedSlot() {
-		s.startTransfer(manifest)
+		s.startTransfer(manifest, true)
 		return nil
 	}
 	return s.removeIncoming()
@@ -82,19 +82,20 @@ func (s *Store) removeIncoming() error {
 	return s.disk.syncDirectory(s.directory)
 }
 
-func (s *Store) resetIncoming(manifest snapshotManifest) error {
-	if err := s.removeIncoming(); err != nil {
-		return err
+// createIncoming writes nothing for a copy that does not fit, because on a full disk that write would wait.
+func (s *Store) createIncoming(transfer *snapshotTransfer) error {
+	if transfer.hasDirectory {
+		return nil
 	}
-	if err := s.disk.createDirectory(s.getIncomingPath()); err != nil {
-		return err
+	err := s.checkSnapshotSpace(transfer, false)
+	if err == nil {
+		err = s.disk.createDirectory(s.getIncomingPath())
 	}
-	manifest.Complete = false
-	if err := s.writeIncomingManifest(manifest); err != nil {
-		return err
+	if err == nil {
+		err = s.writeIncomingManifest(transfer.manifest)
 	}
-	s.startTransfer(manifest)
-	return nil
+	transfer.hasDirectory = err == nil
+	return err
 }
 
 // InstallSnapshot atomically replaces the store with the received copy if that is ahead, also in its

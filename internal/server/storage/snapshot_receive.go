@@ -51,6 +51,8 @@ type snapshotTransfer struct {
 	copiedBytes   atomic.Int64
 	missingBytes  atomic.Int64
 	progressAt    atomic.Pointer[time.Time]
+	// hasDirectory is set once the incoming directory holds the manifest. Guarded by Store.receiveMutex.
+	hasDirectory bool
 	// isComplete is set once this process has found every range. A copy may lose files between two processes. Guarded by Store.receiveMutex.
 	isComplete bool
 }
@@ -106,7 +108,10 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, c
 		if err == nil || ctx.Err() != nil || transfer.shouldResume(time.Now(), s.options.SnapshotBytesPerSecond) {
 			return transfer.manifest.AppliedSlot, err
 		}
-		s.options.Logger.Warn("no peer serves the partly copied snapshot; requesting a new one", "error", err)
+		// After a lack of space, a new snapshot is smaller if keys have been deleted.
+		if !errors.Is(err, ErrInsufficientSpace) && !errors.Is(err, ErrDiscardRequired) {
+			s.options.Logger.Warn("no peer serves the partly copied snapshot; requesting a new one", "error", err)
+		}
 	}
 	// Sources that cut later than the first join the copy when they are ready.
 	var cuts sync.WaitGroup
@@ -118,11 +123,13 @@ func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, c
 		err = manifest.validateRanges()
 	}
 	if err == nil {
-		err = s.resetIncoming(manifest)
+		err = s.removeIncoming()
 	}
 	if err != nil {
 		return 0, err
 	}
+	manifest.Complete = false
+	s.startTransfer(manifest, false)
 	if err = s.copySnapshot(ctx, s.transfer.Load(), sources); err != nil && len(sources) > 1 {
 		// The first source may have failed before any other was ready.
 		cuts.Wait()
@@ -192,10 +199,22 @@ func requestCommonCut(ctx context.Context, sources []SnapshotSource, cutSlot sta
 	return snapshotManifest{}, errors.Join(failures...)
 }
 
-// copySnapshot copies what the incoming directory lacks: the ranges, and then the records from one source.
+// copySnapshot completes the incoming directory. It reports every canceled write there as a lack of space.
 func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, sources []SnapshotSource) error {
 	if transfer.isComplete {
 		return nil
+	}
+	err := s.copyMissingParts(ctx, transfer, sources)
+	if transfer.isComplete = err == nil; errors.Is(err, errWriteCanceled) {
+		return s.checkSnapshotSpace(transfer, true)
+	}
+	return err
+}
+
+// copyMissingParts writes what the incoming directory lacks: the manifest, the ranges, and then the records from one source.
+func (s *Store) copyMissingParts(ctx context.Context, transfer *snapshotTransfer, sources []SnapshotSource) error {
+	if err := s.createIncoming(transfer); err != nil {
+		return err
 	}
 	staged, err := s.openStagedStore(transfer)
 	if err != nil {
@@ -211,14 +230,11 @@ func (s *Store) copySnapshot(ctx context.Context, transfer *snapshotTransfer, so
 	if err == nil {
 		err = runCopyTasks(ctx, sources, 1, []copyTask{staged.copyRecords})
 	}
-	if errors.Is(err, errWriteCanceled) {
-		err = s.checkSnapshotSpace(transfer, true)
-	}
 	if err := errors.Join(err, staged.database.Close()); err != nil {
 		return err
 	}
 	manifest := transfer.manifest
-	manifest.Complete, transfer.isComplete = true, true
+	manifest.Complete = true
 	return s.writeIncomingManifest(manifest)
 }
 

@@ -24,7 +24,7 @@ type Store struct {
 	readCount, stateReadCount atomic.Int64
 	snapshotLimiter           *rate.Limiter
 	receiveMutex              sync.Mutex                       // Guards the incoming directory.
-	transfer                  atomic.Pointer[snapshotTransfer] // Describes the incoming directory, if it exists.
+	transfer                  atomic.Pointer[snapshotTransfer] // Describes the last snapshot that was requested, until it is installed or removed.
 
 	redundantSlot, discardedSlot atomic.Uint64 // The latter is 0 unless the store is discarded.
 	isDiscarding                 atomic.Bool   // DiscardStore is closing the engine.
