@@ -27,16 +27,13 @@ func TestStandingOutlastsTheInstallationOfASnapshot(t *testing.T) {
 	require.NoError(t, s.AdoptIdentity(prepareIdentity(t, s)))
 	require.NoError(t, s.openTransport(cluster))
 
-	expected, stopped := ordering.Standing{WasRebuilt: true, AdmissionAge: time.Hour}, make(chan error, 1)
+	expected, stopped := ordering.Standing{WasRebuilt: true, AdmittedAt: time.Microsecond}, make(chan error, 1)
 	go func() { stopped <- s.runReplicas(s.replicaContext, expected) }()
 	var previous *replica
 	for range 2 {
 		require.Eventually(t, func() bool { return s.replica.Load() != previous }, time.Minute, time.Millisecond)
 		previous = s.replica.Load()
-		standing := previous.publishStatus().Standing
-		require.GreaterOrEqual(t, standing.AdmissionAge, expected.AdmissionAge)
-		standing.AdmissionAge = expected.AdmissionAge
-		require.Equal(t, expected, standing)
+		require.Equal(t, expected, previous.publishStatus().Standing)
 		previous.requestStop()
 	}
 	s.fail(nil)

@@ -97,7 +97,7 @@ type LogHeader struct {
 	Complete bool
 	// Owners holds, by region, the latest incarnation that is known to have claimed the right to vote.
 	Owners Generation
-	// Admissions holds, by region, the latest decided slot by which a process is known to have become trusted.
+	// Admissions holds, by region, the latest slot of cluster time at which a process is known to have made such a claim.
 	Admissions Generation
 }
 

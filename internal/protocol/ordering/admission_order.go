@@ -20,17 +20,27 @@ const admissionMargin = state.Slot(500 * time.Millisecond / state.SlotWidth)
 // admissionOrder relates this process to the others of its replica in time.
 type admissionOrder struct {
 	slots wire.Generation // See wire.LogHeader.Admissions.
-	// admittedAt is the monotonic time at which the process started or last became trusted.
+	// admittedAt is the monotonic time at which the process started or last claimed the ownership.
 	admittedAt time.Duration
 }
 
-// trackAdmissions publishes the own admission, and notes whether another process was admitted after it.
-// No published slot is undecided, so a clock that was ahead for a moment cannot exclude all later processes.
-func (r *Replica) trackAdmissions() {
-	c, m, a := r.context, &r.membership, &r.admissions
-	ownSlot := state.GetEndedSlot(c.ClusterTime - (c.Now - a.admittedAt))
-	if m.isTrusted {
-		a.slots[m.self] = max(a.slots[m.self], uint64(min(ownSlot, r.decided)))
-	}
-	m.precedesOwner = a.slots[m.self] != 0 && (!c.View.Synchronized || state.Slot(a.slots[m.self]) > ownSlot+admissionMargin)
+// mayClaimOwnership reports whether a claim would have a slot, or is not needed.
+func (r *Replica) mayClaimOwnership() bool {
+	return r.context.View.Synchronized || r.membership.isTrusted || r.membership.isOwner()
+}
+
+// recordAdmission follows a claim. Every message and log header with
+// the claim then has its slot, so a majority logs both before the rebuild ends.
+func (r *Replica) recordAdmission() {
+	c, a := r.context, &r.admissions
+	a.slots[c.Region], a.admittedAt = max(a.slots[c.Region], uint64(c.GetEndedSlot())), c.Now
+}
+
+// checkAdmissionOrder notes whether another process has claimed the ownership since admittedAt. It
+// ignores a slot in the future, which is from a wrong clock and would outlast every restart.
+func (r *Replica) checkAdmissionOrder() {
+	c, m := r.context, &r.membership
+	claimedSlot := max(state.Slot(r.admissions.slots[m.self]), admissionMargin) - admissionMargin
+	ownSlot := state.GetEndedSlot(c.ClusterTime - (c.Now - r.admissions.admittedAt))
+	m.precedesOwner = claimedSlot != 0 && !m.isOwner() && (!c.View.Synchronized || ownSlot < claimedSlot && claimedSlot <= c.GetEndedSlot())
 }

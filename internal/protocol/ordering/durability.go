@@ -33,7 +33,6 @@ func (r *Replica) IsRebuilding() bool { return !r.durability.isRebuilt || !r.log
 // Those may hold attempts that no replica can resolve while another group is down.
 func (r *Replica) startRebuild(through state.Slot) {
 	r.durability.target = protocol.SyncRequest{Applied: through, Resolved: r.durability.highest}
-	r.admissions.admittedAt = r.context.Now
 }
 
 // trackRebuild makes the store sync the target, and ends the rebuild when it has.

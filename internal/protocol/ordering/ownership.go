@@ -39,6 +39,8 @@ func (m *membership) mergeOwners(owners wire.Generation) {
 	}
 }
 
+func (m *membership) isOwner() bool { return m.owners[m.self] == m.incarnations[m.self] }
+
 // isReplaced reports whether the process has lost the ownership while it ran. It lacks writes without
 // counting against the fault model, so it cannot stand for its replica in a quorum of all replicas.
 func (m *membership) isReplaced() bool {
@@ -62,13 +64,13 @@ type Standing struct {
 	Trusted bool
 	// WasRebuilt states that the process has been Trusted at some time.
 	WasRebuilt bool
-	// AdmissionAge is the time since the process started or last became trusted.
-	AdmissionAge time.Duration
+	// AdmittedAt is the monotonic time at which the process started or last claimed the ownership.
+	AdmittedAt time.Duration
 }
 
 // GetStanding returns the Standing for a Replica that succeeds r in the same process.
 func (r *Replica) GetStanding() Standing {
-	return Standing{Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt, AdmissionAge: r.context.Now - r.admissions.admittedAt}
+	return Standing{Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt, AdmittedAt: r.admissions.admittedAt}
 }
 
 // IsReplaced reports whether another process of this node has taken over while this one ran.

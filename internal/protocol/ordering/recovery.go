@@ -145,7 +145,7 @@ func (r *Replica) importHistory(history *wire.Consensus) {
 // only holders of a batch may have failed since they sent their states.
 func (r *Replica) adoptVotes() {
 	m, recovery := &r.membership, &r.recovery
-	if !m.isAdopting() || !r.isPromiseDurable() || !recovery.adoptionTimer.Fire(r.context, adoptionRetryInterval) {
+	if !m.isAdopting() || !r.isPromiseDurable() || !r.mayClaimOwnership() || !recovery.adoptionTimer.Fire(r.context, adoptionRetryInterval) {
 		return
 	}
 	allMembers := uint(1)<<r.quorums.total - 1

@@ -54,6 +54,9 @@ func (r *Replica) followMembership() {
 	} else if m.incarnations != followed.incarnations {
 		r.context.Counters[protocol.PeerRestarts]++
 	}
+	if m.owners[m.self] != followed.owners[m.self] && m.isOwner() {
+		r.recordAdmission()
+	}
 	if m.owners != followed.owners { // A claim waits for announcements, and invalidates the earlier state of its replica.
 		r.announcer.timer, r.recovery.stateTimer = protocol.Timer{}, protocol.Timer{}
 	}
@@ -77,10 +80,10 @@ func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
 // reserves the slots that are due soon.
 func (r *Replica) pollMembership() {
 	m := &r.membership
-	if m.hasFence { // The confirmation overlaps the catch-up.
+	if m.hasFence && r.mayClaimOwnership() { // The confirmation overlaps the catch-up.
 		m.claimOwnership()
 	}
-	if fence, wasTrusted := m.fence, m.isTrusted; (r.context.View.Stage == wire.Active || m.isParticipant()) && m.completeRejoin(r.decided) {
+	if fence, wasTrusted := m.fence, m.isTrusted; r.mayClaimOwnership() && (r.context.View.Stage == wire.Active || m.isParticipant()) && m.completeRejoin(r.decided) {
 		if r.context.Counters[protocol.Rejoins]++; !wasTrusted {
 			r.startRebuild(fence)
 		}

@@ -83,7 +83,7 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 		r.membership = newMembership(context.Region, r.quorums, r.membership.promise, random.Uint64())
 		r.membership.wasRebuilt = standing.WasRebuilt
 	}
-	r.announcer.followed, r.admissions.admittedAt = r.membership.promise, context.Now-standing.AdmissionAge
+	r.announcer.followed, r.admissions.admittedAt = r.membership.promise, standing.AdmittedAt
 	return r, nil
 }
 
@@ -221,7 +221,7 @@ func (r *Replica) advanceDecided() {
 
 // Flush emits what is due: deliveries, messages and the next log write.
 func (r *Replica) Flush() {
-	r.trackAdmissions()
+	r.checkAdmissionOrder()
 	r.pollMembership()
 	r.trackRebuild()
 	r.announceMembership()

@@ -61,6 +61,7 @@ type host struct {
 	loss    writeLoss
 	// hasEverLostWrites stays set after the rebuild that clears loss.
 	hasEverLostWrites bool
+	hadTwoProcesses   bool
 	// lostThrough is the highest slot for which a replaced process may have voted.
 	lostThrough state.Slot
 
@@ -89,7 +90,9 @@ func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 		created := &host{id: id, clock: &hostClock{}, disk: newDisk()}
 		c.correctClock(created)
 		c.hosts = append(c.hosts, created)
-		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() { c.startProcess(created, ordering.Standing{Trusted: true}) })
+		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() {
+			c.startProcess(created, ordering.Standing{Trusted: true, AdmittedAt: created.clock.getMonotonic(c.now)})
+		})
 	}
 	return c
 }
@@ -199,7 +202,7 @@ func (c *cluster) restartHost(h *host) {
 			c.skipSlots(h)
 		}
 		h.clock.resetMonotonic(c.now, c.drawLogUniform(microsecond, 1000*time.Hour))
-		c.startProcess(h, ordering.Standing{})
+		c.startProcess(h, ordering.Standing{AdmittedAt: h.clock.getMonotonic(c.now)})
 	}
 }
 

@@ -210,7 +210,7 @@ func (f *faultInjector) injectReplacedProcess(h *host) bool {
 func (c *cluster) startReplacement(h *host, replacement *disk, loss writeLoss) {
 	clock := *h.clock
 	h.replaced, h.process, h.disk, h.clock = h.process, nil, replacement, &clock
-	h.loss, h.hasEverLostWrites = loss, true
+	h.loss, h.hasEverLostWrites, h.hadTwoProcesses = loss, true, true
 	c.restartHost(h)
 }
 

@@ -190,3 +190,31 @@ func TestRestartedProcessWithAStoppedClockCountsInNoQuorum(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "restarted_process_counts", violation)
 }
+
+// The reader is cut off after it has logged the claim, and before the replacement is trusted.
+func TestPeerThatOnlyLoggedTheClaimExcludesTheEarlierProcess(t *testing.T) {
+	t.Parallel()
+	c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
+	s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
+	require.NoError(t, c.catchFailure(func() {
+		s.initializeCluster()
+		writerDisk := writer.disk.cloneDurable()
+		s.isolateHosts(s.replaced)
+		s.crashHost(s.replaced, 0)
+		s.restartHost(s.replaced)
+		s.runFor(2 * time.Second)
+		s.replaced.replacedPeers, s.network.linkFaults = []*host{}, nil
+		s.startReplacement(s.replaced, newDisk(), emptyDisk)
+		s.runFor(time.Second)
+		require.False(t, s.replaced.process.node.GetStatus().Voting)
+		s.isolateHosts(reader)
+		s.requireProgress("the rebuild", func() bool { return isRebuilt(s.replaced) })
+		s.commitOnce(writer, s.newIncrement())
+		s.replaceDisk(writer, writerDisk, oldDisk)
+		s.isolateHosts(writer)
+		s.runFor(time.Second)
+		s.restartHost(writer)
+		s.requireCommitSurvives([]*host{writer, reader})
+		c.checkRecovery()
+	}))
+}
