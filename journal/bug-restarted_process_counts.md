@@ -22,16 +22,19 @@ Never counting such a process would stop a group for good after one lost disk an
 
 ## Fix
 
-Each trusted process publishes the slot of its admission, at most its decided slot, and all replicas log those. A process without a complete disk
-subtracts its uptime from cluster time. If its replica has an admission over 500 ms after that, it does not complete the quorum of all replicas.
+A claim of ownership carries its slot of cluster time, so a majority logs both before the rebuild ends. A process without a complete disk
+subtracts its uptime from cluster time. If its replica has a claim over 100 ms after that, it does not complete the quorum of all replicas.
 The comparison only removes a process from a quorum, so no clock error makes the group less safe than before.
+
+A second model-run test lost the commit in two more ways with correct clocks, against the first version of this fix. That version published the slot only
+once the process was trusted, so a peer that was cut off meanwhile never learned it. It also counted uptime from when the node had its identity.
 
 **What remains.** History A still loses the commit if the earlier process's monotonic clock stood still, or if cluster time stepped forward, by more than
 the time from its start to the replacement. Stopping that process, as the procedure for a replacement says, rules it out.
 
 **Cost.** In history B, a clock error in the other direction keeps the group waiting until that process is restarted; its log says so. Without that
-restart, 9 of 2,000 seeds stalled. The simulator now performs it 10 s after the last fault, and fails if no clock fault or second process explains the need.
-Announcements, states and log headers carry one more vector.
+restart, 9 of 2,000 seeds stalled. The simulator now performs it 10 s after the last fault, and fails if no clock fault or second process of that node explains the need.
+A process claims only once it has cluster time. Announcements, states and log headers carry one more vector.
 
-**Tests.** Two cases of `simulation.TestCommitOfAReplacementSurvivesOneMoreLostDisk` fail without the fix, and
+**Tests.** `simulation.TestPeerThatOnlyLoggedTheClaimExcludesTheEarlierProcess` and two cases of `TestCommitOfAReplacementSurvivesOneMoreLostDisk` fail without the fix, and
 `TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas` covers history B. `TestRestartedProcessWithAStoppedClockCountsInNoQuorum` is expected to fail.

@@ -16,6 +16,11 @@ func (p *Program) ExceedsAllowance(readBytes int) bool {
 	return p.readAllowance > 0 && p.readAllowance < readBytes && readBytes <= MaxReadBytes
 }
 
+// AddRepeatedBytes returns what counts toward the allowance if gets return repeatedBytes of readBytes again.
+func AddRepeatedBytes(readBytes, repeatedBytes int) int {
+	return max(readBytes, min(readBytes+repeatedBytes, MaxReadBytes))
+}
+
 // NewAllowanceReport returns the report of an attempt for which readBytes exceed the allowance.
 func NewAllowanceReport(readBytes int) Report {
 	return appendCount([]byte{byte(VerdictExcluded)}, readBytes)
@@ -43,18 +48,17 @@ func GetNeededAllowance(reports []Report) int {
 	return totalBytes
 }
 
-// measureGets sets RepeatCount and EchoedBytes. An allowance counts a value once, but each get copies it.
+// measureGets sets EchoedBytes and each RepeatCount. A value is read once, but each get copies it.
 func (p *Plan) measureGets() {
 	// A valueSource is the key that held a value before the request, or else the size of its put.
 	type valueSource struct {
 		keyIndex, putBytes int
 		isWritten          bool
 	}
-	p.RepeatCount = 1
 	if len(p.Operations) < 2 || !slices.ContainsFunc(p.Operations, func(operation Operation) bool { return operation.Kind == Get }) {
 		return
 	}
-	sources, getCounts := make([]valueSource, len(p.Keys)), make([]int, len(p.Keys))
+	sources, getCounts := make([]valueSource, len(p.Keys)), make([]uint16, len(p.Keys))
 	for i := range sources {
 		sources[i].keyIndex = i
 	}
@@ -66,8 +70,8 @@ func (p *Plan) measureGets() {
 			if source := sources[index]; source.isWritten {
 				p.EchoedBytes = min(p.EchoedBytes+source.putBytes, MaxWriteResponseBytes)
 			} else {
+				p.Keys[source.keyIndex].RepeatCount = getCounts[source.keyIndex]
 				getCounts[source.keyIndex]++
-				p.RepeatCount = max(p.RepeatCount, getCounts[source.keyIndex])
 			}
 		case Put:
 			sources[index] = valueSource{putBytes: len(operation.Value), isWritten: true}

@@ -35,6 +35,8 @@ type KeyUse struct {
 	Partition   uint64 // topology.HashPartition of Key.
 	Participant uint16 // Index of Plan.Groups.
 	Need        Need
+	// RepeatCount is the number of gets, beyond the first, that return the key's prior value.
+	RepeatCount uint16
 	// Operation is the index of the scan in Request.Operations.
 	Operation uint16
 }
@@ -60,9 +62,8 @@ type Plan struct {
 	OutputBudget int
 	// ReadAllowance, unless it is 0, bounds the bytes that the next attempt reads in each group.
 	ReadAllowance int
-	// RepeatCount is the most gets that return one stored value, or 1 if none repeats a value.
 	// EchoedBytes is the size of the values that the gets return from the request's own puts.
-	RepeatCount, EchoedBytes int
+	EchoedBytes int
 	// OmitsFailedValue keeps Result.FailedValue nil, for a request of format 1.
 	OmitsFailedValue bool
 

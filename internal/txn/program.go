@@ -34,6 +34,7 @@ type ProgramKey struct {
 	Key         string
 	Participant uint16
 	Need        Need
+	RepeatCount uint16 // See KeyUse. It is set only in a program with a read allowance.
 }
 
 // ProgramScan is a scan of a Program. Only Participant is set unless it is local.
@@ -89,7 +90,9 @@ func (p *Plan) AppendProgram(buffer []byte, participant int) []byte {
 	for i := range p.Keys {
 		use := &p.Keys[i]
 		if buffer = appendCount(buffer, int(use.Participant)<<needBits|int(use.Need)); int(use.Participant) == participant {
-			buffer = codec.AppendBytes(buffer, use.Key)
+			if buffer = codec.AppendBytes(buffer, use.Key); p.ReadAllowance > 0 && use.Need == NeedValue {
+				buffer = appendCount(buffer, int(use.RepeatCount))
+			}
 		}
 	}
 	buffer = appendCount(buffer, len(p.Scans))
@@ -178,7 +181,9 @@ func (p *Program) Decode(data []byte, groupCount int) error {
 		packed := c.ReadIndex(len(p.Groups) << needBits)
 		key := ProgramKey{Participant: uint16(packed >> needBits), Need: Need(packed & (1<<needBits - 1))}
 		if int(key.Participant) == p.Participant {
-			key.Key = c.ReadString()
+			if key.Key = c.ReadString(); p.readAllowance > 0 && key.Need == NeedValue {
+				key.RepeatCount = uint16(c.ReadIndex(MaxOperationCount))
+			}
 		}
 		p.Keys = append(p.Keys, key)
 	}

@@ -100,22 +100,23 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 	if program.isLookup {
 		return idReusedReport
 	}
-	readBytes, states := input.OmittedBytes, input.Keys
+	readBytes, repeatedBytes, states := input.OmittedBytes, 0, input.Keys
 	for i := range program.Keys {
 		if program.IsLocal(i) {
 			if program.Keys[i].Need != NeedVersion {
 				readBytes += len(states[0].Value)
+				repeatedBytes += len(states[0].Value) * int(program.Keys[i].RepeatCount)
 			}
 			states = states[1:]
 		}
 	}
-	if !program.ExceedsAllowance(readBytes) {
+	if !program.ExceedsAllowance(AddRepeatedBytes(readBytes, repeatedBytes)) {
 		for i := range input.Scans {
 			readBytes += input.Scans[i].GetSize()
 		}
 	}
-	if program.ExceedsAllowance(readBytes) {
-		return NewAllowanceReport(readBytes)
+	if neededBytes := AddRepeatedBytes(readBytes, repeatedBytes); program.ExceedsAllowance(neededBytes) {
+		return NewAllowanceReport(neededBytes)
 	}
 	hasValues := readBytes <= MaxReadBytes
 	if hasValues && input.OmittedBytes != 0 {

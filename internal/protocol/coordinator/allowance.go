@@ -48,7 +48,7 @@ func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
 		expectedBytes = max(expectedBytes, pending.responseCost*costUnitBytes)
 	}
 	// The factor allows for values that have grown since their size was measured.
-	return min(max(share, 2*expectedBytes)/pending.plan.RepeatCount, txn.MaxReadBytes)
+	return min(max(share, 2*expectedBytes), txn.MaxReadBytes)
 }
 
 // awaitReservation takes a call whose attempts are all excluded out of the windows, until it can

@@ -155,39 +155,17 @@ func TestLargeOutputsWaitWhileDroppedResultsAreFetchedAgain(t *testing.T) {
 	require.True(t, decodeProgram(t, h.takeAttempt().program).ReadOnly)
 }
 
-func TestBurstOfRepeatedGetsHasBoundedResultsInFlight(t *testing.T) {
-	const callCount, getCount, valueBytes = 600, 125, 32_000
-	get := txn.Operation{Kind: txn.Get, Key: homeKey}
-	moveAndGet := []txn.Operation{{Kind: txn.Move, Key: homeKey, Target: otherKey}, {Kind: txn.Get, Key: otherKey}, {Kind: txn.Move, Key: otherKey, Target: homeKey}, get}
-	for name, operations := range map[string][]txn.Operation{
-		"stored value": append(slices.Repeat([]txn.Operation{get}, getCount), txn.Operation{Kind: txn.Put, Key: otherKey}),
-		"moved value":  slices.Repeat(moveAndGet, getCount/2),
-		"own value":    append([]txn.Operation{{Kind: txn.Put, Key: homeKey, Value: make([]byte, valueBytes)}}, slices.Repeat([]txn.Operation{get}, getCount)...),
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := newHarness(t)
-			h.context.QueueBytes = 176 << 20
-			for range callCount {
-				request := h.newRequest(txn.Put)
-				request.Operations = operations
-				h.submitCall(txn.Call{Request: request})
-			}
-			allowedCount := 0
-			for range 2 {
-				h.runFor(10 * time.Millisecond)
-				for _, a := range h.attempts {
-					if program := decodeProgram(t, a.program); name != "own value" && program.ExceedsAllowance(valueBytes) {
-						h.receiveResult(0, &wire.Result{Ref: a.Ref, Verdict: txn.VerdictExcluded, NeededBytes: valueBytes})
-					} else {
-						allowedCount++
-					}
-				}
-				h.attempts = nil
-			}
-			require.Positive(t, allowedCount)
-			require.LessOrEqual(t, allowedCount*getCount*valueBytes, h.context.GetQueueBytes(protocol.BacklogShare))
-		})
+func TestGetsOfARequestsOwnPutCountTowardItsCost(t *testing.T) {
+	const getCount, valueBytes = 125, 32_000
+	h := newHarness(t)
+	for range 600 {
+		request := h.newRequest(txn.Put)
+		request.Operations[0].Value = make([]byte, valueBytes)
+		request.Operations = append(request.Operations, slices.Repeat([]txn.Operation{{Kind: txn.Get, Key: homeKey}}, getCount)...)
+		h.submitCall(txn.Call{Request: request})
 	}
+	require.Positive(t, h.GetCallCount())
+	require.Less(t, h.GetCallCount()*getCount*valueBytes, 44<<20)
 }
 
 func TestLargeWritesThatWaitInABulkFlowStayInTheWindow(t *testing.T) {

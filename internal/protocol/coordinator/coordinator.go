@@ -281,7 +281,7 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 	case txn.VerdictExcluded:
 		answered.removeCall()
 		if result.NeededBytes > 0 {
-			pending.neededBytes = max(pending.neededBytes, result.NeededBytes*pending.plan.RepeatCount)
+			pending.neededBytes = max(pending.neededBytes, result.NeededBytes)
 			pending.overAllowanceCount++
 		}
 		if pending.attempts = slices.DeleteFunc(pending.attempts, func(a attempt) bool { return a == answered }); len(pending.attempts) > 0 {

@@ -105,3 +105,27 @@ func TestLargeReportsOfAnotherGroupWaitForRoomInTheBacklog(t *testing.T) {
 	}
 	require.Equal(t, attemptCount, resultCount+len(r.runFor(settlingTime).listResults()))
 }
+
+func TestAllowanceCountsAValueOnceForEachGet(t *testing.T) {
+	const valueBytes = 100_000
+	get := func(key string) txn.Operation { return txn.Operation{Kind: txn.Get, Key: key} }
+	move := func(key, target string) txn.Operation { return txn.Operation{Kind: txn.Move, Key: key, Target: target} }
+	for name, test := range map[string]struct {
+		operations []txn.Operation
+		copyCount  int
+	}{
+		"repeated":       {slices.Repeat([]txn.Operation{get("a")}, 30), 30},
+		"moved":          {slices.Repeat([]txn.Operation{move("a", "b"), get("b"), move("b", "a"), get("a")}, 10), 20},
+		"repeated other": {append(slices.Repeat([]txn.Operation{get("absent")}, 30), get("a")), 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
+			r.spaces[state.DataSpace]["a"] = txn.Row{Key: "a", Value: make([]byte, valueBytes), Version: 1}
+			attempt := r.newNextAttempt(append(test.operations, txn.Operation{Kind: txn.Add, Key: "count", Delta: 1})...)
+			r.deliverAgain(test.copyCount*valueBytes-1, attempt)
+			require.Equal(t, test.copyCount*valueBytes, r.runFor(100 * time.Millisecond).listResults()[0].NeededBytes)
+			r.deliverAgain(test.copyCount*valueBytes, attempt)
+			require.Equal(t, txn.VerdictEvaluated, r.runFor(100 * time.Millisecond).listResults()[0].Verdict)
+		})
+	}
+}

@@ -77,20 +77,21 @@ func (e *Executor) prepareReport(t *task) bool {
 			t.keys[i].needsValue = t.keys[i].space == state.ResultSpace
 		}
 	}
-	readBytes, omittedBytes := 0, 0
+	readBytes, omittedBytes, repeatedBytes := 0, 0, 0
 	for i := range t.keys {
 		if key := &t.keys[i]; key.needsValue {
 			current := key.getCurrent()
-			readBytes += len(current.Value) + int(current.omittedBytes)
+			size := len(current.Value) + int(current.omittedBytes)
+			readBytes, repeatedBytes = readBytes+size, repeatedBytes+size*int(key.repeatCount)
 			omittedBytes += int(current.omittedBytes)
 		}
 	}
 	if t.omittedBytes = omittedBytes; readBytes > txn.MaxReadBytes { // The report holds no values.
-		readBytes, omittedBytes = 0, 0
+		readBytes, omittedBytes, repeatedBytes = 0, 0, 0
 	}
-	switch {
-	case t.program.ExceedsAllowance(readBytes):
-		t.neededBytes = int32(readBytes)
+	switch neededBytes := txn.AddRepeatedBytes(readBytes, repeatedBytes); {
+	case t.program.ExceedsAllowance(neededBytes):
+		t.neededBytes = int32(neededBytes)
 		return true
 	case len(t.program.Scans) > 0 && !isDuplicate && !e.advanceScans(t, readBytes):
 	case readBytes >= minThrottledBytes && !t.isLarge && (t.isWaiting || readBytes >= e.getThrottledBytes()):

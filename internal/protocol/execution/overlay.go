@@ -37,6 +37,7 @@ type localKey struct {
 	previousUser keyUser
 	batchIndex   int32  // In the task's write batch, if written.
 	link         uint16 // Index of task.links.
+	repeatCount  uint16 // See txn.KeyUse.
 	space        state.Space
 
 	written, needsValue bool

@@ -113,7 +113,7 @@ func (e *Executor) setProgram(t *task, body []byte) {
 	for i := range program.Keys {
 		if key := &program.Keys[i]; program.IsLocal(i) {
 			if link := e.addLink(t, topology.HashPartition(key.Key)); !t.omitsValues {
-				t.keys = append(t.keys, localKey{key: key.Key, link: link, needsValue: key.Need != txn.NeedVersion})
+				t.keys = append(t.keys, localKey{key: key.Key, link: link, repeatCount: key.RepeatCount, needsValue: key.Need != txn.NeedVersion})
 			}
 		}
 	}

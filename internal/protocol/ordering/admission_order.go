@@ -15,7 +15,7 @@ import (
 // of membership exclude. If it removes one wrongly, a restart of that process corrects it.
 
 // admissionMargin covers the difference between two nodes' cluster times.
-const admissionMargin = state.Slot(500 * time.Millisecond / state.SlotWidth)
+const admissionMargin = state.Slot(100 * time.Millisecond / state.SlotWidth)
 
 // admissionOrder relates this process to the others of its replica in time.
 type admissionOrder struct {

@@ -207,6 +207,8 @@ func TestPeerThatOnlyLoggedTheClaimExcludesTheEarlierProcess(t *testing.T) {
 		s.startReplacement(s.replaced, newDisk(), emptyDisk)
 		s.runFor(time.Second)
 		require.False(t, s.replaced.process.node.GetStatus().Voting)
+		s.replaced.process.pausedUntil = s.now + 2*time.Second
+		s.runFor(2*time.Second - millisecond)
 		s.isolateHosts(reader)
 		s.requireProgress("the rebuild", func() bool { return isRebuilt(s.replaced) })
 		s.commitOnce(writer, s.newIncrement())
