@@ -15,7 +15,7 @@ var clockFaultKinds = []string{"clock_drift", "group_clock_rate", inversionKind,
 // votes, as docs/operations.md advises, and repeats. Only a clock fault or a second process of that node may cause that.
 func (c *cluster) restartReplacedProcesses() {
 	for _, h := range c.hosts {
-		voters := slices.DeleteFunc(c.getReplicas(c.layout.GetGroup(h.id)), func(peer *host) bool {
+		voters := slices.DeleteFunc(slices.Clone(c.getReplicas(c.layout.GetGroup(h.id))), func(peer *host) bool {
 			return peer.process == nil || !peer.process.node.GetStatus().Voting
 		})
 		if h.process == nil || !h.process.node.GetStatus().Replaced || len(voters) > c.layout.RegionCount/2 {
