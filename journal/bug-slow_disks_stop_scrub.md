@@ -6,4 +6,7 @@ An independent, model-run test of real processes found it. No round completed, a
 
 **Fix.** A replica answers after 18 s with what it has, and the next round continues where the slowest stopped, so one slow disk slows the pass. Repeated rounds without any span are a problem and an alert.
 
-**Test.** `TestSpanChecksumsKeepTheirProgressAtADeadline`, `TestRoundContinuesWhereItsSlowestReplicaStopped`, `TestRepeatedScrubTimeoutsAreAProblem`.
+A span of adjacent rows also took one read per 256 KiB, and now takes one in all. With 150 ms per read, a difference in 80 MiB was found after 129 s and after over 130 s
+before that change, and after 59 s and 74 s with it.
+
+**Test.** `TestSpanOfAdjacentRowsCostsOneRead`, `TestSpanChecksumsKeepTheirProgressAtADeadline`, `TestRoundContinuesWhereItsSlowestReplicaStopped`, `TestRepeatedScrubTimeoutsAreAProblem`.

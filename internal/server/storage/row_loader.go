@@ -14,7 +14,7 @@ const (
 	// maxLoadedBytes of rows are read together.
 	maxLoadedBytes = 1 << 20
 	// Rows share one read of up to maxJoinedPageCount pages if at most maxSkippedPageCount lie between them.
-	maxJoinedPageCount  = 64
+	maxJoinedPageCount  = maxLoadedBytes / rowPageBytes
 	maxSkippedPageCount = 2
 )
 

@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/state"
@@ -111,4 +114,28 @@ func TestCutMovesTheEndOfAFlushAndAddsNone(t *testing.T) {
 	require.NoError(t, storage.Close())
 	period := durableSlots[0]
 	require.Equal(t, []state.Slot{period, 15, 15 + period, 30}, durableSlots)
+}
+
+// On a disk with a long latency, the number of reads determines how far a round gets.
+func TestSpanOfAdjacentRowsCostsOneRead(t *testing.T) {
+	var readCount atomic.Int64
+	options := newTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, rowFileSuffix) {
+			readCount.Add(1)
+		}
+		return nil
+	})))
+	store, random, batch := openTestStorage(t, options).Store, newRandom(1), &state.WriteBatch{AppliedSlot: 1}
+	for index := range 15 {
+		batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("{large}/%02d", index), Value: generateBytes(random, spanBytes/16), Version: 1})
+	}
+	applyBatch(t, store, batch)
+	view := cutStore(t, store)
+	defer view.Close()
+	require.NoError(t, store.Flush())
+	readCount.Store(0)
+	rows, err := view.ComputeRowChecksums(SpanStart{Shard: testLayout.GetShard("{large}")})
+	require.NoError(t, err)
+	require.Len(t, rows, 15)
+	require.EqualValues(t, 1, readCount.Load())
 }
