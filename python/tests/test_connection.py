@@ -2,8 +2,10 @@
 
 import asyncio
 import socket
+import threading
 import time
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import grpc
@@ -52,6 +54,39 @@ class ConnectionTest(unittest.IsolatedAsyncioTestCase):
             await self.wait_for_failures(client, 2)
             await self.start_node(address)
             await client.commit(WRITE)
+
+    async def test_host_name_is_reconnected_while_the_default_executor_is_occupied(self) -> None:
+        address, loop, is_finished = reserve_address(self), asyncio.get_running_loop(), threading.Event()
+        async with AsyncClient([address.replace("127.0.0.1", "localhost")], Options(attempt_timeout=30, max_attempts=1)) as client:
+            loop.set_default_executor(ThreadPoolExecutor(1))
+            loop.run_in_executor(None, is_finished.wait)
+            self.addCleanup(is_finished.set)
+            await self.wait_for_failures(client, 2)
+            await self.start_node(address)
+            await client.commit(WRITE)
+
+    async def test_probe_succeeds_while_each_loop_iteration_exceeds_its_timeout(self) -> None:
+        address = reserve_address(self)
+        with mock.patch("forestamp._node._CONNECTION_TIMEOUT", 0.1):
+            async with AsyncClient([address]) as client:
+                await self.wait_for_failures(client, 2)
+                with mock.patch("grpc.insecure_channel", wraps=grpc.insecure_channel) as create_channel:
+                    self.addCleanup(socket.create_server(("127.0.0.1", int(address.split(":")[1])), reuse_port=True).close)
+                    for _ in range(100):
+                        time.sleep(0.15)
+                        await asyncio.sleep(0)
+                        if create_channel.called:
+                            return
+        self.fail("the client opened no channel within 100 iterations")
+
+    async def test_close_ends_the_probe_thread(self) -> None:
+        async with AsyncClient([reserve_address(self)]) as client:
+            await self.wait_for_failures(client, 3)
+            threads = [thread for thread in threading.enumerate() if thread.name == "forestamp-probe"]
+        self.assertTrue(threads)
+        for thread in threads:
+            thread.join(30)
+            self.assertFalse(thread.is_alive())
 
     async def test_reconnection_slows_while_an_address_closes_each_connection(self) -> None:
         server = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0)

@@ -179,9 +179,8 @@ class Node:
                     self.end_attempt(attempt, pb.Error(code=pb.Error.UNAVAILABLE, message=self.connection_error))
             delay = _RECONNECT_DELAY if self._has_received else min(2 * delay, _MAX_RECONNECT_DELAY)
             await asyncio.sleep(random.uniform(0.5, 1.5) * delay)
-            while probe_error := await probe_address(self.address, _CONNECTION_TIMEOUT):
+            async for probe_error in probe_address(self.address, _CONNECTION_TIMEOUT, _RECONNECT_DELAY):
                 self.connection_error, delay = f"connection to {self.address}: {probe_error}", _RECONNECT_DELAY
-                await asyncio.sleep(random.uniform(0.5, 1.5) * delay)
 
     async def _run_stream(self) -> None:
         stream = Stream(self.address, self._options.credentials)
