@@ -1,6 +1,7 @@
 """Both clients against real servers."""
 
 import asyncio
+import os
 import signal
 import subprocess
 import sys
@@ -85,6 +86,12 @@ class BlockingClientTest(unittest.TestCase):
         program = Path(__file__).with_name("fork_program.py")
         subprocess.run([sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()], check=True)
         self.assertEqual(self.client.commit(Txn().get("forks")).operations[0].value, b"7")
+
+    def test_forked_children_and_their_parent_use_clients_concurrently(self) -> None:
+        program = Path(__file__).with_name("concurrent_fork_program.py")
+        environment = {name: value for name, value in os.environ.items() if name != "GRPC_POLL_STRATEGY"}  # This process's import has set it.
+        subprocess.run([sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()], check=True, timeout=300, env=environment)
+        self.assertEqual(self.client.commit(Txn().get("concurrent forks")).operations[0].value, b"51")
 
     def test_finalizers_do_not_block_the_exit(self) -> None:
         program = Path(__file__).with_name("exit_program.py")

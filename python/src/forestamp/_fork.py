@@ -8,7 +8,12 @@ import threading
 import time
 from weakref import WeakSet
 
+import grpc
+
 _SHUTDOWN_TIMEOUT = 3.0
+# An older grpcio may keep its epoll set after its shutdown. A parent and its children would then receive each other's
+# events, which hold pointers. The "poll" engine keeps no descriptor. gRPC selects its engine at its first use.
+_MIN_EPOLL_GRPC_VERSION = (1, 62)
 
 grpc_users: WeakSet[object] = WeakSet()
 """The open clients."""
@@ -59,4 +64,6 @@ def _record_inherited_state() -> None:
 
 
 if sys.platform != "win32":
+    if tuple(map(int, grpc.__version__.split(".")[:2])) < _MIN_EPOLL_GRPC_VERSION:
+        os.environ.setdefault("GRPC_POLL_STRATEGY", "poll")
     os.register_at_fork(before=_wait_for_grpc_shutdown, after_in_child=_record_inherited_state)
