@@ -208,6 +208,9 @@ func (c *Coordinator) hasBlockedPartition(plan *txn.Plan) bool {
 func (c *Coordinator) getGroupDelay(group int) time.Duration {
 	view := c.context.View
 	status := &view.Groups[group]
+	if status.Lag > c.context.ClusterTime/2 { // Before a new group's first slot, Lag counts from the epoch, but nothing waits.
+		return 0
+	}
 	return max(status.QueueDelay, status.Lag-maxDecisionLag, c.getPartitionDelay(view.Congestion[group].FindDelay(wire.WholeGroup)))
 }
 
