@@ -14,17 +14,11 @@ func openInput(command *cobra.Command, path string) io.ReadCloser {
 	ctx := command.Context()
 	reader, writer := io.Pipe()
 	context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
-	go func() {
-		err := copyInput(writer, command.InOrStdin(), path)
-		if ctx.Err() != nil { // Ctrl-C also ends the pipe's producer, possibly within a record.
-			err = context.Cause(ctx)
-		}
-		writer.CloseWithError(err)
-	}()
+	go func() { writer.CloseWithError(copyInput(ctx, writer, command.InOrStdin(), path)) }()
 	return reader
 }
 
-func copyInput(output io.Writer, input io.Reader, path string) error {
+func copyInput(ctx context.Context, output io.Writer, input io.Reader, path string) error {
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
@@ -33,6 +27,17 @@ func copyInput(output io.Writer, input io.Reader, path string) error {
 		defer func() { _ = file.Close() }() // The file is only read.
 		input = file
 	}
-	_, err := io.Copy(output, input)
-	return err
+	if _, err := io.Copy(output, input); err != nil || isRegularFile(input) {
+		return err
+	}
+	return checkPendingInterrupt(ctx) // Ctrl-C also ends the pipe's producer, possibly within a record.
+}
+
+func isRegularFile(input io.Reader) bool {
+	file, ok := input.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }

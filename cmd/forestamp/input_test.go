@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
@@ -55,4 +57,30 @@ func TestCommandsWithAnIdleInputPipe(t *testing.T) {
 	requireBinaryOutput(t, 0, "Resuming after record 2000(?s:.*)Loaded 2001 records", "import", path, endpoint)
 
 	require.Contains(t, startWithIdlePipe(cluster, string(records), "put", "key", "--file=-", endpoint)(), "terminated")
+}
+
+// TestInputFailsIfASignalPrecedesItsEnd runs this test binary once per trial, because a process handles only its first signal.
+func TestInputFailsIfASignalPrecedesItsEnd(t *testing.T) {
+	const childVariable, trialCount = "FORESTAMP_TEST_SIGNALED_INPUT", 10
+	if os.Getenv(childVariable) != "" {
+		command := new(cobra.Command)
+		command.SetContext(newInterruptContext())
+		command.SetIn(signalingReader{})
+		_, err := io.ReadAll(openInput(command, "-"))
+		require.ErrorContains(t, err, "interrupt")
+		return
+	}
+	for trial := range trialCount {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		child.Env = append(os.Environ(), childVariable+"=1", "GORACE=atexit_sleep_ms=0")
+		output, err := child.CombinedOutput()
+		require.NoError(t, err, "trial %d: %s", trial, output)
+	}
+}
+
+// signalingReader is a pipe whose producer ends by a SIGINT to the process group.
+type signalingReader struct{}
+
+func (signalingReader) Read([]byte) (int, error) {
+	return 0, cmp.Or(syscall.Kill(os.Getpid(), syscall.SIGINT), io.EOF)
 }

@@ -13,10 +13,7 @@ import (
 )
 
 func main() {
-	// The first signal cancels the command's context; a second one ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
-	command, err := newRootCommand().ExecuteContextC(ctx)
+	command, err := newRootCommand().ExecuteContextC(newInterruptContext())
 	if err != nil {
 		command.PrintErrln("forestamp:", err)
 		printInputErrorAsJSON(command, os.Args[1:], err)
