@@ -26,7 +26,8 @@ type inventoryContents struct {
 	LogSequence uint64           `json:"log_sequence"`
 	LogSegments map[string]int64 `json:"log_segments"` // The minimum size, by file name.
 	// StoreVersion is the durable format version. Below the current one, an earlier release may have used the directory since.
-	StoreVersion int `json:"store_version"`
+	StoreVersion int    `json:"store_version"`
+	DirectoryID  string `json:"directory_id"` // See storeMarkerPrefix.
 }
 
 // inventory maintains the file by which a start tells lost files and writes from those that never existed.

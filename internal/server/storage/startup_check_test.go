@@ -277,3 +277,13 @@ func TestInventoryOfAnAbortedUpgradeRequiresNoLogSegment(t *testing.T) {
 	_, err := Open(testDirectory, newTestOptions(replaceSegments(readTree(t, upgraded, testDirectory))))
 	require.ErrorContains(t, err, "a vote log segment is damaged or missing")
 }
+
+func TestStoreOfAnotherDirectoryIsRefused(t *testing.T) {
+	own, other := closedDirectory{}.addBatches(t, 2), closedDirectory{}.addBatches(t, 3)
+	isInStore := func(filePath string) bool { return strings.Contains(filePath, "/"+storeDirectoryName+"/") }
+	maps.DeleteFunc(own.files, func(filePath string, _ []byte) bool { return isInStore(filePath) })
+	maps.DeleteFunc(other.files, func(filePath string, _ []byte) bool { return !isInStore(filePath) })
+	maps.Copy(own.files, other.files)
+	_, err := Open(testDirectory, newTestOptions(createTree(t, own.files)))
+	require.ErrorContains(t, err, "belongs to another data directory")
+}

@@ -125,6 +125,9 @@ func (s *Storage) recoverContents(options Options) (err error) {
 	if s.inventory, err = readInventory(s.disk, s.directory); err != nil {
 		return err
 	}
+	if err := s.inventory.checkStoreMarker(); err != nil {
+		return err
+	}
 	if s.inventory.wasMissing && !s.inventory.hasIdentity.Load() { // After a crash, checkOwnership needs one of the two files.
 		if err := s.inventory.writeFile(); err != nil {
 			return err

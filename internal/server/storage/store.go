@@ -2,6 +2,7 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -58,6 +59,9 @@ func (s *Store) openEngine() error {
 	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, storeDirectoryName), s.inventory, s.options)
 	if err != nil {
 		return err
+	}
+	if err := s.inventory.createStoreMarker(); err != nil {
+		return errors.Join(err, e.close())
 	}
 	if e.applied.HasSkippedSlots {
 		discardedSlot = e.appliedSlot.Load()
