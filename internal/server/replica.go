@@ -36,7 +36,7 @@ type replica struct {
 	runners       [protocol.RoleCount]*roleRunner
 	pacer         pacer
 	stopping      atomic.Bool
-	needsDiscard  atomic.Bool // It stops for storage.ErrDiscardRequired.
+	needsDiscard  atomic.Bool // It stops so that a snapshot can take the space of its store.
 	isLagging     atomic.Bool
 	commitLatency atomic.Int64   // A time.Duration.
 	diskReadCount atomic.Int32   // Of the batches that the readers have not completed.
@@ -45,7 +45,7 @@ type replica struct {
 
 	calls       callTable // Of the coordinator role.
 	cuts        cutTable
-	writtenSlot state.Slot           // Of the execution role's last batch.
+	writtenSlot atomic.Uint64        // Of the execution role's last batch.
 	sendBacklog protocol.SendBacklog // As last reported to the execution role.
 
 	logWriter     *workerPool[*state.LogWrite]
@@ -159,7 +159,7 @@ func (r *replica) startWork(output *protocol.Envelope) (isCompleted bool) {
 	case *catchup.ReportQuery:
 		r.reportReaders.submitItems(body)
 	case *state.WriteBatch:
-		r.writtenSlot = body.AppliedSlot
+		r.writtenSlot.Store(uint64(body.AppliedSlot))
 		r.storeWriter.submitItems(body)
 	case protocol.CutAnswer:
 		r.cuts.answerCut(body)

@@ -23,6 +23,7 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 	}
 	s.background.Go(s.probeUntilCurrent)
 	s.background.Go(s.monitorCatchUp)
+	s.background.Go(s.monitorBlockedStore)
 	s.background.Go(s.runScrubber)
 	for {
 		r, err := newReplica(s, standing)
@@ -65,7 +66,7 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 
 // discardStore deletes the store of r, whose roles have stopped, if it is still redundant.
 func (s *Server) discardStore(r *replica) error {
-	appliedSlot := max(r.writtenSlot, r.durableSlot)
+	appliedSlot := max(state.Slot(r.writtenSlot.Load()), r.durableSlot)
 	if !s.storage.Store.IsRedundant(appliedSlot) {
 		return nil
 	}
@@ -95,7 +96,10 @@ func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 	s.background.Go(func() {
 		s.logger.Info("requesting snapshot", "peers", names)
 		_, err := s.storage.Store.ReceiveSnapshot(s.replicaContext, peers, s.chooseCutSlot)
-		if r.needsDiscard.Store(errors.Is(err, storage.ErrDiscardRequired)); err == nil || r.needsDiscard.Load() {
+		if errors.Is(err, storage.ErrDiscardRequired) {
+			r.needsDiscard.Store(true)
+		}
+		if err == nil || r.needsDiscard.Load() {
 			r.requestStop()
 			return
 		}

@@ -124,22 +124,23 @@ func (r *recordStore) makeRoom(byteCount int64) error {
 	return nil
 }
 
-// getDeletableBytes returns the most that makeRoom can free.
-func (r *recordStore) getDeletableBytes() (byteCount int64) {
+// measureFiles returns the most that makeRoom can free, and the size of the other records.
+func (r *recordStore) measureFiles() (deletableBytes, neededBytes int64) {
 	r.deletionMutex.Lock()
 	defer r.deletionMutex.Unlock()
 	r.mutex.Lock()
 	freeFiles := slices.Clone(r.freeFiles)
 	for _, segment := range r.segments {
 		if r.isDeletable(segment, r.bounds.neededAfter) {
-			byteCount += segment.Bytes
+			deletableBytes += segment.Bytes
 		}
 	}
+	neededBytes = r.totalBytes - deletableBytes
 	r.mutex.Unlock()
 	for _, free := range freeFiles {
-		byteCount += r.disk.measureTree(free.path)
+		deletableBytes += r.disk.measureTree(free.path)
 	}
-	return byteCount
+	return deletableBytes, neededBytes
 }
 
 // isDeletable reports whether only the retention or a pin keeps segment. The caller holds both mutexes.

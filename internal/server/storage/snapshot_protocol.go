@@ -23,6 +23,7 @@ const (
 	recordsRequest  requestKind = "records"  // Answered with the metadata, the needed records and the deferred entries.
 	progressRequest requestKind = "progress" // Renews the sender's lease.
 	boundsRequest   requestKind = "bounds"   // Answered with the metadata of the source's last batch.
+	sizeRequest     requestKind = "size"     // Answered like boundsRequest, and with the size that a snapshot would have, records included.
 )
 
 const (
@@ -45,9 +46,10 @@ type snapshotRequest struct {
 }
 
 type snapshotResponse struct {
-	Error    string           `json:"error,omitzero"`
-	Manifest snapshotManifest `json:"manifest,omitzero"`
-	Metadata metadata         `json:"metadata,omitzero"`
+	Error         string           `json:"error,omitzero"`
+	Manifest      snapshotManifest `json:"manifest,omitzero"`
+	Metadata      metadata         `json:"metadata,omitzero"`
+	SnapshotBytes int64            `json:"snapshot_bytes,omitzero"`
 }
 
 type snapshotManifest struct {

@@ -59,6 +59,13 @@ func (w *snapshotSender) serveRequest(request snapshotRequest, cutState CutFunc)
 		err = w.updateLease(func(lease *peerLease) { lease.applyReport(request.Progress, w.engine.records.getCompactedSlot()) })
 	case boundsRequest:
 		response.Metadata, err = w.store.getAppliedMetadata()
+	case sizeRequest:
+		var manifest snapshotManifest
+		if response.Metadata, err = w.store.getAppliedMetadata(); err == nil {
+			manifest.Ranges, err = w.listRanges()
+		}
+		_, recordBytes := w.engine.records.measureFiles()
+		response.SnapshotBytes = manifest.getTotalBytes() + recordBytes
 	case rowsRequest, recordsRequest:
 		if export, err = w.engine.leases.useExport(w.peer, request.ID); err == nil {
 			response.Metadata = export.view.job.metadata
@@ -111,11 +118,7 @@ func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (man
 	cut := &export.view.job.metadata
 	manifest = snapshotManifest{ID: export.id, AppliedSlot: cut.AppliedSlot}
 	if err = export.view.WaitForFlush(w.ctx); err == nil {
-		err = w.store.useSameEngine(w.engine, func() (err error) {
-			liveBytes, _ := sumUsage(w.engine.rows.listUsage())
-			manifest.Ranges, err = w.engine.splitKeys(liveBytes, getSnapshotRangeBytes)
-			return err
-		})
+		manifest.Ranges, err = w.listRanges()
 	}
 	export.neededAfter = min(max(cut.RecordsNeededAfter, cut.CompactedSlot), cut.AppliedSlot)
 	isAdopted := false
@@ -134,6 +137,15 @@ func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (man
 	}
 	w.store.options.Logger.Info("serving snapshot", "peer_id", w.peer, "slot", manifest.AppliedSlot, "range_count", len(manifest.Ranges))
 	return manifest, nil
+}
+
+func (w *snapshotSender) listRanges() (ranges []sizedRange, err error) {
+	err = w.store.useSameEngine(w.engine, func() (err error) {
+		liveBytes, _ := sumUsage(w.engine.rows.listUsage())
+		ranges, err = w.engine.splitKeys(liveBytes, getSnapshotRangeBytes)
+		return err
+	})
+	return ranges, err
 }
 
 // cutAppliedState returns a View as of the last batch.

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/forestamp/forestamp/internal/state"
@@ -52,7 +53,7 @@ func (s *Store) checkSnapshotSpace(transfer *snapshotTransfer, isExhausted bool)
 	space, remainingBytes := s.disk.measureSpace(s.directory), max(transfer.manifest.getTotalBytes()-transfer.copiedBytes.Load(), 0)
 	missingBytes := remainingBytes - space.getSpareBytes()
 	records := s.engine.Load().records
-	recordBytes := records.getDeletableBytes()
+	recordBytes, _ := records.measureFiles()
 	if !isExhausted && (missingBytes <= recordBytes || space.totalBytes == 0) {
 		transfer.missingBytes.Store(0)
 		return s.disk.recordFailure(records.makeRoom(remainingBytes))
@@ -66,6 +67,20 @@ func (s *Store) checkSnapshotSpace(transfer *snapshotTransfer, isExhausted bool)
 		return ErrDiscardRequired
 	}
 	return fmt.Errorf("%w: the remaining %d MiB of the snapshot need %d MiB more in %s", ErrInsufficientSpace, remainingBytes>>20, missingBytes>>20+1, s.directory)
+}
+
+// IsOutOfSpace reports whether a write waits for space, and too little is left for the store to free any.
+func (s *Store) IsOutOfSpace() bool {
+	return s.disk.blockedWriterCount.Load() > 0 && !s.disk.measureSpace(s.directory).hasRoomForShrinking(0)
+}
+
+// CheckSnapshotFitsWithoutStore reports whether the peer that runs ServeSnapshot on the other end of stream is ahead,
+// and DiscardStore would make room for its snapshot.
+func (s *Store) CheckSnapshotFitsWithoutStore(stream io.ReadWriter) (bool, error) {
+	response, err := exchangeMessages(stream, snapshotRequest{Kind: sizeRequest})
+	storeBytes := s.disk.measureTree(s.disk.PathJoin(s.directory, storeDirectoryName))
+	return err == nil && response.Metadata.AppliedSlot > s.GetAppliedSlot() &&
+		response.SnapshotBytes <= s.disk.measureSpace(s.directory).getSpareBytes()+storeBytes, err
 }
 
 // measureTree returns the size of the files at and below path. It skips those that are deleted meanwhile.

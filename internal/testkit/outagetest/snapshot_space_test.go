@@ -91,3 +91,23 @@ func TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted(t *testing.T) 
 	require.NotNil(t, load.RetryUnrecorded(0, deletion))
 	load.CheckInvariants()
 }
+
+// Its peers have space, so no write is refused. It cannot apply the deletions before the items that precede them.
+func TestReplicaThatHasFilledItsDiskRecoversOnceKeysAreDeleted(t *testing.T) {
+	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB})
+	load.ApplyToNodes((*localcluster.Node).Crash, outdatedNode)
+	require.NoError(t, os.WriteFile(filepath.Join(load.GetNode(outdatedNode).GetDataDirectory(), "filler"), make([]byte, 48<<20), 0o600))
+	load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
+	load.RequireReady()
+	deletion := client.NewTxn()
+	for index := range itemCount {
+		require.NotNil(t, load.RetryUnrecorded(0, client.NewTxn().Put(fmt.Sprint("item/", index), generateItem(index))))
+		deletion.Delete(fmt.Sprint("item/", index))
+	}
+	load.WaitUntil("a full disk", func() bool { return load.GetMetric(outdatedNode, "forestamp_disk_available_bytes") < 1<<20 })
+	require.Never(t, func() bool { return strings.Contains(load.ReadLog(outdatedNode), discardMessage) }, 15*time.Second, time.Second)
+
+	require.NotNil(t, load.RetryUnrecorded(0, deletion))
+	load.CheckInvariants()
+	require.Contains(t, load.ReadLog(outdatedNode), discardMessage)
+}
