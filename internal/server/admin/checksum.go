@@ -88,7 +88,7 @@ func (c *ClusterClient) ComputeChecksums(ctx context.Context) (*ChecksumReport, 
 		return nil, err
 	}
 	for index, status := range statuses {
-		if status.GetCatchUp().GetSnapshotBytes() > 0 {
+		if !status.Ready && status.GetCatchUp().GetSnapshotBytes() > 0 { // The progress outlasts the installation by up to 2 s.
 			return nil, fmt.Errorf("node %s has no current state until its snapshot is installed%s", c.members[index].Name, describeCatchUp(status.CatchUp))
 		}
 	}

@@ -44,7 +44,8 @@ func TestChecksumEndsIfTheReplicaDoesNotReachItsSlot(t *testing.T) {
 func TestChecksumsEndWithTheFirstFailure(t *testing.T) {
 	for expected, failing := range map[string]stalledBackend{
 		"needs 1 MiB more disk space": {status: &adminv1.NodeStatus{CatchUp: &adminv1.CatchUpProgress{SnapshotBytes: 9, MissingBytes: 1}}},
-		net.ErrClosed.Error():         {status: &adminv1.NodeStatus{}, cutErr: net.ErrClosed},
+		// The progress of an installed snapshot is no reason to refuse a node.
+		net.ErrClosed.Error(): {status: &adminv1.NodeStatus{Ready: true, CatchUp: &adminv1.CatchUpProgress{SnapshotBytes: 9}}, cutErr: net.ErrClosed},
 	} {
 		var members []*adminv1.Member
 		for name, backend := range map[string]stalledBackend{"busy": {status: &adminv1.NodeStatus{}}, "failing": failing} {
