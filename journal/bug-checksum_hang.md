@@ -6,5 +6,6 @@
 
 **Fix.** The command refuses a replica that copies or awaits a snapshot, and ends at the first failure. A node gives up after a minute without the cut, as for a backup.
 Admin connections send pings, so any call to a paused node ends within a minute.
+The first version also refused a replica for 2 s after its installation, by its outdated progress. A ready replica is now never refused.
 
 **Tests.** `admin.TestChecksumEndsIfTheReplicaDoesNotReachItsSlot`, `TestChecksumsEndWithTheFirstFailure`. The pings have no automated test.
