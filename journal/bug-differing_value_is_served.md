@@ -19,7 +19,7 @@ while the footer stays; the sweep did not hit that.
 | A checksum in each value, from the API to the read | It covers the memory of storage but not of execution, which computes sums. It changes the rows, records, reports and snapshots. |
 | Checksums of table blocks that cover their position | Pebble has no option for it. It needs a transformation of every table read and write in the file system layer, and a new format. |
 
-The scrubber also does not track a wrong value that travels in a report to another group. That normally reaches one replica there, in the same region, which its majority then outvotes. If other regions
-have subscribed to the wrong replica's reports, a majority can take it. Counting every use of a foreign report as a copy would disable quarantines under any load with a slow node, so that needs the first option too.
+A wrong value also travels in reports to other groups. That normally reaches one replica there, in the same region, which its majority then outvotes. If other regions
+have subscribed to the wrong replica's reports, a majority can take it, but [does not outvote the correct replica](bug-report_outvotes_correct_replica.md).
 
 **Test.** `localcluster.TestValueThatDiffersOnOneReplicaIsNeverServed`, an expected failure.

@@ -9,7 +9,7 @@ A round therefore compares the rows of a span without a majority. A complete pas
 Excluding the whole replica was rejected: one rolling restart under load would disable quarantines for a pass.
 
 The cost is that, for one pass after a copy, a difference in a later row can remain without a majority, and both sides then keep serving.
-A wrong value is still served until a round reaches it. Copies through another group's reports are not tracked,
-nor is a value that moves into a shard that the pass has already compared.
+A wrong value is still served until a round reaches it. Later fixes cover [another group's reports](bug-report_outvotes_correct_replica.md)
+and [a value that moves during a pass](bug-moved_copy_outvotes_correct_replica.md).
 
 **Test.** `TestReplicaCountsOnlyForRowsFromBeforeItsFirstCopy`, `TestCopyIsVerifiedOnlyByAgreementOnEverySpan`, `TestCopyFromBeforeAMismatchOutvotesNoReplica`.

@@ -24,6 +24,7 @@ const (
 	scrubStream      streamKind = 4
 	quarantineStream streamKind = 5
 	mismatchStream   streamKind = 6
+	copyStream       streamKind = 7
 )
 
 // streamIdleTimeout ends a stream whose other end is paused or has a stalled disk.
@@ -69,7 +70,7 @@ func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
 		return
 	}
 	// Every other kind carries data, which a quarantined replica must not serve.
-	if !slices.Contains([]streamKind{statusStream, scrubStream, quarantineStream, mismatchStream}, streamKind(kind[0])) {
+	if !slices.Contains([]streamKind{statusStream, scrubStream, quarantineStream, mismatchStream, copyStream}, streamKind(kind[0])) {
 		if s.replicaContext.Err() != nil {
 			return
 		}
@@ -85,6 +86,8 @@ func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
 		err = s.receiveQuarantineNotice(stream)
 	case mismatchStream:
 		err = json.NewEncoder(stream).Encode(s.scrub.file.Load().Mismatches)
+	case copyStream:
+		err = s.answerCopyQuery(stream)
 	case statusStream:
 		_, err = protodelim.MarshalTo(stream, s.getMemberStatus())
 	default:

@@ -183,9 +183,7 @@ func (r *replica) appendLog(write *state.LogWrite) {
 }
 
 func (r *replica) applyWrite(batch *state.WriteBatch) {
-	if batch.FirstCopiedSlot != 0 {
-		r.server.recordCopiedSlots(batch)
-	}
+	r.server.recordCopiedSlots(batch)
 	view, err := r.server.storage.Store.Apply(batch)
 	if view != nil {
 		r.cuts.finishCut(view)

@@ -50,6 +50,8 @@ type scrubVerdict struct {
 	Mismatches []shardMismatch `json:"mismatches"`
 	// AgreedSpanCount is the number of the round's first spans on which all replicas agree.
 	AgreedSpanCount int `json:"agreed_span_count"`
+	// HasEqualRecords is the result of scrubRound.hasEqualRecords.
+	HasEqualRecords bool `json:"has_equal_records"`
 }
 
 type scrubPosition struct {
@@ -166,7 +168,7 @@ func (s *Server) leadScrubRound(maxBytes int64) {
 			verdict.Position.Next = next
 		}
 	}
-	verdict.Mismatches, verdict.AgreedSpanCount = round.listMismatches(), round.countAgreedSpans()
+	verdict.Mismatches, verdict.AgreedSpanCount, verdict.HasEqualRecords = round.listMismatches(), round.countAgreedSpans(), round.hasEqualRecords()
 	// No status blames a replica that still serves, unless that is unreachable.
 	s.sendQuarantineNotices(verdict.Mismatches)
 	_ = s.finishScrubRound(request, answer, verdict) // An error stops the server.
@@ -219,10 +221,17 @@ func (s *Server) answerScrubRequest(request scrubRequest) (scrubAnswer, *storage
 	if !status.isCaughtUp() || uint64(status.AppliedSlot) < pendingSlot || file.FirstSlot == 0 || request.Slot < file.FirstSlot {
 		return answer, nil
 	}
+	getRecordChecksum := s.scrub.copies.requestRecordChecksum(request.Slot)
 	view, err := s.CutState(ctx, request.Slot, func() { s.scrub.cutSlot.Store(uint64(request.Slot)) })
 	if err == nil {
-		answer.FirstCopiedSlot = s.scrub.file.Load().FirstCopiedSlot // It may have fallen before the cut.
+		answer.Records = getRecordChecksum()
+		var adoption sync.WaitGroup
+		adoption.Go(func() {
+			s.AdoptRegionCopies(ctx, request.Slot)
+			answer.FirstCopiedSlot = s.getFirstDependentSlot()
+		})
 		answer.Spans, answer.Next, err = view.ComputeSpanChecksums(ctx, request.Start, request.MaxBytes, scrubHashTime)
+		adoption.Wait()
 	}
 	if duration := time.Since(startedAt); len(answer.Spans) > 0 && duration < scrubTimeout {
 		s.scrub.timeoutCount.Store(0)
@@ -254,7 +263,7 @@ func (s *Server) finishScrubRound(request scrubRequest, answer scrubAnswer, verd
 	if err := s.adoptScrubVerdict(verdict); err != nil {
 		return err
 	}
-	return s.verifyCopiedSlots(request.Slot, answer.listBounds()[:min(verdict.AgreedSpanCount, len(answer.Spans))+1])
+	return s.verifyCopiedSlots(request.Slot, answer.listBounds()[:min(verdict.AgreedSpanCount, len(answer.Spans))+1], verdict.HasEqualRecords)
 }
 
 func (s *Server) adoptScrubVerdict(verdict scrubVerdict) error {

@@ -16,9 +16,15 @@ type scrubFile struct {
 	// FirstSlot is the first slot at which this store may be compared. It exceeds every
 	// slot at which an earlier store of the node was, and is 0 until the store has caught up.
 	FirstSlot state.Slot `json:"first_slot"`
-	// FirstCopiedSlot is as in admin.Evidence. It is 0 for a store of unknown origin.
-	FirstCopiedSlot state.Slot      `json:"first_copied_slot"`
-	Mismatches      []shardMismatch `json:"mismatches"`
+	// FirstCopiedSlot is the first unverified slot that this node has itself copied. It is 0 for a store of unknown origin.
+	FirstCopiedSlot state.Slot `json:"first_copied_slot"`
+	// FirstUnconfirmedSlot is at most that of the last state.WriteBatch, or 0.
+	FirstUnconfirmedSlot state.Slot `json:"first_unconfirmed_slot"`
+	// FirstDerivedSlot is the first unverified slot whose writes may derive from a copy of another
+	// node of the region, or 0. That is known for the slots through CheckedSlot.
+	FirstDerivedSlot state.Slot      `json:"first_derived_slot"`
+	CheckedSlot      state.Slot      `json:"checked_slot"`
+	Mismatches       []shardMismatch `json:"mismatches"`
 	// Quarantine is the mismatch that blames this store. It is never cleared.
 	Quarantine *shardMismatch `json:"quarantine"`
 }
@@ -38,6 +44,8 @@ func (s *Server) loadScrubFile() error {
 	if s.storage.Store.GetAppliedSlot() == 0 {
 		file.FirstCopiedSlot = admin.NoCopiedSlot
 	}
+	// The confirmations that an earlier process awaited are lost.
+	file.FirstCopiedSlot, file.FirstUnconfirmedSlot = min(file.FirstCopiedSlot, getSlotOrMax(file.FirstUnconfirmedSlot)), 0
 	s.scrub.copies.agreedSlots = make([]state.Slot, s.layout.ShardCount)
 	s.publishScrubFile(file)
 	return nil

@@ -19,12 +19,13 @@ const maxRowSpanCount = 4
 type scrubAnswer struct {
 	name string
 	rows []spanRows // Of the spans that the leader has asked for.
-	// FirstSlot and FirstCopiedSlot are those of the scrubFile.
+	// FirstSlot is that of the scrubFile, and FirstCopiedSlot as in admin.Evidence.
 	FirstSlot       state.Slot             `json:"first_slot"`
 	FirstCopiedSlot state.Slot             `json:"first_copied_slot"`
 	Spans           []storage.SpanChecksum `json:"spans"`
 	Next            storage.SpanStart      `json:"next"`       // The end of Spans.
 	Mismatches      []shardMismatch        `json:"mismatches"` // Known before the round.
+	Records         recordChecksum         `json:"records"`    // See writeTracker.getChecksum.
 }
 
 // listBounds returns the start of each span, and the end of the last.

@@ -43,6 +43,7 @@ func (s *Server) addStoredEvidence(ctx context.Context) error {
 	if len(received) == 0 {
 		return nil
 	}
+	s.AdoptRegionCopies(ctx, s.storage.Store.GetAppliedSlot())
 	for index, mismatch := range received {
 		if mismatch.Row == nil || mismatch.Row.Version == 0 {
 			continue
@@ -53,7 +54,7 @@ func (s *Server) addStoredEvidence(ctx context.Context) error {
 		}
 		if entry := entries[0]; entry.Version == mismatch.Row.Version {
 			received[index].Row = mismatch.Row.addEvidence(admin.Evidence{
-				Node: s.options.NodeName, Checksum: storage.ComputeRowChecksum(entry.Version, entry.Value), FirstCopiedSlot: s.scrub.file.Load().FirstCopiedSlot})
+				Node: s.options.NodeName, Checksum: storage.ComputeRowChecksum(entry.Version, entry.Value), FirstCopiedSlot: s.getFirstDependentSlot()})
 		}
 	}
 	s.reportNewMismatches(received)

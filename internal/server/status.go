@@ -88,7 +88,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		ShardMismatches:   s.listShardMismatches(),
 		Quarantine:        quarantine.convertToMessage(),
 		StoreFirstSlot:    uint64(s.scrub.file.Load().FirstSlot),
-		FirstCopiedSlot:   uint64(s.scrub.file.Load().FirstCopiedSlot),
+		FirstCopiedSlot:   uint64(s.getFirstDependentSlot()),
 		ScrubTimeoutCount: s.scrub.timeoutCount.Load(),
 		DiskStalled:       published.isDiskStalled,
 		Slowness:          s.slowness.Load(),

@@ -104,8 +104,10 @@ type WriteBatch struct {
 	// RecordsNeededAfter permits the deletion of the records up to this slot.
 	// The store keeps more, within its budget, for cheap catch-up.
 	RecordsNeededAfter Slot
-	// FirstCopiedSlot is the lowest slot of a write whose effects are from a peer's records, or 0. The store ignores it.
-	FirstCopiedSlot Slot
+	// FirstCopiedSlot is the lowest slot of a write whose effects are from a peer's records, or which used a report of
+	// another region that was not confirmed in time. FirstUnconfirmedSlot is at most that of any write whose
+	// report still awaits confirmation. Both are 0 if there is none, and the store ignores them.
+	FirstCopiedSlot, FirstUnconfirmedSlot Slot
 	// Sync asks the store to make this batch durable soon.
 	Sync bool
 	// Cut is set if AppliedSlot was passed to Node.RequestCut.

@@ -81,7 +81,7 @@ func (e *Executor) advanceDelivered(slot state.Slot) {
 			e.handleBatchEvent(event)
 		}
 		for i := range s.earlyReports {
-			e.handleReport(&s.earlyReports[i].Report, s.earlyReports[i].route)
+			e.handleReport(&s.earlyReports[i].Report, s.earlyReports[i].source)
 		}
 		clear(s.earlyReports)
 		s.earlyEvents, s.earlyReports = nil, s.earlyReports[:0]

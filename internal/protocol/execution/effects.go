@@ -107,8 +107,8 @@ func (e *Executor) supplyTask(t *task, entry *wire.RecordEntry) {
 	for _, report := range entry.Reports {
 		if report.Group == e.context.Group {
 			t.getAnswer().report = report.Data
-		} else {
-			e.addReport(t, report.Group, report.Data)
+		} else if e.addReport(t, report.Group, report.Data) && !t.program.ReadOnly {
+			e.remoteReports.addCopiedSlot(t.Slot)
 		}
 	}
 	e.decideTask(t, true)

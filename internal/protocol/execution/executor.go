@@ -88,6 +88,8 @@ type Executor struct {
 	hot          hotPartitions
 	puller       puller
 
+	remoteReports remoteReports
+
 	progress       protocol.Progress // As last posted.
 	progressMemory arena.Arena[protocol.Progress]
 }

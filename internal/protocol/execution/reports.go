@@ -78,11 +78,18 @@ func (e *Executor) isServedByCoordinatorRegion(t *task) bool {
 	})
 }
 
+// reportSource describes the sender of a report.
+type reportSource struct {
+	route       wire.ReportRoute
+	region      uint8
+	isEvaluator bool // Current or former.
+}
+
 func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 	var report wire.Report
-	route, isUseful := reports.Route, false
-	if route == wire.RouteDerived && from != e.context.GetLocalReplica(e.context.View.EvaluatorGroup) {
-		route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
+	source, isUseful := reportSource{reports.Route, uint8(e.context.Layout.GetRegion(from)), reports.Route == wire.RouteDerived}, false
+	if source.isEvaluator && from != e.context.GetLocalReplica(e.context.View.EvaluatorGroup) {
+		source.route = wire.RoutePulled // It is from a former evaluator, so the current one lacks it.
 	}
 	data := reports.Data
 	if e.earlySize > e.context.GetQueueBytes(protocol.EarlyReportShare)/8 { // They will wait, and would keep their whole frame alive.
@@ -94,10 +101,10 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 			*reported = max(*reported, report.Slot)
 		}
 		if report.Slot <= e.delivered {
-			isUseful = e.handleReport(&report, route) || isUseful
+			isUseful = e.handleReport(&report, source) || isUseful
 		} else if e.hasEarlyRoom() {
 			s := e.holdSlot(report.Slot, len(report.Data))
-			s.earlyReports = append(s.earlyReports, earlyReport{report, route})
+			s.earlyReports = append(s.earlyReports, earlyReport{report, source})
 		}
 	}
 	if isUseful && reports.Route == wire.RoutePulled && report.Group < e.context.Layout.GroupCount {
@@ -108,7 +115,8 @@ func (e *Executor) handleReports(from topology.NodeID, reports *wire.Reports) {
 
 // handleReport accepts another group's report for a delivered slot, and returns whether it was
 // missing. All copies of it are equal.
-func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) bool {
+func (e *Executor) handleReport(report *wire.Report, source reportSource) bool {
+	e.confirmRemoteReport(report, source)
 	s, index := e.findAttempt(report.Ref)
 	if s == nil {
 		if e.isRetained(report.Slot) && !slices.Equal(report.Data, txn.ExcludedReport) && report.Group != e.context.Group {
@@ -123,7 +131,8 @@ func (e *Executor) handleReport(report *wire.Report, route wire.ReportRoute) boo
 	if !e.addReport(t, report.Group, report.Data) {
 		return false
 	}
-	isDerived := route == wire.RouteDerived
+	e.trackRemoteReport(t, report, source)
+	isDerived := source.route == wire.RouteDerived
 	t.hasDerivedReport = t.hasDerivedReport || isDerived
 	e.forwardReport(t, report, isDerived)
 	return true

@@ -32,7 +32,7 @@ type answer struct {
 
 type earlyReport struct {
 	wire.Report
-	route wire.ReportRoute
+	source reportSource
 }
 
 // slotState holds the attempts of a delivered slot, or the messages that wait for its delivery.

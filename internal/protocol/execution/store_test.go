@@ -12,6 +12,8 @@ import (
 
 // store implements the requests of package state in memory.
 type store struct {
+	firstCopiedSlot, firstUnconfirmedSlot state.Slot // Of the last batch.
+
 	spaces                     [3]map[string]txn.Row // By state.Space.
 	records                    []state.SlotRecord
 	appliedSlot, compactedSlot state.Slot
@@ -33,6 +35,7 @@ func (s *store) applyBatch(batch *state.WriteBatch) {
 			delete(s.spaces[entry.Space], entry.Key)
 		}
 	}
+	s.firstCopiedSlot, s.firstUnconfirmedSlot = batch.FirstCopiedSlot, batch.FirstUnconfirmedSlot
 	maps.DeleteFunc(s.spaces[state.ResultSpace], func(key string, _ txn.Row) bool { return key < batch.ResultsExpireBefore })
 	s.records, s.appliedSlot, s.recordsNeededAfter = append(s.records, batch.Clone().Records...), batch.AppliedSlot, batch.RecordsNeededAfter
 }

@@ -31,6 +31,8 @@ const (
 // in for another.
 type substitution struct {
 	subscriptions []subscription // This node's, by group.
+	// subscribedUntil is when the last reports that a subscription has caused should have arrived.
+	subscribedUntil time.Duration
 
 	subscribers     []subscriber
 	sent            []sentReports // Oldest first.
@@ -80,6 +82,7 @@ func (e *Executor) pollSubscriptions() {
 			current.evaluator, current.renewAt = c.View.EvaluatorGroup, c.Now+renewalInterval
 			for _, source := range sources {
 				c.Counters[protocol.Subscriptions]++
+				s.subscribedUntil = c.Now + 2*leaseDuration + c.View.GetMaxRoundTrip()
 				c.Send(source, protocol.RouteUrgent, &wire.Subscription{After: e.executed, EvaluatorGroup: current.evaluator})
 			}
 		}

@@ -1,7 +1,6 @@
 package execution
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -193,7 +192,7 @@ func (e *Executor) collectTask(t *task) {
 		}
 	}
 	if t.effects != nil {
-		next.batch.FirstCopiedSlot = min(cmp.Or(next.batch.FirstCopiedSlot, t.Slot), t.Slot)
+		next.batch.FirstCopiedSlot = getLowerSlot(next.batch.FirstCopiedSlot, t.Slot)
 	}
 	t.batchNumber, next.tasks, next.size = w.batchNumber, append(next.tasks, t), next.size+t.size
 	if t.isLarge {
@@ -232,6 +231,7 @@ func (e *Executor) emitWrite() {
 	for _, group := range e.context.View.Groups {
 		batch.RecordsNeededAfter = min(batch.RecordsNeededAfter, group.MajorityDurable)
 	}
+	e.remoteReports.markBatch(batch, e.context.Now)
 	w.outstanding, w.next, w.emittedAt = next, nil, e.context.Now
 	w.batchNumber++
 	e.context.Post(protocol.RoleDriver, batch)

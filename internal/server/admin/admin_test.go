@@ -51,7 +51,7 @@ group 1, node c1: 22`)
 	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
 group 1, node a1: 22 (no majority shows which replica is correct)
 group 1, node b1: 23 (no majority shows which replica is correct)
-group 1, node c1: 22 (no majority shows which replica is correct; this one has copied from a peer, so it does not count)`)
+group 1, node c1: 22 (no majority shows which replica is correct; this one has copied from a peer, or a node of its region may have, so it does not count)`)
 }
 
 func TestChooseCutSlotIgnoresOneWrongClock(t *testing.T) {

@@ -130,7 +130,7 @@ func (r *ChecksumReport) Compare() error {
 			line += " (a majority contradicts it: stop it now, and rebuild it)"
 		case len(contradicted) > 0:
 		case replica.evidence.FirstCopiedSlot <= r.Slot:
-			line += " (no majority shows which replica is correct; this one has copied from a peer, so it does not count)"
+			line += " (no majority shows which replica is correct; this one has copied from a peer, or a node of its region may have, so it does not count)"
 		default:
 			line += " (no majority shows which replica is correct)"
 		}

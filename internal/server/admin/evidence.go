@@ -14,8 +14,8 @@ const NoCopiedSlot = state.Slot(math.MaxUint64)
 type Evidence struct {
 	Node     string `json:"node"`
 	Checksum uint64 `json:"checksum"`
-	// FirstCopiedSlot is the first slot whose writes the store may have taken from a peer, by snapshot or
-	// records, and that no complete comparison has verified. Every later write may derive from those.
+	// FirstCopiedSlot is the first slot whose writes the store may have taken from a peer, by snapshot,
+	// records or reports, and that no complete comparison has verified. Every later write may derive from those.
 	FirstCopiedSlot state.Slot `json:"first_copied_slot"`
 }
 

@@ -40,6 +40,9 @@ type Backend interface {
 	// CutState calls onAccepted once the replica is certain to stop at slot, and
 	// later returns the state as of slot. The caller must close the View.
 	CutState(ctx context.Context, slot state.Slot, onAccepted func()) (*storage.View, error)
+	// AdoptRegionCopies updates the status's first_copied_slot for the slots through slot, which the
+	// store has applied, with what the other nodes of the region have copied.
+	AdoptRegionCopies(ctx context.Context, slot state.Slot)
 }
 
 // Service implements adminv1.AdminServer.
@@ -99,6 +102,7 @@ func (s *Service) ComputeChecksum(ctx context.Context, request *adminv1.ComputeC
 	if err != nil {
 		return nil, convertError(cmp.Or(context.Cause(cutContext), err))
 	}
+	s.backend.AdoptRegionCopies(ctx, state.Slot(request.GetSlot()))
 	checksum, err := view.ComputeChecksum(ctx)
 	return &adminv1.ComputeChecksumResponse{Checksum: checksum}, convertError(err)
 }
