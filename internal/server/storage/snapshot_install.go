@@ -39,7 +39,7 @@ func (s *Store) isIncomingComplete() bool {
 
 func (s *Store) startTransfer(manifest snapshotManifest, hasDirectory bool) {
 	transfer := &snapshotTransfer{manifest: manifest, startedAt: time.Now(), hasDirectory: hasDirectory}
-	transfer.recordProgress(0)
+	transfer.progressAt.Store(&transfer.startedAt)
 	s.transfer.Store(transfer)
 }
 

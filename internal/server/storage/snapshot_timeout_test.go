@@ -20,6 +20,13 @@ func TestTransferOnASlowLinkOutlastsAnOutageOfItsSources(t *testing.T) {
 	require.False(t, transfer.shouldResume(time.Now().Add(leaseTimeout), DefaultSnapshotBytesPerSecond))
 }
 
+func TestTransferWithoutProgressDoesNotWaitForItsSources(t *testing.T) {
+	var store Store
+	store.startTransfer(snapshotManifest{}, true)
+	transfer := store.transfer.Load()
+	require.False(t, transfer.shouldResume(*transfer.progressAt.Load(), DefaultSnapshotBytesPerSecond))
+}
+
 type writeCounter struct {
 	bytes.Buffer
 	writeCount int
