@@ -228,7 +228,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.background.Go(s.monitorSlowness)
 	s.background.Go(func() {
 		if trusted, err := s.waitForIdentity(s.ctx); err == nil && !s.isQuarantined() {
-			// An AdmittedAt of 0 is the start of the process, however long it has waited for its identity.
+			// A StartedAt of 0 is the start of the process, however long it has waited for its identity.
 			if err := s.runReplicas(s.replicaContext, ordering.Standing{Trusted: trusted}); err != nil {
 				s.fail(err)
 			}

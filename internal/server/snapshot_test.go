@@ -27,7 +27,7 @@ func TestStandingOutlastsTheInstallationOfASnapshot(t *testing.T) {
 	require.NoError(t, s.AdoptIdentity(prepareIdentity(t, s)))
 	require.NoError(t, s.openTransport(cluster))
 
-	expected, stopped := ordering.Standing{WasRebuilt: true, AdmittedAt: time.Microsecond}, make(chan error, 1)
+	expected, stopped := ordering.Standing{WasRebuilt: true, StartedAt: time.Microsecond, ClaimedIncarnation: 7}, make(chan error, 1)
 	go func() { stopped <- s.runReplicas(s.replicaContext, expected) }()
 	var previous *replica
 	for range 2 {

@@ -20,8 +20,9 @@ const admissionMargin = state.Slot(100 * time.Millisecond / state.SlotWidth)
 // admissionOrder relates this process to the others of its replica in time.
 type admissionOrder struct {
 	slots wire.Generation // See wire.LogHeader.Admissions.
-	// admittedAt is the monotonic time at which the process started or last claimed the ownership.
-	admittedAt time.Duration
+	// startedAt and claimedIncarnation are those of the Standing.
+	startedAt          time.Duration
+	claimedIncarnation uint64
 }
 
 // mayClaimOwnership reports whether a claim would have a slot, or is not needed.
@@ -33,14 +34,21 @@ func (r *Replica) mayClaimOwnership() bool {
 // the claim then has its slot, so a majority logs both before the rebuild ends.
 func (r *Replica) recordAdmission() {
 	c, a := r.context, &r.admissions
-	a.slots[c.Region], a.admittedAt = max(a.slots[c.Region], uint64(c.GetEndedSlot())), c.Now
+	a.slots[c.Region], a.claimedIncarnation = max(a.slots[c.Region], uint64(c.GetEndedSlot())), r.membership.owners[c.Region]
 }
 
-// checkAdmissionOrder notes whether another process has claimed the ownership since admittedAt. It
+// checkAdmissionOrder notes whether another process has claimed the ownership since this one started. It
 // ignores a slot in the future, which is from a wrong clock and would outlast every restart.
+//
+// An own claim is ordered by its incarnation and not by its time, because the fence or the states
+// behind it can be arbitrarily old.
 func (r *Replica) checkAdmissionOrder() {
-	c, m := r.context, &r.membership
-	claimedSlot := max(state.Slot(r.admissions.slots[m.self]), admissionMargin) - admissionMargin
-	ownSlot := state.GetEndedSlot(c.ClusterTime - (c.Now - r.admissions.admittedAt))
-	m.precedesOwner = claimedSlot != 0 && !m.isOwner() && (!c.View.Synchronized || ownSlot < claimedSlot && claimedSlot <= c.GetEndedSlot())
+	c, m, a := r.context, &r.membership, &r.admissions
+	if owner := m.owners[m.self]; a.claimedIncarnation != 0 && owner >= a.claimedIncarnation {
+		m.precedesOwner = owner > a.claimedIncarnation
+		return
+	}
+	claimedSlot := max(state.Slot(a.slots[m.self]), admissionMargin) - admissionMargin
+	ownSlot := state.GetEndedSlot(c.ClusterTime - (c.Now - a.startedAt))
+	m.precedesOwner = claimedSlot != 0 && (!c.View.Synchronized || ownSlot < claimedSlot && claimedSlot <= c.GetEndedSlot())
 }

@@ -64,13 +64,18 @@ type Standing struct {
 	Trusted bool
 	// WasRebuilt states that the process has been Trusted at some time.
 	WasRebuilt bool
-	// AdmittedAt is the monotonic time at which the process started or last claimed the ownership.
-	AdmittedAt time.Duration
+	// StartedAt is the monotonic time at which the process started.
+	StartedAt time.Duration
+	// ClaimedIncarnation is the one with which the process last claimed the ownership, or 0.
+	ClaimedIncarnation uint64
 }
 
 // GetStanding returns the Standing for a Replica that succeeds r in the same process.
 func (r *Replica) GetStanding() Standing {
-	return Standing{Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt, AdmittedAt: r.admissions.admittedAt}
+	return Standing{
+		Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt,
+		StartedAt: r.admissions.startedAt, ClaimedIncarnation: r.admissions.claimedIncarnation,
+	}
 }
 
 // IsReplaced reports whether another process of this node has taken over while this one ran.

@@ -83,7 +83,8 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 		r.membership = newMembership(context.Region, r.quorums, r.membership.promise, random.Uint64())
 		r.membership.wasRebuilt = standing.WasRebuilt
 	}
-	r.announcer.followed, r.admissions.admittedAt = r.membership.promise, standing.AdmittedAt
+	r.announcer.followed = r.membership.promise
+	r.admissions.startedAt, r.admissions.claimedIncarnation = standing.StartedAt, standing.ClaimedIncarnation
 	return r, nil
 }
 

@@ -91,7 +91,7 @@ func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 		c.correctClock(created)
 		c.hosts = append(c.hosts, created)
 		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() {
-			c.startProcess(created, ordering.Standing{Trusted: true, AdmittedAt: created.clock.getMonotonic(c.now)})
+			c.startProcess(created, ordering.Standing{Trusted: true, StartedAt: created.clock.getMonotonic(c.now)})
 		})
 	}
 	return c
@@ -202,7 +202,7 @@ func (c *cluster) restartHost(h *host) {
 			c.skipSlots(h)
 		}
 		h.clock.resetMonotonic(c.now, c.drawLogUniform(microsecond, 1000*time.Hour))
-		c.startProcess(h, ordering.Standing{AdmittedAt: h.clock.getMonotonic(c.now)})
+		c.startProcess(h, ordering.Standing{StartedAt: h.clock.getMonotonic(c.now)})
 	}
 }
 

@@ -220,3 +220,35 @@ func TestPeerThatOnlyLoggedTheClaimExcludesTheEarlierProcess(t *testing.T) {
 		c.checkRecovery()
 	}))
 }
+
+// One of the pauses begins while the fence of the earlier process is in flight, so it claims after its replacement has.
+func TestClaimWithAnOutdatedFenceCountsInNoQuorum(t *testing.T) {
+	for uptime := 50 * millisecond; uptime <= 400*millisecond; uptime += 50 * millisecond {
+		t.Run(fmt.Sprint("pause after ", uptime), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
+			s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
+			require.NoError(t, c.catchFailure(func() {
+				s.initializeCluster()
+				writerDisk := writer.disk.cloneDurable()
+				s.crashHost(s.replaced, 0)
+				s.restartHost(s.replaced)
+				s.runFor(uptime)
+				resumesAt := s.now + 15*time.Second
+				s.replaced.process.pausedUntil = resumesAt
+				s.runFor(time.Second)
+				s.commitWithReplacement(newDisk(), emptyDisk)
+				s.replaceDisk(writer, writerDisk, oldDisk)
+				s.isolateHosts(writer)
+				require.Less(t, s.now+time.Second, resumesAt)
+				s.runFor(resumesAt - s.now)
+				s.restartHost(writer)
+				s.replaced.replacedPeers, s.network.linkFaults = []*host{writer}, nil
+				s.isolateHosts(reader)
+				s.runFor(5 * time.Second)
+				s.requireCommitSurvives([]*host{writer, reader})
+				c.checkRecovery()
+			}))
+		})
+	}
+}
