@@ -45,6 +45,8 @@ type Checkpoint struct {
 	path string
 	// isImport makes Load also revoke the requests in abandoned temporary checkpoints.
 	isImport bool
+	// unlockTemporary, if not nil, lets other imports revoke the PendingRequests.
+	unlockTemporary func()
 	// During a load, mutex guards the fields above and updateCount.
 	mutex       sync.Mutex
 	updateCount int

@@ -186,3 +186,19 @@ func TestCSVRowOfSpacesIsARecord(t *testing.T) {
 	_, err = readAllRecords("key,value\n, \n", InputOptions{IsVerbatim: true})
 	require.ErrorContains(t, err, "line 2: ")
 }
+
+func TestGzipThatEndsWithinALaterMemberIsAnError(t *testing.T) {
+	var member bytes.Buffer
+	writer := gzip.NewWriter(&member)
+	writer.Name, writer.Comment = "records.jsonl", "comment"
+	_, err := io.WriteString(writer, `{"key": "key", "value": "value"}`+"\n")
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+	for length := 1; length < member.Len(); length++ {
+		source, err := NewSource(strings.NewReader(member.String()+member.String()[:length]), InputOptions{})
+		for err == nil {
+			_, err = source.ReadRecord()
+		}
+		require.ErrorContains(t, err, "unexpected EOF", "length %d", length)
+	}
+}

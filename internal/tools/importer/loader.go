@@ -119,6 +119,9 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	}
 	ctx, l.cancelBatches = context.WithCancel(ctx)
 	defer l.cancelBatches()
+	if checkpoint.unlockTemporary != nil { // The next import may start while this one still waits for its attempts.
+		context.AfterFunc(ctx, checkpoint.unlockTemporary)
+	}
 	l.saveCheckpoint()
 	var sourceErr error
 	isReading := l.err == nil

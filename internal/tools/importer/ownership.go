@@ -55,7 +55,7 @@ func createTemporaryCheckpoint(clusterID string) (c *Checkpoint, release func(),
 	if err != nil {
 		return nil, nil, err
 	}
-	c = &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, path: filepath.Join(directory, temporaryCheckpointName)}
+	c = &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, path: filepath.Join(directory, temporaryCheckpointName), unlockTemporary: unlock}
 	return c, func() {
 		if len(c.PendingRequests) == 0 {
 			_ = os.RemoveAll(directory) // A later import deletes what remains.
@@ -78,7 +78,7 @@ func lockDirectory(directory string, mode int) (unlock func(), err error) {
 	return unlock, nil
 }
 
-// revokeAbandonedRequests revokes the PendingRequests of all temporary checkpoints whose import has ended.
+// revokeAbandonedRequests revokes the PendingRequests of all temporary checkpoints whose import sends no more batches.
 func revokeAbandonedRequests(ctx context.Context, committer Committer, clusterID string) error {
 	entries, _ := os.ReadDir(os.TempDir()) // No import has written to a directory that is absent.
 	for _, entry := range entries {

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -114,4 +116,42 @@ func startBlockedRevocation(t *testing.T, checkpoint *Checkpoint) (interrupt fun
 		commitErrors <- errors.New("interrupted")
 		require.ErrorContains(t, <-loadErrors, "interrupted")
 	}
+}
+
+func TestInterruptedImportIsRevokedWhileItWaitsForItsAttempts(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	checkpoint, release, err := AcquireCheckpoint("", "cluster")
+	require.NoError(t, err)
+	defer release()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	var revokedIDs []client.RequestID
+	session := NewSession(CommitterFunc(func(context.Context, *client.Txn) (*client.Result, error) {
+		interrupt()
+		for deadline := time.Now().Add(10 * time.Second); len(revokedIDs) == 0 && time.Now().Before(deadline); {
+			revokedIDs = importEmptySource(t, "")
+		}
+		return nil, context.DeadlineExceeded
+	}))
+	session.TrackRequests(checkpoint, func(context.Context) (client.RequestID, error) { return endedRequestID, nil })
+	source, err := NewSource(strings.NewReader(`{"key": "key", "value": "old"}`), InputOptions{})
+	require.NoError(t, err)
+	_, err = Load(ctx, source, checkpoint, Options{Layout: testLayout, Committer: session})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	require.Equal(t, []client.RequestID{endedRequestID}, revokedIDs)
+}
+
+// Another import may have read the checkpoint before it listed the ID.
+func TestBatchWhoseIDIsSavedAfterTheInterruptionIsNotSent(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	session := NewSession(CommitterFunc(func(context.Context, *client.Txn) (*client.Result, error) {
+		return nil, errors.New("the batch was sent")
+	}))
+	session.TrackRequests(&Checkpoint{}, func(context.Context) (client.RequestID, error) {
+		interrupt()
+		return endedRequestID, nil
+	})
+	_, err := session.Commit(ctx, client.NewTxn().Put("key", nil))
+	require.ErrorIs(t, err, context.Canceled)
 }

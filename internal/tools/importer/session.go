@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -95,7 +96,8 @@ func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.
 		sentAt := s.window.acquireSlot()
 		result, err := (*client.Result)(nil), context.Cause(ctx)
 		if err == nil && isTracked && transaction.ID == (client.RequestID{}) {
-			err = s.assignRequestID(ctx, transaction)
+			// No other import revokes an ID that was saved after the end of ctx.
+			err = cmp.Or(s.assignRequestID(ctx, transaction), context.Cause(ctx))
 			sentAt = time.Now() // The latency of the local disk is no sign of an overloaded cluster.
 		}
 		if err == nil {
