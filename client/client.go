@@ -43,6 +43,7 @@ type Client struct {
 	goroutines    sync.WaitGroup
 	monitorSignal chan struct{}
 	totals        *inFlightTotals
+	clusterID     *sharedClusterID // What any listed endpoint has last reported.
 
 	separatesLargeCalls bool
 
@@ -50,7 +51,6 @@ type Client struct {
 
 	mutex            sync.Mutex
 	endpoints        []*endpoint
-	clusterID        string        // What a listed endpoint has last reported.
 	regions          []*region     // In order of preference.
 	currentIndex     int           // Of the endpoint that collects the current batch.
 	lastFlushAt      time.Duration // Of a batch on any endpoint.
@@ -121,6 +121,7 @@ func createClient(options Options) *Client {
 		options:           options,
 		origin:            options.Clock(),
 		totals:            new(inFlightTotals),
+		clusterID:         new(sharedClusterID),
 		monitorSignal:     make(chan struct{}, 1),
 		retryBudget:       newBudget(retryTokensPerRequest, maxRetryTokens),
 		hedgeBudget:       newBudget(hedgeTokensPerRequest, maxHedgeTokens),

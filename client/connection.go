@@ -35,7 +35,7 @@ func (c *Client) maintainConnection(e *endpoint) {
 		c.mutex.Lock()
 		e.mayHaveMoved = !e.isDiscovered && e.isConnected && !errors.Is(err, errConnectionTimeout)
 		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
-		isRemoved := errors.Is(err, errOtherCluster) && c.removeFormerStandby(e)
+		isRemoved := e.isDiscovered && errors.Is(err, errOtherCluster) && c.removeFormerStandby(e)
 		if c.unlockAndNotify(); isRemoved {
 			return
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 )
@@ -12,20 +13,43 @@ import (
 
 var errOtherCluster = errors.New("the node is not in the cluster of the listed endpoints")
 
+// sharedClusterID is a cluster ID that the Clients for small and for large calls both update.
+type sharedClusterID struct{ value atomic.Value }
+
+func (s *sharedClusterID) setID(id string) { s.value.Store(id) }
+
+func (s *sharedClusterID) getID() string {
+	id, _ := s.value.Load().(string)
+	return id
+}
+
 // recordNode follows a message in which e names its node. It may disconnect e.
 func (c *Client) recordNode(e *endpoint, header apicodec.Header) {
 	e.node = *header.Node
 	if !e.isDiscovered {
-		c.clusterID = e.node.ClusterID
+		c.clusterID.setID(e.node.ClusterID)
+		e.clusterID.setID(e.node.ClusterID)
 	} else if e.node.ClusterID == "" && header.IsUnavailable { // It may join any cluster. If available, it runs an earlier release.
 		e.endSession(errOtherCluster)
 	}
-	for _, other := range c.endpoints {
-		if other.isDiscovered && other.isConnected && other.node.ClusterID != c.clusterID {
-			other.endSession(errOtherCluster)
+	c.disconnectOtherClusters()
+	c.discoverStandby(e)
+}
+
+func (c *Client) disconnectOtherClusters() {
+	for _, e := range c.endpoints {
+		if e.isConnected && c.isInOtherCluster(e) {
+			e.endSession(errOtherCluster)
 		}
 	}
-	c.discoverStandby(e)
+}
+
+func (c *Client) isInOtherCluster(e *endpoint) bool {
+	if e.isDiscovered {
+		return e.node.ClusterID != c.clusterID.getID()
+	}
+	latestID := e.clusterID.getID() // A node that has not joined a cluster has no ID.
+	return e.node.ClusterID != latestID && e.node.ClusterID != "" && latestID != ""
 }
 
 // isClusterInDoubt reports whether a connection that is being opened may show that the discovered

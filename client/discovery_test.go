@@ -129,3 +129,54 @@ func TestStandbyGetsCallsOnceTheListedEndpointIsDown(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+// The listed address leads one set of connections to the later cluster. The other set cannot reconnect, or has no reason to.
+func TestLargeAndSmallCallsUseTheSameCluster(t *testing.T) {
+	for name, isEarlierStopped := range map[string]bool{"discovered node": true, "listed node": false} {
+		t.Run(name, func(t *testing.T) {
+			const listedAddress = "listed:1"
+			var hasMoved, hasDialedLater, isLaterReachable atomic.Bool
+			var laterCallCount atomic.Int32
+			earlier := startRefusingNode(t, "earlier", true)
+			later := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: api.Identity{Name: "a", ClusterID: "later"}, Handle: func(call txn.Call) {
+				laterCallCount.Add(1)
+				apitest.CommitCall(call)
+			}})
+			c := connectClient(t, client.Options{Endpoints: []string{listedAddress}, AttemptTimeout: time.Minute, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+				switch {
+				case address != listedAddress:
+				case !hasMoved.Load():
+					address = earlier.server.Address
+				case !hasDialedLater.Swap(true) || isLaterReachable.Load():
+					address = later.Address
+				default:
+					return nil, syscall.ECONNREFUSED
+				}
+				return new(net.Dialer).DialContext(ctx, "tcp", address)
+			}})
+			tryPut := func(byteCount int) bool {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, err := c.Put(ctx, "key", make([]byte, byteCount))
+				return err == nil
+			}
+			const largeBytes = 64 << 10
+			require.Eventually(t, func() bool { return tryPut(0) && (!isEarlierStopped || tryPut(largeBytes)) }, 30*time.Second, time.Millisecond)
+			if hasMoved.Store(true); isEarlierStopped {
+				earlier.server.Stop()
+			}
+			require.Eventually(t, func() bool {
+				_, _ = tryPut(0), tryPut(largeBytes)
+				return laterCallCount.Load() > 0
+			}, 30*time.Second, time.Millisecond)
+
+			for _, byteCount := range []int{0, largeBytes} {
+				if previousCount := laterCallCount.Load(); tryPut(byteCount) {
+					require.Greater(t, laterCallCount.Load(), previousCount, "the earlier cluster committed a put of %d bytes", byteCount)
+				}
+			}
+			isLaterReachable.Store(true)
+			require.Eventually(t, func() bool { return tryPut(0) && tryPut(largeBytes) }, 30*time.Second, time.Millisecond)
+		})
+	}
+}

@@ -41,6 +41,8 @@ type endpoint struct {
 
 	// isDiscovered marks a standby that Options.Endpoints does not list.
 	isDiscovered bool
+	// clusterID is what the address of a listed endpoint has last reported.
+	clusterID *sharedClusterID
 	// mayHaveMoved is set from the reset of a listed endpoint's session until the next one opens or fails to.
 	mayHaveMoved  bool
 	connectionErr error
@@ -74,13 +76,14 @@ type connectionState struct {
 }
 
 func newEndpoint(address string, isFallback bool) *endpoint {
-	return &endpoint{address: address, isFallback: isFallback, senderSignal: make(chan struct{}, 1)}
+	return &endpoint{address: address, isFallback: isFallback, clusterID: new(sharedClusterID), senderSignal: make(chan struct{}, 1)}
 }
 
 // selectEndpoint returns the connected endpoint that should get call next, does not
 // have it and passes the optional filter, or nil. Among equals it prefers the one
 // that collects the current batch, so that batches are few and large.
 func (c *Client) selectEndpoint(call *call, filter func(*endpoint) bool, now time.Duration) *endpoint {
+	c.disconnectOtherClusters()
 	bestIndex, bestCost, isStarting := -1, 0, c.isStarting(now)
 	for offset := range c.endpoints {
 		index := (c.currentIndex + offset) % len(c.endpoints)

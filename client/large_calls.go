@@ -32,7 +32,7 @@ func (c *Client) selectClient(call *call) *Client {
 		large.totals, large.clusterID = c.totals, c.clusterID
 		for _, e := range c.endpoints { // A discovered one may be the only node that runs.
 			copied := newEndpoint(e.address, e.isFallback)
-			copied.isDiscovered, copied.mayHaveMoved = e.isDiscovered, e.mayHaveMoved
+			copied.isDiscovered, copied.mayHaveMoved, copied.clusterID = e.isDiscovered, e.mayHaveMoved, e.clusterID
 			large.endpoints = append(large.endpoints, copied)
 		}
 		large.startGoroutines()
