@@ -79,6 +79,22 @@ class ConnectionTest(unittest.IsolatedAsyncioTestCase):
                             return
         self.fail("the client opened no channel within 100 iterations")
 
+    async def test_reconnection_continues_after_a_thread_fails_to_start(self) -> None:
+        start_thread = threading.Thread.start
+        failing_names = ["forestamp-stream", "forestamp-probe"]
+
+        def start_or_fail(thread: threading.Thread) -> None:
+            if thread.name in failing_names:
+                failing_names.remove(thread.name)
+                raise RuntimeError("can't start new thread")
+            start_thread(thread)
+
+        node = await self.start_node()
+        with mock.patch("threading.Thread.start", start_or_fail):
+            async with AsyncClient([node.address], Options(attempt_timeout=30, max_attempts=1)) as client:
+                await client.commit(WRITE)
+        self.assertEqual(failing_names, [])
+
     async def test_close_ends_the_probe_thread(self) -> None:
         async with AsyncClient([reserve_address(self)]) as client:
             await self.wait_for_failures(client, 3)

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import contextlib
 import random
 import time
 from collections import OrderedDict, deque
@@ -171,6 +172,8 @@ class Node:
                 await self._run_stream()
             except ConnectionError as error:
                 cause = str(error)
+            except Exception as error:  # Such as a thread that cannot start, which may be temporary too.
+                cause = repr(error)
             finally:
                 self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
                 self._unsent.clear()
@@ -179,8 +182,9 @@ class Node:
                     self.end_attempt(attempt, pb.Error(code=pb.Error.UNAVAILABLE, message=self.connection_error))
             delay = _RECONNECT_DELAY if self._has_received else min(2 * delay, _MAX_RECONNECT_DELAY)
             await asyncio.sleep(random.uniform(0.5, 1.5) * delay)
-            async for probe_error in probe_address(self.address, _CONNECTION_TIMEOUT, _RECONNECT_DELAY):
-                self.connection_error, delay = f"connection to {self.address}: {probe_error}", _RECONNECT_DELAY
+            with contextlib.suppress(Exception):  # The probe is optional, and the stream reports a lasting cause.
+                async for probe_error in probe_address(self.address, _CONNECTION_TIMEOUT, _RECONNECT_DELAY):
+                    self.connection_error, delay = f"connection to {self.address}: {probe_error}", _RECONNECT_DELAY
 
     async def _run_stream(self) -> None:
         stream = Stream(self.address, self._options.credentials)

@@ -36,7 +36,11 @@ class Stream:
             "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
         )(self._iterate_requests())
         grpc_objects.update((channel, self._call))
-        threading.Thread(target=self._read_responses, args=(channel,), name="forestamp-stream", daemon=True).start()
+        try:
+            threading.Thread(target=self._read_responses, args=(channel,), name="forestamp-stream", daemon=True).start()
+        except Exception:
+            self.close()
+            raise
 
     async def write_request(self, request: pb.CommitStreamRequest) -> None:
         """Return once flow control has accepted request; never, if the stream fails first."""
