@@ -28,7 +28,9 @@ fix gave smaller messages a pool of their own, which only moved the size at whic
 
 **Still open.** `timeoutMs` is the last field of a request, and may be anywhere in JSON, so it is unknown while the message is held back. A
 timeout under 1 s can thus be exceeded when healthy calls fill the pool. Reading ahead into further memory only moves the load at which that
-begins, and refusing at once would fail every burst over 11 MiB.
+begins, and refusing at once would fail every burst over 11 MiB. Both together would close it, at the price of the limit on waiting
+messages: their pool of 19 MiB holds the windows of 140, but only 19 whole messages of 1 MiB. `TestLargeRequestsWaitForMemory` requires that
+27 of those wait in a pool of 7 MiB. Keeping both promises needs the timeout ahead of the message, which is a change of the public protocol.
 
 **Tests.** `TestSlowUploadsLeaveTheirMemoryToOthers`, `TestLargeWritesToAFailedGroupLeaveMemoryForOthers`, `TestMessageIsRefusedAfterItsMaximumWait`,
 `TestStreamContinuesAfterARefusedMessage`, `TestCallThatTimesOutWhileItWaitsForMemoryIsNotSubmitted`, `TestMethodsThatCommitNothingRefuseLargeMessages`.

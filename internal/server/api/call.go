@@ -129,7 +129,9 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 	pool := c.callPools.getCallPool(len(encoded), byteCount)
 	reserved, ok := pool.tryReserve(byteCount)
 	if !ok && !source.isRefused {
+		stopKeepalives := c.stream.startKeepalives()
 		reserved, ok = budget.reserveInput(c.ctx, pool, byteCount, bufferedBytes, receivedAt.Add(getMinTimeout(encoded)))
+		stopKeepalives()
 	}
 	waitTime := time.Since(receivedAt).Truncate(time.Millisecond)
 

@@ -22,12 +22,16 @@ const minReplyInterval = 1800 * time.Microsecond
 // maxPacedResultBytes is the size above which a result is worth a message of its own.
 const maxPacedResultBytes = 16 << 10
 
+// keepaliveInterval is well below the 3 s of silence after which the Go and Python clients close a connection.
+const keepaliveInterval = 500 * time.Millisecond
+
 // output is what a stream has to send.
 type output struct {
 	replies []*call
 	// The ResultDueIn of these counts from Service.startedAt.
 	acknowledgements []apicodec.Acknowledgement
 	isPongDue        bool
+	isKeepaliveDue   bool
 }
 
 // signalSender wakes the sender. The caller holds the mutex.
@@ -36,6 +40,29 @@ func (s *stream) signalSender() {
 		s.isSenderSignaled = true
 		sendSignal(s.senderSignal)
 	}
+}
+
+// startKeepalives makes s, which may be nil, send a message every keepaliveInterval until the returned function is
+// called. A receiver that waits for memory reads no ping, so its client would otherwise take the node for failed.
+func (s *stream) startKeepalives() (stopKeepalives func()) {
+	if s == nil {
+		return func() {}
+	}
+	stopped := make(chan struct{})
+	go func() {
+		for ticks := time.Tick(keepaliveInterval); ; {
+			select {
+			case <-stopped:
+				return
+			case <-ticks:
+			}
+			s.mutex.Lock()
+			s.pending.isKeepaliveDue = true
+			s.signalSender()
+			s.mutex.Unlock()
+		}
+	}()
+	return func() { close(stopped) }
 }
 
 // addStamps acknowledges the leading stamps that belong to s, and returns the rest.
@@ -136,7 +163,7 @@ func (s *stream) sendOutput(taken *output) (err error) {
 	}
 	prefetchReplies(taken.replies)
 	replies, acknowledgements, pong := taken.replies, taken.acknowledgements, taken.isPongDue
-	for ; err == nil && (len(replies) > 0 || len(acknowledgements) > 0 || pong); pong = false {
+	for isDue := pong || taken.isKeepaliveDue; err == nil && (len(replies) > 0 || len(acknowledgements) > 0 || isDue); isDue, pong = false, false {
 		count := min(len(acknowledgements), maxAcknowledgementCount)
 		message := s.service.newStreamMessage(apicodec.Header{Pong: pong, Node: s.takeNodeUpdate(), Acknowledgements: acknowledgements[:count]})
 		acknowledgements = acknowledgements[count:]

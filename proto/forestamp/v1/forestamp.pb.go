@@ -1406,7 +1406,8 @@ func (x *Call) GetReportsLatency() bool {
 }
 
 // CommitStreamResponse is a batch of replies. The server sends one when the
-// stream opens, and then only for replies, acknowledgements and pongs.
+// stream opens, and then only for replies, acknowledgements and pongs, and
+// every 500 ms while calls of the stream wait for memory.
 type CommitStreamResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
