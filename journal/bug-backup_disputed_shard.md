@@ -8,6 +8,6 @@
 
 **Fix.** It records each shard that is disputed at its start, at the end of the group or at its own end in `disputed_shards` of the manifest, and exits 1, as does
 `restore --verify-only`. The record outlasts a resumption, because an overwrite ends the mismatch while the cut keeps the old row. The files stay and can be
-restored: a cluster in that state should not be left without any backup. A difference that is found and overwritten between two of those checks is missed.
+restored: a cluster in that state should not be left without any backup. A [later fix](bug-backup_prepare_ignores_difference.md) covers the time between those checks.
 
 **Test.** `backup.TestBackupFailsIfReplicasDifferWithoutAMajority`, `TestBackupIgnoresADifferenceWithAQuarantinedReplica`.

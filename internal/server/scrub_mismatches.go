@@ -158,13 +158,7 @@ func (r scrubRound) listFoundMismatches() (mismatches []shardMismatch) {
 
 // listMismatches returns the mismatches that any replica knew and that the round has not settled, and those that it found.
 func (r scrubRound) listMismatches() []shardMismatch {
-	mismatches := slices.DeleteFunc(r.listKnownMismatches(), func(known shardMismatch) bool {
-		compared, found := r.compareSpan(known.Start)
-		if found != nil {
-			return found.HasMajority && !known.HasMajority && containsAll(compared, known.Replicas)
-		}
-		return len(compared) > 1 && containsAll(compared, known.Replicas)
-	})
+	mismatches := slices.DeleteFunc(r.listKnownMismatches(), r.isSuperseded)
 	for _, found := range r.listFoundMismatches() {
 		if r.isNewMismatch(found, mismatches) {
 			mismatches = append(mismatches, found)
@@ -172,6 +166,24 @@ func (r scrubRound) listMismatches() []shardMismatch {
 	}
 	slices.SortStableFunc(mismatches, func(a, b shardMismatch) int { return a.Start.Shard - b.Start.Shard })
 	return mismatches
+}
+
+// isSuperseded reports whether the round's comparison of the span of known takes the place of known.
+func (r scrubRound) isSuperseded(known shardMismatch) bool {
+	compared, found := r.compareSpan(known.Start)
+	if len(compared) < 2 {
+		return false
+	}
+	if containsAll(compared, known.Replicas) {
+		return found == nil || found.HasMajority && !known.HasMajority
+	}
+	// A quarantined replica takes part in no round, so the others show whether a difference remains without it.
+	for _, other := range r.listKnownMismatches() {
+		if other.HasMajority {
+			compared = append(compared, other.Replicas...)
+		}
+	}
+	return !known.HasMajority && containsAll(compared, known.Replicas)
 }
 
 // listUndecidedSpans returns the first spans that differ without a majority, whose rows may show one.

@@ -68,6 +68,15 @@ func TestCopyOfOneSideDoesNotDecideAMismatch(t *testing.T) {
 	}
 }
 
+func TestRemainingReplicasSettleAMismatchWithAQuarantinedOne(t *testing.T) {
+	quarantine := shardMismatch{Start: storage.SpanStart{Shard: 1}, HasMajority: true, Replicas: []string{"a"}, Slot: 5}
+	known := []shardMismatch{{Replicas: []string{"a", "b"}, Slot: 4}, quarantine}
+	b, c := newScrubAnswer("b", 1, 1), newScrubAnswer("c", 1, 1)
+	require.Equal(t, known[:1], runScrubRound(6, 2, known[:1], b, c), "the absent replica is not quarantined")
+	require.Equal(t, known[1:], runScrubRound(6, 2, known, b, c))
+	require.Equal(t, []shardMismatch{{Replicas: []string{"b", "c"}, Slot: 6}, quarantine}, runScrubRound(6, 2, known, b, newScrubAnswer("c", 9, 1)))
+}
+
 func TestMismatchLimitHidesNoContradictedReplica(t *testing.T) {
 	known := []shardMismatch{{HasMajority: true, Replicas: []string{"e"}, Slot: 4}}
 	for index := range maxMismatchCount {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/state"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 // NoCopiedSlot is the Evidence.FirstCopiedSlot of a store that holds no unverified copy.
@@ -43,4 +44,16 @@ func ListContradicted(evidence []Evidence, writeSlot state.Slot, replicaCount in
 		return nil
 	}
 	return nodes
+}
+
+// AddDisputedShards appends those shards of the mismatches without a majority in statuses that shards lacks. A status may be nil.
+func AddDisputedShards(shards []uint32, statuses ...*adminv1.NodeStatus) []uint32 {
+	for _, status := range statuses {
+		for _, mismatch := range status.GetShardMismatches() {
+			if !mismatch.HasMajority && !slices.Contains(shards, mismatch.Shard) {
+				shards = append(shards, mismatch.Shard)
+			}
+		}
+	}
+	return shards
 }

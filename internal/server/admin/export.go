@@ -47,6 +47,11 @@ func (s *Service) exportHeldCut(ctx context.Context, e *exporter, slot state.Slo
 	if err != nil {
 		return err
 	}
+	e.listDisputedShards = func() []uint32 {
+		s.cuts.mutex.Lock()
+		defer s.cuts.mutex.Unlock()
+		return cut.disputedShards
+	}
 	finished := make(chan error, 1)
 	go func() {
 		defer cut.exports.Done()
@@ -68,6 +73,8 @@ type exporter struct {
 	nextReadAt     time.Time
 	reportedAt     time.Time // Of the last message without rows.
 	storeFirstSlot uint64    // As of the start of the export.
+	// listDisputedShards is nil unless the cut is held.
+	listDisputedShards func() []uint32
 }
 
 func (e *exporter) sendShards(ctx context.Context, view *storage.View, shards *adminv1.ShardRange) error {
@@ -90,6 +97,9 @@ func (e *exporter) sendShards(ctx context.Context, view *storage.View, shards *a
 // sendProgress sends a message without rows.
 func (e *exporter) sendProgress(response *adminv1.ExportResponse) error {
 	response.StoreFirstSlot, e.reportedAt = e.storeFirstSlot, time.Now()
+	if e.listDisputedShards != nil {
+		response.DisputedShards = e.listDisputedShards()
+	}
 	return e.stream.Send(response)
 }
 

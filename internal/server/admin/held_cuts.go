@@ -34,6 +34,8 @@ type heldCut struct {
 	// Guarded by heldCuts.mutex. The hosts of one backup share the cut, so lease is the longest of theirs.
 	lease     time.Duration
 	expiresAt time.Time
+	// disputedShards is guarded likewise. An overwrite of the differing row ends a mismatch, but the view keeps that row.
+	disputedShards []uint32
 }
 
 // HoldCut implements adminv1.AdminServer.
@@ -52,7 +54,7 @@ func (s *Service) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) 
 	if err != nil {
 		return nil, convertError(err)
 	}
-	cut := &heldCut{view: view, lease: lease, expiresAt: time.Now().Add(lease)}
+	cut := &heldCut{view: view, lease: lease, expiresAt: time.Now().Add(lease), disputedShards: AddDisputedShards(nil, s.backend.GetNodeStatus())}
 	cut.ctx, cut.release = context.WithCancelCause(context.Background())
 	s.cuts.addCut(slot, cut)
 	go s.watchCut(slot, cut)
@@ -88,13 +90,16 @@ func (h *heldCuts) updateCut(slot state.Slot, update func(*heldCut)) (*heldCut, 
 }
 
 // watchCut releases cut when its lease ends, or when a write waits for disk space.
+// Until then it collects the disputed shards, each of which the status lists for at least one scrub interval.
 func (s *Service) watchCut(slot state.Slot, cut *heldCut) {
 	for isHeld := true; isHeld; {
 		time.Sleep(leaseCheckInterval)
 		if cut.view.IsReleaseRequired() {
 			cut.release(errors.New("the node released the cut, because its disk is full"))
 		}
+		status := s.backend.GetNodeStatus()
 		s.cuts.mutex.Lock()
+		cut.disputedShards = AddDisputedShards(cut.disputedShards, status)
 		if time.Now().After(cut.expiresAt) {
 			cut.release(errors.New("the lease of the cut has ended"))
 		}

@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -18,4 +21,57 @@ func TestRenewalKeepsTheLongestLease(t *testing.T) {
 		require.NoError(t, err)
 		require.GreaterOrEqual(t, cut.expiresAt, expected)
 	}
+}
+
+// mismatchBackend lists each element of mismatches in one status.
+type mismatchBackend struct {
+	Backend
+	store      *storage.Store
+	mismatches chan *adminv1.ShardMismatch
+}
+
+func (b mismatchBackend) CutState(_ context.Context, slot state.Slot, _ func()) (*storage.View, error) {
+	return b.store.Apply(&state.WriteBatch{AppliedSlot: slot, Cut: true})
+}
+
+func (b mismatchBackend) GetNodeStatus() *adminv1.NodeStatus {
+	select {
+	case mismatch := <-b.mismatches:
+		return &adminv1.NodeStatus{ShardMismatches: []*adminv1.ShardMismatch{mismatch}}
+	default:
+		return &adminv1.NodeStatus{}
+	}
+}
+
+func (mismatchBackend) GetExpiredRequests() *adminv1.RequestSet { return nil }
+
+type lastResponseStream struct {
+	adminv1.Admin_ExportServer
+	last *adminv1.ExportResponse
+}
+
+func (*lastResponseStream) Context() context.Context { return context.Background() }
+
+func (s *lastResponseStream) Send(response *adminv1.ExportResponse) error {
+	s.last = response
+	return nil
+}
+
+func TestExportListsTheShardsThatWereDisputedSinceTheCut(t *testing.T) {
+	disk, err := storage.Open(t.TempDir(), storage.Options{ShardCount: 16})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, disk.Close()) }()
+	backend := mismatchBackend{store: disk.Store, mismatches: make(chan *adminv1.ShardMismatch, 3)}
+	for _, mismatch := range []*adminv1.ShardMismatch{{Shard: 7}, {Shard: 8}, {Shard: 9, HasMajority: true}} {
+		backend.mismatches <- mismatch
+	}
+	service, stream := NewService(backend), new(lastResponseStream)
+	_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: 2, LeaseS: 3600, IsNew: true})
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return len(backend.mismatches) == 0 }, time.Minute, 10*time.Millisecond)
+
+	require.NoError(t, service.Export(&adminv1.ExportRequest{Slot: 2, HeldShards: &adminv1.ShardRange{End: 16}}, stream))
+	require.Equal(t, []uint32{7, 8}, stream.last.DisputedShards)
+	_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: 2})
+	require.NoError(t, err)
 }

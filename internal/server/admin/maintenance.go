@@ -30,11 +30,13 @@ func describeCatchUp(progress *adminv1.CatchUpProgress) string {
 }
 
 // describeRepair advises a rebuild of quarantined only while a majority of its
-// group is known to have lost no write, which is the limit of the fault model.
+// group is known to have lost no write, which is the limit of the fault model, and diagnoseShards does not advise against it.
 func describeRepair(cluster *adminv1.ClusterStatus, quarantined *adminv1.Member) string {
 	var incomplete []string
+	var mismatches []*adminv1.ShardMismatch
 	for _, member := range cluster.Members {
 		status := member.Status
+		mismatches = append(mismatches, status.GetShardMismatches()...)
 		if member.Group == quarantined.Group && member != quarantined && (!status.GetVoting() || status.Rebuilding) {
 			incomplete = append(incomplete, member.Name)
 		}
@@ -43,6 +45,11 @@ func describeRepair(cluster *adminv1.ClusterStatus, quarantined *adminv1.Member)
 	if len(incomplete) >= len(cluster.Regions)/2 {
 		return fmt.Sprintf("%s. Replace its data directory only if %d other replicas of group %d have kept their disks; that is not confirmed for %s",
 			cause, len(cluster.Regions)/2+1, quarantined.Group, strings.Join(incomplete, ", "))
+	}
+	for _, mismatch := range mismatches {
+		if !mismatch.HasMajority && slices.Contains(mismatch.Replicas, quarantined.Name) {
+			return fmt.Sprintf("%s. Keep its data directory until the other replicas have compared shard %d again", cause, mismatch.Shard)
+		}
 	}
 	return cause + ". Stop it, move its data directory away and start it"
 }
@@ -54,11 +61,6 @@ func diagnoseShards(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding
 			problem := fmt.Sprintf("shard %d of group %d is corrupt: the checksum on %s is not that of a majority of the replicas",
 				mismatch.Shard, member.Group, strings.Join(mismatch.Replicas, ", "))
 			if !mismatch.HasMajority {
-				if slices.ContainsFunc(cluster.Members, func(m *adminv1.Member) bool {
-					return m.Status.GetQuarantine() != nil && slices.Contains(mismatch.Replicas, m.Name)
-				}) {
-					continue // A majority has since contradicted that replica on another shard.
-				}
 				problem = fmt.Sprintf("shard %d of group %d differs among %s, and no majority shows which is correct: rebuild none of them, and start any replica that is down",
 					mismatch.Shard, member.Group, strings.Join(mismatch.Replicas, ", "))
 			}

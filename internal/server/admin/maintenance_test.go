@@ -39,3 +39,16 @@ func TestRebuildIsAdvisedOnlyWithinTheLimitOnLostWrites(t *testing.T) {
 		require.Contains(t, describeRepair(cluster, cluster.Members[0]), "only if 2 other replicas of group 0 have kept their disks; that is not confirmed for c")
 	}
 }
+
+func TestQuarantineHidesNoMismatchWithoutAMajority(t *testing.T) {
+	mismatch := &adminv1.ShardMismatch{Shard: 3, Replicas: []string{"a", "b", "c"}}
+	cluster := &adminv1.ClusterStatus{Regions: []string{"a", "b", "c"}, Members: []*adminv1.Member{
+		{Name: "a", Status: &adminv1.NodeStatus{Quarantine: &adminv1.ShardMismatch{Shard: 17}}},
+		{Name: "b", Status: &adminv1.NodeStatus{Voting: true, ShardMismatches: []*adminv1.ShardMismatch{mismatch}}},
+		{Name: "c", Status: &adminv1.NodeStatus{Voting: true}},
+	}}
+	require.Len(t, diagnoseShards(cluster), 1)
+	require.Contains(t, describeRepair(cluster, cluster.Members[0]), "Keep its data directory until the other replicas have compared shard 3")
+	mismatch.Replicas = []string{"b", "c"}
+	require.Contains(t, describeRepair(cluster, cluster.Members[0]), "move its data directory away")
+}

@@ -156,6 +156,7 @@ func (g *groupCopier) copyPart(node string, receiveBatch batchReceiver) error {
 	}
 	part.Bytes, part.SHA256, part.StoreFirstSlot = info.Size(), hex.EncodeToString(digest.Sum(nil)), last.StoreFirstSlot
 	g.group.Parts, g.group.NextShard, g.manifest.AppliedRequests = append(g.group.Parts, part), last.NextShard, last.AppliedRequests
+	g.group.DisputedShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.group.DisputedShards, last.DisputedShards))))
 	if last.AppliedRequests != nil {
 		g.group.NextShard, g.group.IsComplete = g.Status.ShardCount, true
 	}

@@ -21,6 +21,13 @@ func TestBackupFailsIfReplicasDifferWithoutAMajority(t *testing.T) {
 		"found after the copy": func(_ backup.Cluster, replicas []*mockReplica) {
 			replicas[0].onRelease.Store(new(func() { replicas[1].updateStatus(disputed) }))
 		},
+		"overwritten between the cut and the copy": func(_ backup.Cluster, replicas []*mockReplica) {
+			replicas[0].disputedShards.Store(&[]uint32{7})
+		},
+		"one of the replicas is quarantined": func(_ backup.Cluster, replicas []*mockReplica) {
+			replicas[0].updateStatus(disputed)
+			replicas[1].updateStatus(&adminv1.NodeStatus{Quarantine: &adminv1.ShardMismatch{Shard: 8}})
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster, replicas := startMockCluster(t, 1)
@@ -38,9 +45,7 @@ func TestBackupFailsIfReplicasDifferWithoutAMajority(t *testing.T) {
 
 func TestBackupIgnoresADifferenceWithAQuarantinedReplica(t *testing.T) {
 	cluster, replicas := startMockCluster(t, 1)
-	replicas[0].updateStatus(&adminv1.NodeStatus{ShardMismatches: []*adminv1.ShardMismatch{
-		{Shard: 7, Replicas: []string{"node0", "node1"}}, {Shard: 8, Replicas: []string{"node1"}, HasMajority: true},
-	}})
+	replicas[0].updateStatus(&adminv1.NodeStatus{ShardMismatches: []*adminv1.ShardMismatch{{Shard: 8, Replicas: []string{"node1"}, HasMajority: true}}})
 	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{Slot: 2})
 	require.NoError(t, err)
 }

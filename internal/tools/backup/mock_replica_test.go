@@ -28,6 +28,8 @@ type mockReplica struct {
 	readSlot      atomic.Uint64
 	afterRows     atomic.Pointer[func()] // Runs in the first export.
 	onRelease     atomic.Pointer[func()] // Runs when the cut is released.
+
+	disputedShards atomic.Pointer[[]uint32] // Of the cut.
 }
 
 func (r *mockReplica) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (*adminv1.NodeStatus, error) {
@@ -70,7 +72,11 @@ func (r *mockReplica) Export(_ *adminv1.ExportRequest, stream adminv1.Admin_Expo
 	if callback := r.afterRows.Swap(nil); callback != nil {
 		(*callback)()
 	}
-	return stream.Send(&adminv1.ExportResponse{AppliedRequests: &adminv1.RequestSet{BeforeMs: 1}, StoreFirstSlot: self.StoreFirstSlot})
+	last := &adminv1.ExportResponse{AppliedRequests: &adminv1.RequestSet{BeforeMs: 1}, StoreFirstSlot: self.StoreFirstSlot}
+	if shards := r.disputedShards.Load(); shards != nil {
+		last.DisputedShards = *shards
+	}
+	return stream.Send(last)
 }
 
 func startMockCluster(t *testing.T, groupCount int) (cluster backup.Cluster, replicas []*mockReplica) {

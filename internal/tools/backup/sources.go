@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -89,16 +90,8 @@ func listCorruptNodes(statuses []*adminv1.NodeStatus) (names []string) {
 // recordDisputedShards durably adds to Group.DisputedShards. The replicas forget a mismatch
 // once the differing row is overwritten, but the cut still holds that row.
 func (g *groupCopier) recordDisputedShards(statuses []*adminv1.NodeStatus) error {
-	corruptNodes, shardCount := listCorruptNodes(statuses), len(g.group.DisputedShards)
-	for _, node := range statuses {
-		for _, mismatch := range node.GetShardMismatches() {
-			isExplained := slices.ContainsFunc(mismatch.Replicas, func(name string) bool { return slices.Contains(corruptNodes, name) })
-			if !isExplained && !slices.Contains(g.group.DisputedShards, mismatch.Shard) {
-				g.group.DisputedShards = append(g.group.DisputedShards, mismatch.Shard)
-			}
-		}
-	}
-	if len(g.group.DisputedShards) == shardCount {
+	shardCount := len(g.group.DisputedShards)
+	if g.group.DisputedShards = admin.AddDisputedShards(g.group.DisputedShards, statuses...); len(g.group.DisputedShards) == shardCount {
 		return nil
 	}
 	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))

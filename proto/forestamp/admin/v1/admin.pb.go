@@ -2281,6 +2281,9 @@ type ExportResponse struct {
 	NextShard uint32 `protobuf:"varint,3,opt,name=next_shard,json=nextShard,proto3" json:"next_shard,omitempty"`
 	// With next_shard or applied_requests: that field of the replica's NodeStatus.
 	StoreFirstSlot uint64 `protobuf:"varint,4,opt,name=store_first_slot,json=storeFirstSlot,proto3" json:"store_first_slot,omitempty"`
+	// With store_first_slot and held_shards: the shards for which the replica has known
+	// a mismatch without a majority at any time since it took the cut.
+	DisputedShards []uint32 `protobuf:"varint,5,rep,packed,name=disputed_shards,json=disputedShards,proto3" json:"disputed_shards,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2341,6 +2344,13 @@ func (x *ExportResponse) GetStoreFirstSlot() uint64 {
 		return x.StoreFirstSlot
 	}
 	return 0
+}
+
+func (x *ExportResponse) GetDisputedShards() []uint32 {
+	if x != nil {
+		return x.DisputedShards
+	}
+	return nil
 }
 
 type ExpireRequestsRequest struct {
@@ -2802,13 +2812,14 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12?\n" +
 	"\vheld_shards\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.ShardRangeR\n" +
 	"heldShards\x12\x1e\n" +
-	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\"\xd1\x01\n" +
+	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\"\xfa\x01\n" +
 	"\x0eExportResponse\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\x12I\n" +
 	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\x12\x1d\n" +
 	"\n" +
 	"next_shard\x18\x03 \x01(\rR\tnextShard\x12(\n" +
-	"\x10store_first_slot\x18\x04 \x01(\x04R\x0estoreFirstSlot\"r\n" +
+	"\x10store_first_slot\x18\x04 \x01(\x04R\x0estoreFirstSlot\x12'\n" +
+	"\x0fdisputed_shards\x18\x05 \x03(\rR\x0edisputedShards\"r\n" +
 	"\x15ExpireRequestsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
