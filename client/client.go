@@ -8,8 +8,8 @@
 //		Add("{bob}/balance", 30).
 //		Move("{bob}/item/7", "{alice}/item/7"))
 //
-// A Client batches concurrent transactions on one stream per node, with a second
-// for large ones, retries with the same request ID, avoids and hedges around a slow or
+// A Client batches concurrent transactions on one stream per node, with two more
+// for larger ones, retries with the same request ID, avoids and hedges around a slow or
 // paused node, and can fall back to other regions. A transaction applies at most once,
 // and an *Error tells whether it may have applied.
 package client
@@ -59,6 +59,7 @@ type Client struct {
 	requestCount     int
 	inFlightCount    int
 	largeCallClient  *Client
+	mediumCallClient *Client
 	// recentRequestBytes counts from rateMeasuredAt.
 	recentRequestBytes int
 	rateMeasuredAt     time.Duration
@@ -195,7 +196,7 @@ func (c *Client) Commit(ctx context.Context, transaction *Txn) (*Result, error) 
 	} else if invalid != nil {
 		return nil, call.newError(invalid, nil)
 	}
-	return c.selectClient(call).runCall(ctx, call)
+	return c.selectClient(call, transaction).runCall(ctx, call)
 }
 
 func (c *Client) runCall(ctx context.Context, call *call) (result *Result, err error) {
@@ -228,7 +229,7 @@ func (c *Client) runCall(ctx context.Context, call *call) (result *Result, err e
 func (c *Client) CommitAsync(transaction *Txn, callback func(*Result, error)) {
 	if call, invalid := newCall(transaction); invalid != nil {
 		c.deliverRefusal(callback, call.newError(invalid, nil))
-	} else if err := c.selectClient(call).startCall(call, callback); err != nil {
+	} else if err := c.selectClient(call, transaction).startCall(call, callback); err != nil {
 		c.deliverRefusal(callback, err)
 	}
 }
@@ -300,9 +301,12 @@ func (c *Client) Close() {
 	for _, e := range c.endpoints {
 		c.failAttempts(e.attempts)
 	}
-	large := c.largeCallClient
-	if c.unlockAndNotify(); large != nil {
-		large.Close()
+	others := [...]*Client{c.mediumCallClient, c.largeCallClient}
+	c.unlockAndNotify()
+	for _, other := range others {
+		if other != nil {
+			other.Close()
+		}
 	}
 	c.cancel()
 	c.goroutines.Wait()

@@ -1,15 +1,20 @@
 package client
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/forestamp/forestamp/internal/format/apicodec"
+)
 
 // A stream is ordered, so a large call delays all later ones while it is sent or waits for the node's memory.
 // It would also make its node seem slow to them. Large calls therefore go through a second Client, with its
-// own connections and measurements, which the first such call starts.
+// own connections and measurements, which the first such call starts. Medium calls have a third: they are
+// sent quickly, but exceed apicodec.MaxSmallCallBytes, and so can wait while the node has memory for small ones.
 
 // minLargeCallBytes keeps a batch of the other calls within the size that a node receives without waiting.
 const minLargeCallBytes = 60 << 10
 
-// inFlightTotals is what Options.MaxInFlight and Options.MaxInFlightBytes bound, over both Clients.
+// inFlightTotals is what Options.MaxInFlight and Options.MaxInFlightBytes bound, over all three Clients.
 type inFlightTotals struct{ callCount, byteCount atomic.Int64 }
 
 // addCalls returns the totals before the addition.
@@ -17,17 +22,21 @@ func (t *inFlightTotals) addCalls(callCount, byteCount int64) (previousCount, pr
 	return t.callCount.Add(callCount) - callCount, t.byteCount.Add(byteCount) - byteCount
 }
 
-// selectClient returns the Client that runs call.
-func (c *Client) selectClient(call *call) *Client {
-	if len(call.body) < minLargeCallBytes {
+// selectClient returns the Client that runs call, which encodes transaction.
+func (c *Client) selectClient(call *call, transaction *Txn) *Client {
+	if len(call.body)+apicodec.EstimateCallBytes(1, len(transaction.Conditions)+len(transaction.Operations)) <= apicodec.MaxSmallCallBytes {
 		return c
+	}
+	selected := &c.largeCallClient
+	if len(call.body) < minLargeCallBytes {
+		selected = &c.mediumCallClient
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.separatesLargeCalls || c.isClosed {
 		return c
 	}
-	if c.largeCallClient == nil {
+	if *selected == nil {
 		large := createClient(c.options)
 		large.totals, large.clusterID = c.totals, c.clusterID
 		for _, e := range c.endpoints { // A discovered one may be the only node that runs.
@@ -36,7 +45,7 @@ func (c *Client) selectClient(call *call) *Client {
 			large.endpoints = append(large.endpoints, copied)
 		}
 		large.startGoroutines()
-		c.largeCallClient = large
+		*selected = large
 	}
-	return c.largeCallClient
+	return *selected
 }

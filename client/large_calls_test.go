@@ -15,7 +15,7 @@ import (
 
 // startNodeThatHoldsLargeCalls returns the address of a node that commits only the calls on the key "small", and the others.
 func startNodeThatHoldsLargeCalls(t *testing.T) (address string, heldCalls chan txn.Call) {
-	heldCalls = make(chan txn.Call, 100)
+	heldCalls = make(chan txn.Call, 1000)
 	return apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: func(call txn.Call) {
 		if call.Request.Operations[0].Key == "small" {
 			apitest.CommitCall(call)
@@ -60,5 +60,26 @@ func TestLargeAndSmallCallsShareTheLimitsOnCallsInFlight(t *testing.T) {
 		require.NoError(t, <-errs)
 		_, err = c.Put(t.Context(), "small", nil)
 		require.NoError(t, err)
+	}
+}
+
+func TestMediumCallsThatWaitForTheNodeDelayNoSmallCall(t *testing.T) {
+	manyGets := client.NewTxn()
+	for range 1000 {
+		manyGets.Get("held")
+	}
+	for name, transaction := range map[string]*client.Txn{"operations": manyGets, "bytes": client.NewTxn().Put("held", make([]byte, 30<<10))} {
+		t.Run(name, func(t *testing.T) {
+			address, heldCalls := startNodeThatHoldsLargeCalls(t)
+			c := connectClient(t, client.Options{Endpoints: []string{address}, AttemptTimeout: time.Hour})
+			for range cap(heldCalls) {
+				c.CommitAsync(transaction, func(*client.Result, error) {})
+			}
+			<-heldCalls
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			_, err := c.Put(ctx, "small", nil)
+			require.NoError(t, err)
+		})
 	}
 }

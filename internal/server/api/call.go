@@ -113,7 +113,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		conditionCount += encoded[i].conditionCount
 		operationCount += encoded[i].operationCount
 	}
-	byteCount, bufferedBytes := len(encoded)*callBytes+(conditionCount+operationCount)*elementBytes, 0
+	byteCount, bufferedBytes := apicodec.EstimateCallBytes(len(encoded), conditionCount+operationCount), 0
 	if source.memory == nil {
 		byteCount += len(source.data)
 		bufferedBytes = len(source.data)
@@ -216,7 +216,7 @@ func (c *call) deliverReply(reply txn.Reply) {
 		time.AfterFunc(delay, c.repeatCall)
 		return
 	}
-	if c.resultBytes = getResultBytes(reply.Result); c.resultBytes > inlineResultBytes && !c.resultMemory.coversBytes(c.resultBytes) {
+	if c.resultBytes = getResultBytes(reply.Result); c.resultBytes > apicodec.InlineResultBytes && !c.resultMemory.coversBytes(c.resultBytes) {
 		c.resultMemory.releaseMemory()
 		var ok bool
 		if c.resultMemory, ok = caller.callPools.tryReserveResult(c.resultBytes); !ok {

@@ -7,24 +7,17 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 )
 
-// Estimates of the memory that a call occupies, apart from its message.
-const (
-	// inlineResultBytes of values and rows are charged to every call in advance,
-	// so a small result never waits for memory.
-	inlineResultBytes = 512
-	callBytes         = 256 + inlineResultBytes
-	// elementBytes is a decoded condition or operation with its part of the result.
-	elementBytes = 160
-	// rpcBytes is the goroutine and the transport's state of one RPC.
-	rpcBytes = 8 << 10
-)
+// rpcBytes estimates the memory of the goroutine and the transport's state of one RPC.
+const rpcBytes = 8 << 10
 
 // Messages, calls and results up to these sizes have pools that larger ones cannot occupy.
 const (
 	maxMediumMessageBytes = 2 * streamWindowBytes
-	maxSmallCallBytes     = 8 << 10
+	maxSmallCallBytes     = apicodec.MaxSmallCallBytes
 	maxSmallResultBytes   = 64<<10 - 1
 )
 

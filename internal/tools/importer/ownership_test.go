@@ -118,6 +118,23 @@ func startBlockedRevocation(t *testing.T, checkpoint *Checkpoint) (interrupt fun
 	}
 }
 
+func TestAbandonedRequestsAreRevokedBeforeTheFirstWrite(t *testing.T) {
+	t.Setenv("TMPDIR", t.TempDir())
+	startPipeImport(t, "cluster", endedRequestID)()
+	checkpoint, release, err := AcquireCheckpoint("", "cluster")
+	require.NoError(t, err)
+	defer release()
+	var sentIDs []client.RequestID
+	source := &generatedSource{recordCount: 1, getRecord: func(int) Record { return Record{Key: "key"} }}
+	_, err = Load(t.Context(), source, checkpoint, Options{Layout: testLayout, Committer: CommitterFunc(
+		func(_ context.Context, transaction *client.Txn) (*client.Result, error) {
+			sentIDs = append(sentIDs, transaction.ID)
+			return &client.Result{}, nil
+		})})
+	require.NoError(t, err)
+	require.Equal(t, []client.RequestID{endedRequestID, {}}, sentIDs)
+}
+
 func TestInterruptedImportIsRevokedWhileItWaitsForItsAttempts(t *testing.T) {
 	t.Setenv("TMPDIR", t.TempDir())
 	checkpoint, release, err := AcquireCheckpoint("", "cluster")
