@@ -1,6 +1,6 @@
 # A replica that had filled its disk stayed blocked after keys were deleted
 
-**Found by** a model-run variation of the test of [deletions on full disks](bug-deletions_block_flush.md).
+**Found by** a model-run variation of the test of [deletions on full disks](bug-deletions_block_flush.md), and by an independent, model-run test of rebuilds in which another program filled the disk.
 
 **Symptom.** One replica had a smaller disk than its peers, so no write was refused and it took its last block. After 62% of the keys were deleted it was still `disk-full` (2 of 2 runs).
 
@@ -12,4 +12,4 @@ The server decides this, so the simulator does not cover the trigger. A majority
 
 **Cost.** A whole copy, where freeing other files would have let the replica catch up from records.
 
-**Test.** `outagetest.TestReplicaThatHasFilledItsDiskRecoversOnceKeysAreDeleted`.
+**Tests.** `outagetest.TestReplicaThatHasFilledItsDiskRecoversOnceKeysAreDeleted`, `outagetest.TestRunningReplicaWithoutAFreeBlockResumesAfterKeysAreDeleted`.

@@ -13,7 +13,7 @@ import (
 // blockedStoreTimeout is how long a store must have been out of space, without a flush, before it is discarded.
 const blockedStoreTimeout = 10 * time.Second
 
-// monitorBlockedStore discards a redundant store that is out of space, once a snapshot would fit in its place.
+// monitorBlockedStore discards a redundant store that is out of space, once a snapshot would fit in its place or erasure requires it.
 // That store applies no deletion and frees nothing, and its replica asks for no snapshot, because it has slots to execute.
 func (s *Server) monitorBlockedStore() {
 	store := s.storage.Store
@@ -26,7 +26,7 @@ func (s *Server) monitorBlockedStore() {
 		if r == nil || time.Since(progressAt) < blockedStoreTimeout || !store.IsRedundant(max(state.Slot(r.writtenSlot.Load()), store.GetAppliedSlot())) {
 			continue
 		}
-		if slices.ContainsFunc(s.listGroupPeers(), s.checkSnapshotFitsWithoutStore) && store.IsOutOfSpace() {
+		if r.planErasureDiscard() || slices.ContainsFunc(s.listGroupPeers(), s.checkSnapshotFitsWithoutStore) && store.IsOutOfSpace() {
 			r.needsDiscard.Store(true)
 			r.requestStop()
 			progressAt = time.Now()

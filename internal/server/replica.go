@@ -36,7 +36,8 @@ type replica struct {
 	runners       [protocol.RoleCount]*roleRunner
 	pacer         pacer
 	stopping      atomic.Bool
-	needsDiscard  atomic.Bool // It stops so that a snapshot can take the space of its store.
+	needsDiscard  atomic.Bool   // It stops for a discard of its store.
+	erasureSlot   atomic.Uint64 // If not 0, the slot of that discard; see planErasureDiscard.
 	isLagging     atomic.Bool
 	commitLatency atomic.Int64   // A time.Duration.
 	diskReadCount atomic.Int32   // Of the batches that the readers have not completed.

@@ -17,8 +17,7 @@ const (
 )
 
 // runQuarantineEraser keeps the erasure of deleted values going until the server stops. No replica may be running.
-func (s *Server) runQuarantineEraser() error {
-	promise, err := s.readLoggedPromise()
+func (s *Server) runQuarantineEraser() (err error) {
 	interval := min(time.Duration(s.cluster.Load().ErasureBoundSeconds)*time.Second/erasureStepCount, maxErasureStepInterval)
 	for store := s.storage.Store; err == nil && sleepContext(s.ctx, interval); {
 		for _, peer := range s.listGroupPeers() {
@@ -27,13 +26,21 @@ func (s *Server) runQuarantineEraser() error {
 			_ = s.useStream(ctx, peer, snapshotStream, func(stream net.Conn) error { return store.SkipSlots(stream) })
 			cancel()
 		}
-		// The log deletes chunks and replaces segments only in an append.
-		s.storage.Log.Truncate(store.GetDurableSlot())
-		if err = store.RemoveOvertakenSnapshot(); err == nil && promise != nil {
-			err = s.storage.Log.Append(&state.LogWrite{Data: promise})
+		if err = store.RemoveOvertakenSnapshot(); err == nil {
+			err = s.truncateIdleLog()
 		}
 	}
 	return err
+}
+
+// truncateIdleLog deletes the chunks up to the durable slot and replaces an expired segment, which the log does only in an append. No replica may be running.
+func (s *Server) truncateIdleLog() error {
+	promise, err := s.readLoggedPromise()
+	if promise == nil {
+		return err
+	}
+	s.storage.Log.Truncate(s.storage.Store.GetDurableSlot())
+	return s.storage.Log.Append(&state.LogWrite{Data: promise})
 }
 
 // readLoggedPromise returns nil if the log has no chunk.

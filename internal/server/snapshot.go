@@ -42,8 +42,12 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 			return err
 		}
 		if needsDiscard {
-			// A store that is kept after all must be durable for the next replica.
-			if err := s.storage.Store.Flush(); err != nil {
+			if s.storage.Store.IsDiscarded() {
+				err = s.truncateIdleLog()
+			} else {
+				err = s.storage.Store.Flush() // A store that is kept after all must be durable for the next replica.
+			}
+			if err != nil {
 				return s.describeStorageError(err)
 			}
 			s.receivingSnapshot.Store(false)
@@ -64,16 +68,27 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 	}
 }
 
+// planErasureDiscard reports whether the store of r, which lacks the space to advance, must be discarded to keep the erasure bound.
+func (r *replica) planErasureDiscard() (isDue bool) {
+	slot := r.server.storage.Store.GetErasureDiscardSlot()
+	if slot != 0 {
+		r.erasureSlot.Store(uint64(slot))
+	}
+	return slot != 0
+}
+
 // discardStore deletes the store of r, whose roles have stopped, if it is still redundant.
 func (s *Server) discardStore(r *replica) error {
-	appliedSlot := max(state.Slot(r.writtenSlot.Load()), r.durableSlot)
-	if !s.storage.Store.IsRedundant(appliedSlot) {
+	appliedSlot, reason := max(state.Slot(r.writtenSlot.Load()), r.durableSlot), "the snapshot does not fit beside it"
+	if erasureSlot := state.Slot(r.erasureSlot.Load()); erasureSlot > appliedSlot {
+		appliedSlot, reason = erasureSlot, "it cannot erase deleted values while the snapshot does not fit"
+	} else if !s.storage.Store.IsRedundant(appliedSlot) {
 		return nil
 	}
 	if err := s.resetFirstScrubSlot(); err != nil {
 		return err
 	}
-	s.logger.Warn("deleting the outdated store, because the snapshot does not fit beside it", "applied_slot", appliedSlot)
+	s.logger.Warn("deleting the outdated store, because "+reason, "applied_slot", appliedSlot)
 	if err := s.storage.Store.DiscardStore(appliedSlot); err != nil {
 		return s.describeStorageError(err)
 	}
@@ -96,14 +111,14 @@ func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 	s.background.Go(func() {
 		s.logger.Info("requesting snapshot", "peers", names)
 		_, err := s.storage.Store.ReceiveSnapshot(s.replicaContext, peers, s.chooseCutSlot)
-		if errors.Is(err, storage.ErrDiscardRequired) {
+		lacksSpace := errors.Is(err, storage.ErrInsufficientSpace)
+		if errors.Is(err, storage.ErrDiscardRequired) || lacksSpace && r.planErasureDiscard() {
 			r.needsDiscard.Store(true)
 		}
 		if err == nil || r.needsDiscard.Load() {
 			r.requestStop()
 			return
 		}
-		lacksSpace := errors.Is(err, storage.ErrInsufficientSpace)
 		if lacksSpace {
 			s.logger.Error("the snapshot does not fit on the disk; waiting for free space", "error", err)
 		} else {

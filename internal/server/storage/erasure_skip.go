@@ -16,6 +16,16 @@ import (
 // still catch up from records. The delay fits the twelfth of the bound that erasure leaves unused.
 func (o *Options) getMinSkippedAge() time.Duration { return o.ErasureBound / 16 }
 
+// GetErasureDiscardSlot is for a replica that applies no batch because its snapshot does not fit, and so may have no space to rewrite a file.
+// It returns the redundant slot once erasure requires DiscardStore at that slot, and otherwise 0.
+func (s *Store) GetErasureDiscardSlot() state.Slot {
+	applied, redundant := s.GetAppliedSlot(), state.Slot(s.redundantSlot.Load())
+	if applied == 0 || getSlotAge(applied, redundant) < s.options.getMinSkippedAge() {
+		return 0
+	}
+	return redundant
+}
+
 func (s *Store) getAppliedMetadata() (applied metadata, err error) {
 	err = s.useEngine(func(e *engine) error {
 		e.applyMutex.Lock()

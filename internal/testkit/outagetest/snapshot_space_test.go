@@ -1,7 +1,9 @@
 package outagetest
 
 import (
+	"bytes"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -33,11 +35,13 @@ func generateItem(index int) []byte {
 	return value
 }
 
-// startWithOutdatedReplica returns a group whose stores take over half of their disks, and in
-// which outdatedNode is down and needs a snapshot.
-func startWithOutdatedReplica(t *testing.T) *faulttest.TradeLoad {
+// startWithLargeStores returns a group whose stores take over half of their disks.
+func startWithLargeStores(t *testing.T, changes ...func(*config.Cluster)) *faulttest.TradeLoad {
 	load := faulttest.StartLoad(t, localcluster.Options{RegionCount: 3, GroupCount: 1, DiskMiB: smallDiskMiB, Configure: func(file *config.Cluster) {
 		file.RecordRetentionSeconds, file.RecordRetentionMiB, file.SnapshotRateMiB = 10, 1, 3
+		for _, change := range changes {
+			change(file)
+		}
 	}})
 	for index := range itemCount {
 		require.NotNil(t, load.RetryUnrecorded(0, client.NewTxn().Put(fmt.Sprint("item/", index), generateItem(index))))
@@ -45,12 +49,30 @@ func startWithOutdatedReplica(t *testing.T) *faulttest.TradeLoad {
 	load.WaitUntil("the flush of the items", func() bool {
 		return load.GetMetric(outdatedNode, `forestamp_disk_usage_bytes{kind="state"}`) >= itemCount<<20
 	})
-	load.ApplyToNodes((*localcluster.Node).Crash, outdatedNode)
+	return load
+}
+
+func deleteItems(t *testing.T, load *faulttest.TradeLoad, count int) {
+	deletion := client.NewTxn()
+	for index := range count {
+		deletion.Delete(fmt.Sprint("item/", index))
+	}
+	require.NotNil(t, load.RetryUnrecorded(0, deletion))
+}
+
+// startWithOutdatedReplica is startWithLargeStores, but outdatedNode is down and needs a snapshot.
+func startWithOutdatedReplica(t *testing.T) *faulttest.TradeLoad {
+	load := startWithLargeStores(t)
+	stopUntilOutdated(load, (*localcluster.Node).Crash)
+	return load
+}
+
+func stopUntilOutdated(load *faulttest.TradeLoad, stop func(*localcluster.Node) error) {
+	load.ApplyToNodes(stop, outdatedNode)
 	crashSeconds := float64(time.Now().Unix() + 1)
 	for peer := range outdatedNode {
 		load.WaitUntil("the deletion of records", func() bool { return load.GetMetric(peer, "forestamp_records_start_timestamp_seconds") > crashSeconds })
 	}
-	return load
 }
 
 func TestSnapshotReplacesAStoreOfOverHalfTheDiskThroughAPowerLoss(t *testing.T) {
@@ -84,11 +106,72 @@ func TestReplicaReportsASnapshotThatDoesNotFitUntilKeysAreDeleted(t *testing.T) 
 	require.NotContains(t, load.ReadLog(outdatedNode), discardMessage)
 	load.WaitForTrades(0, 1)
 
-	deletion := client.NewTxn()
-	for index := range itemCount / 2 {
-		deletion.Delete(fmt.Sprint("item/", index))
+	deleteItems(t, load, itemCount/2)
+	load.CheckInvariants()
+}
+
+func TestRunningReplicaWithoutAFreeBlockResumesAfterKeysAreDeleted(t *testing.T) {
+	load := startWithLargeStores(t)
+	fillSeconds := float64(time.Now().Unix() + 5)
+	for peer := range outdatedNode {
+		load.WaitUntil("the deletion of records", func() bool {
+			require.NoError(t, load.GetNode(outdatedNode).FillDisk()) // The other program also takes the space that the node frees.
+			return load.GetMetric(peer, "forestamp_records_start_timestamp_seconds") > fillSeconds
+		})
 	}
-	require.NotNil(t, load.RetryUnrecorded(0, deletion))
+	deleteItems(t, load, itemCount*3/4)
+	load.WaitUntil("the installation of a snapshot", func() bool { return load.GetMetric(outdatedNode, "forestamp_installed_snapshots_total") > 0 })
+	require.Contains(t, load.ReadLog(outdatedNode), discardMessage)
+	load.CheckInvariants()
+}
+
+func TestReplicaThatWaitsForTheSpaceForASnapshotErasesDeletedValues(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for much of the minimum erasure bound")
+	}
+	t.Parallel()
+	t.Run("after an outage", func(t *testing.T) {
+		checkErasureWithoutSpace(t, func(load *faulttest.TradeLoad) {
+			stopUntilOutdated(load, (*localcluster.Node).Stop)
+			require.NoError(t, os.WriteFile(filepath.Join(load.GetNode(outdatedNode).GetDataDirectory(), "filler"), make([]byte, 28<<20), 0o600))
+			load.ApplyToNodes((*localcluster.Node).Restart, outdatedNode)
+		})
+	})
+	t.Run("with a blocked store", func(t *testing.T) {
+		checkErasureWithoutSpace(t, func(load *faulttest.TradeLoad) {
+			for start := time.Now(); time.Since(start) < 3*time.Second; time.Sleep(100 * time.Millisecond) {
+				require.NoError(t, load.GetNode(outdatedNode).FillDisk())
+			}
+		})
+	})
+}
+
+// checkErasureWithoutSpace requires that outdatedNode erases a value although takeSpace leaves it no room for a snapshot.
+func checkErasureWithoutSpace(t *testing.T, takeSpace func(*faulttest.TradeLoad)) {
+	load := startWithLargeStores(t, func(file *config.Cluster) { file.RequestWindowSeconds, file.ErasureBoundSeconds = 30, 120 })
+	directory, secret := load.GetNode(outdatedNode).GetDataDirectory(), generateItem(itemCount)[:64]
+	hasSecret := func(suffix string) (isFound bool) {
+		// The server deletes files during the walk, so errors are ignored.
+		_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+			if strings.HasSuffix(path, suffix) && !strings.Contains(filepath.Base(path), "filler") {
+				data, _ := os.ReadFile(path)
+				isFound = isFound || bytes.Contains(data, secret[:32]) || bytes.Contains(data, secret[32:])
+			}
+			return nil
+		})
+		return isFound
+	}
+	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Put("secret", secret)))
+	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Delete("secret")))
+	require.True(t, hasSecret(""))
+	takeSpace(load)
+	for _, suffix := range []string{".rec", ".log", ""} {
+		load.WaitUntil("the erasure of the files *"+suffix, func() bool { return !hasSecret(suffix) })
+	}
+	require.Contains(t, load.ReadLog(outdatedNode), "it cannot erase deleted values")
+	require.Zero(t, load.GetMetric(outdatedNode, "forestamp_installed_snapshots_total"))
+
+	deleteItems(t, load, itemCount/2)
 	load.CheckInvariants()
 }
 

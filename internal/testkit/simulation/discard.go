@@ -32,6 +32,16 @@ func (p *process) lacksSnapshotSpace() bool {
 	return p.isStoreRedundant() || len(p.network.linkFaults) == 0 && !hasPending
 }
 
+// drawErasureSlot returns 0, or a slot as storage.Store.GetErasureDiscardSlot does, which happens as often as a quarantine.
+func (p *process) drawErasureSlot() state.Slot {
+	applied, redundant := p.disk.visible.appliedSlot, p.view.GetRedundantSlot(p.layout, p.id)
+	if p.profile.QuarantineRate == 0 || applied == 0 || redundant <= applied || !p.drawBool(p.profile.QuarantineRate) {
+		return 0
+	}
+	p.countEvent("store_discarded_for_erasure")
+	return redundant
+}
+
 // discardStore also verifies that a majority still holds slot. A lost disk counts until its rebuild ends.
 func (c *cluster) discardStore(h *host, slot state.Slot) {
 	h.disk.replaceStore(&store{appliedSlot: slot, compactedSlot: slot, isDiscarded: true})

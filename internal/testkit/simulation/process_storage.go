@@ -177,7 +177,8 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 			p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{})
 			return
 		}
-		lacksSpace := p.lacksSnapshotSpace()
+		erasureSlot := p.drawErasureSlot()
+		lacksSpace := erasureSlot != 0 || p.lacksSnapshotSpace()
 		if lacksSpace && !p.isStoreRedundant() {
 			p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{LacksSpace: true})
 			return
@@ -187,7 +188,8 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 		p.disk.syncLog()
 		p.disk.syncStore(len(p.disk.unsynced))
 		if lacksSpace {
-			p.discardStore(p.hosts[p.id], p.disk.durable.appliedSlot)
+			p.discardStore(p.hosts[p.id], max(p.disk.durable.appliedSlot, erasureSlot))
+			p.disk.truncateLog()
 			p.countEvent("store_discarded")
 		} else if snapshot.appliedSlot > p.disk.durable.appliedSlot && snapshot.getResolvedSlot() >= p.disk.durable.getResolvedSlot() {
 			p.disk.replaceStore(snapshot)

@@ -20,16 +20,17 @@ var (
 
 func TestSeedsThatDiscardStores(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
-	var discardCount, skipCount uint64
+	var discardCount, skipCount, erasureCount uint64
 	simulation.RunRange(simulation.FirstDiscardSeed, *seedCount/6, runtime.GOMAXPROCS(0), func(report simulation.Report) bool {
 		if report.Err != nil {
 			t.Error(report.Err)
 		}
 		discardCount, skipCount = discardCount+report.Counters["simulator_store_discarded"], skipCount+report.Counters["simulator_slots_skipped"]
+		erasureCount += report.Counters["simulator_store_discarded_for_erasure"]
 		return true
 	})
-	if discardCount == 0 || skipCount == 0 {
-		t.Errorf("%d stores were discarded and %d skipped slots, expected some of each", discardCount, skipCount)
+	if discardCount == 0 || skipCount == 0 || erasureCount == 0 {
+		t.Errorf("%d stores were discarded, %d of them for erasure, and %d skipped slots, expected some of each", discardCount, erasureCount, skipCount)
 	}
 }
 
