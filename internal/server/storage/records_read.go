@@ -66,6 +66,28 @@ func (r *recordStore) findSegment(after state.Slot) (found recordSegment, err er
 	return found, err
 }
 
+// measureRecordsAfter returns the size of the blocks that hold a record above after.
+func (r *recordStore) measureRecordsAfter(after state.Slot) (byteCount int64, _ error) {
+	first, err := r.findSegment(after)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, segment := range r.segments {
+		if segment.LastSlot > after {
+			byteCount += segment.Bytes
+		}
+	}
+	_, start := findBlock(first.blocks, after)
+	return max(byteCount-start, 0), err
+}
+
+// findBlock returns the index and the file offset of the first of blocks that has a record above after.
+func findBlock(blocks []recordBlock, after state.Slot) (index int, start int64) {
+	if index = sort.Search(len(blocks), func(i int) bool { return blocks[i].lastSlot > after }); index > 0 {
+		start = blocks[index-1].end
+	}
+	return index, start
+}
+
 // readSpan returns the records of consecutive blocks of one file, with one read. It begins
 // with the first retained record above after, and ends once it reaches through or maxBytes.
 func (r *recordStore) readSpan(after, through state.Slot, maxBytes int) (records []state.SlotRecord, err error) {
@@ -74,11 +96,7 @@ func (r *recordStore) readSpan(after, through state.Slot, maxBytes int) (records
 	if blocks == nil {
 		return nil, err
 	}
-	first := sort.Search(len(blocks), func(i int) bool { return blocks[i].lastSlot > after })
-	var start int64
-	if first > 0 {
-		start = blocks[first-1].end
-	}
+	first, start := findBlock(blocks, after)
 	last := first
 	for last+1 < len(blocks) && blocks[last].lastSlot < through && blocks[last].end-start < int64(maxBytes) {
 		last++

@@ -124,8 +124,8 @@ func (r *recordStore) makeRoom(byteCount int64) error {
 	return nil
 }
 
-// measureFiles returns the most that makeRoom can free, and the size of the other records.
-func (r *recordStore) measureFiles() (deletableBytes, neededBytes int64) {
+// measureFiles returns the most that makeRoom can free.
+func (r *recordStore) measureFiles() (deletableBytes int64) {
 	r.deletionMutex.Lock()
 	defer r.deletionMutex.Unlock()
 	r.mutex.Lock()
@@ -135,12 +135,11 @@ func (r *recordStore) measureFiles() (deletableBytes, neededBytes int64) {
 			deletableBytes += segment.Bytes
 		}
 	}
-	neededBytes = r.totalBytes - deletableBytes
 	r.mutex.Unlock()
 	for _, free := range freeFiles {
 		deletableBytes += r.disk.measureTree(free.path)
 	}
-	return deletableBytes, neededBytes
+	return deletableBytes
 }
 
 // isDeletable reports whether only the retention or a pin keeps segment. The caller holds both mutexes.

@@ -57,6 +57,8 @@ type snapshotManifest struct {
 	ID          uint64       `json:"id"`
 	AppliedSlot state.Slot   `json:"applied_slot"`
 	Ranges      []sizedRange `json:"ranges"`
+	// RecordBytes is the size of the records and deferred entries. It grows while another group is down.
+	RecordBytes int64 `json:"record_bytes,omitzero"`
 	// Complete is set by the receiver once it holds all of the snapshot.
 	Complete bool `json:"complete,omitzero"`
 }
@@ -80,7 +82,7 @@ func (m *snapshotManifest) getTotalBytes() (byteCount int64) {
 	for _, next := range m.Ranges {
 		byteCount += next.Bytes
 	}
-	return byteCount
+	return byteCount + m.RecordBytes
 }
 
 // validateRanges checks that the ranges cover replicatedKeys in order.

@@ -235,6 +235,7 @@ func (s *Store) copyMissingParts(ctx context.Context, transfer *snapshotTransfer
 	}
 	manifest := transfer.manifest
 	manifest.Complete = true
+	transfer.copiedBytes.Store(manifest.getTotalBytes())
 	return s.writeIncomingManifest(manifest)
 }
 

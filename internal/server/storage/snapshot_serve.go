@@ -62,10 +62,9 @@ func (w *snapshotSender) serveRequest(request snapshotRequest, cutState CutFunc)
 	case sizeRequest:
 		var manifest snapshotManifest
 		if response.Metadata, err = w.store.getAppliedMetadata(); err == nil {
-			manifest.Ranges, err = w.listRanges()
+			err = w.measureSnapshot(&manifest, &response.Metadata)
 		}
-		_, recordBytes := w.engine.records.measureFiles()
-		response.SnapshotBytes = manifest.getTotalBytes() + recordBytes
+		response.SnapshotBytes = manifest.getTotalBytes()
 	case rowsRequest, recordsRequest:
 		if export, err = w.engine.leases.useExport(w.peer, request.ID); err == nil {
 			response.Metadata = export.view.job.metadata
@@ -118,9 +117,9 @@ func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (man
 	cut := &export.view.job.metadata
 	manifest = snapshotManifest{ID: export.id, AppliedSlot: cut.AppliedSlot}
 	if err = export.view.WaitForFlush(w.ctx); err == nil {
-		manifest.Ranges, err = w.listRanges()
+		err = w.measureSnapshot(&manifest, cut)
 	}
-	export.neededAfter = min(max(cut.RecordsNeededAfter, cut.CompactedSlot), cut.AppliedSlot)
+	export.neededAfter = cut.getSnapshotRecordsBound()
 	isAdopted := false
 	if err == nil {
 		err = w.updateLease(func(lease *peerLease) {
@@ -139,13 +138,23 @@ func (w *snapshotSender) createExport(cutSlot state.Slot, cutState CutFunc) (man
 	return manifest, nil
 }
 
-func (w *snapshotSender) listRanges() (ranges []sizedRange, err error) {
-	err = w.store.useSameEngine(w.engine, func() (err error) {
-		liveBytes, _ := sumUsage(w.engine.rows.listUsage())
-		ranges, err = w.engine.splitKeys(liveBytes, getSnapshotRangeBytes)
-		return err
+// getSnapshotRecordsBound returns the slot above which a snapshot includes the records.
+func (m *metadata) getSnapshotRecordsBound() state.Slot {
+	return min(max(m.RecordsNeededAfter, m.CompactedSlot), m.AppliedSlot)
+}
+
+// measureSnapshot sets the Ranges and RecordBytes of manifest, for a snapshot with the metadata cut.
+func (w *snapshotSender) measureSnapshot(manifest *snapshotManifest, cut *metadata) error {
+	return w.store.useSameEngine(w.engine, func() (err error) {
+		e, neededAfter := w.engine, cut.getSnapshotRecordsBound()
+		liveBytes, _ := sumUsage(e.rows.listUsage())
+		manifest.Ranges, err = e.splitKeys(liveBytes, getSnapshotRangeBytes)
+		recordBytes, recordErr := e.records.measureRecordsAfter(neededAfter)
+		deferredKeys := getDeferredRange(min(neededAfter, cut.RecordsNeededAfter))
+		deferredBytes, deferredErr := e.database.EstimateDiskUsage(deferredKeys.Start, deferredKeys.End)
+		manifest.RecordBytes = recordBytes + int64(deferredBytes)
+		return cmp.Or(err, recordErr, deferredErr)
 	})
-	return ranges, err
 }
 
 // cutAppliedState returns a View as of the last batch.

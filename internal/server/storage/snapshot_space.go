@@ -53,7 +53,7 @@ func (s *Store) checkSnapshotSpace(transfer *snapshotTransfer, isExhausted bool)
 	space, remainingBytes := s.disk.measureSpace(s.directory), max(transfer.manifest.getTotalBytes()-transfer.copiedBytes.Load(), 0)
 	missingBytes := remainingBytes - space.getSpareBytes()
 	records := s.engine.Load().records
-	recordBytes, _ := records.measureFiles()
+	recordBytes := records.measureFiles()
 	if !isExhausted && (missingBytes <= recordBytes || space.totalBytes == 0) {
 		transfer.missingBytes.Store(0)
 		return s.disk.recordFailure(records.makeRoom(remainingBytes))

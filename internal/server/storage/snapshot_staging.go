@@ -98,7 +98,11 @@ func (t *stagedStore) listRangeTasks() (tasks []copyTask, _ error) {
 			return nil, err
 		}
 	}
-	t.transfer.copiedBytes.Store(t.store.disk.measureTree(t.store.getIncomingPath(rowDirectoryName)) + t.database.Metrics().Total().TablesSize)
+	copiedBytes := t.database.Metrics().Total().TablesSize
+	for _, name := range []string{rowDirectoryName, recordDirectoryName} {
+		copiedBytes += t.store.disk.measureTree(t.store.getIncomingPath(name))
+	}
+	t.transfer.copiedBytes.Store(copiedBytes)
 	if isComplete, err := t.hasMetadata(); isComplete || err != nil {
 		return nil, err
 	}
@@ -166,7 +170,7 @@ func (t *stagedStore) receiveChunks(stream io.Reader, write func(chunk []byte) e
 // copyRecords copies what differs between replicas, and so must come from one
 // source: the needed records, their deferred entries and the metadata.
 func (t *stagedStore) copyRecords(stream io.ReadWriter) error {
-	t.transfer.copiedBytes.Store(t.transfer.manifest.getTotalBytes())
+	t.transfer.copiedBytes.Store(t.transfer.manifest.getTotalBytes() - t.transfer.manifest.RecordBytes)
 	if isCopied, err := t.hasMetadata(); isCopied || err != nil {
 		return err
 	}
@@ -204,7 +208,10 @@ func (t *stagedStore) receiveRecords(stream io.Reader, stored *metadata) error {
 		if received, err = appendDecodedRecords(received[:0], chunk); err != nil {
 			return err
 		}
-		return records.appendRecords(received)
+		previousBytes := records.getTotalBytes()
+		err = records.appendRecords(received)
+		t.transfer.copiedBytes.Add(records.getTotalBytes() - previousBytes)
+		return err
 	})
 	if err == nil {
 		err = records.syncRecords(records.sealRecords(stored))
