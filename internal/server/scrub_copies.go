@@ -2,19 +2,14 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 )
-
-// copyRecordTimeout bounds how long a write of the store waits for the scrub file. A full
-// disk flushes no write either, and needs the store's batches in order to delete records.
-const copyRecordTimeout = 2 * time.Second
 
 // copyTracker determines when comparisons have verified what the store has copied from peers.
 type copyTracker struct {
@@ -29,6 +24,8 @@ type copyTracker struct {
 	next           storage.SpanStart
 	shardStartSlot state.Slot
 	writes         writeTracker
+	// hasUnwrittenSlots is set if recordCopiedSlots has changed the scrubFile since the last writeCopiedSlots.
+	hasUnwrittenSlots atomic.Bool
 }
 
 // addRound records the verdict of a round at slot. bounds are as for addAgreedSpans.
@@ -99,12 +96,15 @@ func (s *Server) recordCopiedSlots(batch *state.WriteBatch) {
 		file.FirstCopiedSlot = min(file.FirstCopiedSlot, copiedSlot)
 		file.FirstUnconfirmedSlot = min(getSlotOrMax(file.FirstUnconfirmedSlot), unconfirmedSlot)
 	})
-	ctx, cancel := context.WithTimeout(context.Background(), copyRecordTimeout)
-	s.background.Go(func() {
-		defer cancel()
-		_ = s.writeScrubFile() // An error stops the server.
-	})
-	<-ctx.Done()
+	tracker.hasUnwrittenSlots.Store(true)
+}
+
+// writeCopiedSlots precedes each flush of the store, so that no copied slot is durable before the scrub file states it.
+func (s *Server) writeCopiedSlots() error {
+	if !s.scrub.copies.hasUnwrittenSlots.Swap(false) {
+		return nil
+	}
+	return s.writeScrubFile()
 }
 
 // verifyCopiedSlots follows a round in which all replicas agreed at slot on the spans between bounds.

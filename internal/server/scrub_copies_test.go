@@ -1,11 +1,17 @@
 package server
 
 import (
+	"log/slog"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -26,4 +32,36 @@ func TestCopyIsVerifiedOnlyByAgreementOnEverySpan(t *testing.T) {
 	for _, firstSlot := range []state.Slot{0, 14} {
 		require.Zero(t, tracker.getFirstCopiedSlot(&scrubFile{FirstSlot: firstSlot}), "a snapshot has replaced the compared store")
 	}
+}
+
+// scrubStallingFS blocks the creation of the scrub file until resumed is closed.
+type scrubStallingFS struct {
+	vfs.FS
+	resumed chan struct{}
+}
+
+func (f scrubStallingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(path), "SCRUB") {
+		<-f.resumed
+	}
+	return f.FS.Create(path, category)
+}
+
+func TestCopiedSlotIsDurableOnlyAfterTheScrubFile(t *testing.T) {
+	cluster, disk := config.NewCluster(), scrubStallingFS{vfs.Default, make(chan struct{})}
+	cluster.Regions, cluster.Nodes = []string{"a"}, []config.Node{{Name: "a", Region: "a"}}
+	s := newServer(Options{DataDirectory: t.TempDir(), NodeName: "a", FS: disk, Logger: slog.New(slog.DiscardHandler)}, cluster, 0)
+	require.NoError(t, s.openStorage(cluster))
+	defer func() { require.NoError(t, s.storage.Close()) }()
+	require.NoError(t, s.loadScrubFile())
+
+	store, batch := s.storage.Store, &state.WriteBatch{AppliedSlot: 10, FirstCopiedSlot: 5, Sync: true}
+	s.recordCopiedSlots(batch)
+	_, err := store.Apply(batch)
+	assert.Never(t, func() bool { return store.GetDurableSlot() > 0 }, 3*time.Second, 10*time.Millisecond)
+	close(disk.resumed)
+	require.NoError(t, err)
+	require.NoError(t, store.Flush())
+	require.NoError(t, s.loadScrubFile())
+	require.Equal(t, batch.FirstCopiedSlot, s.scrub.file.Load().FirstCopiedSlot)
 }

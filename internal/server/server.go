@@ -176,6 +176,7 @@ func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
 		OpenTableCount:         s.descriptors.tableCount,
 		Logger:                 s.logger,
+		BeforeFlush:            s.writeCopiedSlots,
 		OnDurable:              func(slot state.Slot) { s.durableSlot.Store(uint64(slot)) },
 	})
 	if err != nil {

@@ -129,6 +129,11 @@ func (e *engine) runFlusher() {
 }
 
 func (e *engine) runJob(job *flushJob) error {
+	if e.options.BeforeFlush != nil {
+		if err := e.options.BeforeFlush(); err != nil {
+			return err
+		}
+	}
 	e.waitForCompactions()
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()

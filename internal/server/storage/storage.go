@@ -58,6 +58,8 @@ type Options struct {
 	FlushInterval time.Duration
 	// OpenTableCount bounds the tables and row files that stay open between reads. A value near the minimum is exceeded by up to 4.
 	OpenTableCount int
+	// BeforeFlush, if set, is called after the Apply of a batch and before that becomes durable. An error is fatal.
+	BeforeFlush func() error
 	// OnDurable is called from a background goroutine when the durable slot rises. It must not block.
 	OnDurable func(state.Slot)
 	// Logger receives warnings, such as a full disk.
