@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -122,6 +123,16 @@ func TestIdleClusterErasesDeletedAndOverwrittenValues(t *testing.T) {
 	require.Equal(t, live, row.Value)
 }
 
+// readInventorySlot returns the durable slot of the store, which the status of a quarantined node omits.
+func readInventorySlot(t *testing.T, node *localcluster.Node) (slot uint64) {
+	data, err := os.ReadFile(filepath.Join(node.GetDataDirectory(), "INVENTORY"))
+	require.NoError(t, err)
+	_, field, _ := strings.Cut(string(data), `"durable_slot":`)
+	_, err = fmt.Sscanf(field, "%d", &slot)
+	require.NoError(t, err)
+	return slot
+}
+
 func TestQuarantinedNodeErasesDeletedValuesAndKeepsItsRows(t *testing.T) {
 	if testing.Short() {
 		t.Skip("waits for much of the minimum erasure bound")
@@ -145,6 +156,9 @@ func TestQuarantinedNodeErasesDeletedValuesAndKeepsItsRows(t *testing.T) {
 
 	alterEntry(cluster, node, state.Entry{Key: "balance", Value: altered, Version: version})
 	waitForState(cluster, 1, admin.StateQuarantined)
+	// If the quarantine began late, the value may be erased before the store has skipped any slot.
+	unappliedSlot := getClusterStatus(cluster).Members[0].Status.GetDecidedSlot() + uint64(5*time.Second/state.SlotWidth)
+	cluster.WaitUntil("the skipping of slots", func() bool { return readInventorySlot(t, node) > unappliedSlot })
 	for _, suffix := range []string{".log", ".rec", ""} {
 		cluster.WaitUntil("the erasure of the files *"+suffix, func() bool { return !hasValue(deleted, suffix) })
 	}
