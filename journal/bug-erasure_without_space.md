@@ -1,4 +1,4 @@
-# Erasure stopped on a nearly full disk
+# Erasure stopped on a nearly full disk (partly open)
 
 **Found by** an independent, model-run reading of the code. A test of the store reproduced it.
 
@@ -6,7 +6,12 @@
 
 **Cause.** The pass retried that step for ever. No later pass began, so row files were not erased either.
 
-**Fix.** A step over users' keys that does not fit replaces one table's range at a time, as the [shrinker](bug-deletions_fill_disk.md) does. Stored results still need a compaction,
-and every step needs 1% of the disk free.
+**Fix.** A step over users' keys that does not fit replaces one table's range at a time, as the [shrinker](bug-deletions_fill_disk.md) does.
+That needs 1% of the disk free. Below that, a second test showed the same stall, so a pass that lacks space now ends when the next is due. It does not count as complete, so
+`erasure_lag_seconds` keeps rising. Row files are then erased in every period.
 
-**Test.** `storage.TestValuesAreErasedWithoutRoomForACompaction`.
+**Open.** Under 1% free (within 8 to 256 MiB), no table is rewritten, so a value that an earlier release stored inline stays. By the code, so does one in a row file without room for twice its live rows.
+Both kinds of file are immutable, so a lower threshold would only move the limit, and would take the space that deletions need. Expired stored results left their tables without a compaction in two trials.
+
+**Tests.** `storage.TestValuesAreErasedWithoutRoomForACompaction`, `storage.TestRowFilesAreErasedWhileNoCompactionStarts`, and
+`storage.TestInlineValueIsErasedWhileNoCompactionStarts`, expected to fail.

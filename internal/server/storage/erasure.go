@@ -46,7 +46,7 @@ type erasureProgress struct {
 	ErasedSlot state.Slot `json:"erased_slot"`
 	// PassSlot is the durable slot at the start of the last pass.
 	PassSlot state.Slot `json:"pass_slot"`
-	// NextKey is the position of that pass, or nil if it has finished.
+	// NextKey is the position of that pass, or nil if it has finished or was abandoned.
 	NextKey []byte `json:"next_key"`
 	// The row files below RowFileLimit precede NextKey in that pass. It is 0 once they are done.
 	RowFileLimit uint64 `json:"row_file_limit"`
@@ -125,7 +125,10 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 		err = e.replaceTables(ctx, keyRange{progress.NextKey, end})
 	}
 	if errors.Is(err, errNoCompactionSpace) {
-		return false, nil
+		if getSlotAge(progress.PassSlot, durableSlot) >= period { // The next pass is due, and its row files need less space.
+			progress.NextKey = nil
+		}
+		return progress.NextKey == nil, nil
 	}
 	if progress.NextKey = end; bytes.Equal(end, replicatedKeys.End) {
 		progress.ErasedSlot, progress.NextKey = progress.PassSlot, nil

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 // The tables take 24 of 36 MiB, so their compaction never fits. One value is inline in a table, and one is written after the first pass.
@@ -35,4 +37,51 @@ func TestValuesAreErasedWithoutRoomForACompaction(t *testing.T) {
 	secret := generateBytes(newRandom(7), 64)
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "deleted", Value: secret, Version: 1}, {Key: "live", Value: []byte("value"), Version: 1}}})
 	requireErasure("deleted", secret)
+}
+
+// newErasureTestWithoutCompactions opens the store in base on a disk with under 6 MiB free. Flushes fit, but no compaction starts.
+func newErasureTestWithoutCompactions(t *testing.T, base vfs.FS) *erasureTest {
+	disk, err := faultfs.NewLimited(base, testDirectory, 128<<20)
+	require.NoError(t, err)
+	filler, err := disk.Create("/filler", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.NoError(t, filler.Preallocate(0, newGuardedFS(disk, nil).measureSpace(testDirectory).availableBytes-6<<20))
+	test := &erasureTest{T: t, options: newTestOptions(unlockedFS{disk})}
+	test.options.FlushInterval = 10 * time.Millisecond
+	test.storage = openTestStorage(t, test.options)
+	test.applyAfter(1000*DefaultErasureBound, state.WriteBatch{})
+	require.ErrorIs(t, test.storage.disk.checkCompactionSpace(testDirectory), errNoCompactionSpace)
+	return test
+}
+
+func TestRowFilesAreErasedWhileNoCompactionStarts(t *testing.T) {
+	t.Parallel()
+	base := vfs.NewMem()
+	test := newErasureTestWithoutCompactions(t, base)
+	for index := range uint64(2) { // The first pass never finishes.
+		secret := generateBytes(newRandom(index), 64)
+		test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "deleted", Value: secret, Version: 1}, {Key: fmt.Sprint(index), Value: []byte("live"), Version: 1}}})
+		require.NotEmpty(t, findFiles(base, testDirectory, secret))
+		test.applyAfter(DefaultErasureBound/2, state.WriteBatch{Entries: []state.Entry{{Key: "deleted"}}})
+		for deadline := time.Now().Add(time.Minute); len(findFiles(base, testDirectory, secret)) > 0; time.Sleep(100 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "value %d remains", index)
+			test.applyAfter(time.Second, state.WriteBatch{})
+		}
+	}
+}
+
+func TestInlineValueIsErasedWhileNoCompactionStarts(t *testing.T) {
+	t.Parallel()
+	base := vfs.NewMem()
+	inlineRow := writeInlineTables(t, base, 2).getSortedRows()[100]
+	test := newErasureTestWithoutCompactions(t, base)
+	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: inlineRow.Key}}})
+	for range 8 {
+		test.applyAfter(DefaultErasureBound/4, state.WriteBatch{})
+	}
+	var violation error
+	if paths := findFiles(base, testDirectory, inlineRow.Value); len(paths) > 0 {
+		violation = fmt.Errorf("the deleted value is in %v after twice the erasure bound", paths)
+	}
+	knownbug.ExpectFailure(t, "erasure_without_space", violation)
 }
