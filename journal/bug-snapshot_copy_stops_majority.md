@@ -8,4 +8,13 @@ failed without effect after 44 MiB, until the copy ended.
 **Fix.** None yet. Dropping decided batches from memory was rejected on paper: if the source then loses its disk, which the fault model allows, the
 copying replica's log has the only copy of those commits. It would have to read batches back from the log, and replay the log at a start in bounded memory.
 
+A second review found no small change either. None of these was built:
+
+| option | why not |
+| --- | --- |
+| Drop only the logged batches that a peer has durably applied | The next start, and the installation of the copy, read the whole log into memory. Until then no peer can request a dropped batch. |
+| Also truncate the log there | Acknowledged commits would be on one disk. |
+| Lend ordering the idle memory of execution | It raises the limit, but a copy can take hours. |
+| Execute on the old store meanwhile | It lacks the slots whose records are deleted. |
+
 **Test.** `simulation.TestBareMajorityCommitsWhileAMemberCopiesASnapshot`, expected to fail.
