@@ -23,10 +23,13 @@ func (s *Server) monitorBlockedStore() {
 			progressAt, durableSlot = time.Now(), slot
 		}
 		r := s.replica.Load()
-		if r == nil || time.Since(progressAt) < blockedStoreTimeout || !store.IsRedundant(max(state.Slot(r.writtenSlot.Load()), store.GetAppliedSlot())) {
+		if r == nil {
 			continue
 		}
-		if r.planErasureDiscard() || slices.ContainsFunc(s.listGroupPeers(), s.checkSnapshotFitsWithoutStore) && store.IsOutOfSpace() {
+		isDue := time.Since(progressAt) >= blockedStoreTimeout && s.checkBlockedStoreDiscardDue(r)
+		// Under light load a store applies batches without needing space, and so stays ahead of its peers' durable slots.
+		if r.waitsForFlush.Store(isDue); isDue && store.IsRedundant(r.getWrittenSlot()) {
+			r.planErasureDiscard()
 			r.needsDiscard.Store(true)
 			r.requestStop()
 			progressAt = time.Now()
@@ -34,12 +37,27 @@ func (s *Server) monitorBlockedStore() {
 	}
 }
 
+// getWrittenSlot returns the slot that the store has applied once the submitted batches have completed.
+func (r *replica) getWrittenSlot() state.Slot {
+	return max(state.Slot(r.writtenSlot.Load()), r.server.storage.Store.GetAppliedSlot())
+}
+
+// checkBlockedStoreDiscardDue reports whether a majority has gone on without the store of r, and that is to be discarded once it is redundant.
+func (s *Server) checkBlockedStoreDiscardDue(r *replica) bool {
+	store, slot := s.storage.Store, r.getWrittenSlot()
+	if !store.IsRedundant(slot) {
+		slot = store.GetDurableSlot() + state.Slot(blockedStoreTimeout/state.SlotWidth)
+	}
+	checkPeer := func(peer topology.NodeID) bool { return s.checkSnapshotFitsWithoutStore(peer, slot) }
+	return store.IsRedundant(slot) && (store.GetErasureDiscardSlot() != 0 || slices.ContainsFunc(s.listGroupPeers(), checkPeer)) && store.IsOutOfSpace()
+}
+
 // checkSnapshotFitsWithoutStore is false if peer does not answer.
-func (s *Server) checkSnapshotFitsWithoutStore(peer topology.NodeID) (fits bool) {
+func (s *Server) checkSnapshotFitsWithoutStore(peer topology.NodeID, slot state.Slot) (fits bool) {
 	ctx, cancel := context.WithTimeout(s.replicaContext, progressReportTimeout)
 	defer cancel()
 	err := s.useStream(ctx, peer, snapshotStream, func(stream net.Conn) (err error) {
-		fits, err = s.storage.Store.CheckSnapshotFitsWithoutStore(stream)
+		fits, err = s.storage.Store.CheckSnapshotFitsWithoutStore(stream, slot)
 		return err
 	})
 	return err == nil && fits

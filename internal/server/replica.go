@@ -38,6 +38,7 @@ type replica struct {
 	stopping      atomic.Bool
 	needsDiscard  atomic.Bool   // It stops for a discard of its store.
 	erasureSlot   atomic.Uint64 // If not 0, the slot of that discard; see planErasureDiscard.
+	waitsForFlush atomic.Bool   // No batch is applied until the earlier ones are durable; see monitorBlockedStore.
 	isLagging     atomic.Bool
 	commitLatency atomic.Int64   // A time.Duration.
 	diskReadCount atomic.Int32   // Of the batches that the readers have not completed.
@@ -184,6 +185,9 @@ func (r *replica) appendLog(write *state.LogWrite) {
 }
 
 func (r *replica) applyWrite(batch *state.WriteBatch) {
+	if r.waitsForFlush.Load() && !r.checkStorage(r.server.storage.Store.Flush()) {
+		return
+	}
 	r.server.recordCopiedSlots(batch)
 	view, err := r.server.storage.Store.Apply(batch)
 	if view != nil {

@@ -71,10 +71,10 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 // planErasureDiscard reports whether the store of r, which lacks the space to advance, must be discarded to keep the erasure bound.
 func (r *replica) planErasureDiscard() (isDue bool) {
 	slot := r.server.storage.Store.GetErasureDiscardSlot()
-	if slot != 0 {
+	if isDue = slot > r.getWrittenSlot(); isDue {
 		r.erasureSlot.Store(uint64(slot))
 	}
-	return slot != 0
+	return isDue
 }
 
 // discardStore deletes the store of r, whose roles have stopped, if it is still redundant.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"io"
 	"time"
 
@@ -16,11 +17,11 @@ import (
 // still catch up from records. The delay fits the twelfth of the bound that erasure leaves unused.
 func (o *Options) getMinSkippedAge() time.Duration { return o.ErasureBound / 16 }
 
-// GetErasureDiscardSlot is for a replica that applies no batch because its snapshot does not fit, and so may have no space to rewrite a file.
+// GetErasureDiscardSlot is for a replica whose snapshot or flush does not fit, and which so may have no space to rewrite a file.
 // It returns the redundant slot once erasure requires DiscardStore at that slot, and otherwise 0.
 func (s *Store) GetErasureDiscardSlot() state.Slot {
-	applied, redundant := s.GetAppliedSlot(), state.Slot(s.redundantSlot.Load())
-	if applied == 0 || getSlotAge(applied, redundant) < s.options.getMinSkippedAge() {
+	stored, redundant := cmp.Or(s.GetDurableSlot(), s.GetAppliedSlot()), state.Slot(s.redundantSlot.Load())
+	if stored == 0 || getSlotAge(stored, redundant) < s.options.getMinSkippedAge() {
 		return 0
 	}
 	return redundant

@@ -74,12 +74,12 @@ func (s *Store) IsOutOfSpace() bool {
 	return s.disk.blockedWriterCount.Load() > 0 && !s.disk.measureSpace(s.directory).hasRoomForShrinking(0)
 }
 
-// CheckSnapshotFitsWithoutStore reports whether the peer that runs ServeSnapshot on the other end of stream is ahead,
+// CheckSnapshotFitsWithoutStore reports whether the peer that runs ServeSnapshot on the other end of stream is ahead of slot,
 // and DiscardStore would make room for its snapshot.
-func (s *Store) CheckSnapshotFitsWithoutStore(stream io.ReadWriter) (bool, error) {
+func (s *Store) CheckSnapshotFitsWithoutStore(stream io.ReadWriter, slot state.Slot) (bool, error) {
 	response, err := exchangeMessages(stream, snapshotRequest{Kind: sizeRequest})
 	storeBytes := s.disk.measureTree(s.disk.PathJoin(s.directory, storeDirectoryName))
-	return err == nil && response.Metadata.AppliedSlot > s.GetAppliedSlot() &&
+	return err == nil && response.Metadata.AppliedSlot > slot &&
 		response.SnapshotBytes <= s.disk.measureSpace(s.directory).getSpareBytes()+storeBytes, err
 }
 

@@ -146,27 +146,29 @@ func TestReplicaThatWaitsForTheSpaceForASnapshotErasesDeletedValues(t *testing.T
 	})
 }
 
+// checkFilesContain reports whether a file below directory whose path ends with suffix holds either half of the 64 bytes of secret.
+func checkFilesContain(directory, suffix string, secret []byte) (isFound bool) {
+	// The server deletes files during the walk, so errors are ignored.
+	_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
+		if strings.HasSuffix(path, suffix) && !strings.Contains(filepath.Base(path), "filler") {
+			data, _ := os.ReadFile(path)
+			isFound = isFound || bytes.Contains(data, secret[:32]) || bytes.Contains(data, secret[32:])
+		}
+		return nil
+	})
+	return isFound
+}
+
 // checkErasureWithoutSpace requires that outdatedNode erases a value although takeSpace leaves it no room for a snapshot.
 func checkErasureWithoutSpace(t *testing.T, takeSpace func(*faulttest.TradeLoad)) {
 	load := startWithLargeStores(t, func(file *config.Cluster) { file.RequestWindowSeconds, file.ErasureBoundSeconds = 30, 120 })
 	directory, secret := load.GetNode(outdatedNode).GetDataDirectory(), generateItem(itemCount)[:64]
-	hasSecret := func(suffix string) (isFound bool) {
-		// The server deletes files during the walk, so errors are ignored.
-		_ = filepath.WalkDir(directory, func(path string, _ fs.DirEntry, _ error) error {
-			if strings.HasSuffix(path, suffix) && !strings.Contains(filepath.Base(path), "filler") {
-				data, _ := os.ReadFile(path)
-				isFound = isFound || bytes.Contains(data, secret[:32]) || bytes.Contains(data, secret[32:])
-			}
-			return nil
-		})
-		return isFound
-	}
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Put("secret", secret)))
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Delete("secret")))
-	require.True(t, hasSecret(""))
+	require.True(t, checkFilesContain(directory, "", secret))
 	takeSpace(load)
 	for _, suffix := range []string{".rec", ".log", ""} {
-		load.WaitUntil("the erasure of the files *"+suffix, func() bool { return !hasSecret(suffix) })
+		load.WaitUntil("the erasure of the files *"+suffix, func() bool { return !checkFilesContain(directory, suffix, secret) })
 	}
 	require.Contains(t, load.ReadLog(outdatedNode), "it cannot erase deleted values")
 	require.Zero(t, load.GetMetric(outdatedNode, "forestamp_installed_snapshots_total"))
