@@ -9,6 +9,8 @@ snapshot did not fit without it either. Another receiver reported that "the rema
 
 **Fix.** The manifest states their size, and the copied records count as progress. The same function answers a [blocked store](bug-full_replica_ignores_deletions.md), whose estimate omitted the deferred attempts.
 
+With records as progress, `storage.TestDiscardAndSnapshotSurviveCrashAtEveryWrite` failed once: a recovered copy that was worth 2 ms waited for a source that had lost the snapshot. The size of a copy now counts only from 250 ms.
+
 **Cost.** A source may read one record index per request.
 
 **Tests.** `storage.TestSnapshotSpaceIncludesTheNeededRecords`, `storage.TestSnapshotSpaceIncludesTheDeferredAttempts`.

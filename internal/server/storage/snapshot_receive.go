@@ -67,6 +67,9 @@ func (t *snapshotTransfer) recordProgress(byteCount int) {
 func (t *snapshotTransfer) shouldResume(now time.Time, bytesPerSecond int64) bool {
 	progressAt := *t.progressAt.Load()
 	copyTime := time.Duration(float64(t.copiedBytes.Load()) / float64(bytesPerSecond) * float64(time.Second))
+	if copyTime < minSourceRetryDelay { // Any retry would take longer.
+		copyTime = 0
+	}
 	return now.Sub(progressAt) < min(max(copyTime, progressAt.Sub(t.startedAt)), leaseTimeout)
 }
 

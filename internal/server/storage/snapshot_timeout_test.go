@@ -27,6 +27,16 @@ func TestTransferWithoutProgressDoesNotWaitForItsSources(t *testing.T) {
 	require.False(t, transfer.shouldResume(*transfer.progressAt.Load(), DefaultSnapshotBytesPerSecond))
 }
 
+func TestRecoveredTransferOfKilobytesDoesNotWaitForItsSources(t *testing.T) {
+	var store Store
+	store.startTransfer(snapshotManifest{}, true)
+	transfer := store.transfer.Load()
+	transfer.copiedBytes.Store(200 << 10)
+	require.False(t, transfer.shouldResume(transfer.startedAt, DefaultSnapshotBytesPerSecond))
+	transfer.copiedBytes.Store(DefaultSnapshotBytesPerSecond)
+	require.True(t, transfer.shouldResume(transfer.startedAt, DefaultSnapshotBytesPerSecond))
+}
+
 type writeCounter struct {
 	bytes.Buffer
 	writeCount int
