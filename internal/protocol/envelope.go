@@ -199,7 +199,7 @@ type ContradictedRegions uint8
 // SnapshotInterruption, from the driver to RoleExecution, reports that no transfer runs although a
 // copy may be incomplete: that of a SnapshotRequest has failed, or an earlier process has left one.
 type SnapshotInterruption struct {
-	LacksSpace bool // The copy does not fit on the disk.
+	LacksSpace bool // The copy does not fit on the disk, or may not replace the store.
 }
 
 // SnapshotRequest, from RoleExecution to the driver, lists the peers that are ahead,

@@ -25,6 +25,8 @@ const (
 type catchUpState struct {
 	behindAt atomic.Pointer[time.Time] // Nil once the peers have been told to release their leases.
 	progress atomic.Pointer[adminv1.CatchUpProgress]
+	// hasRefusedSnapshot lasts until the store is no longer disputed, or the replica has caught up otherwise.
+	hasRefusedSnapshot atomic.Bool
 }
 
 func (c *catchUpState) markBehind() { c.behindAt.Store(new(time.Now())) }
@@ -41,7 +43,12 @@ func (s *Server) monitorCatchUp() {
 		var progress *adminv1.CatchUpProgress
 		published := s.published.Load()
 		copied, lag := store.GetSnapshotProgress(), published.CatchUpLag
+		if !s.isStoreDisputed() || published.isCaughtUp() {
+			s.catchUp.hasRefusedSnapshot.Store(false)
+		}
 		switch {
+		case s.catchUp.hasRefusedSnapshot.Load():
+			progress = &adminv1.CatchUpProgress{LagS: lag.Seconds(), KeepsDisputedStore: true}
 		case copied.TotalBytes > 0:
 			progress = &adminv1.CatchUpProgress{SnapshotBytes: uint64(copied.TotalBytes), CopiedBytes: uint64(copied.CopiedBytes), MissingBytes: uint64(copied.MissingBytes)}
 			progress.RemainingS = copyEstimator.addSample(now, float64(copied.TotalBytes-copied.CopiedBytes)).Seconds()

@@ -142,7 +142,7 @@ func (r *replica) startWork(output *protocol.Envelope) (isCompleted bool) {
 		r.isLagging.Store(body.Health[r.server.self] != wire.Healthy)
 		r.commitLatency.Store(int64(max(body.Headroom+body.GetDecisionDelay(), 0)))
 		r.server.storage.SetPulledRecordsBound(body.GetPulledRecordsBound(r.server.layout.GetGroup(r.server.self)))
-		r.server.storage.Store.SetRedundantSlot(body.GetRedundantSlot(r.server.layout, r.server.self))
+		r.server.storage.Store.SetRedundantSlot(r.server.getRedundantSlot(body))
 	case *protocol.Prefetch:
 		for keys := range slices.Chunk(body.Keys, maxPrefetchKeys) {
 			r.prefetchers.offerItem(keys)

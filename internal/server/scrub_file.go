@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/state"
@@ -85,6 +86,13 @@ func (s *Server) publishScrubFile(file *scrubFile) {
 		s.logger.Error("replica quarantined: a majority of its group contradicts its data; `forestamp status` says how to rebuild it",
 			"shard", file.Quarantine.Start.Shard, "slot", file.Quarantine.Slot)
 	}
+}
+
+// isStoreDisputed reports whether a mismatch without a majority names this store. It may then
+// hold the only correct copy of a row, so neither a discard nor a snapshot may delete it.
+func (s *Server) isStoreDisputed() bool {
+	file := s.scrub.file.Load()
+	return slices.ContainsFunc(file.Mismatches, func(m shardMismatch) bool { return !m.HasMajority && m.namesStore(s.options.NodeName, file.FirstSlot) })
 }
 
 // resetFirstScrubSlot must precede the replacement of the store by a peer's copy.

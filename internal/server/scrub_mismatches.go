@@ -52,9 +52,14 @@ func (m shardMismatch) isSameFault(other shardMismatch) bool {
 	return m.Start.Shard == other.Start.Shard && m.Slot == other.Slot && slices.Equal(m.Replicas, other.Replicas)
 }
 
-// contradictsStore reports whether m blames the store that replica name has had since firstSlot, and not an earlier one.
+// namesStore reports whether m lists the store that replica name has had since firstSlot, and not an earlier one.
+func (m shardMismatch) namesStore(name string, firstSlot state.Slot) bool {
+	return slices.Contains(m.Replicas, name) && firstSlot != 0 && firstSlot <= m.Slot
+}
+
+// contradictsStore reports whether m blames that store.
 func (m shardMismatch) contradictsStore(name string, firstSlot state.Slot) bool {
-	return m.HasMajority && slices.Contains(m.Replicas, name) && firstSlot != 0 && firstSlot <= m.Slot
+	return m.HasMajority && m.namesStore(name, firstSlot)
 }
 
 func (m *shardMismatch) convertToMessage() *adminv1.ShardMismatch {

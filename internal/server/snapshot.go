@@ -34,14 +34,14 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 		err = r.runLoop(ctx)
 		standing = r.discardNode().Standing
 		needsDiscard := r.needsDiscard.Load()
-		if err == nil && ctx.Err() == nil && needsDiscard {
+		if err == nil && ctx.Err() == nil && needsDiscard && !s.isStoreDisputed() {
 			err = s.discardStore(r) // The workers may be waiting for the space.
 		}
 		r.stopWorkers()
 		if err != nil || ctx.Err() != nil {
 			return err
 		}
-		if needsDiscard {
+		if needsDiscard || s.isStoreDisputed() { // A verdict can arrive during the transfer.
 			if s.storage.Store.IsDiscarded() {
 				err = s.truncateIdleLog()
 			} else {
@@ -66,6 +66,14 @@ func (s *Server) runReplicas(ctx context.Context, standing ordering.Standing) er
 		s.logger.Info("snapshot transfer finished", "installed", installed, "applied_slot", s.storage.Store.GetAppliedSlot())
 		s.receivingSnapshot.Store(false)
 	}
+}
+
+// getRedundantSlot returns the last applied slot at which the store may be discarded.
+func (s *Server) getRedundantSlot(view *protocol.View) state.Slot {
+	if s.isStoreDisputed() {
+		return 0
+	}
+	return view.GetRedundantSlot(s.layout, s.self)
 }
 
 // planErasureDiscard reports whether the store of r, which lacks the space to advance, must be discarded to keep the erasure bound.
@@ -98,6 +106,13 @@ func (s *Server) discardStore(r *replica) error {
 // startSnapshotFetch copies the state from sources in the background, and then stops r so that the
 // copy is installed. After a failure the Node's next request resumes the copy.
 func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
+	if s.isStoreDisputed() {
+		s.logger.Error("the replica needs a snapshot, but its store may hold the only correct copy of a shard; see `forestamp status`")
+		s.catchUp.hasRefusedSnapshot.Store(true)
+		// The caller is that role, and must not wait for its own queue.
+		s.background.Go(func() { r.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{LacksSpace: true}) })
+		return
+	}
 	s.receivingSnapshot.Store(true)
 	s.catchUp.markBehind()
 	var names []string

@@ -14,6 +14,10 @@ func describeCatchUp(progress *adminv1.CatchUpProgress) string {
 	if progress == nil {
 		return ""
 	}
+	if progress.KeepsDisputedStore {
+		return ": it needs a snapshot, which may delete the only correct copy of a differing shard. " +
+			"To permit that, stop it, save a copy of its data directory, delete the file SCRUB and start it"
+	}
 	formatSeconds := func(seconds float64) time.Duration { return time.Duration(max(seconds, 1)) * time.Second }
 	text := fmt.Sprintf(": %v behind", formatSeconds(progress.LagS))
 	roundUpToMiB := func(byteCount uint64) uint64 { return (byteCount + 1<<20 - 1) >> 20 }

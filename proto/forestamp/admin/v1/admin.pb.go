@@ -1486,9 +1486,11 @@ type CatchUpProgress struct {
 	// Estimated time left of the copy, or else of the catch-up; 0 without recent progress.
 	RemainingS float64 `protobuf:"fixed64,4,opt,name=remaining_s,json=remainingS,proto3" json:"remaining_s,omitempty"`
 	// The disk space without which the copy cannot continue, or 0.
-	MissingBytes  uint64 `protobuf:"varint,5,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MissingBytes uint64 `protobuf:"varint,5,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
+	// The replica needs a snapshot, but copies none while a mismatch without a majority names its store.
+	KeepsDisputedStore bool `protobuf:"varint,6,opt,name=keeps_disputed_store,json=keepsDisputedStore,proto3" json:"keeps_disputed_store,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CatchUpProgress) Reset() {
@@ -1554,6 +1556,13 @@ func (x *CatchUpProgress) GetMissingBytes() uint64 {
 		return x.MissingBytes
 	}
 	return 0
+}
+
+func (x *CatchUpProgress) GetKeepsDisputedStore() bool {
+	if x != nil {
+		return x.KeepsDisputedStore
+	}
+	return false
 }
 
 type ShardMismatch struct {
@@ -2762,14 +2771,15 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x14all_addresses_digest\x18\x03 \x01(\x06R\x12allAddressesDigest\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb6\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
 	"\x0fCatchUpProgress\x12%\n" +
 	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x13\n" +
 	"\x05lag_s\x18\x03 \x01(\x01R\x04lagS\x12\x1f\n" +
 	"\vremaining_s\x18\x04 \x01(\x01R\n" +
 	"remainingS\x12#\n" +
-	"\rmissing_bytes\x18\x05 \x01(\x04R\fmissingBytes\"x\n" +
+	"\rmissing_bytes\x18\x05 \x01(\x04R\fmissingBytes\x120\n" +
+	"\x14keeps_disputed_store\x18\x06 \x01(\bR\x12keepsDisputedStore\"x\n" +
 	"\rShardMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x12\n" +

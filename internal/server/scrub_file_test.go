@@ -1,0 +1,29 @@
+package server
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+func TestDisputedStoreIsNotRedundant(t *testing.T) {
+	s, view := &Server{layout: topology.Layout{RegionCount: 3, GroupCount: 1}, options: Options{NodeName: "a"}}, &protocol.View{Groups: make([]wire.GroupStatus, 1)}
+	for region := range s.layout.RegionCount {
+		view.Peers[region].Durable = 100
+	}
+	for name, test := range map[string]struct {
+		mismatch    shardMismatch
+		isRedundant bool
+	}{
+		"disputed":       {shardMismatch{Replicas: []string{"a", "b"}, Slot: 5}, false},
+		"earlier store":  {shardMismatch{Replicas: []string{"a", "b"}, Slot: 4}, true},
+		"other replicas": {shardMismatch{Replicas: []string{"b", "c"}, Slot: 5}, true},
+	} {
+		s.scrub.file.Store(&scrubFile{FirstSlot: 5, Mismatches: []shardMismatch{test.mismatch}})
+		require.Equal(t, test.isRedundant, s.getRedundantSlot(view) > 0, name)
+	}
+}
