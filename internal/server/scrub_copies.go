@@ -24,15 +24,19 @@ type copyTracker struct {
 	next           storage.SpanStart
 	shardStartSlot state.Slot
 	writes         writeTracker
+	// The group's replicas were equal throughout equalSlots. otherEqualSlots holds the same for each other group.
+	equalSlots      slotRange
+	otherEqualSlots []slotRange
 	// hasUnwrittenSlots is set if recordCopiedSlots has changed the scrubFile since the last writeCopiedSlots.
 	hasUnwrittenSlots atomic.Bool
 }
 
 // addRound records the verdict of a round at slot. bounds are as for addAgreedSpans.
-func (t *copyTracker) addRound(slot state.Slot, bounds []storage.SpanStart, hasEqualRecords bool) {
+func (t *copyTracker) addRound(file *scrubFile, slot state.Slot, bounds []storage.SpanStart, hasEqualRecords bool) {
 	if len(bounds) > 1 {
 		t.addAgreedSpans(slot, bounds)
 		t.writes.finishRound(slot, hasEqualRecords)
+		t.extendEqualSlots(slot, file.FirstSlot)
 	}
 }
 
@@ -52,6 +56,9 @@ func (t *copyTracker) addAgreedSpans(slot state.Slot, bounds []storage.SpanStart
 
 // getFirstCopiedSlot returns file.FirstCopiedSlot without the slots that are verified.
 func (t *copyTracker) getFirstCopiedSlot(file *scrubFile) state.Slot {
+	if len(t.otherEqualSlots) > 0 && !t.wereAllGroupsEqual(file.FirstSlot) { // An error can return in any later slot.
+		return t.skipVerifiedSlots(file, file.FirstCopiedSlot, admin.NoCopiedSlot)
+	}
 	return t.skipVerifiedSlots(file, file.FirstCopiedSlot, t.lastCopiedSlot)
 }
 
@@ -111,7 +118,7 @@ func (s *Server) writeCopiedSlots() error {
 func (s *Server) verifyCopiedSlots(slot state.Slot, bounds []storage.SpanStart, hasEqualRecords bool) error {
 	tracker, isChanged := &s.scrub.copies, false
 	tracker.mutex.Lock()
-	tracker.addRound(slot, bounds, hasEqualRecords)
+	tracker.addRound(s.scrub.file.Load(), slot, bounds, hasEqualRecords)
 	s.changeScrubFile(func(file *scrubFile) {
 		firstCopiedSlot := tracker.getFirstCopiedSlot(file)
 		file.FirstCopiedSlot, isChanged = firstCopiedSlot, firstCopiedSlot != file.FirstCopiedSlot

@@ -48,6 +48,7 @@ func (s *Server) loadScrubFile() error {
 	// The confirmations that an earlier process awaited are lost.
 	file.FirstCopiedSlot, file.FirstUnconfirmedSlot = min(file.FirstCopiedSlot, getSlotOrMax(file.FirstUnconfirmedSlot)), 0
 	s.scrub.copies.agreedSlots = make([]state.Slot, s.layout.ShardCount)
+	s.scrub.copies.otherEqualSlots = make([]slotRange, s.layout.GroupCount-1)
 	s.publishScrubFile(file)
 	return nil
 }

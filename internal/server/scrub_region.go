@@ -22,13 +22,15 @@ const (
 )
 
 // copyStatus describes what a node has itself taken from other regions. It omits scrubFile.FirstDerivedSlot,
-// which the nodes of a region would otherwise renew for each other forever.
+// which the nodes of a region would otherwise renew for each other forever. The origin's FirstCopiedSlot outlasts every error that derives from it.
 type copyStatus struct {
 	FirstCopiedSlot state.Slot `json:"first_copied_slot"`
 	// VerifiedAtSlot is the applied slot at which a comparison last raised FirstCopiedSlot.
 	VerifiedAtSlot state.Slot `json:"verified_at_slot"`
 	// FirstPendingSlot is the first slot for which the other fields can still change.
 	FirstPendingSlot state.Slot `json:"first_pending_slot"`
+	// EqualSlots is that of the node's copyTracker.
+	EqualSlots slotRange `json:"equal_slots"`
 }
 
 // answerCopyQuery reads a slot, and writes the copyStatus once the store has applied that.
@@ -47,7 +49,7 @@ func (s *Server) answerCopyQuery(stream net.Conn) error {
 	tracker := &s.scrub.copies
 	pendingSlot := s.storage.Store.GetAppliedSlot() + 1
 	tracker.mutex.Lock()
-	status := copyStatus{s.scrub.file.Load().FirstCopiedSlot, tracker.verifiedAtSlot, min(pendingSlot, getSlotOrMax(tracker.firstUnconfirmedSlot))}
+	status := copyStatus{s.scrub.file.Load().FirstCopiedSlot, tracker.verifiedAtSlot, min(pendingSlot, getSlotOrMax(tracker.firstUnconfirmedSlot)), tracker.equalSlots}
 	tracker.mutex.Unlock()
 	return json.NewEncoder(stream).Encode(status)
 }
@@ -59,18 +61,15 @@ func (s *Server) AdoptRegionCopies(ctx context.Context, slot state.Slot) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, copyQueryTimeout)
 	defer cancel()
-	statuses := make([]copyStatus, s.layout.GroupCount)
+	statuses := make([]copyStatus, s.layout.GroupCount-1)
 	var queries sync.WaitGroup
-	for group := range statuses {
-		peer := s.layout.GetNode(s.layout.GetRegion(s.self), group)
-		if statuses[group].FirstCopiedSlot = admin.NoCopiedSlot; peer == s.self {
-			statuses[group].FirstPendingSlot = slot + 1
-			continue
-		}
+	for index := range statuses {
+		peer := s.layout.GetNode(s.layout.GetRegion(s.self), (s.layout.GetGroup(s.self)+1+index)%s.layout.GroupCount)
+		statuses[index].FirstCopiedSlot = admin.NoCopiedSlot
 		queries.Go(func() {
 			// Every slot of a node that does not answer is pending.
 			_ = s.useStream(ctx, peer, copyStream, func(stream net.Conn) error {
-				return exchangeScrubMessages(stream, newScrubDecoder(stream), slot, &statuses[group])
+				return exchangeScrubMessages(stream, newScrubDecoder(stream), slot, &statuses[index])
 			})
 		})
 	}
@@ -82,10 +81,12 @@ func (s *Server) AdoptRegionCopies(ctx context.Context, slot state.Slot) {
 	s.changeScrubFile(func(file *scrubFile) { tracker.adoptCopies(file, slot, statuses) })
 }
 
-// adoptCopies updates file with the statuses of the region's nodes, which were requested after the store had applied slot.
+// adoptCopies updates file with the statuses of the region's other nodes, which were requested after the store had applied slot.
 func (t *copyTracker) adoptCopies(file *scrubFile, slot state.Slot, statuses []copyStatus) {
-	pendingSlot := admin.NoCopiedSlot
+	pendingSlot := slot + 1
+	t.otherEqualSlots = nil
 	for _, status := range statuses {
+		t.otherEqualSlots = append(t.otherEqualSlots, status.EqualSlots)
 		pendingSlot = min(pendingSlot, status.FirstPendingSlot)
 		derivedSlot := max(status.FirstCopiedSlot, file.CheckedSlot+1)
 		if status.VerifiedAtSlot > file.CheckedSlot { // That comparison did not cover this store.

@@ -12,18 +12,18 @@ import (
 
 func TestEvidenceEndsWhereANodeOfTheRegionMayHaveCopied(t *testing.T) {
 	const none = admin.NoCopiedSlot
-	independent := copyStatus{none, 0, 21}
+	independent := copyStatus{none, 0, 21, slotRange{}}
 	for name, test := range map[string]struct {
 		status copyStatus
 		// The first dependent slots after status at slot 20, and after a later query that shows no copy.
 		expected, expectedLater state.Slot
 	}{
 		"no copy":                  {independent, 21, 21},
-		"records":                  {copyStatus{15, 0, 21}, 15, 15},
-		"snapshot":                 {copyStatus{0, 0, 21}, 11, 11},
-		"verified between queries": {copyStatus{none, 18, 21}, 11, 11},
-		"verified earlier":         {copyStatus{none, 10, 21}, 21, 21},
-		"unconfirmed report":       {copyStatus{none, 0, 17}, 17, 21},
+		"records":                  {copyStatus{15, 0, 21, slotRange{}}, 15, 15},
+		"snapshot":                 {copyStatus{0, 0, 21, slotRange{}}, 11, 11},
+		"verified between queries": {copyStatus{none, 18, 21, slotRange{}}, 11, 11},
+		"verified earlier":         {copyStatus{none, 10, 21, slotRange{}}, 21, 21},
+		"unconfirmed report":       {copyStatus{none, 0, 17, slotRange{}}, 17, 21},
 		"unreachable":              {copyStatus{FirstCopiedSlot: none}, 11, 21},
 	} {
 		s, file := &Server{layout: topology.Layout{GroupCount: 2}}, &scrubFile{FirstCopiedSlot: none, CheckedSlot: 10}

@@ -24,7 +24,7 @@ func TestPassVerifiesACopyOnlyIfTheWritesDuringItWereEqual(t *testing.T) {
 			round.answers[index].Records = getChecksum()
 		}
 		for index := range trackers {
-			trackers[index].addRound(slot, []storage.SpanStart{{Shard: shard}, {Shard: 1 - shard}}, round.hasEqualRecords())
+			trackers[index].addRound(file, slot, []storage.SpanStart{{Shard: shard}, {Shard: 1 - shard}}, round.hasEqualRecords())
 		}
 		return trackers[0].getFirstCopiedSlot(file)
 	}
