@@ -19,6 +19,9 @@ const (
 	unsureWaitMargin = 30 * time.Millisecond
 	// maxUnsureWaitPhase bounds the growth of that wait.
 	maxUnsureWaitPhase = 16
+	// From relayedVoteWaitPhase on, a replica waits for every vote, since peers relay those that it does not
+	// receive itself. Replicas that count different subsets of the votes could otherwise disagree in every phase.
+	relayedVoteWaitPhase = 3
 )
 
 // getClosableSlot returns the highest slot that the clock closes now.
@@ -142,10 +145,14 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 	for region, vote := range in.phases[index].votes[:r.quorums.total] {
 		health := view.Health[r.context.GetGroupPeer(region)]
 		wait := time.Duration(min(in.ownPhase, maxUnsureWaitPhase)) * (view.GetMaxRoundTrip()/2 + unsureWaitMargin)
-		if health == wire.Slow {
+		switch {
+		case in.ownPhase >= relayedVoteWaitPhase:
+		case health >= wire.Inactive || !r.membership.peers[region].isVoting:
+			continue
+		case health == wire.Slow:
 			wait = view.RoundTrips[region]/2 + unsureWaitMargin
 		}
-		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline && health < wire.Inactive && r.membership.peers[region].isVoting {
+		if deadline := in.votedAt + wait; vote == nil && r.context.Now < deadline {
 			r.log.unsureDeadline = min(r.log.unsureDeadline, deadline)
 			return false
 		}
