@@ -33,7 +33,7 @@ type View struct {
 	Stage wire.Stage
 	// IsStarved is set while this node's process is mostly not running, and for a moment afterwards.
 	IsStarved bool
-	// UnreachableGroups lists the groups that decide slots although this node has a path to neither a majority nor a healthy replica.
+	// UnreachableGroups lists the groups that decide slots although this node has no paths to a majority, or finds them blocked.
 	UnreachableGroups []int
 
 	Health []wire.Health      // By NodeID.

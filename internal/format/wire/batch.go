@@ -64,8 +64,10 @@ type Batch struct {
 	Legacy bool
 	// IsBulk marks the batch of a load. It travels apart from other frames, and gets a BulkAck.
 	IsBulk bool
-	Count  int
-	Data   []byte // Count results of AppendAttempt, by ascending index.
+	// IsRetry tells the coordinator's network role that an earlier attempt had no result. It is not encoded.
+	IsRetry bool
+	Count   int
+	Data    []byte // Count results of AppendAttempt, by ascending index.
 }
 
 // AppendAttempt appends to the Data of a Batch the attempt with the given index and

@@ -80,6 +80,9 @@ const (
 	kindPadding
 	kindFrontierRequest
 	kindFrontier
+	kindPathRequest
+	kindPathResponse
+	kindRelay
 )
 
 var messageFactories = [...]func() Message{
@@ -106,6 +109,9 @@ var messageFactories = [...]func() Message{
 	kindPadding:         func() Message { return new(Padding) },
 	kindFrontierRequest: func() Message { return new(FrontierRequest) },
 	kindFrontier:        func() Message { return new(Frontier) },
+	kindPathRequest:     func() Message { return new(PathRequest) },
+	kindPathResponse:    func() Message { return new(PathResponse) },
+	kindRelay:           func() Message { return new(Relay) },
 }
 
 // Encoder builds frames in a buffer that it reuses.
@@ -219,7 +225,7 @@ func (c *coder) startDecoding(data []byte, layout topology.Layout, version byte)
 	return nil
 }
 
-// codeMessage decodes a message of an unknown kind, or a Forward of one, as nil.
+// codeMessage decodes a message of an unknown kind, or a Forward or Relay of one, as nil.
 func (c *coder) codeMessage(message *Message) {
 	if !c.IsDecoding() {
 		c.Data = append(c.Data, byte((*message).getKind()))
@@ -239,6 +245,8 @@ func (c *coder) codeMessage(message *Message) {
 	}
 	c.EndSection(section)
 	if forward, ok := (*message).(*Forward); ok && forward.Message == nil {
+		*message = nil
+	} else if relay, ok := (*message).(*Relay); ok && relay.Forward.Message == nil {
 		*message = nil
 	}
 }
@@ -287,6 +295,6 @@ func (m *Forward) code(c *coder) {
 		codec.Bool(&c.Coder, &m.NeedsSilent)
 	}
 	c.Require(int(m.From) < c.layout.NodeCount() && m.Regions|m.OnwardRegions < 1<<c.layout.RegionCount, "sender or region is out of range")
-	c.Require(len(c.Data) == 0 || c.Data[0] != byte(kindForward), "forwarded message is itself a forward")
+	c.Require(len(c.Data) == 0 || c.Data[0] != byte(kindForward) && c.Data[0] != byte(kindRelay), "forwarded message is itself a forward")
 	c.codeMessage(&m.Message)
 }

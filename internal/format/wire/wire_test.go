@@ -95,6 +95,8 @@ func listMessages() []wire.Message {
 		&wire.LateNotice{Ref: ref, Lateness: -1, Closed: 2}, &wire.Subscription{After: 3, EvaluatorGroup: 1},
 		&wire.Probe{NeedsAnswer: true, Health: wire.Slow, Group: wire.GroupStatus{Frontier: 7, Lag: 3}},
 		&wire.FrontierRequest{Groups: []int{0, 1}}, &wire.Frontier{Group: 1, Slot: 7},
+		&wire.PathRequest{Regions: []uint8{0, 0b101}}, &wire.PathResponse{Path: wire.Path{4, 1}},
+		&wire.Relay{Path: wire.Path{2, 3}, Forward: wire.Forward{From: 5, Column: 1, Group: 1, Regions: 1, Message: newBatch()}},
 		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1 << 63, Delay: 4}}},
 		&wire.Forward{From: 5, Column: 1, Group: 1, Regions: 0b101, OnwardRegions: 0b10, NeedsSilent: true, Message: newBatch()},
 	}
@@ -168,6 +170,9 @@ func TestValuesOutsideTheLayoutAreRejected(t *testing.T) {
 		&wire.Forward{From: 6, Message: newBatch()}, &wire.Forward{Column: layout.GroupCount, Message: newBatch()},
 		&wire.Forward{Group: layout.GroupCount, Message: newBatch()}, &wire.Forward{Regions: 1 << layout.RegionCount, Message: newBatch()},
 		&wire.Forward{Message: &wire.Forward{Message: newBatch()}},
+		&wire.Forward{Message: &wire.Relay{Path: wire.Path{1}, Forward: wire.Forward{Message: newBatch()}}},
+		&wire.Relay{Forward: wire.Forward{Message: newBatch()}}, &wire.PathRequest{Regions: []uint8{1}},
+		&wire.PathResponse{Path: wire.Path{6}}, &wire.PathResponse{Path: make(wire.Path, wire.MaxPathLength+1)},
 		newBallot(wire.Ballot{Phase: 1, Replica: layout.RegionCount}), newBallot(wire.Ballot{Phase: 0}),
 		newBallot(wire.Ballot{Phase: 1, Kind: 9}), newBallot(wire.Ballot{Phase: 1, First: 2, Last: 1}),
 	} {

@@ -214,7 +214,7 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot, stampedCount int
 	b.dueAt, b.resultRegions = context.Now+dueIn, c.chooseResultRegions(class)
 	for group := range s.shares {
 		if built := &s.shares[group]; built.count > 0 {
-			message := &wire.Batch{Ref: b.Ref, ResultRegions: b.resultRegions, Count: built.count, Data: s.memory.Take(&built.data)}
+			message := &wire.Batch{Ref: b.Ref, ResultRegions: b.resultRegions, IsRetry: calls[0].countRegularAttempts() > 1, Count: built.count, Data: s.memory.Take(&built.data)}
 			if message.IsBulk = calls[0].isBulk; message.IsBulk {
 				c.sendBulkBatch(group, message)
 			} else {

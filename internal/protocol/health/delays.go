@@ -68,6 +68,7 @@ func (m *Monitor) updateDelays(view *protocol.View) {
 		}
 	}
 	view.Headroom += m.tuning.MinMargin + m.localInterval // For the relay's hop.
+	view.Headroom += m.getRelayDelay(view)
 	m.updateCloseDelay(view)
 }
 

@@ -81,6 +81,7 @@ type Monitor struct {
 	stampingUntil              []time.Duration // By node: the end of activeHold after its last batch.
 	evaluator                  wire.EvaluatorChoice
 	proposedAt                 time.Duration
+	pathsRequestedAt           time.Duration
 
 	updatedAt, groupSentAt, delaysUpdatedAt, probedAt, resumedAt time.Duration
 	congestionChanged                                            bool

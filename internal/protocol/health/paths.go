@@ -1,7 +1,6 @@
 package health
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -23,10 +22,11 @@ const (
 type groupPaths struct {
 	// sufficientAt is when the grid last reached a healthy majority.
 	sufficientAt time.Duration
-	// reachedTime is the cluster time at which paths of any kind last reached a replica that votes.
+	// reachedTime is the cluster time at which paths of any kind last reached a majority.
 	reachedTime      time.Duration
 	unreachedRegions uint8
 	direct           [topology.MaxRegionCount]directLink
+	relays           [topology.MaxRegionCount]relayPath
 	// relayedFrontier is the highest slot of any wire.Frontier for the group.
 	relayedFrontier state.Slot
 }
@@ -78,6 +78,7 @@ func (m *Monitor) UsesDirectLink(node topology.NodeID) bool {
 // HandleProbe records a probe.
 func (m *Monitor) HandleProbe(from topology.NodeID, probe *wire.Probe) {
 	*m.getDirectLink(from) = directLink{probe, m.context.Now}
+	m.HandleFrontier(&wire.Frontier{Group: m.context.Layout.GetGroup(from), Slot: probe.Group.Frontier}) // The link may work in this direction only.
 	m.clock.RaiseFloor(probe.Group.Frontier.GetEndTime())
 }
 
@@ -86,7 +87,7 @@ func (m *Monitor) updatePaths(view *protocol.View) {
 	c := m.context
 	view.UnreachableGroups = nil
 	for group := range m.paths {
-		paths, gridCount, directCount := &m.paths[group], 0, 0
+		paths, gridCount := &m.paths[group], 0
 		paths.unreachedRegions = 0
 		for region := range m.column {
 			switch node := c.Layout.GetNode(region, group); {
@@ -97,19 +98,20 @@ func (m *Monitor) updatePaths(view *protocol.View) {
 			case m.UsesDirectLink(node):
 				probe := m.findProbe(node)
 				mergeStatus(&view.Groups[group], probe.Group)
-				if view.Health[node] = min(probe.Health, wire.Silent); probe.Health == wire.Healthy {
-					directCount++
-				}
+				view.Health[node] = min(probe.Health, wire.Silent)
 			default:
 				paths.unreachedRegions |= 1 << region
+				continue
 			}
+			paths.relays[region].reachedAt = c.Now
 		}
 		if gridCount > len(m.column)/2 || paths.unreachedRegions == 0 {
 			paths.sufficientAt = c.Now
 		}
 		frontier := m.getKnownFrontier(view, group)
-		// One replica that votes suffices, because it passes batches on. Every majority includes one.
-		if gridCount+directCount > 0 || bits.OnesCount8(paths.unreachedRegions) <= len(m.column)/2 || c.IsFrontierOverdue(frontier) {
+		// Relay paths carry no health or status, so they count only beside a replica that is reached without them.
+		hasPaths := paths.unreachedRegions != 1<<len(m.column)-1 && !m.isMajority(m.GetRegionsWithoutPath(group))
+		if hasPaths && !c.IsFrontierOverdue(view.Groups[group].Frontier) || c.IsFrontierOverdue(frontier) {
 			paths.reachedTime = c.ClusterTime
 		} else if frontier.GetEndTime() > paths.reachedTime+unreachableDelay {
 			view.UnreachableGroups = append(view.UnreachableGroups, group)
@@ -135,6 +137,7 @@ func (m *Monitor) sendProbes(send SendFunc) {
 	}
 	m.probedAt = c.Now
 	m.sendFrontierRequests(send)
+	m.sendPathRequests(send)
 	for node := range topology.NodeID(c.Layout.NodeCount()) {
 		isNeeded := m.NeedsDetour(c.Layout.GetGroup(node)) && m.findNeighbor(node) == nil && !m.hasGridPath(node)
 		if received := m.findProbe(node); isNeeded || received != nil && received.NeedsAnswer {

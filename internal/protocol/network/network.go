@@ -4,6 +4,7 @@
 // replicas of its group and the nodes of its region; any other message crosses regions
 // within some group, its column, and is relayed locally before and after. It goes
 // directly only while the grid does not reach a healthy majority of the receiver's group, or the sender's.
+// Longer paths are the last resort; see relay.go.
 package network
 
 import (
@@ -114,6 +115,12 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 			n.monitor.HandleFrontierRequest(from, message, n.outbox.addMessage)
 		case *wire.Frontier:
 			n.monitor.HandleFrontier(message)
+		case *wire.PathRequest:
+			n.monitor.HandlePathRequest(from, message, n.outbox.addMessage)
+		case *wire.PathResponse:
+			n.monitor.HandlePathResponse(from, message)
+		case *wire.Relay:
+			n.sendNextHop(message.Path, &message.Forward)
 		case *wire.Congestion:
 			n.monitor.HandleCongestion(from, message)
 		case *wire.Padding:

@@ -100,6 +100,8 @@ func isLarge(message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Forward:
 		return isLarge(message.Message)
+	case *wire.Relay:
+		return isLarge(message.Forward.Message)
 	case *wire.Batch:
 		return len(message.Data) >= largeMessageBytes
 	case *wire.Reports:

@@ -52,11 +52,20 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (col
 func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := n.context
 	region, group := c.Layout.GetRegion(to), c.Layout.GetGroup(to)
-	if region == c.Region || group == c.Group || n.monitor.UsesDirectLink(to) {
+	column := noColumn
+	if region != c.Region && group != c.Group && !n.monitor.UsesDirectLink(to) {
+		column, _ = n.chooseColumn(to, group, noColumn)
+	}
+	if needsVerifiedPath(message) && n.isRouteBlocked(column, to) {
+		isSent := n.sendOnVerifiedPath(to, wire.Forward{From: c.Self, Column: group, Group: group, Regions: 1 << region, Message: message})
+		if isSent && route == protocol.RouteBulk { // Its bandwidth matters more than its latency.
+			return
+		}
+	}
+	if column == noColumn {
 		n.outbox.addMessage(to, route, message)
 		return
 	}
-	column, _ := n.chooseColumn(to, group, noColumn)
 	forward := wire.Forward{From: c.Self, Column: column, Group: group, Regions: 1 << region, Message: message}
 	if n.startForward(&forward, route); route != protocol.RouteUrgent {
 		return
@@ -99,10 +108,14 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 	}
 	rate := n.tuning.SecondRouteBytesPerSecond
 	hasSecondRoute := c.Layout.RegionCount > 1 && n.secondRouteBudget.Take(c.Now, len(batch.Data), rate, rate/16)
+	onwardRegions, usesVerifiedPaths := n.monitor.GetUnreachedRegions(group), batch.IsRetry || n.monitor.NeedsRelayPaths(group)
+	if n.monitor.NeedsRelayPaths(group) {
+		onwardRegions = n.monitor.GetRegionsWithoutPath(group)
+	}
 	newForward := func(column, region int) wire.Forward {
 		return wire.Forward{
 			From: from, Column: column, Group: group, Regions: 1 << region, Message: batch,
-			OnwardRegions: n.monitor.GetUnreachedRegions(group), NeedsSilent: n.monitor.NeedsDetour(group),
+			OnwardRegions: onwardRegions, NeedsSilent: batch.IsRetry || n.monitor.NeedsDetour(group),
 		}
 	}
 	var buffer [2 * topology.MaxRegionCount]wire.Forward
@@ -131,6 +144,9 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 			first, _ = n.chooseColumn(to, c.Group, noColumn)
 		}
 		addRoute(first, region)
+		if usesVerifiedPaths && region != c.Region && n.isRouteBlocked(first, to) {
+			n.sendOnVerifiedPath(to, newForward(group, region))
+		}
 		second, health := n.chooseColumn(to, c.Group, first)
 		// With few groups, one node that is down and one that is slow leave no punctual relay. While a group
 		// has no spare replica, each batch that is late at one takes the slow path.
@@ -201,6 +217,9 @@ func (n *Network) deliverForward(forward *wire.Forward, size int32) {
 	for region := range c.Layout.RegionCount {
 		if forward.OnwardRegions>>region&1 != 0 && (forward.NeedsSilent || c.View.Health[c.GetGroupPeer(region)] != wire.Silent) {
 			onward := wire.Forward{From: forward.From, Column: forward.Group, Group: forward.Group, Regions: 1 << region, Message: forward.Message}
+			if forward.NeedsSilent { // A replica can vote although it hears only another unreached one.
+				onward.OnwardRegions, onward.NeedsSilent = forward.OnwardRegions&^onward.Regions, true
+			}
 			n.distributeForward(&onward, protocol.RouteUrgent, size)
 		}
 	}
@@ -217,7 +236,11 @@ func (n *Network) distributeForward(forward *wire.Forward, route protocol.Route,
 		case region != c.Region:
 			n.outbox.addForward(c.GetGroupPeer(region), n.chooseRoute(forward.Message, region, route), &single)
 		case forward.Group != c.Group:
-			n.outbox.addForward(c.GetLocalReplica(forward.Group), n.chooseRoute(forward.Message, region, route), &single)
+			to := c.GetLocalReplica(forward.Group)
+			n.outbox.addForward(to, n.chooseRoute(forward.Message, region, route), &single)
+			if n.isRouteBlocked(noColumn, to) && needsVerifiedPath(forward.Message) { // The sender may not know of this link.
+				n.sendOnVerifiedPath(to, single)
+			}
 		default:
 			n.deliverForward(forward, size)
 			continue

@@ -107,13 +107,13 @@ func (r *Replica) requestBodies() {
 	for _, set := range r.bodies.incomplete {
 		// A replica that is not active takes records instead, and would ask for seconds of batches that no peer still has.
 		isRecorded := r.context.View.Stage != wire.Active && set.slot <= r.context.View.GetPeerSlot()
-		if len(peers) == 0 || isRecorded || !r.mayFetchBatches(set.slot) {
+		if isRecorded || !r.mayFetchBatches(set.slot) {
 			continue
 		}
 		if set.requestCount == 0 || r.context.Now-set.requestedAt >= interval {
 			r.context.Counters[protocol.BodyRequests]++
 			request := &wire.BodyRequest{Slot: set.slot, IDs: slices.Clone(set.missing)}
-			if len(set.missing) <= maxBroadcastBodyRequest {
+			if len(set.missing) <= maxBroadcastBodyRequest || len(peers) == 0 { // A relay path may reach a silent peer.
 				r.context.SendToGroupPeers(protocol.RoutePaced, request)
 			} else {
 				r.context.Send(peers[set.requestCount%len(peers)], protocol.RoutePaced, request)

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -49,6 +47,23 @@ func (s *script) isLinkedToMajorities(h *host, isUseful func(*host) bool) bool {
 	return slices.Min(linkCounts) > s.layout.RegionCount/2
 }
 
+// blockRandomLinks blocks between minShare and minShare+0.2 of the directed links, and with an even seed also their reverse.
+func (s *script) blockRandomLinks(seed uint64, minShare float64) {
+	random, isBlocked := rand.New(rand.NewPCG(seed, 0)), map[[2]topology.NodeID]bool{}
+	share := minShare + 0.2*random.Float64()
+	for _, from := range s.hosts {
+		for _, to := range s.hosts {
+			if from != to && random.Float64() < share {
+				isBlocked[[2]topology.NodeID{from.id, to.id}] = true
+			}
+		}
+	}
+	s.t.Log("blocked:", isBlocked)
+	s.network.blockLinks(func(from, to topology.NodeID) bool {
+		return isBlocked[[2]topology.NodeID{from, to}] || seed%2 == 0 && isBlocked[[2]topology.NodeID{to, from}]
+	})
+}
+
 // A node must be ready if direct links alone would let it commit, and must commit if it is ready.
 func TestRandomBlockedLinks(t *testing.T) {
 	t.Parallel()
@@ -57,19 +72,7 @@ func TestRandomBlockedLinks(t *testing.T) {
 			t.Run(fmt.Sprintf("%dx%d seed %d", size[0], size[1], seed), func(t *testing.T) {
 				t.Parallel()
 				runScript(t, newScriptProfile(size[0], size[1]), func(s *script) {
-					random, isBlocked := rand.New(rand.NewPCG(seed, 0)), map[[2]topology.NodeID]bool{}
-					share := 0.05 + 0.2*random.Float64()
-					for _, from := range s.hosts {
-						for _, to := range s.hosts {
-							if from != to && random.Float64() < share {
-								isBlocked[[2]topology.NodeID{from.id, to.id}] = true
-							}
-						}
-					}
-					t.Log("blocked:", isBlocked)
-					s.network.blockLinks(func(from, to topology.NodeID) bool {
-						return isBlocked[[2]topology.NodeID{from, to}] || seed%2 == 0 && isBlocked[[2]topology.NodeID{to, from}]
-					})
+					s.blockRandomLinks(seed, 0.05)
 					s.runFor(6 * time.Second)
 					isConnected := func(h *host) bool { return s.isLinkedToMajorities(h, func(*host) bool { return true }) }
 					isOutage := !slices.ContainsFunc(s.hosts, func(h *host) bool { return !h.process.seesGroupOutage() })
@@ -80,6 +83,45 @@ func TestRandomBlockedLinks(t *testing.T) {
 							s.requireCommit("with blocked links", h)
 						}
 					}
+				})
+			})
+		}
+	}
+}
+
+// listComponent returns the hosts that h reaches over any number of links that work in both directions.
+func (s *script) listComponent(h *host) []*host {
+	component := []*host{h}
+	for index := 0; index < len(component); index++ {
+		for _, other := range s.hosts {
+			if !slices.Contains(component, other) && s.network.isConnected(component[index].id, other.id) {
+				component = append(component, other)
+			}
+		}
+	}
+	return component
+}
+
+// requireCommitsOfReadyNodes exempts a node only if its whole component takes a group for failed.
+func (s *script) requireCommitsOfReadyNodes() {
+	for _, h := range s.hosts {
+		if h.process.node.GetStatus().Ready && slices.ContainsFunc(s.listComponent(h), func(other *host) bool { return !other.process.seesGroupOutage() }) {
+			s.requireCommit("with blocked links", h)
+			s.readCounter(h)
+		}
+	}
+}
+
+func TestReadyNodesCommitWithManyRandomBlockedLinks(t *testing.T) {
+	t.Parallel()
+	for _, size := range [][2]int{{3, 2}, {3, 4}, {5, 1}, {5, 2}, {5, 3}} {
+		for seed := range *linkSetCount {
+			t.Run(fmt.Sprintf("%dx%d seed %d", size[0], size[1], seed), func(t *testing.T) {
+				t.Parallel()
+				runScript(t, newScriptProfile(size[0], size[1]), func(s *script) {
+					s.blockRandomLinks(seed, 0.15+0.15*float64(seed%2))
+					s.runFor(6 * time.Second)
+					s.requireCommitsOfReadyNodes()
 				})
 			})
 		}
@@ -157,13 +199,47 @@ func TestBatchTakesASlowRelayIfNoOtherRouteIsKnownToWork(t *testing.T) {
 func TestReadyNodeCommitsWithMostLinksBlocked(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(5, 2), func(s *script) {
-		var err error
-		if !s.commitsWithBlockedPairs(2, [][2]topology.NodeID{
+		require.True(t, s.commitsWithBlockedPairs(2, [][2]topology.NodeID{
 			{0, 1}, {0, 2}, {0, 3}, {0, 4}, {0, 5}, {0, 6}, {0, 8}, {1, 3}, {1, 4}, {1, 5}, {1, 6}, {1, 7}, {2, 5}, {2, 6}, {2, 7},
 			{2, 9}, {3, 4}, {3, 6}, {3, 7}, {3, 8}, {3, 9}, {4, 5}, {4, 6}, {4, 8}, {4, 9}, {5, 7}, {5, 8}, {6, 8}, {8, 9},
-		}) {
-			err = errors.New("node 2 is ready, but its calls have no result")
+		}))
+	})
+}
+
+// Replicas 0, 1 and 2 each receive frames only from the previous one, so none gets a direct answer to a request.
+func TestGroupWithOnlyOneWayLinksDecidesThroughAnotherGroup(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.blockRandomLinks(393, 0.3)
+		s.runFor(6 * time.Second)
+		s.requireReadiness(s.getReplicas(1), true, 10*millisecond)
+		s.requireCommitsOfReadyNodes()
+	})
+}
+
+func TestCrashOfRegionsCausesNoRelayPaths(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(5, 3), func(s *script) {
+		requestCount := 0
+		s.network.observeFrame = func(_, _ topology.NodeID, data []byte) {
+			frame, err := wire.DecodeFrame(data, s.layout)
+			require.NoError(t, err)
+			for _, message := range frame.Messages {
+				switch message.(type) {
+				case *wire.PathRequest:
+					requestCount++
+				case *wire.PathResponse, *wire.Relay:
+					t.Fatalf("unexpected %T at %v", message, s.now)
+				}
+			}
 		}
-		knownbug.ExpectFailure(t, "ready_node_lacks_route", err)
+		s.measureMaxLatency(s.hosts, 50*millisecond, 2*time.Second)
+		require.Zero(t, requestCount)
+		for _, h := range s.getHostsOutsideRegions(0, 1, 2) {
+			s.crashHost(h, 0)
+		}
+		s.measureMaxLatency(s.getHostsOutsideRegions(3, 4), 50*millisecond, 3*time.Second)
+		require.Positive(t, requestCount)
+		s.network.observeFrame = nil
 	})
 }
