@@ -30,7 +30,23 @@ A steady delay alone does not feed back: the base clocks slew to wall clocks, wh
 **Cost.** Cluster time can be up to 3 s behind a decided slot. A group whose time is corrected backward, as when such a delay ends, commits
 nothing until its time passes its closed slots again.
 
-**What remains.** While most wall clocks are over 2 s from cluster time, a copy has no reference. With walls an hour behind, the 100 rolling restarts
-under 0.3 s of one-way delay still added 3.6 s. Taking the lower bound of the estimate would end that, but would set time back by half a round trip
-at every restart, which `TestRunningClusterIgnoresAStepOfAMajority` forbids. It was not built.
-`TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithWrongWallClocks` is expected to fail.
+**Wall clocks that are far away.** While most are over 2 s from cluster time, as after a step ahead, the copy had no reference. It now moves, by up to its possible
+error, into the range of the peers' distances between base clock and wall clock, applied to the own wall clock. No link's delay enters those distances.
+The table has the error after 100 rolling restarts, one run each. The regular slew toward the wall clocks accounts for about -1.08 s.
+
+| wall clocks of group 0 | no delay, before | after | 0.3 s of one-way delay, before | after |
+| --- | --- | --- | --- | --- |
+| all an hour behind | -1.08 s | -1.09 s | 3.90 s | -0.56 s |
+| three an hour behind | -1.08 s | -1.20 s | 3.90 s | -0.70 s |
+| about an hour behind, each 0.4 s from the next | -1.08 s | -1.13 s | 3.90 s | 2.84 s |
+| one to five hours behind | -1.08 s | -1.08 s | 3.90 s | 3.90 s |
+
+The cost is that a restart in that state can shift a base clock by the difference between two wall clocks, at most half a round trip. A first version also applied the
+rule while replicas were only missing, and moved cluster time by 50 ms in `TestMinorityOfWallClocksNeverMovesClusterTime`.
+`TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithWrongWallClocks` fails without the rule. Its expected value now includes the slew.
+
+**What remains.** Wall clocks that also disagree with each other are no reference. `TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithDisagreeingWallClocks` is
+expected to fail. Two options were not built:
+
+- The lower bound of the estimate would set time back by half a round trip at every restart, which `TestRunningClusterIgnoresAStepOfAMajority` forbids.
+- Peers could return the distance that the restarted replica itself last had. A wall clock that changes across reboots would then add up its errors, without any delay.

@@ -170,6 +170,9 @@ func (c *Clock) measureGroup() groupOffsets {
 			if l.last.Settled {
 				group.settledBases.insertReading(l, l.last.Base)
 			}
+			if l.last.Settled && isValidWall(l.last.Wall) && isValidWall(c.wall) {
+				group.wallRelativeBases.insertOffset(c.wall - c.now + l.last.Base - l.last.Wall)
+			}
 		}
 	}
 	group.isComplete = group.replicaCount == c.layout.RegionCount

@@ -78,6 +78,17 @@ func TestRollingRestartsDuringOneWayDelayDoNotAccumulate(t *testing.T) {
 func TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithWrongWallClocks(t *testing.T) {
 	n, _ := startNetwork(t)
 	n.stepWalls(-time.Hour, 0, 1, 2, 3, 4)
+	steppedAt := n.now
+	n.restartAllDuringOneWayDelay()
+	slew := (n.now - steppedAt) / 1000 // Toward the wall clocks, as without any restart or delay.
+	n.requireError(t, time.Second, -slew, maxWallError+150*time.Millisecond)
+}
+
+func TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithDisagreeingWallClocks(t *testing.T) {
+	n, _ := startNetwork(t)
+	for node := range topology.NodeID(5) {
+		n.stepWalls(-time.Duration(1+node)*time.Hour, node)
+	}
 	n.restartAllDuringOneWayDelay()
 	var violation error
 	if timeError := n.listErrors()[0]; timeError.Abs() > maxWallError+150*time.Millisecond {

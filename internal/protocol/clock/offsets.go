@@ -14,18 +14,25 @@ type groupOffsets struct {
 	walls        offsetSet // Includes the node's own.
 	// These hold only the peers' clocks.
 	bases, settledBases, references offsetSet
+	// wallRelativeBases holds the node's own wall clock plus each settled peer's distance between its base
+	// clock and its wall clock. Its error is the difference of the two wall clocks, whatever the link's delays.
+	wallRelativeBases offsetSet
 	// longestRoundTrip is that of the measured peers, and twice the bound of each offset's error.
 	longestRoundTrip time.Duration
 }
 
 // correctPeerOffset moves a measured offset of the peers' base clocks toward the wall clocks, by at most its
-// possible error. Replicas that copy each other in turn would otherwise add up their errors. Wall clocks
-// that are over maxWallLead away are no reference.
+// possible error. Replicas that copy each other in turn would otherwise add up their errors. If most wall
+// clocks are over maxWallLead away, it moves into the range of wallRelativeBases, which no copy widens.
 func (g *groupOffsets) correctPeerOffset(offset time.Duration) time.Duration {
 	walls := g.walls.selectNear(offset, maxWallLead)
 	low, high, ok := walls.getMedianBounds(g.majority)
 	if !ok {
-		return offset
+		bases := g.wallRelativeBases.selectNear(offset, maxWallLead)
+		if bases.count == 0 || g.walls.count-walls.count < g.majority {
+			return offset
+		}
+		low, high = bases.offsets[0], bases.offsets[bases.count-1]
 	}
 	return slewOffset(offset, max(low, min(high, offset)), g.longestRoundTrip/2)
 }
