@@ -1,6 +1,8 @@
 package network
 
 import (
+	"math/bits"
+
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -217,7 +219,8 @@ func (n *Network) deliverForward(forward *wire.Forward, size int32) {
 	for region := range c.Layout.RegionCount {
 		if forward.OnwardRegions>>region&1 != 0 && (forward.NeedsSilent || c.View.Health[c.GetGroupPeer(region)] != wire.Silent) {
 			onward := wire.Forward{From: forward.From, Column: forward.Group, Group: forward.Group, Regions: 1 << region, Message: forward.Message}
-			if forward.NeedsSilent { // A replica can vote although it hears only another unreached one.
+			// A replica can vote although it hears only another unreached one. Among a majority, the copies would multiply.
+			if forward.NeedsSilent && bits.OnesCount8(forward.OnwardRegions) <= c.Layout.RegionCount/2 {
 				onward.OnwardRegions, onward.NeedsSilent = forward.OnwardRegions&^onward.Regions, true
 			}
 			n.distributeForward(&onward, protocol.RouteUrgent, size)
