@@ -1,12 +1,47 @@
-# Writes with large results exceed a small memory budget (open)
+# Transactions that read megabytes exceed a small memory budget (open)
 
 **Found by** a model-run [test of memory](memory.md).
 
 **Symptom.** With a budget of 192 MiB, a burst of writes that each read 3 MB from another group took a replica to 346 MiB (one run).
+Large reads exceed a budget of 128 MiB too.
 
-**Cause.** One such write is copied into frames, a report, a stored result, a record and the store's blocks. Only some of those copies are
-charged, and a single transaction is always admitted.
+**Causes,** from heap profiles and the resident memory outside the heap:
 
-**Fix.** None yet. [Read allowances](bug-cross_group_read_burst.md) bound the number of such writes, which suffices at the default budget.
+| Cause | State |
+| --- | --- |
+| A large stored result is one block, and a compaction held the next block of each of up to 60 overlapping tables. That took up to about 100 MiB. | Halved. A flush writes a tombstone before each such result, so a merge waits on a small block. Pebble's pool still hands a free large buffer to a small block, and then allocates another. |
+| Reports and outputs grew value by value, and a record was copied twice on its way to its file. | Fixed. |
+| One transaction has about a dozen copies on a node: values, report, message, frame, send queue, outputs, stored result, record, and the blocks of a flush and a compaction. A single transaction is always admitted, and the heap's limit is 42 MiB at the smallest budget. | Open. |
+| The 6 MiB of unsent messages and the two reused batches of 12 MiB do not scale with the budget. A pull repeats a large report that is still on its way. | Open. |
 
-**Test.** `TestWritesWithLargeResultsStayWithinTheMinimumMemoryBudget`, expected to fail.
+Peak resident MiB with one region, two groups and a nearly empty row cache, on a host at a load of 40 to 100. Each figure is one run.
+
+| Load | Budget | Before | After |
+| --- | --- | --- | --- |
+| 8 writers, results of 3 MiB, 20 s | 128 | 256 | 168 |
+| | 192 | 353 | 191 |
+| | 256 | 338, 378 | 241, 223, 234, 221 |
+| | 1,024 | 637 | 586 |
+| The same without cgo | 256 | 336 | 205 |
+| 50 readers of 7 MiB, 6 s | 128 | 214, 266 | 208 |
+| | 192 | 155, 158 | 174, 163 |
+| 8 writers that move 7 MiB, 6 s | 192 | 212, 213 | 201, 215 |
+| | 256 | 235 | 251 |
+
+**Cost.** One tombstone per result of 128 KiB or more. The readers completed 63 and 69 reads instead of 108 and 102 at 192 MiB, for
+an unknown reason, and 238 instead of 161 at the default budget.
+
+**Tried, and not kept.**
+
+| Change | Result |
+| --- | --- |
+| A fixed `M_MMAP_THRESHOLD` against fragmentation. All runs under "After" had it, except the last two of the writers at 256 MiB. | No difference |
+| 1 MiB of unsent messages, no reuse of large scratch memory in execution, and no further copies of a large frame | At 128 MiB: 161 for the results, 151 for the reads and 173 for the moves |
+| The same, and a forced collection before each step and large write while the heap exceeds its goal | At 128 MiB: 141, 116 and 170 |
+| The same, with that collection only before a step with a large input | At 128 MiB: 150, 132 and 194. At 192 MiB: 202, 158 and 180 |
+
+None reached 128 MiB. That needs copies that share their memory, and large results that are stored in parts.
+
+**Tests.** `TestMergeOfTablesLoadsOneLargeResultAtATime`, `TestLargeRecordIsCopiedOnlyIntoItsFrame`, `TestBuffersForLargeValuesDoNotGrowValueByValue`.
+`TestWritesWithLargeResultsStayWithinTheMinimumMemoryBudget` is expected to fail. Its nodes also hold unsynced files on the heap, for the injection
+of disk faults; the runs above did not.

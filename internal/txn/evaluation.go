@@ -27,6 +27,7 @@ type Evaluation struct {
 	priorVersions []uint64
 	outputs       codec.Coder // Of the operations, encoded; in the home group only.
 	outputCost    int
+	readBytes     int // Of all participants.
 
 	participants []participantReader
 	scans        []ScanResult
@@ -71,7 +72,8 @@ func (e *Evaluation) Run(program *Program, reports []Report, local []KeyState) V
 		return verdict
 	}
 	e.failure, e.failedIndex, e.failedValue = FailureReadTooLarge, 0, e.failedValue[:0]
-	if e.readReports(reports, local) <= MaxReadBytes {
+	if readBytes := e.readReports(reports, local); readBytes <= MaxReadBytes {
+		e.readBytes = readBytes
 		e.failure, e.failedIndex = e.runSteps()
 	}
 	if e.failure != FailureNone {
@@ -186,6 +188,10 @@ func (e *Evaluation) applyOperation(s *step) Failure {
 	case Get:
 		state := &e.After[s.index]
 		if e.outputCost += GetValueCost(len(state.Value)); isHome {
+			if e.readBytes > max(maxScratchBytes, cap(e.outputs.Data)) && len(e.outputs.Data)+len(state.Value) > maxScratchBytes {
+				// Growing value by value would leave up to four times the size as garbage.
+				e.outputs.Data = append(make([]byte, 0, e.readBytes+MaxOperationCount*binary.MaxVarintLen64), e.outputs.Data...)
+			}
 			e.outputs.Data = codec.AppendBytes(append(e.outputs.Data, byte(min(state.Version, 1))), state.Value)
 		}
 	case Scan:

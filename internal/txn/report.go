@@ -123,6 +123,9 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 		panic(fmt.Sprintf("report for request %v lacks %d of %d bytes of values", program.ID, input.OmittedBytes, readBytes))
 	}
 	data := appendCount(binary.AppendUvarint(append(e.scratch.Data[:0], byte(VerdictEvaluated)), input.WriteVersion), readBytes)
+	if hasValues && readBytes > maxScratchBytes {
+		data = slices.Grow(data, program.getMaxReportedBytes(input.Keys))
+	}
 	states = input.Keys
 	for i := range program.Keys {
 		if !program.IsLocal(i) {
@@ -139,6 +142,20 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 		input.Scans[i].code(&e.scratch)
 	}
 	return e.memory.Take(&e.scratch.Data)
+}
+
+// getMaxReportedBytes bounds the encoded size of states, the local keys, in a report.
+func (p *Program) getMaxReportedBytes(states []KeyState) (byteCount int) {
+	for i := range p.Keys {
+		if !p.IsLocal(i) {
+			continue
+		}
+		if byteCount += 2 * binary.MaxVarintLen64; p.isReported(i) {
+			byteCount += len(getNeededPart(states[0].Value, p.Keys[i].Need))
+		}
+		states = states[1:]
+	}
+	return byteCount
 }
 
 // isReported reports whether another participant needs a part of the value of key index.

@@ -29,6 +29,23 @@ func (c *compressor) appendBlock(buffer, data []byte) []byte {
 	return extended
 }
 
+// appendJoinedBlock appends one block of head followed by tail. head must not be empty.
+func (c *compressor) appendJoinedBlock(buffer, head, tail []byte) []byte {
+	if len(tail) == 0 {
+		return c.appendBlock(buffer, head)
+	}
+	// The spare page is for the caller's padding.
+	buffer = slices.Grow(buffer, binary.MaxVarintLen64+s2.MaxEncodedLen(len(head))+s2.MaxEncodedLen(len(tail))+pageBytes)
+	buffer = binary.AppendUvarint(buffer, uint64(len(head)+len(tail)))
+	for _, part := range [...][]byte{head, tail} { // Blocks without their lengths concatenate, as in s2.ConcatBlocks.
+		start := len(buffer)
+		buffer = c.appendBlock(buffer, part)
+		_, lengthBytes := binary.Uvarint(buffer[start:])
+		buffer = slices.Delete(buffer, start, start+lengthBytes)
+	}
+	return buffer
+}
+
 func appendCompressed(buffer, data []byte) []byte {
 	buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(data)))
 	return buffer[:len(buffer)+len(s2.Encode(buffer[len(buffer):cap(buffer)], data))]

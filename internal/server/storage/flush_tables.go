@@ -27,12 +27,15 @@ const (
 	maxSeparateTableCount = 16
 	// The files of a flush are synced concurrently, so that a busy disk delays it once and not once per file.
 	maxConcurrentSyncCount = 8
+	// A result of minIsolatedResultBytes or more has a block of its own, after a tombstone; see writeResult.
+	minIsolatedResultBytes = 128 << 10
 )
 
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 	tables := tableSetWriter{engine: e, options: e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat())}
 	tables.options.Compression = sstable.NoCompression // Addresses do not compress, and results expire.
+	tables.options.BlockSizeThreshold = 1              // A block ends before a row that does not fit, even if it is 1% full.
 	tables.syncs.SetLimit(maxConcurrentSyncCount)
 	err := write(&tables)
 	tables.finishTable()
@@ -120,12 +123,16 @@ type tableSetWriter struct {
 	syncs             errgroup.Group // Must succeed before the tables are ingested.
 	keepsValuesInline bool
 	address           []byte
+	lastResultKey     []byte
 }
 
 // writeRow writes a row of the write buffer. The value of a DataSpace row goes to a row file.
 func (w *tableSetWriter) writeRow(key, value []byte) error {
 	e := w.engine
-	if key[0] != dataPrefix || w.keepsValuesInline {
+	if key[0] == resultPrefix {
+		return w.writeResult(key, value)
+	}
+	if w.keepsValuesInline {
 		return w.writeKey(key, value)
 	}
 	if len(value) == 0 {
@@ -138,6 +145,19 @@ func (w *tableSetWriter) writeRow(key, value []byte) error {
 	}
 	e.flushedUpdates.addRow(key, address)
 	return w.writeAddress(key, address)
+}
+
+// writeResult writes a ResultSpace row. An iterator or a compaction holds the next block of every
+// overlapping table. A large result therefore follows a tombstone for a prefix of its key, which is
+// no valid key, so that its block is loaded only when the merge has reached it.
+func (w *tableSetWriter) writeResult(key, value []byte) error {
+	if prefix := key[:len(key)-1]; len(value) >= minIsolatedResultBytes && !bytes.HasPrefix(w.lastResultKey, prefix) {
+		if err := w.writeKey(prefix, nil); err != nil {
+			return err
+		}
+	}
+	w.lastResultKey = append(w.lastResultKey[:0], key...)
+	return w.writeKey(key, value)
 }
 
 func (w *tableSetWriter) writeAddress(key []byte, address rowAddress) error {

@@ -20,6 +20,8 @@ const (
 	recordBlockBytes      = 32 << 10 // A block ends with the record that reaches this size.
 	maxRecordSegmentBytes = 64 << 20
 	pageBytes             = 4 << 10
+	// A record over maxCopiedRecordBytes is compressed from its batch, without a copy in between.
+	maxCopiedRecordBytes = 256 << 10
 )
 
 // recordSegment is one record file. It is finished when it receives no further block.
@@ -39,6 +41,8 @@ type recordStore struct {
 	directory     string
 	retention     recordRetention
 	unsyncedBytes atomic.Int64
+	// maxBufferBytes is the largest capacity of frames that is kept.
+	maxBufferBytes int
 
 	// The writer's state, guarded by engine.applyMutex.
 	current       *openSegment
@@ -80,6 +84,7 @@ func openRecordStore(disk *guardedFS, directory string, options Options, stored 
 		return nil, err
 	}
 	r := &recordStore{disk: disk, directory: directory, compactedSlot: stored.CompactedSlot}
+	r.maxBufferBytes = int(min(max(options.MemoryBytes/128, 2*writebackBytes), maxRetainedBufferBytes))
 	r.retention = newRecordRetention(options, disk.measureSpace(directory))
 	r.bounds = retentionBounds{stored.AppliedSlot, stored.RecordsNeededAfter, math.MaxUint64}
 	return r, r.recoverSegments(stored)
@@ -110,23 +115,29 @@ func (r *recordStore) appendRecords(records []state.SlotRecord) error {
 
 // appendFrame appends a block of the first count records.
 func (r *recordStore) appendFrame(frames []byte, records []state.SlotRecord) (_ []byte, count int) {
-	plain := r.plain[:0]
-	for ; count < len(records) && len(plain) < recordBlockBytes; count++ {
-		plain = appendSlotRecord(plain, records[count])
+	plain, largeData := r.plain[:0], []byte(nil)
+	for ; count < len(records) && len(plain)+len(largeData) < recordBlockBytes; count++ {
+		if record := records[count]; len(record.Data) <= maxCopiedRecordBytes {
+			plain = appendSlotRecord(plain, record)
+		} else {
+			plain, largeData = appendRecordHeader(plain, record), record.Data
+		}
 	}
-	if cap(plain) <= maxRetainedBufferBytes {
-		r.plain = plain
-	}
+	r.plain = plain
 	start := len(frames)
 	frames = byteOrder.AppendUint64(append(frames, make([]byte, frameHeaderBytes)...), uint64(records[count-1].Slot))
-	frames = r.compressor.appendBlock(frames, plain)
+	frames = r.compressor.appendJoinedBlock(frames, plain, largeData)
 	startFrame(frames[start:])
 	finishFrame(frames[start:], 0)
 	return frames, count
 }
 
 func appendSlotRecord(buffer []byte, record state.SlotRecord) []byte {
-	return appendLengthPrefixed(binary.AppendUvarint(buffer, uint64(record.Slot)), record.Data)
+	return append(appendRecordHeader(buffer, record), record.Data...)
+}
+
+func appendRecordHeader(buffer []byte, record state.SlotRecord) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(record.Slot)), uint64(len(record.Data)))
 }
 
 // writeFrames extends the current segment, whose index is then blocks.
@@ -136,7 +147,7 @@ func (r *recordStore) writeFrames(frames []byte, blocks []recordBlock) error {
 		// The kernel would read a partly overwritten page from the disk.
 		frames = append(frames, make([]byte, -last.end&(pageBytes-1))...)
 	}
-	if cap(frames) <= maxRetainedBufferBytes {
+	if cap(frames) <= r.maxBufferBytes {
 		r.frames = frames
 	}
 	if _, err := segment.file.WriteAt(frames, segment.Bytes); err != nil {
