@@ -287,3 +287,26 @@ func TestStoreOfAnotherDirectoryIsRefused(t *testing.T) {
 	_, err := Open(testDirectory, newTestOptions(createTree(t, own.files)))
 	require.ErrorContains(t, err, "belongs to another data directory")
 }
+
+// sortedListFS lists a directory by name, so that a test controls the order of its entries.
+type sortedListFS struct{ vfs.FS }
+
+func (s sortedListFS) List(directory string) ([]string, error) {
+	names, err := s.FS.List(directory)
+	slices.Sort(names)
+	return names, err
+}
+
+func TestStoreMergedWithThatOfAnotherDirectoryIsRefused(t *testing.T) {
+	directories := []closedDirectory{closedDirectory{}.addBatches(t, 2), closedDirectory{}.addBatches(t, 2)}
+	for index, own := range directories { // The own marker is listed first in one iteration.
+		files := maps.Clone(own.files)
+		maps.Copy(files, readTree(t, createTree(t, directories[1-index].files), "/data/store"))
+		_, err := Open(testDirectory, newTestOptions(sortedListFS{createTree(t, files)}))
+		require.ErrorContains(t, err, "belongs to another data directory")
+
+		delete(files, "/data/INVENTORY")
+		_, err = Open(testDirectory, newTestOptions(createTree(t, files)))
+		require.ErrorContains(t, err, "belongs to another data directory")
+	}
+}

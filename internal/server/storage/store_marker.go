@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,36 +15,40 @@ import (
 // Nothing else in a store names its cluster or group, and the file needs no free block.
 const storeMarkerPrefix = "directory-"
 
-// readStoreMarker returns the directory ID of the store, or "" if it has none.
-func (v *inventory) readStoreMarker() (string, error) {
+// listStoreMarkers returns the directory IDs of the store. It has several if another store was copied over it.
+func (v *inventory) listStoreMarkers() (storeIDs []string, _ error) {
 	names, err := v.disk.List(v.disk.PathJoin(v.directory, storeDirectoryName))
-	if index := slices.IndexFunc(names, func(name string) bool { return strings.HasPrefix(name, storeMarkerPrefix) }); index >= 0 {
-		return strings.TrimPrefix(names[index], storeMarkerPrefix), nil
-	}
 	if errors.Is(err, fs.ErrNotExist) {
-		return "", nil
+		return nil, nil
 	}
-	return "", err
+	for _, name := range names {
+		if storeID, isMarker := strings.CutPrefix(name, storeMarkerPrefix); isMarker {
+			storeIDs = append(storeIDs, storeID)
+		}
+	}
+	return storeIDs, err
 }
 
-// checkStoreMarker refuses the store of another data directory. An inventory without an ID takes that of the store.
+// checkStoreMarker refuses a store with any marker of another data directory. An inventory without an ID takes that of the store.
 func (v *inventory) checkStoreMarker() error {
-	storeID, err := v.readStoreMarker()
+	storeIDs, err := v.listStoreMarkers()
 	if err != nil {
 		return err
 	}
-	v.updateContents(func(contents *inventoryContents) {
-		contents.DirectoryID = cmp.Or(contents.DirectoryID, storeID, rand.Text())
-	})
-	if directoryID := v.getContents().DirectoryID; storeID != "" && storeID != directoryID {
-		return fmt.Errorf("%s belongs to another data directory: its ID is %s, expected %s", v.disk.PathJoin(v.directory, storeDirectoryName), storeID, directoryID)
+	directoryID := v.getContents().DirectoryID
+	for _, storeID := range storeIDs {
+		if directoryID = cmp.Or(directoryID, storeID); storeID != directoryID {
+			return fmt.Errorf("%s belongs to another data directory, entirely or in part: it has the ID %s, expected only %s",
+				v.disk.PathJoin(v.directory, storeDirectoryName), storeID, directoryID)
+		}
 	}
+	v.updateContents(func(contents *inventoryContents) { contents.DirectoryID = cmp.Or(directoryID, rand.Text()) })
 	return nil
 }
 
 // createStoreMarker marks a store that is new, installed or from an earlier release.
 func (v *inventory) createStoreMarker() error {
-	if storeID, err := v.readStoreMarker(); storeID != "" || err != nil {
+	if storeIDs, err := v.listStoreMarkers(); len(storeIDs) > 0 || err != nil {
 		return err
 	}
 	storeDirectory := v.disk.PathJoin(v.directory, storeDirectoryName)
