@@ -89,7 +89,8 @@ func findBlock(blocks []recordBlock, after state.Slot) (index int, start int64) 
 }
 
 // readSpan returns the records of consecutive blocks of one file, with one read. It begins
-// with the first retained record above after, and ends once it reaches through or maxBytes.
+// with the first retained record above after, and ends once it reaches through, or once
+// the stored size or the decoded size of the records above after reaches maxBytes.
 func (r *recordStore) readSpan(after, through state.Slot, maxBytes int) (records []state.SlotRecord, err error) {
 	segment, err := r.findSegment(after)
 	blocks := segment.blocks
@@ -110,16 +111,24 @@ func (r *recordStore) readSpan(after, through state.Slot, maxBytes int) (records
 	if count, err := file.ReadAt(data, start); count < len(data) {
 		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", len(data), start, path, err)
 	}
-	if segment.indexed && last == len(blocks)-1 {
-		// A catch-up has read to the end. Dropping each span would also discard the readahead.
-		dropCachedPages(file)
-	}
-	offset := start
+	offset, decodedBytes := start, 0
 	for _, block := range blocks[first : last+1] {
+		earlierCount := len(records)
 		if records, err = appendDecodedBlock(records, data[offset-start:block.end-start], block.lastSlot); err != nil {
 			return nil, newCorruptionError(path, offset, err)
 		}
-		offset = block.end
+		for _, record := range records[earlierCount:] {
+			if record.Slot > after {
+				decodedBytes += len(record.Data)
+			}
+		}
+		if offset = block.end; decodedBytes >= maxBytes {
+			break
+		}
+	}
+	if segment.indexed && offset == blocks[len(blocks)-1].end {
+		// A catch-up has read to the end. Dropping each span would also discard the readahead.
+		dropCachedPages(file)
 	}
 	return records, nil
 }
