@@ -221,7 +221,8 @@ func (e *engine) applyBatch(batch *state.WriteBatch, view *View) error {
 
 // isFlushDue reports whether the next flush must not wait for its interval. The caller holds applyMutex.
 func (e *engine) isFlushDue() bool {
-	return e.syncRequested || e.records.isFlushDue() || e.rangeReadIsSlow.Load() || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes()
+	return e.syncRequested || e.records.isFlushDue() || e.rangeReadIsSlow.Load() || e.memory.buffer.unflushedBytes.Load() >= e.memory.buffer.getFlushBytes() ||
+		e.disk.unsealedLogBytes.Load() >= e.options.getLogFlushBytes()
 }
 
 // close makes the applied batches durable and releases all resources. No other method may be running.

@@ -28,6 +28,7 @@ func (e *engine) sealJob() *flushJob {
 	job.ranges = e.memory.sealRows(&job.metadata)
 	job.deferred = e.deferred.sealGeneration()
 	e.rangeReadIsSlow.Store(false)
+	e.disk.unsealedLogBytes.Store(0)
 	e.sealedJobs, e.lastJob, e.modified, e.syncRequested = append(e.sealedJobs, job), job, false, false
 	return job
 }
@@ -47,10 +48,11 @@ func (e *engine) flushBatches() error {
 	return e.waitForJob(context.Background(), job)
 }
 
-// waitForRoom waits while too many rows or records are unflushed: for the flush in progress, and only then for a new one.
+// waitForRoom waits while too many rows, records or logged batches are unflushed: for the flush in progress, and only then for a new one.
 func (e *engine) waitForRoom() error {
 	hasRoom := func() bool {
-		return e.memory.buffer.unflushedBytes.Load() < e.memory.buffer.getMaxBytes() && e.records.hasRoom()
+		return e.memory.buffer.unflushedBytes.Load() < e.memory.buffer.getMaxBytes() && e.records.hasRoom() &&
+			e.disk.unsealedLogBytes.Load() < 2*e.options.getLogFlushBytes()
 	}
 	if hasRoom() {
 		return nil

@@ -38,6 +38,7 @@ type guardedFS struct {
 	failure  error
 
 	blockedWriterCount, writtenBytes atomic.Int64
+	unsealedLogBytes                 atomic.Int64 // The decoded size of the chunks logged since the store's last seal.
 	logSyncs                         syncTimer
 	reserve                          spaceReserve
 	wasLowOnSpace                    atomic.Bool               // In the last sample.

@@ -122,6 +122,7 @@ func (l *Log) Append(write *state.LogWrite) error {
 		return err
 	}
 	l.disk.logSyncs.addDuration(time.Since(start))
+	l.disk.unsealedLogBytes.Add(int64(len(write.Data)))
 	l.pool.recordGrowth(chunk.segment, chunk.offset+int64(len(frame)))
 	l.pool.inventory.updateContents(func(contents *inventoryContents) { contents.LogSequence = chunk.sequence })
 	l.nextSequence++

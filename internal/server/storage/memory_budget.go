@@ -24,6 +24,10 @@ func newMemoryBudget(totalBytes int64) memoryBudget {
 	return b
 }
 
+// getLogFlushBytes returns the decoded size of new log chunks at which a flush is due. Only a
+// flush truncates the vote log, and a start holds all of it in memory, while the row cache is still empty.
+func (o *Options) getLogFlushBytes() int64 { return o.MemoryBytes / 8 }
+
 // GetHeapBytes returns the part of a budget of Options.MemoryBytes that is on the
 // Go heap. The runtime's memory limit must leave room for it.
 func GetHeapBytes(memoryBytes int64) int64 {
