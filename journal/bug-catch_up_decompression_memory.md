@@ -5,8 +5,8 @@ An independent, model-run test of the core found it on real processes. While one
 
 **Cause.** `readSpan` applied `maxBytes` to the compressed size of the record blocks, and decoded all of them. Its caller discarded the excess.
 
-**Fix.** Decoding ends with the block in which the requested records reach `maxBytes`. Snapshots read their records through the same function. In one run of the case, the
-nodes then peaked at 442 MiB, and the replica was ready after 5 s.
+**Fix.** Decoding ends with the block in which the requested records reach `maxBytes`. Snapshots read their records through the same function. In two runs of the case, the
+nodes then peaked at 442 and 445 MiB, and the replica was ready after 5 and 10 s.
 
 **Cost.** A request still reads up to `maxBytes` from the file, although it may decode only a part of that.
 
