@@ -14,6 +14,10 @@ import (
 // minLargeCallBytes keeps a batch of the other calls within the size that a node receives without waiting.
 const minLargeCallBytes = 60 << 10
 
+// A medium call stays with the small ones if the calls in flight, each of its size, would take under
+// maxSharedMediumBytes. That fits a connection's share of any budget, and nodes have a limit on connections.
+const maxSharedMediumBytes = 256 << 10
+
 // inFlightTotals is what Options.MaxInFlight and Options.MaxInFlightBytes bound, over all three Clients.
 type inFlightTotals struct{ callCount, byteCount atomic.Int64 }
 
@@ -24,11 +28,12 @@ func (t *inFlightTotals) addCalls(callCount, byteCount int64) (previousCount, pr
 
 // selectClient returns the Client that runs call, which encodes transaction.
 func (c *Client) selectClient(call *call, transaction *Txn) *Client {
-	if len(call.body)+apicodec.EstimateCallBytes(1, len(transaction.Conditions)+len(transaction.Operations)) <= apicodec.MaxSmallCallBytes {
-		return c
-	}
 	selected := &c.largeCallClient
 	if len(call.body) < minLargeCallBytes {
+		chargedBytes := int64(len(call.body) + apicodec.EstimateCallBytes(1, len(transaction.Conditions)+len(transaction.Operations)))
+		if chargedBytes <= apicodec.MaxSmallCallBytes || chargedBytes*c.totals.callCount.Load() < maxSharedMediumBytes {
+			return c
+		}
 		selected = &c.mediumCallClient
 	}
 	c.mutex.Lock()

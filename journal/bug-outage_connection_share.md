@@ -9,6 +9,7 @@ The client separated only requests from 60 KiB.
 **Fix.** The client uses the node's estimate. Calls between the two sizes get connections of their own, since requests of megabytes would
 delay them on those for large calls. The slowest put then took 23 ms.
 
-**Cost.** Up to three connections to each node instead of two.
+**Cost.** A busy client has up to three connections to each node instead of two. The first version opened the third for a lone call
+too, so that 10,000 clients exceeded a node's limit and `TestManyClientsLeaveRoomOnTheHeap` failed.
 
 **Test.** `client.TestMediumCallsThatWaitForTheNodeDelayNoSmallCall`.
