@@ -74,7 +74,14 @@ func (c *Client) runSession(e *endpoint) error {
 		}
 		streams.Go(func() {
 			wasOpen := false // If not, it has lost no call.
-			if err := c.runStream(ctx, e, func(apicodec.Header) { wasOpen = true }); wasOpen {
+			if err := c.runStream(ctx, e, func(header apicodec.Header) {
+				wasOpen = true
+				c.mutex.Lock()
+				defer c.mutex.Unlock()
+				if header.Node.ClusterID != e.node.ClusterID {
+					disconnect(fmt.Errorf("a further connection reached cluster %q, expected %q", header.Node.ClusterID, e.node.ClusterID))
+				}
+			}); wasOpen {
 				disconnect(err)
 			}
 		})
@@ -101,6 +108,8 @@ func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicode
 	timeout.Stop()
 	if err == nil {
 		onOpen(header)
+	}
+	if err == nil && ctx.Err() == nil { // onOpen may have ended the session.
 		sender.Go(func() { c.runSender(ctx, e, stream) })
 		err = c.runReceiver(e, stream)
 	}
