@@ -61,8 +61,23 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 	m.row[c.Group].congestion, m.row[c.Group].congestionUntil, m.congestionChanged = agreed, c.Now+congestionLifetime, false
 }
 
+// dropOverduePartitions reduces the list of a replica that no longer updates it to the blocked partitions.
+// The delay of any other is a sample, which a coordinator would take for a lasting queue.
+func (m *Monitor) dropOverduePartitions(peer *neighbor) {
+	blockedLag := m.context.View.GetBlockedLag()
+	isOverdue := func(entry wire.PartitionDelay) bool {
+		return entry.Delay <= blockedLag || entry.Partition == wire.WholeGroup
+	}
+	if list := m.getCongestion(peer); list != nil && slices.ContainsFunc(list.Partitions, isOverdue) {
+		peer.congestion = &wire.Congestion{Partitions: slices.DeleteFunc(slices.Clone(list.Partitions), isOverdue)}
+	}
+}
+
 func (m *Monitor) updateCongestion(view *protocol.View) {
 	for group := range m.row {
+		if view.Health[m.context.GetLocalReplica(group)] >= wire.Inactive {
+			m.dropOverduePartitions(&m.row[group])
+		}
 		if current := m.getCongestion(&m.row[group]); current != view.Congestion[group] {
 			view.Congestion = slices.Clone(view.Congestion)
 			view.Congestion[group] = current

@@ -239,6 +239,22 @@ func TestPartitionIsCongestedOnlyIfMostReplicasFindItSo(t *testing.T) {
 	}
 }
 
+func TestListOfAnAbsentReplicaKeepsOnlyItsBlockedPartitions(t *testing.T) {
+	const group = 1
+	overdue, blocked := wire.PartitionDelay{Partition: 7, Delay: 400 * time.Millisecond}, wire.PartitionDelay{Partition: 8, Delay: time.Minute}
+	g := protocoltest.StartGrid(t, 5, 2)
+	for range 6 {
+		for region := range g.Layout.RegionCount {
+			g.GetNode(region, group).HandleInput(protocol.Envelope{Body: &protocol.Congestion{Partitions: []wire.PartitionDelay{overdue, blocked}}})
+		}
+		g.RunFor(50 * time.Millisecond)
+	}
+	require.Equal(t, []wire.PartitionDelay{overdue, blocked}, g.GetNode(0, 0).View.Congestion[group].Partitions)
+	g.GetNode(0, group).IsPaused = true
+	g.RunFor(500 * time.Millisecond)
+	require.Equal(t, []wire.PartitionDelay{blocked}, g.GetNode(0, 0).View.Congestion[group].Partitions)
+}
+
 func TestClockIsConfirmedOnlyByAMajority(t *testing.T) {
 	const interval = 100 * time.Millisecond
 	layout := protocoltest.NewLayout(5, 1)
