@@ -57,6 +57,7 @@ type admission struct {
 	congestion []*wire.Congestion
 	hasBlocked bool
 	outage     outageState
+	frontiers  []frontierSample // By group.
 	// responses limits the calls with large responses, which thus cause no refusal of others.
 	responses       window
 	reservations    reservationQueue
@@ -86,6 +87,7 @@ func newAdmission(context *protocol.Context, tuning Tuning) admission {
 	return admission{
 		groups:       slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
 		reservations: reservationQueue{reservedBytes: make([]int, context.Layout.GroupCount)},
+		frontiers:    make([]frontierSample, context.Layout.GroupCount),
 		responses:    window{limit: baseResponseWindow}, adjustedAt: context.Now,
 	}
 }
@@ -164,7 +166,9 @@ func (c *Coordinator) findRefusal(pending *call, isHedge bool) (err *txn.Error) 
 		err = errGroupOverloaded
 	}
 	if c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) {
-		err = errPartitionBlocked
+		if err = errPartitionOverloaded; c.admission.outage.hasBlockedGroup {
+			err = errPartitionBlocked
+		}
 	}
 	if index := slices.IndexFunc(pending.plan.Groups, c.context.View.IsLowOnSpace); index >= 0 && pending.plan.AddsData() {
 		err = newRefusal(txn.CodeUnavailable, fmt.Sprintf("the disks of replica group %d are nearly full, so it accepts only reads and deletions", pending.plan.Groups[index]), unavailableRetryAfter)

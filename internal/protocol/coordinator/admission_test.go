@@ -101,15 +101,20 @@ func (h *harness) reportCongestion(key string, delay time.Duration) {
 }
 
 func TestOnlyRequestsForTheCongestedPartitionAreRefused(t *testing.T) {
-	for delay, expected := range map[time.Duration]txn.ErrorCode{500 * time.Millisecond: txn.CodeOverloaded, time.Minute: txn.CodeUnavailable} {
+	for _, test := range []struct {
+		delay      time.Duration
+		downGroups []int
+		expected   txn.ErrorCode
+	}{{500 * time.Millisecond, nil, txn.CodeOverloaded}, {time.Minute, nil, txn.CodeOverloaded}, {time.Minute, []int{0}, txn.CodeUnavailable}} {
 		h := newHarness(t)
-		h.reportCongestion(otherKey, delay)
+		h.downGroups = test.downGroups
+		h.reportCongestion(otherKey, test.delay)
 		require.True(t, h.isAdmitted(homeKey))
 		h.runFor(time.Second)
 		for h.isAdmitted(homeKey, otherKey+"/item") {
 			require.Less(t, h.GetCallCount(), 100)
 		}
-		require.Contains(t, h.requireError(expected).Err.Message, "partition")
+		require.Contains(t, h.requireError(test.expected).Err.Message, "partition")
 		neighborKey := "key"
 		for layout.GetKeyGroup(neighborKey) != otherGroup {
 			neighborKey += "x"

@@ -23,7 +23,8 @@ const (
 )
 
 // reservationQueue holds the calls that wait for a reservation, oldest first, after those whose callers
-// hold memory for the result. They have no attempt that can take effect, and no share of any window.
+// hold memory for the result. They have no share of any window. One with an attempt that lacks its verdict
+// may have had its effect, so it is never refused; pollBatch ends it at its deadline.
 type reservationQueue struct {
 	calls         []*call
 	reservedBytes []int // Of the calls in flight, by group.
@@ -51,13 +52,15 @@ func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
 	return min(max(share, 2*expectedBytes), txn.MaxReadBytes)
 }
 
-// awaitReservation takes a call whose attempts are all excluded out of the windows, until it can
+// awaitReservation takes a call whose latest attempt is excluded out of the windows, until it can
 // reserve its neededBytes.
 func (c *Coordinator) awaitReservation(pending *call) {
 	queue := &c.admission.reservations
 	if len(queue.calls) >= maxWaitingCallCount && !pending.hasResultMemory { // That memory bounds the number of those.
-		c.recordAdmission(pending, errResponsesOverloaded)
-		c.finishCall(pending, txn.Reply{Err: errResponsesOverloaded})
+		if len(pending.attempts) == 0 {
+			c.recordAdmission(pending, errResponsesOverloaded)
+			c.finishCall(pending, txn.Reply{Err: errResponsesOverloaded})
+		}
 		return
 	}
 	c.admission.removeCall(pending, false)
@@ -102,7 +105,7 @@ func (c *Coordinator) isFullyReserved(group int) bool {
 // readmitCall reports whether pending leaves the queue. Until its deadline it outlasts an overload,
 // which its own burst may have caused, but not an outage.
 func (c *Coordinator) readmitCall(pending *call) bool {
-	if pending.done { // A copy of its result has arrived.
+	if pending.done { // A result has arrived, or an open attempt has timed out.
 		c.releaseCall(pending)
 		return true
 	}
@@ -112,9 +115,12 @@ func (c *Coordinator) readmitCall(pending *call) bool {
 		if wouldBeDropped || slices.ContainsFunc(pending.plan.Groups, c.isFullyReserved) {
 			return false
 		}
-		if err = c.findRefusal(pending, false); err != nil && (err.Code == txn.CodeOverloaded || err == errPartitionBlocked && c.admission.outage.stalledGroups == nil) {
+		if err = c.findRefusal(pending, false); err != nil && err.Code == txn.CodeOverloaded {
 			return false
 		}
+	}
+	if err != nil && len(pending.attempts) > 0 {
+		return false
 	}
 	if pending.queued = false; err != nil {
 		c.recordAdmission(pending, err)

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -190,4 +192,61 @@ func TestLargeWritesThatWaitInABulkFlowStayInTheWindow(t *testing.T) {
 		return admittedCount
 	}
 	require.Equal(t, countAdmitted(false), countAdmitted(true))
+}
+
+// loseVerdicts submits callCount calls, of whose first attempts the coordinator never learns the outcome.
+func (h *harness) loseVerdicts(callCount int) {
+	h.context.QueueBytes = 176 << 20
+	for range callCount {
+		h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
+	}
+	h.runFor(10 * time.Millisecond)
+	h.attempts = nil
+}
+
+func TestCallsWithALostVerdictGetReservations(t *testing.T) {
+	const callCount = 100
+	h := newHarness(t)
+	for h.loseVerdicts(callCount); len(h.replies) < callCount; {
+		allowed := h.excludeLargeAdds()
+		require.LessOrEqual(t, len(allowed)*txn.MaxValueBytes, h.context.GetQueueBytes(protocol.BacklogShare))
+		for _, a := range allowed {
+			h.sendResult(a)
+		}
+	}
+	require.EqualValues(t, callCount, h.context.Counters[protocol.CallsAnswered])
+}
+
+// The first attempt may have committed, so neither a full queue, an outage nor the timeout permits a refusal.
+func TestCallWithALostVerdictThatAwaitsAReservationIsNeverRefused(t *testing.T) {
+	const callCount = 1500
+	for _, unreachableGroups := range [][]int{nil, {homeGroup}} {
+		h := newHarness(t)
+		h.loseVerdicts(callCount)
+		for h.context.View.UnreachableGroups = unreachableGroups; len(h.replies) < callCount; {
+			h.excludeLargeAdds()
+		}
+		for range callCount {
+			h.requireError(txn.CodeUnknown)
+		}
+		require.Zero(t, h.GetCallCount())
+	}
+}
+
+func TestMemoryShortageEndsNoCallOfABackloggedGroupThatAdvances(t *testing.T) {
+	for _, lag := range []time.Duration{time.Second, 3 * time.Second} {
+		h := newHarness(t)
+		require.True(t, h.isAdmitted(homeKey))
+		require.True(t, h.isAdmitted(otherKey))
+		h.runFor(10 * time.Millisecond)
+		h.reportCongestion(otherKey, time.Minute)
+		// The group executes at half the rate at which its slots end.
+		for frontier := h.context.GetEndedSlot(); h.context.ClusterTime-frontier.GetEndTime() < lag; h.flushOutput() {
+			protocoltest.AdvanceTime(h.context, 50*state.SlotWidth)
+			frontier += 25
+			h.context.View.Groups[homeGroup].Frontier = frontier
+		}
+		h.handleInput(0, protocol.MemoryShortage(1))
+		assert.Equal(t, 2, h.GetCallCount(), "lag=%v", lag)
+	}
 }

@@ -284,14 +284,15 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 			pending.neededBytes = max(pending.neededBytes, result.NeededBytes)
 			pending.overAllowanceCount++
 		}
-		if pending.attempts = slices.DeleteFunc(pending.attempts, func(a attempt) bool { return a == answered }); len(pending.attempts) > 0 {
-			return
-		}
-		switch {
-		case pending.countRegularAttempts() >= maxAttemptCount:
-			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.countRegularAttempts()))
-		case pending.neededBytes > pending.reservedBytes && !pending.queued:
+		isLatest := answered == pending.attempts[len(pending.attempts)-1]
+		pending.attempts = slices.DeleteFunc(pending.attempts, func(a attempt) bool { return a == answered })
+		switch hasRetry := pending.countRegularAttempts() < maxAttemptCount; {
+		// The verdict of an earlier attempt may be lost, so the reservation does not wait for it.
+		case isLatest && hasRetry && pending.neededBytes > pending.reservedBytes && !pending.queued:
 			c.awaitReservation(pending)
+		case len(pending.attempts) > 0:
+		case !hasRetry:
+			c.failCall(pending, fmt.Sprintf("%d attempts reached too few replicas in time", pending.countRegularAttempts()))
 		default:
 			// The local replica's verdict can precede the second notice of its group.
 			for _, notices := range answered.batch.notices {

@@ -38,6 +38,7 @@ type harness struct {
 	context *protocol.Context
 	wakeAt  time.Duration // The coordinator steps only for an input or at this time.
 
+	downGroups   []int // Their frontiers do not advance in runTick.
 	requestCount uint64
 	plans        map[txn.RequestID]*txn.Plan
 	attempts     []*attempt
@@ -79,7 +80,11 @@ func (h *harness) newRequest(kind txn.OperationKind) *txn.Request {
 }
 
 func (h *harness) runTick() {
-	if protocoltest.AdvanceTime(h.context, time.Millisecond); h.context.Now >= h.wakeAt {
+	protocoltest.AdvanceTime(h.context, time.Millisecond)
+	for _, group := range h.downGroups {
+		h.context.View.Groups[group].Frontier = 0
+	}
+	if h.context.Now >= h.wakeAt {
 		h.flushOutput()
 	}
 }

@@ -115,6 +115,7 @@ func TestBlockedGroupExcusesNoDelayOfAnotherGroupsPartition(t *testing.T) {
 func TestBlockedPartitionWithHashZeroIsRefused(t *testing.T) {
 	h := newHarness(t)
 	h.context.View.Congestion[0] = &wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: wire.GetListedHash(0), Delay: time.Minute}}}
+	h.downGroups = []int{otherGroup}
 	h.runFor(time.Second)
 	require.False(t, h.isAdmitted(protocoltest.ZeroHashKey))
 	h.requireError(txn.CodeUnavailable)

@@ -3,8 +3,10 @@ package coordinator
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -22,7 +24,17 @@ const (
 // outageState is empty unless a group is stalled.
 type outageState struct {
 	stalledGroups []int
-	overdueBytes  []int // By group.
+	// failedGroups lists the blocked groups whose frontier has not advanced for View.GetBlockedLag.
+	// The other blocked groups only have a backlog.
+	failedGroups    []int
+	hasBlockedGroup bool
+	overdueBytes    []int // By group.
+}
+
+// frontierSample is the frontier of a group, and the time at which it was first observed.
+type frontierSample struct {
+	slot       state.Slot
+	observedAt time.Duration
 }
 
 // updateOutage runs once per adjustInterval.
@@ -33,6 +45,15 @@ func (c *Coordinator) updateOutage() {
 		if context.ClusterTime-status.Frontier.GetEndTime() > context.View.GetDecisionDelay()+maxDecisionLag {
 			o.stalledGroups = append(o.stalledGroups, group)
 		}
+		if a.frontiers[group].slot != status.Frontier {
+			a.frontiers[group] = frontierSample{status.Frontier, context.Now}
+		}
+		if !context.IsGroupBlocked(group) {
+			continue
+		}
+		if o.hasBlockedGroup = true; context.Now-a.frontiers[group].observedAt > context.View.GetBlockedLag() {
+			o.failedGroups = append(o.failedGroups, group)
+		}
 	}
 	if o.stalledGroups == nil {
 		return
@@ -40,7 +61,7 @@ func (c *Coordinator) updateOutage() {
 	o.overdueBytes = make([]int, context.Layout.GroupCount)
 	overdueAge := context.View.Headroom + context.View.GetMaxRoundTrip()
 	for pending := range c.listCallsInFlight() {
-		if c.isCallBlocked(pending) { // It would hold up the reads of healthy groups.
+		if c.isCallBlocked(pending, context.IsGroupBlocked) { // It would hold up the reads of healthy groups.
 			a.releaseReads(pending)
 		}
 		switch {
@@ -57,19 +78,21 @@ func (c *Coordinator) updateOutage() {
 	}
 }
 
-// isCallBlocked reports whether pending waits for a failed group, or behind an attempt that does.
-func (c *Coordinator) isCallBlocked(pending *call) bool {
-	return slices.ContainsFunc(pending.plan.Groups, c.context.IsGroupBlocked) || c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan)
+// isCallBlocked reports whether pending waits in a blocked partition, or for a group that isGroupBlocked selects.
+func (c *Coordinator) isCallBlocked(pending *call, isGroupBlocked func(group int) bool) bool {
+	return slices.ContainsFunc(pending.plan.Groups, isGroupBlocked) || c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan)
 }
 
 // failBlockedCalls ends blocked calls before their timeouts, so that the driver can use byteCount bytes of their
-// memory for others. It takes the largest, so that most calls can still get their results.
+// memory for others. It takes the largest, so that most calls can still get their results. A call in a backlog
+// that advances is not ended: it will get its result, and a retry would lengthen that backlog.
 func (c *Coordinator) failBlockedCalls(byteCount int) {
 	const minFreedBytes = 512 << 10 // A small call that waits has many behind it.
-	if c.admission.outage.stalledGroups == nil {
+	if c.admission.outage.failedGroups == nil {
 		return
 	}
-	blocked := slices.DeleteFunc(slices.Collect(c.listCallsInFlight()), func(pending *call) bool { return !c.isCallBlocked(pending) })
+	hasGroupFailed := func(group int) bool { return slices.Contains(c.admission.outage.failedGroups, group) }
+	blocked := slices.DeleteFunc(slices.Collect(c.listCallsInFlight()), func(pending *call) bool { return !c.isCallBlocked(pending, hasGroupFailed) })
 	slices.SortStableFunc(blocked, func(a, b *call) int { return cmp.Compare(b.plan.Size, a.plan.Size) })
 	for byteCount = max(byteCount, minFreedBytes); byteCount > 0 && len(blocked) > 0; blocked = blocked[1:] {
 		byteCount -= attemptMemoryBytes + blocked[0].plan.Size
