@@ -40,6 +40,7 @@ const (
 	AttemptsExpired
 	AttemptsIDReused
 	AttemptsDeferred
+	AttemptsEvicted
 	AttemptsFromEffects
 	ReportPulls
 	PullsFromRecords
@@ -95,6 +96,7 @@ var counterNames = [counterCount]string{
 	AttemptsExpired:         "attempts_expired",
 	AttemptsIDReused:        "attempts_id_reused",
 	AttemptsDeferred:        "attempts_deferred",
+	AttemptsEvicted:         "attempts_evicted",
 	AttemptsFromEffects:     "attempts_from_effects",
 	ReportPulls:             "report_pulls",
 	PullsFromRecords:        "pulls_from_records",

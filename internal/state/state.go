@@ -75,7 +75,8 @@ type RangeRead struct {
 // ReadBatch is a set of reads. The driver fills in Value and Version of each
 // entry and the rows of each range, in memory that it never reuses. Reads must
 // reflect every WriteBatch reported as applied before the batch was emitted and
-// may reflect later ones. Batches may complete in any order.
+// may reflect later ones. Batches may complete in any order. A batch with an entry of
+// DeferredSpace has no other kind of read.
 type ReadBatch struct {
 	ID      uint64
 	Entries []Entry

@@ -227,6 +227,10 @@ func (p *Program) GetHomeKey() string {
 	return ""
 }
 
+// GetOmittableBytes returns how many bytes at the end of the encoding only ValidateSteps and
+// Evaluation.Run need. Decode accepts the encoding without them.
+func (p *Program) GetOmittableBytes() int { return max(len(p.steps)-1, 0) } // GetHomeKey reads one byte.
+
 // IsLocal reports whether element index of Keys belongs to the program's group.
 func (p *Program) IsLocal(index int) bool { return int(p.Keys[index].Participant) == p.Participant }
 

@@ -221,6 +221,9 @@ type PartitionDelay struct {
 // its group, as the sender sees them, and to its region, as most replicas do.
 type Congestion struct {
 	Partitions []PartitionDelay // By ascending hash.
+	// A list describes the group of its sender, unless IsRelayed. It then describes Group, and is not relayed again.
+	IsRelayed bool
+	Group     int
 }
 
 // WholeGroup is the Partition of an entry for a backlog that has spread over many partitions.
@@ -248,5 +251,8 @@ func (m *Congestion) code(c *coder) {
 	for i := range m.Partitions {
 		codec.Fixed64(&c.Coder, &m.Partitions[i].Partition)
 		codec.Uvarint(&c.Coder, &m.Partitions[i].Delay)
+	}
+	if codec.Bool(&c.Coder, &m.IsRelayed); m.IsRelayed {
+		c.codeGroup(&m.Group)
 	}
 }

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
@@ -143,6 +144,20 @@ func ListDeferredRecords(entries []state.Entry) []state.SlotRecord {
 		records[i] = state.SlotRecord{Slot: state.Slot(binary.BigEndian.Uint64([]byte(entry.Key))), Data: entry.Value}
 	}
 	return records
+}
+
+// OmitSteps returns a pending entry of state.DeferredSpace whose program lacks the last OmittedBytes,
+// as txn.Program.GetOmittableBytes permits. An entry without a valid program is returned unchanged.
+func OmitSteps(pending state.Entry) state.Entry {
+	var program txn.Program
+	entries, err := DecodeRecord(nil, pending.Value, topology.Layout{GroupCount: math.MaxUint16}, 0)
+	if err != nil || len(entries) != 1 || program.Decode(entries[0].Program, math.MaxUint16) != nil {
+		return pending
+	}
+	entry, size := &entries[0], program.GetOmittableBytes()
+	entry.Program = entry.Program[:len(entry.Program)-size]
+	pending.Value, pending.OmittedBytes = AppendRecordEntry([]byte{FormatVersion}, entry), int32(size)
+	return pending
 }
 
 // RecordRequest asks a peer of the same group for the slot records in (After, Through].

@@ -98,6 +98,7 @@ func listMessages() []wire.Message {
 		&wire.PathRequest{Regions: []uint8{0, 0b101}}, &wire.PathResponse{Path: wire.Path{4, 1}},
 		&wire.Relay{Path: wire.Path{2, 3}, Forward: wire.Forward{From: 5, Column: 1, Group: 1, Regions: 1, Message: newBatch()}},
 		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1 << 63, Delay: 4}}},
+		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1, Delay: 4}}, IsRelayed: true, Group: 1},
 		&wire.Forward{From: 5, Column: 1, Group: 1, Regions: 0b101, OnwardRegions: 0b10, NeedsSilent: true, Message: newBatch()},
 	}
 }

@@ -31,6 +31,8 @@ type outageState struct {
 	overdueBytes    []int // By group.
 }
 
+func (o *outageState) hasGroupFailed(group int) bool { return slices.Contains(o.failedGroups, group) }
+
 // frontierSample is the frontier of a group, and the time at which it was first observed.
 type frontierSample struct {
 	slot       state.Slot
@@ -64,10 +66,13 @@ func (c *Coordinator) updateOutage() {
 		if c.isCallBlocked(pending, context.IsGroupBlocked) { // It would hold up the reads of healthy groups.
 			a.releaseReads(pending)
 		}
+		// By this age each group that has the attempt lists its partitions. The others hold no memory for it.
+		age := context.Now - pending.admittedAt
+		isListedOrLost := age > 2*context.View.GetBlockedLag() && slices.ContainsFunc(pending.plan.Groups, o.hasGroupFailed)
 		switch {
-		case pending.cost == 0 || context.Now-pending.admittedAt < overdueAge:
+		case pending.cost == 0 || age < overdueAge:
 		// No further request can queue behind it. Its share of the windows would refuse unrelated ones until its timeout.
-		case a.hasBlocked && c.hasBlockedPartition(&pending.plan):
+		case a.hasBlocked && c.hasBlockedPartition(&pending.plan), isListedOrLost:
 			a.visitWindows(&pending.plan, func(w *window, _ bool) { w.inFlight -= pending.cost })
 			pending.cost = 0
 		default:
@@ -88,11 +93,11 @@ func (c *Coordinator) isCallBlocked(pending *call, isGroupBlocked func(group int
 // that advances is not ended: it will get its result, and a retry would lengthen that backlog.
 func (c *Coordinator) failBlockedCalls(byteCount int) {
 	const minFreedBytes = 512 << 10 // A small call that waits has many behind it.
-	if c.admission.outage.failedGroups == nil {
+	o := &c.admission.outage
+	if o.failedGroups == nil {
 		return
 	}
-	hasGroupFailed := func(group int) bool { return slices.Contains(c.admission.outage.failedGroups, group) }
-	blocked := slices.DeleteFunc(slices.Collect(c.listCallsInFlight()), func(pending *call) bool { return !c.isCallBlocked(pending, hasGroupFailed) })
+	blocked := slices.DeleteFunc(slices.Collect(c.listCallsInFlight()), func(pending *call) bool { return !c.isCallBlocked(pending, o.hasGroupFailed) })
 	slices.SortStableFunc(blocked, func(a, b *call) int { return cmp.Compare(b.plan.Size, a.plan.Size) })
 	for byteCount = max(byteCount, minFreedBytes); byteCount > 0 && len(blocked) > 0; blocked = blocked[1:] {
 		byteCount -= attemptMemoryBytes + blocked[0].plan.Size

@@ -127,12 +127,13 @@ func (e *Executor) collectDeferred(t *task) {
 		e.deferred.slots, e.deferred.lastHit = slices.Delete(e.deferred.slots, index, index+1), nil
 	}
 	e.writer.next.hasUnlistedMemory = true
+	e.writer.next.loadedBytes += int(t.loadedBytes)
 	e.collectTask(t)
 }
 
 // restoreDeferred queues the pending attempts of the store.
 func (e *Executor) restoreDeferred(pending []state.Entry) error {
-	for _, record := range wire.ListDeferredRecords(pending) {
+	for index, record := range wire.ListDeferredRecords(pending) {
 		entries, err := wire.DecodeRecord(nil, record.Data, e.context.Layout, e.context.Group)
 		if err != nil || len(entries) != 1 {
 			return fmt.Errorf("an attempt of slot %d has %d entries: %w", record.Slot, len(entries), err)
@@ -140,7 +141,9 @@ func (e *Executor) restoreDeferred(pending []state.Entry) error {
 		s := e.deferred.getOrCreate(record.Slot)
 		s.deliveredAt = e.context.Now
 		e.queueRecordEntries(s, entries)
-		e.markDeferred(s.tasks[len(s.tasks)-1])
+		t := s.tasks[len(s.tasks)-1]
+		t.evictedBytes = pending[index].OmittedBytes
+		e.markDeferred(t)
 	}
 	return nil
 }

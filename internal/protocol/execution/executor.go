@@ -31,12 +31,14 @@ type Tuning struct {
 	PullDelay time.Duration
 	// DeferDelay is how long an unresolved attempt may hold back the applied slot.
 	DeferDelay time.Duration
+	// MinEvictedBytes is the size from which the steps of a deferred attempt may leave the memory.
+	MinEvictedBytes int
 }
 
 // DefaultTuning is the Tuning of a server.
 var DefaultTuning = Tuning{
 	StepAttempts: 1024, WriteInterval: 16 * time.Millisecond, ShareSpan: 120 * time.Millisecond, ShareDelay: 8 * time.Millisecond,
-	PullDelay: 100 * time.Millisecond, DeferDelay: 3 * time.Second,
+	PullDelay: 100 * time.Millisecond, DeferDelay: 3 * time.Second, MinEvictedBytes: 256,
 }
 
 // Executor is the state machine of protocol.RoleExecution.
@@ -74,6 +76,7 @@ type Executor struct {
 	freeMemory *taskMemoryPool
 	resultKeys arena.Arena[byte]
 	throttle   throttle
+	eviction   eviction
 
 	evaluation txn.Evaluation
 	keyStates  []txn.KeyState // Scratch.
@@ -95,7 +98,7 @@ type Executor struct {
 }
 
 // New returns an executor whose store has durably applied the slot applied and holds the
-// pending entries of state.DeferredSpace.
+// pending entries of state.DeferredSpace. Any of those may be a result of wire.OmitSteps.
 func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending []state.Entry) (*Executor, error) {
 	e := &Executor{
 		context: context, tuning: tuning, overlay: overlay{table: newPartitionTable(rand.Uint64())},
@@ -154,11 +157,13 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 
 // Flush advances every task that can advance, and emits messages and storage requests.
 func (e *Executor) Flush() {
+	e.evictDeferredTasks()
 	e.queueSlots()
 	e.runTasks()
 	e.shareTasks()
 	e.flushOutbox()
 	e.emitRead()
+	e.loadEvictedSteps()
 	e.startScans()
 	e.pollSubscriptions()
 	e.pullReports()
@@ -283,7 +288,7 @@ func (e *Executor) runTasks() {
 			if t.stage == stageQueued {
 				e.emitReport(t)
 			}
-			if t.missingCount > 0 {
+			if t.missingCount > 0 || !e.prepareEvaluation(t) {
 				continue
 			}
 			e.evaluateTask(t)

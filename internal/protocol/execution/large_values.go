@@ -228,15 +228,22 @@ func (e *Executor) finishReading(t *task) {
 	}
 }
 
+// omitOwnValue drops the value of an unwritten key, unless it is short or shared, and returns the freed size.
+func (k *localKey) omitOwnValue() int {
+	size := len(k.own.Value)
+	if k.entry != nil || size < minThrottledBytes {
+		return 0
+	}
+	k.own.Value, k.own.omittedBytes = nil, int32(size)
+	return size
+}
+
 // releaseReadData frees what a resolved read no longer needs, so that the next ones wait neither for
 // the rest of its slot nor for the store's writes. Other groups may still pull its report.
 func (e *Executor) releaseReadData(t *task) {
 	size := 0
 	for i := range t.keys {
-		if key := &t.keys[i]; key.entry == nil && len(key.own.Value) >= minThrottledBytes {
-			size += len(key.own.Value)
-			key.own.Value, key.own.omittedBytes = nil, int32(len(key.own.Value))
-		}
+		size += t.keys[i].omitOwnValue()
 	}
 	for participant, report := range t.reports {
 		if participant != t.program.Participant || len(t.reports) == 1 {

@@ -36,7 +36,7 @@ type pendingRead struct {
 
 type loadTarget struct {
 	task *task
-	key  *localKey
+	key  *localKey // Nil for the load of its evicted steps.
 }
 
 func (e *Executor) getNextRead() *pendingRead {
@@ -116,6 +116,14 @@ func (e *Executor) isLoadingLocalReads() bool {
 		c.ClusterTime-e.GetProgress().Awaited.GetEndTime() < c.View.GetBlockedLag()
 }
 
+// shouldOmitValue reports whether a loaded value of size bytes would only wait in memory.
+func (e *Executor) shouldOmitValue(target loadTarget, size int) bool {
+	if target.key.needsValue {
+		return size >= largeReadBytes && e.isThrottleFull()
+	}
+	return size >= largeReadBytes || size >= minThrottledBytes && target.task.isDeferred
+}
+
 // completeRead accepts the result of a ReadBatch, which it then reuses.
 func (e *Executor) completeRead(batch *state.ReadBatch) {
 	l := &e.loader
@@ -126,9 +134,13 @@ func (e *Executor) completeRead(batch *state.ReadBatch) {
 		l.firstLoadCount--
 	}
 	for i, target := range read.targets {
+		if target.key == nil {
+			e.restoreSteps(target.task, &batch.Entries[i])
+			continue
+		}
 		// A key is loaded already if an earlier task has written its supplied effects.
 		if current, result := target.key.getCurrent(), &batch.Entries[i]; !current.loaded {
-			if result.MayOmit && len(result.Value) >= largeReadBytes && (!target.key.needsValue || e.isThrottleFull()) { // It would wait in memory.
+			if result.MayOmit && e.shouldOmitValue(target, len(result.Value)) {
 				result.Value, result.OmittedBytes = nil, int32(len(result.Value))
 			}
 			*current = keyValue{KeyState: txn.KeyState{Value: result.Value, Version: result.Version}, omittedBytes: result.OmittedBytes, loaded: true}

@@ -26,6 +26,7 @@ func TestSerialModelDetectsShortcuts(t *testing.T) {
 		{"the writes of a slot share a version", "executor.go", "p.lastVersion+1", "p.lastVersion"},
 		{"a write passes earlier reads", "queue.go", "link.readOnly && p.tail.readOnly && p.tail.granted", "p.tail.readOnly && p.tail.granted"},
 		{"a deferred attempt gets its version late", "deferral.go", "		e.assignVersion(t)\n", ""},
+		{"an evicted attempt is evaluated without its steps", "executor.go", " || !e.prepareEvaluation(t)", ""},
 		{"results expire under a deferred attempt", "writer.go", "next.resolved.GetEndTime()", "batch.AppliedSlot.GetEndTime()"},
 		{"records omit deferred attempts", "../catchup/record_query.go", "wire.ListDeferredRecords(read.Deferred)", "wire.ListDeferredRecords(nil)"},
 	} {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
@@ -161,9 +162,21 @@ func TestDeferredAttemptsBeyondTheMemoryBlockOnlyTheirPartitions(t *testing.T) {
 		r.deliverOperations(append(newAdds(layout, 1), txn.Operation{Kind: txn.Put, Key: blocked.Key, Value: make([]byte, txn.MaxValueBytes)})...)
 	}
 	r.deliverOperations(txn.Operation{Kind: txn.Delete, Key: keys[blockedCount].Key})
+	require.Len(t, r.runFor(time.Minute).listResults(), 1, "a write to a free partition has no result behind %d MiB of blocked attempts", blockedCount)
+}
+
+func TestManyShortDeferredAttemptsBlockOnlyTheirPartitions(t *testing.T) {
+	const blockedCount = 2000
+	layout := protocoltest.NewLayout(1, 2)
+	r := newReplica(t, layout, 0)
+	r.context.QueueBytes, r.downGroups = 4<<20, []int{1}
+	for range blockedCount {
+		r.deliverOperations(newAdds(layout, 1, 0)...)
+	}
+	r.deliverPut()
 	var violation error
 	if len(r.runFor(time.Minute).listResults()) == 0 {
-		violation = fmt.Errorf("a write to a free partition has no result behind %d MiB of blocked attempts", blockedCount)
+		violation = fmt.Errorf("a write to a free partition has no result behind %d deferred attempts", r.context.Counters[protocol.AttemptsDeferred])
 	}
 	knownbug.ExpectFailure(t, "blocked_attempts_exceed_memory", violation)
 }

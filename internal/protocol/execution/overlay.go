@@ -155,6 +155,18 @@ func (o *overlay) shareKey(t *task, index int) {
 	}
 }
 
+// replaceKeyString makes one of the task's keys, and its entry, refer to the memory of an equal string.
+func (t *task) replaceKeyString(key *localKey, equal string) {
+	if key.key = equal; key.entry == nil {
+		return
+	}
+	key.entry.key = equal
+	if byKey := t.links[key.link].partition.byKey; byKey != nil {
+		delete(byKey, key.entry.entryKey)
+		byKey[key.entry.entryKey] = key.entry
+	}
+}
+
 func (p *partition) findEntry(key entryKey) *entry {
 	if p.byKey != nil {
 		return p.byKey[key]

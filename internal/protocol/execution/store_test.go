@@ -51,8 +51,13 @@ func (s *store) listDeferred(after, through state.Slot) (entries []state.Entry) 
 	return entries
 }
 
+// listPending omits the steps of every second entry.
 func (s *store) listPending() []state.Entry {
-	return slices.DeleteFunc(s.listDeferred(0, s.appliedSlot), func(entry state.Entry) bool { return entry.Version != state.DeferredPending })
+	pending := slices.DeleteFunc(s.listDeferred(0, s.appliedSlot), func(entry state.Entry) bool { return entry.Version != state.DeferredPending })
+	for i := 1; i < len(pending); i += 2 {
+		pending[i] = wire.OmitSteps(pending[i])
+	}
+	return pending
 }
 
 // hasResolved reports whether the store holds the effects of an attempt.

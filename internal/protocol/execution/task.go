@@ -68,6 +68,7 @@ type task struct {
 	scans   []txn.ScanResult
 	shareState
 	throttleState
+	evictionState
 }
 
 func (t *task) getAnswer() *answer { return &t.slot.answers[t.index] }

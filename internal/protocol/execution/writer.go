@@ -52,8 +52,8 @@ type pendingWrite struct {
 	// memory is used only by those tasks. hasUnlistedMemory is set if some are in other memory.
 	memory            []*taskMemory
 	hasUnlistedMemory bool
-	// Its tasks' shares of Executor.backlogSize and throttle.size.
-	size, largeSize int
+	// Its tasks' shares of Executor.backlogSize, throttle.size and eviction.loadedBytes.
+	size, largeSize, loadedBytes int
 	// recordData holds the data of batch.Records, each of which begins at its element of recordStarts.
 	recordData   []byte
 	recordStarts []int
@@ -249,6 +249,7 @@ func (e *Executor) completeWrite() {
 	e.backlogSize -= write.size
 	e.resolvedSize -= write.size
 	e.throttle.size -= write.largeSize
+	e.eviction.loadedBytes -= write.loadedBytes
 	e.setDurableSlot(w.synced)
 	e.discardAnswers()
 	if cap(write.recordData)+entryMemoryBytes*cap(write.batch.Entries) <= maxReusedBatchSize {
@@ -269,6 +270,7 @@ func (e *Executor) releaseMemory(write *pendingWrite) {
 	for i := 0; write.hasUnlistedMemory && i < len(write.tasks); i++ {
 		clear(write.tasks[i].keys)
 		clear(write.tasks[i].reports)
+		clear(write.tasks[i].program.Keys)
 		*write.tasks[i] = task{}
 	}
 	for _, memory := range write.memory {

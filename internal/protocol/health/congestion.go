@@ -14,7 +14,14 @@ const congestionLifetime = 2 * time.Second
 
 // HandleCongestion records the list of a neighbor, or of this node's own execution.
 func (m *Monitor) HandleCongestion(from topology.NodeID, congestion *wire.Congestion) {
-	if peer := m.findNeighbor(from); peer != nil {
+	peer := m.findNeighbor(from)
+	if congestion.IsRelayed {
+		if m.context.View.Health[m.context.GetLocalReplica(congestion.Group)] < wire.Inactive {
+			return
+		}
+		peer = &m.row[congestion.Group]
+	}
+	if peer != nil {
 		peer.congestion, peer.congestionUntil = congestion, m.context.Now+congestionLifetime
 		m.congestionChanged = m.congestionChanged || from == m.context.Self
 	}
@@ -31,6 +38,9 @@ func (m *Monitor) getCongestion(peer *neighbor) *wire.Congestion {
 // region with each delay replaced by the median of the replicas'. A queue that is long
 // in one region only is served by the others, and no reason to refuse anything.
 func (m *Monitor) sendCongestion(send SendFunc) {
+	for group := range m.row {
+		m.relayBlockedPartitions(group, send)
+	}
 	if !m.congestionChanged || m.context.View.Stage != wire.Active {
 		return
 	}
@@ -61,15 +71,44 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 	m.row[c.Group].congestion, m.row[c.Group].congestionUntil, m.congestionChanged = agreed, c.Now+congestionLifetime, false
 }
 
+func (m *Monitor) isBlockedPartition(entry wire.PartitionDelay) bool {
+	return entry.Delay > m.context.View.GetBlockedLag() && entry.Partition != wire.WholeGroup
+}
+
+// relayBlockedPartitions passes a new list of group that has blocked partitions to the group peers whose
+// local replica of group sends none. They would otherwise keep admitting requests for those partitions,
+// until the memory of group is full. Of the peers that get the list, that of the lowest region does so.
+func (m *Monitor) relayBlockedPartitions(group int, send SendFunc) {
+	c, list := m.context, m.getCongestion(&m.row[group])
+	if list == nil || list.IsRelayed {
+		return
+	}
+	var receivers []topology.NodeID
+	for region := range m.column {
+		switch peer := &m.column[region]; {
+		case region == c.Region || !m.isResponsive(peer):
+		case peer.heartbeat.Health[group] >= wire.Inactive:
+			receivers = append(receivers, c.GetGroupPeer(region))
+		case region < c.Region:
+			return
+		}
+	}
+	if receivers == nil || !slices.ContainsFunc(list.Partitions, m.isBlockedPartition) {
+		return
+	}
+	m.row[group].congestion = &wire.Congestion{Partitions: list.Partitions, IsRelayed: true, Group: group}
+	for _, receiver := range receivers {
+		send(receiver, protocol.RouteLazy, m.row[group].congestion)
+	}
+}
+
 // dropOverduePartitions reduces the list of a replica that no longer updates it to the blocked partitions.
 // The delay of any other is a sample, which a coordinator would take for a lasting queue.
 func (m *Monitor) dropOverduePartitions(peer *neighbor) {
-	blockedLag := m.context.View.GetBlockedLag()
-	isOverdue := func(entry wire.PartitionDelay) bool {
-		return entry.Delay <= blockedLag || entry.Partition == wire.WholeGroup
-	}
+	isOverdue := func(entry wire.PartitionDelay) bool { return !m.isBlockedPartition(entry) }
 	if list := m.getCongestion(peer); list != nil && slices.ContainsFunc(list.Partitions, isOverdue) {
-		peer.congestion = &wire.Congestion{Partitions: slices.DeleteFunc(slices.Clone(list.Partitions), isOverdue)}
+		reduced := *list
+		reduced.Partitions, peer.congestion = slices.DeleteFunc(slices.Clone(list.Partitions), isOverdue), &reduced
 	}
 }
 

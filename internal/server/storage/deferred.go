@@ -13,10 +13,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-const slotKeyBytes = 8
+const (
+	slotKeyBytes = 8
+	// The pending attempts can exceed the memory. Once maxCompletePendingBytes of them are read,
+	// those of minShortenedBytes or more lack their steps.
+	maxCompletePendingBytes = 8 << 20
+	minShortenedBytes       = 512
+)
 
 // deferredGeneration holds the DeferredSpace entries written between two seals.
 type deferredGeneration map[string]state.Entry
@@ -56,6 +63,16 @@ func (b *deferredBuffer) putEntry(entry *state.Entry) (addedBytes int) {
 	replaced := newest[stored.Key]
 	newest[stored.Key] = stored
 	return len(stored.Key) + len(stored.Value) - len(replaced.Key) - len(replaced.Value)
+}
+
+// findEntry returns the newest entry of key. Its value is never modified.
+func (b *deferredBuffer) findEntry(key string) (entry state.Entry, found bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for i := len(b.generations) - 1; i >= 0 && !found; i-- {
+		entry, found = b.generations[i][key]
+	}
+	return entry, found
 }
 
 func (b *deferredBuffer) sealGeneration() deferredGeneration {
@@ -162,9 +179,36 @@ func (e *engine) addDeferred(read *state.RecordRead) error {
 	return err
 }
 
+// readDeferredEntry fills in one entry of DeferredSpace.
+func (e *engine) readDeferredEntry(entry *state.Entry) error {
+	// Pebble holds a generation before the buffer drops it.
+	if unflushed, found := e.deferred.findEntry(entry.Key); found {
+		entry.Version, entry.Value = unflushed.Version, unflushed.Value
+		return nil
+	}
+	key := append([]byte{deferredPrefix}, entry.Key...)
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: append(slices.Clip(key), 0)})
+	if err != nil {
+		return err
+	}
+	if iterator.First() {
+		entry.Version, entry.Value, err = readIteratorValue(iterator)
+		entry.Value = bytes.Clone(entry.Value)
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+func isDeferredRead(batch *state.ReadBatch) bool {
+	return len(batch.Entries) > 0 && batch.Entries[0].Space == state.DeferredSpace
+}
+
 func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
+	byteCount := 0
 	err = e.visitDeferred(0, math.MaxUint64, nil, func(entry state.Entry) bool {
 		if entry.Version == state.DeferredPending {
+			if byteCount += len(entry.Value); byteCount > maxCompletePendingBytes && len(entry.Value) >= minShortenedBytes {
+				entry = wire.OmitSteps(entry)
+			}
 			entry.Value = bytes.Clone(entry.Value)
 			pending = append(pending, entry)
 		}

@@ -10,7 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 func newDeferredEntry(slot state.Slot, suffix string, version uint64, value []byte) state.Entry {
@@ -63,6 +66,10 @@ func TestRecordReadsIncludeDeferredEntries(t *testing.T) {
 
 		var expectedPending []state.Entry
 		for _, key := range keys {
+			pointRead := state.ReadBatch{Entries: []state.Entry{{Space: state.DeferredSpace, Key: key}}}
+			require.False(t, storage.Store.ReadCached(&pointRead))
+			require.NoError(t, storage.Store.Read(&pointRead))
+			require.Equal(t, entries[key], pointRead.Entries[0])
 			if entries[key].Version == state.DeferredPending {
 				expectedPending = append(expectedPending, entries[key])
 			}
@@ -151,4 +158,25 @@ func TestTruncatedRecordReadContinuesAfterItsLastEntry(t *testing.T) {
 		require.Equal(t, read.IsTruncated, read.Through == 1)
 	}
 	require.Equal(t, expected, entries)
+}
+
+func TestPendingAttemptsAreReadWithinBoundedMemory(t *testing.T) {
+	const attemptCount = 24
+	layout, storage := protocoltest.NewLayout(1, 1), openTestStorage(t, newTestOptions(vfs.NewMem()))
+	put := txn.Operation{Kind: txn.Put, Key: "key", Value: generateBytes(newRandom(1), txn.MaxValueBytes)}
+	program := protocoltest.NewPlan(layout, &txn.Request{Operations: []txn.Operation{put}}).AppendProgram(nil, 0)
+	value := wire.AppendRecordEntry([]byte{wire.FormatVersion}, &wire.RecordEntry{ID: 7, VersionIndex: 3, Program: program})
+	for slot := state.Slot(1); slot <= attemptCount; slot++ {
+		applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: slot, Entries: []state.Entry{newDeferredEntry(slot, "7", state.DeferredPending, value)}})
+	}
+	pending, err := storage.Store.ReadPendingAttempts()
+	require.NoError(t, err)
+	require.Equal(t, attemptCount, len(pending)) //nolint:testifylint // Len would print the values.
+	byteCount := 0
+	for _, stored := range pending {
+		kept := &wire.RecordEntry{ID: 7, VersionIndex: 3, Program: program[:len(program)-int(stored.OmittedBytes)]}
+		require.Equal(t, wire.AppendRecordEntry([]byte{wire.FormatVersion}, kept), stored.Value)
+		byteCount += cap(stored.Value)
+	}
+	require.Less(t, byteCount, maxCompletePendingBytes)
 }

@@ -113,6 +113,13 @@ func (s *Store) Read(batch *state.ReadBatch) error {
 		}
 	}
 	return s.useEngine(func(e *engine) error {
+		if isDeferredRead(batch) {
+			var err error
+			for i := 0; i < len(batch.Entries) && err == nil; i++ {
+				err = e.readDeferredEntry(&batch.Entries[i])
+			}
+			return s.disk.recordFailure(err)
+		}
 		missCount, err := e.readEntries(batch.Entries)
 		s.readCount.Add(int64(len(batch.Entries)))
 		s.stateReadCount.Add(int64(missCount))
@@ -134,7 +141,7 @@ func (s *Store) ReadEvidence(entries []state.Entry) error {
 // ReadCached fills in batch from memory and reports whether that was possible.
 // If not, the caller passes batch to Read. It never waits for the disk.
 func (s *Store) ReadCached(batch *state.ReadBatch) bool {
-	if len(batch.Ranges) > 0 || !s.mutex.TryRLock() {
+	if len(batch.Ranges) > 0 || isDeferredRead(batch) || !s.mutex.TryRLock() {
 		return false
 	}
 	defer s.mutex.RUnlock()
@@ -197,6 +204,7 @@ func (s *Store) ReadRecords(read *state.RecordRead) error {
 }
 
 // ReadPendingAttempts returns the DeferredSpace entries whose Version is DeferredPending, in key order.
+// Any of them may be a result of wire.OmitSteps.
 func (s *Store) ReadPendingAttempts() (pending []state.Entry, err error) {
 	if s.IsDiscarded() {
 		return nil, nil

@@ -70,7 +70,11 @@ func (d *disk) getRecoveredState() node.Disk {
 		recovered.LogChunks = append(recovered.LogChunks, chunk.Data)
 	}
 	for _, ref := range d.durable.pending {
-		recovered.PendingAttempts = append(recovered.PendingAttempts, d.durable.spaces[state.DeferredSpace][wire.NewDeferredKey(ref)])
+		entry := d.durable.spaces[state.DeferredSpace][wire.NewDeferredKey(ref)]
+		if len(recovered.PendingAttempts)%2 == 1 {
+			entry = wire.OmitSteps(entry)
+		}
+		recovered.PendingAttempts = append(recovered.PendingAttempts, entry)
 	}
 	return recovered
 }

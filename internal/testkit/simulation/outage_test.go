@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,7 +80,10 @@ func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
 // rates, the queues of the default memory budget and the windows are all divided by scale.
 func TestAdmissionKeepsBlockedAttemptsWithinMemory(t *testing.T) {
 	const scale, refusalTime, outageTime = 32, 3 * time.Second, 14 * time.Second
-	for _, test := range []struct{ groupCount, rate, valueBytes int }{{2, 60_000, 0}, {3, 18_000, 3800}, {3, 18_000, 5200}, {3, 18_000, 7000}, {3, 36_000, 3800}, {4, 90_000, 0}} {
+	for _, test := range []struct{ groupCount, rate, valueBytes, keyBytes int }{
+		{2, 60_000, 0, 0}, {3, 18_000, 3800, 0}, {3, 18_000, 5200, 0}, {3, 18_000, 7000, 0}, {3, 36_000, 3800, 0}, {4, 90_000, 0, 0},
+		{3, 18_000, 1, 4000}, // Keys are never evicted.
+	} {
 		runCase(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
 			busy := newScriptProfile(3, test.groupCount)
 			busy.Delays[0][2], busy.Delays[2][0] = 95*millisecond, 95*millisecond
@@ -97,6 +101,9 @@ func TestAdmissionKeepsBlockedAttemptsWithinMemory(t *testing.T) {
 					trade := newTransfer(buyer+"balance", drawTag()+"savings")
 					if len(value) > 0 {
 						trade.Operations = append(trade.Operations, txn.Operation{Kind: txn.Put, Key: buyer + "item", Value: value})
+					}
+					if key := buyer + strings.Repeat("k", test.keyBytes); test.keyBytes > 0 {
+						trade.Operations = append(trade.Operations, newTransfer(key+"1", key+"2", key+"3", key+"4").Operations...)
 					}
 					return trade
 				})
@@ -153,5 +160,52 @@ func TestMajoritiesWithoutCommonColumnCommit(t *testing.T) {
 		}
 		s.runFor(time.Second)
 		require.Less(t, s.measureMaxLatency(s.excludeHosts(crashed...), 50*millisecond, 2*time.Second), maxLatency)
+	})
+}
+
+// The burst is admitted before any coordinator notices the outage, and its values exceed the backlog twice.
+// The healthy group drops some of its batches, whose calls thus wait in no listed partition.
+func TestBurstOfValuesAtTheStartOfAnOutageBlocksOnlyItsPartitions(t *testing.T) {
+	t.Parallel()
+	smallProfile := newScriptProfile(3, 2)
+	smallProfile.Settings.QueueBytes = 8 << 20
+	runScript(t, smallProfile, func(s *script) {
+		s.warmUp()
+		healthy := s.getReplicas(0)
+		resume := s.starveExecution(s.getReplicas(1)...)
+		burst := s.startLoad(healthy, 1000, 300*millisecond, func() txn.Request {
+			trade := newTransfer(s.drawAccount(1))
+			trade.Operations = append(trade.Operations, txn.Operation{Kind: txn.Put, Key: s.drawAccount(0), Value: make([]byte, 32<<10)})
+			return trade
+		})
+		for range 2 {
+			s.runFor(4 * time.Second)
+			unrelated := s.startLoad(healthy, 100, time.Second, func() txn.Request { return newTransfer(s.drawAccount(0)) })
+			s.requireWithin(contractRatio, unrelated.summarizeCalls())
+			require.GreaterOrEqual(t, len(healthy[0].disk.visible.pending), len(burst.calls)/2)
+			s.crashHost(healthy[0], 0)
+			s.restartHost(healthy[0])
+		}
+		resume()
+	})
+}
+
+// The coordinators of a region normally learn the blocked partitions of a group from its replica there.
+func TestBlockedPartitionIsRefusedInARegionWithoutItsReplica(t *testing.T) {
+	runWorldScript(t, 3, func(s *script) {
+		s.sendCall(s.hosts[0], &call{request: s.newIncrement()})
+		s.runFor(20 * millisecond)
+		s.crashMajority(1)
+		for region := range 2 {
+			s.crashHost(s.getHost(region, 0), 0)
+			s.runFor(3 * time.Second)
+			for range 10 {
+				for _, h := range s.getReplicas(2) {
+					refused := s.sendCall(h, &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), h)})
+					require.Equal(t, txn.CodeUnavailable, s.waitForReply(refused).Err.Code, "node %d", h.id)
+				}
+				s.runFor(300 * millisecond)
+			}
+		}
 	})
 }

@@ -54,6 +54,9 @@ func drawSettings(s *scheduler, base nodeSettings, probability float64) nodeSett
 	varyDuration(&execution.ShareDelay, 10*microsecond, 100*millisecond)
 	varyDuration(&execution.PullDelay, 10*millisecond, time.Second)
 	varyValue(s, probability, &execution.DeferDelay, 0, 5*millisecond, 50*millisecond, 300*millisecond, 10*time.Second)
+	if base.QueueBytes < protocol.MaxQueueBytes { // The programs of the workload are short.
+		execution.MinEvictedBytes = 0
+	}
 	return base
 }
 
