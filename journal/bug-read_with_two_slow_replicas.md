@@ -1,10 +1,15 @@
-# A read takes two attempts when two replicas turn slow (open)
+# A read takes two attempts when two replicas turn slow (partly open)
 
 A model-run [review of the tests](promise-audit.md) found it in the simulator. A read that is in flight when the disks of both its result regions
-become slow takes up to 4.6 round trips.
+become slow was documented to take up to 4.6 round trips. With `-script-seed` 1 to 20, the slowest took 4.3 to 8.6, and over 4.6 with nine seeds.
 
-**Cause.** Only two regions load the values of a read. The others pass it without a result, so the coordinator must stamp it again.
+**Cause.** Only two regions load the values of a read. The others pass it without a result, so the coordinator must stamp it again. It did that only after
+a verdict or a timeout of 500 ms plus a round trip, and that timeout does not apply while a partition of the read is listed as overdue.
 
-**Fix.** None. Loading every read in all five regions would end it, at two and a half times the disk reads. The latency promise does not cover faults.
+**Fix for the wait.** A small read is stamped once more when its pull is due, if one of its groups has no healthy replica in its result regions. The slowest
+call of those seeds now takes 3.95 round trips. It costs at most one attempt per read, within the budget of re-stamps.
 
-**Test.** `simulation.TestReadsInFlightWhenTwoDisksBecomeSlowKeepTheContract`, expected to fail.
+**Still open.** The second attempt exceeds 2.5 round trips. Loading every read in all five regions would end that, at two and a half times the disk reads. The latency promise
+does not cover faults.
+
+**Tests.** `TestReadIsStampedOnceMoreIfAGroupLoadsItOnlyInSlowReplicas`. `simulation.TestReadsInFlightWhenTwoDisksBecomeSlowKeepTheContract` is expected to fail.

@@ -121,3 +121,22 @@ func TestBlockedPartitionWithHashZeroIsRefused(t *testing.T) {
 	h.requireError(txn.CodeUnavailable)
 	require.True(t, h.isAdmitted(protocoltest.FindGroupKey(layout, 0)))
 }
+
+// The partition has a window, which otherwise suppresses pulls and further attempts.
+func TestReadIsStampedOnceMoreIfAGroupLoadsItOnlyInSlowReplicas(t *testing.T) {
+	for _, test := range []struct {
+		kind                 txn.OperationKind
+		slowRegions          []int
+		expectedAttemptCount int
+	}{{txn.Get, []int{0, 2}, 2}, {txn.Get, []int{0, 1, 2, 3, 4}, 2}, {txn.Get, []int{0}, 1}, {txn.Add, []int{0, 2}, 1}} {
+		h := newHarness(t)
+		h.reportCongestion(otherKey, 200*time.Millisecond)
+		h.submitCall(txn.Call{Request: h.newRequest(test.kind)})
+		require.EqualValues(t, 0b101, h.takeAttempt().batch.ResultRegions)
+		for _, region := range test.slowRegions {
+			h.context.View.Health[layout.GetNode(region, otherGroup)] = wire.Slow
+		}
+		h.runFor(2 * time.Second)
+		require.Len(t, h.stamps, test.expectedAttemptCount, "%+v", test)
+	}
+}

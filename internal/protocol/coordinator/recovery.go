@@ -129,6 +129,13 @@ func (c *Coordinator) lacksResultSource(b *batch) bool {
 	})
 }
 
+// lacksHealthyReader reports whether pending is a small read with one attempt, of which some group loads
+// the values only in replicas that have since become slow. No pull of another region can supply its result.
+func (c *Coordinator) lacksHealthyReader(pending *call, b *batch) bool {
+	return pending.plan.ReadOnly && pending.attemptCount == 1 && !pending.hasLargeResponse &&
+		slices.ContainsFunc(pending.plan.Groups, func(group int) bool { return !c.context.HasHealthyReplica(group, b.resultRegions) })
+}
+
 func (c *Coordinator) pollBatch(b *batch) {
 	context, now := c.context, c.context.Now
 	roundTrip := context.View.GetMaxRoundTrip()
@@ -147,6 +154,9 @@ func (c *Coordinator) pollBatch(b *batch) {
 			context.Counters[protocol.CallsTimedOut]++
 			c.failCall(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
 			continue
+		}
+		if isPullDue && c.lacksHealthyReader(pending, b) {
+			c.restampCall(pending, b)
 		}
 		// In a group that is behind, another attempt would only lengthen the same queues.
 		if b.pollAt = min(b.pollAt, pending.deadline); !isPullDue || c.isBacklogged(pending) {
