@@ -24,5 +24,6 @@ and no format changes. A start reads 8 MiB of pending attempts in full, and the 
 
 **Tests.** `TestDeferredAttemptsBeyondTheMemoryBlockOnlyTheirPartitions`, `TestEvictedAttemptsFreeTheirBatchesAndCommitAfterTheOutage`, `TestEvictedStepsAreLoadedWithinTheMemory`,
 `TestPendingAttemptsAreReadWithinBoundedMemory`, `simulation.TestBurstOfValuesAtTheStartOfAnOutageBlocksOnlyItsPartitions`. The serial model and the simulator's seeds evict steps of any size.
-`TestManyShortDeferredAttemptsBlockOnlyTheirPartitions` is expected to fail. The loads with large values in `TestAdmissionKeepsBlockedAttemptsWithinMemory` now pass
-without the budget of overdue calls, so it has a further one with long keys.
+`TestManyShortDeferredAttemptsBlockOnlyTheirPartitions` is expected to fail. The loads of `TestAdmissionKeepsBlockedAttemptsWithinMemory` now pass
+without the budget of overdue calls, as did every variation with long keys. `TestLoadOnAStalledGroupStaysWithinMemory` now shows the need for that budget.
+With a quarter of the default queues, 60,000 trades per second on two groups fail with or without it.

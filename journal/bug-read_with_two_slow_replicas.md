@@ -9,7 +9,8 @@ a verdict or a timeout of 500 ms plus a round trip, and that timeout does not ap
 **Fix for the wait.** A small read is stamped once more when its pull is due, if one of its groups has no healthy replica in its result regions. The slowest
 call of those seeds now takes 3.95 round trips. It costs at most one attempt per read, within the budget of re-stamps.
 
-**Still open.** The second attempt exceeds 2.5 round trips. Loading every read in all five regions would end that, at two and a half times the disk reads. The latency promise
+**Still open.** The second attempt exceeds 2.5 round trips. With the other three disks busy, a read took 4.6 and 4.8 in 2 of 80 seeds, with or without this fix.
+Loading every read in all five regions would end that, at two and a half times the disk reads. The latency promise
 does not cover faults.
 
 **Tests.** `TestReadIsStampedOnceMoreIfAGroupLoadsItOnlyInSlowReplicas`. `simulation.TestReadsInFlightWhenTwoDisksBecomeSlowKeepTheContract` is expected to fail.

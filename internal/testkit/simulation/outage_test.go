@@ -3,7 +3,6 @@ package simulation
 import (
 	"fmt"
 	"math"
-	"strings"
 	"testing"
 	"time"
 
@@ -80,10 +79,7 @@ func TestUnresolvedAttemptBlocksOnlyItsPartitions(t *testing.T) {
 // rates, the queues of the default memory budget and the windows are all divided by scale.
 func TestAdmissionKeepsBlockedAttemptsWithinMemory(t *testing.T) {
 	const scale, refusalTime, outageTime = 32, 3 * time.Second, 14 * time.Second
-	for _, test := range []struct{ groupCount, rate, valueBytes, keyBytes int }{
-		{2, 60_000, 0, 0}, {3, 18_000, 3800, 0}, {3, 18_000, 5200, 0}, {3, 18_000, 7000, 0}, {3, 36_000, 3800, 0}, {4, 90_000, 0, 0},
-		{3, 18_000, 1, 4000}, // Keys are never evicted.
-	} {
+	for _, test := range []struct{ groupCount, rate, valueBytes int }{{2, 60_000, 0}, {3, 18_000, 3800}, {3, 18_000, 5200}, {3, 18_000, 7000}, {3, 36_000, 3800}, {4, 90_000, 0}} {
 		runCase(t, fmt.Sprintf("%+v", test), func(t *testing.T) {
 			busy := newScriptProfile(3, test.groupCount)
 			busy.Delays[0][2], busy.Delays[2][0] = 95*millisecond, 95*millisecond
@@ -101,9 +97,6 @@ func TestAdmissionKeepsBlockedAttemptsWithinMemory(t *testing.T) {
 					trade := newTransfer(buyer+"balance", drawTag()+"savings")
 					if len(value) > 0 {
 						trade.Operations = append(trade.Operations, txn.Operation{Kind: txn.Put, Key: buyer + "item", Value: value})
-					}
-					if key := buyer + strings.Repeat("k", test.keyBytes); test.keyBytes > 0 {
-						trade.Operations = append(trade.Operations, newTransfer(key+"1", key+"2", key+"3", key+"4").Operations...)
 					}
 					return trade
 				})
@@ -207,5 +200,22 @@ func TestBlockedPartitionIsRefusedInARegionWithoutItsReplica(t *testing.T) {
 				s.runFor(300 * millisecond)
 			}
 		}
+	})
+}
+
+// The load starts when the group is late, and would exceed the memory before it counts as blocked.
+func TestLoadOnAStalledGroupStaysWithinMemory(t *testing.T) {
+	t.Parallel()
+	smallProfile := newWorldProfile(2)
+	smallProfile.Settings.QueueBytes = 2 << 20
+	runScript(t, smallProfile, func(s *script) {
+		healthy := s.getReplicas(0)
+		s.warmUp()
+		s.crashMajority(1)
+		s.runFor(400 * millisecond)
+		s.startLoad(healthy, 1000, 2*time.Second, func() txn.Request { return newTransfer(s.drawAccount(0), s.drawAccount(1)) })
+		s.runFor(3 * time.Second)
+		unrelated := s.startLoad(healthy, 100, 2*time.Second, func() txn.Request { return newTransfer(s.drawAccount(0)) })
+		s.requireWithin(contractRatio, unrelated.summarizeCalls())
 	})
 }

@@ -41,7 +41,7 @@ var disabledMechanisms = []struct {
 	{"activation on need", "TestReplicaThatItsGroupNeedsIsActiveAtOnce", newEdits("health/life_cycle.go", "isNeeded && responsiveCount", "false && isNeeded && responsiveCount")},
 	{"hold for a snapshot", "TestSlowSnapshotOfAPausedReplicaIsInstalled", newEdits("execution/delivery.go", " && !e.fetcher.IsWaitingForSnapshot()", "")},
 	{"rejoin", "TestCrashAndRejoinDelayNoDecision", newEdits("ordering/rejoin.go", " && r.isGenerationNeeded()", "")},
-	{"budget of overdue calls", outageTest, newEdits("coordinator/outage.go", "o.overdueBytes[group] > budget", "o.overdueBytes[group] > budget<<20")},
+	{"budget of overdue calls", "TestLoadOnAStalledGroupStaysWithinMemory", newEdits("coordinator/outage.go", "o.overdueBytes[group] > budget", "o.overdueBytes[group] > budget<<20")},
 	{"blocked calls leave the windows", outageTest, newEdits("coordinator/outage.go", "case a.hasBlocked &&", "case false &&")},
 	{"early deferral in an outage", outageTest, newEdits("execution/deferral.go", " || e.hasBlockedGroup()", "")},
 	{"group windows", "TestOverloadedGroupRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(&a.groups[group], true)", "_ = group")},
