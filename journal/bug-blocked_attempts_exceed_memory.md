@@ -27,3 +27,6 @@ and no format changes. A start reads 8 MiB of pending attempts in full, and the 
 `TestManyShortDeferredAttemptsBlockOnlyTheirPartitions` is expected to fail. The loads of `TestAdmissionKeepsBlockedAttemptsWithinMemory` now pass
 without the budget of overdue calls, as did every variation with long keys. `TestLoadOnAStalledGroupStaysWithinMemory` now shows the need for that budget.
 With a quarter of the default queues, 60,000 trades per second on two groups fail with or without it.
+
+**Seen meanwhile.** With an intermediate version, seed 520 ended with a process that [counted itself as replaced](bug-restarted_process_counts.md) without any clock fault, after many restarts on slow links.
+Cluster time was by then about 370 ms behind the wall clocks, against a margin of 100 ms. Later changes of routing altered that schedule; none of these fixes addresses it.
