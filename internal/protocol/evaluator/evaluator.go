@@ -87,9 +87,16 @@ func (v *Evaluator) HandleInput(input *protocol.Envelope) {
 	}
 }
 
+// runTasks drops the ready tasks while the size is far above the share. One input can release a chain
+// whose effects have any size, and only Flush frees memory.
 func (v *Evaluator) runTasks() {
+	maxSize := v.context.GetQueueBytes(protocol.EvaluatorShare) * 3 / 2
 	for index := 0; index < len(v.ready); index++ {
-		v.advanceTask(v.ready[index])
+		if t := v.ready[index]; v.size > maxSize {
+			v.releaseTask(t)
+		} else {
+			v.advanceTask(t)
+		}
 	}
 	v.ready = v.ready[:0]
 }

@@ -157,3 +157,17 @@ func TestSlotWithAWaitingTaskOutlastsTheIdleRetention(t *testing.T) {
 	h.shareAttempt(predecessor, wire.KeySource{})
 	require.Equal(t, []state.Slot{waiting}, h.listRetained(waiting))
 }
+
+// Each add copies the payload, and the first attempt releases the whole chain in one step.
+func TestChainStopsWhenItsEffectsExceedTheMemory(t *testing.T) {
+	const chainLength, payloadBytes = 300, 30_000
+	h := newHarness(t)
+	h.context.QueueBytes = 4 << 20
+	for slot := state.Slot(2); slot <= chainLength; slot++ {
+		h.shareAttempt(slot, wire.KeySource{Writer: newRef(slot - 1)})
+	}
+	h.shareAttempt(1, wire.KeySource{State: txn.KeyState{Value: append([]byte("0 "), make([]byte, payloadBytes)...), Version: 1}})
+	share := h.context.GetQueueBytes(protocol.EvaluatorShare)
+	require.Greater(t, len(h.derived)*payloadBytes, share/2)
+	require.Less(t, len(h.derived)*payloadBytes, 2*share)
+}
