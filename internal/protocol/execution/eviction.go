@@ -36,7 +36,7 @@ func (e *Executor) evictDeferredTasks() {
 			return
 		}
 		for t := range s.listUnresolvedTasks() {
-			if len(t.body) > 0 {
+			if len(t.body) > 0 && t.loadedBytes == 0 { // A second load would wait for the loadedBytes of the first.
 				e.evictTask(t)
 			}
 		}

@@ -79,3 +79,20 @@ func TestEvictedStepsAreLoadedWithinTheMemory(t *testing.T) {
 	}
 	require.Equal(t, len(blocked), len(r.spaces[state.DataSpace])) //nolint:testifylint // Len would print the values.
 }
+
+// The restart omits the steps of the second task, and eviction stops after the first. Loading those steps resumes it.
+func TestLoadedStepsAreNotEvictedAgain(t *testing.T) {
+	r := newSmallReplica(t)
+	r.context.QueueBytes, r.downGroups = 512<<10, []int{1}
+	var blocked []sentAttempt
+	for range 9 {
+		blocked = append(blocked, r.deliverPut(1))
+	}
+	r.runFor(20 * time.Second)
+	r.restartExecutor()
+	r.deliverPut(1)
+	r.runFor(2 * r.tuning.DeferDelay)
+	r.receiveEmptyReport(blocked[1], 1)
+	r.runFor(settlingTime)
+	require.Equal(t, 1, len(r.spaces[state.DataSpace])) //nolint:testifylint // Len would print the values.
+}
