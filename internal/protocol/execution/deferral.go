@@ -24,8 +24,8 @@ const minDeferredStall = 400 * time.Millisecond
 // getMaxResolvedSize is the memory of resolved tasks from which a full backlog defers the rest.
 func (e *Executor) getMaxResolvedSize() int { return e.getMaxBacklogSize() / 4 }
 
-// isFull reports whether a slot or a large task may be waiting for memory.
-func (e *Executor) isFull() bool { return !e.hasCapacity() || e.isThrottleFull() }
+// isFull reports whether a slot, a large task or a large result may be waiting for memory.
+func (e *Executor) isFull() bool { return !e.hasCapacity() || e.isThrottleFull() || e.isOutputFull() }
 
 // findDeferrableSlot returns the highest slot that should be applied, resolved or not.
 func (e *Executor) findDeferrableSlot() (through state.Slot) {
@@ -37,10 +37,8 @@ func (e *Executor) findDeferrableSlot() (through state.Slot) {
 		e.context.WakeAt(stalledAt)
 		return 0
 	}
-	// A batch without tasks frees no memory, and may wait for idleWriteInterval.
-	isFreeingMemory := e.writer.outstanding != nil || e.writer.next != nil && e.writer.next.size > 0
 	// In an outage the reserve beside the deferred tasks fills, and never holds that many resolved ones.
-	isFull := e.isFull() && (e.resolvedSize > e.getMaxResolvedSize() || e.hasBlockedGroup()) && !isFreeingMemory
+	isFull := e.isFull() && (e.resolvedSize > e.getMaxResolvedSize() || e.hasBlockedGroup()) && !e.writer.isFreeingMemory()
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
 			return s.slot - 1

@@ -19,6 +19,9 @@ func (e *Executor) addDelivery(delivery *protocol.Delivery) {
 }
 
 func (e *Executor) canQueueSlot() bool {
+	if e.fetcher.HasRecords() && !e.mayTakeRecords() {
+		return false
+	}
 	hasSlot := e.fetcher.HasRecords() || len(e.deliveries) > 0 && (e.deliveries[0].Slot <= e.delivered || e.fetcher.MayExecute(e.deliveries[0].Slot))
 	return hasSlot && e.hasCapacity() && e.mayLoad() && !e.fetcher.IsWaitingForSnapshot()
 }

@@ -102,6 +102,9 @@ func (e *Executor) supplyTask(t *task, entry *wire.RecordEntry) {
 		t.version = uint64(t.Slot)<<wire.VersionIndexBits | uint64(entry.VersionIndex)
 	}
 	if len(entry.Program) == 0 {
+		if t.effects == nil {
+			e.addBacklog(t, getEffectBytes(entry))
+		}
 		t.effects = entry
 	}
 	for _, report := range entry.Reports {
@@ -168,9 +171,9 @@ func (e *Executor) applyEffects(t *task) {
 }
 
 // supplyQueuedSlots processes the records of slots that are queued already. That frees
-// memory, so it must not wait for any.
+// memory, so it waits only for the store.
 func (e *Executor) supplyQueuedSlots() {
-	for e.fetcher.HasRecordsThrough(e.delivered) {
+	for e.fetcher.HasRecordsThrough(e.delivered) && e.mayTakeRecords() {
 		e.takeRecords(e.delivered)
 	}
 }

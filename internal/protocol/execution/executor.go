@@ -77,6 +77,8 @@ type Executor struct {
 	resultKeys arena.Arena[byte]
 	throttle   throttle
 	eviction   eviction
+	// largeResultTasks wait for memory for their results. It includes tasks that have since resolved.
+	largeResultTasks handleHeap
 
 	evaluation txn.Evaluation
 	keyStates  []txn.KeyState // Scratch.
@@ -275,7 +277,7 @@ func (e *Executor) scheduleTask(t *task) {
 }
 
 func (e *Executor) runTasks() {
-	for index := 0; index < len(e.ready) || e.startLargeTask(); index++ {
+	for index := 0; index < len(e.ready) || e.resumeLargeResultTask() || e.startLargeTask(); index++ {
 		prefetchTasks(e.ready, index)
 		t := e.ready[index]
 		t.isReady = false
@@ -288,7 +290,7 @@ func (e *Executor) runTasks() {
 			if t.stage == stageQueued {
 				e.emitReport(t)
 			}
-			if t.missingCount > 0 || !e.prepareEvaluation(t) {
+			if t.missingCount > 0 || !e.prepareEvaluation(t) || !e.prepareResult(t) {
 				continue
 			}
 			e.evaluateTask(t)
@@ -372,14 +374,18 @@ func (e *Executor) evaluateTask(t *task) {
 	}
 	verdict := e.evaluation.Run(program, t.reports, e.listKeyStates(t))
 	e.context.Counters[verdictCounters[verdict]]++
-	local := 0
+	local, writtenBytes := 0, 0
 	for i := range program.Keys {
 		if program.IsLocal(i) {
 			if e.evaluation.Written[i] {
 				t.keys[local].writeState(e.evaluation.After[i])
+				writtenBytes += len(e.evaluation.After[i].Value)
 			}
 			local++
 		}
+	}
+	if !t.isLarge && writtenBytes > len(t.body) { // The values of adds and moves. See finishReading for a large task.
+		e.addBacklog(t, writtenBytes-len(t.body))
 	}
 	if program.Participant != 0 {
 		return

@@ -135,17 +135,23 @@ func (e *Executor) setProgram(t *task, body []byte) {
 
 // setEffects makes t a task that only writes effects, which needs no read.
 func (e *Executor) setEffects(t *task, effects *wire.RecordEntry) {
-	size := len(effects.StoredResult)
 	e.startKeys(t, len(effects.Writes))
 	for _, write := range effects.Writes {
 		t.keys = append(t.keys, localKey{key: write.Key, link: e.addLink(t, topology.HashPartition(write.Key))})
-		size += len(write.Key) + len(write.Value)
 	}
 	if len(effects.StoredResult) > 0 {
 		e.addResultKey(t, effects.RequestID, effects.HomePartition)
 	}
 	t.effects = effects
-	e.finishKeys(t, size)
+	e.finishKeys(t, getEffectBytes(effects))
+}
+
+func getEffectBytes(effects *wire.RecordEntry) int {
+	size := len(effects.StoredResult)
+	for _, write := range effects.Writes {
+		size += len(write.Key) + len(write.Value)
+	}
+	return size
 }
 
 func (e *Executor) startKeys(t *task, keyCount int) {

@@ -41,6 +41,12 @@ type writer struct {
 	entry       wire.RecordEntry     // Scratch.
 }
 
+// isFreeingMemory reports whether a write is pending. A next batch without tasks frees no memory, and may wait
+// for idleWriteInterval.
+func (w *writer) isFreeingMemory() bool {
+	return w.outstanding != nil || w.next != nil && w.next.size > 0
+}
+
 // writeMark is the progress that a batch makes.
 type writeMark struct{ applied, resolved state.Slot }
 
