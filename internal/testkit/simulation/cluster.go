@@ -71,6 +71,8 @@ type host struct {
 	replacedShare float64
 	// replacedPeers, if not nil, are the hosts that exchange frames with replaced instead of process.
 	replacedPeers []*host
+	// isReplacedExempt is set if replaced does not count against the fault model; see replacementInjector.
+	isReplacedExempt bool
 }
 
 // violation is the panic value with which a failed check ends the run.
@@ -208,7 +210,9 @@ func (c *cluster) restartHost(h *host) {
 
 // hasContendingProcess reports whether a replaced process can take over through the peers of the
 // current one, which keeps h counted against the fault model.
-func (h *host) hasContendingProcess() bool { return h.replaced != nil && h.replacedPeers == nil }
+func (h *host) hasContendingProcess() bool {
+	return h.replaced != nil && h.replacedPeers == nil && !h.isReplacedExempt
+}
 
 // updateLoss stops counting h against the fault model once it is rebuilt.
 func (c *cluster) updateLoss(h *host) {
@@ -257,6 +261,10 @@ func isEveryHost(hosts []*host, condition func(node.Status) bool) bool {
 	return !slices.ContainsFunc(hosts, func(h *host) bool {
 		return h.process == nil || !condition(h.process.node.GetStatus())
 	})
+}
+
+func isRebuilt(h *host) bool {
+	return isEveryHost([]*host{h}, func(status node.Status) bool { return !status.Rebuilding })
 }
 
 func (c *cluster) logStatuses() {

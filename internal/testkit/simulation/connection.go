@@ -31,7 +31,7 @@ type connection struct {
 
 // sendOnConnection dials if necessary. It drops the frame if no process listens.
 func (n *network) sendOnConnection(from *process, to topology.NodeID, data []byte, isBulk bool) {
-	key := connectionKey{from, n.cluster.chooseReceiver(from.id, to), isBulk}
+	key := connectionKey{from, n.cluster.chooseReceiver(from, to), isBulk}
 	if key.to == nil {
 		return
 	}
@@ -60,7 +60,7 @@ func (c *connection) sendSegments() {
 		if c.sentBytes == len(data) {
 			c.queue, c.sentBytes = c.queue[1:], 0
 			p.scheduleEvent(c.lastArrivalTime-p.now, func() {
-				if !c.to.stopped {
+				if !c.to.stopped && p.network.canReach(p, c.to) {
 					c.to.receiveFrame(p.id, data)
 				}
 			})

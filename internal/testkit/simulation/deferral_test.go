@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/protocol/node"
 )
 
 // starveExecution stops the execution role of hosts, which keep voting, until resume is called.
@@ -39,10 +38,6 @@ func newSyncingProfile(regionCount int) profile {
 	syncing := newScriptProfile(regionCount, 2)
 	syncing.UnrequestedSyncRate = 1
 	return syncing
-}
-
-func isRebuilt(h *host) bool {
-	return isEveryHost([]*host{h}, func(status node.Status) bool { return !status.Rebuilding })
 }
 
 // Two of three replicas resolve an attempt, so the other group deletes its report. Each then loses its

@@ -30,6 +30,8 @@ type network struct {
 	frameFaults frameFaults
 	linkFaults  []*linkFault
 	connections map[connectionKey]*connection
+	// processLinks, if not nil, are the only links that deliver frames.
+	processLinks processLinks
 	// uninformedHosts get no heartbeats from any other host.
 	uninformedHosts []*host
 	// observeFrame, if set, is called for every frame that a process sends.
@@ -70,7 +72,13 @@ func (n *network) getLinkState(from, to topology.NodeID) (open bool, delay time.
 func (n *network) isConnected(first, second topology.NodeID) bool {
 	forward, _ := n.getLinkState(first, second)
 	backward, _ := n.getLinkState(second, first)
-	return forward && backward
+	firstProcess, secondProcess := n.cluster.hosts[first].process, n.cluster.hosts[second].process
+	return forward && backward && n.canReach(firstProcess, secondProcess) && n.canReach(secondProcess, firstProcess)
+}
+
+// canReach reports whether processLinks permits a frame from sender to receiver.
+func (n *network) canReach(sender, receiver *process) bool {
+	return n.processLinks == nil || n.processLinks.findReceiver(sender, n.cluster.hosts[receiver.id]) == receiver
 }
 
 func (n *network) sendFrame(sender *process, to topology.NodeID, data []byte, isBulk bool) {
@@ -94,20 +102,20 @@ func (n *network) sendFrame(sender *process, to topology.NodeID, data []byte, is
 		return
 	}
 	delay := n.getDelay(from, to)
-	n.scheduleDelivery(from, to, data, delay, n.frameFaults.LongDelay)
+	n.scheduleDelivery(sender, to, data, delay, n.frameFaults.LongDelay)
 	if c.drawBool(n.frameFaults.Duplicate) {
-		n.scheduleDelivery(from, to, data, delay, 0.3)
+		n.scheduleDelivery(sender, to, data, delay, 0.3)
 	}
 }
 
-func (n *network) scheduleDelivery(from, to topology.NodeID, data []byte, delay time.Duration, longDelayProbability float64) {
+func (n *network) scheduleDelivery(sender *process, to topology.NodeID, data []byte, delay time.Duration, longDelayProbability float64) {
 	c := n.cluster
 	if delay = n.addJitter(delay); c.drawBool(longDelayProbability) {
 		delay += c.drawLogUniform(10*time.Millisecond, maxFrameDelay)
 	}
 	c.scheduleEvent(delay, func() {
-		if receiver := c.chooseReceiver(from, to); receiver != nil {
-			receiver.receiveFrame(from, data)
+		if receiver := c.chooseReceiver(sender, to); receiver != nil {
+			receiver.receiveFrame(sender.id, data)
 		}
 	})
 }
@@ -124,8 +132,11 @@ func (n *network) addJitter(delay time.Duration) time.Duration {
 
 // chooseReceiver returns the process that gets a frame for id, or nil. While a replaced process
 // still runs, each frame reaches one of the two.
-func (c *cluster) chooseReceiver(from, id topology.NodeID) *process {
-	if h := c.hosts[id]; h.replaced != nil && (slices.Contains(h.replacedPeers, c.hosts[from]) || c.drawBool(h.replacedShare)) {
+func (c *cluster) chooseReceiver(sender *process, id topology.NodeID) *process {
+	if links := c.network.processLinks; links != nil {
+		return links.findReceiver(sender, c.hosts[id])
+	}
+	if h := c.hosts[id]; h.replaced != nil && (slices.Contains(h.replacedPeers, c.hosts[sender.id]) || c.drawBool(h.replacedShare)) {
 		return h.replaced
 	}
 	return c.hosts[id].process

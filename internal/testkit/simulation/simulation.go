@@ -42,16 +42,13 @@ type Report struct {
 func Run(seed uint64, options Options) Report {
 	s := newScheduler(seed)
 	s.maxEventCount = maxSeedEventCount
-	runProfile := drawProfile(s)
-	if seed%deferralSeedInterval == 0 && runProfile.Layout.GroupCount > 1 {
-		runProfile.biasTowardsDeferral(s)
-	}
-	if seed >= FirstDiscardSeed {
-		runProfile.LacksSnapshotSpace, runProfile.QuarantineRate = true, discardSeedQuarantineRate
-	}
-	c := newCluster(s, runProfile, options)
+	c := newCluster(s, drawSeedProfile(s, seed), options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {
+		if seed >= FirstReplacementSeed {
+			c.runReplacementSeed()
+			return
+		}
 		c.initializeCluster()
 		if c.profile.OutageDuration > 0 {
 			c.runOutagePhase()
@@ -66,6 +63,20 @@ func Run(seed uint64, options Options) Report {
 		err = fmt.Errorf("seed %d at %v: %w\nreplay: go run ./cmd/forestamp-sim replay %d", seed, c.now, err, seed)
 	}
 	return Report{Seed: seed, Err: err, Counters: c.counters, TraceHash: c.traceHash, SimulatedTime: c.now}
+}
+
+func drawSeedProfile(s *scheduler, seed uint64) profile {
+	if seed >= FirstReplacementSeed {
+		return drawReplacementProfile(s)
+	}
+	runProfile := drawProfile(s)
+	if seed%deferralSeedInterval == 0 && runProfile.Layout.GroupCount > 1 {
+		runProfile.biasTowardsDeferral(s)
+	}
+	if seed >= FirstDiscardSeed {
+		runProfile.LacksSnapshotSpace, runProfile.QuarantineRate = true, discardSeedQuarantineRate
+	}
+	return runProfile
 }
 
 // catchFailure returns the violation or the panic that ends script, if any.
