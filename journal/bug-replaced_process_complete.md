@@ -31,5 +31,5 @@ clear the replacement's flag too, which stops the group for good.
 
 **Tests.** The membership checker never let an earlier disk outrank a later one, and the simulator counted a running earlier process as an old disk.
 `ordering.TestExhaustiveReplacement` drops both assumptions, and `TestReplacementCheckerDetectsShortcuts` requires it to find all three bugs.
-The simulator scripts them in `replacement_test.go`; its random faults do not yet give each process its own peers.
+The simulator scripts them in `replacement_test.go`; its [replacement seeds](replacement-seeds.md) came later.
 `server.TestStandingOutlastsTheInstallationOfASnapshot` covers the server.

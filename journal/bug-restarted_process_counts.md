@@ -23,7 +23,7 @@ Never counting such a process would stop a group for good after one lost disk an
 ## Fix
 
 A claim of ownership carries its slot of cluster time, so a majority logs both before the rebuild ends. A process without a complete disk
-subtracts its uptime from cluster time. If its replica has a claim over 100 ms after that, it does not complete the quorum of all replicas.
+subtracts its uptime from cluster time. If its replica has a claim over 100 ms ([now 250 ms](bug-claim_slot_errors.md)) after that, it does not complete the quorum of all replicas.
 The comparison only removes a process from a quorum, so no clock error makes the group less safe than before.
 
 A second model-run test lost the commit in two more ways with correct clocks, against the first version of this fix. That version published the slot only

@@ -97,7 +97,7 @@ type LogHeader struct {
 	Complete bool
 	// Owners holds, by region, the latest incarnation that is known to have claimed the right to vote.
 	Owners Generation
-	// Admissions holds, by region, the latest slot of cluster time at which a process is known to have made such a claim.
+	// Admissions holds, by region, the slot of cluster time at which that incarnation made its claim.
 	Admissions Generation
 }
 

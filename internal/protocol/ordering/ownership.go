@@ -68,13 +68,15 @@ type Standing struct {
 	StartedAt time.Duration
 	// ClaimedIncarnation is the one with which the process last claimed the ownership, or 0.
 	ClaimedIncarnation uint64
+	// WasReplacedAtClaim states that another process had claimed the ownership between StartedAt and that claim.
+	WasReplacedAtClaim bool
 }
 
 // GetStanding returns the Standing for a Replica that succeeds r in the same process.
 func (r *Replica) GetStanding() Standing {
 	return Standing{
 		Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt,
-		StartedAt: r.admissions.startedAt, ClaimedIncarnation: r.admissions.claimedIncarnation,
+		StartedAt: r.admissions.startedAt, ClaimedIncarnation: r.admissions.claimedIncarnation, WasReplacedAtClaim: r.admissions.wasReplacedAtClaim,
 	}
 }
 

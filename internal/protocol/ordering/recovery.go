@@ -107,9 +107,10 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 func (r *Replica) handleState(region int, message *wire.State) {
 	m := &r.membership
 	m.mergeVectors(message.Incarnations, message.Generation)
+	r.mergeAdmissions(message.Owners, message.Admissions)
 	m.mergeOwners(message.Owners)
 	r.followMembership()
-	r.durability.highest, r.admissions.slots = max(r.durability.highest, message.HighestDurable), r.admissions.slots.Merge(message.Admissions)
+	r.durability.highest = max(r.durability.highest, message.HighestDurable)
 	switch {
 	case m.isVoting:
 		if message.NeedsReply && message.Decided >= r.timeline.floor && r.isPromiseDurable() {

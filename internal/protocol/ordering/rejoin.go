@@ -68,9 +68,10 @@ func (r *Replica) followMembership() {
 }
 
 func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
+	r.mergeAdmissions(message.Owners, message.Admissions)
 	isCurrent, a := r.membership.addAnnouncement(region, message), &r.announcer
 	r.followMembership()
-	r.durability.highest, r.admissions.slots = max(r.durability.highest, message.HighestDurable), r.admissions.slots.Merge(message.Admissions)
+	r.durability.highest = max(r.durability.highest, message.HighestDurable)
 	if a.isHeard[region] = a.isHeard[region] || isCurrent; message.Decided > a.peerDecided {
 		a.peerDecided, a.stalledIntervalCount = message.Decided, 0
 	}

@@ -73,6 +73,7 @@ func TestLearnerVotesBeforeItHasCaughtUpIfTheGroupStalls(t *testing.T) {
 func TestLearnersThatHearNoMajorityOfVotersStartAGenerationAtOnce(t *testing.T) {
 	for _, regionCount := range []int{1, 3, 5} {
 		g := startGroup(t, regionCount)
+		g.runFor(time.Second) // Every member has a StartedAt of 0, and claims only after minClaimUptime.
 		g.leaveVotesUndecided()
 		for region := range regionCount/2 + 1 {
 			g.startMember(region, false)

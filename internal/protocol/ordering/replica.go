@@ -85,6 +85,7 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 	}
 	r.announcer.followed = r.membership.promise
 	r.admissions.startedAt, r.admissions.claimedIncarnation = standing.StartedAt, standing.ClaimedIncarnation
+	r.admissions.wasReplacedAtClaim = standing.WasReplacedAtClaim
 	return r, nil
 }
 

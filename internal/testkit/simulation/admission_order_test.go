@@ -1,0 +1,177 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// requireRestartedProcessIsExcluded restarts the process of region 0 behind a partition, and replaces it at once.
+// After a commit, a writer returns with an old disk, and the earlier process reaches all others with outboundDelay.
+func (s replacementScript) requireRestartedProcessIsExcluded(outboundDelay time.Duration, afterReplacement func()) {
+	writer, writerDisk := s.writers[0], s.writers[0].disk.cloneDurable()
+	s.crashHost(s.replaced, 0)
+	s.restartHost(s.replaced)
+	s.replaced.replacedPeers = []*host{}
+	s.startReplacement(s.replaced, newDisk(), emptyDisk)
+	afterReplacement()
+	s.waitUntilReady()
+	s.isolateHosts(s.minority...)
+	s.commitOnce(writer, s.newIncrement())
+	s.replaceDisk(writer, writerDisk, oldDisk)
+	for _, other := range s.writers[1:] {
+		s.replaceDisk(other, newDisk(), emptyDisk)
+	}
+	s.isolateHosts(s.replaced)
+	s.runFor(200 * millisecond) // The frames in flight find no process.
+	s.replaced.replacedPeers = s.hosts[1:]
+	s.healCluster()
+	s.delayOutboundLinks(outboundDelay)
+	require.Nil(s.t, s.commitWithRetries(s.newCounterRequest(txn.Get), s.minority[0], 15*time.Second, true), "replicas without the commit answer a read")
+	s.requireCommitSurvives(s.hosts[1:])
+}
+
+// delayOutboundLinks puts the cluster time of a starting process of region 0 ahead by half of delay.
+func (s replacementScript) delayOutboundLinks(delay time.Duration) (remove func()) {
+	return s.network.addLinkFault(delay, func(from, _ topology.NodeID) bool { return from == s.replaced.id })
+}
+
+func (s replacementScript) hasClaimed() bool {
+	return s.replaced.process.node.GetStatus().ClaimedIncarnation != 0
+}
+
+func TestOneWayDelayDoesNotAdmitAReplacedProcess(t *testing.T) {
+	for _, delay := range []time.Duration{millisecond, 450 * millisecond, 1700 * millisecond} {
+		t.Run(fmt.Sprint(delay), func(t *testing.T) {
+			runReplacementScripts(t, 2, func(s replacementScript) {
+				s.initializeCluster()
+				s.requireRestartedProcessIsExcluded(delay, func() {})
+			})
+		})
+	}
+}
+
+func TestFutureSlotOfAnEarlierClaimDoesNotAdmitAReplacedProcess(t *testing.T) {
+	runReplacementScripts(t, 1, func(s replacementScript) {
+		s.initializeCluster()
+		s.crashHost(s.replaced, 0)
+		s.restartHost(s.replaced)
+		s.waitUntilReady()
+		for _, h := range s.hosts {
+			s.crashHost(h, 0)
+			lastWrite := &h.disk.log[len(h.disk.log)-1]
+			chunk, err := wire.DecodeLogChunk(lastWrite.Data, s.layout, 0)
+			require.NoError(s.t, err)
+			var encoder wire.LogEncoder
+			for _, message := range chunk.Messages {
+				if header, ok := message.(*wire.LogHeader); ok {
+					header.Admissions[0] += uint64(time.Hour / state.SlotWidth)
+				}
+				encoder.Append(message)
+			}
+			lastWrite.Data = encoder.Finish()
+			s.restartHost(h)
+		}
+		s.waitUntilReady()
+		s.requireRestartedProcessIsExcluded(millisecond, func() {})
+	})
+}
+
+func TestMonotonicStepOfTheReplacementDoesNotAdmitAReplacedProcess(t *testing.T) {
+	for _, step := range []time.Duration{protocol.MaxClockLead - 200*millisecond, time.Hour} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			runReplacementScripts(t, 2, func(s replacementScript) {
+				s.initializeCluster()
+				s.requireRestartedProcessIsExcluded(millisecond, func() {
+					ordering := &s.replaced.process.runners[protocol.RoleOrdering]
+					s.runFor(20 * millisecond)
+					ordering.starvedUntil = s.now + time.Second // It reads its fence just after the step.
+					s.runFor(time.Second - 20*millisecond)
+					require.False(s.t, s.hasClaimed())
+					s.replaced.clock.stepMonotonic(s.now, step)
+				})
+			})
+		})
+	}
+}
+
+// The cluster time of a claim is 225 ms ahead, and all nodes restart as soon as it is logged.
+func TestOneWayDelayDuringAClaimDoesNotExcludeTheNextProcess(t *testing.T) {
+	runReplacementScripts(t, 2, func(s replacementScript) {
+		s.initializeCluster()
+		s.commitOnce(s.replaced, s.newIncrement())
+		s.replaceDisk(s.replaced, newDisk(), emptyDisk)
+		removeDelay := s.delayOutboundLinks(450 * millisecond)
+		s.restartHost(s.replaced)
+		s.requireProgress("a claim", s.hasClaimed)
+		removeDelay()
+		for _, h := range s.hosts {
+			s.crashHost(h, 1)
+		}
+		if len(s.hosts) == 5 {
+			s.replaceDisk(s.hosts[1], newDisk(), emptyDisk)
+		}
+		s.healCluster()
+		require.Equal(s.t, 1, s.readCounter(s.minority[0]))
+	})
+}
+
+// The earlier process obtains a fence, but no peer hears its claim. The replacement then claims again, which only the writers hear.
+func TestUnheardClaimDoesNotAdmitAReplacedProcess(t *testing.T) {
+	for _, installsSnapshot := range []bool{false, true} {
+		t.Run(fmt.Sprint("snapshot ", installsSnapshot), func(t *testing.T) {
+			runReplacementScripts(t, 2, func(s replacementScript) {
+				h, writer := s.replaced, s.writers[0]
+				s.initializeCluster()
+				writerDisk := writer.disk.cloneDurable()
+				s.crashHost(h, 0)
+				s.restartHost(h)
+				s.startReplacement(h, newDisk(), emptyDisk)
+				connectAllExcept := func(excluded *process) {
+					s.connectProcesses(func(from, to *process) bool { return from != excluded && to != excluded })
+				}
+				connectAllExcept(h.replaced)
+				s.waitUntilReady()
+				waitForClaim := func(p *process) {
+					previousClaim := p.node.GetStatus().ClaimedIncarnation
+					s.requireProgress("a claim", func() bool { return p.node.GetStatus().ClaimedIncarnation != previousClaim })
+				}
+				connectAllExcept(h.process)
+				waitForClaim(h.replaced)
+				connectAllExcept(h.replaced)
+				for _, reader := range s.minority { // After an exchange of states, the replacement votes as soon as it has claimed.
+					s.crashHost(reader, 0)
+					s.restartHost(reader)
+				}
+				waitForClaim(h.process)
+				s.connectProcesses(func(from, to *process) bool {
+					return !from.isReplaced() && !to.isReplaced() && max(from.id, to.id) < s.minority[0].id
+				})
+				require.NotNil(s.t, s.commitWithRetries(s.newCounterRequest(txn.Add), writer, progressTimeout, false))
+				s.replaceDisk(writer, writerDisk, oldDisk)
+				for _, other := range s.writers[1:] {
+					s.replaceDisk(other, newDisk(), emptyDisk)
+				}
+				if installsSnapshot {
+					h.swapProcesses()
+					s.installOwnSnapshot(h)
+					h.swapProcesses()
+				}
+				s.runFor(time.Second) // The frames in flight find no process.
+				s.healCluster()
+				connectAllExcept(h.process)
+				s.runFor(5 * time.Second)
+				s.network.processLinks = nil
+				s.requireCommitSurvives(s.hosts[1:])
+			})
+		})
+	}
+}
