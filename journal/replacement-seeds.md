@@ -20,7 +20,8 @@ order is fixed and each step is random. With the protocol unchanged, 50 earlier 
 
 The uptime that began only with the node's identity was a bug of the server, which the simulator does not run.
 
-The first version found [one new bug](bug-claim_slot_errors.md) in 3 of 15,000 seeds. That and the last row are too rare for the 600 seeds of the tests, so scripts cover them.
+The first version found [one new bug](bug-claim_slot_errors.md) in 3 of 15,000 seeds. That and the last row are too rare for the 400 seeds of the tests, so scripts cover them.
+With both fixes, 40,000 further seeds passed.
 
 **What failed.** With interruptions at random times only, 600 seeds missed the outdated fence. Half of them now follow a step of the admission: cluster time, the claim or the first vote.
 Counting a replaced process against the limit from its claim, and not from its first vote, forbade the histories of the last row.

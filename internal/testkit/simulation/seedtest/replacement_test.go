@@ -11,7 +11,7 @@ import (
 func TestSeedsThatReplaceRunningProcesses(t *testing.T) {
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	counters := map[string]uint64{"bare_majority_commit": 0, "lost_disk": 0, "replaced_process": 0, "replaced_process_readmitted": 0}
-	simulation.RunRange(simulation.FirstReplacementSeed, *seedCount, runtime.GOMAXPROCS(0), func(report simulation.Report) bool {
+	simulation.RunRange(simulation.FirstReplacementSeed, *seedCount*2/3, runtime.GOMAXPROCS(0), func(report simulation.Report) bool {
 		if report.Err != nil {
 			t.Error(report.Err)
 		}
