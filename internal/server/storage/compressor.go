@@ -37,13 +37,15 @@ func (c *compressor) appendJoinedBlock(buffer, head, tail []byte) []byte {
 	// The spare page is for the caller's padding.
 	buffer = slices.Grow(buffer, binary.MaxVarintLen64+s2.MaxEncodedLen(len(head))+s2.MaxEncodedLen(len(tail))+pageBytes)
 	buffer = binary.AppendUvarint(buffer, uint64(len(head)+len(tail)))
-	for _, part := range [...][]byte{head, tail} { // Blocks without their lengths concatenate, as in s2.ConcatBlocks.
-		start := len(buffer)
-		buffer = c.appendBlock(buffer, part)
-		_, lengthBytes := binary.Uvarint(buffer[start:])
-		buffer = slices.Delete(buffer, start, start+lengthBytes)
-	}
-	return buffer
+	// The head is often too short to shrink, so it is no trial.
+	buffer = removeBlockLength(appendCompressed(buffer, head), len(buffer))
+	return removeBlockLength(c.appendBlock(buffer, tail), len(buffer))
+}
+
+// removeBlockLength removes the length of the block at start. Blocks without one concatenate, as in s2.ConcatBlocks.
+func removeBlockLength(buffer []byte, start int) []byte {
+	_, lengthBytes := binary.Uvarint(buffer[start:])
+	return slices.Delete(buffer, start, start+lengthBytes)
 }
 
 func appendCompressed(buffer, data []byte) []byte {

@@ -72,3 +72,10 @@ func TestLargeRecordIsCopiedOnlyIntoItsFrame(t *testing.T) {
 		require.True(t, bytes.Equal(appendSlotRecord(appendSlotRecord(nil, records[0]), records[1]), decoded))
 	}
 }
+
+func TestJoinedBlockCompressesItsTailAfterAShortHead(t *testing.T) {
+	var c compressor
+	for range 3 {
+		require.Less(t, len(c.appendJoinedBlock(nil, []byte("header"), make([]byte, 1<<20))), 1<<10)
+	}
+}
