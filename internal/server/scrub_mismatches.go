@@ -69,7 +69,14 @@ func (m *shardMismatch) convertToMessage() *adminv1.ShardMismatch {
 	return &adminv1.ShardMismatch{Shard: uint32(m.Start.Shard), Replicas: m.Replicas, Slot: uint64(m.Slot), HasMajority: m.HasMajority}
 }
 
-// mergeMismatches returns the union of known and added, with the evidence of both. It modifies neither.
+// isDecidedBy reports whether m lacks a majority, and verdict has since blamed one of its replicas for the same span.
+func (m shardMismatch) isDecidedBy(verdict shardMismatch) bool {
+	return !m.HasMajority && verdict.HasMajority && verdict.Slot > m.Slot && verdict.Start.Equal(m.Start) &&
+		slices.ContainsFunc(verdict.Replicas, func(name string) bool { return slices.Contains(m.Replicas, name) })
+}
+
+// mergeMismatches returns the union of known and added, with the evidence of both and without
+// those that another has decided. It modifies neither.
 func mergeMismatches(known, added []shardMismatch) []shardMismatch {
 	merged := slices.Clone(known)
 	for _, mismatch := range added {
@@ -79,7 +86,7 @@ func mergeMismatches(known, added []shardMismatch) []shardMismatch {
 			merged[index].Row = merged[index].Row.addEvidence(mismatch.Row.Evidence...)
 		}
 	}
-	return merged
+	return slices.DeleteFunc(slices.Clone(merged), func(m shardMismatch) bool { return slices.ContainsFunc(merged, m.isDecidedBy) })
 }
 
 // scrubRound holds the answers of the replicas that hashed their state at slot.

@@ -77,6 +77,21 @@ func TestRemainingReplicasSettleAMismatchWithAQuarantinedOne(t *testing.T) {
 	require.Equal(t, []shardMismatch{{Replicas: []string{"b", "c"}, Slot: 6}, quarantine}, runScrubRound(6, 2, known, b, newScrubAnswer("c", 9, 1)))
 }
 
+func TestLaterMajoritySettlesAMismatchThatNamesAnAbsentReplica(t *testing.T) {
+	undecided := []shardMismatch{{Replicas: []string{"a", "b", "c"}, Slot: 4}}
+	decided := shardMismatch{HasMajority: true, Replicas: []string{"a"}, Slot: 5}
+	b, d, e := newScrubAnswer("b", 1), newScrubAnswer("d", 1), newScrubAnswer("e", 1)
+	require.Equal(t, []shardMismatch{decided}, runScrubRound(6, 3, append(undecided, decided), b, d, e))
+	require.Equal(t, []shardMismatch{decided}, mergeMismatches(undecided, []shardMismatch{decided}), "the absent replica returns")
+	for name, unrelated := range map[string]shardMismatch{
+		"earlier":       {HasMajority: true, Replicas: []string{"a"}, Slot: 3},
+		"other span":    {Start: storage.SpanStart{Shard: 1}, HasMajority: true, Replicas: []string{"a"}, Slot: 5},
+		"other replica": {HasMajority: true, Replicas: []string{"d"}, Slot: 5},
+	} {
+		require.Len(t, mergeMismatches(undecided, []shardMismatch{unrelated}), 2, name)
+	}
+}
+
 func TestMismatchLimitHidesNoContradictedReplica(t *testing.T) {
 	known := []shardMismatch{{HasMajority: true, Replicas: []string{"e"}, Slot: 4}}
 	for index := range maxMismatchCount {
