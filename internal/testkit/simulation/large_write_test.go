@@ -46,7 +46,10 @@ func TestBareMajorityCommitsWhileAMemberCopiesASnapshot(t *testing.T) {
 		s.crashHost(s.hosts[1], 0)
 		writes := s.startLoad(s.hosts[:1], 20, 5*time.Second, func() txn.Request { return newLargePut(s.drawAccount(0), 20<<10) })
 		// The mean number of writes in 500 ms. A random burst, with its repeated attempts, can reach the limit sooner.
-		require.GreaterOrEqual(t, writes.summarizeCalls().ResultCount, 10)
+		s.requireProgress("ten writes", func() bool { return len(writes.calls) >= 10 })
+		for _, write := range writes.calls[:10] {
+			require.Nil(t, s.waitForReply(write).Err)
+		}
 		var violation error
 		if summary := writes.summarizeCalls(); summary.ErrorCount > 0 {
 			violation = fmt.Errorf("%d writes failed after %d had committed", summary.ErrorCount, summary.ResultCount)
