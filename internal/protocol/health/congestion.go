@@ -20,6 +20,7 @@ func (m *Monitor) HandleCongestion(from topology.NodeID, congestion *wire.Conges
 			return
 		}
 		peer = &m.row[congestion.Group]
+		peer.hasNewRelayedList = peer.hasNewRelayedList || m.context.Layout.GetRegion(from) != m.context.Region
 	}
 	if peer != nil {
 		peer.congestion, peer.congestionUntil = congestion, m.context.Now+congestionLifetime
@@ -40,6 +41,7 @@ func (m *Monitor) getCongestion(peer *neighbor) *wire.Congestion {
 func (m *Monitor) sendCongestion(send SendFunc) {
 	for group := range m.row {
 		m.relayBlockedPartitions(group, send)
+		m.forwardRelayedList(group, send)
 	}
 	if !m.congestionChanged || m.context.View.Stage != wire.Active {
 		return
@@ -99,6 +101,21 @@ func (m *Monitor) relayBlockedPartitions(group int, send SendFunc) {
 	m.row[group].congestion = &wire.Congestion{Partitions: list.Partitions, IsRelayed: true, Group: group}
 	for _, receiver := range receivers {
 		send(receiver, protocol.RouteLazy, m.row[group].congestion)
+	}
+}
+
+// forwardRelayedList passes a list of group from another region to the local replicas of
+// blocked groups, which may have no peer left to relay it.
+func (m *Monitor) forwardRelayedList(group int, send SendFunc) {
+	c, source := m.context, &m.row[group]
+	if !source.hasNewRelayedList {
+		return
+	}
+	source.hasNewRelayedList = false
+	for receiver := range m.row {
+		if receiver != c.Group && receiver != group && source.congestion.IsRelayed && c.IsGroupBlocked(receiver) {
+			send(c.GetLocalReplica(receiver), protocol.RouteLazy, source.congestion)
+		}
 	}
 }
 

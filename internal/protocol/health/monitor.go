@@ -99,6 +99,8 @@ type neighbor struct {
 
 	congestion      *wire.Congestion
 	congestionUntil time.Duration
+	// hasNewRelayedList is set while a congestion from another region has not been passed on.
+	hasNewRelayedList bool
 }
 
 // NewMonitor returns a Monitor that has heard nothing. Frames within the region are paced

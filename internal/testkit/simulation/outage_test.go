@@ -219,3 +219,23 @@ func TestLoadOnAStalledGroupStaysWithinMemory(t *testing.T) {
 		s.requireWithin(contractRatio, unrelated.summarizeCalls())
 	})
 }
+
+func TestLastNodeOfAFailedGroupRefusesABlockedPartition(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 3), func(s *script) {
+		s.warmUp()
+		s.sendCall(s.hosts[0], &call{request: s.newIncrement()})
+		s.runFor(20 * millisecond)
+		s.crashHost(s.getHost(1, 1), 0)
+		s.crashHost(s.getHost(2, 1), 0)
+		s.runFor(time.Second)
+		s.crashHost(s.getHost(0, 0), 0)
+		s.runFor(4 * time.Second)
+		survivor := s.getHost(0, 1)
+		for range 10 {
+			refused := s.sendCall(survivor, &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), survivor)})
+			require.Equal(t, txn.CodeUnavailable, s.waitForReply(refused).Err.Code)
+			s.runFor(300 * millisecond)
+		}
+	})
+}
