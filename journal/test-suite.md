@@ -73,3 +73,14 @@ test file was deleted, and no scenario changed. Changes that only add tests are 
 `docs/guarantees.md` gained two caveats in that range. A retry resolves an unknown outcome only "until that ID expires", and other partitions
 keep serving through an outage only "given disk space for its records". Both are narrower than the released text. The paragraph on replaced
 processes adds a promise. The README only gained its known issues, and the note that its figures are of the third release.
+
+Independent, model-run tests of the later fixes also reviewed the tests that those changed. They judged all as strict or stricter, except these:
+
+| change | verdict |
+| --- | --- |
+| be5071e: the simulator restarts a process that takes itself for replaced | Weaker. It now fails unless a clock fault or a second process preceded that, but any clock fault of the run suffices. |
+| dbb585d, abe3366 | Slightly looser, as their fixes require. |
+| eff46cd: the tests of revocation imported nothing | Weaker. Restored by `TestAbandonedRequestsAreRevokedBeforeTheFirstWrite`. |
+| 646e52c: any ten writes commit during a snapshot copy, instead of all in 500 ms | Weaker. It now requires the first ten. |
+| 73809b4: a backup no longer ignores an undecided difference that names a quarantined replica | The earlier test asserted a bug, but the new ones missed [another](bug-decided_difference_fails_backups.md). |
+| 8697c04: learners get a second of uptime before they must start a generation within 100 ms | Weaker. Without it they take 599 ms, which is [the cost of that fix](bug-claim_slot_errors.md). |

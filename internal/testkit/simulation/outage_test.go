@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -220,15 +221,38 @@ func TestLoadOnAStalledGroupStaysWithinMemory(t *testing.T) {
 	})
 }
 
+// blockPartitionOfGroup0 crashes group 1 in regions 1 and 2 while a transaction on every group is in flight.
+func (s *script) blockPartitionOfGroup0() {
+	s.warmUp()
+	s.sendCall(s.hosts[0], &call{request: s.newIncrement()})
+	s.runFor(20 * millisecond)
+	s.crashHost(s.getHost(1, 1), 0)
+	s.crashHost(s.getHost(2, 1), 0)
+	s.runFor(time.Second)
+}
+
+func TestBlockedPartitionIsRefusedBesideAReplicaThatHearsNoPeer(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 3), func(s *script) {
+		s.blockPartitionOfGroup0()
+		isolated, coordinator := s.getHost(0, 0).id, s.getHost(0, 2)
+		s.network.blockLinks(func(from, to topology.NodeID) bool {
+			return (from == isolated || to == isolated) && s.layout.GetGroup(from) == s.layout.GetGroup(to)
+		})
+		s.runFor(10 * time.Second)
+		var violation error
+		sent := s.sendCall(coordinator, &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), coordinator)})
+		if err := s.waitForReply(sent).Err; err.Code != txn.CodeUnavailable {
+			violation = fmt.Errorf("a request for a blocked partition was admitted: %w", err)
+		}
+		knownbug.ExpectFailure(t, "blocked_list_empty_behind_blocked_links", violation)
+	})
+}
+
 func TestLastNodeOfAFailedGroupRefusesABlockedPartition(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(3, 3), func(s *script) {
-		s.warmUp()
-		s.sendCall(s.hosts[0], &call{request: s.newIncrement()})
-		s.runFor(20 * millisecond)
-		s.crashHost(s.getHost(1, 1), 0)
-		s.crashHost(s.getHost(2, 1), 0)
-		s.runFor(time.Second)
+		s.blockPartitionOfGroup0()
 		s.crashHost(s.getHost(0, 0), 0)
 		s.runFor(4 * time.Second)
 		survivor := s.getHost(0, 1)
