@@ -29,4 +29,4 @@ without the budget of overdue calls, as did every variation with long keys. `Tes
 With a quarter of the default queues, 60,000 trades per second on two groups fail with or without it.
 
 **Seen meanwhile.** With an intermediate version, seed 520 ended with a process that [counted itself as replaced](bug-restarted_process_counts.md) without any clock fault, after many restarts on slow links.
-Cluster time was by then about 370 ms behind the wall clocks, against a margin of 100 ms. Later changes of routing altered that schedule; none of these fixes addresses it.
+Cluster time was by then about 370 ms behind the wall clocks, against a margin of 100 ms. Later changes of routing altered that schedule; [the cause](bug-clock_error_excludes_process.md) remains.

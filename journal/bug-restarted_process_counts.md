@@ -29,12 +29,12 @@ The comparison only removes a process from a quorum, so no clock error makes the
 A second model-run test lost the commit in two more ways with correct clocks, against the first version of this fix. That version published the slot only
 once the process was trusted, so a peer that was cut off meanwhile never learned it. It also counted uptime from when the node had its identity.
 
-**What remains.** History A still loses the commit if the earlier process's monotonic clock stood still, or if cluster time stepped forward, by more than
-the time from its start to the replacement. Stopping that process, as the procedure for a replacement says, rules it out.
+**What remains.** History A still loses the commit if [two errors](bug-cluster_time_hides_claim.md) each exceed the time from the earlier start to the replacement's claim, less the margin: the lead of the earlier
+process's wall clock over the time of that claim, and the gain of cluster time on its monotonic clock. Stopping that process, as the procedure for a replacement says, rules it out.
 
 **Cost.** In history B, a clock error in the other direction keeps the group waiting until that process is restarted; its log says so. Without that
 restart, 9 of 2,000 seeds stalled. The simulator now performs it 10 s after the last fault, and fails if no clock fault or second process of that node explains the need.
 A process claims only once it has cluster time. Announcements, states and log headers carry one more vector.
 
 **Tests.** `simulation.TestPeerThatOnlyLoggedTheClaimExcludesTheEarlierProcess` and two cases of `TestCommitOfAReplacementSurvivesOneMoreLostDisk` fail without the fix, and
-`TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas` covers history B. `TestRestartedProcessWithAStoppedClockCountsInNoQuorum` is expected to fail.
+`TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas` covers history B. `TestRestartedProcessWithAStoppedClockCountsInNoQuorum` is expected to fail with a wall clock that is ahead.

@@ -27,4 +27,4 @@ With both fixes, 40,000 further seeds passed.
 Counting a replaced process against the limit from its claim, and not from its first vote, forbade the histories of the last row.
 
 **Not checked.** A claim of a replaced process makes its replacement's disk incomplete. If other replicas have lost writes up to the limit at that time, the group can lack a majority of complete disks, and
-stop. About 9% of the seeds pass through such a state; they check that replicas agree, but require no recovery. The seeds have one group.
+[stop](bug-abandoned_claim_stops_group.md). About 9% of the seeds pass through such a state; they check that replicas agree, but require no recovery. The seeds have one group.

@@ -227,10 +227,11 @@ func (s *Server) Run(ctx context.Context) error {
 		"max_client_connections", s.clients.maxCount)
 	s.background.Go(s.monitorHealth)
 	s.background.Go(s.monitorSlowness)
+	// Monotonic time 0 is the start of the process, however long it waits for its identity.
+	now := s.readClocks()
 	s.background.Go(func() {
 		if trusted, err := s.waitForIdentity(s.ctx); err == nil && !s.isQuarantined() {
-			// A StartedAt of 0 is the start of the process, however long it has waited for its identity.
-			if err := s.runReplicas(s.replicaContext, ordering.Standing{Trusted: trusted}); err != nil {
+			if err := s.runReplicas(s.replicaContext, ordering.Standing{Trusted: trusted, StartWallTime: now.Wall - now.Monotonic}); err != nil {
 				s.fail(err)
 			}
 			last := s.published.Load()

@@ -58,6 +58,7 @@ type Clock struct {
 	clusterOffset   time.Duration
 	targetOffset    time.Duration
 	targetAt        time.Duration
+	targetRoundTrip time.Duration
 
 	synchronized   bool
 	synchronizedAt time.Duration
@@ -140,6 +141,9 @@ func (c *Clock) updateTarget() {
 		return
 	}
 	c.targetOffset = offset
+	if group.replicaCount >= group.majority {
+		c.targetRoundTrip = group.longestRoundTrip
+	}
 	if !c.synchronized {
 		c.synchronized, c.synchronizedAt = true, c.now
 	}
@@ -196,6 +200,10 @@ func (c *Clock) GetClusterTime() time.Duration { return c.now + c.clusterOffset 
 // GetWallOffset returns cluster time minus the wall clock. A wall clock before the
 // Unix epoch counts as the epoch, so that the difference cannot overflow.
 func (c *Clock) GetWallOffset() time.Duration { return c.GetClusterTime() - max(c.wall, 0) }
+
+// GetTargetRoundTrip returns the longest round trip in the last measurement of a majority that set cluster time.
+// The error of that measurement remains until the next, even if the links change.
+func (c *Clock) GetTargetRoundTrip() time.Duration { return c.targetRoundTrip }
 
 // IsSynchronized reports whether cluster time has ever followed a majority.
 func (c *Clock) IsSynchronized() bool { return c.synchronized }

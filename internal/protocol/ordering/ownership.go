@@ -64,19 +64,22 @@ type Standing struct {
 	Trusted bool
 	// WasRebuilt states that the process has been Trusted at some time.
 	WasRebuilt bool
-	// StartedAt is the monotonic time at which the process started.
-	StartedAt time.Duration
+	// StartedAt is the monotonic time at which the process started, and StartWallTime its wall clock at that time.
+	StartedAt, StartWallTime time.Duration
 	// ClaimedIncarnation is the one with which the process last claimed the ownership, or 0.
 	ClaimedIncarnation uint64
 	// WasReplacedAtClaim states that another process had claimed the ownership between StartedAt and that claim.
 	WasReplacedAtClaim bool
+	// HasLearnedOwner states that a peer has named a later owner of this replica than the log held.
+	HasLearnedOwner bool
 }
 
 // GetStanding returns the Standing for a Replica that succeeds r in the same process.
 func (r *Replica) GetStanding() Standing {
 	return Standing{
-		Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt,
-		StartedAt: r.admissions.startedAt, ClaimedIncarnation: r.admissions.claimedIncarnation, WasReplacedAtClaim: r.admissions.wasReplacedAtClaim,
+		Trusted: !r.IsRebuilding(), WasRebuilt: r.membership.wasRebuilt, HasLearnedOwner: r.admissions.hasLearnedOwner,
+		StartedAt: r.admissions.startedAt, StartWallTime: r.admissions.startWallTime,
+		ClaimedIncarnation: r.admissions.claimedIncarnation, WasReplacedAtClaim: r.admissions.wasReplacedAtClaim,
 	}
 }
 

@@ -84,8 +84,10 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 		r.membership.wasRebuilt = standing.WasRebuilt
 	}
 	r.announcer.followed = r.membership.promise
-	r.admissions.startedAt, r.admissions.claimedIncarnation = standing.StartedAt, standing.ClaimedIncarnation
-	r.admissions.wasReplacedAtClaim = standing.WasReplacedAtClaim
+	r.admissions = admissionOrder{
+		slots: r.admissions.slots, startedAt: standing.StartedAt, startWallTime: standing.StartWallTime,
+		claimedIncarnation: standing.ClaimedIncarnation, wasReplacedAtClaim: standing.WasReplacedAtClaim, hasLearnedOwner: standing.HasLearnedOwner,
+	}
 	return r, nil
 }
 

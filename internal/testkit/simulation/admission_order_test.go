@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -48,6 +50,10 @@ func (s replacementScript) hasClaimed() bool {
 	return s.replaced.process.node.GetStatus().ClaimedIncarnation != 0
 }
 
+func (s replacementScript) connectAllExcept(excluded *process) {
+	s.connectProcesses(func(from, to *process) bool { return from != excluded && to != excluded })
+}
+
 func TestOneWayDelayDoesNotAdmitAReplacedProcess(t *testing.T) {
 	for _, delay := range []time.Duration{millisecond, 450 * millisecond, 1700 * millisecond} {
 		t.Run(fmt.Sprint(delay), func(t *testing.T) {
@@ -57,6 +63,25 @@ func TestOneWayDelayDoesNotAdmitAReplacedProcess(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Cluster time slews by 0.1% toward wall clocks that are 1.5 s ahead, and the clock of the earlier process is 100 ppm slow.
+func TestDriftAndSlewingDoNotAdmitAReplacedProcess(t *testing.T) {
+	t.Parallel()
+	coarseProfile := newScriptProfile(3, 1)
+	coarseProfile.FlushDelay = 20 * millisecond
+	runScript(t, coarseProfile, func(base *script) {
+		s := replacementScript{base, base.hosts[0], base.hosts[1:2], base.hosts[2:]}
+		s.runFor(3 * time.Second) // A base clock slews only once it has settled.
+		s.requireRestartedProcessIsExcluded(millisecond, func() {
+			s.replaced.replaced.clock.setDrift(s.now, -100e-6)
+			s.runFor(3 * time.Second)
+			for _, h := range s.hosts {
+				h.clock.setWallError(s.now, 1500*millisecond)
+			}
+			s.runFor(20 * time.Minute)
+		})
+	})
 }
 
 func TestFutureSlotOfAnEarlierClaimDoesNotAdmitAReplacedProcess(t *testing.T) {
@@ -135,23 +160,16 @@ func TestUnheardClaimDoesNotAdmitAReplacedProcess(t *testing.T) {
 				s.crashHost(h, 0)
 				s.restartHost(h)
 				s.startReplacement(h, newDisk(), emptyDisk)
-				connectAllExcept := func(excluded *process) {
-					s.connectProcesses(func(from, to *process) bool { return from != excluded && to != excluded })
-				}
-				connectAllExcept(h.replaced)
+				s.connectAllExcept(h.replaced)
 				s.waitUntilReady()
-				waitForClaim := func(p *process) {
-					previousClaim := p.node.GetStatus().ClaimedIncarnation
-					s.requireProgress("a claim", func() bool { return p.node.GetStatus().ClaimedIncarnation != previousClaim })
-				}
-				connectAllExcept(h.process)
-				waitForClaim(h.replaced)
-				connectAllExcept(h.replaced)
+				s.connectAllExcept(h.process)
+				s.waitForClaim(h.replaced)
+				s.connectAllExcept(h.replaced)
 				for _, reader := range s.minority { // After an exchange of states, the replacement votes as soon as it has claimed.
 					s.crashHost(reader, 0)
 					s.restartHost(reader)
 				}
-				waitForClaim(h.process)
+				s.waitForClaim(h.process)
 				s.connectProcesses(func(from, to *process) bool {
 					return !from.isReplaced() && !to.isReplaced() && max(from.id, to.id) < s.minority[0].id
 				})
@@ -167,11 +185,48 @@ func TestUnheardClaimDoesNotAdmitAReplacedProcess(t *testing.T) {
 				}
 				s.runFor(time.Second) // The frames in flight find no process.
 				s.healCluster()
-				connectAllExcept(h.process)
+				s.connectAllExcept(h.process)
 				s.runFor(5 * time.Second)
 				s.network.processLinks = nil
 				s.requireCommitSurvives(s.hosts[1:])
 			})
+		})
+	}
+}
+
+// The claim of the earlier process makes its replacement's disk incomplete, although the claimant never votes.
+func TestGroupResumesAfterAClaimOfAReplacedProcessAndLostDisks(t *testing.T) {
+	for _, regionCount := range []int{3, 5} {
+		t.Run(fmt.Sprint(regionCount, " regions"), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(newScheduler(*scriptSeed), newScriptProfile(regionCount, 1), Options{})
+			s, h := replacementScript{script: &script{c, t}}, c.hosts[0]
+			var violation error
+			require.NoError(t, c.catchFailure(func() {
+				s.initializeCluster()
+				s.startReplacement(h, newDisk(), emptyDisk)
+				s.connectAllExcept(h.replaced)
+				s.waitUntilReady()
+				require.NotNil(t, s.commitWithRetries(s.newCounterRequest(txn.Add), c.hosts[1], progressTimeout, false))
+				s.connectAllExcept(h.process)
+				s.waitForClaim(h.replaced)
+				s.runFor(200 * millisecond) // The peers log the claim.
+				require.False(t, h.replaced.node.GetStatus().Voting)
+				(&faultInjector{cluster: c}).stopReplacedProcess(h)
+				for _, peer := range c.hosts[1 : regionCount/2+1] {
+					s.replaceDisk(peer, newDisk(), emptyDisk)
+				}
+				s.network.processLinks = nil
+				s.scheduleEvent(replacedRestartDelay, s.restartReplacedProcesses)
+				s.healCluster()
+				if s.commitWithRetries(s.newCounterRequest(txn.Get), c.hosts[regionCount-1], replacedRestartDelay+progressTimeout, true) == nil {
+					violation = errors.New("the group has no quorum although all its replicas run and a majority has lost no write")
+					return
+				}
+				require.Equal(t, 1, s.readCounter(h))
+				c.checkRecovery()
+			}))
+			knownbug.ExpectFailure(t, "abandoned_claim_stops_group", violation)
 		})
 	}
 }

@@ -93,7 +93,7 @@ func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 		c.correctClock(created)
 		c.hosts = append(c.hosts, created)
 		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() {
-			c.startProcess(created, ordering.Standing{Trusted: true, StartedAt: created.clock.getMonotonic(c.now)})
+			c.startProcess(created, c.newStanding(created, true))
 		})
 	}
 	return c
@@ -204,7 +204,7 @@ func (c *cluster) restartHost(h *host) {
 			c.skipSlots(h)
 		}
 		h.clock.resetMonotonic(c.now, c.drawLogUniform(microsecond, 1000*time.Hour))
-		c.startProcess(h, ordering.Standing{StartedAt: h.clock.getMonotonic(c.now)})
+		c.startProcess(h, c.newStanding(h, false))
 	}
 }
 
@@ -278,4 +278,10 @@ func (c *cluster) logStatuses() {
 		c.logf("node %d: loss %d, %+v", h.id, h.loss, status)
 		c.logf("node %d: health %v, groups %v", h.id, h.process.view.Health, h.process.view.Groups)
 	}
+}
+
+// newStanding returns the Standing of a process that starts on h now.
+func (c *cluster) newStanding(h *host, isTrusted bool) ordering.Standing {
+	now := h.clock.getTime(c.now)
+	return ordering.Standing{Trusted: isTrusted, StartedAt: now.Monotonic, StartWallTime: now.Wall}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -31,14 +32,90 @@ func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAMonotonicStep(t *testing.
 		}
 		s.runFor(time.Second)
 		reconnect()
-		var violation error
-		if s.commitWithRetries(s.newCounterRequest(txn.Get), s.hosts[1], progressTimeout, true) == nil {
-			violation = errors.New("the group has no quorum although all its replicas run")
-			require.True(t, h.process.node.GetStatus().Replaced)
-			s.crashHost(h, 0)
-			s.restartHost(h)
-		}
-		require.Equal(t, 1, s.readCounter(h))
-		knownbug.ExpectFailure(t, "clock_error_excludes_process", violation)
+		s.expectExclusionUntilRestart(h)
 	})
+}
+
+// A starting bare majority measures its wall clocks through one-way delay, so cluster time settles
+// 850 ms behind them. That outlasts the delay, and moves the start of region 0 before its predecessor's claim.
+func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAStartDuringOneWayDelay(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		h := s.hosts[0]
+		s.crashAllHostsAfterClaim(h, 200*millisecond)
+		s.replaceDisk(h, newDisk(), emptyDisk)
+		removeDelay := s.network.addLinkFault(1700*millisecond, func(_, to topology.NodeID) bool { return to == h.id })
+		s.restartHost(h)
+		s.restartHost(s.hosts[1])
+		s.runFor(5 * time.Second)
+		removeDelay()
+		s.restartHost(s.hosts[2])
+		s.expectExclusionUntilRestart(h)
+	})
+}
+
+// The replacement cannot tell this from having been replaced by the process that claimed after its start.
+func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterALaterRestartOfItsPredecessor(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		h := s.hosts[0]
+		s.commitOnce(h, s.newIncrement())
+		s.crashHost(h, 1)
+		originalDisk := h.disk
+		s.replaceDisk(h, newDisk(), emptyDisk)
+		s.restartHost(h)
+		h.replacedPeers = []*host{}
+		s.startReplacement(h, originalDisk, oldDisk)
+		s.waitUntilReady()
+		h.swapProcesses()
+		(&faultInjector{cluster: s.cluster}).stopReplacedProcess(h)
+		h.loss = emptyDisk
+		s.crashHost(s.hosts[2], 1)
+		s.restartHost(s.hosts[2])
+		s.expectExclusionUntilRestart(h)
+	})
+}
+
+// The log of region 0 holds the last claim, so the allowance for one-way delay does not apply.
+func TestRestartAfterAClaimCompletesTheQuorumOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		h := s.hosts[0]
+		s.crashAllHostsAfterClaim(h, 20*millisecond)
+		s.network.addLinkFault(800*millisecond, func(from, to topology.NodeID) bool { return from == h.id || to == h.id })
+		for _, crashed := range s.hosts {
+			s.restartHost(crashed)
+		}
+		require.Equal(t, 1, s.readCounter(s.hosts[1]))
+	})
+}
+
+// crashAllHostsAfterClaim commits once, restarts h with an empty disk, and crashes every host at delay after the claim of h.
+func (s *script) crashAllHostsAfterClaim(h *host, delay time.Duration) {
+	s.commitOnce(h, s.newIncrement())
+	s.replaceDisk(h, newDisk(), emptyDisk)
+	s.restartHost(h)
+	s.waitForClaim(h.process)
+	s.runFor(delay)
+	for _, crashed := range s.hosts {
+		s.crashHost(crashed, 1)
+	}
+}
+
+func (s *script) waitForClaim(p *process) {
+	previousClaim := p.node.GetStatus().ClaimedIncarnation
+	s.requireProgress("a claim", func() bool { return p.node.GetStatus().ClaimedIncarnation != previousClaim })
+}
+
+// expectExclusionUntilRestart expects that the only process of h counts itself as replaced, and requires that its restart resumes the group.
+func (s *script) expectExclusionUntilRestart(h *host) {
+	var violation error
+	if s.commitWithRetries(s.newCounterRequest(txn.Get), s.hosts[1], progressTimeout, true) == nil {
+		violation = errors.New("the group has no quorum although all its replicas run")
+		require.True(s.t, h.process.node.GetStatus().Replaced)
+		s.crashHost(h, 0)
+		s.restartHost(h)
+	}
+	require.Equal(s.t, 1, s.readCounter(h))
+	knownbug.ExpectFailure(s.t, "clock_error_excludes_process", violation)
 }

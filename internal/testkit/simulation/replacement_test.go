@@ -164,6 +164,12 @@ func TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas(t *t
 // The monotonic clock of the earlier process nearly stands still, so it seems to have started after its replacement.
 func TestRestartedProcessWithAStoppedClockCountsInNoQuorum(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, checkProcessWithStoppedClock(t, 0))
+	knownbug.ExpectFailure(t, "restarted_process_counts", checkProcessWithStoppedClock(t, time.Hour))
+}
+
+// checkProcessWithStoppedClock returns an error if a replaced process, which started with wallError, completes a quorum.
+func checkProcessWithStoppedClock(t *testing.T, wallError time.Duration) error {
 	c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
 	s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
 	require.NoError(t, c.catchFailure(func() {
@@ -171,10 +177,14 @@ func TestRestartedProcessWithAStoppedClockCountsInNoQuorum(t *testing.T) {
 		writerDisk := writer.disk.cloneDurable()
 		s.isolateHosts(s.replaced)
 		s.crashHost(s.replaced, 0)
+		s.replaced.clock.setWallError(s.now, wallError)
 		s.restartHost(s.replaced)
 		earlierClock := s.replaced.clock
 		earlierClock.setDrift(s.now, -0.999)
-		s.scheduleEvent(0, func() { s.replaced.clock.setDrift(s.now, 0) }) // That of the replacement.
+		s.scheduleEvent(0, func() { // That of the replacement.
+			s.replaced.clock.setDrift(s.now, 0)
+			s.replaced.clock.setWallError(s.now, 0)
+		})
 		s.commitWithReplacement(newDisk(), emptyDisk)
 		earlierClock.setDrift(s.now, 0)
 		s.replaceDisk(writer, writerDisk, oldDisk)
@@ -183,12 +193,11 @@ func TestRestartedProcessWithAStoppedClockCountsInNoQuorum(t *testing.T) {
 		s.restartHost(writer)
 		s.replaced.replacedPeers, s.network.linkFaults = []*host{writer, reader}, nil
 	}))
-	violation := c.catchFailure(func() {
+	return c.catchFailure(func() {
 		if s.commitWithRetries(s.newCounterRequest(txn.Get), reader, 10*time.Second, true) != nil {
 			c.failf("replicas without the commit answer a read")
 		}
 	})
-	knownbug.ExpectFailure(t, "restarted_process_counts", violation)
 }
 
 // The reader is cut off after it has logged the claim, and before the replacement is trusted.
