@@ -94,14 +94,21 @@ func (r *Replica) hasRoom(batch *wire.Batch) bool {
 }
 
 // mayFetchBatches reports whether there is memory for the missing batches of slot. At the
-// limit, only those are fetched that execution needs next, or that recovery needs.
+// limit, only those are fetched that execution needs next, or that recovery needs. Recovery casts no
+// vote in a decided slot, and lasts for the whole catch-up of a replica whose peers keep deciding.
 func (r *Replica) mayFetchBatches(slot state.Slot) bool {
 	const instanceCount = 16
-	if r.bodies.heldSize <= r.getMaxHeldSize() || r.membership.isAdopting() && slot > r.decided {
+	if r.bodies.heldSize <= r.getMaxHeldSize() || r.membership.isAdopting() && !r.isSlotDecided(slot) {
 		return true
 	}
 	next := r.timeline.getAfter(min(r.getSettledSlot(), r.bodies.consumed))
 	return len(next) < instanceCount || slot <= next[instanceCount-1].last
+}
+
+// isSlotDecided reports whether slot is known to be decided, even if an earlier one is not.
+func (r *Replica) isSlotDecided(slot state.Slot) bool {
+	instances := r.timeline.getAfter(slot - 1)
+	return slot <= r.decided || len(instances) > 0 && instances[0].decided
 }
 
 // emitPrefetch lets the store read the keys of held batches while their slots are decided.
