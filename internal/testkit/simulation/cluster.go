@@ -73,6 +73,8 @@ type host struct {
 	replacedPeers []*host
 	// isReplacedExempt is set if replaced does not count against the fault model; see replacementInjector.
 	isReplacedExempt bool
+
+	lease snapshotLease
 }
 
 // violation is the panic value with which a failed check ends the run.

@@ -114,7 +114,7 @@ func (p *process) startWrite(batch *state.WriteBatch) {
 	p.checkCut(batch)
 	update := &storeUpdate{batch: *batch.Clone()}
 	if p.drawBool(p.profile.CompactionRate) {
-		update.compactThrough, update.deletesResults = batch.RecordsNeededAfter, true
+		update.compactThrough, update.deletesResults = p.limitCompaction(batch.RecordsNeededAfter), true
 	}
 	p.scheduleDiskOperation(p.profile.WriteLatency, func() {
 		p.ledgers[p.layout.GetGroup(p.id)].applyUpdate(p, update)
@@ -171,6 +171,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 	}
 	snapshot := p.hosts[sources[index]].disk.visible.cloneStore()
 	p.logf("node %d copies the store of node %d at slot %d", p.id, sources[index], snapshot.appliedSlot)
+	p.hosts[p.id].lease = snapshotLease{p.hosts[p.id].lease.snapshotCount + 1, snapshot.appliedSlot}
 	installSnapshot := func() {
 		p.snapshotPending = false
 		if p.hosts[p.id].process != p || p.now < p.pausedUntil {
