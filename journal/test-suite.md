@@ -34,6 +34,7 @@ The tests of real processes ran repeatedly on two machines with 8 cores, one of 
 | The final checks of a memory test, once | A replica that had been healthy fell behind, and installed a snapshot during the comparison of checksums. | A comparison that a node refuses is repeated once. |
 | `TestManyClientsLeaveRoomOnTheHeap` and the test beside it, in 1 of 4 runs on 2 cores | Presumably its 10,000 clients starved the test process. | It is not parallel. |
 | `TestInvariantsHoldThroughEveryEventKind`, once | A sync on the limited disk took 5.4 s, and its load lasts 4 s. | None: it keeps its real syncs. |
+| `TestSeedsDetectPlantedBugs`, in 2 of 2 runs of one mutant on 32 cores | 32 simulations had a live heap of up to 0.9 GB, with or without the mutant. With `GOGC` at 800, that exceeded the test process's limit of 8 GiB. | That process has a `GOMEMLIMIT` of half its limit. |
 
 ## Result
 
@@ -49,7 +50,8 @@ Seconds per package on 0ddd257, on four machines with 2 cores, two packages at a
 | `mechanismtest` | 118 to 190 |
 | `faulttest` | 167 to 182 |
 
-No run covered all packages at once. `.ci/run` passed on 8e071e4 in 773 s, on a shared host with 32 cores.
+On 8697c04, `go test ./...` passed once in 32 minutes on 2 cores of a busy host. `localcluster` took 589 s there, and 390 s once it ran three tests at a time;
+`outagetest` took 442 s and `plantedbugtest` 411 s. `.ci/run` passed on 8e071e4 in 773 s, on a shared host with 32 cores.
 
 ## Review of changed tests
 

@@ -81,7 +81,8 @@ func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string) (outp
 		"-exec", fmt.Sprintf(`sh -c 'ulimit -S -d %d; exec "$0" "$@"'`, maxMemoryBytes>>10), "-run", m.Run, m.Package,
 	}
 	command := exec.CommandContext(ctx, "go", append(arguments, m.Arguments...)...)
-	command.Dir = root
+	// A test with a high GOGC would otherwise reach maxMemoryBytes with garbage alone.
+	command.Dir, command.Env = root, append(os.Environ(), "GOMEMLIMIT="+strconv.Itoa(maxMemoryBytes/2))
 	combined, err := command.CombinedOutput()
 	output = string(combined)
 	switch {
