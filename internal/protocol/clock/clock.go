@@ -59,6 +59,8 @@ type Clock struct {
 	targetOffset    time.Duration
 	targetAt        time.Duration
 	targetRoundTrip time.Duration
+	// medianWallLead is the last upper bound on how far the group's median wall clock leads wall.
+	medianWallLead time.Duration
 
 	synchronized   bool
 	synchronizedAt time.Duration
@@ -127,6 +129,9 @@ func slewOffset(offset, target, maxSlew time.Duration) time.Duration {
 func (c *Clock) updateTarget() {
 	elapsed, group := c.now-c.targetAt, c.measureGroup()
 	c.targetAt = c.now
+	if _, high, ok := group.walls.getMedianBounds(group.majority); ok {
+		c.medianWallLead = c.now + high - max(c.wall, 0)
+	}
 	var offset time.Duration
 	var ok bool
 	if c.layout.GetGroup(c.self) == ReferenceGroup {
@@ -200,6 +205,14 @@ func (c *Clock) GetClusterTime() time.Duration { return c.now + c.clusterOffset 
 // GetWallOffset returns cluster time minus the wall clock. A wall clock before the
 // Unix epoch counts as the epoch, so that the difference cannot overflow.
 func (c *Clock) GetWallOffset() time.Duration { return c.GetClusterTime() - max(c.wall, 0) }
+
+// GetWallLag returns how far the wall clock may trail the median of its group, or 0 if network delay can explain that.
+func (c *Clock) GetWallLag() time.Duration {
+	if c.medianWallLead <= maxWallLead {
+		return 0
+	}
+	return c.medianWallLead
+}
 
 // GetTargetRoundTrip returns the longest round trip in the last measurement of a majority that set cluster time.
 // The error of that measurement remains until the next, even if the links change.

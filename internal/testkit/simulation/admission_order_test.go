@@ -230,3 +230,34 @@ func TestGroupResumesAfterAClaimOfAReplacedProcessAndLostDisks(t *testing.T) {
 		})
 	}
 }
+
+// A starting bare majority follows its lowest wall clock, so the cluster time of the replacement is behind too.
+func TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess(t *testing.T) {
+	t.Parallel()
+	c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
+	s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
+	require.NoError(t, c.catchFailure(func() {
+		s.initializeCluster()
+		for _, h := range s.hosts {
+			s.crashHost(h, 0)
+		}
+		s.runFor(10 * time.Second)
+		s.restartHost(s.replaced)
+		s.runFor(2 * time.Second)
+		s.replaced.replacedPeers = []*host{}
+		s.startReplacement(s.replaced, newDisk(), emptyDisk)
+		s.replaced.clock.setWallError(s.now, -time.Hour)
+		s.restartHost(writer)
+		s.runFor(3 * time.Second)
+		s.restartHost(reader)
+		s.waitUntilReady()
+		writerDisk := writer.disk.cloneDurable()
+		s.isolateHosts(reader)
+		s.commitOnce(writer, s.newIncrement())
+		s.replaceDisk(writer, writerDisk, oldDisk)
+		s.isolateHosts(writer)
+		s.runFor(time.Second)
+		s.restartHost(writer)
+		s.requireCommitSurvives([]*host{writer, reader})
+	}))
+}
