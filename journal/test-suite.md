@@ -33,7 +33,7 @@ The tests of real processes ran repeatedly on two machines with 8 cores, one of 
 | `TestContradictedReplicaServesNothingUntilItIsRebuilt`, twice | Presumably it crashed the replicas before all had the verdict. | It waits for that first. |
 | The final checks of a memory test, once | A replica that had been healthy fell behind, and installed a snapshot during the comparison of checksums. | A comparison that a node refuses is repeated once. |
 | `TestManyClientsLeaveRoomOnTheHeap` and the test beside it, in 1 of 4 runs on 2 cores | Presumably its 10,000 clients starved the test process. | It is not parallel. |
-| `TestInvariantsHoldThroughEveryEventKind`, once | A sync on the limited disk took 5.4 s, and its load lasts 4 s. | None: it keeps its real syncs. |
+| `TestInvariantsHoldThroughEveryEventKind`, once | A sync on the limited disk took 5.4 s, and its load lasts 4 s. | It [omits the host's syncs](bug-weak_tests.md). |
 | `TestSeedsDetectPlantedBugs`, in 2 of 2 runs of one mutant on 32 cores | 32 simulations had a live heap of up to 0.9 GB, with or without the mutant. With `GOGC` at 800, that exceeded the test process's limit of 8 GiB. | That process has a `GOMEMLIMIT` of half its limit. |
 
 ## Result
@@ -86,3 +86,7 @@ Independent, model-run tests of the later fixes also reviewed the tests that tho
 | 646e52c: any ten writes commit during a snapshot copy, instead of all in 500 ms | Weaker. It now requires the first ten. |
 | 73809b4: a backup no longer ignores an undecided difference that names a quarantined replica | The earlier test asserted a bug, but the new ones missed [another](bug-decided_difference_fails_backups.md). |
 | 8697c04: learners get a second of uptime before they must start a generation within 100 ms | Weaker. Without it they take 599 ms, which is [the cost of that fix](bug-claim_slot_errors.md). |
+
+A last independent, model-run review compared all 41 test files with changed lines against 83e5266. Three weaker tests were restored: `TestRandomBlockedLinks` again forbids
+a false outage, the API's memory tests use the real wait for a message, and a restore must reject a wrong row count. Three stay weaker: the learners' uptime above, the
+scrubber's precondition, and two benchmark tests that omit the host's syncs. The [simulated leases](simulated-snapshot-leases.md) are more lenient than a server's, which expire and end with a restart.

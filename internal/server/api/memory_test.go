@@ -44,7 +44,6 @@ func startNode(t *testing.T, transferTimeout time.Duration, handle func(txn.Call
 	server := apitest.StartServerWithMemory(t, apitest.Listen(t), &apitest.Backend{Handle: handle}, testMemoryBytes)
 	n := &testNode{t: t, service: server.Service}
 	n.service.SetTransferTimeout(transferTimeout)
-	n.service.SetMaxMessageWait(time.Hour)
 	n.address, n.channel = server.Address, dialServer(t, server, insecure.NewCredentials())
 	n.http = httptest.NewServer(n.service.NewHTTPHandler())
 	n.httpClient = n.http.Client()

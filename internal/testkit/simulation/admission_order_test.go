@@ -234,9 +234,18 @@ func TestGroupResumesAfterAClaimOfAReplacedProcessAndLostDisks(t *testing.T) {
 // A starting bare majority follows its lowest wall clock, so the cluster time of the replacement is behind too.
 func TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess(t *testing.T) {
 	t.Parallel()
+	require.NoError(t, checkClaimWithWallError(t, -time.Hour))
+}
+
+func TestClaimWithAWallClockBefore2020ExcludesTheEarlierProcess(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "invalid_wall_clock_admits_replaced_process", checkClaimWithWallError(t, -30*365*24*time.Hour))
+}
+
+func checkClaimWithWallError(t *testing.T, wallError time.Duration) error {
 	c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
 	s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
-	require.NoError(t, c.catchFailure(func() {
+	return c.catchFailure(func() {
 		s.initializeCluster()
 		for _, h := range s.hosts {
 			s.crashHost(h, 0)
@@ -246,7 +255,7 @@ func TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess(t *testing.T) 
 		s.runFor(2 * time.Second)
 		s.replaced.replacedPeers = []*host{}
 		s.startReplacement(s.replaced, newDisk(), emptyDisk)
-		s.replaced.clock.setWallError(s.now, -time.Hour)
+		s.replaced.clock.setWallError(s.now, wallError)
 		s.restartHost(writer)
 		s.runFor(3 * time.Second)
 		s.restartHost(reader)
@@ -259,5 +268,5 @@ func TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess(t *testing.T) 
 		s.runFor(time.Second)
 		s.restartHost(writer)
 		s.requireCommitSurvives([]*host{writer, reader})
-	}))
+	})
 }

@@ -79,6 +79,7 @@ func TestRandomBlockedLinks(t *testing.T) {
 					for _, h := range s.hosts {
 						isReady := h.process.node.GetStatus().Ready && !isOutage
 						require.True(t, isReady || !s.isLinkedToMajorities(h, isConnected), "node %d is not ready", h.id)
+						require.False(t, h.process.seesGroupOutage() && s.isLinkedToMajorities(h, isConnected), "node %d sees an outage", h.id)
 						if isReady {
 							s.requireCommit("with blocked links", h)
 						}

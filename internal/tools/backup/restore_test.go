@@ -26,6 +26,11 @@ import (
 
 // interruptRestore makes a restore of a cluster that serves clients fail, and another after the rows are written.
 func interruptRestore(target *localclustertest.Cluster, directory string) {
+	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount++ })
+	output, err := runCommand(target.T, target.Cluster, "restore", directory)
+	require.Error(target.T, err, output)
+	require.Contains(target.T, output, "differs from the manifest's")
+	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount-- })
 	failRestore(target, directory)
 	requireRefusals(target)
 	manifest, err := backup.ReadManifest(directory)
