@@ -6,8 +6,7 @@ completed the quorum of all replicas, and the commit was lost.
 
 **Cause.** A starting bare majority follows its lowest wall clock. One error thus put both times of the claim behind.
 
-**Fix.** If the median wall clock of the group may be over 2 s ahead of its own, a process claims with that upper bound. Correct clocks are unaffected.
-
-**Cost.** While a replica is absent, one peer's clock that is ahead can date a claim ahead, which can [exclude a later process](bug-clock_error_excludes_process.md) until its restart.
+**Fix.** At first, a claim took the group's median wall clock if that might be over 2 s ahead. That missed two cases and [stopped a group](bug-peer_wall_clock_excludes_process.md).
+[The age of the owner](bug-invalid_wall_clock_admits_replaced_process.md) has replaced it.
 
 **Test.** `simulation.TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess`.

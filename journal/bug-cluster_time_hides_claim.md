@@ -15,11 +15,11 @@ In each loss, a node restarts behind a partition and is replaced, a writer retur
 
 **What was tried.** A first version used only cluster time, and moved a start back by 1/800 of the uptime. It passed the five reproductions on real processes, but stopped a simulated
 group with correct clocks after an outage of 10 minutes. The wall clock needs no such allowance, and also covers a stopped monotonic clock and a step of cluster time.
-The other fixes still matter when a wall clock is wrong.
+[The age of the owner](bug-invalid_wall_clock_admits_replaced_process.md) has since replaced the allowance and the peers' times.
 
 **Cost.** A wrong wall clock can now [exclude a process](bug-clock_error_excludes_process.md) with an empty or old disk. No format changed.
 
 **Not changed.** A replica that is active before it is synchronized can advertise a base clock at its old decided slot. By reading, that is how cluster time fell behind with correct clocks.
 
-**Tests.** Those of `ordering/admission_order_test.go`, `clock.TestTargetRoundTripLastsAsLongAsTheErrorOfItsMeasurement`, `simulation.TestDriftAndSlewingDoNotAdmitAReplacedProcess`,
+**Tests.** Those of `ordering/admission_order_test.go`, `simulation.TestDriftAndSlewingDoNotAdmitAReplacedProcess`,
 `TestRestartAfterAClaimCompletesTheQuorumOnSlowLinks`, and `TestRestartedProcessWithAStoppedClockCountsInNoQuorum` with a correct wall clock.

@@ -30,7 +30,7 @@ A second model-run test lost the commit in two more ways with correct clocks, ag
 once the process was trusted, so a peer that was cut off meanwhile never learned it. It also counted uptime from when the node had its identity.
 
 **What remains.** History A still loses the commit if [two errors](bug-cluster_time_hides_claim.md) each exceed the time from the earlier start to the replacement's claim, less the margin: the lead of the earlier
-process's wall clock over the time of that claim, and the gain of cluster time on its monotonic clock. Stopping that process, as the procedure for a replacement says, rules it out.
+process's wall clock over the time of that claim, and the gain of [the owner's age](bug-invalid_wall_clock_admits_replaced_process.md) on its uptime, which takes a clock that stops, drifts or steps. Such a process reads the same clocks as a new one in history B. Stopping that process, as the procedure for a replacement says, rules it out.
 
 **Cost.** In history B, a clock error in the other direction keeps the group waiting until that process is restarted; its log says so. Without that
 restart, 9 of 2,000 seeds stalled. The simulator now performs it 10 s after the last fault, and fails if no clock fault or second process of that node explains the need.

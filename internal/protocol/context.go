@@ -63,6 +63,7 @@ type Context struct {
 	Region, Group int
 
 	Now         time.Duration // Monotonic.
+	InputLead   time.Duration // How much later than Now an input of this step may have arrived.
 	ClusterTime time.Duration
 	View        *View
 	Counters    Counters
@@ -85,6 +86,12 @@ func (c *Context) SetTime(now time.Duration) {
 	c.Now = max(c.Now, now)
 	c.ClusterTime = c.Now + c.View.ClockOffset
 }
+
+// GetInputTime returns a monotonic time by which every input of this step had arrived.
+func (c *Context) GetInputTime() time.Duration { return c.Now + c.InputLead }
+
+// GetWallTime returns the wall clock, or 0 if that is before the Unix epoch.
+func (c *Context) GetWallTime() time.Duration { return max(c.Now+c.View.WallOffset, 0) }
 
 // GetEndedSlot returns the highest slot that has ended.
 func (c *Context) GetEndedSlot() state.Slot { return state.GetEndedSlot(c.ClusterTime) }

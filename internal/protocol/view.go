@@ -24,9 +24,7 @@ type View struct {
 	// ClockOffset is cluster time minus monotonic time.
 	ClockOffset  time.Duration
 	Synchronized bool
-	// ClockRoundTrip is the longest round trip in the measurement from which ClockOffset follows.
-	ClockRoundTrip time.Duration
-	// WallOffset is the wall clock minus monotonic time. It is raised if the median of the group may be far ahead.
+	// WallOffset is the wall clock minus monotonic time.
 	WallOffset time.Duration
 	// ConfirmedTime is the cluster time that a majority of the group has last reported. Unlike
 	// ClockOffset, it does not advance with the local monotonic clock, which may step.

@@ -110,7 +110,7 @@ func (r *replica) stepRole(runner *roleRunner) (isDue bool) {
 		}
 	case protocol.RoleOrdering:
 		if isPolled { // After a stall, batches that were on time are still in the sockets.
-			now.Monotonic = polledAt
+			now.Monotonic, now.InputLead = polledAt, start-polledAt
 		}
 	}
 	outputs, wakeAt := r.node.Step(runner.role, now, batch.envelopes)

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
@@ -88,6 +89,21 @@ func (m *Consensus) code(c *coder) {
 	}
 }
 
+// Admissions dates the owner of each replica, by region.
+type Admissions struct {
+	// Slots holds the time at which it made its claim.
+	Slots Generation
+	// Ages holds a lower bound on the time since another replica first heard of its incarnation.
+	Ages [topology.MaxRegionCount]time.Duration
+}
+
+func (a *Admissions) code(c *coder) {
+	a.Slots.code(c)
+	for i := range a.Ages {
+		codec.Uvarint(&c.Coder, &a.Ages[i])
+	}
+}
+
 // LogHeader begins every chunk of the vote log. Every chunk also has a Consensus, which names the
 // generation. Until replicas could rejoin a generation, that was equal to Incarnations.
 type LogHeader struct {
@@ -96,15 +112,17 @@ type LogHeader struct {
 	// confirmed; a disk without it counts as empty in recovery.
 	Complete bool
 	// Owners holds, by region, the latest incarnation that is known to have claimed the right to vote.
-	Owners Generation
-	// Admissions holds, by region, the slot of cluster time at which that incarnation made its claim.
-	Admissions Generation
+	Owners     Generation
+	Admissions Admissions
+	// WallTime is the replica's wall clock at the time of Admissions.Ages.
+	WallTime time.Duration
 }
 
 // The flags of an encoded LogHeader. Logs up to version 3 of the data directory have no owners.
 const (
 	logFlagComplete uint8 = 1 << iota
 	logFlagOwners
+	logFlagAges
 )
 
 func (*LogHeader) getKind() messageKind { return kindLogHeader }
@@ -115,30 +133,36 @@ func (m *LogHeader) code(c *coder) {
 	if m.Complete {
 		flags |= logFlagComplete
 	}
-	if m.Owners != (Generation{}) || m.Admissions != (Generation{}) {
-		flags |= logFlagOwners
+	if m.Owners != (Generation{}) || m.Admissions != (Admissions{}) || m.WallTime != 0 {
+		flags |= logFlagOwners | logFlagAges
 	}
 	codec.Uvarint(&c.Coder, &flags)
-	c.Require(flags <= logFlagComplete|logFlagOwners, "log header has an unknown flag")
+	c.Require(flags <= logFlagComplete|logFlagOwners|logFlagAges, "log header has an unknown flag")
 	if c.IsDecoding() {
 		m.Complete = flags&logFlagComplete != 0
 	}
-	if flags&logFlagOwners != 0 {
-		m.Owners.code(c)
-		m.Admissions.code(c)
+	if flags&logFlagOwners == 0 {
+		return
 	}
+	if m.Owners.code(c); flags&logFlagAges == 0 {
+		m.Admissions.Slots.code(c)
+		return
+	}
+	m.Admissions.code(c)
+	codec.Uvarint(&c.Coder, &m.WallTime)
 }
 
 // State is a replica's promise to cast no ballot below Generation, with its last
 // vote and confirm, or the decision, for every slot above Floor.
 type State struct {
-	Incarnations       Generation // See Announcement.
-	Generation         Generation
-	Owners, Admissions Generation // See LogHeader.
-	Trusted            bool       // The process knows that its log lost no write.
-	Complete           bool       // See LogHeader.
-	Replaced           bool       // Another disk has become the owner while the process ran.
-	NeedsReply         bool       // The sender does not vote yet.
+	Incarnations Generation // See Announcement.
+	Generation   Generation
+	Owners       Generation // See LogHeader.
+	Admissions   Admissions
+	Trusted      bool // The process knows that its log lost no write.
+	Complete     bool // See LogHeader.
+	Replaced     bool // Another disk has become the owner while the process ran.
+	NeedsReply   bool // The sender does not vote yet.
 	// The sender has decided all slots up to Decided, and omits those up to Floor.
 	Floor, Decided state.Slot
 	HighestDurable state.Slot // See Announcement.
@@ -169,7 +193,8 @@ func (m *State) code(c *coder) {
 type Announcement struct {
 	// Incarnations are the latest that the sender knows.
 	Incarnations, Generation Generation
-	Owners, Admissions       Generation // See LogHeader.
+	Owners                   Generation // See LogHeader.
+	Admissions               Admissions
 	// A process that is no participant only learns decisions.
 	IsParticipant, IsVoting bool
 	// Reserved is the highest slot that is known to be reserved in Generation, by a participant also

@@ -79,6 +79,7 @@ func listMessages() []wire.Message {
 			Incarnations: wire.Generation{4: 1}, Generation: generation, IsParticipant: true, IsVoting: true,
 			Reserved: 7, Horizon: 6, Acknowledged: 0b101, Decided: 5, Durable: 3, HighestDurable: 4,
 		},
+		&wire.LogHeader{Owners: generation, Admissions: wire.Admissions{Slots: wire.Generation{1: 9}, Ages: [5]time.Duration{1: time.Hour}}, WallTime: protocoltest.StartTime},
 		&wire.Padding{Data: []byte{0}}, &wire.ResendRequest{After: 4}, &wire.BodyRequest{Slot: 5, IDs: ids},
 		&wire.Reports{Route: wire.RouteDerived, Data: []byte{1}}, &wire.Pull{Slot: 5, IDs: ids, Results: true},
 		&wire.Results{Coordinator: 1, Data: []byte{2}}, &wire.Dependencies{Data: []byte{3}},
@@ -202,6 +203,14 @@ func TestLogEncodingIsStable(t *testing.T) {
 		hex.EncodeToString(encodeLogChunk(protocoltest.NewBatch(layout, 0, ref, plan), &wire.LogHeader{Incarnations: generation, Complete: true}, newConsensus())))
 	require.Equal(t, "030100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000",
 		hex.EncodeToString(encodeRecord(newRecordEntries()[:1])))
+}
+
+func TestLogHeaderWithOwnersAndWithoutAgesIsDecoded(t *testing.T) {
+	data, err := hex.DecodeString("0300000000000000000300000000000307000000000900000000")
+	require.NoError(t, err)
+	frame, err := wire.DecodeLogChunk(data, layout, 0)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Message{&wire.LogHeader{Complete: true, Owners: wire.Generation{7}, Admissions: wire.Admissions{Slots: wire.Generation{9}}}}, frame.Messages)
 }
 
 // legacyChunk is what format 1 logged for newPlan(1), a LogHeader and newConsensus.

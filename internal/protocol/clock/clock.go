@@ -58,9 +58,6 @@ type Clock struct {
 	clusterOffset   time.Duration
 	targetOffset    time.Duration
 	targetAt        time.Duration
-	targetRoundTrip time.Duration
-	// medianWallLead is the last upper bound on how far the group's median wall clock leads wall.
-	medianWallLead time.Duration
 
 	synchronized   bool
 	synchronizedAt time.Duration
@@ -129,9 +126,6 @@ func slewOffset(offset, target, maxSlew time.Duration) time.Duration {
 func (c *Clock) updateTarget() {
 	elapsed, group := c.now-c.targetAt, c.measureGroup()
 	c.targetAt = c.now
-	if _, high, ok := group.walls.getMedianBounds(group.majority); ok {
-		c.medianWallLead = c.now + high - max(c.wall, 0)
-	}
 	var offset time.Duration
 	var ok bool
 	if c.layout.GetGroup(c.self) == ReferenceGroup {
@@ -146,9 +140,6 @@ func (c *Clock) updateTarget() {
 		return
 	}
 	c.targetOffset = offset
-	if group.replicaCount >= group.majority {
-		c.targetRoundTrip = group.longestRoundTrip
-	}
 	if !c.synchronized {
 		c.synchronized, c.synchronizedAt = true, c.now
 	}
@@ -205,18 +196,6 @@ func (c *Clock) GetClusterTime() time.Duration { return c.now + c.clusterOffset 
 // GetWallOffset returns cluster time minus the wall clock. A wall clock before the
 // Unix epoch counts as the epoch, so that the difference cannot overflow.
 func (c *Clock) GetWallOffset() time.Duration { return c.GetClusterTime() - max(c.wall, 0) }
-
-// GetWallLag returns how far the wall clock may trail the median of its group, or 0 if network delay can explain that.
-func (c *Clock) GetWallLag() time.Duration {
-	if c.medianWallLead <= maxWallLead {
-		return 0
-	}
-	return c.medianWallLead
-}
-
-// GetTargetRoundTrip returns the longest round trip in the last measurement of a majority that set cluster time.
-// The error of that measurement remains until the next, even if the links change.
-func (c *Clock) GetTargetRoundTrip() time.Duration { return c.targetRoundTrip }
 
 // IsSynchronized reports whether cluster time has ever followed a majority.
 func (c *Clock) IsSynchronized() bool { return c.synchronized }

@@ -143,23 +143,3 @@ func TestGroupFollowsTheReferencesThroughOneCommonRegion(t *testing.T) {
 	n.runFor(settlingTime)
 	n.requireAgreement(t, 10*time.Second)
 }
-
-func TestTargetRoundTripLastsAsLongAsTheErrorOfItsMeasurement(t *testing.T) {
-	n, _ := startNetwork(t)
-	n.linkDelays = map[[2]topology.NodeID]time.Duration{}
-	for region := 1; region < n.layout.RegionCount; region++ {
-		n.linkDelays[[2]topology.NodeID{0, n.layout.GetNode(region, 0)}] = 1500 * time.Millisecond
-	}
-	n.restartHost(0)
-	n.runFor(settlingTime)
-	n.setRegionsSilent(true, 2, 3, 4)
-	n.runFor(settlingTime)
-	n.linkDelays = nil
-	n.runFor(settlingTime)
-	clockError := n.listErrors()[0]
-	require.Greater(t, clockError, 500*time.Millisecond)
-	require.GreaterOrEqual(t, n.hosts[0].GetTargetRoundTrip()/2, clockError)
-	n.setRegionsSilent(false, 2, 3, 4)
-	n.runFor(settlingTime)
-	require.Less(t, n.hosts[0].GetTargetRoundTrip(), 250*time.Millisecond)
-}

@@ -258,7 +258,7 @@ func (m *Monitor) publishView() {
 	c := m.context
 	previous, view, wasConfirmed := c.View, *c.View, c.IsClockConfirmed()
 	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
-	view.ClockRoundTrip, view.WallOffset = m.clock.GetTargetRoundTrip(), view.ClockOffset-m.clock.GetWallOffset()+m.clock.GetWallLag()
+	view.WallOffset = view.ClockOffset - m.clock.GetWallOffset()
 	m.updateStage(&view)
 	m.updateGroups(&view)
 	m.updateHealth(&view)

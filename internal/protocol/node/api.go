@@ -53,6 +53,7 @@ type Disk struct {
 type Time struct {
 	Monotonic time.Duration // Since an arbitrary origin; never decreases.
 	Wall      time.Duration // Since the Unix epoch; may step. Only protocol.RoleNetwork reads it.
+	InputLead time.Duration // How far Monotonic trails a reading that was taken after the inputs had arrived.
 }
 
 // Status is a description of a Node. Each role fills in its part.

@@ -44,6 +44,7 @@ func New(config Config, disk Disk, now Time) (_ *Node, err error) {
 	n, tuning := new(Node), &config.Tuning
 	for role := range n.contexts {
 		n.contexts[role] = protocol.NewContext(config.Parameters, now.Monotonic)
+		n.contexts[role].View.WallOffset = max(now.Wall, 0) - now.Monotonic
 		if !config.Trusted || disk.AppliedSlot > 0 { // Only a new cluster has nothing to catch up with.
 			n.contexts[role].View.Stage = wire.Joining
 		}
@@ -91,6 +92,7 @@ func (n *Node) Step(role protocol.Role, now Time, inputs []protocol.Envelope) (o
 		n.monitor.AdvanceClock(now.Monotonic, now.Wall)
 	} else {
 		context.SetTime(now.Monotonic)
+		context.InputLead = now.InputLead
 	}
 	for i := range inputs {
 		machine.HandleInput(&inputs[i])

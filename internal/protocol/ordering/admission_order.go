@@ -4,31 +4,44 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // A process that started behind a partition, and was replaced there, has the log and the messages of one
 // that starts on an old or empty disk after that replacement is gone. The second must complete the quorum
 // of all replicas, and the first must not. Only the time of the start tells them apart.
 //
-// A claim takes the later of cluster time and the wall clock, and a start the earlier. Either
-// clock thus excludes the first process, whatever the error of the other.
+// Either of two comparisons excludes the first process:
 //
-// This comparison only removes a process from that quorum, so a wrong clock admits none that the rules
-// of membership exclude. If it removes one wrongly, a restart of that process corrects it.
+//   - Its uptime exceeds the age of the owner: the time since another replica first heard of that
+//     incarnation. Both are durations, so no offset of any clock matters, and network delay only lowers the age.
+//   - It started before the claim. A claim takes the later of the wall clock and cluster time, and a start the
+//     earlier. This covers clocks that have since stopped or stepped.
+//
+// They only remove a process from that quorum, so a wrong clock admits none that the rules of
+// membership exclude. If they remove one wrongly, a restart of that process corrects it.
 
 const (
-	// admissionMargin covers the error of cluster time that a process corrects by slewing. A claim
-	// counts as later than a start only if it is so by this much.
+	// admissionMargin covers the difference of two correct wall clocks. A claim counts as later than a
+	// start only if it is so by this much.
 	admissionMargin = 250 * time.Millisecond
 	// minClaimUptime makes a claim count as later than every start before the claimant's own, despite
 	// admissionMargin and such an error in each of the two processes.
 	minClaimUptime = 3 * admissionMargin
+	// clusterTimeMargin covers the error that one-way delay causes in cluster time.
+	clusterTimeMargin = protocol.MaxClockLead
+	// maxOwnerAge keeps the sum of an age and a downtime from overflowing.
+	maxOwnerAge = 100 * 365 * 24 * time.Hour
 )
 
 // admissionOrder relates this process to the others of its replica in time.
 type admissionOrder struct {
-	slots wire.Generation // See wire.LogHeader.Admissions.
+	slots wire.Generation // See wire.Admissions.
+	// incarnationTimes and ownerTimes hold, by region, a monotonic time by which its latest incarnation
+	// and its owner existed.
+	incarnationTimes, ownerTimes [topology.MaxRegionCount]time.Duration
 	// These are the fields of the Standing.
 	startedAt          time.Duration
 	startWallTime      time.Duration
@@ -50,13 +63,51 @@ func (r *Replica) mayClaimOwnership() bool {
 	return c.IsClockConfirmed()
 }
 
-// mergeAdmissions adopts the slots of the later owners of a peer's message, before those are merged.
+// buildAdmissions describes the current owners for a message or a log header.
+func (r *Replica) buildAdmissions() wire.Admissions {
+	admissions := wire.Admissions{Slots: r.admissions.slots}
+	for region, owner := range r.membership.owners {
+		if owner != 0 {
+			admissions.Ages[region] = max(r.context.Now-r.admissions.ownerTimes[region], 0)
+		}
+	}
+	return admissions
+}
+
+// replayAdmissions adopts those of a log header. Only the wall clock can tell the time since it was written.
+func (r *Replica) replayAdmissions(header *wire.LogHeader) {
+	c, a := r.context, &r.admissions
+	a.slots = header.Admissions.Slots
+	downtime := max(c.GetWallTime()-header.WallTime, 0)
+	for region, age := range header.Admissions.Ages {
+		a.incarnationTimes[region], a.ownerTimes[region] = c.Now, c.Now-min(age, maxOwnerAge)-min(downtime, maxOwnerAge)
+	}
+}
+
+// recordIncarnationTimes notes the time of each incarnation that differs from previous.
+func (r *Replica) recordIncarnationTimes(previous wire.Generation) {
+	for region, incarnation := range r.membership.incarnations {
+		if incarnation != previous[region] {
+			r.admissions.incarnationTimes[region] = r.context.GetInputTime()
+		}
+	}
+}
+
+// mergeAdmissions adopts those of a message from the peer in sender, before its owners are merged.
 // The maximum of the slots would let one from a wrong clock hide all later claims.
-func (r *Replica) mergeAdmissions(owners, slots wire.Generation) {
+func (r *Replica) mergeAdmissions(sender int, owners wire.Generation, admissions *wire.Admissions) {
+	a, known, now := &r.admissions, &r.announcer.followed, r.context.GetInputTime()
 	for region, owner := range owners {
-		if owner > r.membership.owners[region] {
-			r.admissions.slots[region] = slots[region]
-			r.admissions.hasLearnedOwner = r.admissions.hasLearnedOwner || region == r.context.Region
+		if owner > known.owners[region] {
+			a.slots[region], a.ownerTimes[region] = admissions.Slots[region], now
+			if owner == known.incarnations[region] {
+				a.ownerTimes[region] = a.incarnationTimes[region]
+			}
+			a.hasLearnedOwner = a.hasLearnedOwner || region == r.context.Region
+		}
+		// The clocks of the claimant's node give the slot, so they must not also give the age.
+		if owner >= known.owners[region] && region != sender {
+			a.ownerTimes[region] = min(a.ownerTimes[region], now-min(admissions.Ages[region], maxOwnerAge))
 		}
 	}
 }
@@ -65,14 +116,8 @@ func (r *Replica) mergeAdmissions(owners, slots wire.Generation) {
 // the claim then has its slot, so a majority logs both before the rebuild ends.
 func (r *Replica) recordAdmission() {
 	c, a := r.context, &r.admissions
-	slot := c.GetEndedSlot()
-	// A clock that measures no majority keeps its offset, however far behind. The peers' times
-	// are then a lower bound, which may date from the start of this process.
-	if reached := max(r.decided, r.announcer.peerDecided, state.GetEndedSlot(c.View.ConfirmedTime)); reached > state.GetEndedSlot(c.ClusterTime+admissionMargin) {
-		slot = reached + state.Slot(minClaimUptime/state.SlotWidth)
-	}
-	a.slots[c.Region], a.claimedIncarnation = uint64(max(slot, state.GetEndedSlot(c.Now+c.View.WallOffset))), r.membership.owners[c.Region]
-	a.wasReplacedAtClaim = r.membership.precedesOwner
+	a.slots[c.Region] = uint64(state.GetEndedSlot(max(c.GetWallTime(), c.ClusterTime-clusterTimeMargin)))
+	a.claimedIncarnation, a.wasReplacedAtClaim = r.membership.owners[c.Region], r.membership.precedesOwner
 }
 
 // checkAdmissionOrder notes whether another process has claimed the ownership since this one started. A
@@ -86,9 +131,10 @@ func (r *Replica) checkAdmissionOrder() {
 		m.precedesOwner = owner > a.claimedIncarnation || a.wasReplacedAtClaim
 		return
 	}
-	claimTime := state.Slot(a.slots[m.self]).GetEndTime() - admissionMargin
-	// One-way delay makes cluster time wrong by up to half of a round trip.
-	delayError := max(c.View.GetMaxRoundTrip(), c.View.ClockRoundTrip) / 2
-	startTime := min(a.startWallTime, c.ClusterTime-(c.Now-a.startedAt)-max(delayError-admissionMargin, 0))
-	m.precedesOwner = a.hasLearnedOwner && a.slots[m.self] != 0 && (!c.View.Synchronized || startTime < claimTime)
+	uptime := c.Now - a.startedAt
+	// The monotonic clock omits the time for which the machine was suspended.
+	isOlderThanOwner := max(uptime, c.GetWallTime()-a.startWallTime) > c.Now-a.ownerTimes[m.self]
+	startTime := min(a.startWallTime, c.ClusterTime-uptime+clusterTimeMargin)
+	precedesClaim := startTime < state.Slot(a.slots[m.self]).GetEndTime()-admissionMargin
+	m.precedesOwner = a.hasLearnedOwner && (!c.View.Synchronized || isOlderThanOwner || precedesClaim)
 }

@@ -10,74 +10,141 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // claimUptime is the uptime of both processes of region 0 when the later one claims.
 const claimUptime = minClaimUptime
 
-var initialStanding = Standing{StartWallTime: protocoltest.StartTime}
+// clockErrors are the offsets of a process's wall clock and cluster time from the correct time.
+type clockErrors struct{ wall, cluster time.Duration }
 
-// newEmptyReplica returns a replica of region 0 that started at protocoltest.StartTime with an empty disk.
-func newEmptyReplica(t *testing.T, uptime, clockError time.Duration, standing Standing) *Replica {
-	context := protocoltest.NewContext(protocoltest.NewLayout(3, 1), 0)
-	context.View.ClockOffset, context.View.ConfirmedTime = protocoltest.StartTime+clockError, protocoltest.StartTime+uptime+clockError
-	protocoltest.AdvanceTime(context, uptime)
-	r, err := NewReplica(context, DefaultTuning, rand.New(rand.NewPCG(1, 1)), nil, 0, standing)
+// startReplica returns a replica that starts with chunks at startDelay after protocoltest.StartTime.
+func startReplica(t *testing.T, region topology.NodeID, startDelay time.Duration, offsets clockErrors, chunks ...[]byte) *Replica {
+	context, startTime := protocoltest.NewContext(protocoltest.NewLayout(3, 1), region), protocoltest.StartTime+startDelay
+	context.View.ClockOffset, context.View.WallOffset = startTime+offsets.cluster, startTime+offsets.wall
+	protocoltest.AdvanceTime(context, 0)
+	r, err := NewReplica(context, DefaultTuning, rand.New(rand.NewPCG(1, 1)), chunks, 0, Standing{StartWallTime: startTime + offsets.wall})
 	require.NoError(t, err)
 	return r
 }
 
-// announceClaim makes r claim the ownership, and returns an announcement with that claim.
-func announceClaim(r *Replica) *wire.Announcement {
-	r.membership.startIncarnation() // It outranks that of every other replica of the test.
-	r.membership.claimOwnership()
-	r.followMembership()
-	return &wire.Announcement{Incarnations: r.membership.incarnations, Owners: r.membership.owners, Admissions: r.admissions.slots}
+func advanceReplicas(duration time.Duration, replicas ...*Replica) {
+	for _, r := range replicas {
+		protocoltest.AdvanceTime(r.context, duration)
+	}
 }
 
-func isReplacedAfter(r *Replica, claim *wire.Announcement) bool {
-	r.handleAnnouncement(1, claim)
+func captureAnnouncement(r *Replica) *wire.Announcement {
+	return &wire.Announcement{Incarnations: r.membership.incarnations, Owners: r.membership.owners, Admissions: r.buildAdmissions()}
+}
+
+func captureLogChunk(t *testing.T, r *Replica) []byte {
+	r.writeLog()
+	outputs, _ := r.context.TakeOutput()
+	write, ok := outputs[len(outputs)-1].Body.(*state.LogWrite)
+	require.True(t, ok)
+	return write.Data
+}
+
+// admitClaimant lets peer hear claimant at once, and its claim after claimUptime, by which it also advances others.
+func admitClaimant(claimant, peer *Replica, others ...*Replica) {
+	claimant.membership.startIncarnation() // It outranks that of every other replica of the test.
+	claimant.followMembership()
+	peer.handleAnnouncement(0, captureAnnouncement(claimant))
+	advanceReplicas(claimUptime, append(others, claimant, peer)...)
+	claimant.membership.claimOwnership()
+	claimant.followMembership()
+	peer.handleAnnouncement(0, captureAnnouncement(claimant))
+}
+
+// replaceProcess returns a process of region 0, its replacement that started startGap later, and a peer that admitted that.
+func replaceProcess(t *testing.T, startGap time.Duration, earlierErrors, claimantErrors, peerErrors clockErrors) (earlier, claimant, peer *Replica) {
+	earlier = startReplica(t, 0, 0, earlierErrors)
+	advanceReplicas(startGap, earlier)
+	claimant, peer = startReplica(t, 0, startGap, claimantErrors), startReplica(t, 1, startGap, peerErrors)
+	admitClaimant(claimant, peer, earlier)
+	return earlier, claimant, peer
+}
+
+func isReplacedAfter(r *Replica, message *wire.Announcement) bool {
+	r.handleAnnouncement(1, message)
 	r.checkAdmissionOrder()
 	return r.IsReplaced()
 }
 
-func TestClockErrorDoesNotHideALaterClaim(t *testing.T) {
-	for name, test := range map[string]struct{ clockError, clockRoundTrip, wallError time.Duration }{
-		"behind the claim":      {-30 * time.Second, 0, time.Hour},
-		"earlier one-way delay": {850 * time.Millisecond, 1700 * time.Millisecond, time.Hour},
-		"cluster time ahead":    {time.Hour, 0, 0},
-		"wall clock ahead":      {0, 0, time.Hour},
+func TestNoCombinationOfClockOffsetsHidesALaterClaim(t *testing.T) {
+	var combinations []clockErrors
+	offsets := []time.Duration{-30 * 365 * 24 * time.Hour, -30 * time.Second, -1900 * time.Millisecond, 0, 850 * time.Millisecond, time.Hour}
+	for _, wall := range offsets {
+		for _, cluster := range offsets {
+			combinations = append(combinations, clockErrors{wall, cluster})
+		}
+	}
+	const startGap, downtime = time.Millisecond, time.Minute
+	for _, earlierErrors := range combinations {
+		for _, claimantErrors := range combinations {
+			for _, peerError := range offsets {
+				earlier, _, peer := replaceProcess(t, startGap, earlierErrors, claimantErrors, clockErrors{wall: peerError})
+				restarted := startReplica(t, 1, startGap+claimUptime+downtime, clockErrors{wall: peerError}, captureLogChunk(t, peer))
+				advanceReplicas(downtime, earlier)
+				require.True(t, isReplacedAfter(earlier, captureAnnouncement(restarted)), "%v, %v, %v", earlierErrors, claimantErrors, peerError)
+			}
+		}
+	}
+}
+
+func TestClocksThatStopOrStepDoNotHideALaterClaim(t *testing.T) {
+	for name, test := range map[string]struct {
+		earlierWallError time.Duration
+		passHour         func(earlier *Replica)
+	}{
+		"both clocks stop":                       {0, func(r *Replica) { r.context.View.ClockOffset += time.Hour }},
+		"suspension with a wall clock ahead":     {time.Hour, func(r *Replica) { r.context.View.ClockOffset += time.Hour; r.context.View.WallOffset += time.Hour }},
+		"step of a peer with a wall clock ahead": {time.Hour, func(*Replica) {}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			earlier := newEmptyReplica(t, time.Second, test.clockError, Standing{StartWallTime: protocoltest.StartTime + test.wallError})
-			earlier.context.View.ClockRoundTrip = test.clockRoundTrip
-			require.True(t, isReplacedAfter(earlier, announceClaim(newEmptyReplica(t, claimUptime, 0, initialStanding))))
+			earlier, _, peer := replaceProcess(t, 2*clusterTimeMargin, clockErrors{wall: test.earlierWallError}, clockErrors{}, clockErrors{})
+			advanceReplicas(time.Hour, peer)
+			test.passHour(earlier)
+			advanceReplicas(0, earlier)
+			require.True(t, isReplacedAfter(earlier, captureAnnouncement(peer)))
 		})
 	}
 }
 
-func TestClaimWithAClockThatIsBehindFollowsEarlierStarts(t *testing.T) {
-	for name, reportPeerTime := range map[string]func(*Replica){
-		"wall clock":     func(r *Replica) { r.context.View.WallOffset = protocoltest.StartTime },
-		"confirmed time": func(r *Replica) { r.context.View.ConfirmedTime = protocoltest.StartTime },
-		"decided slot": func(r *Replica) {
-			r.handleAnnouncement(1, &wire.Announcement{Decided: state.GetEndedSlot(protocoltest.StartTime)})
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			claimant := newEmptyReplica(t, claimUptime, -30*time.Second, initialStanding)
-			reportPeerTime(claimant)
-			require.True(t, isReplacedAfter(newEmptyReplica(t, claimUptime, 0, initialStanding), announceClaim(claimant)))
-		})
-	}
+func TestClocksOfTheClaimantAloneDoNotHideItsClaim(t *testing.T) {
+	earlier, claimant, peer := replaceProcess(t, time.Millisecond, clockErrors{}, clockErrors{-time.Hour, -time.Hour}, clockErrors{})
+	advanceReplicas(time.Hour, claimant)
+	peer.handleAnnouncement(0, captureAnnouncement(claimant))
+	require.True(t, isReplacedAfter(earlier, captureAnnouncement(peer)))
+}
+
+// After a pause, the server steps ordering with the time of its last poll and with newer messages.
+func TestOutdatedStepTimeDoesNotHideALaterClaim(t *testing.T) {
+	earlier, _, peer := replaceProcess(t, time.Millisecond, clockErrors{}, clockErrors{-time.Hour, -time.Hour}, clockErrors{})
+	advanceReplicas(time.Minute, peer)
+	earlier.context.InputLead = time.Minute
+	require.True(t, isReplacedAfter(earlier, captureAnnouncement(peer)))
+}
+
+func TestDelayedMessageExcludesALaterProcessOnlyUntilTheNext(t *testing.T) {
+	_, _, peer := replaceProcess(t, 0, clockErrors{}, clockErrors{}, clockErrors{wall: time.Hour})
+	delayed := captureAnnouncement(peer)
+	later := startReplica(t, 0, claimUptime, clockErrors{})
+	restarted := startReplica(t, 1, claimUptime+time.Minute, clockErrors{wall: time.Hour}, captureLogChunk(t, peer))
+	advanceReplicas(time.Minute, later)
+	require.True(t, isReplacedAfter(later, delayed))
+	require.False(t, isReplacedAfter(later, captureAnnouncement(restarted)))
 }
 
 func TestLoggedClaimExcludesAProcessAfterASnapshotButNotAfterARestart(t *testing.T) {
-	claim, earlier := announceClaim(newEmptyReplica(t, claimUptime, 0, initialStanding)), newEmptyReplica(t, claimUptime, 0, initialStanding)
-	require.True(t, isReplacedAfter(earlier, claim))
-	for isExpectedReplaced, standing := range map[bool]Standing{true: earlier.GetStanding(), false: initialStanding} {
-		successor := newEmptyReplica(t, claimUptime, 0, standing)
-		successor.membership.owners, successor.admissions.slots = claim.Owners, claim.Admissions // As replayed from the log.
-		require.Equal(t, isExpectedReplaced, isReplacedAfter(successor, claim))
+	earlier, _, peer := replaceProcess(t, 0, clockErrors{}, clockErrors{}, clockErrors{})
+	require.True(t, isReplacedAfter(earlier, captureAnnouncement(peer)))
+	chunks := [][]byte{captureLogChunk(t, earlier)}
+	for isExpectedReplaced, standing := range map[bool]Standing{true: earlier.GetStanding(), false: {StartWallTime: protocoltest.StartTime}} {
+		successor, err := NewReplica(earlier.context, DefaultTuning, rand.New(rand.NewPCG(1, 1)), chunks, 0, standing)
+		require.NoError(t, err)
+		require.Equal(t, isExpectedReplaced, isReplacedAfter(successor, captureAnnouncement(peer)))
 	}
 }

@@ -62,7 +62,10 @@ func (r *Replica) writeLog() {
 		return
 	}
 	write := &state.LogWrite{}
-	log.encoder.Append(&wire.LogHeader{Incarnations: header.incarnations, Complete: header.isComplete, Owners: header.owners, Admissions: r.admissions.slots})
+	log.encoder.Append(&wire.LogHeader{
+		Incarnations: header.incarnations, Complete: header.isComplete,
+		Owners: header.owners, Admissions: r.buildAdmissions(), WallTime: r.context.GetWallTime(),
+	})
 	for _, ballots := range [...][]wire.Ballot{log.ballots, log.decisions} {
 		log.encoder.Append(&wire.Consensus{Generation: header.generation, Ballots: ballots})
 		for i := range ballots {
@@ -117,8 +120,8 @@ func (r *Replica) replayChunk(chunk []byte) error {
 	for _, message := range frame.Messages {
 		switch message := message.(type) {
 		case *wire.LogHeader:
-			r.membership.incarnations, r.membership.isComplete = message.Incarnations, message.Complete
-			r.membership.owners, r.admissions.slots = message.Owners, message.Admissions
+			r.membership.incarnations, r.membership.isComplete, r.membership.owners = message.Incarnations, message.Complete, message.Owners
+			r.replayAdmissions(message)
 		case *wire.Batch:
 			if err := message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
 				return err

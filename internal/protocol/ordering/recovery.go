@@ -80,7 +80,7 @@ func (r *Replica) requestStates() {
 // buildState returns the state for a peer that has the slots up to peerDecided.
 func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 	message := r.membership.buildState()
-	message.Admissions = r.admissions.slots
+	message.Admissions = r.buildAdmissions()
 	message.Floor, message.Decided, message.HighestDurable = max(r.timeline.floor, min(r.decided, peerDecided)), r.decided, r.durability.highest
 	add := func(generation wire.Generation, ballot wire.Ballot) {
 		if count := len(message.History); count == 0 || message.History[count-1].Generation != generation {
@@ -107,7 +107,7 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 func (r *Replica) handleState(region int, message *wire.State) {
 	m := &r.membership
 	m.mergeVectors(message.Incarnations, message.Generation)
-	r.mergeAdmissions(message.Owners, message.Admissions)
+	r.mergeAdmissions(region, message.Owners, &message.Admissions)
 	m.mergeOwners(message.Owners)
 	r.followMembership()
 	r.durability.highest = max(r.durability.highest, message.HighestDurable)

@@ -54,6 +54,7 @@ func (r *Replica) followMembership() {
 	} else if m.incarnations != followed.incarnations {
 		r.context.Counters[protocol.PeerRestarts]++
 	}
+	r.recordIncarnationTimes(followed.incarnations)
 	if m.owners[m.self] != followed.owners[m.self] && m.isOwner() {
 		r.recordAdmission()
 	}
@@ -68,7 +69,7 @@ func (r *Replica) followMembership() {
 }
 
 func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
-	r.mergeAdmissions(message.Owners, message.Admissions)
+	r.mergeAdmissions(region, message.Owners, &message.Admissions)
 	isCurrent, a := r.membership.addAnnouncement(region, message), &r.announcer
 	r.followMembership()
 	r.durability.highest = max(r.durability.highest, message.HighestDurable)
@@ -121,6 +122,6 @@ func (r *Replica) announceMembership() {
 	}
 	message := r.membership.buildAnnouncement()
 	message.Decided, message.Durable = r.decided, r.updateMajorityDurable()
-	message.HighestDurable, message.Admissions = r.durability.highest, r.admissions.slots
+	message.HighestDurable, message.Admissions = r.durability.highest, r.buildAdmissions()
 	r.context.SendToGroupPeers(protocol.RoutePaced, &message)
 }

@@ -85,7 +85,8 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 	}
 	r.announcer.followed = r.membership.promise
 	r.admissions = admissionOrder{
-		slots: r.admissions.slots, startedAt: standing.StartedAt, startWallTime: standing.StartWallTime,
+		slots: r.admissions.slots, incarnationTimes: r.admissions.incarnationTimes, ownerTimes: r.admissions.ownerTimes,
+		startedAt: standing.StartedAt, startWallTime: standing.StartWallTime,
 		claimedIncarnation: standing.ClaimedIncarnation, wasReplacedAtClaim: standing.WasReplacedAtClaim, hasLearnedOwner: standing.HasLearnedOwner,
 	}
 	return r, nil

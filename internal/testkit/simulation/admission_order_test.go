@@ -98,7 +98,7 @@ func TestFutureSlotOfAnEarlierClaimDoesNotAdmitAReplacedProcess(t *testing.T) {
 			var encoder wire.LogEncoder
 			for _, message := range chunk.Messages {
 				if header, ok := message.(*wire.LogHeader); ok {
-					header.Admissions[0] += uint64(time.Hour / state.SlotWidth)
+					header.Admissions.Slots[0] += uint64(time.Hour / state.SlotWidth)
 				}
 				encoder.Append(message)
 			}
@@ -233,16 +233,27 @@ func TestGroupResumesAfterAClaimOfAReplacedProcessAndLostDisks(t *testing.T) {
 
 // A starting bare majority follows its lowest wall clock, so the cluster time of the replacement is behind too.
 func TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, checkClaimWithWallError(t, -time.Hour))
+	for name, test := range map[string]wallErrorCase{
+		"an hour":                  {claimantError: -time.Hour, startGap: 2 * time.Second, readerDelay: 3 * time.Second},
+		"before 2020":              {claimantError: -30 * 365 * 24 * time.Hour, startGap: 2 * time.Second, readerDelay: 3 * time.Second},
+		"under 2 s":                {claimantError: -1900 * millisecond, startGap: 50 * millisecond, readerDelay: time.Second, restartsReader: true},
+		"together with the writer": {claimantError: -time.Hour, writerError: -time.Hour, startGap: 50 * millisecond, readerDelay: 3 * time.Second, restartsReader: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			require.NoError(t, checkClaimWithWallError(t, test))
+		})
+	}
 }
 
-func TestClaimWithAWallClockBefore2020ExcludesTheEarlierProcess(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectFailure(t, "invalid_wall_clock_admits_replaced_process", checkClaimWithWallError(t, -30*365*24*time.Hour))
+type wallErrorCase struct {
+	claimantError, writerError time.Duration
+	startGap                   time.Duration // From the start of the earlier process to that of its replacement.
+	readerDelay                time.Duration
+	restartsReader             bool // No base clock of the time of the claim then remains.
 }
 
-func checkClaimWithWallError(t *testing.T, wallError time.Duration) error {
+func checkClaimWithWallError(t *testing.T, test wallErrorCase) error {
 	c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
 	s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
 	return c.catchFailure(func() {
@@ -252,12 +263,13 @@ func checkClaimWithWallError(t *testing.T, wallError time.Duration) error {
 		}
 		s.runFor(10 * time.Second)
 		s.restartHost(s.replaced)
-		s.runFor(2 * time.Second)
+		s.runFor(test.startGap)
 		s.replaced.replacedPeers = []*host{}
 		s.startReplacement(s.replaced, newDisk(), emptyDisk)
-		s.replaced.clock.setWallError(s.now, wallError)
+		s.replaced.clock.setWallError(s.now, test.claimantError)
+		writer.clock.setWallError(s.now, test.writerError)
 		s.restartHost(writer)
-		s.runFor(3 * time.Second)
+		s.runFor(test.readerDelay)
 		s.restartHost(reader)
 		s.waitUntilReady()
 		writerDisk := writer.disk.cloneDurable()
@@ -265,6 +277,10 @@ func checkClaimWithWallError(t *testing.T, wallError time.Duration) error {
 		s.commitOnce(writer, s.newIncrement())
 		s.replaceDisk(writer, writerDisk, oldDisk)
 		s.isolateHosts(writer)
+		if test.restartsReader {
+			s.crashHost(reader, 0)
+			s.restartHost(reader)
+		}
 		s.runFor(time.Second)
 		s.restartHost(writer)
 		s.requireCommitSurvives([]*host{writer, reader})

@@ -37,7 +37,7 @@ func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAMonotonicStep(t *testing.
 }
 
 // A starting bare majority measures its wall clocks through one-way delay, so cluster time settles
-// 850 ms behind them. That outlasts the delay, and moves the start of region 0 before its predecessor's claim.
+// 850 ms behind them. That outlasts the delay, and must not move the start of region 0 before its predecessor's claim.
 func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAStartDuringOneWayDelay(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(3, 1), func(s *script) {
@@ -50,7 +50,26 @@ func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAStartDuringOneWayDelay(t 
 		s.runFor(5 * time.Second)
 		removeDelay()
 		s.restartHost(s.hosts[2])
-		s.expectExclusionUntilRestart(h)
+		require.Equal(t, 1, s.readCounter(s.hosts[1]))
+	})
+}
+
+func TestWallClockOfAPeerDoesNotExcludeTheNextProcess(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		h := s.hosts[0]
+		s.crashAllHostsAfterClaim(h, time.Second)
+		s.hosts[1].clock.setWallError(s.now, time.Hour)
+		s.restartHost(h)
+		s.restartHost(s.hosts[1])
+		s.runFor(3 * time.Second)
+		s.restartHost(s.hosts[2])
+		s.waitUntilReady()
+		s.replaceDisk(h, newDisk(), emptyDisk)
+		s.crashHost(s.hosts[2], 1)
+		s.restartHost(h)
+		s.restartHost(s.hosts[2])
+		require.Equal(t, 1, s.readCounter(s.hosts[2]))
 	})
 }
 
@@ -76,7 +95,7 @@ func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterALaterRestartOfItsPredeces
 	})
 }
 
-// The log of region 0 holds the last claim, so the allowance for one-way delay does not apply.
+// The log of region 0 holds the last claim, so the delay of messages does not matter.
 func TestRestartAfterAClaimCompletesTheQuorumOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(3, 1), func(s *script) {
