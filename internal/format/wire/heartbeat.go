@@ -126,6 +126,9 @@ type Heartbeat struct {
 	NeedsReceiver bool
 	// IsStopping is set if the sender is about to stop, and should be replaced as if it were slow.
 	IsStopping bool
+	// GroupsWithoutList holds the groups whose replica in the sender's region sends that region no Congestion,
+	// in ascending order. To a node of the sender's region, it holds at most the sender's group.
+	GroupsWithoutList []int
 }
 
 func (*Heartbeat) getKind() messageKind { return kindHeartbeat }
@@ -158,6 +161,14 @@ func (m *Heartbeat) code(c *coder) {
 	codec.Uvarint(&c.Coder, &m.Stage)
 	codec.Bool(&c.Coder, &m.NeedsReceiver)
 	codec.Bool(&c.Coder, &m.IsStopping)
+	c.codeGroups(&m.GroupsWithoutList)
+}
+
+func (c *coder) codeGroups(groups *[]int) {
+	codec.Length(&c.Coder, groups)
+	for i := range *groups {
+		c.codeGroup(&(*groups)[i])
+	}
 }
 
 // Probe is the heartbeat of a direct link between nodes that share neither a region nor a group.
@@ -184,12 +195,7 @@ type FrontierRequest struct{ Groups []int }
 
 func (*FrontierRequest) getKind() messageKind { return kindFrontierRequest }
 
-func (m *FrontierRequest) code(c *coder) {
-	codec.Length(&c.Coder, &m.Groups)
-	for i := range m.Groups {
-		c.codeGroup(&m.Groups[i])
-	}
-}
+func (m *FrontierRequest) code(c *coder) { c.codeGroups(&m.Groups) }
 
 // Frontier answers a FrontierRequest for one group, with the highest GroupStatus.Frontier that the sender knows of.
 type Frontier struct {

@@ -16,7 +16,7 @@ const congestionLifetime = 2 * time.Second
 func (m *Monitor) HandleCongestion(from topology.NodeID, congestion *wire.Congestion) {
 	peer := m.findNeighbor(from)
 	if congestion.IsRelayed {
-		if m.context.View.Health[m.context.GetLocalReplica(congestion.Group)] < wire.Inactive {
+		if !m.lacksLocalList(m.context.View, congestion.Group) {
 			return
 		}
 		peer = &m.row[congestion.Group]
@@ -35,6 +35,24 @@ func (m *Monitor) getCongestion(peer *neighbor) *wire.Congestion {
 	return peer.congestion
 }
 
+// lacksLocalList reports whether the local replica of group sends its region no list, because it is
+// not active or hears too few active peers for a median.
+func (m *Monitor) lacksLocalList(view *protocol.View, group int) bool {
+	if view.Health[m.context.GetLocalReplica(group)] >= wire.Inactive {
+		return true
+	}
+	if group != m.context.Group {
+		return len(m.row[group].heartbeat.GroupsWithoutList) > 0
+	}
+	activeCount := 1
+	for region := range m.column {
+		if m.isActive(&m.column[region]) {
+			activeCount++
+		}
+	}
+	return !m.isRepresentative(activeCount)
+}
+
 // sendCongestion passes on a new list of this node: to its group as it is, and to its
 // region with each delay replaced by the median of the replicas'. A queue that is long
 // in one region only is served by the others, and no reason to refuse anything.
@@ -48,6 +66,14 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 	}
 	c := m.context
 	own, agreed := m.column[c.Region].congestion, new(wire.Congestion)
+	for region := range m.column {
+		if region != c.Region {
+			send(c.GetGroupPeer(region), protocol.RouteLazy, own)
+		}
+	}
+	if m.congestionChanged = false; m.lacksLocalList(c.View, c.Group) {
+		return
+	}
 	for _, entry := range own.Partitions {
 		var buffer [topology.MaxRegionCount]time.Duration
 		delays := append(buffer[:0], entry.Delay)
@@ -56,13 +82,8 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 				delays = append(delays, m.getCongestion(peer).FindDelay(entry.Partition))
 			}
 		}
-		if entry.Delay = getLowerMedian(delays); entry.Delay > 0 && m.isRepresentative(len(delays)) {
+		if entry.Delay = getLowerMedian(delays); entry.Delay > 0 {
 			agreed.Partitions = append(agreed.Partitions, entry)
-		}
-	}
-	for region := range m.column {
-		if region != c.Region {
-			send(c.GetGroupPeer(region), protocol.RouteLazy, own)
 		}
 	}
 	for group := range m.row {
@@ -70,7 +91,7 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 			send(c.GetLocalReplica(group), protocol.RouteLazy, agreed)
 		}
 	}
-	m.row[c.Group].congestion, m.row[c.Group].congestionUntil, m.congestionChanged = agreed, c.Now+congestionLifetime, false
+	m.row[c.Group].congestion, m.row[c.Group].congestionUntil = agreed, c.Now+congestionLifetime
 }
 
 func (m *Monitor) isBlockedPartition(entry wire.PartitionDelay) bool {
@@ -89,7 +110,7 @@ func (m *Monitor) relayBlockedPartitions(group int, send SendFunc) {
 	for region := range m.column {
 		switch peer := &m.column[region]; {
 		case region == c.Region || !m.isResponsive(peer):
-		case peer.heartbeat.Health[group] >= wire.Inactive:
+		case slices.Contains(peer.heartbeat.GroupsWithoutList, group):
 			receivers = append(receivers, c.GetGroupPeer(region))
 		case region < c.Region:
 			return
@@ -104,8 +125,8 @@ func (m *Monitor) relayBlockedPartitions(group int, send SendFunc) {
 	}
 }
 
-// forwardRelayedList passes a list of group from another region to the local replicas of
-// blocked groups, which may have no peer left to relay it.
+// forwardRelayedList passes a list of group from another region to the local replicas whose
+// own group is blocked or has no local list. They may have no peer left to relay it.
 func (m *Monitor) forwardRelayedList(group int, send SendFunc) {
 	c, source := m.context, &m.row[group]
 	if !source.hasNewRelayedList {
@@ -113,7 +134,7 @@ func (m *Monitor) forwardRelayedList(group int, send SendFunc) {
 	}
 	source.hasNewRelayedList = false
 	for receiver := range m.row {
-		if receiver != c.Group && receiver != group && source.congestion.IsRelayed && c.IsGroupBlocked(receiver) {
+		if source.congestion.IsRelayed && m.isHeard(&m.row[receiver]) && (c.IsGroupBlocked(receiver) || m.lacksLocalList(c.View, receiver)) {
 			send(c.GetLocalReplica(receiver), protocol.RouteLazy, source.congestion)
 		}
 	}
@@ -131,7 +152,7 @@ func (m *Monitor) dropOverduePartitions(peer *neighbor) {
 
 func (m *Monitor) updateCongestion(view *protocol.View) {
 	for group := range m.row {
-		if view.Health[m.context.GetLocalReplica(group)] >= wire.Inactive {
+		if m.lacksLocalList(view, group) {
 			m.dropOverduePartitions(&m.row[group])
 		}
 		if current := m.getCongestion(&m.row[group]); current != view.Congestion[group] {

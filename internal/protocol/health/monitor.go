@@ -310,6 +310,11 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 			heartbeat.Health = append(heartbeat.Health, m.judgeGroupPeer(region))
 		}
 	}
+	for group := range m.row {
+		if (isColumn || group == c.Group) && m.lacksLocalList(view, group) {
+			heartbeat.GroupsWithoutList = append(heartbeat.GroupsWithoutList, group)
+		}
+	}
 	route := protocol.RouteLazy
 	if c.Now >= m.activeUntil {
 		route = protocol.RouteUrgent

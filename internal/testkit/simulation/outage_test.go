@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -235,17 +234,20 @@ func TestBlockedPartitionIsRefusedBesideAReplicaThatHearsNoPeer(t *testing.T) {
 	t.Parallel()
 	runScript(t, newScriptProfile(3, 3), func(s *script) {
 		s.blockPartitionOfGroup0()
-		isolated, coordinator := s.getHost(0, 0).id, s.getHost(0, 2)
+		s.runFor(2 * time.Second)
+		isolated := s.getHost(0, 0).id
 		s.network.blockLinks(func(from, to topology.NodeID) bool {
 			return (from == isolated || to == isolated) && s.layout.GetGroup(from) == s.layout.GetGroup(to)
 		})
-		s.runFor(10 * time.Second)
-		var violation error
-		sent := s.sendCall(coordinator, &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), coordinator)})
-		if err := s.waitForReply(sent).Err; err.Code != txn.CodeUnavailable {
-			violation = fmt.Errorf("a request for a blocked partition was admitted: %w", err)
+		// The requests also cover the change from the local replica's list to a relayed one.
+		for round := range 220 {
+			for group := range s.layout.GroupCount {
+				h := s.getHost(0, group)
+				refused := s.sendCall(h, &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), h)})
+				require.Equal(t, txn.CodeUnavailable, s.waitForReply(refused).Err.Code, "node %d, round %d", h.id, round)
+			}
+			s.runFor(50 * millisecond)
 		}
-		knownbug.ExpectFailure(t, "blocked_list_empty_behind_blocked_links", violation)
 	})
 }
 
