@@ -78,6 +78,7 @@ type callState struct {
 	hedge, queued, done bool
 	isBulk              bool
 	hasResultMemory     bool
+	hasRetainedAttempt  bool // See retainExcludedRead.
 }
 
 // countRegularAttempts omits the attempts that exceeded their read allowance. Those were neither late
@@ -279,6 +280,9 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 	pending := answered.getCall()
 	switch result.Verdict {
 	case txn.VerdictExcluded:
+		if c.retainExcludedRead(answered, result) {
+			return
+		}
 		answered.removeCall()
 		if result.NeededBytes > 0 {
 			pending.neededBytes = max(pending.neededBytes, result.NeededBytes)

@@ -140,3 +140,30 @@ func TestReadIsStampedOnceMoreIfAGroupLoadsItOnlyInSlowReplicas(t *testing.T) {
 		require.Len(t, h.stamps, test.expectedAttemptCount, "%+v", test)
 	}
 }
+
+// excludeFirstRead submits a read, which a region that skips it excludes in answer to two pulls.
+func (h *harness) excludeFirstRead() (first, second *attempt) {
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Get)})
+	first = h.takeAttempt()
+	h.receiveResult(3, &wire.Result{Ref: first.Ref, Verdict: txn.VerdictExcluded})
+	second = h.takeAttempt()
+	h.receiveResult(3, &wire.Result{Ref: first.Ref, Verdict: txn.VerdictExcluded})
+	return first, second
+}
+
+func TestReadThatOneRegionExcludesTakesTheResultOfAnother(t *testing.T) {
+	h := newHarness(t)
+	first, _ := h.excludeFirstRead()
+	h.sendResult(first)
+	h.runTick()
+	require.Len(t, h.replies, 1)
+	require.Nil(t, h.replies[0].Err)
+}
+
+func TestRetainedAttemptDelaysNoThirdOne(t *testing.T) {
+	h := newHarness(t)
+	_, second := h.excludeFirstRead()
+	h.receiveResult(0, &wire.Result{Ref: second.Ref, Verdict: txn.VerdictExcluded})
+	h.runTick()
+	require.Len(t, h.stamps, 3)
+}

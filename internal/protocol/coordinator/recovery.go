@@ -100,6 +100,27 @@ func (c *Coordinator) restampCall(pending *call, b *batch) {
 	}
 }
 
+// retainExcludedRead follows an exclusion of excluded, and reports whether that attempt stays open beside a second one.
+// A region that skips a read reports it as excluded, and a substituted report can carry that verdict into a region that
+// loads it. Another region may still send the result, so the first attempt of a small read stays until the second is excluded.
+func (c *Coordinator) retainExcludedRead(excluded attempt, result *wire.Result) bool {
+	pending := excluded.getCall()
+	switch {
+	case pending.hasRetainedAttempt && excluded != pending.attempts[0]:
+		pending.attempts[0].removeCall()
+		pending.attempts, pending.hasRetainedAttempt = slices.Delete(pending.attempts, 0, 1), false
+	case pending.isFirstSmallRead() && result.NeededBytes == 0 && len(excluded.batch.notices) == 0:
+		c.restampCall(pending, excluded.batch)
+		pending.hasRetainedAttempt = pending.queued
+	}
+	return pending.hasRetainedAttempt
+}
+
+// isFirstSmallRead reports whether pending is a small read with one attempt.
+func (pending *call) isFirstSmallRead() bool {
+	return pending.plan.ReadOnly && pending.attemptCount == 1 && !pending.hasLargeResponse
+}
+
 func (c *Coordinator) getPullDelay() time.Duration {
 	return c.context.View.GetMaxRoundTrip()/2 + pullMargin
 }
@@ -132,7 +153,7 @@ func (c *Coordinator) lacksResultSource(b *batch) bool {
 // lacksHealthyReader reports whether pending is a small read with one attempt, of which some group loads
 // the values only in replicas that have since become slow. No pull of another region can supply its result.
 func (c *Coordinator) lacksHealthyReader(pending *call, b *batch) bool {
-	return pending.plan.ReadOnly && pending.attemptCount == 1 && !pending.hasLargeResponse &&
+	return pending.isFirstSmallRead() &&
 		slices.ContainsFunc(pending.plan.Groups, func(group int) bool { return !c.context.HasHealthyReplica(group, b.resultRegions) })
 }
 
