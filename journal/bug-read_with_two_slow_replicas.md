@@ -13,4 +13,12 @@ call of those seeds now takes 3.95 round trips. It costs at most one attempt per
 Loading every read in all five regions would end that, at two and a half times the disk reads. The latency promise
 does not cover faults.
 
+**No regression.** The documented figure rose from 4.6 to 4.8 only because more seeds were run. Both versions were compared on seeds 1 to 40, with 2 s of the test's load.
+The table has the median and the maximum of each seed's slowest call, in round trips.
+
+| Added disk latency by region, ms | 83e5266 | With the fix |
+| --- | --- | --- |
+| 300, 300, 0, 0, 0 | 4.39, 12.31 | 3.65, 3.99 |
+| 300, 40, 15, 15, 15 | 3.97, 5.15 | 3.18, 4.67 |
+
 **Tests.** `TestReadIsStampedOnceMoreIfAGroupLoadsItOnlyInSlowReplicas`. `simulation.TestReadsInFlightWhenTwoDisksBecomeSlowKeepTheContract` is expected to fail.
