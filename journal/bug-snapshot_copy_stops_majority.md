@@ -17,4 +17,11 @@ A second review found no small change either. None of these was built:
 | Lend ordering the idle memory of execution | It raises the limit, but a copy can take hours. |
 | Execute on the old store meanwhile | It lacks the slots whose records are deleted. |
 
-**Test.** `simulation.TestBareMajorityCommitsWhileAMemberCopiesASnapshot`, expected to fail.
+**A second limit.** The copying replica cannot learn the decisions of the slots that it missed, and closes no slot more than 2,048 instances after its decided prefix.
+With small trades and the simulator's default memory, the last commit came 6.8 s after its return at 400 trades per second, and 32 s after it at 20. With 4,096 instances
+the former became 13.8 s. Each figure is from one run. Reading batches back from the log would thus pass the first test, but not help a busy group.
+
+A fix must let the replica forget decided slots that only its log and one peer's store hold. If that store is then lost, the replica has to replay hours of log, and
+exchange its state, in parts. That changes the rules of recovery, and was not built. Voting throughout a copy would also grow the log without a bound, and keep deleted values in it.
+
+**Tests.** `simulation.TestBareMajorityCommitsWhileAMemberCopiesASnapshot` and `simulation.TestBareMajorityCommitsInManySlotsWhileAMemberCopiesASnapshot`, both expected to fail.
