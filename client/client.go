@@ -43,7 +43,7 @@ type Client struct {
 	goroutines    sync.WaitGroup
 	monitorSignal chan struct{}
 	totals        *inFlightTotals
-	clusterID     *sharedClusterID // What any listed endpoint has last reported.
+	cluster       *clusterSelection
 
 	separatesLargeCalls bool
 
@@ -122,7 +122,7 @@ func createClient(options Options) *Client {
 		options:           options,
 		origin:            options.Clock(),
 		totals:            new(inFlightTotals),
-		clusterID:         new(sharedClusterID),
+		cluster:           newClusterSelection(),
 		monitorSignal:     make(chan struct{}, 1),
 		retryBudget:       newBudget(retryTokensPerRequest, maxRetryTokens),
 		hedgeBudget:       newBudget(hedgeTokensPerRequest, maxHedgeTokens),

@@ -27,29 +27,28 @@ func (s *sharedClusterID) getID() string {
 func (c *Client) recordNode(e *endpoint, header apicodec.Header) {
 	e.node = *header.Node
 	if !e.isDiscovered {
-		c.clusterID.setID(e.node.ClusterID)
-		e.clusterID.setID(e.node.ClusterID)
+		c.cluster.recordID(e.address, e.node.ClusterID)
 	} else if e.node.ClusterID == "" && header.IsUnavailable { // It may join any cluster. If available, it runs an earlier release.
 		e.endSession(errOtherCluster)
 	}
-	c.disconnectOtherClusters()
-	c.discoverStandby(e)
+	if c.disconnectOtherClusters(); e.isConnected {
+		c.discoverStandby(e)
+	}
 }
 
 func (c *Client) disconnectOtherClusters() {
 	for _, e := range c.endpoints {
 		if e.isConnected && c.isInOtherCluster(e) {
-			e.endSession(errOtherCluster)
+			e.endSession(c.cluster.describeConflict())
 		}
 	}
 }
 
 func (c *Client) isInOtherCluster(e *endpoint) bool {
 	if e.isDiscovered {
-		return e.node.ClusterID != c.clusterID.getID()
+		return e.node.ClusterID != c.cluster.standbyID.getID()
 	}
-	latestID := e.clusterID.getID() // A node that has not joined a cluster has no ID.
-	return e.node.ClusterID != latestID && e.node.ClusterID != "" && latestID != ""
+	return e.node.ClusterID != c.cluster.selectedID.getID() && e.node.ClusterID != "" // A node that has not joined a cluster has no ID.
 }
 
 // isClusterInDoubt reports whether a connection that is being opened may show that the discovered
@@ -60,7 +59,7 @@ func (c *Client) isClusterInDoubt() bool {
 
 // endSession disconnects e, which at once gets no further call and delivers no further reply.
 func (e *endpoint) endSession(cause error) {
-	e.isConnected = false
+	e.isConnected, e.connectionErr = false, cause
 	e.session.disconnect(cause)
 }
 

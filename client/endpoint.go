@@ -41,8 +41,6 @@ type endpoint struct {
 
 	// isDiscovered marks a standby that Options.Endpoints does not list.
 	isDiscovered bool
-	// clusterID is what the address of a listed endpoint has last reported.
-	clusterID *sharedClusterID
 	// mayHaveMoved is set from the reset of a listed endpoint's session until the next one opens or fails to.
 	mayHaveMoved  bool
 	connectionErr error
@@ -76,7 +74,7 @@ type connectionState struct {
 }
 
 func newEndpoint(address string, isFallback bool) *endpoint {
-	return &endpoint{address: address, isFallback: isFallback, clusterID: new(sharedClusterID), senderSignal: make(chan struct{}, 1)}
+	return &endpoint{address: address, isFallback: isFallback, senderSignal: make(chan struct{}, 1)}
 }
 
 // selectEndpoint returns the connected endpoint that should get call next, does not
@@ -85,6 +83,9 @@ func newEndpoint(address string, isFallback bool) *endpoint {
 func (c *Client) selectEndpoint(call *call, filter func(*endpoint) bool, now time.Duration) *endpoint {
 	c.disconnectOtherClusters()
 	bestIndex, bestCost, isStarting := -1, 0, c.isStarting(now)
+	if isStarting && !c.cluster.hasRoutedCall.Load() { // Another endpoint may be about to name a different cluster.
+		return nil
+	}
 	for offset := range c.endpoints {
 		index := (c.currentIndex + offset) % len(c.endpoints)
 		e := c.endpoints[index]
@@ -111,6 +112,7 @@ func (c *Client) selectEndpoint(call *call, filter func(*endpoint) bool, now tim
 	if call.lastEndpoint == nil && !call.isOutstanding() {
 		c.currentIndex = bestIndex
 	}
+	c.cluster.hasRoutedCall.Store(true)
 	return c.endpoints[bestIndex]
 }
 

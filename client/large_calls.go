@@ -43,10 +43,10 @@ func (c *Client) selectClient(call *call, transaction *Txn) *Client {
 	}
 	if *selected == nil {
 		large := createClient(c.options)
-		large.totals, large.clusterID = c.totals, c.clusterID
+		large.totals, large.cluster = c.totals, c.cluster
 		for _, e := range c.endpoints { // A discovered one may be the only node that runs.
 			copied := newEndpoint(e.address, e.isFallback)
-			copied.isDiscovered, copied.mayHaveMoved, copied.clusterID = e.isDiscovered, e.mayHaveMoved, e.clusterID
+			copied.isDiscovered, copied.mayHaveMoved = e.isDiscovered, e.mayHaveMoved
 			large.endpoints = append(large.endpoints, copied)
 		}
 		large.startGoroutines()

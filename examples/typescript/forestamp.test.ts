@@ -6,6 +6,7 @@ import { createServer, type IncomingMessage, type RequestListener } from "node:h
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { CommitError, commitTransaction, type Transaction } from "./forestamp.js";
 import { ServerNode } from "./nodes.js";
 
@@ -155,4 +156,34 @@ test("a transaction with an absent or inexact operand has no effect", async () =
     await assert.rejects(commitTransaction([nodeUrl], transaction as Transaction), { isOutcomeUnknown: false }, JSON.stringify(transaction));
   }
   assert.equal(await readValue(key), undefined);
+});
+
+/** Starts a node that commits every call, and whose cluster the test can change. */
+async function startScriptedNode(context: TestContext, clusterId: string) {
+  const node = { clusterId, commitCount: 0, url: "" };
+  node.url = await startServer(context, (request, response) => {
+    if (request.method === "POST") node.commitCount++;
+    response.end(JSON.stringify({ committed: true, node: { clusterId: node.clusterId }, clusterTimeUs: `${Date.now() * 1000}` }));
+  });
+  return node;
+}
+
+test("the cluster changes only once all URLs lead to the new one", async (context) => {
+  const [own, moved] = [await startScriptedNode(context, "earlier"), await startScriptedNode(context, "earlier")];
+  const commitIncrement = () => commitTransaction([own.url, moved.url], newIncrement("key"));
+  while (own.commitCount === 0) await commitIncrement();
+  moved.clusterId = "later";
+  for (let index = 0; index < 20; index++) await Promise.all([commitIncrement(), sleep(60)]); // A poll notices the change.
+  const expectedCount = moved.commitCount;
+  for (let index = 0; index < 50; index++) await commitIncrement();
+  assert.equal(moved.commitCount, expectedCount);
+  own.clusterId = "later";
+  while (moved.commitCount === expectedCount) await commitIncrement();
+});
+
+test("nodes that name two clusters before the first call are both refused", async (context) => {
+  const first = new ServerNode((await startScriptedNode(context, "first")).url);
+  const second = new ServerNode((await startScriptedNode(context, "second")).url, first.cluster);
+  await Promise.all([first.pollNode(), second.pollNode()]);
+  for (const node of [first, second]) assert.match(node.cluster.findConflict(node.baseUrl) ?? "", /last led to cluster second/);
 });

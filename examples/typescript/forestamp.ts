@@ -137,6 +137,9 @@ export async function commitTransaction(
 
   async function sendCall(node: ServerNode): Promise<Reply<CommitResponse>> {
     if (node.clockOffsetMs === undefined) return { error: { message: node.pollError } };
+    const conflict = node.cluster.findConflict(node.baseUrl);
+    if (conflict) return { error: { code: "UNAVAILABLE", message: conflict } };
+    node.cluster.hasRoutedCall = true;
     // The ID must exist before the first send, whose reply may be lost. It carries
     // the cluster time, so the local clock does not matter.
     requestId ??= createRequestId(performance.now() + node.clockOffsetMs);

@@ -14,6 +14,8 @@ const pollIntervalMs = 10;
 /** A node is stalled while a poll takes this much longer than those of the fastest node. */
 const maxExtraDelayMs = 25;
 const pollTimeoutMs = 2000;
+/** The first call waits this long for all nodes to name their cluster. */
+const startTimeoutMs = 250;
 
 /** Calls a node. A transport failure or a proxy's page becomes an error body without an outcome. */
 export async function callNode<T>(url: string, timeoutMs: number, body?: object): Promise<Reply<T>> {
@@ -31,8 +33,28 @@ export async function callNode<T>(url: string, timeoutMs: number, body?: object)
   }
 }
 
+/** The cluster changes only once no URL has last led to it. If the URLs disagree before the first call, none is selected. */
+class ClusterSelection {
+  hasRoutedCall = false;
+  #selectedId?: string;
+  readonly #reportedIds = new Map<string, string>();
+
+  recordId(baseUrl: string, clusterId?: string): void {
+    if (!clusterId) return; // The node has joined no cluster.
+    this.#reportedIds.set(baseUrl, clusterId);
+    if (new Set(this.#reportedIds.values()).size === 1) this.#selectedId = clusterId;
+    else if (!this.hasRoutedCall) this.#selectedId = undefined;
+  }
+
+  /** Returns a message if baseUrl has last led to a cluster that is not selected. */
+  findConflict(baseUrl: string): string | undefined {
+    if ((this.#reportedIds.get(baseUrl) ?? this.#selectedId) === this.#selectedId) return undefined;
+    return `the nodes are not in one cluster${[...this.#reportedIds].map(([url, id]) => `; ${url} last led to cluster ${id}`).join("")}`;
+  }
+}
+
 export class ServerNode {
-  /** Its latest poll was answered, and did not say that it is lagging. */
+  /** Its latest poll was answered from the selected cluster, and did not say that it is lagging. */
   isReady = false;
   isStalled = false;
   meanDelayMs = Infinity;
@@ -43,7 +65,10 @@ export class ServerNode {
   #poll = Promise.resolve();
   #isOffsetConfirmed = false;
 
-  constructor(readonly baseUrl: string) {}
+  constructor(
+    readonly baseUrl: string,
+    readonly cluster = new ClusterSelection(),
+  ) {}
 
   /** Waits for the open poll, or for a new one. */
   pollNode(): Promise<void> {
@@ -53,11 +78,12 @@ export class ServerNode {
 
   async #sendPoll(): Promise<void> {
     const sentAt = (this.pollSentAt = performance.now());
-    const reply = await callNode<{ clusterTimeUs: string; lagging?: boolean; unavailable?: boolean }>(`${this.baseUrl}/v1/node`, pollTimeoutMs);
+    const reply = await callNode<{ node?: { clusterId?: string }; clusterTimeUs: string; lagging?: boolean; unavailable?: boolean }>(`${this.baseUrl}/v1/node`, pollTimeoutMs);
     const delayMs = performance.now() - sentAt;
     this.pollSentAt = undefined;
-    this.isStalled = "error" in reply;
-    this.isReady = "value" in reply && !reply.value.lagging;
+    if ("value" in reply) this.cluster.recordId(this.baseUrl, reply.value.node?.clusterId);
+    this.isStalled = "error" in reply || this.cluster.findConflict(this.baseUrl) !== undefined;
+    this.isReady = "value" in reply && !reply.value.lagging && !this.isStalled;
     if ("error" in reply) {
       this.pollError = reply.error.message ?? "no error message";
     } else {
@@ -75,6 +101,7 @@ export class ServerNode {
 
 export class Region {
   readonly #nodes: ServerNode[];
+  readonly #cluster = new ClusterSelection();
   readonly #watchers = new Set<() => void>();
   #timer?: NodeJS.Timeout;
   #tickAt = -Infinity;
@@ -83,14 +110,16 @@ export class Region {
 
   constructor(baseUrls: string[]) {
     if (baseUrls.length === 0) throw new RangeError("baseUrls is empty");
-    this.#nodes = baseUrls.map((baseUrl) => new ServerNode(baseUrl));
+    this.#nodes = baseUrls.map((baseUrl) => new ServerNode(baseUrl, this.#cluster));
   }
 
   /** After an idle period, waits until a node is known to be ready or all have been polled. */
   async refreshNodes(): Promise<void> {
     if (performance.now() - this.#tickAt < 1000 && this.#nodes.some((node) => node.isReady)) return;
+    for (const node of this.#nodes) node.isReady = false; // Its URL may now lead to another cluster.
     await new Promise<unknown>((resolve) => {
-      Promise.all(this.#nodes.map((node) => node.pollNode().then(() => node.isReady && resolve(node)))).then(resolve);
+      const handleReady = () => (this.#cluster.hasRoutedCall ? resolve(undefined) : setTimeout(resolve, startTimeoutMs).unref());
+      Promise.all(this.#nodes.map((node) => node.pollNode().then(() => node.isReady && handleReady()))).then(resolve);
     });
   }
 

@@ -10,6 +10,7 @@ from uuid import UUID
 
 import grpc
 from forestamp import AsyncClient, NotCommittedError, Options, OutcomeUnknownError, Txn
+from forestamp._cluster_selection import ClusterSelection
 from forestamp._node import Node
 from forestamp.v1 import forestamp_pb2 as pb
 
@@ -116,7 +117,7 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
             self.assertAlmostEqual(((await client.create_request_id()).int >> 80) / 1000, node.cluster_time, delta=60)
 
     async def test_delayed_message_does_not_move_the_cluster_time_back(self) -> None:
-        node = Node("node:1", False, Options())
+        node = Node("node:1", False, Options(), ClusterSelection())
         node._handle_message(pb.CommitStreamResponse(node=pb.Node(), cluster_time_us=CLUSTER_TIME * 10**6), 0)
         for is_pong in (False, True):
             node._handle_message(pb.CommitStreamResponse(pong=is_pong, cluster_time_us=(CLUSTER_TIME + 1) * 10**6), 3600)

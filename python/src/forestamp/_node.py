@@ -10,6 +10,7 @@ from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 from uuid import UUID
 
+from ._cluster_selection import ClusterSelection
 from ._options import Options
 from ._probe import probe_address
 from ._stream import Stream
@@ -83,8 +84,9 @@ class Attempt:
 
 
 class Node:
-    def __init__(self, address: str, is_fallback: bool, options: Options) -> None:
-        self.address, self.is_fallback, self._options = address, is_fallback, options
+    def __init__(self, address: str, is_fallback: bool, options: Options, cluster: ClusterSelection) -> None:
+        self.address, self.is_fallback, self._options, self._cluster = address, is_fallback, options, cluster
+        self.is_first_connection_pending = True
         self.identity = pb.Node()
         self.is_connected = self.is_lagging = self.is_unavailable = self.is_stalled = self.is_late = False
         self.connection_error = f"connection to {address}: no message yet"
@@ -111,6 +113,7 @@ class Node:
     def start_attempt(self, call: Call, is_hedge: bool = False) -> None:
         call.attempts[self] = self.attempts[self._next_tag] = Attempt(call, self._next_tag, is_hedge, self._total_write_wait)
         call.tried_nodes.append(self)
+        self._cluster.has_routed_call = True
         self._unsent.append(self._next_tag)
         self._next_tag += 1
         self._has_output.set()
@@ -176,6 +179,7 @@ class Node:
                 cause = repr(error)
             finally:
                 self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
+                self.is_first_connection_pending = False
                 self._unsent.clear()
                 self._unanswered_calls.clear()
                 for attempt in list(self.attempts.values()):
@@ -260,11 +264,13 @@ class Node:
                 self.clock_offset = min(self.clock_offset, cluster_time - self._pinged_at)
 
     def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
+        if message.HasField("node"):
+            self.identity, self.is_first_connection_pending = message.node, False
+            self._cluster.record_id(self.address, message.node.cluster_id)
+        self._cluster.check_id(self.identity.cluster_id)
         self._heard_at, self._has_received = now, True
         self._record_cluster_time(message, now)
         self.is_lagging, self.is_unavailable, self.commit_latency = message.lagging, message.unavailable, message.commit_latency_us / 1e6
-        if message.HasField("node"):
-            self.identity = message.node
         if not self.is_connected:
             self.is_connected, self.is_stalled, self.is_late = True, False, False
             self._send_ping(now)

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import Iterable, Sequence
 
+from ._cluster_selection import ClusterSelection
 from ._node import Node
 from ._options import Options
 from ._waiters import CallLimiter, WaitQueue
@@ -12,7 +13,7 @@ TICK_INTERVAL = 0.005
 _IDLE_TICK_INTERVAL = 1.0
 # The most that one tick counts towards the timeouts of waiting calls. A blocked event loop can neither connect nor free a slot.
 _MAX_TICK_DURATION = 0.1
-# A new client waits this long for its endpoints before it uses a fallback.
+# A new client waits this long for its endpoints to name their cluster, and before it uses a fallback.
 _START_TIMEOUT = 0.25
 
 
@@ -39,7 +40,8 @@ class Router:
         for address in addresses:
             if not address.rpartition(":")[0] or not address.rpartition(":")[2].isdigit():
                 raise ValueError(f"endpoint {address!r} is not host:port; expected a list of such addresses")
-        self.nodes = [Node(address, address not in endpoints, options) for address in addresses]
+        self._cluster = ClusterSelection()
+        self.nodes = [Node(address, address not in endpoints, options, self._cluster) for address in addresses]
         self.hedge_budget = Budget()
         self._has_new_call, self._monitor_signal = False, asyncio.Event()
         self._started_at = time.monotonic()
@@ -51,12 +53,14 @@ class Router:
         self._has_new_call = True
         self._monitor_signal.set()
         is_starting = time.monotonic() < self._started_at + _START_TIMEOUT
+        if is_starting and any(node.is_first_connection_pending and not node.is_fallback for node in self.nodes):
+            return None
 
         def get_cost(node: Node) -> tuple[float, ...]:
             latency = self._get_region_latency(node.identity.region) if node.is_fallback else 0
             return not node.is_usable(), node.is_fallback, node.is_stalled, node in avoided, node.is_lagging, latency
 
-        nodes = [node for node in candidates if node.is_connected and not (node.is_fallback and is_starting)]
+        nodes = [node for node in candidates if node.is_connected and not (node.is_fallback and is_starting) and self._cluster.accepts_id(node.identity.cluster_id)]
         return min(nodes, key=get_cost) if nodes else None
 
     def _get_region_latency(self, region: str) -> float:

@@ -1,0 +1,54 @@
+package client
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+)
+
+// clusterSelection keeps the Clients for small and for large calls in one cluster. That changes only once no
+// listed address has last led to it. If the addresses disagree before the first call, no cluster is selected.
+type clusterSelection struct {
+	// selectedID is what a listed endpoint must have, and standbyID what a discovered one must have.
+	// standbyID is empty after a listed node has reported no ID, since that node may join any cluster.
+	selectedID, standbyID sharedClusterID
+	hasRoutedCall         atomic.Bool
+
+	mutex       sync.Mutex
+	reportedIDs map[string]string // The last nonempty one, by listed address.
+}
+
+func newClusterSelection() *clusterSelection {
+	return &clusterSelection{reportedIDs: map[string]string{}}
+}
+
+// recordID notes the cluster ID of the node at a listed address.
+func (s *clusterSelection) recordID(address, id string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if id == "" {
+		s.standbyID.setID("")
+		return
+	}
+	s.reportedIDs[address] = id
+	if len(slices.Compact(slices.Sorted(maps.Values(s.reportedIDs)))) == 1 {
+		s.selectedID.setID(id)
+	} else if !s.hasRoutedCall.Load() {
+		s.selectedID.setID("")
+	}
+	s.standbyID.setID(s.selectedID.getID())
+}
+
+// describeConflict returns errOtherCluster with the cluster of each listed address.
+func (s *clusterSelection) describeConflict() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var details strings.Builder
+	for _, address := range slices.Sorted(maps.Keys(s.reportedIDs)) {
+		fmt.Fprintf(&details, "; %s last led to cluster %s", address, s.reportedIDs[address])
+	}
+	return fmt.Errorf("%w%s", errOtherCluster, &details)
+}

@@ -1,0 +1,88 @@
+package client_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/api/apitest"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+type countingNode struct {
+	*apitest.Server
+	callCount, dialCount atomic.Int32
+}
+
+// addressTable maps listed addresses to the nodes that currently have them.
+type addressTable struct{ nodes sync.Map }
+
+// assignAddress starts a node of clusterID at address, and stops the earlier node of that address.
+func (a *addressTable) assignAddress(t *testing.T, address, clusterID string) *countingNode {
+	n := new(countingNode)
+	n.Server = apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: api.Identity{Name: address, ClusterID: clusterID}, Handle: func(call txn.Call) {
+		n.callCount.Add(1)
+		apitest.CommitCall(call)
+	}})
+	if earlier, ok := a.nodes.Swap(address, n); ok {
+		earlier.(*countingNode).Stop()
+	}
+	return n
+}
+
+func (a *addressTable) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	n, _ := a.nodes.Load(address)
+	n.(*countingNode).dialCount.Add(1)
+	return new(net.Dialer).DialContext(ctx, "tcp", n.(*countingNode).Address)
+}
+
+func (n *countingNode) waitUntilRejected(t *testing.T) {
+	require.Eventually(t, func() bool { return n.dialCount.Load() >= 3 }, 30*time.Second, time.Millisecond)
+}
+
+func TestClientChangesItsClusterOnlyOnceAllListedAddressesHave(t *testing.T) {
+	var table addressTable
+	own := table.assignAddress(t, "a:1", "earlier")
+	table.assignAddress(t, "b:1", "earlier")
+	c := connectClient(t, client.Options{Endpoints: []string{"a:1", "b:1"}, AttemptTimeout: time.Minute, Dialer: table.dialNode})
+	tryPut := func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := c.Put(ctx, "key", nil)
+		return err == nil
+	}
+	require.Eventually(t, func() bool { return tryPut() && own.callCount.Load() > 0 }, 30*time.Second, time.Millisecond)
+
+	foreign := table.assignAddress(t, "b:1", "later")
+	foreign.waitUntilRejected(t)
+	for index := range 40 {
+		_, err := c.Put(t.Context(), "key", make([]byte, index%2<<16))
+		require.NoError(t, err)
+	}
+	own.Stop()
+	require.False(t, tryPut())
+	require.Zero(t, foreign.callCount.Load())
+
+	table.assignAddress(t, "a:1", "later")
+	require.Eventually(t, func() bool { return tryPut() && foreign.callCount.Load() > 0 }, 30*time.Second, time.Millisecond)
+}
+
+func TestNewClientRefusesAddressesOfTwoClusters(t *testing.T) {
+	var table addressTable
+	first, second := table.assignAddress(t, "a:1", "first"), table.assignAddress(t, "b:1", "second")
+	c, err := client.New(client.Options{Endpoints: []string{"a:1", "b:1"}, AttemptTimeout: 100 * time.Millisecond, MaxAttempts: 1, Dialer: table.dialNode})
+	require.NoError(t, err)
+	defer c.Close()
+	first.waitUntilRejected(t)
+	second.waitUntilRejected(t)
+	_, err = c.Put(t.Context(), "key", nil)
+	require.ErrorIs(t, err, client.ErrNotCommitted)
+	require.ErrorContains(t, err, "a:1 last led to cluster first; b:1 last led to cluster second")
+}

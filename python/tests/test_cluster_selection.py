@@ -1,0 +1,61 @@
+"""A client stays in one cluster, against scripted nodes."""
+
+import asyncio
+import unittest
+from collections.abc import AsyncIterator
+
+from forestamp import AsyncClient, NotCommittedError, Options
+from forestamp.v1 import forestamp_pb2 as pb
+from test_retries import WRITE, ScriptedNode
+
+
+class MovingNode(ScriptedNode):
+    """Ends its streams when its cluster ID changes."""
+
+    stream_count = 0
+
+    async def serve_stream(self, requests: AsyncIterator[pb.CommitStreamRequest], context: object) -> AsyncIterator[pb.CommitStreamResponse]:
+        self.stream_count, cluster_id = self.stream_count + 1, self.identity.cluster_id
+        async for message in super().serve_stream(requests, context):
+            if cluster_id != self.identity.cluster_id:
+                return
+            yield message
+
+    async def wait_for_streams(self, new_count: int) -> None:
+        expected_count = self.stream_count + new_count
+        for _ in range(3000):
+            if self.stream_count >= expected_count:
+                return
+            await asyncio.sleep(0.01)
+        raise TimeoutError(f"stream_count is {self.stream_count}, expected {expected_count}")
+
+
+class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
+    async def start_client(self, cluster_ids: list[str], options: Options) -> tuple[AsyncClient, list[MovingNode]]:
+        nodes = [MovingNode(pb.Node(name=str(index), cluster_id=cluster_id)) for index, cluster_id in enumerate(cluster_ids)]
+        for node in nodes:
+            await node.server.start()
+            self.addAsyncCleanup(node.server.stop, None)
+        client = AsyncClient([node.address for node in nodes], options)
+        self.addAsyncCleanup(client.close)
+        return client, nodes
+
+    async def test_cluster_changes_only_once_all_addresses_have(self) -> None:
+        client, (own, moved) = await self.start_client(["earlier", "earlier"], Options(attempt_timeout=60))
+        await own.has_stream.wait()
+        await client.commit(WRITE)
+        moved.identity.cluster_id = "later"
+        await moved.wait_for_streams(2)
+        moved.calls.clear()
+        for _ in range(40):
+            await client.commit(WRITE)
+        self.assertEqual(moved.calls, [])
+        own.identity.cluster_id = "later"
+        await own.wait_for_streams(1)
+        self.assertTrue((await client.commit(WRITE)).committed)
+
+    async def test_new_client_refuses_addresses_of_two_clusters(self) -> None:
+        client, nodes = await self.start_client(["first", "second"], Options(attempt_timeout=0.2, max_attempts=1))
+        await asyncio.gather(*(node.wait_for_streams(3) for node in nodes))
+        with self.assertRaisesRegex(NotCommittedError, "last led to cluster second"):
+            await client.commit(WRITE)
