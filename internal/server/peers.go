@@ -85,7 +85,7 @@ func (s *Server) handleStream(from topology.NodeID, stream net.Conn) {
 	case quarantineStream:
 		err = s.receiveQuarantineNotice(stream)
 	case mismatchStream:
-		err = json.NewEncoder(stream).Encode(s.scrub.file.Load().Mismatches)
+		err = json.NewEncoder(stream).Encode(s.scrub.file.Load())
 	case copyStream:
 		err = s.answerCopyQuery(stream)
 	case statusStream:

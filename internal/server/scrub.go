@@ -48,6 +48,7 @@ type scrubRequest struct {
 type scrubVerdict struct {
 	Position   scrubPosition   `json:"position"`
 	Mismatches []shardMismatch `json:"mismatches"`
+	Settled    []shardMismatch `json:"settled"`
 	// AgreedSpanCount is the number of the round's first spans on which all replicas agree.
 	AgreedSpanCount int `json:"agreed_span_count"`
 	// HasEqualRecords is the result of scrubRound.hasEqualRecords.
@@ -169,6 +170,7 @@ func (s *Server) leadScrubRound(maxBytes int64) {
 		}
 	}
 	verdict.Mismatches, verdict.AgreedSpanCount, verdict.HasEqualRecords = round.listMismatches(), round.countAgreedSpans(), round.hasEqualRecords()
+	verdict.Settled = round.listSettledMismatches(verdict.Mismatches)
 	// No status blames a replica that still serves, unless that is unreachable.
 	s.sendQuarantineNotices(verdict.Mismatches)
 	_ = s.finishScrubRound(request, answer, verdict) // An error stops the server.
@@ -215,7 +217,8 @@ func (s *Server) answerScrubRequest(request scrubRequest) (scrubAnswer, *storage
 	ctx, cancel := context.WithTimeout(s.ctx, scrubHashTimeout)
 	defer cancel()
 	file, startedAt := s.scrub.file.Load(), time.Now()
-	answer := scrubAnswer{name: s.options.NodeName, FirstSlot: file.FirstSlot, Mismatches: file.Mismatches}
+	answer := scrubAnswer{name: s.options.NodeName, FirstSlot: file.FirstSlot, Mismatches: file.Mismatches, Settled: file.Settled}
+	answer.NeedsSnapshot = s.catchUp.hasRefusedSnapshot.Load()
 	// At most one cut is pending, so a stalled replica keeps room for those of backups.
 	status, pendingSlot := s.published.Load(), s.scrub.cutSlot.Load()
 	if !status.isCaughtUp() || uint64(status.AppliedSlot) < pendingSlot || file.FirstSlot == 0 || request.Slot < file.FirstSlot {
@@ -273,17 +276,18 @@ func (s *Server) adoptScrubVerdict(verdict scrubVerdict) error {
 	if previous := cmp.Or(s.scrub.position.Swap(&verdict.Position), &scrubPosition{}); previous.RoundCount != verdict.Position.RoundCount {
 		s.scrub.comparedRoundCount.Add(1)
 	}
-	previous := s.scrub.file.Load().Mismatches
-	if slices.EqualFunc(previous, verdict.Mismatches, shardMismatch.isSameFault) {
+	previous := s.scrub.file.Load()
+	if slices.EqualFunc(previous.Mismatches, verdict.Mismatches, shardMismatch.isSameFault) &&
+		slices.EqualFunc(previous.Settled, verdict.Settled, shardMismatch.isSameFault) {
 		return nil
 	}
 	s.reportNewMismatches(verdict.Mismatches)
-	for _, mismatch := range previous {
+	for _, mismatch := range previous.Mismatches {
 		if !slices.ContainsFunc(verdict.Mismatches, func(m shardMismatch) bool { return m.Start.Shard == mismatch.Start.Shard }) {
 			s.logger.Info("replicas of a shard agree again", "shard", mismatch.Start.Shard)
 		}
 	}
-	return s.updateScrubFile(func(file *scrubFile) { file.Mismatches = verdict.Mismatches })
+	return s.updateScrubFile(func(file *scrubFile) { file.Mismatches, file.Settled = verdict.Mismatches, verdict.Settled })
 }
 
 // reportNewMismatches logs and counts the mismatches that the scrub file lacks.

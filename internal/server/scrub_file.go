@@ -26,6 +26,8 @@ type scrubFile struct {
 	FirstDerivedSlot state.Slot      `json:"first_derived_slot"`
 	CheckedSlot      state.Slot      `json:"checked_slot"`
 	Mismatches       []shardMismatch `json:"mismatches"`
+	// Settled holds the mismatches without a majority that have ended, until no replica lists them.
+	Settled []shardMismatch `json:"settled"`
 	// Quarantine is the mismatch that blames this store. It is never cleared.
 	Quarantine *shardMismatch `json:"quarantine"`
 }
@@ -89,11 +91,14 @@ func (s *Server) publishScrubFile(file *scrubFile) {
 	}
 }
 
-// isStoreDisputed reports whether a mismatch without a majority names this store. It may then
-// hold the only correct copy of a row, so neither a discard nor a snapshot may delete it.
+// isStoreDisputed reports whether a mismatch without a majority names this store, and no later evidence
+// contradicts it. It may then hold the only correct copy of a row, so neither a discard nor a snapshot may delete it.
 func (s *Server) isStoreDisputed() bool {
 	file := s.scrub.file.Load()
-	return slices.ContainsFunc(file.Mismatches, func(m shardMismatch) bool { return !m.HasMajority && m.namesStore(s.options.NodeName, file.FirstSlot) })
+	return slices.ContainsFunc(file.Mismatches, func(m shardMismatch) bool {
+		return !m.HasMajority && m.namesStore(s.options.NodeName, file.FirstSlot) &&
+			!slices.Contains(m.Row.listContradicted(s.layout.RegionCount), s.options.NodeName)
+	})
 }
 
 // resetFirstScrubSlot must precede the replacement of the store by a peer's copy.

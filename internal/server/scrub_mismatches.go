@@ -26,6 +26,9 @@ type scrubAnswer struct {
 	Next            storage.SpanStart      `json:"next"`       // The end of Spans.
 	Mismatches      []shardMismatch        `json:"mismatches"` // Known before the round.
 	Records         recordChecksum         `json:"records"`    // See writeTracker.getChecksum.
+	Settled         []shardMismatch        `json:"settled"`    // That of the scrubFile.
+	// NeedsSnapshot is set while the replica refuses one because its store is disputed.
+	NeedsSnapshot bool `json:"needs_snapshot"`
 }
 
 // listBounds returns the start of each span, and the end of the last.
@@ -110,6 +113,9 @@ func (r scrubRound) listKnownMismatches() (mismatches []shardMismatch) {
 	for _, answer := range r.answers {
 		mismatches = mergeMismatches(mismatches, answer.Mismatches)
 	}
+	for _, answer := range r.answers {
+		mismatches = omitSettled(mismatches, answer.Settled)
+	}
 	return mismatches
 }
 
@@ -189,6 +195,7 @@ func (r scrubRound) isSuperseded(known shardMismatch) bool {
 	if containsAll(compared, known.Replicas) {
 		return found == nil || found.HasMajority && !known.HasMajority
 	}
+	compared = append(compared, r.listRedundantReplicas(known, compared, found != nil)...)
 	// A quarantined replica takes part in no round, so the others show whether a difference remains without it.
 	for _, other := range r.listKnownMismatches() {
 		if other.HasMajority {

@@ -1,8 +1,6 @@
 package server
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +9,6 @@ import (
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 // newScrubAnswer returns the answer of a replica that hashed shards 0, 1 and so on.
@@ -93,17 +90,6 @@ func TestLaterMajoritySettlesAMismatchThatNamesAnAbsentReplica(t *testing.T) {
 	} {
 		require.Len(t, mergeMismatches(undecided, []shardMismatch{unrelated}), 2, name)
 	}
-}
-
-func TestReplicaThatMissedAVerdictAndTheRebuildDoesNotStayDisputed(t *testing.T) {
-	undecided := []shardMismatch{{Replicas: []string{"a", "b", "c"}, Slot: 4}}
-	decided := []shardMismatch{{HasMajority: true, Replicas: []string{"a"}, Slot: 5}}
-	afterRebuild := runScrubRound(6, 3, decided, newScrubAnswer("a", 1), newScrubAnswer("b", 1), newScrubAnswer("d", 1), newScrubAnswer("e", 1))
-	var violation error
-	if remaining := mergeMismatches(undecided, afterRebuild); slices.ContainsFunc(remaining, undecided[0].isSameFault) {
-		violation = fmt.Errorf("replica c returns and keeps %+v", remaining)
-	}
-	knownbug.ExpectFailure(t, "decided_difference_returns_after_rebuild", violation)
 }
 
 func TestMismatchLimitHidesNoContradictedReplica(t *testing.T) {

@@ -18,29 +18,30 @@ import (
 
 const mismatchQueryTimeout = 2 * time.Second
 
-// fetchMismatches returns the mismatches of the first peer that answers, or nil.
-func (s *Server) fetchMismatches(ctx context.Context) (mismatches []shardMismatch) {
+// fetchMismatches returns the open and the settled mismatches of the first peer that answers, or nil.
+func (s *Server) fetchMismatches(ctx context.Context) (mismatches, settled []shardMismatch) {
 	ctx, cancel := context.WithTimeout(ctx, mismatchQueryTimeout)
 	defer cancel()
 	var queries sync.WaitGroup
 	var once sync.Once
 	for _, peer := range s.listGroupPeers() {
 		queries.Go(func() {
-			var received []shardMismatch
+			var received scrubFile
 			if s.useStream(ctx, peer, mismatchStream, func(stream net.Conn) error { return newScrubDecoder(stream).Decode(&received) }) == nil {
-				once.Do(func() { mismatches = received })
+				once.Do(func() { mismatches, settled = received.Mismatches, received.Settled })
 				cancel()
 			}
 		})
 	}
 	queries.Wait()
-	return mismatches
+	return mismatches, settled
 }
 
 // addStoredEvidence adds this store's rows to the group's open mismatches. It must precede the first replica.
 func (s *Server) addStoredEvidence(ctx context.Context) error {
-	received := s.fetchMismatches(ctx)
-	if len(received) == 0 {
+	received, settled := s.fetchMismatches(ctx)
+	received = omitSettled(received, s.scrub.file.Load().Settled)
+	if len(received)+len(settled) == 0 {
 		return nil
 	}
 	s.AdoptRegionCopies(ctx, s.storage.Store.GetAppliedSlot())
@@ -58,7 +59,9 @@ func (s *Server) addStoredEvidence(ctx context.Context) error {
 		}
 	}
 	s.reportNewMismatches(received)
-	s.changeScrubFile(func(file *scrubFile) { file.Mismatches = mergeMismatches(file.Mismatches, received) })
+	s.changeScrubFile(func(file *scrubFile) {
+		file.Mismatches, file.Settled = omitSettled(mergeMismatches(file.Mismatches, received), settled), mergeMismatches(file.Settled, settled)
+	})
 	// The start does not wait for a full disk. An error stops the server.
 	s.background.Go(func() { _ = s.writeScrubFile() })
 	return nil

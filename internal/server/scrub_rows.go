@@ -25,6 +25,8 @@ type differingRow struct {
 	// WriteSlot is the latest slot in which any of them can have written or deleted the row.
 	WriteSlot state.Slot       `json:"write_slot"`
 	Evidence  []admin.Evidence `json:"evidence"`
+	// SpanChecksums holds, by node, the checksum of the whole span in the round that found the row.
+	SpanChecksums map[string]uint64 `json:"span_checksums"`
 }
 
 // listContradicted accepts a nil receiver.
@@ -75,6 +77,10 @@ func (r scrubRound) findDifferingRow(start storage.SpanStart) *differingRow {
 			continue
 		}
 		row := &differingRow{Key: key, WriteSlot: state.Slot(slices.Max(versions) >> wire.VersionIndexBits), Evidence: evidence}
+		row.SpanChecksums = map[string]uint64{}
+		for _, item := range r.listEvidence(start) {
+			row.SpanChecksums[item.Node] = item.Checksum
+		}
 		switch slices.Min(versions) {
 		case 0: // A deletion leaves no version.
 			row.WriteSlot = r.slot
