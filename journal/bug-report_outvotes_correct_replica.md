@@ -9,7 +9,7 @@ outvoted ap-1, and the advised rebuild deleted the only correct copy.
 that a substitute feeds, or from a local replica that has itself copied it.
 
 **Fix.** The executor keeps a hash of each report of another region that a write uses, and of the evaluator's reports during a subscription. An equal report from the local
-replica, or from two other regions, confirms it. Otherwise its slot counts as copied after 2 to 4 s, or after a restart. No write waits for that.
+replica confirms it; at first, so did [two other regions](bug-gaps_in_copy_tracking.md). Otherwise its slot counts as copied after 2 to 4 s, or after a restart. No write waits for that.
 Before a replica gives evidence, to a round or to `checksum`, it adopts the copied slots of the other nodes of its region. Nodes pass on only their own, so the marks of a region can clear.
 
 | option | why it was not built |
@@ -21,5 +21,5 @@ Before a replica gives evidence, to a round or to `checksum`, it adopts the copi
 A copy on one node now excludes the later rows of its whole region, for up to two passes. So does a node that is down, until it answers. A difference in such a row
 can remain without a majority, as the one above does: `status` says "rebuild none of them".
 
-**Test.** `TestValueFromAnotherGroupOutvotesNoReplica`, `TestRemoteReportCountsAsACopyUnlessAnotherRegionConfirmsIt`, `TestEvidenceEndsWhereANodeOfTheRegionMayHaveCopied`,
+**Test.** `TestValueFromAnotherGroupOutvotesNoReplica`, `TestRemoteReportCountsAsACopyUnlessTheLocalReplicaConfirmsIt`, `TestEvidenceEndsWhereANodeOfTheRegionMayHaveCopied`,
 `TestAlteredReplicaIsQuarantinedDuringWritesToSeveralGroups`.

@@ -17,7 +17,6 @@ type copyTracker struct {
 	// The last slots are of this process. Those of an earlier one precede all agreedSlots.
 	lastCopiedSlot, lastDerivedSlot state.Slot
 	firstUnconfirmedSlot            state.Slot // Of the last batch.
-	verifiedAtSlot                  state.Slot // See copyStatus.
 	// agreedSlots holds, by shard, the first slot of the last comparison in which all replicas agreed on all its spans.
 	agreedSlots []state.Slot
 	// All replicas have agreed on the spans of a shard before next, in rounds from shardStartSlot on.
@@ -124,10 +123,10 @@ func (s *Server) verifyCopiedSlots(slot state.Slot, bounds []storage.SpanStart, 
 		file.FirstCopiedSlot, isChanged = firstCopiedSlot, firstCopiedSlot != file.FirstCopiedSlot
 		file.FirstDerivedSlot = tracker.skipVerifiedSlots(file, getSlotOrMax(file.FirstDerivedSlot), tracker.lastDerivedSlot)
 		file.CheckedSlot = max(file.CheckedSlot, slices.Min(tracker.agreedSlots))
+		if isChanged {
+			file.VerifiedAtSlot = s.storage.Store.GetAppliedSlot()
+		}
 	})
-	if isChanged {
-		tracker.verifiedAtSlot = s.storage.Store.GetAppliedSlot()
-	}
 	if tracker.mutex.Unlock(); !isChanged && s.layout.GroupCount == 1 { // CheckedSlot changes in every round.
 		return nil
 	}

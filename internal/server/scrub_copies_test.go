@@ -1,7 +1,9 @@
 package server
 
 import (
+	"errors"
 	"log/slog"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -47,13 +49,40 @@ func (f scrubStallingFS) Create(path string, category vfs.DiskWriteCategory) (vf
 	return f.FS.Create(path, category)
 }
 
-func TestCopiedSlotIsDurableOnlyAfterTheScrubFile(t *testing.T) {
-	cluster, disk := config.NewCluster(), scrubStallingFS{vfs.Default, make(chan struct{})}
+func openScrubServer(t *testing.T, directory string, disk vfs.FS) *Server {
+	cluster := config.NewCluster()
+	cluster.ShardCount = 1
 	cluster.Regions, cluster.Nodes = []string{"a"}, []config.Node{{Name: "a", Region: "a"}}
-	s := newServer(Options{DataDirectory: t.TempDir(), NodeName: "a", FS: disk, Logger: slog.New(slog.DiscardHandler)}, cluster, 0)
+	s := newServer(Options{DataDirectory: directory, NodeName: "a", FS: disk, Logger: slog.New(slog.DiscardHandler)}, cluster, 0)
 	require.NoError(t, s.openStorage(cluster))
-	defer func() { require.NoError(t, s.storage.Close()) }()
 	require.NoError(t, s.loadScrubFile())
+	return s
+}
+
+func TestRegionAdoptsACopyThatWasVerifiedBeforeARestart(t *testing.T) {
+	directory, batch := t.TempDir(), &state.WriteBatch{AppliedSlot: 10, FirstCopiedSlot: 5}
+	s := openScrubServer(t, directory, vfs.Default)
+	s.changeScrubFile(func(file *scrubFile) { file.FirstSlot = 1 })
+	s.recordCopiedSlots(batch)
+	_, err := s.storage.Store.Apply(batch)
+	require.NoError(t, err)
+	require.NoError(t, s.verifyCopiedSlots(10, []storage.SpanStart{{}, {}}, true))
+	require.NoError(t, s.storage.Close())
+
+	s = openScrubServer(t, directory, vfs.Default)
+	defer func() { require.NoError(t, s.storage.Close()) }()
+	local, remote := net.Pipe()
+	go func() { _ = errors.Join(s.answerCopyQuery(remote), remote.Close()) }()
+	statuses, neighbor := make([]copyStatus, 1), &scrubFile{CheckedSlot: 3}
+	require.NoError(t, exchangeScrubMessages(local, newScrubDecoder(local), 10, &statuses[0]))
+	new(copyTracker).adoptCopies(neighbor, 10, statuses)
+	require.EqualValues(t, 4, neighbor.FirstDerivedSlot)
+}
+
+func TestCopiedSlotIsDurableOnlyAfterTheScrubFile(t *testing.T) {
+	disk := scrubStallingFS{vfs.Default, make(chan struct{})}
+	s := openScrubServer(t, t.TempDir(), disk)
+	defer func() { require.NoError(t, s.storage.Close()) }()
 
 	store, batch := s.storage.Store, &state.WriteBatch{AppliedSlot: 10, FirstCopiedSlot: 5, Sync: true}
 	s.recordCopiedSlots(batch)

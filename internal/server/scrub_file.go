@@ -19,6 +19,8 @@ type scrubFile struct {
 	FirstSlot state.Slot `json:"first_slot"`
 	// FirstCopiedSlot is the first unverified slot that this node has itself copied. It is 0 for a store of unknown origin.
 	FirstCopiedSlot state.Slot `json:"first_copied_slot"`
+	// VerifiedAtSlot is that of the copyStatus.
+	VerifiedAtSlot state.Slot `json:"verified_at_slot"`
 	// FirstUnconfirmedSlot is at most that of the last state.WriteBatch, or 0.
 	FirstUnconfirmedSlot state.Slot `json:"first_unconfirmed_slot"`
 	// FirstDerivedSlot is the first unverified slot whose writes may derive from a copy of another

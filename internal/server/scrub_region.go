@@ -49,7 +49,8 @@ func (s *Server) answerCopyQuery(stream net.Conn) error {
 	tracker := &s.scrub.copies
 	pendingSlot := s.storage.Store.GetAppliedSlot() + 1
 	tracker.mutex.Lock()
-	status := copyStatus{s.scrub.file.Load().FirstCopiedSlot, tracker.verifiedAtSlot, min(pendingSlot, getSlotOrMax(tracker.firstUnconfirmedSlot)), tracker.equalSlots}
+	file := s.scrub.file.Load()
+	status := copyStatus{file.FirstCopiedSlot, file.VerifiedAtSlot, min(pendingSlot, getSlotOrMax(tracker.firstUnconfirmedSlot)), tracker.equalSlots}
 	tracker.mutex.Unlock()
 	return json.NewEncoder(stream).Encode(status)
 }

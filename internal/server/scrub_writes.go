@@ -29,6 +29,11 @@ func (w *writeTracker) addBatch(batch *state.WriteBatch) {
 	for _, record := range batch.Records {
 		w.sum += xxhash.Sum64(record.Data)
 	}
+	for i := range batch.Entries { // The record of a slot omits its deferred attempts.
+		if entry := &batch.Entries[i]; entry.Space == state.DeferredSpace && entry.Version == state.DeferredResolved {
+			w.sum += xxhash.Sum64(entry.Value)
+		}
+	}
 	if batch.Cut && batch.AppliedSlot == w.requestedSlot {
 		w.cut = recordChecksum{batch.AppliedSlot, w.sum}
 	}

@@ -36,3 +36,15 @@ func TestPassVerifiesACopyOnlyIfTheWritesDuringItWereEqual(t *testing.T) {
 	require.EqualValues(t, 31, runRound(40, 0, "e", "e", "e"), "a restarted replica does not know its earlier writes")
 	require.Equal(t, admin.NoCopiedSlot, runRound(50, 1, "f", "f", "f"))
 }
+
+func TestRecordChecksumCoversDeferredWrites(t *testing.T) {
+	computeSum := func(pending, effects string) uint64 {
+		var writes writeTracker
+		for version, value := range map[uint64]string{state.DeferredPending: pending, state.DeferredResolved: effects} {
+			writes.addBatch(&state.WriteBatch{Entries: []state.Entry{{Space: state.DeferredSpace, Value: []byte(value), Version: version}}})
+		}
+		return writes.sum
+	}
+	require.NotEqual(t, computeSum("move", "100"), computeSum("move", "900"))
+	require.Equal(t, computeSum("move", "100"), computeSum("move, with a report", "100"))
+}

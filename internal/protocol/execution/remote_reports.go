@@ -2,7 +2,6 @@ package execution
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 
 // A write that uses another region's report repeats any error of that region, so the scrubber must
 // treat it as a copy. Such reports are frequent, but an equal one normally follows from the local
-// replica or from a second region, and confirms it. No task waits for that.
+// replica, and confirms it. No task waits for that. A second region confirms nothing: it may have copied the first.
 
 const (
 	// A report has between one and two confirmationIntervals to be confirmed.
@@ -29,15 +28,10 @@ type reportKey struct {
 	group int
 }
 
-type unconfirmedReport struct {
-	hash    uint64
-	regions uint8 // The bit set of those that have sent it.
-}
-
 // reportGeneration holds the unconfirmed reports that arrived in one confirmationInterval.
 type reportGeneration struct {
-	reports   map[reportKey]unconfirmedReport
-	firstSlot state.Slot // Of all that it has held since it was last empty.
+	reports   map[reportKey]uint64 // Their hashes.
+	firstSlot state.Slot           // Of all that it has held since it was last empty.
 }
 
 // remoteReports tracks the reports from other regions that writes have used.
@@ -65,31 +59,21 @@ func (e *Executor) trackRemoteReport(t *task, report *wire.Report, source report
 		return
 	case 0:
 		if generation.firstSlot = t.Slot; generation.reports == nil {
-			generation.reports = map[reportKey]unconfirmedReport{}
+			generation.reports = map[reportKey]uint64{}
 		}
 	}
-	entry := unconfirmedReport{hash: xxhash.Sum64(report.Data)}
-	if !source.isEvaluator {
-		entry.regions = 1 << source.region
-	}
-	generation.reports[reportKey{report.Ref, report.Group}], generation.firstSlot = entry, min(generation.firstSlot, t.Slot)
+	generation.reports[reportKey{report.Ref, report.Group}], generation.firstSlot = xxhash.Sum64(report.Data), min(generation.firstSlot, t.Slot)
 }
 
-// confirmRemoteReport compares report with the one that a write has used.
+// confirmRemoteReport compares a report of the local replica with the one that a write has used.
 func (e *Executor) confirmRemoteReport(report *wire.Report, source reportSource) {
+	if source.isEvaluator || int(source.region) != e.context.Region {
+		return
+	}
 	for i := range e.remoteReports.generations {
 		reports, key := e.remoteReports.generations[i].reports, reportKey{report.Ref, report.Group}
-		if len(reports) == 0 || source.isEvaluator {
-			continue
-		}
-		entry, found := reports[key]
-		if !found || entry.hash != xxhash.Sum64(report.Data) {
-			continue
-		}
-		if entry.regions |= 1 << source.region; int(source.region) == e.context.Region || bits.OnesCount8(entry.regions) > 1 {
+		if hash, found := reports[key]; found && hash == xxhash.Sum64(report.Data) {
 			delete(reports, key)
-		} else {
-			reports[key] = entry
 		}
 	}
 }

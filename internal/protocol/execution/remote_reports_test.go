@@ -13,7 +13,7 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-func TestRemoteReportCountsAsACopyUnlessAnotherRegionConfirmsIt(t *testing.T) {
+func TestRemoteReportCountsAsACopyUnlessTheLocalReplicaConfirmsIt(t *testing.T) {
 	type sender struct {
 		region               int
 		isDerived, isAltered bool
@@ -27,13 +27,15 @@ func TestRemoteReportCountsAsACopyUnlessAnotherRegionConfirmsIt(t *testing.T) {
 		"local, then remote":         {senders: []sender{local, {region: 1, isAltered: true}}},
 		"remote":                     {senders: []sender{first}, isPending: true, isCopied: true},
 		"one region twice":           {senders: []sender{first, first}, isPending: true, isCopied: true},
-		"two regions":                {senders: []sender{first, second}, isPending: true},
+		"two regions":                {senders: []sender{first, second}, isPending: true, isCopied: true},
 		"two regions that differ":    {senders: []sender{{region: 1, isAltered: true}, second}, isPending: true, isCopied: true},
 		"remote, then local":         {senders: []sender{first, {region: 2, isAltered: true}, local}, isPending: true},
 		"remote, then evaluator":     {senders: []sender{first, derived}, isPending: true, isCopied: true},
 		"evaluator":                  {senders: []sender{derived}},
 		"evaluator with one source":  {senders: []sender{derived, first}, isSubscribed: true, isPending: true, isCopied: true},
-		"evaluator with two sources": {senders: []sender{derived, first, second}, isSubscribed: true, isPending: true},
+		"evaluator with two sources": {senders: []sender{derived, first, second}, isSubscribed: true, isPending: true, isCopied: true},
+		"evaluator, then local":      {senders: []sender{derived, local}, isSubscribed: true, isPending: true},
+		"local differs from two":     {senders: []sender{first, second, {isAltered: true}}, isPending: true, isCopied: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			layout := protocoltest.NewLayout(3, 2)
