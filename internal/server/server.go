@@ -169,6 +169,16 @@ func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 			_, err := decodeStoredIdentity(identity, cluster, s.self)
 			return err
 		},
+		CheckStoredKey: func(identity []byte, key string) error {
+			group, expected := s.layout.GetKeyGroup(key), s.layout.GetGroup(s.self)
+			if group == expected {
+				return nil
+			}
+			if _, err := decodeStoredIdentity(identity, cluster, s.self); identity != nil && err != nil {
+				return err // The cluster file or the node's name is the cause.
+			}
+			return fmt.Errorf("its store belongs to another data directory: it has a key of group %d, expected group %d", group, expected)
+		},
 		RecordBytes:            int64(cluster.RecordRetentionMiB) << 20,
 		RecordDiskPercent:      cluster.RecordRetentionPercent,
 		RecordAge:              time.Duration(cluster.RecordRetentionSeconds) * time.Second,

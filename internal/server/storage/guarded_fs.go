@@ -136,6 +136,9 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 			return nil, err
 		}
 	}
+	if err := g.removeTableChecksums(path); err != nil {
+		return nil, err
+	}
 	file, err := g.openGuarded(path, func() (vfs.File, error) { return g.FS.Create(path, category) })
 	if err == nil && category == compactionWriteCategory {
 		hasRoom := diskSpace.hasRoomForCompaction
@@ -164,6 +167,9 @@ func (g *guardedFS) OpenDir(path string) (vfs.File, error) {
 }
 
 func (g *guardedFS) Link(oldPath, newPath string) error {
+	if err := g.removeTableChecksums(newPath); err != nil {
+		return err
+	}
 	if err := g.retryWhileFull(newPath, true, func() error { return g.FS.Link(oldPath, newPath) }); err != nil || !g.isDatabaseTable(newPath) {
 		return err
 	}
@@ -179,6 +185,9 @@ func (g *guardedFS) MkdirAll(path string, mode os.FileMode) error {
 }
 
 func (g *guardedFS) Remove(path string) error {
+	if err := g.removeTableChecksums(path); err != nil {
+		return err
+	}
 	return g.retryWhileFull(path, true, func() error { return g.FS.Remove(path) })
 }
 

@@ -121,7 +121,7 @@ func (m *memoryStore) findEntry(space state.Space, key string, hash uint64, mode
 		if !m.resultFilter.mayContain(getResultInterval(key), hash) {
 			return 0, nil, true
 		}
-	} else if r, _ := m.cache.findRow(key, hash); r != nil {
+	} else if r := m.cache.findIntactRow(key, hash); r != nil {
 		r.recordRead()
 		return r.getVersion(), r.getValue(), true
 	}

@@ -117,8 +117,12 @@ func (r *recordStore) scanBlocks(extent recordExtent) (blocks []recordBlock, _ e
 		if err != nil {
 			return nil, newCorruptionError(path, block.end, err)
 		}
-		block = recordBlock{state.Slot(byteOrder.Uint64(body)), block.end + int64(frameHeaderBytes+len(body))}
-		blocks = append(blocks, block)
+		next := recordBlock{state.Slot(byteOrder.Uint64(body)), block.end + int64(frameHeaderBytes+len(body))}
+		// The checksum of a frame does not cover its position.
+		if next.lastSlot < max(block.lastSlot+1, extent.FirstSlot) {
+			return nil, newCorruptionError(path, block.end, errRecordBlock)
+		}
+		block, blocks = next, append(blocks, next)
 	}
 	if block.lastSlot != extent.LastSlot {
 		return nil, newCorruptionError(path, block.end, errRecordBlock)

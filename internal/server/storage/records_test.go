@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -136,5 +137,33 @@ func TestRecordsOfFormat1AreKept(t *testing.T) {
 		storage := openTestStorage(t, options)
 		require.False(t, expected.requireRecords(t, storage.Store, state.RecordRead{Through: expected.last.AppliedSlot, MaxBytes: math.MaxInt}))
 		require.NoError(t, storage.Close())
+	}
+}
+
+// A lost or misdirected write can leave a valid block of other slots, as from an earlier use of the file.
+func TestMisplacedRecordBlockIsReported(t *testing.T) {
+	const blockCount = 4
+	options := newTestOptions(vfs.NewMem())
+	storage := openTestStorage(t, options)
+	applyRecord(t, storage.Store, time.Second, []byte("record")) // Only the first block is compressed.
+	start := int(storage.GetMetrics().RecordBytes)
+	for range blockCount {
+		applyRecord(t, storage.Store, time.Second, []byte("record"))
+	}
+	require.NoError(t, storage.Close())
+	path := listPaths(t, options.FS, testRecordDirectory, ".rec")[0]
+	for index := range blockCount * blockCount {
+		files, target, source := readTree(t, options.FS, testDirectory), index/blockCount, index%blockCount
+		blocks := slices.Collect(slices.Chunk(files[path][start:], (len(files[path])-start)/blockCount))
+		copy(blocks[target], blocks[source])
+		damaged, err := Open(testDirectory, newTestOptions(createTree(t, files)))
+		require.NoError(t, err)
+		read := state.RecordRead{Through: damaged.Store.GetAppliedSlot(), MaxBytes: math.MaxInt}
+		err = damaged.Store.ReadRecords(&read)
+		if _ = damaged.Close(); source == target {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, path, "block %d replaced block %d, and the read returned %v", source, target, read.Records)
+		}
 	}
 }

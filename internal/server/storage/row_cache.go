@@ -15,7 +15,8 @@ const (
 	cachedWordCountOffset  = 16
 	cachedKeyBytesOffset   = 18
 	cachedStatusOffset     = 20
-	cachedHeaderBytes      = 21
+	cachedChecksumOffset   = 21
+	cachedHeaderBytes      = 23
 )
 
 // The status of a cached row rises with each read. The first read counts for
@@ -58,6 +59,17 @@ func (r cachedRow) getValue() []byte {
 func (r cachedRow) setValue(version uint64, value []byte) {
 	byteOrder.PutUint64(r[cachedVersionOffset:], version)
 	byteOrder.PutUint32(r[cachedValueBytesOffset:], uint32(copy(r[r.getKeyEnd():], value)))
+	byteOrder.PutUint16(r[cachedChecksumOffset:], computeCachedChecksum(version, value))
+}
+
+// computeCachedChecksum detects a fault of the memory, in which a row can stay for days. No comparison of replicas reads the cache.
+func computeCachedChecksum(version uint64, value []byte) uint16 {
+	return uint16(maphash.Bytes(hashSeed, value) ^ version ^ version>>16 ^ version>>32 ^ version>>48)
+}
+
+func (r cachedRow) isIntact() bool {
+	return uint64(byteOrder.Uint32(r[cachedValueBytesOffset:])) <= uint64(min(len(r)-r.getKeyEnd(), maxCachedRowBytes)) &&
+		byteOrder.Uint16(r[cachedChecksumOffset:]) == computeCachedChecksum(r.getVersion(), r.getValue())
 }
 
 func (r cachedRow) recordRead() {
@@ -155,9 +167,18 @@ func (c *rowCache) findRow(key string, hash uint64) (cachedRow, int) {
 	}
 }
 
-func (c *rowCache) findRowBytes(key []byte) cachedRow {
-	r, _ := c.findRow(unsafe.String(unsafe.SliceData(key), len(key)), maphash.Bytes(hashSeed, key))
+// findIntactRow returns the key's row, or nil. It removes a row whose checksum is wrong.
+func (c *rowCache) findIntactRow(key string, hash uint64) cachedRow {
+	r, position := c.findRow(key, hash)
+	if r != nil && !r.isIntact() {
+		c.removeRow(position)
+		return nil
+	}
 	return r
+}
+
+func (c *rowCache) findRowBytes(key []byte) cachedRow {
+	return c.findIntactRow(unsafe.String(unsafe.SliceData(key), len(key)), maphash.Bytes(hashSeed, key))
 }
 
 // updateRow brings the key's row up to date, or removes it, and reports whether the key had a cached value.

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -80,4 +82,26 @@ func TestRowCachePrefersSmallRows(t *testing.T) {
 		}
 	}
 	require.Greater(t, smallCount, rowCount*9/10)
+}
+
+// The scrubber reads the files, so it would never find this.
+func TestFlippedBitInACachedRowIsNotServed(t *testing.T) {
+	store, expected := openTestStorage(t, newTestOptions(vfs.NewMem())).Store, state.Entry{Key: "{a}balance", Value: []byte("100"), Version: 1}
+	waitForFilters(t, store)
+	applyBatch(t, store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{expected}})
+	require.NoError(t, store.Flush())
+	cache := store.engine.Load().memory.cache
+	for _, offset := range []int{cachedVersionOffset, cachedValueBytesOffset, cachedValueBytesOffset + 3, cachedHeaderBytes + len(expected.Key)} {
+		for _, startsWithScan := range []bool{false, true} {
+			cached, _ := cache.findRow(expected.Key, hashKey(expected.Key))
+			if cached[offset] ^= 1; startsWithScan {
+				scan := state.ReadBatch{Ranges: []state.RangeRead{{Prefix: "{a}", MaxRows: 10, MaxBytes: 1000}}}
+				require.NoError(t, store.Read(&scan))
+				require.Equal(t, []txn.Row{{Key: expected.Key, Value: expected.Value, Version: expected.Version}}, scan.Ranges[0].Rows)
+			}
+			read := state.ReadBatch{Entries: []state.Entry{{Key: expected.Key}}}
+			require.NoError(t, store.Read(&read))
+			require.Equal(t, expected, read.Entries[0])
+		}
+	}
 }

@@ -58,7 +58,7 @@ func checkWasOpened(disk *guardedFS, directory string) (bool, error) {
 
 // checkStore returns an error if the ordered index has lost a flush. Pebble would take a damaged record for the end of
 // its manifest, or create a new database, and the files that only the lost flushes refer to would be deleted as garbage.
-func checkStore(disk *guardedFS, directory string, inventory *inventory) error {
+func checkStore(disk *guardedFS, directory string, inventory *inventory, checkKey func(identity []byte, key string) error) error {
 	isInstalling, installingErr := disk.checkExists(disk.PathJoin(directory, installingDirectoryName))
 	wasOpened, err := checkWasOpened(disk, directory)
 	durableSlot := inventory.getContents().DurableSlot
@@ -86,6 +86,9 @@ func checkStore(disk *guardedFS, directory string, inventory *inventory) error {
 	if err == nil && stored.AppliedSlot < durableSlot {
 		err = fmt.Errorf("file %s is corrupt, truncated or outdated: it ends at slot %d, but slot %d was durable",
 			description.ManifestFilename, stored.AppliedSlot, durableSlot)
+	}
+	if err == nil {
+		err = inventory.checkUnmarkedStore(database, stored, checkKey)
 	}
 	return cmp.Or(err, database.Close())
 }

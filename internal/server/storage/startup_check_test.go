@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"io"
 	"maps"
 	"path"
 	"regexp"
@@ -26,8 +27,10 @@ func readTree(t *testing.T, fileSystem vfs.FS, directory string) map[string][]by
 			maps.Copy(files, readTree(t, fileSystem, filePath))
 			continue
 		}
-		files[filePath], err = newGuardedFS(fileSystem, nil).readFileRange(filePath, 0, -1)
+		file, err := fileSystem.Open(filePath)
 		require.NoError(t, err)
+		files[filePath], err = io.ReadAll(file)
+		require.NoError(t, errors.Join(err, file.Close()))
 	}
 	return files
 }

@@ -43,6 +43,9 @@ type Options struct {
 	// BeforeMigration receives the stored identity before a store of an earlier format
 	// is migrated. An error, such as for a wrong ShardCount, leaves the store as it is.
 	BeforeMigration func(identity []byte) error
+	// CheckStoredKey, if set, receives the stored identity and one user's key of a store that
+	// has no marker of its data directory. An error refuses the store, and leaves it as it is.
+	CheckStoredKey func(identity []byte, key string) error
 	// RecordBytes is the disk budget of slot records that are kept only for catch-up.
 	// The default is RecordDiskPercent of the file system.
 	RecordBytes       int64
@@ -138,7 +141,7 @@ func (s *Storage) recoverContents(options Options) (err error) {
 	if s.Log, err = openLog(s.disk, s.inventory, options.getErasureQuarter()); err != nil {
 		return err
 	}
-	if err = checkStore(s.disk, s.directory, s.inventory); err == nil {
+	if err = checkStore(s.disk, s.directory, s.inventory, options.CheckStoredKey); err == nil {
 		err = s.Log.pool.startWorker(s.Log.chunks)
 	}
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -15,9 +16,17 @@ import (
 // Nothing else in a store names its cluster or group, and the file needs no free block.
 const storeMarkerPrefix = "directory-"
 
-// listStoreMarkers returns the directory IDs of the store. It has several if another store was copied over it.
-func (v *inventory) listStoreMarkers() (storeIDs []string, _ error) {
-	names, err := v.disk.List(v.disk.PathJoin(v.directory, storeDirectoryName))
+// listMarkedDirectories returns the paths of the store and of its parts, which can be copied separately.
+func (v *inventory) listMarkedDirectories() (paths []string) {
+	for _, name := range []string{"", databaseDirectoryName, rowDirectoryName, recordDirectoryName} {
+		paths = append(paths, v.disk.PathJoin(v.directory, storeDirectoryName, name))
+	}
+	return paths
+}
+
+// listStoreMarkers returns the IDs in directory. It has several if another store was copied over it.
+func (v *inventory) listStoreMarkers(directory string) (storeIDs []string, _ error) {
+	names, err := v.disk.List(directory)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -31,15 +40,17 @@ func (v *inventory) listStoreMarkers() (storeIDs []string, _ error) {
 
 // checkStoreMarker refuses a store with any marker of another data directory. An inventory without an ID takes that of the store.
 func (v *inventory) checkStoreMarker() error {
-	storeIDs, err := v.listStoreMarkers()
-	if err != nil {
-		return err
-	}
 	directoryID := v.getContents().DirectoryID
-	for _, storeID := range storeIDs {
-		if directoryID = cmp.Or(directoryID, storeID); storeID != directoryID {
-			return fmt.Errorf("%s belongs to another data directory, entirely or in part: it has the ID %s, expected only %s",
-				v.disk.PathJoin(v.directory, storeDirectoryName), storeID, directoryID)
+	for _, directory := range v.listMarkedDirectories() {
+		storeIDs, err := v.listStoreMarkers(directory)
+		if err != nil {
+			return err
+		}
+		v.wasUnmarked = v.wasUnmarked || len(storeIDs) == 0
+		for _, storeID := range storeIDs {
+			if directoryID = cmp.Or(directoryID, storeID); storeID != directoryID {
+				return fmt.Errorf("%s belongs to another data directory, entirely or in part: it has the ID %s, expected only %s", directory, storeID, directoryID)
+			}
 		}
 	}
 	v.updateContents(func(contents *inventoryContents) { contents.DirectoryID = cmp.Or(directoryID, rand.Text()) })
@@ -48,13 +59,60 @@ func (v *inventory) checkStoreMarker() error {
 
 // createStoreMarker marks a store that is new, installed or from an earlier release.
 func (v *inventory) createStoreMarker() error {
-	if storeIDs, err := v.listStoreMarkers(); len(storeIDs) > 0 || err != nil {
+	for _, directory := range v.listMarkedDirectories() {
+		if storeIDs, err := v.listStoreMarkers(directory); err != nil {
+			return err
+		} else if len(storeIDs) > 0 {
+			continue
+		}
+		marker, err := v.disk.Create(v.disk.PathJoin(directory, storeMarkerPrefix+v.getContents().DirectoryID), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(marker.Close(), v.disk.syncDirectory(directory)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkUnmarkedStore refuses a store that lacks a marker, if its format or its first key shows that it is of another data directory.
+func (v *inventory) checkUnmarkedStore(database *pebble.DB, stored metadata, checkKey func(identity []byte, key string) error) error {
+	if !v.wasUnmarked {
+		return nil
+	}
+	if version := v.getContents().StoreVersion; stored.AppliedSlot > 0 && stored.Version < version {
+		return fmt.Errorf("%s is outdated, or belongs to another data directory: it has format version %d, expected %d",
+			v.disk.PathJoin(v.directory, storeDirectoryName), stored.Version, version)
+	}
+	key, err := readFirstKey(database)
+	if err != nil || key == "" || checkKey == nil {
 		return err
 	}
-	storeDirectory := v.disk.PathJoin(v.directory, storeDirectoryName)
-	marker, err := v.disk.Create(v.disk.PathJoin(storeDirectory, storeMarkerPrefix+v.getContents().DirectoryID), vfs.WriteCategoryUnspecified)
+	identity, err := v.disk.readIdentity(v.directory)
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Close(), v.disk.syncDirectory(storeDirectory))
+	return checkKey(identity, key)
+}
+
+// readFirstKey returns a user's key of a store of any format, or "" if there is none.
+func readFirstKey(database *pebble.DB) (key string, _ error) {
+	for _, prefix := range []byte{legacyDataPrefix, dataPrefix} {
+		iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+		if err != nil {
+			return "", err
+		}
+		switch {
+		case !iterator.First():
+		case prefix == dataPrefix:
+			key = string(getEntryKey(iterator.Key()))
+		default:
+			key = string(iterator.Key()[1:])
+		}
+		if err := iterator.Close(); err != nil || key != "" {
+			return key, err
+		}
+	}
+	return "", nil
 }

@@ -28,6 +28,7 @@ type tableFooter struct {
 	identityOffset int64  // Aligned, so that no write of the identity is torn.
 	identity       []byte // Without trailing zeros, which a short write may also leave.
 	version        uint32
+	tableBytes     int64
 }
 
 func (g *guardedFS) isDatabaseTable(path string) bool {
@@ -52,16 +53,19 @@ func readTableFooter(file vfs.File) (footer tableFooter, _ error) {
 	if !strings.HasSuffix(string(data), tableMagic) {
 		return footer, nil
 	}
-	return tableFooter{offset, bytes.TrimRight(data[:tableIdentityBytes], "\x00"), byteOrder.Uint32(data[len(data)-tableVersionDistance:])}, nil
+	return tableFooter{offset, bytes.TrimRight(data[:tableIdentityBytes], "\x00"), byteOrder.Uint32(data[len(data)-tableVersionDistance:]), info.Size()}, nil
 }
 
-// writeTableIdentity neither syncs nor waits for space, because the table is valid without an identity.
+// writeTableIdentity also writes the checksum file. It neither syncs nor waits for space, because the table is valid without both.
 func (g *guardedFS) writeTableIdentity(path string) error {
 	file, err := g.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err == nil {
 		var footer tableFooter
 		if footer, err = readTableFooter(file); footer.identityOffset > 0 && len(footer.identity) == 0 {
 			_, err = file.WriteAt(g.computeTableIdentity(path), footer.identityOffset)
+		}
+		if err == nil && footer.tableBytes > 0 {
+			err = g.writeTableChecksums(file, path, footer.tableBytes)
 		}
 		err = errors.Join(err, file.Close())
 	}
@@ -80,6 +84,9 @@ func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	footer, err := readTableFooter(file)
 	if !bytes.HasPrefix(g.computeTableIdentity(path), footer.identity) || footer.version > maxTableVersion {
 		err = g.recordFailure(newCorruptionError(path, footer.identityOffset, errors.New("the footer is damaged, or belongs to another table")))
+	}
+	if err == nil {
+		file, err = g.loadTableChecksums(file, path, footer)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
