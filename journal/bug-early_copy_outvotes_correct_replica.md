@@ -12,4 +12,8 @@ The cost is that, for one pass after a copy, a difference in a later row can rem
 A wrong value is still served until a round reaches it. Later fixes cover [another group's reports](bug-report_outvotes_correct_replica.md)
 and [a value that moves during a pass](bug-moved_copy_outvotes_correct_replica.md).
 
+At first all quarantine tests then waited until every replica had flushed the row and had no mark. A model-run review noted that this would hide a needless mark.
+They again wait only for the flush on the altered replica, and fail on a mark of a replica that took no effects from a peer. Those that crash all nodes before they expect a majority still wait for every flush:
+without that, the third replica copied the row from a peer's records in 1 of 24 runs, and such a copy must not count.
+
 **Test.** `TestReplicaCountsOnlyForRowsFromBeforeItsFirstCopy`, `TestCopyIsVerifiedOnlyByAgreementOnEverySpan`, `TestCopyFromBeforeAMismatchOutvotesNoReplica`.

@@ -184,7 +184,7 @@ func TestScrubberNamesTheShardAndReplicaOfAnAlteredValue(t *testing.T) {
 	version, err := c.Put(cluster.NewTimeoutContext(), key, []byte("sword"))
 	require.NoError(t, err)
 	load := startLoad(cluster, 128)
-	waitForIndependentRows(cluster, version)
+	waitForFlushedRows(cluster, version)
 
 	alterEntry(cluster, node, state.Entry{Key: key, Value: []byte("sworn"), Version: version})
 

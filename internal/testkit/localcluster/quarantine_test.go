@@ -56,6 +56,7 @@ func waitForState(cluster *localclustertest.Cluster, id topology.NodeID, expecte
 }
 
 // waitForIndependentRows waits until every replica has flushed all writes so far, and counts toward a majority for those up to version.
+// After a crash, it could otherwise copy them from a peer.
 func waitForIndependentRows(cluster *localclustertest.Cluster, version uint64) {
 	cluster.T.Helper()
 	writeSlot := version >> wire.VersionIndexBits
@@ -65,6 +66,28 @@ func waitForIndependentRows(cluster *localclustertest.Cluster, version uint64) {
 			return member.Status.GetDurableSlot() < decidedSlot || member.Status.GetFirstCopiedSlot() <= writeSlot
 		})
 	})
+}
+
+// waitForFlushedRows waits until node 1 of a cluster with one group has flushed all writes so far. Every replica
+// must then count toward a majority for those up to version, unless it has taken effects from a peer, as after a stall.
+func waitForFlushedRows(cluster *localclustertest.Cluster, version uint64) {
+	cluster.T.Helper()
+	writeSlot := version >> wire.VersionIndexBits
+	decidedSlot := max(writeSlot, getClusterStatus(cluster).Members[0].Status.GetDecidedSlot())
+	cluster.WaitUntil("the flush of the rows", func() bool { return getClusterStatus(cluster).Members[1].Status.GetDurableSlot() >= decidedSlot })
+	for id := range topology.NodeID(len(cluster.GetNodes())) {
+		adminClient := dialNode(cluster, id)
+		getStatus := func() *adminv1.NodeStatus {
+			status, err := adminClient.GetNodeStatus(cluster.NewTimeoutContext(), &adminv1.GetNodeStatusRequest{})
+			require.NoError(cluster.T, err)
+			return status
+		}
+		cluster.WaitUntil("the application of the write", func() bool { return getStatus().AppliedSlot >= writeSlot })
+		if getStatus().FirstCopiedSlot <= writeSlot {
+			cluster.WaitUntil("a cause of the copied slot", func() bool { return getStatus().Counters["attempts_from_effects"] > 0 })
+			waitForIndependentRows(cluster, version)
+		}
+	}
 }
 
 // startWithBalance starts one group, of which a scrub round covers all shards. It
@@ -84,7 +107,7 @@ func startWithBalance(t *testing.T, regionCount int) (*localclustertest.Cluster,
 		_, err := writer.Commit(cluster.NewTimeoutContext(), client.NewTxn().Put(fmt.Sprint("item/", index), generateValue(128<<10)))
 		require.NoError(t, err)
 	}
-	waitForIndependentRows(cluster, version)
+	waitForFlushedRows(cluster, version)
 	return cluster, state.Entry{Key: "balance", Value: []byte("900"), Version: version}
 }
 
@@ -183,6 +206,7 @@ func TestContradictedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 // The file from before the verdict stands for a crash before the quarantine was durable.
 func TestQuarantineEndsAnExportAndSurvivesALostVerdict(t *testing.T) {
 	cluster, corrupt := startWithBalance(t, 3)
+	waitForIndependentRows(cluster, corrupt.Version)
 	// The restart of all nodes postpones the first scrub round by 30 s.
 	alterEntry(cluster, cluster.GetNode(1), corrupt)
 	crashAndRestartNodes(cluster)
@@ -240,6 +264,7 @@ func TestMismatchWithoutMajorityQuarantinesNoReplica(t *testing.T) {
 // The restart of all nodes postpones the first scrub round until the copy exists.
 func TestCopyFromBeforeAMismatchOutvotesNoReplica(t *testing.T) {
 	cluster, corrupt := startWithBalance(t, 3)
+	waitForIndependentRows(cluster, corrupt.Version)
 	alterEntry(cluster, cluster.GetNode(1), corrupt)
 	crashAndRestartNodes(cluster)
 	cluster.RequireReady()
@@ -259,6 +284,7 @@ func TestCopyFromBeforeAMismatchOutvotesNoReplica(t *testing.T) {
 // The altered replica is also drained, which must not exempt it from the comparison.
 func TestReturningReplicaDecidesAMismatchWhoseRowWasOverwritten(t *testing.T) {
 	cluster, corrupt := startWithBalance(t, 3)
+	waitForIndependentRows(cluster, corrupt.Version)
 	alterEntry(cluster, cluster.GetNode(1), corrupt)
 	crashAndRestartNodes(cluster)
 	cluster.RequireReady()
