@@ -11,7 +11,7 @@ the pool for calls, and one connection half of that. A batch counts the waits of
 With half of the pool for calls, a burst of 10,000 trades on one connection no longer fitted (`TestBurstGetsNoRefusal`).
 
 **Cost.** With the default budget one connection has 20.6 MiB of calls in flight instead of 27.5, of which 10.3 MiB are large calls, and
-11 MiB of large results instead of 22. HTTP connections have no share. Two paused connections can still fill a pool until they are closed,
+11 MiB of large results instead of 22. HTTP connections have no share. Two paused connections can still fill a pool until they are [closed](bug-paused_readers_fill_pool.md),
 but large calls cannot take the memory of small ones.
 
 **Tests.** `TestPausedClientsLeaveMemoryForOthers`, `TestTimeoutIncludesTheWaitOfEarlierCallsOfTheMessage`.

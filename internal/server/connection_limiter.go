@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/server/api"
 )
 
 const (
@@ -126,6 +128,17 @@ func (c *connectionLimiter) closeConnectionFrom(remote net.Addr) {
 	defer c.mutex.Unlock()
 	for connection := range c.connections {
 		if connection.RemoteAddr() == remote {
+			c.closeConnection(connection)
+		}
+	}
+}
+
+// closeStalledConnections implements api.Options.CloseStalledConnections.
+func (c *connectionLimiter) closeStalledConnections(ids map[api.ConnectionID]bool, stallTime time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for connection := range c.connections {
+		if ids[api.GetConnectionID(connection)] && getSendIdleTime(connection) >= stallTime {
 			c.closeConnection(connection)
 		}
 	}

@@ -10,12 +10,29 @@ import (
 // getIdleTime returns the time since connection was established or last carried
 // data, and whether it has never received any. A closed one has the zero values.
 func getIdleTime(connection *net.TCPConn) (idleTime time.Duration, isUnused bool) {
+	info := readTCPInfo(connection)
+	if info == nil {
+		return 0, false
+	}
+	return time.Duration(min(info.Last_data_recv, info.Last_data_sent)) * time.Millisecond, info.Bytes_received == 0
+}
+
+// getSendIdleTime returns the time since the kernel last transmitted data of connection, or 0 if it is closed.
+func getSendIdleTime(connection *net.TCPConn) time.Duration {
+	if info := readTCPInfo(connection); info != nil {
+		return time.Duration(info.Last_data_sent) * time.Millisecond
+	}
+	return 0
+}
+
+// readTCPInfo returns nil for a closed connection.
+func readTCPInfo(connection *net.TCPConn) (info *unix.TCPInfo) {
 	if socket, err := connection.SyscallConn(); err == nil {
 		_ = socket.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				idleTime, isUnused = time.Duration(min(info.Last_data_recv, info.Last_data_sent))*time.Millisecond, info.Bytes_received == 0
+			if info, err = unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err != nil {
+				info = nil
 			}
 		})
 	}
-	return idleTime, isUnused
+	return info
 }

@@ -9,3 +9,5 @@ import (
 
 // getIdleTime treats every connection as active, so none is evicted.
 func getIdleTime(*net.TCPConn) (idleTime time.Duration, isUnused bool) { return 0, false }
+
+func getSendIdleTime(*net.TCPConn) time.Duration { return 0 }

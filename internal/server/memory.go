@@ -65,7 +65,7 @@ func (s *Server) getAPIOptions() api.Options {
 	_, runtimeBytes := splitMemoryBudget(budgetMiB)
 	return api.Options{
 		MemoryBytes: int(runtimeBytes / 4), MaxHandlerCount: handlersPerMiB * budgetMiB, CloseConnection: s.clients.closeConnectionFrom,
-		ObserveLatency: s.observeClientLatency,
+		CloseStalledConnections: s.clients.closeStalledConnections, ObserveLatency: s.observeClientLatency,
 	}
 }
 

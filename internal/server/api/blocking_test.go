@@ -62,21 +62,3 @@ func TestUnsentLargeResultsDoNotDelaySmallCallsOfTheirStream(t *testing.T) {
 	}
 	knownbug.ExpectFailure(t, "large_message_delays_stream", violation)
 }
-
-func TestTwoPausedClientsLeaveMemoryForLargeResults(t *testing.T) {
-	var answerCount atomic.Int32
-	node := startNode(t, time.Hour, func(call txn.Call) {
-		answerSizedRead(call)
-		answerCount.Add(1)
-	})
-	for range 2 {
-		stream := openStream(t, pb.NewForestampClient(node.dialWithOptions(grpc.WithStaticStreamWindowSize(1<<16))))
-		require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newSizedRead(1, testMemoryBytes/8, 0)}}}))
-	}
-	waitUntil(t, "the unread results", func() bool { return answerCount.Load() == 2 })
-	violation := node.commitOn("unary", newSizedRead(1, 1<<17, 1000))
-	if violation != nil {
-		require.EqualError(t, violation, "OVERLOADED")
-	}
-	knownbug.ExpectFailure(t, "paused_readers_fill_pool", violation)
-}

@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/stats"
@@ -19,6 +20,7 @@ const minOutputCapacity = 1<<10 + 1
 // in memory after their RPC has ended, until the client reads or the connection
 // closes. gRPC reports only the former, by freeing the message.
 type connection struct {
+	id         ConnectionID
 	remote     net.Addr
 	sharesOnce sync.Once
 	shares     *callPools
@@ -26,13 +28,36 @@ type connection struct {
 	mutex    sync.Mutex
 	queued   map[*outputMessage]*rpc
 	isClosed bool
+	service  *Service // Has the connection among its replySenders, unless it is nil.
+}
+
+// registerWithService precedes the first RPC of s on the connection.
+func (c *connection) registerWithService(s *Service) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.shares = s.memory.newConnectionShares(); !c.isClosed {
+		c.service = s
+		s.replySenders.Store(c, c.id)
+	}
+}
+
+func (c *connection) getOldestReplyTime() (oldest time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for output := range c.queued {
+		if oldest.IsZero() || output.queuedAt.Before(oldest) {
+			oldest = output.queuedAt
+		}
+	}
+	return oldest
 }
 
 // connectionTracker is the stats.Handler that gives the context of each RPC its connection.
 type connectionTracker struct{}
 
 func (t connectionTracker) TagConn(ctx context.Context, info *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, t, &connection{remote: info.RemoteAddr, queued: map[*outputMessage]*rpc{}})
+	id := ConnectionID{info.LocalAddr.String(), info.RemoteAddr.String()}
+	return context.WithValue(ctx, t, &connection{id: id, remote: info.RemoteAddr, queued: map[*outputMessage]*rpc{}})
 }
 
 func (connectionTracker) HandleConn(ctx context.Context, event stats.ConnStats) {
@@ -42,7 +67,9 @@ func (connectionTracker) HandleConn(ctx context.Context, event stats.ConnStats) 
 	c := getConnection(ctx)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.isClosed = true
+	if c.isClosed = true; c.service != nil {
+		c.service.replySenders.Delete(c)
+	}
 	for output := range c.queued {
 		c.releaseMessage(output)
 	}
@@ -73,6 +100,7 @@ type outputMessage struct {
 	apicodec.Message
 	calls      []*call
 	connection *connection
+	queuedAt   time.Time
 }
 
 // outputMessages is shared, so that an idle stream has no buffer.
@@ -121,7 +149,7 @@ func (r *rpc) restartSendTimer() {
 func (r *rpc) sendMessage(output *outputMessage) error {
 	c := r.connection
 	c.mutex.Lock()
-	output.connection, c.queued[output] = c, r
+	output.connection, output.queuedAt, c.queued[output] = c, time.Now(), r
 	if r.queuedMessages = append(r.queuedMessages, output); len(r.queuedMessages) == 1 {
 		r.restartSendTimer()
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"mime"
+	"net"
 	"net/http"
 	"os"
 	"strconv"
@@ -84,6 +85,11 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 	defer finished.releaseCall()
 	// The server closes the connection after a failed write, and clears the deadline after the request.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.getTransferTimeout(finished.estimateReplyBytes())))
+	if local, ok := r.Context().Value(http.LocalAddrContextKey).(net.Addr); ok {
+		reply := &httpReply{time.Now()}
+		s.replySenders.Store(reply, ConnectionID{local.String(), r.RemoteAddr})
+		defer s.replySenders.Delete(reply)
+	}
 	setJSONHeaders(w)
 	_ = apicodec.WriteJSONResponse(w, finished.request.ID, finished.reply.Result, &finished.reply.Trace) // The caller has gone if this fails.
 }

@@ -132,6 +132,8 @@ type memoryPool struct {
 	// parent, if not nil, is charged too, and records the waits.
 	parent      *memoryPool
 	waiterCount atomic.Int32
+	// blockedCount counts the reservations that wait for this pool itself, and not for a child.
+	blockedCount atomic.Int32
 	// These describe the latest wait, for TakeMemoryShortage.
 	hasWaited     atomic.Bool
 	lastWaitBytes atomic.Int64
@@ -158,9 +160,9 @@ func (p *memoryPool) getRootPool() *memoryPool {
 func (p *memoryPool) getCharge(byteCount int) int64 { return int64(min(byteCount, p.capacity)) }
 
 // chargePools takes byteCount bytes of p and then of its ancestors through acquire, or takes nothing.
-func (p *memoryPool) chargePools(byteCount int, acquire func(*semaphore.Weighted, int64) bool) (reservation, bool) {
+func (p *memoryPool) chargePools(byteCount int, acquire func(*memoryPool, int64) bool) (reservation, bool) {
 	for pool := p; pool != nil; pool = pool.parent {
-		if !acquire(pool.semaphore, pool.getCharge(byteCount)) {
+		if !acquire(pool, pool.getCharge(byteCount)) {
 			for charged := p; charged != pool; charged = charged.parent {
 				charged.semaphore.Release(charged.getCharge(byteCount))
 			}
@@ -171,7 +173,7 @@ func (p *memoryPool) chargePools(byteCount int, acquire func(*semaphore.Weighted
 }
 
 func (p *memoryPool) tryReserve(byteCount int) (reservation, bool) {
-	return p.chargePools(byteCount, (*semaphore.Weighted).TryAcquire)
+	return p.chargePools(byteCount, func(pool *memoryPool, charge int64) bool { return pool.semaphore.TryAcquire(charge) })
 }
 
 func (p *memoryPool) waitToReserve(ctx context.Context, byteCount int) (reservation, bool) {
@@ -180,7 +182,14 @@ func (p *memoryPool) waitToReserve(ctx context.Context, byteCount int) (reservat
 	root.hasWaited.Store(true)
 	root.waiterCount.Add(1)
 	defer root.waiterCount.Add(-1)
-	return p.chargePools(byteCount, func(pool *semaphore.Weighted, charge int64) bool { return pool.Acquire(ctx, charge) == nil })
+	return p.chargePools(byteCount, func(pool *memoryPool, charge int64) bool {
+		if ctx.Err() == nil && pool.semaphore.TryAcquire(charge) {
+			return true
+		}
+		pool.blockedCount.Add(1)
+		defer pool.blockedCount.Add(-1)
+		return pool.semaphore.Acquire(ctx, charge) == nil
+	})
 }
 
 // reservation is a part of a memoryPool. The zero value is empty.

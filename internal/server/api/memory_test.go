@@ -45,7 +45,9 @@ func startNode(t *testing.T, transferTimeout time.Duration, handle func(txn.Call
 	n := &testNode{t: t, service: server.Service}
 	n.service.SetTransferTimeout(transferTimeout)
 	n.address, n.channel = server.Address, dialServer(t, server, insecure.NewCredentials())
-	n.http = httptest.NewServer(n.service.NewHTTPHandler())
+	n.http = httptest.NewUnstartedServer(n.service.NewHTTPHandler())
+	n.http.Listener = server.TrackListener(n.http.Listener)
+	n.http.Start()
 	n.httpClient = n.http.Client()
 	t.Cleanup(n.http.Close)
 	return n

@@ -57,8 +57,8 @@ func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	isBulk := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.PriorityHeader)...) == txn.BulkPriority
 	restoreID := cmp.Or(metadata.ValueFromIncomingContext(ctx, txn.RestoreIDHeader)...)
 	connection, pools := getConnection(ctx), &s.bulkMemory.callPools
+	connection.sharesOnce.Do(func() { connection.registerWithService(s) })
 	if !isBulk {
-		connection.sharesOnce.Do(func() { connection.shares = s.memory.newConnectionShares() })
 		pools = connection.shares
 	}
 	return &rpc{

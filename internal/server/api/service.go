@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ type Service struct {
 	bulkMemory       memoryBudget
 	freeHandlerCount atomic.Int64
 	closeConnection  func(remote net.Addr)
+	replySenders     sync.Map // From each replySender to its ConnectionID.
 	observeLatency   func(latency time.Duration, isReadOnly bool)
 	transferTimeout  time.Duration
 	startedAt        time.Time
@@ -68,11 +70,13 @@ type Options struct {
 	// gRPC releases unread responses only with their connection, and gives a handler
 	// no way to close that.
 	CloseConnection func(remote net.Addr)
+	// CloseStalledConnections closes those of the connections in ids that have sent no data for stallTime.
+	CloseStalledConnections func(ids map[ConnectionID]bool, stallTime time.Duration)
 	// ObserveLatency receives the latency of each request: as its client reports it, or else as the Service measures it.
 	ObserveLatency func(latency time.Duration, isReadOnly bool)
 }
 
-// NewService returns the Service of backend.
+// NewService returns the Service of backend. The caller must Close it.
 func NewService(backend Backend, options Options) *Service {
 	s := &Service{
 		backend: backend, memory: newMemoryBudget(options.MemoryBytes), closeConnection: options.CloseConnection,
@@ -81,6 +85,7 @@ func NewService(backend Backend, options Options) *Service {
 	s.freeHandlerCount.Store(int64(options.MaxHandlerCount))
 	s.bulkMemory = s.memory.newBulkBudget(options.MemoryBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	go s.evictStalledReaders(options.CloseStalledConnections)
 	return s
 }
 

@@ -83,6 +83,8 @@ type Server struct {
 	Address string
 	// WriteLatencyCount counts the observed latencies of writes.
 	WriteLatencyCount *atomic.Int64
+
+	connections *sync.Map
 }
 
 // Listen opens a free loopback port.
@@ -95,7 +97,7 @@ func Listen(t testing.TB) net.Listener {
 // trackingListener remembers its connections by their remote addresses.
 type trackingListener struct {
 	net.Listener
-	connections sync.Map
+	connections *sync.Map
 }
 
 func (l *trackingListener) Accept() (net.Conn, error) {
@@ -111,6 +113,20 @@ func (l *trackingListener) closeConnection(remote net.Addr) {
 	_ = conn.(net.Conn).Close() // It may be closed already.
 }
 
+// closeConnections takes each of ids to be stalled.
+func (l *trackingListener) closeConnections(ids map[api.ConnectionID]bool, _ time.Duration) {
+	for _, value := range l.connections.Range {
+		if conn := value.(net.Conn); ids[api.GetConnectionID(conn)] {
+			l.closeConnection(conn.RemoteAddr())
+		}
+	}
+}
+
+// TrackListener returns listener, with connections that the Service can close.
+func (s *Server) TrackListener(listener net.Listener) net.Listener {
+	return &trackingListener{listener, s.connections}
+}
+
 // StartServer serves backend on listener until the end of the test.
 func StartServer(t testing.TB, listener net.Listener, backend api.Backend, options ...grpc.ServerOption) *Server {
 	return StartServerWithMemory(t, listener, backend, MemoryBytes, options...)
@@ -118,7 +134,7 @@ func StartServer(t testing.TB, listener net.Listener, backend api.Backend, optio
 
 // StartServerWithMemory is StartServer with a choice of api.Options.MemoryBytes.
 func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Backend, memoryBytes int, options ...grpc.ServerOption) *Server {
-	tracker := &trackingListener{Listener: listener}
+	tracker := &trackingListener{listener, new(sync.Map)}
 	writeLatencyCount := new(atomic.Int64)
 	observeLatency := func(_ time.Duration, isReadOnly bool) {
 		if !isReadOnly {
@@ -129,11 +145,13 @@ func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Back
 		Server: grpc.NewServer(append(api.GetServerOptions(), options...)...),
 		Service: api.NewService(backend, api.Options{
 			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: observeLatency,
+			CloseStalledConnections: tracker.closeConnections,
 		}),
-		Address: listener.Addr().String(), WriteLatencyCount: writeLatencyCount,
+		Address: listener.Addr().String(), WriteLatencyCount: writeLatencyCount, connections: tracker.connections,
 	}
 	server.Service.Register(server.Server)
 	go func() { _ = server.Serve(tracker) }() // Returns when the server stops.
+	t.Cleanup(server.Service.Close)
 	t.Cleanup(server.Stop)
 	return server
 }

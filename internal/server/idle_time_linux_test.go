@@ -1,0 +1,41 @@
+package server
+
+import (
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/server/api"
+)
+
+func TestConnectionLimiterClosesOnlyListedConnectionsThatSendNothing(t *testing.T) {
+	const stallTime = 200 * time.Millisecond
+	limiter := newConnectionLimiter(16)
+	defer limiter.closeConnections(false)
+	listener, err := limiter.openListener("127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+	var dialed, accepted [3]net.Conn
+	for index := range accepted {
+		dialed[index], err = net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = dialed[index].Close() })
+		accepted[index], err = listener.Accept()
+		require.NoError(t, err)
+	}
+	unlisted, sending, stalled := accepted[0], accepted[1], accepted[2]
+	require.Eventually(t, func() bool { return getSendIdleTime(stalled.(*net.TCPConn)) > stallTime }, time.Minute, 10*time.Millisecond)
+	sentAt := time.Now()
+	for _, connection := range []net.Conn{sending, dialed[2]} { // Data from its client is no progress of a reply.
+		_, err = connection.Write([]byte{1})
+		require.NoError(t, err)
+	}
+	limiter.closeStalledConnections(map[api.ConnectionID]bool{api.GetConnectionID(sending): true, api.GetConnectionID(stalled): true}, stallTime)
+	if time.Since(sentAt) < stallTime/2 { // After a pause of this process, it has stalled too.
+		require.NoError(t, sending.Close())
+	}
+	require.NoError(t, unlisted.Close())
+	require.ErrorIs(t, stalled.Close(), net.ErrClosed)
+}
