@@ -85,6 +85,7 @@ type Server struct {
 	slowness          atomic.Pointer[adminv1.Slowness]
 	clusterStatus     clusterStatusCache
 	durableSlot       atomic.Uint64
+	isStartBlocked    atomic.Bool // By a full disk.
 	draining          atomic.Bool
 	receivingSnapshot atomic.Bool
 	catchUp           catchUpState
@@ -186,6 +187,7 @@ func (s *Server) openStorage(cluster *config.Cluster) (err error) {
 		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
 		OpenTableCount:         s.descriptors.tableCount,
 		Logger:                 s.logger,
+		OnOpenBlocked:          s.reportBlockedStart,
 		BeforeFlush:            s.writeCopiedSlots,
 		OnDurable:              func(slot state.Slot) { s.durableSlot.Store(uint64(slot)) },
 	})

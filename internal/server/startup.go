@@ -31,6 +31,11 @@ func openUntilCanceled(ctx context.Context, options Options) (*Server, error) {
 	}
 }
 
+func (s *Server) reportBlockedStart() {
+	s.logger.Error("the start waits for a full disk; remove other programs' files, or enlarge the file system or quota", "data_directory", s.options.DataDirectory)
+	s.isStartBlocked.Store(true)
+}
+
 // startHTTPServer serves the HTTP address, so that a supervisor does not kill a node that is
 // migrating its data directory. Until startServices, only /healthz succeeds.
 func startHTTPServer(s *Server) (*listeners, error) {
@@ -45,7 +50,11 @@ func startHTTPServer(s *Server) (*listeners, error) {
 	mux.HandleFunc("GET /healthz", s.serveLiveness)
 	mux.Handle("/v1/", api.NewRefusalHandler(&txn.Error{Code: txn.CodeUnavailable, Message: "the node is starting"}))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
-		http.Error(writer, "starting", http.StatusServiceUnavailable)
+		message := "starting"
+		if s.isStartBlocked.Load() {
+			message += ": the disk is full"
+		}
+		http.Error(writer, message, http.StatusServiceUnavailable)
 	})
 	l := &listeners{clients: s.clients}
 	l.httpHandler.Store(new(http.Handler(mux)))

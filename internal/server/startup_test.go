@@ -12,11 +12,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/testkit/faultfs"
 )
 
 // blockingFS keeps storage.Open from returning, as a long migration does.
@@ -32,17 +35,22 @@ func (f blockingFS) Lock(string) (io.Closer, error) {
 	return nil, errors.New("the test has ended")
 }
 
-func TestStartingServerIsLiveAndStops(t *testing.T) {
+// newStartupOptions also returns the URL of the node's http_address.
+func newStartupOptions(t *testing.T, fileSystem vfs.FS) (Options, string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	fileSystem := blockingFS{vfs.NewMem(), make(chan struct{}), t.Context().Done()}
 	options := Options{
 		ClusterFile: filepath.Join(t.TempDir(), "cluster.toml"), NodeName: "a0", DataDirectory: "/data", FS: fileSystem, Logger: slog.New(slog.DiscardHandler),
 	}
 	require.NoError(t, os.WriteFile(options.ClusterFile, fmt.Appendf(nil, `regions = ["a"]
 node = [{name = "a0", region = "a", group = 0, peer_address = "127.0.0.1:1", client_address = "127.0.0.1:2", http_address = "%s"}]`, listener.Addr()), 0o600))
 	require.NoError(t, listener.Close())
+	return options, "http://" + listener.Addr().String()
+}
 
+func TestStartingServerIsLiveAndStops(t *testing.T) {
+	fileSystem := blockingFS{vfs.NewMem(), make(chan struct{}), t.Context().Done()}
+	options, url := newStartupOptions(t, fileSystem)
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	stopped := make(chan error, 1)
@@ -53,7 +61,7 @@ node = [{name = "a0", region = "a", group = 0, peer_address = "127.0.0.1:1", cli
 	case <-fileSystem.blocked:
 	}
 	for path, expectedStatus := range map[string]int{"/healthz": http.StatusOK, "/readyz": http.StatusServiceUnavailable} {
-		request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+listener.Addr().String()+path, nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+path, nil)
 		require.NoError(t, err)
 		response, err := http.DefaultClient.Do(request)
 		require.NoError(t, err)
@@ -61,7 +69,7 @@ node = [{name = "a0", region = "a", group = 0, peer_address = "127.0.0.1:1", cli
 		require.Equal(t, expectedStatus, response.StatusCode, path)
 	}
 	for headerBytes, expectedBody := range map[int]string{7 << 10: `"outcome":\s*"NOT_COMMITTED"`, 20 << 10: "431"} {
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+listener.Addr().String()+"/v1/commit", nil)
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+"/v1/commit", nil)
 		require.NoError(t, err)
 		request.Header.Set("Cookie", strings.Repeat("c", headerBytes))
 		response, err := http.DefaultClient.Do(request)
@@ -70,6 +78,27 @@ node = [{name = "a0", region = "a", group = 0, peer_address = "127.0.0.1:1", cli
 		require.NoError(t, errors.Join(err, response.Body.Close()))
 		require.Regexp(t, expectedBody, string(body))
 	}
+	cancel()
+	require.NoError(t, <-stopped)
+}
+
+func TestStartWithoutAReserveReportsTheFullDiskAndStops(t *testing.T) {
+	fileSystem, err := faultfs.NewLimited(vfs.NewMem(), "/data", 4<<10)
+	require.NoError(t, err)
+	options, url := newStartupOptions(t, fileSystem)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stopped := make(chan error, 1)
+	go func() { stopped <- RunProcess(ctx, options) }()
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(t, errors.Join(err, response.Body.Close()))
+		require.Equal(t, "starting: the disk is full\n", string(body))
+	}, 30*time.Second, 50*time.Millisecond)
 	cancel()
 	require.NoError(t, <-stopped)
 }

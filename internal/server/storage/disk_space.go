@@ -48,6 +48,16 @@ func (s *Storage) IsLowOnSpace() bool { return s.disk.isLowOnSpace() }
 // WriteBatch.RecordsNeededAfter, this reaches a store whose writes wait for space. It never blocks.
 func (s *Storage) SetPulledRecordsBound(slot state.Slot) { s.pulledRecordsBound.Store(uint64(slot)) }
 
+// reportBlockedOpen implements Options.OnOpenBlocked.
+func (g *guardedFS) reportBlockedOpen(onBlocked func(), opened <-chan struct{}) {
+	for waitUnlessStopping(time.Second, opened) {
+		if g.blockedWriterCount.Load() > 0 {
+			onBlocked()
+			return
+		}
+	}
+}
+
 // runSpaceMonitor calls checkSpace until Close. It depends on no flush and takes no lock of a writer.
 func (s *Storage) runSpaceMonitor() {
 	for waitUnlessStopping(spaceCheckInterval, s.disk.closing) {

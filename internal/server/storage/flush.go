@@ -16,7 +16,8 @@ type flushJob struct {
 	ranges            []rowRange
 	deferred          deferredGeneration
 	recordSync        recordSync
-	keepsValuesInline bool // A collection converts them later.
+	keepsValuesInline bool   // A collection converts them later.
+	tablePrefix       string // Of the tables' names in the scratch directory.
 	view              *View
 	done              chan struct{} // Closed on success; a failure is fatal.
 }

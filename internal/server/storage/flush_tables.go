@@ -47,6 +47,7 @@ func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 
 // writeTables writes the job's metadata, deletions, rows and deferred entries, and syncs its records.
 func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
+	tables.namePrefix = job.tablePrefix
 	tables.syncs.Go(func() error { return e.records.syncRecords(job.recordSync) })
 	if firstPeriod := getResultPeriod(job.metadata.ResultsExpireBefore); firstPeriod > e.firstResultPeriod {
 		if err := tables.writeRangeDeletions(pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: appendPeriodStart(nil, firstPeriod)}); err != nil {
@@ -116,6 +117,7 @@ func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
 type tableSetWriter struct {
 	engine            *engine
 	options           sstable.WriterOptions
+	namePrefix        string
 	paths             []string
 	writer            *sstable.Writer
 	section           []byte // Of the last key.
@@ -200,7 +202,7 @@ func (w *tableSetWriter) writeRangeDeletions(ranges ...pebble.KeyRange) error {
 func (w *tableSetWriter) startTable() error {
 	w.finishTable()
 	e := w.engine
-	path := e.getScratchPath(fmt.Sprintf("%d.sst", len(w.paths)))
+	path := e.getScratchPath(fmt.Sprintf("%s%d.sst", w.namePrefix, len(w.paths)))
 	file, err := e.disk.createBulkFile(path)
 	if err != nil {
 		return err

@@ -177,6 +177,7 @@ func (g *guardedFS) Link(oldPath, newPath string) error {
 }
 
 func (g *guardedFS) Rename(oldPath, newPath string) error {
+	defer g.refillReserve()
 	return g.retryWhileFull(newPath, true, func() error { return g.FS.Rename(oldPath, newPath) })
 }
 
@@ -188,7 +189,13 @@ func (g *guardedFS) Remove(path string) error {
 	if err := g.removeTableChecksums(path); err != nil {
 		return err
 	}
+	defer g.refillReserve()
 	return g.retryWhileFull(path, true, func() error { return g.FS.Remove(path) })
+}
+
+func (g *guardedFS) RemoveAll(path string) error {
+	defer g.refillReserve()
+	return g.FS.RemoveAll(path)
 }
 
 func (g *guardedFS) Unwrap() vfs.FS { return g.FS }

@@ -157,11 +157,11 @@ func (l *Log) checkFlushSpace() error {
 // slower than overwriting but faster than waiting.
 func (l *Log) chooseLocation(size int64) (*logSegment, int64) {
 	if len(l.chunks) == 0 {
-		return l.pool.acquireSegment(), segmentHeaderBytes
+		return l.pool.acquireSegment(true), segmentHeaderBytes
 	}
 	last := &l.chunks[len(l.chunks)-1]
-	if last.getEnd()+size > last.segment.size || l.pool.isExpired(last.segment) {
-		if segment := l.pool.acquireSegment(); segment != nil {
+	if isFull := last.getEnd()+size > last.segment.size; isFull || l.pool.isExpired(last.segment) {
+		if segment := l.pool.acquireSegment(isFull); segment != nil {
 			return segment, segmentHeaderBytes
 		}
 	}

@@ -1,39 +1,42 @@
 package storage
 
 import (
-	"errors"
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/faultfs"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
-func TestExpiredSpareSegmentIsErasedOnAFullDisk(t *testing.T) {
-	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 32<<20)
+func TestVoteLogErasesDeletedChunksOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	base, secret := vfs.NewCrashableMem(), generateBytes(newRandom(1), 64)
+	disk, err := faultfs.NewLimited(base, testDirectory, 8<<20)
 	require.NoError(t, err)
-	storage := openTestStorage(t, newTestOptions(unlockedFS{disk}))
-	defer storage.CancelSpaceWaits()
-	pool := storage.Log.pool
+	options := newTestOptions(unlockedFS{disk})
+	options.ErasureBound = time.Second
+	log := openTestStorage(t, options).Log
+	require.NoError(t, log.Append(&state.LogWrite{Data: append(generateBytes(newRandom(2), minLogSegmentBytes-8<<10), secret...), MaxSlot: 1}))
 	require.Eventually(t, func() bool {
-		pool.mutex.Lock()
-		defer pool.mutex.Unlock()
-		return len(pool.free) == spareSegmentCount
+		log.pool.mutex.Lock()
+		defer log.pool.mutex.Unlock()
+		return len(log.pool.free) >= spareSegmentCount
 	}, time.Minute, time.Millisecond)
-	require.NoError(t, disk.FillDisk(testDirectory))
-	pool.mutex.Lock()
-	expired := pool.free[0]
-	expired.createdAt = time.Unix(0, 0)
-	pool.mutex.Unlock()
-	sendSignal(pool.acquired)
+	require.NotEmpty(t, findFiles(base, testDirectory, secret))
+	require.NoError(t, disk.FillDisk("/"))
 
-	var violation error
-	time.Sleep(time.Second)
-	if _, err := disk.Stat(expired.path); err == nil {
-		violation = errors.New("the expired segment remains after 1 s")
-	}
-	knownbug.ExpectFailure(t, "full_disk_keeps_expired_log_segment", violation)
+	slot := state.Slot(1)
+	require.Eventually(t, func() bool {
+		log.Truncate(slot)
+		slot++
+		return log.Append(&state.LogWrite{Data: binary.AppendUvarint(nil, uint64(slot)), MaxSlot: slot}) == nil &&
+			len(findFiles(base.CrashClone(vfs.CrashCloneCfg{}), testDirectory, secret)) == 0
+	}, 30*time.Second, 50*time.Millisecond)
+	chunks, err := openTestStorage(t, newTestOptions(base.CrashClone(vfs.CrashCloneCfg{}))).Log.ReadChunks()
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{binary.AppendUvarint(nil, uint64(slot))}, chunks)
 }

@@ -37,7 +37,7 @@ type logSegment struct {
 	inodeNumber uint64
 	salt        uint32
 	size        int64
-	createdAt   time.Time
+	erasedAt    time.Time // No chunk in the file is older.
 	releasedAt  time.Time
 }
 
@@ -56,12 +56,12 @@ func (s *logSegment) writeDurably(disk *guardedFS, frame []byte, offset int64) e
 	return disk.recordFailure(err)
 }
 
-// segmentPool owns the log's files, and creates and deletes them in the background.
+// segmentPool owns the log's files, and creates, erases and deletes them in the background.
 type segmentPool struct {
 	disk      *guardedFS
 	inventory *inventory
 	directory string
-	// An older segment is replaced, because bytes that no later chunk overwrites would stay for good.
+	// An older segment is erased, because bytes that no later chunk overwrites would stay for good.
 	maxAge     time.Duration
 	totalBytes atomic.Int64
 	acquired   chan struct{}
@@ -135,7 +135,7 @@ func (p *segmentPool) openSegment(path string, salt uint32) (*logSegment, error)
 	// A name of format 1 has no creation time, and the segment counts as expired.
 	var seconds int64
 	if _, err := fmt.Sscanf(p.disk.PathBase(path), "%d-", &seconds); err == nil {
-		segment.createdAt = time.Unix(seconds, 0)
+		segment.erasedAt = time.Unix(seconds, 0)
 	}
 	p.totalBytes.Add(segment.size)
 	p.mutex.Lock()
@@ -182,11 +182,12 @@ func (p *segmentPool) startWorker(retained []chunkLocation) error {
 			p.releaseSegment(segment)
 		}
 	}
+	p.worker.Go(p.runEraser)
 	p.worker.Go(func() {
 		for p.disk.recordFailure(p.adjustFreeSegments()) == nil {
 			select {
 			case <-p.acquired:
-			case <-time.After(min(freeSegmentTimeout, p.maxAge/4)):
+			case <-time.After(freeSegmentTimeout):
 			case <-p.stopping:
 				return
 			}
@@ -201,7 +202,7 @@ func (p *segmentPool) adjustFreeSegments() error {
 			return err
 		}
 		p.mutex.Lock()
-		hasSpares := len(p.free) >= spareSegmentCount && !slices.ContainsFunc(p.free, p.isExpired)
+		hasSpares := len(p.free) >= spareSegmentCount
 		p.mutex.Unlock()
 		if hasSpares {
 			return nil
@@ -214,16 +215,15 @@ func (p *segmentPool) adjustFreeSegments() error {
 	}
 }
 
-// removeSurplus deletes the free segments beyond spareSegmentCount that are expired, or unused for timeout.
+// removeSurplus deletes the free segments beyond spareSegmentCount that were unused for timeout.
 func (p *segmentPool) removeSurplus(timeout time.Duration) error {
 	for {
 		p.mutex.Lock()
-		index := slices.IndexFunc(p.free, p.isExpired)
-		if len(p.free) <= spareSegmentCount || index < 0 && time.Since(p.free[0].releasedAt) < timeout {
+		if len(p.free) <= spareSegmentCount || time.Since(p.free[0].releasedAt) < timeout {
 			p.mutex.Unlock()
 			return nil
 		}
-		surplus := p.free[max(index, 0)]
+		surplus := p.free[0]
 		isSurplus := func(s *logSegment) bool { return s == surplus }
 		p.free, p.segments = slices.DeleteFunc(p.free, isSurplus), slices.DeleteFunc(p.segments, isSurplus)
 		p.mutex.Unlock()
@@ -236,18 +236,22 @@ func (p *segmentPool) removeSurplus(timeout time.Duration) error {
 
 // isExpired is also true if the wall clock was set back by that age. Creation times are rounded down to seconds.
 func (p *segmentPool) isExpired(segment *logSegment) bool {
-	return time.Since(segment.createdAt).Abs() > p.maxAge+time.Second
+	return time.Since(segment.erasedAt).Abs() > p.maxAge+time.Second
 }
 
-// acquireSegment returns a free segment, or nil if there is none.
-func (p *segmentPool) acquireSegment() *logSegment {
+// acquireSegment returns a free segment, or nil if there is none. It takes an expired one only if acceptsExpired is set and there is no other.
+func (p *segmentPool) acquireSegment(acceptsExpired bool) *logSegment {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.free) == 0 {
+	index := len(p.free) - 1
+	for index > 0 && p.isExpired(p.free[index]) {
+		index--
+	}
+	if index < 0 || !acceptsExpired && p.isExpired(p.free[index]) {
 		return nil
 	}
-	segment := p.free[len(p.free)-1]
-	p.free = p.free[:len(p.free)-1]
+	segment := p.free[index]
+	p.free = slices.Delete(p.free, index, index+1)
 	sendSignal(p.acquired)
 	return segment
 }

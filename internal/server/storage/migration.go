@@ -44,7 +44,7 @@ func (e *engine) upgradeFormat() error {
 			return err
 		}
 		e.applied.Version, e.applied.ShardCount = storeFormatVersion, e.options.ShardCount
-		err = e.flushBeforeStart()
+		err = e.flushBeforeStart(formatTablePrefix)
 	}
 	if e.applied.Version < storeFormatVersion { // Its contents are valid in the current format, so a start needs no space.
 		e.applied.Version, e.modified = storeFormatVersion, true
@@ -58,9 +58,9 @@ func (e *engine) upgradeFormat() error {
 	return nil
 }
 
-func (e *engine) flushBeforeStart() error {
+func (e *engine) flushBeforeStart(tablePrefix string) error {
 	job := e.sealJob()
-	e.sealedJobs, job.keepsValuesInline = nil, true
+	e.sealedJobs, job.keepsValuesInline, job.tablePrefix = nil, true, tablePrefix
 	return e.runJob(job)
 }
 
@@ -117,7 +117,7 @@ func (e *engine) moveLegacyEntries() error {
 		if end, err = e.bufferLegacyEntries(); err != nil {
 			return err
 		}
-		if err := e.flushBeforeStart(); err != nil {
+		if err := e.flushBeforeStart(""); err != nil {
 			return err
 		}
 		if err := e.database.Excise(context.Background(), pebble.KeyRange{Start: legacyKeys.Start, End: end}); err != nil {

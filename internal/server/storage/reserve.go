@@ -16,10 +16,12 @@ const (
 	reserveFraction                  = 4096
 	minReserveBytes, maxReserveBytes = 1 << 20, 32 << 20
 	reserveStepCount                 = 256
+	// formatTablePrefix begins the name of the table that gives a new store its format version.
+	formatTablePrefix = "format-"
 )
 
 // metadataFilePrefixes begin the names of the files that a start, a quarantine or DiscardStore writes.
-var metadataFilePrefixes = []string{"MANIFEST-", "temporary.", identityFileName, inventoryFileName, scrubFileName, discardedFileName}
+var metadataFilePrefixes = []string{"MANIFEST-", "temporary.", identityFileName, inventoryFileName, scrubFileName, discardedFileName, formatTablePrefix}
 
 // spaceReserve is a file of preallocated blocks, with which a node on a full disk can start and free
 // space. Only directory operations and metadata files use it, and they release about as much again.
@@ -55,6 +57,7 @@ func (g *guardedFS) allocateReserve() {
 	g.reserve.isPartial.Store(IsDiskFull(err))
 }
 
+// refillReserve follows each operation that may free blocks, because a write that waits for space, or another program, would take them.
 func (g *guardedFS) refillReserve() {
 	if g.reserve.isPartial.Load() {
 		g.reserve.mutex.Lock()

@@ -65,6 +65,8 @@ type Options struct {
 	BeforeFlush func() error
 	// OnDurable is called from a background goroutine when the durable slot rises. It must not block.
 	OnDurable func(state.Slot)
+	// OnOpenBlocked, if set, is called once, from a background goroutine, if Open has run for a second and a write waits for space.
+	OnOpenBlocked func()
 	// Logger receives warnings, such as a full disk.
 	Logger *slog.Logger
 
@@ -104,6 +106,11 @@ func Open(directory string, options Options) (*Storage, error) {
 		return nil, err
 	}
 	disk := newGuardedFS(options.FS, options.Logger)
+	if options.OnOpenBlocked != nil {
+		opened := make(chan struct{})
+		defer close(opened)
+		go disk.reportBlockedOpen(options.OnOpenBlocked, opened)
+	}
 	if err := disk.createDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", directory, err)
 	}
