@@ -171,7 +171,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 	}
 	snapshot := p.hosts[sources[index]].disk.visible.cloneStore()
 	p.logf("node %d copies the store of node %d at slot %d", p.id, sources[index], snapshot.appliedSlot)
-	p.hosts[p.id].lease = snapshotLease{p.hosts[p.id].lease.snapshotCount + 1, snapshot.appliedSlot}
+	p.hosts[p.id].lease = snapshotLease{p.hosts[p.id].lease.snapshotCount + 1, p.hosts[sources[index]].process, snapshot.appliedSlot}
 	installSnapshot := func() {
 		p.snapshotPending = false
 		if p.hosts[p.id].process != p || p.now < p.pausedUntil {
