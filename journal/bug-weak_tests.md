@@ -6,7 +6,7 @@
 | --- | --- | --- |
 | `CheckInvariants` tolerated a healthy replica that installed a snapshot. | It repeated a refused comparison of checksums. | It does not, and no node's count of installed snapshots may change once all are healthy. All its callers passed. |
 | The backup test of a missed clock step passed if the result of `GetReadSlot` was ignored. | The call itself lasts until the region has seen the step. | `TestCutFollowsTheLatestReadSlotOfAnyGroup` gives a mock replica a read slot an hour ahead of every cluster time, and fails with that change. |
-| `TestInvariantsHoldThroughEveryEventKind` failed now and then. | Its six servers synced to the host's disk, so one stall of that disk stopped all of them for its load of 4 s. | Like the other tests of local clusters, it omits the host's syncs. Crashes still lose unsynced writes, and its limits are unchanged. |
+| `TestInvariantsHoldThroughEveryEventKind` failed now and then. | Its six servers synced to the host's disk, so one stall of that disk stopped all of them for its load of 4 s. | Its data is on tmpfs, where one exists with 1 GiB free, and its limits are unchanged. It first omitted the syncs instead, which a model-run review found weaker. |
 
 With syncs blocked for 5.4 s from just before the load, the last test committed no trade in 2 of 2 runs before the change, and passed 2 of 2 after it.
 

@@ -37,9 +37,6 @@ type Launcher struct {
 	Profile    bench.ProfileOptions
 	TLS        bool
 	Progress   *bench.Progress
-
-	// omitsHostSyncs is localcluster.Options.OmitsHostSyncs. A measurement must not set it.
-	omitsHostSyncs bool
 }
 
 // cluster implements bench.Cluster.
@@ -60,7 +57,7 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 	c := &cluster{Launcher: l}
 	options := localcluster.Options{
 		RegionCount: layout.RegionCount, GroupCount: layout.GroupCount, Binary: l.Binary, TLS: l.TLS,
-		Emulation: environment.GetInitialSettings(seed), MemoryLimitMiB: l.Scenario.Cluster.MemoryLimitMiB, OmitsHostSyncs: l.omitsHostSyncs,
+		Emulation: environment.GetInitialSettings(seed), MemoryLimitMiB: l.Scenario.Cluster.MemoryLimitMiB,
 	}
 	for _, occurrence := range l.Scenario.GetOccurrences() {
 		kind := occurrence.Event.Kind

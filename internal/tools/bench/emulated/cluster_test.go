@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
@@ -119,13 +120,26 @@ func (o *restartObserver) CompareReplicas(ctx context.Context, findings *audit.F
 	o.finalCount = o.readRestartCount(ctx)
 }
 
+// createMemoryDirectory returns a directory on tmpfs, where the servers' syncs cannot all stall together as on the
+// host's disk. Without 1 GiB of space there it returns "", which selects that disk.
+func createMemoryDirectory(t *testing.T) string {
+	const parent = "/dev/shm"
+	if usage, err := vfs.Default.GetDiskUsage(parent); err != nil || usage.AvailBytes < 1<<30 {
+		return ""
+	}
+	directory, err := os.MkdirTemp(parent, "forestamp-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	return directory
+}
+
 func TestInvariantsHoldThroughEveryEventKind(t *testing.T) {
 	text, err := os.ReadFile("../testdata/small.toml")
 	require.NoError(t, err)
 	description, err := scenario.Parse(append(text, everyEvent...))
 	require.NoError(t, err)
 	progress, historyPath := bench.NewProgress(t.Output()), filepath.Join(t.TempDir(), "history")
-	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress, omitsHostSyncs: true}
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress, DataDirectory: createMemoryDirectory(t)}
 	launcher.Profile = bench.ProfileOptions{Directory: t.TempDir(), Servers: []string{"r0n1"}}
 	observer := &restartObserver{t: t}
 	startCluster := func(ctx context.Context, seed uint64, reportExit func(error)) (bench.Cluster, error) {
@@ -168,7 +182,7 @@ func TestFallbackServesARegionWhoseServersAreStopped(t *testing.T) {
 	description, err := scenario.Parse(append(text, "\n[[event]]\nkind = \"stop\"\nat_s = 0\ntargets = [\"r0\"]\n"...))
 	require.NoError(t, err)
 	progress := bench.NewProgress(t.Output())
-	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress, omitsHostSyncs: true}
+	launcher := &Launcher{Scenario: description, Binary: localclustertest.BuildBinary(t), Progress: progress, DataDirectory: createMemoryDirectory(t)}
 	result, err := bench.RunLocal(t.Context(), description, bench.LocalOptions{StartCluster: launcher.StartCluster, Progress: progress})
 	require.NoError(t, err)
 	require.NoError(t, result.WriteText(t.Output()))
