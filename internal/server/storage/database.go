@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 const (
@@ -72,6 +73,9 @@ func readMetadata(database *pebble.DB) (metadata, error) {
 // databaseFormat is the last with row-oriented blocks, which are faster to write and to seek in. tableFooter depends on it.
 const databaseFormat = pebble.FormatFlushableIngestExcises
 
+// indexBlockBytes holds eight of the longest keys. Each read loads the top-level index of a table, which has one key per index block.
+const indexBlockBytes = 8 * txn.MaxKeyBytes
+
 func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 disk,
@@ -105,6 +109,7 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 		options.TargetFileSizes[level] = 32 << 20
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.Levels[0].IndexBlockSize = indexBlockBytes
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1
 	// The kernel's own readahead may be many MiB for each level of a scan.
