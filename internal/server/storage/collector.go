@@ -138,7 +138,7 @@ func (c *collection) scanAllKeys(ctx context.Context) error {
 		}
 		copiedBytes, err := e.relocator.copyRows()
 		isLast := bytes.Equal(end, dataKeys.End)
-		if err == nil && (isLast || e.relocator.isCommitDue()) {
+		if err == nil && (isLast || e.relocator.isCommitDue() || e.changedKeys.isFull()) {
 			err = e.commitRelocations()
 		}
 		if err == nil && c.conversion.isReclaimDue(e, space, isLast) {
@@ -162,6 +162,9 @@ func (c *collection) scanKeys(start []byte, mayConvert bool) (end []byte, scanne
 	if c.refreshesIndex {
 		index.scanMutex.RLock()
 		defer index.scanMutex.RUnlock()
+	}
+	if len(e.relocator.rows) == 0 {
+		e.changedKeys.clearKeys()
 	}
 	iterator, err := e.newDataIterator(keyRange{start, dataKeys.End})
 	if err != nil {

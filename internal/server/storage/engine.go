@@ -49,7 +49,8 @@ type engine struct {
 	sorter            rowSorter
 	flushedRows       *rowWriter
 	flushedUpdates    indexUpdates
-	changedKeys       *bloomFilter // Every DataSpace key that was written since the last commitRelocations.
+
+	changedKeys changedKeyFilter
 
 	// collectionMutex is held during a collection, and guards relocator. It is taken before flushMutex.
 	collectionMutex   sync.Mutex
@@ -126,7 +127,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.memory, e.deferred.generations = newMemoryStore(budget, e.keys, newPointIndex(budget, options.ignoredFingerprintBitCount)), []deferredGeneration{{}}
-	e.changedKeys = newBloomFilter(changedKeyFilterBytes)
+	e.changedKeys.filter = newBloomFilter(changedKeyFilterBytes)
 	if err = e.upgradeFormat(); err == nil {
 		err = inventory.recordDurableState(e.durable.AppliedSlot, e.durable.Version)
 	}
@@ -134,7 +135,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 		e.stopWorkers()
 		e.workers.Wait()
 		e.memory.releaseMemory()
-		e.changedKeys.memory.unmapPages()
+		e.changedKeys.filter.memory.unmapPages()
 		return nil, errors.Join(err, e.database.Close(), e.records.close())
 	}
 	e.pacer.isPacing.Store(true)
@@ -234,6 +235,6 @@ func (e *engine) close() error {
 		err = cmp.Or(err, view.snapshot.Close())
 	}
 	e.memory.releaseMemory()
-	e.changedKeys.memory.unmapPages()
+	e.changedKeys.filter.memory.unmapPages()
 	return cmp.Or(err, e.database.Close(), e.records.close(), e.flushedRows.closeFiles(), e.relocator.writer.closeFiles(), e.rows.close())
 }

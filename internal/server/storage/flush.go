@@ -146,9 +146,7 @@ func (e *engine) runJob(job *flushJob) error {
 	if len(e.flushedUpdates.updates) > 0 {
 		e.areTablesShrunk.Store(false)
 	}
-	for _, update := range e.flushedUpdates.updates {
-		e.changedKeys.addKey(indexKey(update.hash))
-	}
+	e.changedKeys.addKeys(&e.flushedUpdates)
 	e.memory.index.applyWrites(&e.flushedUpdates, causeFlush, e.rows)
 	e.flushedRows.finishFiles()
 	e.memory.markFlushed(job.ranges)

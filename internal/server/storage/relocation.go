@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
 	"math"
 )
 
@@ -12,9 +11,6 @@ const (
 	maxUncommittedRowBytes   = 32 << 20
 	maxUncommittedIndexBytes = 2 << 20
 )
-
-// changedKeyFilterBytes suffices for the flushes of about ten seconds.
-const changedKeyFilterBytes = 1 << 20
 
 // relocator copies live rows to new files. Its rows are in the encoding of View.readChunk.
 type relocator struct {
@@ -75,7 +71,7 @@ func (e *engine) commitRelocations() error {
 		}
 		index := -1
 		err = visitChunkRows(r.rows, func(key, expected []byte) error {
-			if index++; e.changedKeys.mayContain(indexKey(maphash.Bytes(hashSeed, getEntryKey(key)))) {
+			if index++; e.changedKeys.mayContain(key) {
 				if !iterator.SeekPrefixGE(key) {
 					return iterator.Error()
 				}
@@ -94,7 +90,6 @@ func (e *engine) commitRelocations() error {
 	e.memory.index.applyWrites(&r.updates, causeRelocation, e.rows)
 	e.areTablesShrunk.Store(false)
 	r.writer.finishFiles()
-	clear(e.changedKeys.words)
 	r.rows, r.copiedEnd, r.addresses, r.copiedBytes = r.rows[:0], 0, r.addresses[:0], 0
 	return nil
 }
