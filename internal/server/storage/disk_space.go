@@ -25,6 +25,9 @@ type diskSpace struct{ totalBytes, availableBytes int64 }
 
 func (g *guardedFS) measureSpace(path string) diskSpace {
 	usage, _ := g.GetDiskUsage(path)
+	if g.quotaWaiterCount.Load() > 0 { // statfs does not show the quota of a user or group.
+		usage.AvailBytes = 0
+	}
 	return diskSpace{int64(usage.TotalBytes), int64(usage.AvailBytes)}
 }
 
@@ -76,7 +79,7 @@ func (s *Storage) checkSpace() error {
 		return space
 	}
 	space, unneededSlot := measureSpace(), state.Slot(0)
-	if s.disk.blockedWriterCount.Load() > 0 { // A quota does not show in the sample.
+	if s.disk.blockedWriterCount.Load() > 0 { // The sample may count space that the write cannot use.
 		space.availableBytes, unneededSlot = 0, state.Slot(s.pulledRecordsBound.Load())
 	}
 	if space.getShortage() > 0 {

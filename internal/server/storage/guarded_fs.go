@@ -38,6 +38,7 @@ type guardedFS struct {
 	failure  error
 
 	blockedWriterCount, writtenBytes atomic.Int64
+	quotaWaiterCount                 atomic.Int64 // The blocked writers whose error was EDQUOT.
 	unsealedLogBytes                 atomic.Int64 // The decoded size of the chunks logged since the store's last seal.
 	logSyncs                         syncTimer
 	reserve                          spaceReserve
@@ -94,6 +95,10 @@ func (g *guardedFS) retryWhileFull(path string, mayUseReserve bool, operation fu
 		g.logger.Error("disk is full; writes are blocked until space is freed", "path", path, "error", err)
 	}
 	defer g.blockedWriterCount.Add(-1)
+	if errors.Is(err, syscall.EDQUOT) {
+		g.quotaWaiterCount.Add(1)
+		defer g.quotaWaiterCount.Add(-1)
+	}
 	for interval := minDiskFullRetryInterval; IsDiskFull(err); err = g.attemptWrite(mayUseReserve, operation) {
 		// Pebble does not survive a failed write of its metadata.
 		if shouldCancel := g.shouldCancelWait.Load(); !mayUseReserve && shouldCancel != nil && (*shouldCancel)(path) {

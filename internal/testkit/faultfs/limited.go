@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +21,8 @@ const blockBytes = 4 << 10
 // beyond that size fail with ENOSPC; overwrites and deletions succeed.
 type Limited struct {
 	vfs.FS
+	// ActsAsQuota makes the size that of a user's quota: the error is EDQUOT, and GetDiskUsage reports an empty disk of 1 TiB.
+	ActsAsQuota atomic.Bool
 
 	mutex                    sync.Mutex
 	capacityBytes, usedBytes int64
@@ -80,6 +83,9 @@ func (l *Limited) FillDisk(directory string) error {
 
 // GetDiskUsage implements vfs.FS.
 func (l *Limited) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if l.ActsAsQuota.Load() {
+		return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 40}, nil
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return vfs.DiskUsage{TotalBytes: uint64(l.capacityBytes), UsedBytes: uint64(l.usedBytes), AvailBytes: uint64(max(l.capacityBytes-l.usedBytes, 0))}, nil
@@ -103,7 +109,11 @@ func (l *Limited) extendAllocation(path string, target *allocation, end int64) e
 	}
 	addedBytes := max(min(roundToBlocks(end)-target.byteCount, (l.capacityBytes-l.usedBytes)&^(blockBytes-1)), 0)
 	if target.byteCount, l.usedBytes = target.byteCount+addedBytes, l.usedBytes+addedBytes; target.byteCount < end {
-		return &fs.PathError{Op: "allocate", Path: path, Err: syscall.ENOSPC}
+		errno := syscall.ENOSPC
+		if l.ActsAsQuota.Load() {
+			errno = syscall.EDQUOT
+		}
+		return &fs.PathError{Op: "allocate", Path: path, Err: errno}
 	}
 	return nil
 }
