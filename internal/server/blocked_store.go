@@ -28,10 +28,7 @@ func (s *Server) monitorBlockedStore() {
 		}
 		isDue := time.Since(progressAt) >= blockedStoreTimeout && s.checkBlockedStoreDiscardDue(r)
 		// Under light load a store applies batches without needing space, and so stays ahead of its peers' durable slots.
-		if r.waitsForFlush.Store(isDue); isDue && store.IsRedundant(r.getWrittenSlot()) {
-			r.planErasureDiscard()
-			r.needsDiscard.Store(true)
-			r.requestStop()
+		if r.waitsForFlush.Store(isDue); isDue && r.requestDiscard(func() bool { return r.planErasureDiscard() || r.isStoreRedundant() }) {
 			progressAt = time.Now()
 		}
 	}

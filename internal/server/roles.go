@@ -52,10 +52,10 @@ func (runner *roleRunner) wakeRole() {
 func (r *replica) runRole(runner *roleRunner) {
 	for range runner.signal {
 		for isDue := true; isDue; {
-			if r.stopping.Load() {
+			if runner.stepMutex.Lock(); r.stopping.Load() {
+				runner.stepMutex.Unlock()
 				return
 			}
-			runner.stepMutex.Lock()
 			isDue = r.stepRole(runner)
 			runner.stepMutex.Unlock()
 		}

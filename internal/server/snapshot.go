@@ -85,13 +85,28 @@ func (r *replica) planErasureDiscard() (isDue bool) {
 	return isDue
 }
 
-// discardStore deletes the store of r, whose roles have stopped, if it is still redundant.
+// requestDiscard stops r for a discard of its store if isPermitted, and reports that. No batch follows the check. It must
+// be final, because a stopped replica whose writes wait for space neither ends nor learns of a later redundant slot.
+func (r *replica) requestDiscard(isPermitted func() bool) bool {
+	execution := r.runners[protocol.RoleExecution]
+	execution.stepMutex.Lock()
+	defer execution.stepMutex.Unlock()
+	if isPermitted() {
+		r.needsDiscard.Store(true)
+		r.requestStop()
+	}
+	return r.needsDiscard.Load()
+}
+
+func (r *replica) isStoreRedundant() bool {
+	return r.server.storage.Store.IsRedundant(r.getWrittenSlot())
+}
+
+// discardStore deletes the store of r, whose roles have stopped after requestDiscard.
 func (s *Server) discardStore(r *replica) error {
 	appliedSlot, reason := max(state.Slot(r.writtenSlot.Load()), r.durableSlot), "the snapshot does not fit beside it"
 	if erasureSlot := state.Slot(r.erasureSlot.Load()); erasureSlot > appliedSlot {
 		appliedSlot, reason = erasureSlot, "it cannot erase deleted values while the snapshot does not fit"
-	} else if !s.storage.Store.IsRedundant(appliedSlot) {
-		return nil
 	}
 	if err := s.resetFirstScrubSlot(); err != nil {
 		return err
@@ -127,10 +142,10 @@ func (s *Server) startSnapshotFetch(r *replica, sources []topology.NodeID) {
 		s.logger.Info("requesting snapshot", "peers", names)
 		_, err := s.storage.Store.ReceiveSnapshot(s.replicaContext, peers, s.chooseCutSlot)
 		lacksSpace := errors.Is(err, storage.ErrInsufficientSpace)
-		if errors.Is(err, storage.ErrDiscardRequired) || lacksSpace && r.planErasureDiscard() {
-			r.needsDiscard.Store(true)
-		}
-		if err == nil || r.needsDiscard.Load() {
+		needsDiscard := r.requestDiscard(func() bool {
+			return errors.Is(err, storage.ErrDiscardRequired) && r.isStoreRedundant() || lacksSpace && r.planErasureDiscard()
+		})
+		if err == nil || needsDiscard {
 			r.requestStop()
 			return
 		}

@@ -7,12 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/state"
 )
 
-// A process that forgot WasRebuilt would stand for its replica again after its replacement.
-func TestStandingOutlastsTheInstallationOfASnapshot(t *testing.T) {
+func openWithSilentPeers(t *testing.T) *Server {
 	cluster := config.NewCluster()
 	cluster.Regions = []string{"a", "b", "c"}
 	for _, region := range cluster.Regions {
@@ -26,7 +27,12 @@ func TestStandingOutlastsTheInstallationOfASnapshot(t *testing.T) {
 	s.options.Listen.Peer = "127.0.0.1:0"
 	require.NoError(t, s.AdoptIdentity(prepareIdentity(t, s)))
 	require.NoError(t, s.openTransport(cluster))
+	return s
+}
 
+// A process that forgot WasRebuilt would stand for its replica again after its replacement.
+func TestStandingOutlastsTheInstallationOfASnapshot(t *testing.T) {
+	s := openWithSilentPeers(t)
 	expected, stopped := ordering.Standing{WasRebuilt: true, StartedAt: time.Microsecond, ClaimedIncarnation: 7}, make(chan error, 1)
 	go func() { stopped <- s.runReplicas(s.replicaContext, expected) }()
 	var previous *replica
@@ -40,4 +46,31 @@ func TestStandingOutlastsTheInstallationOfASnapshot(t *testing.T) {
 	require.NoError(t, <-stopped)
 	s.background.Wait()
 	require.NoError(t, s.transport.Close())
+}
+
+// On a full disk, a replica that stopped and then kept its store would have no successor until space was freed.
+func TestRequestedDiscardIsFinal(t *testing.T) {
+	s, stopped := openWithSilentPeers(t), make(chan error, 1)
+	store := s.storage.Store
+	_, err := store.Apply(&state.WriteBatch{AppliedSlot: 10})
+	require.NoError(t, err)
+	go func() { stopped <- s.runReplicas(s.replicaContext, ordering.Standing{}) }()
+	require.Eventually(t, func() bool { return s.replica.Load() != nil }, time.Minute, time.Millisecond)
+
+	r := s.replica.Load()
+	execution, steppedAt := r.runners[protocol.RoleExecution], time.Duration(0)
+	require.True(t, r.requestDiscard(func() bool { // The store is redundant only during this check.
+		steppedAt = execution.steppedAt
+		execution.wakeRole()
+		time.Sleep(50 * time.Millisecond) // The role now waits for its next step.
+		return true
+	}))
+	require.Eventually(t, func() bool { return s.replica.Load() != r }, time.Minute, time.Millisecond)
+	s.fail(nil)
+	require.NoError(t, <-stopped)
+	s.background.Wait()
+	require.NoError(t, s.transport.Close())
+	require.Equal(t, steppedAt, execution.steppedAt, "a step after the check may write a slot that is not redundant")
+	require.True(t, store.IsDiscarded())
+	require.EqualValues(t, 10, store.GetAppliedSlot())
 }
