@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/faultfs"
 )
 
@@ -73,4 +74,24 @@ func TestCanceledWriteOfTheManifestRequiresADiscard(t *testing.T) {
 			newModel(batch).requireEqual(t, target.Store)
 		})
 	}
+}
+
+// Only a later discard removes the copy and truncates the vote log, and it cannot begin during ReceiveSnapshot.
+func TestCopyToADiscardedStoreStopsWaitingForSpaceWhenErasureIsDue(t *testing.T) {
+	source := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	applyBatch(t, source, newRowBatch(100, 2))
+	limited, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 32<<20)
+	require.NoError(t, err)
+	disk := &manifestFillingFS{Limited: limited}
+	disk.remainingCount.Store(2)
+	target := openTestStorage(t, newTestOptions(disk))
+	defer time.AfterFunc(time.Minute, target.CancelSpaceWaits).Stop()
+	require.NoError(t, target.Store.DiscardStore(outdatedSlot))
+	target.Store.SetRedundantSlot(state.GetEndedSlot(DefaultErasureBound / 12))
+
+	_, err = receiveSnapshot(t, target.Store, &testSource{store: source})
+	require.ErrorIs(t, err, ErrInsufficientSpace)
+	require.NoError(t, target.Store.DiscardStore(target.Store.GetErasureDiscardSlot()))
+	require.NoError(t, target.Store.RemoveOvertakenSnapshot())
+	require.Empty(t, listPaths(t, disk, testDirectory, incomingDirectoryName))
 }

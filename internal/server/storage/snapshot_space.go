@@ -102,7 +102,8 @@ func (g *guardedFS) measureTree(path string) (byteCount int64) {
 // delaysDiscard reports whether a write to path, by waiting for space, keeps DiscardStore from freeing some.
 func (s *Store) delaysDiscard(path string) bool {
 	isBelow := func(name string) bool { return strings.HasPrefix(path, s.disk.PathJoin(s.directory, name)) }
-	return isBelow(storeDirectoryName) && s.isDiscarding.Load() || isBelow(incomingDirectoryName) && s.IsRedundant(s.GetAppliedSlot())
+	return isBelow(storeDirectoryName) && s.isDiscarding.Load() ||
+		isBelow(incomingDirectoryName) && (s.IsRedundant(s.GetAppliedSlot()) || s.GetErasureDiscardSlot() != 0)
 }
 
 // DiscardStore atomically and durably deletes the store, and keeps the part of a snapshot that is
