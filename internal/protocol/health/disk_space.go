@@ -25,7 +25,13 @@ func (m *Monitor) updateLowSpaceSlot(status *wire.GroupStatus) {
 			downCount++
 		}
 	}
-	if downCount <= maxMinorityCount && lowCount+downCount > maxMinorityCount {
+	if downCount > maxMinorityCount {
+		m.isolatedAt = m.context.Now
+	}
+	if m.context.Now-m.isolatedAt < minDownTime { // Its links do not all return at once.
+		downCount = 0
+	}
+	if lowCount+downCount > maxMinorityCount {
 		status.LowSpaceSlot = status.Frontier
 	}
 }

@@ -75,6 +75,7 @@ type Monitor struct {
 	progressChanged            bool
 	majorityDurable            protocol.MajorityDurable
 	isLowOnSpace               bool
+	isolatedAt                 time.Duration // When a majority of the group last seemed to be down.
 	joinStartedAt              time.Duration // When the node last lacked its links or cluster time.
 	startedAt                  time.Duration
 	activeUntil                time.Duration

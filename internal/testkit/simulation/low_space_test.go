@@ -70,6 +70,8 @@ func TestIsolationOfAFullReplicaCausesNoRefusal(t *testing.T) {
 	runScript(t, newScriptProfile(3, 1), func(s *script) {
 		s.hosts[1].process.postInput(protocol.RoleNetwork, protocol.LowOnSpace(true))
 		s.scheduleEvent(5*time.Second, s.isolateRegions(1))
+		// One link returns later than the other.
+		s.scheduleEvent(5500*millisecond, s.network.blockLinks(func(from, to topology.NodeID) bool { return from != 0 && to != 0 }))
 		s.measureMaxLatency(s.hosts[:1], 100*millisecond, 8*time.Second)
 	})
 }
