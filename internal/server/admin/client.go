@@ -178,5 +178,15 @@ func (c *ClusterClient) describeError(index int, err error) error {
 	if status.Code(err) == codes.Unimplemented {
 		message += "; the node runs another release, so run this command with the node's binary"
 	}
-	return fmt.Errorf("node %s (%s): %s", c.members[index].Name, c.members[index].ClientAddress, message)
+	return &nodeError{fmt.Sprintf("node %s (%s): %s", c.members[index].Name, c.members[index].ClientAddress, message), err}
 }
+
+// nodeError keeps the gRPC code of cause, without the prefix of its text.
+type nodeError struct {
+	message string
+	cause   error
+}
+
+func (e *nodeError) Error() string { return e.message }
+
+func (e *nodeError) Unwrap() error { return e.cause }

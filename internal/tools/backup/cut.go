@@ -9,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -90,7 +93,7 @@ func (c Cluster) chooseCut(ctx context.Context) ([][]*adminv1.Member, state.Slot
 		for _, replicas := range groups {
 			members = append(members, replicas[attempt%len(replicas)])
 		}
-		if slot, err := c.chooseSlot(ctx, members); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+		if slot, err := c.chooseSlot(ctx, members); err == nil || status.Code(err) == codes.PermissionDenied || ctx.Err() != nil || time.Now().After(deadline) {
 			return groups, slot, err
 		}
 		time.Sleep(retryInterval)
