@@ -24,6 +24,7 @@ type connection struct {
 	remote     net.Addr
 	sharesOnce sync.Once
 	shares     *callPools
+	uploads    smallUploads
 
 	mutex    sync.Mutex
 	queued   map[*outputMessage]*rpc
@@ -35,6 +36,7 @@ type connection struct {
 func (c *connection) registerWithService(s *Service) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.uploads.pool = s.memory.smallUploads.newChildPool(s.memory.smallUploads.capacity * 3 / 4)
 	if c.shares = s.memory.newConnectionShares(); !c.isClosed {
 		c.service = s
 		s.replySenders.Store(c, c.id)

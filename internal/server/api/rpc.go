@@ -72,19 +72,20 @@ func (r *rpc) closeConnection() { r.service.closeConnection(r.connection.remote)
 // receiveMessage returns the next message, to whose memory the caller then has a
 // reference. Its errors are io.EOF, errNoMemory and those that end an RPC.
 func (r *rpc) receiveMessage() (received message, err error) {
-	if err := r.reader.ReadMessageHeader(r.header[:]); err != nil {
+	if err := r.readMessageHeader(); err != nil {
 		return message{}, err
 	}
 	isCompressed, byteCount := r.header[0] != 0, int64(binary.BigEndian.Uint32(r.header[1:]))
-	if received.memory, err = r.reserveMessage(byteCount, 0, &received.waitTime); err == errNoMemory {
+	if received.memory, err = r.reserveMessage(byteCount, 0, &received.waitTime); err == nil && received.memory == nil {
+		received.data, err = r.readSmallBody(int(byteCount))
+	}
+	if err == errNoMemory {
 		defer r.startTransferTimer(int(byteCount)).Stop()
 		return r.refuseMessage(&bodyReader{r.reader, int(byteCount)}, isCompressed)
 	} else if err != nil {
 		return message{}, err
 	}
-	if received.memory == nil {
-		received.data, err = r.readBody(int(byteCount))
-	} else {
+	if received.memory != nil {
 		err = r.readLargeBody(&received, int(byteCount))
 	}
 	if err == nil && isCompressed {
@@ -185,11 +186,17 @@ func (r *rpc) readLargeBody(received *message, byteCount int) error {
 	return err
 }
 
-func (r *rpc) readBody(byteCount int) ([]byte, error) {
+func (r *rpc) readBuffers(byteCount int) (mem.BufferSlice, error) {
 	buffers, err := r.reader.Read(byteCount)
 	if errors.Is(err, io.EOF) {
 		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
+	}
+	return buffers, err
+}
+
+func (r *rpc) readBody(byteCount int) ([]byte, error) {
+	buffers, err := r.readBuffers(byteCount)
+	if err != nil {
 		return nil, err
 	}
 	defer buffers.Free()

@@ -86,6 +86,7 @@ func NewService(backend Backend, options Options) *Service {
 	s.bulkMemory = s.memory.newBulkBudget(options.MemoryBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	go s.evictStalledReaders(options.CloseStalledConnections)
+	go s.closeStalledUploaders()
 	return s
 }
 
