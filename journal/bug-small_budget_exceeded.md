@@ -11,8 +11,11 @@ Large reads exceed a budget of 128 MiB too.
 | --- | --- |
 | A large stored result is one block, and a compaction held the next block of each of up to 60 overlapping tables. That took up to about 100 MiB. | Halved. A flush writes a tombstone before each such result, so a merge waits on a small block. Pebble's pool still hands a free large buffer to a small block, and then allocates another. |
 | Reports and outputs grew value by value, and a record was copied twice on its way to its file. | Fixed. |
-| One transaction has about a dozen copies on a node: values, report, message, frame, send queue, outputs, stored result, record, and the blocks of a flush and a compaction. A single transaction is always admitted, and the heap's limit is 42 MiB at the smallest budget. | Open. |
-| The 6 MiB of unsent messages and the two reused batches of 12 MiB do not scale with the budget. A pull repeats a large report that is still on its way. | Open. |
+| One transaction has about ten copies on a node: values, report, message, frame, stored result, record, and the blocks of a flush and a compaction. A single transaction is always admitted, and the heap's limit is 42 MiB at the smallest budget. | Open. The send queue and the outputs no longer have their own. |
+| The 6 MiB of unsent messages and the two reused batches of 12 MiB did not scale with the budget. | Fixed. |
+| Scratch memory and a free list kept the values, reports and record of an applied transaction: 9 MB after one that moved 7 MiB. | Fixed. |
+| The runtime stops returning free pages when its collector takes half of the CPU time, and a forced collection returns none. | Fixed. Above the heap's limit, a read or write of 1/32 of that limit waits for `debug.FreeOSMemory`. |
+| A pull repeats a large report that is still on its way. | Open. |
 
 Peak resident MiB with one region, two groups and a nearly empty row cache, on a host at a load of 40 to 100. Each figure is one run.
 
@@ -40,8 +43,19 @@ an unknown reason, and 238 instead of 161 at the default budget.
 | The same, and a forced collection before each step and large write while the heap exceeds its goal | At 128 MiB: 141, 116 and 170 |
 | The same, with that collection only before a step with a large input | At 128 MiB: 150, 132 and 194. At 192 MiB: 202, 158 and 180 |
 
-None reached 128 MiB. That needs copies that share their memory, and large results that are stored in parts.
+None reached 128 MiB. A second set of changes, the fourth to sixth rows of the first table and the two copies, was measured together at a budget
+of 128 MiB: three alternating runs of 12 s, on a host at a load of 45 to 90.
 
-**Tests.** `TestMergeOfTablesLoadsOneLargeResultAtATime`, `TestLargeRecordIsCopiedOnlyIntoItsFrame`, `TestBuffersForLargeValuesDoNotGrowValueByValue`.
-`TestWritesWithLargeResultsStayWithinTheMinimumMemoryBudget` is expected to fail. Its nodes also hold unsynced files on the heap, for the injection
+| Load | Peak MiB before | After | Completed before | After |
+| --- | --- | --- | --- | --- |
+| 8 writers, results of 3 MiB | 141, 145, 152 | 130, 131, 133 | 25, 45, 24 | 26, 53, 83 |
+| 50 readers of 7 MiB | 137, 150, 169 | 121, 119, 141 | 40, 55, 66 | 52, 73, 77 |
+| 8 writers that move 7 MiB | 136, 144, 135 | 124, 120, 120 | 35, 40, 67 | 61, 108, 97 |
+
+That is still no bound, and the row cache was nearly empty. A bound needs messages and frames that share their memory, and large results
+that are stored in parts: Pebble alone held about 12 MiB of heap and up to 18 MiB outside it for those of 3 MiB.
+
+**Tests.** `TestMergeOfTablesLoadsOneLargeResultAtATime`, `TestLargeRecordIsCopiedOnlyIntoItsFrame`, `TestBuffersForLargeValuesDoNotGrowValueByValue`,
+`TestExecutorRetainsNothingOfAnAppliedLargeWrite`, `TestUnsentBytesScaleWithTheBudget`, `TestQueueCopiesOnlyFramesWhoseBuffersAreReused`,
+`TestOnlyRequestsThatAreLargeForTheHeapReleaseIt`. `TestWritesWithLargeResultsStayWithinTheMinimumMemoryBudget` is expected to fail. Its nodes also hold unsynced files on the heap, for the injection
 of disk faults; the runs above did not.

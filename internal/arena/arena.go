@@ -59,7 +59,7 @@ func (p *Pool[T]) Get() *T {
 		return new(T)
 	}
 	object := p.free[last]
-	p.free = p.free[:last]
+	p.free[last], p.free = nil, p.free[:last]
 	return object
 }
 

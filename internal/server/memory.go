@@ -2,7 +2,6 @@ package server
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 
@@ -10,7 +9,6 @@ import (
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/hugepage"
 	"github.com/forestamp/forestamp/internal/server/storage"
-	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
@@ -19,8 +17,6 @@ const (
 	gcPercent = 800
 	// unaccountedBytes covers the executable's pages and the C allocator.
 	unaccountedBytes = 32 << 20
-	// minPacedReadBytes is the size from which a storage read waits for the collector.
-	minPacedReadBytes = 256 << 10
 	// The heap's limit changes by multiples of loanStepBytes, because each change stops all goroutines briefly.
 	loanStepBytes = 4 << 20
 	// The loan for a backlog changes by at most these per statusInterval, because shrinking the row cache delays reads.
@@ -110,28 +106,4 @@ func measureHeapShortage(cluster *config.Cluster) (shortageBytes, connectionByte
 	maxConnectionBytes := int64(stackBytes + samples[3].Value.Uint64()*getConnectionBudget(cluster).maxHeapBytesPerGoroutine)
 	_, runtimeBytes := splitMemoryBudget(cluster.MemoryBudgetMiB)
 	return retainedBytes + runtimeBytes/2 - getHeapLimit(cluster.MemoryBudgetMiB), maxConnectionBytes - runtimeBytes/4
-}
-
-// waitForCollector delays a large read while the heap exceeds its goal near the memory limit. The
-// read is copied several times on its way to a client, and the runtime does not slow that down
-// when its mark workers lack a CPU: the heap then grew by 120 MiB within one collection.
-func waitForCollector(batch *state.ReadBatch) {
-	size := 0
-	for i := range batch.Entries {
-		size += len(batch.Entries[i].Value)
-	}
-	for i := range batch.Ranges {
-		for _, row := range batch.Ranges[i].Rows {
-			size += len(row.Key) + len(row.Value)
-		}
-	}
-	if size < minPacedReadBytes {
-		return
-	}
-	samples := []runtimemetrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/gomemlimit:bytes"}}
-	runtimemetrics.Read(samples)
-	heapBytes, goalBytes, limitBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-	if heapBytes > min(max(goalBytes, limitBytes/2), limitBytes) {
-		runtime.GC()
-	}
 }

@@ -1,10 +1,12 @@
 package server
 
 import (
+	"runtime/debug"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/storage"
 )
 
@@ -18,4 +20,17 @@ func TestHeapLimitLeavesRoomForStorage(t *testing.T) {
 		require.GreaterOrEqual(t, getHeapLimit(budgetMiB)-heapBytes, runtimeBytes)
 		require.Less(t, getHeapLimit(budgetMiB)+storageBytes-heapBytes, int64(budgetMiB)<<20*7/8)
 	}
+}
+
+func TestOnlyRequestsThatAreLargeForTheHeapReleaseIt(t *testing.T) {
+	needsRelease := func(budgetMiB, byteCount int, limitBytes int64) bool {
+		var s Server
+		s.cluster.Store(new(config.Cluster))
+		s.cluster.Load().MemoryBudgetMiB = budgetMiB
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(limitBytes))
+		return s.needsHeapRelease(byteCount)
+	}
+	require.True(t, needsRelease(128, 3<<20, 1<<20))
+	require.False(t, needsRelease(128, 3<<20, 1<<40), "the heap is within its limit")
+	require.False(t, needsRelease(1024, 3<<20, 1<<20), "the request is small for the heap")
 }

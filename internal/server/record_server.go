@@ -32,7 +32,9 @@ func (r *replica) serveRecords(request recordRequest) {
 		encoder.Append(part)
 		frame := encoder.TakeFrame(0)
 		r.server.transport.Send(request.peer, frame, true)
-		encoder.SetBuffer(frame)
+		if len(frame) <= wire.MaxReusedFrameBytes {
+			encoder.SetBuffer(frame)
+		}
 	}
 }
 

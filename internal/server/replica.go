@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -106,7 +107,7 @@ func newReplica(s *Server, standing ordering.Standing) (_ *replica, err error) {
 	})
 	readBatch := func(batch *state.ReadBatch) {
 		err := store.Read(batch)
-		waitForCollector(batch)
+		s.waitForCollector(getReadBytes(batch))
 		r.completeRequest(protocol.RoleExecution, batch, err)
 	}
 	r.readers = newWorkerPool(readWorkerCount, func(batch *state.ReadBatch) {
@@ -148,7 +149,13 @@ func (r *replica) startWork(output *protocol.Envelope) (isCompleted bool) {
 			r.prefetchers.offerItem(keys)
 		}
 	case *state.ReadBatch:
-		if isCompleted = r.server.storage.Store.ReadCached(body); isCompleted {
+		if isCompleted = r.server.storage.Store.ReadCached(body); isCompleted && r.server.needsHeapRelease(getReadBytes(body)) {
+			go func() {
+				debug.FreeOSMemory()
+				r.postInput(protocol.RoleExecution, body)
+			}()
+			return false
+		} else if isCompleted {
 			r.pushEnvelopes(r.runners[protocol.RoleExecution], []protocol.Envelope{{To: protocol.RoleExecution, Route: protocol.RouteLazy, Body: body}})
 		} else if len(body.Ranges) > 0 {
 			r.scanners.submitItems(body)
@@ -192,6 +199,9 @@ func (r *replica) applyWrite(batch *state.WriteBatch) {
 	view, err := r.server.storage.Store.Apply(batch)
 	if view != nil {
 		r.cuts.finishCut(view)
+	}
+	if r.server.needsHeapRelease(getRecordBytes(batch)) {
+		debug.FreeOSMemory()
 	}
 	r.completeRequest(protocol.RoleExecution, batch, err)
 }

@@ -82,6 +82,11 @@ func (e *Evaluation) Run(program *Program, reports []Report, local []KeyState) V
 	return verdict
 }
 
+// ReleaseValues drops all references to the values and reports of earlier calls of Run, and invalidates After.
+func (e *Evaluation) ReleaseValues() {
+	e.After, e.participants, e.scans, e.addBuffers = nil, nil, nil, nil
+}
+
 // readReports loads the prior state and returns the total size of the values.
 func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
 	program, totalBytes := e.program, 0

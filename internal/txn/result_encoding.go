@@ -2,6 +2,7 @@ package txn
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/codec"
@@ -13,7 +14,7 @@ import (
 // read-only, and the outputs of the operations. If not, it may end with the failed value.
 
 // EncodeStoredResult returns, after VerdictEvaluated in the home group, the record
-// that makes later attempts duplicates.
+// that makes later attempts duplicates. It may be called once for each Run.
 func (e *Evaluation) EncodeStoredResult() []byte {
 	data := e.program.appendDigests(e.scratch.Data[:0])
 	data = appendCount(appendCount(data, int(e.failure)), e.failedIndex)
@@ -25,7 +26,13 @@ func (e *Evaluation) EncodeStoredResult() []byte {
 		for i := 0; !e.program.ReadOnly && i < len(e.After); i++ {
 			data = appendVersion(data, e.After[i].Version, &previous)
 		}
-		data = append(data, e.outputs.Data...)
+		outputs := e.outputs.Data
+		if cap(outputs) > maxScratchBytes { // Their buffer is not reused, so the record takes it unless much of it is spare.
+			if e.outputs.Data = nil; cap(outputs) <= len(outputs)*5/4 {
+				return slices.Insert(outputs, 0, data...)
+			}
+		}
+		data = append(data, outputs...)
 	}
 	e.scratch.Data = append(data, e.failedValue...)
 	return e.memory.Take(&e.scratch.Data)

@@ -24,6 +24,8 @@ const (
 	FormatVersion = 3
 	// MaxFrameBytes bounds the encoded size of a frame.
 	MaxFrameBytes = 64 << 20
+	// MaxReusedFrameBytes is the size above which the sender of a frame never reuses its buffer, so a queue need not copy it.
+	MaxReusedFrameBytes = 512 << 10
 
 	frameHeaderBytes = 9
 	// maxSlot keeps slot times and key versions within an int64.

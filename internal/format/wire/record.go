@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
@@ -71,6 +72,7 @@ func (e *RecordEntry) GetMaxBytes() int {
 
 // AppendRecordEntry appends e to a record.
 func AppendRecordEntry(data []byte, e *RecordEntry) []byte {
+	data = slices.Grow(data, e.GetMaxBytes()) // Growing value by value would leave up to four times the size as garbage.
 	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, uint64(e.ID)), uint64(e.VersionIndex))
 	data = binary.AppendUvarint(data, uint64(len(e.Reports)))
 	for _, report := range e.Reports {

@@ -104,8 +104,8 @@ type Executor struct {
 func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending []state.Entry) (*Executor, error) {
 	e := &Executor{
 		context: context, tuning: tuning, overlay: overlay{table: newPartitionTable(rand.Uint64())},
-		freeMemory: new(taskMemoryPool),
-		retained:   applied, executed: applied, delivered: applied, executedAt: context.Now,
+		freeMemory: new(taskMemoryPool), throttle: newThrottle(context),
+		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
 		scanner:      scanner{partitions: map[uint64]*scanQueue{}},
 		outbox:       newOutbox(context.Layout),
 		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},

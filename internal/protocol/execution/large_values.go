@@ -20,9 +20,9 @@ const (
 	// minThrottledBytes that below which it never is.
 	largeReadBytes    = 64 << 10
 	minThrottledBytes = 1 << 10
-	// No large task starts while maxUnsentBytes are on their way to this region. Twice as much fits
-	// the transport's queue; the second half is for the answers to pulls.
-	maxUnsentBytes = 6 << 20
+	// These bound throttle.unsentLimit. Twice the maximum fits the transport's queue; the second half
+	// is for the answers to pulls.
+	minUnsentBytes, maxUnsentBytes = 1 << 20, 6 << 20
 	// sendPollInterval is the period at which the driver reports a send backlog that is too long.
 	sendPollInterval = time.Millisecond
 )
@@ -38,6 +38,12 @@ type throttle struct {
 	// that the driver has queued.
 	readingBytes, emittedBytes int
 	queuedBytes                protocol.SendBacklog
+	// No large task starts while unsentLimit bytes are on their way to this region.
+	unsentLimit int
+}
+
+func newThrottle(context *protocol.Context) throttle {
+	return throttle{unsentLimit: min(max(context.GetQueueBytes(protocol.LargeReadShare)/3, minUnsentBytes), maxUnsentBytes)}
 }
 
 // throttleState is a task's part of the throttle.
@@ -58,7 +64,7 @@ func (t *throttle) getUnsentBytes(region int) int { return t.emittedBytes + t.qu
 // maySendAnswer reports whether a report or result of size bytes may be sent to region, and counts it.
 // The requester of one that may not asks again.
 func (t *throttle) maySendAnswer(region, size int) bool {
-	if size >= largeReadBytes && t.getUnsentBytes(region) >= 2*maxUnsentBytes {
+	if size >= largeReadBytes && t.getUnsentBytes(region) >= 2*t.unsentLimit {
 		return false
 	}
 	t.emittedBytes += size
@@ -107,7 +113,7 @@ func (e *Executor) prepareReport(t *task) bool {
 // getThrottledBytes returns the size of the values from which a task is throttled. Thousands of
 // smaller reads can be granted at once, so it falls if they fill the memory or the connections.
 func (e *Executor) getThrottledBytes() int {
-	if e.getSmallBacklogSize() > e.getMaxBacklogSize()*9/8 || e.throttle.getUnsentBytes(e.context.Region) >= 2*maxUnsentBytes {
+	if e.getSmallBacklogSize() > e.getMaxBacklogSize()*9/8 || e.throttle.getUnsentBytes(e.context.Region) >= 2*e.throttle.unsentLimit {
 		return minThrottledBytes
 	}
 	return largeReadBytes
@@ -156,7 +162,7 @@ func (e *Executor) startLargeTask() bool {
 			return false
 		}
 	}
-	if th.readingBytes+th.getUnsentBytes(e.context.Region) >= maxUnsentBytes {
+	if th.readingBytes+th.getUnsentBytes(e.context.Region) >= th.unsentLimit {
 		e.context.WakeAt(e.context.Now + sendPollInterval)
 		return false
 	}
@@ -255,6 +261,12 @@ func (e *Executor) releaseReadData(t *task) {
 		known.result, known.hasResult = nil, false
 	}
 	e.addBacklog(t, -size)
+}
+
+// releaseScratch drops the references of scratch memory to the values and reports of a large task.
+func (e *Executor) releaseScratch() {
+	e.evaluation.ReleaseValues()
+	e.keyStates, e.writer.entry = nil, wire.RecordEntry{}
 }
 
 // expeditePulls ends the backoff of the pulls for a slot in which a large task has started.

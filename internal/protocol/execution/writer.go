@@ -17,8 +17,8 @@ const (
 	idleWriteInterval = time.Second
 	// maxBatchSize ends a batch early, by the measure of Executor.backlogSize.
 	maxBatchSize = 16 << 20
-	// The buffers of a batch are kept for a later one up to maxReusedBatchSize. Those of a backlog must
-	// fit, or growing them again would slow the replica when it can least afford that.
+	// The buffers of a batch are kept for a later one up to maxReusedBatchSize, or a third of the backlog's share.
+	// Those of a backlog must fit, or growing them again would slow the replica when it can least afford that.
 	maxReusedBatchSize = 12 << 20
 	entryMemoryBytes   = 80
 )
@@ -203,6 +203,7 @@ func (e *Executor) collectTask(t *task) {
 	t.batchNumber, next.tasks, next.size = w.batchNumber, append(next.tasks, t), next.size+t.size
 	if t.isLarge {
 		next.largeSize += t.size
+		e.releaseScratch()
 	}
 }
 
@@ -258,8 +259,9 @@ func (e *Executor) completeWrite() {
 	e.eviction.loadedBytes -= write.loadedBytes
 	e.setDurableSlot(w.synced)
 	e.discardAnswers()
-	if cap(write.recordData)+entryMemoryBytes*cap(write.batch.Entries) <= maxReusedBatchSize {
+	if cap(write.recordData)+entryMemoryBytes*cap(write.batch.Entries) <= min(maxReusedBatchSize, e.context.GetQueueBytes(protocol.BacklogShare)/3) {
 		clear(write.batch.Entries)
+		clear(write.batch.Records)
 		clear(write.tasks)
 		clear(write.memory)
 		*write = pendingWrite{

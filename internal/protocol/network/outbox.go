@@ -17,7 +17,7 @@ const (
 	// Up to maxFreeBufferCount buffers of up to maxFreeBufferBytes are reused, within freeBufferShare of the queues' memory.
 	maxFreeBufferCount = 64
 	freeBufferShare    = 1
-	maxFreeBufferBytes = 2 * largeMessageBytes
+	maxFreeBufferBytes = wire.MaxReusedFrameBytes
 )
 
 // outbox merges the messages of all roles into one frame per neighbor. A frame costs
@@ -63,6 +63,7 @@ func (o *outbox) initBuffers(c *protocol.Context, tuning Tuning, monitor *health
 func (o *outbox) addForward(to topology.NodeID, route protocol.Route, forward *wire.Forward) {
 	o.forward = *forward
 	o.addMessage(to, route, &o.forward)
+	o.forward.Message = nil
 }
 
 // addMessage encodes message for the link to a node.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 )
 
@@ -62,7 +63,9 @@ func (c *connection) sendFrame(f frame, now time.Duration) {
 		c.peer.transport.counters.droppedFrames.Add(1)
 		return
 	}
-	f.payload = slices.Clone(f.payload)
+	if len(f.payload) <= wire.MaxReusedFrameBytes {
+		f.payload = slices.Clone(f.payload)
+	}
 	c.queue = append(c.queue, queuedFrame{f, now})
 	c.addQueuedBytes(f.getWireBytes())
 	c.startWriter()

@@ -85,8 +85,8 @@ func New(config Config) (*Transport, error) {
 }
 
 // Send transmits a frame or drops it, and never blocks. It usually writes to the
-// socket before it returns, and otherwise copies data. Bulk frames
-// use their own connection, so they delay no others.
+// socket before it returns, and otherwise copies data, or retains it if it exceeds
+// wire.MaxReusedFrameBytes. Bulk frames use their own connection, so they delay no others.
 func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 	if len(data) > wire.MaxFrameBytes {
 		t.counters.droppedFrames.Add(1)
