@@ -80,6 +80,9 @@ func GetHandler(message wire.Message) Role {
 	return RoleExecution
 }
 
+// LargeBatchBytes is the size of its data from which any batch crosses regions as RouteBulk.
+const LargeBatchBytes = 256 << 10
+
 // Frame is an encoded wire.Frame, between RoleNetwork and the driver. The network may
 // lose, delay, reorder or duplicate it. One that RoleNetwork emits is valid, with its Data,
 // until that role's next step.

@@ -235,6 +235,7 @@ func (r *replica) runLoop(ctx context.Context) error {
 	for !r.stopping.Load() && sleepContext(ctx, statusInterval) {
 		r.reportServerState()
 		r.publishStatus()
+		r.server.transport.DialBulkConnections()
 		r.runNetwork() // Its step may have found the mutex taken.
 	}
 	r.requestStop()

@@ -169,7 +169,8 @@ func (c *Coordinator) stampBulkCalls(flow *bulkFlow) {
 		for ; len(flow.queue) > 0 && len(calls) < wire.MaxBatchLength && transfer.byteCount < maxBatchBytes; c.dropEndedCalls(flow) {
 			pending := flow.popCall()
 			if pending.attemptCount > 0 {
-				restampMargin = max(restampMargin, time.Duration(pending.sentBytes)*time.Second/restampBytesPerSecond<<pending.getBackoffExponent()+pending.lead)
+				queuedBytes := pending.sentBytes * (pending.countRegularAttempts() + 1) // Its earlier attempts may be ahead of it.
+				restampMargin = max(restampMargin, time.Duration(queuedBytes)*time.Second/restampBytesPerSecond<<pending.getBackoffExponent()+pending.lead)
 			}
 			calls, transfer.byteCount = append(calls, pending), transfer.byteCount+float64(pending.plan.Size)
 		}

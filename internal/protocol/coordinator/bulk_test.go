@@ -105,3 +105,20 @@ func TestLargeWriteIsStampedAgainWithTimeForItsTransfer(t *testing.T) {
 		require.Greater(t, batch.Slot.GetEndTime()-h.context.ClusterTime, 2*txn.MaxValueBytes*time.Second/bytesPerSecond)
 	}
 }
+
+func TestLargeWriteSharesNoBatchWithSmallCalls(t *testing.T) {
+	h := newHarness(t)
+	large := h.newRequest(txn.Put)
+	large.Operations[0].Value = make([]byte, protocol.LargeBatchBytes)
+	for _, request := range []*txn.Request{h.newRequest(txn.Add), large, h.newRequest(txn.Add)} {
+		h.submitCall(txn.Call{Request: request, Timeout: time.Minute})
+	}
+	protocoltest.AdvanceTime(h.context, 10*time.Millisecond)
+	h.Flush()
+	output, _ := protocoltest.TakeOutput(t, h.context)
+	batches := protocoltest.ListBodies[*wire.Batch](output)
+	require.NotEmpty(t, batches)
+	for _, batch := range batches {
+		require.Equal(t, 1, batch.Count)
+	}
+}

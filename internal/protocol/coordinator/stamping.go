@@ -20,9 +20,10 @@ const (
 	absenceDelay = 250 * time.Millisecond
 	// maxBatchBytes is the size at which a batch accepts no further attempt.
 	maxBatchBytes = 128 << 10
-	// A call whose programs total minBulkRestampBytes is stamped again as a bulk call. Its margin is their
+	// A larger batch than maxSharedBatchBytes has one attempt, so that no small call waits for the transfer of a large one.
+	maxSharedBatchBytes = protocol.LargeBatchBytes * 7 / 8
+	// A call whose programs total protocol.LargeBatchBytes is stamped again as a bulk call. Its margin is their
 	// transfer time at restampBytesPerSecond, and doubles.
-	minBulkRestampBytes   = 512 << 10
 	restampBytesPerSecond = 32 << 20
 )
 
@@ -72,7 +73,7 @@ type share struct {
 
 func (c *Coordinator) enqueueCall(pending *call) {
 	s := &c.stamper
-	if pending.attemptCount > 0 && pending.sentBytes >= minBulkRestampBytes { // Its transfer may be why it was late.
+	if pending.attemptCount > 0 && pending.sentBytes >= protocol.LargeBatchBytes { // Its transfer may be why it was late.
 		pending.isBulk = true
 	}
 	switch {
@@ -162,7 +163,9 @@ func (c *Coordinator) sendBatches(queue []*call, slot state.Slot) []*call {
 	for remaining := queue; len(remaining) > 0; {
 		count, class := 0, remaining[0].getBatchClass()
 		for size := 0; count < min(len(remaining), wire.MaxBatchLength) && size < maxBatchBytes && remaining[count].getBatchClass() == class; count++ {
-			size += remaining[count].plan.Size
+			if size += remaining[count].plan.Size; count > 0 && size > maxSharedBatchBytes {
+				break
+			}
 		}
 		c.sendBatch(c.stamper.calls.Clone(remaining[:count]), slot, len(queue))
 		remaining = remaining[count:]

@@ -69,6 +69,9 @@ func (o *outbox) addForward(to topology.NodeID, route protocol.Route, forward *w
 // addMessage encodes message for the link to a node.
 func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	c := o.context
+	if c.Layout.GetRegion(to) != c.Region && isLargeBatch(message) { // Votes would wait for its transfer.
+		route = protocol.RouteBulk
+	}
 	if route == protocol.RouteBulk || c.Layout.GetRegion(to) != c.Region && c.Layout.GetGroup(to) != c.Group {
 		o.emitMessage(to, route, message)
 		return
@@ -95,14 +98,26 @@ func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wi
 	}
 }
 
+// unwrapMessage returns the message that a Forward or Relay carries, and any other unchanged.
+func unwrapMessage(message wire.Message) wire.Message {
+	switch message := message.(type) {
+	case *wire.Forward:
+		return message.Message
+	case *wire.Relay:
+		return message.Forward.Message
+	}
+	return message
+}
+
+func isLargeBatch(message wire.Message) bool {
+	batch, isBatch := unwrapMessage(message).(*wire.Batch)
+	return isBatch && len(batch.Data) >= protocol.LargeBatchBytes
+}
+
 // isLarge reports whether message needs a frame of its own, because a small message that the
 // receiver retains would keep its data alive.
 func isLarge(message wire.Message) bool {
-	switch message := message.(type) {
-	case *wire.Forward:
-		return isLarge(message.Message)
-	case *wire.Relay:
-		return isLarge(message.Forward.Message)
+	switch message := unwrapMessage(message).(type) {
 	case *wire.Batch:
 		return len(message.Data) >= largeMessageBytes
 	case *wire.Reports:

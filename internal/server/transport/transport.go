@@ -103,6 +103,19 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 	compressionBuffers.Put(buffer)
 }
 
+// DialBulkConnections opens the bulk connection to each connected peer in another region, because
+// the stamp of a large batch leaves no time for a dial. It never blocks.
+func (t *Transport) DialBulkConnections() {
+	now := hrtimer.Now()
+	for _, p := range t.peers {
+		p.mutex.Lock()
+		if p.isRemote && p.primary.socket != nil {
+			p.bulk.startDial(now)
+		}
+		p.mutex.Unlock()
+	}
+}
+
 // GetSendBacklog returns, by region, the size of the longest queue of frames that are not bulk, or 0 if all are
 // short. It ignores a stalled connection, for which no sender should wait.
 func (t *Transport) GetSendBacklog() (backlogBytes [topology.MaxRegionCount]int) {

@@ -307,3 +307,14 @@ func TestEmulatedDelayAndPartition(t *testing.T) {
 	updateEmulators()
 	cluster.sendUntilReceived(transports[0], 1, "healed")
 }
+
+func TestBulkConnectionOpensBeforeItsFirstFrame(t *testing.T) {
+	cluster := newTestCluster(t, 3, 1)
+	transports := cluster.startNodes()
+	cluster.sendUntilReceived(transports[0], 1, "vote")
+	waitUntil(t, func() bool {
+		transports[0].DialBulkConnections()
+		return transports[1].GetStats().ConnectionCount == 2
+	})
+	require.Zero(t, transports[2].GetStats().ConnectionCount)
+}

@@ -35,17 +35,24 @@ func (n *network) sendOnConnection(from *process, to topology.NodeID, data []byt
 	if key.to == nil {
 		return
 	}
-	c := n.connections[key]
+	c := n.getOrDialConnection(key)
+	c.queue = append(c.queue, data)
+	c.sendSegments()
+}
+
+func (n *network) getOrDialConnection(key connectionKey) *connection {
+	c, from := n.connections[key], key.from
 	if c == nil {
 		c = &connection{connectionKey: key, windowBytes: n.cluster.profile.Window.InitialBytes}
 		n.connections[key] = c
 		from.scheduleEvent(2*dialRoundTripCount*c.getDelay(), func() {
 			c.isOpen = true
-			c.sendSegments()
+			if c.sendSegments(); from.layout.GetRegion(from.id) != from.layout.GetRegion(key.to.id) {
+				n.getOrDialConnection(connectionKey{from, key.to, true})
+			}
 		})
 	}
-	c.queue = append(c.queue, data)
-	c.sendSegments()
+	return c
 }
 
 func (c *connection) getDelay() time.Duration { return c.from.network.getDelay(c.from.id, c.to.id) }
