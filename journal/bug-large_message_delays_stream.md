@@ -11,4 +11,11 @@ large results ahead of it.
 would still leave them behind one message of up to 8 MiB. Fragments would remove the delay, and need a change of the public protocol.
 Neither was built.
 
+**Why the server alone cannot fix it.** A gRPC message is a length followed by its bytes, in one HTTP/2 stream.
+
+| Direction | Reason |
+| --- | --- |
+| Request | The small call arrives only after the node has consumed the large message. Without memory that discards it, so every burst above the pool would be refused, where the manual says that it waits. [Its timeout](bug-large_message_late_refusal.md) has the same conflict. |
+| Reply | Once the length of a large reply is sent, the next bytes of the stream are its own. The node cannot hold it back for a small call that has not arrived yet. Letting small replies pass unsent large ones would also break the documented order of completion. |
+
 **Tests.** `TestWaitingLargeRequestDoesNotDelaySmallCallsOfItsStream` and `TestUnsentLargeResultsDoNotDelaySmallCallsOfTheirStream`, expected to fail.

@@ -32,6 +32,11 @@ begins, and refusing at once would fail every burst over 11 MiB. Both together w
 messages: their pool of 19 MiB holds the windows of 140, but only 19 whole messages of 1 MiB. `TestLargeRequestsWaitForMemory` requires that
 27 of those wait in a pool of 7 MiB. Keeping both promises needs the timeout ahead of the message, which is a change of the public protocol.
 
+No node can do without that. Take two messages that differ only in their last field, with timeouts of 1 ms and 10 s, and no memory for either.
+The first must be refused at once, and the second must wait. They look the same until the node has read all of one, and with no room to store
+it, that discards it. Temporary files would be such room. They were rejected: they would share the disk with the vote log's syncs in an overload,
+end the flow control of a stream, and leave the same choice on a full disk. The wait does count toward the timeout, so a late refusal has no effect.
+
 **Tests.** `TestSlowUploadsLeaveTheirMemoryToOthers`, `TestLargeWritesToAFailedGroupLeaveMemoryForOthers`, `TestMessageIsRefusedAfterItsMaximumWait`,
 `TestStreamContinuesAfterARefusedMessage`, `TestCallThatTimesOutWhileItWaitsForMemoryIsNotSubmitted`, `TestMethodsThatCommitNothingRefuseLargeMessages`.
 `TestWaitForMessageMemoryCountsTowardTimeout` shows the open part as an expected failure.
