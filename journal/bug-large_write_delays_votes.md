@@ -5,10 +5,11 @@
 **Cause.** A first attempt traveled on the connections that carry votes and heartbeats, and later frames waited for its transfer.
 
 **Fix.** A batch of 256 KiB or more crosses regions on the bulk connections, but keeps its ordinary stamp. A fast link thus commits it
-in one attempt, and no estimate of a link's rate is needed. Such a call has a batch of its own. If it is late, it is stamped again as
+in one attempt, and no estimate of a link's rate is needed. Such a call has a batch of its own. Once its late attempts total 512 KiB, it is stamped again as
 a bulk call, with a margin that also covers its earlier attempts, which are now ahead of it on the same connection.
 
-The slowest trade beside three consecutive writes, in round trips. Each figure is one run of the simulator with one group, before the change of the margin.
+The slowest trade beside three consecutive writes, in round trips. Each figure is one run of the simulator with one group, on a first version
+that had the old margin and made every such call a bulk call after one late attempt.
 
 | Write | TCP window of 256 KiB: before | After | Slow start from 14 KiB: before | After |
 | --- | --- | --- | --- | --- |
@@ -20,7 +21,8 @@ The slowest trade beside three consecutive writes, in round trips. Each figure i
 
 With the window of 256 KiB, the write of 4,000 KiB itself failed before and after. With the new margin it commits in 8.1 s.
 
-**Cost.** A late write of 256 to 512 KiB took 0.6 to 1.2 s instead of 0.2 to 0.8 s. One from 256 KiB can be late behind an import
+**Cost.** With that window, a write of 300 or 500 KiB took 0.6 to 1.2 s instead of 0.2 to 0.7 s. On `forestamp dev`, one of 64 writes of 300 KiB took
+1.0 s, which is why those now get a second ordinary attempt. A write from 256 KiB can be late behind an import
 or a catch-up on the same link, and gets no redundant copies under packet loss. With three groups and the window of 256 KiB, writes of 4,000 KiB
 took 4.6 to 9.9 s with the old margin, instead of 1.3 to 3.7 s.
 

@@ -9,6 +9,6 @@ writes took up to 1.6 s or failed.
 
 **Fix.** A call whose programs total 512 KiB or more is stamped again as a bulk call: on other connections, paced, and with a margin that
 follows its size and doubles. All 5 writes then committed with 24 MB on the link in total, and small writes took up to 0.43 s (one run).
-[A later fix](bug-large_write_delays_votes.md) covers the first attempt, and lowers that size to 256 KiB.
+[A later fix](bug-large_write_delays_votes.md) covers the first attempt.
 
 **Test.** `TestLargeWriteIsStampedAgainWithTimeForItsTransfer`.

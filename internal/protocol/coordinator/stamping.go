@@ -22,8 +22,9 @@ const (
 	maxBatchBytes = 128 << 10
 	// A larger batch than maxSharedBatchBytes has one attempt, so that no small call waits for the transfer of a large one.
 	maxSharedBatchBytes = protocol.LargeBatchBytes * 7 / 8
-	// A call whose programs total protocol.LargeBatchBytes is stamped again as a bulk call. Its margin is their
-	// transfer time at restampBytesPerSecond, and doubles.
+	// A call whose programs total protocol.LargeBatchBytes is stamped again as a bulk call once its attempts
+	// total minBulkRestampBytes. Its margin is their transfer time at restampBytesPerSecond, and doubles.
+	minBulkRestampBytes   = 512 << 10
 	restampBytesPerSecond = 32 << 20
 )
 
@@ -73,7 +74,7 @@ type share struct {
 
 func (c *Coordinator) enqueueCall(pending *call) {
 	s := &c.stamper
-	if pending.attemptCount > 0 && pending.sentBytes >= protocol.LargeBatchBytes { // Its transfer may be why it was late.
+	if pending.sentBytes >= protocol.LargeBatchBytes && pending.attemptCount*pending.sentBytes >= minBulkRestampBytes { // Its transfer may be why it was late.
 		pending.isBulk = true
 	}
 	switch {
