@@ -7,17 +7,18 @@ The group needs the quorum of all replicas, and commits nothing until that proce
 
 **Cause.** The process subtracts its uptime from cluster time, and so seems to have started before the last admission of its replica.
 
-**Other triggers.** Each needs a log that lacks the node's last claim. The first three need an error above the time from that claim to the start.
+**Other triggers.** Each needs a log that lacks the node's last claim. The first four need an error above the time from that claim to the start.
 
 | trigger | error |
 | --- | --- |
 | The wall clock of the process is behind, or that of the claimant was ahead | Their difference; a cost of [using both clocks](bug-cluster_time_hides_claim.md) |
 | Cluster time loses on the monotonic clock before the process is admitted | By calculation, its margin of 2 s in 5.5 hours at 100 ppm, or in 33 minutes of slewing |
 | Delayed messages lower [the owner's age](bug-invalid_wall_clock_admits_replaced_process.md) | The least delay of the claimant's messages to any peer, plus that of the messages since |
+| All peers restart with wall clocks that were set back, so their downtime is missing from that age; an independent, model-run test found it in 2 of 2 runs, which 6c2f984 passed | The part of that downtime in which the process ran |
 | The original restarts after its replacement has started, and then fails; found by an independent, model-run test | None: the replacement has the log and the messages of a process that was itself replaced |
 
 **Fixed triggers.** One-way delay made cluster time wrong by half of a round trip with correct clocks, which stalled seed 83002573 of 6c2f984. Its margin now covers that.
-[A peer's wall clock](bug-peer_wall_clock_excludes_process.md) no longer matters either.
+[A peer's wall clock](bug-peer_wall_clock_excludes_process.md) no longer matters either while its offset is constant.
 
 **Why it stays open.** Take a process with a correct clock that did start a minute earlier, was paused for that minute, and was replaced meanwhile. It reads the same
 monotonic clock and log, and gets the same messages if a peer has an old disk. Counting it loses a commit. Each option would count it in some case that is safe today, and none was built:

@@ -93,7 +93,7 @@ func (m *Consensus) code(c *coder) {
 type Admissions struct {
 	// Slots holds the time at which it made its claim.
 	Slots Generation
-	// Ages holds a lower bound on the time since another replica first heard of its incarnation.
+	// Ages holds a lower bound on the time since another replica first heard that claim.
 	Ages [topology.MaxRegionCount]time.Duration
 }
 

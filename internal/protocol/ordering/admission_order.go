@@ -15,8 +15,8 @@ import (
 //
 // Either of two comparisons excludes the first process:
 //
-//   - Its uptime exceeds the age of the owner: the time since another replica first heard of that
-//     incarnation. Both are durations, so no offset of any clock matters, and network delay only lowers the age.
+//   - Its uptime exceeds the age of the owner: the time since another replica first heard its
+//     claim. Both are durations, so no offset of any clock matters, and network delay only lowers the age.
 //   - It started before the claim. A claim takes the later of the wall clock and cluster time, and a start the
 //     earlier. This covers clocks that have since stopped or stepped.
 //
@@ -24,8 +24,8 @@ import (
 // membership exclude. If they remove one wrongly, a restart of that process corrects it.
 
 const (
-	// admissionMargin covers the difference of two correct wall clocks. A claim counts as later than a
-	// start only if it is so by this much.
+	// admissionMargin covers the difference of two correct wall clocks, and the usual delay of two messages.
+	// A claim counts as later than a start only if it is so by this much.
 	admissionMargin = 250 * time.Millisecond
 	// minClaimUptime makes a claim count as later than every start before the claimant's own, despite
 	// admissionMargin and such an error in each of the two processes.
@@ -39,9 +39,8 @@ const (
 // admissionOrder relates this process to the others of its replica in time.
 type admissionOrder struct {
 	slots wire.Generation // See wire.Admissions.
-	// incarnationTimes and ownerTimes hold, by region, a monotonic time by which its latest incarnation
-	// and its owner existed.
-	incarnationTimes, ownerTimes [topology.MaxRegionCount]time.Duration
+	// ownerTimes holds, by region, a monotonic time by which its owner had made its claim.
+	ownerTimes [topology.MaxRegionCount]time.Duration
 	// These are the fields of the Standing.
 	startedAt          time.Duration
 	startWallTime      time.Duration
@@ -80,29 +79,17 @@ func (r *Replica) replayAdmissions(header *wire.LogHeader) {
 	a.slots = header.Admissions.Slots
 	downtime := max(c.GetWallTime()-header.WallTime, 0)
 	for region, age := range header.Admissions.Ages {
-		a.incarnationTimes[region], a.ownerTimes[region] = c.Now, c.Now-min(age, maxOwnerAge)-min(downtime, maxOwnerAge)
-	}
-}
-
-// recordIncarnationTimes notes the time of each incarnation that differs from previous.
-func (r *Replica) recordIncarnationTimes(previous wire.Generation) {
-	for region, incarnation := range r.membership.incarnations {
-		if incarnation != previous[region] {
-			r.admissions.incarnationTimes[region] = r.context.GetInputTime()
-		}
+		a.ownerTimes[region] = c.Now - min(age, maxOwnerAge) - min(downtime, maxOwnerAge)
 	}
 }
 
 // mergeAdmissions adopts those of a message from the peer in sender, before its owners are merged.
 // The maximum of the slots would let one from a wrong clock hide all later claims.
 func (r *Replica) mergeAdmissions(sender int, owners wire.Generation, admissions *wire.Admissions) {
-	a, known, now := &r.admissions, &r.announcer.followed, r.context.GetInputTime()
+	a, known, now := &r.admissions, &r.membership, r.context.GetInputTime()
 	for region, owner := range owners {
 		if owner > known.owners[region] {
 			a.slots[region], a.ownerTimes[region] = admissions.Slots[region], now
-			if owner == known.incarnations[region] {
-				a.ownerTimes[region] = a.incarnationTimes[region]
-			}
 			a.hasLearnedOwner = a.hasLearnedOwner || region == r.context.Region
 		}
 		// The clocks of the claimant's node give the slot, so they must not also give the age.
@@ -133,7 +120,7 @@ func (r *Replica) checkAdmissionOrder() {
 	}
 	uptime := c.Now - a.startedAt
 	// The monotonic clock omits the time for which the machine was suspended.
-	isOlderThanOwner := max(uptime, c.GetWallTime()-a.startWallTime) > c.Now-a.ownerTimes[m.self]
+	isOlderThanOwner := max(uptime, c.GetWallTime()-a.startWallTime) > c.Now-a.ownerTimes[m.self]+admissionMargin
 	startTime := min(a.startWallTime, c.ClusterTime-uptime+clusterTimeMargin)
 	precedesClaim := startTime < state.Slot(a.slots[m.self]).GetEndTime()-admissionMargin
 	m.precedesOwner = a.hasLearnedOwner && (!c.View.Synchronized || isOlderThanOwner || precedesClaim)

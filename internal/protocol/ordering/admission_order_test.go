@@ -47,22 +47,23 @@ func captureLogChunk(t *testing.T, r *Replica) []byte {
 	return write.Data
 }
 
-// admitClaimant lets peer hear claimant at once, and its claim after claimUptime, by which it also advances others.
+// admitClaimant lets peer hear the claim of claimant after claimUptime, by which it also advances others.
 func admitClaimant(claimant, peer *Replica, others ...*Replica) {
-	claimant.membership.startIncarnation() // It outranks that of every other replica of the test.
-	claimant.followMembership()
-	peer.handleAnnouncement(0, captureAnnouncement(claimant))
 	advanceReplicas(claimUptime, append(others, claimant, peer)...)
 	claimant.membership.claimOwnership()
 	claimant.followMembership()
 	peer.handleAnnouncement(0, captureAnnouncement(claimant))
 }
 
-// replaceProcess returns a process of region 0, its replacement that started startGap later, and a peer that admitted that.
+// replaceProcess returns a process of region 0, its replacement, and a peer that admitted that. The replacement
+// starts startGap later, or earlier if that is negative, and the peer hears it at once.
 func replaceProcess(t *testing.T, startGap time.Duration, earlierErrors, claimantErrors, peerErrors clockErrors) (earlier, claimant, peer *Replica) {
-	earlier = startReplica(t, 0, 0, earlierErrors)
-	advanceReplicas(startGap, earlier)
-	claimant, peer = startReplica(t, 0, startGap, claimantErrors), startReplica(t, 1, startGap, peerErrors)
+	earlier, claimant, peer = startReplica(t, 0, 0, earlierErrors), startReplica(t, 0, startGap, claimantErrors), startReplica(t, 1, startGap, peerErrors)
+	claimant.membership.startIncarnation() // It outranks that of every other replica of the test.
+	claimant.followMembership()
+	peer.handleAnnouncement(0, captureAnnouncement(claimant))
+	advanceReplicas(max(startGap, 0), earlier)
+	advanceReplicas(max(-startGap, 0), claimant, peer)
 	admitClaimant(claimant, peer, earlier)
 	return earlier, claimant, peer
 }
@@ -74,6 +75,12 @@ func isReplacedAfter(r *Replica, message *wire.Announcement) bool {
 }
 
 func TestNoCombinationOfClockOffsetsHidesALaterClaim(t *testing.T) {
+	for _, startGap := range []time.Duration{time.Millisecond, -time.Minute} {
+		t.Run(startGap.String(), func(t *testing.T) { requireExclusionWithAllOffsets(t, startGap) })
+	}
+}
+
+func requireExclusionWithAllOffsets(t *testing.T, startGap time.Duration) {
 	var combinations []clockErrors
 	offsets := []time.Duration{-30 * 365 * 24 * time.Hour, -30 * time.Second, -1900 * time.Millisecond, 0, 850 * time.Millisecond, time.Hour}
 	for _, wall := range offsets {
@@ -81,7 +88,7 @@ func TestNoCombinationOfClockOffsetsHidesALaterClaim(t *testing.T) {
 			combinations = append(combinations, clockErrors{wall, cluster})
 		}
 	}
-	const startGap, downtime = time.Millisecond, time.Minute
+	const downtime = time.Minute
 	for _, earlierErrors := range combinations {
 		for _, claimantErrors := range combinations {
 			for _, peerError := range offsets {

@@ -54,7 +54,6 @@ func (r *Replica) followMembership() {
 	} else if m.incarnations != followed.incarnations {
 		r.context.Counters[protocol.PeerRestarts]++
 	}
-	r.recordIncarnationTimes(followed.incarnations)
 	if m.owners[m.self] != followed.owners[m.self] && m.isOwner() {
 		r.recordAdmission()
 	}

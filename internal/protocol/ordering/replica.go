@@ -85,7 +85,7 @@ func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chu
 	}
 	r.announcer.followed = r.membership.promise
 	r.admissions = admissionOrder{
-		slots: r.admissions.slots, incarnationTimes: r.admissions.incarnationTimes, ownerTimes: r.admissions.ownerTimes,
+		slots: r.admissions.slots, ownerTimes: r.admissions.ownerTimes,
 		startedAt: standing.StartedAt, startWallTime: standing.StartWallTime,
 		claimedIncarnation: standing.ClaimedIncarnation, wasReplacedAtClaim: standing.WasReplacedAtClaim, hasLearnedOwner: standing.HasLearnedOwner,
 	}
