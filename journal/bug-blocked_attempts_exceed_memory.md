@@ -16,16 +16,28 @@ and no format changes. A start reads 8 MiB of pending attempts in full, and the 
 
 **A wrong step.** The first version also dropped unneeded values that the store had already omitted, and so lost their length. `TestExecutionMatchesSerialModel` found that with its first seed.
 
-**Still open.** Each task keeps 2 to 3 KiB, its keys, its report and the values that it reads, so some 35,000 blocked trades still fill the default budget. Two designs were examined but not built:
+**Fix for the tasks.** Each task still kept 2 to 3 KiB, so some 35,000 blocked trades filled the default budget. If eviction frees too little, one stub now replaces the idle tasks of a slot.
+It takes over their links in the queues and their reports, so it pulls, answers pulls and is listed as blocked. The tasks are created again from the store when one of them has all its
+queues and reports, or a peer's record resolves it. No timer rotates through the store, and no format changes. A start builds stubs directly. A stub breaks the handles by which
+tasks name their predecessors, so its queues are not described to the evaluator; the serial model detects the lack of that rule.
 
-- Moving a task into a smaller structure invalidates the handles by which later tasks name their predecessors to the evaluator. It would gain a factor of about three.
-- Keeping only the blocked partitions in memory needs a rotation through the stored attempts. Otherwise one that was merely slow on one replica blocks its partitions
-  there for the whole outage, while the peers keep admitting requests for them.
+| Measurement | Before | After |
+| --- | --- | --- |
+| Real processes, 192 MiB: 20,000 trades, all nodes killed, one of two groups restarted twice; two runs each | A write to a free partition fails behind about 10,000 | It commits; peak RSS 125 MiB; all balances right after the outage |
+| Executor alone, default queues, 160,000 trades with two local partitions | | 360 to 630 bytes charged per trade; resolved in 10 to 17 simulated seconds after the outage |
+
+**Cost of that.** An unloaded attempt reads its program and keys again, and its chain takes one local hop per attempt. Nothing is unloaded until deferred tasks exceed the backlog. Latency
+without an outage was not measured.
+
+**Still open.** Memory still grows with the blocked attempts: a stub keeps a link per partition, and the values that a report holds. Four seconds at 45,000 attempts per second exceed it only if
+nearly all of them block. A constant bound would need the queues and the list of blocked partitions on disk.
 
 **Tests.** `TestDeferredAttemptsBeyondTheMemoryBlockOnlyTheirPartitions`, `TestEvictedAttemptsFreeTheirBatchesAndCommitAfterTheOutage`, `TestEvictedStepsAreLoadedWithinTheMemory`,
 `TestPendingAttemptsAreReadWithinBoundedMemory`, `simulation.TestBurstOfValuesAtTheStartOfAnOutageBlocksOnlyItsPartitions`. The serial model and the simulator's seeds evict steps of any size.
-`TestManyShortDeferredAttemptsBlockOnlyTheirPartitions` is expected to fail. The loads of `TestAdmissionKeepsBlockedAttemptsWithinMemory` now pass
-without the budget of overdue calls, as did every variation with long keys. `TestLoadOnAStalledGroupStaysWithinMemory` now shows the need for that budget.
+For stubs: `TestManyShortDeferredAttemptsBlockOnlyTheirPartitions`, `TestUnloadedAttemptsCommitWithinTheMemoryAfterTheOutage`, `TestStubsFitTheirChargedMemory` and
+`simulation.TestReplayBeyondTheMemoryDuringAnOutageBlocksOnlyItsPartitions`. A build that unloads every 5 ms, whatever the memory, passed 1,200 seeds of the serial model and 1,500 of the simulator.
+`TestStubsBeyondTheMemoryBlockOnlyTheirPartitions` is expected to fail. The loads of `TestAdmissionKeepsBlockedAttemptsWithinMemory` now pass
+without the budget of overdue calls, as did every variation with long keys. `TestLoadOnAStalledGroupStaysWithinMemory` now shows the need for that budget, with 12 partitions per trade.
 With a quarter of the default queues, 60,000 trades per second on two groups fail with or without it.
 
 **Seen meanwhile.** With an intermediate version, seed 520 ended with a process that [counted itself as replaced](bug-restarted_process_counts.md) without any clock fault, after many restarts on slow links.

@@ -41,6 +41,7 @@ const (
 	AttemptsIDReused
 	AttemptsDeferred
 	AttemptsEvicted
+	AttemptsUnloaded
 	AttemptsFromEffects
 	ReportPulls
 	PullsFromRecords
@@ -97,6 +98,7 @@ var counterNames = [counterCount]string{
 	AttemptsIDReused:        "attempts_id_reused",
 	AttemptsDeferred:        "attempts_deferred",
 	AttemptsEvicted:         "attempts_evicted",
+	AttemptsUnloaded:        "attempts_unloaded",
 	AttemptsFromEffects:     "attempts_from_effects",
 	ReportPulls:             "report_pulls",
 	PullsFromRecords:        "pulls_from_records",

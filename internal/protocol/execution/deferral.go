@@ -129,19 +129,42 @@ func (e *Executor) collectDeferred(t *task) {
 	e.collectTask(t)
 }
 
-// restoreDeferred queues the pending attempts of the store.
+// restoreDeferred queues the pending attempts of the store. Those beyond the backlog are unloaded
+// slot by slot, before they load any key.
 func (e *Executor) restoreDeferred(pending []state.Entry) error {
+	const usualUnloadedBytes = 512
+	var excess []*task
 	for index, record := range wire.ListDeferredRecords(pending) {
 		entries, err := wire.DecodeRecord(nil, record.Data, e.context.Layout, e.context.Group)
 		if err != nil || len(entries) != 1 {
 			return fmt.Errorf("an attempt of slot %d has %d entries: %w", record.Slot, len(entries), err)
 		}
+		if len(excess) > 0 && excess[0].Slot != record.Slot {
+			e.unloadTasks(excess)
+			excess = excess[:0]
+		}
 		s := e.deferred.getOrCreate(record.Slot)
 		s.deliveredAt = e.context.Now
-		e.queueRecordEntries(s, entries)
+		if e.deferredSize+(len(pending)-index)*usualUnloadedBytes > e.getMaxBacklogSize() && len(entries[0].Program) > 0 {
+			excess = append(excess, e.queueWithoutKeys(s, &entries[0]))
+		} else {
+			e.queueRecordEntries(s, entries)
+		}
 		t := s.tasks[len(s.tasks)-1]
 		t.evictedBytes = pending[index].OmittedBytes
 		e.markDeferred(t)
 	}
+	e.unloadTasks(excess)
 	return nil
+}
+
+// queueWithoutKeys adds a task for entry to s and to its queues. It must be unloaded before the next step.
+func (e *Executor) queueWithoutKeys(s *slotState, entry *wire.RecordEntry) *task {
+	e.prepareSlot(s, 1)
+	t := e.addTask(s, entry.ID)
+	e.setProgram(t, entry.Program)
+	for i := range t.links {
+		e.overlay.joinPartition(&t.links[i])
+	}
+	return t
 }

@@ -121,19 +121,26 @@ func (e *Executor) supplyTask(t *task, entry *wire.RecordEntry) {
 // excluded, or is a read that the peer has resolved.
 func (e *Executor) supplySlot(s *slotState, entries catchup.Entries) {
 	for t := range s.listUnresolvedTasks() {
-		switch entry := entries.FindEntry(t.ID); {
-		case t.effects != nil || t.isExcluded:
-		case entry != nil:
-			e.supplyTask(t, entry)
-		case t.isUndecided || t.program.ReadOnly:
-			// No other region sends the result of a large read, so its coordinator needs another attempt.
-			if (t.isWaiting || t.isLarge) && e.context.Layout.GetRegion(t.ID.GetCoordinator()) == e.context.Region {
-				e.sendResult(&wire.Result{Ref: t.Ref, Verdict: txn.VerdictExcluded}, false)
-			}
-			e.decideTask(t, false)
-		default:
-			panic(fmt.Sprintf("replicas diverge: a peer's record lacks the write %v", t.Ref))
+		e.supplyEntry(t, entries)
+	}
+}
+
+// supplyEntry completes t from the entries of its slot.
+func (e *Executor) supplyEntry(t *task, entries catchup.Entries) {
+	switch entry := entries.FindEntry(t.ID); {
+	case t.stub != nil:
+		e.supplyStub(t, entries)
+	case t.effects != nil || t.isExcluded:
+	case entry != nil:
+		e.supplyTask(t, entry)
+	case t.isUndecided || t.program.ReadOnly:
+		// No other region sends the result of a large read, so its coordinator needs another attempt.
+		if (t.isWaiting || t.isLarge) && e.context.Layout.GetRegion(t.ID.GetCoordinator()) == e.context.Region {
+			e.sendResult(&wire.Result{Ref: t.Ref, Verdict: txn.VerdictExcluded}, false)
 		}
+		e.decideTask(t, false)
+	default:
+		panic(fmt.Sprintf("replicas diverge: a peer's record lacks the write %v", t.Ref))
 	}
 }
 

@@ -21,6 +21,8 @@ type eviction struct {
 	// that are being loaded, or whose tasks are not applied yet.
 	waiting     []*task
 	loadedBytes int
+
+	stubs stubs
 }
 
 // evictionState is a task's part of eviction.
@@ -30,10 +32,11 @@ type evictionState struct {
 }
 
 // evictDeferredTasks evicts from the oldest applied slots until the deferred tasks fit the backlog.
+// It must precede queueSlots, so that stubs get free memory before new slots do.
 func (e *Executor) evictDeferredTasks() {
 	for _, s := range e.deferred.getRange(e.eviction.through, e.writer.applied) {
 		if e.deferredSize <= e.getMaxBacklogSize() {
-			return
+			break
 		}
 		for t := range s.listUnresolvedTasks() {
 			if len(t.body) > 0 && t.loadedBytes == 0 { // A second load would wait for the loadedBytes of the first.
@@ -42,6 +45,7 @@ func (e *Executor) evictDeferredTasks() {
 		}
 		e.eviction.through = s.slot
 	}
+	e.pollStubs()
 }
 
 // evictTask copies what t keeps even if its steps are short, because any slice of a batch or a record retains all of it.

@@ -20,8 +20,10 @@ func (e *Executor) getTaskShareBytes() int {
 	return e.context.GetQueueBytes(protocol.BacklogShare + protocol.LargeReadShare)
 }
 
-// mayTakeRecords is false only until a write completes, so records can always resolve a stalled slot.
-func (e *Executor) mayTakeRecords() bool { return !e.isOutputFull() || !e.writer.isFreeingMemory() }
+// mayTakeRecords is false only until the store completes its requests, so records can always resolve a stalled slot.
+func (e *Executor) mayTakeRecords() bool {
+	return len(e.eviction.stubs.supplied) == 0 && (!e.isOutputFull() || !e.writer.isFreeingMemory())
+}
 
 // mayComputeLargeResult lets the oldest slot exceed the limit if no write is pending. The resolved tasks
 // wait for that slot, and deferring it would take minDeferredStall.

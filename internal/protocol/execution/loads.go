@@ -27,6 +27,7 @@ type pendingRead struct {
 	batch   state.ReadBatch
 	targets []loadTarget // Parallel to batch.Entries.
 	scan    *scan        // Of batch.Ranges, if any.
+	stub    *task        // If set, batch.Entries holds its attempts, and there are no targets.
 	// slot is that of the first task that it loads for, or 0 if it only serves granted ones.
 	slot state.Slot
 	// hasLocalRead is set if it loads for a read whose coordinator is in this region.
@@ -154,6 +155,9 @@ func (e *Executor) completeRead(batch *state.ReadBatch) {
 			clear(shared.waiters)
 			shared.isLoading, shared.waiters = false, shared.waiters[:0]
 		}
+	}
+	if read.stub != nil {
+		e.replaceStub(read.stub, batch.Entries)
 	}
 	if read.scan != nil {
 		e.continueScan(read.scan, &batch.Ranges[0])

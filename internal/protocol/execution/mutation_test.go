@@ -27,6 +27,7 @@ func TestSerialModelDetectsShortcuts(t *testing.T) {
 		{"a write passes earlier reads", "queue.go", "link.readOnly && p.tail.readOnly && p.tail.granted", "p.tail.readOnly && p.tail.granted"},
 		{"a deferred attempt gets its version late", "deferral.go", "		e.assignVersion(t)\n", ""},
 		{"an evicted attempt is evaluated without its steps", "executor.go", " || !e.prepareEvaluation(t)", ""},
+		{"a task behind a stub is shared", "sharing.go", " || e.mayFollowStub(t)", ""},
 		{"results expire under a deferred attempt", "writer.go", "next.resolved.GetEndTime()", "batch.AppliedSlot.GetEndTime()"},
 		{"records omit deferred attempts", "../catchup/record_query.go", "wire.ListDeferredRecords(read.Deferred)", "wire.ListDeferredRecords(nil)"},
 	} {

@@ -12,7 +12,6 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -174,9 +173,5 @@ func TestManyShortDeferredAttemptsBlockOnlyTheirPartitions(t *testing.T) {
 		r.deliverOperations(newAdds(layout, 1, 0)...)
 	}
 	r.deliverPut()
-	var violation error
-	if len(r.runFor(time.Minute).listResults()) == 0 {
-		violation = fmt.Errorf("a write to a free partition has no result behind %d deferred attempts", r.context.Counters[protocol.AttemptsDeferred])
-	}
-	knownbug.ExpectFailure(t, "blocked_attempts_exceed_memory", violation)
+	require.Len(t, r.runFor(time.Minute).listResults(), 1, "a write to a free partition has no result behind %d deferred attempts", r.context.Counters[protocol.AttemptsDeferred])
 }

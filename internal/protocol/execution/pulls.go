@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -159,11 +160,14 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 		isOverdue := c.Now-s.deliveredAt > 2*c.View.GetBlockedLag()
 		var remoteIDs [topology.MaxRegionCount][]wire.AttemptID
 		for t := range s.listUnresolvedTasks() {
-			if participant := t.program.GetParticipant(pull.group); participant >= 0 && t.reports[participant] == nil && t.acceptsReports() {
-				message.IDs = append(message.IDs, t.ID)
+			for id, group := range t.listAwaitedReports() {
+				if group != pull.group {
+					continue
+				}
+				message.IDs = append(message.IDs, id)
 				for _, region := range c.View.NearestRegions {
 					if isOverdue || e.mayPullFrom(t, region, pull.group) {
-						remoteIDs[region] = append(remoteIDs[region], t.ID)
+						remoteIDs[region] = append(remoteIDs[region], id)
 					}
 				}
 			}
@@ -174,11 +178,12 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 			continue
 		}
 		c.Counters[protocol.ReportPulls]++
+		slices.Sort(message.IDs) // Other tasks can lie between the attempts of a stub.
 		c.Send(local, protocol.RoutePaced, message)
 		if pull.count++; pull.count > 1 || c.View.Health[local] != wire.Healthy {
 			pull.repeatAt += min(max(c.View.GetMaxRoundTrip(), (c.Now-s.deliveredAt)/4), maxPullInterval)
 			for _, region := range c.View.NearestRegions {
-				if len(remoteIDs[region]) > 0 {
+				if slices.Sort(remoteIDs[region]); len(remoteIDs[region]) > 0 {
 					c.Send(c.Layout.GetNode(region, pull.group), protocol.RoutePaced, &wire.Pull{Slot: s.slot, IDs: remoteIDs[region]})
 				}
 			}
@@ -205,14 +210,33 @@ func (t *task) acceptsReports() bool {
 	return !t.isExcluded && t.effects == nil && (t.stage != stageQueued || t.waitCount > 0)
 }
 
+// listAwaitedReports yields the attempt and the group of each report that t lacks and accepts.
+func (t *task) listAwaitedReports() iter.Seq2[wire.AttemptID, int] {
+	return func(yield func(wire.AttemptID, int) bool) {
+		for participant, report := range t.reports {
+			if report == nil && participant != t.program.Participant && t.acceptsReports() && !yield(t.ID, int(t.program.Groups[participant])) {
+				return
+			}
+		}
+		if t.stub == nil {
+			return
+		}
+		for _, a := range t.stub.attempts {
+			for _, report := range a.reports {
+				if report.Data == nil && !yield(t.slot.ids[a.index], report.Group) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // listMissingReports makes s.pulls hold exactly the groups whose reports s lacks.
 func (e *Executor) listMissingReports(s *slotState) {
 	isMissing := make([]bool, e.context.Layout.GroupCount)
 	for t := range s.listUnresolvedTasks() {
-		for participant := 0; participant < len(t.reports) && t.acceptsReports(); participant++ {
-			if t.reports[participant] == nil && participant != t.program.Participant {
-				isMissing[t.program.Groups[participant]] = true
-			}
+		for _, group := range t.listAwaitedReports() {
+			isMissing[group] = true
 		}
 	}
 	s.pulls = slices.DeleteFunc(s.pulls, func(pull groupPull) bool { return !isMissing[pull.group] })

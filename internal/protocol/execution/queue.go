@@ -16,7 +16,7 @@ type queueLink struct {
 
 // pushLink appends link to the queue and reports whether it is granted.
 func (p *partition) pushLink(link *queueLink) bool {
-	link.previous, link.lastWrite, link.readOnly = p.tail, p.lastWrite, link.task.program.ReadOnly
+	link.previous, link.lastWrite, link.readOnly = p.tail, p.lastWrite, link.readOnly || link.task.program.ReadOnly
 	if p.tail == nil {
 		p.head, link.granted = link, true
 	} else {
@@ -28,6 +28,27 @@ func (p *partition) pushLink(link *queueLink) bool {
 	p.tail = link
 	p.queueLength++
 	return link.granted
+}
+
+// moveLink gives the position of source in its queue to target, which is a link of owner.
+func (o *overlay) moveLink(source, target *queueLink, owner *task) {
+	*target = *source
+	target.task = owner
+	p := target.partition
+	if p == nil {
+		o.table.getOrCreateCell(target.hash).soleLink = target
+		return
+	}
+	if target.previous == nil {
+		p.head = target
+	} else {
+		target.previous.next = target
+	}
+	if target.next == nil {
+		p.tail = target
+	} else {
+		target.next.previous = target
+	}
 }
 
 // removeLink removes a granted link, and grants the queue to those that follow.
@@ -48,8 +69,11 @@ func (e *Executor) removeLink(link *queueLink) {
 	}
 	p.queueLength--
 	for next := p.head; next != nil && !next.granted && (next == p.head || next.readOnly && p.head.readOnly); next = next.next {
-		next.granted = true
-		e.decrementWaitCount(next.task)
+		if next.granted = true; next.task.isDeferred && next.task.stub != nil { // isDeferred shares a cache line with waitCount.
+			e.markStubChanged(next.task)
+		} else {
+			e.decrementWaitCount(next.task)
+		}
 	}
 }
 

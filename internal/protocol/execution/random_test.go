@@ -58,7 +58,7 @@ func TestExecutionMatchesSerialModel(t *testing.T) {
 	t.Log(eventCounts)
 	for _, event := range []string{
 		"attempts_evaluated", "attempts_excluded", "attempts_duplicate", "attempts_expired", "attempts_id_reused",
-		"attempts_deferred", "attempts_evicted", "attempts_from_effects", "report_pulls", "pulls_from_records", "pulls_compacted", "record_fetches",
+		"attempts_deferred", "attempts_evicted", "attempts_unloaded", "attempts_from_effects", "report_pulls", "pulls_from_records", "pulls_compacted", "record_fetches",
 		"scan_continuations", "subscriptions", "attempts_shared", "reshares", "reports_derived",
 		"included later", "excluded later", "omitted read", "restart with deferred attempts", "lost disk", "snapshot", "dependency from another region",
 		"restamp 1", "cut", "cut of a deferred attempt", "failure 0", "failure 1", "failure 2", "failure 3", "failure 4", "failure 5",

@@ -128,7 +128,7 @@ func (e *Executor) handleReport(report *wire.Report, source reportSource) bool {
 	if t == nil || len(report.Data) >= largeReadBytes && !e.mayHoldLargeReport(t) {
 		return false
 	}
-	if !e.addReport(t, report.Group, report.Data) {
+	if t.stub != nil && !e.addStubReport(t, index, report) || t.stub == nil && !e.addReport(t, report.Group, report.Data) {
 		return false
 	}
 	e.trackRemoteReport(t, report, source)

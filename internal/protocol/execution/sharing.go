@@ -279,7 +279,7 @@ func (e *Executor) shareTask(t *task) bool {
 		return s.isShared(t)
 	}
 	t.isUnsharable = true
-	if t.isUndecided || t.loadCount > 0 || t.effects != nil || len(t.program.Scans) > 0 || t.evictedBytes > 0 {
+	if t.isUndecided || t.loadCount > 0 || t.effects != nil || len(t.program.Scans) > 0 || t.evictedBytes > 0 || e.mayFollowStub(t) {
 		return false
 	}
 	start := len(s.blockers)

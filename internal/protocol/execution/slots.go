@@ -64,11 +64,11 @@ func (s *slotState) addTask(t *task, known answer) {
 	s.unresolvedCount++
 }
 
-// listUnresolvedTasks yields the slot's unresolved tasks in order.
+// listUnresolvedTasks yields the slot's unresolved tasks in order, and each stub once.
 func (s *slotState) listUnresolvedTasks() iter.Seq[*task] {
 	return func(yield func(*task) bool) {
-		for _, t := range s.tasks {
-			if t != nil && t.stage != stageResolved && !yield(t) {
+		for index, t := range s.tasks {
+			if t != nil && t.stage != stageResolved && int(t.index) == index && !yield(t) {
 				return
 			}
 		}

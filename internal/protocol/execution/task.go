@@ -66,6 +66,7 @@ type task struct {
 	program txn.Program
 	body    []byte // The encoding of program.
 	scans   []txn.ScanResult
+	stub    *stub // Set if the task only stands for unloaded ones.
 	shareState
 	throttleState
 	evictionState
@@ -88,10 +89,23 @@ func (h taskHandle) isBefore(limit stage) bool {
 
 // addTask appends an empty task to s.
 func (e *Executor) addTask(s *slotState, id wire.AttemptID) *task {
-	t := &s.memory.tasks.Allocate(1, s.memory.taskCount)[0]
-	t.Ref = wire.Ref{Slot: s.slot, ID: id}
+	t := s.allocateTask(id)
 	s.addTask(t, answer{})
 	return t
+}
+
+func (s *slotState) allocateTask(id wire.AttemptID) *task {
+	t := &s.memory.tasks.Allocate(1, s.memory.taskCount)[0]
+	t.Ref = wire.Ref{Slot: s.slot, ID: id}
+	return t
+}
+
+// clearTask invalidates the handles of t, and drops its references.
+func (t *task) clearTask() {
+	clear(t.keys)
+	clear(t.reports)
+	clear(t.program.Keys)
+	*t = task{}
 }
 
 // decodeProgram parses an attempt, which was validated before it got a vote.

@@ -204,8 +204,15 @@ func TestBlockedPartitionIsRefusedInARegionWithoutItsReplica(t *testing.T) {
 }
 
 // The load starts when the group is late, and would exceed the memory before it counts as blocked.
+// With one partition of group 0 per trade, unloading the blocked attempts suffices.
 func TestLoadOnAStalledGroupStaysWithinMemory(t *testing.T) {
 	t.Parallel()
+	for _, partitionCount := range []int{1, 12} {
+		checkLoadOnStalledGroup(t, partitionCount)
+	}
+}
+
+func checkLoadOnStalledGroup(t *testing.T, partitionCount int) {
 	smallProfile := newWorldProfile(2)
 	smallProfile.Settings.QueueBytes = 2 << 20
 	runScript(t, smallProfile, func(s *script) {
@@ -213,7 +220,13 @@ func TestLoadOnAStalledGroupStaysWithinMemory(t *testing.T) {
 		s.warmUp()
 		s.crashMajority(1)
 		s.runFor(400 * millisecond)
-		s.startLoad(healthy, 1000, 2*time.Second, func() txn.Request { return newTransfer(s.drawAccount(0), s.drawAccount(1)) })
+		s.startLoad(healthy, 1000, 2*time.Second, func() txn.Request {
+			var keys []string
+			for range partitionCount {
+				keys = append(keys, s.drawAccount(0))
+			}
+			return newTransfer(append(keys, s.drawAccount(1))...)
+		})
 		s.runFor(3 * time.Second)
 		unrelated := s.startLoad(healthy, 100, 2*time.Second, func() txn.Request { return newTransfer(s.drawAccount(0)) })
 		s.requireWithin(contractRatio, unrelated.summarizeCalls())
@@ -262,6 +275,39 @@ func TestLastNodeOfAFailedGroupRefusesABlockedPartition(t *testing.T) {
 			refused := s.sendCall(survivor, &call{request: s.newRequest(newTransfer(s.getGroupKey(0)), survivor)})
 			require.Equal(t, txn.CodeUnavailable, s.waitForReply(refused).Err.Code)
 			s.runFor(300 * millisecond)
+		}
+	})
+}
+
+// No store syncs before the power loss, so group 0 replays every trade, as tasks of twice its memory.
+func TestReplayBeyondTheMemoryDuringAnOutageBlocksOnlyItsPartitions(t *testing.T) {
+	t.Parallel()
+	smallProfile := newScriptProfile(3, 2)
+	smallProfile.Settings.QueueBytes, smallProfile.UnrequestedSyncRate = 4<<20, 0
+	runScript(t, smallProfile, func(s *script) {
+		s.warmUp()
+		trades := s.startLoad(s.hosts, 1500, 1500*millisecond, func() txn.Request { return newTransfer(s.drawAccount(0), s.drawAccount(1)) })
+		s.requireWithin(contractRatio, trades.summarizeCalls())
+		for _, h := range s.hosts {
+			h.disk.dropUnsynced()
+			s.crashHost(h, 0)
+		}
+		healthy := s.getReplicas(0)
+		for range 2 {
+			for _, h := range healthy {
+				s.restartHost(h)
+			}
+			s.runFor(10 * time.Second)
+			unrelated := s.startLoad(healthy, 100, time.Second, func() txn.Request { return newTransfer(s.drawAccount(0)) })
+			s.requireWithin(contractRatio, unrelated.summarizeCalls())
+			for _, h := range healthy {
+				require.GreaterOrEqual(t, len(h.disk.visible.pending), len(trades.calls))
+				h.process.startStoreSync()
+			}
+			s.runFor(2 * time.Second)
+			for _, h := range healthy {
+				s.crashHost(h, 0)
+			}
 		}
 	})
 }
