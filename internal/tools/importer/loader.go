@@ -82,6 +82,7 @@ type loader struct {
 	cancelBatches  context.CancelFunc
 	inFlight       []*batch // Oldest first.
 	inFlightCounts []int    // By group.
+	inFlightBytes  int
 	savedAt        time.Time
 	err            error // The first failure of a batch or of the checkpoint.
 
@@ -203,7 +204,7 @@ func (l *loader) sendOpenBatches(ctx context.Context) {
 }
 
 func (l *loader) sendBatch(ctx context.Context, group int) {
-	for l.inFlightCounts[group] == l.Concurrency || len(l.inFlight) == maxInFlightCount || l.isCheckpointLagging() || len(l.finished) > 0 {
+	for l.isAtInFlightLimit(group) || l.isCheckpointLagging() || len(l.finished) > 0 {
 		l.waitForBatch()
 	}
 	b := l.open[group]
@@ -215,10 +216,17 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	}
 	l.open[group], l.inFlight, b.sentAt = nil, append(l.inFlight, b), time.Now()
 	l.inFlightCounts[group]++
+	l.inFlightBytes += b.byteCount
 	go func() {
 		_, b.err = l.Committer.Commit(ctx, &b.transaction)
 		l.finished <- b
 	}()
+}
+
+// isAtInFlightLimit reports whether a batch of group must wait. Batches above maxBatchBytes get no more memory than those of that size.
+func (l *loader) isAtInFlightLimit(group int) bool {
+	maxInFlightBytes := min(l.Layout.GroupCount*max(l.Concurrency, DefaultConcurrency), maxInFlightCount) * maxBatchBytes
+	return l.inFlightCounts[group] == l.Concurrency || len(l.inFlight) == maxInFlightCount || l.inFlightBytes >= maxInFlightBytes
 }
 
 // isCheckpointLagging reports whether the oldest batch in flight was sent over maxCheckpointLag ago.
@@ -241,6 +249,7 @@ func (l *loader) waitForBatch() {
 func (l *loader) finishBatch(b *batch) {
 	l.inFlight = slices.DeleteFunc(l.inFlight, func(other *batch) bool { return other == b })
 	l.inFlightCounts[b.group]--
+	l.inFlightBytes -= b.byteCount
 	if b.err != nil {
 		l.err = cmp.Or(l.err, fmt.Errorf("write the batch that begins with key %q: %w", b.transaction.Operations[0].Key, b.err))
 		l.cancelBatches()

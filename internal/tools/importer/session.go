@@ -56,9 +56,11 @@ type Session struct {
 	current    atomic.Int64 // The index of the one in use.
 	isProbing  atomic.Bool  // A transaction tests whether the first one is available again.
 	window     *window
-	// Both are nil without TrackRequests.
-	checkpoint   *Checkpoint
-	newRequestID func(context.Context) (client.RequestID, error)
+	// These are nil without TrackRequests. The tracked transactions have a window
+	// of their own, because the success of small revocations does not show the link's rate.
+	trackedWindow *window
+	checkpoint    *Checkpoint
+	newRequestID  func(context.Context) (client.RequestID, error)
 }
 
 // rejectionError describes the result of a transaction that has not committed.
@@ -76,6 +78,8 @@ func NewSession(committers ...Committer) *Session {
 // the first attempt. Such a transaction must be idempotent, because it is repeated with a new ID if its ID expires.
 func (s *Session) TrackRequests(checkpoint *Checkpoint, newRequestID func(context.Context) (client.RequestID, error)) {
 	s.checkpoint, s.newRequestID = checkpoint, newRequestID
+	s.trackedWindow = newWindow()
+	s.trackedWindow.maxLag = maxCheckpointLag
 }
 
 func (s *Session) assignRequestID(ctx context.Context, transaction *client.Txn) (err error) {
@@ -92,8 +96,17 @@ func (s *Session) assignRequestID(ctx context.Context, transaction *client.Txn) 
 // same reason, the end of ctx does not abandon an attempt.
 func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
 	isTracked := s.checkpoint != nil && transaction.ID == client.RequestID{}
+	w, byteCount := s.window, 0
+	if isTracked {
+		w = s.trackedWindow
+	}
+	for i := range transaction.Operations {
+		byteCount += len(transaction.Operations[i].Key) + len(transaction.Operations[i].Value)
+	}
+	request := w.addRequest(byteCount)
+	defer w.removeRequest(request)
 	for started, isRetry := time.Now(), false; ; isRetry = true {
-		sentAt := s.window.acquireSlot()
+		sentAt := w.acquireSlot(request)
 		result, err := (*client.Result)(nil), context.Cause(ctx)
 		if err == nil && isTracked && transaction.ID == (client.RequestID{}) {
 			// No other import revokes an ID that was saved after the end of ctx.
@@ -103,7 +116,7 @@ func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.
 		if err == nil {
 			result, err = s.commitOnce(context.WithoutCancel(ctx), transaction, !isRetry)
 		}
-		stallTime := min(s.window.releaseSlot(sentAt, err == nil), time.Since(started))
+		stallTime := min(w.releaseSlot(request, sentAt, err == nil), time.Since(started))
 		needsNewID := isTracked && hasErrorCode(err, client.CodeExpired)
 		if needsNewID || isTracked && err == nil {
 			s.checkpoint.removePendingRequest(transaction.ID)

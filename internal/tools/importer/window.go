@@ -2,63 +2,116 @@ package importer
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
 
+// The sizes are in slots. A request takes one for each maxBatchBytes, and at least one.
 const (
-	minWindowSize     = 4
-	initialWindowSize = 64
+	minWindowSize = 1
+	// initialWindowSize takes half of attemptTimeout at the slowest upload rate that a node accepts.
+	// Queueing delay alone does not shrink a smaller window.
+	initialWindowSize = 4
 	// maxQueueingDelay is the latency above the lowest at which the window shrinks.
 	maxQueueingDelay = 600 * time.Millisecond
+	// maxAttemptLatency shrinks a window of any size, because attempts that share a link would all time out together.
+	maxAttemptLatency = attemptTimeout / 4
 )
 
-// window limits the requests in flight. It doubles in a round trip in which all
-// succeed promptly and halves in one in which none does, so that many load
+// window limits the requests in flight, and admits the oldest first. It doubles in a round
+// trip in which all succeed promptly and halves in one in which none does, so that many load
 // machines together keep a cluster busy without overloading it.
 type window struct {
+	// maxLag, if not 0, bounds how long after the first attempt of an unfinished request another request starts.
+	maxLag time.Duration
+
 	mutex         sync.Mutex
-	released      sync.Cond
+	requests      []*windowRequest // Unfinished, oldest first.
 	size          float64
-	inFlightCount int
+	inFlightCount int // In slots.
 	peakCount     int // The highest inFlightCount so far.
 	minLatency    time.Duration
 	lastSuccessAt time.Time
 }
 
-func newWindow() *window {
-	w := &window{size: initialWindowSize, minLatency: math.MaxInt64, lastSuccessAt: time.Now()}
-	w.released.L = &w.mutex
-	return w
+// windowRequest keeps the position of a request in a window across its attempts.
+type windowRequest struct {
+	slotCount   int
+	isWaiting   bool
+	firstSentAt time.Time
+	admitted    chan struct{}
 }
 
-// acquireSlot waits until a request may be sent and returns that time.
-func (w *window) acquireSlot() time.Time {
+func newWindow() *window {
+	return &window{size: initialWindowSize, minLatency: math.MaxInt64, lastSuccessAt: time.Now()}
+}
+
+// addRequest registers a request until removeRequest.
+func (w *window) addRequest(byteCount int) *windowRequest {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.inFlightCount >= int(w.size) {
-		w.released.Wait()
-	}
-	w.inFlightCount++
-	w.peakCount = max(w.peakCount, w.inFlightCount)
+	request := &windowRequest{slotCount: max(1, (byteCount+maxBatchBytes/2)/maxBatchBytes), admitted: make(chan struct{}, 1)}
+	w.requests = append(w.requests, request)
+	return request
+}
+
+func (w *window) removeRequest(request *windowRequest) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.requests = slices.DeleteFunc(w.requests, func(other *windowRequest) bool { return other == request })
+	w.admitRequests()
+}
+
+// acquireSlot waits until an attempt of request may be sent and returns that time.
+func (w *window) acquireSlot(request *windowRequest) time.Time {
+	w.mutex.Lock()
+	request.isWaiting = true
+	w.admitRequests()
+	w.mutex.Unlock()
+	<-request.admitted
 	return time.Now()
 }
 
-// releaseSlot ends a request and returns the time since any request succeeded.
-func (w *window) releaseSlot(sentAt time.Time, succeeded bool) time.Duration {
+// admitRequests needs w.mutex. A request that exceeds the window's size is sent alone.
+func (w *window) admitRequests() {
+	for index, request := range w.requests {
+		if !request.isWaiting {
+			continue
+		}
+		if w.inFlightCount > 0 && w.inFlightCount+request.slotCount > int(w.size) {
+			return
+		}
+		if request.firstSentAt.IsZero() {
+			if index > 0 && w.maxLag != 0 && time.Since(w.requests[0].firstSentAt) > w.maxLag {
+				return
+			}
+			request.firstSentAt = time.Now()
+		}
+		w.inFlightCount += request.slotCount
+		w.peakCount = max(w.peakCount, w.inFlightCount)
+		request.isWaiting = false
+		request.admitted <- struct{}{}
+	}
+}
+
+// releaseSlot ends an attempt and returns the time since any request succeeded.
+func (w *window) releaseSlot(request *windowRequest, sentAt time.Time, succeeded bool) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	latency := time.Since(sentAt)
+	latency, slotCount := time.Since(sentAt), float64(request.slotCount)
 	if succeeded {
 		w.minLatency, w.lastSuccessAt = min(w.minLatency, latency), time.Now()
 	}
-	if succeeded && latency-w.minLatency <= maxQueueingDelay {
-		w.size = min(w.size+1, max(w.size, 2*float64(w.peakCount)))
-	} else {
-		w.size = max(w.size-0.5, minWindowSize)
+	switch {
+	case !succeeded || latency > maxAttemptLatency:
+		w.size = max(w.size-slotCount/2, minWindowSize)
+	case latency-w.minLatency > maxQueueingDelay && w.size >= initialWindowSize:
+		w.size = max(w.size-slotCount/2, initialWindowSize)
+	default:
+		w.size = min(w.size+slotCount, max(w.size, 2*float64(w.peakCount)))
 	}
-	w.inFlightCount--
-	w.released.Signal()
-	w.released.Signal() // The window may have grown by one.
+	w.inFlightCount -= request.slotCount
+	w.admitRequests()
 	return time.Since(w.lastSuccessAt)
 }

@@ -12,13 +12,15 @@ func TestWindowFollowsLatencyAndRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWindow()
 		runRoundTrip := func(latency time.Duration, succeeded bool) (stallTime time.Duration) {
-			count, sentAt := int(w.size), time.Now()
-			for range count {
-				w.acquireSlot()
+			requests, sentAt := make([]*windowRequest, int(w.size)), time.Now()
+			for index := range requests {
+				requests[index] = w.addRequest(maxBatchBytes)
+				w.acquireSlot(requests[index])
 			}
 			time.Sleep(latency)
-			for range count {
-				stallTime = w.releaseSlot(sentAt, succeeded)
+			for _, request := range requests {
+				stallTime = w.releaseSlot(request, sentAt, succeeded)
+				w.removeRequest(request)
 			}
 			return stallTime
 		}
