@@ -202,3 +202,17 @@ func TestGzipThatEndsWithinALaterMemberIsAnError(t *testing.T) {
 		require.ErrorContains(t, err, "unexpected EOF", "length %d", length)
 	}
 }
+
+func TestByteOrderMarkOfAConcatenatedFileIsRefused(t *testing.T) {
+	for _, header := range []string{"key,value", "value,key"} {
+		for _, isVerbatim := range []bool{false, true} {
+			source, err := NewSource(strings.NewReader("\ufeff"+header+"\n\ufeffa,b\n"), InputOptions{IsVerbatim: isVerbatim})
+			require.NoError(t, err)
+			if _, err = source.ReadRecord(); isVerbatim {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, `line 2: "\ufeffa" begins with a byte order mark`)
+			}
+		}
+	}
+}
