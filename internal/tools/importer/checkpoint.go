@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,6 +42,8 @@ type Checkpoint struct {
 	// PendingRequests holds the first key of each batch that may have been sent and has no result.
 	// A paused node can apply such a batch long after the command has ended.
 	PendingRequests map[client.RequestID][]byte `json:"pending_requests,omitempty"`
+	// FileChecksum covers the fields above. Earlier releases wrote none.
+	FileChecksum string `json:"file_checksum,omitempty"`
 
 	path string
 	// isImport makes Load also revoke the requests in abandoned temporary checkpoints.
@@ -68,6 +71,9 @@ func OpenCheckpoint(path, clusterID, sourceID string) (*Checkpoint, error) {
 	if err := json.Unmarshal(data, c); err != nil || c.Version != checkpointVersion {
 		return nil, fmt.Errorf("%s is not a checkpoint of format version %d; choose another path with --checkpoint", path, checkpointVersion)
 	}
+	if err := c.checkIntegrity(data); err != nil {
+		return nil, fmt.Errorf("checkpoint %s is corrupt: %w; delete it to start from the first record", path, err)
+	}
 	if c.ClusterID != clusterID {
 		return nil, fmt.Errorf("checkpoint %s is for cluster %q, not %q; delete it to start from the first record", path, c.ClusterID, clusterID)
 	}
@@ -75,6 +81,27 @@ func OpenCheckpoint(path, clusterID, sourceID string) (*Checkpoint, error) {
 		return nil, fmt.Errorf("checkpoint %s is for input %q, not %q; delete it to start from the first record", path, c.SourceID, sourceID)
 	}
 	return c, nil
+}
+
+func (c *Checkpoint) updateFileChecksum() error {
+	c.FileChecksum = ""
+	data, err := json.Marshal(c)
+	c.FileChecksum = fmt.Sprintf("%016x", xxhash.Sum64(data))
+	return err
+}
+
+// checkIntegrity checks data, from which c was decoded.
+func (c *Checkpoint) checkIntegrity(data []byte) error {
+	expected := c.FileChecksum
+	if expected == "" { // Only an unknown member distinguishes a damaged name from a file of an earlier release.
+		decoder := json.NewDecoder(bytes.NewReader(data))
+		decoder.DisallowUnknownFields()
+		return decoder.Decode(new(Checkpoint))
+	}
+	if err := c.updateFileChecksum(); err != nil || c.FileChecksum == expected {
+		return err
+	}
+	return fmt.Errorf("its checksum is %s, expected %q", c.FileChecksum, expected)
 }
 
 // skipRecords reads the records that are already written and checks that they are unchanged.
@@ -115,7 +142,7 @@ func (c *Checkpoint) saveUpdate(update func()) error {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		updateCount = c.updateCount
-		return json.NewEncoder(writer).Encode(c)
+		return errors.Join(c.updateFileChecksum(), json.NewEncoder(writer).Encode(c))
 	}); err != nil {
 		return fmt.Errorf("save the checkpoint (--checkpoint chooses another path): %w", err)
 	}
