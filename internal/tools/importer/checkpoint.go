@@ -46,6 +46,8 @@ type Checkpoint struct {
 	FileChecksum string `json:"file_checksum,omitempty"`
 
 	path string
+	// copyPath, if not "", is a temporary checkpoint in which imports with another path find the PendingRequests.
+	copyPath string
 	// isImport makes Load also revoke the requests in abandoned temporary checkpoints.
 	isImport bool
 	// unlockTemporary, if not nil, lets other imports revoke the PendingRequests.
@@ -138,16 +140,32 @@ func (c *Checkpoint) saveUpdate(update func()) error {
 	if c.path == "" || c.savedUpdateCount >= updateCount {
 		return nil
 	}
-	if err := storage.ReplaceFile(c.path, func(writer io.Writer) error {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		updateCount = c.updateCount
-		return errors.Join(c.updateFileChecksum(), json.NewEncoder(writer).Encode(c))
-	}); err != nil {
+	var data bytes.Buffer
+	c.mutex.Lock()
+	updateCount = c.updateCount
+	err := errors.Join(c.updateFileChecksum(), json.NewEncoder(&data).Encode(c))
+	c.mutex.Unlock()
+	if err == nil {
+		err = c.writeFiles(data.Bytes())
+	}
+	if err != nil {
 		return fmt.Errorf("save the checkpoint (--checkpoint chooses another path): %w", err)
 	}
 	c.savedUpdateCount = updateCount
 	return nil
+}
+
+func (c *Checkpoint) writeFiles(data []byte) error {
+	writeData := func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	}
+	var copier sync.WaitGroup
+	defer copier.Wait()
+	if c.copyPath != "" {
+		copier.Go(func() { _ = storage.ReplaceFile(c.copyPath, writeData) }) // A named checkpoint needs no writable TMPDIR.
+	}
+	return storage.ReplaceFile(c.path, writeData)
 }
 
 // RemoveFile deletes the stored checkpoint, if there is one.

@@ -18,21 +18,31 @@ const temporaryCheckpointName = "checkpoint"
 func getTemporaryPrefix(clusterID string) string { return "forestamp-import-" + clusterID + "-" }
 
 // AcquireCheckpoint is OpenCheckpoint for an import, whose batches must not apply out of order. It locks the file
-// until release is called. With path "" the file is temporary: no import resumes from it, but it remains
-// until an import of this user and cluster has revoked its PendingRequests.
+// until release is called, and keeps a temporary copy, which with path "" is the only file. No import resumes
+// from the copy, but it remains until an import of this user and cluster has revoked its PendingRequests.
 func AcquireCheckpoint(path, clusterID string) (c *Checkpoint, release func(), err error) {
-	if path == "" {
-		if c, release, err = createTemporaryCheckpoint(clusterID); err != nil {
-			err = fmt.Errorf("create a temporary checkpoint (--checkpoint chooses another path): %w", err)
+	c, unlock := &Checkpoint{Version: checkpointVersion, ClusterID: clusterID}, func() {}
+	if path != "" {
+		if c, unlock, err = lockCheckpoint(path, clusterID); err != nil {
+			return nil, nil, err
 		}
-	} else {
-		c, release, err = lockCheckpoint(path, clusterID)
-	}
-	if err != nil {
-		return nil, nil, err
 	}
 	c.isImport = true
-	return c, release, nil
+	temporaryPath, releaseTemporary, err := c.createTemporaryCheckpoint()
+	switch {
+	case err != nil && path == "":
+		return nil, nil, fmt.Errorf("create a temporary checkpoint (--checkpoint chooses another path): %w", err)
+	case err != nil: // A named checkpoint needs no writable TMPDIR.
+		return c, unlock, nil
+	case path == "":
+		c.path = temporaryPath
+	default:
+		c.copyPath = temporaryPath
+	}
+	return c, func() {
+		releaseTemporary()
+		unlock()
+	}, nil
 }
 
 func lockCheckpoint(path, clusterID string) (c *Checkpoint, unlock func(), err error) {
@@ -46,21 +56,19 @@ func lockCheckpoint(path, clusterID string) (c *Checkpoint, unlock func(), err e
 	return c, unlock, nil
 }
 
-func createTemporaryCheckpoint(clusterID string) (c *Checkpoint, release func(), err error) {
-	directory, err := os.MkdirTemp("", getTemporaryPrefix(clusterID))
+func (c *Checkpoint) createTemporaryCheckpoint() (path string, release func(), err error) {
+	directory, err := os.MkdirTemp("", getTemporaryPrefix(c.ClusterID))
 	if err != nil {
-		return nil, nil, err
+		return "", nil, err
 	}
-	unlock, err := lockDirectory(directory, syscall.LOCK_EX)
-	if err != nil {
-		return nil, nil, err
+	if c.unlockTemporary, err = lockDirectory(directory, syscall.LOCK_EX); err != nil {
+		return "", nil, err
 	}
-	c = &Checkpoint{Version: checkpointVersion, ClusterID: clusterID, path: filepath.Join(directory, temporaryCheckpointName), unlockTemporary: unlock}
-	return c, func() {
-		if len(c.PendingRequests) == 0 {
+	return filepath.Join(directory, temporaryCheckpointName), func() {
+		if len(c.PendingRequests) == 0 || c.savedUpdateCount == 0 {
 			_ = os.RemoveAll(directory) // A later import deletes what remains.
 		}
-		unlock()
+		c.unlockTemporary()
 	}, nil
 }
 

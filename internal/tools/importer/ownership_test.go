@@ -28,6 +28,26 @@ func startPipeImport(t *testing.T, clusterID string, id client.RequestID) (relea
 	return release
 }
 
+func TestImportRevokesThePendingRequestsOfAnEndedImportOfAnotherFile(t *testing.T) {
+	firstPath, secondPath := filepath.Join(t.TempDir(), "first"), filepath.Join(t.TempDir(), "second")
+	t.Setenv("TMPDIR", t.TempDir())
+	checkpoint, release, err := AcquireCheckpoint(firstPath, "cluster")
+	require.NoError(t, err)
+	transaction := client.NewTxn().Put("key", nil)
+	transaction.ID = endedRequestID
+	require.NoError(t, checkpoint.addPendingRequest(transaction))
+	require.Empty(t, importEmptySource(t, secondPath), "the first import is running")
+	release()
+	require.NoError(t, checkpoint.RemoveFile())
+	require.Equal(t, []client.RequestID{endedRequestID}, importEmptySource(t, secondPath))
+	entries, err := os.ReadDir(os.TempDir())
+	require.NoError(t, err)
+	require.Empty(t, entries)
+
+	t.Setenv("TMPDIR", filepath.Join(os.TempDir(), "absent"))
+	require.Empty(t, importEmptySource(t, secondPath), "a named checkpoint needs no TMPDIR")
+}
+
 // importEmptySource returns the IDs that an import with the checkpoint at path revokes.
 func importEmptySource(t *testing.T, path string) (revokedIDs []client.RequestID) {
 	checkpoint, release, err := AcquireCheckpoint(path, "cluster")
