@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
@@ -32,6 +33,21 @@ type scrubFile struct {
 	Settled []shardMismatch `json:"settled"`
 	// Quarantine is the mismatch that blames this store. It is never cleared.
 	Quarantine *shardMismatch `json:"quarantine"`
+	// LastContradictedSlots is that of adminv1.NodeStatus. It is never cleared, and a change replaces the map.
+	LastContradictedSlots map[string]uint64 `json:"last_contradicted_slots,omitempty"`
+}
+
+func (f *scrubFile) recordContradictedReplicas() {
+	slots := map[string]uint64{}
+	maps.Copy(slots, f.LastContradictedSlots)
+	for _, mismatch := range f.Mismatches {
+		if mismatch.HasMajority {
+			for _, name := range mismatch.Replicas {
+				slots[name] = max(slots[name], uint64(mismatch.Slot))
+			}
+		}
+	}
+	f.LastContradictedSlots = slots
 }
 
 func (s *Server) loadScrubFile() error {
@@ -86,6 +102,7 @@ func (s *Server) writeScrubFile() error {
 }
 
 func (s *Server) publishScrubFile(file *scrubFile) {
+	file.recordContradictedReplicas()
 	if s.scrub.file.Store(file); file.Quarantine != nil && s.replicaContext.Err() == nil {
 		s.stopReplica()
 		s.logger.Error("replica quarantined: a majority of its group contradicts its data; `forestamp status` says how to rebuild it",

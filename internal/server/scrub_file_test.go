@@ -35,3 +35,14 @@ func TestDisputedStoreIsNotRedundant(t *testing.T) {
 		require.Equal(t, test.isRedundant, s.getRedundantSlot(view) > 0, name)
 	}
 }
+
+func TestContradictedReplicaStaysRecordedAfterItsMismatchEnds(t *testing.T) {
+	s := new(Server)
+	s.publishScrubFile(&scrubFile{Mismatches: []shardMismatch{{HasMajority: true, Replicas: []string{"a"}, Slot: 7}}})
+	for _, mismatches := range [][]shardMismatch{
+		{{HasMajority: true, Replicas: []string{"a", "b"}, Slot: 5}, {Replicas: []string{"b", "c"}, Slot: 9}}, nil,
+	} {
+		s.changeScrubFile(func(file *scrubFile) { file.Mismatches = mismatches })
+	}
+	require.Equal(t, map[string]uint64{"a": 7, "b": 5}, s.scrub.file.Load().LastContradictedSlots)
+}

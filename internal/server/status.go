@@ -107,6 +107,7 @@ func (s *Server) GetNodeStatus() *adminv1.NodeStatus {
 		Latency:           s.metrics.recentLatency.getSummary(hrtimer.Now()),
 		Counters:          published.Counters,
 	}
+	status.LastContradictedSlots = s.scrub.file.Load().LastContradictedSlots
 	for _, peer := range published.Peers {
 		status.Links = append(status.Links, &adminv1.Link{
 			Peer: s.getName(peer.Node), Responsive: peer.Responsive, RoundTripMs: convertToMilliseconds(peer.RoundTrip)})

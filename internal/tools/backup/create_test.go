@@ -38,6 +38,18 @@ func TestBackupDiscardsPartsOfAReplacedStore(t *testing.T) {
 	require.EqualValues(t, 9, createFirstPart(t, cluster).StoreFirstSlot)
 }
 
+func TestBackupDiscardsPartsOfAStoppedSourceOnlyIfThatStoreWasContradicted(t *testing.T) {
+	for contradictedSlot, expectedNode := range map[uint64]string{4: "node0", 5: "node1"} {
+		cluster, replicas := startMockCluster(t, 1)
+		replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 5})
+		replicas[0].afterRows.Store(new(func() {
+			replicas[0].status.Store(nil)
+			replicas[2].updateStatus(&adminv1.NodeStatus{LastContradictedSlots: map[string]uint64{"node0": contradictedSlot}})
+		}))
+		require.Equal(t, expectedNode, createFirstPart(t, cluster).Node)
+	}
+}
+
 func TestBackupChoosesItsSlotWithoutAnUnresponsiveReplica(t *testing.T) {
 	t.Parallel()
 	cluster, replicas := startMockCluster(t, 2)

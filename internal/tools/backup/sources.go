@@ -47,7 +47,7 @@ func (g *groupCopier) probeReplicas(ctx context.Context) ([]*adminv1.NodeStatus,
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryInterval) {
 		statuses, err := g.probeNodes(ctx, g.listReplicas(g.group.Index))
 		statuses = slices.DeleteFunc(statuses, func(node *adminv1.NodeStatus) bool { return node == nil })
-		g.corruptNodes = append(g.corruptNodes, listCorruptNodes(statuses)...)
+		g.corruptNodes = slices.Concat(g.corruptNodes, listCorruptNodes(statuses), g.listUnreachableCorruptSources(statuses))
 		if len(statuses) > 0 || ctx.Err() != nil {
 			return statuses, ctx.Err()
 		} else if time.Now().After(deadline) {
@@ -60,9 +60,9 @@ func (g *groupCopier) probeReplicas(ctx context.Context) ([]*adminv1.NodeStatus,
 func (g *groupCopier) describeUntrustedSource(statuses []*adminv1.NodeStatus) string {
 	for _, part := range g.group.Parts {
 		if slices.Contains(g.corruptNodes, part.Node) {
-			return fmt.Sprintf("its source %s is now quarantined", part.Node)
+			return fmt.Sprintf("its source %s is now quarantined, or was before a rebuild", part.Node)
 		}
-		// Once a rebuilt replica agrees with its peers, no node records whether its earlier store was quarantined.
+		// The peers that have recorded a quarantine of the earlier store may not answer.
 		if slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool {
 			return node.Name == part.Node && node.StoreFirstSlot != part.StoreFirstSlot
 		}) {
@@ -70,6 +70,22 @@ func (g *groupCopier) describeUntrustedSource(statuses []*adminv1.NodeStatus) st
 		}
 	}
 	return ""
+}
+
+// listUnreachableCorruptSources returns the sources that are absent from statuses, and
+// that a majority has contradicted since they have had the store of their part.
+func (g *groupCopier) listUnreachableCorruptSources(statuses []*adminv1.NodeStatus) (names []string) {
+	for _, part := range g.group.Parts {
+		isSource := func(node *adminv1.NodeStatus) bool { return node.Name == part.Node }
+		contradictsSource := func(node *adminv1.NodeStatus) bool {
+			slot, ok := node.LastContradictedSlots[part.Node]
+			return ok && slot >= part.StoreFirstSlot
+		}
+		if !slices.ContainsFunc(statuses, isSource) && slices.ContainsFunc(statuses, contradictsSource) {
+			names = append(names, part.Node)
+		}
+	}
+	return slices.Compact(names)
 }
 
 // listCorruptNodes returns the replicas that a majority has contradicted. An element of statuses may be nil.

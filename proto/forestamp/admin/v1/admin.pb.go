@@ -1084,8 +1084,11 @@ type NodeStatus struct {
 	// The first slot at which the scrubber may compare the replica's store, or 0 until then.
 	// It changes whenever the store is replaced.
 	StoreFirstSlot uint64 `protobuf:"varint,70,opt,name=store_first_slot,json=storeFirstSlot,proto3" json:"store_first_slot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By name, the last slot at which a majority has contradicted a replica of the group.
+	// Unlike shard_mismatches, it remains after that replica's rebuild.
+	LastContradictedSlots map[string]uint64 `protobuf:"bytes,71,rep,name=last_contradicted_slots,json=lastContradictedSlots,proto3" json:"last_contradicted_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -1347,6 +1350,13 @@ func (x *NodeStatus) GetStoreFirstSlot() uint64 {
 		return x.StoreFirstSlot
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLastContradictedSlots() map[string]uint64 {
+	if x != nil {
+		return x.LastContradictedSlots
+	}
+	return nil
 }
 
 // Slowness describes about the last 10 seconds.
@@ -2715,7 +2725,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12!\n" +
-	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xfd\v\n" +
+	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xba\r\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2757,8 +2767,12 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x11first_copied_slot\x18< \x01(\x04R\x0ffirstCopiedSlot\x12.\n" +
 	"\x13scrub_timeout_count\x18= \x01(\rR\x11scrubTimeoutCount\x12!\n" +
 	"\fdisk_stalled\x18> \x01(\bR\vdiskStalled\x12(\n" +
-	"\x10store_first_slot\x18F \x01(\x04R\x0estoreFirstSlot\x1a;\n" +
+	"\x10store_first_slot\x18F \x01(\x04R\x0estoreFirstSlot\x12q\n" +
+	"\x17last_contradicted_slots\x18G \x03(\v29.forestamp.admin.v1.NodeStatus.LastContradictedSlotsEntryR\x15lastContradictedSlots\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aH\n" +
+	"\x1aLastContradictedSlotsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"o\n" +
 	"\bSlowness\x12\x17\n" +
@@ -2881,7 +2895,7 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(Availability)(0),               // 0: forestamp.admin.v1.Availability
 	(Restore_Phase)(0),              // 1: forestamp.admin.v1.Restore.Phase
@@ -2924,7 +2938,8 @@ var file_forestamp_admin_v1_admin_proto_goTypes = []any{
 	(*AdvanceRestoreResponse)(nil),  // 38: forestamp.admin.v1.AdvanceRestoreResponse
 	(*Row)(nil),                     // 39: forestamp.admin.v1.Row
 	nil,                             // 40: forestamp.admin.v1.NodeStatus.CountersEntry
-	nil,                             // 41: forestamp.admin.v1.Configuration.SettingsEntry
+	nil,                             // 41: forestamp.admin.v1.NodeStatus.LastContradictedSlotsEntry
+	nil,                             // 42: forestamp.admin.v1.Configuration.SettingsEntry
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
@@ -2948,41 +2963,42 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	20, // 18: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
 	17, // 19: forestamp.admin.v1.NodeStatus.slowness:type_name -> forestamp.admin.v1.Slowness
 	18, // 20: forestamp.admin.v1.NodeStatus.configuration:type_name -> forestamp.admin.v1.Configuration
-	41, // 21: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
-	32, // 22: forestamp.admin.v1.ExportRequest.held_shards:type_name -> forestamp.admin.v1.ShardRange
-	39, // 23: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	5,  // 24: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	5,  // 25: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
-	4,  // 26: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
-	4,  // 27: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
-	4,  // 28: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
-	7,  // 29: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	9,  // 30: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	11, // 31: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	12, // 32: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	24, // 33: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	26, // 34: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	28, // 35: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
-	30, // 36: forestamp.admin.v1.Admin.HoldCut:input_type -> forestamp.admin.v1.HoldCutRequest
-	33, // 37: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	35, // 38: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	37, // 39: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
-	8,  // 40: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	10, // 41: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	16, // 42: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	13, // 43: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	25, // 44: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	27, // 45: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	29, // 46: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
-	31, // 47: forestamp.admin.v1.Admin.HoldCut:output_type -> forestamp.admin.v1.HoldCutResponse
-	34, // 48: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	36, // 49: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	38, // 50: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
-	40, // [40:51] is the sub-list for method output_type
-	29, // [29:40] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	41, // 21: forestamp.admin.v1.NodeStatus.last_contradicted_slots:type_name -> forestamp.admin.v1.NodeStatus.LastContradictedSlotsEntry
+	42, // 22: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
+	32, // 23: forestamp.admin.v1.ExportRequest.held_shards:type_name -> forestamp.admin.v1.ShardRange
+	39, // 24: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	5,  // 25: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	5,  // 26: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	4,  // 27: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
+	4,  // 28: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
+	4,  // 29: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
+	7,  // 30: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	9,  // 31: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	11, // 32: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	12, // 33: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	24, // 34: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	26, // 35: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	28, // 36: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
+	30, // 37: forestamp.admin.v1.Admin.HoldCut:input_type -> forestamp.admin.v1.HoldCutRequest
+	33, // 38: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	35, // 39: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	37, // 40: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	8,  // 41: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	10, // 42: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	16, // 43: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	13, // 44: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	25, // 45: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	27, // 46: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	29, // 47: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
+	31, // 48: forestamp.admin.v1.Admin.HoldCut:output_type -> forestamp.admin.v1.HoldCutResponse
+	34, // 49: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	36, // 50: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	38, // 51: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	41, // [41:52] is the sub-list for method output_type
+	30, // [30:41] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
@@ -2996,7 +3012,7 @@ func file_forestamp_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   39,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
