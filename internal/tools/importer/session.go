@@ -79,7 +79,7 @@ func NewSession(committers ...Committer) *Session {
 func (s *Session) TrackRequests(checkpoint *Checkpoint, newRequestID func(context.Context) (client.RequestID, error)) {
 	s.checkpoint, s.newRequestID = checkpoint, newRequestID
 	s.trackedWindow = newWindow()
-	s.trackedWindow.maxLag = maxCheckpointLag
+	s.trackedWindow.maxLag, s.trackedWindow.minSlotCount = maxCheckpointLag, minWindowSize
 }
 
 func (s *Session) assignRequestID(ctx context.Context, transaction *client.Txn) (err error) {

@@ -7,11 +7,10 @@ import (
 	"time"
 )
 
-// The sizes are in slots. A request takes one for each maxBatchBytes, and at least one.
+// The sizes are in slots. A request takes one for each maxBatchBytes, rounded to a multiple of minWindowSize.
 const (
-	minWindowSize = 1
+	minWindowSize = 1.0 / 16
 	// initialWindowSize takes half of attemptTimeout at the slowest upload rate that a node accepts.
-	// Queueing delay alone does not shrink a smaller window.
 	initialWindowSize = 4
 	// maxQueueingDelay is the latency above the lowest at which the window shrinks.
 	maxQueueingDelay = 600 * time.Millisecond
@@ -25,33 +24,36 @@ const (
 type window struct {
 	// maxLag, if not 0, bounds how long after the first attempt of an unfinished request another request starts.
 	maxLag time.Duration
+	// minSlotCount is the least that a request takes. It is 1 by default, because a small request may have a large result.
+	minSlotCount float64
 
 	mutex         sync.Mutex
 	requests      []*windowRequest // Unfinished, oldest first.
 	size          float64
-	inFlightCount int // In slots.
-	peakCount     int // The highest inFlightCount so far.
+	inFlightCount float64 // In slots.
+	peakCount     float64 // The highest inFlightCount so far.
 	minLatency    time.Duration
 	lastSuccessAt time.Time
 }
 
 // windowRequest keeps the position of a request in a window across its attempts.
 type windowRequest struct {
-	slotCount   int
+	slotCount   float64
 	isWaiting   bool
 	firstSentAt time.Time
 	admitted    chan struct{}
 }
 
 func newWindow() *window {
-	return &window{size: initialWindowSize, minLatency: math.MaxInt64, lastSuccessAt: time.Now()}
+	return &window{minSlotCount: 1, size: initialWindowSize, minLatency: math.MaxInt64, lastSuccessAt: time.Now()}
 }
 
 // addRequest registers a request until removeRequest.
 func (w *window) addRequest(byteCount int) *windowRequest {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	request := &windowRequest{slotCount: max(1, (byteCount+maxBatchBytes/2)/maxBatchBytes), admitted: make(chan struct{}, 1)}
+	slotCount := math.Round(float64(byteCount)/maxBatchBytes/minWindowSize) * minWindowSize
+	request := &windowRequest{slotCount: max(slotCount, w.minSlotCount), admitted: make(chan struct{}, 1)}
 	w.requests = append(w.requests, request)
 	return request
 }
@@ -79,7 +81,7 @@ func (w *window) admitRequests() {
 		if !request.isWaiting {
 			continue
 		}
-		if w.inFlightCount > 0 && w.inFlightCount+request.slotCount > int(w.size) {
+		if w.inFlightCount > 0 && w.inFlightCount+request.slotCount > w.size {
 			return
 		}
 		if request.firstSentAt.IsZero() {
@@ -99,17 +101,18 @@ func (w *window) admitRequests() {
 func (w *window) releaseSlot(request *windowRequest, sentAt time.Time, succeeded bool) time.Duration {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	latency, slotCount := time.Since(sentAt), float64(request.slotCount)
+	latency, slotCount := time.Since(sentAt), request.slotCount
+	minQueuedSize := initialWindowSize * min(slotCount, 1) // Queueing delay alone shrinks the window no further.
 	if succeeded {
 		w.minLatency, w.lastSuccessAt = min(w.minLatency, latency), time.Now()
 	}
 	switch {
 	case !succeeded || latency > maxAttemptLatency:
 		w.size = max(w.size-slotCount/2, minWindowSize)
-	case latency-w.minLatency > maxQueueingDelay && w.size >= initialWindowSize:
-		w.size = max(w.size-slotCount/2, initialWindowSize)
+	case latency-w.minLatency > maxQueueingDelay && w.size >= minQueuedSize:
+		w.size = max(w.size-slotCount/2, minQueuedSize)
 	default:
-		w.size = min(w.size+slotCount, max(w.size, 2*float64(w.peakCount)))
+		w.size = min(w.size+slotCount, max(w.size, 2*w.peakCount))
 	}
 	w.inFlightCount -= request.slotCount
 	w.admitRequests()

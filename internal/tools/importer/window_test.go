@@ -12,7 +12,7 @@ func TestWindowFollowsLatencyAndRefusals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWindow()
 		runRoundTrip := func(latency time.Duration, succeeded bool) (stallTime time.Duration) {
-			requests, sentAt := make([]*windowRequest, int(w.size)), time.Now()
+			requests, sentAt := make([]*windowRequest, max(1, int(w.size))), time.Now()
 			for index := range requests {
 				requests[index] = w.addRequest(maxBatchBytes)
 				w.acquireSlot(requests[index])
