@@ -8,7 +8,7 @@ client's 140 updates, up to 28 s old.
 **Cause.** The bound of [import_checkpoint_lag](bug-import_checkpoint_lag.md) applied before a queue of 256 batches for each group. An early
 batch that failed waited again behind all of them.
 
-**Fix.** The window admits the oldest request first, and starts none over 2 s after the first attempt of an unfinished one. In one run of the
-same test, 1 update was overwritten, 0.2 s old. [import_slow_link_stalls](bug-import_slow_link_stalls.md) has the cost of both changes.
+**Fix.** The window admits the oldest request first, and starts none over 2 s after the first attempt of an unfinished one. In two runs of the
+same test, at most 1 update was overwritten, 0.2 s old. [import_slow_link_stalls](bug-import_slow_link_stalls.md) has the cost of both changes.
 
 **Test.** `importer.TestQueuedBatchesDoNotCommitLongAfterARefusedOne`.

@@ -37,7 +37,7 @@ func (c *Checkpoint) revokePendingRequests(ctx context.Context, committer Commit
 			transaction := client.NewTxn().IfExists(key).IfAbsent(key).Delete(key)
 			transaction.ID = id
 			_, err := committer.Commit(ctx, transaction)
-			if _, isRejected := errors.AsType[rejectionError](err); isRejected || hasErrorCode(err, client.CodeIDReused) || hasErrorCode(err, client.CodeExpired) {
+			if _, isRejected := errors.AsType[rejectionError](err); isRejected || isRequestIDUnusable(err) {
 				return nil
 			}
 			return err
@@ -48,6 +48,10 @@ func (c *Checkpoint) revokePendingRequests(ctx context.Context, committer Commit
 	}
 	clear(c.PendingRequests)
 	return nil
+}
+
+func isRequestIDUnusable(err error) bool {
+	return hasErrorCode(err, client.CodeIDReused) || hasErrorCode(err, client.CodeExpired)
 }
 
 func hasErrorCode(err error, code client.ErrorCode) bool {

@@ -79,7 +79,8 @@ func NewSession(committers ...Committer) *Session {
 func (s *Session) TrackRequests(checkpoint *Checkpoint, newRequestID func(context.Context) (client.RequestID, error)) {
 	s.checkpoint, s.newRequestID = checkpoint, newRequestID
 	s.trackedWindow = newWindow()
-	s.trackedWindow.maxLag, s.trackedWindow.minSlotCount = maxCheckpointLag, minWindowSize
+	s.trackedWindow.maxLag = maxCheckpointLag
+	s.window.minSlotCount, s.trackedWindow.minSlotCount = minWindowSize, minWindowSize // A load sends no reads.
 }
 
 func (s *Session) assignRequestID(ctx context.Context, transaction *client.Txn) (err error) {
@@ -116,7 +117,8 @@ func (s *Session) Commit(ctx context.Context, transaction *client.Txn) (*client.
 		if err == nil {
 			result, err = s.commitOnce(context.WithoutCancel(ctx), transaction, !isRetry)
 		}
-		stallTime := min(w.releaseSlot(request, sentAt, err == nil), time.Since(started))
+		succeeded := err == nil || !isTracked && isRequestIDUnusable(err) // That error completes a revocation.
+		stallTime := min(w.releaseSlot(request, sentAt, succeeded), time.Since(started))
 		needsNewID := isTracked && hasErrorCode(err, client.CodeExpired)
 		if needsNewID || isTracked && err == nil {
 			s.checkpoint.removePendingRequest(transaction.ID)

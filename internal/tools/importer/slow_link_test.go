@@ -104,3 +104,20 @@ func TestLoadBoundsTheBytesOfLargeBatchesInFlight(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestAnsweredRevocationsDoNotShrinkTheWindow(t *testing.T) {
+	for _, code := range []client.ErrorCode{client.CodeIDReused, client.CodeExpired} {
+		synctest.Test(t, func(t *testing.T) {
+			const roundTripTime = 200 * time.Millisecond
+			checkpoint, startedAt := &Checkpoint{PendingRequests: map[client.RequestID][]byte{}}, time.Now()
+			for index := range maxInFlightCount {
+				checkpoint.PendingRequests[client.RequestID{1, byte(index >> 8), byte(index)}] = []byte("key")
+			}
+			require.NoError(t, checkpoint.revokePendingRequests(t.Context(), newTrackingSession(CommitterFunc(func(context.Context, *client.Txn) (*client.Result, error) {
+				time.Sleep(roundTripTime)
+				return nil, &client.Error{Code: code}
+			}))))
+			require.Less(t, time.Since(startedAt), 10*roundTripTime)
+		})
+	}
+}
