@@ -10,6 +10,8 @@
 That needs 1% of the disk free. Below that, a second test showed the same stall, so a pass that lacks space now ends when the next is due. It does not count as complete, so
 `erasure_lag_seconds` keeps rising. Row files are then erased in every period.
 
+One row file without room for its copy likewise kept every later pass from beginning. That pass now also ends when the next is due.
+
 A copy of a snapshot to a store that was already discarded also waited for space without end, and kept its rows and the vote log. That wait now ends when erasure requires the next discard.
 
 **Open.** Under 1% free (within 8 to 256 MiB), no table is rewritten, so a value that an earlier release stored inline stays. By the code, so does one in a row file without room for twice its live rows.
@@ -17,5 +19,6 @@ Both kinds of file are immutable, so a lower threshold would only move the limit
 Two further ways were considered and not built. Overwriting a row in place could tear a page that it shares with live rows, so it needs a journal of pages. Discarding a store that still
 follows its group would cost a replica, and would leave the value on a majority that is equally full.
 
-**Tests.** `storage.TestCopyToADiscardedStoreStopsWaitingForSpaceWhenErasureIsDue`, `storage.TestValuesAreErasedWithoutRoomForACompaction`, `storage.TestRowFilesAreErasedWhileNoCompactionStarts`, and
+**Tests.** `storage.TestRowFileWithoutRoomForItsCopyDelaysNoLaterErasure`,
+`storage.TestCopyToADiscardedStoreStopsWaitingForSpaceWhenErasureIsDue`, `storage.TestValuesAreErasedWithoutRoomForACompaction`, `storage.TestRowFilesAreErasedWhileNoCompactionStarts`, and
 `storage.TestInlineValueIsErasedWhileNoCompactionStarts`, expected to fail.

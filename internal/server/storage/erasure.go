@@ -117,7 +117,11 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 	case progress.RowFileLimit > 0:
 		numberLimit := progress.RowFileLimit
 		progress.RowFileLimit = 0
-		return true, e.eraseRows(ctx, numberLimit)
+		err := e.eraseRows(ctx, numberLimit, progress.PassSlot)
+		if errors.Is(err, errNoCompactionSpace) { // The files of the next pass may need less space.
+			progress.NextKey, err = nil, nil
+		}
+		return true, err
 	}
 	deadline := time.Now().Add(period/2 - getSlotAge(progress.PassSlot, durableSlot))
 	end, err := e.rewriteFirstTables(ctx, keyRange{progress.NextKey, replicatedKeys.End}, deadline)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/forestamp/forestamp/internal/state"
 )
 
 // An erasure pass also merges the files that have under an eighth of the usual size, if there are more than maxSmallFileCount.
@@ -19,8 +21,9 @@ func (e *engine) finishRowFiles() (uint64, error) {
 	return e.rows.getNextNumber(), e.flushedRows.finishAllFiles()
 }
 
-// eraseRows replaces the files below numberLimit that hold any garbage.
-func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
+// eraseRows replaces the files below numberLimit that hold any garbage. It fails with
+// errNoCompactionSpace if one still does not fit when the pass after that of passSlot is due.
+func (e *engine) eraseRows(ctx context.Context, numberLimit uint64, passSlot state.Slot) error {
 	c, err := e.collectGarbage(ctx, nil)
 	if err != nil {
 		return err
@@ -46,6 +49,9 @@ func (e *engine) eraseRows(ctx context.Context, numberLimit uint64) error {
 		pendingCount := len(pending)
 		if pending, err = e.collectPendingFiles(ctx, pending); err != nil {
 			return err
+		}
+		if pendingCount > 0 && len(pending) == pendingCount && getSlotAge(passSlot, state.Slot(e.durableSlot.Load())) >= e.options.getErasurePeriod() {
+			return errNoCompactionSpace
 		}
 		if len(pending) == pendingCount && !waitUnlessStopping(min(collectionCheckInterval, e.options.FlushInterval), e.stopping) {
 			return context.Canceled

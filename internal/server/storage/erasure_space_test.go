@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 	"time"
@@ -68,6 +69,31 @@ func TestRowFilesAreErasedWhileNoCompactionStarts(t *testing.T) {
 			test.applyAfter(time.Second, state.WriteBatch{})
 		}
 	}
+}
+
+// The first file takes half of the free space, so its copy never fits.
+func TestRowFileWithoutRoomForItsCopyDelaysNoLaterErasure(t *testing.T) {
+	t.Parallel()
+	base := vfs.NewMem()
+	test := newErasureTestWithoutCompactions(t, base)
+	test.options.minGarbageBytes = 256 << 20 // A row file then has 8 MiB.
+	test.waitForEraser()                     // Without its file, the next start would begin a pass.
+	require.NoError(t, test.storage.Close())
+	test.storage = openTestStorage(t, test.options)
+	large := newRowBatch(0, 3)
+	test.applyAfter(time.Second, *large)
+	test.applyAfter(DefaultErasureBound/2, state.WriteBatch{Entries: []state.Entry{{Key: large.Entries[0].Key}}})
+	require.Eventually(t, func() bool {
+		var progress erasureProgress
+		body, err := test.storage.disk.readFrameFile("/data/store/" + erasureFileName)
+		return err == nil && json.Unmarshal(body, &progress) == nil && progress.RowFileLimit > 0
+	}, time.Minute, time.Millisecond)
+
+	secret := generateBytes(newRandom(7), 64)
+	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "deleted", Value: secret, Version: 1}, {Key: "live", Value: []byte("value"), Version: 1}}})
+	require.NotEmpty(t, findFiles(base, testDirectory, secret))
+	test.applyAfter(DefaultErasureBound/2, state.WriteBatch{Entries: []state.Entry{{Key: "deleted"}}})
+	require.Eventually(t, func() bool { return len(findFiles(base, testDirectory, secret)) == 0 }, time.Minute, 50*time.Millisecond)
 }
 
 func TestInlineValueIsErasedWhileNoCompactionStarts(t *testing.T) {
