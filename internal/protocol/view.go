@@ -40,7 +40,7 @@ type View struct {
 
 	Health []wire.Health      // By NodeID.
 	Groups []wire.GroupStatus // By group.
-	// Congestion holds, by group, its overdue partitions or nil.
+	// Congestion holds, by group, its overdue partitions, nil or UnknownCongestion.
 	Congestion []*wire.Congestion
 	// CoordinatorCount is the number of nodes from which this one has recently received a batch.
 	CoordinatorCount int
@@ -59,6 +59,10 @@ type View struct {
 	// CloseDelay is how long after its end this region closes a slot.
 	CloseDelay time.Duration
 }
+
+// UnknownCongestion replaces the list of a group while one may still be due after a start of the node or a return
+// of the group. It has a meaning only if Context.HasBlockedGroup, because no empty list is sent otherwise.
+var UnknownCongestion = new(wire.Congestion)
 
 // NewView returns the view of a node that has heard nothing.
 func NewView(layout topology.Layout, self topology.NodeID) *View {
@@ -106,6 +110,16 @@ func (c *Context) HasHealthyReplica(group int, regions uint8) bool {
 // IsGroupBlocked reports whether no replica of group is known to make progress.
 func (c *Context) IsGroupBlocked(group int) bool {
 	return c.IsFrontierOverdue(c.View.Groups[group].Frontier)
+}
+
+// HasBlockedGroup reports whether IsGroupBlocked holds for any group.
+func (c *Context) HasBlockedGroup() bool {
+	for group := range c.Layout.GroupCount {
+		if c.IsGroupBlocked(group) {
+			return true
+		}
+	}
+	return false
 }
 
 // IsFrontierOverdue reports whether a group that has delivered no slot after frontier is blocked.

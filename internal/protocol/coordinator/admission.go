@@ -34,6 +34,7 @@ var (
 	errPartitionOverloaded = newRefusal(txn.CodeOverloaded, "a partition of the request is overloaded", overloadRetryAfter)
 	errResponsesOverloaded = newRefusal(txn.CodeOverloaded, "the node awaits too many large responses", overloadRetryAfter)
 	errPartitionBlocked    = newRefusal(txn.CodeUnavailable, "a partition of the request waits for a transaction whose other group is unavailable", unavailableRetryAfter)
+	errListUnknown         = newRefusal(txn.CodeUnavailable, "the node does not yet know which partitions wait for an unavailable group", unavailableRetryAfter)
 	errDraining            = newRefusal(txn.CodeUnavailable, "the node is draining", 0)
 	errStarting            = newRefusal(txn.CodeUnavailable, "the node has not synchronized its clock", 0)
 	errInactive            = newRefusal(txn.CodeUnavailable, "the node is joining its group or catching up", 0)
@@ -87,6 +88,7 @@ func newAdmission(context *protocol.Context, tuning Tuning) admission {
 	return admission{
 		groups:       slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
 		reservations: reservationQueue{reservedBytes: make([]int, context.Layout.GroupCount)},
+		congestion:   slices.Repeat([]*wire.Congestion{protocol.UnknownCongestion}, context.Layout.GroupCount),
 		frontiers:    make([]frontierSample, context.Layout.GroupCount),
 		responses:    window{limit: baseResponseWindow}, adjustedAt: context.Now,
 	}
@@ -164,6 +166,9 @@ func (c *Coordinator) findRefusal(pending *call, isHedge bool) (err *txn.Error) 
 	}
 	if c.exceedsOutageBudget(&pending.plan) {
 		err = errGroupOverloaded
+	}
+	if c.needsUnknownList(&pending.plan) {
+		err = errListUnknown
 	}
 	if c.admission.hasBlocked && c.hasBlockedPartition(&pending.plan) {
 		if err = errPartitionOverloaded; c.admission.outage.hasBlockedGroup {

@@ -105,6 +105,16 @@ func (c *Coordinator) failBlockedCalls(byteCount int) {
 	}
 }
 
+// needsUnknownList reports whether plan may have a blocked partition that is not listed yet, and another that it would then block.
+func (c *Coordinator) needsUnknownList(plan *txn.Plan) bool {
+	isUnknown := func(group int) bool { return c.admission.congestion[group] == protocol.UnknownCongestion }
+	if !slices.ContainsFunc(plan.Groups, isUnknown) || !c.context.HasBlockedGroup() {
+		return false
+	}
+	uses := slices.Concat(plan.Keys, plan.Scans)
+	return slices.ContainsFunc(uses, func(use txn.KeyUse) bool { return use.Partition != uses[0].Partition })
+}
+
 // exceedsOutageBudget reports whether plan must be refused. A request for a stalled group is sure to
 // wait, so it gets a smaller budget, which leaves the rest to those that probably will not.
 func (c *Coordinator) exceedsOutageBudget(plan *txn.Plan) bool {

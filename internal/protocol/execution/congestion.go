@@ -27,16 +27,24 @@ const (
 // congestion tells the coordinators which partitions cannot take more requests: hot ones whose
 // queues are overdue, and any that is blocked. A request that joined a blocked queue would block
 // its other partitions too, until the whole group stood still. If that has begun, it lists
-// wire.WholeGroup.
+// wire.WholeGroup. While a group is blocked it also sends an empty list, because a missing one then counts as unknown.
 type congestion struct {
 	timer     protocol.Timer
 	lastCount int
+	// steadyCount is the smaller length of the last two lists. One that has just grown may grow further, so the next is not delayed.
+	steadyCount int
+	// completeAt is blockedDelay after the replica started or last trailed cluster time. An earlier list may omit blocked partitions.
+	completeAt time.Duration
 }
 
 func (e *Executor) reportCongestion() {
 	c, context := &e.congestion, e.context
-	if c.lastCount == 0 && e.executed == e.delivered && len(e.deferred.slots) == 0 ||
-		!c.timer.Fire(context, min(congestionInterval+time.Duration(c.lastCount)*intervalPerPartition, maxCongestionInterval)) {
+	if c.completeAt == 0 || !context.View.Synchronized || context.IsFrontierOverdue(e.delivered) {
+		c.completeAt = context.Now + blockedDelay
+	}
+	isOutage, isIdle := e.hasBlockedGroup(), e.executed == e.delivered && len(e.deferred.slots) == 0
+	if c.lastCount == 0 && (isOutage && context.Now <= c.completeAt || !isOutage && isIdle) ||
+		!c.timer.Fire(context, min(congestionInterval+time.Duration(c.steadyCount)*intervalPerPartition, maxCongestionInterval)) {
 		return
 	}
 	var partitions []wire.PartitionDelay
@@ -45,7 +53,7 @@ func (e *Executor) reportCongestion() {
 	// A later slot waits for a group that is behind, which is the one to limit.
 	frontier := slices.MinFunc(context.View.Groups, func(a, b wire.GroupStatus) int { return cmp.Compare(a.Frontier, b.Frontier) }).Frontier
 	maxWait := context.View.GetBlockedLag()
-	if e.hasBlockedGroup() {
+	if isOutage {
 		maxWait = blockedDelay
 	}
 	for s := range e.listUnresolvedSlots() {
@@ -81,9 +89,9 @@ func (e *Executor) reportCongestion() {
 	if spreadCount >= max(minSpreadCount, taskCount/spreadRatio) {
 		partitions = append(partitions, wire.PartitionDelay{Partition: wire.WholeGroup, Delay: spreadDelay})
 	}
-	if len(partitions) > 0 || c.lastCount > 0 {
+	if len(partitions) > 0 || c.lastCount > 0 || isOutage {
 		slices.SortFunc(partitions, func(a, b wire.PartitionDelay) int { return cmp.Compare(a.Partition, b.Partition) })
 		context.Post(protocol.RoleNetwork, &protocol.Congestion{Partitions: partitions})
 	}
-	c.lastCount = len(partitions)
+	c.lastCount, c.steadyCount = len(partitions), min(len(partitions), c.lastCount)
 }

@@ -9,8 +9,12 @@ import (
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// congestionLifetime outlasts the longest period at which execution repeats its list.
-const congestionLifetime = 2 * time.Second
+const (
+	// congestionLifetime outlasts the longest period at which execution repeats its list.
+	congestionLifetime = 2 * time.Second
+	// firstListTimeout also covers the time until a restarted group has a median. An empty list is not relayed, so none may come.
+	firstListTimeout = congestionLifetime + time.Second
+)
 
 // HandleCongestion records the list of a neighbor, or of this node's own execution.
 func (m *Monitor) HandleCongestion(from topology.NodeID, congestion *wire.Congestion) {
@@ -28,8 +32,12 @@ func (m *Monitor) HandleCongestion(from topology.NodeID, congestion *wire.Conges
 	}
 }
 
+func (m *Monitor) hasCurrentList(peer *neighbor) bool {
+	return peer.congestion != nil && m.context.Now < peer.congestionUntil
+}
+
 func (m *Monitor) getCongestion(peer *neighbor) *wire.Congestion {
-	if peer.congestion == nil || len(peer.congestion.Partitions) == 0 || m.context.Now >= peer.congestionUntil {
+	if !m.hasCurrentList(peer) || len(peer.congestion.Partitions) == 0 {
 		return nil
 	}
 	return peer.congestion
@@ -61,24 +69,35 @@ func (m *Monitor) sendCongestion(send SendFunc) {
 		m.relayBlockedPartitions(group, send)
 		m.forwardRelayedList(group, send)
 	}
-	if !m.congestionChanged || m.context.View.Stage != wire.Active {
+	c := m.context
+	if c.View.Stage != wire.Active {
 		return
 	}
-	c := m.context
-	own, agreed := m.column[c.Region].congestion, new(wire.Congestion)
-	for region := range m.column {
-		if region != c.Region {
-			send(c.GetGroupPeer(region), protocol.RouteLazy, own)
+	self := &m.column[c.Region]
+	if m.congestionChanged {
+		m.congestionChanged, m.isLocalListDue = false, true
+		for region := range m.column {
+			if region != c.Region {
+				send(c.GetGroupPeer(region), protocol.RouteLazy, self.congestion)
+			}
 		}
 	}
-	if m.congestionChanged = false; m.lacksLocalList(c.View, c.Group) {
-		return
+	if m.isLocalListDue && m.hasCurrentList(self) && !m.lacksLocalList(c.View, c.Group) {
+		m.isLocalListDue = false
+		m.sendLocalList(self.congestion, send)
 	}
+}
+
+// sendLocalList sends the medians for the partitions of own. While a group is blocked, every replica
+// sends a list, so a peer whose list has not arrived does not count.
+func (m *Monitor) sendLocalList(own *wire.Congestion, send SendFunc) {
+	c := m.context
+	agreed, isOutage := new(wire.Congestion), c.HasBlockedGroup()
 	for _, entry := range own.Partitions {
 		var buffer [topology.MaxRegionCount]time.Duration
 		delays := append(buffer[:0], entry.Delay)
 		for region := range m.column {
-			if peer := &m.column[region]; m.isActive(peer) {
+			if peer := &m.column[region]; m.isActive(peer) && (!isOutage || m.hasCurrentList(peer)) {
 				delays = append(delays, m.getCongestion(peer).FindDelay(entry.Partition))
 			}
 		}
@@ -152,10 +171,18 @@ func (m *Monitor) dropOverduePartitions(peer *neighbor) {
 
 func (m *Monitor) updateCongestion(view *protocol.View) {
 	for group := range m.row {
+		source := &m.row[group]
 		if m.lacksLocalList(view, group) {
-			m.dropOverduePartitions(&m.row[group])
+			m.dropOverduePartitions(source)
 		}
-		if current := m.getCongestion(&m.row[group]); current != view.Congestion[group] {
+		if len(m.row) > 1 && (view.Stage == wire.Joining || m.context.IsGroupBlocked(group)) {
+			source.listDeadline = m.context.Now + firstListTimeout
+		}
+		current := m.getCongestion(source)
+		if !m.hasCurrentList(source) && m.context.Now < source.listDeadline {
+			current = protocol.UnknownCongestion
+		}
+		if current != view.Congestion[group] {
 			view.Congestion = slices.Clone(view.Congestion)
 			view.Congestion[group] = current
 		}

@@ -85,7 +85,7 @@ type Monitor struct {
 	pathsRequestedAt           time.Duration
 
 	updatedAt, groupSentAt, delaysUpdatedAt, probedAt, resumedAt time.Duration
-	congestionChanged                                            bool
+	congestionChanged, isLocalListDue                            bool
 }
 
 // neighbor is what a node has last heard from a node of its region or group.
@@ -100,6 +100,8 @@ type neighbor struct {
 
 	congestion      *wire.Congestion
 	congestionUntil time.Duration
+	// listDeadline is the time until which a missing congestion is protocol.UnknownCongestion, in row only.
+	listDeadline time.Duration
 	// hasNewRelayedList is set while a congestion from another region has not been passed on.
 	hasNewRelayedList bool
 }
