@@ -87,6 +87,13 @@ func (s *GroupStatus) code(c *coder) {
 	codec.Varint(&c.Coder, &s.QueueDelay)
 }
 
+// SpaceReport counts how often a replica has become low on disk space or ceased to be. Only that
+// replica increments it, so relayed copies are merged by their maximum.
+type SpaceReport uint64
+
+// IsLow reports whether the disk is full or nearly so.
+func (r SpaceReport) IsLow() bool { return r%2 == 1 }
+
 // EvaluatorChoice names a region's evaluator. Its nodes adopt the highest choice.
 type EvaluatorChoice struct{ Epoch, Group int }
 
@@ -104,8 +111,8 @@ type Heartbeat struct {
 	ConfirmedTime time.Duration
 	// Interval is the longest time until the next heartbeat.
 	Interval time.Duration
-	// IsLowOnSpace is set if the sender's disk is full or nearly so.
-	IsLowOnSpace bool
+	// SpaceReports holds, by region, the latest that the sender knows of each replica of its group.
+	SpaceReports [topology.MaxRegionCount]SpaceReport
 	// HearsReceiver is set if the receiver's frames reach the sender.
 	HearsReceiver bool
 	// Delay and Jitter describe frames from the receiver to the sender, in cluster
@@ -141,7 +148,9 @@ func (m *Heartbeat) code(c *coder) {
 	codec.Bool(&c.Coder, &m.HearsReceiver)
 	codec.Bool(&c.Coder, &m.HasDelay)
 	codec.Bool(&c.Coder, &m.IsStarved)
-	codec.Bool(&c.Coder, &m.IsLowOnSpace)
+	for i := range m.SpaceReports {
+		codec.Uvarint(&c.Coder, &m.SpaceReports[i])
+	}
 	for _, duration := range [...]*time.Duration{&m.Lag, &m.QueueDelay, &m.StallDebt, &m.Interval, &m.Delay, &m.Jitter, &m.CloseDelay, &m.ConfirmedTime} {
 		codec.Varint(&c.Coder, duration)
 	}

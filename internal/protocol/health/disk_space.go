@@ -13,15 +13,41 @@ const minDownTime = 3 * time.Second
 // SetLowOnSpace reports whether this node's disk is full or nearly so.
 func (m *Monitor) SetLowOnSpace(isLow bool) { m.isLowOnSpace = isLow }
 
+// updateSpaceReports merges the reports that the group peers know, and supersedes an outdated one of this
+// replica, which may be that of an earlier process.
+func (m *Monitor) updateSpaceReports() {
+	for i := range m.column {
+		if heartbeat := m.column[i].heartbeat; heartbeat != nil {
+			for region, report := range heartbeat.SpaceReports {
+				m.spaceReports[region] = max(m.spaceReports[region], report)
+			}
+		}
+	}
+	if own := &m.spaceReports[m.context.Region]; own.IsLow() != m.isLowOnSpace {
+		*own++
+	}
+}
+
+// isReportUsable returns false for a peer that runs, but whose new reports cannot arrive because no group peer is heard.
+func (m *Monitor) isReportUsable(region int) bool {
+	for i := range m.column {
+		if m.isHeard(&m.column[i]) {
+			return true
+		}
+	}
+	return region == m.context.Region || m.FindPath(m.context.GetGroupPeer(region)) == nil
+}
+
 // updateLowSpaceSlot marks the status of this node's group if every majority that can vote includes a replica that is
-// low on space. A silent peer that was low when last heard still counts as low.
+// low on space. A peer that is down counts as low if its last report was.
 func (m *Monitor) updateLowSpaceSlot(status *wire.GroupStatus) {
+	m.updateSpaceReports()
 	lowCount, downCount, maxMinorityCount := 0, 0, len(m.column)/2
 	for region := range m.column {
-		switch peer, isSelf := &m.column[region], region == m.context.Region; {
-		case isSelf && m.isLowOnSpace || peer.heartbeat != nil && peer.heartbeat.IsLowOnSpace:
+		switch {
+		case m.spaceReports[region].IsLow() && m.isReportUsable(region):
 			lowCount++
-		case !isSelf && m.isDown(m.context.GetGroupPeer(region)):
+		case region != m.context.Region && m.isDown(m.context.GetGroupPeer(region)):
 			downCount++
 		}
 	}

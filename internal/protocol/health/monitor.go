@@ -75,6 +75,7 @@ type Monitor struct {
 	progressChanged            bool
 	majorityDurable            protocol.MajorityDurable
 	isLowOnSpace               bool
+	spaceReports               [topology.MaxRegionCount]wire.SpaceReport
 	isolatedAt                 time.Duration // When a majority of the group last seemed to be down.
 	joinStartedAt              time.Duration // When the node last lacked its links or cluster time.
 	startedAt                  time.Duration
@@ -299,7 +300,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	c, view := m.context, m.context.View
 	heartbeat := wire.Heartbeat{
 		Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
-		Stage: view.Stage, IsStopping: m.isStopping, Evaluator: m.evaluator, Groups: view.Groups, IsLowOnSpace: m.isLowOnSpace,
+		Stage: view.Stage, IsStopping: m.isStopping, Evaluator: m.evaluator, Groups: view.Groups, SpaceReports: m.spaceReports,
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {

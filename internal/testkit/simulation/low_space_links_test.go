@@ -1,0 +1,56 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+func (s *script) setLowOnSpace(isLow bool, hosts ...*host) {
+	for _, h := range hosts {
+		h.process.postInput(protocol.RoleNetwork, protocol.LowOnSpace(isLow))
+	}
+	s.runFor(2 * time.Second)
+}
+
+func (s *script) requireLowSpaceRefusal(h *host) {
+	refusal := s.waitForReply(s.sendCall(h, &call{request: s.newIncrement()})).Err
+	require.NotNil(s.t, refusal)
+	require.Contains(s.t, refusal.Message, "nearly full")
+}
+
+// The links from replica 0 to peers are blocked after replicas 0 and 1 have filled their disks.
+func TestPutsResumeWhenSpaceIsFreedBehindBlockedLinks(t *testing.T) {
+	for name, peers := range map[string][]topology.NodeID{"one peer": {1}, "all peers": {1, 2}} {
+		runCase(t, name, func(t *testing.T) {
+			runScript(t, newScriptProfile(3, 2), func(s *script) {
+				s.setLowOnSpace(true, s.hosts[:2]...)
+				s.network.blockLinks(func(from, to topology.NodeID) bool {
+					return min(from, to) == 0 && slices.Contains(peers, max(from, to))
+				})
+				s.runFor(5 * time.Second)
+				s.requireLowSpaceRefusal(s.hosts[2])
+				s.setLowOnSpace(false, s.hosts[1])
+				s.measureMaxLatency(s.hosts, 100*millisecond, 4*time.Second)
+			})
+		})
+	}
+}
+
+// Each replica hears only the two adjacent ones in a ring, so none hears all three that are full.
+func TestPutsAreRefusedWhenDisksFillBehindBlockedLinks(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(5, 1), func(s *script) {
+		s.network.blockLinks(func(from, to topology.NodeID) bool { return (from+2)%5 == to || (to+2)%5 == from })
+		s.runFor(2 * time.Second)
+		s.setLowOnSpace(true, s.hosts[0], s.hosts[1], s.hosts[3])
+		s.requireLowSpaceRefusal(s.hosts[2])
+		s.setLowOnSpace(false, s.hosts[3])
+		s.commitOnce(s.hosts[2], s.newIncrement())
+	})
+}
