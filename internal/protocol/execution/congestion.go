@@ -42,7 +42,7 @@ func (e *Executor) reportCongestion() {
 	if c.completeAt == 0 || !context.View.Synchronized || context.IsFrontierOverdue(e.delivered) {
 		c.completeAt = context.Now + blockedDelay
 	}
-	isOutage, isIdle := e.hasBlockedGroup(), e.executed == e.delivered && len(e.deferred.slots) == 0
+	isOutage, isIdle := e.context.HasBlockedGroup(), e.executed == e.delivered && len(e.deferred.slots) == 0
 	if c.lastCount == 0 && (isOutage && context.Now <= c.completeAt || !isOutage && isIdle) ||
 		!c.timer.Fire(context, min(congestionInterval+time.Duration(c.steadyCount)*intervalPerPartition, maxCongestionInterval)) {
 		return

@@ -38,7 +38,7 @@ func (e *Executor) findDeferrableSlot() (through state.Slot) {
 		return 0
 	}
 	// In an outage the reserve beside the deferred tasks fills, and never holds that many resolved ones.
-	isFull := e.isFull() && (e.resolvedSize > e.getMaxResolvedSize() || e.hasBlockedGroup()) && !e.writer.isFreeingMemory()
+	isFull := e.isFull() && (e.resolvedSize > e.getMaxResolvedSize() || e.context.HasBlockedGroup()) && !e.writer.isFreeingMemory()
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
 			return s.slot - 1

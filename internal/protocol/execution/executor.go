@@ -222,20 +222,11 @@ func (e *Executor) findPostTime(awaited state.Slot) time.Duration {
 // blocked, deferred attempts wait on every replica, so they do not count.
 func (e *Executor) GetLag() time.Duration {
 	for s := range e.listUnresolvedSlots() {
-		if s.slot > e.writer.collected || !e.hasBlockedGroup() {
+		if s.slot > e.writer.collected || !e.context.HasBlockedGroup() {
 			return e.context.Now - s.deliveredAt
 		}
 	}
 	return 0
-}
-
-func (e *Executor) hasBlockedGroup() bool {
-	for group := range e.context.Layout.GroupCount {
-		if e.context.IsGroupBlocked(group) {
-			return true
-		}
-	}
-	return false
 }
 
 // getMaxBacklogSize bounds the memory of the tasks that are not applied, apart from the large ones.

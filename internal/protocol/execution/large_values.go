@@ -187,7 +187,7 @@ func (e *Executor) startLargeTask() bool {
 // without them. The read allowances that were in flight when the group failed bound that memory.
 func (e *Executor) findUnblockedLargeTask() int {
 	th := &e.throttle
-	if len(e.deferred.slots) == 0 || e.resolvedSize > e.getMaxResolvedSize() || !e.hasBlockedGroup() {
+	if len(e.deferred.slots) == 0 || e.resolvedSize > e.getMaxResolvedSize() || !e.context.HasBlockedGroup() {
 		return -1
 	}
 	index := slices.IndexFunc(th.waiting, func(h taskHandle) bool {

@@ -43,7 +43,7 @@ var disabledMechanisms = []struct {
 	{"rejoin", "TestCrashAndRejoinDelayNoDecision", newEdits("ordering/rejoin.go", " && r.isGenerationNeeded()", "")},
 	{"budget of overdue calls", "TestLoadOnAStalledGroupStaysWithinMemory", newEdits("coordinator/outage.go", "o.overdueBytes[group] > budget", "o.overdueBytes[group] > budget<<20")},
 	{"blocked calls leave the windows", outageTest, newEdits("coordinator/outage.go", "case a.hasBlocked &&", "case false &&")},
-	{"early deferral in an outage", outageTest, newEdits("execution/deferral.go", " || e.hasBlockedGroup()", "")},
+	{"early deferral in an outage", outageTest, newEdits("execution/deferral.go", " || e.context.HasBlockedGroup()", "")},
 	{"group windows", "TestOverloadedGroupRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(&a.groups[group], true)", "_ = group")},
 	{"partition windows", "TestOverloadedPartitionRefusesOnlyItsOwnRequests", newEdits("coordinator/admission.go", "visit(w, false)", "")},
 }
