@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
@@ -15,6 +16,9 @@ import (
 
 // clusterStatusTimeout exceeds the time for which a node waits for its peers' status.
 const clusterStatusTimeout = 6 * time.Second
+
+// clusterIDTimeout is how long a command waits for each of several endpoints to name its cluster.
+const clusterIDTimeout = time.Second
 
 // callAdmin runs call with a connection to the admin service at endpoint.
 func (f *connectFlags) callAdmin(endpoint string, call func(*admin.Client) error) error {
@@ -44,11 +48,35 @@ func (f *connectFlags) getClusterStatus(ctx context.Context) (cluster *adminv1.C
 			return err
 		})
 		if err == nil {
-			return cluster, nil
+			return cluster, f.checkEndpointClusters(ctx, endpoint, cluster.ClusterId)
 		}
 		failures = append(failures, err)
 	}
 	return nil, errors.Join(append(failures, errors.New(`check --endpoint and the TLS flags, or start a local cluster with "forestamp dev"`))...)
+}
+
+// checkEndpointClusters returns an error if an endpoint answers from another cluster than clusterID, that of reporter.
+func (f *connectFlags) checkEndpointClusters(ctx context.Context, reporter, clusterID string) error {
+	ctx, cancel := context.WithTimeout(ctx, clusterIDTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	for _, endpoint := range f.endpoints {
+		if endpoint == reporter || clusterID == "" {
+			continue
+		}
+		checks.Go(func() error {
+			var node *adminv1.NodeStatus
+			_ = f.callAdmin(endpoint, func(client *admin.Client) (err error) { // A node may be down.
+				node, err = client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
+				return err
+			})
+			if id := node.GetClusterId(); id != "" && id != clusterID {
+				return fmt.Errorf("endpoint %s is in cluster %s, but %s is in cluster %s; correct --endpoint", reporter, clusterID, endpoint, id)
+			}
+			return nil
+		})
+	}
+	return checks.Wait()
 }
 
 // dialMembers returns a client of the admin services of members.

@@ -19,6 +19,14 @@ import (
 
 // The store of an earlier release has no marker.
 func TestUnmarkedStoreOfAnotherGroupIsRefused(t *testing.T) {
+	requireRefusalOfAnotherGroup(t, "directory-")
+}
+
+func TestMarkedStoreOfAnotherGroupIsRefusedWithoutAnInventory(t *testing.T) {
+	requireRefusalOfAnotherGroup(t, "INVENTORY")
+}
+
+func requireRefusalOfAnotherGroup(t *testing.T, removedPrefix string) {
 	cluster, directory := config.NewCluster(), t.TempDir()
 	cluster.Regions, cluster.Nodes = []string{"a"}, []config.Node{{Name: "a0", Region: "a"}, {Name: "a1", Region: "a"}}
 	openServer := func(id topology.NodeID) (*Server, error) {
@@ -30,7 +38,7 @@ func TestUnmarkedStoreOfAnotherGroupIsRefused(t *testing.T) {
 	_, err = s.storage.Store.Apply(&state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{{Key: protocoltest.FindGroupKey(s.layout, 1), Version: 1}}})
 	require.NoError(t, errors.Join(err, s.storage.Close()))
 	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && strings.HasPrefix(entry.Name(), "directory-") {
+		if err == nil && strings.HasPrefix(entry.Name(), removedPrefix) {
 			err = os.Remove(path)
 		}
 		return err

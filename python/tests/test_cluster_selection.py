@@ -1,6 +1,8 @@
 """A client stays in one cluster, against scripted nodes."""
 
 import asyncio
+import socket
+import time
 import unittest
 from collections.abc import AsyncIterator
 
@@ -59,3 +61,14 @@ class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
         await asyncio.gather(*(node.wait_for_streams(3) for node in nodes))
         with self.assertRaisesRegex(NotCommittedError, "last led to cluster second"):
             await client.commit(WRITE)
+
+    async def test_blocked_event_loop_does_not_end_the_wait_for_all_addresses(self) -> None:
+        node = MovingNode(pb.Node(name="0", cluster_id="first"))
+        await node.server.start()
+        self.addAsyncCleanup(node.server.stop, None)
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            async with AsyncClient([node.address, f"127.0.0.1:{silent.getsockname()[1]}"], Options(attempt_timeout=60)) as client:
+                time.sleep(0.3)
+                started_at = time.monotonic()
+                await client.commit(WRITE)
+                self.assertGreater(time.monotonic() - started_at, 0.2)

@@ -35,7 +35,7 @@ type inventory struct {
 	disk        *guardedFS
 	directory   string // The data directory.
 	wasMissing  bool   // At Open.
-	wasUnmarked bool   // At Open, a directory of the store had no marker.
+	wasUnmarked bool   // At Open, a directory of the store had no marker, or the inventory no ID.
 	hasIdentity atomic.Bool
 
 	// writeMutex guards the file. It is taken before mutex, which is never held during I/O.

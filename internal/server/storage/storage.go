@@ -137,13 +137,13 @@ func (s *Storage) recoverContents(options Options) (err error) {
 	if s.inventory, err = readInventory(s.disk, s.directory); err != nil {
 		return err
 	}
-	if err := s.inventory.checkStoreMarker(); err != nil {
-		return err
-	}
 	if s.inventory.wasMissing && !s.inventory.hasIdentity.Load() { // After a crash, checkOwnership needs one of the two files.
 		if err := s.inventory.writeFile(); err != nil {
 			return err
 		}
+	}
+	if err := s.inventory.checkStoreMarker(); err != nil {
+		return err
 	}
 	if s.Log, err = openLog(s.disk, s.inventory, options.getErasureQuarter()); err != nil {
 		return err

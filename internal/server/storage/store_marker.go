@@ -41,6 +41,7 @@ func (v *inventory) listStoreMarkers(directory string) (storeIDs []string, _ err
 // checkStoreMarker refuses a store with any marker of another data directory. An inventory without an ID takes that of the store.
 func (v *inventory) checkStoreMarker() error {
 	directoryID := v.getContents().DirectoryID
+	v.wasUnmarked = directoryID == "" // A marker then proves nothing.
 	for _, directory := range v.listMarkedDirectories() {
 		storeIDs, err := v.listStoreMarkers(directory)
 		if err != nil {

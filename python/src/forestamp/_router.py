@@ -44,7 +44,7 @@ class Router:
         self.nodes = [Node(address, address not in endpoints, options, self._cluster) for address in addresses]
         self.hedge_budget = Budget()
         self._has_new_call, self._monitor_signal = False, asyncio.Event()
-        self._started_at = time.monotonic()
+        self._total_tick_duration = 0.0
         self.connection_waiters = WaitQueue(options.attempt_timeout)
         self.call_limiter = CallLimiter(options.max_attempts * options.attempt_timeout)
 
@@ -52,15 +52,14 @@ class Router:
         """Return the best connected one of candidates, and start the monitor."""
         self._has_new_call = True
         self._monitor_signal.set()
-        is_starting = time.monotonic() < self._started_at + _START_TIMEOUT
-        if is_starting and any(node.is_first_connection_pending and not node.is_fallback for node in self.nodes):
+        if self._total_tick_duration < _START_TIMEOUT and any(node.is_first_connection_pending and not node.is_fallback for node in self.nodes):
             return None
 
         def get_cost(node: Node) -> tuple[float, ...]:
             latency = self._get_region_latency(node.identity.region) if node.is_fallback else 0
             return not node.is_usable(), node.is_fallback, node.is_stalled, node in avoided, node.is_lagging, latency
 
-        nodes = [node for node in candidates if node.is_connected and not (node.is_fallback and is_starting) and self._cluster.accepts_id(node.identity.cluster_id)]
+        nodes = [node for node in candidates if node.is_connected and self._cluster.accepts_id(node.identity.cluster_id)]
         return min(nodes, key=get_cost) if nodes else None
 
     def _get_region_latency(self, region: str) -> float:
@@ -76,10 +75,11 @@ class Router:
             now, is_busy = time.monotonic(), self._has_new_call or any(node.attempts for node in self.nodes)
             if self.connection_waiters and self.select_node(self.nodes):
                 self.connection_waiters.wake_all()
-            self._has_new_call = False
+            self._has_new_call, tick_duration = False, min(now - slept_at, _MAX_TICK_DURATION)
+            self._total_tick_duration += tick_duration
             for waiters in (self.connection_waiters, self.call_limiter.waiters):
                 is_busy = is_busy or bool(waiters)
-                waiters.advance_time(min(now - slept_at, _MAX_TICK_DURATION))
+                waiters.advance_time(tick_duration)
             connected_nodes = [node for node in self.nodes if node.is_connected]
             for node in connected_nodes:
                 # If the event loop was blocked before the previous tick, it has since read what had arrived.
