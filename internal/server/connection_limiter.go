@@ -134,11 +134,11 @@ func (c *connectionLimiter) closeConnectionFrom(remote net.Addr) {
 }
 
 // closeStalledConnections implements api.Options.CloseStalledConnections.
-func (c *connectionLimiter) closeStalledConnections(ids map[api.ConnectionID]bool, stallTime time.Duration) {
+func (c *connectionLimiter) closeStalledConnections(ids map[api.ConnectionID]bool, cutoff time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for connection := range c.connections {
-		if ids[api.GetConnectionID(connection)] && getSendIdleTime(connection) >= stallTime {
+		if ids[api.GetConnectionID(connection)] && getSendIdleTime(connection) >= time.Since(cutoff) {
 			c.closeConnection(connection)
 		}
 	}

@@ -26,13 +26,13 @@ func TestConnectionLimiterClosesOnlyListedConnectionsThatSendNothing(t *testing.
 		require.NoError(t, err)
 	}
 	unlisted, sending, stalled := accepted[0], accepted[1], accepted[2]
-	require.Eventually(t, func() bool { return getSendIdleTime(stalled.(*net.TCPConn)) > stallTime }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return getSendIdleTime(stalled.(*net.TCPConn)) > 2*stallTime }, time.Minute, 10*time.Millisecond)
 	sentAt := time.Now()
 	for _, connection := range []net.Conn{sending, dialed[2]} { // Data from its client is no progress of a reply.
 		_, err = connection.Write([]byte{1})
 		require.NoError(t, err)
 	}
-	limiter.closeStalledConnections(map[api.ConnectionID]bool{api.GetConnectionID(sending): true, api.GetConnectionID(stalled): true}, stallTime)
+	limiter.closeStalledConnections(map[api.ConnectionID]bool{api.GetConnectionID(sending): true, api.GetConnectionID(stalled): true}, time.Now().Add(-stallTime))
 	if time.Since(sentAt) < stallTime/2 { // After a pause of this process, it has stalled too.
 		require.NoError(t, sending.Close())
 	}

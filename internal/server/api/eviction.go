@@ -12,7 +12,8 @@ import (
 const (
 	// readerStallTime is how long a connection with an unsent reply may send nothing while others wait for memory.
 	readerStallTime      = 500 * time.Millisecond
-	evictionPollInterval = readerStallTime / 5
+	stallCheckCount      = 5
+	evictionPollInterval = readerStallTime / stallCheckCount
 )
 
 // ConnectionID identifies a TCP connection by the String of each of its addresses.
@@ -34,30 +35,33 @@ type httpReply struct{ startedAt time.Time }
 
 func (r *httpReply) getOldestReplyTime() time.Time { return r.startedAt }
 
-// evictStalledReaders runs until Close.
-func (s *Service) evictStalledReaders(closeStalledConnections func(map[ConnectionID]bool, time.Duration)) {
+// evictStalledReaders runs until Close. It measures readerStallTime in its own checks, so that a pause of this process counts against no client.
+func (s *Service) evictStalledReaders(closeStalledConnections func(map[ConnectionID]bool, time.Time)) {
 	pools := []*memoryPool{s.memory.calls, s.memory.largeCalls, s.memory.results, s.memory.smallResults}
-	for ticks := time.Tick(evictionPollInterval); ; {
+	var checkTimes [stallCheckCount]time.Time
+	for index := 0; ; index = (index + 1) % stallCheckCount {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-ticks:
+		case <-time.After(evictionPollInterval):
 		}
+		cutoff := checkTimes[index]
+		checkTimes[index] = time.Now()
 		if !slices.ContainsFunc(pools, func(pool *memoryPool) bool { return pool.blockedCount.Load() > 0 }) {
 			continue
 		}
-		if ids := s.findEvictableConnections(); len(ids) > 0 {
-			closeStalledConnections(ids, readerStallTime)
+		if ids := s.findEvictableConnections(cutoff); len(ids) > 0 {
+			closeStalledConnections(ids, cutoff)
 		}
 	}
 }
 
-// findEvictableConnections returns those with a reply that is older than readerStallTime, except the one with
+// findEvictableConnections returns those with a reply that was queued before cutoff, except the one with
 // the oldest. Behind a proxy a slow reader can seem stalled, and such readers must not evict each other forever.
-func (s *Service) findEvictableConnections() map[ConnectionID]bool {
+func (s *Service) findEvictableConnections(cutoff time.Time) map[ConnectionID]bool {
 	ids, oldestID, oldestTime := map[ConnectionID]bool{}, ConnectionID{}, time.Now()
 	for sender, id := range s.replySenders.Range {
-		if queuedAt := sender.(replySender).getOldestReplyTime(); !queuedAt.IsZero() && time.Since(queuedAt) >= readerStallTime {
+		if queuedAt := sender.(replySender).getOldestReplyTime(); !queuedAt.IsZero() && queuedAt.Before(cutoff) {
 			if ids[id.(ConnectionID)] = true; queuedAt.Before(oldestTime) {
 				oldestID, oldestTime = id.(ConnectionID), queuedAt
 			}

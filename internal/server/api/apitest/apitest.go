@@ -114,7 +114,7 @@ func (l *trackingListener) closeConnection(remote net.Addr) {
 }
 
 // closeConnections takes each of ids to be stalled.
-func (l *trackingListener) closeConnections(ids map[api.ConnectionID]bool, _ time.Duration) {
+func (l *trackingListener) closeConnections(ids map[api.ConnectionID]bool, _ time.Time) {
 	for _, value := range l.connections.Range {
 		if conn := value.(net.Conn); ids[api.GetConnectionID(conn)] {
 			l.closeConnection(conn.RemoteAddr())
