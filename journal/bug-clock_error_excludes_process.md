@@ -17,6 +17,8 @@ The group needs the quorum of all replicas, and commits nothing until that proce
 | All peers restart with wall clocks that were set back, so their downtime is missing from that age; an independent, model-run test found it in 2 of 2 runs, which 6c2f984 passed | The part of that downtime in which the process ran |
 | The original restarts after its replacement has started, and then fails; found by an independent, model-run test | None: the replacement has the log and the messages of a process that was itself replaced |
 
+One of 8,000 replacement seeds showed the delay: a claimant crashed at once, the only peer that had heard it lost its disk, and the others heard the claim 1.7 s late.
+
 **Fixed triggers.** One-way delay made cluster time wrong by half of a round trip with correct clocks, which stalled seed 83002573 of 6c2f984. Its margin now covers that.
 [A peer's wall clock](bug-peer_wall_clock_excludes_process.md) no longer matters either while its offset is constant.
 
@@ -30,4 +32,4 @@ monotonic clock and log, and gets the same messages if a peer has an old disk. C
 | Omit a gap that the wall clock does not share | the wall clock stood still or was set back during a pause |
 
 **Test.** `simulation.TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAMonotonicStep` is expected to fail; without the step, the group recovers. The test also requires that the process
-reports its state, and that its restart restores the group with the commit. The test whose name ends in `AfterALaterRestartOfItsPredecessor` does the same for the last row, and `AfterAStartDuringOneWayDelay` covers the fix.
+reports its state, and that its restart restores the group with the commit. The test whose name ends in `AfterALaterRestartOfItsPredecessor` does the same for the last row, `AfterADelayedClaim` for the delay, and `AfterAStartDuringOneWayDelay` covers the fix.

@@ -91,7 +91,7 @@ func (m *Consensus) code(c *coder) {
 
 // Admissions dates the owner of each replica, by region.
 type Admissions struct {
-	// Slots holds the time at which it made its claim.
+	// Slots holds the time at which it made or last renewed its claim.
 	Slots Generation
 	// Ages holds a lower bound on the time since another replica first heard that claim.
 	Ages [topology.MaxRegionCount]time.Duration

@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -32,6 +33,8 @@ const (
 	minClaimUptime = 3 * admissionMargin
 	// clusterTimeMargin covers the error that one-way delay causes in cluster time.
 	clusterTimeMargin = protocol.MaxClockLead
+	// renewalMargin dates a renewal back, so that one in flight does not exclude the next process of its node.
+	renewalMargin = 2 * time.Second
 	// maxOwnerAge keeps the sum of an age and a downtime from overflowing.
 	maxOwnerAge = 100 * 365 * 24 * time.Hour
 )
@@ -39,7 +42,7 @@ const (
 // admissionOrder relates this process to the others of its replica in time.
 type admissionOrder struct {
 	slots wire.Generation // See wire.Admissions.
-	// ownerTimes holds, by region, a monotonic time by which its owner had made its claim.
+	// ownerTimes holds, by region, a monotonic time by which its owner had made or last renewed its claim.
 	ownerTimes [topology.MaxRegionCount]time.Duration
 	// These are the fields of the Standing.
 	startedAt          time.Duration
@@ -88,12 +91,15 @@ func (r *Replica) replayAdmissions(header *wire.LogHeader) {
 func (r *Replica) mergeAdmissions(sender int, owners wire.Generation, admissions *wire.Admissions) {
 	a, known, now := &r.admissions, &r.membership, r.context.GetInputTime()
 	for region, owner := range owners {
+		order := cmp.Or(cmp.Compare(owner, known.owners[region]), cmp.Compare(admissions.Slots[region], a.slots[region]))
 		if owner > known.owners[region] {
 			a.slots[region], a.ownerTimes[region] = admissions.Slots[region], now
 			a.hasLearnedOwner = a.hasLearnedOwner || region == r.context.Region
+		} else if order > 0 {
+			a.slots[region], a.ownerTimes[region] = admissions.Slots[region], max(a.ownerTimes[region], now-renewalMargin)
 		}
 		// The clocks of the claimant's node give the slot, so they must not also give the age.
-		if owner >= known.owners[region] && region != sender {
+		if order >= 0 && region != sender {
 			a.ownerTimes[region] = min(a.ownerTimes[region], now-min(admissions.Ages[region], maxOwnerAge))
 		}
 	}
@@ -103,8 +109,25 @@ func (r *Replica) mergeAdmissions(sender int, owners wire.Generation, admissions
 // the claim then has its slot, so a majority logs both before the rebuild ends.
 func (r *Replica) recordAdmission() {
 	c, a := r.context, &r.admissions
-	a.slots[c.Region] = uint64(state.GetEndedSlot(max(c.GetWallTime(), c.ClusterTime-clusterTimeMargin)))
+	a.slots[c.Region] = r.getClaimSlot(0)
 	a.claimedIncarnation, a.wasReplacedAtClaim = r.membership.owners[c.Region], r.membership.precedesOwner
+}
+
+func (r *Replica) getClaimSlot(age time.Duration) uint64 {
+	return uint64(state.GetEndedSlot(max(r.context.GetWallTime(), r.context.ClusterTime-clusterTimeMargin) - age))
+}
+
+// renewClaim dates the own claim anew until the rebuild ends, which can be any time later. Its slot
+// rises even if the clocks do not, because peers restart the age at a higher one.
+func (r *Replica) renewClaim() {
+	if self, a := r.context.Region, &r.admissions; r.membership.isOwner() && r.IsRebuilding() {
+		a.slots[self] = max(a.slots[self]+1, r.getClaimSlot(renewalMargin))
+	}
+}
+
+// hasUnloggedRenewal reports whether a renewed claim needs a log write of its own, because no ballot has caused one.
+func (r *Replica) hasUnloggedRenewal() bool {
+	return r.admissions.slots != r.log.writtenSlots && r.context.Now-r.log.writtenAt > admissionMargin
 }
 
 // checkAdmissionOrder notes whether another process has claimed the ownership since this one started. A

@@ -101,6 +101,15 @@ func requireExclusionWithAllOffsets(t *testing.T, startGap time.Duration) {
 	}
 }
 
+func TestAgeExcludesAStartMoreThan250MillisecondsBeforeTheClaim(t *testing.T) {
+	for uptime, isExpectedReplaced := range map[time.Duration]bool{240 * time.Millisecond: false, 260 * time.Millisecond: true} {
+		_, _, peer := replaceProcess(t, 0, clockErrors{}, clockErrors{}, clockErrors{})
+		r := startReplica(t, 0, claimUptime-uptime, clockErrors{wall: time.Hour})
+		advanceReplicas(uptime, r)
+		require.Equal(t, isExpectedReplaced, isReplacedAfter(r, captureAnnouncement(peer)))
+	}
+}
+
 func TestClocksThatStopOrStepDoNotHideALaterClaim(t *testing.T) {
 	for name, test := range map[string]struct {
 		earlierWallError time.Duration

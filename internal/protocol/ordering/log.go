@@ -21,7 +21,8 @@ type voteLog struct {
 	ballots   []wire.Ballot // Cast for the next or the outstanding write.
 	decisions []wire.Ballot
 
-	written, durable promise // Of the last write, and of the last durable one.
+	written, durable promise         // Of the last write, and of the last durable one.
+	writtenSlots     wire.Generation // Those of the admissions in the last write.
 	outstanding      bool
 	writtenAt        time.Duration
 	syncDuration     time.Duration
@@ -55,7 +56,7 @@ func (r *Replica) writeLog() {
 		r.castBallots()
 	}
 	header := r.membership.promise
-	if len(log.ballots) == 0 && header == log.written && !r.recovery.isLoggingVotes {
+	if len(log.ballots) == 0 && header == log.written && !r.recovery.isLoggingVotes && !r.hasUnloggedRenewal() {
 		if r.membership.isVoting {
 			r.scheduleBallots()
 		}
@@ -73,7 +74,7 @@ func (r *Replica) writeLog() {
 		}
 	}
 	write.Data, log.decisions = log.encoder.Finish(), log.decisions[:0]
-	log.written, log.outstanding, log.writtenAt = header, true, r.context.Now
+	log.written, log.writtenSlots, log.outstanding, log.writtenAt = header, r.admissions.slots, true, r.context.Now
 	r.context.Post(protocol.RoleDriver, write)
 }
 

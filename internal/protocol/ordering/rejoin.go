@@ -119,6 +119,7 @@ func (r *Replica) announceMembership() {
 		a.stalledIntervalCount++
 		clear(a.isHeard[:])
 	}
+	r.renewClaim()
 	message := r.membership.buildAnnouncement()
 	message.Decided, message.Durable = r.decided, r.updateMajorityDurable()
 	message.HighestDurable, message.Admissions = r.durability.highest, r.buildAdmissions()

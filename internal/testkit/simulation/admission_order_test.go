@@ -286,3 +286,50 @@ func checkClaimWithWallError(t *testing.T, test wallErrorCase) error {
 		s.requireCommitSurvives([]*host{writer, reader})
 	})
 }
+
+// One peer hears the claim, and the earlier process starts long before a majority has logged it.
+func TestStartBetweenAClaimAndItsAdmissionExcludesTheEarlierProcess(t *testing.T) {
+	for _, isReaderFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("reader first ", isReaderFirst), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(newScheduler(*scriptSeed), newScriptProfile(3, 1), Options{})
+			s, writer, reader := replacementScript{&script{c, t}, c.hosts[0], c.hosts[1:2], c.hosts[2:]}, c.hosts[1], c.hosts[2]
+			require.NoError(t, c.catchFailure(func() {
+				h, first := s.replaced, map[bool]*host{false: writer, true: reader}[isReaderFirst]
+				s.initializeCluster()
+				writerDisk := writer.disk.cloneDurable()
+				s.crashHost(h, 1)
+				originalDisk := h.disk
+				s.replaceDisk(h, newDisk(), emptyDisk)
+				s.restartHost(h)
+				claimant := h.process
+				connectClaimant := func(peer *host) {
+					s.connectProcesses(func(from, to *process) bool {
+						return from == claimant && to.id == peer.id || to == claimant && from.id == peer.id
+					})
+				}
+				s.waitForClaim(claimant)
+				connectClaimant(first)
+				s.runFor(4 * time.Second)
+				s.startReplacement(h, originalDisk, oldDisk)
+				h.swapProcesses()
+				s.runFor(10 * time.Second)
+				if isReaderFirst { // Only its log then has the later time.
+					s.crashHost(reader, 0)
+					s.restartHost(reader)
+					s.connectProcesses(func(from, to *process) bool { return from.id != h.id && to.id != h.id })
+				} else {
+					s.connectAllExcept(h.replaced)
+					s.waitUntilReady()
+					connectClaimant(writer)
+					require.NotNil(t, s.commitWithRetries(s.newCounterRequest(txn.Add), writer, progressTimeout, false))
+				}
+				s.replaceDisk(writer, writerDisk, oldDisk)
+				s.runFor(time.Second)
+				s.restartHost(writer)
+				s.connectAllExcept(claimant)
+				require.Nil(t, s.commitWithRetries(s.newCounterRequest(txn.Get), reader, 15*time.Second, true), "the earlier process completes a quorum")
+			}))
+		})
+	}
+}

@@ -73,6 +73,28 @@ func TestWallClockOfAPeerDoesNotExcludeTheNextProcess(t *testing.T) {
 	})
 }
 
+// The peers hear the claim only after the next process has started.
+func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterADelayedClaim(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		h := s.hosts[0]
+		s.commitOnce(h, s.newIncrement())
+		s.crashHost(h, 1)
+		removeDelay := s.network.addLinkFault(1500*millisecond, func(from, _ topology.NodeID) bool { return from == h.id })
+		s.restartHost(h)
+		s.waitForClaim(h.process)
+		s.runFor(100 * millisecond)
+		s.replaceDisk(h, newDisk(), emptyDisk)
+		s.restartHost(h)
+		h.process.pausedUntil = s.now + 3*time.Second
+		s.runFor(2500 * millisecond)
+		removeDelay()
+		s.crashHost(s.hosts[2], 1)
+		s.restartHost(s.hosts[2])
+		s.expectExclusionUntilRestart(h)
+	})
+}
+
 // The replacement cannot tell this from having been replaced by the process that claimed after its start.
 func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterALaterRestartOfItsPredecessor(t *testing.T) {
 	t.Parallel()

@@ -1,0 +1,17 @@
+# A process that started between a claim and its admission still counted
+
+**Found by** an independent, model-run test of [the previous fix](bug-late_claim_admits_replaced_process.md), in 4 of 4 runs with correct clocks. Only one peer heard a replacement's claim.
+The original then restarted behind a partition, 10 s before a majority logged that claim. It later completed the quorum of all replicas with an old disk, and a commit was lost.
+
+**Cause.** Both comparisons used the time of the claim, but the admission and the end of the rebuild can be any time later.
+
+**Fix.** An owner renews the time of its claim in each announcement until its rebuild ends. Peers restart the age at a higher slot, and log it within 250 ms even if they cast no ballot.
+A renewal is dated 2 s back, so that one in flight does not exclude a node that is emptied and restarted during its rebuild.
+
+**What remains.** A peer that is cut off keeps the last time that it heard. If all that heard a later one lose their writes, a process that started in between still counts.
+To exclude it, the end of every rebuild would have to wait for a majority of the other replicas, which with three regions is all of them. The guarantees count such a start as an old disk,
+so that history exceeds the limit on lost writes. The previous fix had moved that boundary from the replacement's start to its admission, which was wrong and is undone.
+
+**Cost.** The clock errors that [exclude a process wrongly](bug-clock_error_excludes_process.md) now count from the end of its predecessor's rebuild.
+
+**Test.** `simulation.TestStartBetweenAClaimAndItsAdmissionExcludesTheEarlierProcess`.
