@@ -59,3 +59,5 @@ that are stored in parts: Pebble alone held about 12 MiB of heap and up to 18 Mi
 `TestExecutorRetainsNothingOfAnAppliedLargeWrite`, `TestUnsentBytesScaleWithTheBudget`, `TestQueueCopiesOnlyFramesWhoseBuffersAreReused`,
 `TestOnlyRequestsThatAreLargeForTheHeapReleaseIt`. `TestWritesWithLargeResultsStayWithinTheMinimumMemoryBudget` is expected to fail. Its nodes also hold unsynced files on the heap, for the injection
 of disk faults; the runs above did not.
+With results of 3 MiB alone that test barely exceeded 128 MiB, so its 8 writers also put 3 MiB, beside 8 readers of 7 MiB. In 20 s such
+a load reached 231 MiB with `GOMAXPROCS=4`, and 160 and 186 MiB on two cores, at a host load of 50 to 70. Each run exceeded the budget within 2 s.

@@ -13,24 +13,38 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 )
 
+// Half of the clients put and get 3 MiB per transaction, and the others get 7 MiB.
 func TestWritesWithLargeResultsStayWithinTheMinimumMemoryBudget(t *testing.T) {
-	const budgetMiB, writerCount = 128, 8
+	const budgetMiB, clientCount = 128, 16
 	load := faulttest.StartIntensiveLoad(t, localcluster.Options{RegionCount: 1, GroupCount: 2, Configure: func(file *config.Cluster) { file.MemoryBudgetMiB = budgetMiB }})
-	keys := []string{load.FindKey("a", 1), load.FindKey("b", 1), load.FindKey("c", 1)}
-	putLargeValues(load, keys...)
+	var keys []string
+	for index := range 7 {
+		keys = append(keys, load.FindKey(fmt.Sprint("value", index), 1))
+	}
+	value := putLargeValues(load, keys...)
 	isExceeded := func() bool {
 		return slices.ContainsFunc(load.GetNodes(), func(node *localcluster.Node) bool { return node.GetUsage().PeakRSSBytes > budgetMiB<<20 })
 	}
 	ctx, c := load.NewTimeoutContext(), load.ConnectClient(0)
-	var writers sync.WaitGroup
-	for index := range writerCount {
-		writers.Go(func() {
-			for key := load.FindKey(fmt.Sprint("order", index), 0); ctx.Err() == nil && !isExceeded(); {
-				_, _ = c.Commit(ctx, client.NewTxn().Put(key, nil).Get(keys[0]).Get(keys[1]).Get(keys[2])) // A refusal is acceptable.
+	var clients sync.WaitGroup
+	for clientIndex := range clientCount {
+		clients.Go(func() {
+			for ctx.Err() == nil && !isExceeded() {
+				transaction := client.NewTxn()
+				if clientIndex%2 == 0 {
+					for index, key := range keys[:3] {
+						transaction.Put(load.FindKey(fmt.Sprint("order", clientIndex, index), index%2), value).Get(key)
+					}
+				} else {
+					for _, key := range keys {
+						transaction.Get(key)
+					}
+				}
+				_, _ = c.Commit(ctx, transaction) // A refusal is acceptable.
 			}
 		})
 	}
-	writers.Wait()
+	clients.Wait()
 	var violation error
 	if isExceeded() {
 		violation = fmt.Errorf("the resident memory of a node exceeded %d MiB", budgetMiB)
