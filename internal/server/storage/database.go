@@ -76,6 +76,9 @@ const databaseFormat = pebble.FormatFlushableIngestExcises
 // indexBlockBytes holds eight of the longest keys. Each read loads the top-level index of a table, which has one key per index block.
 const indexBlockBytes = 8 * txn.MaxKeyBytes
 
+// dataBlockBytes exceeds the longest key, so that long keys share a block, their common prefix and one entry of the index.
+const dataBlockBytes = txn.MaxKeyBytes + 512
+
 func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	options := &pebble.Options{
 		FS:                 disk,
@@ -110,6 +113,8 @@ func newDatabaseOptions(disk *guardedFS, budget memoryBudget) *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].IndexBlockSize = indexBlockBytes
+	// Above the threshold, Pebble ends a block before a key that would not fit without prefix compression.
+	options.Levels[0].BlockSize, options.Levels[0].BlockSizeThreshold = dataBlockBytes, 100
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	options.Experimental.ReadSamplingMultiplier = -1
 	// The kernel's own readahead may be many MiB for each level of a scan.

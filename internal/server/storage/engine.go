@@ -80,6 +80,8 @@ type engine struct {
 	viewMutex sync.Mutex
 	views     map[*View]struct{}
 
+	iterators *iteratorLimiter
+
 	rangeReadIsSlow atomic.Bool // It found many rows that were written since the last seal.
 	sparseRanges    chan pebble.KeyRange
 	flushRequested  chan struct{}
@@ -97,6 +99,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
 		stopping: ctx.Done(), stopWorkers: stopWorkers, sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
 	}
+	e.iterators = newIteratorLimiter(int64(budget.blockCacheBytes))
 	e.pacer = newCompactionPacer(disk, e.stopping)
 	e.databaseOptions.FS, e.databaseOptions.CompactionConcurrencyRange = e.pacer, e.pacer.getConcurrencyRange
 	e.databaseOptions.MaxOpenFiles, _ = splitOpenFiles(options.OpenTableCount)
@@ -140,6 +143,7 @@ func openEngine(disk *guardedFS, directory string, inventory *inventory, options
 	}
 	e.pacer.isPacing.Store(true)
 	e.workers.Go(e.runPacer)
+	e.workers.Go(func() { e.runIndexMonitor(ctx) })
 	appliedTime, mayHoldGarbage := e.applied.AppliedSlot.GetEndTime(), e.durable.AppliedSlot > 0 && e.durable.Version == storeFormatVersion
 	e.workers.Go(func() {
 		e.buildResultFilter(appliedTime)

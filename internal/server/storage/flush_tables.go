@@ -23,6 +23,8 @@ const (
 	typicalIndexEntryBytes = 32
 	// maxIngestedTableBytes splits a shard that has more data.
 	maxIngestedTableBytes = 64 << 20
+	// maxIngestedTopLevelBytes bounds the top-level index of a table, which only long keys with a common prefix reach.
+	maxIngestedTopLevelBytes = 256 << 10
 	// After maxSeparateTableCount tables, periods share one. The IDs of callers with wrong clocks can fall in thousands.
 	maxSeparateTableCount = 16
 	// The files of a flush are synced concurrently, so that a busy disk delays it once and not once per file.
@@ -35,7 +37,6 @@ const (
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 	tables := tableSetWriter{engine: e, options: e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat())}
 	tables.options.Compression = sstable.NoCompression // Addresses do not compress, and results expire.
-	tables.options.BlockSizeThreshold = 1              // A block ends before a row that does not fit, even if it is 1% full.
 	tables.syncs.SetLimit(maxConcurrentSyncCount)
 	err := write(&tables)
 	tables.finishTable()
@@ -122,6 +123,7 @@ type tableSetWriter struct {
 	writer            *sstable.Writer
 	section           []byte // Of the last key.
 	tableBytes        int
+	topLevelBytes     *float64       // The estimated size of the table's top-level index.
 	syncs             errgroup.Group // Must succeed before the tables are ingested.
 	keepsValuesInline bool
 	address           []byte
@@ -170,10 +172,10 @@ func (w *tableSetWriter) writeAddress(key []byte, address rowAddress) error {
 // writeKey writes a deletion if value is empty. A table ends with its section,
 // because each key prefix compacts differently and each period expires by itself.
 func (w *tableSetWriter) writeKey(key, value []byte) error {
-	if w.writer == nil || !bytes.HasPrefix(key, w.section) || w.tableBytes >= maxIngestedTableBytes {
-		staysInTable := w.writer != nil && key[0] == w.section[0] && w.tableBytes < maxIngestedTableBytes && len(w.paths) >= maxSeparateTableCount
+	if w.writer == nil || !bytes.HasPrefix(key, w.section) || w.isTableFull() {
+		staysInTable := w.writer != nil && key[0] == w.section[0] && !w.isTableFull() && len(w.paths) >= maxSeparateTableCount
 		if w.section = append(w.section[:0], getSection(key)...); !staysInTable {
-			if err := w.startTable(); err != nil {
+			if err := w.startTable(key[0] == dataPrefix); err != nil {
 				return err
 			}
 		}
@@ -187,7 +189,7 @@ func (w *tableSetWriter) writeKey(key, value []byte) error {
 
 // writeRangeDeletions writes one table of ascending, disjoint ranges.
 func (w *tableSetWriter) writeRangeDeletions(ranges ...pebble.KeyRange) error {
-	if err := w.startTable(); err != nil {
+	if err := w.startTable(false); err != nil {
 		return err
 	}
 	for _, deleted := range ranges {
@@ -199,7 +201,11 @@ func (w *tableSetWriter) writeRangeDeletions(ranges ...pebble.KeyRange) error {
 	return nil
 }
 
-func (w *tableSetWriter) startTable() error {
+func (w *tableSetWriter) isTableFull() bool {
+	return w.tableBytes >= maxIngestedTableBytes || *w.topLevelBytes >= maxIngestedTopLevelBytes
+}
+
+func (w *tableSetWriter) startTable(hasDataRows bool) error {
 	w.finishTable()
 	e := w.engine
 	path := e.getScratchPath(fmt.Sprintf("%s%d.sst", w.namePrefix, len(w.paths)))
@@ -207,7 +213,12 @@ func (w *tableSetWriter) startTable() error {
 	if err != nil {
 		return err
 	}
-	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), w.options)
+	options := w.options
+	if !hasDataRows {
+		options.BlockSizeThreshold = 1 // A block ends before a row that does not fit, even if it is 1% full.
+	}
+	w.topLevelBytes = trackTopLevelBytes(&options)
+	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	w.paths, w.tableBytes = append(w.paths, path), 0
 	return nil
 }

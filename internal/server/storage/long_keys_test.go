@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,4 +39,57 @@ func TestTopLevelIndexOfLongKeysWithACommonPrefixIsSmall(t *testing.T) {
 		require.GreaterOrEqual(t, keyBytes, uint64(keyCount*txn.MaxKeyBytes))
 		require.Less(t, indexBytes, keyBytes/5)
 	}
+}
+
+// flushLongKeys flushes keys of the maximum length that differ only in their last suffixBytes, and returns the tables of DataSpace.
+func flushLongKeys(t *testing.T, keyCount, suffixBytes int) (*engine, []pebble.SSTableInfo) {
+	options, batch, random := newTestOptions(vfs.NewMem()), &state.WriteBatch{AppliedSlot: 1}, newRandom(1)
+	options.MemoryBytes = 512 << 20
+	for range keyCount {
+		key := fmt.Sprintf("{a}%0*d%s", txn.MaxKeyBytes-3-suffixBytes, 0, generateBytes(random, suffixBytes))
+		batch.Entries = append(batch.Entries, state.Entry{Key: key, Value: []byte("v"), Version: 1})
+	}
+	store := openTestStorage(t, options).Store
+	applyBatch(t, store, batch)
+	require.NoError(t, store.Flush())
+	e := store.engine.Load()
+	levels, err := e.database.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(dataKeys.Start, dataKeys.End))
+	require.NoError(t, err)
+	require.NotEmpty(t, slices.Concat(levels...))
+	return e, slices.Concat(levels...)
+}
+
+func TestLongKeysShareDataBlocks(t *testing.T) {
+	_, tables := flushLongKeys(t, 1000, 8)
+	require.Less(t, tables[0].Properties.NumDataBlocks, tables[0].Properties.NumEntries/10)
+}
+
+func TestFlushBoundsTheTopLevelIndexOfEachTable(t *testing.T) {
+	_, tables := flushLongKeys(t, 4000, 600)
+	for _, table := range tables {
+		require.Less(t, table.Properties.TopLevelIndexSize, uint64(maxIngestedTopLevelBytes*5/4))
+	}
+}
+
+func TestReadsWaitForTheMemoryOfTopLevelIndexes(t *testing.T) {
+	e, tables := flushLongKeys(t, 1000, 600)
+	require.Eventually(t, func() bool { return e.iterators.bytesPerIterator.Load() > 0 }, time.Minute, time.Millisecond)
+	require.EqualValues(t, tables[0].Properties.TopLevelIndexSize, e.iterators.bytesPerIterator.Load())
+	require.True(t, e.iterators.memory.TryAcquire(e.iterators.maxBytes))
+	finished := make(chan error, 1)
+	go func() { finished <- e.readRange(&state.RangeRead{Prefix: "{a}", MaxRows: 1, MaxBytes: 1}) }()
+	// TryAcquire fails while there is a waiter.
+	require.Eventually(t, func() bool { return !e.iterators.memory.TryAcquire(0) || len(finished) > 0 }, time.Minute, time.Millisecond)
+	require.Empty(t, finished)
+	e.iterators.releaseMemory(e.iterators.maxBytes)
+	require.NoError(t, <-finished)
+	require.True(t, e.iterators.memory.TryAcquire(e.iterators.maxBytes))
+}
+
+func TestIteratorLimiterAdmitsTwoOversizedReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newIteratorLimiter(100)
+		limiter.bytesPerIterator.Store(1000)
+		require.EqualValues(t, 100, limiter.acquireMemory()+limiter.acquireMemory())
+	})
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"cmp"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -111,6 +112,9 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 func (e *engine) readThroughOrderedIndex(misses []*cacheMiss, results *missResults) error {
 	e.pacer.readCost.Add(pointReadCompactionBytes * int64(len(misses)))
 	e.orderedReadCount.Add(int64(len(misses)))
+	if slices.ContainsFunc(misses, func(miss *cacheMiss) bool { return miss.space == state.DataSpace }) {
+		defer e.iterators.releaseMemory(e.iterators.acquireMemory())
+	}
 	// The bottom level's filters are not used: they would not fit the block cache
 	// of a large store, and the point index has excluded most absent keys.
 	iterator, err := e.database.NewIter(nil)

@@ -15,7 +15,7 @@ import (
 const maxUnflushedRangeRows = 4096
 
 // readRange merges the unflushed rows with Pebble's. It holds no lock while it
-// searches either, so however long it takes, it delays no other request.
+// searches either, so however long it takes, it delays no other request, except through iteratorLimiter.
 func (e *engine) readRange(read *state.RangeRead) error {
 	upper := e.keys.appendKey(nil, state.DataSpace, read.Prefix)
 	lower := append(bytes.Clone(upper[:dataHeaderBytes]), max(read.Prefix, read.After+"\x00")...)
@@ -35,6 +35,7 @@ func (e *engine) readRange(read *state.RangeRead) error {
 		sendSignal(e.flushRequested)
 	}
 	defer e.rows.releasePin(e.rows.pinFiles())
+	defer e.iterators.releaseMemory(e.iterators.acquireMemory())
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
 		return err
