@@ -276,10 +276,7 @@ func (e *Executor) completeWrite() {
 // holds a deferred task.
 func (e *Executor) releaseMemory(write *pendingWrite) {
 	for i := 0; write.hasUnlistedMemory && i < len(write.tasks); i++ {
-		clear(write.tasks[i].keys)
-		clear(write.tasks[i].reports)
-		clear(write.tasks[i].program.Keys)
-		*write.tasks[i] = task{}
+		write.tasks[i].clearTask()
 	}
 	for _, memory := range write.memory {
 		e.freeMemory.putMemory(memory)
