@@ -48,3 +48,22 @@ func TestFirstCommitOfACollectionLooksUpOnlyTheKeysChangedDuringIt(t *testing.T)
 	require.Equal(t, []string{"key7"}, changedKeys)
 	newModel(earlier, later).requireEqual(t, store)
 }
+
+func TestCollectionCommitsEarlyOnlyIfTheFilterIsFull(t *testing.T) {
+	// Only a step that follows a commit clears the filter. The rows take three steps, and reach no other bound of a commit.
+	for changedCount, expectedCount := range map[int64]int64{maxChangedKeyCount - 1: maxChangedKeyCount - 1, maxChangedKeyCount: 0} {
+		fileSystem, signals := newPausingFS(vfs.NewMem(), "copyRows")
+		store := openTestStorage(t, newTestOptions(fileSystem)).Store
+		e := store.engine.Load()
+		waitUntil(e.hasCountedGarbage.Load) // The first collection would clear the filter too.
+		overwriteRows(t, store, newRandom(1).Perm(5000))
+		go func() {
+			<-signals
+			e.changedKeys.keyCount.Store(changedCount)
+			signals <- struct{}{}
+		}()
+		collectAllFiles(t, store)
+		require.Equal(t, expectedCount, e.changedKeys.keyCount.Load())
+		require.Len(t, readQueueKeys(t, store, 6000), 5000)
+	}
+}
