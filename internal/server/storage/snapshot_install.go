@@ -157,6 +157,10 @@ func (s *Store) replaceEngine() error {
 	if err := s.closeEngine(); err != nil {
 		return err
 	}
+	// A start would take an unmarked copy that an earlier release has received for the store of another data directory.
+	if err := s.inventory.createStoreMarker(incomingDirectoryName); err != nil {
+		return err
+	}
 	// A process that exited during the transfer may have left the manifest's rename unsynced.
 	if err := s.disk.syncDirectory(s.getIncomingPath()); err != nil {
 		return err
@@ -166,6 +170,14 @@ func (s *Store) replaceEngine() error {
 		return err
 	}
 	return s.openEngine()
+}
+
+// findStoreName returns the name of the subdirectory whose contents are the store after finishInstallation.
+func findStoreName(disk *guardedFS, directory string) (string, error) {
+	if isInstalling, err := disk.checkExists(disk.PathJoin(directory, installingDirectoryName)); !isInstalling {
+		return storeDirectoryName, err
+	}
+	return installingDirectoryName, nil
 }
 
 // finishInstallation makes a committed copy the store. It is idempotent.

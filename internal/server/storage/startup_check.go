@@ -59,16 +59,13 @@ func checkWasOpened(disk *guardedFS, directory string) (bool, error) {
 // checkStore returns an error if the ordered index has lost a flush. Pebble would take a damaged record for the end of
 // its manifest, or create a new database, and the files that only the lost flushes refer to would be deleted as garbage.
 func checkStore(disk *guardedFS, directory string, inventory *inventory, checkKey func(identity []byte, key string) error) error {
-	isInstalling, installingErr := disk.checkExists(disk.PathJoin(directory, installingDirectoryName))
+	storeName, nameErr := findStoreName(disk, directory)
 	wasOpened, err := checkWasOpened(disk, directory)
 	durableSlot := inventory.getContents().DurableSlot
-	if err := cmp.Or(installingErr, err); err != nil || !isInstalling && !inventory.hasIdentity.Load() && !wasOpened && durableSlot == 0 {
+	if err := cmp.Or(nameErr, err); err != nil || storeName == storeDirectoryName && !inventory.hasIdentity.Load() && !wasOpened && durableSlot == 0 {
 		return err
 	}
-	databasePath := disk.PathJoin(directory, storeDirectoryName, databaseDirectoryName)
-	if isInstalling {
-		databasePath = disk.PathJoin(directory, installingDirectoryName, databaseDirectoryName)
-	}
+	databasePath := disk.PathJoin(directory, storeName, databaseDirectoryName)
 	if slot, err := disk.readDiscardedSlot(disk.PathDir(databasePath)); err != nil || slot >= uint64(max(durableSlot, 1)) {
 		return err
 	}

@@ -60,7 +60,7 @@ func (s *Store) openEngine() error {
 	if err != nil {
 		return err
 	}
-	if err := s.inventory.createStoreMarker(); err != nil {
+	if err := s.inventory.createStoreMarker(storeDirectoryName); err != nil {
 		return errors.Join(err, e.close())
 	}
 	if e.applied.HasSkippedSlots {

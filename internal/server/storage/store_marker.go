@@ -16,10 +16,10 @@ import (
 // Nothing else in a store names its cluster or group, and the file needs no free block.
 const storeMarkerPrefix = "directory-"
 
-// listMarkedDirectories returns the paths of the store and of its parts, which can be copied separately.
-func (v *inventory) listMarkedDirectories() (paths []string) {
+// listMarkedDirectories returns the paths of the store in the subdirectory storeName and of its parts, which can be copied separately.
+func (v *inventory) listMarkedDirectories(storeName string) (paths []string) {
 	for _, name := range []string{"", databaseDirectoryName, rowDirectoryName, recordDirectoryName} {
-		paths = append(paths, v.disk.PathJoin(v.directory, storeDirectoryName, name))
+		paths = append(paths, v.disk.PathJoin(v.directory, storeName, name))
 	}
 	return paths
 }
@@ -40,9 +40,13 @@ func (v *inventory) listStoreMarkers(directory string) (storeIDs []string, _ err
 
 // checkStoreMarker refuses a store with any marker of another data directory. An inventory without an ID takes that of the store.
 func (v *inventory) checkStoreMarker() error {
+	storeName, err := findStoreName(v.disk, v.directory)
+	if err != nil {
+		return err
+	}
 	directoryID := v.getContents().DirectoryID
 	v.wasUnmarked = directoryID == "" // A marker then proves nothing.
-	for _, directory := range v.listMarkedDirectories() {
+	for _, directory := range v.listMarkedDirectories(storeName) {
 		storeIDs, err := v.listStoreMarkers(directory)
 		if err != nil {
 			return err
@@ -58,9 +62,9 @@ func (v *inventory) checkStoreMarker() error {
 	return nil
 }
 
-// createStoreMarker marks a store that is new, installed or from an earlier release.
-func (v *inventory) createStoreMarker() error {
-	for _, directory := range v.listMarkedDirectories() {
+// createStoreMarker marks the store in the subdirectory storeName, which is new, received or from an earlier release.
+func (v *inventory) createStoreMarker(storeName string) error {
+	for _, directory := range v.listMarkedDirectories(storeName) {
 		if storeIDs, err := v.listStoreMarkers(directory); err != nil {
 			return err
 		} else if len(storeIDs) > 0 {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -26,13 +27,44 @@ func TestStoreOfAnEarlierReleaseInAnUpgradedDirectoryIsRefused(t *testing.T) {
 	files := closedDirectory{}.addBatches(t, 2).files
 	maps.DeleteFunc(files, func(path string, _ []byte) bool { return strings.Contains(path, storeMarkerPrefix) })
 	fileSystem := createTree(t, files)
-	useDatabase(t, fileSystem, func(database *pebble.DB) {
-		stored, err := readMetadata(database)
-		require.NoError(t, err)
-		stored.Version = 3
-		value, err := json.Marshal(stored)
-		require.NoError(t, errors.Join(err, database.Set(metadataKey, value, pebble.NoSync)))
-	})
+	useDatabase(t, fileSystem, func(database *pebble.DB) { setFormatVersion(t, database, 3) })
 	_, err := Open(testDirectory, newTestOptions(fileSystem))
 	require.ErrorContains(t, err, "belongs to another data directory")
+}
+
+func setFormatVersion(t *testing.T, database *pebble.DB, version int) {
+	stored, err := readMetadata(database)
+	require.NoError(t, err)
+	stored.Version = version
+	value, err := json.Marshal(stored)
+	require.NoError(t, errors.Join(err, database.Set(metadataKey, value, pebble.NoSync), database.Flush()))
+}
+
+func TestInstallationOfASnapshotOfAnEarlierReleaseSurvivesCrashAtEveryWrite(t *testing.T) {
+	t.Parallel()
+	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 4, 100)
+	recorder := newCrashRecorder()
+	recorder.setEnabled(false)
+	target := openTestStorage(t, newTestOptions(recorder)).Store
+	applyBatch(t, target, batches[0])
+	_, err := receiveSnapshot(t, target, &testSource{store: source.Store})
+	require.NoError(t, errors.Join(err, target.Flush()))
+	staged, err := target.openStagedStore(target.transfer.Load())
+	require.NoError(t, err)
+	setFormatVersion(t, staged.database, 3)
+	require.NoError(t, staged.database.Close())
+
+	expected, installedCount := newModel(batches...), 0
+	recorder.setEnabled(true)
+	requireInstallation(t, target, expected)
+	recorder.setEnabled(false)
+	recorder.checkImages(t, func(recovered *Storage, _ int64) {
+		if recovered.Store.GetAppliedSlot() == batches[0].AppliedSlot {
+			installSnapshot(t, source.Store, recovered.Store)
+		} else {
+			installedCount++
+		}
+		expected.requireEqual(t, recovered.Store)
+	})
+	require.Positive(t, installedCount)
 }
