@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/state"
@@ -80,4 +81,19 @@ func TestCopiesOfRowsAreNoLargerThanTheOriginals(t *testing.T) {
 	collectAllFiles(t, storage.Store)
 	require.Positive(t, storage.GetMetrics().CollectedBytes)
 	require.LessOrEqual(t, storage.GetMetrics().CollectedBytes, maxBytes)
+}
+
+func TestDiskThatIsLowOnSpaceHasRoomToCopyItsLargestRowFile(t *testing.T) {
+	for totalBytes := int64(1 << 30); totalBytes <= 64<<40; totalBytes *= 2 {
+		space := diskSpace{totalBytes: totalBytes}
+		space.availableBytes = space.getLowSpaceBytes() * 3 / 4 // Writes in flight and deletions have taken the rest.
+		files := &rowFiles{minFileBytes: new(Options).getMinGarbageBytes(space) / 32}
+		files.totalBytes.Store(totalBytes - space.availableBytes)
+		fileBytes := int64(files.getMaxPageCount()) * rowPageBytes
+		for _, rowBytes := range []int64{32, 4000} {
+			victim := &fileUsage{totalBytes: fileBytes, garbageBytes: fileBytes / 20, tally: rowTally{rowCount: fileBytes / rowBytes, rowBytes: fileBytes}}
+			c := &collection{victims: []*fileUsage{victim}}
+			assert.Positive(t, c.limitVictims(space), "disk of %d GiB, rows of %d bytes", totalBytes>>30, rowBytes)
+		}
+	}
 }

@@ -15,6 +15,9 @@ const (
 	// The rest is for the writes in flight, for deletions, and for the compactions that follow them.
 	lowSpacePercent                    = 4
 	minLowSpaceBytes, maxLowSpaceBytes = 32 << 20, 1 << 30
+	// A large disk is low on space below lowSpaceRowFileCount of the largest row files that it can have. A collection uses
+	// half of the free space, and a copy of small rows takes twice their size, so this is twice what one file needs.
+	lowSpaceRowFileCount = 8
 
 	spaceCheckInterval      = 100 * time.Millisecond
 	compactionRetryInterval = time.Second
@@ -32,12 +35,15 @@ func (g *guardedFS) measureSpace(path string) diskSpace {
 }
 
 func (s diskSpace) getLowSpaceBytes() int64 {
-	return min(max(s.totalBytes/100*lowSpacePercent, minLowSpaceBytes), maxLowSpaceBytes, s.totalBytes/5)
+	collectionBytes := lowSpaceRowFileCount * min(s.totalBytes/targetRowFileCount, rowPageBytes<<slotPageBits)
+	return max(min(max(s.totalBytes/100*lowSpacePercent, minLowSpaceBytes), maxLowSpaceBytes, s.totalBytes/5), collectionBytes)
 }
 
 // getFlushBytes returns the size of the records at which a flush is due. Only a flush
 // frees them and their part of the vote log, so they must never fill the disk.
-func (s diskSpace) getFlushBytes() int64 { return cmp.Or(s.getLowSpaceBytes(), maxLowSpaceBytes) / 8 }
+func (s diskSpace) getFlushBytes() int64 {
+	return cmp.Or(min(s.getLowSpaceBytes(), maxLowSpaceBytes), maxLowSpaceBytes) / 8
+}
 
 // isLowOnSpace reports whether a write waits for space, or the last sample was below getLowSpaceBytes.
 func (g *guardedFS) isLowOnSpace() bool {
