@@ -8,5 +8,8 @@ It then waited for that store's writes, which waited for space, and without a re
 **Fix.** The check is made once, between two steps of execution, and no step follows it. Durable slots do not fall, so its result stays valid.
 
 A difference without a majority that is reported in those 100 ms still keeps the store, which may be the only correct one. That node then waits for space.
+This stays open: a discard regardless would give up data for the availability of one node, and a successor needs a durable store.
+A difference that was known before the request had the same effect, because the redundant slot follows only with the next view. The request now checks for it.
 
-**Test.** `server.TestRequestedDiscardIsFinal`.
+**Tests.** `server.TestRequestedDiscardIsFinal` and `TestReplicaWithADisputedStoreDoesNotStopForADiscard`.
+`TestReplicaHasASuccessorIfADisputeFollowsItsDiscardRequest` is expected to fail.

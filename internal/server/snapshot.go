@@ -85,13 +85,13 @@ func (r *replica) planErasureDiscard() (isDue bool) {
 	return isDue
 }
 
-// requestDiscard stops r for a discard of its store if isPermitted, and reports that. No batch follows the check. It must
+// requestDiscard stops r for a discard of its undisputed store if isPermitted, and reports that. No batch follows the check. It must
 // be final, because a stopped replica whose writes wait for space neither ends nor learns of a later redundant slot.
 func (r *replica) requestDiscard(isPermitted func() bool) bool {
 	execution := r.runners[protocol.RoleExecution]
 	execution.stepMutex.Lock()
 	defer execution.stepMutex.Unlock()
-	if isPermitted() {
+	if !r.server.isStoreDisputed() && isPermitted() {
 		r.needsDiscard.Store(true)
 		r.requestStop()
 	}

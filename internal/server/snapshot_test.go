@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 func openWithSilentPeers(t *testing.T) *Server {
@@ -73,4 +75,47 @@ func TestRequestedDiscardIsFinal(t *testing.T) {
 	require.Equal(t, steppedAt, execution.steppedAt, "a step after the check may write a slot that is not redundant")
 	require.True(t, store.IsDiscarded())
 	require.EqualValues(t, 10, store.GetAppliedSlot())
+}
+
+func disputeStore(s *Server) {
+	s.changeScrubFile(func(file *scrubFile) {
+		file.FirstSlot, file.Mismatches = 5, []shardMismatch{{Replicas: []string{s.options.NodeName}, Slot: 5}}
+	})
+}
+
+// The redundant slot reflects a dispute only from the next view on.
+func TestReplicaWithADisputedStoreDoesNotStopForADiscard(t *testing.T) {
+	r := &replica{server: &Server{options: Options{NodeName: "a"}}}
+	r.runners[protocol.RoleExecution] = new(roleRunner)
+	r.server.scrub.file.Store(new(scrubFile))
+	disputeStore(r.server)
+	require.False(t, r.requestDiscard(func() bool { return true }))
+	require.False(t, r.stopping.Load())
+}
+
+func TestReplicaHasASuccessorIfADisputeFollowsItsDiscardRequest(t *testing.T) {
+	s, stopped := openWithSilentPeers(t), make(chan error, 1)
+	_, err := s.storage.Store.Apply(&state.WriteBatch{AppliedSlot: 10})
+	require.NoError(t, err)
+	go func() { stopped <- s.runReplicas(s.replicaContext, ordering.Standing{}) }()
+	require.Eventually(t, func() bool { return s.replica.Load() != nil }, time.Minute, time.Millisecond)
+
+	r := s.replica.Load()
+	r.storeWriter.workers.Add(1) // A write that waits for space.
+	require.True(t, r.requestDiscard(func() bool {
+		disputeStore(s)
+		return true
+	}))
+	var violation error
+	if time.Sleep(time.Second); s.replica.Load() == r {
+		violation = errors.New("no replica runs while a write waits for space")
+	}
+	r.storeWriter.workers.Done()
+	require.Eventually(t, func() bool { return s.replica.Load() != r }, time.Minute, time.Millisecond)
+	s.fail(nil)
+	require.NoError(t, <-stopped)
+	s.background.Wait()
+	require.NoError(t, s.transport.Close())
+	require.False(t, s.storage.Store.IsDiscarded(), "the store may hold the only correct copy of a row")
+	knownbug.ExpectFailure(t, "abandoned_discard", violation)
 }
