@@ -34,3 +34,9 @@ func (s *Service) SetMaxHandlerCount(count int64) { s.freeHandlerCount.Store(cou
 
 // SetMaxMessageWait must not run during an upload.
 func (s *Service) SetMaxMessageWait(wait time.Duration) { s.memory.maxMessageWait = wait }
+
+// FillBulkMessages reserves all memory for large bulk messages until the returned function is called.
+func (s *Service) FillBulkMessages() (releaseMemory func(), ok bool) {
+	reserved, ok := s.bulkMemory.largeMessages.tryReserve(s.bulkMemory.largeMessages.capacity)
+	return reserved.releaseMemory, ok
+}

@@ -111,6 +111,7 @@ func (r *rpc) reserveMessage(byteCount int64, compressedBytes int, waitTime *tim
 	case messageBytes <= streamWindowBytes:
 		return nil, nil
 	}
+	defer r.stream.startKeepalives()()
 	reserved, ok := r.getMemoryBudget().reserveMessageMemory(r.ctx, messageBytes, int(byteCount)+compressedBytes, streamWindowBytes+compressedBytes, waitTime)
 	if !ok {
 		return nil, errNoMemory

@@ -18,9 +18,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding/gzip"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
+	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
 // stallingConn stops sending after remainingBytes, until resumed is closed.
@@ -129,4 +132,22 @@ func TestBodyThatTimesOutIsRetryable(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusServiceUnavailable, response.StatusCode)
+}
+
+func TestBulkStreamGetsKeepalivesWhileItsMessageWaitsForMemory(t *testing.T) {
+	node := startNode(t, time.Hour, apitest.CommitCall)
+	releaseMemory, ok := node.service.FillBulkMessages()
+	require.True(t, ok)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), txn.PriorityHeader, txn.BulkPriority), 20*time.Second)
+	defer cancel()
+	stream, err := pb.NewForestampClient(node.channel).CommitStream(ctx)
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Tag: 1, Request: newLargeWrite()}}}))
+	for range 3 { // The first message names the node.
+		message, err := stream.Recv()
+		require.NoError(t, err)
+		require.Empty(t, message.Replies)
+	}
+	releaseMemory()
+	require.Nil(t, receiveReplies(t, stream, 1)[1].GetError())
 }
