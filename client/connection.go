@@ -123,6 +123,7 @@ func (c *Client) getDialOptions(e *endpoint) []grpc.DialOption {
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(observedCredentials{transport, func() { e.lastReadAt.Store(int64(c.getTime())) }}),
+		grpc.WithKeepaliveParams(c.getKeepaliveParameters()),
 		grpc.WithNoProxy(),
 		grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(apicodec.WindowBytes),

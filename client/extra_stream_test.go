@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
 )
@@ -37,4 +38,42 @@ func TestExtraStreamToAnotherClusterEndsTheSession(t *testing.T) {
 	case <-time.After(20 * time.Second):
 		require.Fail(t, "the session has streams to two clusters")
 	}
+}
+
+// blackHoleConn discards its writes while isDropping is set.
+type blackHoleConn struct {
+	net.Conn
+	isDropping atomic.Bool
+}
+
+func (c *blackHoleConn) Write(data []byte) (int, error) {
+	if c.isDropping.Load() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestBlackHoledStreamEndsWhileAnotherStreamAnswers(t *testing.T) {
+	t.Parallel()
+	server := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Handle: apitest.CommitCall})
+	var lastConn atomic.Pointer[blackHoleConn]
+	c, err := New(Options{Endpoints: []string{server.Address}, AttemptTimeout: time.Second, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		wrapped := &blackHoleConn{Conn: conn}
+		lastConn.Store(wrapped)
+		return wrapped, err
+	}})
+	require.NoError(t, err)
+	defer c.Close()
+	require.NoError(t, c.WaitUntilConnected(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+	defer cancel()
+	go func() {
+		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+			c.CommitAsync(NewTxn().Put("key", []byte("value")), func(*Result, error) {})
+		}
+	}()
+	err = c.runStream(ctx, c.endpoints[0], func(apicodec.Header) { lastConn.Load().isDropping.Store(true) })
+	require.NoError(t, ctx.Err(), "the stream is still open")
+	require.Error(t, err)
 }

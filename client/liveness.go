@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
 )
 
 // maxTransferTimePerByte is the slowest rate that a node accepts: 5 s per MiB.
@@ -20,6 +21,12 @@ func (c *Client) getPongTimeout(e *endpoint) time.Duration {
 	}
 	transferTime := time.Duration(byteCount) * maxTransferTimePerByte
 	return max(connectionTimeout, min(connectionTimeout+transferTime, c.options.AttemptTimeout))
+}
+
+// getKeepaliveParameters makes gRPC close one silent connection, which the session's pings miss while its other
+// streams answer. Time exceeds the interval of those pings, so a session with one stream sends no others.
+func (c *Client) getKeepaliveParameters() keepalive.ClientParameters {
+	return keepalive.ClientParameters{Time: idlePingInterval + 2*idleTickInterval, Timeout: max(connectionTimeout, c.options.AttemptTimeout)}
 }
 
 // isReceiving reports whether a pong may be queued behind a message that is arriving or being handled.
