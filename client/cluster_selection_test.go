@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,4 +86,23 @@ func TestNewClientRefusesAddressesOfTwoClusters(t *testing.T) {
 	_, err = c.Put(t.Context(), "key", nil)
 	require.ErrorIs(t, err, client.ErrNotCommitted)
 	require.ErrorContains(t, err, "a:1 last led to cluster first; b:1 last led to cluster second")
+}
+
+func TestFirstCallThroughAFallbackWaitsForTheOtherFallbacks(t *testing.T) {
+	var table addressTable
+	table.assignAddress(t, "fallback:1", "first")
+	startedAt := time.Now()
+	c := connectClient(t, client.Options{Endpoints: []string{"down:1"}, FallbackEndpoints: []string{"fallback:1", "silent:1"}, AttemptTimeout: time.Minute,
+		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+			switch address {
+			case "fallback:1":
+				return table.dialNode(ctx, address)
+			case "silent:1":
+				<-ctx.Done()
+			}
+			return nil, syscall.ECONNREFUSED
+		}})
+	_, err := c.Put(t.Context(), "key", nil)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, time.Since(startedAt), 250*time.Millisecond)
 }

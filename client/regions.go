@@ -102,10 +102,15 @@ func convertToBit(flag bool) int {
 	return 0
 }
 
-// isStarting reports whether the first connection to one of Endpoints may be imminent.
+// isStarting reports whether the first connection to one of Endpoints may be imminent, or to a fallback while none of those has one.
 func (c *Client) isStarting(now time.Duration) bool {
-	return now < startTimeout &&
-		slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return !e.isFallback && !e.isConnected && e.connectionErr == nil })
+	if now >= startTimeout {
+		return false
+	}
+	hasLocal := slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return !e.isFallback && e.isConnected })
+	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
+		return (!e.isFallback || !hasLocal) && !e.isConnected && e.connectionErr == nil
+	})
 }
 
 // isUsable reports whether e is expected to meet the contract. Calls go to the

@@ -72,3 +72,15 @@ class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
                 started_at = time.monotonic()
                 await client.commit(WRITE)
                 self.assertGreater(time.monotonic() - started_at, 0.2)
+
+    async def test_first_call_through_a_fallback_waits_for_the_other_fallbacks(self) -> None:
+        node = MovingNode(pb.Node(name="0", cluster_id="first"))
+        await node.server.start()
+        self.addAsyncCleanup(node.server.stop, None)
+        with socket.create_server(("127.0.0.1", 0)) as silent, socket.socket() as refusing:
+            refusing.bind(("127.0.0.1", 0))
+            options = Options(attempt_timeout=60, fallback_endpoints=[node.address, f"127.0.0.1:{silent.getsockname()[1]}"])
+            started_at = time.monotonic()
+            async with AsyncClient([f"127.0.0.1:{refusing.getsockname()[1]}"], options) as client:
+                await client.commit(WRITE)
+                self.assertGreater(time.monotonic() - started_at, 0.2)

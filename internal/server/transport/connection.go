@@ -125,6 +125,9 @@ func (c *connection) runConnection() {
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
+	if bulk := c.peer.bulk.socket; c == &c.peer.primary && c.socket != nil && bulk != nil {
+		bulk.close() // It would outlast a partition, and then wait for a retransmission timer that has backed off.
+	}
 	transport.counters.droppedFrames.Add(uint64(len(c.queue)))
 	c.addQueuedBytes(-c.queuedBytes)
 	c.socket, c.isDialing, c.isWriting, c.queue = nil, false, false, nil

@@ -231,6 +231,21 @@ func TestConnectionWithoutProgressIsReplaced(t *testing.T) {
 	})
 }
 
+// After a partition, its retransmission timer would delay large batches for as long again.
+func TestBulkConnectionEndsWithThePrimaryOne(t *testing.T) {
+	cluster := newTestCluster(t, 3, 1)
+	sender := cluster.startNodes()[0]
+	for _, isBulk := range []bool{false, true} {
+		sender.Send(1, []byte("x"), isBulk)
+		cluster.receiveFrame(1)
+	}
+	sender.peers[1].mutex.Lock()
+	primary := sender.peers[1].primary.socket
+	sender.peers[1].mutex.Unlock()
+	primary.close()
+	waitUntil(t, func() bool { return sender.GetStats().ConnectionCount == 0 })
+}
+
 func TestCorruptFrameClosesConnection(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	receiver := cluster.startNode(1)

@@ -52,8 +52,10 @@ class Router:
         """Return the best connected one of candidates, and start the monitor."""
         self._has_new_call = True
         self._monitor_signal.set()
-        if self._total_tick_duration < _START_TIMEOUT and any(node.is_first_connection_pending and not node.is_fallback for node in self.nodes):
-            return None
+        if self._total_tick_duration < _START_TIMEOUT:
+            has_local = any(node.is_connected and not node.is_fallback for node in self.nodes)
+            if any(node.is_first_connection_pending and not (node.is_fallback and has_local) for node in self.nodes):
+                return None
 
         def get_cost(node: Node) -> tuple[float, ...]:
             latency = self._get_region_latency(node.identity.region) if node.is_fallback else 0
