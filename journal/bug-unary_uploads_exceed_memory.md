@@ -7,6 +7,7 @@
 **Fix.** Such a message reserves its size from a pool of its own while it arrives, or is refused. The pools for calls would have let slow uploads delay other clients.
 One message per connection is exempt, so no other client can cause the refusal of a lone call or of the Go client's stream. The same burst peaked at 520 MiB, and 476 calls committed (one run).
 
-**Cost.** A connection can upload about 200 messages of 125 KB at once with the default budget. The exemption is bounded only by the limit on connections.
+**Cost.** A connection can upload about 200 messages of 125 KB at once with the default budget. The exemption was bounded only by the limit on connections,
+and two connections could fill the pool; see [the later fix](bug-slow_uploads_refuse_small_puts.md).
 
 **Test.** `api.TestConcurrentSmallUploadsAreBounded`.

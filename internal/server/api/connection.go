@@ -36,7 +36,6 @@ type connection struct {
 func (c *connection) registerWithService(s *Service) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.uploads.pool = s.memory.smallUploads.newChildPool(s.memory.smallUploads.capacity * 3 / 4)
 	if c.shares = s.memory.newConnectionShares(); !c.isClosed {
 		c.service = s
 		s.replySenders.Store(c, c.id)

@@ -8,13 +8,50 @@ func (s *Service) SetTransferTimeout(timeout time.Duration) { s.transferTimeout 
 // IsMemoryFree reports whether the Service has no reservation.
 func (s *Service) IsMemoryFree() bool {
 	for _, pool := range []*memoryPool{s.memory.largeMessages, s.memory.mediumMessages, s.memory.calls, s.memory.results, s.memory.smallResults, s.memory.waiting,
-		s.memory.slowUploads, s.memory.conversions, s.memory.largeCalls, s.memory.smallUploads} {
+		s.memory.slowUploads, s.memory.conversions, s.memory.largeCalls, s.memory.streamUploads} {
 		reserved, ok := pool.tryReserve(pool.capacity)
 		if reserved.releaseMemory(); !ok {
 			return false
 		}
 	}
-	return true
+	return s.GetSmallUploadBytes() == 0
+}
+
+// GetSmallUploadBytes returns the used bytes of the pool smallUploads.
+func (s *Service) GetSmallUploadBytes() int {
+	s.memory.smallUploads.mutex.Lock()
+	defer s.memory.smallUploads.mutex.Unlock()
+	return s.memory.smallUploads.usedBytes
+}
+
+// FillSmallUploads fills the pool smallUploads with one buffer of 16 KiB for each of many owners.
+func (s *Service) FillSmallUploads() {
+	for range s.memory.smallUploads.capacity >> 14 {
+		s.memory.smallUploads.allocateBuffer(new(uploadOwner), 1<<14)
+	}
+}
+
+// FillStreamUploads reserves the whole pool streamUploads, and reports whether that was free.
+func (s *Service) FillStreamUploads() bool {
+	_, ok := s.memory.streamUploads.tryReserve(s.memory.streamUploads.capacity)
+	return ok
+}
+
+// DisableSmallUploads fills the pool smallUploads with nothing that can be revoked.
+func (s *Service) DisableSmallUploads() {
+	s.memory.smallUploads.mutex.Lock()
+	defer s.memory.smallUploads.mutex.Unlock()
+	s.memory.smallUploads.usedBytes += s.memory.smallUploads.capacity
+}
+
+// CountSmallBodies returns how many messages of up to streamWindowBytes are being read.
+func (s *Service) CountSmallBodies() (bodyCount int) {
+	for sender := range s.replySenders.Range {
+		if c, ok := sender.(*connection); ok {
+			bodyCount += int(c.uploads.bodyCount.Load())
+		}
+	}
+	return bodyCount
 }
 
 // HasWaitingLargeMessage reports whether a message waits for the pool largeMessages.

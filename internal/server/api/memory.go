@@ -32,9 +32,10 @@ type memoryBudget struct {
 	callPools
 	// waiting holds what the RPCs that wait for a message pool or for calls have buffered.
 	// Nothing waits for it: a request that does not fit is refused.
-	waiting *memoryPool
-	// smallUploads holds messages that fit the stream window while they arrive. Nothing waits for it.
-	smallUploads *memoryPool
+	waiting      *memoryPool
+	smallUploads *uploadPool
+	// streamUploads holds stream messages that fit the stream window while they arrive. One that gets no memory becomes a splitMessage.
+	streamUploads *memoryPool
 	// maxMessageWait bounds the wait for a message pool.
 	maxMessageWait time.Duration
 }
@@ -68,7 +69,7 @@ func newMemoryBudget(byteCount int) memoryBudget {
 	b := memoryBudget{
 		largeMessages: newMemoryPool(byteCount / 8), mediumMessages: newMemoryPool(byteCount / 32), waiting: newMemoryPool(byteCount * 7 / 32),
 		slowUploads: newMemoryPool(byteCount / 8), conversions: newMemoryPool(byteCount / 32), maxMessageWait: defaultMaxMessageWait,
-		smallUploads: newMemoryPool(byteCount * 3 / 8),
+		smallUploads: &uploadPool{capacity: byteCount * 5 / 16, owners: map[*uploadOwner]struct{}{}}, streamUploads: newMemoryPool(byteCount / 16),
 	}
 	b.callPools = callPools{calls: newMemoryPool(byteCount * 5 / 16), results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32)}
 	b.slowUploads.parent, b.largeCalls = b.waiting, b.calls.newChildPool(b.calls.capacity*3/4)

@@ -35,6 +35,7 @@ type rpc struct {
 	serverStream grpc.ServerStream
 	reader       messageReader
 	header       [5]byte
+	split        splitMessage
 	// The connection's mutex guards these.
 	queuedMessages []*outputMessage // Oldest first.
 	sendTimer      *time.Timer
@@ -72,16 +73,22 @@ func (r *rpc) closeConnection() { r.service.closeConnection(r.connection.remote)
 // receiveMessage returns the next message, to whose memory the caller then has a
 // reference. Its errors are io.EOF, errNoMemory and those that end an RPC.
 func (r *rpc) receiveMessage() (received message, err error) {
+	if r.split.remainingBytes > 0 {
+		return r.receivePart()
+	}
 	if err := r.readMessageHeader(); err != nil {
 		return message{}, err
 	}
 	isCompressed, byteCount := r.header[0] != 0, int64(binary.BigEndian.Uint32(r.header[1:]))
 	if received.memory, err = r.reserveMessage(byteCount, 0, &received.waitTime); err == nil && received.memory == nil {
-		received.data, err = r.readSmallBody(int(byteCount))
+		if received.data, err = r.readSmallBody(int(byteCount)); err == errNoMemory && r.stream != nil && !isCompressed {
+			r.split = r.newSplitMessage(int(byteCount))
+			return r.receivePart()
+		}
 	}
 	if err == errNoMemory {
 		defer r.startTransferTimer(int(byteCount)).Stop()
-		return r.refuseMessage(&bodyReader{r.reader, int(byteCount)}, isCompressed)
+		return r.refuseMessage(r.newBodyReader(int(byteCount)), isCompressed)
 	} else if err != nil {
 		return message{}, err
 	}
@@ -146,6 +153,11 @@ type bodyReader struct {
 	remainingBytes int
 }
 
+// newBodyReader returns a bodyReader whose reads count as progress of the connection's uploads.
+func (r *rpc) newBodyReader(byteCount int) io.Reader {
+	return io.TeeReader(&bodyReader{r.reader, byteCount}, &r.connection.uploads)
+}
+
 func (b *bodyReader) Read(buffer []byte) (int, error) {
 	if b.remainingBytes == 0 {
 		return 0, io.EOF
@@ -196,6 +208,8 @@ func (r *rpc) readBuffers(byteCount int) (mem.BufferSlice, error) {
 }
 
 func (r *rpc) readBody(byteCount int) ([]byte, error) {
+	r.connection.uploads.largeBodyCount.Add(1)
+	defer r.connection.uploads.largeBodyCount.Add(-1)
 	buffers, err := r.readBuffers(byteCount)
 	if err != nil {
 		return nil, err
