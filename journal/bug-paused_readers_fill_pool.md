@@ -25,4 +25,4 @@ One run each on a node with the default budget, with four HTTP clients that requ
 So have those of a slow reader that takes its data in bursts over 500 ms apart, as it may behind a proxy with large buffers.
 
 **Tests.** `TestTwoPausedClientsLeaveMemoryForLargeResults`, `TestManyPausedClientsLeaveMemoryForLargeResults`,
-`TestPausedClientsKeepTheirConnectionsWhileNoOtherWaits`, `TestConnectionLimiterClosesOnlyListedConnectionsThatSendNothing`.
+`TestPausedClientsKeepTheirConnectionsWhileNoOtherWaits`, `TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink`.

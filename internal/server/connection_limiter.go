@@ -138,7 +138,7 @@ func (c *connectionLimiter) closeStalledConnections(ids map[api.ConnectionID]boo
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for connection := range c.connections {
-		if ids[api.GetConnectionID(connection)] && getSendIdleTime(connection) >= time.Since(cutoff) {
+		if ids[api.GetConnectionID(connection)] && (getSendIdleTime(connection) >= time.Since(cutoff) || isSendQueueEmpty(connection)) {
 			c.closeConnection(connection)
 		}
 	}

@@ -25,6 +25,12 @@ func getSendIdleTime(connection *net.TCPConn) time.Duration {
 	return 0
 }
 
+// isSendQueueEmpty reports whether the kernel has transmitted all data that was written to connection.
+func isSendQueueEmpty(connection *net.TCPConn) bool {
+	info := readTCPInfo(connection)
+	return info != nil && info.Notsent_bytes == 0
+}
+
 // readTCPInfo returns nil for a closed connection.
 func readTCPInfo(connection *net.TCPConn) (info *unix.TCPInfo) {
 	if socket, err := connection.SyscallConn(); err == nil {

@@ -10,14 +10,14 @@ import (
 	"github.com/forestamp/forestamp/internal/server/api"
 )
 
-func TestConnectionLimiterClosesOnlyListedConnectionsThatSendNothing(t *testing.T) {
+func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing.T) {
 	const stallTime = 200 * time.Millisecond
 	limiter := newConnectionLimiter(16)
 	defer limiter.closeConnections(false)
 	listener, err := limiter.openListener("127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
-	var dialed, accepted [3]net.Conn
+	var dialed, accepted [4]net.Conn
 	for index := range accepted {
 		dialed[index], err = net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
@@ -25,17 +25,29 @@ func TestConnectionLimiterClosesOnlyListedConnectionsThatSendNothing(t *testing.
 		accepted[index], err = listener.Accept()
 		require.NoError(t, err)
 	}
-	unlisted, sending, stalled := accepted[0], accepted[1], accepted[2]
+	unlisted, sending, stalled, drained := accepted[0], accepted[1], accepted[2], accepted[3]
+	data := make([]byte, 64<<20)
+	fillSendQueue := func(connection net.Conn) {
+		go func() { _, _ = connection.Write(data) }() // It fails when the connection closes.
+		require.Eventually(t, func() bool {
+			info := readTCPInfo(connection.(*net.TCPConn))
+			return info.Notsent_bytes > info.Snd_wnd && info.Unacked == 0
+		}, time.Minute, time.Millisecond)
+	}
+	fillSendQueue(stalled)
 	require.Eventually(t, func() bool { return getSendIdleTime(stalled.(*net.TCPConn)) > 2*stallTime }, time.Minute, 10*time.Millisecond)
 	sentAt := time.Now()
-	for _, connection := range []net.Conn{sending, dialed[2]} { // Data from its client is no progress of a reply.
+	fillSendQueue(sending)
+	for _, connection := range []net.Conn{drained, dialed[2]} { // Data from its client is no progress of a reply.
 		_, err = connection.Write([]byte{1})
 		require.NoError(t, err)
 	}
-	limiter.closeStalledConnections(map[api.ConnectionID]bool{api.GetConnectionID(sending): true, api.GetConnectionID(stalled): true}, time.Now().Add(-stallTime))
+	ids := map[api.ConnectionID]bool{api.GetConnectionID(sending): true, api.GetConnectionID(stalled): true, api.GetConnectionID(drained): true}
+	limiter.closeStalledConnections(ids, time.Now().Add(-stallTime))
 	if time.Since(sentAt) < stallTime/2 { // After a pause of this process, it has stalled too.
 		require.NoError(t, sending.Close())
 	}
 	require.NoError(t, unlisted.Close())
 	require.ErrorIs(t, stalled.Close(), net.ErrClosed)
+	require.ErrorIs(t, drained.Close(), net.ErrClosed, "small responses must not hide a stream that flow control has stopped")
 }

@@ -11,3 +11,5 @@ import (
 func getIdleTime(*net.TCPConn) (idleTime time.Duration, isUnused bool) { return 0, false }
 
 func getSendIdleTime(*net.TCPConn) time.Duration { return 0 }
+
+func isSendQueueEmpty(*net.TCPConn) bool { return false }

@@ -23,7 +23,7 @@ func (m *Message) Reset() {
 }
 
 // Codec is the standard protobuf codec of gRPC, extended to *Message. It also
-// sends a mem.Buffer that holds an encoded message, without a copy.
+// sends a mem.Buffer or mem.BufferSlice that holds an encoded message, without a copy.
 var Codec encoding.CodecV2 = codec{encoding.GetCodecV2(proto.Name)}
 
 type codec struct{ encoding.CodecV2 }
@@ -34,6 +34,8 @@ func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 		return mem.BufferSlice{mem.Copy(message.Data, mem.DefaultBufferPool())}, nil
 	case mem.Buffer:
 		return mem.BufferSlice{message}, nil
+	case mem.BufferSlice:
+		return message, nil
 	}
 	return c.CodecV2.Marshal(value)
 }

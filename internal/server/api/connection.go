@@ -16,6 +16,9 @@ import (
 // minOutputCapacity exceeds the 1 KiB up to which gRPC returns no buffer to its pool.
 const minOutputCapacity = 1<<10 + 1
 
+// outputPieceBytes is the unit in which the progress of a message is observed.
+const outputPieceBytes = 32 << 10
+
 // connection tracks the messages that gRPC has queued on one connection. They stay
 // in memory after their RPC has ended, until the client reads or the connection
 // closes. gRPC reports only the former, by freeing the message.
@@ -42,11 +45,11 @@ func (c *connection) registerWithService(s *Service) {
 	}
 }
 
-func (c *connection) getOldestReplyTime() (oldest time.Time) {
+func (c *connection) getStalledReplyTime(cutoff time.Time) (oldest time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for output := range c.queued {
-		if oldest.IsZero() || output.queuedAt.Before(oldest) {
+	for output, sender := range c.queued {
+		if sender.progressedAt.Before(cutoff) && (oldest.IsZero() || output.queuedAt.Before(oldest)) {
 			oldest = output.queuedAt
 		}
 	}
@@ -133,9 +136,36 @@ func (m *outputMessage) Put(*[]byte) {
 	}
 }
 
+// outputPiecePool is the mem.BufferPool of all pieces of an outputMessage but the last.
+type outputPiecePool struct{ *outputMessage }
+
+// Put records the progress of the message's RPC.
+func (p outputPiecePool) Put(*[]byte) {
+	c := p.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if sender := c.queued[p.outputMessage]; sender != nil {
+		sender.progressedAt = time.Now()
+	}
+}
+
+// newBuffers returns m as an argument of SendMsg. A long one is in pieces, which gRPC frees in order as it writes them.
+func (m *outputMessage) newBuffers() any {
+	var pieces mem.BufferSlice
+	rest := m.Data
+	for ; len(rest) >= outputPieceBytes+minOutputCapacity; rest = rest[outputPieceBytes:] {
+		pieces = append(pieces, mem.NewBuffer(new(rest[:outputPieceBytes]), outputPiecePool{m}))
+	}
+	if pieces == nil {
+		return mem.NewBuffer(&m.Data, m)
+	}
+	return append(pieces, mem.NewBuffer(new(rest), m))
+}
+
 // restartSendTimer starts the timeout of the first queued message of r. The others cannot be sent
 // before it, so their timeouts have not begun. The caller holds the connection's mutex.
 func (r *rpc) restartSendTimer() {
+	r.progressedAt = time.Now()
 	switch {
 	case len(r.queuedMessages) == 0:
 		r.sendTimer.Stop()
@@ -157,7 +187,7 @@ func (r *rpc) sendMessage(output *outputMessage) error {
 	isClosed := c.isClosed
 	c.mutex.Unlock()
 
-	err := r.serverStream.SendMsg(mem.NewBuffer(&output.Data, output))
+	err := r.serverStream.SendMsg(output.newBuffers())
 	// If the RPC ends within SendMsg, gRPC may drop the message without freeing it.
 	if isClosed || r.ctx.Err() != nil {
 		c.mutex.Lock()

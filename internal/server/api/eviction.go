@@ -1,8 +1,10 @@
 package api
 
 import (
+	"io"
 	"net"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -26,14 +28,29 @@ func GetConnectionID(conn net.Conn) ConnectionID {
 
 // replySender is a gRPC connection or an httpReply.
 type replySender interface {
-	// getOldestReplyTime returns when the oldest message that is not completely sent was queued, or the zero Time.
-	getOldestReplyTime() time.Time
+	// getStalledReplyTime returns when the oldest unsent message without progress since cutoff was queued, or the zero Time.
+	getStalledReplyTime(cutoff time.Time) time.Time
 }
 
-// httpReply is a response that a handler is writing.
-type httpReply struct{ startedAt time.Time }
+// httpReply is the io.Writer of a response that a handler is writing.
+type httpReply struct {
+	destination io.Writer
+	startedAt   time.Time
+	// progressOffset is the time.Duration from startedAt to the end of the last write.
+	progressOffset atomic.Int64
+}
 
-func (r *httpReply) getOldestReplyTime() time.Time { return r.startedAt }
+func (r *httpReply) Write(chunk []byte) (int, error) {
+	defer func() { r.progressOffset.Store(int64(time.Since(r.startedAt))) }()
+	return r.destination.Write(chunk)
+}
+
+func (r *httpReply) getStalledReplyTime(cutoff time.Time) time.Time {
+	if r.startedAt.Add(time.Duration(r.progressOffset.Load())).Before(cutoff) {
+		return r.startedAt
+	}
+	return time.Time{}
+}
 
 // evictStalledReaders runs until Close. It measures readerStallTime in its own checks, so that a pause of this process counts against no client.
 func (s *Service) evictStalledReaders(closeStalledConnections func(map[ConnectionID]bool, time.Time)) {
@@ -47,6 +64,9 @@ func (s *Service) evictStalledReaders(closeStalledConnections func(map[Connectio
 		}
 		cutoff := checkTimes[index]
 		checkTimes[index] = time.Now()
+		if time.Since(checkTimes[(index+stallCheckCount-1)%stallCheckCount]) > 2*evictionPollInterval {
+			continue // Sockets may have drained during a pause, and their writers have not run yet.
+		}
 		if !slices.ContainsFunc(pools, func(pool *memoryPool) bool { return pool.blockedCount.Load() > 0 }) {
 			continue
 		}
@@ -56,12 +76,12 @@ func (s *Service) evictStalledReaders(closeStalledConnections func(map[Connectio
 	}
 }
 
-// findEvictableConnections returns those with a reply that was queued before cutoff, except the one with
+// findEvictableConnections returns those with a reply without progress since cutoff, except the one with
 // the oldest. Behind a proxy a slow reader can seem stalled, and such readers must not evict each other forever.
 func (s *Service) findEvictableConnections(cutoff time.Time) map[ConnectionID]bool {
 	ids, oldestID, oldestTime := map[ConnectionID]bool{}, ConnectionID{}, time.Now()
 	for sender, id := range s.replySenders.Range {
-		if queuedAt := sender.(replySender).getOldestReplyTime(); !queuedAt.IsZero() && queuedAt.Before(cutoff) {
+		if queuedAt := sender.(replySender).getStalledReplyTime(cutoff); !queuedAt.IsZero() {
 			if ids[id.(ConnectionID)] = true; queuedAt.Before(oldestTime) {
 				oldestID, oldestTime = id.(ConnectionID), queuedAt
 			}

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/mem"
 )
 
 // startServiceWithUnsentReplies starts a Service in which a result waits for memory and two connections have an unsent reply.
@@ -36,8 +38,27 @@ func TestPauseOfTheNodeCountsAgainstNoReader(t *testing.T) {
 		pausedAt := time.Now().Add(evictionPollInterval)
 		time.Sleep(time.Minute) // The next check blocks for this long.
 		<-cutoffs
-		for range stallCheckCount - 1 {
-			require.Less(t, <-cutoffs, pausedAt, "a connection that sent data until the pause must not count as stalled")
+		resumedAt := time.Now()
+		for cutoff := <-cutoffs; time.Since(resumedAt) < 500*time.Millisecond; cutoff = <-cutoffs {
+			require.Greater(t, time.Since(resumedAt), evictionPollInterval, "the first check after the pause must close nothing")
+			require.Less(t, cutoff, pausedAt, "a connection that sent data until the pause must not count as stalled")
+		}
+	})
+}
+
+func TestReplyThatMakesProgressIsNotStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queuedAt := time.Now()
+		output, reply := &outputMessage{queuedAt: queuedAt}, &httpReply{destination: io.Discard, startedAt: queuedAt}
+		output.Data, output.connection = make([]byte, 1<<20), &connection{queued: map[*outputMessage]*rpc{output: {progressedAt: queuedAt}}}
+		time.Sleep(time.Second)
+		for sender, writePiece := range map[replySender]func(){
+			output.connection: output.newBuffers().(mem.BufferSlice)[0].Free,
+			reply:             func() { _, _ = reply.Write([]byte{0}) },
+		} {
+			require.Equal(t, queuedAt, sender.getStalledReplyTime(time.Now()))
+			writePiece()
+			require.Zero(t, sender.getStalledReplyTime(time.Now()))
 		}
 	})
 }

@@ -85,13 +85,13 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 	defer finished.releaseCall()
 	// The server closes the connection after a failed write, and clears the deadline after the request.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(s.getTransferTimeout(finished.estimateReplyBytes())))
+	reply := &httpReply{destination: w, startedAt: time.Now()}
 	if local, ok := r.Context().Value(http.LocalAddrContextKey).(net.Addr); ok {
-		reply := &httpReply{time.Now()}
 		s.replySenders.Store(reply, ConnectionID{local.String(), r.RemoteAddr})
 		defer s.replySenders.Delete(reply)
 	}
 	setJSONHeaders(w)
-	_ = apicodec.WriteJSONResponse(w, finished.request.ID, finished.reply.Result, &finished.reply.Trace) // The caller has gone if this fails.
+	_ = apicodec.WriteJSONResponse(reply, finished.request.ID, finished.reply.Result, &finished.reply.Trace) // The caller has gone if this fails.
 }
 
 // readCommitRequest returns the body in the protobuf encoding.

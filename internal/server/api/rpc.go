@@ -39,6 +39,7 @@ type rpc struct {
 	// The connection's mutex guards these.
 	queuedMessages []*outputMessage // Oldest first.
 	sendTimer      *time.Timer
+	progressedAt   time.Time // When the first of queuedMessages became the first, or a piece of it was written.
 }
 
 func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {

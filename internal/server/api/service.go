@@ -70,7 +70,8 @@ type Options struct {
 	// gRPC releases unread responses only with their connection, and gives a handler
 	// no way to close that.
 	CloseConnection func(remote net.Addr)
-	// CloseStalledConnections closes those of the connections in ids that have sent no data since cutoff.
+	// CloseStalledConnections closes those of the connections in ids that have sent no data since cutoff, or
+	// that have no unsent data. On the others, a reply may be waiting for the link and not for its client.
 	CloseStalledConnections func(ids map[ConnectionID]bool, cutoff time.Time)
 	// ObserveLatency receives the latency of each request: as its client reports it, or else as the Service measures it.
 	ObserveLatency func(latency time.Duration, isReadOnly bool)
