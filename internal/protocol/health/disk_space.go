@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
-	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // minDownTime exceeds a pause, and the search for a relay path around a blocked link.
@@ -42,16 +41,20 @@ func (m *Monitor) isReportUsable(region int) bool {
 // low on space. A peer that is down counts as low if its last report was.
 func (m *Monitor) updateLowSpaceSlot(status *wire.GroupStatus) {
 	m.updateSpaceReports()
-	lowCount, downCount, maxMinorityCount := 0, 0, len(m.column)/2
+	lowCount, downCount, unreachedCount, maxMinorityCount := 0, 0, 0, len(m.column)/2
 	for region := range m.column {
+		downTime := m.getDownTime(region)
+		if downTime >= minDownTime/2 { // The links of an isolated replica do not all fail at once.
+			unreachedCount++
+		}
 		switch {
 		case m.spaceReports[region].IsLow() && m.isReportUsable(region):
 			lowCount++
-		case region != m.context.Region && m.isDown(m.context.GetGroupPeer(region)):
+		case downTime >= minDownTime:
 			downCount++
 		}
 	}
-	if downCount > maxMinorityCount {
+	if unreachedCount > maxMinorityCount {
 		m.isolatedAt = m.context.Now
 	}
 	if m.context.Now-m.isolatedAt < minDownTime { // Its links do not all return at once.
@@ -62,8 +65,12 @@ func (m *Monitor) updateLowSpaceSlot(status *wire.GroupStatus) {
 	}
 }
 
-// isDown reports whether neither this node nor any that it can ask reaches node.
-func (m *Monitor) isDown(node topology.NodeID) bool {
-	relay := m.getRelayPath(node)
-	return m.context.Now-max(relay.reachedAt, relay.expiresAt, m.startedAt) >= minDownTime
+// getDownTime returns how long the links within the group have not reached its replica in region. A path through
+// another group does not count: it carries no heartbeats, so that replica cannot complete a majority.
+func (m *Monitor) getDownTime(region int) time.Duration {
+	if region == m.context.Region {
+		return 0
+	}
+	relay := m.getRelayPath(m.context.GetGroupPeer(region))
+	return m.context.Now - max(relay.reachedAt, relay.groupPathExpiresAt, m.startedAt)
 }

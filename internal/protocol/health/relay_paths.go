@@ -27,6 +27,8 @@ type relayPath struct {
 	expiresAt time.Duration
 	// reachedAt is when the grid or a direct link last reached the node.
 	reachedAt time.Duration
+	// groupPathExpiresAt is the expiry of the last offered path that stays within this node's group.
+	groupPathExpiresAt time.Duration
 }
 
 func (m *Monitor) getRelayPath(node topology.NodeID) *relayPath {
@@ -147,6 +149,9 @@ func (m *Monitor) HandlePathRequest(from topology.NodeID, request *wire.PathRequ
 func (m *Monitor) HandlePathResponse(from topology.NodeID, response *wire.PathResponse) {
 	path := append(wire.Path{from}, response.Path...)
 	current := m.getRelayPath(path[len(path)-1])
+	if !slices.ContainsFunc(path, func(node topology.NodeID) bool { return m.context.Layout.GetGroup(node) != m.context.Group }) {
+		current.groupPathExpiresAt = m.context.Now + relayPathTimeout
+	}
 	if m.context.Now >= current.expiresAt || current.path[0] == from ||
 		cmp.Or(len(path)-len(current.path), m.countRemoteHops(path)-m.countRemoteHops(current.path)) < 0 {
 		current.path, current.expiresAt = path, m.context.Now+relayPathTimeout

@@ -54,3 +54,38 @@ func TestPutsAreRefusedWhenDisksFillBehindBlockedLinks(t *testing.T) {
 		s.commitOnce(s.hosts[2], s.newIncrement())
 	})
 }
+
+// Replica 2 still has relay paths through group 1, but those carry no heartbeats.
+func TestPutsAreRefusedWhileOneReplicaIsFullAndAnotherHasNoLinkToItsGroup(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.setLowOnSpace(true, s.hosts[1])
+		unblockLinks := s.blockPairs([2]*host{s.hosts[2], s.hosts[0]}, [2]*host{s.hosts[2], s.hosts[1]})
+		s.runFor(5 * time.Second)
+		s.requireLowSpaceRefusal(s.hosts[0])
+		s.readCounter(s.hosts[0])
+		unblockLinks()
+		s.runFor(3 * time.Second)
+		s.commitOnce(s.hosts[0], s.newIncrement())
+	})
+}
+
+func TestBlockedLinksOfAFullReplicaCauseNoRefusal(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.setLowOnSpace(true, s.hosts[1])
+		s.scheduleEvent(6*time.Second, s.blockPairs([2]*host{s.hosts[1], s.hosts[0]}))
+		s.runFor(500 * millisecond)
+		s.blockPairs([2]*host{s.hosts[1], s.hosts[2]})
+		s.measureMaxLatency(s.getHostsOutsideRegions(1), 100*millisecond, 12*time.Second)
+	})
+}
+
+func TestFullReplicaAndABlockedLinkCauseNoRefusalBesideAnotherGroup(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.setLowOnSpace(true, s.hosts[1])
+		s.blockPairs([2]*host{s.hosts[1], s.hosts[2]})
+		s.measureMaxLatency(s.hosts[:1], 100*millisecond, 8*time.Second)
+	})
+}
