@@ -12,7 +12,7 @@ import (
 const (
 	// congestionLifetime outlasts the longest period at which execution repeats its list.
 	congestionLifetime = 2 * time.Second
-	// firstListTimeout also covers the time until a restarted group has a median. An empty list is not relayed, so none may come.
+	// firstListTimeout also covers the time until a restarted group has a median. An empty list is relayed only after a blocked one, so none may come.
 	firstListTimeout = congestionLifetime + time.Second
 )
 
@@ -27,8 +27,15 @@ func (m *Monitor) HandleCongestion(from topology.NodeID, congestion *wire.Conges
 		peer.hasNewRelayedList = peer.hasNewRelayedList || m.context.Layout.GetRegion(from) != m.context.Region
 	}
 	if peer != nil {
-		peer.congestion, peer.congestionUntil = congestion, m.context.Now+congestionLifetime
+		m.recordList(peer, congestion)
 		m.congestionChanged = m.congestionChanged || from == m.context.Self
+	}
+}
+
+func (m *Monitor) recordList(peer *neighbor, list *wire.Congestion) {
+	peer.congestion, peer.congestionUntil, peer.relayedRegions = list, m.context.Now+congestionLifetime, 0
+	if slices.ContainsFunc(list.Partitions, m.isBlockedPartition) {
+		peer.relayUntil = peer.congestionUntil
 	}
 }
 
@@ -110,37 +117,27 @@ func (m *Monitor) sendLocalList(own *wire.Congestion, send SendFunc) {
 			send(c.GetLocalReplica(group), protocol.RouteLazy, agreed)
 		}
 	}
-	m.row[c.Group].congestion, m.row[c.Group].congestionUntil = agreed, c.Now+congestionLifetime
+	m.recordList(&m.row[c.Group], agreed)
 }
 
 func (m *Monitor) isBlockedPartition(entry wire.PartitionDelay) bool {
 	return entry.Delay > m.context.View.GetBlockedLag() && entry.Partition != wire.WholeGroup
 }
 
-// relayBlockedPartitions passes a new list of group that has blocked partitions to the group peers whose
+// relayBlockedPartitions passes a list of group that has blocked partitions to the group peers whose
 // local replica of group sends none. They would otherwise keep admitting requests for those partitions,
-// until the memory of group is full. Of the peers that get the list, that of the lowest region does so.
+// until the memory of group is full. The lists that follow it are passed on too, and end the refusals.
+// Every peer that gets the list does so, because it does not know which others reach the receiver.
 func (m *Monitor) relayBlockedPartitions(group int, send SendFunc) {
-	c, list := m.context, m.getCongestion(&m.row[group])
-	if list == nil || list.IsRelayed {
+	c, source := m.context, &m.row[group]
+	if source.congestion == nil || c.Now >= source.relayUntil || source.congestion.IsRelayed || m.lacksLocalList(c.View, group) {
 		return
 	}
-	var receivers []topology.NodeID
 	for region := range m.column {
-		switch peer := &m.column[region]; {
-		case region == c.Region || !m.isResponsive(peer):
-		case slices.Contains(peer.heartbeat.GroupsWithoutList, group):
-			receivers = append(receivers, c.GetGroupPeer(region))
-		case region < c.Region:
-			return
+		if peer := &m.column[region]; source.relayedRegions>>region&1 == 0 && m.isResponsive(peer) && slices.Contains(peer.heartbeat.GroupsWithoutList, group) {
+			source.relayedRegions |= 1 << region
+			send(c.GetGroupPeer(region), protocol.RouteLazy, &wire.Congestion{Partitions: source.congestion.Partitions, IsRelayed: true, Group: group})
 		}
-	}
-	if receivers == nil || !slices.ContainsFunc(list.Partitions, m.isBlockedPartition) {
-		return
-	}
-	m.row[group].congestion = &wire.Congestion{Partitions: list.Partitions, IsRelayed: true, Group: group}
-	for _, receiver := range receivers {
-		send(receiver, protocol.RouteLazy, m.row[group].congestion)
 	}
 }
 
@@ -174,6 +171,9 @@ func (m *Monitor) updateCongestion(view *protocol.View) {
 		source := &m.row[group]
 		if m.lacksLocalList(view, group) {
 			m.dropOverduePartitions(source)
+		} else if m.hasCurrentList(source) && source.congestion.IsRelayed && !m.context.HasBlockedGroup() {
+			// The relay has ended, and outside an outage the local replica sends no empty list to replace this one.
+			source.congestionUntil, source.hasNewRelayedList = m.context.Now, false
 		}
 		if len(m.row) > 1 && (view.Stage == wire.Joining || m.context.IsGroupBlocked(group)) {
 			source.listDeadline = m.context.Now + firstListTimeout

@@ -103,6 +103,10 @@ type neighbor struct {
 	congestionUntil time.Duration
 	// listDeadline is the time until which a missing congestion is protocol.UnknownCongestion, in row only.
 	listDeadline time.Duration
+	// relayUntil is the congestionUntil of the last list with a blocked partition. relayedRegions is the bit set
+	// of the regions to which congestion has been relayed.
+	relayUntil     time.Duration
+	relayedRegions uint8
 	// hasNewRelayedList is set while a congestion from another region has not been passed on.
 	hasNewRelayedList bool
 }
