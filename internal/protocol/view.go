@@ -60,7 +60,7 @@ type View struct {
 	CloseDelay time.Duration
 }
 
-// UnknownCongestion replaces the list of a group while one may still be due after a start of the node or a return
+// UnknownCongestion replaces the list of a group while one may still be due after a start or reconnection of the node or a return
 // of the group. It has a meaning only if Context.HasBlockedGroup, because no empty list is sent otherwise.
 var UnknownCongestion = new(wire.Congestion)
 

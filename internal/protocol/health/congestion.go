@@ -175,7 +175,7 @@ func (m *Monitor) updateCongestion(view *protocol.View) {
 			// The relay has ended, and outside an outage the local replica sends no empty list to replace this one.
 			source.congestionUntil, source.hasNewRelayedList = m.context.Now, false
 		}
-		if len(m.row) > 1 && (view.Stage == wire.Joining || m.context.IsGroupBlocked(group)) {
+		if len(m.row) > 1 && (view.Stage == wire.Joining || !view.Connected || m.context.IsGroupBlocked(group)) {
 			source.listDeadline = m.context.Now + firstListTimeout
 		}
 		current := m.getCongestion(source)

@@ -68,3 +68,23 @@ func TestBlockedPartitionIsRefusedAcrossRestarts(t *testing.T) {
 		})
 	}
 }
+
+// With two groups, the last node of the failed one reaches other regions only through its local replica of the other.
+func TestLastNodeOfAFailedGroupRefusesABlockedPartitionAfterItReconnects(t *testing.T) {
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.warmUp()
+		survivor, restarted, otherKey := s.getReplicas(1)[0], s.getReplicas(0)[0], s.drawAccount(0)
+		for _, h := range s.getReplicas(1)[1:] {
+			s.crashHost(h, 0)
+		}
+		s.sendCall(restarted, &call{request: s.newIncrement()})
+		s.runFor(5 * time.Second)
+		s.crashHost(restarted, 0)
+		s.runFor(5 * time.Second)
+		s.restartHost(restarted)
+		for end := s.now + 5*time.Second; s.now < end; s.runFor(25 * millisecond) {
+			s.sendCall(survivor, &call{request: s.newRequest(newTransfer(otherKey, s.getGroupKey(0)), survivor)})
+		}
+		require.NotNil(t, s.commitWithRetries(newTransfer(otherKey, s.drawAccount(0)), restarted, 5*time.Second, true))
+	})
+}
