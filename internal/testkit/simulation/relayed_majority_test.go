@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+func TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		tryTransfer := func() bool {
+			return s.commitWithRetries(newTransfer(s.drawAccount(0), s.drawAccount(0)), s.hosts[0], 20*time.Second, true) != nil
+		}
+		s.warmUp()
+		unblockLinks := s.network.blockLinks(func(from, to topology.NodeID) bool { return max(from, to) == 2 })
+		s.runFor(8 * time.Second)
+		require.True(t, tryTransfer())
+		s.crashHost(s.hosts[1], 0)
+		s.runFor(5 * time.Second)
+		var violation error
+		if !tryTransfer() {
+			violation = errors.New("group 0 commits nothing although nodes 0 and 2 have a path through group 1")
+		}
+		unblockLinks()
+		require.True(t, tryTransfer())
+		knownbug.ExpectFailure(t, "relayed_majority_stops", violation)
+	})
+}
