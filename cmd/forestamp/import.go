@@ -49,7 +49,7 @@ or an interruption, the same command resumes it.`,
 		if err != nil {
 			return err
 		}
-		checkpoint, release, err := importer.AcquireCheckpoint(flags.checkpointPath, cluster.ClusterId)
+		checkpoint, release, err := importer.AcquireCheckpoint(flags.checkpointPath, cluster.ClusterId, command.ErrOrStderr())
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,8 @@ type Checkpoint struct {
 
 	path string
 	// copyPath, if not "", is a temporary checkpoint in which imports with another path find the PendingRequests.
-	copyPath string
+	copyPath        string
+	reportCopyError func(error)
 	// isImport makes Load also revoke the requests in abandoned temporary checkpoints.
 	isImport bool
 	// unlockTemporary, if not nil, lets other imports revoke the PendingRequests.
@@ -163,7 +164,11 @@ func (c *Checkpoint) writeFiles(data []byte) error {
 	var copier sync.WaitGroup
 	defer copier.Wait()
 	if c.copyPath != "" {
-		copier.Go(func() { _ = storage.ReplaceFile(c.copyPath, writeData) }) // A named checkpoint needs no writable TMPDIR.
+		copier.Go(func() {
+			if err := storage.ReplaceFile(c.copyPath, writeData); err != nil {
+				c.reportCopyError(err)
+			}
+		})
 	}
 	return storage.ReplaceFile(c.path, writeData)
 }

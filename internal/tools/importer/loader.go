@@ -71,6 +71,7 @@ type loader struct {
 	// lock serializes Load and its flusher, which take it in turn while either waits for the cluster.
 	lock       chan struct{}
 	checkpoint *Checkpoint
+	abandoned  abandonedRequests
 	position   Position
 	open       []*batch        // By group.
 	limiters   []*rate.Limiter // By group.
@@ -101,16 +102,19 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	if err := checkpoint.revokePendingRequests(ctx, options.Committer); err != nil {
 		return checkpoint.RecordCount, err
 	}
+	var abandoned abandonedRequests
 	if checkpoint.isImport {
-		if err := revokeAbandonedRequests(ctx, options.Committer, checkpoint.ClusterID); err != nil {
+		var err error
+		if abandoned, err = readAbandonedRequests(checkpoint.ClusterID, options.Layout); err != nil {
 			return checkpoint.RecordCount, err
 		}
+		defer abandoned.removeRevokedDirectories()
 	}
 	if err := checkpoint.skipRecords(ctx, source); err != nil {
 		return 0, err
 	}
 	l := &loader{
-		Options: options, checkpoint: checkpoint, position: checkpoint.Position,
+		Options: options, checkpoint: checkpoint, abandoned: abandoned, position: checkpoint.Position,
 		open: make([]*batch, options.Layout.GroupCount), unfinished: map[*batch]struct{}{},
 		writers: map[string]*batch{}, finished: make(chan *batch, maxInFlightCount),
 		lock: make(chan struct{}, 1), inFlightCounts: make([]int, options.Layout.GroupCount),
@@ -218,7 +222,9 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	l.inFlightCounts[group]++
 	l.inFlightBytes += b.byteCount
 	go func() {
-		_, b.err = l.Committer.Commit(ctx, &b.transaction)
+		if b.err = l.abandoned.revokeGroup(ctx, l.Committer, group); b.err == nil {
+			_, b.err = l.Committer.Commit(ctx, &b.transaction)
+		}
 		l.finished <- b
 	}()
 }

@@ -1,13 +1,11 @@
 package importer
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"io/fs"
+	"io"
 	"os"
 	"path/filepath"
-	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/forestamp/forestamp/internal/server/storage"
@@ -20,7 +18,8 @@ func getTemporaryPrefix(clusterID string) string { return "forestamp-import-" + 
 // AcquireCheckpoint is OpenCheckpoint for an import, whose batches must not apply out of order. It locks the file
 // until release is called, and keeps a temporary copy, which with path "" is the only file. No import resumes
 // from the copy, but it remains until an import of this user and cluster has revoked its PendingRequests.
-func AcquireCheckpoint(path, clusterID string) (c *Checkpoint, release func(), err error) {
+// A named checkpoint needs no writable TMPDIR: log receives a warning at the first failure of its copy.
+func AcquireCheckpoint(path, clusterID string, log io.Writer) (c *Checkpoint, release func(), err error) {
 	c, unlock := &Checkpoint{Version: checkpointVersion, ClusterID: clusterID}, func() {}
 	if path != "" {
 		if c, unlock, err = lockCheckpoint(path, clusterID); err != nil {
@@ -28,11 +27,18 @@ func AcquireCheckpoint(path, clusterID string) (c *Checkpoint, release func(), e
 		}
 	}
 	c.isImport = true
+	var warning sync.Once
+	c.reportCopyError = func(err error) {
+		warning.Do(func() {
+			_, _ = fmt.Fprintf(log, "Warning: cannot copy the checkpoint to TMPDIR: %v. If this import is interrupted, resume it before you import another file with the same keys.\n", err)
+		})
+	}
 	temporaryPath, releaseTemporary, err := c.createTemporaryCheckpoint()
 	switch {
 	case err != nil && path == "":
 		return nil, nil, fmt.Errorf("create a temporary checkpoint (--checkpoint chooses another path): %w", err)
-	case err != nil: // A named checkpoint needs no writable TMPDIR.
+	case err != nil:
+		c.reportCopyError(err)
 		return c, unlock, nil
 	case path == "":
 		c.path = temporaryPath
@@ -84,46 +90,4 @@ func lockDirectory(directory string, mode int) (unlock func(), err error) {
 		return nil, fmt.Errorf("lock %s: %w", directory, err)
 	}
 	return unlock, nil
-}
-
-// revokeAbandonedRequests revokes the PendingRequests of all temporary checkpoints whose import sends no more batches.
-func revokeAbandonedRequests(ctx context.Context, committer Committer, clusterID string) error {
-	entries, _ := os.ReadDir(os.TempDir()) // No import has written to a directory that is absent.
-	for _, entry := range entries {
-		if !strings.HasPrefix(entry.Name(), getTemporaryPrefix(clusterID)) {
-			continue
-		}
-		if info, err := entry.Info(); err == nil && info.IsDir() && int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid() {
-			directory := filepath.Join(os.TempDir(), entry.Name())
-			if err := revokeTemporaryCheckpoint(ctx, committer, directory, clusterID); err != nil {
-				return fmt.Errorf("temporary checkpoint %s of an earlier import: %w", directory, err)
-			}
-		}
-	}
-	return nil
-}
-
-// revokeTemporaryCheckpoint deletes directory only after the revocation. Its lock is shared, so that a concurrent
-// import does not mistake it for the owner's, and also revokes the requests before it writes.
-func revokeTemporaryCheckpoint(ctx context.Context, committer Committer, directory, clusterID string) error {
-	path := filepath.Join(directory, temporaryCheckpointName)
-	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) { // Its import has sent nothing, and may be about to take the lock.
-		return nil
-	}
-	unlock, err := lockDirectory(directory, syscall.LOCK_SH)
-	if errors.Is(err, syscall.EWOULDBLOCK) || errors.Is(err, fs.ErrNotExist) { // Its import is running, or no request is pending.
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer unlock()
-	abandoned, err := OpenCheckpoint(path, clusterID, "")
-	if err != nil {
-		return err
-	}
-	if err := abandoned.revokePendingRequests(ctx, committer); err != nil {
-		return err
-	}
-	_ = os.RemoveAll(directory) // A repeated revocation is harmless.
-	return nil
 }
