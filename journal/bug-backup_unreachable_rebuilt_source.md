@@ -12,4 +12,4 @@ of a source that does not answer are discarded if their store is not newer than 
 of the server, but any crash would then repeat a group's copy, or fail a backup whose group had finished. The cost is one optional member
 in each of the two formats. A replica that learned of the mismatch must be among those that answer.
 
-**Test.** `backup.TestBackupDiscardsPartsOfAStoppedSourceOnlyIfThatStoreWasContradicted`, `server.TestContradictedReplicaStaysRecordedAfterItsMismatchEnds`.
+**Test.** `backup.TestBackupDiscardsAFinishedGroupOfAStoppedSourceOnlyIfThatStoreWasContradicted`, `server.TestContradictedReplicaStaysRecordedAfterItsMismatchEnds`.

@@ -59,7 +59,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 		var reason string
 		err := g.copyParts(ctx)
 		if err == nil {
-			reason, err = g.discardUntrustedParts(ctx)
+			reason, err = g.discardUntrustedParts(ctx, true)
 		}
 		switch {
 		case err != nil:

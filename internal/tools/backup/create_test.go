@@ -1,12 +1,14 @@
 package backup_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -38,16 +40,40 @@ func TestBackupDiscardsPartsOfAReplacedStore(t *testing.T) {
 	require.EqualValues(t, 9, createFirstPart(t, cluster).StoreFirstSlot)
 }
 
-func TestBackupDiscardsPartsOfAStoppedSourceOnlyIfThatStoreWasContradicted(t *testing.T) {
-	for contradictedSlot, expectedNode := range map[uint64]string{4: "node0", 5: "node1"} {
+func TestBackupDiscardsPartsOfASourceThatCannotConfirmItsStore(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
+}
+
+func TestBackupDiscardsAFinishedGroupOfAStoppedSourceOnlyIfThatStoreWasContradicted(t *testing.T) {
+	for contradictedSlot, isDiscarded := range map[uint64]bool{4: false, 5: true} {
 		cluster, replicas := startMockCluster(t, 1)
 		replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 5})
-		replicas[0].afterRows.Store(new(func() {
+		replicas[0].onRelease.Store(new(func() {
 			replicas[0].status.Store(nil)
 			replicas[2].updateStatus(&adminv1.NodeStatus{LastContradictedSlots: map[string]uint64{"node0": contradictedSlot}})
 		}))
-		require.Equal(t, expectedNode, createFirstPart(t, cluster).Node)
+		if _, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{}); isDiscarded {
+			require.ErrorContains(t, err, "its copy is discarded")
+		} else {
+			require.NoError(t, err)
+		}
 	}
+}
+
+func TestBackupDiscardsAFinishedGroupWhoseSourceIsRebuiltAndStopped(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].onRelease.Store(new(func() {
+		replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 9})
+		replicas[0].status.Store(nil)
+	}))
+	var violation error
+	if _, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{}); err == nil {
+		violation = errors.New("the backup succeeds with the parts of a replaced store")
+	}
+	knownbug.ExpectFailure(t, "backup_finished_source_rebuilt", violation)
 }
 
 func TestBackupChoosesItsSlotWithoutAnUnresponsiveReplica(t *testing.T) {

@@ -61,6 +61,9 @@ func (r *mockReplica) HoldCut(_ context.Context, request *adminv1.HoldCutRequest
 
 func (r *mockReplica) Export(_ *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) error {
 	self, batch := r.status.Load(), new(adminv1.ExportResponse)
+	if self == nil {
+		return status.Error(codes.Unavailable, "stopped")
+	}
 	for index := range 20 {
 		if key := fmt.Sprint("key", index); int64(r.layout.GetKeyGroup(key)) == r.exportedGroup.Load() {
 			batch.Rows = append(batch.Rows, &adminv1.Row{Key: []byte(key), Value: []byte(self.Name)})

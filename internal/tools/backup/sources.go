@@ -12,11 +12,14 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
+// A source that does not answer is probed maxSourceRetryCount more times, so that a brief failure repeats no copy.
+const maxSourceRetryCount = 3
+
 var errCopyDiscarded = errors.New("its copy is discarded")
 
 // recheckSources fails if a source has become untrusted after copyGroup, which has released the cut.
 func (g *groupCopier) recheckSources(ctx context.Context) error {
-	reason, err := g.discardUntrustedParts(ctx)
+	reason, err := g.discardUntrustedParts(ctx, false)
 	if err != nil || reason == "" {
 		return err
 	}
@@ -24,12 +27,22 @@ func (g *groupCopier) recheckSources(ctx context.Context) error {
 }
 
 // discardUntrustedParts resets the group to empty if one of its parts may be corrupt, and then returns the reason.
-func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string, err error) {
+// With canCopyAgain, each source must itself confirm its store, as long as some replica holds the cut.
+func (g *groupCopier) discardUntrustedParts(ctx context.Context, canCopyAgain bool) (reason string, err error) {
 	statuses, err := g.probeReplicas(ctx)
+	for retryCount := 0; canCopyAgain && err == nil && retryCount < maxSourceRetryCount && g.findUnreachableSource(statuses) != ""; retryCount++ {
+		time.Sleep(retryInterval)
+		statuses, err = g.probeReplicas(ctx)
+	}
 	if err != nil {
 		return "", err
 	}
-	if reason = g.describeUntrustedSource(statuses); reason == "" {
+	if reason = g.describeUntrustedSource(statuses); reason == "" && canCopyAgain {
+		if name := g.findUnreachableSource(statuses); name != "" && g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, g.options.Lease) {
+			reason = fmt.Sprintf("its source %s does not answer, and may have been rebuilt", name)
+		}
+	}
+	if reason == "" {
 		return "", g.recordDisputedShards(statuses)
 	}
 	discarded := g.group.Parts
@@ -72,16 +85,29 @@ func (g *groupCopier) describeUntrustedSource(statuses []*adminv1.NodeStatus) st
 	return ""
 }
 
+// findUnreachableSource returns the name of a source that is absent from statuses, or "".
+func (g *groupCopier) findUnreachableSource(statuses []*adminv1.NodeStatus) string {
+	for _, part := range g.group.Parts {
+		if !containsNode(statuses, part.Node) {
+			return part.Node
+		}
+	}
+	return ""
+}
+
+func containsNode(statuses []*adminv1.NodeStatus, name string) bool {
+	return slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool { return node.Name == name })
+}
+
 // listUnreachableCorruptSources returns the sources that are absent from statuses, and
 // that a majority has contradicted since they have had the store of their part.
 func (g *groupCopier) listUnreachableCorruptSources(statuses []*adminv1.NodeStatus) (names []string) {
 	for _, part := range g.group.Parts {
-		isSource := func(node *adminv1.NodeStatus) bool { return node.Name == part.Node }
 		contradictsSource := func(node *adminv1.NodeStatus) bool {
 			slot, ok := node.LastContradictedSlots[part.Node]
 			return ok && slot >= part.StoreFirstSlot
 		}
-		if !slices.ContainsFunc(statuses, isSource) && slices.ContainsFunc(statuses, contradictsSource) {
+		if !containsNode(statuses, part.Node) && slices.ContainsFunc(statuses, contradictsSource) {
 			names = append(names, part.Node)
 		}
 	}
