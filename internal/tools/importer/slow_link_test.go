@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -24,7 +25,11 @@ func newSharedLink(bytesPerSecond int) CommitterFunc {
 	return func(_ context.Context, transaction *client.Txn) (*client.Result, error) {
 		attemptCount.Add(1)
 		defer attemptCount.Add(-1)
-		for startedAt, unsentBytes := time.Now(), len(transaction.Operations[0].Value); unsentBytes > 0; {
+		unsentBytes := 0
+		for index := range transaction.Operations {
+			unsentBytes += len(transaction.Operations[index].Value)
+		}
+		for startedAt := time.Now(); unsentBytes > 0; {
 			if time.Since(startedAt) >= attemptTimeout {
 				return nil, &client.Error{Code: client.CodeUnavailable}
 			}
@@ -54,6 +59,15 @@ func TestLoadRunsAtTheRateOfASlowLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLoadOfSmallRecordsFinishesOnALinkTooSlowForAFullBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := &generatedSource{recordCount: 5000, getRecord: func(index int) Record { return newGroupRecord(0, index, 200) }}
+		_, err := Load(t.Context(), source, new(Checkpoint), Options{Committer: newTrackingSession(newSharedLink(16_000)), Layout: testLayout})
+		require.True(t, err == nil || hasErrorCode(err, client.CodeUnavailable), err)
+		knownbug.ExpectFailure(t, "import_small_records_slow_link", err)
+	})
 }
 
 func TestQueuedBatchesDoNotCommitLongAfterARefusedOne(t *testing.T) {
