@@ -5,7 +5,7 @@ The original then restarted behind a partition, 10 s before a majority logged th
 
 **Cause.** Both comparisons used the time of the claim, but the admission and the end of the rebuild can be any time later.
 
-**Fix.** An owner renews the time of its claim in each announcement until its rebuild ends. Peers restart the age at a higher slot, and log it within 250 ms even if they cast no ballot.
+**Fix.** An owner renews the time of its claim in each announcement until its rebuild ends. Peers subtract the rise of its slot from the age, and log both within 250 ms even if they cast no ballot.
 A renewal is dated 2 s back, so that one in flight does not exclude a node that is emptied and restarted during its rebuild.
 
 **What remains.** A peer that is cut off keeps the last time that it heard. If all that heard a later one lose their writes, a process that started in between still counts.

@@ -95,8 +95,9 @@ func (r *Replica) mergeAdmissions(sender int, owners wire.Generation, admissions
 		if owner > known.owners[region] {
 			a.slots[region], a.ownerTimes[region] = admissions.Slots[region], now
 			a.hasLearnedOwner = a.hasLearnedOwner || region == r.context.Region
-		} else if order > 0 {
-			a.slots[region], a.ownerTimes[region] = admissions.Slots[region], max(a.ownerTimes[region], now-renewalMargin)
+		} else if order > 0 { // A renewal may have waited for any time, but the difference of two slots is a duration.
+			elapsed := time.Duration(admissions.Slots[region]-a.slots[region]) * state.SlotWidth
+			a.slots[region], a.ownerTimes[region] = admissions.Slots[region], min(a.ownerTimes[region]+elapsed, now)
 		}
 		// The clocks of the claimant's node give the slot, so they must not also give the age.
 		if order >= 0 && region != sender {
@@ -117,11 +118,11 @@ func (r *Replica) getClaimSlot(age time.Duration) uint64 {
 	return uint64(state.GetEndedSlot(max(r.context.GetWallTime(), r.context.ClusterTime-clusterTimeMargin) - age))
 }
 
-// renewClaim dates the own claim anew until the rebuild ends, which can be any time later. Its slot
-// rises even if the clocks do not, because peers restart the age at a higher one.
+// renewClaim dates the own claim anew until the rebuild ends, which can be any time later. Peers
+// subtract the rise of its slot from its age.
 func (r *Replica) renewClaim() {
 	if self, a := r.context.Region, &r.admissions; r.membership.isOwner() && r.IsRebuilding() {
-		a.slots[self] = max(a.slots[self]+1, r.getClaimSlot(renewalMargin))
+		a.slots[self] = max(a.slots[self], r.getClaimSlot(renewalMargin))
 	}
 }
 

@@ -154,6 +154,16 @@ func TestDelayedMessageExcludesALaterProcessOnlyUntilTheNext(t *testing.T) {
 	require.False(t, isReplacedAfter(later, captureAnnouncement(restarted)))
 }
 
+func TestRenewalThatAPausedPeerReadsLateDoesNotExcludeTheNextProcess(t *testing.T) {
+	_, claimant, peer := replaceProcess(t, 0, clockErrors{}, clockErrors{}, clockErrors{})
+	advanceReplicas(time.Minute, claimant, peer)
+	claimant.renewClaim()
+	later := startReplica(t, 0, claimUptime+time.Minute, clockErrors{})
+	advanceReplicas(time.Minute, later, peer)
+	peer.handleAnnouncement(0, captureAnnouncement(claimant))
+	require.False(t, isReplacedAfter(later, captureAnnouncement(peer)))
+}
+
 func TestLoggedClaimExcludesAProcessAfterASnapshotButNotAfterARestart(t *testing.T) {
 	earlier, _, peer := replaceProcess(t, 0, clockErrors{}, clockErrors{}, clockErrors{})
 	require.True(t, isReplacedAfter(earlier, captureAnnouncement(peer)))
