@@ -4,8 +4,9 @@
 
 **Cause.** They use the bulk connection, whose timeout is 30 s. It outlasted the partition with a retransmission timer that had backed off.
 
-**Fix.** It is closed together with the primary connection to that peer, which times out after 2 s.
+**Fix.** It is closed when a dial of the primary connection to that peer fails, about 3.5 s into a partition. A first version closed it
+with the primary connection, which [stalled catch-ups](bug-flapping_link_stalls_catch_up.md).
 
 **Cost.** The frames of a catch-up or an import that it holds at that time are lost and sent again.
 
-**Test.** `transport.TestBulkConnectionEndsWithThePrimaryOne`.
+**Test.** `transport.TestBulkConnectionEndsOnlyOnceThePrimaryOneCannotBeDialed`.

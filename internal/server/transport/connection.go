@@ -125,7 +125,7 @@ func (c *connection) runConnection() {
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
-	if bulk := c.peer.bulk.socket; c == &c.peer.primary && c.socket != nil && bulk != nil {
+	if bulk := c.peer.bulk.socket; c == &c.peer.primary && c.socket == nil && bulk != nil { // The dial has failed.
 		bulk.close() // It would outlast a partition, and then wait for a retransmission timer that has backed off.
 	}
 	transport.counters.droppedFrames.Add(uint64(len(c.queue)))

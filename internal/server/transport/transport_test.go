@@ -232,18 +232,30 @@ func TestConnectionWithoutProgressIsReplaced(t *testing.T) {
 }
 
 // After a partition, its retransmission timer would delay large batches for as long again.
-func TestBulkConnectionEndsWithThePrimaryOne(t *testing.T) {
+func TestBulkConnectionEndsOnlyOnceThePrimaryOneCannotBeDialed(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	sender := cluster.startNodes()[0]
 	for _, isBulk := range []bool{false, true} {
 		sender.Send(1, []byte("x"), isBulk)
 		cluster.receiveFrame(1)
 	}
-	sender.peers[1].mutex.Lock()
-	primary := sender.peers[1].primary.socket
-	sender.peers[1].mutex.Unlock()
-	primary.close()
-	waitUntil(t, func() bool { return sender.GetStats().ConnectionCount == 0 })
+	getSocket := func(c *connection) *socket {
+		c.peer.mutex.Lock()
+		defer c.peer.mutex.Unlock()
+		return c.socket
+	}
+	primary, bulk := &sender.peers[1].primary, &sender.peers[1].bulk
+	expected := getSocket(bulk)
+	getSocket(primary).close()
+	cluster.sendUntilReceived(sender, 1, "y")
+	require.Same(t, expected, getSocket(bulk))
+
+	require.NoError(t, cluster.configs[1].Listener.Close())
+	getSocket(primary).close()
+	waitUntil(t, func() bool {
+		sender.Send(1, []byte("z"), false)
+		return getSocket(bulk) == nil
+	})
 }
 
 func TestCorruptFrameClosesConnection(t *testing.T) {
