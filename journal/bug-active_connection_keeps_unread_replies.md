@@ -11,5 +11,6 @@ A check that is over 100 ms late closes nothing, because sockets drain during a 
 
 **Cost.** One small allocation and one lock per 32 KiB of a long gRPC reply, which was not measured. A stalled stream stays hidden while other streams
 saturate the link of its connection, until its transfer timeout.
+This rule closed healthy connections, and [was narrowed](bug-concurrent_reads_close_healthy_connections.md).
 
 **Tests.** `TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink`, `api.TestReplyThatMakesProgressIsNotStalled`.

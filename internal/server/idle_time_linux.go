@@ -25,10 +25,10 @@ func getSendIdleTime(connection *net.TCPConn) time.Duration {
 	return 0
 }
 
-// isSendQueueEmpty reports whether the kernel has transmitted all data that was written to connection.
+// isSendQueueEmpty reports whether the peer has acknowledged all data that was written to connection.
 func isSendQueueEmpty(connection *net.TCPConn) bool {
 	info := readTCPInfo(connection)
-	return info != nil && info.Notsent_bytes == 0
+	return info != nil && info.Notsent_bytes == 0 && info.Unacked == 0
 }
 
 // readTCPInfo returns nil for a closed connection.

@@ -6,9 +6,20 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/forestamp/forestamp/internal/server/api"
 )
+
+// dropIncomingPackets attaches a socket filter, so that connection acknowledges no further data.
+func dropIncomingPackets(t *testing.T, connection *net.TCPConn) {
+	socket, err := connection.SyscallConn()
+	require.NoError(t, err)
+	program := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, socket.Control(func(fd uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, program))
+	}))
+}
 
 func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing.T) {
 	const stallTime = 200 * time.Millisecond
@@ -17,7 +28,7 @@ func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing
 	listener, err := limiter.openListener("127.0.0.1:0")
 	require.NoError(t, err)
 	defer func() { require.NoError(t, listener.Close()) }()
-	var dialed, accepted [4]net.Conn
+	var dialed, accepted [5]net.Conn
 	for index := range accepted {
 		dialed[index], err = net.Dial("tcp", listener.Addr().String())
 		require.NoError(t, err)
@@ -25,7 +36,8 @@ func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing
 		accepted[index], err = listener.Accept()
 		require.NoError(t, err)
 	}
-	unlisted, sending, stalled, drained := accepted[0], accepted[1], accepted[2], accepted[3]
+	unlisted, sending, stalled, drained, unacknowledged := accepted[0], accepted[1], accepted[2], accepted[3], accepted[4]
+	dropIncomingPackets(t, dialed[4].(*net.TCPConn))
 	data := make([]byte, 64<<20)
 	fillSendQueue := func(connection net.Conn) {
 		go func() { _, _ = connection.Write(data) }() // It fails when the connection closes.
@@ -35,17 +47,22 @@ func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing
 		}, time.Minute, time.Millisecond)
 	}
 	fillSendQueue(stalled)
-	require.Eventually(t, func() bool { return getSendIdleTime(stalled.(*net.TCPConn)) > 2*stallTime }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return getSendIdleTime(stalled.(*net.TCPConn)) > stallTime }, time.Minute, 10*time.Millisecond)
 	sentAt := time.Now()
 	fillSendQueue(sending)
-	for _, connection := range []net.Conn{drained, dialed[2]} { // Data from its client is no progress of a reply.
+	for _, connection := range []net.Conn{drained, unacknowledged, dialed[2]} { // Data from its client is no progress of a reply.
 		_, err = connection.Write([]byte{1})
 		require.NoError(t, err)
 	}
-	ids := map[api.ConnectionID]bool{api.GetConnectionID(sending): true, api.GetConnectionID(stalled): true, api.GetConnectionID(drained): true}
+	require.Eventually(t, func() bool { return isSendQueueEmpty(drained.(*net.TCPConn)) }, time.Minute, time.Millisecond)
+	ids := map[api.ConnectionID]bool{}
+	for _, connection := range accepted[1:] {
+		ids[api.GetConnectionID(connection)] = true
+	}
 	limiter.closeStalledConnections(ids, time.Now().Add(-stallTime))
 	if time.Since(sentAt) < stallTime/2 { // After a pause of this process, it has stalled too.
 		require.NoError(t, sending.Close())
+		require.NoError(t, unacknowledged.Close(), "a client cannot extend its window for data that is still in transit")
 	}
 	require.NoError(t, unlisted.Close())
 	require.ErrorIs(t, stalled.Close(), net.ErrClosed)

@@ -16,8 +16,9 @@ import (
 // minOutputCapacity exceeds the 1 KiB up to which gRPC returns no buffer to its pool.
 const minOutputCapacity = 1<<10 + 1
 
-// outputPieceBytes is the unit in which the progress of a message is observed.
-const outputPieceBytes = 32 << 10
+// outputPieceBytes is the unit in which the progress of a message is observed. gRPC writes one frame of up to
+// 16 KiB per RPC in round-robin order, and a round can take seconds, so each full frame must complete a piece.
+const outputPieceBytes = 8 << 10
 
 // connection tracks the messages that gRPC has queued on one connection. They stay
 // in memory after their RPC has ended, until the client reads or the connection
@@ -33,6 +34,8 @@ type connection struct {
 	queued   map[*outputMessage]*rpc
 	isClosed bool
 	service  *Service // Has the connection among its replySenders, unless it is nil.
+	// progressedAt is when gRPC last freed a piece of a long message, or a message that flow control or the link had delayed.
+	progressedAt time.Time
 }
 
 // registerWithService precedes the first RPC of s on the connection.
@@ -48,6 +51,9 @@ func (c *connection) registerWithService(s *Service) {
 func (c *connection) getStalledReplyTime(cutoff time.Time) (oldest time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if !c.progressedAt.Before(cutoff) {
+		return time.Time{} // An RPC without progress may be waiting for its share of the connection's window.
+	}
 	for output, sender := range c.queued {
 		if sender.progressedAt.Before(cutoff) && (oldest.IsZero() || output.queuedAt.Before(oldest)) {
 			oldest = output.queuedAt
@@ -128,6 +134,9 @@ func (m *outputMessage) Put(*[]byte) {
 	isReusable := c.queued[m] != nil
 	if isReusable {
 		c.releaseMessage(m)
+		if time.Since(m.queuedAt) >= evictionPollInterval {
+			c.progressedAt = time.Now()
+		}
 	}
 	c.mutex.Unlock()
 	if isReusable {
@@ -139,13 +148,14 @@ func (m *outputMessage) Put(*[]byte) {
 // outputPiecePool is the mem.BufferPool of all pieces of an outputMessage but the last.
 type outputPiecePool struct{ *outputMessage }
 
-// Put records the progress of the message's RPC.
+// Put records the progress of the message's RPC and connection.
 func (p outputPiecePool) Put(*[]byte) {
 	c := p.connection
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if sender := c.queued[p.outputMessage]; sender != nil {
 		sender.progressedAt = time.Now()
+		c.progressedAt = sender.progressedAt
 	}
 }
 

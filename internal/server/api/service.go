@@ -71,7 +71,7 @@ type Options struct {
 	// no way to close that.
 	CloseConnection func(remote net.Addr)
 	// CloseStalledConnections closes those of the connections in ids that have sent no data since cutoff, or
-	// that have no unsent data. On the others, a reply may be waiting for the link and not for its client.
+	// that have no unsent or unacknowledged data. On the others, a reply may be waiting for the link and not for its client.
 	CloseStalledConnections func(ids map[ConnectionID]bool, cutoff time.Time)
 	// ObserveLatency receives the latency of each request: as its client reports it, or else as the Service measures it.
 	ObserveLatency func(latency time.Duration, isReadOnly bool)
