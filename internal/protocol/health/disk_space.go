@@ -43,22 +43,24 @@ func (m *Monitor) updateLowSpaceSlot(status *wire.GroupStatus) {
 	m.updateSpaceReports()
 	lowCount, downCount, unreachedCount, maxMinorityCount := 0, 0, 0, len(m.column)/2
 	for region := range m.column {
-		downTime := m.getDownTime(region)
-		if downTime >= minDownTime/2 { // The links of an isolated replica do not all fail at once.
+		if m.getDownTime(region) >= minDownTime/2 { // The links of an isolated replica do not all fail at once.
 			unreachedCount++
 		}
+	}
+	isIsolated := unreachedCount > maxMinorityCount
+	if isIsolated {
+		m.isolatedAt = m.context.Now
+	}
+	// Its links do not all return at once either, so at first only a peer that was down before the isolation counts.
+	wasIsolated := m.context.Now-m.isolatedAt < minDownTime
+	for region := range m.column {
+		m.isCountedDown[region] = m.getDownTime(region) >= minDownTime && (m.isCountedDown[region] || !wasIsolated)
 		switch {
 		case m.spaceReports[region].IsLow() && m.isReportUsable(region):
 			lowCount++
-		case downTime >= minDownTime:
+		case m.isCountedDown[region] && !isIsolated:
 			downCount++
 		}
-	}
-	if unreachedCount > maxMinorityCount {
-		m.isolatedAt = m.context.Now
-	}
-	if m.context.Now-m.isolatedAt < minDownTime { // Its links do not all return at once.
-		downCount = 0
 	}
 	if lowCount+downCount > maxMinorityCount {
 		status.LowSpaceSlot = status.Frontier

@@ -76,6 +76,7 @@ type Monitor struct {
 	majorityDurable            protocol.MajorityDurable
 	isLowOnSpace               bool
 	spaceReports               [topology.MaxRegionCount]wire.SpaceReport
+	isCountedDown              [topology.MaxRegionCount]bool
 	isolatedAt                 time.Duration // When a majority of the group last seemed to be down.
 	joinStartedAt              time.Duration // When the node last lacked its links or cluster time.
 	startedAt                  time.Duration

@@ -89,3 +89,36 @@ func TestFullReplicaAndABlockedLinkCauseNoRefusalBesideAnotherGroup(t *testing.T
 		s.measureMaxLatency(s.hosts[:1], 100*millisecond, 8*time.Second)
 	})
 }
+
+func TestPutsStayRefusedAfterAPauseOfTheFullReplicaOfABareMajority(t *testing.T) {
+	for _, pauseTime := range []time.Duration{2 * time.Second, 5 * time.Second} {
+		runCase(t, pauseTime.String(), func(t *testing.T) {
+			runScript(t, newScriptProfile(3, 1), func(s *script) {
+				s.setLowOnSpace(true, s.hosts[1])
+				s.blockPairs([2]*host{s.hosts[2], s.hosts[0]}, [2]*host{s.hosts[2], s.hosts[1]})
+				s.runFor(6 * time.Second)
+				s.hosts[1].process.pausedUntil = s.now + pauseTime
+				s.runFor(pauseTime + time.Second)
+				for range 40 {
+					s.requireLowSpaceRefusal(s.hosts[0])
+					s.runFor(100 * millisecond)
+				}
+			})
+		})
+	}
+}
+
+func TestIsolatedFullReplicaCausesNoRefusalAfterADownPeerReturns(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 2), func(s *script) {
+		s.setLowOnSpace(true, s.hosts[1])
+		s.blockPairs([2]*host{s.hosts[2], s.hosts[1]})
+		unblockLink := s.blockPairs([2]*host{s.hosts[2], s.hosts[0]})
+		s.runFor(6 * time.Second)
+		s.blockPairs([2]*host{s.hosts[1], s.hosts[0]})
+		s.runFor(4 * time.Second)
+		unblockLink()
+		s.runFor(5 * time.Second)
+		s.measureMaxLatency(s.getHostsOutsideRegions(1), 100*millisecond, 4*time.Second)
+	})
+}
