@@ -112,7 +112,7 @@ func (e *engine) runPacer() {
 // isCompactionUrgent reports whether a compaction of level 0 may not fit the disk if that level grows deeper.
 func (e *engine) isCompactionUrgent() bool {
 	space := e.disk.measureSpace(e.directory)
-	return space.availableBytes < 4*space.getLowSpaceBytes()
+	return space.availableBytes < 4*space.getHeadroomBytes()
 }
 
 // waitForCompactions waits while a manual compaction is overdue or level 0 is too full. It uses the measure by which Pebble

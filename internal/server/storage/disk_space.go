@@ -34,16 +34,20 @@ func (g *guardedFS) measureSpace(path string) diskSpace {
 	return diskSpace{int64(usage.TotalBytes), int64(usage.AvailBytes)}
 }
 
+// getHeadroomBytes returns the free space that writes in flight, deletions and compactions need.
+func (s diskSpace) getHeadroomBytes() int64 {
+	return min(max(s.totalBytes/100*lowSpacePercent, minLowSpaceBytes), maxLowSpaceBytes, s.totalBytes/5)
+}
+
+// getLowSpaceBytes returns getHeadroomBytes, or the space for a collection of the largest row file if that is more.
 func (s diskSpace) getLowSpaceBytes() int64 {
 	collectionBytes := lowSpaceRowFileCount * min(s.totalBytes/targetRowFileCount, rowPageBytes<<slotPageBits)
-	return max(min(max(s.totalBytes/100*lowSpacePercent, minLowSpaceBytes), maxLowSpaceBytes, s.totalBytes/5), collectionBytes)
+	return max(s.getHeadroomBytes(), collectionBytes)
 }
 
 // getFlushBytes returns the size of the records at which a flush is due. Only a flush
 // frees them and their part of the vote log, so they must never fill the disk.
-func (s diskSpace) getFlushBytes() int64 {
-	return cmp.Or(min(s.getLowSpaceBytes(), maxLowSpaceBytes), maxLowSpaceBytes) / 8
-}
+func (s diskSpace) getFlushBytes() int64 { return cmp.Or(s.getHeadroomBytes(), maxLowSpaceBytes) / 8 }
 
 // isLowOnSpace reports whether a write waits for space, or the last sample was below getLowSpaceBytes.
 func (g *guardedFS) isLowOnSpace() bool {
@@ -102,7 +106,7 @@ func (s *Storage) checkSpace() error {
 }
 
 // getCompactionFloorBytes returns the free space that compactions leave to the shrinker.
-func (s diskSpace) getCompactionFloorBytes() int64 { return s.getLowSpaceBytes() / 4 }
+func (s diskSpace) getCompactionFloorBytes() int64 { return s.getHeadroomBytes() / 4 }
 
 // hasRoomForCompaction reports whether a compaction may write byteCount more bytes.
 func (s diskSpace) hasRoomForCompaction(byteCount int64) bool {
@@ -111,7 +115,7 @@ func (s diskSpace) hasRoomForCompaction(byteCount int64) bool {
 
 // hasRoomForShrinking is hasRoomForCompaction for the shrinker, which must still work once compactions have failed.
 func (s diskSpace) hasRoomForShrinking(byteCount int64) bool {
-	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getLowSpaceBytes()/16
+	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getHeadroomBytes()/16
 }
 
 // compactionFile cancels its compaction, which deletes all its output, before that takes the last

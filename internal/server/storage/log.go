@@ -147,7 +147,7 @@ func (l *Log) checkFlushSpace() error {
 			neededBytes += l.chunks[i].size
 		}
 	}
-	if space := l.disk.measureSpace(l.pool.directory); neededBytes > space.getFlushBytes() && space.availableBytes < space.getLowSpaceBytes()/2 {
+	if space := l.disk.measureSpace(l.pool.directory); neededBytes > space.getFlushBytes() && space.availableBytes < space.getHeadroomBytes()/2 {
 		return syscall.ENOSPC
 	}
 	return nil

@@ -65,7 +65,9 @@ func (r *recordRetention) getOldestResidue(firstSlot state.Slot) state.Slot {
 }
 
 // getShortage returns how many bytes must be freed whatever the retention. That begins before the disk is low on space.
-func (s diskSpace) getShortage() int64 { return s.getLowSpaceBytes()*5/4 - s.availableBytes }
+func (s diskSpace) getShortage() int64 {
+	return s.getLowSpaceBytes() + s.getHeadroomBytes()/4 - s.availableBytes
+}
 
 // applyRetention runs after each flush.
 func (e *engine) applyRetention(durable *metadata) error {

@@ -44,8 +44,8 @@ func (s *Store) IsRedundant(appliedSlot state.Slot) bool {
 	return appliedSlot > 0 && uint64(appliedSlot) <= s.redundantSlot.Load()
 }
 
-// getSpareBytes returns how much may be written before the disk is low on space. It is 0 if the size is unknown.
-func (s diskSpace) getSpareBytes() int64 { return s.availableBytes - s.getLowSpaceBytes() }
+// getSpareBytes returns how much may be written before only getHeadroomBytes are free. It is 0 if the size is unknown.
+func (s diskSpace) getSpareBytes() int64 { return s.availableBytes - s.getHeadroomBytes() }
 
 // checkSnapshotSpace returns nil if the rest of transfer fits, if necessary by deleting slot records, and otherwise
 // ErrDiscardRequired or ErrInsufficientSpace. isExhausted states that it does not, whatever the sources have estimated.

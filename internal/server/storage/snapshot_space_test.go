@@ -208,3 +208,11 @@ func TestSnapshotTakesTheSpaceOfRecordsOnlyIfItThenFits(t *testing.T) {
 	require.False(t, isCompacted(t, target, outdatedSlot-1))
 	requireInstallation(t, target, expected)
 }
+
+func TestSnapshotMayUseAllButOneGiBOfALargeDisk(t *testing.T) {
+	for totalBytes := int64(32 << 30); totalBytes <= 64<<40; totalBytes *= 2 {
+		space := diskSpace{totalBytes: totalBytes, availableBytes: 5 << 30}
+		require.EqualValues(t, 4<<30, space.getSpareBytes(), "disk of %d GiB", totalBytes>>30)
+		require.EqualValues(t, 256<<20, space.getCompactionFloorBytes(), "disk of %d GiB", totalBytes>>30)
+	}
+}

@@ -41,14 +41,14 @@ func (e *engine) isShrinkDue() bool {
 }
 
 // getShrinkerBytes returns the free space with which any range can be shrunk.
-func (s diskSpace) getShrinkerBytes() int64 { return s.getLowSpaceBytes() / 2 }
+func (s diskSpace) getShrinkerBytes() int64 { return s.getHeadroomBytes() / 2 }
 
 // scaleTableSizes lets compactions and shrinking fit the space that a small disk has left when it is low on space.
 func scaleTableSizes(options *pebble.Options, space diskSpace) {
-	lowSpaceBytes := cmp.Or(space.getLowSpaceBytes(), maxLowSpaceBytes)
-	options.LBaseMaxBytes = min(options.LBaseMaxBytes, lowSpaceBytes/4)
+	headroomBytes := cmp.Or(space.getHeadroomBytes(), maxLowSpaceBytes)
+	options.LBaseMaxBytes = min(options.LBaseMaxBytes, headroomBytes/4)
 	for level, byteCount := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = min(byteCount, lowSpaceBytes/16)
+		options.TargetFileSizes[level] = min(byteCount, headroomBytes/16)
 	}
 }
 
