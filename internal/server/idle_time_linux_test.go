@@ -1,6 +1,7 @@
 package server
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 // dropIncomingPackets attaches a socket filter, so that connection acknowledges no further data.
@@ -67,4 +69,36 @@ func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing
 	require.NoError(t, unlisted.Close())
 	require.ErrorIs(t, stalled.Close(), net.ErrClosed)
 	require.ErrorIs(t, drained.Close(), net.ErrClosed, "small responses must not hide a stream that flow control has stopped")
+}
+
+// On a long link, a client with frequent small calls has a response in transit at every check.
+func TestConnectionLimiterClosesAStalledConnectionWithSmallResponsesInTransit(t *testing.T) {
+	limiter := newConnectionLimiter(16)
+	defer limiter.closeConnections(false)
+	listener, err := limiter.openListener("127.0.0.1:0")
+	require.NoError(t, err)
+	defer func() { require.NoError(t, listener.Close()) }()
+	dialed, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, dialed.Close()) }()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	socket, err := dialed.SyscallConn()
+	require.NoError(t, err)
+	violation := errors.New("a connection whose long reply has stalled for a minute stays open")
+	for range 3 {
+		dropIncomingPackets(t, dialed)
+		_, err = accepted.Write([]byte{1})
+		require.NoError(t, err)
+		limiter.closeStalledConnections(map[api.ConnectionID]bool{api.GetConnectionID(accepted): true}, time.Now().Add(-time.Minute))
+		if readTCPInfo(accepted.(*net.TCPConn)) == nil {
+			violation = nil
+			break
+		}
+		require.NoError(t, socket.Control(func(fd uintptr) {
+			require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+		}))
+		require.Eventually(t, func() bool { return isSendQueueEmpty(accepted.(*net.TCPConn)) }, time.Minute, time.Millisecond)
+	}
+	knownbug.ExpectFailure(t, "distant_connection_keeps_unread_replies", violation)
 }

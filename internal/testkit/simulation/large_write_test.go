@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -69,6 +71,30 @@ func TestWriteOfMegabytesCommitsOnLimitedLinks(t *testing.T) {
 		h, sentAt := s.hosts[0], s.now
 		require.Nil(t, s.waitForReply(s.sendCall(h, &call{request: s.newRequest(puts, h), timeout: 20 * time.Second})).Err)
 		t.Log("committed after", s.now-sentAt)
+	})
+}
+
+// A bulk connection that outlasts an outage keeps a small congestion window, which this profile has from the start.
+// It also transmits every copy of a write before any later one.
+func TestLargeWriteIsSentAtMostTwiceThroughASmallWindow(t *testing.T) {
+	t.Parallel()
+	limited := newWorldProfile(1)
+	limited.Window = windowLimits{InitialBytes: 48 << 10, MaxBytes: 48 << 10}
+	runScript(t, limited, func(s *script) {
+		const valueBytes = 300 << 10
+		s.warmUp()
+		h, copyCounts := s.hosts[0], make([]int, len(s.hosts))
+		s.network.observeFrame = func(from, to topology.NodeID, data []byte) {
+			if from == h.id {
+				copyCounts[to] += len(data) / valueBytes
+			}
+		}
+		require.Nil(t, s.waitForReply(s.sendCall(h, &call{request: s.newRequest(newLargePut("large", valueBytes), h), timeout: 20 * time.Second})).Err)
+		var violation error
+		if copyCount := slices.Max(copyCounts); copyCount > 2 {
+			violation = fmt.Errorf("one peer is sent %d copies", copyCount)
+		}
+		knownbug.ExpectFailure(t, "large_write_stalls_after_short_outage", violation)
 	})
 }
 

@@ -76,6 +76,27 @@ func TestBackupDiscardsAFinishedGroupWhoseSourceIsRebuiltAndStopped(t *testing.T
 	knownbug.ExpectFailure(t, "backup_finished_source_rebuilt", violation)
 }
 
+// In a rolling restart, the source returns with the same store, and no replica holds the cut any longer.
+func TestBackupKeepsItsCopyIfTheSourceReturnsBeforeAnotherIsMade(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	sourceStatus := replicas[0].status.Load()
+	replicas[0].afterRows.Store(new(func() {
+		replicas[0].status.Store(nil)
+		for _, replica := range replicas {
+			replica.beforeExport.Store(new(func() error {
+				replicas[0].status.Store(sourceStatus)
+				return errors.New("the cut is not held")
+			}))
+		}
+	}))
+	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	if err != nil {
+		require.ErrorContains(t, err, "the cut is not held")
+	}
+	knownbug.ExpectFailure(t, "backup_discards_complete_copy", err)
+}
+
 func TestBackupChoosesItsSlotWithoutAnUnresponsiveReplica(t *testing.T) {
 	t.Parallel()
 	cluster, replicas := startMockCluster(t, 2)

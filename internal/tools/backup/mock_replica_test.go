@@ -26,6 +26,7 @@ type mockReplica struct {
 	status        atomic.Pointer[adminv1.NodeStatus] // Nil once the node has stopped.
 	blocksReads   atomic.Bool
 	readSlot      atomic.Uint64
+	beforeExport  atomic.Pointer[func() error]
 	afterRows     atomic.Pointer[func()] // Runs in the first export.
 	onRelease     atomic.Pointer[func()] // Runs when the cut is released.
 
@@ -60,6 +61,11 @@ func (r *mockReplica) HoldCut(_ context.Context, request *adminv1.HoldCutRequest
 }
 
 func (r *mockReplica) Export(_ *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) error {
+	if callback := r.beforeExport.Load(); callback != nil {
+		if err := (*callback)(); err != nil {
+			return err
+		}
+	}
 	self, batch := r.status.Load(), new(adminv1.ExportResponse)
 	if self == nil {
 		return status.Error(codes.Unavailable, "stopped")
