@@ -4,6 +4,6 @@
 
 **Cause.** Each outage ended the bulk connection, and with it the records in flight.
 
-**Fix.** That connection now ends only when a dial of the primary one fails. Three runs passed.
+**Fix.** That connection now ends only when a dial of the primary one fails. Nine of ten runs then took 51 to 99 s. One, on a loaded host, still exceeded 130 s, and was not traced.
 
 **Test.** `transport.TestBulkConnectionEndsOnlyOnceThePrimaryOneCannotBeDialed`.

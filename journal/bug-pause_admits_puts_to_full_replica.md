@@ -10,4 +10,6 @@ It then counted no peer as down for another 3 s, not even one that had been down
 
 **Cost.** If that peer has returned meanwhile, puts may be refused until this replica reaches it.
 
+In a later model-run test, 8 pauses of the healthy replica, of 5 s each, admitted one put.
+
 **Tests.** `simulation.TestPutsStayRefusedAfterAPauseOfTheFullReplicaOfABareMajority`. `TestIsolatedFullReplicaCausesNoRefusalAfterADownPeerReturns` bounds it.
