@@ -8,8 +8,7 @@ that node could start and answer that a confirmed key was absent.
 **Fix.** A start compares every marker, and `state/`, `rows/` and `records/` each have one, since they can be copied separately. A store that this release has never opened has none.
 It is refused, unchanged, if its format is older than `INVENTORY` states or if its first key belongs to another group.
 
-That leaves an unmarked store without a key of another group, such as that of the same group of another cluster, in a directory that has not been upgraded either. Earlier releases wrote
-nothing into a store that names its node or cluster, so no start can tell. The scrubber finds any difference.
+That leaves [one case](bug-unmarked_foreign_store_accepted.md).
 
 **Tests.** `storage.TestStoreMergedWithThatOfAnotherDirectoryIsRefused`, with both orders of the markers, `TestSubdirectoryOfAnotherStoreIsRefused`,
 `TestStoreOfAnEarlierReleaseInAnUpgradedDirectoryIsRefused` and `server.TestUnmarkedStoreOfAnotherGroupIsRefused`.

@@ -19,7 +19,7 @@ import (
 
 // The store of an earlier release has no marker.
 func TestUnmarkedStoreOfAnotherGroupIsRefused(t *testing.T) {
-	requireRefusalOfAnotherGroup(t, "directory-")
+	requireRefusalOfAnotherGroup(t, "0-directory-")
 }
 
 func TestMarkedStoreOfAnotherGroupIsRefusedWithoutAnInventory(t *testing.T) {

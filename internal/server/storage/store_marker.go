@@ -13,8 +13,9 @@ import (
 )
 
 // An empty file with storeMarkerPrefix and inventoryContents.DirectoryID ties a store to its data directory.
-// Nothing else in a store names its cluster or group, and the file needs no free block.
-const storeMarkerPrefix = "directory-"
+// Nothing else in a store names its cluster or group, and the file needs no free block. It sorts before the numbered
+// files, so the last name of a subdirectory is that of its newest data, as in earlier releases.
+const storeMarkerPrefix = "0-directory-"
 
 // listMarkedDirectories returns the paths of the store in the subdirectory storeName and of its parts, which can be copied separately.
 func (v *inventory) listMarkedDirectories(storeName string) (paths []string) {

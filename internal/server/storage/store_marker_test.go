@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 func TestSubdirectoryOfAnotherStoreIsRefused(t *testing.T) {
@@ -30,6 +32,21 @@ func TestStoreOfAnEarlierReleaseInAnUpgradedDirectoryIsRefused(t *testing.T) {
 	useDatabase(t, fileSystem, func(database *pebble.DB) { setFormatVersion(t, database, 3) })
 	_, err := Open(testDirectory, newTestOptions(fileSystem))
 	require.ErrorContains(t, err, "belongs to another data directory")
+}
+
+func TestUnmarkedStoreOfAnotherClusterIsRefused(t *testing.T) {
+	files, other := closedDirectory{}.addBatches(t, 2).files, closedDirectory{}.addBatches(t, 3)
+	removePrefixes(storeDirectoryName, "INVENTORY")(files)
+	maps.Copy(files, readTree(t, createTree(t, other.files), "/data/"+storeDirectoryName))
+	maps.DeleteFunc(files, func(path string, _ []byte) bool { return strings.Contains(path, storeMarkerPrefix) })
+	var violation error
+	if storage, err := Open(testDirectory, newTestOptions(createTree(t, files))); err != nil {
+		require.ErrorContains(t, err, "another data directory")
+	} else {
+		require.NoError(t, storage.Close())
+		violation = errors.New("the store of another data directory was opened")
+	}
+	knownbug.ExpectFailure(t, "unmarked_foreign_store_accepted", violation)
 }
 
 func setFormatVersion(t *testing.T, database *pebble.DB, version int) {
