@@ -106,3 +106,24 @@ func TestFirstCallThroughAFallbackWaitsForTheOtherFallbacks(t *testing.T) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, time.Since(startedAt), 250*time.Millisecond)
 }
+
+func TestNewClientRefusesDistantFallbacksOfTwoClusters(t *testing.T) {
+	var table addressTable
+	foreign := table.assignAddress(t, "near:1", "second")
+	table.assignAddress(t, "far:1", "first")
+	c, err := client.New(client.Options{Endpoints: []string{"down:1"}, FallbackEndpoints: []string{"near:1", "far:1"}, MaxAttempts: 1,
+		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+			switch address {
+			case "down:1":
+				return nil, syscall.ECONNREFUSED
+			case "far:1":
+				time.Sleep(400 * time.Millisecond)
+			}
+			return table.dialNode(ctx, address)
+		}})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.Put(t.Context(), "key", nil)
+	require.ErrorIs(t, err, client.ErrNotCommitted)
+	require.Zero(t, foreign.callCount.Load())
+}

@@ -11,6 +11,8 @@ import (
 const (
 	// startTimeout is how long a new Client's calls wait for Endpoints before they use a fallback.
 	startTimeout = 250 * time.Millisecond
+	// fallbackStartTimeout is how long the first call waits for the fallbacks to name their cluster, which takes four round trips.
+	fallbackStartTimeout = 1500 * time.Millisecond
 	// A node is late, and cannot meet the contract, while it delays a call by another commit
 	// latency and at least minLateDelay. If that is its mean, it stays late for latePenalty.
 	minLateDelay = 100 * time.Millisecond
@@ -104,12 +106,12 @@ func convertToBit(flag bool) int {
 
 // isStarting reports whether the first connection to one of Endpoints may be imminent, or to a fallback while none of those has one.
 func (c *Client) isStarting(now time.Duration) bool {
-	if now >= startTimeout {
+	if now >= startTimeout && (c.cluster.hasRoutedCall.Load() || now >= min(fallbackStartTimeout, c.options.AttemptTimeout/4*3)) {
 		return false
 	}
 	hasLocal := slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return !e.isFallback && e.isConnected })
 	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
-		return (!e.isFallback || !hasLocal) && !e.isConnected && e.connectionErr == nil
+		return (!e.isFallback && now < startTimeout || e.isFallback && !hasLocal) && !e.isConnected && e.connectionErr == nil
 	})
 }
 

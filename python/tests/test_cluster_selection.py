@@ -83,4 +83,4 @@ class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
             started_at = time.monotonic()
             async with AsyncClient([f"127.0.0.1:{refusing.getsockname()[1]}"], options) as client:
                 await client.commit(WRITE)
-                self.assertGreater(time.monotonic() - started_at, 0.2)
+                self.assertGreater(time.monotonic() - started_at, 1.2)  # Four round trips to a distant region.

@@ -15,6 +15,8 @@ _IDLE_TICK_INTERVAL = 1.0
 _MAX_TICK_DURATION = 0.1
 # A new client waits this long for its endpoints to name their cluster, and before it uses a fallback.
 _START_TIMEOUT = 0.25
+# The first call waits this long for the fallbacks to name their cluster, which takes four round trips.
+_FALLBACK_START_TIMEOUT = 1.5
 
 
 class Budget:
@@ -45,6 +47,7 @@ class Router:
         self.hedge_budget = Budget()
         self._has_new_call, self._monitor_signal = False, asyncio.Event()
         self._total_tick_duration = 0.0
+        self._fallback_start_timeout = min(_FALLBACK_START_TIMEOUT, 0.75 * options.attempt_timeout)
         self.connection_waiters = WaitQueue(options.attempt_timeout)
         self.call_limiter = CallLimiter(options.max_attempts * options.attempt_timeout)
 
@@ -52,10 +55,8 @@ class Router:
         """Return the best connected one of candidates, and start the monitor."""
         self._has_new_call = True
         self._monitor_signal.set()
-        if self._total_tick_duration < _START_TIMEOUT:
-            has_local = any(node.is_connected and not node.is_fallback for node in self.nodes)
-            if any(node.is_first_connection_pending and not (node.is_fallback and has_local) for node in self.nodes):
-                return None
+        if self._is_starting():
+            return None
 
         def get_cost(node: Node) -> tuple[float, ...]:
             latency = self._get_region_latency(node.identity.region) if node.is_fallback else 0
@@ -63,6 +64,13 @@ class Router:
 
         nodes = [node for node in candidates if node.is_connected and self._cluster.accepts_id(node.identity.cluster_id)]
         return min(nodes, key=get_cost) if nodes else None
+
+    def _is_starting(self) -> bool:
+        waits_for_local = self._total_tick_duration < _START_TIMEOUT
+        if not waits_for_local and (self._cluster.has_routed_call or self._total_tick_duration >= self._fallback_start_timeout):
+            return False
+        has_local = any(node.is_connected and not node.is_fallback for node in self.nodes)
+        return any(node.is_first_connection_pending and (not has_local if node.is_fallback else waits_for_local) for node in self.nodes)
 
     def _get_region_latency(self, region: str) -> float:
         return min(
