@@ -11,17 +11,21 @@ import (
 
 func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability, string) {
 	// A replica that is cut off still votes, so it counts only while it decides slots.
-	isWorking := func(status *adminv1.NodeStatus) bool {
-		return status.GetVoting() && !status.DiskFull && status.DecisionLagMs <= maxLagMilliseconds
+	isDeciding := func(status *adminv1.NodeStatus) bool {
+		return status.GetVoting() && status.DecisionLagMs <= maxLagMilliseconds
 	}
+	isWorking := func(status *adminv1.NodeStatus) bool { return isDeciding(status) && !status.DiskFull }
 	isUnreachable := func(status *adminv1.NodeStatus) bool { return status == nil }
-	var unreachableGroups, stoppedGroups, groupsAtRisk []string
+	var unreachableGroups, stoppedGroups, fullGroups, groupsAtRisk []string
 	for group := range cluster.GroupCount {
 		switch count, majority := len(listReplicas(cluster, group, isWorking)), len(cluster.Regions)/2+1; {
 		case len(listReplicas(cluster, group, isUnreachable)) >= majority: // They may commit beyond a partition.
 			unreachableGroups = append(unreachableGroups, strconv.Itoa(int(group)))
 		case count < majority:
 			stoppedGroups = append(stoppedGroups, strconv.Itoa(int(group)))
+			if len(listReplicas(cluster, group, isDeciding)) >= majority {
+				fullGroups = append(fullGroups, strconv.Itoa(int(group)))
+			}
 		case count == majority && count < len(cluster.Regions):
 			groupsAtRisk = append(groupsAtRisk, strconv.Itoa(int(group)))
 		}
@@ -32,13 +36,14 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 	case len(diagnoseRestore(cluster)) > 0:
 		return adminv1.Availability_AVAILABILITY_NONE, "Clients are refused until the restore is complete."
 	case len(stoppedGroups) == int(cluster.GroupCount):
-		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Commits have stopped: %s reaches no working majority of any group.", cluster.Reporter)
+		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Commits have stopped: %s reaches no working majority of any group.", cluster.Reporter) +
+			describeFullGroups(fullGroups)
 	case outageCount == int(cluster.GroupCount):
-		return adminv1.Availability_AVAILABILITY_NONE, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups)
+		return adminv1.Availability_AVAILABILITY_NONE, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups)
 	case !slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return member.Status.GetReady() }):
 		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through the nodes that %s reaches: none of them admits requests.", cluster.Reporter)
 	case outageCount > 0:
-		return adminv1.Availability_AVAILABILITY_PARTIAL, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) +
+		return adminv1.Availability_AVAILABILITY_PARTIAL, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups) +
 			" A transaction that was in flight to a stopped group also blocks its partitions in the other groups."
 	case len(groupsAtRisk) > 0:
 		return adminv1.Availability_AVAILABILITY_AT_RISK, fmt.Sprintf("Commits continue, but one more failure would stop %s.", formatGroups(groupsAtRisk))
@@ -56,6 +61,13 @@ func describeOutages(reporter string, stoppedGroups, unreachableGroups []string)
 			formatGroups(unreachableGroups), reporter))
 	}
 	return strings.Join(sentences, " ")
+}
+
+func describeFullGroups(groups []string) string {
+	if len(groups) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" Only reads and deletions continue in %s, for lack of disk space.", formatGroups(groups))
 }
 
 func formatGroups(groups []string) string {

@@ -108,3 +108,18 @@ func TestSummarySaysWhetherCommitsContinue(t *testing.T) {
 	cluster.Members[1].Status, cluster.Members[2].Status, cluster.Members[3].Status = nil, nil, nil
 	requireSummary(adminv1.Availability_AVAILABILITY_NONE, "Commits have stopped")
 }
+
+func TestSummarySaysThatAFullMajorityServesReadsAndDeletions(t *testing.T) {
+	cluster := newHealthyStatus()
+	for _, member := range cluster.Members[2:8] {
+		member.Status.DiskFull = true
+	}
+	DiagnoseCluster(cluster)
+	require.Equal(t, adminv1.Availability_AVAILABILITY_NONE, cluster.Availability)
+	require.Contains(t, cluster.Summary, "Only reads and deletions continue in groups 0, 1,")
+	for _, member := range cluster.Members[2:5] {
+		member.Status.DecisionLagMs = 5000
+	}
+	DiagnoseCluster(cluster)
+	require.Contains(t, cluster.Summary, "Only reads and deletions continue in group 1,")
+}
