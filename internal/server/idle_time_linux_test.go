@@ -61,14 +61,15 @@ func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing
 	for _, connection := range accepted[1:] {
 		ids[api.GetConnectionID(connection)] = true
 	}
-	limiter.closeStalledConnections(ids, time.Now().Add(-stallTime))
-	if time.Since(sentAt) < stallTime/2 { // After a pause of this process, it has stalled too.
-		require.NoError(t, sending.Close())
-		require.NoError(t, unacknowledged.Close(), "a client cannot extend its window for data that is still in transit")
-	}
+	limiter.closeStalledConnections(ids, sentAt.Add(-time.Hour))
+	require.ErrorIs(t, drained.Close(), net.ErrClosed, "small responses must not hide a stream that flow control has stopped")
+	require.NotNil(t, readTCPInfo(stalled.(*net.TCPConn)), "a connection that has sent data since the cutoff must stay open")
+	// This cutoff is between the last transmission of stalled and the first of sending, however long the steps above took.
+	limiter.closeStalledConnections(ids, sentAt.Add(-stallTime/4))
+	require.NoError(t, sending.Close())
+	require.NoError(t, unacknowledged.Close(), "a client cannot extend its window for data that is still in transit")
 	require.NoError(t, unlisted.Close())
 	require.ErrorIs(t, stalled.Close(), net.ErrClosed)
-	require.ErrorIs(t, drained.Close(), net.ErrClosed, "small responses must not hide a stream that flow control has stopped")
 }
 
 // On a long link, a client with frequent small calls has a response in transit at every check.

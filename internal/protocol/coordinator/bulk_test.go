@@ -106,6 +106,30 @@ func TestLargeWriteIsStampedAgainWithTimeForItsTransfer(t *testing.T) {
 	}
 }
 
+func TestLateWriteBecomesABulkCallOnceItsAttemptsTotal512KiB(t *testing.T) {
+	for valueKiB, test := range map[int]struct {
+		lateCount      int
+		expectedIsBulk bool
+	}{200: {3, false}, 300: {2, true}, 500: {2, true}, 600: {1, true}} {
+		h := newHarness(t)
+		request := h.newRequest(txn.Put)
+		request.Operations[0].Value = make([]byte, valueKiB<<10)
+		h.submitCall(txn.Call{Request: request, Timeout: time.Minute})
+		for range test.lateCount {
+			late := h.takeAttempt()
+			require.False(t, late.batch.IsBulk)
+			h.sendVerdict(late, txn.VerdictExcluded)
+		}
+		h.Flush()
+		output, _ := protocoltest.TakeOutput(t, h.context)
+		batches := protocoltest.ListBodies[*wire.Batch](output)
+		require.NotEmpty(t, batches)
+		for _, batch := range batches {
+			require.Equal(t, test.expectedIsBulk, batch.IsBulk, "a write of %d KiB after %d late attempts", valueKiB, test.lateCount)
+		}
+	}
+}
+
 func TestLargeWriteSharesNoBatchWithSmallCalls(t *testing.T) {
 	h := newHarness(t)
 	large := h.newRequest(txn.Put)

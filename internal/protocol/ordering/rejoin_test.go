@@ -9,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -70,17 +71,23 @@ func TestLearnerVotesBeforeItHasCaughtUpIfTheGroupStalls(t *testing.T) {
 	require.True(t, g.waitForDecision(g.sendAttempt(3)))
 }
 
+// Their only delay is the rest of the 750 ms of uptime that a claim needs in a group of several replicas.
 func TestLearnersThatHearNoMajorityOfVotersStartAGenerationAtOnce(t *testing.T) {
-	for _, regionCount := range []int{1, 3, 5} {
-		g := startGroup(t, regionCount)
-		g.runFor(time.Second) // Every member has a StartedAt of 0, and claims only after minClaimUptime.
+	const claimUptime = 750 * time.Millisecond
+	for _, test := range []struct {
+		regionCount           int
+		uptime, expectedDelay time.Duration
+	}{{1, 0, 0}, {3, claimUptime, 0}, {5, claimUptime, 0}, {3, 0, claimUptime}, {5, 0, claimUptime}} {
+		g := startGroup(t, test.regionCount)
+		g.runFor(test.uptime)
 		g.leaveVotesUndecided()
-		for region := range regionCount/2 + 1 {
-			g.startMember(region, false)
+		for region := range test.regionCount/2 + 1 {
+			g.startMemberWithStanding(region, ordering.Standing{StartedAt: g.now - test.uptime})
 		}
 		start := g.now
 		g.waitUntilVoting()
-		require.Less(t, g.now-start, 5*oneWayDelay)
+		require.GreaterOrEqual(t, g.now-start, test.expectedDelay, "%+v", test)
+		require.Less(t, g.now-start, test.expectedDelay+5*oneWayDelay, "%+v", test)
 	}
 }
 

@@ -80,11 +80,15 @@ func startGroup(t testing.TB, regionCount int) *group {
 
 // startMember starts a process from the synced chunks of the member's log.
 func (g *group) startMember(region int, trusted bool) {
+	g.startMemberWithStanding(region, ordering.Standing{Trusted: trusted})
+}
+
+func (g *group) startMemberWithStanding(region int, standing ordering.Standing) {
 	m := &member{context: protocoltest.NewContext(g.layout, topology.NodeID(region)), chunks: g.members[region].chunks, deliveredTo: startSlot}
 	protocoltest.AdvanceTime(m.context, g.now)
 	m.context.View.RoundTrips[(region+1)%len(g.members)] = 2 * oneWayDelay
 	var err error
-	m.Replica, err = ordering.NewReplica(m.context, ordering.DefaultTuning, g.random, m.chunks, startSlot, ordering.Standing{Trusted: trusted})
+	m.Replica, err = ordering.NewReplica(m.context, ordering.DefaultTuning, g.random, m.chunks, startSlot, standing)
 	require.NoError(g.t, err)
 	m.deliveries, m.undecided, m.included, g.members[region] = map[state.Slot]*protocol.Delivery{}, map[wire.Ref]bool{}, map[wire.Ref]bool{}, m
 }

@@ -37,6 +37,7 @@ func (c gatedConn) Read(buffer []byte) (int, error) {
 }
 
 func (n *testNode) dialWithOptions(options ...grpc.DialOption) *grpc.ClientConn {
+	options = append(options, n.dialOptions...)
 	channel, err := grpc.NewClient("passthrough:///"+n.address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	require.NoError(n.t, err)
 	n.t.Cleanup(func() { require.NoError(n.t, channel.Close()) })

@@ -1,13 +1,20 @@
 package api_test
 
 import (
+	"context"
+	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
+	"github.com/forestamp/forestamp/internal/server/api/apitest"
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
@@ -30,18 +37,48 @@ func (n *testNode) openPausedStream(resultSizes ...int) pb.Forestamp_CommitStrea
 	return stream
 }
 
+// memoryListener gives each of its in-memory connections a remote address of its own.
+type memoryListener struct {
+	*bufconn.Listener
+	acceptedCount int
+}
+
+type addressedConn struct {
+	net.Conn
+	remoteAddress net.Addr
+}
+
+func (c addressedConn) RemoteAddr() net.Addr { return c.remoteAddress }
+
+func (l *memoryListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	l.acceptedCount++
+	return addressedConn{conn, &net.TCPAddr{Port: l.acceptedCount}}, err
+}
+
+// startNodeInMemory serves sized reads over gRPC without sockets, so that it can run in simulated time.
+func startNodeInMemory(t *testing.T) *testNode {
+	listener := &memoryListener{Listener: bufconn.Listen(1 << 20)}
+	server := apitest.StartServerWithMemory(t, listener, &apitest.Backend{Handle: answerSizedRead}, testMemoryBytes)
+	server.Service.SetTransferTimeout(time.Hour)
+	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+	node := &testNode{t: t, server: server, service: server.Service, address: server.Address, dialOptions: []grpc.DialOption{dialer}}
+	node.channel = node.dialWithOptions()
+	return node
+}
+
 func TestTwoPausedClientsLeaveMemoryForLargeResults(t *testing.T) {
-	node, answerCount := startNodeForSizedReads(t)
-	streams := []pb.Forestamp_CommitStreamClient{node.openPausedStream(testMemoryBytes / 8), node.openPausedStream(testMemoryBytes / 8)}
-	waitUntil(t, "the unread results", func() bool { return answerCount.Load() == 2 })
-	require.NoError(t, node.commitOn("unary", newSizedRead(1, 1<<17, 5000)))
-	openCount := 0
-	for _, stream := range streams {
-		if _, err := stream.Recv(); err == nil {
-			openCount++
-		}
-	}
-	require.Equal(t, 1, openCount, "the connection with the oldest reply must stay open")
+	synctest.Test(t, func(t *testing.T) {
+		node := startNodeInMemory(t)
+		oldest := node.openPausedStream(testMemoryBytes / 8)
+		time.Sleep(10 * time.Millisecond)
+		newest := node.openPausedStream(testMemoryBytes / 8)
+		synctest.Wait()
+		require.NoError(t, node.commitOn("unary", newSizedRead(1, 1<<17, 1000)))
+		_, err := newest.Recv()
+		require.Equal(t, codes.Unavailable, status.Code(err))
+		receiveUntilReply(t, oldest, 0) // The connection with the oldest reply must stay open.
+	})
 }
 
 func TestManyPausedClientsLeaveMemoryForLargeResults(t *testing.T) {

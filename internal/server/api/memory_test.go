@@ -38,11 +38,14 @@ type testNode struct {
 	address    string
 	http       *httptest.Server
 	httpClient *http.Client
+	server     *apitest.Server
+	// dialOptions apply to every channel of dialWithOptions.
+	dialOptions []grpc.DialOption
 }
 
 func startNode(t *testing.T, transferTimeout time.Duration, handle func(txn.Call)) *testNode {
 	server := apitest.StartServerWithMemory(t, apitest.Listen(t), &apitest.Backend{Handle: handle}, testMemoryBytes)
-	n := &testNode{t: t, service: server.Service}
+	n := &testNode{t: t, server: server, service: server.Service}
 	n.service.SetTransferTimeout(transferTimeout)
 	n.address, n.channel = server.Address, dialServer(t, server, insecure.NewCredentials())
 	n.http = httptest.NewUnstartedServer(n.service.NewHTTPHandler())
@@ -150,10 +153,13 @@ func TestClientsThatDoNotReadHoldBoundedMemory(t *testing.T) {
 		const clientCount = 60
 		var largeCount atomic.Int32
 		node := startNode(t, time.Hour, answerLargeKeys(3<<20, &largeCount))
+		node.server.IsEvictionDisabled.Store(true) // An eviction would free memory before its measurement.
 		initialBytes := measureLiveHeap()
 		var connections []io.Closer
 		for range clientCount {
-			connections = append(connections, node.sendWithoutReading(name, newRead("large")))
+			conn := node.sendWithoutReading(name, newRead("large"))
+			t.Cleanup(func() { _ = conn.Close() }) // After a failure, the HTTP server would wait for it.
+			connections = append(connections, conn)
 		}
 		waitUntil(t, "all reads", func() bool { return largeCount.Load() >= clientCount })
 		require.Less(t, measureLiveHeap()-initialBytes, testMemoryBytes)

@@ -24,10 +24,20 @@ func TestWindowFollowsLatencyAndRefusals(t *testing.T) {
 			}
 			return stallTime
 		}
-		runRoundTrip(time.Second, true)
-		require.EqualValues(t, 2*initialWindowSize, w.size, "a long round trip is not a queue")
+		for _, factor := range []int{2, 4, 8, 16} {
+			runRoundTrip(time.Second, true)
+			require.Equal(t, float64(factor*initialWindowSize), w.size, "a long round trip is not a queue")
+		}
 		require.Zero(t, runRoundTrip(2*time.Second, true))
-		require.EqualValues(t, initialWindowSize, w.size)
+		require.Equal(t, 8.0*initialWindowSize, w.size, "queueing delay must halve the window")
+		runRoundTrip(time.Second, false)
+		require.Equal(t, 4.0*initialWindowSize, w.size, "refusals must halve the window")
+		runRoundTrip(maxAttemptLatency+time.Millisecond, true)
+		require.Equal(t, 2.0*initialWindowSize, w.size, "a latency over maxAttemptLatency must halve the window")
+		for range 2 {
+			runRoundTrip(2*time.Second, true)
+			require.Equal(t, float64(initialWindowSize), w.size, "queueing delay alone must shrink the window no further")
+		}
 		for range 9 {
 			runRoundTrip(time.Second, false)
 		}

@@ -83,6 +83,8 @@ type Server struct {
 	Address string
 	// WriteLatencyCount counts the observed latencies of writes.
 	WriteLatencyCount *atomic.Int64
+	// IsEvictionDisabled keeps stalled connections open, as a node does while their links are busy.
+	IsEvictionDisabled *atomic.Bool
 
 	connections *sync.Map
 }
@@ -114,7 +116,7 @@ func (l *trackingListener) closeConnection(remote net.Addr) {
 }
 
 // closeConnections takes each of ids to be stalled.
-func (l *trackingListener) closeConnections(ids map[api.ConnectionID]bool, _ time.Time) {
+func (l *trackingListener) closeConnections(ids map[api.ConnectionID]bool) {
 	for _, value := range l.connections.Range {
 		if conn := value.(net.Conn); ids[api.GetConnectionID(conn)] {
 			l.closeConnection(conn.RemoteAddr())
@@ -141,13 +143,19 @@ func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Back
 			writeLatencyCount.Add(1)
 		}
 	}
+	isEvictionDisabled := new(atomic.Bool)
+	closeStalledConnections := func(ids map[api.ConnectionID]bool, _ time.Time) {
+		if !isEvictionDisabled.Load() {
+			tracker.closeConnections(ids)
+		}
+	}
 	server := &Server{
 		Server: grpc.NewServer(append(api.GetServerOptions(), options...)...),
 		Service: api.NewService(backend, api.Options{
 			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: observeLatency,
-			CloseStalledConnections: tracker.closeConnections,
+			CloseStalledConnections: closeStalledConnections,
 		}),
-		Address: listener.Addr().String(), WriteLatencyCount: writeLatencyCount, connections: tracker.connections,
+		Address: listener.Addr().String(), WriteLatencyCount: writeLatencyCount, IsEvictionDisabled: isEvictionDisabled, connections: tracker.connections,
 	}
 	server.Service.Register(server.Server)
 	go func() { _ = server.Serve(tracker) }() // Returns when the server stops.
