@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strconv"
@@ -36,7 +37,7 @@ func parseTransaction(statements []string, unit string) (*client.Txn, error) {
 }
 
 func parseJSONTransaction(text []byte) (*client.Txn, error) {
-	encoded, err := apicodec.ConvertJSONRequest(text)
+	encoded, missingOperand, err := apicodec.ConvertJSONRequest(text)
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +46,9 @@ func parseJSONTransaction(text []byte) (*client.Txn, error) {
 		return nil, err
 	} else if timeout != 0 {
 		return nil, errors.New("field timeoutMs is set; use --timeout instead")
+	}
+	if text := cmp.Or(missingOperand, request.MissingOperand); text != "" {
+		return nil, errors.New(text)
 	}
 	return clienttxn.GetTxn(&request), nil
 }

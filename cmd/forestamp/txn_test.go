@@ -148,3 +148,10 @@ func TestStatementWithALineBreakIsRefused(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, client.NewTxn().Put("a", []byte("1")).Put("b", []byte("1\n2")), transaction)
 }
+
+func TestJSONTransactionWithAMissingOperandIsRefused(t *testing.T) {
+	for operation, expectedMessage := range map[string]string{`{"put": {"key": "a"}}`: "put has neither", `{"add": {"key": "a", "delta": null}}`: "delta is null"} {
+		_, err := parseJSONTransaction([]byte(`{"operations": [` + operation + `]}`))
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}

@@ -13,28 +13,30 @@ import (
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
-// ConvertJSONRequest returns the protobuf encoding of a CommitRequest in JSON.
-func ConvertJSONRequest(text []byte) ([]byte, error) {
+// ConvertJSONRequest returns the protobuf encoding of a CommitRequest in JSON, and the txn.Request.MissingOperand
+// that this encoding cannot express.
+func ConvertJSONRequest(text []byte) (data []byte, missingOperand string, err error) {
 	// The parser allocates some 100 bytes for an object of two, before any limit applies.
 	const maxObjectCount = 1 + txn.MaxConditionCount + 2*txn.MaxOperationCount
 	if bytes.Count(text, []byte("{")) > maxObjectCount && countJSONObjects(text) > maxObjectCount {
-		return nil, fmt.Errorf("request has more than %d conditions or %d operations", txn.MaxConditionCount, txn.MaxOperationCount)
+		return nil, "", fmt.Errorf("request has more than %d conditions or %d operations", txn.MaxConditionCount, txn.MaxOperationCount)
 	}
 	message := new(pb.CommitRequest)
 	if err := protojson.Unmarshal(text, message); err != nil {
-		return nil, fmt.Errorf("parse JSON: %w", err)
+		return nil, "", fmt.Errorf("parse JSON: %w", err)
 	}
-	if err := checkDeltas(text, message); err != nil {
-		return nil, err
+	if missingOperand, err = findNullDelta(text, message); err != nil {
+		return nil, "", err
 	}
-	return proto.Marshal(message)
+	data, err = proto.Marshal(message)
+	return data, missingOperand, err
 }
 
-// checkDeltas refuses a delta of null in text, which protojson has read into message as 0. JSON
+// findNullDelta describes a delta of null in text, which protojson has read into message as 0. JSON
 // encoders write null for NaN and for a missing number. An absent delta is how protobuf encodes 0.
-func checkDeltas(text []byte, message *pb.CommitRequest) error {
+func findNullDelta(text []byte, message *pb.CommitRequest) (string, error) {
 	if !slices.ContainsFunc(message.Operations, func(o *pb.Operation) bool { return o.GetAdd() != nil && o.GetAdd().Delta == 0 }) {
-		return nil
+		return "", nil
 	}
 	var request struct {
 		Operations []struct {
@@ -42,14 +44,14 @@ func checkDeltas(text []byte, message *pb.CommitRequest) error {
 		}
 	}
 	if err := json.Unmarshal(text, &request); err != nil {
-		return fmt.Errorf("parse JSON: %w", err)
+		return "", fmt.Errorf("parse JSON: %w", err)
 	}
 	for index, operation := range request.Operations {
 		if string(operation.Add.Delta) == "null" {
-			return fmt.Errorf("operation %d: delta is null, expected an integer", index)
+			return fmt.Sprintf("operation %d: delta is null, expected an integer", index), nil
 		}
 	}
-	return nil
+	return "", nil
 }
 
 // countJSONObjects counts the opening braces outside strings.

@@ -136,6 +136,9 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 			if err := decodeOperation(r.bytes, &request.Operations[index]); err != nil {
 				return 0, fmt.Errorf("operation %d: %w", index, err)
 			}
+			if operation := &request.Operations[index]; operation.Kind == txn.Put && operation.Value == nil && request.MissingOperand == "" { // An empty value aliases message.
+				request.MissingOperand = fmt.Sprintf("operation %d: put has neither value nor value_bytes", index)
+			}
 		case timeoutTag:
 			timeout = r.getTimeout()
 		default:
@@ -231,9 +234,6 @@ func decodeOperation(message []byte, operation *txn.Operation) error {
 	}
 	if r.err == nil && operation.Kind == 0 {
 		return errors.New("expected one of get, scan, put, delete, add and move")
-	}
-	if r.err == nil && operation.Kind == txn.Put && operation.Value == nil { // An empty value is not nil: it aliases message.
-		return errors.New("put has neither value nor value_bytes")
 	}
 	return r.err
 }

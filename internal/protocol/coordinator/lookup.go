@@ -21,6 +21,9 @@ var errClockStepped = newRefusal(txn.CodeUnavailable, "the node's cluster time w
 
 // validateNewWrite returns the reason why this node may not have plan evaluated.
 func (c *Coordinator) validateNewWrite(plan *txn.Plan) *txn.Error {
+	if plan.MissingOperand != "" {
+		return &txn.Error{Code: txn.CodeInvalid, Message: plan.MissingOperand}
+	}
 	if plan.OutputBudget < 0 {
 		return plan.ValidateResponseSize()
 	}

@@ -54,6 +54,8 @@ func (c *caller) getMemoryBudget() *memoryBudget {
 // message is an encoded request or batch of them, which their calls alias.
 type message struct {
 	data []byte
+	// missingOperand is that of apicodec.ConvertJSONRequest.
+	missingOperand string
 	// memory is nil for a small message, which is charged with its calls.
 	memory *sharedReservation
 	// waitTime is how long the message waited for memory, which counts toward the timeouts of its calls.
@@ -152,6 +154,7 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		call := &b.calls[i]
 		call.request.Conditions = apicodec.TakeElements(&conditions, encoded[i].conditionCount)
 		call.request.Operations = apicodec.TakeElements(&operations, encoded[i].operationCount)
+		call.request.MissingOperand = source.missingOperand
 		if err := call.decodeRequest(encoded[i].Request); err != nil {
 			call.deliverReply(txn.Reply{Err: err})
 		} else if waitTime >= call.timeout { // Its timeout expired during the wait for memory.
@@ -189,6 +192,9 @@ func (c *call) decodeRequest(message []byte) *txn.Error {
 		return errRestoreRole
 	}
 	if c.request.ID == (txn.RequestID{}) {
+		if c.request.MissingOperand != "" { // It is no retry.
+			return &txn.Error{Code: txn.CodeInvalid, Message: c.request.MissingOperand}
+		}
 		c.request.ID = c.batch.caller.service.newRequestID()
 	}
 	c.timeout = min(cmp.Or(timeout, defaultTimeout), maxTimeout)

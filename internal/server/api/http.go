@@ -115,15 +115,15 @@ func (s *Service) readCommitRequest(w http.ResponseWriter, r *http.Request) (req
 		}
 		defer copies.releaseMemory()
 	}
-	data, err := apicodec.ConvertJSONRequest(body)
+	data, missingOperand, err := apicodec.ConvertJSONRequest(body)
 	if err != nil {
 		memory.releaseMemory()
 		return message{}, newInvalidError(err)
 	}
 	if memory.shrinkTo(len(data)); memory.pool == nil {
-		return message{data: data}, nil
+		return message{data: data, missingOperand: missingOperand}, nil
 	}
-	return message{data: data, memory: newSharedReservation(memory), waitTime: request.waitTime}, nil
+	return message{data: data, missingOperand: missingOperand, memory: newSharedReservation(memory), waitTime: request.waitTime}, nil
 }
 
 // readBody returns the body and, unless it is small, its memory. Up to maxMediumMessageBytes, that includes
