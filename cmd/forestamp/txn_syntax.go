@@ -47,7 +47,7 @@ func parseJSONTransaction(text []byte) (*client.Txn, error) {
 	} else if timeout != 0 {
 		return nil, errors.New("field timeoutMs is set; use --timeout instead")
 	}
-	if text := cmp.Or(missingOperand, request.MissingOperand); text != "" {
+	if text := cmp.Or(missingOperand, apicodec.FindMissingValue(&request)); text != "" {
 		return nil, errors.New(text)
 	}
 	return clienttxn.GetTxn(&request), nil

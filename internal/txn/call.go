@@ -30,6 +30,9 @@ type Call struct {
 	HasResultMemory bool
 	// RestoreID names the restore that the call belongs to, and is empty for a client's call.
 	RestoreID string
+	// MissingOperand describes a value or delta that the caller has left out. Earlier releases committed
+	// such a request with the default, so it is valid only as a retry.
+	MissingOperand string
 }
 
 // Stamp states that an attempt of a Call has left its coordinator. A Call has one

@@ -56,6 +56,8 @@ type Plan struct {
 	LegacyDigest uint64
 	// IsLookup makes the attempts of a write return its stored result, and never evaluate it.
 	IsLookup bool
+	// MissingOperand is that of the Call.
+	MissingOperand string
 	// Size is the length of the request's canonical encoding.
 	Size int
 	// OutputBudget bounds the outputs of the gets and scans, as Request.GetOutputBudget.

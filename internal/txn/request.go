@@ -104,9 +104,6 @@ type Request struct {
 	ID         RequestID
 	Conditions []Condition
 	Operations []Operation
-	// MissingOperand describes a value or delta that the caller has left out. Earlier releases committed
-	// such a request with the default, so it is valid only as a retry. It is no part of the digest.
-	MissingOperand string
 }
 
 // AddsData reports whether the request has an operation that sets a key.

@@ -13,7 +13,7 @@ import (
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
-// ConvertJSONRequest returns the protobuf encoding of a CommitRequest in JSON, and the txn.Request.MissingOperand
+// ConvertJSONRequest returns the protobuf encoding of a CommitRequest in JSON, and the txn.Call.MissingOperand
 // that this encoding cannot express.
 func ConvertJSONRequest(text []byte) (data []byte, missingOperand string, err error) {
 	// The parser allocates some 100 bytes for an object of two, before any limit applies.

@@ -136,9 +136,6 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 			if err := decodeOperation(r.bytes, &request.Operations[index]); err != nil {
 				return 0, fmt.Errorf("operation %d: %w", index, err)
 			}
-			if operation := &request.Operations[index]; operation.Kind == txn.Put && operation.Value == nil && request.MissingOperand == "" { // An empty value aliases message.
-				request.MissingOperand = fmt.Sprintf("operation %d: put has neither value nor value_bytes", index)
-			}
 		case timeoutTag:
 			timeout = r.getTimeout()
 		default:
@@ -149,6 +146,16 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 		request.ID, r.err = ParseRequestID(id)
 	}
 	return timeout, r.err
+}
+
+// FindMissingValue returns the txn.Call.MissingOperand of a result of DecodeRequest.
+func FindMissingValue(request *txn.Request) string {
+	for index := range request.Operations {
+		if operation := &request.Operations[index]; operation.Kind == txn.Put && operation.Value == nil { // An empty value aliases the message.
+			return fmt.Sprintf("operation %d: put has neither value nor value_bytes", index)
+		}
+	}
+	return ""
 }
 
 // FindTimeout returns the timeout that DecodeRequest would, without allocating.

@@ -188,6 +188,7 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	}
 	now, pending := c.context.Now, c.freeCalls.Get()
 	c.planner.BuildPlan(&pending.plan, submitted.Request, c.context.Layout)
+	pending.plan.MissingOperand = submitted.MissingOperand
 	pending.plan.IsLookup = !pending.plan.ReadOnly && c.validateNewWrite(&pending.plan) != nil
 	shape := getOutputShape(&pending.plan)
 	pending.callState = callState{

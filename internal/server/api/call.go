@@ -82,6 +82,8 @@ type call struct {
 	request txn.Request
 	reply   txn.Reply
 
+	missingOperand string
+
 	resultBytes  int
 	resultMemory reservation
 	// wasDropped is set once a result has been discarded for lack of memory.
@@ -154,13 +156,14 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		call := &b.calls[i]
 		call.request.Conditions = apicodec.TakeElements(&conditions, encoded[i].conditionCount)
 		call.request.Operations = apicodec.TakeElements(&operations, encoded[i].operationCount)
-		call.request.MissingOperand = source.missingOperand
+		call.missingOperand = source.missingOperand
 		if err := call.decodeRequest(encoded[i].Request); err != nil {
 			call.deliverReply(txn.Reply{Err: err})
 		} else if waitTime >= call.timeout { // Its timeout expired during the wait for memory.
 			call.deliverReply(txn.Reply{Err: errNoMemory})
 		} else {
-			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout - waitTime, IsBulk: c.isBulk, RestoreID: c.restoreID})
+			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout - waitTime, IsBulk: c.isBulk, RestoreID: c.restoreID,
+				MissingOperand: call.missingOperand})
 		}
 	}
 	c.service.submitCalls(buffer)
@@ -191,9 +194,10 @@ func (c *call) decodeRequest(message []byte) *txn.Error {
 	case caller.restoreID != "" && !caller.role.Allows(security.RoleAdmin):
 		return errRestoreRole
 	}
+	c.missingOperand = cmp.Or(c.missingOperand, apicodec.FindMissingValue(&c.request))
 	if c.request.ID == (txn.RequestID{}) {
-		if c.request.MissingOperand != "" { // It is no retry.
-			return &txn.Error{Code: txn.CodeInvalid, Message: c.request.MissingOperand}
+		if c.missingOperand != "" { // It is no retry.
+			return &txn.Error{Code: txn.CodeInvalid, Message: c.missingOperand}
 		}
 		c.request.ID = c.batch.caller.service.newRequestID()
 	}
@@ -280,7 +284,7 @@ func (c *call) repeatCall() {
 		c.deliverReply(txn.Reply{Err: errNoMemory})
 		return
 	}
-	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, Timeout: max(time.Until(deadline), time.Millisecond),
+	caller.service.submitCalls([]txn.Call{{Token: c, Request: &c.request, MissingOperand: c.missingOperand, Timeout: max(time.Until(deadline), time.Millisecond),
 		IsBulk: caller.isBulk, HasResultMemory: true, RestoreID: caller.restoreID}})
 }
 
