@@ -122,7 +122,7 @@ func createClient(options Options) *Client {
 		options:           options,
 		origin:            options.Clock(),
 		totals:            new(inFlightTotals),
-		cluster:           newClusterSelection(),
+		cluster:           newClusterSelection(options.ClusterID),
 		monitorSignal:     make(chan struct{}, 1),
 		retryBudget:       newBudget(retryTokensPerRequest, maxRetryTokens),
 		hedgeBudget:       newBudget(hedgeTokensPerRequest, maxHedgeTokens),

@@ -16,13 +16,14 @@ type clusterSelection struct {
 	// standbyID is empty after a listed node has reported no ID, since that node may join any cluster.
 	selectedID, standbyID sharedClusterID
 	hasRoutedCall         atomic.Bool
+	requiredID            string // Options.ClusterID.
 
 	mutex       sync.Mutex
 	reportedIDs map[string]string // The last nonempty one, by listed address.
 }
 
-func newClusterSelection() *clusterSelection {
-	return &clusterSelection{reportedIDs: map[string]string{}}
+func newClusterSelection(requiredID string) *clusterSelection {
+	return &clusterSelection{requiredID: requiredID, reportedIDs: map[string]string{}}
 }
 
 // recordID notes the cluster ID of the node at a listed address.
@@ -34,7 +35,9 @@ func (s *clusterSelection) recordID(address, id string) {
 		return
 	}
 	s.reportedIDs[address] = id
-	if len(slices.Compact(slices.Sorted(maps.Values(s.reportedIDs)))) == 1 {
+	if s.requiredID != "" {
+		s.selectedID.setID(s.requiredID)
+	} else if len(slices.Compact(slices.Sorted(maps.Values(s.reportedIDs)))) == 1 {
 		s.selectedID.setID(id)
 	} else if !s.hasRoutedCall.Load() {
 		s.selectedID.setID("")
@@ -47,6 +50,9 @@ func (s *clusterSelection) describeConflict() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var details strings.Builder
+	if s.requiredID != "" {
+		fmt.Fprintf(&details, "; expected cluster %s", s.requiredID)
+	}
 	for _, address := range slices.Sorted(maps.Keys(s.reportedIDs)) {
 		fmt.Fprintf(&details, "; %s last led to cluster %s", address, s.reportedIDs[address])
 	}

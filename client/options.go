@@ -31,6 +31,8 @@ type Options struct {
 	// with the least sum of round trip and commit latency. Any of Endpoints among them
 	// is ignored, so all clients can list the whole cluster.
 	FallbackEndpoints []string
+	// ClusterID, if set, is the only cluster that the client uses, wherever its endpoints come to lead.
+	ClusterID string
 	// TLS secures the connections; nil selects plaintext.
 	TLS *tls.Config
 	// Dialer opens the connection to an address; nil selects TCP.

@@ -53,7 +53,7 @@ func (f *loadFlags) printResumption(command *cobra.Command, checkpoint *importer
 }
 
 func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.ClusterStatus, source importer.Source, checkpoint *importer.Checkpoint, meter *progress.Meter, metadata map[string]string, interruptSource func()) error {
-	c, err := f.connectClient(command.Context(), importer.GetClientOptions(client.Options{Metadata: metadata}))
+	c, err := f.connectClient(command.Context(), importer.GetClientOptions(client.Options{ClusterID: cluster.ClusterId, Metadata: metadata}))
 	if err != nil {
 		return err
 	}
