@@ -23,7 +23,9 @@ type clusterSelection struct {
 }
 
 func newClusterSelection(requiredID string) *clusterSelection {
-	return &clusterSelection{requiredID: requiredID, reportedIDs: map[string]string{}}
+	s := &clusterSelection{requiredID: requiredID, reportedIDs: map[string]string{}}
+	s.selectedID.setID(requiredID)
+	return s
 }
 
 // recordID notes the cluster ID of the node at a listed address.

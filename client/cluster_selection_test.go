@@ -127,3 +127,23 @@ func TestNewClientRefusesDistantFallbacksOfTwoClusters(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotCommitted)
 	require.Zero(t, foreign.callCount.Load())
 }
+
+func TestClientOfAClusterSendsNoCallToAnUninitializedNode(t *testing.T) {
+	var table addressTable
+	own := table.assignAddress(t, "a:1", "first")
+	uninitialized := &apitest.Backend{Handle: apitest.CommitCall} // It has joined another cluster when a call arrives.
+	uninitialized.Unavailable.Store(true)
+	table.nodes.Store("b:1", &countingNode{Server: apitest.StartServer(t, apitest.Listen(t), uninitialized)})
+	c := connectClient(t, client.Options{Endpoints: []string{"a:1", "b:1"}, Dialer: table.dialNode, MaxAttempts: 1})
+	require.Eventually(t, func() bool {
+		_, err := c.Put(t.Context(), "key", nil)
+		return err == nil && own.callCount.Load() > 0
+	}, time.Minute, time.Millisecond)
+
+	dialCount := own.dialCount.Load()
+	own.Stop()
+	require.Eventually(t, func() bool { return own.dialCount.Load() > dialCount+1 }, time.Minute, time.Millisecond)
+	_, err := c.Put(t.Context(), "key", nil)
+	require.ErrorIs(t, err, client.ErrNotCommitted)
+	require.ErrorContains(t, err, "no connection within")
+}

@@ -48,7 +48,8 @@ func (c *Client) isInOtherCluster(e *endpoint) bool {
 	if e.isDiscovered {
 		return e.node.ClusterID != c.cluster.standbyID.getID()
 	}
-	return e.node.ClusterID != c.cluster.selectedID.getID() && e.node.ClusterID != "" // A node that has not joined a cluster has no ID.
+	// Without an ID, an available node runs an earlier release, and an unavailable one may join any cluster before a call arrives.
+	return e.node.ClusterID != c.cluster.selectedID.getID() && (e.node.ClusterID != "" || e.isUnavailable)
 }
 
 // isClusterInDoubt reports whether a connection that is being opened may show that the discovered

@@ -6,7 +6,7 @@ import time
 import unittest
 from collections.abc import AsyncIterator
 
-from forestamp import AsyncClient, NotCommittedError, Options
+from forestamp import AsyncClient, NotCommittedError, Options, OutcomeUnknownError
 from forestamp.v1 import forestamp_pb2 as pb
 from test_retries import WRITE, ScriptedNode
 
@@ -30,6 +30,15 @@ class MovingNode(ScriptedNode):
                 return
             await asyncio.sleep(0.01)
         raise TimeoutError(f"stream_count is {self.stream_count}, expected {expected_count}")
+
+
+class UninitializedNode(ScriptedNode):
+    """Reports that it is unavailable, but has joined another cluster when a call arrives."""
+
+    async def serve_stream(self, requests: AsyncIterator[pb.CommitStreamRequest], context: object) -> AsyncIterator[pb.CommitStreamResponse]:
+        async for message in super().serve_stream(requests, context):
+            message.unavailable = not message.replies
+            yield message
 
 
 class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
@@ -84,3 +93,16 @@ class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
             async with AsyncClient([f"127.0.0.1:{refusing.getsockname()[1]}"], options) as client:
                 await client.commit(WRITE)
                 self.assertGreater(time.monotonic() - started_at, 1.2)  # Four round trips to a distant region.
+
+    async def test_client_of_a_cluster_sends_no_call_to_an_uninitialized_node(self) -> None:
+        own, uninitialized = ScriptedNode(pb.Node(name="0", cluster_id="first")), UninitializedNode(pb.Node(name="1"))
+        for node in (own, uninitialized):
+            await node.server.start()
+            self.addAsyncCleanup(node.server.stop, None)
+        async with AsyncClient([own.address, uninitialized.address], Options(max_attempts=2)) as client:
+            await own.has_stream.wait()
+            await client.commit(WRITE)
+            await own.server.stop(None)
+            with self.assertRaisesRegex((NotCommittedError, OutcomeUnknownError), "no connection within"):
+                await client.commit(WRITE)
+        self.assertEqual(uninitialized.calls, [])

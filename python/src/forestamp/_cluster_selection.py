@@ -18,10 +18,11 @@ class ClusterSelection:
         elif not self.has_routed_call:
             self._selected_id = ""
 
-    def accepts_id(self, cluster_id: str) -> bool:
-        return cluster_id in ("", self._selected_id)
+    def accepts_id(self, cluster_id: str, is_unavailable: bool) -> bool:
+        """Without an ID, an available node runs an earlier release, and an unavailable one may join any cluster before a call arrives."""
+        return cluster_id == self._selected_id or not cluster_id and not is_unavailable
 
-    def check_id(self, cluster_id: str) -> None:
-        if not self.accepts_id(cluster_id):
+    def check_id(self, cluster_id: str, is_unavailable: bool) -> None:
+        if not self.accepts_id(cluster_id, is_unavailable):
             details = "".join(f"; {address} last led to cluster {reported_id}" for address, reported_id in sorted(self._reported_ids.items()))
             raise ConnectionError(f"the node is not in the cluster of the listed endpoints{details}")

@@ -267,7 +267,7 @@ class Node:
         if message.HasField("node"):
             self.identity, self.is_first_connection_pending = message.node, False
             self._cluster.record_id(self.address, message.node.cluster_id)
-        self._cluster.check_id(self.identity.cluster_id)
+        self._cluster.check_id(self.identity.cluster_id, message.unavailable)
         self._heard_at, self._has_received = now, True
         self._record_cluster_time(message, now)
         self.is_lagging, self.is_unavailable, self.commit_latency = message.lagging, message.unavailable, message.commit_latency_us / 1e6

@@ -62,7 +62,7 @@ class Router:
             latency = self._get_region_latency(node.identity.region) if node.is_fallback else 0
             return not node.is_usable(), node.is_fallback, node.is_stalled, node in avoided, node.is_lagging, latency
 
-        nodes = [node for node in candidates if node.is_connected and self._cluster.accepts_id(node.identity.cluster_id)]
+        nodes = [node for node in candidates if node.is_connected and self._cluster.accepts_id(node.identity.cluster_id, node.is_unavailable)]
         return min(nodes, key=get_cost) if nodes else None
 
     def _is_starting(self) -> bool:

@@ -31,8 +31,8 @@ type Backend struct {
 	Handle func(call txn.Call)
 	// Refusal, while not nil, is returned for every batch.
 	Refusal atomic.Pointer[txn.Error]
-	// Lagging is part of the result of GetHealth.
-	Lagging atomic.Bool
+	// Lagging and Unavailable are part of the result of GetHealth.
+	Lagging, Unavailable atomic.Bool
 }
 
 // Submit implements api.Backend.
@@ -53,7 +53,9 @@ func (b *Backend) GetClusterTime() time.Duration { return ClusterTime }
 func (b *Backend) GetIdentity() api.Identity { return b.Identity }
 
 // GetHealth implements api.Backend.
-func (b *Backend) GetHealth() api.Health { return api.Health{IsLagging: b.Lagging.Load()} }
+func (b *Backend) GetHealth() api.Health {
+	return api.Health{IsLagging: b.Lagging.Load(), IsUnavailable: b.Unavailable.Load()}
+}
 
 // AcknowledgeCall reports that call is stamped and that its result is due in dueIn.
 func AcknowledgeCall(call txn.Call, dueIn time.Duration) {
