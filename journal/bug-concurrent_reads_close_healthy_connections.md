@@ -12,6 +12,6 @@ Pieces have 8 KiB: with 32 KiB, two whole rounds of 16 KiB frames complete none.
 **Cost.** Four times as many pieces per long reply, which was not measured. A stalled stream keeps its memory until its transfer timeout
 if its connection keeps carrying long replies, or has data in transit at every check.
 
-A later model-run test found healthy readers still disconnected at a round trip of 600 ms (6 of 6 rounds), and none at 140 to 300 ms.
+A later model-run test found healthy readers [still disconnected](bug-distant_reader_loses_connection.md) at a round trip of 600 ms (6 of 6 rounds), and none at 140 to 300 ms.
 
 **Tests.** `api.TestProgressOfAnotherRPCProtectsItsConnection`, `TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink`.

@@ -133,12 +133,28 @@ func (c *connectionLimiter) closeConnectionFrom(remote net.Addr) {
 	}
 }
 
+// sendState is the kernel's view of the outgoing direction of a connection.
+type sendState struct {
+	idleTime, roundTripTime time.Duration
+	isQueueEmpty            bool
+}
+
+func getSendState(connection *net.TCPConn) sendState {
+	return sendState{getSendIdleTime(connection), getRoundTripTime(connection), isSendQueueEmpty(connection)}
+}
+
+// isStalled reports whether the link cannot explain a reply without progress for stallTime. A client that reads at once
+// extends its window one roundTripTime after a transmission, just after the acknowledgement that empties the queue.
+func (s sendState) isStalled(stallTime time.Duration) bool {
+	return s.idleTime >= stallTime+s.roundTripTime || s.isQueueEmpty && s.roundTripTime < stallTime/2
+}
+
 // closeStalledConnections implements api.Options.CloseStalledConnections.
 func (c *connectionLimiter) closeStalledConnections(ids map[api.ConnectionID]bool, cutoff time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for connection := range c.connections {
-		if ids[api.GetConnectionID(connection)] && (getSendIdleTime(connection) >= time.Since(cutoff) || isSendQueueEmpty(connection)) {
+		if ids[api.GetConnectionID(connection)] && getSendState(connection).isStalled(time.Since(cutoff)) {
 			c.closeConnection(connection)
 		}
 	}

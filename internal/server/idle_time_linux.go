@@ -25,6 +25,14 @@ func getSendIdleTime(connection *net.TCPConn) time.Duration {
 	return 0
 }
 
+// getRoundTripTime returns the kernel's smoothed estimate for connection, or 0 if it is closed.
+func getRoundTripTime(connection *net.TCPConn) time.Duration {
+	if info := readTCPInfo(connection); info != nil {
+		return time.Duration(info.Rtt) * time.Microsecond
+	}
+	return 0
+}
+
 // isSendQueueEmpty reports whether the peer has acknowledged all data that was written to connection.
 func isSendQueueEmpty(connection *net.TCPConn) bool {
 	info := readTCPInfo(connection)

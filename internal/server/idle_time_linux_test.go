@@ -49,7 +49,10 @@ func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing
 		}, time.Minute, time.Millisecond)
 	}
 	fillSendQueue(stalled)
-	require.Eventually(t, func() bool { return getSendIdleTime(stalled.(*net.TCPConn)) > stallTime }, time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		state := getSendState(stalled.(*net.TCPConn))
+		return state.idleTime > stallTime+state.roundTripTime
+	}, time.Minute, 10*time.Millisecond)
 	sentAt := time.Now()
 	fillSendQueue(sending)
 	for _, connection := range []net.Conn{drained, unacknowledged, dialed[2]} { // Data from its client is no progress of a reply.
@@ -57,6 +60,9 @@ func TestConnectionLimiterClosesOnlyListedConnectionsWithoutABusyLink(t *testing
 		require.NoError(t, err)
 	}
 	require.Eventually(t, func() bool { return isSendQueueEmpty(drained.(*net.TCPConn)) }, time.Minute, time.Millisecond)
+	roundTripTime := getSendState(drained.(*net.TCPConn)).roundTripTime
+	require.GreaterOrEqual(t, roundTripTime, time.Microsecond)
+	require.Less(t, roundTripTime, stallTime)
 	ids := map[api.ConnectionID]bool{}
 	for _, connection := range accepted[1:] {
 		ids[api.GetConnectionID(connection)] = true

@@ -12,4 +12,6 @@ func getIdleTime(*net.TCPConn) (idleTime time.Duration, isUnused bool) { return 
 
 func getSendIdleTime(*net.TCPConn) time.Duration { return 0 }
 
+func getRoundTripTime(*net.TCPConn) time.Duration { return 0 }
+
 func isSendQueueEmpty(*net.TCPConn) bool { return false }

@@ -57,11 +57,15 @@ func (l *memoryListener) Accept() (net.Conn, error) {
 }
 
 // startNodeInMemory serves sized reads over gRPC without sockets, so that it can run in simulated time.
-func startNodeInMemory(t *testing.T) *testNode {
+// wrapConnection applies to the client's end of each connection.
+func startNodeInMemory(t *testing.T, wrapConnection func(net.Conn) net.Conn) *testNode {
 	listener := &memoryListener{Listener: bufconn.Listen(1 << 20)}
 	server := apitest.StartServerWithMemory(t, listener, &apitest.Backend{Handle: answerSizedRead}, testMemoryBytes)
 	server.Service.SetTransferTimeout(time.Hour)
-	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+		conn, err := listener.DialContext(ctx)
+		return wrapConnection(conn), err
+	})
 	node := &testNode{t: t, server: server, service: server.Service, address: server.Address, dialOptions: []grpc.DialOption{dialer}}
 	node.channel = node.dialWithOptions()
 	return node
@@ -69,7 +73,7 @@ func startNodeInMemory(t *testing.T) *testNode {
 
 func TestTwoPausedClientsLeaveMemoryForLargeResults(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		node := startNodeInMemory(t)
+		node := startNodeInMemory(t, func(conn net.Conn) net.Conn { return conn })
 		oldest := node.openPausedStream(testMemoryBytes / 8)
 		time.Sleep(10 * time.Millisecond)
 		newest := node.openPausedStream(testMemoryBytes / 8)

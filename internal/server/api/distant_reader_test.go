@@ -1,0 +1,89 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
+)
+
+type delayedWrite struct {
+	data  []byte
+	dueAt time.Time
+}
+
+// delayedConn delivers each write after roundTripTime.
+type delayedConn struct {
+	net.Conn
+	roundTripTime time.Duration
+	writes        chan delayedWrite
+}
+
+func (c delayedConn) Write(data []byte) (int, error) {
+	c.writes <- delayedWrite{bytes.Clone(data), time.Now().Add(c.roundTripTime)}
+	return len(data), nil
+}
+
+func (c delayedConn) forwardWrites(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case next := <-c.writes:
+			time.Sleep(time.Until(next.dueAt))
+			_, _ = c.Conn.Write(next.data) // Read reports a closed connection.
+		}
+	}
+}
+
+// readWithDelay makes callCount concurrent reads of resultBytes on each of connectionCount connections with windows of 64 KiB.
+func readWithDelay(t *testing.T, roundTripTime, transferTimeout time.Duration, connectionCount, callCount, resultBytes int) error {
+	t.Cleanup(func() { time.Sleep(time.Minute) }) // In simulated time, until forwardWrites has returned.
+	node := startNodeInMemory(t, func(conn net.Conn) net.Conn {
+		delayed := delayedConn{conn, roundTripTime, make(chan delayedWrite, 1<<12)}
+		go delayed.forwardWrites(t.Context())
+		return delayed
+	})
+	node.service.SetTransferTimeout(transferTimeout)
+	var group errgroup.Group
+	for range connectionCount {
+		client := pb.NewForestampClient(node.dialWithOptions(grpc.WithStaticStreamWindowSize(1 << 16)))
+		for range callCount {
+			group.Go(func() error {
+				_, err := client.Commit(t.Context(), newSizedRead(1, resultBytes, 60_000))
+				return err
+			})
+		}
+	}
+	return group.Wait()
+}
+
+// The node cannot see the delay of these connections, as it cannot behind a proxy.
+func TestDistantClientsThatReadKeepTheirConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		transferTimeout                         time.Duration
+		connectionCount, callCount, resultBytes int
+	}{"eviction": {time.Hour, 9, 1, 1 << 20}, "transfer timeout": {5 * time.Second, 1, 20, 100_000}} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				require.NoError(t, readWithDelay(t, 100*time.Millisecond, test.transferTimeout, test.connectionCount, test.callCount, test.resultBytes))
+				violation := readWithDelay(t, 630*time.Millisecond, test.transferTimeout, test.connectionCount, test.callCount, test.resultBytes)
+				if violation != nil {
+					require.Equal(t, codes.Unavailable, status.Code(violation))
+				}
+				knownbug.ExpectFailure(t, "distant_reader_loses_connection", violation)
+			})
+		})
+	}
+}
