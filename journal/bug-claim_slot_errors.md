@@ -20,6 +20,7 @@ One replica rejoins up to 100 ms later (6 runs each). A server's time to open it
 That is a start with an old disk, and so the second of that history. The guarantees said so, but also read as if any restart before the end of the rebuild were covered; they now name the
 replacement's start. No slot can cover the whole rebuild, since a majority must log it before that ends. A slot in the future would exclude a
 replacement's own restart, and a second claim would make the end of a rebuild wait for a peer that is down.
+That reading of the guarantees was later withdrawn, and the case has [its own entry](bug-start_during_rebuild_counts.md).
 
 **Tests.** Those of `simulation/admission_order_test.go`. Each part of the fix was removed in turn, and one of them failed.
 `ordering.TestLearnersThatHearNoMajorityOfVotersStartAGenerationAtOnce` keeps its limit, and now gives its members an uptime of a second first.

@@ -18,6 +18,16 @@ The group needs the quorum of all replicas, and commits nothing until that proce
 | The original restarts after its replacement has started, and then fails; found by an independent, model-run test | None: the replacement has the log and the messages of a process that was itself replaced |
 
 One of 8,000 replacement seeds showed the delay: a claimant crashed at once, the only peer that had heard it lost its disk, and the others heard the claim 1.7 s late.
+Three later seeds have the same cause. In each, the slot of the claim is correct, and a peer dates the owner's age from when it reads the claim:
+
+| seed | claim | next start, without the claim in its log | first read by a peer | why so late |
+| --- | --- | --- | --- | --- |
+| 1000001105602 | 18.2 s | 18.5 s | 20.9 s | The only reachable peer had an inbound delay of 1.9 s, and was paused |
+| 1000001119415 | 16.2 s | 16.8 s | 19.8 s | The only reachable peer had an inbound delay of 1.4 s, and a partition dropped all frames but one that was delayed further |
+| 1000002024197 | 11.3 s | 11.3 s | 11.7 s | The claimant had an outbound delay of 0.3 s |
+
+Without the comparison of ages these seeds pass, but all four cases of `TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess` lose a commit.
+A peer cannot tell a late claim from a prompt one whose wall clock is behind.
 
 **Fixed triggers.** One-way delay made cluster time wrong by half of a round trip with correct clocks, which stalled seed 83002573 of 6c2f984. Its margin now covers that.
 [A peer's wall clock](bug-peer_wall_clock_excludes_process.md) no longer matters either while its offset is constant.
@@ -33,3 +43,4 @@ monotonic clock and log, and gets the same messages if a peer has an old disk. C
 
 **Test.** `simulation.TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAMonotonicStep` is expected to fail; without the step, the group recovers. The test also requires that the process
 reports its state, and that its restart restores the group with the commit. The test whose name ends in `AfterALaterRestartOfItsPredecessor` does the same for the last row, `AfterADelayedClaim` for the delay, and `AfterAStartDuringOneWayDelay` covers the fix.
+`AfterAPausedPeerReadsAClaim` and `AfterADelayedClaimToOnePeer` script the two seeds, since a change of the protocol can give a seed another history.

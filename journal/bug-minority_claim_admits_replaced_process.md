@@ -9,8 +9,8 @@ The original then restarted behind a partition, 10 s before a majority logged th
 A renewal is dated 2 s back, so that one in flight does not exclude a node that is emptied and restarted during its rebuild.
 
 **What remains.** A peer that is cut off keeps the last time that it heard. If all that heard a later one lose their writes, a process that started in between still counts.
-To exclude it, the end of every rebuild would have to wait for a majority of the other replicas, which with three regions is all of them. The guarantees count such a start as an old disk,
-so that history exceeds the limit on lost writes. The previous fix had moved that boundary from the replacement's start to its admission, which was wrong and is undone.
+To exclude it, the end of every rebuild would have to wait for a majority of the other replicas, which with three regions is all of them. That history was at first taken to exceed
+the limit on lost writes, but it is [an open bug](bug-start_during_rebuild_counts.md).
 
 **Cost.** The clock errors that [exclude a process wrongly](bug-clock_error_excludes_process.md) now count from the end of its predecessor's rebuild.
 

@@ -2,6 +2,7 @@ package ordering
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -44,6 +45,8 @@ type admissionOrder struct {
 	slots wire.Generation // See wire.Admissions.
 	// ownerTimes holds, by region, a monotonic time by which its owner had made or last renewed its claim.
 	ownerTimes [topology.MaxRegionCount]time.Duration
+	// maxRenewalSlot bounds the renewals of the own claim once the rebuild has ended.
+	maxRenewalSlot uint64
 	// These are the fields of the Standing.
 	startedAt          time.Duration
 	startWallTime      time.Duration
@@ -118,11 +121,17 @@ func (r *Replica) getClaimSlot(age time.Duration) uint64 {
 	return uint64(state.GetEndedSlot(max(r.context.GetWallTime(), r.context.ClusterTime-clusterTimeMargin) - age))
 }
 
-// renewClaim dates the own claim anew until the rebuild ends, which can be any time later. Peers
-// subtract the rise of its slot from its age.
+// renewClaim dates the own claim anew until it counts as later than every start before the end of the
+// rebuild, which can be any time after the claim. Peers subtract the rise of its slot from its age.
 func (r *Replica) renewClaim() {
-	if self, a := r.context.Region, &r.admissions; r.membership.isOwner() && r.IsRebuilding() {
-		a.slots[self] = max(a.slots[self], r.getClaimSlot(renewalMargin))
+	self, a := r.context.Region, &r.admissions
+	if r.IsRebuilding() {
+		a.maxRenewalSlot = math.MaxUint64
+	} else {
+		a.maxRenewalSlot = min(a.maxRenewalSlot, r.getClaimSlot(-minClaimUptime))
+	}
+	if r.membership.isOwner() {
+		a.slots[self] = max(a.slots[self], min(r.getClaimSlot(renewalMargin), a.maxRenewalSlot))
 	}
 }
 

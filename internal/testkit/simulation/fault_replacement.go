@@ -6,7 +6,8 @@ import (
 )
 
 // replacementInjector injects the faults of a replacement seed, and counts them against the fault model
-// as docs/guarantees.md does. Every restart is immediate, since blocked links stand for downtime.
+// as docs/guarantees.md does. It also counts a restart during a replacement's rebuild as an old disk, because of
+// journal/bug-start_during_rebuild_counts.md. Every restart is immediate, since blocked links stand for downtime.
 type replacementInjector struct {
 	*faultInjector
 	claims []ownerClaim // By node.

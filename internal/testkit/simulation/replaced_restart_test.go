@@ -12,6 +12,9 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
+// uptimeBeforeClaim is one at which a connected process has its fence and is about to claim.
+const uptimeBeforeClaim = 740 * millisecond
+
 // A step of the monotonic clock adds to the uptime, so the only process of region 0 seems to have started before its predecessor's admission.
 func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAMonotonicStep(t *testing.T) {
 	t.Parallel()
@@ -90,6 +93,52 @@ func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterADelayedClaim(t *testing.T
 		s.runFor(2500 * millisecond)
 		removeDelay()
 		s.crashHost(s.hosts[2], 1)
+		s.restartHost(s.hosts[2])
+		s.expectExclusionUntilRestart(h)
+	})
+}
+
+// This is seed 1000001105602, reduced: only a paused peer receives the claim, and reads it after the next process has started.
+func TestProcessWithAnEmptyDiskCompletesTheQuorumAfterAPausedPeerReadsAClaim(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(5, 1), func(s *script) {
+		h, pausedPeer := s.hosts[0], s.hosts[1]
+		s.commitOnce(h, s.newIncrement())
+		s.crashHost(h, 1)
+		s.restartHost(h)
+		s.runFor(uptimeBeforeClaim)
+		pausedPeer.process.pausedUntil = s.now + 2700*millisecond
+		reconnect := s.network.addLinkFault(0, func(from, to topology.NodeID) bool { return from == h.id && to != pausedPeer.id })
+		s.waitForClaim(h.process)
+		s.runFor(300 * millisecond)
+		reconnect()
+		for _, emptied := range []*host{h, s.hosts[2]} {
+			s.replaceDisk(emptied, newDisk(), emptyDisk)
+			s.restartHost(emptied)
+		}
+		s.crashHost(s.hosts[3], 1)
+		s.restartHost(s.hosts[3])
+		s.expectExclusionUntilRestart(h)
+	})
+}
+
+// This is seed 1000001119415, reduced: only one peer receives the claim, 3 s after the next process has started.
+func TestProcessWithAnOldDiskCompletesTheQuorumAfterADelayedClaimToOnePeer(t *testing.T) {
+	t.Parallel()
+	runScript(t, newScriptProfile(3, 1), func(s *script) {
+		h, copiedDisk := s.hosts[0], s.hosts[0].disk.cloneDurable()
+		s.commitOnce(h, s.newIncrement())
+		s.crashHost(h, 1)
+		s.restartHost(h)
+		s.runFor(uptimeBeforeClaim)
+		s.crashHost(s.hosts[2], 1)
+		removeDelay := s.network.addLinkFault(3600*millisecond, func(from, _ topology.NodeID) bool { return from == h.id })
+		s.waitForClaim(h.process)
+		s.runFor(600 * millisecond)
+		removeDelay()
+		s.replaceDisk(h, copiedDisk, oldDisk)
+		s.restartHost(h)
+		s.runFor(4 * time.Second)
 		s.restartHost(s.hosts[2])
 		s.expectExclusionUntilRestart(h)
 	})
