@@ -3,7 +3,7 @@
 **Found by** reading the code for [backup_source_rebuilt_after_checksum](bug-backup_source_rebuilt_after_checksum.md), and shown with mock replicas.
 
 **Symptom.** A group finishes and releases its cut. Its source is rebuilt without a finding of the scrubber, and is down when the backup ends.
-The backup exits 0 with the rows of the replaced store. The same holds for an unfinished group whose cut no reachable replica holds after the last part.
+The backup exits 0 with the rows of the replaced store.
 
 **Cause.** The command cannot distinguish that source from one that has only crashed, and cannot copy the group again.
 

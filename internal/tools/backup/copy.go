@@ -59,7 +59,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 		var reason string
 		err := g.copyParts(ctx)
 		if err == nil {
-			reason, err = g.discardUntrustedParts(ctx, true)
+			reason, err = g.discardUntrustedParts(ctx)
 		}
 		switch {
 		case err != nil:
@@ -67,14 +67,22 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 		case reason != "":
 			_, _ = fmt.Fprintf(g.options.Log, "Group %d is copied again, because %s.\n", g.group.Index, reason)
 		default:
-			g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
-			return nil
+			g.group.IsComplete = true
+			if err = g.saveManifest(); err == nil {
+				g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
+			}
+			return err
 		}
 	}
 }
 
+func (g *groupCopier) saveManifest() error {
+	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+}
+
+// copyParts copies the remaining shards. The last part sets Manifest.AppliedRequests.
 func (g *groupCopier) copyParts(ctx context.Context) error {
-	for deadline := time.Now().Add(retryTimeout); !g.group.IsComplete; {
+	for deadline := time.Now().Add(retryTimeout); g.manifest.AppliedRequests == nil; {
 		partCount := len(g.group.Parts)
 		isTransient, err := g.copyFromReplicas(ctx)
 		if len(g.group.Parts) > partCount {
@@ -92,26 +100,16 @@ func (g *groupCopier) copyParts(ctx context.Context) error {
 // copyFromReplicas tries each replica once. isTransient is set if one of them may still hold the cut.
 func (g *groupCopier) copyFromReplicas(ctx context.Context) (isTransient bool, err error) {
 	var failures []error
-	layout := topology.Layout{GroupCount: g.manifest.GroupCount, ShardCount: int(g.Status.ShardCount)}
 	for _, replica := range g.listReplicas(g.group.Index) {
 		if slices.Contains(g.corruptNodes, replica.Name) {
 			continue
 		}
 		hasStarted := false
-		err := g.runExport(ctx, replica, &adminv1.ExportRequest{
-			Slot: uint64(g.manifest.Slot), BytesPerS: g.options.BytesPerSecond, HeldShards: &adminv1.ShardRange{First: g.group.NextShard, End: g.Status.ShardCount},
-		}, func(receiveBatch batchReceiver) (err error) {
-			for err == nil && !g.group.IsComplete {
+		err := g.exportShards(ctx, replica, &adminv1.ShardRange{First: g.group.NextShard, End: g.Status.ShardCount}, func(receiveBatch batchReceiver) (err error) {
+			for err == nil && g.manifest.AppliedRequests == nil {
 				err = g.copyPart(replica.Name, func() (*adminv1.ExportResponse, error) {
 					batch, err := receiveBatch()
 					hasStarted = hasStarted || err == nil
-					if err := checkRowGroups(batch.GetRows(), layout, g.group.Index); err != nil {
-						return nil, &replicaError{replica.Name, err.Error(), true}
-					}
-					// The store's identity would change after the copy, which recheckSources takes for a rebuild.
-					if err == nil && len(batch.Rows) == 0 && batch.StoreFirstSlot == 0 && len(g.Status.Regions) > 1 {
-						return nil, &replicaError{replica.Name, "its store has not finished rebuilding", false}
-					}
 					return batch, err
 				})
 			}
@@ -129,6 +127,25 @@ func (g *groupCopier) copyFromReplicas(ctx context.Context) (isTransient bool, e
 		failures = append(failures, errCutLost)
 	}
 	return isTransient, errors.Join(failures...)
+}
+
+// exportShards runs an export of the cut, and refuses the messages of a replica that cannot be a source.
+func (g *groupCopier) exportShards(ctx context.Context, replica *adminv1.Member, shards *adminv1.ShardRange, consume func(batchReceiver) error) error {
+	layout := topology.Layout{GroupCount: g.manifest.GroupCount, ShardCount: int(g.Status.ShardCount)}
+	request := &adminv1.ExportRequest{Slot: uint64(g.manifest.Slot), BytesPerS: g.options.BytesPerSecond, HeldShards: shards}
+	return g.runExport(ctx, replica, request, func(receiveBatch batchReceiver) error {
+		return consume(func() (*adminv1.ExportResponse, error) {
+			batch, err := receiveBatch()
+			if err := checkRowGroups(batch.GetRows(), layout, g.group.Index); err != nil {
+				return nil, &replicaError{replica.Name, err.Error(), true}
+			}
+			// The store's identity would change after the copy, which recheckSources takes for a rebuild.
+			if err == nil && len(batch.Rows) == 0 && batch.StoreFirstSlot == 0 && len(g.Status.Regions) > 1 {
+				return nil, &replicaError{replica.Name, "its store has not finished rebuilding", false}
+			}
+			return batch, err
+		})
+	})
 }
 
 // copyPart makes the next part durable, and then the manifest that lists it.
@@ -155,13 +172,13 @@ func (g *groupCopier) copyPart(node string, receiveBatch batchReceiver) error {
 		return err
 	}
 	part.Bytes, part.SHA256, part.StoreFirstSlot = info.Size(), hex.EncodeToString(digest.Sum(nil)), last.StoreFirstSlot
-	g.group.Parts, g.group.NextShard, g.manifest.AppliedRequests = append(g.group.Parts, part), last.NextShard, last.AppliedRequests
-	g.group.DisputedShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.group.DisputedShards, last.DisputedShards))))
-	if last.AppliedRequests != nil {
-		g.group.NextShard, g.group.IsComplete = g.Status.ShardCount, true
+	if part.EndShard = last.NextShard; last.AppliedRequests != nil {
+		part.EndShard = g.Status.ShardCount
 	}
+	g.group.Parts, g.group.NextShard, g.manifest.AppliedRequests = append(g.group.Parts, part), part.EndShard, last.AppliedRequests
+	g.group.addDisputedShards(last.DisputedShards)
 	g.updateEstimate()
-	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+	return g.saveManifest()
 }
 
 // updateEstimate extrapolates the group's size from the shards so far.

@@ -90,11 +90,7 @@ func TestBackupKeepsItsCopyIfTheSourceReturnsBeforeAnotherIsMade(t *testing.T) {
 			}))
 		}
 	}))
-	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
-	if err != nil {
-		require.ErrorContains(t, err, "the cut is not held")
-	}
-	knownbug.ExpectFailure(t, "backup_discards_complete_copy", err)
+	require.Equal(t, "node0", createFirstPart(t, cluster).Node)
 }
 
 func TestBackupChoosesItsSlotWithoutAnUnresponsiveReplica(t *testing.T) {

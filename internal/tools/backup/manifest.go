@@ -53,8 +53,9 @@ type Group struct {
 	Index int    `json:"index"`
 	Parts []Part `json:"parts"`
 	// The parts hold the shards below NextShard, which is the cluster's shard count if IsComplete. Format 1 has none.
-	NextShard  uint32 `json:"next_shard"`
-	IsComplete bool   `json:"is_complete"`
+	NextShard uint32 `json:"next_shard"`
+	// IsComplete is set once the parts hold all shards and their sources have confirmed their stores.
+	IsComplete bool `json:"is_complete"`
 	// DisputedShards differed among the replicas during the copy, without a majority for one version.
 	DisputedShards []uint32 `json:"disputed_shards,omitempty"`
 	// Part is the only file of a group in format 1. readManifestFile moves it to Parts.
@@ -69,6 +70,12 @@ type Part struct {
 	SHA256   string `json:"sha256"`
 	// StoreFirstSlot identifies the store of Node; see adminv1.NodeStatus.
 	StoreFirstSlot uint64 `json:"store_first_slot,omitempty"`
+	// EndShard is the first shard after those of the part. Earlier releases wrote none.
+	EndShard uint32 `json:"end_shard,omitempty"`
+}
+
+func (g *Group) addDisputedShards(shards []uint32) {
+	g.DisputedShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.DisputedShards, shards))))
 }
 
 func (m *Manifest) getPartPath(directory string, group, part int) string {

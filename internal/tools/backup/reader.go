@@ -35,6 +35,11 @@ type partFile struct {
 	layout topology.Layout // Of the source cluster.
 }
 
+func (m *Manifest) getPartFile(directory string, group Group, index int) partFile {
+	layout := topology.Layout{GroupCount: m.GroupCount, ShardCount: int(group.NextShard)}
+	return partFile{group.Parts[index], m.getPartPath(directory, group.Index, index), group.Index, layout}
+}
+
 // checkRowGroups returns an error unless group stores all of rows. Without a ShardCount, as in format 1, it accepts any.
 func checkRowGroups(rows []*adminv1.Row, layout topology.Layout, group int) error {
 	for index := 0; index < len(rows) && layout.ShardCount > 0; index++ {
@@ -53,8 +58,7 @@ func (m *Manifest) ListFiles(directory string, skippedRowCount int64) Files {
 		var rowCount int64
 		for _, group := range m.Groups {
 			if index < len(group.Parts) {
-				layout := topology.Layout{GroupCount: m.GroupCount, ShardCount: int(group.NextShard)}
-				round = append(round, partFile{group.Parts[index], m.getPartPath(directory, group.Index, index), group.Index, layout})
+				round = append(round, m.getPartFile(directory, group, index))
 				rowCount += group.Parts[index].RowCount
 			}
 		}

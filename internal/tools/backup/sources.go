@@ -12,14 +12,14 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// A source that does not answer is probed maxSourceRetryCount more times, so that a brief failure repeats no copy.
+// A source that does not answer is probed maxSourceRetryCount more times, so that a brief failure starts no comparison.
 const maxSourceRetryCount = 3
 
 var errCopyDiscarded = errors.New("its copy is discarded")
 
 // recheckSources fails if a source has become untrusted after copyGroup, which has released the cut.
 func (g *groupCopier) recheckSources(ctx context.Context) error {
-	reason, err := g.discardUntrustedParts(ctx, false)
+	reason, err := g.discardUntrustedParts(ctx)
 	if err != nil || reason == "" {
 		return err
 	}
@@ -27,32 +27,46 @@ func (g *groupCopier) recheckSources(ctx context.Context) error {
 }
 
 // discardUntrustedParts resets the group to empty if one of its parts may be corrupt, and then returns the reason.
-// With canCopyAgain, each source must itself confirm its store, as long as some replica holds the cut.
-func (g *groupCopier) discardUntrustedParts(ctx context.Context, canCopyAgain bool) (reason string, err error) {
-	statuses, err := g.probeReplicas(ctx)
-	for retryCount := 0; canCopyAgain && err == nil && retryCount < maxSourceRetryCount && g.findUnreachableSource(statuses) != ""; retryCount++ {
-		time.Sleep(retryInterval)
-		statuses, err = g.probeReplicas(ctx)
-	}
-	if err != nil {
-		return "", err
-	}
-	if reason = g.describeUntrustedSource(statuses); reason == "" && canCopyAgain {
-		if name := g.findUnreachableSource(statuses); name != "" && g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, g.options.Lease) {
-			reason = fmt.Sprintf("its source %s does not answer, and may have been rebuilt", name)
+// Until the group is complete, each source must confirm its store, or another replica the rows of that source's parts.
+func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string, err error) {
+	for retryCount, deadline := 0, time.Now().Add(retryTimeout); ; retryCount++ {
+		statuses, err := g.probeReplicas(ctx)
+		if err != nil {
+			return "", err
 		}
+		if reason := g.describeUntrustedSource(statuses); reason != "" {
+			return reason, g.discardParts()
+		}
+		source := g.findUnreachableSource(statuses)
+		if err := g.recordDisputedShards(statuses); err != nil || source == "" || g.group.IsComplete {
+			return "", err
+		}
+		if retryCount == maxSourceRetryCount {
+			_, _ = fmt.Fprintf(g.options.Log, "Group %d is compared with another replica, because its source %s does not answer.\n", g.group.Index, source)
+		}
+		if retryCount >= maxSourceRetryCount {
+			switch err := g.confirmParts(ctx, statuses); {
+			case err == nil:
+				deadline = time.Now().Add(retryTimeout)
+			case errors.Is(err, errRowsDiffer):
+				return err.Error(), g.discardParts()
+			case !errors.Is(err, errPartUnconfirmed) || time.Now().After(deadline):
+				return "", err
+			}
+		}
+		time.Sleep(retryInterval)
 	}
-	if reason == "" {
-		return "", g.recordDisputedShards(statuses)
-	}
+}
+
+func (g *groupCopier) discardParts() error {
 	discarded := g.group.Parts
 	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index}, nil
-	err = g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+	err := g.saveManifest()
 	for index := 0; err == nil && index < len(discarded); index++ {
 		g.meter.SkipBytes(-discarded[index].Bytes)
 		err = os.RemoveAll(g.manifest.getPartPath(g.directory, g.group.Index, index))
 	}
-	return reason, err
+	return err
 }
 
 // probeReplicas returns the statuses of the replicas that answer, at least one, and adds to g.corruptNodes.
@@ -136,7 +150,7 @@ func (g *groupCopier) recordDisputedShards(statuses []*adminv1.NodeStatus) error
 	if g.group.DisputedShards = admin.AddDisputedShards(g.group.DisputedShards, statuses...); len(g.group.DisputedShards) == shardCount {
 		return nil
 	}
-	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+	return g.saveManifest()
 }
 
 // CheckDisputedShards returns an error that lists the Group.DisputedShards, if there are any.

@@ -1,0 +1,72 @@
+package backup_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/tools/backup"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+func TestAnotherReplicaConfirmsThePartsOfAnUnreachableSource(t *testing.T) {
+	t.Parallel()
+	source, directory := startCluster(t, 3, 1), filepath.Join(t.TempDir(), "backup")
+	values := writeRows(source)
+	command, output := startSlowBackup(source, directory, 2)
+	require.NoError(t, command.Process.Kill())
+	require.Error(t, command.Wait(), output)
+	deleteRows(source, values)
+
+	// A wrong address fails the probes at once, whereas each probe of a stopped node takes its whole timeout.
+	cluster := getBackupCluster(source)
+	unreachable := cluster.Status.Members[0]
+	unreachable.ClientAddress = cluster.Status.Members[1].ClientAddress
+	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
+	require.NoError(t, err)
+	manifest, err := cluster.Create(source.NewTimeoutContext(), directory, backup.Options{Log: log})
+	require.NoError(t, errors.Join(err, log.Close()))
+	notices, err := os.ReadFile(log.Name())
+	require.NoError(t, err)
+	require.NotContains(t, string(notices), "is copied again")
+	require.Equal(t, values, readBackup(t, directory))
+	for _, part := range manifest.Groups[0].Parts {
+		require.NotEqual(t, unreachable.Name, part.Node)
+	}
+}
+
+// Only a quarantined replica holds the cut while the source is down.
+func TestUnconfirmedCopyIsKeptButUnfinishedUntilItsSourceReturns(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	directory, sourceStatus := t.TempDir(), replicas[0].status.Load()
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	var exportCount atomic.Int64
+	refuseExport := func() error {
+		if exportCount.Add(1) == 2 {
+			interrupt()
+		}
+		return errors.New("the cut is not held")
+	}
+	replicas[0].afterRows.Store(new(func() {
+		replicas[0].status.Store(nil)
+		replicas[0].beforeExport.Store(&refuseExport)
+	}))
+	replicas[1].updateStatus(&adminv1.NodeStatus{Quarantine: &adminv1.ShardMismatch{}})
+	replicas[2].beforeExport.Store(&refuseExport)
+	_, err := cluster.Create(ctx, directory, backup.Options{})
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = backup.ReadManifest(directory)
+	require.ErrorContains(t, err, "group 0 is absent or unfinished")
+
+	replicas[0].status.Store(sourceStatus)
+	_, err = cluster.Create(t.Context(), directory, backup.Options{})
+	require.NoError(t, err)
+	require.Equal(t, "node0", readBackup(t, directory)["key0"])
+}
