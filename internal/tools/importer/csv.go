@@ -197,6 +197,8 @@ func (s *csvSource) checkCell(column field, cell string) error {
 	case s.IsVerbatim:
 	case (column == keyField || column == valueField) && strings.HasPrefix(cell, string(byteOrderMark)):
 		return fmt.Errorf("%.100q begins with a byte order mark; %s", cell, verbatimHint)
+	case (column == keyField || column == valueField) && strings.HasSuffix(cell, string(byteOrderMark)):
+		return fmt.Errorf("%.100q ends with a byte order mark; %s", cell, verbatimHint)
 	case column == keyField && cell != strings.TrimSpace(cell):
 		return fmt.Errorf("key %.100q begins or ends with a space; %s", cell, verbatimHint)
 	case column == valueField && len(cell) <= maxNumberBytes && !plainInteger.MatchString(cell) && formattedInteger.MatchString(cell):

@@ -216,3 +216,12 @@ func TestByteOrderMarkOfAConcatenatedFileIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestByteOrderMarkAfterALastRowWithoutALineEndIsRefused(t *testing.T) {
+	for _, header := range []string{"key,value", "value,key"} {
+		source, err := NewSource(strings.NewReader(header+"\na,100\ufeff"), InputOptions{})
+		require.NoError(t, err)
+		_, err = source.ReadRecord()
+		require.ErrorContains(t, err, `line 2: "100\ufeff" ends with a byte order mark`)
+	}
+}
