@@ -3,6 +3,7 @@ package importer
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 )
@@ -45,6 +47,35 @@ func TestBatchOfACrashedLoadCannotApplyAfterTheResumedLoad(t *testing.T) {
 		_, err = NewSession(c).Commit(t.Context(), client.NewTxn().IfValue(key, []byte("later")))
 		require.NoError(t, err)
 	}
+}
+
+func TestBatchOfAnImportOnAnotherHostCannotApplyAfterALaterImport(t *testing.T) {
+	cluster := &localclustertest.Cluster{Cluster: localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 1}), T: t}
+	c := cluster.ConnectClient(0)
+	importOnNewHost := func(committer Committer, value string) error {
+		t.Setenv("TMPDIR", t.TempDir())
+		checkpoint, release, err := AcquireCheckpoint(filepath.Join(t.TempDir(), "checkpoint"), "cluster", io.Discard)
+		require.NoError(t, err)
+		defer release()
+		session := NewSession(committer)
+		session.TrackRequests(checkpoint, c.NewRequestID)
+		source := &generatedSource{recordCount: 1, getRecord: func(int) Record { return Record{"key", []byte(value)} }}
+		_, err = Load(t.Context(), source, checkpoint, Options{Committer: session, Layout: testLayout})
+		return err
+	}
+	var unanswered *client.Txn
+	require.ErrorContains(t, importOnNewHost(CommitterFunc(func(_ context.Context, transaction *client.Txn) (*client.Result, error) {
+		unanswered = transaction
+		return nil, errors.New("interrupted")
+	}), "earlier"), "interrupted")
+	require.NoError(t, importOnNewHost(c, "later"))
+
+	_, _ = NewSession(c).Commit(t.Context(), unanswered) // The next transaction shows whether it applied.
+	_, violation := NewSession(c).Commit(t.Context(), client.NewTxn().IfValue("key", []byte("later")))
+	if violation != nil {
+		require.ErrorAs(t, violation, new(rejectionError))
+	}
+	knownbug.ExpectFailure(t, "import_other_host_late_batch", violation)
 }
 
 func TestSessionReplacesOnlyAnExpiredRequestID(t *testing.T) {
