@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -321,4 +322,14 @@ func TestBrokenStreamIsHedgedToAStalledStandby(t *testing.T) {
 	require.Equal(t, []int{1}, region.getCallCounts()[1:])
 	require.True(t, region.answerCall(1, nil).Hedge)
 	require.Zero(t, o.result.RetryCount)
+}
+
+func TestMonitorKeepsRunningWithTheLongestAttemptTimeout(t *testing.T) {
+	region := newScriptedRegion(t, 2, Options{AttemptTimeout: math.MaxInt64})
+	region.advanceTime(time.Second)
+	region.submitWrite()
+	index := region.findBusyNode()
+	region.sendMessage(index, apicodec.Header{Acknowledgements: []apicodec.Acknowledgement{{FirstTag: region.nodes[index].calls[0].Tag, CallCount: 1, ResultDueIn: time.Second}}})
+	region.advanceTime(20 * time.Millisecond)
+	region.runLocked(func() { require.Less(t, region.runTick(region.now), busyPingInterval) })
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"time"
@@ -66,7 +67,7 @@ type Options struct {
 
 // applyDefaults replaces the zero fields and validates the result.
 func (o *Options) applyDefaults() error {
-	o.AttemptTimeout = cmp.Or(o.AttemptTimeout, DefaultAttemptTimeout)
+	o.AttemptTimeout = min(cmp.Or(o.AttemptTimeout, DefaultAttemptTimeout), math.MaxInt32*time.Millisecond) // The limit of a socket's timeout.
 	o.MaxAttempts = cmp.Or(o.MaxAttempts, DefaultMaxAttempts)
 	o.MaxInFlight = cmp.Or(o.MaxInFlight, DefaultMaxInFlight)
 	o.MaxInFlightBytes = cmp.Or(o.MaxInFlightBytes, DefaultMaxInFlightBytes)

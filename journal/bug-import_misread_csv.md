@@ -8,4 +8,7 @@
 
 **Fix.** All are errors with the line number. Text that only resembles such a number, like the hexadecimal `12e4`, now needs `--verbatim`.
 
-**Test.** `importer.TestCSVNamesBadLine`, `TestCSVRefusesFormattedNumbersUnlessVerbatim`.
+A later test of the same kind found two gaps, which are errors too: `1 000 SEK` and `1 000,50`, which transactions read as 1, and with `--ignore-unknown-fields`
+a second header that has a new name in the key column.
+
+**Tests.** `importer.TestCSVNamesBadLine`, `TestCSVRefusesFormattedNumbersUnlessVerbatim`, `TestSecondCSVHeaderWithAnUnknownNameInTheKeyColumnIsRefused`.

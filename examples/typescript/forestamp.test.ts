@@ -65,6 +65,22 @@ async function readValue(key: string) {
   return (await commitTransaction([nodeUrl], { operations: [{ get: { key } }] })).results![0].value;
 }
 
+test("a retry goes to the other node while both report lagging", async (context) => {
+  const startNode = (isDrained: boolean) =>
+    startServer(context, async (request, response) => {
+      if (isDrained && request.method === "POST") {
+        response.writeHead(503).end(JSON.stringify({ code: "UNAVAILABLE", outcome: "NOT_COMMITTED" }));
+        return;
+      }
+      const reply = await forwardRequest(request);
+      response.writeHead(reply.status).end(request.method === "POST" ? reply.body : JSON.stringify({ ...JSON.parse(reply.body), lagging: true }));
+    });
+  const [drainedUrl, laggingUrl] = [await startNode(true), await startNode(false)];
+  for (const baseUrls of [[drainedUrl, laggingUrl], [laggingUrl, drainedUrl]]) {
+    assert.ok((await commitTransaction(baseUrls, newIncrement(randomUUID()))).committed);
+  }
+});
+
 test("a write whose replies are lost applies once", async (context) => {
   const key = randomUUID();
   const proxyUrl = await startProxy(context, ["drop reply", "refuse", "drop reply"]);

@@ -118,7 +118,7 @@ async function runAttempt(region: Region, sendCall: (node: ServerNode) => Promis
       resolve(reply);
     }
 
-    void callTarget(region.rankNodes()[0]);
+    void callTarget(region.selectNode());
   });
 }
 

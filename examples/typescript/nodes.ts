@@ -123,11 +123,16 @@ export class Region {
     });
   }
 
-  /** Returns the nodes, best first. Equal ones take turns. */
+  /** Returns the best node for an attempt. Equal ones take turns. */
+  selectNode(): ServerNode {
+    this.#nodes.push(this.#nodes.shift()!);
+    return this.rankNodes()[0];
+  }
+
+  /** Returns the nodes, best first. */
   rankNodes(): ServerNode[] {
     const maxDelayMs = 2 * this.#getUsualDelayMs();
     const getCost = (node: ServerNode) => (node.isStalled ? 3 : !node.isReady ? 2 : node.meanDelayMs > maxDelayMs ? 1 : 0);
-    this.#nodes.push(this.#nodes.shift()!);
     return [...this.#nodes].sort((a, b) => getCost(a) - getCost(b));
   }
 

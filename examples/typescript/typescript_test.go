@@ -25,6 +25,6 @@ func TestTypeScriptExample(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		return string(output)
 	}
-	require.Contains(t, runScript("test"), "pass 14")
+	require.Contains(t, runScript("test"), "pass 15")
 	require.Contains(t, runScript("start", "--", url), "committed: carol has 70, dave has 30")
 }

@@ -25,6 +25,8 @@ var (
 	// decimals or exponent of a spreadsheet, and a plainInteger.
 	formattedInteger = regexp.MustCompile(`^([\s\pZ('−+-]|` + currencyPattern + `)*` +
 		`(\p{Nd}+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\s\pZ)-]|` + currencyPattern + `)*$`)
+	// spaceGroupedNumber matches an amount of which transactions would read only the first digit group.
+	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?\pZ?(\p{Lu}{3}|` + currencyPattern + `)?$`)
 	// plainInteger matches what transactions read as that integer. They keep the text after a space.
 	plainInteger = regexp.MustCompile(`^[+-]?\d+( \pL+)?$`)
 	// loneCarriageReturn matches a first line that ends with neither LF nor CRLF.
@@ -101,7 +103,7 @@ func (s *csvSource) isHeader(row []string) bool {
 		column, _ := InputOptions{IgnoresUnknownFields: true}.parseFieldName(getName(index)) // It then accepts any name.
 		return column
 	}
-	if getField(keyIndex) == ignoredField && !slices.Contains(s.names, getName(keyIndex)) {
+	if !s.IgnoresUnknownFields && getField(keyIndex) == ignoredField && !slices.Contains(s.names, getName(keyIndex)) {
 		return false
 	}
 	columns := make([]field, len(row))
@@ -201,7 +203,7 @@ func (s *csvSource) checkCell(column field, cell string) error {
 		return fmt.Errorf("%.100q ends with a byte order mark; %s", cell, verbatimHint)
 	case column == keyField && cell != strings.TrimSpace(cell):
 		return fmt.Errorf("key %.100q begins or ends with a space; %s", cell, verbatimHint)
-	case column == valueField && len(cell) <= maxNumberBytes && !plainInteger.MatchString(cell) && formattedInteger.MatchString(cell):
+	case column == valueField && len(cell) <= maxNumberBytes && !plainInteger.MatchString(cell) && (formattedInteger.MatchString(cell) || spaceGroupedNumber.MatchString(cell)):
 		return fmt.Errorf("value %q is a formatted number, which transactions do not read as an integer; %s", cell, verbatimHint)
 	case column == valueField && cell != strings.Trim(cell, " "):
 		return fmt.Errorf("value %.100q begins or ends with a space; %s", cell, verbatimHint)

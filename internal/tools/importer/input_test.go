@@ -112,7 +112,8 @@ func TestCSVNamesBadLine(t *testing.T) {
 }
 
 func TestCSVRefusesFormattedNumbersUnlessVerbatim(t *testing.T) {
-	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100", "3e4", "7.5E12", "+2,500", "HK$ 9", "CHF 20", "1 000 kr", "１５"} {
+	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100", "3e4", "7.5E12", "+2,500", "HK$ 9", "CHF 20", "1 000 kr", "１５",
+		"1 000 SEK", "1 000,50", "-12 345 678.9 PLN", "1 000,50 €"} {
 		text := "key,value\na,\"" + value + "\"\nb,100 gold\nc,12.5\nd,-007\ne,+5\nf,5 EUR"
 		_, err := readAllRecords(text, InputOptions{})
 		require.ErrorContains(t, err, "line 2: value", value)
@@ -122,6 +123,11 @@ func TestCSVRefusesFormattedNumbersUnlessVerbatim(t *testing.T) {
 		_, err = readAllRecords(strings.Replace(text, value, "1000", 1), InputOptions{})
 		require.NoError(t, err)
 	}
+}
+
+func TestSecondCSVHeaderWithAnUnknownNameInTheKeyColumnIsRefused(t *testing.T) {
+	_, err := readAllRecords("key,value,note\na,1,x\nid,key,value\n7,b,2\n", InputOptions{IgnoresUnknownFields: true})
+	require.ErrorContains(t, err, "line 3: the row is a second header")
 }
 
 func TestInvalidUTF16IsRefusedAfterTheEarlierRecords(t *testing.T) {
