@@ -8,7 +8,8 @@ Values of 1 MB fail at 1 Mbit/s.
 **Cause** (from the code). The window shrinks to one batch, but that keeps its 1,024 records, which take 6.7 s. The client's pong timeout closes
 the connection first. On a slower link the attempt timeout of 10 s would end every attempt too.
 
-**Options considered,** neither built. Longer timeouts delay the detection of a failed node. Splitting a batch that has been sent requires
-the revocation of its request ID first, and the batches queued behind it must be split as well.
+**Options considered,** none of them built. Longer timeouts delay the detection of a failed node. Splitting a batch that has been sent requires
+the revocation of its request ID first, and the batches queued behind it must be split as well. Starting with small batches would
+change every load, and would help neither a link that slows later nor a value of 1 MB.
 
 **Test.** `importer.TestLoadOfSmallRecordsFinishesOnALinkTooSlowForAFullBatch`, an expected failure. Its mock link has only the attempt timeout, so it uses 16 kB/s.
