@@ -23,9 +23,7 @@ type clusterSelection struct {
 }
 
 func newClusterSelection(requiredID string) *clusterSelection {
-	s := &clusterSelection{requiredID: requiredID, reportedIDs: map[string]string{}}
-	s.selectedID.setID(requiredID)
-	return s
+	return &clusterSelection{requiredID: requiredID, reportedIDs: map[string]string{}}
 }
 
 // recordID notes the cluster ID of the node at a listed address.

@@ -107,23 +107,33 @@ func TestFirstCallThroughAFallbackWaitsForTheOtherFallbacks(t *testing.T) {
 	require.GreaterOrEqual(t, time.Since(startedAt), 250*time.Millisecond)
 }
 
+// newStoppingClock returns a clock that stops after 1 s, so that no pause of the test ends the wait for fallbacks.
+func newStoppingClock() func() time.Time {
+	startedAt := time.Now()
+	return func() time.Time { return startedAt.Add(min(time.Since(startedAt), time.Second)) }
+}
+
 func TestNewClientRefusesDistantFallbacksOfTwoClusters(t *testing.T) {
 	var table addressTable
 	foreign := table.assignAddress(t, "near:1", "second")
-	table.assignAddress(t, "far:1", "first")
-	c, err := client.New(client.Options{Endpoints: []string{"down:1"}, FallbackEndpoints: []string{"near:1", "far:1"}, MaxAttempts: 1,
+	own := table.assignAddress(t, "far:1", "first")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	c, err := client.New(client.Options{Endpoints: []string{"down:1"}, FallbackEndpoints: []string{"near:1", "far:1"}, MaxAttempts: 1, Clock: newStoppingClock(),
 		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
 			switch address {
 			case "down:1":
 				return nil, syscall.ECONNREFUSED
 			case "far:1":
-				time.Sleep(400 * time.Millisecond)
+				if time.Sleep(400 * time.Millisecond); own.dialCount.Load() > 0 { // The conflict has ended its first connection.
+					cancel()
+				}
 			}
 			return table.dialNode(ctx, address)
 		}})
 	require.NoError(t, err)
 	defer c.Close()
-	_, err = c.Put(t.Context(), "key", nil)
+	_, err = c.Put(ctx, "key", nil)
 	require.ErrorIs(t, err, client.ErrNotCommitted)
 	require.Zero(t, foreign.callCount.Load())
 }
@@ -146,4 +156,43 @@ func TestClientOfAClusterSendsNoCallToAnUninitializedNode(t *testing.T) {
 	_, err := c.Put(t.Context(), "key", nil)
 	require.ErrorIs(t, err, client.ErrNotCommitted)
 	require.ErrorContains(t, err, "no connection within")
+}
+
+// A node of an earlier release names no cluster, and is unavailable during its restore.
+func TestClientWithAClusterIDUsesANodeWithoutOneOnlyUntilANodeNamesOne(t *testing.T) {
+	var table addressTable
+	restoring := &apitest.Backend{Handle: apitest.CommitCall}
+	restoring.Unavailable.Store(true)
+	table.nodes.Store("a:1", &countingNode{Server: apitest.StartServer(t, apitest.Listen(t), restoring)})
+	c := connectClient(t, client.Options{Endpoints: []string{"a:1"}, Dialer: table.dialNode, MaxAttempts: 1, ClusterID: "first"})
+	isCommitted := func() bool {
+		_, err := c.Put(t.Context(), "key", nil)
+		return err == nil
+	}
+	require.Eventually(t, isCommitted, 20*time.Second, time.Millisecond)
+	table.assignAddress(t, "a:1", "first")
+	require.Eventually(t, isCommitted, 20*time.Second, time.Millisecond)
+
+	earlier := table.assignAddress(t, "a:1", "")
+	require.Eventually(t, func() bool { return earlier.dialCount.Load() > 0 }, time.Minute, time.Millisecond)
+	require.False(t, isCommitted())
+	require.Zero(t, earlier.callCount.Load())
+}
+
+func TestFirstCallWaitsForAFallbackWhileTheRegionIsDrained(t *testing.T) {
+	var table addressTable
+	drained := new(apitest.Backend)
+	drained.Unavailable.Store(true)
+	drained.Refusal.Store(&txn.Error{Code: txn.CodeUnavailable, Message: "the node is draining"})
+	table.nodes.Store("drained:1", &countingNode{Server: apitest.StartServer(t, apitest.Listen(t), drained)})
+	table.assignAddress(t, "far:1", "first")
+	c := connectClient(t, client.Options{Endpoints: []string{"drained:1"}, FallbackEndpoints: []string{"far:1"}, MaxAttempts: 1, Clock: newStoppingClock(),
+		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+			if address == "far:1" {
+				time.Sleep(300 * time.Millisecond)
+			}
+			return table.dialNode(ctx, address)
+		}})
+	_, err := c.Put(t.Context(), "key", nil)
+	require.NoError(t, err)
 }

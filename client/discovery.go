@@ -49,7 +49,7 @@ func (c *Client) isInOtherCluster(e *endpoint) bool {
 		return e.node.ClusterID != c.cluster.standbyID.getID()
 	}
 	// Without an ID, an available node runs an earlier release, and an unavailable one may join any cluster before a call arrives.
-	return e.node.ClusterID != c.cluster.selectedID.getID() && (e.node.ClusterID != "" || e.isUnavailable)
+	return e.node.ClusterID != c.cluster.selectedID.getID() && (e.node.ClusterID != "" || e.isUnavailable || c.cluster.requiredID != "")
 }
 
 // isClusterInDoubt reports whether a connection that is being opened may show that the discovered

@@ -104,12 +104,12 @@ func convertToBit(flag bool) int {
 	return 0
 }
 
-// isStarting reports whether the first connection to one of Endpoints may be imminent, or to a fallback while none of those has one.
+// isStarting reports whether the first connection to one of Endpoints may be imminent, or to a fallback while none of those is available.
 func (c *Client) isStarting(now time.Duration) bool {
 	if now >= startTimeout && (c.cluster.hasRoutedCall.Load() || now >= min(fallbackStartTimeout, c.options.AttemptTimeout/4*3)) {
 		return false
 	}
-	hasLocal := slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return !e.isFallback && e.isConnected })
+	hasLocal := slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return !e.isFallback && e.isConnected && !e.isUnavailable })
 	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool {
 		return (!e.isFallback && now < startTimeout || e.isFallback && !hasLocal) && !e.isConnected && e.connectionErr == nil
 	})

@@ -4,6 +4,6 @@
 
 **Cause.** The summary did not distinguish a replica that is low on space from one that decides no slots.
 
-**Fix.** It names the stopped groups in which a majority still decides slots.
+**Fix.** It names the stopped groups in which a majority still decides slots. A test of that fix showed that it must not while every node is drained.
 
 **Test.** `admin.TestSummarySaysThatAFullMajorityServesReadsAndDeletions`.

@@ -7,4 +7,7 @@ reported 30,000 records, of which about 5,400 were absent. A restore whose addre
 
 **Fix.** They set the client's `ClusterID`, so it disconnects from any other cluster. The load then fails after its 90 s without progress, with both IDs in the error.
 
-**Test.** `TestLoadWritesToNoOtherClusterThanThatOfItsStart` of the command.
+A test of the first version found two mistakes with nodes of 83e5266, which name no cluster: an import still moved to one, and a restore into one failed.
+Such a node is now used until a node has named a cluster, and never afterwards. A load can thus still move between two clusters that both run an earlier release.
+
+**Tests.** `TestLoadWritesToNoOtherClusterThanThatOfItsStart` of the command, and `client.TestClientWithAClusterIDUsesANodeWithoutOneOnlyUntilANodeNamesOne`.

@@ -5,7 +5,8 @@
 **Cause.** The decoder [refused a missing value or a null delta](bug-null_operand_commits.md) before the [lookup of a stored result](bug-retry_invalid_after_upgrade.md).
 
 **Fix.** The decoder only notes the missing operand. A request with an ID is then a lookup, and is `INVALID` if it has no stored result.
+A test of that fix found the same answer from `txn --json`, which cannot send such a request. With an ID it now states the outcome `UNKNOWN`, and how to retry.
 
 **Cost.** That refusal takes a round trip.
 
-**Test.** `compatibility.TestRequestWithAMissingOperandIsValidOnlyAsARetry`.
+**Tests.** `compatibility.TestRequestWithAMissingOperandIsValidOnlyAsARetry`, and `TestInputErrorOfARetryLeavesTheOutcomeUnknown` of the command.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -56,6 +57,12 @@ func printInputErrorAsJSON(command *cobra.Command, arguments []string, err error
 	// The flags after an invalid one are not parsed.
 	if isJSON, _ := command.Flags().GetBool("json"); isJSON || slices.Contains(arguments, "--json") {
 		failure := &client.Error{Code: client.CodeInvalid, Message: strings.ToValidUTF8(err.Error(), "?")}
+		if missing, ok := errors.AsType[missingOperandError](err); ok {
+			text, _ := command.Flags().GetString("request-id")
+			flagID, _ := client.ParseRequestID(text) // It is zero if the flag is absent or invalid.
+			failure.RequestID = cmp.Or(flagID, missing.requestID)
+			failure.OutcomeUnknown = failure.RequestID != client.RequestID{}
+		}
 		_ = printJSON(command.OutOrStdout(), newErrorMessage(failure)) // Standard error has the message too.
 	}
 }

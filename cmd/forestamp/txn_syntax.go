@@ -36,6 +36,16 @@ func parseTransaction(statements []string, unit string) (*client.Txn, error) {
 	return transaction, nil
 }
 
+// missingOperandError refuses a request that an earlier release may have committed under requestID.
+type missingOperandError struct {
+	text      string
+	requestID client.RequestID
+}
+
+func (e missingOperandError) Error() string {
+	return e.text + `; to retry a request that an earlier release accepted, pass "" or 0`
+}
+
 func parseJSONTransaction(text []byte) (*client.Txn, error) {
 	encoded, missingOperand, err := apicodec.ConvertJSONRequest(text)
 	if err != nil {
@@ -48,7 +58,7 @@ func parseJSONTransaction(text []byte) (*client.Txn, error) {
 		return nil, errors.New("field timeoutMs is set; use --timeout instead")
 	}
 	if text := cmp.Or(missingOperand, apicodec.FindMissingValue(&request)); text != "" {
-		return nil, errors.New(text)
+		return nil, missingOperandError{text, client.RequestID(request.ID)}
 	}
 	return clienttxn.GetTxn(&request), nil
 }

@@ -3,6 +3,8 @@ package main
 import (
 	"encoding/json"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -154,4 +156,14 @@ func TestJSONTransactionWithAMissingOperandIsRefused(t *testing.T) {
 		_, err := parseJSONTransaction([]byte(`{"operations": [` + operation + `]}`))
 		require.ErrorContains(t, err, expectedMessage)
 	}
+}
+
+func TestInputErrorOfARetryLeavesTheOutcomeUnknown(t *testing.T) {
+	const id = "01900000-0000-7000-8000-000000000001"
+	path := filepath.Join(t.TempDir(), "request.json")
+	require.NoError(t, os.WriteFile(path, []byte(`{"operations": [{"put": {"key": "a"}}]}`), 0o600))
+	requireBinaryOutput(t, exitError, `"outcome": *"NOT_COMMITTED"`, "txn", "--json", "--file", path)
+	requireBinaryOutput(t, exitError, `"outcome": *"UNKNOWN"`, "txn", "--json", "--file", path, "--request-id", id)
+	require.NoError(t, os.WriteFile(path, []byte(`{"requestId": "`+id+`", "operations": [{"put": {"key": "a"}}]}`), 0o600))
+	requireBinaryOutput(t, exitError, `"outcome": *"UNKNOWN"`, "txn", "--json", "--file", path)
 }

@@ -106,3 +106,13 @@ class ClusterSelectionTest(unittest.IsolatedAsyncioTestCase):
             with self.assertRaisesRegex((NotCommittedError, OutcomeUnknownError), "no connection within"):
                 await client.commit(WRITE)
         self.assertEqual(uninitialized.calls, [])
+
+    async def test_unavailable_local_node_does_not_end_the_wait_for_the_fallbacks(self) -> None:
+        node = UninitializedNode(pb.Node(name="0"))
+        await node.server.start()
+        self.addAsyncCleanup(node.server.stop, None)
+        with socket.create_server(("127.0.0.1", 0)) as silent:
+            started_at = time.monotonic()
+            async with AsyncClient([node.address], Options(attempt_timeout=60, fallback_endpoints=[f"127.0.0.1:{silent.getsockname()[1]}"])) as client:
+                await client.commit(WRITE)
+                self.assertGreater(time.monotonic() - started_at, 1.2)

@@ -15,6 +15,7 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 		return status.GetVoting() && status.DecisionLagMs <= maxLagMilliseconds
 	}
 	isWorking := func(status *adminv1.NodeStatus) bool { return isDeciding(status) && !status.DiskFull }
+	mayAdmitRequests := func(member *adminv1.Member) bool { return isDeciding(member.Status) && !member.Status.Draining }
 	isUnreachable := func(status *adminv1.NodeStatus) bool { return status == nil }
 	var unreachableGroups, stoppedGroups, fullGroups, groupsAtRisk []string
 	for group := range cluster.GroupCount {
@@ -23,7 +24,7 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 			unreachableGroups = append(unreachableGroups, strconv.Itoa(int(group)))
 		case count < majority:
 			stoppedGroups = append(stoppedGroups, strconv.Itoa(int(group)))
-			if len(listReplicas(cluster, group, isDeciding)) >= majority {
+			if len(listReplicas(cluster, group, isDeciding)) >= majority && slices.ContainsFunc(cluster.Members, mayAdmitRequests) {
 				fullGroups = append(fullGroups, strconv.Itoa(int(group)))
 			}
 		case count == majority && count < len(cluster.Regions):

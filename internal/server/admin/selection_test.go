@@ -122,4 +122,9 @@ func TestSummarySaysThatAFullMajorityServesReadsAndDeletions(t *testing.T) {
 	}
 	DiagnoseCluster(cluster)
 	require.Contains(t, cluster.Summary, "Only reads and deletions continue in group 1,")
+	for _, member := range cluster.Members {
+		member.Status.Draining = true
+	}
+	DiagnoseCluster(cluster)
+	require.NotContains(t, cluster.Summary, "continue")
 }

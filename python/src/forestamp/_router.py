@@ -69,7 +69,7 @@ class Router:
         waits_for_local = self._total_tick_duration < _START_TIMEOUT
         if not waits_for_local and (self._cluster.has_routed_call or self._total_tick_duration >= self._fallback_start_timeout):
             return False
-        has_local = any(node.is_connected and not node.is_fallback for node in self.nodes)
+        has_local = any(node.is_connected and not node.is_unavailable and not node.is_fallback for node in self.nodes)
         return any(node.is_first_connection_pending and (not has_local if node.is_fallback else waits_for_local) for node in self.nodes)
 
     def _get_region_latency(self, region: str) -> float:
