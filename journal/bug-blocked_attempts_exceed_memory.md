@@ -19,14 +19,14 @@ and no format changes. A start reads 8 MiB of pending attempts in full, and the 
 **Fix for the tasks.** Each task still kept 2 to 3 KiB, so some 35,000 blocked trades filled the default budget. If eviction frees too little, one stub now replaces the idle tasks of a slot.
 It takes over their links in the queues and their reports, so it pulls, answers pulls and is listed as blocked. The tasks are created again from the store when one of them has all its
 queues and reports, or a peer's record resolves it. No timer rotates through the store, and no format changes. A start builds stubs directly. A stub breaks the handles by which
-tasks name their predecessors, so its queues are not described to the evaluator; the serial model detects the lack of that rule.
+tasks name their predecessors, so the tasks behind it are not described to the evaluator; the serial model detects the lack of that rule.
 
 | Measurement | Before | After |
 | --- | --- | --- |
 | Real processes, 192 MiB: 20,000 trades, all nodes killed, one of two groups restarted twice; two runs each | A write to a free partition fails behind about 10,000 | It commits; peak RSS 125 MiB; all balances right after the outage |
 | Executor alone, default queues, 160,000 trades with two local partitions | | 360 to 630 bytes charged per trade; resolved in 10 to 17 simulated seconds after the outage |
 
-**Cost of that.** An unloaded attempt reads its program and keys again, and its chain takes one local hop per attempt. Nothing is unloaded until deferred tasks exceed the backlog. Latency
+**Cost of that.** An unloaded attempt reads its program and keys again, and its chain took [one hop per attempt](bug-unloaded_chain_recovers_slowly.md) at first. Nothing is unloaded until deferred tasks exceed the backlog. Latency
 without an outage was not measured.
 
 **Still open.** Memory still grows with the blocked attempts: a stub keeps a link per partition, and the values that a report holds. Four seconds at 45,000 attempts per second exceed it only if

@@ -1,4 +1,4 @@
-# Unloaded attempts resolve at one hop each (open)
+# Unloaded attempts resolved at one hop each
 
 **Found by** an independent, model-run test of outages. Three regions at a round trip of 70 ms had four groups and 128 MiB per node. After 15,000 trades on 20 partitions, all nodes
 were killed. One group returned 13 s after the others, when each region lacked one node of a different group.
@@ -11,13 +11,26 @@ were killed. One group returned 13 s after the others, when each region lacked o
 
 With 300 partitions both builds took 7 to 8 s. Only availability is affected.
 
-**Cause.** `mayFollowStub` keeps the queues that hold a stub from the evaluator, and a stub is loaded only when one of its attempts can advance. Each attempt of a chain
-therefore waits for a report. That crosses regions if no region has all participants.
+**Cause.** No queue that held a stub was described to the evaluator, and a stub was loaded only when one of its attempts could advance. Each attempt of a chain
+therefore waited for a report. That crosses regions if no region has all participants.
 
-**Examined, but not built.**
+**Fix.** While the oldest unresolved slot advances, the oldest stubs are loaded early, until deferred tasks take 5/4 of the backlog (`preloading.go`). A task that no stub
+precedes is shared. It finds its predecessors by searching its queues at that moment, so no handle has to survive unloading. Sharing it with its old handles gives wrong
+results. After 1 s without progress, unloading works as before.
 
-- Dropping `mayFollowStub` gives wrong results, as `TestSerialModelDetectsShortcuts` shows. A reloaded task and those behind it lack the handles of their predecessors.
-- A fix would load stubs ahead of the queue heads within the memory bound, and rebuild `queueLink.lastWrite` and the previous user of each key in queue order. A mistake there gives wrong results.
-- Without unloading, a backlog beyond the memory blocks all partitions of a healthy group for the whole outage, which is worse.
+Undoing the unloading was rejected: a backlog beyond the memory would block all partitions of a healthy group for the whole outage.
 
-**Test.** `simulation.TestUnloadingDoesNotDelayTheRecoveryOfAChain` is expected to fail. About 1,500 trades on four accounts resolve in 53 simulated seconds with unloading, and in 2.3 without.
+| Measurement | Before | After | 6c2f984 |
+| --- | --- | --- | --- |
+| The case above, on a host with other load | 72.1 s | 21.4, 3.5 and 10.8 s; 24.2, 9.7 and 19.1 s before the search had a bound | 21.7 and 17.3 s |
+| Simulation, 1,500 trades, 2 MiB of queues | 48.8 s | 15.1 s | 14.6 s |
+| Three executors, 4,000 transfers on 1, 5 and 1,000 keys per partition | 4,081, 4,307 and 4,365 hops | 417, 417 and 962 hops | |
+
+**Cost.** The backlog stays full during a recovery, and for 1 s after a start with stubs. Nothing changes unless tasks were unloaded.
+
+**Limits.** Nothing is preloaded while the stubs alone exceed 5/4 of the backlog, or while the oldest attempt waits for a second failed group.
+The rest of the simulation's delay is [older than unloading](bug-long_chain_recovers_slowly.md), and its test now belongs to that bug.
+
+**Tests.** `TestUnloadedChainResolvesManyAttemptsPerHop`, and two mutations in `TestSerialModelDetectsShortcuts`.
+A build that unloads every 15 ms, whatever the memory, passed 2,000 seeds of the serial model and 1,000 of the simulator. Two further runs of the case took 6.4 and 4.0 s,
+with a peak RSS of 84 MiB, and their histories of over 16,000 requests each had no violation.

@@ -1,5 +1,7 @@
 package execution
 
+import "slices"
+
 // handleHeap is a binary min-heap of tasks in serial order. container/heap would allocate for
 // each element.
 type handleHeap []taskHandle
@@ -26,4 +28,12 @@ func (h *handleHeap) popHandle() taskHandle {
 	}
 	heap[index], heap[len(heap)-1], *h = last, taskHandle{}, heap[:len(heap)-1]
 	return first
+}
+
+// deleteInvalidHandles keeps only the unresolved tasks that still exist.
+func (h *handleHeap) deleteInvalidHandles() {
+	if valid := slices.DeleteFunc(*h, func(handle taskHandle) bool { return !handle.isBefore(stageResolved) }); len(valid) < len(*h) {
+		slices.SortFunc(valid, func(a, b taskHandle) int { return a.ref.Compare(b.ref) })
+		*h = valid
+	}
 }

@@ -27,7 +27,8 @@ func TestSerialModelDetectsShortcuts(t *testing.T) {
 		{"a write passes earlier reads", "queue.go", "link.readOnly && p.tail.readOnly && p.tail.granted", "p.tail.readOnly && p.tail.granted"},
 		{"a deferred attempt gets its version late", "deferral.go", "		e.assignVersion(t)\n", ""},
 		{"an evicted attempt is evaluated without its steps", "executor.go", " || !e.prepareEvaluation(t)", ""},
-		{"a task behind a stub is shared", "sharing.go", " || e.mayFollowStub(t)", ""},
+		{"a task behind a stub is shared", "stubs.go", "p.head.task.Slot <= e.eviction.stubs.lastSlot", "false"},
+		{"a task is shared with the handles from before a stub", "sharing.go", "lacksHandles := e.mayFollowStub(t)", "lacksHandles := false"},
 		{"results expire under a deferred attempt", "writer.go", "next.resolved.GetEndTime()", "batch.AppliedSlot.GetEndTime()"},
 		{"records omit deferred attempts", "../catchup/record_query.go", "wire.ListDeferredRecords(read.Deferred)", "wire.ListDeferredRecords(nil)"},
 	} {

@@ -275,11 +275,15 @@ func (e *Executor) takeReshareBudget(isLocal bool) bool {
 // examined again when the obstacle is gone.
 func (e *Executor) shareTask(t *task) bool {
 	s := &e.sharing
-	if s.isShared(t) || t.isUnsharable {
+	if s.isShared(t) || t.isUnsharable || e.awaitsPreload(t) {
 		return s.isShared(t)
 	}
 	t.isUnsharable = true
-	if t.isUndecided || t.loadCount > 0 || t.effects != nil || len(t.program.Scans) > 0 || t.evictedBytes > 0 || e.mayFollowStub(t) {
+	if t.isUndecided || t.loadCount > 0 || t.effects != nil || len(t.program.Scans) > 0 || t.evictedBytes > 0 {
+		return false
+	}
+	lacksHandles := e.mayFollowStub(t)
+	if lacksHandles && !t.restoreLastWrites() {
 		return false
 	}
 	start := len(s.blockers)
@@ -294,7 +298,7 @@ func (e *Executor) shareTask(t *task) bool {
 			return false
 		}
 	}
-	if !e.describeTask(t, blockers) {
+	if lacksHandles && !t.restorePreviousUsers() || !e.describeTask(t, blockers) {
 		return false
 	}
 	for i := range s.evaluators {

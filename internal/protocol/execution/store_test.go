@@ -18,6 +18,7 @@ type store struct {
 	records                    []state.SlotRecord
 	appliedSlot, compactedSlot state.Slot
 	recordsNeededAfter         state.Slot
+	keepsSteps                 bool
 }
 
 func (s store) cloneStore() store {
@@ -51,10 +52,10 @@ func (s *store) listDeferred(after, through state.Slot) (entries []state.Entry) 
 	return entries
 }
 
-// listPending omits the steps of every second entry.
+// listPending omits the steps of every second entry, unless keepsSteps.
 func (s *store) listPending() []state.Entry {
 	pending := slices.DeleteFunc(s.listDeferred(0, s.appliedSlot), func(entry state.Entry) bool { return entry.Version != state.DeferredPending })
-	for i := 1; i < len(pending); i += 2 {
+	for i := 1; i < len(pending) && !s.keepsSteps; i += 2 {
 		pending[i] = wire.OmitSteps(pending[i])
 	}
 	return pending

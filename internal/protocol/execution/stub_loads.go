@@ -40,7 +40,7 @@ func (e *Executor) supplyStub(t *task, entries catchup.Entries) {
 
 // pollStubs unloads tasks, or starts to load those of one stub.
 func (e *Executor) pollStubs() {
-	t := e.takeLoadableStub()
+	t := e.takeLoadableStub(e.advanceLoadedSlot())
 	if e.needsUnloading() && (e.eviction.stubs.timer.Fire(e.context, unloadInterval) || t != nil && !e.hasCapacity()) {
 		e.unloadIdleTasks()
 	}
@@ -55,11 +55,12 @@ func (e *Executor) pollStubs() {
 	e.postRead(read)
 }
 
-// takeLoadableStub returns a stub that is supplied, or else the oldest that can advance, or nil.
+// takeLoadableStub returns a stub that is supplied, or else the oldest that can advance, or else
+// oldestStub if it may be preloaded, or nil.
 //
 // The tasks that fill the backlog may wait for a stub, so one may exceed it. That needs an idle store: the
 // tasks of the previous stub are then idle or applied, unless they wait for memory as those of this one would.
-func (e *Executor) takeLoadableStub() *task {
+func (e *Executor) takeLoadableStub(oldestStub *task) *task {
 	s, hasCapacity := &e.eviction.stubs, e.hasCapacity()
 	if s.isLoading || !hasCapacity && (len(e.loader.outstanding) > 0 || e.writer.isFreeingMemory()) {
 		return nil
@@ -77,6 +78,9 @@ func (e *Executor) takeLoadableStub() *task {
 		default:
 			return s.changed.popHandle().task
 		}
+	}
+	if oldestStub != nil && e.mayPreload() {
+		return oldestStub
 	}
 	return nil
 }

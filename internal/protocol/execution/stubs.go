@@ -33,8 +33,9 @@ const (
 
 // stubs is the Executor's state for that.
 type stubs struct {
-	timer    protocol.Timer
-	lastSlot state.Slot // The highest that has had a stub.
+	timer protocol.Timer
+	// Every stub is in a slot in (loadedThrough, lastSlot]. lastSlot is the highest that has had one.
+	loadedThrough, lastSlot state.Slot
 	// changed holds the stubs whose attempts may be able to advance, and supplied those that have entries.
 	changed   handleHeap
 	supplied  []*task
@@ -82,10 +83,10 @@ func (e *Executor) needsUnloading() bool {
 	return e.deferredSize > e.getMaxBacklogSize() && len(e.deferred.getRange(e.eviction.through, e.delivered)) == 0
 }
 
-// unloadIdleTasks leaves no idle task, because the handles in it would retain the memory of others.
+// unloadIdleTasks leaves no idle task behind an unloaded one, whose memory its handles would retain.
 func (e *Executor) unloadIdleTasks() {
 	var idle []*task
-	for _, s := range e.deferred.getRange(0, e.writer.applied) {
+	for _, s := range e.deferred.getRange(e.getPreloadedSlot(), e.writer.applied) {
 		for t := range s.listUnresolvedTasks() {
 			if t.isIdle() {
 				idle = append(idle, t)
@@ -94,8 +95,9 @@ func (e *Executor) unloadIdleTasks() {
 		e.unloadTasks(idle)
 		idle = idle[:0]
 	}
-	// The unused elements of these buffers still point into the memory of the tasks.
+	// The invalid handles and unused elements of these buffers still point into the memory of the tasks.
 	e.advanceShareWindow()
+	e.sharing.candidates.deleteInvalidHandles()
 	e.sharing.shared, e.sharing.candidates, e.sharing.blockers = slices.Clone(e.sharing.shared), slices.Clone(e.sharing.candidates), nil
 	e.ready, e.loader.freeReads = slices.Clone(e.ready), arena.Pool[pendingRead]{}
 }
@@ -140,6 +142,7 @@ func (e *Executor) createStub(tasks []*task) {
 	}
 	e.context.Counters[protocol.AttemptsUnloaded] += uint64(len(tasks))
 	s.memory, e.eviction.stubs.lastSlot = nil, max(e.eviction.stubs.lastSlot, s.slot)
+	e.eviction.stubs.loadedThrough = min(e.eviction.stubs.loadedThrough, s.slot-1)
 	e.addBacklog(created, size)
 	e.markStubChanged(created)
 }
@@ -165,7 +168,7 @@ func (o *overlay) detachTask(t *task) {
 }
 
 // mayFollowStub reports whether a queue of t may hold a task that is or was unloaded. The handles of t do not
-// name such a predecessor, so t cannot be described to an evaluator.
+// name such a predecessor, so they must be restored before t is described to an evaluator.
 func (e *Executor) mayFollowStub(t *task) bool {
 	for i := 0; i < len(t.links) && len(e.deferred.slots) > 0; i++ {
 		if p := t.links[i].partition; p != nil && p.head.task.Slot <= e.eviction.stubs.lastSlot {

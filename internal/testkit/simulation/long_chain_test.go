@@ -47,11 +47,11 @@ func measureChainRecovery(t *testing.T, queueBytes int) (recoveryTime time.Durat
 	return recoveryTime
 }
 
-func TestUnloadingDoesNotDelayTheRecoveryOfAChain(t *testing.T) {
+func TestSmallQueuesDoNotDelayTheRecoveryOfAChain(t *testing.T) {
 	t.Parallel()
 	var violation error
-	if loadedTime, unloadedTime := measureChainRecovery(t, 64<<20), measureChainRecovery(t, 2<<20); unloadedTime > 2*loadedTime {
-		violation = fmt.Errorf("the chain resolved in %v with unloading and in %v without", unloadedTime, loadedTime)
+	if largeQueueTime, smallQueueTime := measureChainRecovery(t, 64<<20), measureChainRecovery(t, 2<<20); smallQueueTime > 2*largeQueueTime {
+		violation = fmt.Errorf("the chain resolved in %v with 2 MiB of queues and in %v with 64 MiB", smallQueueTime, largeQueueTime)
 	}
-	knownbug.ExpectFailure(t, "unloaded_chain_recovers_slowly", violation)
+	knownbug.ExpectFailure(t, "long_chain_recovers_slowly", violation)
 }
