@@ -33,5 +33,5 @@ the bulk connection to each connected peer in another region in advance.
 threshold above the initial window of 14 KiB leaves such sizes, and one that low would put ordinary writes behind imports. It was not tried.
 
 **Tests.** `simulation.TestLargeWriteDelaysNoSmallOneOnLimitedLinks`, `TestWriteOfMegabytesCommitsOnLimitedLinks`,
-`TestFirstLargeWriteNeedsOneAttemptOnFastLinks`, `transport.TestBulkConnectionOpensBeforeItsFirstFrame`,
+`TestFirstLargeWriteNeedsOneAttemptOnFastLinks`, `transport.TestBulkConnectionOpensBeforeItsFirstFrame`, `server.TestIdleReplicaOpensItsBulkConnections`,
 `coordinator.TestLargeWriteSharesNoBatchWithSmallCalls`. `TestMediumWriteDelaysNoSmallOneDuringSlowStart` is expected to fail.
