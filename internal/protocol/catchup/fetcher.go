@@ -128,6 +128,12 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 		}
 		return
 	}
+	if f.context.View.GetPeerSlot() == 0 { // No peer is heard. The fetches stay, because their answers may outlast the outage.
+		for index := range f.fetches {
+			f.fetches[index].deadline, f.fetches[index].sendCount = 0, 0
+		}
+		return
+	}
 	if !position.IsReading && !f.planDeferredFetch(position.Deferred) {
 		f.planFetches(&position, isDue)
 	}
@@ -142,7 +148,7 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 			break
 		}
 	}
-	if len(f.fetches) == 0 && f.context.View.GetPeerSlot() != 0 {
+	if len(f.fetches) == 0 {
 		f.snapshot.holdsExecution = false
 	}
 }

@@ -344,3 +344,54 @@ func TestSnapshotThatDoesNotFitHoldsExecutionOnlyBehindAMajority(t *testing.T) {
 	g.runFor(3 * time.Second)
 	require.Equal(t, 3, g.snapshotCount)
 }
+
+// After an outage, a replica requests the same slots with a later end. The transport drops only identical copies.
+func TestFullPartDoesNotDependOnTheEndOfTheRequest(t *testing.T) {
+	const recordCount = 20 // The least number of slotBytes that fills a part.
+	s := &idleSource{source: source{applied: 2 * recordCount}, lastRecord: recordCount}
+	for _, through := range []state.Slot{recordCount + 1, s.applied} {
+		parts, err := catchup.AnswerRequest(s, &wire.RecordRequest{Through: through, MaxBytes: 1 << 20}, protocoltest.NewLayout(3, 1), 0)
+		require.NoError(t, err)
+		require.Equal(t, recordCount, len(parts[0].Records))
+		require.Equal(t, s.lastRecord, parts[0].Through)
+		require.Equal(t, []*wire.Records{{After: s.lastRecord, Through: through, Records: []state.SlotRecord{}}}, parts[1:])
+	}
+}
+
+// idleSource has no record after lastRecord.
+type idleSource struct {
+	source
+	lastRecord state.Slot
+}
+
+func (s *idleSource) ReadRecords(read *state.RecordRead) error {
+	err := s.source.ReadRecords(read)
+	read.Records = slices.DeleteFunc(read.Records, func(record state.SlotRecord) bool { return record.Slot > s.lastRecord })
+	return err
+}
+
+// On a slow link, the answers outlast an outage in their connections, and can arrive before the next heartbeat.
+func TestAnswersAreAcceptedAfterAllPeersWereSilent(t *testing.T) {
+	g := newGroup(t, 10*state.SlotWidth)
+	for region := range g.sources {
+		g.sources[region].bytesPerSecond = slotBytes
+	}
+	g.runFor(time.Second)
+	clear(g.context.View.Peers[:])
+	g.requireCatchUp(10 * time.Second)
+}
+
+// The first request after an outage is often lost with a dial, and a long timeout could last until the next outage.
+func TestBackoffEndsWhenAllPeersAreSilent(t *testing.T) {
+	g := newGroup(t, 10*state.SlotWidth)
+	clear(g.context.View.Peers[2:])
+	g.sources[1].isPaused = true
+	g.runFor(time.Minute)
+	peers := g.context.View.Peers
+	clear(g.context.View.Peers[:])
+	g.runFor(10 * time.Second)
+	g.context.View.Peers = peers
+	g.runFor(200 * time.Millisecond)
+	g.sources[1].isPaused = false
+	g.requireCatchUp(2 * time.Second)
+}

@@ -62,7 +62,8 @@ func AnswerRequest(store RecordReader, request *wire.RecordRequest, layout topol
 		for ; count < len(records) && (size < partBytes || records[count].Slot == records[count-1].Slot); count++ {
 			size += getRecordsSize(records[count : count+1])
 		}
-		if count == len(records) {
+		// A full part ends at its last record. It is then equal for any later read.Through, and the transport drops its copies.
+		if count == len(records) && (size < partBytes || records[count-1].Slot >= read.Through) {
 			return append(parts, &wire.Records{After: after, Through: read.Through, Records: records}), nil
 		}
 		parts, records = append(parts, &wire.Records{After: after, Through: records[count-1].Slot, Records: records[:count], More: true}), records[count:]

@@ -61,9 +61,20 @@ func (o *outbox) initBuffers(c *protocol.Context, tuning Tuning, monitor *health
 
 // addForward is addMessage for a value that the caller reuses.
 func (o *outbox) addForward(to topology.NodeID, route protocol.Route, forward *wire.Forward) {
+	// Without its Forward, a batch is encoded like the answer to a BodyRequest, which the transport then drops as a copy.
+	if isLargeBatch(forward.Message) && o.isSingleHop(to, forward) {
+		o.addMessage(to, route, forward.Message)
+		return
+	}
 	o.forward = *forward
 	o.addMessage(to, route, &o.forward)
 	o.forward.Message = nil
+}
+
+// isSingleHop reports whether forward comes from this node and ends at the node to.
+func (o *outbox) isSingleHop(to topology.NodeID, forward *wire.Forward) bool {
+	c := o.context
+	return forward.From == c.Self && forward.Group == c.Layout.GetGroup(to) && forward.Regions == 1<<c.Layout.GetRegion(to) && forward.OnwardRegions == 0
 }
 
 // addMessage encodes message for the link to a node.

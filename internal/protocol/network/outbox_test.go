@@ -1,6 +1,8 @@
 package network_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/forestamp/forestamp/internal/protocol/network"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -120,5 +123,32 @@ func TestHeartbeatCarriesTheTimeAtWhichItsFrameLeaves(t *testing.T) {
 		frame, err := wire.DecodeFrame(sent.Data, g.Layout)
 		require.NoError(t, err)
 		require.Equal(t, sent.SentAt, frame.Messages[0].(*wire.Heartbeat).Clock.Monotonic)
+	}
+}
+
+// The transport drops the answer to a BodyRequest only if an identical frame is in flight.
+func TestLargeBatchHasTheSameFrameInItsBroadcastAndInARetransmission(t *testing.T) {
+	g := protocoltest.StartGrid(t, 3, 3)
+	from, to := g.GetNode(0, 0), g.GetNode(1, 0)
+	batch := &wire.Batch{
+		Ref:  wire.Ref{Slot: state.GetEndedSlot(from.ClusterTime + time.Second), ID: wire.NewAttemptID(from.Self, 1)},
+		Data: make([]byte, protocol.LargeBatchBytes),
+	}
+	g.Frames = []protocoltest.SentFrame{}
+	sendMessage(from, from.Self, protocol.RouteBroadcast, batch)
+	sendMessage(from, to.Self, protocol.RoutePaced, batch)
+	g.FlushNode(from)
+	frames := slices.DeleteFunc(g.Frames, func(sent protocoltest.SentFrame) bool { return sent.To != to.Self || sent.Route != protocol.RouteBulk })
+	require.Equal(t, 2, len(frames))
+	require.True(t, bytes.Equal(frames[0].Data, frames[1].Data))
+}
+
+func TestLargeBatchReachesTheSameReplicasAsASmallOne(t *testing.T) {
+	for group := range 3 {
+		countCopies := func(size int) map[topology.NodeID]int {
+			g := protocoltest.StartGrid(t, 3, 3)
+			return broadcastBatch(g, g.GetNode(0, 0), group, size)
+		}
+		require.Equal(t, countCopies(100), countCopies(protocol.LargeBatchBytes), "group %d", group)
 	}
 }

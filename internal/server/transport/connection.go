@@ -43,7 +43,8 @@ type connection struct {
 	redialDelay time.Duration
 	queue       []queuedFrame
 	queuedBytes int
-	takenAt     time.Duration // When the writer goroutine last took frames from queue.
+	takenAt     time.Duration   // When the writer goroutine last took frames from queue.
+	inFlight    []inFlightFrame // Of socket, oldest first.
 
 	lastUsedAt  time.Duration
 	packetCount int // Since the rotation last selected this connection.
@@ -61,6 +62,9 @@ func (c *connection) sendFrame(f frame, now time.Duration) {
 	c.dropExpiredFrames(now)
 	if c.socket == nil && !c.isDialing || c.queuedBytes >= maxQueuedBytes {
 		c.peer.transport.counters.droppedFrames.Add(1)
+		return
+	}
+	if c.hasCopyInFlight(f) {
 		return
 	}
 	if len(f.payload) <= wire.MaxReusedFrameBytes {
@@ -130,7 +134,7 @@ func (c *connection) runConnection() {
 	}
 	transport.counters.droppedFrames.Add(uint64(len(c.queue)))
 	c.addQueuedBytes(-c.queuedBytes)
-	c.socket, c.isDialing, c.isWriting, c.queue = nil, false, false, nil
+	c.socket, c.isDialing, c.isWriting, c.queue, c.inFlight = nil, false, false, nil, nil
 	c.redialDelay = min(max(2*c.redialDelay, minRedialDelay), maxRedialDelay)
 	c.redialAt = hrtimer.Now() + c.redialDelay
 }
@@ -187,7 +191,7 @@ func (c *connection) takeBatch(socket *socket) (batch []frame) {
 	for initialBytes := c.queuedBytes; len(c.queue) > 0 && initialBytes-c.queuedBytes < maxBatchBytes; {
 		batch = append(batch, c.popFrame())
 	}
-	if len(batch) == 0 {
+	if c.trackBatch(batch); len(batch) == 0 {
 		c.isWriting, c.queue = false, nil
 	}
 	return batch

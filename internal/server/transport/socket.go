@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -43,6 +44,8 @@ type socket struct {
 	header          [headerBytes]byte
 	// unwritten holds the parts that writeDescriptor sends, and afterwards their remainders.
 	unwritten [2][]byte
+	// flushedBytes counts the bytes that flushPending has passed to the kernel.
+	flushedBytes atomic.Int64
 }
 
 func (t *Transport) newSocket(conn net.Conn) *socket {
@@ -185,7 +188,8 @@ func (s *socket) flushPending() error {
 	if err := s.SetWriteDeadline(time.Now().Add(2 * s.progressTimeout)); err != nil {
 		return err
 	}
-	_, err := s.Conn.Write(s.pending.Bytes())
+	byteCount, err := s.Conn.Write(s.pending.Bytes())
+	s.flushedBytes.Add(int64(byteCount))
 	return err
 }
 

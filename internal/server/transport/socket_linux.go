@@ -42,6 +42,12 @@ func enablePacing(fd uintptr) {
 	_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, math.MaxInt32)
 }
 
+// getUnacknowledgedBytes returns the size of the send queue, unsent bytes included, or 0 on any error.
+func getUnacknowledgedBytes(fd uintptr) int64 {
+	byteCount, _ := unix.IoctlGetUint32(int(fd), unix.SIOCOUTQ)
+	return int64(byteCount)
+}
+
 // writeWithoutBlocking returns the number of bytes written, 0 on any error. The
 // call cannot block, so it is raw: the runtime need not hand off the processor.
 func writeWithoutBlocking(fd uintptr, parts *[2][]byte) int {

@@ -9,18 +9,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// dropIncomingPackets makes the kernel discard the packets for conn until acceptPackets is called.
+func dropIncomingPackets(t *testing.T, conn net.Conn) (acceptPackets func()) {
+	descriptor, err := conn.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, descriptor.Control(func(fd uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+	return func() {
+		require.NoError(t, descriptor.Control(func(fd uintptr) {
+			require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
+		}))
+	}
+}
+
 // The frames are too small to fill a buffer, so only the missing acknowledgments
 // reveal the failure.
 func TestBlackHoledConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 3, 1)
 	sender := cluster.startNode(0)
-	descriptor, err := cluster.acceptWithoutReading(sender).(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	require.NoError(t, descriptor.Control(func(fd uintptr) {
-		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
-	}))
+	dropIncomingPackets(t, cluster.acceptWithoutReading(sender))
 	cluster.startNode(1)
 	cluster.sendUntilReceived(sender, 1, "x")
 }

@@ -11,3 +11,6 @@ func setSocketOptions(uintptr, time.Duration, bool) {}
 func writeWithoutBlocking(uintptr, *[2][]byte) int { return 0 }
 
 func enablePacing(uintptr) {}
+
+// getUnacknowledgedBytes treats all data that the kernel has accepted as acknowledged.
+func getUnacknowledgedBytes(uintptr) int64 { return 0 }

@@ -86,7 +86,8 @@ func New(config Config) (*Transport, error) {
 
 // Send transmits a frame or drops it, and never blocks. It usually writes to the
 // socket before it returns, and otherwise copies data, or retains it if it exceeds
-// wire.MaxReusedFrameBytes. Bulk frames use their own connection, so they delay no others.
+// wire.MaxReusedFrameBytes. Bulk frames use their own connection, so they delay no others,
+// and it drops copies; see hasCopyInFlight.
 func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 	if len(data) > wire.MaxFrameBytes {
 		t.counters.droppedFrames.Add(1)
