@@ -40,6 +40,7 @@ type guardedFS struct {
 	blockedWriterCount, writtenBytes atomic.Int64
 	quotaWaiterCount                 atomic.Int64 // The blocked writers whose error was EDQUOT.
 	unsealedLogBytes                 atomic.Int64 // The decoded size of the chunks logged since the store's last seal.
+	tableDescriptors                 tableDescriptorLimiter
 	logSyncs                         syncTimer
 	reserve                          spaceReserve
 	wasLowOnSpace                    atomic.Bool               // In the last sample.

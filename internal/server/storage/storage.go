@@ -106,6 +106,7 @@ func Open(directory string, options Options) (*Storage, error) {
 		return nil, err
 	}
 	disk := newGuardedFS(options.FS, options.Logger)
+	disk.tableDescriptors.maxCount, _ = splitOpenFiles(options.OpenTableCount)
 	if options.OnOpenBlocked != nil {
 		opened := make(chan struct{})
 		defer close(opened)

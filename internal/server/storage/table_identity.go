@@ -81,6 +81,7 @@ func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if err != nil || !g.isDatabaseTable(path) {
 		return file, err
 	}
+	file = g.tableDescriptors.limitTable(file, func() (vfs.File, error) { return g.FS.Open(path, options...) })
 	footer, err := readTableFooter(file)
 	if !bytes.HasPrefix(g.computeTableIdentity(path), footer.identity) || footer.version > maxTableVersion {
 		err = g.recordFailure(newCorruptionError(path, footer.identityOffset, errors.New("the footer is damaged, or belongs to another table")))
