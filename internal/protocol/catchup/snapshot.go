@@ -17,6 +17,11 @@ const (
 	snapshotInterval = 3 * time.Second
 	// spaceRetryInterval follows a copy that did not fit. Each attempt costs the sources a cut.
 	spaceRetryInterval = 10 * time.Second
+	// sourceWaitTimeout is how long a request waits for the peers that are not yet sources. After a start or a
+	// partition the nearest is heard first, but another may have the records, and no source joins a running transfer.
+	sourceWaitTimeout = 2 * time.Second
+	// sourceWaitInterval is the least time between the starts of two such waits, so that repeated outages cannot prevent a request.
+	sourceWaitInterval = 30 * time.Second
 )
 
 // snapshotState tracks the need for a snapshot. No timeout ends a transfer or the hold on
@@ -36,6 +41,9 @@ type snapshotState struct {
 	// No copy is requested until lacksSpaceUntil, unless the store has become redundant since the last request.
 	lacksSpaceUntil time.Duration
 	wasRedundant    bool
+	// Until sourceWaitUntil, a copy is requested only if every peer is a source.
+	sourceWaitUntil time.Duration
+	sourceWaitTimer protocol.Timer
 }
 
 // IsWaitingForSnapshot reports whether execution must queue no slot. It would otherwise overtake
@@ -85,7 +93,11 @@ func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded b
 			isNeeded = true
 		}
 	}
-	if s.holdsExecution = s.holdsExecution || isNeeded; len(sources) > 0 && !lacksSpace && s.timer.Fire(c, snapshotInterval) {
+	if s.sourceWaitTimer.Fire(c, sourceWaitInterval) {
+		s.sourceWaitUntil = c.Now + sourceWaitTimeout
+	}
+	hasSources := len(sources) > 0 && (len(sources) == c.Layout.RegionCount-1 || c.Now >= s.sourceWaitUntil)
+	if s.holdsExecution = s.holdsExecution || isNeeded; hasSources && !lacksSpace && s.timer.Fire(c, snapshotInterval) {
 		s.isCopying, s.wasRedundant = true, isRedundant
 		c.Counters[protocol.SnapshotRequests]++
 		c.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: sources})

@@ -1,0 +1,67 @@
+package catchup_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+)
+
+// disconnectPeer makes the peer in region silent, and returns the function that reverts that.
+func (g *group) disconnectPeer(region int) (reconnectPeer func()) {
+	view := g.context.View
+	progress, health := view.Peers[region], view.Health[region]
+	view.Peers[region], view.Health[region] = wire.Progress{}, wire.Silent
+	return func() { g.context.View.Peers[region], g.context.View.Health[region] = progress, health }
+}
+
+// deleteNextRecord makes the peers in regions answer the replica's next request with Compacted.
+func (g *group) deleteNextRecord(regions ...int) {
+	for _, region := range regions {
+		g.sources[region].compacted = g.executed + 1
+	}
+}
+
+func TestRecordsComeFromThePeerThatIsHeardLast(t *testing.T) {
+	g := newGroup(t, time.Second)
+	for range 2 { // After the start, and after a later partition.
+		g.deleteNextRecord(1, 2, 3)
+		reconnectPeer := g.disconnectPeer(4)
+		g.runFor(1500 * time.Millisecond)
+		reconnectPeer()
+		require.Zero(t, g.snapshotCount)
+		g.requireCatchUp(time.Minute)
+		require.False(t, g.IsWaitingForSnapshot())
+		for region := 1; region < len(g.sources); region++ {
+			g.sources[region].applied += 500
+			g.context.View.Peers[region] = wire.Progress{Applied: g.sources[region].applied, Resolved: g.sources[region].applied}
+		}
+	}
+}
+
+func TestSnapshotIsRequestedAsSoonAsEveryPeerIsASource(t *testing.T) {
+	g := newGroup(t, time.Second)
+	g.deleteNextRecord(1, 2, 3, 4)
+	reconnectPeer := g.disconnectPeer(4)
+	g.runFor(time.Second)
+	require.Zero(t, g.snapshotCount)
+	require.True(t, g.IsWaitingForSnapshot())
+	reconnectPeer()
+	g.runFor(2 * roundTrip)
+	require.Equal(t, 1, g.snapshotCount)
+}
+
+func TestFailedPeerDelaysOnlyTheFirstSnapshotRequest(t *testing.T) {
+	g := newGroup(t, time.Second)
+	g.deleteNextRecord(1, 2, 3)
+	g.disconnectPeer(4)
+	g.runFor(3 * time.Second)
+	require.Equal(t, 1, g.snapshotCount)
+	g.runFor(3 * time.Second)
+	g.HandleInterruption(protocol.SnapshotInterruption{})
+	g.runFor(roundTrip)
+	require.Equal(t, 2, g.snapshotCount)
+}
