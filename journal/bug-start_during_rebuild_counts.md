@@ -1,4 +1,4 @@
-# A process that started during its replacement's rebuild counted in a quorum (open if a peer is cut off)
+# A process that started during its replacement's rebuild counted in a quorum (open if a peer misses the renewals)
 
 **Found by** a model-run comparison of [an earlier entry](bug-claim_slot_errors.md) with the guarantees of 83e5266.
 
@@ -32,6 +32,8 @@ in which region 2 is cut off from the moment at which a process starts on the re
 | B | Failed for good just before | Crashed at that moment, and returns with its own disk |
 
 The three running processes have the same logs, messages and clocks in both. The fault model requires that the group recovers in B, and doing so loses a commit in A.
+
+An independent, model-run test of the fix lost the commit in 3 of 3 runs with a pause in place of the early partition: the replacement was paused at the end of its rebuild, and resumed once region 2 was cut off.
 
 | option | result |
 | --- | --- |

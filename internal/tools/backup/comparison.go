@@ -19,10 +19,12 @@ import (
 // After comparisonDuration, the sources are probed again, because the return of one makes further comparisons needless.
 const comparisonDuration = retryTimeout / 2
 
-var (
-	errRowsDiffer      = errors.New("another replica has different rows")
-	errPartUnconfirmed = errors.New("no other replica can confirm its rows")
-)
+var errPartUnconfirmed = errors.New("no other replica can confirm its rows")
+
+// rowDifferenceError has the shards of the part, unless a majority of the replicas differs from it.
+type rowDifferenceError struct{ disputedShards []uint32 }
+
+func (rowDifferenceError) Error() string { return "another replica has different rows" }
 
 // confirmParts calls confirmPart for the parts whose sources are absent from statuses, until comparisonDuration has passed.
 func (g *groupCopier) confirmParts(ctx context.Context, statuses []*adminv1.NodeStatus) error {
@@ -51,14 +53,17 @@ func (g *groupCopier) confirmPart(ctx context.Context, index int, replicas []*ad
 	if index > 0 {
 		shards.First = g.group.Parts[index-1].EndShard
 	}
-	failures, isDifferent := []error{errPartUnconfirmed}, false
+	failures, differenceCount := []error{errPartUnconfirmed}, 0
 	for _, replica := range replicas {
 		switch actual, last, err := g.computeExportDigest(ctx, replica, shards); {
 		case err != nil:
 			failures = append(failures, err)
 		case !bytes.Equal(actual, expected):
-			isDifferent = true
+			differenceCount++
 		default:
+			if part.OriginalNode == "" {
+				part.OriginalNode, part.OriginalFirstSlot = part.Node, part.StoreFirstSlot
+			}
 			part.Node, part.StoreFirstSlot = replica.Name, last.StoreFirstSlot
 			if g.group.addDisputedShards(last.DisputedShards); index == len(g.group.Parts)-1 {
 				g.manifest.AppliedRequests = last.AppliedRequests
@@ -66,10 +71,26 @@ func (g *groupCopier) confirmPart(ctx context.Context, index int, replicas []*ad
 			return g.saveManifest()
 		}
 	}
-	if isDifferent {
-		return errRowsDiffer
+	if differenceCount == 0 {
+		return errors.Join(failures...)
 	}
-	return errors.Join(failures...)
+	var difference rowDifferenceError
+	for shard := shards.First; shard < shards.End && differenceCount <= len(g.Status.Regions)/2; shard++ {
+		difference.disputedShards = append(difference.disputedShards, shard)
+	}
+	return difference
+}
+
+// restoreOriginalSources reverts confirmPart for each source that has returned with its store.
+func (g *groupCopier) restoreOriginalSources(statuses []*adminv1.NodeStatus) {
+	for index := range g.group.Parts {
+		part := &g.group.Parts[index]
+		if slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool {
+			return node.Name == part.OriginalNode && node.StoreFirstSlot == part.OriginalFirstSlot
+		}) {
+			part.Node, part.StoreFirstSlot = part.OriginalNode, part.OriginalFirstSlot
+		}
+	}
 }
 
 // computeExportDigest also returns the message that follows the rows. After the last shard, that has AppliedRequests.

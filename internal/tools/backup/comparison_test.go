@@ -70,3 +70,41 @@ func TestUnconfirmedCopyIsKeptButUnfinishedUntilItsSourceReturns(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "node0", readBackup(t, directory)["key0"])
 }
+
+func TestOneReplicaThatDiffersFromAnUnreachableSourceDisputesItsShards(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	replicas[2].beforeExport.Store(new(func() error { return errors.New("the cut is not held") }))
+	directory := t.TempDir()
+	_, err := cluster.Create(t.Context(), directory, backup.Options{})
+	require.ErrorContains(t, err, "may hold wrong values")
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(t, err)
+	require.Len(t, manifest.Groups[0].DisputedShards, int(cluster.Status.ShardCount))
+}
+
+func TestSourceThatReturnsConfirmsAPartWhoseOtherReplicaIsRebuilt(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	sourceStatus, otherStatus := replicas[0].status.Load(), replicas[1].status.Load()
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	replicas[1].beforeExport.Store(new(func() error {
+		replicas[1].status.Store(sourceStatus) // It then exports the same rows.
+		return nil
+	}))
+	var exportCount atomic.Int64
+	replicas[1].afterRows.Store(new(func() {
+		replicas[1].status.Store(otherStatus)
+		replicas[1].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 5})
+		replicas[0].status.Store(sourceStatus)
+	}))
+	replicas[0].beforeExport.Store(new(func() error {
+		exportCount.Add(1)
+		return nil
+	}))
+	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	require.NoError(t, err)
+	require.Nil(t, replicas[1].afterRows.Load(), "expected a comparison")
+	require.EqualValues(t, 1, exportCount.Load())
+}

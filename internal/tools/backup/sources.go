@@ -34,8 +34,9 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 		if err != nil {
 			return "", err
 		}
+		g.restoreOriginalSources(statuses)
 		if reason := g.describeUntrustedSource(statuses); reason != "" {
-			return reason, g.discardParts()
+			return reason, g.discardParts(nil)
 		}
 		source := g.findUnreachableSource(statuses)
 		if err := g.recordDisputedShards(statuses); err != nil || source == "" || g.group.IsComplete {
@@ -45,11 +46,13 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 			_, _ = fmt.Fprintf(g.options.Log, "Group %d is compared with another replica, because its source %s does not answer.\n", g.group.Index, source)
 		}
 		if retryCount >= maxSourceRetryCount {
+			var difference rowDifferenceError
 			switch err := g.confirmParts(ctx, statuses); {
 			case err == nil:
 				deadline = time.Now().Add(retryTimeout)
-			case errors.Is(err, errRowsDiffer):
-				return err.Error(), g.discardParts()
+			case errors.As(err, &difference):
+				g.group.addDisputedShards(difference.disputedShards)
+				return err.Error(), g.discardParts(g.group.DisputedShards)
 			case !errors.Is(err, errPartUnconfirmed) || time.Now().After(deadline):
 				return "", err
 			}
@@ -58,9 +61,9 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 	}
 }
 
-func (g *groupCopier) discardParts() error {
+func (g *groupCopier) discardParts(disputedShards []uint32) error {
 	discarded := g.group.Parts
-	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index}, nil
+	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index, DisputedShards: disputedShards}, nil
 	err := g.saveManifest()
 	for index := 0; err == nil && index < len(discarded); index++ {
 		g.meter.SkipBytes(-discarded[index].Bytes)
