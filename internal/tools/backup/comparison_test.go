@@ -108,3 +108,30 @@ func TestSourceThatReturnsConfirmsAPartWhoseOtherReplicaIsRebuilt(t *testing.T) 
 	require.Nil(t, replicas[1].afterRows.Load(), "expected a comparison")
 	require.EqualValues(t, 1, exportCount.Load())
 }
+
+// The export of group 1 fills the queue of the link, so the source of group 0 answers no probe until that export ends.
+func TestProbesThatFailDuringAnotherExportStartNoComparison(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 2)
+	sourceStatus := replicas[0].status.Load()
+	saturation, endSaturation := context.WithCancel(t.Context())
+	defer endSaturation()
+	var failedProbeCount, comparisonCount atomic.Int64
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	replicas[0].onFailedProbe.Store(new(func() {
+		if failedProbeCount.Add(1) == 6 {
+			endSaturation()
+		}
+	}))
+	replicas[1].beforeExport.Store(new(func() error {
+		comparisonCount.Add(1)
+		endSaturation()
+		return nil
+	}))
+	replicas[3].afterRows.Store(new(func() {
+		<-saturation.Done()
+		replicas[0].status.Store(sourceStatus)
+	}))
+	require.Equal(t, "node0", createFirstPart(t, cluster).Node)
+	require.Zero(t, comparisonCount.Load())
+}

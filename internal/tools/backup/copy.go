@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -42,6 +43,9 @@ type groupCopier struct {
 	estimatedBytes int64
 	// corruptNodes names the replicas that a majority has contradicted.
 	corruptNodes []string
+	// copyingGroupCount counts the command's groups in copyParts. Their exports can fill the queue of a link,
+	// which delays a probe beyond probeTimeout, so a failed probe counts only while this is 0.
+	copyingGroupCount *atomic.Int32
 }
 
 func (g *groupCopier) copyGroup(ctx context.Context) error {
@@ -82,6 +86,8 @@ func (g *groupCopier) saveManifest() error {
 
 // copyParts copies the remaining shards. The last part sets Manifest.AppliedRequests.
 func (g *groupCopier) copyParts(ctx context.Context) error {
+	g.copyingGroupCount.Add(1)
+	defer g.copyingGroupCount.Add(-1)
 	for deadline := time.Now().Add(retryTimeout); g.manifest.AppliedRequests == nil; {
 		partCount := len(g.group.Parts)
 		isTransient, err := g.copyFromReplicas(ctx)

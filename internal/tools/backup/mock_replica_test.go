@@ -30,12 +30,17 @@ type mockReplica struct {
 	afterRows     atomic.Pointer[func()] // Runs in the first export.
 	onRelease     atomic.Pointer[func()] // Runs when the cut is released.
 
+	onFailedProbe  atomic.Pointer[func()]
+	beforeHoldCut  atomic.Pointer[func(*adminv1.HoldCutRequest) error]
 	disputedShards atomic.Pointer[[]uint32] // Of the cut.
 }
 
 func (r *mockReplica) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (*adminv1.NodeStatus, error) {
 	if current := r.status.Load(); current != nil {
 		return current, nil
+	}
+	if callback := r.onFailedProbe.Load(); callback != nil {
+		(*callback)()
 	}
 	return nil, status.Error(codes.Unavailable, "stopped")
 }
@@ -54,6 +59,11 @@ func (r *mockReplica) GetReadSlot(ctx context.Context, _ *adminv1.GetReadSlotReq
 }
 
 func (r *mockReplica) HoldCut(_ context.Context, request *adminv1.HoldCutRequest) (*adminv1.HoldCutResponse, error) {
+	if callback := r.beforeHoldCut.Load(); callback != nil {
+		if err := (*callback)(request); err != nil {
+			return nil, err
+		}
+	}
 	if callback := r.onRelease.Load(); callback != nil && request.LeaseS == 0 {
 		(*callback)()
 	}

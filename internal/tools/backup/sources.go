@@ -42,6 +42,9 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 		if err := g.recordDisputedShards(statuses); err != nil || source == "" || g.group.IsComplete {
 			return "", err
 		}
+		if g.copyingGroupCount.Load() > 0 {
+			retryCount, deadline = 0, time.Now().Add(retryTimeout)
+		}
 		if retryCount == maxSourceRetryCount {
 			_, _ = fmt.Fprintf(g.options.Log, "Group %d is compared with another replica, because its source %s does not answer.\n", g.group.Index, source)
 		}
@@ -78,9 +81,12 @@ func (g *groupCopier) probeReplicas(ctx context.Context) ([]*adminv1.NodeStatus,
 		statuses, err := g.probeNodes(ctx, g.listReplicas(g.group.Index))
 		statuses = slices.DeleteFunc(statuses, func(node *adminv1.NodeStatus) bool { return node == nil })
 		g.corruptNodes = slices.Concat(g.corruptNodes, listCorruptNodes(statuses), g.listUnreachableCorruptSources(statuses))
-		if len(statuses) > 0 || ctx.Err() != nil {
+		switch {
+		case len(statuses) > 0 || ctx.Err() != nil:
 			return statuses, ctx.Err()
-		} else if time.Now().After(deadline) {
+		case g.copyingGroupCount.Load() > 0:
+			deadline = time.Now().Add(retryTimeout)
+		case time.Now().After(deadline):
 			return nil, fmt.Errorf("no replica confirms that the sources of the copy are not quarantined:\n%w", err)
 		}
 	}
