@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 )
@@ -70,8 +71,10 @@ func (r *replica) startCut(c *cut) error {
 	switch {
 	case t.bySlot == nil:
 		return errNotRunning
-	case t.bySlot[c.slot] != nil || len(t.bySlot) >= maxPendingCuts:
-		return fmt.Errorf("another checksum or backup waits for slot %d, or %d of them are waiting; retry", c.slot, maxPendingCuts)
+	case t.bySlot[c.slot] != nil:
+		return fmt.Errorf("slot %d: %w", c.slot, admin.ErrSlotInUse)
+	case len(t.bySlot) >= maxPendingCuts:
+		return fmt.Errorf("%d checksums or backups wait for their slots; retry", maxPendingCuts)
 	}
 	t.bySlot[c.slot] = c
 	r.postInput(protocol.RoleExecution, protocol.CutRequest(c.slot))

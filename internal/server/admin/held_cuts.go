@@ -7,6 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -18,6 +21,9 @@ const (
 	maxHeldCutCount    = 16
 	leaseCheckInterval = time.Second
 )
+
+// ErrSlotInUse is the error of Backend.CutState and ClusterClient.HoldCut if another command has requested the same slot.
+var ErrSlotInUse = errors.New("another checksum or backup waits for the same slot; retry")
 
 // heldCuts keeps the states that backups copy, so that an export can resume, also on another replica.
 type heldCuts struct {
@@ -51,7 +57,9 @@ func (s *Service) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) 
 		return &adminv1.HoldCutResponse{}, convertError(err)
 	}
 	view, err := s.backend.CutState(ctx, slot, func() {})
-	if err != nil {
+	if errors.Is(err, ErrSlotInUse) {
+		return nil, status.Error(codes.AlreadyExists, err.Error())
+	} else if err != nil {
 		return nil, convertError(err)
 	}
 	cut := &heldCut{view: view, lease: lease, expiresAt: time.Now().Add(lease), disputedShards: AddDisputedShards(nil, s.backend.GetNodeStatus())}
@@ -117,7 +125,9 @@ func (c *ClusterClient) HoldCut(ctx context.Context, request *adminv1.HoldCutReq
 	isHeld = make([]bool, len(c.clients))
 	return isHeld, c.callNodes(func(index int, client *Client) error {
 		_, err := client.HoldCut(ctx, request)
-		isHeld[index] = err == nil
+		if isHeld[index] = err == nil; status.Code(err) == codes.AlreadyExists {
+			return ErrSlotInUse
+		}
 		return err
 	})
 }

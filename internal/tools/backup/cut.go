@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -116,6 +117,16 @@ func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slo
 	if restore := admin.GetClusterRestore(c.Status); admin.IsRestoring(restore) {
 		return 0, errors.New(admin.DescribeRestore(restore))
 	}
+	// The random delay separates commands that have chosen the same slot.
+	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(rand.N(retryInterval)) {
+		if slot, err := c.holdNextCut(ctx, lease); !errors.Is(err, admin.ErrSlotInUse) || time.Now().After(deadline) {
+			return slot, err
+		}
+	}
+}
+
+// holdNextCut fails if any replica has the slot in use, because the first backup to finish would release the other's cut.
+func (c Cluster) holdNextCut(ctx context.Context, lease time.Duration) (state.Slot, error) {
 	groups, slot, err := c.chooseCut(ctx)
 	if err != nil {
 		return 0, err
@@ -131,10 +142,12 @@ func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slo
 		}
 	}
 	if group := slices.Index(isGroupHeld, false); group >= 0 {
-		c.setLease(context.WithoutCancel(ctx), holders, slot, 0)
-		return 0, fmt.Errorf("no replica of group %d holds its state at slot %d:\n%w", group, slot, err)
+		err = fmt.Errorf("no replica of group %d holds its state at slot %d:\n%w", group, slot, err)
+	} else if !errors.Is(err, admin.ErrSlotInUse) {
+		return slot, nil
 	}
-	return slot, nil
+	c.setLease(context.WithoutCancel(ctx), holders, slot, 0)
+	return 0, err
 }
 
 func (c Cluster) holdCut(ctx context.Context, members []*adminv1.Member, timeout time.Duration, request *adminv1.HoldCutRequest) ([]bool, error) {

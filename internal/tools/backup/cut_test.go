@@ -3,15 +3,18 @@ package backup_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -41,4 +44,45 @@ func TestDeniedPermissionIsNotRetried(t *testing.T) {
 	_, err := cluster.PrepareCut(t.Context(), time.Minute)
 	require.ErrorContains(t, err, "the call needs the role admin")
 	require.EqualValues(t, 1, denialCount.Load())
+}
+
+// The end of a backup releases its slot on all replicas, including those that hold it for another backup.
+func TestBackupAvoidsASlotThatOneReplicaHoldsForAnother(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	var usedSlot, releasedSlot atomic.Uint64
+	replicas[1].beforeHoldCut.Store(new(func(request *adminv1.HoldCutRequest) error {
+		if request.LeaseS == 0 {
+			releasedSlot.Store(request.Slot)
+		}
+		return nil
+	}))
+	replicas[2].beforeHoldCut.Store(new(func(request *adminv1.HoldCutRequest) error {
+		if request.IsNew && usedSlot.CompareAndSwap(0, request.Slot) {
+			replicas[0].readSlot.Store(request.Slot)
+			return status.Error(codes.AlreadyExists, "the slot is in use")
+		}
+		return nil
+	}))
+	replicas[2].onRelease.Store(new(func() { t.Error("the cut of the other backup was released") }))
+	slot, err := cluster.PrepareCut(t.Context(), time.Minute)
+	require.NoError(t, err)
+	require.Greater(t, uint64(slot), usedSlot.Load())
+	require.Equal(t, usedSlot.Load(), releasedSlot.Load())
+}
+
+func TestConcurrentBackupsHoldDistinctSlots(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, 1, 1)
+	cluster, ctx, slots := getBackupCluster(source), source.NewTimeoutContext(), make([]state.Slot, 8)
+	var commands errgroup.Group
+	for index := range slots {
+		commands.Go(func() (err error) {
+			slots[index], err = cluster.PrepareCut(ctx, time.Minute)
+			return err
+		})
+	}
+	require.NoError(t, commands.Wait())
+	slices.Sort(slots)
+	require.Len(t, slices.Compact(slots), len(slots))
 }
