@@ -96,7 +96,9 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		return err
 	}
 	restore, err := r.cluster.BeginRestore(r.Context(), r.manifest)
-	if err != nil {
+	if errors.Is(err, backup.ErrAlreadyRestored) && checkpoint.RecordCount > 0 { // The interrupted command had opened the cluster.
+		return r.reportSuccess(nil, checkpoint)
+	} else if err != nil {
 		return err
 	}
 	defer restore.Close()
@@ -106,12 +108,17 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		}
 	}
 	remainingGroups, err := restore.Finish(r.Context())
-	switch {
-	case err != nil:
+	if err != nil {
 		return fmt.Errorf("the records are loaded, but the cluster may still refuse clients; run the same command again: %w", err)
-	case len(remainingGroups) > 0:
+	}
+	return r.reportSuccess(remainingGroups, checkpoint)
+}
+
+// reportSuccess also removes the file of checkpoint.
+func (r *restoreCommand) reportSuccess(remainingGroups []uint32, checkpoint *importer.Checkpoint) (err error) {
+	if len(remainingGroups) > 0 {
 		_, err = fmt.Fprintf(r.OutOrStdout(), "The cluster refuses clients until groups %v of the backup are loaded too.\n", remainingGroups)
-	default:
+	} else {
 		_, err = fmt.Fprintln(r.OutOrStdout(), "The restore is complete, and the cluster serves clients.")
 	}
 	return errors.Join(err, checkpoint.RemoveFile())

@@ -13,6 +13,9 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
+// ErrAlreadyRestored is an error of BeginRestore if the cluster has loaded this backup and serves clients.
+var ErrAlreadyRestored = errors.New("its restore of this backup is already complete")
+
 // Restore takes a cluster through the phases of adminv1.Restore; see journal/restore.md.
 type Restore struct {
 	// IsResumed is set unless this process found the cluster empty.
@@ -76,6 +79,8 @@ func (r *Restore) closeCluster(ctx context.Context) error {
 		return err
 	case isUnfinished:
 		return r.advancePhase(ctx, r.state.Phase)
+	case errors.Is(checkErr, errNotEmpty) && r.state.GetPhase() == adminv1.Restore_COMPLETE && r.state.BackupId == r.manifest.getID():
+		return fmt.Errorf("%w; %w", checkErr, ErrAlreadyRestored)
 	case checkErr != nil && (r.state == nil || r.state.Phase == adminv1.Restore_COMPLETE):
 		return checkErr
 	case checkErr != nil && r.state.Phase == adminv1.Restore_CANCELED: // The cancellation may have been interrupted.

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"encoding/json"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/tools/importer"
 	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -213,4 +215,26 @@ func TestFailedBeginningSaysWhetherTheClusterMayRefuseClients(t *testing.T) {
 	replicas[0].exportedGroup.Store(-1) // The first check finds no key, and the mock fails AdvanceRestore.
 	_, err = cluster.BeginRestore(t.Context(), manifest)
 	require.ErrorContains(t, err, notice)
+}
+
+// A command that is interrupted just after it has opened the last node leaves its checkpoint.
+func TestResumedRestoreSucceedsIfTheClusterIsAlreadyOpen(t *testing.T) {
+	t.Parallel()
+	directory, _ := createCounterBackup(t)
+	target := startCluster(t, 1, 1)
+	requireSuccess(t, target.Cluster, "restore", directory)
+	require.NoError(t, incrementCounter(target, client.RequestID{}))
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(t, err)
+	checkpoint, err := importer.OpenCheckpoint("", getBackupCluster(target).Status.ClusterId, manifest.GetSourceID())
+	require.NoError(t, err)
+	checkpoint.RecordCount, _ = manifest.GetTotals()
+	contents, err := json.Marshal(checkpoint)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(directory+".checkpoint", contents, 0o600))
+
+	requireSuccess(t, target.Cluster, "restore", directory)
+	require.NoFileExists(t, directory+".checkpoint")
+	requireFailure(t, "already complete", target.Cluster, "restore", directory)
+	requireCounter(target, "4")
 }
