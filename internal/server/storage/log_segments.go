@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -110,6 +111,10 @@ func (p *segmentPool) openFiles() error {
 		}
 	}
 	if err := p.disk.checkFileSizes(p.inventory.listRequiredFiles()); err != nil {
+		if errors.Is(err, fs.ErrNotExist) && len(p.segments) > 0 {
+			err = fmt.Errorf("%w. An earlier release deletes unused segments before it refuses this directory, which damages no data. "+
+				"Only if one was started here since the last run, keep the directory and delete %s", err, p.inventory.getPath())
+		}
 		return fmt.Errorf("a vote log segment is damaged or missing: %w", err)
 	}
 	if len(p.segments) > 0 {

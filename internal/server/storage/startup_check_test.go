@@ -281,6 +281,16 @@ func TestInventoryOfAnAbortedUpgradeRequiresNoLogSegment(t *testing.T) {
 	require.ErrorContains(t, err, "a vote log segment is damaged or missing")
 }
 
+// An earlier release deletes expired free segments before it refuses the store.
+func TestErrorAfterARefusedDowngradeNamesTheRepair(t *testing.T) {
+	directory := closedDirectory{}.addBatches(t, 1)
+	maps.DeleteFunc(directory.files, func(filePath string, data []byte) bool {
+		return path.Dir(filePath) == "/data/log" && strings.Count(string(data), frameMagic) == 1 // Only the header.
+	})
+	require.ErrorContains(t, directory.openChanged(t, removePrefixes()), "delete /data/INVENTORY")
+	require.NoError(t, directory.openChanged(t, removePrefixes("INVENTORY")))
+}
+
 func TestStoreOfAnotherDirectoryIsRefused(t *testing.T) {
 	own, other := closedDirectory{}.addBatches(t, 2), closedDirectory{}.addBatches(t, 3)
 	isInStore := func(filePath string) bool { return strings.Contains(filePath, "/"+storeDirectoryName+"/") }

@@ -1,0 +1,11 @@
+# After a refused downgrade, the error advised moving an intact data directory away
+
+**Found by** an independent, model-run test of upgrades. It was reproduced with log segments older than a quarter of `erasure_bound_s`: after 83e5266 had refused
+their directories, all six nodes of a cluster refused to start. Following the error's only advice on all of them would have lost the data.
+
+**Cause.** An earlier release replaces expired free segments before it reads the store's version, and does not update `INVENTORY`.
+
+**Fix.** The error for a missing segment names that cause and the repair, which is to delete `INVENTORY`. All six nodes then started, and the cluster served its key.
+The repair is not automatic: `INVENTORY` does not say which segments were free, so a start cannot tell this case from the loss of the newest votes.
+
+**Test.** `storage.TestErrorAfterARefusedDowngradeNamesTheRepair`.
