@@ -164,4 +164,4 @@ groups:
         expr: forestamp_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          summary: "The certificate of {{ $labels.instance }} or its issuer expires in {{ $value | humanizeDuration }}."

@@ -24,7 +24,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	writer.writeGauge("node_info", "Identity of this node.", 1, prometheus.Labels{
 		"node": self.Name, "group": strconv.Itoa(self.Group), "cluster_id": s.getClusterID(), "version": config.GetVersion()})
 	if s.credentials != nil {
-		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate.", float64(s.credentials.GetExpiry().Unix()), nil)
+		writer.writeGauge("certificate_expiry_timestamp_seconds", "Expiry of the node's certificate, or of its issuer if that is earlier.", float64(s.credentials.GetExpiry().Unix()), nil)
 	}
 	configuration := admin.DescribeConfiguration(s.cluster.Load(), s.self)
 	writer.writeGauge("configuration_digest", "A hash of the version, and of the settings and addresses in effect. It is equal on all nodes.",

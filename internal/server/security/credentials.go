@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/topology"
@@ -30,8 +31,12 @@ func LoadNode(directory string, nodeNames []string, self topology.NodeID) (*Node
 			// Verify accepts any one of its KeyUsages, and a node both accepts and dials connections.
 			for usage, name := range map[x509.ExtKeyUsage]string{x509.ExtKeyUsageServerAuth: "server", x509.ExtKeyUsageClientAuth: "client"} {
 				options := x509.VerifyOptions{Roots: material.authorities, DNSName: peerServerName, KeyUsages: []x509.ExtKeyUsage{usage}}
-				if _, err := leaf.Verify(options); err != nil {
+				chains, err := leaf.Verify(options)
+				if err != nil {
 					return fmt.Errorf("verify for %s authentication: %w", name, err)
+				}
+				if expiry := getLatestChainExpiry(chains); material.expiresAt.IsZero() || expiry.Before(material.expiresAt) {
+					material.expiresAt = expiry
 				}
 			}
 			return nil
@@ -106,9 +111,20 @@ func (c *NodeCredentials) VerifyPeer(state tls.ConnectionState, node topology.No
 	return verifyNodeName(certificate, c.nodeNames[node])
 }
 
-// GetExpiry returns the time at which the node's current certificate expires.
+// GetExpiry returns the time at which the node's current certificate or its issuer expires, whichever is earlier.
 func (c *NodeCredentials) GetExpiry() time.Time {
-	return c.reloader.getMaterial().certificate.Leaf.NotAfter
+	return c.reloader.getMaterial().expiresAt
+}
+
+// getLatestChainExpiry returns the time after which each of chains has an expired certificate.
+func getLatestChainExpiry(chains [][]*x509.Certificate) (latest time.Time) {
+	for _, chain := range chains {
+		earliest := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+		if earliest.NotAfter.After(latest) {
+			latest = earliest.NotAfter
+		}
+	}
+	return latest
 }
 
 func verifyNodeName(certificate *x509.Certificate, expectedName string) error {

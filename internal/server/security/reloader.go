@@ -17,6 +17,7 @@ const reloadInterval = time.Second
 type keyMaterial struct {
 	certificate tls.Certificate
 	authorities *x509.CertPool
+	expiresAt   time.Time // Set only for a node; see NodeCredentials.GetExpiry.
 }
 
 // reloader rereads a certificate, its key and the trusted authorities when a

@@ -1,8 +1,10 @@
 package security
 
 import (
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"io"
 	"io/fs"
 	"log"
@@ -184,4 +186,20 @@ func TestNodeCertificateNeedsBothUsages(t *testing.T) {
 		_, err = LoadNode(authority.directory, testNodeNames, 0)
 		require.ErrorContains(t, err, "verify for "+missing+" authentication")
 	}
+}
+
+// Another CA may issue a certificate that outlives its own.
+func TestExpiryIsLimitedByTheIssuer(t *testing.T) {
+	authority := newTestAuthority(t)
+	authorityPath, issuer := GetAuthorityFiles(authority.directory).Certificate, *authority.signer.Leaf
+	renewedPEM, nodeExpiry := readFile(t, authorityPath), loadFirstNode(t, authority).GetExpiry()
+	issuer.NotAfter = nodeExpiry.Add(-10 * time.Minute)
+	issuerDER, err := x509.CreateCertificate(rand.Reader, &issuer, &issuer, issuer.PublicKey, authority.signer.PrivateKey)
+	require.NoError(t, err)
+	issuerPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: issuerDER})
+	require.NoError(t, os.WriteFile(authorityPath, issuerPEM, 0o644))
+	require.Equal(t, issuer.NotAfter, loadFirstNode(t, authority).GetExpiry())
+
+	require.NoError(t, os.WriteFile(authorityPath, append(issuerPEM, renewedPEM...), 0o644))
+	require.Equal(t, nodeExpiry, loadFirstNode(t, authority).GetExpiry(), "one valid chain suffices")
 }

@@ -1,0 +1,10 @@
+# The certificate expiry metric ignored the issuer
+
+**Found by** an independent, model-run test, as a suspicion, and reproduced by the test below.
+
+**Cause.** The metric was the expiry of the node's own certificate. The built-in CA issues none that outlives it, but another CA may. Handshakes then fail
+once that intermediate or root certificate expires, without an earlier alert.
+
+**Fix.** The metric is the earliest expiry in the verified chain, or in the longest-lived of several. It does not cover the issuers of client certificates.
+
+**Test.** `security.TestExpiryIsLimitedByTheIssuer`.
