@@ -18,3 +18,11 @@ These options were compared by argument; only the last was built.
 With 15,000 trades/s per group on uncached data, a backup ran at its limit of 101 MB/s, and at 163 MB/s without trades or a limit.
 [Loading](loading.md#results) has the setup and the latencies. On the store before row files, those trades overloaded the replicas. The
 export then yielded, to 4 MB/s, and returned to over 80 after them.
+
+## An abandoned cut on a nearly full disk
+
+An independent, model-run test suspected that such a cut keeps a group `disk-full` for the whole `--hold`. It does. With 124 MiB of values on disks of 256 MiB, overwrites after
+`backup --prepare --hold 130s` left 30 MiB free on all three replicas, and puts were refused until 132 s after it. Refused puts take no space, so the threshold of 1% that releases cuts is not reached.
+In a second run, puts resumed 2 s after the backup was finished with `--slot`.
+
+The behavior was kept. A replica cannot tell an abandoned cut from one whose backup will resume, and `--hold` promises the cut on a `disk-full` replica too. The manual now names the remedies.
