@@ -35,9 +35,7 @@ func (s *clusterSelection) recordID(address, id string) {
 		return
 	}
 	s.reportedIDs[address] = id
-	if s.requiredID != "" {
-		s.selectedID.setID(s.requiredID)
-	} else if len(slices.Compact(slices.Sorted(maps.Values(s.reportedIDs)))) == 1 {
+	if len(slices.Compact(slices.Sorted(maps.Values(s.reportedIDs)))) == 1 {
 		s.selectedID.setID(id)
 	} else if !s.hasRoutedCall.Load() {
 		s.selectedID.setID("")
@@ -51,7 +49,7 @@ func (s *clusterSelection) describeConflict() error {
 	defer s.mutex.Unlock()
 	var details strings.Builder
 	if s.requiredID != "" {
-		fmt.Fprintf(&details, "; expected cluster %s", s.requiredID)
+		fmt.Fprintf(&details, "; an uninitialized node or one of an earlier release names none; expected cluster %s", s.requiredID)
 	}
 	for _, address := range slices.Sorted(maps.Keys(s.reportedIDs)) {
 		fmt.Fprintf(&details, "; %s last led to cluster %s", address, s.reportedIDs[address])

@@ -158,25 +158,16 @@ func TestClientOfAClusterSendsNoCallToAnUninitializedNode(t *testing.T) {
 	require.ErrorContains(t, err, "no connection within")
 }
 
-// A node of an earlier release names no cluster, and is unavailable during its restore.
-func TestClientWithAClusterIDUsesANodeWithoutOneOnlyUntilANodeNamesOne(t *testing.T) {
+// Such a node runs an earlier release, or may join any cluster before a call arrives.
+func TestClientWithAClusterIDUsesNoNodeWithoutOne(t *testing.T) {
 	var table addressTable
-	restoring := &apitest.Backend{Handle: apitest.CommitCall}
-	restoring.Unavailable.Store(true)
-	table.nodes.Store("a:1", &countingNode{Server: apitest.StartServer(t, apitest.Listen(t), restoring)})
-	c := connectClient(t, client.Options{Endpoints: []string{"a:1"}, Dialer: table.dialNode, MaxAttempts: 1, ClusterID: "first"})
-	isCommitted := func() bool {
-		_, err := c.Put(t.Context(), "key", nil)
-		return err == nil
-	}
-	require.Eventually(t, isCommitted, 20*time.Second, time.Millisecond)
-	table.assignAddress(t, "a:1", "first")
-	require.Eventually(t, isCommitted, 20*time.Second, time.Millisecond)
-
-	earlier := table.assignAddress(t, "a:1", "")
-	require.Eventually(t, func() bool { return earlier.dialCount.Load() > 0 }, time.Minute, time.Millisecond)
-	require.False(t, isCommitted())
-	require.Zero(t, earlier.callCount.Load())
+	node := table.assignAddress(t, "a:1", "")
+	c, err := client.New(client.Options{Endpoints: []string{"a:1"}, Dialer: table.dialNode, MaxAttempts: 1, ClusterID: "first"})
+	require.NoError(t, err)
+	defer c.Close()
+	_, err = c.Put(t.Context(), "key", nil)
+	require.ErrorIs(t, err, client.ErrNotCommitted)
+	require.Zero(t, node.callCount.Load())
 }
 
 func TestFirstCallWaitsForAFallbackWhileTheRegionIsDrained(t *testing.T) {

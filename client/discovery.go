@@ -45,11 +45,14 @@ func (c *Client) disconnectOtherClusters() {
 }
 
 func (c *Client) isInOtherCluster(e *endpoint) bool {
+	if c.cluster.requiredID != "" {
+		return e.node.ClusterID != c.cluster.requiredID
+	}
 	if e.isDiscovered {
 		return e.node.ClusterID != c.cluster.standbyID.getID()
 	}
 	// Without an ID, an available node runs an earlier release, and an unavailable one may join any cluster before a call arrives.
-	return e.node.ClusterID != c.cluster.selectedID.getID() && (e.node.ClusterID != "" || e.isUnavailable || c.cluster.requiredID != "")
+	return e.node.ClusterID != c.cluster.selectedID.getID() && (e.node.ClusterID != "" || e.isUnavailable)
 }
 
 // isClusterInDoubt reports whether a connection that is being opened may show that the discovered

@@ -33,7 +33,7 @@ type Options struct {
 	// is ignored, so all clients can list the whole cluster.
 	FallbackEndpoints []string
 	// ClusterID, if set, is the only cluster that the client uses, wherever its endpoints come to lead.
-	// Nodes that name no cluster, like those of earlier releases, are used only until a node has named one.
+	// It then uses no node of an earlier release, which names no cluster.
 	ClusterID string
 	// TLS secures the connections; nil selects plaintext.
 	TLS *tls.Config

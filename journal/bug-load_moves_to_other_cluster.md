@@ -7,7 +7,9 @@ reported 30,000 records, of which about 5,400 were absent. A restore whose addre
 
 **Fix.** They set the client's `ClusterID`, so it disconnects from any other cluster. The load then fails after its 90 s without progress, with both IDs in the error.
 
-A test of the first version found two mistakes with nodes of 83e5266, which name no cluster: an import still moved to one, and a restore into one failed.
-Such a node is now used until a node has named a cluster, and never afterwards. A load can thus still move between two clusters that both run an earlier release.
+Two earlier versions exempted nodes that name no cluster, so that loads into 83e5266 kept working. Independent tests broke both: an import moved to a cluster of 83e5266,
+and a client wrote through an uninitialized node that then joined another cluster, and through a discovered standby. `ClusterID` now has no exemption.
 
-**Tests.** `TestLoadWritesToNoOtherClusterThanThatOfItsStart` of the command, and `client.TestClientWithAClusterIDUsesANodeWithoutOneOnlyUntilANodeNamesOne`.
+**Cost.** A load into an earlier release needs that release's command. `restore` notices before it closes the cluster.
+
+**Tests.** `TestLoadWritesToNoOtherClusterThanThatOfItsStart` of the command, and `client.TestClientWithAClusterIDUsesNoNodeWithoutOne`.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/tools/importer"
 	"github.com/forestamp/forestamp/internal/tools/progress"
@@ -83,6 +84,12 @@ func (r *restoreCommand) restoreBackup() (err error) {
 	if id := r.cluster.Status.ClusterId; id == r.manifest.ClusterID {
 		return fmt.Errorf(`cluster %s is the source of this backup; restore needs a new cluster from "forestamp init"`, id)
 	}
+	// The load must not fail for this reason after BeginRestore has closed the cluster.
+	probe, err := r.connectClient(r.Context(), client.Options{ClusterID: r.cluster.Status.ClusterId})
+	if err != nil {
+		return err
+	}
+	probe.Close()
 	if r.groups.text != "" { // Hosts may share the directory.
 		r.setDefaultCheckpoint(r.directory + ".groups-" + r.groups.text)
 	}

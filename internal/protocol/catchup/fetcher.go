@@ -82,6 +82,13 @@ type fetch struct {
 
 func (f *fetch) isComplete() bool { return f.after >= f.through }
 
+func (f *fetch) isObsolete(position *Position) bool {
+	if f.isForDeferred {
+		return position.Resolved > f.after
+	}
+	return position.Executed > f.after
+}
+
 // NewFetcher returns an idle Fetcher that shares context with execution.
 func NewFetcher(context *protocol.Context) *Fetcher {
 	return &Fetcher{context: context, span: initialSpan}
@@ -129,6 +136,9 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 		return
 	}
 	if f.context.View.GetPeerSlot() == 0 { // No peer is heard. The fetches stay, because their answers may outlast the outage.
+		if len(f.fetches) > 0 && f.fetches[0].isObsolete(&position) { // Execution continues on relay paths.
+			f.fetches = nil
+		}
 		for index := range f.fetches {
 			f.fetches[index].deadline, f.fetches[index].sendCount = 0, 0
 		}

@@ -395,3 +395,22 @@ func TestBackoffEndsWhenAllPeersAreSilent(t *testing.T) {
 	g.sources[1].isPaused = false
 	g.requireCatchUp(2 * time.Second)
 }
+
+// On relay paths, a replica keeps executing although it hears no peer of its group.
+func TestFetchThatExecutionHasPassedIsNotRepeated(t *testing.T) {
+	g := newGroup(t, 10*state.SlotWidth)
+	g.runFor(roundTrip / 2)
+	require.NotEmpty(t, g.arrivals)
+	peers := g.context.View.Peers
+	clear(g.context.View.Peers[:])
+	g.arrivals, g.executed = nil, peers[1].Applied
+	g.runFor(time.Second)
+	for region := range g.sources {
+		g.sources[region].compacted = g.executed
+	}
+	g.context.View.Peers = peers
+	requestCount := g.sources[1].requestCount
+	g.runFor(10 * time.Second)
+	require.Equal(t, requestCount, g.sources[1].requestCount)
+	require.Zero(t, g.snapshotCount)
+}
