@@ -4,6 +4,9 @@
 
 **Cause.** One replica's different rows discarded the copy, and left no record.
 
-**Fix.** Unless a majority differs from the part, its shards count as disputed. The command then writes the backup, names them and exits 1.
+**Fix.** Unless a majority agrees on other rows than the part, its shards count as disputed. The command then writes the backup, names them and exits 1.
 
-**Test.** `backup.TestOneReplicaThatDiffersFromAnUnreachableSourceDisputesItsShards`.
+A test of that fix got exit code 0 with a wrong value in two more ways, each in 3 of 3 runs: a later discard erased the dispute, and two replicas that also differed from each other counted as a majority.
+Disputes now outlast every discard, and only equal rows count. Only the shards of the first differing part are named.
+
+**Tests.** `backup.TestOneReplicaThatDiffersFromAnUnreachableSourceDisputesItsShards`, `TestDisputedShardsOutlastASecondCopyOfTheGroup`, `TestReplicasThatDifferFromEachOtherAreNoMajorityAgainstASource`.

@@ -4,6 +4,7 @@
 
 **Cause.** The confirming replica replaced the source in the manifest.
 
-**Fix.** A part keeps its first source in two optional members, and returns to it once that answers with the same store.
+**Fix.** A part keeps its first source in two optional members, and stays while either replica answers with its store. A first version always returned to the first source,
+whose rebuild then deleted a confirmed copy in 3 of 3 runs of a further test.
 
-**Test.** `backup.TestSourceThatReturnsConfirmsAPartWhoseOtherReplicaIsRebuilt`.
+**Tests.** `backup.TestSourceThatReturnsConfirmsAPartWhoseOtherReplicaIsRebuilt`, `TestConfirmedPartOutlastsTheRebuildOfItsReturnedSource`.

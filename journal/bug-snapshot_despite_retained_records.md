@@ -9,7 +9,7 @@
 **Fix.** Unless every peer is a source, `requestSnapshot` waits for up to 2 s and holds execution. A peer that is heard meanwhile is asked for the records first.
 Waiting for the end of the joining stage would not cover a partition.
 
-**Cost.** While a peer is down, a rebuild starts 2 s later. A peer that stays silent for longer counts as down. A replica waits at most once in 30 s,
+**Cost.** While a peer is down, a rebuild starts 2 s later. A peer that stays silent for longer counts as down. Unless records arrive, a replica waits at most once in 30 s,
 so that repeated outages cannot prevent a request; a second need for a snapshot in that time does not wait.
 
 **Test.** `catchup.TestRecordsComeFromThePeerThatIsHeardLast` and `TestFailedPeerDelaysOnlyTheFirstSnapshotRequest`. On servers, 2 of 2 restarts

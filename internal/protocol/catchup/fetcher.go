@@ -233,6 +233,7 @@ func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
 				f.discardParts()
 			}
 			f.addPart(part)
+			f.snapshot.sourceWaitTimer = protocol.Timer{}
 		}
 		if first.parts = nil; !first.isComplete() {
 			break

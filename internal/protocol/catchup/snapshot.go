@@ -20,7 +20,7 @@ const (
 	// sourceWaitTimeout is how long a request waits for the peers that are not yet sources. After a start or a
 	// partition the nearest is heard first, but another may have the records, and no source joins a running transfer.
 	sourceWaitTimeout = 2 * time.Second
-	// sourceWaitInterval is the least time between the starts of two such waits, so that repeated outages cannot prevent a request.
+	// sourceWaitInterval is the least time between two such waits without records in between, so that repeated outages cannot prevent a request.
 	sourceWaitInterval = 30 * time.Second
 )
 

@@ -65,3 +65,20 @@ func TestFailedPeerDelaysOnlyTheFirstSnapshotRequest(t *testing.T) {
 	g.runFor(roundTrip)
 	require.Equal(t, 2, g.snapshotCount)
 }
+
+func TestSecondOutageAfterACatchUpWaitsForAllPeersAgain(t *testing.T) {
+	g := newGroup(t, time.Second)
+	for range 2 {
+		g.deleteNextRecord(1, 2, 3)
+		reconnectPeer := g.disconnectPeer(4)
+		g.runFor(1500 * time.Millisecond)
+		reconnectPeer()
+		g.runFor(10 * time.Second)
+		require.Zero(t, g.snapshotCount)
+		require.Equal(t, g.sources[4].applied, g.executed)
+		for region := 1; region < len(g.sources); region++ {
+			g.sources[region].applied += 500
+			g.context.View.Peers[region] = wire.Progress{Applied: g.sources[region].applied, Resolved: g.sources[region].applied}
+		}
+	}
+}

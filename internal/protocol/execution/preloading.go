@@ -16,6 +16,8 @@ const (
 	drainTimeout = time.Second
 	// maxSearchedLinks bounds the search for a predecessor. A task that exceeds it is not shared, which costs one hop.
 	maxSearchedLinks = 256
+	// maxComparedKeys likewise bounds the keys that the searches of one task compare.
+	maxComparedKeys = 64 * maxSearchedLinks
 )
 
 func (e *Executor) isDraining() bool { return e.context.Now-e.oldestSince < drainTimeout }
@@ -84,6 +86,7 @@ func (t *task) restoreLastWrites() bool {
 
 // restorePreviousUsers is restoreLastWrites for each localKey.previousUser.
 func (t *task) restorePreviousUsers() bool {
+	comparedCount := 0
 	for i := range t.keys {
 		key := &t.keys[i]
 		if key.previousUser = (keyUser{}); key.entry == nil || key.entry.pinCount == 1 {
@@ -94,8 +97,9 @@ func (t *task) restorePreviousUsers() bool {
 			if index >= 0 {
 				key.previousUser = keyUser{write.getHandle(), index}
 			}
-			return index >= 0
-		}) {
+			comparedCount += len(write.keys)
+			return index >= 0 || comparedCount > maxComparedKeys
+		}) || comparedCount > maxComparedKeys {
 			return false
 		}
 	}

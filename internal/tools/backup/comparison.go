@@ -21,7 +21,7 @@ const comparisonDuration = retryTimeout / 2
 
 var errPartUnconfirmed = errors.New("no other replica can confirm its rows")
 
-// rowDifferenceError has the shards of the part, unless a majority of the replicas differs from it.
+// rowDifferenceError has the shards of the part, unless a majority of the replicas agrees on other rows.
 type rowDifferenceError struct{ disputedShards []uint32 }
 
 func (rowDifferenceError) Error() string { return "another replica has different rows" }
@@ -53,13 +53,14 @@ func (g *groupCopier) confirmPart(ctx context.Context, index int, replicas []*ad
 	if index > 0 {
 		shards.First = g.group.Parts[index-1].EndShard
 	}
-	failures, differenceCount := []error{errPartUnconfirmed}, 0
+	failures, digestCounts, maxEqualCount := []error{errPartUnconfirmed}, map[string]int{}, 0
 	for _, replica := range replicas {
 		switch actual, last, err := g.computeExportDigest(ctx, replica, shards); {
 		case err != nil:
 			failures = append(failures, err)
 		case !bytes.Equal(actual, expected):
-			differenceCount++
+			digestCounts[string(actual)]++
+			maxEqualCount = max(maxEqualCount, digestCounts[string(actual)])
 		default:
 			if part.OriginalNode == "" {
 				part.OriginalNode, part.OriginalFirstSlot = part.Node, part.StoreFirstSlot
@@ -71,24 +72,26 @@ func (g *groupCopier) confirmPart(ctx context.Context, index int, replicas []*ad
 			return g.saveManifest()
 		}
 	}
-	if differenceCount == 0 {
+	if maxEqualCount == 0 {
 		return errors.Join(failures...)
 	}
 	var difference rowDifferenceError
-	for shard := shards.First; shard < shards.End && differenceCount <= len(g.Status.Regions)/2; shard++ {
+	for shard := shards.First; shard < shards.End && maxEqualCount <= len(g.Status.Regions)/2; shard++ {
 		difference.disputedShards = append(difference.disputedShards, shard)
 	}
 	return difference
 }
 
-// restoreOriginalSources reverts confirmPart for each source that has returned with its store.
+// restoreOriginalSources exchanges the two sources of each confirmed part if only the other still answers with its store.
 func (g *groupCopier) restoreOriginalSources(statuses []*adminv1.NodeStatus) {
+	hasStore := func(name string, firstSlot uint64) bool {
+		return !slices.Contains(g.corruptNodes, name) &&
+			slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool { return node.Name == name && node.StoreFirstSlot == firstSlot })
+	}
 	for index := range g.group.Parts {
-		part := &g.group.Parts[index]
-		if slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool {
-			return node.Name == part.OriginalNode && node.StoreFirstSlot == part.OriginalFirstSlot
-		}) {
-			part.Node, part.StoreFirstSlot = part.OriginalNode, part.OriginalFirstSlot
+		if part := &g.group.Parts[index]; hasStore(part.OriginalNode, part.OriginalFirstSlot) && !hasStore(part.Node, part.StoreFirstSlot) {
+			part.Node, part.OriginalNode = part.OriginalNode, part.Node
+			part.StoreFirstSlot, part.OriginalFirstSlot = part.OriginalFirstSlot, part.StoreFirstSlot
 		}
 	}
 }

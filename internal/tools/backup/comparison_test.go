@@ -135,3 +135,37 @@ func TestProbesThatFailDuringAnotherExportStartNoComparison(t *testing.T) {
 	require.Equal(t, "node0", createFirstPart(t, cluster).Node)
 	require.Zero(t, comparisonCount.Load())
 }
+
+func TestReplicasThatDifferFromEachOtherAreNoMajorityAgainstASource(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	require.ErrorContains(t, err, "may hold wrong values")
+}
+
+func TestDisputedShardsOutlastASecondCopyOfTheGroup(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	replicas[2].beforeExport.Store(new(func() error { return errors.New("the cut is not held") }))
+	replicas[1].afterRows.Store(new(func() { // The first export is the comparison, and the second the copy.
+		replicas[1].afterRows.Store(new(func() { replicas[1].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 5}) }))
+	}))
+	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	require.ErrorContains(t, err, "may hold wrong values")
+	require.EqualValues(t, 5, replicas[1].status.Load().StoreFirstSlot)
+}
+
+func TestConfirmedPartOutlastsTheRebuildOfItsReturnedSource(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	sourceStatus := replicas[0].status.Load()
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	replicas[1].exportedValue.Store(new("node0"))
+	replicas[1].afterRows.Store(new(func() { replicas[0].status.Store(sourceStatus) }))
+	replicas[0].onRelease.Store(new(func() { replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 5}) }))
+	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	require.NoError(t, err)
+	require.EqualValues(t, 5, replicas[0].status.Load().StoreFirstSlot)
+}

@@ -43,6 +43,7 @@ func TestBackupDiscardsPartsOfAReplacedStore(t *testing.T) {
 func TestBackupDiscardsPartsOfASourceThatCannotConfirmItsStore(t *testing.T) {
 	t.Parallel()
 	cluster, replicas := startMockCluster(t, 1)
+	replicas[2].exportedValue.Store(new("node1")) // The two correct replicas are a majority.
 	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
 	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
 }

@@ -72,7 +72,7 @@ type Part struct {
 	StoreFirstSlot uint64 `json:"store_first_slot,omitempty"`
 	// EndShard is the first shard after those of the part. Earlier releases wrote none.
 	EndShard uint32 `json:"end_shard,omitempty"`
-	// These keep Node and StoreFirstSlot of the replica that supplied the rows, once another has confirmed them.
+	// These keep Node and StoreFirstSlot of the replica that supplied the rows, once another has confirmed them. Either one suffices.
 	OriginalNode      string `json:"original_node,omitempty"`
 	OriginalFirstSlot uint64 `json:"original_first_slot,omitempty"`
 }

@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -33,6 +34,7 @@ type mockReplica struct {
 	onFailedProbe  atomic.Pointer[func()]
 	beforeHoldCut  atomic.Pointer[func(*adminv1.HoldCutRequest) error]
 	disputedShards atomic.Pointer[[]uint32] // Of the cut.
+	exportedValue  atomic.Pointer[string]   // If not nil, it replaces the name.
 }
 
 func (r *mockReplica) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (*adminv1.NodeStatus, error) {
@@ -82,7 +84,7 @@ func (r *mockReplica) Export(_ *adminv1.ExportRequest, stream adminv1.Admin_Expo
 	}
 	for index := range 20 {
 		if key := fmt.Sprint("key", index); int64(r.layout.GetKeyGroup(key)) == r.exportedGroup.Load() {
-			batch.Rows = append(batch.Rows, &adminv1.Row{Key: []byte(key), Value: []byte(self.Name)})
+			batch.Rows = append(batch.Rows, &adminv1.Row{Key: []byte(key), Value: []byte(*cmp.Or(r.exportedValue.Load(), &self.Name))})
 		}
 	}
 	if err := stream.Send(batch); err != nil {

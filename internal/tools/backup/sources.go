@@ -36,7 +36,7 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 		}
 		g.restoreOriginalSources(statuses)
 		if reason := g.describeUntrustedSource(statuses); reason != "" {
-			return reason, g.discardParts(nil)
+			return reason, g.discardParts()
 		}
 		source := g.findUnreachableSource(statuses)
 		if err := g.recordDisputedShards(statuses); err != nil || source == "" || g.group.IsComplete {
@@ -55,7 +55,7 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 				deadline = time.Now().Add(retryTimeout)
 			case errors.As(err, &difference):
 				g.group.addDisputedShards(difference.disputedShards)
-				return err.Error(), g.discardParts(g.group.DisputedShards)
+				return err.Error(), g.discardParts()
 			case !errors.Is(err, errPartUnconfirmed) || time.Now().After(deadline):
 				return "", err
 			}
@@ -64,9 +64,9 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 	}
 }
 
-func (g *groupCopier) discardParts(disputedShards []uint32) error {
+func (g *groupCopier) discardParts() error {
 	discarded := g.group.Parts
-	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index, DisputedShards: disputedShards}, nil
+	*g.group, g.manifest.AppliedRequests = Group{Index: g.group.Index, DisputedShards: g.group.DisputedShards}, nil
 	err := g.saveManifest()
 	for index := 0; err == nil && index < len(discarded); index++ {
 		g.meter.SkipBytes(-discarded[index].Bytes)

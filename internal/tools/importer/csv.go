@@ -24,9 +24,9 @@ var (
 	// formattedInteger matches a whole number with the padding, currency, sign, digit grouping, zero
 	// decimals or exponent of a spreadsheet, and a plainInteger.
 	formattedInteger = regexp.MustCompile(`^([\s\pZ('−+-]|` + currencyPattern + `)*` +
-		`(\p{Nd}+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\s\pZ)-]|\pZ\p{Lu}{3}|` + currencyPattern + `)*$`)
+		`(\p{Nd}+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?(\pZ\p{Lu}{3}|([\s\pZ)-]|` + currencyPattern + `)*)$`)
 	// spaceGroupedNumber matches an amount of which transactions would read only the first digit group.
-	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?\D*$`)
+	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?\D*(\pL\d)?$`)
 	// plainInteger matches what transactions read as that integer. They keep the text after a space.
 	plainInteger = regexp.MustCompile(`^[+-]?\d+( \pL+)?$`)
 	// loneCarriageReturn matches a first line that ends with neither LF nor CRLF.
@@ -103,7 +103,7 @@ func (s *csvSource) isHeader(row []string) bool {
 		column, _ := InputOptions{IgnoresUnknownFields: true}.parseFieldName(getName(index)) // It then accepts any name.
 		return column
 	}
-	if (!s.IgnoresUnknownFields || s.IsVerbatim) && getField(keyIndex) == ignoredField && !slices.Contains(s.names, getName(keyIndex)) {
+	if !s.IgnoresUnknownFields && getField(keyIndex) == ignoredField && !slices.Contains(s.names, getName(keyIndex)) {
 		return false
 	}
 	columns := make([]field, len(row))
