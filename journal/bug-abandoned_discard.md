@@ -1,4 +1,4 @@
-# A discard that was abandoned left no replica running
+# A discard that was abandoned left no replica running (partly open)
 
 **Found by** an independent, model-run reading of the code. It has not shown on real processes; a unit test forces the order of events.
 

@@ -16,7 +16,7 @@ A margin alone cannot fix the first two: a larger one loses more commits, and a 
 **Cost.** After a restart of all replicas, a simulated group with round trips of 70 to 190 ms is ready in 880 to 920 ms instead of 460 to 500 ms.
 One replica rejoins up to 100 ms later (6 runs each). A server's time to open its store counts toward the 750 ms. One region does not wait. No format changed.
 
-**A start during the rebuild.** A process that starts on the replaced directory after the replacement's claim still counts, and a script lost the commit in 4 of 4 runs.
+**A start during the rebuild.** A process that starts on the replaced directory after the replacement's claim still counts, and a test lost the commit in 4 of 4 runs.
 That is a start with an old disk, and so the second of that history. The guarantees said so, but also read as if any restart before the end of the rebuild were covered; they now name the
 replacement's start. No slot can cover the whole rebuild, since a majority must log it before that ends. A slot in the future would exclude a
 replacement's own restart, and a second claim would make the end of a rebuild wait for a peer that is down.

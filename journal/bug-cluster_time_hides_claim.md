@@ -1,6 +1,6 @@
 # Errors of cluster time hid the claim of a replacement
 
-**Found by** an independent, model-run test of [the previous fix](bug-claim_slot_errors.md) on real processes; the drift by calculation and a script.
+**Found by** an independent, model-run test of [the previous fix](bug-claim_slot_errors.md) on real processes; the drift by calculation and a test.
 In each loss, a node restarts behind a partition and is replaced, a writer returns with an old disk, and the earlier process completes the quorum of all replicas.
 
 **Cause.** The comparison took a synchronized clock for a correct one. A clock that measures no majority keeps its offset, whatever its error.

@@ -1,4 +1,4 @@
-# Messages over 256 KiB waited behind slow uploads and a failed group
+# Messages over 256 KiB waited behind slow uploads and a failed group (partly open)
 
 **Found by** variations of [the slow upload](bug-slow_upload_blocks_stream.md) and [the outage](bug-outage_large_message_pool.md) with puts of
 about 1 MB and a `timeoutMs` of 1,000.

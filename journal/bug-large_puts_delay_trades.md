@@ -19,7 +19,7 @@ the first large call, knows the standbys that the first has discovered, and shar
 
 **Cost.** A client that sends large requests has twice the connections, and its first such call waits for one to open.
 
-**Still open.** The size of a result is unknown when its call is sent, so large results share the stream of the small calls. What remains
+**Still open.** The size of a result is unknown when its call is sent, so large results [share the stream](bug-large_message_delays_stream.md) of the small calls. What remains
 in the table arises in the cluster, and shows with separate clients too.
 
 **Tests.** `TestLargeCallsThatWaitForTheNodeDelayNoSmallCall`, `TestLargeAndSmallCallsShareTheLimitsOnCallsInFlight`.

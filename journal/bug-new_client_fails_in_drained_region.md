@@ -9,4 +9,4 @@ With an uninitialized local node, the first fallback to answer also selected the
 
 **Cost.** Such a first call waits for the most distant fallback, at most 1.5 s.
 
-**Tests.** `client.TestFirstCallWaitsForAFallbackWhileTheRegionIsDrained`, and the last of `python/tests/test_cluster_selection.py`.
+**Tests.** `client.TestFirstCallWaitsForAFallbackWhileTheRegionIsDrained`, and `test_unavailable_local_node_does_not_end_the_wait_for_the_fallbacks` in `python/tests/test_cluster_selection.py`.

@@ -1,4 +1,4 @@
-# One-way delay moved cluster time, and the errors added up
+# One-way delay moved cluster time, and the errors added up (partly open)
 
 **Found by** an independent, model-run test of clocks (the first path), and by tests of its leads (the other two).
 

@@ -12,7 +12,7 @@ The procedure for a replacement rules the history out, since its first step keep
 
 **Cause.** [Renewals of a claim](bug-minority_claim_admits_replaced_process.md) are dated 2 s back, and ended with the rebuild. A start in its last 2.25 s thus followed the claim for good.
 
-**Fix.** Renewals continue until their date is 750 ms after the end of the rebuild. The same script then kept the commit in 3 of 3 runs.
+**Fix.** Renewals continue until their date is 750 ms after the end of the rebuild. The same steps then kept the commit in 3 of 3 runs.
 
 - It admits no further process. A later date only raises the slot and lowers the age, and both only remove a process from the quorum of all replicas.
 - With correct clocks and prompt messages, it excludes no process whose predecessor has stopped. Every renewal is still dated 2 s before a time at which that predecessor ran.
@@ -37,7 +37,7 @@ An independent, model-run test of the fix lost the commit in 3 of 3 runs with a 
 
 | option | result |
 | --- | --- |
-| Date renewals 750 ms ahead | The remaining script keeps its commit, but groups stop with one process per node and correct clocks. All four cases of `TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas` fail, and one more test. |
+| Date renewals 750 ms ahead | The remaining case keeps its commit, but groups stop with one process per node and correct clocks. All four cases of `TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas` fail, and one more test. |
 | End a rebuild only while a majority of the other replicas logs renewals | Not built. With three regions no rebuild would end while a peer is down, and history A remains for a start just before the end. |
 
 **Tests.** In `simulation.TestStartOnTheReplacedDirectoryDuringTheRebuildCountsInNoQuorum`, the cases "late start" and "start at the end" fail without the fix, and "minority misses renewals" is expected to fail.

@@ -177,7 +177,7 @@ A review of 0a31e29, independent of the changes. Five of the eight are weaker th
   nothing in the default seeds today.
 - **Large reads.** The old test was wrong for the new code: it summed all bytes ever loaded, 40 MiB, while the backlog now holds 1.1 MiB of them
   at the end. The new test fails if the throttle is disabled. But no case replaced the read-only one: with `releaseReadData` disabled, all short tests of
-  the package pass. `TestReadsThatAreGrantedAtOnceStayWithinTheBacklog` and `faulttest.TestLargeReadsStayWithinMemoryBudget` still bound the memory of reads.
+  the package pass. `TestReadsThatAreGrantedAtOnceStayWithinTheBacklog` and `memorytest.TestLargeReadsStayWithinMemoryBudget` still bound the memory of reads.
 
 Two more tests changed before 45f870d, each with an intended change of behavior:
 
@@ -324,14 +324,14 @@ machines with 8 cores. **One of the 21 failed.** None found a wrong answer or a 
 | No call fails with fallback endpoints | 210,000 trades | Holds; 1.41 for a region's stop, 2.36 for its crash |
 | Recovery needs no operator | Health after each fault | **Failed once** |
 
-### Open: a snapshot that does not fit blocks its receiver
+### A snapshot that did not fit blocked its receiver
 
 Three replicas on disks that were 75% full converted format 2, and then all keys were overwritten in 6 s. One disk filled briefly. The peers were
 also short of space, and deleted the records that this replica needed. It began a snapshot of 499 MiB beside a store of 550 MiB, on a disk of 804 MiB.
 The receiver does not check its free space, so it blocked at 45% with no free block, and was still blocked when the scenario ended 94 s later. The group kept serving.
 
 The manual states that a copy needs that space. But nothing refuses or abandons one that cannot fit, so a replica whose store takes over half of its disk needs
-an operator whenever it needs a snapshot. The same scenario passed on d323506 and 4c0ddd9 with other seeds. It was not repeated.
+an operator whenever it needs a snapshot. The same scenario passed on d323506 and 4c0ddd9 with other seeds. It was not repeated. The bug was [fixed later](bug-snapshot_without_space.md).
 
 Also, the process of the Go client peaked at 6.1 GiB in a fivefold overload with values of 100 KB, against up to 2.6 GiB before. `MaxInFlight` limits calls, not bytes.
 
@@ -351,3 +351,15 @@ a long backup, or reshares among many groups. Those are four of the last fixes.
 
 A reading of the product commits after e2d315e found no defect. On 6ce08ad, `TestScriptsDetectDisabledMechanisms` fails: its outage test does not detect
 that the budget of overdue calls is disabled.
+
+## Upgrades from every release
+
+A model-run test took a backup with each release under transfers with request IDs, on three regions and two groups, and killed all nodes under that load. c4c4646 then opened
+the directories. Each acknowledged transfer was present once with its version, each retry returned its original result, and the replicas had equal checksums. Each backup was restored into
+three groups, held every transfer acknowledged before it, and had consistent balances. Each row is one run.
+
+| Release | Acknowledged commits | Unanswered requests | Retries | Transfers in the backup |
+| --- | --- | --- | --- | --- |
+| fc8c833 | 4,566 | 11 | 5,675 | 2,954 |
+| 236bde6 | 4,615 | 18 | 6,342 | 3,041 |
+| 83e5266 | 4,263 | 17 | 5,541 | 2,684 |
