@@ -190,8 +190,11 @@ func TestCollectorBoundsGarbageAndAViewPinsOnlyItsFiles(t *testing.T) {
 	options, random := newCollectingOptions(vfs.NewMem()), newRandom(1)
 	options.FlushInterval = time.Millisecond
 	store := openTestStorage(t, options).Store
+	e := store.engine.Load()
+	e.collectionMutex.Lock() // The view would also pin the copies of a collection that is running at the cut.
 	overwriteRows(t, store, random.Perm(keyCount))
 	view := cutStore(t, store)
+	e.collectionMutex.Unlock()
 	expected := readViewRows(t, view)
 	for range 40 {
 		overwriteRows(t, store, random.Perm(keyCount)[:keyCount/10])
