@@ -168,6 +168,17 @@ func TestClientWithAClusterIDUsesNoNodeWithoutOne(t *testing.T) {
 	_, err = c.Put(t.Context(), "key", nil)
 	require.ErrorIs(t, err, client.ErrNotCommitted)
 	require.Zero(t, node.callCount.Load())
+
+	isCommitted := func() bool {
+		_, err := c.Put(t.Context(), "key", nil)
+		return err == nil
+	}
+	table.assignAddress(t, "a:1", "first")
+	require.Eventually(t, isCommitted, time.Minute, time.Millisecond)
+	node = table.assignAddress(t, "a:1", "")
+	require.Eventually(t, func() bool { return node.dialCount.Load() > 0 }, time.Minute, time.Millisecond)
+	require.False(t, isCommitted())
+	require.Zero(t, node.callCount.Load())
 }
 
 func TestFirstCallWaitsForAFallbackWhileTheRegionIsDrained(t *testing.T) {

@@ -7,9 +7,9 @@ After 200 s the command had deleted 17 complete copies and still ran; 83e5266 to
 [The comparison of parts](bug-backup_discards_complete_copy.md) ended that loop (77 s). But with all three regions behind the link, and one group that finished over a minute before
 the others, no replica answered a probe for that minute, and the command exited 1 after 103 s.
 
-**Fix.** A failed probe counts only while no group of the command is being copied. A longer timeout was not tried, because the queueing delay has no bound.
+**Fix.** A probe that times out counts only while no group of the command is being copied. A longer timeout was not tried, because the queueing delay has no bound.
 The first set-up then took 76 s, and the second 104 s, as on 83e5266. Each figure is from one run.
 
-**Cost.** The comparison for a source that is really down starts only after the other groups are copied. Traffic of another program or command on the link can still start a needless one.
+**Cost.** The comparison for a source that is really down, and refuses no connection, starts only after the other groups are copied. Traffic of another program or command on the link can still start a needless one.
 
 **Test.** `backup.TestProbesThatFailDuringAnotherExportStartNoComparison`. It does not cover the timeout of one minute.

@@ -31,6 +31,8 @@ func (g *groupCopier) confirmParts(ctx context.Context, statuses []*adminv1.Node
 	replicas := slices.DeleteFunc(g.listReplicas(g.group.Index), func(replica *adminv1.Member) bool {
 		return !containsNode(statuses, replica.Name) || slices.Contains(g.corruptNodes, replica.Name)
 	})
+	g.comparingGroupCount.Add(1)
+	defer g.comparingGroupCount.Add(-1)
 	startedAt := time.Now()
 	for index, part := range g.group.Parts {
 		if !containsNode(statuses, part.Node) && time.Since(startedAt) < comparisonDuration {

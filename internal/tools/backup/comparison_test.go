@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -119,6 +120,7 @@ func TestProbesThatFailDuringAnotherExportStartNoComparison(t *testing.T) {
 	var failedProbeCount, comparisonCount atomic.Int64
 	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
 	replicas[0].onFailedProbe.Store(new(func() {
+		time.Sleep(5 * time.Second) // Exceeds the timeout of a probe.
 		if failedProbeCount.Add(1) == 6 {
 			endSaturation()
 		}
@@ -168,4 +170,39 @@ func TestConfirmedPartOutlastsTheRebuildOfItsReturnedSource(t *testing.T) {
 	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
 	require.NoError(t, err)
 	require.EqualValues(t, 5, replicas[0].status.Load().StoreFirstSlot)
+}
+
+func TestRefusedProbeStartsAComparisonDuringAnotherExport(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 2)
+	otherExport, endOtherExport := context.WithTimeout(t.Context(), time.Minute)
+	defer endOtherExport()
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	replicas[1].exportedValue.Store(new("node0"))
+	replicas[1].afterRows.Store(new(func() { endOtherExport() }))
+	replicas[3].afterRows.Store(new(func() { <-otherExport.Done() }))
+	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
+	require.ErrorIs(t, otherExport.Err(), context.Canceled)
+}
+
+// The comparison of group 1 fills the queue of the link for longer than the minute for which probes are repeated.
+func TestProbesThatFailDuringAnotherComparisonDoNotFailTheBackup(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 2)
+	var statuses [3]*adminv1.NodeStatus
+	isSaturated := make(chan struct{})
+	replicas[0].afterRows.Store(new(func() { <-isSaturated }))
+	replicas[3].afterRows.Store(new(func() { replicas[3].status.Store(nil) }))
+	replicas[4].exportedValue.Store(new("node3"))
+	replicas[4].afterRows.Store(new(func() {
+		for index := range statuses {
+			statuses[index] = replicas[index].status.Swap(nil)
+		}
+		close(isSaturated)
+		time.Sleep(63 * time.Second)
+		for index, status := range statuses {
+			replicas[index].status.Store(status)
+		}
+	}))
+	require.Equal(t, "node0", createFirstPart(t, cluster).Node)
 }

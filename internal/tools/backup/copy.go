@@ -46,6 +46,8 @@ type groupCopier struct {
 	// copyingGroupCount counts the command's groups in copyParts. Their exports can fill the queue of a link,
 	// which delays a probe beyond probeTimeout, so a failed probe counts only while this is 0.
 	copyingGroupCount *atomic.Int32
+	// comparingGroupCount counts those in confirmParts. They do not postpone each other's comparisons, which might never end.
+	comparingGroupCount *atomic.Int32
 }
 
 func (g *groupCopier) copyGroup(ctx context.Context) error {

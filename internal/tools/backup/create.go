@@ -137,12 +137,13 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 	defer c.startLeaseRenewal(ctx, manifests[0].Slot, options.Lease)()
 	meter := progress.Start(options.Log, "copying", 0)
 	defer meter.Stop()
-	var copyingGroupCount atomic.Int32
+	var copyingGroupCount, comparingGroupCount atomic.Int32
 	runForEachGroup := func(operation func(*groupCopier, context.Context) error) error {
 		var workers sync.WaitGroup
 		failures := make([]error, len(manifests))
 		for index, m := range manifests {
-			copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter, copyingGroupCount: &copyingGroupCount}
+			copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter,
+				copyingGroupCount: &copyingGroupCount, comparingGroupCount: &comparingGroupCount}
 			workers.Go(func() { failures[index] = operation(copier, ctx) })
 		}
 		workers.Wait()

@@ -7,10 +7,12 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -107,7 +109,7 @@ func startMockCluster(t *testing.T, groupCount int) (cluster backup.Cluster, rep
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		member := &adminv1.Member{Name: fmt.Sprintf("node%d", id), Group: uint32(layout.GetGroup(id)), ClientAddress: listener.Addr().String()}
-		server, replica := grpc.NewServer(), &mockReplica{layout: layout}
+		server, replica := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second})), &mockReplica{layout: layout}
 		replica.exportedGroup.Store(int64(member.Group))
 		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true, StoreFirstSlot: 1})
 		adminv1.RegisterAdminServer(server, replica)

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/forestamp/forestamp/internal/server/admin"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -42,7 +45,7 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 		if err := g.recordDisputedShards(statuses); err != nil || source == "" || g.group.IsComplete {
 			return "", err
 		}
-		if g.copyingGroupCount.Load() > 0 {
+		if g.copyingGroupCount.Load() > 0 && !g.isRefusingCalls(ctx, source) {
 			retryCount, deadline = 0, time.Now().Add(retryTimeout)
 		}
 		if retryCount == maxSourceRetryCount {
@@ -62,6 +65,23 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 		}
 		time.Sleep(retryInterval)
 	}
+}
+
+// isRefusingCalls reports whether a call of the replica name fails without a timeout, which no queue can cause.
+func (g *groupCopier) isRefusingCalls(ctx context.Context, name string) bool {
+	index := slices.IndexFunc(g.Status.Members, func(member *adminv1.Member) bool { return member.Name == name })
+	if index < 0 {
+		return true
+	}
+	client, err := admin.Dial(g.Status.Members[index].ClientAddress, g.TLS)
+	if err != nil {
+		return true
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	_, err = client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
+	return status.Code(err) == codes.Unavailable
 }
 
 func (g *groupCopier) discardParts() error {
@@ -84,7 +104,7 @@ func (g *groupCopier) probeReplicas(ctx context.Context) ([]*adminv1.NodeStatus,
 		switch {
 		case len(statuses) > 0 || ctx.Err() != nil:
 			return statuses, ctx.Err()
-		case g.copyingGroupCount.Load() > 0:
+		case g.copyingGroupCount.Load() > 0 || g.comparingGroupCount.Load() > 0:
 			deadline = time.Now().Add(retryTimeout)
 		case time.Now().After(deadline):
 			return nil, fmt.Errorf("no replica confirms that the sources of the copy are not quarantined:\n%w", err)

@@ -1,0 +1,9 @@
+# A rolling restart failed a backup long after a group's rows were copied
+
+**Found by** an independent, model-run test of [the fix that caused it](bug-backup_recopies_on_saturated_link.md), in 2 of 2 runs.
+
+**Cause.** The comparison for a failed source waited until all other groups were copied, even if that source refused connections. The replicas had lost the cut by then.
+
+**Fix.** Only a probe that times out postpones it. That includes a source whose host is down.
+
+**Test.** `backup.TestRefusedProbeStartsAComparisonDuringAnotherExport`.
