@@ -55,9 +55,7 @@ of 128 MiB: three alternating runs of 12 s, on a host at a load of 45 to 90.
 That is still no bound, and the row cache was nearly empty. A bound needs messages and frames that share their memory, and large results
 that are stored in parts: Pebble alone held about 12 MiB of heap and up to 18 MiB outside it for those of 3 MiB.
 
-**Smaller values.** In an independent, model-run test with a budget of 128 MiB and values of at most 40 KB, nodes reached 140 to 211 MiB during the recovery from a group's outage.
-Two further runs had three regions, two groups and 300 concurrent calls, some with such values. The highest peaks were 135 and 132 MiB before any fault, and 144 and 151 MiB after all nodes
-were killed and one group returned 12 s late. Both histories were correct. The cause was not traced, no fix was tried, and no test covers it.
+**Smaller values.** Those of 40 KB [exceed a budget of 128 MiB too](bug-medium_values_exceed_budget.md).
 
 **Tests.** `TestMergeOfTablesLoadsOneLargeResultAtATime`, `TestLargeRecordIsCopiedOnlyIntoItsFrame`, `TestBuffersForLargeValuesDoNotGrowValueByValue`,
 `TestExecutorRetainsNothingOfAnAppliedLargeWrite`, `TestUnsentBytesScaleWithTheBudget`, `TestQueueCopiesOnlyFramesWhoseBuffersAreReused`,
