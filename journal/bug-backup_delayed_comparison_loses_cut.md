@@ -6,4 +6,7 @@
 
 **Fix.** Only a probe that times out postpones it. That includes a source whose host is down.
 
-**Test.** `backup.TestRefusedProbeStartsAComparisonDuringAnotherExport`.
+A test of that fix found three more failing backups, each in 2 of 2 runs. In two, the minute for a source's return or a comparison had begun while other groups were still copied; it now begins after them.
+In the third, another node answered at the source's address; the probe now names its recipient.
+
+**Tests.** `backup.TestRefusedProbeStartsAComparisonDuringAnotherExport`, `TestBackupWaitsForASourceWhileAnotherGroupIsCopied`. The reused address was checked only on real processes.

@@ -206,3 +206,19 @@ func TestProbesThatFailDuringAnotherComparisonDoNotFailTheBackup(t *testing.T) {
 	}))
 	require.Equal(t, "node0", createFirstPart(t, cluster).Node)
 }
+
+// The source is down for longer than the minute for which a comparison is repeated.
+func TestBackupWaitsForASourceWhileAnotherGroupIsCopied(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 2)
+	sourceStatus := replicas[0].status.Load()
+	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
+	for _, replica := range replicas[1:3] {
+		replica.beforeExport.Store(new(func() error { return errors.New("the cut is not held") }))
+	}
+	replicas[3].afterRows.Store(new(func() {
+		time.Sleep(63 * time.Second)
+		replicas[0].status.Store(sourceStatus)
+	}))
+	require.Equal(t, "node0", createFirstPart(t, cluster).Node)
+}

@@ -45,8 +45,10 @@ func (g *groupCopier) discardUntrustedParts(ctx context.Context) (reason string,
 		if err := g.recordDisputedShards(statuses); err != nil || source == "" || g.group.IsComplete {
 			return "", err
 		}
-		if g.copyingGroupCount.Load() > 0 && !g.isRefusingCalls(ctx, source) {
-			retryCount, deadline = 0, time.Now().Add(retryTimeout)
+		if g.copyingGroupCount.Load() > 0 {
+			if deadline = time.Now().Add(retryTimeout); !g.isRefusingCalls(ctx, source) {
+				retryCount = 0
+			}
 		}
 		if retryCount == maxSourceRetryCount {
 			_, _ = fmt.Fprintf(g.options.Log, "Group %d is compared with another replica, because its source %s does not answer.\n", g.group.Index, source)
@@ -73,7 +75,7 @@ func (g *groupCopier) isRefusingCalls(ctx context.Context, name string) bool {
 	if index < 0 {
 		return true
 	}
-	client, err := admin.Dial(g.Status.Members[index].ClientAddress, g.TLS)
+	client, err := admin.DialMember(g.Status.ClusterId, g.Status.Members[index], g.TLS)
 	if err != nil {
 		return true
 	}

@@ -26,7 +26,7 @@ var (
 	formattedInteger = regexp.MustCompile(`^([\s\pZ('−+-]|` + currencyPattern + `)*` +
 		`(\p{Nd}+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\pZ)\p{Sc}-]*\pZ\p{Lu}{3}[\pZ)\p{Sc}-]*|([\s\pZ)-]|` + currencyPattern + `)*)$`)
 	// spaceGroupedNumber matches an amount of which transactions would read only the first digit group.
-	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?(\D*|\pZ?\pL\S*)$`)
+	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?(\D*(\pL\d)?|\pZ?\pL\S*)$`)
 	// plainInteger matches what transactions read as that integer. They keep the text after a space.
 	plainInteger = regexp.MustCompile(`^[+-]?\d+( \pL+)?$`)
 	// loneCarriageReturn matches a first line that ends with neither LF nor CRLF.
