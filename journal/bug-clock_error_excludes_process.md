@@ -28,6 +28,7 @@ Three later seeds have the same cause. In each, the slot of the claim is correct
 
 Without the comparison of ages these seeds pass, but all four cases of `TestClaimWithAWallClockThatIsBehindExcludesTheEarlierProcess` lose a commit.
 A peer cannot tell a late claim from a prompt one whose wall clock is behind.
+On 341e70e, one of 30,000 further replacement seeds stalled with this symptom: 1000003005692. It was not traced.
 
 **Fixed triggers.** One-way delay made cluster time wrong by half of a round trip with correct clocks, which stalled seed 83002573 of 6c2f984. Its margin now covers that.
 [A peer's wall clock](bug-peer_wall_clock_excludes_process.md) no longer matters either while its offset is constant.

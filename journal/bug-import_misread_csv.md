@@ -11,6 +11,6 @@
 A later test of the same kind found two gaps, which are errors too: `1 000 SEK` and `1 000,50`, which transactions read as 1, and with `--ignore-unknown-fields`
 a second header that has a new name in the key column. A test of that fix added `1 000 Ft`, so any unit may follow the digit groups. It also showed the cost:
 with that flag, a record with the words `key` and `value` in two cells needs JSON. An exemption for `--verbatim` let a second header through again, and was withdrawn.
-A last test added a currency code beside a sign or symbol, as in `100 CAD-`. The patterns remain a heuristic: `CAD 100` and `1,000CAD` are stored as text, and `10 500 user42` needs `--verbatim`.
+A last test added a currency code beside a sign or symbol, as in `100 CAD-`. The patterns remain a heuristic: `CAD 100` and `1,000CAD` are stored as text, `1 000 €/100g` is stored and reads as 1, and `10 500 user42` needs `--verbatim`.
 
 **Tests.** `importer.TestCSVNamesBadLine`, `TestCSVRefusesFormattedNumbersUnlessVerbatim`, `TestSecondCSVHeaderWithAnUnknownNameInTheKeyColumnIsRefused`.

@@ -114,7 +114,7 @@ func TestCSVNamesBadLine(t *testing.T) {
 func TestCSVRefusesFormattedNumbersUnlessVerbatim(t *testing.T) {
 	for _, value := range []string{"1,000", "1.000", "1\u202f000", "100.0", "1.23E+15", "$100", "(100)", "−5", " 100", "3e4", "7.5E12", "+2,500", "HK$ 9", "CHF 20", "1 000 kr", "１５",
 		"1 000 SEK", "1 000,50", "-12 345 678.9 PLN", "1 000,50 €", "1 000 Ft", "1 000 руб.", "1 000,-", "1 000:-", "1 000 SEK-", "1,000 SEK", "100.00 CAD", "1 000 m2",
-		"100 CAD-", "(1,000 CAD)", "1.000,00- CAD", "1\u00a0000\u00a0$\u00a0CAD", "1 000 m3/h", "1 000 €/m2", "1 000 kg CO2"} {
+		"100 CAD-", "(1,000 CAD)", "1.000,00- CAD", "1\u00a0000\u00a0$\u00a0CAD", "1 000 m3/h", "1 000 €/m2", "1 000 kg CO2", "10 500 sword v2"} {
 		text := "key,value\na,\"" + value + "\"\nb,100 gold\nc,12.5\nd,-007\ne,+5\nf,5 EUR\ng,5 RED BOX\nh,100 USD NET"
 		_, err := readAllRecords(text, InputOptions{})
 		require.ErrorContains(t, err, "line 2: value", value)
