@@ -7,7 +7,7 @@ linters:
   settings:
     depguard:
       # Imports point only downward:
-      # txn, topology, state, codec < format < protocol < server < tools, testkit < cmd.
+      # txn, topology, state, codec < format < protocol < server < tools < testkit < cmd.
       # Go itself forbids importing cmd. A test may import any layer.
       rules:
         model:
@@ -47,6 +47,10 @@ linters:
             - {pkg: github.com/forestamp/forestamp/internal/tools, desc: it is a higher layer}
             - {pkg: github.com/forestamp/forestamp/internal/testkit, desc: it is a higher layer}
             - {pkg: github.com/forestamp/forestamp/client, desc: it is a higher layer}
+        tools:
+          files: ["**/internal/tools/**", "**/cmd/forestamp/**", "!$test"]
+          deny:
+            - {pkg: github.com/forestamp/forestamp/internal/testkit, desc: the released binary would link test code}
 issues:
   max-issues-per-linter: 0
   max-same-issues: 0

@@ -10,11 +10,13 @@ import (
 type attempt struct {
 	call      *call
 	startedAt time.Duration
-	dueAt     time.Duration // When its result is expected, if isStamped.
-	byteCount int32
-	isStamped bool
-	isHedge   bool // It is a copy of an attempt on another endpoint.
-	isHedged  bool // It has such a copy.
+	// These are the times of its last acknowledgement and of its expected result, if isStamped.
+	stampedAt, dueAt  time.Duration
+	byteCount         int32
+	isStamped         bool
+	isHedge           bool // It is a copy of an attempt on another endpoint.
+	isHedged          bool // It has such a copy.
+	isOriginalStamped bool // See apicodec.Call.
 }
 
 // attemptQueue holds the attempts on one stream, in order of tag and of startedAt.
@@ -73,7 +75,7 @@ func (q *attemptQueue) markStamped(acknowledgement apicodec.Acknowledgement, now
 			q.unstampedBytes -= int(stamped.byteCount)
 			longestWait = max(longestWait, now-stamped.startedAt)
 		}
-		stamped.isStamped, stamped.dueAt = true, now+acknowledgement.ResultDueIn+time.Duration(stamped.byteCount)*transferTimePerByte
+		stamped.isStamped, stamped.stampedAt, stamped.dueAt = true, now, now+acknowledgement.ResultDueIn+time.Duration(stamped.byteCount)*transferTimePerByte
 	}
 	return longestWait
 }

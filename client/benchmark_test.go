@@ -20,9 +20,9 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/clienttxn"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
@@ -176,6 +176,17 @@ func runInterfaces(b *testing.B, clientAddress, httpAddress string, measureCost 
 		}},
 		{"scan-10", smallWorkerCount, func(i int, t *client.Txn) { t.Scan(getKey(i, "item/"), "", 10) }},
 		{"scan-1000", largeWorkerCount, func(i int, t *client.Txn) { t.Scan(getKey(i, "item/"), "", 1000) }},
+		{"put-64B-before", smallWorkerCount, func(i int, t *client.Txn) {
+			t.IfBefore(time.Now().Add(time.Hour)).Put(getKey(i, "small"), smallValue)
+		}},
+		{"append-64B", smallWorkerCount, func(i int, t *client.Txn) { t.Append(getKey(i, "log/"), smallValue) }},
+		{"reverse-10", smallWorkerCount, func(i int, t *client.Txn) {
+			t.ScanRange(client.Range{Prefix: getKey(i, "item/"), Limit: 10, Reverse: true})
+		}},
+		{"reverse-1000", largeWorkerCount, func(i int, t *client.Txn) { t.ScanRange(client.Range{Prefix: getKey(i, "item/"), Reverse: true}) }},
+		{"keys-1000", largeWorkerCount, func(i int, t *client.Txn) { t.ScanRange(client.Range{Prefix: getKey(i, "item/"), KeysOnly: true}) }},
+		{"count-10", smallWorkerCount, func(i int, t *client.Txn) { t.IfCountAtMost(getKey(max(i, largeWorkerCount), "item/"), 10) }},
+		{"count-1000", largeWorkerCount, func(i int, t *client.Txn) { t.IfCountAtMost(getKey(i, "item/"), 1000) }},
 		{"get-1MiB", largeWorkerCount, func(i int, t *client.Txn) { t.Get(getKey(i, "large")) }},
 		{"put-1MiB", largeWorkerCount, func(i int, t *client.Txn) { t.Put(getKey(i, "large"), largeValue) }},
 	} {

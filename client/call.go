@@ -84,7 +84,7 @@ func newCall(transaction *Txn) (*call, *txn.Error) {
 		// The sends of an earlier commit with this ID may have had an effect.
 		created.RequestID, created.hasUnknownAttempt = transaction.ID, true
 	}
-	if err := request.Validate(); err != nil {
+	if err := request.ValidateFor(txn.BulkAccess); err != nil { // Only the server knows whether the call has that access.
 		return created, err
 	}
 	if byteCount := apicodec.EstimateRequestBytes(request); byteCount > slabBodyBytes/4 {
@@ -115,6 +115,7 @@ func (c *call) newError(failure *txn.Error, cause error) *Error {
 		Message:        failure.Message,
 		OutcomeUnknown: !c.isReadOnly && (c.hasUnknownAttempt || c.isOutstanding()),
 		RetryAfter:     failure.RetryAfter,
+		Staleness:      failure.Staleness,
 		Delivery:       c.Delivery,
 		cause:          cause,
 	}

@@ -1,17 +1,3 @@
-// Package client is the Go client of Forestamp.
-//
-//	c, err := client.New(client.Options{Endpoints: []string{"127.0.0.1:7400"}})
-//	...
-//	result, err := c.Commit(ctx, client.NewTxn().
-//		IfAtLeast("{alice}/balance", 30).
-//		Add("{alice}/balance", -30).
-//		Add("{bob}/balance", 30).
-//		Move("{bob}/item/7", "{alice}/item/7"))
-//
-// A Client batches concurrent transactions on one stream per node, with two more
-// for larger ones, retries with the same request ID, avoids and hedges around a slow or
-// paused node, and can fall back to other regions. A transaction applies at most once,
-// and an *Error tells whether it may have applied.
 package client
 
 import (
@@ -22,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/dialer"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -44,22 +31,25 @@ type Client struct {
 	monitorSignal chan struct{}
 	totals        *inFlightTotals
 	cluster       *clusterSelection
+	dialer        *dialer.Dialer
 
 	separatesLargeCalls bool
 
 	isDeliveringRefusal atomic.Bool
 
-	mutex            sync.Mutex
-	endpoints        []*endpoint
-	regions          []*region     // In order of preference.
-	currentIndex     int           // Of the endpoint that collects the current batch.
-	lastFlushAt      time.Duration // Of a batch on any endpoint.
-	lastTickAt       time.Duration
-	briefStallsUntil time.Duration // See briefStallMemory.
-	requestCount     int
-	inFlightCount    int
-	largeCallClient  *Client
-	mediumCallClient *Client
+	mutex        sync.Mutex
+	endpoints    []*endpoint
+	regions      []*region     // In order of preference.
+	currentIndex int           // Of the endpoint that collects the current batch.
+	lastFlushAt  time.Duration // Of a batch on any endpoint.
+	lastTickAt   time.Duration
+	briefStalls  briefStalls
+	requestCount int
+	// requestCountWithStandby is requestCount when the region last had two available nodes.
+	requestCountWithStandby int
+	inFlightCount           int
+	largeCallClient         *Client
+	mediumCallClient        *Client
 	// recentRequestBytes counts from rateMeasuredAt.
 	recentRequestBytes int
 	rateMeasuredAt     time.Duration
@@ -123,6 +113,7 @@ func createClient(options Options) *Client {
 		origin:            options.Clock(),
 		totals:            new(inFlightTotals),
 		cluster:           newClusterSelection(options.ClusterID),
+		dialer:            new(dialer.Dialer),
 		monitorSignal:     make(chan struct{}, 1),
 		retryBudget:       newBudget(retryTokensPerRequest, maxRetryTokens),
 		hedgeBudget:       newBudget(hedgeTokensPerRequest, maxHedgeTokens),
@@ -140,6 +131,11 @@ func (c *Client) WaitUntilConnected(ctx context.Context) error {
 		c.mutex.Lock()
 		changed := c.connectionChanged
 		isConnected, err := c.getConnectionState()
+		if err != nil { // The caller may poll.
+			for _, e := range c.endpoints {
+				sendSignal(e.redialSignal)
+			}
+		}
 		c.mutex.Unlock()
 		if isConnected || err != nil {
 			return err
@@ -171,23 +167,6 @@ func (c *Client) getConnectionState() (isConnected bool, err error) {
 	return false, errors.Join(failures...)
 }
 
-// waiter receives the outcome of one Commit at a time.
-type waiter struct {
-	done     chan struct{}
-	callback func(*Result, error)
-	result   *Result
-	err      error
-}
-
-var waiters = sync.Pool{New: func() any {
-	w := &waiter{done: make(chan struct{}, 1)}
-	w.callback = func(result *Result, err error) {
-		w.result, w.err = result, err
-		w.done <- struct{}{}
-	}
-	return w
-}}
-
 // Commit runs the transaction and returns its Result or an *Error.
 func (c *Client) Commit(ctx context.Context, transaction *Txn) (*Result, error) {
 	call, invalid := newCall(transaction)
@@ -200,13 +179,15 @@ func (c *Client) Commit(ctx context.Context, transaction *Txn) (*Result, error) 
 }
 
 func (c *Client) runCall(ctx context.Context, call *call) (result *Result, err error) {
-	w := waiters.Get().(*waiter)
-	defer waiters.Put(w)
-	if err := c.startCall(call, w.callback); err != nil {
+	done := make(chan struct{}) // It is not pooled, because a channel must not enter or leave a testing/synctest bubble.
+	if err := c.startCall(call, func(callResult *Result, callErr error) {
+		result, err = callResult, callErr
+		close(done)
+	}); err != nil {
 		return nil, err
 	}
 	select {
-	case <-w.done:
+	case <-done:
 	case <-ctx.Done():
 		c.mutex.Lock()
 		failure := &txn.Error{Code: txn.CodeUnknown, Message: ctx.Err().Error()}
@@ -215,9 +196,8 @@ func (c *Client) runCall(ctx context.Context, call *call) (result *Result, err e
 		}
 		c.failCall(call, failure, ctx.Err())
 		c.unlockAndNotify()
-		<-w.done
+		<-done
 	}
-	result, err, w.result, w.err = w.result, w.err, nil, nil
 	return result, err
 }
 

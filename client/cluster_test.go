@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/clienttxn"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -94,6 +94,16 @@ func TestOperationsOnACluster(t *testing.T) {
 				keys = append(keys, row.Key)
 			}
 			require.Equal(t, expected[1:], keys)
+			for _, keysOnly := range []bool{false, true} {
+				keys = nil
+				descending := client.Range{Prefix: "{s}/", StartAfter: expected[0], EndBefore: expected[24], Limit: pageSize, Reverse: true, KeysOnly: keysOnly}
+				for row, err := range c.ScanRange(t.Context(), descending) {
+					require.NoError(t, err)
+					require.Equal(t, []bool{keysOnly, keysOnly}, []bool{row.Value == nil, row.Version == 0})
+					keys = append([]string{row.Key}, keys...)
+				}
+				require.Equal(t, expected[1:24], keys)
+			}
 		}
 	})
 

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -16,32 +17,32 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
+	"github.com/forestamp/forestamp/internal/dialer"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
-// reconnectDelay is the mean delay between attempts to connect to a node.
-const reconnectDelay = 100 * time.Millisecond
-
-var errConnectionTimeout = fmt.Errorf("no message within %v", connectionTimeout)
+var (
+	errNoMessage         = errors.New("no message")
+	errConnectionTimeout = fmt.Errorf("%w within %v", errNoMessage, connectionTimeout)
+)
 
 // maintainConnection keeps a session open to e until the Client is closed.
 func (c *Client) maintainConnection(e *endpoint) {
+	backoff := dialer.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
 	for {
-		// The delay counts from the start, so a session that has lasted is reopened at once.
-		isRetryDue := time.After(reconnectDelay/2 + rand.N(reconnectDelay))
+		startedAt := time.Now()
 		err := c.runSession(e)
 		c.mutex.Lock()
-		e.mayHaveMoved = !e.isDiscovered && e.isConnected && !errors.Is(err, errConnectionTimeout)
-		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
-		isRemoved := e.isDiscovered && errors.Is(err, errOtherCluster) && c.removeFormerStandby(e)
-		if c.unlockAndNotify(); isRemoved {
-			return
+		if e.isConnected {
+			backoff.Reset()
 		}
-		select {
-		case <-isRetryDue:
-		case <-c.ctx.Done():
+		e.recordSessionEnd(err, c.requestCount)
+		e.mayHaveMoved = !e.isDiscovered && e.isConnected && !errors.Is(err, errNoMessage)
+		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
+		isRemoved := e.isDiscovered && errors.Is(err, errOtherCluster) && c.removeFormerStandby(e) || c.forgetRemovedNode(e)
+		if c.unlockAndNotify(); isRemoved || !c.waitForRedial(e, startedAt, backoff.GetNextDelay()) {
 			return
 		}
 	}
@@ -91,7 +92,13 @@ func (c *Client) runSession(e *endpoint) error {
 // runStream opens one stream and returns why it ended. Each stream has its
 // own gRPC channel, so that a connection whose peer has vanished is replaced.
 func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicodec.Header)) error {
-	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions(e)...)
+	// A failed dial costs a fraction of a channel.
+	conn, err := c.dialEndpoint(ctx, e)
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	defer func() { _ = conn.Close() }() // The channel may have closed it.
+	channel, err := grpc.NewClient("passthrough:///"+e.address, c.getDialOptions(e, conn)...)
 	if err != nil {
 		return err
 	}
@@ -103,11 +110,14 @@ func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicode
 		_ = channel.Close() // Fails only if already closed.
 	}()
 
-	timeout := time.AfterFunc(connectionTimeout, func() { cancel(errConnectionTimeout) })
+	handshakeTimeout := e.getHandshakeTimeout()
+	timeout := time.AfterFunc(handshakeTimeout, func() { cancel(fmt.Errorf("%w within %v", errNoMessage, handshakeTimeout)) })
 	stream, header, err := openStream(metadata.NewOutgoingContext(ctx, metadata.New(c.options.Metadata)), channel)
 	timeout.Stop()
 	if err == nil {
 		onOpen(header)
+	} else if c.options.Dialer == nil {
+		c.dialer.RecordHandshakeFailure(e.address, conn)
 	}
 	if err == nil && ctx.Err() == nil { // onOpen may have ended the session.
 		sender.Go(func() { c.runSender(ctx, e, stream) })
@@ -116,12 +126,20 @@ func (c *Client) runStream(ctx context.Context, e *endpoint, onOpen func(apicode
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-func (c *Client) getDialOptions(e *endpoint) []grpc.DialOption {
+// getDialOptions returns the options of a channel whose only connection is conn.
+func (c *Client) getDialOptions(e *endpoint, conn net.Conn) []grpc.DialOption {
 	transport := insecure.NewCredentials()
 	if c.options.TLS != nil {
 		transport = credentials.NewTLS(c.options.TLS)
 	}
-	options := []grpc.DialOption{
+	var isUsed atomic.Bool
+	return []grpc.DialOption{
+		grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) {
+			if isUsed.Swap(true) {
+				return nil, net.ErrClosed
+			}
+			return conn, nil
+		}),
 		grpc.WithTransportCredentials(observedCredentials{transport, func() { e.lastReadAt.Store(int64(c.getTime())) }}),
 		grpc.WithKeepaliveParams(c.getKeepaliveParameters()),
 		grpc.WithNoProxy(),
@@ -130,10 +148,6 @@ func (c *Client) getDialOptions(e *endpoint) []grpc.DialOption {
 		grpc.WithStaticConnWindowSize(apicodec.WindowBytes),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(apicodec.Codec), grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 	}
-	if c.options.Dialer != nil {
-		options = append(options, grpc.WithContextDialer(c.options.Dialer))
-	}
-	return options
 }
 
 func openStream(ctx context.Context, channel *grpc.ClientConn) (grpc.ClientStream, apicodec.Header, error) {

@@ -107,21 +107,29 @@ func TestHedgeReachesAStandbyThatIsNotListed(t *testing.T) {
 		Identity: api.Identity{Name: "a", StandbyName: "b", StandbyAddress: standby.Address},
 		Handle:   apitest.CommitCall,
 	})
-	var gate sync.RWMutex
-	c := connectClient(t, client.Options{
-		Endpoints: []string{primary.Address},
-		Dialer: func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-			if err == nil && address == primary.Address {
-				conn = pausableConn{conn, &gate}
-			}
-			return conn, err
-		},
-	})
-	gate.Lock()
-	defer gate.Unlock()
-	result, err := c.Commit(t.Context(), client.NewTxn().Delete("a"))
-	require.NoError(t, err)
+	commitWhilePaused := func() *client.Result {
+		var gate sync.RWMutex
+		c := connectClient(t, client.Options{
+			Endpoints: []string{primary.Address},
+			Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+				conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+				if err == nil && address == primary.Address {
+					conn = pausableConn{conn, &gate}
+				}
+				return conn, err
+			},
+		})
+		gate.Lock()
+		defer gate.Unlock()
+		result, err := c.Commit(t.Context(), client.NewTxn().Delete("a"))
+		require.NoError(t, err)
+		return result
+	}
+	result := commitWhilePaused()
+	for retryCount := 0; result.FirstEndpoint != primary.Address; retryCount++ { // A late first pong makes a client avoid the primary.
+		require.Less(t, retryCount, 20)
+		result = commitWhilePaused()
+	}
 	require.Positive(t, result.HedgeDelay)
 	require.EqualValues(t, 1, hedgeCount.Load())
 }

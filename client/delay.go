@@ -23,8 +23,12 @@ const (
 	// From avoidLag a node gets no new calls, and from hedgeLag its calls are hedged.
 	avoidLag = 8 * time.Millisecond
 	hedgeLag = 20 * time.Millisecond
-	// They are hedged from avoidLag, unless some node's stall has ended before hedgeLag within briefStallMemory.
+	// A node that owes a pong or a stamp is suspect from minSuspectLag plus one and a half times the longest such lag that
+	// has ended before hedgeLag, at any node and within briefStallMemory. Results do not count, since theirs scatter whenever a replica is down.
+	minSuspectLag    = time.Millisecond
 	briefStallMemory = time.Second
+	// A healthy node replies within maxUsualReplyWait, whatever the reference: a stamping period and the ticks at both ends.
+	maxUsualReplyWait = 10 * time.Millisecond
 	// transferTimePerByte, 100 MB/s, allows for large requests.
 	transferTimePerByte = 10 * time.Nanosecond
 	// A mean delay moves by 1/sampleWeight of its distance from each sample.
@@ -39,17 +43,42 @@ type delays struct {
 	means     [stepCount]time.Duration
 	hasSample [stepCount]bool
 	lag       time.Duration
+	replyLag  time.Duration // The part of lag that omits results.
 	roundTrip time.Duration // The recent minimum delay of a pong.
 	lateUntil time.Duration // See latePenalty.
 	isLate    bool          // See minLateDelay.
 	isSilent  bool          // It owes a pong or stamp, and has sent nothing for hedgeLag.
+	isSuspect bool          // See minSuspectLag.
 	isSlow    bool          // A mean is too high.
 	isLagging bool          // The node says so.
 }
 
 func (d *delays) isStalled() bool { return d.lag >= avoidLag }
 func (d *delays) isOverdue() bool { return d.lag >= hedgeLag }
-func (d *delays) isAvoided() bool { return d.isStalled() || d.isSlow || d.isLagging }
+func (d *delays) isAvoided() bool { return d.isStalled() || d.isSuspect || d.isSlow || d.isLagging }
+
+// briefStalls holds the longest reply lags that ended before hedgeLag, in this and the previous half of briefStallMemory.
+type briefStalls struct {
+	current, previous time.Duration
+	rotatedAt         time.Duration
+}
+
+func (b *briefStalls) expireLags(now time.Duration) {
+	if elapsed := now - b.rotatedAt; elapsed >= briefStallMemory {
+		*b = briefStalls{rotatedAt: now}
+	} else if elapsed >= briefStallMemory/2 {
+		*b = briefStalls{previous: b.current, rotatedAt: now}
+	}
+}
+
+func (b *briefStalls) getSuspectLag() time.Duration {
+	return min(minSuspectLag+max(b.current, b.previous)*3/2, hedgeLag)
+}
+
+// repliesLate reports whether the pongs or stamps of e are late, now or on average. Unlike late results, that is the node's own delay.
+func (e *endpoint) repliesLate() bool {
+	return e.isSuspect || e.replyLag >= avoidLag || e.exceedsMean(stepPong) || e.exceedsMean(stepStamp)
+}
 
 func (d *delays) addSample(step step, sample time.Duration) {
 	if sample = max(sample, 0); d.hasSample[step] {
@@ -102,16 +131,17 @@ func (r *region) updateReferences(members []*endpoint) {
 // updateSlowness sets e.isSlow, which stays set until the means are well within
 // their limits.
 func (e *endpoint) updateSlowness() {
-	wasSlow := e.isSlow
-	e.isSlow = false
-	for step := range stepCount {
-		reference := e.region.references[step]
-		tolerance := reference - e.region.getDistance(step) + slowMargins[step]
-		if wasSlow {
-			tolerance /= 2
-		}
-		e.isSlow = e.isSlow || e.means[step] > reference+tolerance
+	e.isSlow = e.exceedsMean(stepPong) || e.exceedsMean(stepStamp) || e.exceedsMean(stepResult)
+}
+
+// exceedsMean reports whether the mean of step is above its limit, which is lower while e is slow.
+func (e *endpoint) exceedsMean(step step) bool {
+	reference := e.region.references[step]
+	tolerance := reference - e.region.getDistance(step) + slowMargins[step]
+	if e.isSlow {
+		tolerance /= 2
 	}
+	return e.means[step] > reference+tolerance
 }
 
 // measureLag updates the lag of e as of a time. A late result counts only while no
@@ -127,10 +157,18 @@ func (c *Client) measureLag(e *endpoint, at time.Duration) {
 	if next := e.findNextResult(); next != nil && next.isStamped {
 		waits[stepResult] = at - next.dueAt
 	}
-	e.lag, e.isLate, e.isSilent = 0, false, false
+	previousLag := e.replyLag
+	e.lag, e.replyLag, e.isLate = 0, 0, false
 	for step := range stepCount {
 		lag := waits[step] - e.region.getAllowedWait(step)
 		e.lag, e.isLate = max(e.lag, lag), e.isLate || c.isLateDelay(e, step, waits[step])
-		e.isSilent = e.isSilent || step != stepResult && min(lag, at-e.lastHeardAt) >= hedgeLag
+		if step != stepResult {
+			e.replyLag = max(e.replyLag, lag)
+		}
 	}
+	if e.replyLag < previousLag && previousLag < hedgeLag {
+		c.briefStalls.current = max(c.briefStalls.current, previousLag)
+	}
+	e.isSuspect = e.replyLag >= c.briefStalls.getSuspectLag() && max(waits[stepPong], waits[stepStamp]) >= maxUsualReplyWait
+	e.isSilent = min(e.replyLag, at-e.lastHeardAt) >= hedgeLag
 }

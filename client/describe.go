@@ -3,6 +3,7 @@ package client
 import (
 	"fmt"
 	"strconv"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -15,8 +16,7 @@ func (t *Txn) DescribeFailure(result *Result) string {
 	case FailureNone:
 		return ""
 	case FailureCondition:
-		condition := t.Conditions[index]
-		return fmt.Sprintf("condition %d is false: %q %s, expected %s", index, condition.Key, describeState(condition, result), describeExpectation(condition))
+		return fmt.Sprintf("condition %d is false: %s", index, describeCondition(t.Conditions[index], result))
 	case FailureNotInteger:
 		return fmt.Sprintf("operation %d adds to %q, whose value is not an integer", index, t.Operations[index].Key)
 	case FailureOverflow:
@@ -28,9 +28,31 @@ func (t *Txn) DescribeFailure(result *Result) string {
 	case FailureReadTooLarge:
 		return fmt.Sprintf("the values read exceed the limit of %d bytes, or the response that of %d bytes (%d if the transaction writes)",
 			txn.MaxReadBytes, txn.MaxResponseBytes, txn.MaxWriteResponseBytes)
+	case FailureTooManyKeys:
+		return fmt.Sprintf("operation %d deletes the prefix %q, which exceeds the limit of %d keys per transaction or %d bytes of key text; delete it in parts, with a limit",
+			index, t.Operations[index].Key, txn.MaxDeletedKeys, txn.MaxScanBytes)
 	}
 	return fmt.Sprintf("failure %d at index %d", result.Failure, index)
 }
+
+func describeCondition(condition Condition, result *Result) string {
+	commitTime := result.Position.GetCommitTime()
+	switch condition.Kind {
+	case ConditionBefore:
+		return fmt.Sprintf("the commit time is %s, expected one before %s", formatTime(commitTime), formatTime(time.UnixMicro(condition.Integer)))
+	case ConditionNotBefore:
+		return fmt.Sprintf("the commit time is %s, expected %s or later", formatTime(commitTime), formatTime(time.UnixMicro(condition.Integer)))
+	case ConditionBeforeValue:
+		return fmt.Sprintf("%q %s, expected an integer above the commit time, %d", condition.Key, describeState(condition, result), commitTime.UnixMicro())
+	case ConditionNotBeforeValue:
+		return fmt.Sprintf("%q %s, expected an integer of at most the commit time, %d", condition.Key, describeState(condition, result), commitTime.UnixMicro())
+	case ConditionCountAtMost:
+		return fmt.Sprintf("more than %d keys have the prefix %q", condition.Integer, condition.Key)
+	}
+	return fmt.Sprintf("%q %s, expected %s", condition.Key, describeState(condition, result), describeExpectation(condition))
+}
+
+func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
 
 func describeState(condition Condition, result *Result) string {
 	var version uint64

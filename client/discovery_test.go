@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -179,4 +180,43 @@ func TestLargeAndSmallCallsUseTheSameCluster(t *testing.T) {
 			require.Eventually(t, func() bool { return tryPut(0) && tryPut(largeBytes) }, 30*time.Second, time.Millisecond)
 		})
 	}
+}
+
+// growingNode names the nodes that a test adds to its cluster, or removes from it.
+type growingNode struct {
+	apitest.Backend
+	added, removed atomic.Pointer[[]string]
+}
+
+func (n *growingNode) GetIdentity() api.Identity {
+	return api.Identity{Name: "a", StandbyName: "a", ClusterID: "id", AddedAddresses: *n.added.Load(), RemovedAddresses: *n.removed.Load()}
+}
+
+func TestClientUsesAddedNodesAndForgetsRemovedOnes(t *testing.T) {
+	var addedCallCount atomic.Int32
+	added := apitest.StartServer(t, apitest.Listen(t), &apitest.Backend{Identity: api.Identity{Name: "b", StandbyName: "b", ClusterID: "id"}, Handle: func(call txn.Call) {
+		addedCallCount.Add(1)
+		apitest.CommitCall(call)
+	}})
+	const removedAddress = "removed:1"
+	first := &growingNode{Backend: apitest.Backend{Handle: apitest.CommitCall}}
+	first.added.Store(new([]string))
+	first.removed.Store(new([]string))
+	listed := apitest.StartServer(t, apitest.Listen(t), first)
+	c := connectClient(t, client.Options{Endpoints: []string{listed.Address, removedAddress}, Dialer: func(ctx context.Context, address string) (net.Conn, error) {
+		if address == removedAddress {
+			return nil, syscall.ECONNREFUSED
+		}
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}})
+	commitUntil := func(description string, condition func() bool) {
+		require.Eventually(t, func() bool {
+			_, err := c.Put(t.Context(), "key", nil)
+			return err == nil && condition()
+		}, time.Minute, time.Millisecond, description)
+	}
+	first.removed.Store(&[]string{removedAddress})
+	first.added.Store(&[]string{added.Address})
+	commitUntil("a call to the added node", func() bool { return addedCallCount.Load() > 0 })
+	commitUntil("the end of the removed endpoint", func() bool { return !slices.Contains(client.ListEndpointAddresses(c), removedAddress) })
 }

@@ -29,22 +29,28 @@ type outgoingCall struct {
 	timeout time.Duration // What remains of Options.AttemptTimeout.
 }
 
-// endpoint is one node. Client.mutex guards all but its first five fields.
+// endpoint is one node. Client.mutex guards the fields from isDiscovered on.
 type endpoint struct {
 	address      string
 	isFallback   bool
 	senderSignal chan struct{}
+	redialSignal chan struct{} // Ends the backoff; see requestRedial.
+	// handshakeTimeoutCount counts the consecutive sessions that got no first message in time.
+	handshakeTimeoutCount atomic.Int32
 	// receivingCount counts the streams that handle a message, during which they read none.
 	receivingCount atomic.Int32
 	// lastReadAt is the time.Duration at which bytes last arrived, even of an incomplete message.
 	lastReadAt atomic.Int64
 
-	// isDiscovered marks a standby that Options.Endpoints does not list.
-	isDiscovered bool
+	// isDiscovered marks a node that Options does not list: a standby, a replica in another region, or, with
+	// isAdded, the node of a group that was added after init.
+	isDiscovered, isAdded bool
 	// mayHaveMoved is set from the reset of a listed endpoint's session until the next one opens or fails to.
 	mayHaveMoved  bool
 	connectionErr error
-	region        *region // Nil until the first connection.
+	// requestCountAtFailure is Client.requestCount at the end of the last session or dial.
+	requestCountAtFailure int
+	region                *region // Nil until the first connection.
 	connectionState
 
 	unreportedLatencies []apicodec.Latency
@@ -74,7 +80,7 @@ type connectionState struct {
 }
 
 func newEndpoint(address string, isFallback bool) *endpoint {
-	return &endpoint{address: address, isFallback: isFallback, senderSignal: make(chan struct{}, 1)}
+	return &endpoint{address: address, isFallback: isFallback, senderSignal: make(chan struct{}, 1), redialSignal: make(chan struct{}, 1)}
 }
 
 // selectEndpoint returns the connected endpoint that should get call next, does not
@@ -95,7 +101,7 @@ func (c *Client) selectEndpoint(call *call, filter func(*endpoint) bool, now tim
 		}
 		cost := convertToBit(!e.isUsable(now))*len(c.regions) + e.region.rank
 		for _, isAvoided := range [...]bool{
-			e.isOverdue(), e == call.lastEndpoint, now < e.penalizedUntil, e.isLagging, e.isStalled(), e.isSlow, e.isDiscovered,
+			e.isSilent, e.repliesLate(), e.isOverdue(), e == call.lastEndpoint, now < e.penalizedUntil, e.isLagging, e.isStalled(), e.isSlow, e.isSecondary(),
 		} {
 			cost = 2*cost + convertToBit(isAvoided)
 		}
@@ -139,7 +145,10 @@ func (c *Client) takeUnsent(e *endpoint, batch []outgoingCall, now time.Duration
 		if next == nil {
 			break
 		}
-		encoded := apicodec.Call{Tag: e.unsentTag, Hedge: next.isHedge, Request: next.call.body, ReportsLatency: next.call.reportsLatency || next.isHedge}
+		encoded := apicodec.Call{
+			Tag: e.unsentTag, Hedge: next.isHedge, IsOriginalStamped: next.isOriginalStamped, Request: next.call.body,
+			ReportsLatency: next.call.reportsLatency || next.isHedge,
+		}
 		batch = append(batch, outgoingCall{encoded, next.call.RequestID, next.startedAt + c.options.AttemptTimeout - now})
 		byteCount += len(encoded.Request) + callOverheadBytes
 		e.bytesAfterPing += len(encoded.Request)

@@ -10,18 +10,23 @@ const (
 	// The burst covers the outstanding requests of a node at 50,000 per second.
 	hedgeTokensPerRequest = 0.1
 	maxHedgeTokens        = 10000
+	// A node that still runs broadcastTime after an acknowledgement has sent that attempt to the replicas, or stamped another.
+	broadcastTime = 15 * time.Millisecond
 )
 
 // hedgeAttempts sends calls of e, which is overdue or has lost its connection, to
 // a second node. A write that e has stamped waits until its result is due, because
 // e may yet recover and the standby has no result before that. Any other call
-// needs a new attempt, so it cannot wait. Nor can any if only other regions are left.
+// needs a new attempt, so it cannot wait. Nor can one whose stamp is the last message
+// of e, which may have stopped before the broadcast, or any if only other regions are left.
 func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 	needsHedge := func(a *attempt) bool { return a.call != nil && !a.isHedged && !a.call.isFinished }
-	// While e works, whatever delays its results would delay those of a farther region too. Without
-	// a connection the alternative is a retry, which gets no copy of a result, so a stalled node will do.
+	// While e works, whatever delays its results would delay those of a farther region too. If it is
+	// silent or replies late, a node whose results are late will do: they may be late for the same reason. Without a connection the
+	// alternative is a retry, which gets no copy of a result, so any will do.
 	isCandidate := func(other *endpoint) bool {
-		return other.isUsable(now) && (!other.isStalled() || !e.isConnected) && (other.region.rank <= e.region.rank || e.isSilent || !e.isUsable(now))
+		return other.isUsable(now) && (!other.isStalled() || e.isSilent && !other.isSilent || e.repliesLate() && !other.repliesLate() || !e.isConnected) &&
+			(other.region.rank <= e.region.rank || e.isSilent || !e.isUsable(now))
 	}
 	if e.findAttempt(&e.unhedgedTag, needsHedge) == nil || !slices.ContainsFunc(c.endpoints, isCandidate) {
 		return
@@ -34,13 +39,20 @@ func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 		if !needsHedge(original) || !slices.Contains(call.outstanding[:], nil) {
 			continue
 		}
+		mayBeUnsent := !original.isStamped || e.isSuspect && e.lastHeardAt-original.stampedAt < tickInterval
+		if !mayBeUnsent && e.isConnected && !e.isStalled() { // The node is only suspect.
+			continue
+		}
 		hasCopy := (original.isStamped || original.isHedge) && !call.isReadOnly
-		if hasCopy && !original.isHedge && mayWait && original.dueAt > now {
+		if hasCopy && !original.isHedge && mayWait && !mayBeUnsent && original.dueAt > now {
 			continue
 		}
 		target := c.selectHedgeTarget(call, standbys, hasCopy, isCandidate, now)
 		if target == nil {
 			continue
+		}
+		if replica := c.findReplica(e, target.region); hasCopy && replica != nil && isCandidate(replica) && !slices.Contains(call.outstanding[:], replica) {
+			target = replica
 		}
 		if e.isConnected && !target.region.isRemote() && !c.confirmEndpoint(target, now) {
 			return
@@ -49,7 +61,10 @@ func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 		if original.isHedged = true; call.HedgeDelay == 0 {
 			call.HedgeDelay = now - call.submittedAt
 		}
-		c.enqueueCall(target, call, slices.Contains(standbys[:], target), now)
+		isStandby := slices.Contains(standbys[:], target)
+		isOriginalStamped := isStandby && hasCopy && original.isStamped && e.lastHeardAt-original.stampedAt >= broadcastTime
+		c.enqueueCall(target, call, isStandby || hasCopy && target.isReplicaOf(e), now)
+		target.attempts[len(target.attempts)-1].isOriginalStamped = isOriginalStamped
 	}
 }
 
@@ -58,16 +73,19 @@ func (c *Client) hedgeAttempts(e *endpoint, now time.Duration) {
 // than starting over if hasCopy. The request ID prevents a second effect.
 func (c *Client) selectHedgeTarget(call *call, standbys [2]*endpoint, hasCopy bool, isCandidate func(*endpoint) bool, now time.Duration) *endpoint {
 	var slowStandby *endpoint
+	hasLateStandby := false
 	for _, standby := range standbys {
 		switch {
-		case standby == nil || !isCandidate(standby) || standby == call.lastEndpoint || slices.Contains(call.outstanding[:], standby):
+		case standby == nil || standby == call.lastEndpoint || slices.Contains(call.outstanding[:], standby):
+		case !isCandidate(standby):
+			hasLateStandby = hasLateStandby || standby.isUsable(now) && !standby.repliesLate()
 		case !standby.isAvoided():
 			return standby
 		case hasCopy && slowStandby == nil:
 			slowStandby = standby
 		}
 	}
-	if slowStandby != nil {
+	if slowStandby != nil || hasCopy && hasLateStandby { // Whatever delays the results of both nodes would delay a new attempt.
 		return slowStandby
 	}
 	return c.selectEndpoint(call, isCandidate, now)
@@ -90,6 +108,21 @@ func (c *Client) findStandbys(e *endpoint) (standbys [2]*endpoint) {
 		standbys[1] = c.findStandby(standbys[0])
 	}
 	return standbys
+}
+
+// findReplica returns the connected endpoint in r that is another replica of the group of e, or nil.
+// It gets copies of the results of e while no standby of e is healthy.
+func (c *Client) findReplica(e *endpoint, r *region) *endpoint {
+	for _, other := range c.endpoints {
+		if other.isConnected && other.region == r && other.isReplicaOf(e) {
+			return other
+		}
+	}
+	return nil
+}
+
+func (e *endpoint) isReplicaOf(other *endpoint) bool {
+	return e.node.Region != other.node.Region && e.node.Group == other.node.Group && len(e.node.ReplicaAddresses) > 0
 }
 
 // findStandby returns the connected endpoint of the standby of e, or nil.

@@ -118,6 +118,7 @@ func TestLaggingStandbyGetsOnlyHedgesThatItHasACopyFor(t *testing.T) {
 	}
 	region.submitWrite()
 	region.advanceTime(3 * tickInterval)
+	region.sendMessage(0, apicodec.Header{}) // The node has had time to broadcast that write.
 	region.currentIndex, region.nodes[0].isPaused = 0, true
 	region.submitWrite()
 	region.advanceTime(testLatency / 2)

@@ -43,10 +43,10 @@ func (c *Client) selectClient(call *call, transaction *Txn) *Client {
 	}
 	if *selected == nil {
 		large := createClient(c.options)
-		large.totals, large.cluster = c.totals, c.cluster
+		large.totals, large.cluster, large.dialer = c.totals, c.cluster, c.dialer
 		for _, e := range c.endpoints { // A discovered one may be the only node that runs.
 			copied := newEndpoint(e.address, e.isFallback)
-			copied.isDiscovered, copied.mayHaveMoved = e.isDiscovered, e.mayHaveMoved
+			copied.isDiscovered, copied.isAdded, copied.mayHaveMoved = e.isDiscovered, e.isAdded, e.mayHaveMoved
 			large.endpoints = append(large.endpoints, copied)
 		}
 		large.startGoroutines()

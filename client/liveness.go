@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 )
 
-// maxTransferTimePerByte is the slowest rate that a node accepts: 5 s per MiB.
-const maxTransferTimePerByte = 5 * time.Second / (1 << 20)
+// maxTransferTimePerByte, with connectionTimeout, gives a value of 1 MiB the 10 s that a node allows for its transfer.
+const maxTransferTimePerByte = 7 * time.Second / (1 << 20)
 
 // getPongTimeout adds the transfer time of the calls ahead of the ping to connectionTimeout,
 // up to Options.AttemptTimeout. Socket buffers and proxies hide the progress of that transfer.

@@ -13,10 +13,10 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// throttledConn takes 4 s per MiB in each direction.
+// throttledConn transfers 1 Mbit/s in each direction.
 type throttledConn struct{ net.Conn }
 
-const throttledTimePerByte = 4 * time.Second / (1 << 20)
+const throttledTimePerByte = 8 * time.Second / 1e6
 
 func (c throttledConn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)

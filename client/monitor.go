@@ -18,7 +18,7 @@ const (
 	// node or a dead connection and refreshes the cluster time.
 	busyPingInterval = 250 * time.Millisecond
 	idlePingInterval = 10 * time.Second
-	// connectionTimeout bounds the opening of a stream and the wait for a pong while no message is in transit.
+	// connectionTimeout bounds a TCP connect, the first handshake, and the wait for a pong while no message is in transit.
 	connectionTimeout = 3 * time.Second
 )
 
@@ -52,17 +52,20 @@ func (c *Client) runTick(now time.Duration) time.Duration {
 	c.isMonitorIdle = false
 	c.updateRegions()
 	c.addStreams(now)
+	c.discoverReplicas()
+	c.briefStalls.expireLags(now)
+	// After a late tick, lag is measured as of the previous one: if this process
+	// was not running, the receivers have had no time to read what has arrived.
+	measuredAt := now
+	if now-c.lastTickAt >= 2*tickInterval {
+		measuredAt = c.lastTickAt
+	}
 	for _, e := range c.endpoints {
 		if !e.isConnected {
 			continue
 		}
-		// Lag is measured as of the previous tick. If this process was not running
-		// before that, the receivers have since had time to read what had arrived.
 		if e.receivingCount.Load() == 0 {
-			wasBrief := e.isStalled() && !e.isOverdue()
-			if c.measureLag(e, c.lastTickAt); wasBrief && !e.isStalled() {
-				c.briefStallsUntil = now + briefStallMemory
-			}
+			c.measureLag(e, measuredAt)
 		}
 		e.updateSlowness()
 	}
@@ -70,6 +73,8 @@ func (c *Client) runTick(now time.Duration) time.Duration {
 	for _, e := range c.endpoints {
 		if e.isConnected {
 			c.checkEndpoint(e, now)
+		} else {
+			c.requestRedial(e, now)
 		}
 	}
 	for len(c.retries) > 0 && c.retries[0].retryAt <= now {
@@ -124,7 +129,7 @@ func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
 	if maxStartedAt := now - c.options.AttemptTimeout; len(e.attempts) > 0 && e.attempts[0].startedAt <= maxStartedAt {
 		c.endAttempts(e, maxStartedAt, fmt.Sprintf("no reply from %s within %v", e.address, c.options.AttemptTimeout), now)
 	}
-	if (e.isOverdue() || e.isStalled() && now >= c.briefStallsUntil) && !c.options.DisableHedging {
+	if (e.isOverdue() || e.isSuspect) && !c.options.DisableHedging {
 		c.hedgeAttempts(e, now)
 	}
 	switch quietTime := now - max(e.lastPingAt, e.lastHeardAt); {
@@ -133,7 +138,7 @@ func (c *Client) checkEndpoint(e *endpoint, now time.Duration) {
 	case quietTime >= idlePingInterval, e.outstandingCount > 0 && min(quietTime, now-e.attempts[0].startedAt) >= busyPingInterval,
 		e.isUnavailable && c.inFlightCount > 0 && quietTime >= busyPingInterval:
 		e.sendPing(c.requestCount, now)
-	case e.isAvoided() || e.isDiscovered:
+	case e.isAvoided() || e.isSecondary() && !e.isFallback:
 		c.probeEndpoint(e, minProbeInterval, now)
 	case e.region.isRemote():
 		c.probeEndpoint(e, busyPingInterval, now)

@@ -9,7 +9,10 @@ import (
 
 // Get returns key with its value and version. The version is 0 if key is absent.
 func (c *Client) Get(ctx context.Context, key string) (Row, error) {
-	rows, err := c.GetMany(ctx, key)
+	return getFirstRow(c.GetMany(ctx, key))
+}
+
+func getFirstRow(rows []Row, err error) (Row, error) {
 	if err != nil {
 		return Row{}, err
 	}
@@ -19,7 +22,11 @@ func (c *Client) Get(ctx context.Context, key string) (Row, error) {
 // GetMany reads keys in one transaction and returns one Row for each, in order.
 // The version of an absent key is 0.
 func (c *Client) GetMany(ctx context.Context, keys ...string) ([]Row, error) {
-	transaction := NewTxn()
+	return c.getRows(ctx, nil, keys)
+}
+
+func (c *Client) getRows(ctx context.Context, snapshot *Snapshot, keys []string) ([]Row, error) {
+	transaction := &Txn{Snapshot: snapshot}
 	for _, key := range keys {
 		transaction.Get(key)
 	}
@@ -61,19 +68,40 @@ func (c *Client) Delete(ctx context.Context, key string) (bool, error) {
 // pageSize rows (0 selects 1,000) is one transaction, so rows of different pages
 // are not one snapshot. An error ends the iteration.
 func (c *Client) Scan(ctx context.Context, prefix, startAfter string, pageSize int) iter.Seq2[Row, error] {
+	return c.ScanRange(ctx, Range{Prefix: prefix, StartAfter: startAfter, Limit: pageSize})
+}
+
+// ScanRange is Scan for all rows of r, whose Limit is the page size.
+func (c *Client) ScanRange(ctx context.Context, r Range) iter.Seq2[Row, error] {
+	return c.scanRows(ctx, nil, r)
+}
+
+func (c *Client) scanRows(ctx context.Context, snapshot *Snapshot, r Range) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		for lastKey, hasMore := startAfter, true; hasMore; {
-			result, err := c.commitUnconditional(ctx, NewTxn().Scan(prefix, lastKey, pageSize))
+		var position Position
+		for remaining, hasMore := r, true; hasMore; {
+			transaction := NewTxn().ScanRange(remaining)
+			if snapshot != nil {
+				if transaction.UseSnapshot(*snapshot); !position.IsZero() {
+					transaction.Snapshot.MinPosition = position
+				}
+			}
+			result, err := c.commitUnconditional(ctx, transaction)
 			if err != nil {
 				yield(Row{}, err)
 				return
 			}
+			position = result.Position
 			page := &result.Operations[0]
 			for _, row := range page.Rows {
 				if !yield(row, nil) {
 					return
 				}
-				lastKey = row.Key
+				if r.Reverse {
+					remaining.EndBefore = row.Key
+				} else {
+					remaining.StartAfter = row.Key
+				}
 			}
 			hasMore = page.More
 		}

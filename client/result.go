@@ -18,6 +18,7 @@ const (
 	FailureSourceAbsent         // Move from an absent key.
 	FailureTargetExists         // Move to an existing key.
 	FailureReadTooLarge         // The values read, or the response, exceed their limit.
+	FailureTooManyKeys          // DeletePrefix would remove more keys than one transaction may.
 )
 
 // Row is a key with its value and version.
@@ -36,11 +37,13 @@ type KeyVersion struct {
 
 // OperationResult is the output of one operation.
 type OperationResult struct {
-	Found   bool   // Get: the key exists.
-	Value   []byte // Get.
-	Integer int64  // Add: the sum.
-	Rows    []Row  // Scan, in key order.
-	More    bool   // Scan: further keys with the prefix exist.
+	Found        bool   // Get: the key exists.
+	More         bool   // Scan, DeleteFirst: further keys in the range exist.
+	Value        []byte // Get.
+	Integer      int64  // Add: the sum.
+	Rows         []Row  // Scan, in key order.
+	Key          string // Append: the key that was set. DeleteFirst with More: the last key that was removed.
+	DeletedCount int    // DeletePrefix, DeleteFirst.
 }
 
 // Trace is the server's breakdown of the latency of the attempt that produced a Result.
@@ -84,6 +87,11 @@ type Result struct {
 	Versions []KeyVersion
 	// Operations has one element per operation, or none after a failure.
 	Operations []OperationResult
+	// Position is set for reads and failures too, and every retry of a write returns the same.
+	// It is zero only for the retry of a write that a release without positions has stored.
+	Position Position
+	// Staleness is the age of the state that a read with a Snapshot has seen, when the node received it.
+	Staleness time.Duration
 	Delivery
 	Trace Trace
 }
@@ -103,6 +111,8 @@ const (
 	CodeUnknown                               // Timeout, cancellation or broken connection.
 	CodeExpired                               // The ID is older than the cluster's request window.
 	CodePermissionDenied                      // The certificate's role is read-only.
+	CodeFrozen                                // The cluster refuses writes until an operator unfreezes it.
+	CodeTooStale                              // The region cannot meet the bounds of a Snapshot.
 )
 
 // Every *Error matches exactly one of these in errors.Is.
@@ -124,6 +134,8 @@ type Error struct {
 	OutcomeUnknown bool
 	// RetryAfter is the delay that the server asked for, if any.
 	RetryAfter time.Duration
+	// Staleness is, with CodeTooStale, the age of the state that the region could have read.
+	Staleness time.Duration
 	Delivery
 	cause error
 }
@@ -145,6 +157,7 @@ func (e *Error) Is(target error) bool {
 
 // IsRetryable reports whether another commit of the transaction could succeed.
 // If the outcome is unknown, that commit must have the same request ID.
+// It is false for CodeFrozen, which only an operator ends.
 func (e *Error) IsRetryable() bool { return isRetryableCode(e.Code) && e.cause != ErrClosed }
 
 func isRetryableCode(code ErrorCode) bool {

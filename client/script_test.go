@@ -94,7 +94,7 @@ func newScriptedClient(t require.TestingT, nodes []scriptedNode, options Options
 func (r *scriptedRegion) runLocked(step func()) {
 	r.mutex.Lock()
 	step()
-	for i, e := range r.endpoints {
+	for i, e := range r.endpoints[:len(r.nodes)] {
 		select {
 		case <-e.senderSignal:
 			r.runSenderStep(e, &r.nodes[i])
@@ -171,7 +171,7 @@ func (r *scriptedRegion) advanceTime(duration time.Duration) {
 	for range duration / time.Millisecond {
 		r.now += time.Millisecond
 		r.runMonitorStep()
-		for i, e := range r.endpoints {
+		for i, e := range r.endpoints[:len(r.nodes)] {
 			if r.deliverMessages(i); e.isConnected && !r.nodes[i].isPaused {
 				r.runNode(i)
 			}

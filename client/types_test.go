@@ -3,6 +3,7 @@ package client
 import (
 	"encoding/json"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ import (
 func requirePrefix(t *testing.T, prefix, whole reflect.Type) {
 	for index := range prefix.NumField() {
 		a, b := prefix.Field(index), whole.Field(index)
-		require.Equal(t, []any{a.Name, a.Offset}, []any{b.Name, b.Offset}, "field %d of %v and %v", index, prefix, whole)
+		require.Equal(t, []any{strings.ToLower(a.Name), a.Offset}, []any{strings.ToLower(b.Name), b.Offset}, "field %d of %v and %v", index, prefix, whole)
 		requireSameLayout(t, a.Type, b.Type)
 	}
 }
@@ -38,12 +39,14 @@ func TestPublicTypesHaveTheLayoutOfTheInternalOnes(t *testing.T) {
 	requirePrefix(t, reflect.TypeFor[Trace](), reflect.TypeFor[txn.Trace]())
 	for public, internal := range map[any]any{
 		ConditionExists: txn.Exists, ConditionAbsent: txn.Absent, ConditionValue: txn.ValueEquals, ConditionVersion: txn.VersionEquals,
-		ConditionAtLeast: txn.IntegerAtLeast, ConditionAtMost: txn.IntegerAtMost,
+		ConditionAtLeast: txn.IntegerAtLeast, ConditionAtMost: txn.IntegerAtMost, ConditionBefore: txn.CommitBefore, ConditionNotBefore: txn.CommitNotBefore,
+		ConditionBeforeValue: txn.CommitBeforeValue, ConditionNotBeforeValue: txn.CommitNotBeforeValue, ConditionCountAtMost: txn.CountAtMost,
 		OperationGet: txn.Get, OperationScan: txn.Scan, OperationPut: txn.Put, OperationDelete: txn.Delete, OperationAdd: txn.Add, OperationMove: txn.Move,
+		OperationDeletePrefix: txn.DeletePrefix, FailureTooManyKeys: txn.FailureTooManyKeys,
 		FailureNone: txn.FailureNone, FailureCondition: txn.FailureCondition, FailureNotInteger: txn.FailureNotInteger, FailureOverflow: txn.FailureOverflow,
 		FailureSourceAbsent: txn.FailureSourceAbsent, FailureTargetExists: txn.FailureTargetExists, FailureReadTooLarge: txn.FailureReadTooLarge,
 		CodeInvalid: txn.CodeInvalid, CodeOverloaded: txn.CodeOverloaded, CodeUnavailable: txn.CodeUnavailable, CodeIDReused: txn.CodeIDReused,
-		CodeUnknown: txn.CodeUnknown, CodeExpired: txn.CodeExpired, CodePermissionDenied: apicodec.CodePermissionDenied,
+		CodeUnknown: txn.CodeUnknown, CodeExpired: txn.CodeExpired, CodePermissionDenied: apicodec.CodePermissionDenied, CodeTooStale: txn.CodeTooStale,
 	} {
 		require.EqualValues(t, internal, public)
 	}

@@ -6,6 +6,16 @@ evaluation_interval: 1m
 tests:
   - interval: 1m
     input_series:
+      - {series: 'forestamp_needs_attestation{job="forestamp", instance="a0"}', values: '0 1 0 1 1'}
+    promql_expr_test:
+      - eval_time: 2m
+        expr: count by (instance) (ALERTS{alertstate="firing", alertname="ForestampGroupNeedsAttestation"})
+        exp_samples: []
+      - eval_time: 4m
+        expr: count by (instance) (ALERTS{alertstate="firing", alertname="ForestampGroupNeedsAttestation"})
+        exp_samples: [{labels: '{instance="a0"}', value: 1}]
+  - interval: 1m
+    input_series:
       - {series: 'up{job="forestamp", instance="a0"}', values: '1+0x39 0+0x40'}
       - {series: 'forestamp_node_info{job="forestamp", instance="a0", group="0"}', values: '1+0x39 stale'}
       - {series: 'forestamp_voting{job="forestamp", instance="a0"}', values: '1+0x39 stale'}

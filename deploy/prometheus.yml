@@ -1,6 +1,6 @@
 # Example scrape configuration for cluster.toml. The certificate comes from
 # "forestamp cert client prometheus".
-rule_files: [alerts.yml]
+rule_files: [alerts.yml, archive_alerts.yml]
 scrape_configs:
   - job_name: forestamp
     scrape_interval: 15s
@@ -20,3 +20,8 @@ scrape_configs:
         labels: {region: sa}
       - targets: ["ap-0.forestamp.example:7600", "ap-1.forestamp.example:7600"]
         labels: {region: ap}
+  # Without "forestamp archive run --listen-http :7610", remove this job and archive_alerts.yml.
+  - job_name: forestamp-archive
+    scrape_interval: 15s
+    static_configs:
+      - targets: ["archiver.forestamp.example:7610"]

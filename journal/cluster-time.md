@@ -92,7 +92,7 @@ That left the stepped base clock as a vote. With three regions and one down it i
 A node cannot tell a step from a pause, so after any gap of 2 s it takes a new boot ID, which voids the measurements at both ends of each
 link, and withholds its base clock until it has compared it with its peers'. It then has the right time after about one round trip.
 
-A step below 2 s was not detected until [later](bug-monotonic_step_amplified.md). Without that, the node is ahead for up to 4 s, and then slews the last 250 ms at 2%. If it is the only source of
+A step below 2 s was not detected until [later](bugs/monotonic_step_amplified.md). Without that, the node is ahead for up to 4 s, and then slews the last 250 ms at 2%. If it is the only source of
 the reference time for a group, cluster time can move by that step. One seed in about 20,000 had two such steps adopted by a restarting
 majority, so a starting clock now ignores a single running one that is 500 ms ahead of both the decided slots and the wall clocks.
 

@@ -60,4 +60,4 @@ with their reverse. It requires readiness wherever direct links would suffice, a
 | Go directly to every node that the grid does not reach | Not built: every node would dial every dead one. |
 | Probe direct links while the grid reaches no healthy majority of a group | 8 of 100 sets fail with 3 regions and 2 groups. The reached majority included a replica that was cut off from its own group. |
 | Reached replicas also pass batches on; ready with one healthy replica per group | 5 of 180 sets fail. In four, the only reached replicas voted but were slow, for lack of a fast quorum. |
-| Ready also with any majority | In the remaining set, no neighbor of the node heard of the group at all, which looks like its outage. The test accepted that, until [a later fix](bug-ready_without_group_contact.md). |
+| Ready also with any majority | In the remaining set, no neighbor of the node heard of the group at all, which looks like its outage. The test accepted that, until [a later fix](bugs/ready_without_group_contact.md). |

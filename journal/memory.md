@@ -153,3 +153,10 @@ that in the handler was rejected, because the trailers of a unary call would the
 - Catch-up transfers whole slots. One with over 32 MiB of deferred effects, or 63 MiB in all, makes a replica that needs it copy a snapshot.
 - A value that several tasks use is charged to the one that loaded it, and to none once that one is applied. A deferred task keeps the arrays of its whole slot.
 - Writes that read large values have small responses, so admission sees them only as lag or as blocked partitions.
+
+## One table of limits
+
+The API's pools totaled 60/32 of the figure that was documented as their bound, and the feed and local reads were in no sum. `budget.Table` now has every share, and the API's option is its real total. No limit changed.
+
+With the default budget the limits add up to 613 MiB, against a heap of 352. They fit with the reserve and the loan from the row cache, unless the point index has taken that.
+To fit with a full index, the API's pools would have to be halved. That was not done: it lowers documented limits, among them those of imports and large reads, for a peak of all pools at once that no test has produced.

@@ -49,8 +49,14 @@ waits for an RCU grace period whenever a multi-threaded process doubles its desc
 and 2,048 took 28 to 36 ms each. The transport now grows the table at start, and opens descriptors outside the poller's lock. The
 figures above follow that change, and also the move to polling in [wakeups.md](wakeups.md).
 
+## A budget for copies
+
+[On 30 overloaded servers](thirty-servers.md) the tunnels of the busiest nodes lost packets. Those nodes asked for copies, and then received up to
+147 MB/s instead of 85, for 30 s. Second copies are now limited to 2 MiB/s per link, about twice the traffic of `packet_loss.toml`. The frames beyond it
+still rotate, which is the row "1 of up to 64" above, and a batch still has two routes. The gain was not measured by itself.
+
 ## Not covered
 
 All figures come from the emulator, whose losses are independent between connections. A real burst can hit both copies, which
-leave microseconds apart. Real TCP also repairs the last packets of a turn more slowly than in 1.25 round trips. Where congestion
-causes the loss, copies add to it; each connection still obeys its own congestion control.
+leave microseconds apart. Real TCP also repairs the last packets of a turn more slowly than in 1.25 round trips. Each connection
+obeys its own congestion control.

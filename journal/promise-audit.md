@@ -331,7 +331,7 @@ also short of space, and deleted the records that this replica needed. It began 
 The receiver does not check its free space, so it blocked at 45% with no free block, and was still blocked when the scenario ended 94 s later. The group kept serving.
 
 The manual states that a copy needs that space. But nothing refuses or abandons one that cannot fit, so a replica whose store takes over half of its disk needs
-an operator whenever it needs a snapshot. The same scenario passed on d323506 and 4c0ddd9 with other seeds. It was not repeated. The bug was [fixed later](bug-snapshot_without_space.md).
+an operator whenever it needs a snapshot. The same scenario passed on d323506 and 4c0ddd9 with other seeds. It was not repeated. The bug was [fixed later](bugs/snapshot_without_space.md).
 
 Also, the process of the Go client peaked at 6.1 GiB in a fivefold overload with values of 100 KB, against up to 2.6 GiB before. `MaxInFlight` limits calls, not bytes.
 
@@ -342,7 +342,7 @@ a long backup, or reshares among many groups. Those are four of the last fixes.
 
 | change | verdict |
 | --- | --- |
-| Test clusters omit the host's syncs, 8e071e4 | As strict for durability: the layer above still holds unsynced writes in memory and injects the faults. Without the vote log's sync, `TestClusterRecoversFromPowerLossOfAllNodes` and `TestPowerLossWithFullDisksLosesNoCommit` both fail, because the cluster does not recover. Only a test sets the option, through the control pipe of a child process; `forestamp server` has no such path. Less coverage: clusters without disk faults now also bypass `writebackFS` and the eviction of cached pages. |
+| Test clusters omit the host's syncs, 8e071e4 | As strict for durability: the layer above still holds unsynced writes in memory and injects the faults. Without the vote log's sync, `TestClusterRecoversFromPowerLossOfAllNodes` and `TestPowerLossWithFullDisksLosesNoCommit` both fail, because the cluster does not recover. Only a test sets the option, through the control pipe of a child process; `forestamp server` has no such path. Less coverage: clusters without disk faults now also bypass `systemFS` and the eviction of cached pages. |
 | `TestDiskUseFollowsLiveData` omits `RESERVE`, 0ddd257 | As strict as before that file existed. The limit is the same, and the file has at most 32 MiB. |
 | `TestPausedReplicaInstallsASlowSnapshot` repeats commits, 39d0621 | As strict on its subject. Commits during the faults are not repeated. |
 | `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` repeats its commit, 39d0621 | **Weaker.** That commit is not set-up: the backup must follow it before the step reaches the region, 1.5 s later. Without `GetReadSlot` in `ChooseExportSlot` the test fails 3 of 3 runs, but passes 3 of 3 if the commit is 3 s late, as after a retry. It also passes 3 of 3 if that call remains and its result is ignored. |
@@ -363,3 +363,24 @@ three groups, held every transfer acknowledged before it, and had consistent bal
 | fc8c833 | 4,566 | 11 | 5,675 | 2,954 |
 | 236bde6 | 4,615 | 18 | 6,342 | 3,041 |
 | 83e5266 | 4,263 | 17 | 5,541 | 2,684 |
+
+## Repeat on 8a994f7f
+
+A model-run check by a tester who wrote none of the code: eight runs on five regions and three groups, one shared host. Faults included pauses, crashes, lost regions and groups, partitions,
+empty, old, full and stalled disks, SIGKILL during a shutdown, and clients that read no replies. Five runs used TLS. Two had lower thresholds for flushes and index checkpoints, so that small stores wrote and loaded them.
+
+| promise | volume | result |
+| --- | --- | --- |
+| Strict serializability, atomicity, durability | 395,296 requests, 172 faults, 472 power losses of a node | Holds. The checker rejected all 18 mutated histories. |
+| At most once; "not committed" is final | 34,831 unknown outcomes, 25,462 refused writes, and 1,380 writes of 60 KiB to 1 MB from the Python client | Holds |
+| An isolated minority answers nothing | 7 partitions of regions | Holds; see the first failure below |
+| Backups are atomic and complete | 5 backups; 2 more ended with an error amid faults | Holds |
+| Recovery needs no operator | Health after each fault | Holds; at most 29 s |
+| p99.99 within 2.5 round trips | Too few calls for that quantile | Without faults, the slowest of about 2,300 calls took 1.73; see the second failure |
+
+- Two runs failed the check that an isolated region gets no response. All 443 responses were to Go clients, which had discovered fallbacks in other regions, and the driver cuts only links between nodes. None of the 1,033 direct calls
+  got one. With clients confined to their region, the same three partitions of one of those runs passed.
+- With writes of up to 1 MB on a new cluster, calls took up to 31 round trips and some failed during the first 6 to 10 s, in 3 of 3 runs without faults. The 15 nodes shared 10 or 14 cores. In the sampled run they touched 5 GB of new memory
+  meanwhile, with half of the CPU time in the kernel, and latency recovered when their resident memory stopped growing. 35f793f did the same.
+
+Not covered: the change feed, moves, clock faults, real networks and the user's rate.

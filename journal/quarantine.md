@@ -20,5 +20,5 @@ Three details came from asking how the first design could still blame or serve w
   durable; without more, that would quarantine the rebuilt node. Each store records the first slot at which it may be compared, and a
   finding applies to it only if it is from that slot or later.
 - **A copy is no evidence.** If two replicas differ and the third is rebuilt from one of them, two now agree. The same first slot excludes
-  stores that are younger than an open difference from any majority. A [later rule](bug-early_copy_outvotes_correct_replica.md) also covers records and earlier copies.
+  stores that are younger than an open difference from any majority. A [later rule](bugs/early_copy_outvotes_correct_replica.md) also covers records and earlier copies.
 - **The limit of 16 findings** could be filled by one replica that differs everywhere, and hide a second. There is now one finding per blamed store.

@@ -4,17 +4,19 @@
 
 **Problem.** Interrupt a restore, write 32 of its keys and resume: all 32 writes were overwritten, and `status` said healthy.
 
-A flag in the replicated state would need no clock, but adds a verdict to execution, records and snapshots. The phase is instead part of
-the cluster identity, like the set below, so it is durable on every node and spreads by handshake. These races shaped it:
+The phase is part of the cluster identity, like the set below, so it is durable on every node and spreads by handshake. These races shaped it:
 
 | race | remedy |
 | --- | --- |
 | A mistaken command closes a cluster in use. | A first check for keys precedes any change. |
-| A write is in flight when a node closes. | The node answers once it has no call in flight. A second check follows, and a key cancels the restore. |
-| A call timed out, or its coordinator crashed, and its stamp is still ahead. | The node also waits until its group has decided 12 s past that moment; replicas accept no stamp over 10 s ahead. This rests on cluster time, but concerns only calls that were never acknowledged. |
+| A call is in flight when a node closes, or has timed out with its stamp still ahead. | Each attempt carries the phase in which its call was admitted. Once all nodes are closed, every group's [gate](freeze.md) refuses the earlier phases. A second check follows, and a key cancels the restore. |
 | A node returns with an old disk during the round, and asks peers that it has not reached. | Each round is repeated until it changes no node. |
 | The last round reaches only some nodes, clients write there, and the command is run again. | The loaded groups are in the state, so it loads nothing. |
 | A suspended or killed command's batch arrives after another has finished. | Batches carry the restore's ID, and a phase that admits nothing precedes the opening. |
+
+Before the gates existed, each node waited until it had no call in flight and had decided 12 s past its last call without an outcome, or its
+start. That rested on cluster time. The phase costs a restored cluster one byte in each program. The gates are raised only after every node
+has the phase: otherwise the loss of the one disk that had it would leave all nodes with an epoch that the gates refuse.
 
 ## Retries across a restore
 

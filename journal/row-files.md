@@ -68,7 +68,7 @@ Cached trades (`BenchmarkTrades`) cost 40.4 µs with the first version against 2
 - The point index rounds page counts up, so a read could reach pages that a power loss had left unsynced, and report corruption. A review found it.
 - Pebble 2.1.7 panics if a manual compaction is canceled between being picked and being started.
 - With 29 million keys, a start under full load completed 2,800 trades/s in its first 15 s: reads through the ordered index compete
-  with the build. A checkpoint of the index was not tried.
+  with the build. The index is now [persisted](persistent-point-index.md).
 
 ## On ten machines
 

@@ -33,8 +33,29 @@ The tests of real processes ran repeatedly on two machines with 8 cores, one of 
 | `TestContradictedReplicaServesNothingUntilItIsRebuilt`, twice | Presumably it crashed the replicas before all had the verdict. | It waits for that first. |
 | The final checks of a memory test, once | A replica that had been healthy fell behind, and installed a snapshot during the comparison of checksums. | A comparison that a node refuses is repeated once. |
 | `TestManyClientsLeaveRoomOnTheHeap` and the test beside it, in 1 of 4 runs on 2 cores | Presumably its 10,000 clients starved the test process. | It is not parallel. |
-| `TestInvariantsHoldThroughEveryEventKind`, once | A sync on the limited disk took 5.4 s, and its load lasts 4 s. | It [omits the host's syncs](bug-weak_tests.md). |
+| `TestInvariantsHoldThroughEveryEventKind`, once | A sync on the limited disk took 5.4 s, and its load lasts 4 s. | It [omits the host's syncs](bugs/weak_tests.md). |
 | `TestSeedsDetectPlantedBugs`, in 2 of 2 runs of one mutant on 32 cores | 32 simulations had a live heap of up to 0.9 GB, with or without the mutant. With `GOGC` at 800, that exceeded the test process's limit of 8 GiB. | That process has a `GOMEMLIMIT` of half its limit. |
+
+### Races that needed a preempted goroutine
+
+CI failed `TestCanceledWriteOfTheManifestRequiresADiscard`, which had passed every repetition on an idle host. Two methods then found the failures below.
+Six copies of a test with `GOMAXPROCS=32` on 2 cores failed that one in 60 of 180 runs. A `go test -overlay` of the runtime that sleeps up to 256 ms at random locks and channel operations
+of this module missed it in 23 runs, but found most others. One process per test, in random order, ran the store's tests in 80 s on 4 cores.
+
+| test | cause | remedy |
+| --- | --- | --- |
+| `TestCanceledWriteOfTheManifestRequiresADiscard` | A flush kept its reservation after it had woken its waiter, so the rows counted twice, and the store was discarded before the test filled the disk. The first guess, a deletion of records between two measurements, was possible but not the cause. | The reservation ends with the ingestion, and both measurements share a lock. |
+| `TestSnapshotTakesTheSpaceOfRecordsOnlyIfItThenFits` | A collection, or a scan of the point index, that overlapped a flush counted its rows as garbage. The snapshot then announced too small a size. | Neither does. |
+| `TestDisksFilledDuringGroupOutageAreFreed` | A [deadlock](group-life-cycle.md#the-state-slot) of full disks. | Fixed there. |
+| `TestCloseEndsAStreamAfterItsReplies` | The sender read the call count before the closed flag, and ended a stream with a call outstanding. | It reads the flag first. |
+| `TestRedialsBackOffUntilACallWaits` | The client's pooled channel left a `synctest` bubble, which is fatal. | `Commit` makes a channel. |
+| The test of a bulk connection that outlives the primary one | An idle one is closed by design. The test passed while a delayed acknowledgment made it look busy. | It expects the closure. |
+| Three tests of the store | A background compaction freed space, added a table, or moved one to the bottom level. | They stop compactions, or repeat the observation. |
+| Seven others | They assumed no background allocation, a built point index, the order of cuts, or no stall of 10 or 250 ms. | They establish the precondition. |
+
+The store's crash tests took 88 s of CPU time with 8 threads. The whole package took 1,280 s with 32 threads on 8 contended cores, so CI gives it 8.
+On 4 threads, the planted bugs took 1,010 s of CPU time before their split in two, `simulation` 640 s, `seedtest` 630 s, `mechanismtest` 480 s and `execution` about 370 s.
+CI's concurrent first phase took 470 s on a host that gave it about 15 cores, and the two phases with servers 360 s. The servers mostly wait, but a run beside the first phase was not tried, to keep their timeouts safe.
 
 ## Result
 
@@ -84,8 +105,8 @@ Independent, model-run tests of the later fixes also reviewed the tests that tho
 | dbb585d, abe3366 | Slightly looser, as their fixes require. |
 | eff46cd: the tests of revocation imported nothing | Weaker. Restored by `TestAbandonedRequestsAreRevokedBeforeTheFirstWrite`. |
 | 646e52c: any ten writes commit during a snapshot copy, instead of all in 500 ms | Weaker. It now requires the first ten. |
-| 73809b4: a backup no longer ignores an undecided difference that names a quarantined replica | The earlier test asserted a bug, but the new ones missed [another](bug-decided_difference_fails_backups.md). |
-| 8697c04: learners get a second of uptime before they must start a generation within 100 ms | Weaker. Without it they take 599 ms, which is [the cost of that fix](bug-claim_slot_errors.md). |
+| 73809b4: a backup no longer ignores an undecided difference that names a quarantined replica | The earlier test asserted a bug, but the new ones missed [another](bugs/decided_difference_fails_backups.md). |
+| 8697c04: learners get a second of uptime before they must start a generation within 100 ms | Weaker. Without it they take 599 ms, which is [the cost of that fix](bugs/claim_slot_errors.md). |
 
 A last independent, model-run review compared all 41 test files with changed lines against 83e5266. Three weaker tests were restored: `TestRandomBlockedLinks` again forbids
 a false outage, the API's memory tests use the real wait for a message, and a restore must reject a wrong row count. Three stay weaker: the learners' uptime above, the

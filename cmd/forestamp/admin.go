@@ -37,34 +37,43 @@ func (f *connectFlags) callAdmin(endpoint string, call func(*admin.Client) error
 	return nil
 }
 
-// getClusterStatus returns the status from the first endpoint that answers.
+// getClusterStatus returns the status from the first endpoint that answers, if possible not one of a removed group.
 func (f *connectFlags) getClusterStatus(ctx context.Context) (cluster *adminv1.ClusterStatus, err error) {
 	var failures []error
+	var removedStatus *adminv1.ClusterStatus
 	for _, endpoint := range f.endpoints {
 		err := f.callAdmin(endpoint, func(client *admin.Client) (err error) {
+			admin.WaitForLookup(ctx, endpoint)
 			ctx, cancel := context.WithTimeout(ctx, clusterStatusTimeout)
 			defer cancel()
 			cluster, err = client.GetClusterStatus(ctx, &adminv1.GetClusterStatusRequest{})
 			return err
 		})
-		if err == nil {
+		if err != nil {
+			failures = append(failures, err)
+		} else if admin.IsReporterRemoved(cluster) {
+			removedStatus = cluster
+		} else {
 			return cluster, f.checkEndpointClusters(ctx, endpoint, cluster.ClusterId)
 		}
-		failures = append(failures, err)
+	}
+	if removedStatus != nil {
+		return removedStatus, nil
 	}
 	return nil, errors.Join(append(failures, errors.New(`check --endpoint and the TLS flags, or start a local cluster with "forestamp dev"`))...)
 }
 
 // checkEndpointClusters returns an error if an endpoint answers from another cluster than clusterID, that of reporter.
 func (f *connectFlags) checkEndpointClusters(ctx context.Context, reporter, clusterID string) error {
-	ctx, cancel := context.WithTimeout(ctx, clusterIDTimeout)
-	defer cancel()
 	var checks errgroup.Group
 	for _, endpoint := range f.endpoints {
 		if endpoint == reporter || clusterID == "" {
 			continue
 		}
 		checks.Go(func() error {
+			admin.WaitForLookup(ctx, endpoint)
+			ctx, cancel := context.WithTimeout(ctx, clusterIDTimeout)
+			defer cancel()
 			var node *adminv1.NodeStatus
 			_ = f.callAdmin(endpoint, func(client *admin.Client) (err error) { // A node may be down.
 				node, err = client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
@@ -88,6 +97,19 @@ func (f *connectFlags) dialMembers(clusterID string, members []*adminv1.Member) 
 	return admin.DialCluster(clusterID, members, tlsConfig)
 }
 
+// dialNode returns a client of the one node that has name.
+func (f *connectFlags) dialNode(ctx context.Context, name string) (*admin.ClusterClient, error) {
+	cluster, err := f.getClusterStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	member, err := admin.FindMember(cluster, name)
+	if err != nil {
+		return nil, err
+	}
+	return f.dialMembers(cluster.ClusterId, []*adminv1.Member{member})
+}
+
 func formatCount[T int | int64](count T, noun string) string {
 	if count != 1 {
 		noun += "s"
@@ -96,5 +118,5 @@ func formatCount[T int | int64](count T, noun string) string {
 }
 
 func describeLayout(layout topology.Layout) string {
-	return formatCount(layout.RegionCount, "region") + ", " + formatCount(layout.GroupCount, "group") + ", " + formatCount(layout.ShardCount, "shard")
+	return formatCount(layout.RegionCount, "region") + ", " + formatCount(layout.CountActiveGroups(), "group") + ", " + formatCount(layout.ShardCount, "shard")
 }

@@ -19,13 +19,15 @@ const (
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "backup DIRECTORY",
+		Use:   "backup LOCATION",
 		Short: "Copy all keys as of one slot, without stopping transactions",
 		Long: `Copy all keys as of one slot to a new or empty directory, without stopping
 transactions. The backup holds every transaction acknowledged before it began, and no
 part of any that it does not hold. Every ready replica keeps that state. It is read in
-the region of --endpoint, and from another replica if that one fails. After an
-interruption, the same command resumes the backup.`,
+the region of --endpoint, and from another replica if that one fails. A second replica
+verifies each shard. After an interruption, the same command resumes the backup.
+
+LOCATION may be s3://bucket/prefix, at the storage that AWS_ENDPOINT_URL_S3 names.`,
 		Example: `  forestamp backup /backups/monday
   slot=$(forestamp backup --prepare)                         # once
   forestamp backup /backups/monday --slot $slot --groups 0-5  # on each host, with its groups`,
@@ -43,7 +45,7 @@ interruption, the same command resumes the backup.`,
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		switch {
 		case *isPrepare == (len(arguments) == 1):
-			return errors.New("expected either a DIRECTORY or --prepare")
+			return errors.New("expected either a LOCATION or --prepare")
 		case *lease < minBackupLease || *lease > admin.MaxCutLease:
 			return fmt.Errorf("--hold is %v, expected %v to %v", *lease, minBackupLease, admin.MaxCutLease)
 		}

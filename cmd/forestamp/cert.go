@@ -181,7 +181,7 @@ func selectCertificateNodes(cluster *config.Cluster, names []string) ([]config.N
 			return nil, err
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node config.Node) bool {
+	return slices.DeleteFunc(cluster.ListNodes(), func(node config.Node) bool {
 		return len(names) > 0 && !slices.Contains(names, node.Name)
 	}), nil
 }

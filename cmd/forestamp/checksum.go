@@ -9,20 +9,24 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/forestamp/forestamp/internal/server/admin"
 )
 
 func newChecksumCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "checksum",
-		Short: "Compare the state of the replicas of every group at one slot",
-		Long: `Compare the state of the replicas of every group at one slot, without stopping
-transactions. Every node must be reachable and reads all its data. The exit code is
-0 only if the replicas are equal.`,
+		Short: "Compare the state of the replicas of every group",
+		Long: `Compare the state of the replicas of every group, shard by shard, without stopping
+transactions. Every node must be reachable and reads all its data, as fast as its disk
+allows beside the transactions. Each step of about a minute compares further shards at
+one slot. The exit code is 0 only if the replicas are equal.`,
 		Args: cobra.NoArgs,
 	}
 	connect := addConnectFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	timeout := command.Flags().Duration("timeout", 6*time.Hour, "time until all nodes must have answered")
+	timeout := command.Flags().Duration("timeout", 48*time.Hour, "time until all nodes must have answered")
+	checkpointPath := command.Flags().String("checkpoint", "", "`file` that records each step, so that an interrupted run continues; it is deleted at the end")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
@@ -35,11 +39,15 @@ transactions. Every node must be reachable and reads all its data. The exit code
 			return err
 		}
 		defer client.Close()
-		report, err := client.ComputeChecksums(ctx)
+		checkpoint, err := readChecksumCheckpoint(*checkpointPath, cluster.ClusterId)
 		if err != nil {
 			return err
 		}
-		mismatch := report.Compare()
+		report := &checkpoint.Report
+		if err := client.ContinueChecksums(ctx, report, admin.ChecksumOptions{FinishStep: checkpoint.writeFile}); err != nil {
+			return errors.Join(err, report.Compare())
+		}
+		mismatch := errors.Join(report.Compare(), checkpoint.removeFile())
 		if *isJSON {
 			return errors.Join(mismatch, json.NewEncoder(command.OutOrStdout()).Encode(report))
 		}
@@ -47,7 +55,9 @@ transactions. Every node must be reachable and reads all its data. The exit code
 		for _, replica := range report.Replicas {
 			fmt.Fprintf(text, "%d\t%s\t%s\n", replica.Group, replica.Node, replica.Checksum)
 		}
-		if mismatch == nil {
+		if mismatch == nil && report.StepCount > 1 {
+			fmt.Fprintf(text, "\nThe replicas of every group are equal at slots up to %d.\n", report.Slot)
+		} else if mismatch == nil {
 			fmt.Fprintf(text, "\nThe replicas of every group are equal at slot %d.\n", report.Slot)
 		}
 		return errors.Join(mismatch, printColumns(command.OutOrStdout(), text))

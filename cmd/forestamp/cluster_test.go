@@ -11,11 +11,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 // runBinary runs the built binary and returns its combined output and exit code.
@@ -62,8 +64,12 @@ func TestOperatorRunsProductionServers(t *testing.T) {
 	requireBinaryOutput(t, 0, "", "put", endpoint, "key", "value")
 	requireBinaryOutput(t, 0, `r2n0 +r2 +0 +healthy(?s:.*)All nodes and links are healthy`, "status", endpoint, "--wait=1m")
 	requireBinaryOutput(t, 0, "The replicas of every group are equal at slot", "checksum", endpoint)
-	requireBinaryOutput(t, 0, "Node r1n0 is drained", "drain", endpoint, "r1n0")
-	requireBinaryOutput(t, 1, `"problems":\["node r1n0 is draining"\]`, "status", endpoint, "--json")
+	requireBinaryOutput(t, 0, "Node r1n0 is drained", "drain", endpoint, "r1n0", "--wait=1m")
+	require.EventuallyWithT(t, func(collector *assert.CollectT) { // A loaded host can add a slow node or a broken link.
+		output, code := runBinary(t, "status", endpoint, "--json", "--allow-slow")
+		assert.Contains(collector, output, `"problems":["node r1n0 is draining"]`)
+		assert.Equal(collector, 1, code)
+	}, time.Minute, 100*time.Millisecond)
 	requireBinaryOutput(t, 0, "Node r1n0 admits requests", "drain", endpoint, "r1n0", "--cancel")
 	requireBinaryOutput(t, 0, "value", "get", "--endpoint", cluster.GetEndpoints(1)[0], "key")
 	requireBinaryOutput(t, 1, `^forestamp: lock data directory \S+: another process is using it\s*$`, listArguments("r0n0", cluster.GetNode(0))...)

@@ -13,7 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -97,7 +97,7 @@ func printDevCluster(output io.Writer, cluster *localcluster.Cluster, roundTrips
 	fmt.Fprintf(text, `  %[1]s txn 'put {alice}/balance 100' 'put {bob}/item/7 sword'
   %[1]s txn 'if {alice}/balance >= 30' 'add {alice}/balance -30' 'add {bob}/balance 30' 'move {bob}/item/7 {alice}/item/7'
   %[1]s scan '{alice}/' --endpoint %[2]s
-  %[1]s status
+  %[1]s status --allow-slow --wait 30s
 
 Ctrl-C stops the cluster and deletes its data.
 `, program, cluster.GetEndpoints(2)[0])

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/admin"
 )
 
 // The exit codes of a command that fails.
@@ -18,7 +19,7 @@ const exitCodeHelp = `Exit codes:
   0  success
   1  invalid input or another error
   2  a condition is false, an operation failed, or "get" found a key absent
-  3  not committed: the cluster is unavailable or overloaded
+  3  not committed: the cluster is unavailable, overloaded, frozen or too stale
   4  outcome unknown or not printed: repeat the command with the printed --request-id`
 
 // rejectionError is a final, negative answer of the cluster.
@@ -32,6 +33,9 @@ var errResultNotPrinted = errors.New("the transaction committed, but its result 
 func getExitCode(err error) int {
 	if _, ok := errors.AsType[rejectionError](err); ok {
 		return exitRejected
+	}
+	if _, ok := errors.AsType[admin.UnsafeRestartError](err); ok {
+		return exitUnavailable
 	}
 	if errors.Is(err, errResultNotPrinted) {
 		return exitOutcomeUnknown

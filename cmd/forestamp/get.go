@@ -6,8 +6,6 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-
-	"github.com/forestamp/forestamp/client"
 )
 
 func newGetCommand() *cobra.Command {
@@ -19,15 +17,15 @@ value per line. Data that is not printable text is quoted.`,
 		Example: `  forestamp get '{alice}/balance' '{bob}/balance'`,
 		Args:    cobra.MinimumNArgs(1),
 	}
-	flags := addDataFlags(command)
+	flags, snapshot := addDataFlags(command), addSnapshotFlags(command)
 	isRaw := command.Flags().Bool("raw", false, "print the exact bytes of one value, without a newline")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	command.RunE = func(command *cobra.Command, keys []string) error {
 		if *isRaw && len(keys) > 1 {
 			return errors.New("--raw needs exactly one key")
 		}
-		return flags.runWithClient(command, client.RequestID{}, func(c *client.Client) error {
-			rows, err := c.GetMany(command.Context(), keys...)
+		return snapshot.runWithReader(flags, func(reader rowReader) error {
+			rows, err := reader.GetMany(command.Context(), keys...)
 			if err != nil {
 				return err
 			}

@@ -31,7 +31,7 @@ or an interruption, the same command resumes it.`,
 	}
 	flags := addLoadFlags(command, "FILE.checkpoint; without it, an import from a pipe starts over")
 	var options importer.InputOptions
-	command.Flags().BoolVar(&options.IsVerbatim, "verbatim", false, `import CSV fields such as "1,000", " a" or "" as that text, instead of stopping at them`)
+	command.Flags().BoolVar(&options.IsVerbatim, "verbatim", false, `import fields such as "1,000", " a", "NULL" or "" as that text, instead of stopping at them`)
 	command.Flags().BoolVar(&options.IgnoresUnknownFields, "ignore-unknown-fields", false, "drop the JSON members and CSV columns with other names")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path, size := arguments[0], int64(0)
@@ -49,11 +49,14 @@ or an interruption, the same command resumes it.`,
 		if err != nil {
 			return err
 		}
-		checkpoint, release, err := importer.AcquireCheckpoint(flags.checkpointPath, cluster.ClusterId, command.ErrOrStderr())
+		if err := flags.refreshGroups(command.Context(), cluster); err != nil {
+			return err
+		}
+		checkpoint, unlock, err := importer.LockCheckpoint(flags.checkpointPath, cluster.ClusterId)
 		if err != nil {
 			return err
 		}
-		defer release()
+		defer unlock()
 		flags.printResumption(command, checkpoint)
 		input := openInput(command, path)
 		closeInput := func() { _ = input.Close() } // It cannot fail.

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 // startWithIdlePipe returns once the command has read most of text, which must exceed a pipe's buffer.

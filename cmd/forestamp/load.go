@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/tools/importer"
 	"github.com/forestamp/forestamp/internal/tools/progress"
-	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -46,6 +46,16 @@ func (f *connectFlags) getInitializedStatus(ctx context.Context) (*adminv1.Clust
 	return cluster, err
 }
 
+// refreshGroups replaces the groups of cluster, which are from its reporter's cache, with those of a strict read.
+// An earlier import may have tested the fence of a group that the reporter does not know as active yet.
+func (f *connectFlags) refreshGroups(ctx context.Context, cluster *adminv1.ClusterStatus) error {
+	latest, err := f.callTopology(ctx, getTopologyStatus)
+	if err == nil {
+		cluster.Topology, cluster.Groups = latest, latest.Groups
+	}
+	return err
+}
+
 func (f *loadFlags) printResumption(command *cobra.Command, checkpoint *importer.Checkpoint) {
 	if checkpoint.RecordCount > 0 {
 		command.PrintErrf("Resuming after record %d, from %s.\n", checkpoint.RecordCount, f.checkpointPath)
@@ -58,11 +68,12 @@ func (f *loadFlags) loadRecords(command *cobra.Command, cluster *adminv1.Cluster
 		return err
 	}
 	defer c.Close()
-	started, session := time.Now(), importer.NewSession(c)
-	session.TrackRequests(checkpoint, c.NewRequestID)
+	started, layout := time.Now(), admin.GetLayout(cluster)
+	session := importer.NewFencedSession(c, layout)
+	session.FencesAllGroups = cluster.ShardMap.GetRevision() > 0 || cluster.Topology.GetChange() != nil
 	recordCount, err := importer.Load(command.Context(), source, checkpoint, importer.Options{
-		Committer: session, Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20), InterruptSource: interruptSource,
-		Layout: topology.Layout{RegionCount: len(cluster.Regions), GroupCount: int(cluster.GroupCount), ShardCount: int(cluster.ShardCount)},
+		Committer: session, Layout: layout,
+		Concurrency: int(f.concurrency), BytesPerSecond: float64(f.rateMiB) * (1 << 20), InterruptSource: interruptSource,
 	})
 	meter.Stop()
 	switch {

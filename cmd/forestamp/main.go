@@ -50,6 +50,11 @@ func newRootCommand() *cobra.Command {
 		newInitCommand(),
 		newStatusCommand(),
 		newDrainCommand(),
+		newFreezeCommand(),
+		newUnfreezeCommand(),
+		newAttestCommand(),
+		newUpgradeCommand(),
+		newTopologyCommand(),
 		newChecksumCommand(),
 		newCertCommand(),
 		newGetCommand(),
@@ -57,12 +62,15 @@ func newRootCommand() *cobra.Command {
 		newDeleteCommand(),
 		newScanCommand(),
 		newTxnCommand(),
+		newWatchCommand(),
 		newImportCommand(),
+		newExportCommand(),
 		newBackupCommand(),
+		newArchiveCommand(),
 		newRestoreCommand(),
 		newBenchCommand(),
 		newCheckCommand(),
-		newVersionCommand(),
 	)
+	addVersionCommand(root)
 	return root
 }

@@ -11,6 +11,8 @@ import (
 
 func TestNoCommandTakesURLForPath(t *testing.T) {
 	t.Chdir(t.TempDir())
+	t.Setenv("AWS_ENDPOINT_URL_S3", "")
+	t.Setenv("AWS_ENDPOINT_URL", "")
 	requireRefusal := func(line string) {
 		t.Helper()
 		root := newRootCommand()
@@ -19,6 +21,7 @@ func TestNoCommandTakesURLForPath(t *testing.T) {
 		require.ErrorContains(t, root.ExecuteContext(t.Context()), "expected a local path", line)
 	}
 	for _, line := range []string{
+		"archive run URL", "archive status URL", "export x --backup URL",
 		"backup URL", "restore URL", "restore x --checkpoint URL", "import URL", "import - --checkpoint URL", "check x URL",
 		"put key --file URL", "txn --file URL", "init --config URL", "cert ca --directory URL", "cert node --config URL",
 		"cert node --directory URL", "cert client x --directory URL", "server --node x --data-dir URL",
@@ -30,6 +33,8 @@ func TestNoCommandTakesURLForPath(t *testing.T) {
 			requireRefusal(strings.ReplaceAll(line, "URL", url))
 		}
 	}
+	requireRefusal("backup -")
+	requireRefusal("restore -")
 	t.Setenv("FORESTAMP_TLS_CA", "s3://bucket/ca.crt")
 	requireRefusal("status")
 	entries, err := os.ReadDir(".")

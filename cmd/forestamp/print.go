@@ -37,7 +37,7 @@ func printJSON(output io.Writer, message proto.Message) error {
 }
 
 func newErrorMessage(failure *client.Error) *pb.Error {
-	message := apicodec.NewErrorMessage(&txn.Error{Code: txn.ErrorCode(failure.Code), Message: failure.Message, RetryAfter: failure.RetryAfter}, txn.RequestID(failure.RequestID))
+	message := apicodec.NewErrorMessage(&txn.Error{Code: txn.ErrorCode(failure.Code), Message: failure.Message, RetryAfter: failure.RetryAfter, Staleness: failure.Staleness}, txn.RequestID(failure.RequestID))
 	message.Outcome = pb.Error_NOT_COMMITTED
 	if failure.OutcomeUnknown {
 		message.Outcome = pb.Error_UNKNOWN
@@ -82,6 +82,14 @@ func printRow(output io.Writer, row client.Row, isJSON bool) error {
 		message.Data = &pb.Row_ValueBytes{ValueBytes: row.Value}
 	}
 	return printJSON(output, message)
+}
+
+// formatPosition returns the last line of a committed transaction's text.
+func formatPosition(position client.Position) string {
+	if position.IsZero() {
+		return ""
+	}
+	return "  position " + position.String() + " at " + position.GetCommitTime().UTC().Format("2006-01-02T15:04:05.000Z") + "\n"
 }
 
 // formatText returns text unchanged if a terminal shows it as it is, and

@@ -10,8 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/tools/archive"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/tools/importer"
+	"github.com/forestamp/forestamp/internal/tools/objectstore"
 	"github.com/forestamp/forestamp/internal/tools/progress"
 )
 
@@ -23,23 +25,28 @@ type restoreCommand struct {
 	maxIDLead *time.Duration // Nil unless the flag is set.
 	directory string
 	manifest  *backup.Manifest
+	point     *archive.Point // Nil unless the location is an archive. directory is then that of its base.
 	cluster   backup.Cluster
 }
 
 func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
+		Use:   "restore LOCATION",
 		Short: "Verify a backup and load it into a new, empty cluster",
 		Long: `Verify a backup's checksums and load it into a new, empty cluster, which may have any
 number of regions and groups. The cluster refuses clients until all groups of the
 backup are loaded. After an interruption, the same command resumes the restore.
 
+LOCATION is a directory, or s3://bucket/prefix. For an archive, --at selects the
+instant. Its changes are first sorted in a temporary directory, which TMPDIR selects.
+
 Every node must be running. From then on the cluster answers EXPIRED to the request
 IDs from before the restore, so that no retry applies twice.`,
 		Args: cobra.ExactArgs(1),
 	}
-	r := &restoreCommand{Command: command, loadFlags: addLoadFlags(command, "DIRECTORY.checkpoint")}
+	r := &restoreCommand{Command: command, loadFlags: addLoadFlags(command, "LOCATION.checkpoint, or restore.checkpoint for S3")}
 	command.Flags().Var(&r.groups, "groups", "load only these groups of the backup, such as 0-3,8, while other hosts load the others")
+	instant := addPointFlags(command)
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "verify the checksums and exit; needs no cluster")
 	r.maxIDLead = command.Flags().Duration("max-id-lead", 0,
 		"assert that no old request ID is more than this `duration` ahead of the new cluster's time (default: derived from the backup)")
@@ -49,21 +56,56 @@ IDs from before the restore, so that no retry applies twice.`,
 		} else if *r.maxIDLead < 0 {
 			return fmt.Errorf("--max-id-lead is %v, expected 0 or more", *r.maxIDLead)
 		}
-		if r.directory, err = filepath.Abs(arguments[0]); err != nil {
+		if err := r.openLocation(arguments[0], instant); err != nil {
 			return err
 		}
-		if r.manifest, err = backup.ReadManifest(r.directory, r.groups.indexes...); err != nil {
-			return err
+		if r.point != nil {
+			defer r.point.Close()
 		}
 		if *isVerifyOnly {
-			return cmp.Or(r.verifyFiles(0), r.manifest.CheckDisputedShards())
+			return cmp.Or(r.verifyLocation(), r.manifest.CheckShards())
 		}
-		if err := r.manifest.CheckDisputedShards(); err != nil {
+		if err := r.manifest.CheckShards(); err != nil {
 			r.PrintErrln("Warning:", err)
 		}
 		return r.restoreBackup()
 	}
 	return command
+}
+
+// openLocation reads the manifest, and chooses the checkpoint's path.
+func (r *restoreCommand) openLocation(location string, instant *pointFlags) (err error) {
+	checkpointPrefix := "restore"
+	if objectstore.IsLocal(location) {
+		if location, err = filepath.Abs(location); err != nil {
+			return err
+		}
+		checkpointPrefix = location
+	}
+	if r.groups.text != "" { // Hosts may share the directory.
+		checkpointPrefix += ".groups-" + r.groups.text
+	}
+	r.setDefaultCheckpoint(checkpointPrefix)
+	switch r.point, err = instant.findPoint(r.Command, location, r.groups.indexes...); {
+	case err != nil:
+	case r.point == nil:
+		r.directory = location
+		r.manifest, err = backup.ReadManifest(location, r.groups.indexes...)
+	default:
+		r.directory, r.manifest = r.point.BaseDirectory, r.point.Manifest
+		_, err = fmt.Fprintf(r.OutOrStdout(), "The state as of %s begins with the base %q.\n", r.point.GetTime(), filepath.Base(r.directory))
+	}
+	return err
+}
+
+func (r *restoreCommand) verifyLocation() error {
+	if err := r.verifyFiles(0); err != nil || r.point == nil {
+		return err
+	} else if err := r.point.VerifyChanges(r.Context(), r.ErrOrStderr()); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintf(r.OutOrStdout(), "Verified the changes up to %s.\n", r.point.GetTime())
+	return err
 }
 
 // verifyFiles checks the files with the rows after the first loadedRowCount.
@@ -90,10 +132,6 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		return err
 	}
 	probe.Close()
-	if r.groups.text != "" { // Hosts may share the directory.
-		r.setDefaultCheckpoint(r.directory + ".groups-" + r.groups.text)
-	}
-	r.setDefaultCheckpoint(r.directory)
 	checkpoint, err := importer.OpenCheckpoint(r.checkpointPath, r.cluster.Status.ClusterId, r.manifest.GetSourceID())
 	if err != nil {
 		return err
@@ -101,6 +139,11 @@ func (r *restoreCommand) restoreBackup() (err error) {
 	r.printResumption(r.Command, checkpoint)
 	if err := r.verifyFiles(checkpoint.RecordCount); err != nil {
 		return err
+	}
+	if r.point != nil {
+		if err := r.point.ReadChanges(r.Context(), r.ErrOrStderr()); err != nil {
+			return err
+		}
 	}
 	restore, err := r.cluster.BeginRestore(r.Context(), r.manifest)
 	if errors.Is(err, backup.ErrAlreadyRestored) && checkpoint.RecordCount > 0 { // The interrupted command had opened the cluster.
@@ -149,7 +192,13 @@ func (r *restoreCommand) loadGroups(restore *backup.Restore, checkpoint *importe
 	files := r.manifest.ListFiles(r.directory, checkpoint.RecordCount)
 	meter := progress.Start(r.ErrOrStderr(), "restoring", files.GetByteCount())
 	defer meter.Stop()
-	reader := files.NewReader(meter)
+	var reader interface {
+		importer.Source
+		Close()
+	} = files.NewReader(meter)
+	if r.point != nil {
+		reader = r.point.NewReader(checkpoint.RecordCount, meter)
+	}
 	defer reader.Close()
 	return r.loadRecords(r.Command, r.cluster.Status, reader, checkpoint, meter, restore.GetMetadata(), nil)
 }

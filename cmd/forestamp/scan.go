@@ -20,18 +20,24 @@ The prefix must contain a complete {hash tag}. Each page of up to 10,000 rows or
 		Example: `  forestamp scan '{alice}/item/'`,
 		Args:    cobra.ExactArgs(1),
 	}
-	flags := addDataFlags(command)
+	flags, snapshot := addDataFlags(command), addSnapshotFlags(command)
 	limit := command.Flags().Uint("limit", 0, "maximum row `count`; 0 means all")
-	startAfter := command.Flags().String("start-after", "", "list only the keys after this `key`")
+	var scanned client.Range
+	command.Flags().StringVar(&scanned.StartAfter, "start-after", "", "list only the keys above this `key`")
+	command.Flags().StringVar(&scanned.EndBefore, "end-before", "", "list only the keys below this `key`")
+	command.Flags().BoolVar(&scanned.Reverse, "reverse", false, "list in descending order, from the last key")
+	command.Flags().BoolVar(&scanned.KeysOnly, "keys-only", false, "read neither values nor versions")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		pageSize := txn.MaxScanRows
+		scanned.Prefix, scanned.Limit = arguments[0], txn.MaxScanRows
 		if *limit > 0 {
-			pageSize = int(min(*limit, txn.MaxScanRows))
+			scanned.Limit = int(min(*limit, txn.MaxScanRows))
 		}
-		return flags.runWithClient(command, client.RequestID{}, func(c *client.Client) error {
+		return snapshot.runWithReader(flags, func(reader rowReader) error {
 			output, rowCount := bufio.NewWriter(command.OutOrStdout()), uint(0)
-			for row, err := range c.Scan(command.Context(), arguments[0], *startAfter, pageSize) {
-				if err == nil {
+			for row, err := range reader.ScanRange(command.Context(), scanned) {
+				if err == nil && scanned.KeysOnly && !flags.isJSON {
+					_, err = output.WriteString(formatText(row.Key) + "\n")
+				} else if err == nil {
 					err = printRow(output, row, flags.isJSON)
 				}
 				if rowCount++; err != nil || rowCount == *limit {

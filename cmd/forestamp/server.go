@@ -9,7 +9,7 @@ import (
 	"google.golang.org/grpc/grpclog"
 
 	"github.com/forestamp/forestamp/internal/server"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 const defaultClusterFile = "cluster.toml"

@@ -17,7 +17,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
-	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -41,9 +40,9 @@ of several regions, so that one answers while a region is down.
 The exit code is 0 only if no problem is listed. With --node, --group or --region,
 only the nodes that match any of these count, and the problems of the whole cluster.
 
-LAG is the age of the last executed slot; up to one round trip is normal. The
-latency columns cover the writes that the node answered in the last 10 seconds, as
-clients report them. A request without a result counts as 60 s.`,
+LAG is the age of the last executed slot; up to one round trip is normal. The rates
+cover the calls of the last 10 seconds, hedges and retries included. The latencies
+are those of writes as clients report them, "no result" for refusals and timeouts.`,
 		Example: `  forestamp status --group 3 --wait 10m    # before and after a restart in group 3`,
 		Args:    cobra.NoArgs,
 	}
@@ -89,21 +88,30 @@ clients report them. A request without a result counts as 60 s.`,
 
 func printClusterStatus(output io.Writer, cluster *adminv1.ClusterStatus, isPartial bool) error {
 	var text bytes.Buffer
-	layout := topology.Layout{RegionCount: len(cluster.Regions), GroupCount: int(cluster.GroupCount), ShardCount: int(cluster.ShardCount)}
+	layout := admin.GetLayout(cluster)
 	fmt.Fprintf(&text, "Cluster %s: %s. Reported by %s.\n", cmp.Or(cluster.ClusterId, "not initialized"), describeLayout(layout), cluster.Reporter)
 	fmt.Fprintf(&text, "%s\n\n", cluster.Summary)
-	text.WriteString("NODE\tREGION\tGROUP\tSTATE\tLAG\tCLOCK OFFSET\tRESULTS/S\tP50\tP99.99\tVERSION\n")
+	text.WriteString("NODE\tREGION\tGROUP\tSTATE\tLAG\tCLOCK OFFSET\tWRITES/S\tREADS/S\tREFUSALS/S\tP50\tP99.99\tRELEASE\n")
 	for _, member := range cluster.Members {
 		fmt.Fprintf(&text, "%s\t%s\t%d\t%s\t", member.Name, member.Region, member.Group, member.State)
 		if status := member.Status; status.GetClusterId() == "" {
-			text.WriteString("-\t-\t-\t-\t-\t")
+			text.WriteString("-\t-\t-\t-\t-\t-\t-\t")
 		} else {
 			fmt.Fprintf(&text, "%s\t%d ms\t%s\t%s\t%s\t", formatMilliseconds(status.DecisionLagMs+status.ExecutionLagMs), int64(math.Round(status.ClockOffsetMs)),
-				formatRate(status.Latency.GetResultsPerS()), formatMilliseconds(status.Latency.GetP50Ms()), formatMilliseconds(status.Latency.GetP9999Ms()))
+				formatLoad(status.Clients...), formatLatency(status.Latency.GetP50Ms()), formatLatency(status.Latency.GetP9999Ms()))
 		}
 		fmt.Fprintln(&text, cmp.Or(member.Status.GetVersion(), "-"))
 	}
 	text.WriteString("\n")
+	writeClients(&text, cluster.Members)
+	writeEpoch(&text, cluster.Members)
+	if cluster.ClusterId != "" {
+		fmt.Fprintln(&text, admin.DescribeUpgrade(cluster))
+	}
+	if admin.IsChangeUnfinished(cluster.Topology) {
+		fmt.Fprintln(&text, cluster.Topology.Summary)
+	}
+	writeRestartLeases(&text, cluster.Members)
 	writeSettings(&text, admin.GetCommonSettings(cluster))
 	writeHotPartitions(&text, cluster.Members)
 	for _, finding := range cluster.Findings {
@@ -124,6 +132,29 @@ func printClusterStatus(output io.Writer, cluster *adminv1.ClusterStatus, isPart
 		text.WriteString("All nodes and links are healthy.\n")
 	}
 	return printColumns(output, &text)
+}
+
+// writeEpoch writes the latest epoch of the cluster state that a member knows.
+func writeEpoch(text *bytes.Buffer, members []*adminv1.Member) {
+	var epoch uint64
+	for _, member := range members {
+		if member.Status.GetClusterId() != "" {
+			epoch = max(epoch, member.Status.ClusterEpoch)
+		}
+	}
+	if epoch > 0 {
+		fmt.Fprintf(text, "Cluster state: epoch %d\n", epoch)
+	}
+}
+
+func writeRestartLeases(text *bytes.Buffer, members []*adminv1.Member) {
+	holders := map[string]bool{}
+	for _, member := range members {
+		if holder := member.Status.GetRestartLeaseHolder(); holder != "" && !holders[holder] {
+			holders[holder] = true
+			fmt.Fprintf(text, "Restart lease of group %d: held by %s\n", member.Group, holder)
+		}
+	}
 }
 
 func writeSettings(text *bytes.Buffer, settings map[string]string) {
@@ -157,6 +188,14 @@ func formatRate(rate float64) string {
 		return strconv.FormatFloat(rate, 'f', 1, 64)
 	}
 	return strconv.FormatFloat(rate, 'f', 0, 64)
+}
+
+// formatLatency names the value that adminv1.Latency gives to a request without a result.
+func formatLatency(milliseconds float64) string {
+	if milliseconds >= float64(time.Minute.Milliseconds()) {
+		return "no result"
+	}
+	return formatMilliseconds(milliseconds)
 }
 
 func formatMilliseconds(milliseconds float64) string {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,16 +27,27 @@ otherwise nothing does. Each argument, or each line of --file, is one statement:
 
   if KEY exists      if KEY >= INTEGER    get KEY          add KEY INTEGER
   if KEY absent      if KEY <= INTEGER    put KEY VALUE    move KEY TARGET
-  if KEY = VALUE     if KEY version N     delete KEY       scan PREFIX [LIMIT]
+  if KEY = VALUE     if KEY version N     delete KEY       append PREFIX VALUE
 
-VALUE is the rest of the statement. Any word may be a double-quoted Go string.
-Conditions test the state before the transaction. Input that starts with "{" is
-instead a JSON CommitRequest, as in the HTTP API.`,
+  if time before TIME        if time before-value KEY        if PREFIX count <= N
+  if time not-before TIME    if time not-before-value KEY
+  scan PREFIX [LIMIT] [reverse] [keys-only] [start-after KEY] [end-before KEY]
+  delete-prefix PREFIX [LIMIT]
+
+"time" is the commit time. TIME is as in 2030-01-31T12:00:00Z, and a KEY holds it in
+Unix microseconds. "append" puts the key that consists of PREFIX and the position.
+"delete-prefix" removes all keys with PREFIX, or none if they are over 10,000. With
+LIMIT it removes at most that many of the first.
+
+VALUE is the rest of the statement. Any word may be a double-quoted Go string, and
+must be one if it looks like a comment, an assignment, a further statement or text in
+other quotes. Conditions test the state before the transaction. Input that starts
+with "{" is instead a JSON CommitRequest, as in the HTTP API.`,
 		Example: `  forestamp txn 'if {alice}/balance >= 30' 'add {alice}/balance -30' \
     'add {bob}/balance 30' 'move {bob}/item/7 {alice}/item/7'
   forestamp txn --file trade.json --json`,
 	}
-	flags := addCommitFlags(command)
+	flags, snapshotFlags := addCommitFlags(command), addSnapshotFlags(command)
 	path := command.Flags().StringP("file", "f", "", "read statements or JSON from `file`; - is standard input")
 	command.RunE = func(command *cobra.Command, statements []string) error {
 		if (len(statements) > 0) == (*path != "") {
@@ -47,12 +59,17 @@ instead a JSON CommitRequest, as in the HTTP API.`,
 			if err != nil {
 				return err
 			}
-			unit, statements = "line", strings.Split(string(input), "\n")
+			unit, statements = "line", strings.Split(strings.TrimPrefix(string(input), "\ufeff"), "\n")
 		}
 		transaction, err := parseTransaction(statements, unit)
 		if err != nil {
 			return err
 		}
+		snapshot, err := snapshotFlags.parseSnapshot()
+		if err != nil {
+			return err
+		}
+		transaction.Snapshot = cmp.Or(snapshot, transaction.Snapshot)
 		return flags.commitTransaction(command, transaction)
 	}
 	return command
@@ -132,11 +149,17 @@ func (f *commitFlags) printResult(output io.Writer, transaction *client.Txn, res
 			fmt.Fprintf(text, "  %s = %d\n", key, operation.Integer)
 		case client.OperationScan:
 			for _, row := range operation.Rows {
-				fmt.Fprintf(text, "  %s = %s\n", formatText(row.Key), formatText(string(row.Value)))
+				if transaction.Operations[i].KeysOnly {
+					fmt.Fprintf(text, "  %s\n", formatText(row.Key))
+				} else {
+					fmt.Fprintf(text, "  %s = %s\n", formatText(row.Key), formatText(string(row.Value)))
+				}
 			}
-			if operation.More {
-				fmt.Fprintf(text, "  %s has more keys\n", key)
-			}
+		case client.OperationDeletePrefix:
+			fmt.Fprintf(text, "  keys removed with prefix %s: %d\n", key, operation.DeletedCount)
+		}
+		if operation.More {
+			fmt.Fprintf(text, "  %s has more keys\n", formatText(transaction.Operations[i].Key))
 		}
 	}
 	for _, version := range result.Versions {
@@ -148,6 +171,7 @@ func (f *commitFlags) printResult(output io.Writer, transaction *client.Txn, res
 			fmt.Fprintf(text, "  %s has version %d\n", formatText(version.Key), version.After)
 		}
 	}
+	text.WriteString(formatPosition(result.Position))
 	_, err := text.WriteTo(output)
 	return err
 }

@@ -2,10 +2,13 @@ package main
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -79,26 +82,78 @@ func (p *statementParser) parseStatement(transaction *client.Txn) {
 		transaction.Put(p.readWord("KEY"), p.readValue())
 	case "delete":
 		transaction.Delete(p.readWord("KEY"))
+	case "delete-prefix":
+		if prefix := p.readWord("PREFIX"); p.rest == "" {
+			transaction.DeletePrefix(prefix)
+		} else {
+			transaction.DeleteFirst(prefix, int(p.readInteger("LIMIT")))
+		}
 	case "add":
 		transaction.Add(p.readWord("KEY"), p.readInteger("INTEGER"))
 	case "move":
 		transaction.Move(p.readWord("KEY"), p.readWord("TARGET"))
 	case "scan":
-		prefix, limit := p.readWord("PREFIX"), int64(0)
-		if p.rest != "" {
-			limit = p.readInteger("LIMIT")
-		}
-		transaction.Scan(prefix, "", int(limit))
+		transaction.ScanRange(p.readRange())
+	case "append":
+		transaction.Append(p.readWord("PREFIX"), p.readValue())
 	default:
-		p.setError("verb is %q, expected if, get, put, delete, add, move or scan; quote each whole statement as one argument", verb)
+		p.setError("verb is %q, expected if, get, put, append, delete, delete-prefix, add, move or scan; quote each whole statement as one argument", verb)
 	}
 	if p.rest != "" {
 		p.setError("unexpected %.60q at the end", p.rest)
 	}
 }
 
+func (p *statementParser) readRange() client.Range {
+	r := client.Range{Prefix: p.readWord("PREFIX")}
+	if p.rest != "" && !unicode.IsLetter(rune(p.rest[0])) {
+		r.Limit = int(p.readInteger("LIMIT"))
+	}
+	for p.rest != "" {
+		switch option := p.readWord("an option"); option {
+		case "reverse":
+			r.Reverse = true
+		case "keys-only":
+			r.KeysOnly = true
+		case "start-after":
+			r.StartAfter = p.readWord("KEY")
+		case "end-before":
+			r.EndBefore = p.readWord("KEY")
+		default:
+			p.setError("scan option is %q, expected LIMIT first, or reverse, keys-only, start-after or end-before", option)
+		}
+	}
+	return r
+}
+
+func (p *statementParser) parseTimeCondition(transaction *client.Txn, subject, test string) {
+	if subject != "time" {
+		p.setError(`%s follows %q, expected "if time %s"`, test, subject, test)
+	}
+	switch test {
+	case "before":
+		transaction.IfBefore(p.readTime())
+	case "not-before":
+		transaction.IfNotBefore(p.readTime())
+	case "before-value":
+		transaction.IfBeforeValue(p.readWord("KEY"))
+	default:
+		transaction.IfNotBeforeValue(p.readWord("KEY"))
+	}
+}
+
+// readTime accepts no plain number, whose unit it could only guess.
+func (p *statementParser) readTime() time.Time {
+	word := p.readWord("TIME")
+	instant, err := time.Parse(time.RFC3339, word)
+	if err != nil {
+		p.setError("TIME is %q, expected RFC 3339 as in 2030-01-31T12:00:00Z", word)
+	}
+	return instant
+}
+
 func (p *statementParser) parseCondition(transaction *client.Txn) {
-	const tests = "exists, absent, =, >=, <= or version"
+	const tests = "exists, absent, =, >=, <=, version, count, before, not-before, before-value or not-before-value"
 	switch key, test := p.readWord("KEY"), p.readWord(tests); test {
 	case "exists":
 		transaction.IfExists(key)
@@ -110,6 +165,13 @@ func (p *statementParser) parseCondition(transaction *client.Txn) {
 		transaction.IfAtLeast(key, p.readInteger("INTEGER"))
 	case "<=":
 		transaction.IfAtMost(key, p.readInteger("INTEGER"))
+	case "before", "not-before", "before-value", "not-before-value":
+		p.parseTimeCondition(transaction, key, test)
+	case "count":
+		if operator := p.readWord("<="); operator != "<=" {
+			p.setError("count is followed by %q, expected <=", operator)
+		}
+		transaction.IfCountAtMost(key, int(p.readInteger("INTEGER")))
 	case "version":
 		word := p.readWord("a version")
 		version, err := strconv.ParseUint(word, 10, 64)
@@ -137,8 +199,14 @@ func (p *statementParser) readWord(name string) string {
 		}
 		word, _ = strconv.Unquote(quoted) // QuotedPrefix has validated it.
 		length = len(quoted)
-	} else if index := strings.IndexFunc(p.rest, unicode.IsSpace); index >= 0 {
-		word, length = p.rest[:index], index
+		if next, _ := utf8.DecodeRuneInString(p.rest[length:]); length < len(p.rest) && !unicode.IsSpace(next) {
+			p.setError("unexpected %.60q after a quoted string, expected a space", p.rest[length:])
+		}
+	} else {
+		if index := strings.IndexFunc(p.rest, unicode.IsSpace); index >= 0 {
+			word, length = p.rest[:index], index
+		}
+		p.checkUnquotedText(name, word)
 	}
 	p.rest = strings.TrimSpace(p.rest[length:])
 	return word
@@ -150,7 +218,31 @@ func (p *statementParser) readValue() []byte {
 	}
 	value := p.rest
 	p.rest = ""
+	p.checkUnquotedText("VALUE", value)
 	return []byte(value)
+}
+
+// foreignSyntaxes describes unquoted text that a shell, SQL or an editor would not take literally.
+var foreignSyntaxes = []struct {
+	pattern     *regexp.Regexp
+	description string
+}{
+	{regexp.MustCompile(`[\x00-\x08\x0b-\x1f\x{feff}]`), "contains a control character or a byte order mark"},
+	{regexp.MustCompile("^['`‘“„]"), `begins with a quote other than "`},
+	{regexp.MustCompile(`;\s*($|(if|get|put|append|delete|delete-prefix|add|move|scan)\s)`), `contains a ";", which does not separate statements`},
+	{regexp.MustCompile(`\s#(\s|$)`), `contains a "#", which starts a comment only at the beginning of a line`},
+	{regexp.MustCompile(`^=\s`), `begins with "=", which put does not take`},
+}
+
+func (p *statementParser) checkUnquotedText(name, text string) {
+	if json.Valid([]byte(text)) { // The strings of a document may hold any text.
+		return
+	}
+	for _, syntax := range foreignSyntaxes {
+		if syntax.pattern.MatchString(text) {
+			p.setError("%s %.60q %s; write it as a double-quoted string to use that text", name, text, syntax.description)
+		}
+	}
 }
 
 func (p *statementParser) readInteger(name string) int64 {

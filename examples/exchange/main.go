@@ -1,10 +1,11 @@
-// Command exchange trades an item between two new accounts, then prints their
-// balances and inventories. Start "forestamp dev" first.
+// Command exchange sells items between two new accounts, by listings that expire and by an auction,
+// then prints their balances, inventories and latest history rows. Start "forestamp dev" first.
 //
 //	go run ./examples/exchange -endpoint 127.0.0.1:7400
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,7 +14,6 @@ import (
 	"io"
 	"log"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
@@ -23,64 +23,96 @@ import (
 var (
 	errInsufficientBalance = errors.New("the buyer's balance is below the price")
 	errNotOwner            = errors.New("the seller does not own the item")
+	errListingExpired      = errors.New("the listing has expired")
 )
 
 // The braces put all keys of an account in one partition, which a scan can read.
-func getBalanceKey(account string) string { return "{" + account + "}/balance" }
-func getItemPrefix(account string) string { return "{" + account + "}/item/" }
+func getBalanceKey(account string) string    { return "{" + account + "}/balance" }
+func getItemPrefix(account string) string    { return "{" + account + "}/item/" }
+func getHistoryPrefix(account string) string { return "{" + account + "}/history/" }
 
 // tradeItem moves an item from seller to buyer and its price the other way, in
-// one wide-area round trip. Concurrent trades on the same accounts never abort it.
-func tradeItem(ctx context.Context, c *client.Client, buyer, seller, item string, price int64) error {
+// one wide-area round trip. Concurrent trades on the same accounts never abort it,
+// and no retry can commit it from expiry on.
+func tradeItem(ctx context.Context, c *client.Client, buyer, seller, item string, price int64, expiry time.Time) error {
 	trade := client.NewTxn().
+		IfBefore(expiry).
 		IfAtLeast(getBalanceKey(buyer), price).
 		IfExists(getItemPrefix(seller)+item).
 		Add(getBalanceKey(buyer), -price).
 		Add(getBalanceKey(seller), price).
-		Move(getItemPrefix(seller)+item, getItemPrefix(buyer)+item)
-	result, err := c.Commit(ctx, trade)
+		Move(getItemPrefix(seller)+item, getItemPrefix(buyer)+item).
+		Append(getHistoryPrefix(buyer), fmt.Appendf(nil, "bought item %s for %d", item, price)).
+		Append(getHistoryPrefix(seller), fmt.Appendf(nil, "sold item %s for %d", item, price))
+	return commitTransaction(ctx, c, trade, errListingExpired, errInsufficientBalance, errNotOwner)
+}
+
+// commitTransaction returns, for a false condition, the element of conditionErrors with its index.
+func commitTransaction(ctx context.Context, c *client.Client, transaction *client.Txn, conditionErrors ...error) error {
+	result, err := c.Commit(ctx, transaction)
 	// The client has already retried. If it still does not know the outcome, a
-	// commit with the same ID finds it out and cannot apply the trade twice.
+	// commit with the same ID finds it out and cannot apply the transaction twice.
 	for errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil {
 		failure, _ := errors.AsType[*client.Error](err)
 		if !failure.IsRetryable() {
 			break
 		}
 		time.Sleep(time.Second)
-		trade.ID = failure.RequestID
-		result, err = c.Commit(ctx, trade)
+		transaction.ID = failure.RequestID
+		result, err = c.Commit(ctx, transaction)
 	}
-	switch {
-	case err != nil:
+	if err != nil || result.IsCommitted() {
 		return err
-	case result.IsCommitted():
+	}
+	return convertFailure(transaction, result, conditionErrors...)
+}
+
+// rejectionError is a final outcome that the user can act on.
+type rejectionError struct{ error }
+
+func (e rejectionError) Unwrap() error { return e.error }
+
+func convertFailure(transaction *client.Txn, result *client.Result, conditionErrors ...error) error {
+	if result.Failure == client.FailureCondition && result.FailedIndex < len(conditionErrors) {
+		return rejectionError{conditionErrors[result.FailedIndex]}
+	}
+	return errors.New(transaction.DescribeFailure(result))
+}
+
+// reportOutcome prints a success or a rejection, and returns any other error.
+func reportOutcome(report *log.Logger, subject string, err error) error {
+	if _, isRejection := errors.AsType[rejectionError](err); isRejection {
+		report.Printf("%s: rejected, %v", subject, err)
 		return nil
-	case result.Failure == client.FailureCondition:
-		return []error{errInsufficientBalance, errNotOwner}[result.FailedIndex]
+	} else if err == nil {
+		report.Printf("%s: committed", subject)
 	}
-	return errors.New(trade.DescribeFailure(result))
+	return err
 }
 
-func readBalance(ctx context.Context, c *client.Client, account string) (int64, error) {
-	row, err := c.Get(ctx, getBalanceKey(account))
-	if err != nil || row.Version == 0 {
-		return 0, err
+// describeAccount reads a player's screen from a snapshot of the client's region, which takes no wide-area round trip.
+// Its balance, items and history are of one state, which includes the transaction at position.
+func describeAccount(ctx context.Context, c *client.Client, account string, position client.Position) (string, error) {
+	result, err := c.Commit(ctx, client.NewTxn().
+		Get(getBalanceKey(account)).
+		ScanRange(client.Range{Prefix: getItemPrefix(account)}).
+		ScanRange(client.Range{Prefix: getHistoryPrefix(account), Limit: 10, Reverse: true}).
+		UseSnapshot(client.Snapshot{MaxStaleness: time.Second, MinPosition: position}))
+	if err != nil {
+		return "", err
 	}
-	return strconv.ParseInt(string(row.Value), 10, 64)
+	balance, items, history := result.Operations[0], result.Operations[1], result.Operations[2]
+	return fmt.Sprintf("balance %s, items %q, history %q", cmp.Or(string(balance.Value), "0"), listValues(items.Rows), listValues(history.Rows)), nil
 }
 
-func listInventory(ctx context.Context, c *client.Client, account string) ([]string, error) {
-	var items []string
-	for row, err := range c.Scan(ctx, getItemPrefix(account), "", 0) {
-		if err != nil {
-			return nil, err
-		}
-		items = append(items, string(row.Value))
+func listValues(rows []client.Row) (values []string) {
+	for _, row := range rows {
+		values = append(values, string(row.Value))
 	}
-	return items, nil
+	return values
 }
 
-func runExchange(ctx context.Context, endpoints []string, output io.Writer) error {
+func runExchange(ctx context.Context, endpoints []string, auctionDuration time.Duration, output io.Writer) error {
 	c, err := client.New(client.Options{Endpoints: endpoints})
 	if err != nil {
 		return err
@@ -101,26 +133,29 @@ func runExchange(ctx context.Context, endpoints []string, output io.Writer) erro
 	}
 
 	report := log.New(output, "", 0)
-	for _, item := range []string{"7", "8"} {
-		switch err := tradeItem(ctx, c, alice, bob, item, 60); {
-		case err == nil:
-			report.Printf("item %s: traded for 60", item)
-		case errors.Is(err, errInsufficientBalance), errors.Is(err, errNotOwner):
-			report.Printf("item %s: rejected, %v", item, err)
-		default:
+	for _, listing := range []struct {
+		item     string
+		lifetime time.Duration
+	}{{"7", -time.Hour}, {"7", time.Hour}, {"8", time.Hour}} {
+		err := tradeItem(ctx, c, alice, bob, listing.item, 60, time.Now().Add(listing.lifetime))
+		if err := reportOutcome(report, "purchase of item "+listing.item, err); err != nil {
 			return err
 		}
 	}
+	if err := runAuction(ctx, c, auction{"auction" + suffix, bob, "8"}, auctionDuration, alice, []int64{10, 10, 25}, report); err != nil {
+		return err
+	}
+	// A strict read follows every earlier write to its keys. A service would keep the position of a player's last transaction instead.
+	latest, err := c.Commit(ctx, client.NewTxn().Get(getBalanceKey(alice)).Get(getBalanceKey(bob)))
+	if err != nil {
+		return err
+	}
 	for _, account := range []string{alice, bob} {
-		balance, err := readBalance(ctx, c, account)
+		description, err := describeAccount(ctx, c, account, latest.Position)
 		if err != nil {
 			return err
 		}
-		items, err := listInventory(ctx, c, account)
-		if err != nil {
-			return err
-		}
-		report.Printf("%s: balance %d, items %q", account, balance, items)
+		report.Printf("%s: %s", account, description)
 	}
 	return nil
 }
@@ -128,7 +163,7 @@ func runExchange(ctx context.Context, endpoints []string, output io.Writer) erro
 func main() {
 	endpoints := flag.String("endpoint", "127.0.0.1:7400", "comma-separated client addresses of one region")
 	flag.Parse()
-	if err := runExchange(context.Background(), strings.Split(*endpoints, ","), os.Stdout); err != nil {
+	if err := runExchange(context.Background(), strings.Split(*endpoints, ","), 2*time.Second, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "exchange:", err)
 		os.Exit(1)
 	}

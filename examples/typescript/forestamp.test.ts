@@ -1,6 +1,7 @@
 // Needs the HTTP address of a running node in FORESTAMP_URL. "go test ./examples/typescript" starts one.
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import dns from "node:dns";
 import { once } from "node:events";
 import { createServer, type IncomingMessage, type RequestListener } from "node:http";
 import type { AddressInfo } from "node:net";
@@ -64,6 +65,13 @@ const newIncrement = (key: string) => ({ operations: [{ add: { key, delta: 1 } }
 async function readValue(key: string) {
   return (await commitTransaction([nodeUrl], { operations: [{ get: { key } }] })).results![0].value;
 }
+
+test("a lookup may take longer than the timeouts", async (context) => {
+  const { lookup } = dns;
+  context.mock.method(dns, "lookup", (_: string, options: dns.LookupAllOptions, callback: () => void) => setTimeout(() => lookup("127.0.0.1", options, callback), 2500));
+  const url = (await startProxy(context, [])).replace("127.0.0.1", "node.localhost");
+  assert.ok((await commitTransaction([url], newIncrement(randomUUID()), { maxAttempts: 10 })).committed);
+});
 
 test("a retry goes to the other node while both report lagging", async (context) => {
   const startNode = (isDrained: boolean) =>

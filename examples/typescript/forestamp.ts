@@ -36,6 +36,9 @@ export interface CommitResponse {
   failure?: { reason: string; index: number; value?: string };
   versions?: { key: string; before?: string; after?: string }[];
   results?: { found?: boolean; value?: string; integer?: string; rows?: { key: string; value?: string }[]; more?: boolean }[];
+  /** The index in the cluster's serial order, as text that sorts, and its time in microseconds since the Unix epoch. */
+  position?: string;
+  commitTimeUs?: string;
 }
 
 export class CommitError extends Error {
@@ -49,7 +52,7 @@ export class CommitError extends Error {
   }
 }
 
-const finalCodes = new Set(["INVALID", "ID_REUSED", "EXPIRED", "PERMISSION_DENIED"]);
+const finalCodes = new Set(["INVALID", "ID_REUSED", "EXPIRED", "PERMISSION_DENIED", "FROZEN", "TOO_STALE"]);
 const maxRedirectCount = 2;
 /** An ID is replaced if the estimate of the cluster time was this far ahead. */
 const maxIdSkewMs = 10_000;

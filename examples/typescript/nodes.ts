@@ -16,9 +16,18 @@ const maxExtraDelayMs = 25;
 const pollTimeoutMs = 2000;
 /** The first call waits this long for all nodes to name their cluster. */
 const startTimeoutMs = 250;
+/** A request stays open this long after its timeout. An abort discards its connection, so after a slow lookup none would ever be reused. */
+const abortDelayMs = 10_000;
 
 /** Calls a node. A transport failure or a proxy's page becomes an error body without an outcome. */
-export async function callNode<T>(url: string, timeoutMs: number, body?: object): Promise<Reply<T>> {
+export function callNode<T>(url: string, timeoutMs: number, body?: object): Promise<Reply<T>> {
+  return new Promise((resolve) => {
+    const timer = setTimeout(() => resolve({ error: { message: `${url}: no reply within ${timeoutMs} ms` } }), timeoutMs);
+    void sendRequest<T>(url, timeoutMs + abortDelayMs, body).then(resolve).finally(() => clearTimeout(timer));
+  });
+}
+
+async function sendRequest<T>(url: string, timeoutMs: number, body?: object): Promise<Reply<T>> {
   try {
     const response = await fetch(url, {
       method: body ? "POST" : "GET",

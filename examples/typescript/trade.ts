@@ -18,6 +18,7 @@ const response = await commitTransaction(baseUrls, {
 if (response.committed) {
   const [carol, dave] = response.results!.map((result) => result.integer ?? "0");
   console.log(`committed: carol has ${carol}, dave has ${dave}`);
+  console.log(`position ${response.position} at ${new Date(Number(response.commitTimeUs) / 1000).toISOString()}`);
 } else {
   console.log("rejected:", response.failure);
 }

@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 func TestTypeScriptExample(t *testing.T) {
@@ -25,6 +25,6 @@ func TestTypeScriptExample(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		return string(output)
 	}
-	require.Contains(t, runScript("test"), "pass 15")
-	require.Contains(t, runScript("start", "--", url), "committed: carol has 70, dave has 30")
+	require.Contains(t, runScript("test"), "pass 16")
+	require.Regexp(t, `committed: carol has 70, dave has 30\nposition [0-9a-f]{28} at \d{4}-`, runScript("start", "--", url))
 }

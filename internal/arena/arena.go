@@ -3,7 +3,10 @@
 // frees a chunk once none of its slices is reachable.
 package arena
 
-import "unsafe"
+import (
+	"slices"
+	"unsafe"
+)
 
 const chunkBytes = 32 << 10
 
@@ -45,6 +48,19 @@ func (a *Arena[T]) Take(buffer *[]T) []T {
 	}
 	*buffer = contents[:0]
 	return a.Clone(contents)
+}
+
+// AppendZero appends a zero element to a slice, and returns it for the caller to fill in. The append of a struct literal stores
+// its fields on the stack and copies them with wider loads, which wait until all earlier stores have reached the cache.
+func AppendZero[T any](slice *[]T) *T {
+	length := len(*slice)
+	if length == cap(*slice) {
+		*slice = slices.Grow(*slice, 1)
+	}
+	*slice = (*slice)[:length+1]
+	var zero T
+	(*slice)[length] = zero
+	return &(*slice)[length]
 }
 
 // Pool is a free list for objects that one goroutine creates at a high rate.
@@ -105,9 +121,6 @@ func (r *Region[T]) Commit(elements []T) []T {
 func (r *Region[T]) Allocate(length, chunkLength int) []T {
 	return r.Commit(r.Reserve(length, chunkLength)[:length])
 }
-
-// GetAllocated returns the elements of the current chunk that are in use.
-func (r *Region[T]) GetAllocated() []T { return r.chunk }
 
 // Reset makes the memory of the current chunk available again, zeroed. If one chunk was too
 // small, it replaces it with one that is up to about three times as large.

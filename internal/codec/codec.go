@@ -29,6 +29,11 @@ func NewEncoder(buffer []byte) Coder { return Coder{Data: buffer} }
 // NewDecoder returns a Coder that consumes data, which must never be modified.
 func NewDecoder(data []byte) Coder { return Coder{Data: data, decoding: true} }
 
+// StartDecoding makes c like NewDecoder(data), in place.
+func (c *Coder) StartDecoding(data []byte) {
+	c.Data, c.decoding, c.inSection, c.err = data, true, false, nil
+}
+
 // IsDecoding reports whether values are read rather than written.
 func (c *Coder) IsDecoding() bool { return c.decoding }
 
@@ -106,7 +111,7 @@ func Array(c *Coder, value []byte) {
 	case c.isAbsent():
 		clear(value)
 	default:
-		copy(value, c.takeBytes(len(value)))
+		copy(value, c.TakeBytes(len(value)))
 	}
 }
 
@@ -164,7 +169,8 @@ func SortedSet[T ~uint64](c *Coder, set *[]T) {
 	}
 }
 
-func (c *Coder) takeBytes(length int) []byte {
+// TakeBytes consumes length bytes, which have no prefix.
+func (c *Coder) TakeBytes(length int) []byte {
 	if length > len(c.Data) {
 		c.Fail(ErrTruncated)
 		return nil

@@ -19,7 +19,7 @@ func (c *Coder) ReadUvarint() uint64 {
 }
 
 func (c *Coder) readLongUvarint() uint64 {
-	value, size := binary.Uvarint(c.Data)
+	value, size := DecodeUvarint(c.Data)
 	if size <= 0 {
 		if !c.isAbsent() {
 			c.Fail(errVarint)
@@ -38,7 +38,12 @@ func (c *Coder) ReadVarint() int64 {
 
 // ReadIndex consumes a Uvarint that must be less than limit, which is positive.
 func (c *Coder) ReadIndex(limit int) int {
-	value := c.ReadUvarint()
+	if len(c.Data) > 0 && int(c.Data[0]) < min(limit, 0x80) {
+		value := c.Data[0]
+		c.Data = c.Data[1:]
+		return int(value)
+	}
+	value := c.readLongUvarint()
 	if value >= uint64(limit) {
 		c.Fail(errVarint)
 		return 0
@@ -66,7 +71,7 @@ func (c *Coder) ReadBytes() []byte {
 		c.Fail(ErrTruncated)
 		return nil
 	}
-	return c.takeBytes(int(length))
+	return c.TakeBytes(int(length))
 }
 
 // ReadString consumes what String or AppendBytes wrote.

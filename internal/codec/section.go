@@ -20,8 +20,8 @@ func (c *Coder) StartSection() Section {
 		return Section{start: len(c.Data)}
 	}
 	var values []byte
-	if length := c.takeBytes(sectionLengthBytes); length != nil {
-		values = c.takeBytes(int(binary.LittleEndian.Uint32(length)))
+	if length := c.TakeBytes(sectionLengthBytes); length != nil {
+		values = c.TakeBytes(int(binary.LittleEndian.Uint32(length)))
 	}
 	section := Section{rest: c.Data, wasInSection: c.inSection}
 	c.Data, c.inSection = values, true

@@ -13,9 +13,8 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// MaxQueueBytes is the default and the upper bound of Parameters.QueueBytes. It also
-// keeps the attempts of one slot below the 2^20 that a version can number.
-const MaxQueueBytes = 512 << 20
+// DefaultQueueBytes is the default of Parameters.QueueBytes.
+const DefaultQueueBytes = 512 << 20
 
 // LargeResultBytes is the size from which only the coordinator's own region sends a result unasked,
 // while it is healthy.
@@ -30,6 +29,7 @@ const Never = time.Duration(math.MaxInt64)
 
 // Parameters holds the constants of a node that every role needs.
 type Parameters struct {
+	// Layout is the exception: in a Context it follows View.Layout, so a role must not keep its counts.
 	Layout topology.Layout
 	Self   topology.NodeID
 	// RequestWindow is how long after its creation a write request may apply and its
@@ -47,6 +47,14 @@ const (
 	EarlyReportShare = 2 // Execution: reports for slots that it has not queued.
 	AnswerShare      = 2 // Execution: reports and results of applied slots.
 	EvaluatorShare   = 2
+
+	// These are in addition to the sixteen.
+	LocalReadShare   = 2 // Coordinator: reads that bypass the log. With their answers they may take twice as much.
+	ReplicaReadShare = 1 // Execution: such reads.
+	FreeBufferShare  = 1 // Network: buffers that await reuse.
+
+	// PeakShare is the most that all roles hold. The backlog and the evaluator may exceed their shares by half.
+	PeakShare = HeldBatchShare + (BacklogShare+LargeReadShare+EvaluatorShare)*3/2 + EarlyReportShare + AnswerShare + 2*LocalReadShare + ReplicaReadShare + FreeBufferShare
 )
 
 // IsExpired reports whether program, stamped with slot, is a write past its window.
@@ -57,16 +65,28 @@ func (p *Parameters) IsExpired(program *txn.Program, slot state.Slot) bool {
 // GetQueueBytes returns the size of one of the shares.
 func (p *Parameters) GetQueueBytes(share int) int { return p.QueueBytes / 16 * share }
 
+// PartRunner calls runPart once with each index in [0, partCount), in any order or concurrently, and returns
+// when all calls have. A role's outputs do not depend on that order. gain estimates how much longer the calls would have taken
+// on one core. It is negative if the other cores were busy or stalled, and 0 if it is unknown.
+type PartRunner func(partCount int, runPart func(index int)) (gain time.Duration)
+
+func runPartsInOrder(partCount int, runPart func(index int)) time.Duration {
+	for index := range partCount {
+		runPart(index)
+	}
+	return 0
+}
+
 // Context is the environment of one role.
 type Context struct {
 	Parameters
 	Region, Group int
 
 	Now         time.Duration // Monotonic.
-	InputLead   time.Duration // How much later than Now an input of this step may have arrived.
 	ClusterTime time.Duration
 	View        *View
 	Counters    Counters
+	RunParts    PartRunner
 
 	output []Envelope
 	wakeAt time.Duration
@@ -77,7 +97,7 @@ func NewContext(parameters Parameters, now time.Duration) *Context {
 	layout := parameters.Layout
 	return &Context{
 		Parameters: parameters, Region: layout.GetRegion(parameters.Self), Group: layout.GetGroup(parameters.Self),
-		Now: now, View: NewView(layout, parameters.Self), wakeAt: Never,
+		Now: now, View: NewView(layout, parameters.Self), RunParts: runPartsInOrder, wakeAt: Never,
 	}
 }
 
@@ -86,12 +106,6 @@ func (c *Context) SetTime(now time.Duration) {
 	c.Now = max(c.Now, now)
 	c.ClusterTime = c.Now + c.View.ClockOffset
 }
-
-// GetInputTime returns a monotonic time by which every input of this step had arrived.
-func (c *Context) GetInputTime() time.Duration { return c.Now + c.InputLead }
-
-// GetWallTime returns the wall clock, or 0 if that is before the Unix epoch.
-func (c *Context) GetWallTime() time.Duration { return max(c.Now+c.View.WallOffset, 0) }
 
 // GetEndedSlot returns the highest slot that has ended.
 func (c *Context) GetEndedSlot() state.Slot { return state.GetEndedSlot(c.ClusterTime) }

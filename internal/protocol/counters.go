@@ -6,6 +6,7 @@ type Counter int
 // The counters.
 const (
 	CallsAdmitted Counter = iota
+	CallsQueued
 	CallsAnswered
 	CallsRefusedOverloaded
 	CallsRefusedUnavailable
@@ -13,7 +14,16 @@ const (
 	CallsAnsweredByStandby
 	AttemptsStamped
 	AttemptsRestamped
+	WrongOwners
 	ResultPulls
+	ReadMismatches
+	ReadComparisonsMissed
+	SnapshotReads
+	StrictReadsUnlogged
+	ReadsLogged
+	ReadsHedged
+	LocalReadsServed
+	LocalReadsRestarted
 	LateNotices
 	SlotsDecidedFast
 	SlotsDecidedSlow
@@ -21,6 +31,8 @@ const (
 	SlotsClosedByMajority
 	SlotsDeliveredUndecided
 	UnsureConfirms
+	SplitVotesExcluded
+	RecordChunksLogged
 	LaterPhaseVotes
 	LateBatches
 	InvalidBatches
@@ -39,6 +51,7 @@ const (
 	AttemptsDuplicate
 	AttemptsExpired
 	AttemptsIDReused
+	AttemptsRefused
 	AttemptsDeferred
 	AttemptsEvicted
 	AttemptsUnloaded
@@ -50,11 +63,13 @@ const (
 	ScanContinuations
 	AttemptsShared
 	Reshares
+	ForkedPhases
 	ReportsDerived
 	RecordFetches
 	SnapshotRequests
 	MessagesForwarded
 	MalformedFrames
+	MessagesOutsideLayout
 	NodesFoundSlow
 	Deactivations
 	EvaluatorChanges
@@ -63,6 +78,7 @@ const (
 
 var counterNames = [counterCount]string{
 	CallsAdmitted:           "calls_admitted",
+	CallsQueued:             "calls_queued",
 	CallsAnswered:           "calls_answered",
 	CallsRefusedOverloaded:  "calls_refused_overloaded",
 	CallsRefusedUnavailable: "calls_refused_unavailable",
@@ -70,7 +86,16 @@ var counterNames = [counterCount]string{
 	CallsAnsweredByStandby:  "calls_answered_by_standby",
 	AttemptsStamped:         "attempts_stamped",
 	AttemptsRestamped:       "attempts_restamped",
+	WrongOwners:             "wrong_owners",
 	ResultPulls:             "result_pulls",
+	ReadMismatches:          "read_mismatches",
+	ReadComparisonsMissed:   "read_comparisons_missed",
+	SnapshotReads:           "snapshot_reads",
+	StrictReadsUnlogged:     "strict_reads_unlogged",
+	ReadsLogged:             "reads_logged",
+	ReadsHedged:             "reads_hedged",
+	LocalReadsServed:        "local_reads_served",
+	LocalReadsRestarted:     "local_reads_restarted",
 	LateNotices:             "late_notices",
 	SlotsDecidedFast:        "slots_decided_fast",
 	SlotsDecidedSlow:        "slots_decided_slow",
@@ -78,6 +103,8 @@ var counterNames = [counterCount]string{
 	SlotsClosedByMajority:   "slots_closed_by_majority",
 	SlotsDeliveredUndecided: "slots_delivered_undecided",
 	UnsureConfirms:          "unsure_confirms",
+	SplitVotesExcluded:      "split_votes_excluded",
+	RecordChunksLogged:      "record_chunks_logged",
 	LaterPhaseVotes:         "later_phase_votes",
 	LateBatches:             "late_batches",
 	InvalidBatches:          "invalid_batches",
@@ -96,6 +123,7 @@ var counterNames = [counterCount]string{
 	AttemptsDuplicate:       "attempts_duplicate",
 	AttemptsExpired:         "attempts_expired",
 	AttemptsIDReused:        "attempts_id_reused",
+	AttemptsRefused:         "attempts_refused",
 	AttemptsDeferred:        "attempts_deferred",
 	AttemptsEvicted:         "attempts_evicted",
 	AttemptsUnloaded:        "attempts_unloaded",
@@ -107,11 +135,13 @@ var counterNames = [counterCount]string{
 	ScanContinuations:       "scan_continuations",
 	AttemptsShared:          "attempts_shared",
 	Reshares:                "reshares",
+	ForkedPhases:            "forked_phases",
 	ReportsDerived:          "reports_derived",
 	RecordFetches:           "record_fetches",
 	SnapshotRequests:        "snapshot_requests",
 	MessagesForwarded:       "messages_forwarded",
 	MalformedFrames:         "malformed_frames",
+	MessagesOutsideLayout:   "messages_outside_layout",
 	NodesFoundSlow:          "nodes_found_slow",
 	Deactivations:           "deactivations",
 	EvaluatorChanges:        "evaluator_changes",

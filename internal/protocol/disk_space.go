@@ -18,15 +18,26 @@ func (v *View) IsLowOnSpace(group int) bool {
 	return status.LowSpaceSlot != 0 && status.Frontier < status.LowSpaceSlot+lowSpaceHold
 }
 
-// GetPulledRecordsBound returns the slot up to which no other group needs the reports of ownGroup.
+// GetPulledRecordsBound returns the slot up to which no other group needs the reports of ownGroup. A group that the layout
+// lacks was added after StateSlot, and needs none up to there: see cluster.Store.PrepareJoiningGroup. A joining group counts,
+// because it may have become active in a later layout.
 func (v *View) GetPulledRecordsBound(ownGroup int) state.Slot {
-	bound := state.Slot(math.MaxUint64)
+	bound := v.StateSlot
 	for group := range v.Groups {
-		if group != ownGroup {
+		if group != ownGroup && !v.Layout.IsGroupRemoved(group) {
 			bound = min(bound, v.Groups[group].MajorityDurable)
 		}
 	}
 	return bound
+}
+
+// GetResolvedSlot returns a slot that a majority of every active group has durably resolved.
+func (v *View) GetResolvedSlot() state.Slot {
+	slot := state.Slot(math.MaxUint64)
+	for _, status := range v.ListActiveGroups() {
+		slot = min(slot, status.MajorityDurable)
+	}
+	return slot
 }
 
 // GetRedundantSlot returns the highest applied slot at which this replica may discard its store: a
@@ -44,4 +55,13 @@ func (v *View) GetRedundantSlot(layout topology.Layout, self topology.NodeID) st
 	slices.Sort(slots[:])
 	// MajorityDurable also counts the peers that are down, and perhaps this replica.
 	return max(slots[len(slots)-1-layout.RegionCount/2], max(v.Groups[layout.GetGroup(self)].MajorityDurable, 1)-1)
+}
+
+// GetMajorityDurableSlot returns a slot that a majority of the stores of ownGroup, and one that is heard, hold durably.
+func (v *View) GetMajorityDurableSlot(ownGroup int) state.Slot {
+	var peerDurable state.Slot
+	for _, peer := range v.Peers {
+		peerDurable = max(peerDurable, peer.Durable)
+	}
+	return min(peerDurable, v.Groups[ownGroup].MajorityDurable)
 }

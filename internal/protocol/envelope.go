@@ -64,12 +64,16 @@ type Envelope struct {
 // GetHandler returns the role that handles a message from another node.
 func GetHandler(message wire.Message) Role {
 	switch message := message.(type) {
-	case *wire.Batch, *wire.Consensus, *wire.Announcement, *wire.State, *wire.ResendRequest, *wire.BodyRequest:
+	case *wire.Batch, *wire.Consensus, *wire.Announcement, *wire.State, *wire.ResendRequest, *wire.BodyRequest, *wire.BoundRequest:
 		return RoleOrdering
-	case *wire.Results, *wire.LateNotice, *wire.BulkAck:
+	case *wire.Results, *wire.LateNotice, *wire.BulkAck, *wire.ReadBound, *wire.ReadAnswers:
 		return RoleCoordinator
 	case *wire.RecordRequest:
 		return RoleDriver
+	case *wire.Records:
+		if message.IsForLog {
+			return RoleOrdering
+		}
 	case *wire.Dependencies:
 		return RoleEvaluator
 	case *wire.Reports:
@@ -148,12 +152,25 @@ type Decision struct {
 // that its Delivery may not have listed.
 type UnlistedBatch struct{ Batch *wire.Batch }
 
+// LogFloor, from RoleOrdering to RoleExecution, is the slot up to which the vote log has replaced ballots and batches
+// by records. Earlier deliveries up to it are withdrawn, and later ones follow it, so execution needs a peer's records.
+type LogFloor state.Slot
+
 // UndecidedSlot, from RoleOrdering to RoleNetwork, is the next slot that has a batch or closes when idle.
 type UndecidedSlot state.Slot
 
 // Prefetch, from RoleOrdering to the driver, lists keys that execution will read once
 // their slot is decided.
 type Prefetch struct{ Keys []string }
+
+// ArrivedWrites, from RoleOrdering to RoleExecution, lists the partitions that new batches may write.
+type ArrivedWrites []ArrivedWrite
+
+// ArrivedWrite is an element of ArrivedWrites.
+type ArrivedWrite struct {
+	Partition uint64
+	Slot      state.Slot
+}
 
 // SyncRequest, from RoleOrdering to RoleExecution, asks that the store make its writes
 // durable as soon as its wire.Progress has reached both slots.
@@ -179,10 +196,15 @@ type Progress struct {
 	Recorded state.Slot
 	// Synced is the latest DurableSlot.
 	Synced state.Slot
+	// StateSlot is 0, or a slot of group 0 whose cluster state, or a later one, has been posted as a CommittedState.
+	StateSlot state.Slot
 }
 
 // Congestion, from RoleExecution to RoleNetwork, lists this replica's overdue partitions.
 type Congestion wire.Congestion
+
+// CommittedState, from RoleExecution in group 0 to RoleNetwork, is a value of the row cluster.StateKey.
+type CommittedState []byte
 
 // CutRequest, from the driver to RoleExecution, asks that a later state.WriteBatch end
 // exactly at the slot, with Cut set.
@@ -195,7 +217,7 @@ type CutAnswer struct {
 	Err  error
 }
 
-// ContradictedRegions, from the driver to RoleExecution, is the bit set of the group's replicas whose data a majority
+// ContradictedRegions, from the driver to RoleExecution and on to RoleOrdering, is the bit set of the group's replicas whose data a majority
 // contradicts. They supply records and snapshots only while no other peer is active.
 type ContradictedRegions uint8
 

@@ -1,9 +1,11 @@
 package protocol
 
 import (
+	"iter"
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -21,11 +23,15 @@ const (
 // View is what a node knows of the cluster. RoleNetwork sends a new one to the other
 // roles and the driver every few milliseconds; it is never modified.
 type View struct {
+	// ClusterState is the latest that the node knows, which may be outdated.
+	ClusterState *cluster.State
+	// StateSlot is a slot of group 0 through which ClusterState has every update.
+	StateSlot state.Slot
+	// Layout is that of ClusterState, and sizes the slices below. A role's Context.Layout follows it.
+	Layout topology.Layout
 	// ClockOffset is cluster time minus monotonic time.
 	ClockOffset  time.Duration
 	Synchronized bool
-	// WallOffset is the wall clock minus monotonic time.
-	WallOffset time.Duration
 	// ConfirmedTime is the cluster time that a majority of the group has last reported. Unlike
 	// ClockOffset, it does not advance with the local monotonic clock, which may step.
 	ConfirmedTime time.Duration
@@ -66,21 +72,37 @@ var UnknownCongestion = new(wire.Congestion)
 
 // NewView returns the view of a node that has heard nothing.
 func NewView(layout topology.Layout, self topology.NodeID) *View {
-	view := &View{
-		Health: slices.Repeat([]wire.Health{wire.Silent}, layout.NodeCount()), Groups: make([]wire.GroupStatus, layout.GroupCount),
-		Congestion: make([]*wire.Congestion, layout.GroupCount), EvaluatorGroup: layout.GroupCount - 1,
-	}
+	view := View{EvaluatorGroup: layout.GetInitialGroupCount() - 1}.WithLayout(layout)
 	view.Health[self] = wire.Healthy
 	return view
+}
+
+// WithLayout returns a copy of v with layout, of whose further groups it has heard nothing.
+func (v View) WithLayout(layout topology.Layout) *View {
+	v.Layout, v.Health = layout, topology.ExtendSlice(slices.Clip(v.Health), layout.NodeCount(), wire.Silent)
+	v.Groups = topology.ExtendSlice(slices.Clip(v.Groups), layout.GroupCount, wire.GroupStatus{})
+	v.Congestion = topology.ExtendSlice(slices.Clip(v.Congestion), layout.GroupCount, nil)
+	return &v
+}
+
+// ListActiveGroups yields each group of Layout.ListActiveGroups with its status.
+func (v *View) ListActiveGroups() iter.Seq2[int, *wire.GroupStatus] {
+	return func(yield func(int, *wire.GroupStatus) bool) {
+		for group := range v.Layout.ListActiveGroups() {
+			if !yield(group, &v.Groups[group]) {
+				return
+			}
+		}
+	}
 }
 
 // GetMaxRoundTrip returns the round trip to the farthest region.
 func (v *View) GetMaxRoundTrip() time.Duration { return slices.Max(v.RoundTrips[:]) }
 
-// GetPeerSlot returns the highest slot that a peer of the group has applied, and so has on record.
+// GetPeerSlot returns the highest slot that a peer of the group has on record.
 func (v *View) GetPeerSlot() (slot state.Slot) {
 	for i := range v.Peers {
-		slot = max(slot, v.Peers[i].Applied)
+		slot = max(slot, v.Peers[i].Applied, v.Peers[i].Logged)
 	}
 	return slot
 }
@@ -112,9 +134,9 @@ func (c *Context) IsGroupBlocked(group int) bool {
 	return c.IsFrontierOverdue(c.View.Groups[group].Frontier)
 }
 
-// HasBlockedGroup reports whether IsGroupBlocked holds for any group.
+// HasBlockedGroup reports whether IsGroupBlocked holds for any active group.
 func (c *Context) HasBlockedGroup() bool {
-	for group := range c.Layout.GroupCount {
+	for group := range c.Layout.ListActiveGroups() {
 		if c.IsGroupBlocked(group) {
 			return true
 		}
@@ -137,3 +159,6 @@ func (c *Context) AppendNearestReplicas(replicas []topology.NodeID, group int, w
 	}
 	return replicas
 }
+
+// GetActiveVersion returns the version in which the node writes.
+func (v *View) GetActiveVersion() int { return int(v.ClusterState.GetActiveVersion()) }

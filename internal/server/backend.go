@@ -1,84 +1,88 @@
 package server
 
 import (
-	"context"
-	"errors"
+	"sync/atomic"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/identity"
+	"github.com/forestamp/forestamp/internal/server/monitoring"
+	"github.com/forestamp/forestamp/internal/server/mover"
+	"github.com/forestamp/forestamp/internal/server/replica"
+	"github.com/forestamp/forestamp/internal/server/scrub"
+	"github.com/forestamp/forestamp/internal/server/versioning"
 	"github.com/forestamp/forestamp/internal/txn"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
+
+// GetIdentity implements api.Backend.
+func (s *Server) GetIdentity() api.Identity {
+	standby := s.GetNode(s.GetLayout().GetStandby(s.Self))
+	described := api.Identity{
+		Name: s.Name, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress, Region: standby.Region,
+		ClusterID: s.identity.GetClusterID(), Group: s.Layout.GetGroup(s.Self),
+	}
+	for region := range s.Layout.RegionCount {
+		if replica := s.Layout.GetNode(region, described.Group); replica != s.Self {
+			described.ReplicaAddresses = append(described.ReplicaAddresses, s.GetNode(replica).ClientAddress)
+		}
+	}
+	described.AddedAddresses, described.RemovedAddresses = s.listChangedAddresses()
+	return described
+}
+
+// adminBackend implements admin.Backend.
+type adminBackend struct {
+	*identity.Manager
+	*replica.Driver
+	*scrub.Scrubber
+	*monitoring.Monitor
+	*versioning.Tracker
+	isLeaseReleaseDue *atomic.Bool
+}
+
+// feedBackend implements feed.Backend.
+type feedBackend struct {
+	*identity.Manager
+	*replica.Driver
+	*versioning.Tracker
+}
+
+// reshardingBackend implements resharding.Backend.
+type reshardingBackend struct {
+	*identity.Manager
+	*replica.Driver
+	*monitoring.Monitor
+	*mover.Service
+}
 
 // Submit implements api.Backend.
 func (s *Server) Submit(calls []txn.Call) *txn.Error {
-	s.callBarrier.addCalls(len(calls)) // Before the check, so that AdvanceRestore sees every call that passes it.
-	err := s.checkRestore(calls)
-	if r := s.replica.Load(); s.isQuarantined() {
-		err = errQuarantined
-	} else if r == nil {
-		err = errNotRunning
-	} else if err == nil {
-		err = r.submitCalls(calls)
+	err := scrub.ErrQuarantined
+	if !s.scrubber.IsQuarantined() {
+		err = s.identity.AdmitCalls(calls)
+	}
+	if err == nil {
+		err = s.driver.Submit(calls)
 	}
 	if err != nil {
-		s.callBarrier.removeCalls(len(calls))
-		s.metrics.errorCounts[err.Code].Add(float64(len(calls)))
+		s.Metrics.ErrorCounts[err.Code].Add(float64(len(calls)))
 	}
 	return err
 }
 
 // GetClusterTime implements api.Backend.
-func (s *Server) GetClusterTime() time.Duration {
-	if status := s.published.Load(); status.ClusterTime != 0 {
-		return status.ClusterTime + s.clock.GetMonotonic() - status.publishedAt
-	}
-	return s.clock.GetWall()
-}
+func (s *Server) GetClusterTime() time.Duration { return s.driver.GetClusterTime() }
 
 // GetHealth implements api.Backend.
 func (s *Server) GetHealth() api.Health {
-	r := s.replica.Load()
-	if r == nil || !s.isReady() {
-		return api.Health{IsLagging: true, IsUnavailable: true}
+	health, groups := s.monitor.GetHealth(), s.driver.GetClusterStore().GetCachedState().Groups
+	if group := s.Layout.GetGroup(s.Self); group < len(groups) && groups[group].Phase >= clusterv1.Group_CLOSING {
+		health.IsLagging = true // Its clients leave before it refuses them.
 	}
-	return api.Health{IsLagging: r.isLagging.Load(), CommitLatency: time.Duration(r.commitLatency.Load())}
+	return health
 }
 
-// GetIdentity implements api.Backend.
-func (s *Server) GetIdentity() api.Identity {
-	standby := s.cluster.Load().Nodes[s.layout.GetStandby(s.self)]
-	return api.Identity{Name: s.options.NodeName, StandbyName: standby.Name, StandbyAddress: standby.ClientAddress, Region: standby.Region, ClusterID: s.getClusterID()}
-}
-
-// reportMemoryShortages tells the coordinator when calls of service wait for memory, until the server stops.
-func (s *Server) reportMemoryShortages(service *api.Service) {
-	for sleepContext(s.ctx, statusInterval) {
-		if r, byteCount := s.replica.Load(), service.TakeMemoryShortage(); r != nil && byteCount > 0 {
-			r.postInput(protocol.RoleCoordinator, protocol.MemoryShortage(byteCount))
-		}
-	}
-}
-
-// Drain implements admin.Backend.
-func (s *Server) Drain(ctx context.Context) error {
-	if !s.draining.Swap(true) {
-		s.logger.Info("draining")
-	}
-	for status := s.published.Load(); status.running && (!status.Draining || status.InFlightCount > 0); status = s.published.Load() {
-		if !s.draining.Load() {
-			return errors.New("the drain was canceled")
-		}
-		if !sleepContext(ctx, statusInterval/4) {
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// CancelDrain implements admin.Backend.
-func (s *Server) CancelDrain() {
-	if s.draining.Swap(false) {
-		s.logger.Info("drain canceled")
-	}
-}
+// GetNodeStatus returns the node's status, which must not be modified.
+func (s *Server) GetNodeStatus() *adminv1.NodeStatus { return s.monitor.GetNodeStatus() }

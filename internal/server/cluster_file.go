@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/forestamp/forestamp/internal/server/budget"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -29,29 +30,33 @@ func loadClusterFile(options Options) (*config.Cluster, topology.NodeID, error) 
 		}
 	}
 	self, err := cluster.FindNode(options.NodeName)
+	if err == nil && cluster.HasDefaultMemoryBudget {
+		cluster.MemoryBudgetMiB = budget.GetDefaultMiB(cluster, self, budget.GetContainerBytes())
+	}
 	return cluster, self, err
 }
 
 // ReloadClusterFile applies the peers' addresses from the cluster file. It
 // changes nothing if the file is invalid or changes anything else.
 func (s *Server) ReloadClusterFile() error {
-	updated, _, err := loadClusterFile(s.options)
+	updated, self, err := loadClusterFile(s.options)
 	if err != nil {
 		return err
 	}
-	current := s.cluster.Load()
-	if !slices.Equal(updated.Regions, current.Regions) || !slices.Equal(updated.ListNodeNames(), current.ListNodeNames()) {
+	current := s.GetCluster()
+	isRenamed := func(n config.Node) bool {
+		name := s.GetName(s.Layout.GetNode(slices.Index(current.Regions, n.Region), n.Group))
+		return name != "" && name != n.Name
+	}
+	if !slices.Equal(updated.Regions, current.Regions) || self != s.Self || slices.ContainsFunc(updated.ListNodes(), isRenamed) {
 		return errors.New("the regions, names or groups of the nodes differ from those of the running cluster")
 	}
-	if updated.Settings != current.Settings || updated.Nodes[s.self] != current.Nodes[s.self] {
+	if updated.Settings != current.Settings || updated.Nodes[s.Self] != current.Nodes[s.Self] {
 		return errors.New("a change of a setting or of this node's own addresses needs a restart")
 	}
-	s.cluster.Store(updated)
-	for id, n := range updated.Nodes {
-		if n.PeerAddress != current.Nodes[id].PeerAddress {
-			s.transport.SetAddress(topology.NodeID(id), n.PeerAddress)
-			s.logger.Info("peer address changed", "peer", n.Name, "peer_address", n.PeerAddress)
-		}
+	if groups := s.listUndescribedGroups(updated); len(groups) > 0 {
+		return fmt.Errorf("the file omits the groups %v, which are in the cluster; `forestamp topology apply` removes a group", groups)
 	}
+	s.applyTopology(updated)
 	return nil
 }

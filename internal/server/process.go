@@ -5,6 +5,8 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+
+	"github.com/forestamp/forestamp/internal/server/budget"
 )
 
 // RunProcess runs a Server as the only work of this process: it also configures
@@ -18,22 +20,22 @@ func RunProcess(ctx context.Context, options Options) error {
 	if s == nil {
 		return err
 	}
-	s.configureGC()
-	go s.throttleSysmon()
+	budget.ConfigureGC(s.Host)
+	go s.driver.ThrottleSysmon()
 	if options.OnOpen != nil {
 		options.OnOpen(s)
 	}
 	go func() {
 		for range hangups {
 			if err := s.ReloadClusterFile(); err != nil {
-				s.logger.Error("cluster file not reloaded", "error", err)
+				s.Logger.Error("cluster file not reloaded", "error", err)
 			} else {
-				s.logger.Info("cluster file reloaded")
+				s.Logger.Info("cluster file reloaded")
 			}
 		}
 	}()
 	if err = s.Run(ctx); err != nil {
-		s.logger.Error("server failed", "error", err)
+		s.Logger.Error("server failed", "error", err)
 	}
 	return err
 }

@@ -1,5 +1,5 @@
-// Package server runs one node as a process: it connects the node.Node state
-// machine to storage, the peer transport, the client API and monitoring.
+// Package server runs one node as a process: it composes the replica, the identity, the
+// scrubber and monitoring with storage, the peer transport and the client API.
 package server
 
 import (
@@ -14,17 +14,23 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/forestamp/forestamp/internal/format/wire"
-	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/protocol/node"
-	"github.com/forestamp/forestamp/internal/protocol/ordering"
+	clusterstate "github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/server/budget"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/server/feed"
+	"github.com/forestamp/forestamp/internal/server/host"
+	"github.com/forestamp/forestamp/internal/server/identity"
+	"github.com/forestamp/forestamp/internal/server/listener"
+	"github.com/forestamp/forestamp/internal/server/monitoring"
+	"github.com/forestamp/forestamp/internal/server/mover"
+	"github.com/forestamp/forestamp/internal/server/replica"
+	"github.com/forestamp/forestamp/internal/server/resharding"
+	"github.com/forestamp/forestamp/internal/server/scrub"
 	"github.com/forestamp/forestamp/internal/server/security"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/server/transport"
-	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/server/versioning"
 	"github.com/forestamp/forestamp/internal/topology"
-	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 // A stopping server waits drainTimeout for its calls in flight, and then
@@ -49,48 +55,35 @@ type Options struct {
 
 	// Clock, FS and Emulator inject faults into a node of a local cluster. All are
 	// nil in production, and each requires a cluster on loopback.
-	Clock    Clock
+	Clock    host.Clock
 	FS       vfs.FS
 	Emulator transport.Emulator
 }
 
-// Server is one running node. It implements api.Backend and admin.Backend.
+// Server is one running node. It implements api.Backend.
 type Server struct {
+	*host.Host
 	options Options
-	logger  *slog.Logger
-	layout  topology.Layout
-	self    topology.NodeID
-	cluster atomic.Pointer[config.Cluster] // Replaced by ReloadClusterFile.
-	clock   Clock
 
-	ctx            context.Context // Ends when the server must stop.
-	fail           context.CancelCauseFunc
-	replicaContext context.Context // Ends with ctx, or when the replica is quarantined.
-	stopReplica    context.CancelFunc
-	background     sync.WaitGroup
+	file          *config.Cluster // The cluster file as it was read.
+	topologyMutex sync.Mutex      // Guards file, and serializes applyTopology.
+	isStateLoaded atomic.Bool
 
-	descriptors descriptorBudget
-	credentials *security.NodeCredentials // Nil without TLS.
-	storage     *storage.Storage
-	transport   *transport.Transport
-	clients     *connectionLimiter
-	listeners   *listeners
-	metrics     *metrics
-	membership  membership
-	callBarrier callBarrier
+	identity   *identity.Manager
+	driver     *replica.Driver
+	scrubber   *scrub.Scrubber
+	monitor    *monitoring.Monitor
+	versions   *versioning.Tracker
+	feed       *feed.Service
+	mover      *mover.Service
+	resharding *resharding.Service
 
-	replica           atomic.Pointer[replica] // Nil until the node has an identity.
-	published         atomic.Pointer[publishedStatus]
-	storageMetrics    atomic.Pointer[storage.Metrics]
-	slowness          atomic.Pointer[adminv1.Slowness]
-	clusterStatus     clusterStatusCache
-	durableSlot       atomic.Uint64
-	isStartBlocked    atomic.Bool // By a full disk.
-	draining          atomic.Bool
-	receivingSnapshot atomic.Bool
-	catchUp           catchUpState
-	scrub             scrubState
-	nextPeerWarningAt []atomic.Int64 // By NodeID, in monotonic time.
+	descriptors    budget.Descriptors // Guarded by topologyMutex once the server runs.
+	clients        *listener.Limiter
+	listeners      *listeners
+	isStartBlocked atomic.Bool // By a full disk.
+
+	isLeaseReleaseDue atomic.Bool // See releaseRestartLeases.
 }
 
 // Open recovers the data directory and listens on the node's addresses. The
@@ -103,22 +96,23 @@ func Open(options Options) (_ *Server, err error) {
 	s := newServer(options, cluster, self)
 	defer func() {
 		if err != nil {
-			if s.fail(nil); s.listeners != nil {
+			if s.Fail(nil); s.listeners != nil {
 				_ = s.listeners.httpServer.Close()
 			}
 			err = errors.Join(err, s.closeResources())
 		}
 	}()
-	descriptorLimit, err := getDescriptorLimit()
-	if err != nil {
+	if s.DescriptorLimit, err = budget.GetDescriptorLimit(); err != nil {
 		return nil, err
 	}
-	if s.descriptors, err = newDescriptorBudget(descriptorLimit, s.layout); err != nil {
+	if s.descriptors, err = s.splitDescriptors(cluster); err != nil {
 		return nil, err
 	}
-	s.clients = newConnectionLimiter(min(s.descriptors.clientCount, getConnectionBudget(cluster).maxCount))
+	s.clients = listener.NewLimiter(s.descriptors.ClientCount)
+	s.monitor = monitoring.New(s.Host, monitoring.Sources{Replica: s.driver, Identity: s.identity, Scrubber: s.scrubber, Versions: s.versions, Clients: s.clients})
+	s.resharding = resharding.NewService(s.Host, reshardingBackend{s.identity, s.driver, s.monitor, s.mover})
 	if cluster.TLSDirectory != "" {
-		if s.credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
+		if s.Credentials, err = security.LoadNode(cluster.TLSDirectory, cluster.ListNodeNames(), self); err != nil {
 			return nil, fmt.Errorf("tls_directory: %w", err)
 		}
 	}
@@ -127,10 +121,10 @@ func Open(options Options) (_ *Server, err error) {
 	if err := cmp.Or(s.openStorage(cluster), err); err != nil {
 		return nil, err
 	}
-	if err := s.loadIdentity(); err != nil {
+	if err := s.identity.Load(); err != nil {
 		return nil, err
 	}
-	if err := s.loadScrubFile(); err != nil {
+	if err := s.scrubber.Load(); err != nil {
 		return nil, err
 	}
 	if err := s.openTransport(cluster); err != nil {
@@ -143,177 +137,175 @@ func Open(options Options) (_ *Server, err error) {
 }
 
 func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *Server {
-	s := &Server{
-		options: options, logger: options.Logger.With("node", options.NodeName), layout: cluster.GetLayout(), self: self,
-		clock: cmp.Or(options.Clock, newSystemClock()), nextPeerWarningAt: make([]atomic.Int64, len(cluster.Nodes)),
-	}
-	s.ctx, s.fail = context.WithCancelCause(context.Background())
-	s.replicaContext, s.stopReplica = context.WithCancel(s.ctx)
-	s.scrub.file.Store(&scrubFile{})
-	s.cluster.Store(cluster)
-	s.published.Store(&publishedStatus{Status: node.Status{Rebuilding: true}})
-	s.storageMetrics.Store(&storage.Metrics{})
-	s.metrics = newMetrics(s)
+	h := host.New(cluster, self, options.DataDirectory, options.Logger)
+	h.Clock = cmp.Or(options.Clock, h.Clock)
+	s := &Server{Host: h, options: options, file: cluster, identity: identity.NewManager(h), driver: replica.NewDriver(h)}
+	s.scrubber = scrub.New(s.driver)
+	s.driver.Scrubber = s.scrubber
+	s.versions = versioning.NewTracker(h, s.driver.GetClusterStore(), versioning.Supported)
+	s.mover = mover.NewService(h, s.driver)
+	s.feed = feed.NewService(h, feedBackend{s.identity, s.driver, s.versions}, budget.NewTable(h.GetCluster().MemoryBudgetMiB).WatchCount)
 	return s
 }
 
 func (s *Server) openStorage(cluster *config.Cluster) (err error) {
-	storageBytes, _ := splitMemoryBudget(cluster.MemoryBudgetMiB)
+	storageBytes := budget.NewTable(cluster.MemoryBudgetMiB).StorageBytes
 	if err := storage.CheckMemory(storageBytes); err != nil {
 		return fmt.Errorf("cluster file %s: memory_budget_mib is %d, expected at most this machine's memory in MiB: %w", s.options.ClusterFile, cluster.MemoryBudgetMiB, err)
 	}
-	s.storage, err = storage.Open(s.options.DataDirectory, storage.Options{
-		FS:          s.options.FS,
-		MemoryBytes: storageBytes,
-		ShardCount:  cluster.ShardCount,
-		BeforeMigration: func(identity []byte) error {
-			_, err := decodeStoredIdentity(identity, cluster, s.self)
+	s.Storage, err = storage.Open(s.DataDirectory, storage.Options{
+		FS:               s.options.FS,
+		MemoryBytes:      storageBytes,
+		ShardCount:       cluster.ShardCount,
+		CheckVersionFile: s.versions.LoadRecord,
+		GetActiveVersion: s.versions.GetActiveVersion,
+		BeforeMigration: func(data []byte) error {
+			_, err := identity.DecodeStoredIdentity(data, cluster, s.Self)
 			return err
 		},
-		CheckStoredKey: func(identity []byte, key string) error {
-			group, expected := s.layout.GetKeyGroup(key), s.layout.GetGroup(s.self)
+		CheckStoredKey: func(data []byte, key string) error {
+			layout := s.Layout
+			if data != nil {
+				stored, err := identity.DecodeStoredIdentity(data, cluster, s.Self)
+				if err != nil {
+					return err
+				}
+				layout.GroupCount = int(stored.Identity.GroupCount)
+			}
+			group, expected := layout.GetKeyGroup(key), layout.GetGroup(s.Self)
 			if group == expected {
 				return nil
 			}
-			if _, err := decodeStoredIdentity(identity, cluster, s.self); identity != nil && err != nil {
-				return err // The cluster file or the node's name is the cause.
-			}
 			return fmt.Errorf("its store belongs to another data directory: it has a key of group %d, expected group %d", group, expected)
 		},
+		OwnershipKey:           clusterstate.NewOwnershipKey(s.Layout.GetGroup(s.Self)),
 		RecordBytes:            int64(cluster.RecordRetentionMiB) << 20,
 		RecordDiskPercent:      cluster.RecordRetentionPercent,
 		RecordAge:              time.Duration(cluster.RecordRetentionSeconds) * time.Second,
 		ErasureBound:           time.Duration(cluster.ErasureBoundSeconds) * time.Second,
 		SnapshotBytesPerSecond: int64(cluster.SnapshotRateMiB) << 20,
-		OpenTableCount:         s.descriptors.tableCount,
-		Logger:                 s.logger,
+		OpenTableCount:         s.descriptors.TableCount,
+		Logger:                 s.Logger,
 		OnOpenBlocked:          s.reportBlockedStart,
-		BeforeFlush:            s.writeCopiedSlots,
-		OnDurable:              func(slot state.Slot) { s.durableSlot.Store(uint64(slot)) },
+		OnDurable:              s.driver.SetDurableSlot,
 	})
 	if err != nil {
-		return s.describeStorageError(err)
+		return s.DescribeStorageError(err)
 	}
 	return nil
 }
 
 func (s *Server) openTransport(cluster *config.Cluster) error {
-	listener, err := listenOnAddress(s.getListenAddresses().Peer)
+	socket, err := listener.ListenOnAddress(s.getListenAddresses().Peer)
 	if err != nil {
 		return fmt.Errorf("peer_address: %w", err)
 	}
+	listener.LogBoundAddresses(s.Logger, socket, s.getListenAddresses().Peer, "--listen-peer")
 	settings := transport.Config{
-		Layout: s.layout, Self: s.self, Listener: listener, Logger: s.logger, Emulator: s.options.Emulator,
-		HandleFrame: s.handleFrame, HandleStream: s.handleStream, HandleDuplicateProcess: s.logDuplicateProcess,
-		GetIdentity: s.getEncodedIdentity, CheckIdentity: s.checkPeerIdentity,
-		MaxHandshakeCount: s.descriptors.handshakeCount, Redundancy: transport.Redundancy{MaxConnectionCount: s.descriptors.rotationCount},
+		Layout: s.Layout, Self: s.Self, Listener: socket, Logger: s.Logger, Emulator: s.options.Emulator,
+		HandleFrame: s.driver.HandleFrame, HandleStream: s.handleStream, HandleDuplicateProcess: s.logDuplicateProcess,
+		GetIdentity: s.identity.GetEncodedIdentity, CheckIdentity: s.identity.CheckPeerIdentity,
+		GetVersions: s.versions.GetVersions, CheckVersions: s.versions.CheckVersions,
+		MaxHandshakeCount: s.descriptors.HandshakeCount, Redundancy: transport.Redundancy{MaxConnectionCount: s.descriptors.RotationCount},
 	}
 	for _, n := range cluster.Nodes {
 		settings.Addresses = append(settings.Addresses, n.PeerAddress)
 	}
-	if s.credentials != nil {
-		settings.Credentials = s.credentials
+	if s.Credentials != nil {
+		settings.Credentials = s.Credentials
 	}
-	if s.transport, err = transport.New(settings); err != nil {
-		return errors.Join(err, listener.Close())
+	if s.Transport, err = transport.New(settings); err != nil {
+		return errors.Join(err, socket.Close())
 	}
 	return nil
-}
-
-// announceStop returns the time by which the other nodes will no longer depend on this one.
-func (s *Server) announceStop() time.Time {
-	status := s.published.Load()
-	if !status.running || status.Stage != wire.Active {
-		return time.Now()
-	}
-	s.replica.Load().postInput(protocol.RoleNetwork, protocol.Stopping{})
-	return time.Now().Add(status.WarmUpTime)
 }
 
 // Run serves until ctx ends, then drains and stops. After an error the process
 // must exit: nothing is closed, because the disk may no longer answer.
 func (s *Server) Run(ctx context.Context) error {
-	n := s.cluster.Load().Nodes[s.self]
-	s.logger.Info("server started", "version", config.GetVersion(), "region", n.Region, "group", n.Group, "tls", s.credentials != nil,
+	n := s.GetCluster().Nodes[s.Self]
+	s.Logger.Info("server started", "version", config.GetVersion(), "region", n.Region, "group", n.Group, "tls", s.Credentials != nil,
 		"peer_address", n.PeerAddress, "client_address", n.ClientAddress, "http_address", n.HTTPAddress,
-		"max_client_connections", s.clients.maxCount)
-	s.background.Go(s.monitorHealth)
-	s.background.Go(s.monitorSlowness)
-	// Monotonic time 0 is the start of the process, however long it waits for its identity.
-	now := s.readClocks()
-	s.background.Go(func() {
-		if trusted, err := s.waitForIdentity(s.ctx); err == nil && !s.isQuarantined() {
-			if err := s.runReplicas(s.replicaContext, ordering.Standing{Trusted: trusted, StartWallTime: now.Wall - now.Monotonic}); err != nil {
-				s.fail(err)
+		"max_client_connections", s.clients.GetMaxCount())
+	s.monitor.StartSampling()
+	s.Background.Go(s.versions.FollowState)
+	s.Background.Go(func() {
+		if trusted, err := s.identity.WaitForIdentity(s.Context); err == nil {
+			s.driver.StartClusterStateCache(s.identity.GetClusterID(), s.identity.GetInitialLayout())
+			s.startFollowingTopology()
+			if err := s.runReplica(trusted); err != nil {
+				s.Fail(err)
 			}
-			last := s.published.Load()
-			s.published.Store(&publishedStatus{Status: node.Status{Rebuilding: last.Rebuilding, Counters: last.Counters}})
 		}
-		if s.ctx.Err() == nil && s.isQuarantined() {
-			if err := s.runQuarantineEraser(); err != nil {
-				s.fail(s.describeStorageError(err))
+		if s.Context.Err() == nil && s.scrubber.IsQuarantined() {
+			if err := s.driver.RunQuarantineEraser(); err != nil {
+				s.Fail(s.DescribeStorageError(err))
 			}
 		}
 	})
 	select {
-	case <-s.storage.Failed():
-		return s.describeStorageError(s.storage.Err())
-	case <-s.ctx.Done():
-		return context.Cause(s.ctx)
+	case <-s.Storage.Failed():
+		return s.DescribeStorageError(s.Storage.Err())
+	case <-s.Context.Done():
+		return context.Cause(s.Context)
 	case <-ctx.Done():
 	}
-	drainContext, cancel := context.WithTimeout(s.ctx, drainTimeout)
+	drainContext, cancel := context.WithTimeout(s.Context, drainTimeout)
 	defer cancel()
-	replacedAt := s.announceStop()
-	if err := s.Drain(drainContext); err != nil {
-		s.logger.Warn("stopping with calls in flight", "in_flight_count", s.published.Load().InFlightCount)
+	replacedAt := s.driver.AnnounceStop()
+	if err := s.driver.Drain(drainContext); err != nil {
+		s.Logger.Warn("stopping with calls in flight", "in_flight_count", s.driver.GetStatus().InFlightCount)
 	}
-	sleepContext(drainContext, time.Until(replacedAt))
-	if s.fail(nil); context.Cause(s.ctx) != context.Canceled {
-		return context.Cause(s.ctx)
+	host.SleepContext(drainContext, time.Until(replacedAt))
+	if s.Fail(nil); context.Cause(s.Context) != context.Canceled {
+		return context.Cause(s.Context)
 	}
 	s.listeners.stopServing()
-	s.storage.CancelSpaceWaits()
+	s.Storage.CancelSpaceWaits()
 	closed := make(chan error, 1)
 	go func() { closed <- s.closeResources() }()
 	var err error
 	select {
 	case err = <-closed:
-	case <-s.storage.Failed():
-		err = s.storage.Err()
+	case <-s.Storage.Failed():
+		err = s.Storage.Err()
 	case <-time.After(closeTimeout):
 		return fmt.Errorf("storage did not close within %v, so the disk is stalled; the next start recovers from the log", closeTimeout)
 	}
-	if storage.IsDiskFull(s.storage.Err()) {
-		s.logger.Warn("the store was not flushed, because the disk is full; the next start recovers from the log")
+	if storage.IsDiskFull(s.Storage.Err()) {
+		s.Logger.Warn("the store was not flushed, because the disk is full; the next start recovers from the log")
 		err = nil
 	}
-	s.logger.Info("server stopped")
+	s.Logger.Info("server stopped")
 	return err
 }
 
-// closeResources releases what Open acquired, except the listeners. s.ctx must have ended.
-func (s *Server) closeResources() (err error) {
-	s.background.Wait()
-	if s.transport != nil {
-		err = s.transport.Close()
+// runReplica runs the replica and its background work until the server stops or quarantines it.
+func (s *Server) runReplica(isTrusted bool) error {
+	if s.scrubber.IsQuarantined() {
+		return nil
 	}
-	if s.storage != nil {
-		err = errors.Join(err, s.storage.Close())
-	}
-	return err
-}
-
-func (s *Server) getName(id topology.NodeID) string { return s.cluster.Load().Nodes[id].Name }
-
-func (s *Server) readClocks() node.Time {
-	return node.Time{Monotonic: s.clock.GetMonotonic(), Wall: s.clock.GetWall()}
-}
-
-func (s *Server) describeStorageError(err error) error {
-	if errors.Is(err, storage.ErrDirectoryInUse) || errors.Is(err, storage.ErrInsufficientSpace) || errors.Is(err, storage.ErrForeignFiles) {
+	if isConfirmed, err := s.driver.WaitForConfirmation(); !isConfirmed || err != nil {
 		return err
 	}
-	return fmt.Errorf("storage failure: %w. Correct the cause and restart. If the data is damaged, move %s away and "+
-		"restart: the node rebuilds from its peers, provided that they are healthy", err, s.options.DataDirectory)
+	if err := s.scrubber.AddStoredEvidence(s.ReplicaContext); err != nil {
+		return err
+	}
+	s.Background.Go(s.identity.ProbeUntilCurrent)
+	s.Background.Go(s.scrubber.Run)
+	s.Background.Go(s.releaseRestartLeases)
+	s.Background.Go(s.resharding.Run)
+	return s.driver.Run(isTrusted)
+}
+
+// closeResources releases what Open acquired, except the listeners. s.Context must have ended.
+func (s *Server) closeResources() (err error) {
+	s.Background.Wait()
+	if s.Transport != nil {
+		err = s.Transport.Close()
+	}
+	if s.Storage != nil {
+		err = errors.Join(err, s.Storage.Close())
+	}
+	return err
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"net/http"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/listener"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -32,22 +32,23 @@ func openUntilCanceled(ctx context.Context, options Options) (*Server, error) {
 }
 
 func (s *Server) reportBlockedStart() {
-	s.logger.Error("the start waits for a full disk; remove other programs' files, or enlarge the file system or quota", "data_directory", s.options.DataDirectory)
+	s.Logger.Error("the start waits for a full disk; remove other programs' files, or enlarge the file system or quota", "data_directory", s.DataDirectory)
 	s.isStartBlocked.Store(true)
 }
 
 // startHTTPServer serves the HTTP address, so that a supervisor does not kill a node that is
 // migrating its data directory. Until startServices, only /healthz succeeds.
 func startHTTPServer(s *Server) (*listeners, error) {
-	listener, err := s.clients.openListener(s.getListenAddresses().HTTP)
+	socket, err := s.clients.OpenListener(s.getListenAddresses().HTTP)
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
-	if s.credentials != nil {
-		listener = tls.NewListener(listener, s.credentials.GetHTTPServerConfig())
+	listener.LogBoundAddresses(s.Logger, socket, s.getListenAddresses().HTTP, "--listen-http")
+	if s.Credentials != nil {
+		socket = tls.NewListener(socket, s.Credentials.GetHTTPServerConfig())
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", s.serveLiveness)
+	mux.HandleFunc("GET /healthz", s.monitor.ServeLiveness)
 	mux.Handle("/v1/", api.NewRefusalHandler(&txn.Error{Code: txn.CodeUnavailable, Message: "the node is starting"}))
 	mux.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
 		message := "starting"
@@ -65,9 +66,9 @@ func startHTTPServer(s *Server) (*listeners, error) {
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(s.logger.Handler(), slog.LevelWarn),
+		ErrorLog:          listener.NewHTTPErrorLog(s.Logger),
 	}
-	limitRequestMemory(l.httpServer)
-	go func() { s.fail(fmt.Errorf("serve http_address: %w", l.httpServer.Serve(listener))) }()
+	listener.LimitRequestMemory(l.httpServer)
+	go func() { s.Fail(fmt.Errorf("serve http_address: %w", l.httpServer.Serve(socket))) }()
 	return l, nil
 }

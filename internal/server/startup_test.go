@@ -18,8 +18,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/server/config"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+	"github.com/forestamp/forestamp/internal/server/host/hosttest"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 )
 
 // blockingFS keeps storage.Open from returning, as a long migration does.
@@ -104,8 +104,8 @@ func TestStartWithoutAReserveReportsTheFullDiskAndStops(t *testing.T) {
 }
 
 func TestBudgetThatCannotBeMappedIsAnErrorThatNamesIt(t *testing.T) {
-	cluster := config.NewCluster()
+	cluster := hosttest.NewCluster()
 	cluster.MemoryBudgetMiB = 1 << 40 // It exceeds the address space, whatever the kernel's overcommit policy.
-	s := &Server{options: Options{DataDirectory: "/data", FS: vfs.NewMem()}}
+	s := newServer(Options{DataDirectory: "/data", FS: vfs.NewMem(), Logger: slog.New(slog.DiscardHandler)}, cluster, 0)
 	require.ErrorContains(t, s.openStorage(cluster), "memory_budget_mib is 1099511627776")
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // SlotWidth is the span of cluster time that one slot covers.
-const SlotWidth = 2 * time.Millisecond
+const SlotWidth = txn.SlotWidth
 
 // Slot numbers the intervals of cluster time: slot s ends at s*SlotWidth after
 // the Unix epoch. Slot 0 is empty and applied in every new cluster.
@@ -64,7 +64,10 @@ type Entry struct {
 // RangeRead reads the DataSpace keys with Prefix that are greater than After.
 type RangeRead struct {
 	Prefix, After string
-	// The driver appends rows in key order until it has MaxRows of them or their
+	Before        string // If not empty, the keys are also less than it.
+	Reverse       bool   // The rows descend from the end of the range.
+	KeysOnly      bool   // The rows have neither values nor versions.
+	// The driver appends rows in order until it has MaxRows of them or their
 	// keys and values total at least MaxBytes, and sets More if a key remains. It may
 	// stop sooner, after one row or more.
 	MaxRows, MaxBytes int
@@ -90,25 +93,32 @@ type SlotRecord struct {
 	Data []byte
 }
 
+// EffectSum is the running sum of the hashes of a store's write attempts, which package divergence
+// maintains. The zero value is that of a store which has none yet.
+type EffectSum struct {
+	// Total covers the resolved attempts of the windows from Origin on.
+	Origin uint64 `json:"origin"`
+	Total  uint64 `json:"total"`
+	// OpenWindow is the part of Total in the window of the slot after the applied one.
+	OpenWindow uint64 `json:"open_window"`
+}
+
 // WriteBatch advances the store atomically to the state as of AppliedSlot.
 // At most one is outstanding. It need not be durable when reported as applied,
-// but after a crash the store must hold exactly the entries, the records and
+// but after a crash the store must hold exactly the entries, the records, the EffectSum and
 // the AppliedSlot of some prefix of the batches. Once it is reported as applied,
 // the node reuses the batch, its slices and the Data of its records.
 type WriteBatch struct {
 	AppliedSlot Slot
 	Entries     []Entry      // Distinct keys; Version 0 deletes.
 	Records     []SlotRecord // Ascending, above the previous AppliedSlot.
+	EffectSum   EffectSum
 	// ResultsExpireBefore permits the deletion of ResultSpace keys that sort
 	// before it. Checksums must ignore those keys.
 	ResultsExpireBefore string
 	// RecordsNeededAfter permits the deletion of the records up to this slot.
 	// The store keeps more, within its budget, for cheap catch-up.
 	RecordsNeededAfter Slot
-	// FirstCopiedSlot is the lowest slot of a write whose effects are from a peer's records, or which used a report of
-	// another region that was not confirmed in time. FirstUnconfirmedSlot is at most that of any write whose
-	// report still awaits confirmation. Both are 0 if there is none, and the store ignores them.
-	FirstCopiedSlot, FirstUnconfirmedSlot Slot
 	// Sync asks the store to make this batch durable soon.
 	Sync bool
 	// Cut is set if AppliedSlot was passed to Node.RequestCut.
@@ -151,9 +161,10 @@ type RecordRead struct {
 
 // LogWrite is one chunk of the vote log, to be appended atomically and synced.
 // At most one is outstanding. A chunk may be deleted once MaxSlot is at most the
-// store's durable slot, provided that all earlier chunks are deleted too and
-// that a later chunk is durable. Data is overwritten after the write has completed.
+// store's durable slot, or at most both View.GetMajorityDurableSlot and the Floor of a later durable chunk, provided that
+// all earlier chunks are deleted too and that a later chunk is durable. Data is overwritten after the write has completed.
 type LogWrite struct {
 	Data    []byte
 	MaxSlot Slot
+	Floor   Slot // The one that Data names, or 0.
 }

@@ -18,12 +18,15 @@ const (
 // NodeID identifies a node: group*RegionCount + region.
 type NodeID int
 
-// Layout is the shape of a cluster, fixed at init. A replica group has one
-// node in each region, so a region index is also a replica index.
+// Layout is the shape of a cluster. A replica group has one node in each region, so a region index is also a
+// replica index. A literal is the layout of init, in which every group is Active; see WithChanges for later ones.
 type Layout struct {
 	RegionCount int
-	GroupCount  int
-	ShardCount  int
+	// GroupCount is the number of group IDs in use, those of removed groups included. It never falls.
+	GroupCount int
+	ShardCount int
+
+	changes *changes // Nil in the layout of init.
 }
 
 // Validate returns an error if no cluster can have this layout.
@@ -33,13 +36,13 @@ func (l Layout) Validate() error {
 		return fmt.Errorf("region count is %d, expected 1, 3 or 5", l.RegionCount)
 	case l.GroupCount < 1 || l.NodeCount() > MaxNodeCount:
 		return fmt.Errorf("node count is %d, expected 1 to %d", l.NodeCount(), MaxNodeCount)
-	case l.ShardCount < l.GroupCount:
-		return fmt.Errorf("shard count %d is less than group count %d", l.ShardCount, l.GroupCount)
+	case l.ShardCount < l.CountActiveGroups():
+		return fmt.Errorf("shard count %d is less than group count %d", l.ShardCount, l.CountActiveGroups())
 	}
 	return nil
 }
 
-// NodeCount returns the number of nodes in the cluster.
+// NodeCount returns the number of node IDs in use.
 func (l Layout) NodeCount() int { return l.RegionCount * l.GroupCount }
 
 // GetNode returns the replica of group in region.
@@ -52,21 +55,30 @@ func (l Layout) GetRegion(node NodeID) int { return int(node) % l.RegionCount }
 func (l Layout) GetGroup(node NodeID) int { return int(node) / l.RegionCount }
 
 // GetStandby returns the node that receives a copy of the results addressed to
-// the coordinator node, and that its clients therefore hedge to. It is node
-// itself if the region has no other node.
+// the coordinator node, and that its clients therefore hedge to. It is the region's
+// next node of an Active group, which is node itself if there is no other.
 func (l Layout) GetStandby(node NodeID) NodeID {
-	return l.GetNode(l.GetRegion(node), (l.GetGroup(node)+1)%l.GroupCount)
+	group := (l.GetGroup(node) + 1) % l.GroupCount
+	for !l.IsGroupActive(group) {
+		group = (group + 1) % l.GroupCount
+	}
+	return l.GetNode(l.GetRegion(node), group)
 }
 
 // GetShard returns the shard that stores key.
 func (l Layout) GetShard(key string) int { return int(HashPartition(key) % uint64(l.ShardCount)) }
 
 // GetKeyGroup returns the replica group that stores key.
-func (l Layout) GetKeyGroup(key string) int { return l.GetPartitionGroup(HashPartition(key)) }
+func (l Layout) GetKeyGroup(key string) int { return l.GetHashedKeyGroup(key, HashPartition(key)) }
 
-// GetPartitionGroup returns the replica group that stores the partition with hash.
-func (l Layout) GetPartitionGroup(hash uint64) int {
-	return int(hash%uint64(l.ShardCount)) % l.GroupCount
+// GetHashedKeyGroup is GetKeyGroup for a caller that has the HashPartition of key.
+func (l Layout) GetHashedKeyGroup(key string, hash uint64) int {
+	if IsSystemKey(key) {
+		if group, _, ok := ParseSystemKey(key); ok {
+			return group
+		}
+	}
+	return l.GetShardGroup(int(hash % uint64(l.ShardCount)))
 }
 
 // HashPartition returns the hash of the partition of key.

@@ -33,7 +33,7 @@ func TestBuffersForLargeValuesDoNotGrowValueByValue(t *testing.T) {
 	var evaluation txn.Evaluation
 	assert.Less(t, measureAllocatedBytes(func() { evaluation.BuildReport(a.programs[1], &a.inputs[1]) }), maxBytes, "BuildReport")
 	assert.Less(t, measureAllocatedBytes(func() { evaluation.Run(a.programs[0], a.reports, a.inputs[0].Keys) }), maxBytes, "Run")
-	assert.Less(t, measureAllocatedBytes(func() { evaluation.EncodeStoredResult() }), txn.MaxValueBytes, "EncodeStoredResult")
+	assert.Less(t, measureAllocatedBytes(func() { evaluation.EncodeStoredResult(txn.Position{}) }), txn.MaxValueBytes, "EncodeStoredResult")
 	result, _ := a.evaluateReports(t)
 	for index := 1; index <= valueCount; index++ {
 		assert.True(t, before[request.Operations[index].Key] == string(result.Operations[index].Value), "value of operation %d", index)

@@ -77,7 +77,7 @@ func (p *Plan) measureGets() {
 			sources[index] = valueSource{putBytes: len(operation.Value), isWritten: true}
 		case Move:
 			sources[indexes[0]], indexes = sources[index], indexes[1:]
-		case Delete, Add, Scan: // None makes a value much longer.
+		case Delete, DeletePrefix, Add, Scan: // None makes a value much longer.
 		}
 	}
 }

@@ -20,6 +20,8 @@ type Call struct {
 	// one too. That holds only for a write: a copy of a read's result may come from
 	// an earlier call with the same ID, so a read always needs its own attempt.
 	Hedge bool
+	// IsOriginalStamped states that the other node of a Hedge has broadcast an attempt, so this one rarely needs its own.
+	IsOriginalStamped bool
 	// Timeout bounds the time until the Reply; 0 selects a default.
 	Timeout time.Duration
 	// IsBulk trades latency for throughput: a write to one group then waits for capacity that
@@ -30,6 +32,8 @@ type Call struct {
 	HasResultMemory bool
 	// RestoreID names the restore that the call belongs to, and is empty for a client's call.
 	RestoreID string
+	// RestoreEpoch identifies the phase of a restore in which the node admitted the call, or is 0. See cluster.Gate.
+	RestoreEpoch uint64
 	// MissingOperand describes a value or delta that the caller has left out. Earlier releases committed
 	// such a request with the default, so it is valid only as a retry.
 	MissingOperand string

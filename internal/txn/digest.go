@@ -11,7 +11,7 @@ import (
 type Digest [sha256.Size]byte
 
 // A stored result begins with the legacy digest, and then digestMarker and the Digest if it has
-// one. No encoded result begins with digestMarker, because its first byte is a Failure.
+// one. No encoded result begins with digestMarker, because its first byte is a Failure or a positionMarker.
 const (
 	legacyDigestBytes = 8
 	digestMarker      = 0xff

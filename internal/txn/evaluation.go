@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -19,15 +20,19 @@ type Evaluation struct {
 	// in After are meaningful only for local keys.
 	After   []KeyState
 	Written []bool
+	// Deletions holds the further writes of the program's group. It is not reused.
+	Deletions []Deletion
 
 	program       *Program
 	failure       Failure
 	failedIndex   int
 	failedValue   []byte // Encoded, or empty.
 	priorVersions []uint64
-	outputs       codec.Coder // Of the operations, encoded; in the home group only.
+	outputs       codec.Coder // Of the operations, encoded; in the home group and its mirror only.
 	outputCost    int
+	maxOutputCost int
 	readBytes     int // Of all participants.
+	deletedCount  int // By DeletePrefix, in all participants.
 
 	participants []participantReader
 	scans        []ScanResult
@@ -62,14 +67,23 @@ type participantReader struct {
 // Run evaluates program with one report per element of program.Groups. local is
 // the ReportInput.Keys of the program's own report.
 func (e *Evaluation) Run(program *Program, reports []Report, local []KeyState) Verdict {
-	e.program = program
-	e.Written = resizeSlice(e.Written, len(program.Keys))
+	verdict, _ := e.RunWithinLimit(program, reports, local, math.MaxInt)
+	return verdict
+}
+
+// RunWithinLimit is Run, unless the gets and scans return more than maxOutputBytes. It then stops, and
+// its outcome is not valid. That may also happen for an attempt that fails.
+func (e *Evaluation) RunWithinLimit(program *Program, reports []Report, local []KeyState, maxOutputBytes int) (_ Verdict, isWithinLimit bool) {
+	e.program, e.outputCost, e.maxOutputCost = program, 0, min(program.outputBudget, maxOutputBytes)
+	e.Written, e.Deletions, e.deletedCount = resizeSlice(e.Written, len(program.Keys)), nil, 0
 	verdict := VerdictEvaluated
 	for _, report := range reports {
-		verdict = max(verdict, report.GetVerdict())
+		if verdictPrecedence[report.GetVerdict()] > verdictPrecedence[verdict] {
+			verdict = report.GetVerdict()
+		}
 	}
 	if verdict != VerdictEvaluated {
-		return verdict
+		return verdict, true
 	}
 	e.failure, e.failedIndex, e.failedValue = FailureReadTooLarge, 0, e.failedValue[:0]
 	if readBytes := e.readReports(reports, local); readBytes <= MaxReadBytes {
@@ -78,39 +92,47 @@ func (e *Evaluation) Run(program *Program, reports []Report, local []KeyState) V
 	}
 	if e.failure != FailureNone {
 		clear(e.Written)
+		e.Deletions = nil
 	}
-	return verdict
+	if program.Mirroring != nil && e.outputCost <= maxOutputBytes {
+		e.installKeys()
+	}
+	return verdict, e.outputCost <= maxOutputBytes
 }
 
 // ReleaseValues drops all references to the values and reports of earlier calls of Run, and invalidates After.
 func (e *Evaluation) ReleaseValues() {
-	e.After, e.participants, e.scans, e.addBuffers = nil, nil, nil, nil
+	e.program, e.After, e.participants, e.scans, e.addBuffers, e.Deletions = nil, nil, nil, nil, nil, nil
 }
 
 // readReports loads the prior state and returns the total size of the values.
 func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
 	program, totalBytes := e.program, 0
-	e.participants = resizeSlice(e.participants, len(reports))
+	e.participants = setLength(e.participants, len(reports))
 	for i, report := range reports {
 		reader := &e.participants[i]
-		reader.decoder = codec.NewDecoder(report[1:])
+		reader.decoder.StartDecoding(report[1:])
 		reader.writeVersion = reader.decoder.ReadUvarint()
 		readBytes := int(reader.decoder.ReadUvarint())
 		reader.hasValues = readBytes <= MaxReadBytes
 		totalBytes += readBytes
 	}
-	e.After, e.priorVersions = e.After[:0], e.priorVersions[:0]
+	e.After, e.priorVersions = setLength(e.After, len(program.Keys)), setLength(e.priorVersions, len(program.Keys))
 	for i := range program.Keys {
 		key := &program.Keys[i]
 		reader := &e.participants[key.Participant]
-		prior := KeyState{Version: reader.decoder.ReadUvarint()}
+		prior := &e.After[i]
+		prior.Value, prior.Version = nil, reader.decoder.ReadUvarint()
 		if reader.hasValues && program.isReported(i) && prior.Version != 0 {
 			prior.Value = reader.decoder.ReadBytes()
 		}
-		if program.IsLocal(i) { // The report may lack the value, or its payload.
-			prior.Value, local = local[0].Value, local[1:]
+		if program.IsLocal(i) && !program.isLocalRead { // The report may lack the value, or its payload.
+			if prior.Value = local[0].Value; key.IsInstalled {
+				prior.Version = local[0].Version
+			}
+			local = local[1:]
 		}
-		e.After, e.priorVersions = append(e.After, prior), append(e.priorVersions, prior.Version)
+		e.priorVersions[i] = prior.Version
 	}
 	e.scans = resizeSlice(e.scans, len(program.Scans))
 	for i := range program.Scans {
@@ -127,14 +149,15 @@ func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
 }
 
 func (e *Evaluation) runSteps() (Failure, int) {
-	if e.outputs.Data, e.outputCost = e.outputs.Data[:0], 0; cap(e.outputs.Data) > maxScratchBytes {
+	if e.outputs.Data = e.outputs.Data[:0]; cap(e.outputs.Data) > maxScratchBytes {
 		e.outputs.Data = nil
 	}
 	e.addBuffers, e.integers = resizeSlice(e.addBuffers, len(e.program.Keys)), resizeSlice(e.integers, len(e.program.Keys))
 	steps, conditionCount, operationCount, getBytes := codec.NewDecoder(e.program.steps), 0, 0, 0
-	for s := (step{}); len(steps.Data) > 0; {
-		if e.program.readStep(&steps, &s); s.kind < operationBase {
-			if !s.isSatisfied(e.After[s.index], &e.integers[s.index]) {
+	var s step
+	for len(steps.Data) > 0 {
+		if e.program.readStep(&steps, &s); s.isCondition() {
+			if !e.isSatisfied(&s) {
 				e.recordFailedValue(&s)
 				return FailureCondition, conditionCount
 			}
@@ -147,7 +170,7 @@ func (e *Evaluation) runSteps() (Failure, int) {
 		if failure := e.applyOperation(&s); failure != FailureNone {
 			return failure, operationCount
 		}
-		if getBytes > MaxReadBytes || e.outputCost > e.program.outputBudget {
+		if getBytes > MaxReadBytes || e.outputCost > e.maxOutputCost {
 			return FailureReadTooLarge, 0
 		}
 		operationCount++
@@ -156,8 +179,11 @@ func (e *Evaluation) runSteps() (Failure, int) {
 }
 
 func (e *Evaluation) recordFailedValue(s *step) {
-	kind, state := ConditionKind(s.kind), e.After[s.index]
-	isBound := kind == IntegerAtLeast || kind == IntegerAtMost
+	kind := s.getConditionKind()
+	if !kind.HasKey() {
+		return
+	}
+	state, isBound := e.After[s.index], conditionNeeds[kind] == NeedInteger
 	if isBound { // Another group's report may lack the payload.
 		state.Value = state.Value[:findIntegerEnd(state.Value)]
 	}
@@ -166,9 +192,19 @@ func (e *Evaluation) recordFailedValue(s *step) {
 	}
 }
 
-// isSatisfied evaluates a condition. integer stays valid because all conditions precede the operations.
-func (s *step) isSatisfied(state KeyState, integer *parsedInteger) bool {
-	switch ConditionKind(s.kind) {
+// isSatisfied evaluates a condition. e.integers stays valid because all conditions precede the operations.
+func (e *Evaluation) isSatisfied(s *step) bool {
+	kind := s.getConditionKind()
+	switch kind {
+	case CommitBefore:
+		return e.program.commitTimeUs < s.number
+	case CommitNotBefore:
+		return e.program.commitTimeUs >= s.number
+	case CountAtMost:
+		return !e.scans[s.index].More
+	}
+	state, integer := &e.After[s.index], &e.integers[s.index]
+	switch kind {
 	case Exists:
 		return state.Version != 0
 	case Absent:
@@ -181,14 +217,19 @@ func (s *step) isSatisfied(state KeyState, integer *parsedInteger) bool {
 	if !integer.isValid {
 		integer.value, _, integer.isValid = state.parseInteger()
 	}
-	if ConditionKind(s.kind) == IntegerAtLeast {
+	switch kind {
+	case IntegerAtLeast:
 		return integer.isValid && integer.value >= s.number
+	case CommitBeforeValue:
+		return integer.isValid && e.program.commitTimeUs < integer.value
+	case CommitNotBeforeValue:
+		return integer.isValid && e.program.commitTimeUs >= integer.value
 	}
 	return integer.isValid && integer.value <= s.number
 }
 
 func (e *Evaluation) applyOperation(s *step) Failure {
-	isHome := e.program.Participant == 0
+	isHome := e.program.needsOutputs()
 	switch OperationKind(s.kind - operationBase) {
 	case Get:
 		state := &e.After[s.index]
@@ -210,6 +251,8 @@ func (e *Evaluation) applyOperation(s *step) Failure {
 		e.putKey(s.index, s.value)
 	case Delete:
 		e.deleteKey(s.index)
+	case DeletePrefix:
+		return e.deletePrefix(s)
 	case Add:
 		sum, failure := e.addInteger(s.index, s.number)
 		if isHome {
@@ -231,7 +274,8 @@ func (e *Evaluation) applyOperation(s *step) Failure {
 }
 
 func (e *Evaluation) putKey(index int, value []byte) {
-	e.After[index] = KeyState{Value: value, Version: e.participants[e.program.Keys[index].Participant].writeVersion}
+	after := &e.After[index]
+	after.Value, after.Version = value, e.participants[e.program.Keys[index].Participant].writeVersion
 	e.Written[index], e.addBuffers[index] = true, nil
 }
 
@@ -267,27 +311,12 @@ func (e *Evaluation) addInteger(index int, delta int64) (int64, Failure) {
 	return sum, FailureNone
 }
 
-// parseInteger splits an integer value into its number and the rest, which is
-// empty or begins with a space. An absent key is 0.
-func (s KeyState) parseInteger() (integer int64, suffix []byte, ok bool) {
-	if s.Version == 0 {
-		return 0, nil, true
-	}
-	end := findIntegerEnd(s.Value)
-	integer, err := strconv.ParseInt(codec.AliasString(s.Value[:end]), 10, 64)
-	return integer, s.Value[end:], err == nil
-}
-
-func findIntegerEnd(value []byte) int {
-	if end := bytes.IndexByte(value, ' '); end >= 0 {
-		return end
-	}
-	return len(value)
-}
-
 // resizeSlice returns length zeroed elements, in the memory of slice if it suffices.
 func resizeSlice[T any](slice []T, length int) []T {
-	slice = slices.Grow(slice[:0], length)[:length]
+	slice = setLength(slice, length)
 	clear(slice)
 	return slice
 }
+
+// setLength is resizeSlice for a caller that overwrites all elements.
+func setLength[T any](slice []T, length int) []T { return slices.Grow(slice[:0], length)[:length] }

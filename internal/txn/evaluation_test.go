@@ -66,7 +66,7 @@ func (a *attempt) evaluateReports(t *testing.T) (result *txn.Result, after value
 		require.Equal(t, txn.VerdictEvaluated, evaluation.Run(program, a.reports, a.inputs[participant].Keys))
 		if participant == 0 {
 			var err error
-			result, err = new(txn.ResultDecoder).DecodeResult(a.plan, txn.GetResult(evaluation.EncodeStoredResult()))
+			result, err = new(txn.ResultDecoder).DecodeResult(a.plan, txn.GetResult(evaluation.EncodeStoredResult(txn.Position{})))
 			require.NoError(t, err)
 		}
 		for i, key := range program.Keys {
@@ -237,7 +237,7 @@ func TestVerdictPrecedence(t *testing.T) {
 	var evaluation txn.Evaluation
 	reports := a.reports
 	evaluation.Run(a.programs[0], reports, a.inputs[0].Keys)
-	stored := evaluation.EncodeStoredResult()
+	stored := evaluation.EncodeStoredResult(txn.Position{})
 	duplicate := evaluation.BuildReport(a.programs[0], &txn.ReportInput{StoredResult: stored})
 	require.EqualValues(t, txn.GetResult(stored), duplicate[1:])
 	request.Operations[1].Delta++

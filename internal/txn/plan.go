@@ -1,8 +1,8 @@
 package txn
 
 import (
+	"cmp"
 	"crypto/sha256"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -35,9 +35,11 @@ type KeyUse struct {
 	Partition   uint64 // topology.HashPartition of Key.
 	Participant uint16 // Index of Plan.Groups.
 	Need        Need
+	// IsCount marks the scan of a CountAtMost condition.
+	IsCount bool
 	// RepeatCount is the number of gets, beyond the first, that return the key's prior value.
 	RepeatCount uint16
-	// Operation is the index of the scan in Request.Operations.
+	// Operation is the index of the scan in Request.Operations, or if IsCount in Request.Conditions.
 	Operation uint16
 }
 
@@ -56,8 +58,9 @@ type Plan struct {
 	LegacyDigest uint64
 	// IsLookup makes the attempts of a write return its stored result, and never evaluate it.
 	IsLookup bool
-	// MissingOperand is that of the Call.
+	// MissingOperand and RestoreEpoch are those of the Call.
 	MissingOperand string
+	RestoreEpoch   uint64
 	// Size is the length of the request's canonical encoding.
 	Size int
 	// OutputBudget bounds the outputs of the gets and scans, as Request.GetOutputBudget.
@@ -72,6 +75,14 @@ type Plan struct {
 	// keyIndexes holds the index of Keys or Scans for each condition, then for
 	// each operation; a move has a second element for its target.
 	keyIndexes []uint16
+	// appendedKeys holds the indexes of Keys of the puts with AppendPosition.
+	appendedKeys []uint16
+	isExtended   bool // See extensionFlag.
+	isHomeScan   bool // The first key is the prefix of Scans[0].
+
+	// Both are empty unless a shard of the request is moving.
+	mirroredPartitions []MirroredPartition
+	mirroredKeys       []mirroredKey
 }
 
 // Planner builds plans. The zero value is ready for use.
@@ -100,23 +111,53 @@ func (b *Planner) BuildPlan(p *Plan, request *Request, layout topology.Layout) {
 		b.indexByKey = make(map[string]int, count)
 	}
 	for i := range p.Conditions {
-		b.useKey(p, p.Conditions[i].Key, conditionNeeds[p.Conditions[i].Kind], layout)
+		condition := &p.Conditions[i]
+		switch p.isExtended = p.isExtended || condition.Kind > IntegerAtMost; condition.Kind {
+		case CommitBefore, CommitNotBefore:
+			p.keyIndexes = append(p.keyIndexes, 0)
+		case CountAtMost:
+			p.addScan(condition.Key, i, true, layout)
+		default:
+			b.useKey(p, condition.Key, conditionNeeds[condition.Kind], layout)
+		}
 	}
 	for i := range p.Operations {
 		operation := &p.Operations[i]
-		if operation.Kind == Scan {
-			use := p.placeKey(operation.Key, layout)
-			use.Operation = uint16(i)
-			p.keyIndexes, p.Scans = append(p.keyIndexes, uint16(len(p.Scans))), append(p.Scans, use)
+		if p.isExtended = p.isExtended || operation.HasOptions() || operation.Kind == DeletePrefix; operation.Kind.IsRange() {
+			p.addScan(operation.Key, i, false, layout)
 			continue
+		}
+		if operation.AppendPosition { // No other step names its key.
+			p.appendedKeys = append(p.appendedKeys, uint16(len(p.Keys)))
 		}
 		if b.useKey(p, operation.Key, operationNeeds[operation.Kind], layout); operation.Kind == Move {
 			b.useKey(p, operation.Target, NeedVersion, layout)
 		}
 	}
-	b.indexByKey = nil
+	if b.indexByKey = nil; p.Transfer != nil {
+		p.addTransfer()
+	}
 	p.setMoveNeeds()
 	p.measureGets()
+}
+
+func (p *Plan) addScan(prefix string, index int, isCount bool, layout topology.Layout) {
+	p.isHomeScan = p.isHomeScan || len(p.Keys) == 0
+	use := p.placeKey(prefix, layout)
+	use.Operation, use.IsCount = uint16(index), isCount
+	p.keyIndexes, p.Scans = append(p.keyIndexes, uint16(len(p.Scans))), append(p.Scans, use)
+}
+
+// getScan returns the scan of an element of Scans, without its participant.
+func (p *Plan) getScan(use KeyUse) ProgramScan {
+	if use.IsCount {
+		return ProgramScan{Prefix: use.Key, Limit: int(p.Conditions[use.Operation].Integer), KeysOnly: true, IsCount: true}
+	}
+	scan := &p.Operations[use.Operation]
+	if scan.Kind == DeletePrefix {
+		return ProgramScan{Prefix: scan.Key, Limit: cmp.Or(scan.Limit, MaxDeletedKeys), KeysOnly: true, IsDeletion: true}
+	}
+	return ProgramScan{Prefix: scan.Key, After: scan.Target, Before: scan.EndBefore, Limit: scan.Limit, Reverse: scan.Reverse, KeysOnly: scan.KeysOnly}
 }
 
 // setMoveNeeds visits the moves last to first, so that a target's need covers all later uses of its value.
@@ -137,7 +178,9 @@ func (p *Plan) setMoveNeeds() {
 }
 
 var (
-	conditionNeeds = [IntegerAtMost + 1]Need{ValueEquals: NeedValue, IntegerAtLeast: NeedInteger, IntegerAtMost: NeedInteger}
+	conditionNeeds = [CountAtMost + 1]Need{
+		ValueEquals: NeedValue, IntegerAtLeast: NeedInteger, IntegerAtMost: NeedInteger, CommitBeforeValue: NeedInteger, CommitNotBeforeValue: NeedInteger,
+	}
 	operationNeeds = [Move + 1]Need{Get: NeedValue, Add: NeedInteger}
 )
 
@@ -163,13 +206,7 @@ func (b *Planner) useKey(p *Plan, key string, need Need, layout topology.Layout)
 // placeKey adds the group of key to the participants.
 func (p *Plan) placeKey(key string, layout topology.Layout) KeyUse {
 	partition := topology.HashPartition(key)
-	group := layout.GetPartitionGroup(partition)
-	participant := slices.Index(p.Groups, group)
-	if participant < 0 {
-		participant = len(p.Groups)
-		p.Groups = append(p.Groups, group)
-	}
-	return KeyUse{Key: key, Partition: partition, Participant: uint16(participant)}
+	return KeyUse{Key: key, Partition: partition, Participant: p.addGroup(layout.GetHashedKeyGroup(key, partition))}
 }
 
 // Reset drops the plan's references to its request and keeps its memory.
@@ -178,14 +215,14 @@ func (p *Plan) Reset() {
 	p.Request, p.Scans = Request{}, nil
 }
 
-// Evaluate runs a plan whose keys are all in one group on the state in input.
+// Evaluate runs a plan whose keys are all in one group on the state in input. The result has no Position.
 func (p *Plan) Evaluate(input *ReportInput) (*Result, *Evaluation, error) {
 	var program Program
-	if err := program.Decode(p.AppendProgram(nil, 0), 1); err != nil {
+	if err := program.Decode(p.AppendProgram(nil, 0)); err != nil {
 		return nil, nil, err
 	}
 	evaluation := new(Evaluation)
 	evaluation.Run(&program, []Report{evaluation.BuildReport(&program, input)}, input.Keys)
-	result, err := new(ResultDecoder).DecodeResult(p, GetResult(evaluation.EncodeStoredResult()))
+	result, err := new(ResultDecoder).DecodeResult(p, GetResult(evaluation.EncodeStoredResult(Position{})))
 	return result, evaluation, err
 }

@@ -8,18 +8,29 @@ import (
 	"github.com/forestamp/forestamp/internal/codec"
 )
 
-// Verdict is the disposition of an attempt. Among the reports of one attempt
-// the highest takes precedence.
+// Verdict is the disposition of an attempt: that of its report with the highest precedence.
 type Verdict uint8
 
-// The verdicts, in increasing precedence.
+// The verdicts. Their values are stored, so a new one is appended, and gets a rank in verdictPrecedence.
 const (
-	VerdictEvaluated Verdict = iota // The attempt commits or fails by its conditions.
-	VerdictExcluded                 // A group's slot lacks the attempt, or it exceeds its read allowance; it has no effect.
-	VerdictDuplicate                // An earlier attempt of the request was evaluated.
-	VerdictIDReused                 // A different request with this ID was evaluated, or a lookup found no result of its own.
-	VerdictExpired                  // The attempt's slot is past the request's window.
+	VerdictEvaluated  Verdict = iota // The attempt commits or fails by its conditions.
+	VerdictExcluded                  // A group's slot lacks the attempt, or it exceeds its read allowance; it has no effect.
+	VerdictDuplicate                 // An earlier attempt of the request was evaluated.
+	VerdictIDReused                  // A different request with this ID was evaluated, or a lookup found no result of its own.
+	VerdictExpired                   // The attempt's slot is past the request's window.
+	VerdictFrozen                    // A group was frozen at the attempt's slot; it has no effect.
+	VerdictFenced                    // The attempt's Call.RestoreEpoch was below that which a group requires; it has no effect.
+	VerdictWrongOwner                // A group lacked, at the attempt's slot, the role in a shard that the attempt gave it; it has no effect.
 )
+
+// verdictPrecedence ranks a refusal below VerdictDuplicate, so that the retry of a committed request gets its result.
+// The refusals of a gate imply that the home group has none, which is unknown with VerdictWrongOwner.
+var verdictPrecedence = [...]uint8{
+	VerdictEvaluated: 0, VerdictFrozen: 1, VerdictFenced: 2, VerdictWrongOwner: 3, VerdictExcluded: 4, VerdictDuplicate: 5, VerdictIDReused: 6, VerdictExpired: 7,
+}
+
+// IsValid reports whether v is one of the verdicts.
+func (v Verdict) IsValid() bool { return int(v) < len(verdictPrecedence) }
 
 // Report is the encoded contribution of one group to an attempt: a verdict and,
 // for VerdictEvaluated, the prior state of the group's keys. It depends only on
@@ -97,8 +108,11 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 		}
 		return append(Report{byte(VerdictDuplicate)}, GetResult(input.StoredResult)...)
 	}
-	if program.isLookup {
+	if program.isLookup && program.refusal != VerdictWrongOwner {
 		return idReusedReport
+	}
+	if program.IsRefused() {
+		return Report{byte(program.refusal)}
 	}
 	readBytes, repeatedBytes, states := input.OmittedBytes, 0, input.Keys
 	for i := range program.Keys {
@@ -111,9 +125,7 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 		}
 	}
 	if !program.ExceedsAllowance(AddRepeatedBytes(readBytes, repeatedBytes)) {
-		for i := range input.Scans {
-			readBytes += input.Scans[i].GetSize()
-		}
+		readBytes += program.MeasureScans(input.Scans)
 	}
 	if neededBytes := AddRepeatedBytes(readBytes, repeatedBytes); program.ExceedsAllowance(neededBytes) {
 		return NewAllowanceReport(neededBytes)
@@ -122,7 +134,7 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 	if hasValues && input.OmittedBytes != 0 {
 		panic(fmt.Sprintf("report for request %v lacks %d of %d bytes of values", program.ID, input.OmittedBytes, readBytes))
 	}
-	data := appendCount(binary.AppendUvarint(append(e.scratch.Data[:0], byte(VerdictEvaluated)), input.WriteVersion), readBytes)
+	data := appendCount(codec.AppendLongUvarint(append(e.scratch.Data[:0], byte(VerdictEvaluated)), input.WriteVersion), readBytes)
 	if hasValues && readBytes > maxScratchBytes {
 		data = slices.Grow(data, program.getMaxReportedBytes(input.Keys))
 	}
@@ -131,7 +143,11 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 		if !program.IsLocal(i) {
 			continue
 		}
-		data = binary.AppendUvarint(data, states[0].Version)
+		if program.Keys[i].IsInstalled { // A mirror reports before it knows the state.
+			data, states = append(data, 0), states[1:]
+			continue
+		}
+		data = codec.AppendLongUvarint(data, states[0].Version)
 		if need := program.Keys[i].Need; hasValues && program.isReported(i) && states[0].Version != 0 {
 			data = codec.AppendBytes(data, getNeededPart(states[0].Value, need))
 		}
@@ -141,7 +157,7 @@ func (e *Evaluation) BuildReport(program *Program, input *ReportInput) Report {
 	for i := 0; hasValues && i < len(input.Scans); i++ {
 		input.Scans[i].code(&e.scratch)
 	}
-	return e.memory.Take(&e.scratch.Data)
+	return e.takeScratch(program)
 }
 
 // getMaxReportedBytes bounds the encoded size of states, the local keys, in a report.
@@ -160,7 +176,7 @@ func (p *Program) getMaxReportedBytes(states []KeyState) (byteCount int) {
 
 // isReported reports whether another participant needs a part of the value of key index.
 func (p *Program) isReported(index int) bool {
-	return len(p.Groups) > 1 && p.Keys[index].Need.isShared()
+	return (len(p.Groups) > 1 || p.isLocalRead) && p.Keys[index].Need.isShared()
 }
 
 // getNeededPart drops the payload of an integer value, unless the value is so

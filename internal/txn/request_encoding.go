@@ -5,6 +5,13 @@ import "github.com/forestamp/forestamp/internal/codec"
 // The canonical encoding of a request defines its digest, which stored results
 // hold, so it must never change. Format 1 also sent and logged it.
 
+// AppendRequest appends the canonical encoding of request to data.
+func AppendRequest(data []byte, request *Request) []byte {
+	encoder := codec.NewEncoder(data)
+	request.code(&encoder)
+	return encoder.Data
+}
+
 // DecodeRequest parses and validates the canonical encoding into request, which then aliases body.
 func DecodeRequest(request *Request, body []byte) error {
 	decoder := codec.NewDecoder(body)
@@ -12,7 +19,7 @@ func DecodeRequest(request *Request, body []byte) error {
 	if err := decoder.Finish(); err != nil {
 		return err
 	}
-	if err := request.validateFields(); err != nil {
+	if err := request.validateFields(UserAccess); err != nil {
 		return err
 	}
 	return nil
@@ -30,18 +37,20 @@ func (r *Request) code(c *codec.Coder) {
 			codec.Bytes(c, &condition.Value)
 		case VersionEquals:
 			codec.Uvarint(c, &condition.Version)
-		case IntegerAtLeast, IntegerAtMost:
+		case IntegerAtLeast, IntegerAtMost, CommitBefore, CommitNotBefore, CountAtMost:
 			codec.Varint(c, &condition.Integer)
 		}
 	}
 	codec.Length(c, &r.Operations)
 	for i := range r.Operations {
 		operation := &r.Operations[i]
-		codec.Uvarint(c, &operation.Kind)
+		operation.codeKind(c)
 		codec.String(c, &operation.Key)
 		switch operation.Kind {
 		case Scan:
 			codec.String(c, &operation.Target)
+			codec.Uvarint(c, &operation.Limit)
+		case DeletePrefix:
 			codec.Uvarint(c, &operation.Limit)
 		case Put:
 			codec.Bytes(c, &operation.Value)
@@ -50,5 +59,23 @@ func (r *Request) code(c *codec.Coder) {
 		case Move:
 			codec.String(c, &operation.Target)
 		}
+	}
+}
+
+// optionsFlag is added to the kind of an operation that has options, so all others keep their encoding.
+const optionsFlag OperationKind = 0x40
+
+func (o *Operation) codeKind(c *codec.Coder) {
+	kind := o.Kind
+	if o.HasOptions() {
+		kind |= optionsFlag
+	}
+	if codec.Uvarint(c, &kind); c.IsDecoding() { // Only format 1 is decoded, and it has no options.
+		o.Kind = kind
+	} else if kind != o.Kind {
+		codec.Bool(c, &o.Reverse)
+		codec.Bool(c, &o.KeysOnly)
+		codec.Bool(c, &o.AppendPosition)
+		codec.String(c, &o.EndBefore)
 	}
 }

@@ -15,7 +15,7 @@ const UnlimitedOutput = 1 << 30
 // values excluded. They decide whether a request commits, so all replicas must
 // use the same values. A test in apicodec compares them with the encoding.
 const (
-	// The request ID, failure and trace, and the other fields of a stream's message.
+	// The request ID, failure, position and trace, and the other fields of a stream's message.
 	responseOverheadBytes  = 512
 	versionOverheadBytes   = 28
 	operationOverheadBytes = 18
@@ -37,9 +37,18 @@ func (r *Request) GetOutputBudget() int {
 		if operation.Kind == Scan {
 			continue
 		}
+		if operation.Kind == DeletePrefix {
+			if limit = MaxWriteResponseBytes; operation.Limit > 0 { // Its last key.
+				usedBytes += valueOverheadBytes + MaxKeyBytes
+			}
+			continue
+		}
 		usedBytes += versionOverheadBytes + len(operation.Key)
 		if operation.Kind == Move {
 			usedBytes += versionOverheadBytes + len(operation.Target)
+		}
+		if operation.AppendPosition { // The whole key is in the versions and in the output.
+			usedBytes += 2*PositionTextBytes + valueOverheadBytes + len(operation.Key)
 		}
 		if operation.Kind != Get {
 			limit = MaxWriteResponseBytes

@@ -15,6 +15,7 @@ const (
 	FailureSourceAbsent         // Move from an absent key.
 	FailureTargetExists         // Move to an existing key.
 	FailureReadTooLarge         // The request reads more than MaxReadBytes or its output budget; FailedIndex is 0.
+	FailureTooManyKeys          // DeletePrefix would exceed MaxDeletedKeys or, without a limit, keys of MaxScanBytes.
 )
 
 // Row is a key with its value and version.
@@ -33,11 +34,13 @@ type KeyVersion struct {
 
 // OperationResult is the output of one operation.
 type OperationResult struct {
-	Found   bool   // Get: the key exists.
-	Value   []byte // Get.
-	Integer int64  // Add: the sum.
-	Rows    []Row  // Scan, in key order.
-	More    bool   // Scan: further keys with the prefix exist.
+	Found        bool   // Get: the key exists.
+	More         bool   // Scan, DeletePrefix: further keys in the range exist.
+	Value        []byte // Get.
+	Integer      int64  // Add: the sum.
+	Rows         []Row  // Scan, in its order.
+	Key          string // Put with AppendPosition: the key that was set. DeletePrefix with More: the last key that was removed.
+	DeletedCount int    // DeletePrefix.
 }
 
 // MaxFailedValueBytes bounds Result.FailedValue, which is stored with the result.
@@ -55,6 +58,10 @@ type Result struct {
 	Versions []KeyVersion
 	// Operations has one element per operation, or none after a failure.
 	Operations []OperationResult
+	// Position is zero only in the stored result of a write that a release before format 5 stamped.
+	Position Position
+	// Staleness is, for a SnapshotRead, how long before the call arrived the slot of Position ended, or 0.
+	Staleness time.Duration
 }
 
 // IsCommitted reports whether the operations were applied.
@@ -71,6 +78,9 @@ const (
 	CodeIDReused                         // No effect: a different request has used this ID.
 	CodeUnknown                          // The request may commit: retry with the same ID.
 	CodeExpired                          // An earlier call may have committed, and the ID is too old to find out.
+	_                                    // apicodec.CodePermissionDenied.
+	CodeFrozen                           // No effect: the cluster refuses writes until an operator unfreezes it.
+	CodeTooStale                         // The region cannot meet the bounds of a SnapshotRead.
 )
 
 // Error is the outcome of a call that has no Result.
@@ -80,6 +90,8 @@ type Error struct {
 	RetryAfter time.Duration
 	// IsNotAttempted states, with CodeExpired, that this call had no effect.
 	IsNotAttempted bool
+	// Staleness is, with CodeTooStale, the age of the state that the region could have read.
+	Staleness time.Duration
 }
 
 func (e *Error) Error() string { return e.Message }

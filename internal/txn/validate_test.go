@@ -55,6 +55,10 @@ func TestEachLimitIsInclusive(t *testing.T) {
 	}
 }
 
+func newAppend(prefix string) txn.Operation {
+	return txn.Operation{Kind: txn.Put, Key: prefix, AppendPosition: true}
+}
+
 func TestMalformedRequestNamesItsError(t *testing.T) {
 	scan := txn.Operation{Kind: txn.Scan, Key: "{a}/item/"}
 	for expectedMessage, request := range map[string]txn.Request{
@@ -69,6 +73,20 @@ func TestMalformedRequestNamesItsError(t *testing.T) {
 		"scan limit is -1":                newRequest(txn.Operation{Kind: txn.Scan, Key: "{a}", Limit: -1}),
 		"follows operation 0":             newRequest(newPut("{a}/item/1", ""), scan),
 		"follows operation 1":             newRequest(newGet("{a}/item/1"), newMove("b", "{a}/item/1"), scan),
+
+		"only conditions on its commit time": {Conditions: []txn.Condition{{Kind: txn.CommitBefore}, {Kind: txn.CommitNotBefore}}},
+		`commit time has key "a"`:            {Conditions: []txn.Condition{{Kind: txn.CommitBefore, Key: "a"}}},
+		"count_at_most reads one partition":  {Conditions: []txn.Condition{{Kind: txn.CountAtMost, Key: "a"}}},
+		"count_at_most is -1":                {Conditions: []txn.Condition{{Kind: txn.CountAtMost, Key: "{a}", Integer: -1}}},
+		"total 10002, the limit is 10000":    {Conditions: slices.Repeat([]txn.Condition{{Kind: txn.CountAtMost, Key: "{a}", Integer: 5001}}, 2)},
+		"scan end key has 4097 bytes":        newRequest(txn.Operation{Kind: txn.Scan, Key: "{a}", EndBefore: strings.Repeat("x", 4097)}),
+		"option of another kind":             newRequest(txn.Operation{Kind: txn.Get, Key: "a", Reverse: true}),
+		"which append_position needs":        newRequest(newAppend("a")),
+		"4097 bytes with its position":       newRequest(newAppend("{a}" + strings.Repeat("x", 4066))),
+		`extends key "{a}", which`:           newRequest(newAppend("{a}"), newAppend("{a}")),
+		`extends key "{b}", which`:           newRequest(newAppend("{b}"), newGet("{b}")),
+		`extends key "{c}", which`:           newRequest(newMove("a", "{c}"+strings.Repeat("0", 28)), newAppend("{c}")),
+		`scan of "{a}/00" follows`:           newRequest(newAppend("{a}/"), txn.Operation{Kind: txn.Scan, Key: "{a}/00"}),
 	} {
 		requireInvalid(t, request, expectedMessage)
 	}

@@ -29,10 +29,10 @@ class Cluster:
                 lines += [f"{field} = '{self._reserve_address()}'" for field in ("peer_address", "http_address")]
         (self._directory / "cluster.toml").write_text("\n".join(lines))
         for command in ("cert ca", "cert node", "cert client admin --role admin", "cert client reader --role read-only"):
-            self._run_command(command)
+            self.run_command(command)
         cleanups.callback(lambda: self.stop_nodes(signal.SIGKILL, *self._processes))
         self._start_nodes()
-        self._run_command("init")
+        self.run_command("init")
 
     def get_endpoints(self, region: int) -> list[str]:
         return [self.addresses[f"r{region}n{group}"] for group in range(GROUP_COUNT)]
@@ -55,7 +55,7 @@ class Cluster:
     def revert_faults(self) -> None:
         self.send_signal(signal.SIGCONT, *self._processes)
         self._start_nodes()
-        self._run_command(f"status --allow-slow --wait 2m --endpoint {self.addresses['r2n0']}")
+        self.run_command(f"status --allow-slow --wait 2m --endpoint {self.addresses['r2n0']}")
 
     def _reserve_address(self) -> str:
         # While this socket is bound but does not listen, only a server that names the port can get it.
@@ -69,6 +69,6 @@ class Cluster:
             arguments = [self._binary, "server", "--node", name, "--data-dir", name, "--log-level", "error"]
             self._processes[name] = subprocess.Popen(arguments, cwd=self._directory)
 
-    def _run_command(self, command: str) -> None:
+    def run_command(self, command: str) -> None:
         tls_files = {"FORESTAMP_TLS_CA": "certs/ca.crt", "FORESTAMP_TLS_CERT": "certs/client.admin.crt", "FORESTAMP_TLS_KEY": "certs/client.admin.key"}
         subprocess.run([self._binary, *command.split()], cwd=self._directory, env=tls_files, stdout=subprocess.DEVNULL, check=True)

@@ -3,6 +3,7 @@
 import asyncio
 import os
 import signal
+import socket
 import subprocess
 import sys
 import unittest
@@ -10,7 +11,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
+from datetime import datetime, timedelta, timezone
 from pathlib import Path
+from unittest import mock
 from uuid import UUID
 
 from cluster import Cluster
@@ -40,6 +43,53 @@ class BlockingClientTest(unittest.TestCase):
         self.assertEqual([self.client.delete("key"), self.client.delete("key")], [True, False])
         self.assertIsNone(self.client.get("key"))
 
+    def test_conditions_on_time(self) -> None:
+        past, future = (datetime.now(timezone(timedelta(hours=-11))) + timedelta(hours=hours) for hours in (-1, 1))
+        self.client.put("end", str(int(future.timestamp() * 1e6)))
+        self.assertTrue(self.client.commit(Txn().if_not_before(past).if_before(future).if_before_value("end")).committed)
+        for transaction in (Txn().if_before(past), Txn().if_not_before(future), Txn().if_not_before_value("end")):
+            self.assertFalse(self.client.commit(transaction.get("end")).committed)
+        self.assertRaisesRegex(TypeError, "time zone", Txn().if_before, datetime.now())
+
+    def test_appended_keys_in_ranges(self) -> None:
+        results = [self.client.commit(Txn().if_count_at_most("{log}/", 3).append("{log}/", "row")) for _ in range(5)]
+        self.assertFalse(results.pop().committed)
+        keys = [f"{{log}}/{result.position}" for result in results]
+        self.assertEqual([result.operations[0].key for result in results], keys)
+        rows = self.client.scan("{log}/", keys[0], 1, end_before=keys[3], reverse=True, keys_only=True)
+        self.assertEqual(list(rows), [Row(keys[2], b"", 0), Row(keys[1], b"", 0)])
+
+    def test_delete_prefix(self) -> None:
+        self.client.commit(Txn().put("{bag}/1", "").put("{bag}/2", "").put("{bag}/3", ""))
+        outputs = [self.client.commit(Txn().delete_prefix("{bag}/", limit)).operations[0] for limit in (1, None)]
+        self.assertEqual([(output.deleted_count, output.more, output.key) for output in outputs], [(1, True, "{bag}/1"), (2, False, None)])
+        self.assertEqual(list(self.client.scan("{bag}/")), [])
+        self.assertRaises(ValueError, Txn().delete_prefix, "{bag}/", 0)
+
+    def test_get_many(self) -> None:
+        version = self.client.put("present", "")
+        self.assertEqual(self.client.get_many(["present", "absent", "present"]), [Row("present", b"", version), None, Row("present", b"", version)])
+        self.assertRaises(TypeError, self.client.get_many, "present")
+
+    def test_update_repeats_only_after_a_conflict(self) -> None:
+        def append_letter(rows: list[Row | None], transaction: Txn) -> None:
+            if not rows[0]:
+                self.client.put("word", "a")
+            transaction.put("word", (rows[0].value if rows[0] else b"") + b"b")
+
+        async def update_asynchronously() -> None:
+            async with AsyncClient(cluster.get_endpoints(0), options) as client:
+                self.assertTrue((await client.update(["word"], append_letter)).committed)
+                with self.assertRaises(TypeError):
+                    await client.update(["word"], lambda rows, transaction: asyncio.sleep(0))
+
+        self.assertTrue(self.client.update(["word"], append_letter).committed)
+        self.assertTrue(self.client.commit(Txn().if_value("word", "ab").delete("word")).committed)
+        asyncio.run(update_asynchronously())
+        result = self.client.update(["word"], lambda rows, transaction: transaction.if_absent("word").delete("word"))
+        self.assertEqual(result.failure and result.failure.index, 1)
+        self.assertTrue(self.client.commit(Txn().if_value("word", "ab")).committed)
+
     def test_trade(self) -> None:
         self.client.put("{alice}/balance", "50")
         version = self.client.put("{bob}/item", "sword")
@@ -51,6 +101,31 @@ class BlockingClientTest(unittest.TestCase):
         self.assertEqual([result.operations[0].integer, result.operations[3].value, result.versions["{bob}/item"].after], [20, b"sword", 0])
         result = self.client.commit(trade)
         self.assertEqual((result.committed, result.failure), (False, Failure(FailureReason.CONDITION_FALSE, 0, b"20")))
+
+    def test_positions(self) -> None:
+        put = Txn().put("position", "1")
+        results = [self.client.commit(txn) for txn in (put, Txn().get("position"), Txn().if_absent("position").delete("position"))]
+        positions = [result.position or "" for result in results]
+        self.assertEqual([len(position) for position in positions], [28] * 3)
+        self.assertTrue(positions[0] < positions[1] < positions[2], positions)
+        self.assertEqual(self.client.commit(put, results[0].request_id), results[0])
+        assert results[0].commit_time
+        self.assertEqual(round(results[0].commit_time.timestamp() * 1000), 2 * int(positions[0][:12], 16))
+
+    def test_snapshot_reads(self) -> None:
+        position = self.client.commit(Txn().put("snapshot", "1")).position
+        with Client(cluster.get_endpoints(1), options) as other:
+            result = other.commit(Txn().get("snapshot").use_snapshot(max_staleness=60, min_position=position))
+        self.assertEqual(result.operations[0].value, b"1")
+        self.assertLess(result.staleness, 60)
+        for transaction, code in (
+            (Txn().get("snapshot").use_snapshot(min_position="03" + "0" * 26, local_only=True), ErrorCode.TOO_STALE),
+            (Txn().delete("snapshot").use_snapshot(), ErrorCode.INVALID),
+        ):
+            with self.assertRaises(NotCommittedError) as raised:
+                self.client.commit(transaction)
+            self.assertEqual(raised.exception.code, code)
+        self.assertRaises(ValueError, Txn().use_snapshot, max_staleness=0)
 
     def test_large_reads(self) -> None:
         keys, read = [f"{{scan}}/{index}" for index in range(7)], Txn()
@@ -82,6 +157,18 @@ class BlockingClientTest(unittest.TestCase):
                     client.commit(transaction)
                 self.assertEqual(raised.exception.code, expected)
 
+    def test_freeze(self) -> None:
+        endpoint, increment = cluster.get_endpoints(0)[0], Txn().add("frozen", 1)
+        cluster.run_command(f"freeze --endpoint {endpoint}")
+        try:
+            with self.assertRaisesRegex(NotCommittedError, "the cluster is frozen") as raised:
+                self.client.commit(increment)
+            self.assertEqual(raised.exception.code, ErrorCode.FROZEN)
+            self.assertIsNone(self.client.get("frozen"))
+        finally:
+            cluster.run_command(f"unfreeze --endpoint {endpoint}")
+        self.assertEqual(self.client.commit(increment, raised.exception.request_id).operations[0].integer, 1)
+
     def test_forked_child_works_unless_a_client_was_open(self) -> None:
         program = Path(__file__).with_name("fork_program.py")
         subprocess.run([sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()], check=True)
@@ -92,6 +179,20 @@ class BlockingClientTest(unittest.TestCase):
         environment = {name: value for name, value in os.environ.items() if name != "GRPC_POLL_STRATEGY"}  # This process's import has set it.
         subprocess.run([sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()], check=True, timeout=300, env=environment)
         self.assertEqual(self.client.commit(Txn().get("concurrent forks")).operations[0].value, b"51")
+
+    def test_fork_does_not_wait_for_the_threads_of_other_libraries(self) -> None:
+        subprocess.run([sys.executable, Path(__file__).with_name("native_thread_program.py"), cluster.get_endpoints(0)[0]], check=True, timeout=60)
+
+    def test_client_works_under_gevent(self) -> None:
+        program = Path(__file__).with_name("gevent_program.py")
+        subprocess.run([sys.executable, program, cluster.get_endpoints(0)[0], *cluster.get_credential_paths()], check=True, timeout=120)
+        self.assertEqual(self.client.commit(Txn().get("greenlets")).operations[0].value, b"30")
+
+    def test_certificate_must_name_the_host_and_not_its_ip_address(self) -> None:
+        port = int(cluster.get_endpoints(0)[0].split(":")[1])
+        with mock.patch("socket.getaddrinfo", return_value=socket.getaddrinfo("127.0.0.1", port, type=socket.SOCK_STREAM)):
+            with Client([f"other.localhost:{port}"], replace(options, attempt_timeout=2, max_attempts=1)) as client:
+                self.assertRaisesRegex(NotCommittedError, "other.localhost is not in peer certificate|[Hh]ostname [Vv]erification", client.get, "key")
 
     def test_finalizers_do_not_block_the_exit(self) -> None:
         program = Path(__file__).with_name("exit_program.py")

@@ -23,7 +23,7 @@ def reserve_address(test: unittest.TestCase) -> str:
     return f"127.0.0.1:{reservation.getsockname()[1]}"
 
 
-class ConnectionTest(unittest.IsolatedAsyncioTestCase):
+class ConnectionTestCase(unittest.IsolatedAsyncioTestCase):
     async def start_node(self, address: str = "127.0.0.1:0") -> ScriptedNode:
         node = ScriptedNode(pb.Node(name="node"))
         node.server.add_insecure_port(address)
@@ -38,13 +38,15 @@ class ConnectionTest(unittest.IsolatedAsyncioTestCase):
             while not endpoint.connection_error:
                 await asyncio.sleep(0.01)
 
+
+class ConnectionTest(ConnectionTestCase):
     async def test_no_channel_is_opened_while_an_address_refuses_connections(self) -> None:
-        for host in ("127.0.0.1", "localhost"):
+        for host, expected_count in (("127.0.0.1", 1), ("localhost", 0)):
             address = reserve_address(self)
             with mock.patch("grpc.insecure_channel", wraps=grpc.insecure_channel) as create_channel:
                 async with AsyncClient([address.replace("127.0.0.1", host)], Options(attempt_timeout=60, max_attempts=1)) as client:
                     await self.wait_for_failures(client, 5)
-                    self.assertEqual(create_channel.call_count, 1)
+                    self.assertEqual(create_channel.call_count, expected_count)
                     await self.start_node(address)
                     await client.commit(WRITE)
 
@@ -111,6 +113,22 @@ class ConnectionTest(unittest.IsolatedAsyncioTestCase):
         async with AsyncClient([f"127.0.0.1:{server.sockets[0].getsockname()[1]}"]) as client:
             await self.wait_for_failures(client, 6)
         self.assertGreater(time.monotonic() - started_at, (0.2 + 0.4 + 0.8 + 1 + 1) / 2)
+
+    async def test_backoff_lasts_until_a_call_waits(self) -> None:
+        address = reserve_address(self)
+        with mock.patch("random.uniform", lambda low, high: 10**5 if high == 1 else low):  # The first backoff lasts for hours.
+            async with AsyncClient([address], Options(attempt_timeout=30, max_attempts=1)) as client:
+                await self.wait_for_failures(client, 3)
+                node = await self.start_node(address)
+                await asyncio.sleep(0.5)
+                self.assertFalse(node.has_stream.is_set())
+                await client.commit(WRITE)
+
+    async def test_handshake_timeout_grows(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener, mock.patch("forestamp._node._CONNECTION_TIMEOUT", 0.15):
+            async with AsyncClient([f"127.0.0.1:{listener.getsockname()[1]}"]) as client:
+                await self.wait_for_failures(client, 3)
+                self.assertRegex(client._router.nodes[0].connection_error, "no message within 0.6")
 
     async def commit_during_silence(self, transaction: Txn, silent_time: float) -> None:
         """Commit while no message arrives for silent_time seconds, as on a slow link. _CONNECTION_TIMEOUT is 0.3 s."""

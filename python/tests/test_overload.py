@@ -171,7 +171,7 @@ class OverloadTest(unittest.IsolatedAsyncioTestCase):
             client = AsyncClient([reserve_address(self)], Options(attempt_timeout=0.01, max_attempts=1))
         now = time.monotonic()
 
-        async def run_attempts(_: Call) -> pb.CommitResponse:
+        async def run_attempts(_router: Router, _call: Call) -> pb.CommitResponse:
             nonlocal now
             now += 0.002
             await asyncio.sleep(0)

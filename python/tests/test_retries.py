@@ -148,6 +148,20 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
         result = await client.commit(WRITE)
         self.assertEqual((standby.calls[-1].hedge, standby.calls[-1].request.request_id), (True, str(result.request_id)))
 
+    async def test_added_node_gets_calls_and_removed_one_is_dropped(self) -> None:
+        added, removed = ScriptedNode(pb.Node(name="added")), ScriptedNode(pb.Node(name="removed"))
+        listed = ScriptedNode(pb.Node(name="listed", added_addresses=[added.address], removed_addresses=[removed.address]))
+        for node in (added, removed, listed):
+            await node.server.start()
+            self.addAsyncCleanup(node.server.stop, None)
+        client = AsyncClient([listed.address, removed.address])
+        self.addAsyncCleanup(client.close)
+        await removed.has_stream.wait()
+        await removed.server.stop(None)
+        while not added.calls or len(client._router.nodes) > 2:
+            await client.commit(WRITE)
+        self.assertCountEqual([node.address for node in client._router.nodes], [listed.address, added.address])
+
     async def test_fallback_serves_only_while_the_region_is_unavailable(self) -> None:
         client, (first, second, fallback) = await self.start_client(2, fallback_count=1)
         first.is_unavailable = True
@@ -166,13 +180,17 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
 
     async def test_attempts_that_timed_out_are_not_sent(self) -> None:
         client, (node,) = await self.start_client(1, attempt_timeout=1)
+        marker = Txn().get("a").put("b", bytes(100_000))  # It uses the stream of the puts.
+        while not node.calls:
+            await asyncio.gather(client.commit(marker), return_exceptions=True)
+        marker.get("last")
         node.is_running.clear()
         errors = await asyncio.gather(*(client.put("a", bytes(100_000)) for _ in range(200)), return_exceptions=True)
         unknown_ids = {str(error.request_id) for error in errors if isinstance(error, OutcomeUnknownError)}
         self.assertLess(len(unknown_ids), 100)
         node.is_running.set()
-        while not any(call.request.operations[0].HasField("get") for call in node.calls):
-            await asyncio.gather(client.commit(Txn().get("a")), return_exceptions=True)
+        while not any(call.request.operations[-1].HasField("get") for call in node.calls):
+            await asyncio.gather(client.commit(marker), return_exceptions=True)
         self.assertLessEqual({call.request.request_id for call in node.calls if call.request.operations[0].HasField("put")}, unknown_ids)
 
     async def test_close_leaves_a_sent_write_unknown(self) -> None:

@@ -37,20 +37,28 @@ func requireMessage(t *testing.T, expectedJSON string, data []byte, message prot
 
 const everyKindJSON = `{"requestId": "` + testIDText + `", "timeoutMs": 1500,
 	"conditions": [{"key": "a", "exists": true}, {"key": "b", "exists": false}, {"key": "c", "valueBytes": "/w=="},
-		{"key": "d", "version": 0}, {"key": "e", "atLeast": -3}, {"key": "f", "atMost": 4}],
+		{"key": "d", "version": 0}, {"key": "e", "atLeast": -3}, {"key": "f", "atMost": 4},
+		{"commitBeforeUs": -1}, {"commitNotBeforeUs": 0}, {"key": "n", "commitBeforeValue": true}, {"key": "o", "commitBeforeValue": false},
+		{"key": "{p}", "countAtMost": 0}],
 	"operations": [{"get": {"key": "g"}}, {"scan": {"prefix": "{h}", "startAfter": "{h}1", "limit": 7}},
 		{"put": {"key": "i", "valueBytes": "eA=="}}, {"delete": {"key": "j"}},
-		{"add": {"key": "k", "delta": -9}}, {"move": {"key": "l", "target": "m"}}]}`
+		{"add": {"key": "k", "delta": -9}}, {"move": {"key": "l", "target": "m"}},
+		{"scan": {"prefix": "{q}", "reverse": true, "endBefore": "{q}2"}}, {"scan": {"prefix": "{q}", "keysOnly": true}},
+		{"put": {"key": "{r}", "valueBytes": "eA==", "appendPosition": true}}, {"deletePrefix": {"prefix": "{s}", "limit": 3}}]}`
 
 var everyKindRequest = txn.Request{
 	ID: testID,
 	Conditions: []txn.Condition{
 		{Kind: txn.Exists, Key: "a"}, {Kind: txn.Absent, Key: "b"}, {Kind: txn.ValueEquals, Key: "c", Value: []byte{0xff}},
 		{Kind: txn.VersionEquals, Key: "d"}, {Kind: txn.IntegerAtLeast, Key: "e", Integer: -3}, {Kind: txn.IntegerAtMost, Key: "f", Integer: 4},
+		{Kind: txn.CommitBefore, Integer: -1}, {Kind: txn.CommitNotBefore}, {Kind: txn.CommitBeforeValue, Key: "n"}, {Kind: txn.CommitNotBeforeValue, Key: "o"},
+		{Kind: txn.CountAtMost, Key: "{p}"},
 	},
 	Operations: []txn.Operation{
 		{Kind: txn.Get, Key: "g"}, {Kind: txn.Scan, Key: "{h}", Target: "{h}1", Limit: 7}, {Kind: txn.Put, Key: "i", Value: []byte("x")},
 		{Kind: txn.Delete, Key: "j"}, {Kind: txn.Add, Key: "k", Delta: -9}, {Kind: txn.Move, Key: "l", Target: "m"},
+		{Kind: txn.Scan, Key: "{q}", Reverse: true, EndBefore: "{q}2"}, {Kind: txn.Scan, Key: "{q}", KeysOnly: true},
+		{Kind: txn.Put, Key: "{r}", Value: []byte("x"), AppendPosition: true}, {Kind: txn.DeletePrefix, Key: "{s}", Limit: 3},
 	},
 }
 
@@ -78,9 +86,10 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 	replies := []txn.Reply{
 		{
 			Result: &txn.Result{
+				Position: txn.NewPosition(900_000_000_000, 1<<63|5),
 				Versions: []txn.KeyVersion{{Key: "a", Before: 1, After: 1 << 63}},
 				Operations: []txn.OperationResult{{Found: true, Value: []byte("é")}, {}, {Integer: -5},
-					{More: true, Rows: []txn.Row{{Key: "r", Value: []byte{0xff}, Version: 3}}}},
+					{More: true, Rows: []txn.Row{{Key: "r", Value: []byte{0xff}, Version: 3}, {Key: "s"}}}, {Key: "t", DeletedCount: 4}},
 			},
 			Trace: txn.Trace{Headroom: 1000, Fsync: 2000, VoteWait: -3000, ExecutionQueue: 4000, ReportWait: 5000, FastPath: true, Remote: true, AttemptCount: 2},
 		},
@@ -88,14 +97,15 @@ func TestResponseMatchesGeneratedCode(t *testing.T) {
 		{Err: &txn.Error{Code: txn.CodeOverloaded, Message: "busy", RetryAfter: 20 * time.Millisecond}},
 		{Err: &txn.Error{Code: txn.CodeExpired, IsNotAttempted: true}},
 	}
-	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu", "c"}, IsUnavailable: true, CommitLatency: time.Second,
+	header := Header{ClusterTime: 7 * time.Second, Pong: true, Node: &Node{"a", "b", "b:1", "eu", "c", 2, []string{"d:1", "e:1"}, []string{"f:1"}, []string{"g:1"}}, IsUnavailable: true, CommitLatency: time.Second,
 		Acknowledgements: []Acknowledgement{{0, 2, time.Millisecond}, {9, 1, 0}}, IsLagging: true}
-	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1", "region": "eu", "clusterId": "c"},
+	const expectedJSON = `{"clusterTimeUs": 7000000, "pong": true, "node": {"name": "a", "standbyName": "b", "standbyAddress": "b:1", "region": "eu", "clusterId": "c",
+		"group": 2, "replicaAddresses": ["d:1", "e:1"], "addedAddresses": ["f:1"], "removedAddresses": ["g:1"]},
 		"unavailable": true, "commitLatencyUs": 1000000,
 		"acknowledgements": [{"callCount": 2, "resultDueInUs": 1000}, {"firstTag": 9, "callCount": 1}], "lagging": true, "replies": [
 		{"response": {"requestId": "` + testIDText + `", "committed": true, "versions": [{"key": "a", "before": 1, "after": "9223372036854775808"}],
-			"results": [{"found": true, "value": "é"}, {}, {"integer": -5}, {"more": true, "rows": [{"key": "r", "valueBytes": "/w==", "version": 3}]}],
-			"trace": {"headroomUs": 1, "fsyncUs": 2, "voteWaitUs": -3, "executionQueueUs": 4, "reportWaitUs": 5, "fastPath": true, "remote": true, "attemptCount": 2}}},
+			"results": [{"found": true, "value": "é"}, {}, {"integer": -5}, {"more": true, "rows": [{"key": "r", "valueBytes": "/w==", "version": 3}, {"key": "s"}]}, {"key": "t", "deletedCount": 4}],
+			"trace": {"headroomUs": 1, "fsyncUs": 2, "voteWaitUs": -3, "executionQueueUs": 4, "reportWaitUs": 5, "fastPath": true, "remote": true, "attemptCount": 2}, "position": "00d18c2e28008000000000000005", "commitTimeUs": "1800000000000000"}},
 		{"tag": 1, "response": {"requestId": "` + testIDText + `", "committed": false, "failure": {"reason": "CONDITION_FALSE", "index": 0, "value": ""}, "trace": {}}},
 		{"tag": 2, "error": {"code": "OVERLOADED", "outcome": "NOT_COMMITTED", "message": "busy", "retryAfterMs": 20}},
 		{"tag": 3, "error": {"code": "EXPIRED", "outcome": "UNKNOWN", "notAttempted": true}}]}`
@@ -129,7 +139,8 @@ func TestJSONResponseMatchesGeneratedCode(t *testing.T) {
 		return txn.Row{Key: rapid.StringN(1, 9, -1).Draw(t, "key"), Value: values.Draw(t, "value"), Version: rapid.Uint64().Draw(t, "version")}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		result := txn.Result{Failure: txn.Failure(rapid.IntRange(0, int(txn.FailureReadTooLarge)).Draw(t, "failure")), FailedIndex: rapid.IntRange(0, 9).Draw(t, "index")}
+		result := txn.Result{Failure: txn.Failure(rapid.IntRange(0, int(txn.FailureTooManyKeys)).Draw(t, "failure")), FailedIndex: rapid.IntRange(0, 9).Draw(t, "index")}
+		result.Position = txn.NewPosition(rapid.Uint64Max(1<<42-1).Draw(t, "slot"), rapid.Uint64().Draw(t, "attempt"))
 		if rapid.Bool().Draw(t, "hasFailedValue") {
 			result.FailedValue = values.Draw(t, "failedValue")
 		}
@@ -137,7 +148,7 @@ func TestJSONResponseMatchesGeneratedCode(t *testing.T) {
 			result.Versions = append(result.Versions, txn.KeyVersion{Key: row.Key, Before: row.Version, After: rapid.Uint64().Draw(t, "after")})
 			result.Operations = append(result.Operations, txn.OperationResult{
 				Found: rapid.Bool().Draw(t, "found"), Value: row.Value, Integer: rapid.Int64().Draw(t, "integer"),
-				Rows: rapid.SliceOfN(rows, 0, 2).Draw(t, "rows"), More: rapid.Bool().Draw(t, "more"),
+				Rows: rapid.SliceOfN(rows, 0, 2).Draw(t, "rows"), More: rapid.Bool().Draw(t, "more"), DeletedCount: rapid.IntRange(0, 2).Draw(t, "deletedCount"),
 			})
 		}
 		trace := rapid.Make[txn.Trace]().Draw(t, "trace")
@@ -160,7 +171,7 @@ func TestEnumValuesEqualTxnValues(t *testing.T) {
 	for failure, reason := range map[txn.Failure]pb.Failure_Reason{
 		txn.FailureCondition: pb.Failure_CONDITION_FALSE, txn.FailureNotInteger: pb.Failure_NOT_INTEGER,
 		txn.FailureOverflow: pb.Failure_OVERFLOW, txn.FailureSourceAbsent: pb.Failure_SOURCE_ABSENT,
-		txn.FailureTargetExists: pb.Failure_TARGET_EXISTS, txn.FailureReadTooLarge: pb.Failure_READ_TOO_LARGE,
+		txn.FailureTargetExists: pb.Failure_TARGET_EXISTS, txn.FailureReadTooLarge: pb.Failure_READ_TOO_LARGE, txn.FailureTooManyKeys: pb.Failure_TOO_MANY_KEYS,
 	} {
 		require.EqualValues(t, reason, failure)
 	}
@@ -197,7 +208,7 @@ func TestDecodeRequestNamesTheError(t *testing.T) {
 		"operation 0: expected one of":     encodeRequest(`{"operations": [{}]}`),
 		"operation 0: key is not valid":    AppendRequest(nil, &txn.Request{Operations: []txn.Operation{{Kind: txn.Get, Key: "\xff"}}}),
 		"field number 9 is unknown":        appendVarint(nil, 9, 1),
-		"operation 0: field number 7 is":   {operationTag, 2, 7<<3 | bytesField, 0},
+		"operation 0: field number 15 is":  {operationTag, 2, 15<<3 | bytesField, 0},
 		"2000 operations, the limits are ": bytes.Repeat([]byte{operationTag, 2, 1<<3 | bytesField, 0}, 2000),
 		"malformed":                        {operationTag, 5, 0},
 	} {

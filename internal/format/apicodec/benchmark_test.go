@@ -20,6 +20,7 @@ func BenchmarkTrade(b *testing.B) {
 			{Kind: txn.Move, Key: source, Target: target}, {Kind: txn.Put, Key: receipt, Value: make([]byte, 64)}},
 	}
 	result, trace := txn.Result{Operations: []txn.OperationResult{{Integer: 970}, {Integer: 1030}, {}, {}}}, txn.Trace{Headroom: 8e7, VoteWait: 8e7, AttemptCount: 1}
+	result.Position = txn.NewPosition(900_000_000_000, 1<<62)
 	for _, key := range []string{buyer, source, seller, target, receipt} {
 		result.Versions = append(result.Versions, txn.KeyVersion{Key: key, Before: 1 << 58, After: 1 << 59})
 	}

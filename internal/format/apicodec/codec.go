@@ -31,7 +31,7 @@ type codec struct{ encoding.CodecV2 }
 func (c codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
 	case *Message:
-		return mem.BufferSlice{mem.Copy(message.Data, mem.DefaultBufferPool())}, nil
+		return mem.BufferSlice{mem.Copy(message.Data, messagePool)}, nil
 	case mem.Buffer:
 		return mem.BufferSlice{message}, nil
 	case mem.BufferSlice:
@@ -49,3 +49,6 @@ func (c codec) Unmarshal(data mem.BufferSlice, value any) error {
 	data.CopyTo(message.Data)
 	return nil
 }
+
+// messagePool has a size for each power of two. A pool zeroes the whole buffer, and gRPC's default one has 1 MiB for any message over 32 KiB.
+var messagePool = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20)

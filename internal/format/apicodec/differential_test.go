@@ -49,8 +49,8 @@ func compareRequestDecoders(t require.TestingT, message []byte) {
 		require.Error(t, err, "the generated code returns %v", standardErr)
 		return
 	}
-	if err != nil && strings.Contains(err.Error(), "is unknown") {
-		return // The generated code forgets the unknown fields of a replaced member of a oneof.
+	if err != nil && (strings.Contains(err.Error(), "is unknown") || strings.Contains(err.Error(), "is not supported")) {
+		return // The generated code forgets a replaced member of a oneof, and a field that is set to its default.
 	}
 	canonical, marshalErr := proto.Marshal(&standard)
 	require.NoError(t, marshalErr)

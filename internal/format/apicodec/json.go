@@ -48,6 +48,11 @@ func WriteJSONResponse(destination io.Writer, id txn.RequestID, result *txn.Resu
 	})
 	writeArray(w, "results", result.Operations, w.writeOperationResult)
 	w.writeTrace(trace)
+	if !result.Position.IsZero() {
+		w.data = append(result.Position.AppendTo(append(w.data, `"position":"`...)), `",`...)
+		w.writeVersion("commitTimeUs", uint64(result.Position.GetCommitTime().Microseconds()))
+	}
+	w.writeVersion("stalenessUs", uint64(result.Staleness.Microseconds()))
 	w.closeValue('}')
 	w.data[len(w.data)-1] = '\n'
 	w.flushData()
@@ -65,11 +70,16 @@ func (w *jsonWriter) writeOperationResult(result *txn.OperationResult) {
 		w.data = append(strconv.AppendInt(append(w.data, `"integer":"`...), result.Integer, 10), `",`...)
 	}
 	writeArray(w, "rows", result.Rows, func(row *txn.Row) {
-		w.writeKey(row.Key)
-		w.writeValue(row.Value)
+		if w.writeKey(row.Key); row.Version != 0 { // Otherwise the scan has KeysOnly.
+			w.writeValue(row.Value)
+		}
 		w.writeVersion("version", row.Version)
 	})
 	w.writeFlag("more", result.More)
+	w.writeNumber("deletedCount", int64(result.DeletedCount))
+	if result.Key != "" {
+		w.writeKey(result.Key)
+	}
 }
 
 func (w *jsonWriter) writeTrace(trace *txn.Trace) {

@@ -17,7 +17,7 @@ import (
 // that this encoding cannot express.
 func ConvertJSONRequest(text []byte) (data []byte, missingOperand string, err error) {
 	// The parser allocates some 100 bytes for an object of two, before any limit applies.
-	const maxObjectCount = 1 + txn.MaxConditionCount + 2*txn.MaxOperationCount
+	const maxObjectCount = 2 + txn.MaxConditionCount + 2*txn.MaxOperationCount
 	if bytes.Count(text, []byte("{")) > maxObjectCount && countJSONObjects(text) > maxObjectCount {
 		return nil, "", fmt.Errorf("request has more than %d conditions or %d operations", txn.MaxConditionCount, txn.MaxOperationCount)
 	}
@@ -25,22 +25,27 @@ func ConvertJSONRequest(text []byte) (data []byte, missingOperand string, err er
 	if err := protojson.Unmarshal(text, message); err != nil {
 		return nil, "", fmt.Errorf("parse JSON: %w", err)
 	}
-	if missingOperand, err = findNullDelta(text, message); err != nil {
+	if missingOperand, err = findNullOperand(text, message); err != nil {
 		return nil, "", err
 	}
 	data, err = proto.Marshal(message)
 	return data, missingOperand, err
 }
 
-// findNullDelta describes a delta of null in text, which protojson has read into message as 0. JSON
-// encoders write null for NaN and for a missing number. An absent delta is how protobuf encodes 0.
-func findNullDelta(text []byte, message *pb.CommitRequest) (string, error) {
-	if !slices.ContainsFunc(message.Operations, func(o *pb.Operation) bool { return o.GetAdd() != nil && o.GetAdd().Delta == 0 }) {
+// findNullOperand describes a delta or a limit of a delete_prefix that is null in text, which protojson has read into
+// message as absent. JSON encoders write null for NaN and for a missing number. An absent delta is how protobuf encodes 0.
+func findNullOperand(text []byte, message *pb.CommitRequest) (string, error) {
+	if !slices.ContainsFunc(message.Operations, func(o *pb.Operation) bool {
+		return o.GetAdd() != nil && o.GetAdd().Delta == 0 || o.GetDeletePrefix() != nil && o.GetDeletePrefix().Limit == nil
+	}) {
 		return "", nil
 	}
 	var request struct {
 		Operations []struct {
-			Add struct{ Delta json.RawMessage }
+			Add          struct{ Delta json.RawMessage }
+			DeletePrefix struct{ Limit json.RawMessage }
+			// protojson also accepts the field's name in the schema.
+			SchemaDeletePrefix struct{ Limit json.RawMessage } `json:"delete_prefix"`
 		}
 	}
 	if err := json.Unmarshal(text, &request); err != nil {
@@ -49,6 +54,9 @@ func findNullDelta(text []byte, message *pb.CommitRequest) (string, error) {
 	for index, operation := range request.Operations {
 		if string(operation.Add.Delta) == "null" {
 			return fmt.Sprintf("operation %d: delta is null, expected an integer", index), nil
+		}
+		if string(operation.DeletePrefix.Limit) == "null" || string(operation.SchemaDeletePrefix.Limit) == "null" {
+			return fmt.Sprintf("operation %d: limit is null, expected an integer, or no such field to delete all keys", index), nil
 		}
 	}
 	return "", nil

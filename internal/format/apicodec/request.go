@@ -10,14 +10,22 @@ import (
 
 	"github.com/google/uuid"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
 const (
 	conditionTag = 2<<3 | bytesField
 	operationTag = 3<<3 | bytesField
 	timeoutTag   = 4<<3 | varintField
+)
+
+var (
+	requestFields   = new(pb.CommitRequest).ProtoReflect().Descriptor().Fields()
+	conditionFields = new(pb.Condition).ProtoReflect().Descriptor().Fields()
+	operationFields = new(pb.Operation).ProtoReflect().Descriptor().Fields()
 )
 
 // ParseRequestID parses a version 7 UUID.
@@ -45,12 +53,15 @@ func appendIDText(data []byte, id txn.RequestID) []byte {
 func EstimateRequestBytes(request *txn.Request) int {
 	const elementOverheadBytes = 16
 	byteCount := elementOverheadBytes * (len(request.Conditions) + len(request.Operations))
+	if request.Snapshot != nil {
+		byteCount += elementOverheadBytes + txn.PositionTextBytes
+	}
 	for i := range request.Conditions {
 		byteCount += len(request.Conditions[i].Key) + len(request.Conditions[i].Value)
 	}
 	for i := range request.Operations {
 		operation := &request.Operations[i]
-		byteCount += len(operation.Key) + len(operation.Target) + len(operation.Value)
+		byteCount += len(operation.Key) + len(operation.Target) + len(operation.Value) + len(operation.EndBefore)
 	}
 	return byteCount
 }
@@ -63,6 +74,9 @@ func AppendRequest(data []byte, request *txn.Request) []byte {
 	}
 	for i := range request.Operations {
 		data = appendOperation(data, &request.Operations[i])
+	}
+	if request.Snapshot != nil {
+		data = appendSnapshot(data, request.Snapshot)
 	}
 	return data
 }
@@ -81,6 +95,14 @@ func appendCondition(data []byte, condition *txn.Condition) []byte {
 		data = appendVarint(data, 6, protowire.EncodeZigZag(condition.Integer))
 	case txn.IntegerAtMost:
 		data = appendVarint(data, 7, protowire.EncodeZigZag(condition.Integer))
+	case txn.CommitBefore:
+		data = appendVarint(data, 8, uint64(condition.Integer))
+	case txn.CommitNotBefore:
+		data = appendVarint(data, 9, uint64(condition.Integer))
+	case txn.CommitBeforeValue, txn.CommitNotBeforeValue:
+		data = appendVarint(data, 10, protowire.EncodeBool(condition.Kind == txn.CommitBeforeValue))
+	case txn.CountAtMost:
+		data = appendVarint(data, 11, uint64(condition.Integer))
 	}
 	return endMessage(data, offset)
 }
@@ -93,8 +115,11 @@ func appendOperation(data []byte, operation *txn.Operation) []byte {
 	switch operation.Kind {
 	case txn.Scan:
 		data = appendNonzero(appendString(data, 2, operation.Target), 6, uint64(operation.Limit))
+		data = appendFlag(appendString(appendFlag(data, 7, operation.Reverse), 8, operation.EndBefore), 9, operation.KeysOnly)
+	case txn.DeletePrefix:
+		data = appendNonzero(data, 6, uint64(operation.Limit))
 	case txn.Put:
-		data = protowire.AppendBytes(append(data, valueBytesTag), operation.Value)
+		data = appendFlag(protowire.AppendBytes(append(data, valueBytesTag), operation.Value), 10, operation.AppendPosition)
 	case txn.Add:
 		data = appendNonzero(data, 5, protowire.EncodeZigZag(operation.Delta))
 	case txn.Move:
@@ -109,11 +134,21 @@ func CountElements(message []byte) (conditionCount, operationCount int) {
 	return min(conditionCount, txn.MaxConditionCount), min(operationCount, txn.MaxOperationCount)
 }
 
+// MayWrite reports whether an encoded CommitRequest has an operation that is neither a get nor a scan. It does not validate message.
+func MayWrite(message []byte) bool {
+	for r := (fieldReader{data: message}); r.readField(); {
+		if r.tag == operationTag && len(r.bytes) > 0 && txn.OperationKind(r.bytes[0]>>3) > txn.Scan {
+			return true
+		}
+	}
+	return false
+}
+
 // DecodeRequest appends an encoded CommitRequest to request, which then aliases
 // it, and returns its timeout. The ID stays zero if the message has none. An
 // unknown field is an error, because ignoring it could change what the request means.
 func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration, err error) {
-	r, id := fieldReader{data: message}, ""
+	r, id, minPosition := fieldReader{data: message}, "", ""
 	for r.readField() {
 		switch r.tag {
 		case 1<<3 | bytesField:
@@ -138,12 +173,17 @@ func DecodeRequest(message []byte, request *txn.Request) (timeout time.Duration,
 			}
 		case timeoutTag:
 			timeout = r.getTimeout()
+		case snapshotTag:
+			r.err = decodeSnapshot(r.bytes, request, &minPosition)
 		default:
-			r.rejectField()
+			r.rejectField(requestFields)
 		}
 	}
 	if r.err == nil && id != "" {
 		request.ID, r.err = ParseRequestID(id)
+	}
+	if r.err == nil && minPosition != "" {
+		request.Snapshot.MinPosition, r.err = txn.ParsePosition(minPosition)
 	}
 	return timeout, r.err
 }
@@ -178,7 +218,14 @@ func newCountError(message []byte) error {
 		conditionCount, operationCount, txn.MaxConditionCount, txn.MaxOperationCount)
 }
 
-func (r *fieldReader) rejectField() { r.err = fmt.Errorf("field number %d is unknown", r.number) }
+// rejectField refuses the current field of a message that has the given fields in the schema.
+func (r *fieldReader) rejectField(fields protoreflect.FieldDescriptors) {
+	if field := fields.ByNumber(r.number); field != nil {
+		r.err = fmt.Errorf("%s (field number %d) is not supported by this release, or has the wrong wire type", field.Name(), r.number)
+	} else {
+		r.err = fmt.Errorf("field number %d is unknown", r.number)
+	}
+}
 
 // getText returns the current field, which has the type string.
 func (r *fieldReader) getText(name string) string {
@@ -186,6 +233,14 @@ func (r *fieldReader) getText(name string) string {
 		r.err = fmt.Errorf("%s is not valid UTF-8", name)
 	}
 	return r.getString()
+}
+
+// getKey returns the current field, which is a key. txn.Request.ValidateFor decides who may name an import fence.
+func (r *fieldReader) getKey() string {
+	if key := r.getString(); txn.IsImportFenceKey(key) {
+		return key
+	}
+	return r.getText("key")
 }
 
 // getValue returns the current field, which is value or value_bytes.
@@ -202,7 +257,7 @@ func decodeCondition(message []byte, condition *txn.Condition) error {
 		key := condition.Key
 		switch r.tag {
 		case 1<<3 | bytesField:
-			condition.Key = r.getText("key")
+			condition.Key = r.getKey()
 		case 2<<3 | varintField:
 			*condition = txn.Condition{Key: key, Kind: txn.Exists}
 			if r.varint == 0 {
@@ -216,12 +271,23 @@ func decodeCondition(message []byte, condition *txn.Condition) error {
 			*condition = txn.Condition{Key: key, Kind: txn.IntegerAtLeast, Integer: r.getSigned()}
 		case 7<<3 | varintField:
 			*condition = txn.Condition{Key: key, Kind: txn.IntegerAtMost, Integer: r.getSigned()}
+		case 8<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.CommitBefore, Integer: int64(r.varint)}
+		case 9<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.CommitNotBefore, Integer: int64(r.varint)}
+		case 10<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.CommitBeforeValue}
+			if r.varint == 0 {
+				condition.Kind = txn.CommitNotBeforeValue
+			}
+		case 11<<3 | varintField:
+			*condition = txn.Condition{Key: key, Kind: txn.CountAtMost, Integer: int64(uint32(r.varint))}
 		default:
-			r.rejectField()
+			r.rejectField(conditionFields)
 		}
 	}
 	if r.err == nil && condition.Kind == 0 {
-		return errors.New("expected one of exists, value, value_bytes, version, at_least and at_most")
+		return errors.New("expected one of exists, value, value_bytes, version, at_least, at_most, commit_before_us, commit_not_before_us, commit_before_value and count_at_most")
 	}
 	return r.err
 }
@@ -229,18 +295,18 @@ func decodeCondition(message []byte, condition *txn.Condition) error {
 func decodeOperation(message []byte, operation *txn.Operation) error {
 	r := fieldReader{data: message}
 	for r.readField() {
-		if kind := txn.OperationKind(r.tag >> 3); r.tag&7 == bytesField && kind >= txn.Get && kind <= txn.Move {
+		if kind := txn.OperationKind(r.tag >> 3); r.tag&7 == bytesField && kind >= txn.Get && kind <= txn.DeletePrefix {
 			// Another member of the oneof replaces the last; the same member is merged.
 			if kind != operation.Kind {
 				*operation = txn.Operation{Kind: kind}
 			}
 			r.err = decodeArguments(r.bytes, operation)
 		} else {
-			r.rejectField()
+			r.rejectField(operationFields)
 		}
 	}
 	if r.err == nil && operation.Kind == 0 {
-		return errors.New("expected one of get, scan, put, delete, add and move")
+		return errors.New("expected one of get, scan, put, delete, add, move and delete_prefix")
 	}
 	return r.err
 }
@@ -250,17 +316,27 @@ func decodeArguments(message []byte, operation *txn.Operation) error {
 	for kind := operation.Kind; r.readField(); {
 		switch {
 		case r.tag == 1<<3|bytesField:
-			operation.Key = r.getText("key")
+			operation.Key = r.getKey()
 		case r.tag == 2<<3|bytesField && (kind == txn.Scan || kind == txn.Move):
 			operation.Target = r.getText("key")
 		case (r.tag == valueTextTag || r.tag == valueBytesTag) && kind == txn.Put:
 			operation.Value = r.getValue()
 		case r.tag == 5<<3|varintField && kind == txn.Add:
 			operation.Delta = r.getSigned()
-		case r.tag == 6<<3|varintField && kind == txn.Scan:
-			operation.Limit = int(min(uint32(r.varint), math.MaxInt32))
+		case r.tag == 6<<3|varintField && kind.IsRange():
+			if operation.Limit = int(min(uint32(r.varint), math.MaxInt32)); kind == txn.DeletePrefix {
+				operation.Limit = txn.ConvertDeletionLimit(operation.Limit)
+			}
+		case r.tag == 7<<3|varintField && kind == txn.Scan:
+			operation.Reverse = r.varint != 0
+		case r.tag == 8<<3|bytesField && kind == txn.Scan:
+			operation.EndBefore = r.getText("end_before")
+		case r.tag == 9<<3|varintField && kind == txn.Scan:
+			operation.KeysOnly = r.varint != 0
+		case r.tag == 10<<3|varintField && kind == txn.Put:
+			operation.AppendPosition = r.varint != 0
 		default:
-			r.rejectField()
+			r.rejectField(operationFields.ByNumber(protowire.Number(kind)).Message().Fields())
 		}
 	}
 	return r.err

@@ -17,9 +17,10 @@ import (
 const CodePermissionDenied = txn.ErrorCode(pb.Error_PERMISSION_DENIED)
 
 const (
-	versionTag = 4<<3 | bytesField
-	resultTag  = 5<<3 | bytesField
-	rowTag     = 5<<3 | bytesField
+	versionTag  = 4<<3 | bytesField
+	resultTag   = 5<<3 | bytesField
+	rowTag      = 5<<3 | bytesField
+	positionTag = 7<<3 | bytesField
 )
 
 // AppendResponse appends the fields of a CommitResponse.
@@ -45,7 +46,12 @@ func AppendResponse(data []byte, id txn.RequestID, result *txn.Result, trace *tx
 	for i := range result.Operations {
 		data = appendOperationResult(data, &result.Operations[i])
 	}
-	return appendTrace(data, trace)
+	data = appendTrace(data, trace)
+	if !result.Position.IsZero() {
+		data = result.Position.AppendTo(append(data, positionTag, byte(txn.PositionTextBytes)))
+		data = appendNonzero(data, 8, uint64(result.Position.GetCommitTime().Microseconds()))
+	}
+	return appendNonzero(data, 9, uint64(result.Staleness.Microseconds()))
 }
 
 func appendOperationResult(data []byte, result *txn.OperationResult) []byte {
@@ -57,10 +63,12 @@ func appendOperationResult(data []byte, result *txn.OperationResult) []byte {
 	for _, row := range result.Rows {
 		var rowOffset int
 		data, rowOffset = beginMessage(data, 5)
-		data = appendNonzero(appendString(data, 1, row.Key), 2, row.Version)
-		data = endMessage(appendValue(data, row.Value), rowOffset)
+		if data = appendString(data, 1, row.Key); row.Version != 0 { // Otherwise the scan has KeysOnly.
+			data = appendValue(appendVarint(data, 2, row.Version), row.Value)
+		}
+		data = endMessage(data, rowOffset)
 	}
-	return endMessage(appendFlag(data, 6, result.More), offset)
+	return endMessage(appendString(appendNonzero(appendFlag(data, 6, result.More), 7, uint64(result.DeletedCount)), 8, result.Key), offset)
 }
 
 // getDurations returns the durations of trace, indexed by field number minus 1.
@@ -111,6 +119,10 @@ func DecodeResponse(message []byte, result *txn.Result, trace *txn.Trace) error 
 			r.err = decodeOperationResult(r.bytes, &result.Operations[len(result.Operations)-1])
 		case 6<<3 | bytesField:
 			r.err = decodeTrace(r.bytes, trace)
+		case positionTag:
+			result.Position, r.err = txn.ParsePosition(r.getString())
+		case 9<<3 | varintField:
+			result.Staleness = r.getMicroseconds()
 		}
 	}
 	if isCommitted != result.IsCommitted() {
@@ -170,6 +182,10 @@ func decodeOperationResult(message []byte, result *txn.OperationResult) error {
 			r.err = decodeRow(r.bytes, &result.Rows[len(result.Rows)-1])
 		case 6<<3 | varintField:
 			result.More = r.varint != 0
+		case 7<<3 | varintField:
+			result.DeletedCount = int(uint32(r.varint))
+		case 8<<3 | bytesField:
+			result.Key = r.getString()
 		}
 	}
 	return r.err
@@ -216,7 +232,8 @@ func AppendError(data []byte, err *txn.Error) []byte {
 	}
 	data = appendVarint(appendVarint(data, 1, uint64(err.Code)), 2, uint64(outcome))
 	data = appendString(data, 3, strings.ToValidUTF8(err.Message, "?"))
-	return appendFlag(appendNonzero(data, 4, convertToMilliseconds(err.RetryAfter)), 6, err.IsNotAttempted)
+	data = appendFlag(appendNonzero(data, 4, convertToMilliseconds(err.RetryAfter)), 6, err.IsNotAttempted)
+	return appendNonzero(data, 7, uint64(err.Staleness.Microseconds()))
 }
 
 // convertToMilliseconds rounds duration up to a value of a uint32 field.
@@ -241,6 +258,8 @@ func DecodeError(message []byte) (*txn.Error, error) {
 			decoded.RetryAfter = time.Duration(uint32(r.varint)) * time.Millisecond
 		case 6<<3 | varintField:
 			decoded.IsNotAttempted = r.varint != 0
+		case 7<<3 | varintField:
+			decoded.Staleness = r.getMicroseconds()
 		}
 	}
 	if !hasNoEffect && !decoded.IsOutcomeUnknown() {

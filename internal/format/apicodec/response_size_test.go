@@ -54,6 +54,10 @@ func TestOutputBudgetBoundsTheEncodedResponse(t *testing.T) {
 			if kind != txn.Scan {
 				operation.Key = addVersion()
 			}
+			if operation.AppendPosition = kind == txn.Put && len(value)%2 == 0; operation.AppendPosition {
+				output.Key = operation.Key + txn.NewPosition(1, 1).String()
+				result.Versions[len(result.Versions)-1].Key = output.Key
+			}
 			request.Operations, result.Operations = append(request.Operations, operation), append(result.Operations, output)
 		}
 		limit := txn.MaxWriteResponseBytes
@@ -63,6 +67,7 @@ func TestOutputBudgetBoundsTheEncodedResponse(t *testing.T) {
 		if kind == 0 {
 			result.Failure, result.FailedIndex, result.FailedValue = txn.FailureCondition, count, make([]byte, txn.MaxFailedValueBytes)
 		}
+		result.Position = txn.NewPosition(1<<42-1, math.MaxUint64)
 		const negative = -time.Second
 		reply := txn.Reply{Result: &result, Trace: txn.Trace{
 			Headroom: negative, Fsync: negative, VoteWait: negative, ExecutionQueue: negative, ReportWait: negative,

@@ -22,7 +22,7 @@ type Call struct {
 	Hedge   bool
 	Request []byte // Fields of a CommitRequest.
 
-	ReportsLatency bool
+	IsOriginalStamped, ReportsLatency bool
 }
 
 // AppendCall appends call to a CommitStreamRequest and adds id and timeout to
@@ -33,7 +33,8 @@ func AppendCall(data []byte, call Call, id txn.RequestID, timeout time.Duration)
 	data, requestOffset := beginMessage(data, 3)
 	data = append(appendRequestID(data, id), call.Request...)
 	data = appendNonzero(data, 4, convertToMilliseconds(timeout))
-	return endMessage(appendFlag(endMessage(data, requestOffset), 14, call.ReportsLatency), callOffset)
+	data = appendFlag(endMessage(data, requestOffset), 4, call.IsOriginalStamped)
+	return endMessage(appendFlag(data, 14, call.ReportsLatency), callOffset)
 }
 
 // AppendPing sets CommitStreamRequest.ping.
@@ -67,6 +68,8 @@ func decodeCall(message []byte, call *Call) error {
 			call.Hedge = r.varint != 0
 		case 3<<3 | bytesField:
 			call.Request = r.mergeMessage(call.Request)
+		case 4<<3 | varintField:
+			call.IsOriginalStamped = r.varint != 0
 		case 14<<3 | varintField:
 			call.ReportsLatency = r.varint != 0
 		}
@@ -75,7 +78,11 @@ func decodeCall(message []byte, call *Call) error {
 }
 
 // Node is the message of that name.
-type Node struct{ Name, StandbyName, StandbyAddress, Region, ClusterID string }
+type Node struct {
+	Name, StandbyName, StandbyAddress, Region, ClusterID string
+	Group                                                int
+	ReplicaAddresses, AddedAddresses, RemovedAddresses   []string
+}
 
 // Header holds the fields of a CommitStreamResponse other than its replies.
 type Header struct {
@@ -111,7 +118,17 @@ func AppendHeader(data []byte, header Header) []byte {
 	data, offset = beginMessage(data, 4)
 	data = appendString(appendString(data, 1, header.Node.Name), 2, header.Node.StandbyName)
 	data = appendString(appendString(data, 3, header.Node.StandbyAddress), 4, header.Node.Region)
-	return endMessage(appendString(data, 5, header.Node.ClusterID), offset)
+	data = appendNonzero(appendString(data, 5, header.Node.ClusterID), 6, uint64(header.Node.Group))
+	for _, address := range header.Node.ReplicaAddresses {
+		data = appendString(data, 7, address)
+	}
+	for _, address := range header.Node.AddedAddresses {
+		data = appendString(data, 8, address)
+	}
+	for _, address := range header.Node.RemovedAddresses {
+		data = appendString(data, 9, address)
+	}
+	return endMessage(data, offset)
 }
 
 // AppendReply appends reply to a CommitStreamResponse.
@@ -216,6 +233,14 @@ func decodeNode(message []byte, node *Node) error {
 			node.Region = string(r.bytes)
 		case 5<<3 | bytesField:
 			node.ClusterID = string(r.bytes)
+		case 6<<3 | varintField:
+			node.Group = int(uint32(r.varint))
+		case 7<<3 | bytesField:
+			node.ReplicaAddresses = append(node.ReplicaAddresses, string(r.bytes))
+		case 8<<3 | bytesField:
+			node.AddedAddresses = append(node.AddedAddresses, string(r.bytes))
+		case 9<<3 | bytesField:
+			node.RemovedAddresses = append(node.RemovedAddresses, string(r.bytes))
 		}
 	}
 	return r.err

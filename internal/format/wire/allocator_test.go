@@ -6,8 +6,6 @@ import (
 	"weak"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/forestamp/forestamp/internal/topology"
 )
 
 func TestLiveMessageRetainsNoLaterLargeFrames(t *testing.T) {
@@ -15,7 +13,7 @@ func TestLiveMessageRetainsNoLaterLargeFrames(t *testing.T) {
 	decodeReports := func(size int) *Reports {
 		var encoder Encoder
 		encoder.Append(&Reports{Data: make([]byte, size)})
-		frame, err := decoder.DecodeFrame(encoder.Finish(0), topology.Layout{RegionCount: 1, GroupCount: 1})
+		frame, err := decoder.DecodeFrame(encoder.Finish(0))
 		require.NoError(t, err)
 		return frame.Messages[0].(*Reports)
 	}

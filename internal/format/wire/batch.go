@@ -41,10 +41,12 @@ func (r Ref) Compare(other Ref) int {
 	return cmp.Or(cmp.Compare(r.Slot, other.Slot), cmp.Compare(r.ID, other.ID))
 }
 
+// GetPosition returns the position of the transaction that the attempt evaluates.
+func (r Ref) GetPosition() txn.Position { return txn.NewPosition(uint64(r.Slot), uint64(r.ID)) }
+
 func (r *Ref) code(c *coder) {
 	c.codeSlot(&r.Slot)
 	codec.Fixed64(&c.Coder, &r.ID)
-	c.Require(int(r.ID.GetCoordinator()) < c.layout.NodeCount(), "coordinator is out of range")
 }
 
 // MaxBatchLength bounds the attempts that a coordinator stamps together. The ID of
@@ -66,8 +68,11 @@ type Batch struct {
 	IsBulk bool
 	// IsRetry tells the coordinator's network role that an earlier attempt had no result. It is not encoded.
 	IsRetry bool
-	Count   int
-	Data    []byte // Count results of AppendAttempt, by ascending index.
+	// NeededGroupCount is set by Validate if an attempt names a group that was added after init. The batch
+	// may then be decided, but not executed until the layout has that many groups. It is not encoded.
+	NeededGroupCount int
+	Count            int
+	Data             []byte // Count results of AppendAttempt, by ascending index.
 }
 
 // AppendAttempt appends to the Data of a Batch the attempt with the given index and
@@ -88,28 +93,36 @@ func (m *Batch) ListAttempts() iter.Seq2[AttemptID, []byte] {
 	}
 }
 
-// Validate returns an error unless group can execute the batch, which must
-// otherwise never get a vote. It calls visit, if set, with each attempt in program.
-func (m *Batch) Validate(layout topology.Layout, group int, program *txn.Program, visit func(*txn.Program)) error {
-	count, previous := 0, AttemptID(0)
+// Validate returns an error unless the batch is one for group, and it must otherwise never get a vote.
+// It returns m, or a copy with NeededGroupCount. It calls visit, if set, with each attempt in program.
+func (m *Batch) Validate(layout topology.Layout, group int, program *txn.Program, visit func(*txn.Program)) (*Batch, error) {
+	count, groupCount, previous := 0, 0, AttemptID(0)
 	for id, data := range m.ListAttempts() {
-		if err := program.Decode(data, layout.GroupCount); err != nil {
-			return fmt.Errorf("attempt %d: %w", id, err)
+		if err := program.Decode(data); err != nil {
+			return nil, fmt.Errorf("attempt %d: %w", id, err)
 		}
 		if err := program.ValidateSteps(); err != nil {
-			return fmt.Errorf("attempt %d: %w", id, err)
+			return nil, fmt.Errorf("attempt %d: %w", id, err)
+		}
+		if program.IsRefused() {
+			return nil, fmt.Errorf("attempt %d is marked as refused", id)
 		}
 		if id <= previous || int(program.Groups[program.Participant]) != group || program.GetHomeKey() == "" && program.Participant == 0 {
-			return fmt.Errorf("attempt %d is out of order or not for group %d", id, group)
+			return nil, fmt.Errorf("attempt %d is out of order or not for group %d", id, group)
 		}
-		if count, previous = count+1, id; visit != nil {
+		if count, groupCount, previous = count+1, max(groupCount, program.GetNeededGroupCount()), id; visit != nil {
 			visit(program)
 		}
 	}
 	if count != m.Count || count == 0 {
-		return errors.New("batch has the wrong number of attempts")
+		return nil, errors.New("batch has the wrong number of attempts")
 	}
-	return nil
+	if groupCount > layout.GetInitialGroupCount() { // The layout of execution may be older than that of the caller.
+		marked := *m
+		marked.NeededGroupCount = groupCount
+		return &marked, nil
+	}
+	return m, nil
 }
 
 // GetMemorySize estimates the bytes that a replica needs to hold the batch, whose
@@ -128,15 +141,17 @@ func (m *Batch) code(c *coder) {
 }
 
 // LateNotice tells a coordinator that a replica received a batch after it had
-// closed the batch's slot.
+// closed the batch's slot, or that a peer's vote shows that.
 type LateNotice struct {
 	Ref
-	// Lateness is how much earlier the batch should have arrived.
+	// Lateness is how much earlier the batch should have arrived, or 0 if that is unknown.
 	Lateness time.Duration
 	// Closed is the highest slot that the replica has closed.
 	Closed state.Slot
 	// IsDropped is set if the sender did not broadcast the batch, because it was too late for that.
 	IsDropped bool
+	// IsDecisive is set if the votes exclude the batch, or the sender's NO does in a bare majority.
+	IsDecisive bool
 }
 
 func (*LateNotice) getKind() messageKind { return kindLateNotice }
@@ -146,4 +161,5 @@ func (m *LateNotice) code(c *coder) {
 	codec.Varint(&c.Coder, &m.Lateness)
 	c.codeSlot(&m.Closed)
 	codec.Bool(&c.Coder, &m.IsDropped)
+	codec.Bool(&c.Coder, &m.IsDecisive)
 }

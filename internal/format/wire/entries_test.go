@@ -99,7 +99,9 @@ func TestBatchListsTheAttemptsOfItsGroup(t *testing.T) {
 	}
 	require.Equal(t, []wire.AttemptID{ref.ID, ref.ID + 2}, listed)
 	visitCount := 0
-	require.NoError(t, batch.Validate(layout, 1, new(txn.Program), func(*txn.Program) { visitCount++ }))
+	valid, err := batch.Validate(layout, 1, new(txn.Program), func(*txn.Program) { visitCount++ })
+	require.NoError(t, err)
+	require.Same(t, batch, valid)
 	require.Equal(t, 2, visitCount)
 }
 
@@ -117,7 +119,8 @@ func TestBatchThatItsGroupCannotExecuteIsInvalid(t *testing.T) {
 	}
 	for name, batch := range invalid {
 		batch.Ref = ref
-		require.Error(t, batch.Validate(layout, 0, new(txn.Program), nil), name)
+		_, err := batch.Validate(layout, 0, new(txn.Program), nil)
+		require.Error(t, err, name)
 	}
 }
 
@@ -129,7 +132,7 @@ func FuzzValidateBatch(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		batch := wire.Batch{Ref: ref, Count: 1, Data: data}
-		_ = batch.Validate(layout, 0, new(txn.Program), func(program *txn.Program) {
+		_, _ = batch.Validate(layout, 0, new(txn.Program), func(program *txn.Program) {
 			var evaluation txn.Evaluation
 			var reports []txn.Report
 			var local []txn.KeyState
@@ -150,8 +153,13 @@ func FuzzValidateBatch(f *testing.F) {
 					local = input.Keys
 				}
 			}
+			// A lookup finds no stored result here, and the read allowance may be too small.
+			if own := reports[program.Participant]; own.GetVerdict() == txn.VerdictIDReused || slices.ContainsFunc(reports, txn.Report.IsOverAllowance) {
+				require.NotEqual(t, txn.VerdictEvaluated, evaluation.Run(program, reports, local))
+				return
+			}
 			require.Equal(t, txn.VerdictEvaluated, evaluation.Run(program, reports, local))
-			evaluation.EncodeStoredResult()
+			evaluation.EncodeStoredResult(txn.Position{})
 		})
 	})
 }

@@ -22,6 +22,9 @@ func NewReader(data []byte) Reader {
 	return Reader{codec.NewDecoder(data)}
 }
 
+// GetRemainingBytes returns the size of the entries that are not read yet.
+func (r *Reader) GetRemainingBytes() int { return len(r.decoder.Data) }
+
 const groupBits = 12
 
 func appendRef(data []byte, ref Ref, group int) []byte {
@@ -48,6 +51,8 @@ const (
 type Reports struct {
 	Route ReportRoute
 	Data  []byte
+	// ShareCount, with RouteDerived, is the ratio of all tasks that the evaluator has recently received to those of the receiver's group.
+	ShareCount int
 }
 
 func (*Reports) getKind() messageKind { return kindReports }
@@ -55,6 +60,9 @@ func (*Reports) getKind() messageKind { return kindReports }
 func (m *Reports) code(c *coder) {
 	codec.Uvarint(&c.Coder, &m.Route)
 	codec.Bytes(&c.Coder, &m.Data)
+	if m.Route == RouteDerived {
+		codec.Uvarint(&c.Coder, &m.ShareCount)
+	}
 }
 
 // Report is the report of Group for one attempt.
@@ -76,7 +84,7 @@ func (r *Reader) ReadReport(report *Report) bool {
 	}
 	report.Ref, report.Group = r.readRef()
 	report.Data = r.decoder.ReadBytes()
-	return len(report.Data) > 0 && report.Data.GetVerdict() <= txn.VerdictExpired
+	return len(report.Data) > 0 && report.Data.GetVerdict().IsValid()
 }
 
 // Pull asks a replica for its group's reports, or for the results, of attempts of
@@ -179,7 +187,7 @@ func (r *Reader) ReadResult(result *Result) bool {
 		return result.ID != 0 && result.NeededBytes >= 0
 	}
 	if !result.HasData() {
-		return result.ID != 0 && result.Verdict <= txn.VerdictExpired
+		return result.ID != 0 && result.Verdict.IsValid()
 	}
 	if codec.Array(c, result.RequestID[:]); result.RequestID != (txn.RequestID{}) {
 		codec.Array(c, result.Digest[:])

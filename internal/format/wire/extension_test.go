@@ -29,7 +29,7 @@ func joinMessage(kind byte, fields []byte) []byte {
 // decodeBetweenOthers returns what encoded yields in the middle of a frame.
 func decodeBetweenOthers(t *testing.T, encoded []byte) []wire.Message {
 	other := encodeFrame(0, newConsensus())
-	frame, err := wire.DecodeFrame(slices.Concat(other, encoded, other[headerBytes:]), layout)
+	frame, err := wire.DecodeFrame(slices.Concat(other, encoded, other[headerBytes:]))
 	require.NoError(t, err)
 	last := len(frame.Messages) - 1
 	require.Equal(t, []wire.Message{newConsensus(), newConsensus()}, []wire.Message{frame.Messages[0], frame.Messages[last]})
@@ -57,6 +57,16 @@ func TestKindsOfALaterReleaseAreSkipped(t *testing.T) {
 	require.ErrorContains(t, err, "unknown kind 200", "a replica must not ignore a part of its own log")
 }
 
+func TestLoggedMessageMayLackFieldsButHaveNoUnknownOne(t *testing.T) {
+	header := encodeLogChunk(newConsensus())[:headerBytes:headerBytes]
+	kind, fields := splitMessage(&wire.Consensus{Generation: generation})
+	frame, err := wire.DecodeLogChunk(append(header, joinMessage(kind, fields[:len(fields)-1])...), layout, 0)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Message{&wire.Consensus{Generation: generation}}, frame.Messages)
+	_, err = wire.DecodeLogChunk(append(header, joinMessage(kind, append(fields, 1))...), layout, 0)
+	require.ErrorContains(t, err, "unknown field")
+}
+
 func TestFieldsThatAnEarlierReleaseLacksAreZero(t *testing.T) {
 	for _, test := range []struct {
 		sent, expected wire.Message
@@ -74,7 +84,7 @@ func TestFieldsThatAnEarlierReleaseLacksAreZero(t *testing.T) {
 func TestPartOfAFieldIsAnError(t *testing.T) {
 	for _, message := range []wire.Message{&wire.Results{Data: []byte{1, 2, 3}}, &wire.Heartbeat{}, &wire.ResendRequest{After: ref.Slot}} {
 		kind, fields := splitMessage(message)
-		_, err := wire.DecodeFrame(append(encodeFrame(0, message)[:headerBytes], joinMessage(kind, fields[:2])...), layout)
+		_, err := wire.DecodeFrame(append(encodeFrame(0, message)[:headerBytes], joinMessage(kind, fields[:2])...))
 		require.Error(t, err, "%T", message)
 	}
 }
@@ -90,7 +100,7 @@ func BenchmarkFrame(b *testing.B) {
 			encoder.Append(message)
 		}
 		data := encoder.TakeFrame(1)
-		if _, err := decoder.DecodeFrame(data, layout); err != nil {
+		if _, err := decoder.DecodeFrame(data); err != nil {
 			b.Fatal(err)
 		}
 		encoder.SetBuffer(data)

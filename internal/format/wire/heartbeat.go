@@ -42,6 +42,7 @@ type Progress struct {
 	Applied   state.Slot // Visible in the store, with its record and its deferred attempts.
 	Resolved  state.Slot // Applied, and no attempt up to here is still deferred.
 	Durable   state.Slot // Resolved in what the store would recover.
+	Logged    state.Slot // The vote log has records up to here; 0 unless that is above Applied.
 }
 
 // Stage is the position of a replica in its life cycle. Until it is Active, the other nodes treat
@@ -66,6 +67,9 @@ const (
 	Silent          // It and the observer do not hear each other.
 )
 
+// LoadMemory is about how long a call may be in flight: the usual latency and the queueing that admission allows.
+const LoadMemory = 360 * time.Millisecond
+
 // GroupStatus is what a node knows about one replica group. The slots only rise, so
 // relayed copies are merged by their maximum and a stale one shows as such.
 type GroupStatus struct {
@@ -76,6 +80,8 @@ type GroupStatus struct {
 	LowSpaceSlot state.Slot
 	// Lag and QueueDelay are the medians of the replicas' heartbeats, or 0 if they are unknown.
 	Lag, QueueDelay time.Duration
+	// Load is about the number of attempts that the local replica has received in the last LoadMemory, or 0 if it is unknown.
+	Load int64
 }
 
 func (s *GroupStatus) code(c *coder) {
@@ -85,6 +91,7 @@ func (s *GroupStatus) code(c *coder) {
 	c.codeSlot(&s.LowSpaceSlot)
 	codec.Varint(&c.Coder, &s.Lag)
 	codec.Varint(&c.Coder, &s.QueueDelay)
+	codec.Varint(&c.Coder, &s.Load)
 }
 
 // SpaceReport counts how often a replica has become low on disk space or ceased to be. Only that
@@ -124,7 +131,7 @@ type Heartbeat struct {
 	CloseDelay time.Duration
 	Evaluator  EvaluatorChoice
 	// To a node of the sender's group, Health describes the sender's region by group,
-	// and Groups has every group. To a node of the sender's region, Health describes
+	// and Groups has every group that it knows. To a node of the sender's region, Health describes
 	// the sender's group by region, and Groups has only that group.
 	Health []Health
 	Groups []GroupStatus
@@ -136,13 +143,16 @@ type Heartbeat struct {
 	// GroupsWithoutList holds the groups whose replica in the sender's region sends that region no Congestion,
 	// in ascending order. To a node of the sender's region, it holds at most the sender's group.
 	GroupsWithoutList []int
+	// ClusterEpoch is that of the sender's cluster state, and StateSlot is as in protocol.View.
+	ClusterEpoch uint64
+	StateSlot    state.Slot
 }
 
 func (*Heartbeat) getKind() messageKind { return kindHeartbeat }
 
 func (m *Heartbeat) code(c *coder) {
 	m.Clock.code(c)
-	for _, slot := range [...]*state.Slot{&m.Progress.Awaited, &m.Progress.Delivered, &m.Progress.Applied, &m.Progress.Resolved, &m.Progress.Durable} {
+	for _, slot := range [...]*state.Slot{&m.Progress.Awaited, &m.Progress.Delivered, &m.Progress.Applied, &m.Progress.Resolved, &m.Progress.Durable, &m.Progress.Logged} {
 		c.codeSlot(slot)
 	}
 	codec.Bool(&c.Coder, &m.HearsReceiver)
@@ -158,7 +168,7 @@ func (m *Heartbeat) code(c *coder) {
 		codec.Uvarint(&c.Coder, &m.RoundTrips[i])
 	}
 	codec.Uvarint(&c.Coder, &m.Evaluator.Epoch)
-	c.codeGroup(&m.Evaluator.Group)
+	c.codeOptionalGroup(&m.Evaluator.Group)
 	codec.Length(&c.Coder, &m.Health)
 	for i := range m.Health {
 		codec.Uvarint(&c.Coder, &m.Health[i])
@@ -171,12 +181,14 @@ func (m *Heartbeat) code(c *coder) {
 	codec.Bool(&c.Coder, &m.NeedsReceiver)
 	codec.Bool(&c.Coder, &m.IsStopping)
 	c.codeGroups(&m.GroupsWithoutList)
+	codec.Uvarint(&c.Coder, &m.ClusterEpoch)
+	c.codeSlot(&m.StateSlot)
 }
 
 func (c *coder) codeGroups(groups *[]int) {
 	codec.Length(&c.Coder, groups)
 	for i := range *groups {
-		c.codeGroup(&(*groups)[i])
+		c.codeOptionalGroup(&(*groups)[i])
 	}
 }
 

@@ -31,7 +31,7 @@ func TestWriteOfFormat1CommitsBeyondTheResponseBound(t *testing.T) {
 	isWritten := func(data []byte) bool {
 		var program txn.Program
 		var evaluation txn.Evaluation
-		require.NoError(t, program.Decode(data, layout.GroupCount))
+		require.NoError(t, program.Decode(data))
 		input := txn.ReportInput{WriteVersion: 2, Keys: []txn.KeyState{{Value: make([]byte, txn.MaxValueBytes), Version: 1}}}
 		require.Equal(t, txn.VerdictEvaluated, evaluation.Run(&program, []txn.Report{evaluation.BuildReport(&program, &input)}, input.Keys))
 		return evaluation.Written[0]
@@ -62,6 +62,15 @@ func TestMoveOfFormat1ReportsItsValue(t *testing.T) {
 	entries, err := wire.DecodeRecord(nil, slices.Concat([]byte{1, 1}, attempt, []byte{0}), layout, layout.GetKeyGroup(key))
 	require.NoError(t, err)
 	var program txn.Program
-	require.NoError(t, program.Decode(entries[0].Program, layout.GroupCount))
+	require.NoError(t, program.Decode(entries[0].Program))
 	require.Equal(t, txn.NeedValue, program.Keys[0].Need)
+}
+
+func TestLogChunkOfFormat3IsDecoded(t *testing.T) {
+	const chunk = "0300000000000000000180d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e000103808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a"
+	plan := newPlan(1)
+	plan.OmitsFailedValue, plan.Digest = true, txn.Digest{}
+	frame, err := wire.DecodeLogChunk(decodeHex(t, chunk), layout, 0)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Message{protocoltest.NewBatch(layout, 0, ref, plan), &wire.LogHeader{Incarnations: generation, Complete: true}, newConsensus()}, frame.Messages)
 }

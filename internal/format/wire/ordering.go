@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -38,12 +39,18 @@ const (
 	Vote     BallotKind = iota // IDs are YES, all others NO.
 	Confirm                    // IDs are IN, Unsure are UNSURE, all others OUT.
 	Decision                   // IDs are in the slot, all others are not.
+
+	// voteWithAbsentRegions is the encoded kind of a Vote whose AbsentRegions is not 0.
+	voteWithAbsentRegions
 )
 
 // Ballot is one replica's statement about the slots First to Last. It lists the
 // IDs of batches, and only if First equals Last. A Decision has no Replica or Phase.
 type Ballot struct {
-	Kind        BallotKind
+	Kind BallotKind
+	// AbsentRegions is the bit set of the replicas whose YES forms no majority with a YES of this Vote.
+	AbsentRegions uint8
+
 	Replica     int
 	Phase       int
 	First, Last state.Slot
@@ -51,11 +58,24 @@ type Ballot struct {
 }
 
 func (b *Ballot) code(c *coder) {
-	codec.Uvarint(&c.Coder, &b.Kind)
+	kind := b.Kind
+	if kind == Vote && b.AbsentRegions != 0 {
+		kind = voteWithAbsentRegions
+	}
+	if codec.Uvarint(&c.Coder, &kind); kind == voteWithAbsentRegions {
+		codec.Uvarint(&c.Coder, &b.AbsentRegions)
+		c.Require(b.AbsentRegions != 0, "set of absent regions is empty")
+		c.requireRegionCount(bits.Len8(b.AbsentRegions))
+		kind = Vote
+	}
+	if c.IsDecoding() {
+		b.Kind = kind
+	}
 	if b.Kind != Decision {
 		codec.Uvarint(&c.Coder, &b.Replica)
 		codec.Uvarint(&c.Coder, &b.Phase)
-		c.Require(b.Kind < Decision && b.Replica < c.layout.RegionCount && b.Phase > 0, "ballot kind, replica or phase is out of range")
+		c.Require(b.Kind < Decision && b.Phase > 0, "ballot kind or phase is out of range")
+		c.requireRegionCount(b.Replica + 1)
 	}
 	c.codeSlot(&b.First)
 	span := b.Last - b.First
@@ -89,40 +109,50 @@ func (m *Consensus) code(c *coder) {
 	}
 }
 
-// Admissions dates the owner of each replica, by region.
-type Admissions struct {
-	// Slots holds the time at which it made or last renewed its claim.
-	Slots Generation
-	// Ages holds a lower bound on the time since another replica first heard that claim.
-	Ages [topology.MaxRegionCount]time.Duration
-}
+// QuorumStatus says in which quorums a process counts. It counts wherever a lower status does.
+type QuorumStatus uint8
 
-func (a *Admissions) code(c *coder) {
-	a.Slots.code(c)
-	for i := range a.Ages {
-		codec.Uvarint(&c.Coder, &a.Ages[i])
-	}
+// The statuses; see LogHeader. A trusted process knows that its log lost no write.
+const (
+	StatusUnknown QuorumStatus = iota // That of a process that was not heard. It is never sent.
+	StatusEmpty
+	StatusRetired
+	StatusAttestedEmpty
+	StatusAttestedRetired
+	StatusComplete
+	StatusTrustedIncomplete
+	StatusTrusted // And complete.
+)
+
+func (s *QuorumStatus) code(c *coder) {
+	codec.Uvarint(&c.Coder, s)
+	c.Require(*s <= StatusTrusted, "quorum status is out of range")
 }
 
 // LogHeader begins every chunk of the vote log. Every chunk also has a Consensus, which names the
 // generation. Until replicas could rejoin a generation, that was equal to Incarnations.
 type LogHeader struct {
 	Incarnations Generation // The latest that the replica knows.
-	// Complete is set once the disk has held everything that the replica ever
-	// confirmed; a disk without it counts as empty in recovery.
-	Complete bool
 	// Owners holds, by region, the latest incarnation that is known to have claimed the right to vote.
-	Owners     Generation
-	Admissions Admissions
-	// WallTime is the replica's wall clock at the time of Admissions.Ages.
-	WallTime time.Duration
+	Owners Generation
+	// Complete is set once the disk has held everything that the replica ever confirmed. Retired takes its
+	// place when the disk learns of another disk's later claim. A disk with neither counts as empty.
+	Complete, Retired bool
+	// Attested is set from an operator's statement that the node has no other data directory,
+	// until the disk is complete or learns of another disk's claim.
+	Attested bool
 }
 
-// The flags of an encoded LogHeader. Logs up to version 3 of the data directory have no owners.
+// The flags of an encoded LogHeader. Logs up to version 3 of the data directory have no owners,
+// and those of version 4 follow them with times, which the decoder skips.
 const (
 	logFlagComplete uint8 = 1 << iota
-	logFlagOwners
+	logFlagDatedOwners
 	logFlagAges
+	logFlagOwners
+	logFlagRetired
+	logFlagAttested
+	logFlagLimit
 )
 
 func (*LogHeader) getKind() messageKind { return kindLogHeader }
@@ -133,23 +163,31 @@ func (m *LogHeader) code(c *coder) {
 	if m.Complete {
 		flags |= logFlagComplete
 	}
-	if m.Owners != (Generation{}) || m.Admissions != (Admissions{}) || m.WallTime != 0 {
-		flags |= logFlagOwners | logFlagAges
+	if m.Retired {
+		flags |= logFlagRetired
+	}
+	if m.Attested {
+		flags |= logFlagAttested
+	}
+	if m.Owners != (Generation{}) {
+		flags |= logFlagOwners
 	}
 	codec.Uvarint(&c.Coder, &flags)
-	c.Require(flags <= logFlagComplete|logFlagOwners|logFlagAges, "log header has an unknown flag")
+	c.Require(flags < logFlagLimit, "log header has an unknown flag")
 	if c.IsDecoding() {
-		m.Complete = flags&logFlagComplete != 0
+		m.Complete, m.Retired, m.Attested = flags&logFlagComplete != 0, flags&logFlagRetired != 0, flags&logFlagAttested != 0
 	}
-	if flags&logFlagOwners == 0 {
-		return
+	if flags&(logFlagOwners|logFlagDatedOwners) != 0 {
+		m.Owners.code(c)
 	}
-	if m.Owners.code(c); flags&logFlagAges == 0 {
-		m.Admissions.Slots.code(c)
-		return
+	if flags&logFlagDatedOwners != 0 {
+		new(Generation).code(c) // The slots of the claims.
 	}
-	m.Admissions.code(c)
-	codec.Uvarint(&c.Coder, &m.WallTime)
+	if flags&logFlagAges != 0 {
+		for range topology.MaxRegionCount + 1 { // The ages of the claims, and the wall clock.
+			codec.Uvarint(&c.Coder, new(time.Duration))
+		}
+	}
 }
 
 // State is a replica's promise to cast no ballot below Generation, with its last
@@ -158,10 +196,7 @@ type State struct {
 	Incarnations Generation // See Announcement.
 	Generation   Generation
 	Owners       Generation // See LogHeader.
-	Admissions   Admissions
-	Trusted      bool // The process knows that its log lost no write.
-	Complete     bool // See LogHeader.
-	Replaced     bool // Another disk has become the owner while the process ran.
+	Status       QuorumStatus
 	NeedsReply   bool // The sender does not vote yet.
 	// The sender has decided all slots up to Decided, and omits those up to Floor.
 	Floor, Decided state.Slot
@@ -175,10 +210,7 @@ func (m *State) code(c *coder) {
 	m.Incarnations.code(c)
 	m.Generation.code(c)
 	m.Owners.code(c)
-	m.Admissions.code(c)
-	codec.Bool(&c.Coder, &m.Trusted)
-	codec.Bool(&c.Coder, &m.Complete)
-	codec.Bool(&c.Coder, &m.Replaced)
+	m.Status.code(c)
 	codec.Bool(&c.Coder, &m.NeedsReply)
 	c.codeSlot(&m.Floor)
 	c.codeSlot(&m.Decided)
@@ -194,7 +226,7 @@ type Announcement struct {
 	// Incarnations are the latest that the sender knows.
 	Incarnations, Generation Generation
 	Owners                   Generation // See LogHeader.
-	Admissions               Admissions
+	Status                   QuorumStatus
 	// A process that is no participant only learns decisions.
 	IsParticipant, IsVoting bool
 	// Reserved is the highest slot that is known to be reserved in Generation, by a participant also
@@ -202,7 +234,7 @@ type Announcement struct {
 	Reserved, Horizon state.Slot
 	// Acknowledged is the bit set of the regions whose element of Incarnations a majority of voters knows.
 	Acknowledged uint8
-	// LoggedOwners is the bit set of the regions whose element of Owners a majority of other replicas has logged.
+	// LoggedOwners is the bit set of the regions whose element of Owners a quorum has logged.
 	LoggedOwners uint8
 	Decided      state.Slot
 	// Durable is the sender's Progress.Durable, or 0 if it is not trusted. HighestDurable is the
@@ -216,7 +248,7 @@ func (m *Announcement) code(c *coder) {
 	m.Incarnations.code(c)
 	m.Generation.code(c)
 	m.Owners.code(c)
-	m.Admissions.code(c)
+	m.Status.code(c)
 	codec.Bool(&c.Coder, &m.IsParticipant)
 	codec.Bool(&c.Coder, &m.IsVoting)
 	codec.Uvarint(&c.Coder, &m.Acknowledged)

@@ -2,8 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
-	"math"
-	"slices"
+	"fmt"
 
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/state"
@@ -12,10 +11,10 @@ import (
 )
 
 // VersionIndexBits is the width of the part of a key's version below its slot.
-const VersionIndexBits = 20
+const VersionIndexBits = txn.VersionIndexBits
 
 // RecordEntry is what one group keeps of one attempt. The Data of a slot record is
-// FormatVersion followed by the entries of the slot's resolved writes, by ascending
+// its version followed by the entries of the slot's resolved writes, by ascending
 // ID. The value of a state.DeferredSpace entry is a record with a single entry.
 type RecordEntry struct {
 	ID AttemptID
@@ -27,11 +26,19 @@ type RecordEntry struct {
 	// Program is set while the attempt is unresolved. The effects below are then empty.
 	Program []byte
 
-	RequestID txn.RequestID // Set if the attempt has an effect.
-	Writes    []Write       // In the order of Program.Keys.
-	// StoredResult is set in the home group, with the hash of the home partition.
+	// Groups lists the participants, the home group first. Each of them has an entry with this slot and ID,
+	// unless it has excluded the attempt, which then has no effect. It is empty in a record before format 5.
+	Groups []uint16
+	Writes []Write // In the order of Program.Keys.
+	// StoredResult is set in the home group if the attempt was evaluated, whether or not it committed.
+	// RequestID and HomePartition, a hash, are meaningful only with it.
 	StoredResult  []byte
+	RequestID     txn.RequestID
 	HomePartition uint64
+	// IsFirstWriteHome may be set if Writes[0] is in HomePartition, which the encoding then omits.
+	IsFirstWriteHome bool
+	// IsInstall is set if any of Writes is installed.
+	IsInstall bool
 }
 
 // GroupReport is the report of Group.
@@ -42,9 +49,29 @@ type GroupReport struct {
 
 // Write is the state of a key after an attempt.
 type Write struct {
-	Key     string
-	Value   []byte
+	Key   string
+	Value []byte
+	// Version and Space are set only in an installed write. Any other has the version of its entry.
+	Version uint64
+	Space   state.Space
 	Deleted bool
+}
+
+// NewInstalledWrite returns the write of a shard's move that leaves key in the state after.
+func NewInstalledWrite(space state.Space, key string, after txn.KeyState) Write {
+	return Write{Key: key, Value: after.Value, Version: max(after.Version, 1), Space: space, Deleted: after.Version == 0}
+}
+
+// IsInstalled reports whether the write belongs to a shard's move, and so is no user's.
+func (w *Write) IsInstalled() bool { return w.Version != 0 }
+
+// GetPartition returns the hash of the partition that holds the key.
+func (w *Write) GetPartition() uint64 {
+	if w.Space == state.ResultSpace {
+		_, homePartition := txn.ParseResultKey(w.Key)
+		return homePartition
+	}
+	return topology.HashPartition(w.Key)
 }
 
 // FindReport returns the report of group, or nil.
@@ -57,81 +84,15 @@ func (e *RecordEntry) FindReport(group int) txn.Report {
 	return nil
 }
 
-// GetMaxBytes returns an upper bound of the size that AppendRecordEntry adds.
-func (e *RecordEntry) GetMaxBytes() int {
-	const fixedBytes, itemBytes = 64, 16
-	size := fixedBytes + len(e.Program) + len(e.StoredResult)
-	for _, report := range e.Reports {
-		size += itemBytes + len(report.Data)
+// GetWriteVersion returns the version of the key after write, an element of Writes, if the entry is of slot.
+func (e *RecordEntry) GetWriteVersion(slot state.Slot, write *Write) uint64 {
+	switch {
+	case write.Deleted:
+		return 0
+	case write.Version != 0:
+		return write.Version
 	}
-	for i := range e.Writes {
-		size += itemBytes + len(e.Writes[i].Key) + len(e.Writes[i].Value)
-	}
-	return size
-}
-
-// AppendRecordEntry appends e to a record.
-func AppendRecordEntry(data []byte, e *RecordEntry) []byte {
-	data = slices.Grow(data, e.GetMaxBytes()) // Growing value by value would leave up to four times the size as garbage.
-	data = binary.AppendUvarint(binary.LittleEndian.AppendUint64(data, uint64(e.ID)), uint64(e.VersionIndex))
-	data = binary.AppendUvarint(data, uint64(len(e.Reports)))
-	for _, report := range e.Reports {
-		data = codec.AppendBytes(binary.AppendUvarint(data, uint64(report.Group)), report.Data)
-	}
-	data = codec.AppendBytes(codec.AppendBytes(data, e.Program), e.StoredResult)
-	if len(e.StoredResult) > 0 {
-		data = binary.LittleEndian.AppendUint64(data, e.HomePartition)
-	}
-	data = binary.AppendUvarint(data, uint64(len(e.Writes)))
-	for i := range e.Writes {
-		if data = codec.AppendBytes(data, e.Writes[i].Key); e.Writes[i].Deleted {
-			data = append(data, 1)
-		} else {
-			data = codec.AppendBytes(append(data, 0), e.Writes[i].Value)
-		}
-	}
-	if len(e.StoredResult)+len(e.Writes) > 0 {
-		data = append(data, e.RequestID[:]...)
-	}
-	return data
-}
-
-// DecodeRecord appends the entries of a record of group to entries. They alias data.
-func DecodeRecord(entries []RecordEntry, data []byte, layout topology.Layout, group int) ([]RecordEntry, error) {
-	if len(data) > 0 && data[0] == legacyFormatVersion {
-		return decodeLegacyRecord(entries, data, layout, group)
-	}
-	var c coder
-	if err := c.startDecoding(data, layout, getFormatVersion(data)); err != nil {
-		return nil, err
-	}
-	// The entries share these, so that each costs no allocation of its own.
-	var reports []GroupReport
-	var writes []Write
-	for len(c.Data) > 0 {
-		e := RecordEntry{ID: AttemptID(c.ReadFixed64()), VersionIndex: c.ReadIndex(1 << VersionIndexBits)}
-		start := len(reports)
-		for range c.ReadIndex(layout.GroupCount + 1) {
-			reports = append(reports, GroupReport{c.ReadIndex(layout.GroupCount), c.ReadBytes()})
-			c.Require(len(reports[len(reports)-1].Data) > 0, "report is empty")
-		}
-		if e.Reports, e.Program, e.StoredResult = reports[start:], c.ReadBytes(), c.ReadBytes(); len(e.StoredResult) > 0 {
-			e.HomePartition = c.ReadFixed64()
-		}
-		start = len(writes)
-		for range c.ReadIndex(len(c.Data) + 1) {
-			write := Write{Key: c.ReadString(), Deleted: c.ReadUvarint() != 0}
-			if !write.Deleted {
-				write.Value = c.ReadBytes()
-			}
-			writes = append(writes, write)
-		}
-		if e.Writes = writes[start:]; len(e.StoredResult)+len(e.Writes) > 0 {
-			codec.Array(&c.Coder, e.RequestID[:])
-		}
-		entries = append(entries, e)
-	}
-	return entries, c.Finish()
+	return uint64(slot)<<VersionIndexBits | uint64(e.VersionIndex)
 }
 
 // NewDeferredKey returns the key of an attempt in state.DeferredSpace.
@@ -152,13 +113,13 @@ func ListDeferredRecords(entries []state.Entry) []state.SlotRecord {
 // as txn.Program.GetOmittableBytes permits. An entry without a valid program is returned unchanged.
 func OmitSteps(pending state.Entry) state.Entry {
 	var program txn.Program
-	entries, err := DecodeRecord(nil, pending.Value, topology.Layout{GroupCount: math.MaxUint16}, 0)
-	if err != nil || len(entries) != 1 || program.Decode(entries[0].Program, math.MaxUint16) != nil {
+	entries, err := DecodeRecord(nil, pending.Value, topology.Layout{}, 0)
+	if err != nil || len(entries) != 1 || program.Decode(entries[0].Program) != nil {
 		return pending
 	}
 	entry, size := &entries[0], program.GetOmittableBytes()
 	entry.Program = entry.Program[:len(entry.Program)-size]
-	pending.Value, pending.OmittedBytes = AppendRecordEntry([]byte{FormatVersion}, entry), int32(size)
+	pending.Value, pending.OmittedBytes = EncodeRecord(int(pending.Value[0]), *entry), int32(size)
 	return pending
 }
 
@@ -169,6 +130,8 @@ type RecordRequest struct {
 	MaxBytes int
 	// AfterID, unless it is 0, asks for the fragment that follows a Records.ThroughID.
 	AfterID AttemptID
+	// IsFromLog asks for the records in the receiver's vote log instead of its store. IsForLog is repeated in the answer.
+	IsFromLog, IsForLog bool
 }
 
 func (*RecordRequest) getKind() messageKind { return kindRecordRequest }
@@ -178,6 +141,8 @@ func (m *RecordRequest) code(c *coder) {
 	c.codeSlot(&m.Through)
 	codec.Uvarint(&c.Coder, &m.MaxBytes)
 	codec.Uvarint(&c.Coder, &m.AfterID)
+	codec.Bool(&c.Coder, &m.IsFromLog)
+	codec.Bool(&c.Coder, &m.IsForLog)
 }
 
 // Records is a part of the answer to a RecordRequest. It has everything in (After, Through], or
@@ -188,11 +153,15 @@ type Records struct {
 	// Records ascends by slot. A slot has a further element for each attempt that the
 	// sender deferred.
 	Records []state.SlotRecord
+	// GroupCount is that of the sender's layout. The program of an unresolved attempt may name any of those groups.
+	GroupCount int
 	// More is set if another part follows.
 	More bool
 	// A fragment has the entries of slot After+1 with IDs in (AfterID, ThroughID], and Through equal to After.
 	// In the last one, Through is that slot and ThroughID is 0.
 	AfterID, ThroughID AttemptID
+	// IsForLog is set if the receiver's ordering has asked, instead of its execution.
+	IsForLog bool
 }
 
 func (*Records) getKind() messageKind { return kindRecords }
@@ -204,9 +173,16 @@ func (m *Records) code(c *coder) {
 	codec.Length(&c.Coder, &m.Records)
 	for i := range m.Records {
 		c.codeSlot(&m.Records[i].Slot)
-		codec.Bytes(&c.Coder, &m.Records[i].Data)
+		if codec.Bytes(&c.Coder, &m.Records[i].Data); c.IsDecoding() {
+			if _, err := getFormatVersion(m.Records[i].Data); err != nil {
+				c.Fail(fmt.Errorf("record of slot %d: %w", m.Records[i].Slot, err))
+			}
+		}
 	}
 	codec.Bool(&c.Coder, &m.More)
 	codec.Uvarint(&c.Coder, &m.AfterID)
 	codec.Uvarint(&c.Coder, &m.ThroughID)
+	codec.Uvarint(&c.Coder, &m.GroupCount)
+	c.extent.groupCount = max(c.extent.groupCount, m.GroupCount)
+	codec.Bool(&c.Coder, &m.IsForLog)
 }

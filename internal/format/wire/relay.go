@@ -15,21 +15,20 @@ func (p *Path) code(c *coder) {
 	codec.Length(&c.Coder, (*[]topology.NodeID)(p))
 	c.Require(len(*p) > 0 && len(*p) <= MaxPathLength, "path length is out of range")
 	for i := range *p {
-		codec.Uvarint(&c.Coder, &(*p)[i])
-		c.Require(int((*p)[i]) < c.layout.NodeCount(), "node is out of range")
+		c.codeNode(&(*p)[i])
 	}
 }
 
 // PathRequest lists the nodes that the sender reaches neither on the grid nor directly.
 type PathRequest struct {
-	Regions []uint8 // A bit set for each group.
+	Regions []uint8 // A bit set for each group that the sender knows.
 }
 
 func (*PathRequest) getKind() messageKind { return kindPathRequest }
 
 func (m *PathRequest) code(c *coder) {
 	codec.Bytes(&c.Coder, &m.Regions)
-	c.Require(len(m.Regions) == c.layout.GroupCount, "group count differs from the layout")
+	c.Require(len(m.Regions) <= topology.MaxNodeCount, "group count is out of range")
 }
 
 // PathResponse answers a PathRequest for one node, with the sender's path to it.

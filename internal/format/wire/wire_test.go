@@ -43,25 +43,6 @@ func newPlan(secondGroup int) *txn.Plan {
 
 func newBatch() *wire.Batch { return protocoltest.NewBatch(layout, 0, ref, newPlan(1), newPlan(0)) }
 
-func newRecordEntries() []wire.RecordEntry {
-	return []wire.RecordEntry{
-		{
-			ID: 1, VersionIndex: 1<<wire.VersionIndexBits - 1, Reports: []wire.GroupReport{{Group: 0, Data: txn.Report{0, 1, 2}}}, RequestID: txn.RequestID{4},
-			Writes: []wire.Write{{Key: "a", Value: []byte("v")}, {Key: "b", Deleted: true}, {Key: "empty"}}, StoredResult: []byte{5}, HomePartition: 6,
-		},
-		{ID: 2, Reports: []wire.GroupReport{{Group: 1, Data: txn.ExcludedReport}}, Program: newPlan(1).AppendProgram(nil, 0), Writes: []wire.Write{}},
-		{ID: 3, Reports: []wire.GroupReport{}, Writes: []wire.Write{}},
-	}
-}
-
-func encodeRecord(entries []wire.RecordEntry) []byte {
-	data := []byte{wire.FormatVersion}
-	for i := range entries {
-		data = wire.AppendRecordEntry(data, &entries[i])
-	}
-	return data
-}
-
 func newConsensus() *wire.Consensus {
 	return &wire.Consensus{Generation: generation, Ballots: []wire.Ballot{
 		{Kind: wire.Vote, Replica: 2, Phase: 1, First: 5, Last: 5, IDs: ids},
@@ -73,29 +54,33 @@ func newConsensus() *wire.Consensus {
 // listMessages returns at least one message of each kind.
 func listMessages() []wire.Message {
 	return []wire.Message{
+		&wire.Consensus{Ballots: []wire.Ballot{{Kind: wire.Vote, AbsentRegions: 0b101, Replica: 1, Phase: 1, First: 5, Last: 5, IDs: ids}}},
 		newBatch(), newConsensus(), &wire.LogHeader{Incarnations: generation, Complete: true},
-		&wire.State{Incarnations: wire.Generation{4: 1}, Generation: generation, Trusted: true, NeedsReply: true, Floor: 4, Decided: 5, HighestDurable: 3, History: []wire.Consensus{*newConsensus(), {}}},
+		&wire.State{Incarnations: wire.Generation{4: 1}, Generation: generation, Status: wire.StatusTrusted, NeedsReply: true, Floor: 4, Decided: 5, HighestDurable: 3, History: []wire.Consensus{*newConsensus(), {}}},
 		&wire.Announcement{
-			Incarnations: wire.Generation{4: 1}, Generation: generation, IsParticipant: true, IsVoting: true,
+			Incarnations: wire.Generation{4: 1}, Generation: generation, Status: wire.StatusAttestedRetired, IsParticipant: true, IsVoting: true,
 			Reserved: 7, Horizon: 6, Acknowledged: 0b101, Decided: 5, Durable: 3, HighestDurable: 4,
 		},
-		&wire.LogHeader{Owners: generation, Admissions: wire.Admissions{Slots: wire.Generation{1: 9}, Ages: [5]time.Duration{1: time.Hour}}, WallTime: protocoltest.StartTime},
+		&wire.LogHeader{Owners: generation, Retired: true, Attested: true},
+		&wire.EffectDigests{Digests: []wire.EffectDigest{{Window: 3, DigestSums: wire.DigestSums{Effects: 1, UsedReports: 2, SentReports: 3, HasCopies: true}, EarlierEffects: 4, Origin: 1, Independence: 2}}},
+		&wire.BoundRequest{Number: 1 << 60}, &wire.ReadBound{Number: 1, Voted: 2, Confirmed: 1, Membership: 3}, &wire.ReadRequests{SentAt: 6, Data: []byte{4}}, &wire.ReadAnswers{HasEcho: true, EchoedTime: 6, Data: []byte{5}},
 		&wire.Padding{Data: []byte{0}}, &wire.ResendRequest{After: 4}, &wire.BodyRequest{Slot: 5, IDs: ids},
-		&wire.Reports{Route: wire.RouteDerived, Data: []byte{1}}, &wire.Pull{Slot: 5, IDs: ids, Results: true},
+		&wire.Reports{Route: wire.RouteDerived, Data: []byte{1}, ShareCount: 3}, &wire.Pull{Slot: 5, IDs: ids, Results: true},
 		&wire.Results{Coordinator: 1, Data: []byte{2}}, &wire.Dependencies{Data: []byte{3}},
 		&wire.Heartbeat{
 			Clock:    wire.ClockSample{Boot: 1, Monotonic: 2, Wall: 6, Base: 3, Reference: 7, Settled: true, PeerBoot: 4, MinTransit: -5},
 			Progress: wire.Progress{Awaited: 5, Delivered: 4, Applied: 3, Resolved: 2, Durable: 1},
 			Lag:      1, HearsReceiver: true, HasDelay: true, Delay: -6, Jitter: 7, RoundTrips: [5]time.Duration{1, 2, 3}, CloseDelay: 8,
 			Evaluator: wire.EvaluatorChoice{Epoch: 9, Group: 1}, Health: []wire.Health{wire.Slow, wire.Silent},
-			Groups: []wire.GroupStatus{{MajorityDurable: 1}, {Frontier: 2, Lag: 3}}, Stage: wire.CatchingUp,
+			Groups: []wire.GroupStatus{{MajorityDurable: 1}, {Frontier: 2, Lag: 3, Load: 4}}, Stage: wire.CatchingUp,
 		},
 		&wire.RecordRequest{After: 4, Through: 6, MaxBytes: 5}, &wire.Records{After: 4, Compacted: true},
-		&wire.Records{After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: encodeRecord(newRecordEntries())}}, More: true},
-		&wire.BulkAck{Ref: ref, LoadPercent: 200}, &wire.Batch{Ref: ref, IsBulk: true, Count: 1, Data: []byte{1}},
+		&wire.Records{After: 4, Through: ref.Slot, Records: []state.SlotRecord{{Slot: ref.Slot, Data: wire.EncodeRecord(wire.MinVersion, newRecordEntries()...)}}, More: true},
+		&wire.HandoverAck{Ref: ref, Group: 1}, &wire.BulkAck{Ref: ref, LoadPercent: 200}, &wire.Batch{Ref: ref, IsBulk: true, Count: 1, Data: []byte{1}},
 		&wire.LateNotice{Ref: ref, Lateness: -1, Closed: 2}, &wire.Subscription{After: 3, EvaluatorGroup: 1},
 		&wire.Probe{NeedsAnswer: true, Health: wire.Slow, Group: wire.GroupStatus{Frontier: 7, Lag: 3}},
 		&wire.FrontierRequest{Groups: []int{0, 1}}, &wire.Frontier{Group: 1, Slot: 7},
+		&wire.ClusterStateRequest{Epoch: 7}, &wire.ClusterState{Data: []byte{8, 9}},
 		&wire.PathRequest{Regions: []uint8{0, 0b101}}, &wire.PathResponse{Path: wire.Path{4, 1}},
 		&wire.Relay{Path: wire.Path{2, 3}, Forward: wire.Forward{From: 5, Column: 1, Group: 1, Regions: 1, Message: newBatch()}},
 		&wire.Congestion{Partitions: []wire.PartitionDelay{{Partition: 1 << 63, Delay: 4}}},
@@ -126,7 +111,7 @@ func TestEveryKindIsListed(t *testing.T) {
 }
 
 func TestEveryMessageRoundTrips(t *testing.T) {
-	frame, err := wire.DecodeFrame(encodeFrame(protocoltest.StartTime, listMessages()...), layout)
+	frame, err := wire.DecodeFrame(encodeFrame(protocoltest.StartTime, listMessages()...))
 	require.NoError(t, err)
 	require.Equal(t, &wire.Frame{SendTime: protocoltest.StartTime, Messages: listMessages()}, frame)
 }
@@ -135,23 +120,10 @@ func TestTruncatedMessageIsAnError(t *testing.T) {
 	for _, message := range listMessages() {
 		data := encodeFrame(0, message)
 		for length := range data {
-			frame, err := wire.DecodeFrame(data[:length], layout)
+			frame, err := wire.DecodeFrame(data[:length])
 			require.True(t, err != nil || len(frame.Messages) == 0, "%T cut to %d bytes", message, length)
 		}
 	}
-	for _, entry := range newRecordEntries() {
-		record := encodeRecord([]wire.RecordEntry{entry})
-		for length := range record {
-			entries, err := wire.DecodeRecord(nil, record[:length], layout, 0)
-			require.True(t, err != nil || length == 1 && len(entries) == 0, "entry %d cut to %d bytes", entry.ID, length)
-		}
-	}
-}
-
-func TestRecordRoundTrips(t *testing.T) {
-	entries, err := wire.DecodeRecord(nil, encodeRecord(newRecordEntries()), layout, 0)
-	require.NoError(t, err)
-	require.Equal(t, newRecordEntries(), entries)
 }
 
 func TestDeferredKeysSortInSerialOrderAndHoldTheirSlot(t *testing.T) {
@@ -162,55 +134,37 @@ func TestDeferredKeysSortInSerialOrderAndHoldTheirSlot(t *testing.T) {
 	require.Equal(t, []state.SlotRecord{{Slot: ref.Slot, Data: []byte{1}}}, wire.ListDeferredRecords([]state.Entry{{Key: wire.NewDeferredKey(ref), Value: []byte{1}}}))
 }
 
-func TestValuesOutsideTheLayoutAreRejected(t *testing.T) {
-	newBallot := func(ballot wire.Ballot) wire.Message { return &wire.Consensus{Ballots: []wire.Ballot{ballot}} }
-	for i, message := range []wire.Message{
-		&wire.Batch{}, &wire.Batch{Ref: wire.Ref{ID: wire.NewAttemptID(6, 1)}}, &wire.LateNotice{Ref: wire.Ref{ID: wire.NewAttemptID(6, 1)}},
-		&wire.Pull{Slot: 1 << 62}, &wire.Pull{IDs: []wire.AttemptID{2, 1}},
-		&wire.Results{Coordinator: layout.GroupCount}, &wire.Subscription{EvaluatorGroup: layout.GroupCount},
-		&wire.Heartbeat{Evaluator: wire.EvaluatorChoice{Group: layout.GroupCount}}, &wire.Records{Records: []state.SlotRecord{{Slot: 1 << 62}}},
-		&wire.Forward{From: 6, Message: newBatch()}, &wire.Forward{Column: layout.GroupCount, Message: newBatch()},
-		&wire.Forward{Group: layout.GroupCount, Message: newBatch()}, &wire.Forward{Regions: 1 << layout.RegionCount, Message: newBatch()},
-		&wire.Forward{Message: &wire.Forward{Message: newBatch()}},
-		&wire.Forward{Message: &wire.Relay{Path: wire.Path{1}, Forward: wire.Forward{Message: newBatch()}}},
-		&wire.Relay{Forward: wire.Forward{Message: newBatch()}}, &wire.PathRequest{Regions: []uint8{1}},
-		&wire.PathResponse{Path: wire.Path{6}}, &wire.PathResponse{Path: make(wire.Path, wire.MaxPathLength+1)},
-		newBallot(wire.Ballot{Phase: 1, Replica: layout.RegionCount}), newBallot(wire.Ballot{Phase: 0}),
-		newBallot(wire.Ballot{Phase: 1, Kind: 9}), newBallot(wire.Ballot{Phase: 1, First: 2, Last: 1}),
-	} {
-		_, err := wire.DecodeFrame(encodeFrame(0, message), layout)
-		require.Error(t, err, "message %d, a %T", i, message)
-	}
-}
-
 func TestOtherFormatVersionIsNamed(t *testing.T) {
 	data := encodeFrame(0, &wire.ResendRequest{})
 	data[0]++
-	_, err := wire.DecodeFrame(data, layout)
-	require.ErrorContains(t, err, fmt.Sprintf("format version is %d, expected %d", data[0], wire.ProtocolVersion))
-	expected := fmt.Sprintf("format version is %d, expected %d", data[0], wire.FormatVersion)
+	_, err := wire.DecodeFrame(data)
+	require.ErrorContains(t, err, fmt.Sprintf("format version is %d, expected %d to %d", data[0], wire.MinVersion, wire.MaxVersion))
+	expected := fmt.Sprintf("format version is %d, expected %d or less", data[0], wire.MaxVersion)
 	_, err = wire.DecodeRecord(nil, data, layout, 0)
 	require.ErrorContains(t, err, expected)
 	_, err = wire.DecodeLogChunk(data, layout, 0)
 	require.ErrorContains(t, err, expected)
 }
 
-// The disk holds these encodings, so they change only with FormatVersion.
+// The disk holds these encodings, so they change only with MaxVersion.
 func TestLogEncodingIsStable(t *testing.T) {
 	plan := newPlan(1)
 	plan.OmitsFailedValue, plan.Digest = true, txn.Digest{} // Those came with versions 3 and 4 of the data directory.
-	require.Equal(t, "0300000000000000000180d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e000103808080808020020300000102808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
+	require.Equal(t, "050000000000000000016000000080d0b8e1981a00080000000050000700014e004c0001a3185c500070008000000000000001c9f3fdf6960292d699f8ff01020001000202037b307d04010101000201030001760400120500010600020a0009000b000200ff0c010d00090e0001030b00000080808080802002030000010233000000808080808020020300000300020105000203fdffffffffffff0f0101ac02060001030180808080808080100207f9cfb8e1981a",
 		hex.EncodeToString(encodeLogChunk(protocoltest.NewBatch(layout, 0, ref, plan), &wire.LogHeader{Incarnations: generation, Complete: true}, newConsensus())))
-	require.Equal(t, "030100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000",
-		hex.EncodeToString(encodeRecord(newRecordEntries()[:1])))
 }
 
-func TestLogHeaderWithOwnersAndWithoutAgesIsDecoded(t *testing.T) {
-	data, err := hex.DecodeString("0300000000000000000300000000000307000000000900000000")
-	require.NoError(t, err)
-	frame, err := wire.DecodeLogChunk(data, layout, 0)
-	require.NoError(t, err)
-	require.Equal(t, []wire.Message{&wire.LogHeader{Complete: true, Owners: wire.Generation{7}, Admissions: wire.Admissions{Slots: wire.Generation{9}}}}, frame.Messages)
+func TestTimesInALogHeaderOfFormat4AreSkipped(t *testing.T) {
+	for name, encoded := range map[string]string{
+		"slots":                      "0300000000000000000300000000000307000000000900000000",
+		"slots, ages and wall clock": "03000000000000000003000000000007070000000009000000008080010000000080808001",
+	} {
+		data, err := hex.DecodeString(encoded)
+		require.NoError(t, err)
+		frame, err := wire.DecodeLogChunk(data, layout, 0)
+		require.NoError(t, err, name)
+		require.Equal(t, []wire.Message{&wire.LogHeader{Complete: true, Owners: wire.Generation{7}}}, frame.Messages, name)
+	}
 }
 
 // legacyChunk is what format 1 logged for newPlan(1), a LogHeader and newConsensus.
@@ -227,9 +181,10 @@ func TestLogChunkOfFormat1IsConvertedForEachGroup(t *testing.T) {
 		frame, err := wire.DecodeLogChunk(data, layout, group)
 		require.NoError(t, err)
 		require.Equal(t, []wire.Message{expected, &wire.LogHeader{Incarnations: generation, Complete: true}, newConsensus()}, frame.Messages)
-		require.NoError(t, expected.Validate(layout, group, new(txn.Program), nil))
+		_, err = expected.Validate(layout, group, new(txn.Program), nil)
+		require.NoError(t, err)
 	}
-	_, err = wire.DecodeFrame(data, layout)
+	_, err = wire.DecodeFrame(data)
 	require.ErrorContains(t, err, "format version is 1", "a peer's frame is never converted")
 }
 
@@ -251,11 +206,11 @@ func FuzzDecodeFrame(f *testing.F) {
 		f.Add(encodeFrame(1, message))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frame, err := wire.DecodeFrame(data, layout)
+		frame, err := wire.DecodeFrame(data)
 		if err != nil || len(frame.Messages) == 0 {
 			return
 		}
-		decoded, err := wire.DecodeFrame(encodeFrame(frame.SendTime, frame.Messages...), layout)
+		decoded, err := wire.DecodeFrame(encodeFrame(frame.SendTime, frame.Messages...))
 		require.NoError(t, err)
 		require.Equal(t, frame, decoded)
 	})
@@ -272,27 +227,5 @@ func FuzzDecodeLogChunk(f *testing.F) {
 		decoded, err := wire.DecodeLogChunk(encodeLogChunk(frame.Messages...), layout, 1)
 		require.NoError(t, err)
 		require.Equal(t, frame.Messages, decoded.Messages)
-	})
-}
-
-func FuzzDecodeRecord(f *testing.F) {
-	f.Add(encodeRecord(newRecordEntries()))
-	// A record of format 1 holds attempts as its log does, each followed by its reports.
-	chunk, _ := hex.DecodeString(legacyChunk)
-	const attemptBytes = 118
-	legacy := slices.Concat([]byte{1, 1}, chunk[headerBytes+1:][:attemptBytes], []byte{2, 1, 0, 1, 1})
-	entries, err := wire.DecodeRecord(nil, legacy, layout, 0)
-	require.NoError(f, err)
-	require.Equal(f, txn.ExcludedReport, entries[0].FindReport(1))
-	f.Add(legacy)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		entries, err := wire.DecodeRecord(nil, data, layout, 0)
-		if err != nil {
-			return
-		}
-		encoded := encodeRecord(entries)
-		decoded, err := wire.DecodeRecord(nil, encoded, layout, 0)
-		require.NoError(t, err)
-		require.Equal(t, encoded, encodeRecord(decoded))
 	})
 }

@@ -1,6 +1,3 @@
-// Package catchup moves slot records between the replicas of a group. A Fetcher obtains them for
-// the execution of a replica that is behind. The queries in this package let a driver serve them
-// from its store without any role.
 package catchup
 
 import (
@@ -41,9 +38,10 @@ type Position struct {
 }
 
 // Fetcher requests slot records from all peers of the group at once, or a snapshot if none has
-// them. It is a part of protocol.RoleExecution.
+// them. It is a part of protocol.RoleExecution, unless NewLogFetcher has returned it.
 type Fetcher struct {
-	context *protocol.Context
+	context  *protocol.Context
+	isForLog bool
 	// fetches holds adjacent ranges of slots in order. The parts of the first move to the Buffer.
 	fetches []fetch
 	Buffer
@@ -58,6 +56,7 @@ type Fetcher struct {
 	contradictedRegions protocol.ContradictedRegions
 	excludedUntil       time.Duration
 
+	pacer    pacer
 	snapshot snapshotState
 }
 
@@ -96,14 +95,18 @@ func NewFetcher(context *protocol.Context) *Fetcher {
 
 // getAnswerBytes returns the size at which an answer ends.
 func (f *Fetcher) getAnswerBytes() int {
-	return min(f.context.GetQueueBytes(protocol.EarlyReportShare), maxSourceBytes) / maxSourceFetchCount
+	share := protocol.EarlyReportShare
+	if f.isForLog { // It often has one source, whose answers should fill the window.
+		share += protocol.EvaluatorShare + protocol.LargeReadShare
+	}
+	return min(f.context.GetQueueBytes(share), maxSourceBytes) / maxSourceFetchCount
 }
 
-// getMaxFetchCount bounds the answers that are in flight or wait in memory. A replica that is not active
+// getMaxFetchCount bounds the answers that are in flight or wait in memory. A replica that is far behind
 // lends them the memory of its evaluator and of large reads, which covers the bandwidth-delay product.
 func (f *Fetcher) getMaxFetchCount() int {
 	windowBytes := f.context.GetQueueBytes(protocol.EarlyReportShare) / 2
-	if f.context.View.Stage != wire.Active {
+	if f.context.View.Stage != wire.Active || f.isForLog {
 		windowBytes += f.context.GetQueueBytes(protocol.EvaluatorShare + protocol.LargeReadShare)
 	}
 	return windowBytes / f.getAnswerBytes()
@@ -128,6 +131,7 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 	}
 	f.hasAnswer = false
 	f.renewExclusion()
+	f.pacer.observeLag(f.context)
 	position := getPosition()
 	if f.snapshot.isRequired {
 		if f.context.View.Stage != wire.Joining { // It has heard the peers that can be sources.
@@ -152,7 +156,7 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 			continue
 		}
 		if next := f.fetches[index]; !next.isComplete() && !f.sendFetch(&f.fetches[index]) {
-			if f.fetches = slices.Delete(f.fetches, index, len(f.fetches)); index == 0 && f.requestSnapshot(&next, &position) {
+			if f.fetches = slices.Delete(f.fetches, index, len(f.fetches)); index == 0 && !f.isForLog && f.requestSnapshot(&next, &position) {
 				return
 			}
 			break
@@ -185,7 +189,9 @@ func (f *Fetcher) planFetches(position *Position, isDue bool) {
 	if !needsEverySlot && peerSlot <= max(after, position.Awaited)+fetchLag {
 		return
 	}
-	f.fetches = f.appendFetches(f.fetches, after, peerSlot, f.getMaxFetchCount()-f.size/(f.getAnswerBytes()+1))
+	freeCount := f.getMaxFetchCount() - f.size/(f.getAnswerBytes()+1) - len(f.fetches)
+	freeCount = f.pacer.limitFetchCount(f.context.Now, freeCount, f.span.GetEndTime(), answerFill*float64(f.getAnswerBytes()))
+	f.fetches = f.appendFetches(f.fetches, after, peerSlot, len(f.fetches)+freeCount)
 }
 
 // appendFetches divides the first slots of (after, through] into spans, until there are maxCount fetches.

@@ -82,6 +82,7 @@ type group struct {
 	executed, queued                            state.Slot
 	isFull                                      bool
 	recordCount, sentRecordCount, snapshotCount int
+	snapshotSources                             []topology.NodeID // Of the last request.
 }
 
 // newGroup returns a group whose peers have the records of the last backlog, and the replica nothing.
@@ -117,7 +118,9 @@ func (g *group) runFor(duration time.Duration) {
 			}
 		})
 		output, _ := c.TakeOutput()
-		g.snapshotCount += len(protocoltest.ListBodies[protocol.SnapshotRequest](output))
+		for _, request := range protocoltest.ListBodies[protocol.SnapshotRequest](output) {
+			g.snapshotCount, g.snapshotSources = g.snapshotCount+1, request.Sources
+		}
 		for _, envelope := range output {
 			if request, ok := envelope.Body.(*wire.RecordRequest); ok {
 				g.answerRequest(envelope.Peer, request)
@@ -354,7 +357,7 @@ func TestFullPartDoesNotDependOnTheEndOfTheRequest(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, recordCount, len(parts[0].Records))
 		require.Equal(t, s.lastRecord, parts[0].Through)
-		require.Equal(t, []*wire.Records{{After: s.lastRecord, Through: through, Records: []state.SlotRecord{}}}, parts[1:])
+		require.Equal(t, []*wire.Records{{After: s.lastRecord, Through: through, Records: []state.SlotRecord{}, GroupCount: 1}}, parts[1:])
 	}
 }
 

@@ -27,7 +27,15 @@ type RecordReader interface {
 
 // AnswerRequest returns the parts of the answer to a peer's request, in order. The driver sends
 // each in a frame of its own, as protocol.RouteBulk.
-func AnswerRequest(store RecordReader, request *wire.RecordRequest, layout topology.Layout, group int) (parts []*wire.Records, _ error) {
+func AnswerRequest(store RecordReader, request *wire.RecordRequest, layout topology.Layout, group int) ([]*wire.Records, error) {
+	parts, err := readParts(store, request, layout, group)
+	for _, part := range parts {
+		part.GroupCount, part.IsForLog = layout.GroupCount, request.IsForLog
+	}
+	return parts, err
+}
+
+func readParts(store RecordReader, request *wire.RecordRequest, layout topology.Layout, group int) (parts []*wire.Records, _ error) {
 	read := state.RecordRead{
 		After: request.After, Through: min(request.Through, store.GetAppliedSlot()),
 		MaxBytes: min(max(request.MaxBytes, 1), maxAnswerBytes), MaxDeferredBytes: maxAnswerBytes,
@@ -44,7 +52,7 @@ func AnswerRequest(store RecordReader, request *wire.RecordRequest, layout topol
 	if read.Compacted {
 		return []*wire.Records{{After: read.After, AfterID: request.AfterID, Compacted: true}}, nil
 	}
-	records := listRecords(&read)
+	records := ListRecords(&read)
 	// A read ends with the slot that fills it.
 	last := sort.Search(len(records), func(i int) bool { return records[i].Slot >= read.Through })
 	switch {
@@ -52,10 +60,14 @@ func AnswerRequest(store RecordReader, request *wire.RecordRequest, layout topol
 	case read.Through > read.After+1:
 		records, read.Through = records[:last], read.Through-1
 	default:
-		entries := slices.DeleteFunc(DecodeRecords(records, layout, group), func(entry wire.RecordEntry) bool {
+		entries, err := DecodeRecords(records, layout, group)
+		if err != nil {
+			return nil, err
+		}
+		entries = slices.DeleteFunc(entries, func(entry wire.RecordEntry) bool {
 			return isTruncatedBefore(&read, wire.Ref{Slot: read.Through, ID: entry.ID})
 		})
-		return []*wire.Records{newFragment(read.Through, request.AfterID, entries, !read.IsTruncated)}, nil
+		return []*wire.Records{newFragment(getHighestVersion(records), read.Through, request.AfterID, entries, !read.IsTruncated)}, nil
 	}
 	for after := read.After; ; after = parts[len(parts)-1].Through {
 		count, size := 0, 0
@@ -75,8 +87,8 @@ func isTruncatedBefore(read *state.RecordRead, ref wire.Ref) bool {
 	return read.IsTruncated && wire.NewDeferredKey(ref) > read.Deferred[len(read.Deferred)-1].Key
 }
 
-// listRecords returns the records and the deferred attempts of a completed read, by slot.
-func listRecords(read *state.RecordRead) []state.SlotRecord {
+// ListRecords returns the records and the deferred attempts of a completed read, by slot.
+func ListRecords(read *state.RecordRead) []state.SlotRecord {
 	records := append(read.Records, wire.ListDeferredRecords(read.Deferred)...)
 	slices.SortStableFunc(records, func(a, b state.SlotRecord) int { return cmp.Compare(a.Slot, b.Slot) })
 	return records
@@ -85,19 +97,17 @@ func listRecords(read *state.RecordRead) []state.SlotRecord {
 // Entries holds the entries of the records of one slot, by ascending ID.
 type Entries []wire.RecordEntry
 
-// DecodeRecords parses the records of one slot of group. Checksums protect records on disk and in
-// transit, so only a defect can make one malformed.
-func DecodeRecords(records []state.SlotRecord, layout topology.Layout, group int) (entries Entries) {
+// DecodeRecords parses the records of one slot of group.
+func DecodeRecords(records []state.SlotRecord, layout topology.Layout, group int) (entries Entries, err error) {
 	for _, record := range records {
-		var err error
 		if entries, err = wire.DecodeRecord(entries, record.Data, layout, group); err != nil {
-			panic(fmt.Sprintf("record of slot %d is malformed: %v", record.Slot, err))
+			return nil, fmt.Errorf("record of slot %d: %w", record.Slot, err)
 		}
 	}
 	if len(records) > 1 {
 		slices.SortFunc(entries, func(a, b wire.RecordEntry) int { return cmp.Compare(a.ID, b.ID) })
 	}
-	return entries
+	return entries, nil
 }
 
 // FindEntry returns the entry of an attempt, or nil.

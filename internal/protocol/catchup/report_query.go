@@ -35,7 +35,10 @@ func (q *ReportQuery) ReadReports(store RecordReader, layout topology.Layout, gr
 	if q.Compacted = read.Compacted; err != nil || q.Compacted {
 		return err
 	}
-	entries := DecodeRecords(listRecords(&read), layout, group)
+	entries, err := DecodeRecords(ListRecords(&read), layout, group)
+	if err != nil {
+		return err
+	}
 	for _, id := range q.IDs {
 		report, ref := txn.ExcludedReport, wire.Ref{Slot: q.Slot, ID: id}
 		if isTruncatedBefore(&read, ref) {

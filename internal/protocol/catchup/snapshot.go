@@ -1,6 +1,8 @@
 package catchup
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -22,6 +24,7 @@ const (
 	sourceWaitTimeout = 2 * time.Second
 	// sourceWaitInterval is the least time between two such waits without records in between, so that repeated outages cannot prevent a request.
 	sourceWaitInterval = 30 * time.Second
+	maxSourceLag       = state.Slot(2 * time.Second / state.SlotWidth)
 )
 
 // snapshotState tracks the need for a snapshot. No timeout ends a transfer or the hold on
@@ -100,7 +103,22 @@ func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded b
 	if s.holdsExecution = s.holdsExecution || isNeeded; hasSources && !lacksSpace && s.timer.Fire(c, snapshotInterval) {
 		s.isCopying, s.wasRedundant = true, isRedundant
 		c.Counters[protocol.SnapshotRequests]++
-		c.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: sources})
+		c.Post(protocol.RoleDriver, protocol.SnapshotRequest{Sources: f.sortSources(sources)})
 	}
 	return isNeeded
+}
+
+// sortSources moves the peers that trail another by over maxSourceLag to the end. Without a common cut the first source
+// serves the whole copy. Such a peer may replace its store meanwhile, and the records that follow its state may be deleted.
+func (f *Fetcher) sortSources(sources []topology.NodeID) []topology.NodeID {
+	getApplied := func(peer topology.NodeID) state.Slot {
+		return f.context.View.Peers[f.context.Layout.GetRegion(peer)].Applied
+	}
+	var highest state.Slot
+	for _, peer := range sources {
+		highest = max(highest, getApplied(peer))
+	}
+	getLag := func(peer topology.NodeID) state.Slot { return max(highest-getApplied(peer), maxSourceLag) }
+	slices.SortStableFunc(sources, func(a, b topology.NodeID) int { return cmp.Compare(getLag(a), getLag(b)) })
+	return sources
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // disconnectPeer makes the peer in region silent, and returns the function that reverts that.
@@ -81,4 +83,15 @@ func TestSecondOutageAfterACatchUpWaitsForAllPeersAgain(t *testing.T) {
 			g.context.View.Peers[region] = wire.Progress{Applied: g.sources[region].applied, Resolved: g.sources[region].applied}
 		}
 	}
+}
+
+func TestPeerThatIsFarBehindIsTheLastSourceOfASnapshot(t *testing.T) {
+	g := newGroup(t, time.Minute)
+	g.deleteNextRecord(1, 2, 3, 4)
+	for region, lag := range map[int]time.Duration{1: 30 * time.Second, 2: time.Second} {
+		g.sources[region].applied -= state.GetEndedSlot(lag)
+		g.context.View.Peers[region] = wire.Progress{Applied: g.sources[region].applied, Resolved: g.sources[region].applied}
+	}
+	g.runFor(3 * time.Second)
+	require.Equal(t, []topology.NodeID{2, 3, 4, 1}, g.snapshotSources)
 }

@@ -56,11 +56,14 @@ func (f *Fetcher) isExcluded(region int) bool {
 
 // sendFetch asks the nearest of the peers with the fewest requests, if next is new or has timed out, or if
 // that peer is idle and would have answered twice by now. It reports whether any peer may have the records.
+// Vote logs are read only for slots that no store has.
 func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	c, isOutstanding := f.context, f.context.Now < next.deadline
 	best, bestRank := -1, 0
+	isFromLog := !next.isForDeferred && !slices.ContainsFunc(c.View.Peers[:], func(peer wire.Progress) bool { return next.isUseful(&peer) })
 	for rank, region := range c.View.NearestRegions {
-		if !next.isUseful(&c.View.Peers[region]) || f.isCompacted(region, next.after) || f.isExcluded(region) {
+		peer := &c.View.Peers[region]
+		if hasRecords := next.isUseful(peer) || isFromLog && peer.Logged > next.after; !hasRecords || f.isCompacted(region, next.after) || f.isExcluded(region) {
 			continue
 		}
 		hasSource = true
@@ -84,7 +87,9 @@ func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 			f.sources[next.region] = source{avoidedUntil: c.Now + avoidanceTime}
 		}
 		c.Counters[protocol.RecordFetches]++
-		c.Send(c.GetGroupPeer(best), protocol.RoutePaced, &wire.RecordRequest{After: next.after, AfterID: next.afterID, Through: next.through, MaxBytes: f.getAnswerBytes()})
+		c.Send(c.GetGroupPeer(best), protocol.RoutePaced, &wire.RecordRequest{
+			After: next.after, AfterID: next.afterID, Through: next.through, MaxBytes: f.getAnswerBytes(), IsFromLog: isFromLog, IsForLog: f.isForLog,
+		})
 		next.region, next.sentAt = best, c.Now
 		next.sendCount++
 		f.renewDeadline(next)

@@ -1,17 +1,3 @@
-// Package clock derives a cluster clock and round trips from heartbeats. They affect
-// latency and the expiry of request IDs, but never the serial order's correctness.
-//
-// Time flows in one direction, so estimation errors cannot accumulate:
-//
-//  1. The wall clocks of group 0 steer the base clocks of group 0.
-//  2. The time that a majority of those base clocks has reached is the reference time.
-//  3. Every other node measures the reference time at the replica of group 0 in its
-//     region, shares that with its group, and follows the median of the measurements.
-//
-// Decided slots raise a base clock only if they lead it by more than any estimation error.
-// A group without any such measurement applies steps 1 and 2 to its own clocks. A
-// node thus needs samples only from its group and from one node of its region.
-// See journal/cluster-time.md.
 package clock
 
 import (

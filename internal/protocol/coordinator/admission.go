@@ -18,6 +18,9 @@ const (
 	// A window of a group, or of a partition, never falls below this cost.
 	minGroupWindow     = 32
 	minPartitionWindow = 4
+	// rateMemory spans several latencies. Waiting calls fill a window at once, so their results come in bursts, whose rate is not sustainable.
+	rateMemory = 700 * time.Millisecond
+	noLimit    = 1 << 29
 	// congestionHold is how long a resource counts as congested after its last excess delay.
 	congestionHold = 300 * time.Millisecond
 	// maxDecisionLag is how late a group may decide, for lack of a fast quorum or in a stall, without counting as
@@ -49,7 +52,7 @@ func newRefusal(code txn.ErrorCode, cause string, retryAfter time.Duration) *txn
 // that its group reports as overdue, so that a refusal hits only requests for the resource
 // that is the limit.
 type admission struct {
-	groups     []window
+	groups     []*window
 	partitions map[uint64]*window
 	// decisionLag is how much later than without faults the slowest group has recently decided.
 	decisionLag time.Duration
@@ -59,6 +62,9 @@ type admission struct {
 	hasBlocked bool
 	outage     outageState
 	frontiers  []frontierSample // By group.
+	// outageWindow has no limit. It queues the calls that exceed the budget of an outage.
+	outageWindow window
+	waiting      waitingCalls
 	// responses limits the calls with large responses, which thus cause no refusal of others.
 	responses       window
 	reservations    reservationQueue
@@ -74,35 +80,48 @@ type admission struct {
 type window struct {
 	limit, inFlight int
 	// completed holds the cost answered in the current and in the previous interval.
-	completed      [2]int
+	completed [2]int
+	// meanRate is the cost answered per second, over the last meanAge, which is at most rateMemory.
+	meanRate       float64
+	meanAge        time.Duration
 	previousDelay  time.Duration // Of a partition.
 	congestedUntil time.Duration
-	hasRefused     bool // In the current interval.
+	hasRefused     bool // Or queued a call, in the current interval.
+	refusal        *txn.Error
+	queue          admissionQueue
+	demand         demand // Of a group.
 }
 
 // shrinkLimit lowers the limit of a congested resource towards target. The completion rate is a poor
 // measure just after a stall, so it does that gradually.
 func (w *window) shrinkLimit(target int) { w.limit = max(target, min(w.limit, w.inFlight)*3/4) }
 
-func newAdmission(context *protocol.Context, tuning Tuning) admission {
+func newAdmission(context *protocol.Context) admission {
 	return admission{
-		groups:       slices.Repeat([]window{{limit: getBaseWindow(context, tuning)}}, context.Layout.GroupCount),
-		reservations: reservationQueue{reservedBytes: make([]int, context.Layout.GroupCount)},
-		congestion:   slices.Repeat([]*wire.Congestion{protocol.UnknownCongestion}, context.Layout.GroupCount),
-		frontiers:    make([]frontierSample, context.Layout.GroupCount),
+		outageWindow: window{limit: noLimit, refusal: errGroupOverloaded},
 		responses:    window{limit: baseResponseWindow}, adjustedAt: context.Now,
 	}
 }
 
-// getCoordinatorShare returns this node's part of an amount that suits one coordinator per region. Congestion
+// getCoordinatorShare returns one of shareCount parts of an amount that suits one coordinator per region. Congestion
 // shows only after a round trip, so the coordinators that are in use divide what a group can queue meanwhile.
-func getCoordinatorShare(context *protocol.Context, amount int) int {
-	return amount * topology.MaxRegionCount / max(context.View.CoordinatorCount, topology.MaxRegionCount)
+func getCoordinatorShare(amount, shareCount int) int {
+	return amount * topology.MaxRegionCount / max(shareCount, topology.MaxRegionCount)
 }
 
-// getBaseWindow returns the least window of a group that is not congested.
-func getBaseWindow(context *protocol.Context, tuning Tuning) int {
-	return max(getCoordinatorShare(context, tuning.BaseWindow), minGroupWindow)
+// getBaseWindow returns the least window of a group that is not congested: an equal share, or a fifth of what no coordinator
+// uses. A replica learns of the other regions' calls only after their transfer, so one coordinator must not take it all.
+// Load that the group sustains without congestion uses none, so clients can move it between coordinators without a wait.
+func (c *Coordinator) getBaseWindow(group int) int {
+	view, w, sustainedLoad := c.context.View, c.admission.groups[group], 0
+	if c.context.Now >= max(w.congestedUntil, w.queue.overloadedUntil) {
+		sustainedLoad = int(w.demand.sustainedGroupLoad)
+	}
+	unused := sustainedLoad / topology.MaxRegionCount // One region's part, if the current load is unknown.
+	if load, isKnown := c.getGroupLoad(group); isKnown {
+		unused = c.tuning.BaseWindow - max(int(load)-sustainedLoad, 0)/topology.MaxRegionCount
+	}
+	return max(getCoordinatorShare(c.tuning.BaseWindow, view.CoordinatorCount), unused, minGroupWindow)
 }
 
 // getCost returns 1 for a small request.
@@ -114,7 +133,7 @@ func getCost(plan *txn.Plan) int {
 // partition that has two of its keys.
 func (a *admission) visitWindows(plan *txn.Plan, visit func(w *window, isGroup bool)) {
 	for _, group := range plan.Groups {
-		visit(&a.groups[group], true)
+		visit(a.groups[group], true)
 	}
 	if len(a.partitions) == 0 {
 		return
@@ -147,26 +166,56 @@ func (a *admission) recordResponse(pending *call, size int) {
 	a.responseSizes.recordResponse(pending.shape, size)
 }
 
-// findRefusal returns the reason to refuse a call, or nil. A request for
-// a group that cannot execute it would hold partitions in the other groups meanwhile.
-func (c *Coordinator) findRefusal(pending *call, isHedge bool) (err *txn.Error) {
+// admissionKind selects the part of a window that a call may use.
+type admissionKind int
+
+const (
+	admissionNew     admissionKind = iota
+	admissionHedge                 // It replaces a call in another node's window.
+	admissionWaiting               // It has passed the queue of one window. Two busy ones seldom have room at the same moment.
+)
+
+// hasRoom reports whether w admits pending. An overloaded window keeps its last quarter for writes.
+func (w *window) hasRoom(pending *call, kind admissionKind, now time.Duration) bool {
+	switch {
+	case kind == admissionHedge: // In a burst all nodes acknowledge late, and the hedges would double the backlog.
+		return w.inFlight+w.queue.cost < 2*w.limit && now >= w.queue.overloadedUntil
+	case kind == admissionWaiting:
+		return w.inFlight <= w.limit+w.limit/8
+	case pending.plan.ReadOnly && now < w.queue.overloadedUntil:
+		return w.inFlight < w.limit*3/4
+	}
+	return w.inFlight < w.limit && len(w.queue.calls) == 0
+}
+
+// findRefusal returns the reason to refuse a call, or nil, and the window at which the call may wait instead, or nil.
+func (c *Coordinator) findRefusal(pending *call, kind admissionKind) (full *window, err *txn.Error) {
+	now := c.context.Now
 	c.admission.visitWindows(&pending.plan, func(w *window, isGroup bool) {
-		switch {
-		case isHedge && isGroup && c.context.Now < w.congestedUntil: // It would join its original in the same backlog.
-			err = errGroupOverloaded
-		case err != nil || w.inFlight < w.limit || isHedge && w.inFlight < 2*w.limit: // A hedge replaces a call in another node's window.
-		case isGroup:
-			w.hasRefused, err = true, errGroupOverloaded
-		default:
-			w.hasRefused, err = true, errPartitionOverloaded
+		if !w.hasRoom(pending, kind, now) {
+			w.hasRefused, full = true, w
+		} else if kind == admissionHedge && isGroup && now < w.congestedUntil { // It would join its original in the same backlog.
+			full = w
 		}
 	})
-	if w := &c.admission.responses; err == nil && pending.responseCost > 0 && w.inFlight >= w.limit {
-		err = errResponsesOverloaded
-	}
 	if c.exceedsOutageBudget(&pending.plan) {
-		err = errGroupOverloaded
+		full = &c.admission.outageWindow
 	}
+	if err := c.findUnavailability(pending); err != nil {
+		return nil, err
+	}
+	if full != nil {
+		return full, full.refusal
+	}
+	if w := &c.admission.responses; pending.responseCost > 0 && w.inFlight >= w.limit {
+		return nil, errResponsesOverloaded
+	}
+	return nil, nil
+}
+
+// findUnavailability returns the reason why a group cannot execute a call, or nil. The
+// request would hold partitions in the other groups meanwhile.
+func (c *Coordinator) findUnavailability(pending *call) (err *txn.Error) {
 	if c.needsUnknownList(&pending.plan) {
 		err = errListUnknown
 	}
@@ -194,6 +243,9 @@ func (c *Coordinator) recordAdmission(pending *call, err *txn.Error) {
 	switch {
 	case err == nil:
 		c.admission.addCall(pending)
+		for _, group := range pending.plan.Groups {
+			c.admission.groups[group].demand.load++
+		}
 		c.admission.responses.inFlight += pending.responseCost
 		// In an overload, a second region's copy of a read would displace that region's own reads.
 		pending.hasLargeResponse = pending.responseCost >= protocol.LargeResultBytes/costUnitBytes || pending.responseCost > 0 && c.context.Now < c.admission.overloadedUntil
@@ -233,12 +285,17 @@ func (c *Coordinator) getPartitionDelay(age time.Duration) time.Duration {
 func (c *Coordinator) updateDecisionLag() {
 	a := &c.admission
 	a.decisionLag -= a.decisionLag / 4
-	for group, status := range c.context.View.Groups {
+	for group, status := range c.context.View.ListActiveGroups() {
 		if !c.context.IsGroupBlocked(group) {
 			undecidedLag := c.context.ClusterTime - status.Undecided.GetEndTime() - c.context.View.GetDecisionDelay()
 			a.decisionLag = max(a.decisionLag, min(max(status.Lag-status.QueueDelay, undecidedLag), maxDecisionLag))
 		}
 	}
+}
+
+// getUsualLatency returns the latency of a call without queueing.
+func (c *Coordinator) getUsualLatency() time.Duration {
+	return c.context.View.Headroom + c.context.View.GetDecisionDelay() + c.admission.decisionLag
 }
 
 // getCongestedDelay returns the delay from which a group or partition counts as congested.
@@ -261,32 +318,42 @@ func (c *Coordinator) adjustWindows() {
 		return
 	}
 	a.adjustedAt = context.Now
-	if slices.Max(context.View.Health) <= wire.Slow {
+	if c.isEveryNodePresent() {
 		c.stamper.allPresentAt = context.Now
 	}
 	c.updateDecisionLag()
-	baseWindow, usualLatency := getBaseWindow(context, c.tuning), context.View.Headroom+context.View.GetDecisionDelay()+a.decisionLag
+	usualLatency := c.getUsualLatency()
 	takeSustainable := func(w *window, latency time.Duration) int {
 		completed := w.completed[0] + w.completed[1]
 		w.completed = [2]int{0, w.completed[0]}
 		return int(float64(completed) * float64(latency) / float64(elapsed+adjustInterval))
 	}
-	adjust := func(w *window, delay time.Duration, minLimit int) {
+	adjust := func(w *window, delay time.Duration, minLimit, baseWindow int) {
 		if delay > c.getCongestedDelay() {
 			w.congestedUntil = context.Now + congestionHold
 		}
-		// An overload also delays decisions, which must not widen its window.
-		if latency := usualLatency + c.tuning.QueueAllowance; context.Now < w.congestedUntil {
-			w.shrinkLimit(minLimit + takeSustainable(w, latency-a.decisionLag))
-		} else if sustainable := takeSustainable(w, latency); w.hasRefused { // The overload may persist, and would fill the whole base window at once.
-			w.limit = max(min(baseWindow, 4*w.limit), sustainable*3/2)
-		} else {
+		w.meanAge = min(w.meanAge+elapsed, max(rateMemory, elapsed))
+		w.meanRate += (float64(w.completed[0]) - w.meanRate*elapsed.Seconds()) / w.meanAge.Seconds()
+		latency := usualLatency + c.tuning.QueueAllowance
+		sustainable := max(takeSustainable(w, latency), int(w.meanRate*latency.Seconds()))
+		switch {
+		case context.Now < w.congestedUntil: // An overload also delays decisions, which must not widen its window.
+			w.shrinkLimit(minLimit + int(w.meanRate*(latency-a.decisionLag).Seconds()))
+		case context.Now < w.queue.overloadedUntil, w.hasRefused && (context.Now < a.overloadedUntil || delay > c.getCongestedDelay()/4):
+			// The resource is busy, and any increase is filled at once. The rate of one burst of results would triple the backlog.
+			w.limit = max(min(baseWindow, (w.limit+w.limit/8+1)*int(elapsed/adjustInterval)), min(w.limit, sustainable*3/2), minLimit+int(w.meanRate*latency.Seconds()))
+		case w.hasRefused: // An overload may have begun, and would fill the whole base window at once.
+			w.limit = max(min(baseWindow, 4*w.limit*int(elapsed/adjustInterval)), sustainable*3/2)
+		default:
 			w.limit = max(baseWindow, sustainable*3/2)
 		}
-		w.hasRefused = false
+		if w.hasRefused = false; context.Now < w.queue.overloadedUntil {
+			w.queue.overloadedUntil = max(w.queue.overloadedUntil, w.congestedUntil)
+		}
 	}
 	for group := range a.groups {
-		adjust(&a.groups[group], c.getGroupDelay(group), minGroupWindow)
+		c.updateDemand(group, elapsed)
+		adjust(a.groups[group], c.getGroupDelay(group), minGroupWindow, c.getBaseWindow(group))
 	}
 	// A read loads only some regions, so its group's delay may not show it. Its latency does. It gets
 	// twice the allowance, because the transfers take time of their own.
@@ -299,7 +366,8 @@ func (c *Coordinator) adjustWindows() {
 	a.responseLatency /= 2
 	partitions, hasNewWindow := map[uint64]*window(nil), false
 	a.congestion, a.hasBlocked = context.View.Congestion, false
-	for _, congestion := range a.congestion {
+	for group, congestion := range a.congestion {
+		baseWindow := c.getBaseWindow(group)
 		for i := 0; congestion != nil && i < len(congestion.Partitions); i++ {
 			entry := congestion.Partitions[i]
 			if entry.Partition == wire.WholeGroup {
@@ -311,14 +379,19 @@ func (c *Coordinator) adjustWindows() {
 			}
 			w, delay := a.partitions[entry.Partition], c.getPartitionDelay(entry.Delay)
 			if w == nil {
-				w, hasNewWindow = &window{limit: baseWindow}, true
+				w, hasNewWindow = &window{limit: baseWindow, refusal: errPartitionOverloaded}, true
 			} else { // One late report delays a whole queue, but only for a moment.
-				adjust(w, min(delay, w.previousDelay), minPartitionWindow)
+				adjust(w, min(delay, w.previousDelay), minPartitionWindow, baseWindow)
 			}
 			if w.previousDelay = delay; partitions == nil {
 				partitions = map[uint64]*window{}
 			}
 			partitions[entry.Partition] = w
+		}
+	}
+	for partition, w := range a.partitions {
+		if partitions[partition] == nil { // Its waiting calls are admitted.
+			w.limit = noLimit
 		}
 	}
 	if a.partitions = partitions; hasNewWindow {
@@ -342,7 +415,7 @@ func (c *Coordinator) countCallsInFlight() {
 
 func (c *Coordinator) listCallsInFlight() iter.Seq[*call] {
 	return func(yield func(*call) bool) {
-		queued := slices.Concat(c.stamper.fresh, c.stamper.repeated)
+		queued := slices.Concat(c.stamper.fresh, c.stamper.repeated, c.standby.waiting)
 		for _, flow := range c.bulkFlows {
 			queued = append(queued, flow.queue...)
 		}
@@ -361,18 +434,34 @@ func (c *Coordinator) listCallsInFlight() iter.Seq[*call] {
 	}
 }
 
+// findStampRefusal returns the reason why canStamp is false, or nil.
+func (c *Coordinator) findStampRefusal() *txn.Error {
+	switch {
+	case c.canStamp():
+		return nil
+	case !c.context.View.Synchronized:
+		return errStarting
+	case c.context.View.Connected:
+		return errInactive
+	}
+	return errDisconnected
+}
+
 // checkRequest returns the reason to refuse a call that needs no plan.
 func (c *Coordinator) checkRequest(request *txn.Request) *txn.Error {
-	if !c.IsAdmitting() {
-		switch c.context.Counters[protocol.CallsRefusedUnavailable]++; {
-		case c.draining:
-			return errDraining
-		case !c.context.View.Synchronized:
-			return errStarting
-		case c.context.View.Connected:
-			return errInactive
-		}
-		return errDisconnected
+	refusal := c.findStampRefusal()
+	if request.Snapshot != nil && c.context.View.Synchronized { // It needs no other region.
+		refusal = nil
+	}
+	if c.draining && (refusal != nil || !request.IsSystemOnly()) { // A draining node still changes its lease.
+		refusal = errDraining
+	}
+	if refusal != nil {
+		c.context.Counters[protocol.CallsRefusedUnavailable]++
+		return refusal
+	}
+	if err := request.ValidateGroups(c.context.Layout); err != nil {
+		return err
 	}
 	// An expiry is final, so this node's clock alone must not cause it. Execution checks again.
 	age := min(c.context.ClusterTime, c.context.View.ConfirmedTime) - request.ID.GetCreationTime()

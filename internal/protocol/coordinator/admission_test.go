@@ -7,27 +7,38 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// isAdmitted submits an Add to each of keys, and reports whether it was not refused.
+func (h *harness) getAdmittedCount() int { return int(h.context.Counters[protocol.CallsAdmitted]) }
+
+// isRequestAdmitted submits request, and reports whether it was neither queued nor refused.
+func (h *harness) isRequestAdmitted(request *txn.Request) bool {
+	admittedCount := h.getAdmittedCount()
+	h.submitCall(txn.Call{Request: request})
+	return h.getAdmittedCount() > admittedCount
+}
+
+// isAdmitted is isRequestAdmitted for an Add to each of keys.
 func (h *harness) isAdmitted(keys ...string) bool {
-	request, callCount := h.newRequest(txn.Add), h.GetCallCount()
+	request := h.newRequest(txn.Add)
 	request.Operations = nil
 	for _, key := range keys {
 		request.Operations = append(request.Operations, txn.Operation{Kind: txn.Add, Key: key})
 	}
-	h.submitCall(txn.Call{Request: request})
-	return h.GetCallCount() > callCount
+	return h.isRequestAdmitted(request)
 }
 
-// fillWindow submits calls until one is refused, and returns the admitted attempts.
+// fillWindow submits calls until one is refused, and returns the admitted attempts. The queue has no memory meanwhile.
 func (h *harness) fillWindow() (attempts []*attempt) {
-	for h.isAdmitted(homeKey, otherKey) {
+	queueBytes := h.context.QueueBytes
+	for h.context.QueueBytes = 0; h.isAdmitted(homeKey, otherKey); {
 		require.Less(h.t, h.GetCallCount(), 1<<20, "admission is unbounded")
 	}
+	h.context.QueueBytes = queueBytes
 	require.Positive(h.t, h.requireError(txn.CodeOverloaded).Err.RetryAfter)
 	h.runUntil("the attempts", func() bool { return len(h.attempts) == h.GetCallCount() })
 	attempts, h.attempts, h.sent = h.attempts, nil, nil
@@ -62,19 +73,35 @@ func TestBurstOnAnIdleClusterIsNotRefused(t *testing.T) {
 	require.Len(t, h.replies, burstCount)
 }
 
-func TestAdmissionWindowShrinksUnderCongestionAndRecovers(t *testing.T) {
-	h := newHarness(t)
+// shrinkWindow congests otherGroup for a while, and returns the size of the window before and after that.
+func (h *harness) shrinkWindow() (initialSize, size int) {
 	h.runTick()
-	initialSize, size := h.measureWindow(2*time.Second), 0
+	initialSize = h.measureWindow(2 * time.Second)
 	h.context.View.Groups[otherGroup].Lag = time.Second
 	for range 8 {
 		size = h.measureWindow(2 * time.Second)
 	}
-	require.Less(t, size, initialSize/4)
+	require.Less(h.t, size, initialSize/4)
 	h.context.View.Groups[otherGroup].Lag = 0
+	return initialSize, size
+}
+
+func TestAdmissionWindowShrinksUnderCongestionAndRecovers(t *testing.T) {
+	h := newHarness(t)
+	initialSize, _ := h.shrinkWindow()
+	h.runFor(5 * 2 * headroom)
+	h.flushOutput()
+	require.Equal(t, initialSize, h.measureWindow(0))
+}
+
+func TestWindowGrowsWithoutABurstWhileRefusalsContinue(t *testing.T) {
+	h := newHarness(t)
+	initialSize, size := h.shrinkWindow()
 	for round := 0; size < initialSize; round++ {
-		require.Less(t, round, 5, "the window stays at %d calls", size)
+		require.Less(t, round, 9, "the window stays at %d calls", size)
+		previousSize := size
 		size = h.measureWindow(2 * headroom)
+		require.Less(t, size, 3*previousSize)
 	}
 }
 

@@ -38,11 +38,14 @@ type reservationQueue struct {
 // getReadAllowance returns the allowance of an attempt that is stamped with stampedCount-1 others.
 // Those get a quarter of the shared bytes, because a replica holds a slot in memory as a whole.
 func (c *Coordinator) getReadAllowance(pending *call, stampedCount int) int {
-	inFlightCost := 1
-	for _, group := range pending.plan.Groups {
-		inFlightCost = max(inFlightCost, c.admission.groups[group].inFlight)
+	if pending.plan.Transfer != nil { // The mover bounds what its transfers read.
+		return 0
 	}
-	sharedBytes := getCoordinatorShare(c.context, c.context.GetQueueBytes(protocol.BacklogShare))
+	inFlightCost, shareCount := 1, 1
+	for _, group := range pending.plan.Groups {
+		inFlightCost, shareCount = max(inFlightCost, c.admission.groups[group].inFlight), max(shareCount, c.getShareCount(group))
+	}
+	sharedBytes := getCoordinatorShare(c.context.GetQueueBytes(protocol.BacklogShare), shareCount)
 	share := max(min(sharedBytes*pending.cost/inFlightCost, sharedBytes/4/stampedCount), getCost(&pending.plan)*costUnitBytes, minReadAllowance)
 	expectedBytes := pending.reservedBytes
 	if pending.plan.ReadOnly { // It stores nothing, so the window of responses suffices.
@@ -99,7 +102,7 @@ func (c *Coordinator) grantReservations() {
 
 // isFullyReserved reports whether this node has used its part of the bytes that group can hold.
 func (c *Coordinator) isFullyReserved(group int) bool {
-	return c.admission.reservations.reservedBytes[group] >= c.context.GetQueueBytes(protocol.LargeReadShare)/max(c.context.View.CoordinatorCount, 1)
+	return c.admission.reservations.reservedBytes[group] >= c.context.GetQueueBytes(protocol.LargeReadShare)/c.getShareCount(group)
 }
 
 // readmitCall reports whether pending leaves the queue. Until its deadline it outlasts an overload,
@@ -115,7 +118,7 @@ func (c *Coordinator) readmitCall(pending *call) bool {
 		if wouldBeDropped || slices.ContainsFunc(pending.plan.Groups, c.isFullyReserved) {
 			return false
 		}
-		if err = c.findRefusal(pending, false); err != nil && err.Code == txn.CodeOverloaded {
+		if _, err = c.findRefusal(pending, admissionNew); err != nil && err.Code == txn.CodeOverloaded {
 			return false
 		}
 	}

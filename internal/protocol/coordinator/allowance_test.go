@@ -166,8 +166,8 @@ func TestGetsOfARequestsOwnPutCountTowardItsCost(t *testing.T) {
 		request.Operations = append(request.Operations, slices.Repeat([]txn.Operation{{Kind: txn.Get, Key: homeKey}}, getCount)...)
 		h.submitCall(txn.Call{Request: request})
 	}
-	require.Positive(t, h.GetCallCount())
-	require.Less(t, h.GetCallCount()*getCount*valueBytes, 44<<20)
+	require.Positive(t, h.getAdmittedCount())
+	require.Less(t, h.getAdmittedCount()*getCount*valueBytes, 44<<20)
 }
 
 func TestLargeWritesThatWaitInABulkFlowStayInTheWindow(t *testing.T) {

@@ -1,9 +1,8 @@
-// Package coordinator is the role that admits calls, stamps their attempts with a future
-// slot and turns the replicas' results into replies.
 package coordinator
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -33,12 +32,17 @@ type Tuning struct {
 	// BaseWindow is the cost of the calls that may be in flight per group without evidence
 	// that the group can serve them.
 	BaseWindow int
+	// MaxAdmissionWait bounds the time for which a call waits at a full window.
+	MaxAdmissionWait time.Duration
+	// LogsStrictReads sends every strict read through the log, as only the contended ones are otherwise. That costs several
+	// times the CPU (journal/reads-without-the-log.md), so it only serves to test that path.
+	LogsStrictReads bool
 }
 
 // DefaultTuning is the Tuning of a server.
 var DefaultTuning = Tuning{
 	StampPeriod: 2, RestampMargin: 16 * time.Millisecond, LatenessHalfLife: time.Second,
-	QueueAllowance: 170 * time.Millisecond, BaseWindow: 6144,
+	QueueAllowance: 170 * time.Millisecond, BaseWindow: 6144, MaxAdmissionWait: 750 * time.Millisecond,
 }
 
 const (
@@ -62,10 +66,12 @@ type call struct {
 // callState is the part of a call that is zeroed for reuse.
 type callState struct {
 	token                 any
+	placement             *topology.Placement // That of plan, or nil.
 	shape                 outputShape
 	cost, responseCost    int
 	hasLargeResponse      bool
 	submittedAt, deadline time.Duration
+	waitUntil             time.Duration // In an admissionQueue or in standby.waiting.
 	attemptCount          int
 	overAllowanceCount    int // Of the attempts that exceeded their read allowance.
 	sentBytes             int // Of the programs of its last attempt.
@@ -76,9 +82,9 @@ type callState struct {
 	// lead is how far a participant's closed slots were found to be ahead of this node's clock.
 	lead                time.Duration
 	hedge, queued, done bool
+	awaitsCopy          bool // Until it is admitted; see awaitCopy.
 	isBulk              bool
 	hasResultMemory     bool
-	hasRetainedAttempt  bool // See retainExcludedRead.
 }
 
 // countRegularAttempts omits the attempts that exceeded their read allowance. Those were neither late
@@ -110,12 +116,15 @@ type Coordinator struct {
 	planner   txn.Planner
 	decoder   txn.ResultDecoder
 
-	batches   []*batch // By ascending ID, including some that are finished.
-	stamper   stamper
-	bulkFlows []*bulkFlow
-	recovery  recovery
-	admission admission
-	standby   standby
+	batches    []*batch // By ascending ID, including some that are finished.
+	stamper    stamper
+	bulkFlows  []*bulkFlow
+	recovery   recovery
+	admission  admission
+	standby    standby
+	reads      readComparison
+	shards     shardSchedule
+	localReads localReads
 
 	answers, emitted protocol.Answers
 }
@@ -124,24 +133,31 @@ type Coordinator struct {
 func New(context *protocol.Context, tuning Tuning, random *rand.Rand) *Coordinator {
 	// A random start keeps the IDs of successive processes apart.
 	sequence := (1 + random.Uint64N(1<<(wire.SequenceBits-1)/wire.MaxBatchLength)) * wire.MaxBatchLength
-	return &Coordinator{
+	c := &Coordinator{
 		context: context, tuning: tuning,
-		stamper:   stamper{allPresentAt: context.Now, nextID: wire.NewAttemptID(context.Self, sequence), shares: make([]share, context.Layout.GroupCount)},
-		admission: newAdmission(context, tuning),
-		standby:   standby{hedges: map[requestKey]*call{}},
+		stamper:    stamper{allPresentAt: context.Now, nextID: wire.NewAttemptID(context.Self, sequence)},
+		admission:  newAdmission(context),
+		localReads: localReads{byID: map[uint64]*localRead{}, nextID: sequence, strict: strictReads{groups: map[int]*groupBounds{}}},
+		standby:    standby{hedges: map[requestKey]*call{}},
 	}
+	c.HandleLayout()
+	return c
 }
 
 // IsAdmitting reports whether the coordinator stamps new calls.
-func (c *Coordinator) IsAdmitting() bool {
-	return !c.draining && c.context.View.Synchronized && c.context.View.Connected && (c.context.View.Stage == wire.Active || c.hasBeenActive)
+func (c *Coordinator) IsAdmitting() bool { return !c.draining && c.canStamp() }
+
+func (c *Coordinator) canStamp() bool {
+	return c.context.View.Synchronized && c.context.View.Connected && (c.context.View.Stage == wire.Active || c.hasBeenActive)
 }
 
 // IsDraining reports whether the coordinator was told to refuse new calls.
 func (c *Coordinator) IsDraining() bool { return c.draining }
 
 // GetCallCount returns the number of unanswered calls.
-func (c *Coordinator) GetCallCount() int { return c.callCount }
+func (c *Coordinator) GetCallCount() int {
+	return c.callCount + c.admission.waiting.count + len(c.localReads.byID)
+}
 
 // HandleInput accepts calls, or a message from a replica.
 func (c *Coordinator) HandleInput(input *protocol.Envelope) {
@@ -159,6 +175,10 @@ func (c *Coordinator) HandleInput(input *protocol.Envelope) {
 		c.handleResults(input.Peer, body)
 	case *wire.LateNotice:
 		c.handleLateNotice(input.Peer, body)
+	case *wire.ReadBound:
+		c.handleReadBound(input.Peer, body)
+	case *wire.ReadAnswers:
+		c.handleReadAnswers(input.Peer, body)
 	case *wire.BulkAck:
 		c.handleBulkAck(input.Peer, body)
 	}
@@ -169,10 +189,14 @@ func (c *Coordinator) Flush() {
 	c.hasBeenActive = c.hasBeenActive || c.IsAdmitting()
 	c.adjustWindows()
 	c.pollBatches()
+	c.flushLocalReads()
 	c.grantReservations()
+	c.admitWaitingCalls()
+	c.pollWaitingHedges()
 	c.stampCalls()
 	c.pollBulkFlows()
 	c.standby.expireCopies(c.context.Now)
+	c.flushReads()
 	if len(c.answers.Replies)+len(c.answers.Stamps) > 0 {
 		clear(c.emitted.Replies)
 		clear(c.emitted.Stamps)
@@ -188,7 +212,8 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	}
 	now, pending := c.context.Now, c.freeCalls.Get()
 	c.planner.BuildPlan(&pending.plan, submitted.Request, c.context.Layout)
-	pending.plan.MissingOperand = submitted.MissingOperand
+	pending.plan.ReadOnly = pending.plan.ReadOnly && submitted.Token != recheckToken{}
+	pending.plan.MissingOperand, pending.plan.RestoreEpoch = submitted.MissingOperand, submitted.RestoreEpoch
 	pending.plan.IsLookup = !pending.plan.ReadOnly && c.validateNewWrite(&pending.plan) != nil
 	shape := getOutputShape(&pending.plan)
 	pending.callState = callState{
@@ -196,22 +221,20 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 		token: submitted.Token, hedge: submitted.Hedge && !pending.plan.ReadOnly, cost: getCost(&pending.plan), hasResultMemory: submitted.HasResultMemory,
 		submittedAt: now, admittedAt: now, deadline: now + min(cmp.Or(submitted.Timeout, defaultTimeout), maxTimeout),
 	}
-	if submitted.IsBulk && !pending.plan.ReadOnly && len(pending.plan.Groups) == 1 {
+	if submitted.IsBulk && !pending.plan.ReadOnly && (len(pending.plan.Groups) == 1 || pending.plan.IsImportBatch()) {
 		pending.isBulk, pending.cost = true, 0 // Its flow limits it, so it takes no share of the other calls' windows.
 	}
 	if pending.hasResultMemory && !pending.plan.ReadOnly {
 		c.admission.reservations.resultShortageUntil = now + resultShortageHold
 	}
-	err := c.findRefusal(pending, submitted.Hedge)
-	if c.recordAdmission(pending, err); err != nil {
-		c.answers.Replies = append(c.answers.Replies, txn.Reply{Token: submitted.Token, Err: err})
-		c.releaseCall(pending)
+	if c.admitLocalRead(pending) {
 		return
 	}
-	c.context.Counters[protocol.CallsAdmitted]++
-	c.callCount++
-	if c.enqueueCall(pending); pending.hedge {
-		c.addHedge(pending)
+	if c.placeNewCall(pending); pending.hedge && submitted.IsOriginalStamped {
+		pending.awaitsCopy, pending.cost = true, 0
+		c.completeAdmission(pending, nil)
+	} else {
+		c.admitCall(pending, submitted.Hedge)
 	}
 }
 
@@ -236,10 +259,11 @@ func (c *Coordinator) findBatch(ref wire.Ref) *batch {
 
 // handleResults accepts a replica's results. All copies of a result are equal.
 func (c *Coordinator) handleResults(from topology.NodeID, results *wire.Results) {
-	if results.Coordinator != c.context.Group {
+	if c.isCopy(results) {
 		c.handleCopies(results)
 		return
 	}
+	c.compareReads(results)
 	remote := c.context.Layout.GetRegion(from) != c.context.Region
 	var result wire.Result
 	calls := make([]*call, 0, maxPrefetchedCallCount)
@@ -280,8 +304,8 @@ func (c *Coordinator) listOpenAttempts(results *wire.Results, result *wire.Resul
 func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote bool) {
 	pending := answered.getCall()
 	switch result.Verdict {
-	case txn.VerdictExcluded:
-		if c.retainExcludedRead(answered, result) {
+	case txn.VerdictExcluded, txn.VerdictWrongOwner:
+		if result.Verdict == txn.VerdictWrongOwner && c.handleWrongOwner(pending, result.Ref) {
 			return
 		}
 		answered.removeCall()
@@ -307,6 +331,8 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 			}
 			c.enqueueCall(pending)
 		}
+	case txn.VerdictFrozen, txn.VerdictFenced:
+		c.handleRefusal(answered, result.Verdict)
 	case txn.VerdictIDReused:
 		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(&pending.plan)})
 	case txn.VerdictExpired:
@@ -318,6 +344,10 @@ func (c *Coordinator) handleResult(answered attempt, result *wire.Result, remote
 
 func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom time.Duration, remote bool) {
 	decoded, err := c.decoder.DecodeResult(&pending.plan, result.Data)
+	if errors.Is(err, txn.ErrLaterFormat) {
+		c.failCall(pending, err.Error())
+		return
+	}
 	if err != nil && result.Verdict == txn.VerdictDuplicate { // The legacy digests of two requests collide.
 		c.finishCall(pending, txn.Reply{Err: c.newMismatchError(&pending.plan)})
 		return
@@ -325,10 +355,18 @@ func (c *Coordinator) answerCall(pending *call, result *wire.Result, headroom ti
 	if err != nil {
 		panic(fmt.Sprintf("result of attempt %v does not match request %v: %v", result.Ref, pending.plan.ID, err))
 	}
+	if pending.plan.ReadOnly {
+		decoded.Position = result.GetPosition()
+	}
+	if err := findPositionRefusal(&pending.plan, decoded); err != nil {
+		c.finishCall(pending, txn.Reply{Err: err})
+		return
+	}
 	trace := result.Trace
 	trace.Headroom, trace.Remote, trace.AttemptCount = headroom, remote, pending.attemptCount
 	trace.SlotEndTime = result.Slot.GetEndTime()
 	c.context.Counters[protocol.CallsAnswered]++
+	c.reads.addRead(&pending.plan, result.Ref, result.Data)
 	c.admission.recordResponse(pending, len(result.Data))
 	c.finishCall(pending, txn.Reply{Result: decoded, Trace: trace})
 }

@@ -47,12 +47,20 @@ type harness struct {
 	replies      []txn.Reply
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t *testing.T) *harness { return newTunedHarness(t, coordinator.DefaultTuning) }
+
+// newTunedHarness returns a coordinator that logs its reads.
+func newTunedHarness(t *testing.T, tuning coordinator.Tuning) *harness {
+	tuning.LogsStrictReads = true
+	return newExactHarness(t, tuning)
+}
+
+func newExactHarness(t *testing.T, tuning coordinator.Tuning) *harness {
 	h := &harness{t: t, context: protocoltest.NewContext(layout, 0), plans: map[txn.RequestID]*txn.Plan{}}
 	view := h.context.View
 	view.Headroom, view.MaxMargin, view.NearestRegions = headroom, maxMargin, []int{2, 3, 4, 1}
 	view.RoundTrips = [5]time.Duration{0, 190 * time.Millisecond, 70 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond}
-	h.Coordinator = coordinator.New(h.context, coordinator.DefaultTuning, rand.New(rand.NewPCG(1, 1)))
+	h.Coordinator = coordinator.New(h.context, tuning, rand.New(rand.NewPCG(1, 1)))
 	return h
 }
 
@@ -101,7 +109,8 @@ func (h *harness) flushOutput() {
 		h.sent = append(h.sent, envelope)
 		if batch, ok := envelope.Body.(*wire.Batch); ok {
 			require.Equal(h.t, protocol.RouteBroadcast, envelope.Route)
-			require.NoError(h.t, batch.Validate(layout, layout.GetGroup(envelope.Peer), new(txn.Program), nil))
+			_, err := batch.Validate(layout, layout.GetGroup(envelope.Peer), new(txn.Program), nil)
+			require.NoError(h.t, err)
 			for id, program := range batch.ListAttempts() {
 				if decodeProgram(h.t, program).Participant == 0 {
 					h.attempts = append(h.attempts, &attempt{wire.Ref{Slot: batch.Slot, ID: id}, batch, program})
@@ -112,7 +121,7 @@ func (h *harness) flushOutput() {
 }
 
 func decodeProgram(t *testing.T, data []byte) (program txn.Program) {
-	require.NoError(t, program.Decode(data, layout.GroupCount))
+	require.NoError(t, program.Decode(data))
 	return program
 }
 
@@ -160,7 +169,7 @@ func newResult(ref wire.Ref, plan *txn.Plan) *wire.Result {
 		reports = append(reports, evaluation.BuildReport(protocoltest.NewProgram(layout, plan, participant), &txn.ReportInput{WriteVersion: 9, Keys: keys}))
 	}
 	verdict := evaluation.Run(protocoltest.NewProgram(layout, plan, 0), reports, keys)
-	return &wire.Result{Ref: ref, Verdict: verdict, RequestID: plan.ID, Digest: plan.Digest, Data: txn.GetResult(evaluation.EncodeStoredResult())}
+	return &wire.Result{Ref: ref, Verdict: verdict, RequestID: plan.ID, Digest: plan.Digest, Data: txn.GetResult(evaluation.EncodeStoredResult(ref.GetPosition()))}
 }
 
 // receiveResult passes a result from the home group's replica in region.
@@ -329,6 +338,17 @@ func TestStandbyAnswersOnlyAHedgeOfTheSameRequest(t *testing.T) {
 			require.True(t, len(h.attempts) > 0 || test.isAnswered && resultIsFirst, "%s: the primary may never have stamped the request", name)
 		}
 	}
+}
+
+func TestHedgeIsAnsweredFromTheCopyOfAnotherRegionsCoordinator(t *testing.T) {
+	h := newHarness(t)
+	call := txn.Call{Request: h.newRequest(txn.Add), Hedge: true}
+	ref := wire.Ref{Slot: 1, ID: wire.NewAttemptID(layout.GetNode(1, h.context.Group), wire.MaxBatchLength)}
+	h.receiveResult(0, newResult(ref, protocoltest.NewPlan(layout, call.Request)))
+	h.submitCall(call)
+	h.runFor(30 * time.Millisecond)
+	require.Len(t, h.replies, 1)
+	require.Empty(t, h.attempts)
 }
 
 func TestHedgedReadIsAnsweredOnlyByItsOwnAttempt(t *testing.T) {

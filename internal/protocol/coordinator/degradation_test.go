@@ -26,13 +26,55 @@ func (h *harness) countAdmitted(key string) (count int) {
 	return count
 }
 
-func TestBurstWindowIsDividedAmongTheCoordinators(t *testing.T) {
+// absorbedWindow is the part of half the base window that counts as sustained after 100 ms: 3,072 × (1 - exp(-0.1/1.5)).
+const absorbedWindow = 198
+
+func TestBurstWindowIsAnEqualShareOrAFifthOfWhatIsUnused(t *testing.T) {
+	const manyCoordinators = 8 * topology.MaxRegionCount
 	baseWindow := coordinator.DefaultTuning.BaseWindow
-	for coordinatorCount, expected := range map[int]int{1: baseWindow, 8 * topology.MaxRegionCount: baseWindow / 8} {
+	groupWindow := baseWindow * topology.MaxRegionCount
+	for _, test := range []struct {
+		coordinatorCount, load, expected int
+		health                           wire.Health // Of the replica that announces load.
+	}{
+		{1, 0, baseWindow, wire.Healthy},
+		{1, groupWindow, baseWindow, wire.Healthy},
+		{manyCoordinators, 0, baseWindow, wire.Healthy},
+		{manyCoordinators, groupWindow / 2, baseWindow/2 + absorbedWindow, wire.Healthy},
+		{manyCoordinators, groupWindow, baseWindow / 8, wire.Healthy},
+		{manyCoordinators, 2 * groupWindow, baseWindow / 8, wire.Healthy},
+		{manyCoordinators, 0, baseWindow / 8, wire.Slow},
+	} {
 		h := newHarness(t)
-		h.context.View.CoordinatorCount = coordinatorCount
+		view := h.context.View
+		view.CoordinatorCount, view.Health[h.context.GetLocalReplica(otherGroup)] = test.coordinatorCount, test.health
 		h.runFor(time.Second)
-		require.Len(t, h.fillWindow(), expected, "CoordinatorCount=%d", coordinatorCount)
+		h.flushOutput()
+		view.Groups[otherGroup].Load = int64(test.load)
+		h.runFor(100 * time.Millisecond)
+		require.Len(t, h.fillWindow(), test.expected, "%+v", test)
+	}
+}
+
+func TestSustainedLoadUsesNoneOfTheBurstWindow(t *testing.T) {
+	baseWindow := coordinator.DefaultTuning.BaseWindow
+	groupWindow := baseWindow * topology.MaxRegionCount
+	for _, test := range []struct {
+		sustainedLoad, load, expected int
+		health                        wire.Health // Of the replica that announces load.
+	}{
+		{groupWindow, groupWindow, baseWindow, wire.Healthy},
+		{groupWindow, 3 * groupWindow / 2, baseWindow/2 + absorbedWindow, wire.Healthy},
+		{groupWindow / 2, 0, baseWindow / 2, wire.Silent},
+	} {
+		h := newHarness(t)
+		view := h.context.View
+		view.CoordinatorCount, view.Groups[otherGroup].Load = 8*topology.MaxRegionCount, int64(test.sustainedLoad)
+		h.runFor(15 * time.Second)
+		h.flushOutput()
+		view.Groups[otherGroup].Load, view.Health[h.context.GetLocalReplica(otherGroup)] = int64(test.load), test.health
+		h.runFor(100 * time.Millisecond)
+		require.InDelta(t, test.expected, len(h.fillWindow()), 2, "%+v", test)
 	}
 }
 
@@ -120,50 +162,4 @@ func TestBlockedPartitionWithHashZeroIsRefused(t *testing.T) {
 	require.False(t, h.isAdmitted(protocoltest.ZeroHashKey))
 	h.requireError(txn.CodeUnavailable)
 	require.True(t, h.isAdmitted(protocoltest.FindGroupKey(layout, 0)))
-}
-
-// The partition has a window, which otherwise suppresses pulls and further attempts.
-func TestReadIsStampedOnceMoreIfAGroupLoadsItOnlyInSlowReplicas(t *testing.T) {
-	for _, test := range []struct {
-		kind                 txn.OperationKind
-		slowRegions          []int
-		expectedAttemptCount int
-	}{{txn.Get, []int{0, 2}, 2}, {txn.Get, []int{0, 1, 2, 3, 4}, 2}, {txn.Get, []int{0}, 1}, {txn.Add, []int{0, 2}, 1}} {
-		h := newHarness(t)
-		h.reportCongestion(otherKey, 200*time.Millisecond)
-		h.submitCall(txn.Call{Request: h.newRequest(test.kind)})
-		require.EqualValues(t, 0b101, h.takeAttempt().batch.ResultRegions)
-		for _, region := range test.slowRegions {
-			h.context.View.Health[layout.GetNode(region, otherGroup)] = wire.Slow
-		}
-		h.runFor(2 * time.Second)
-		require.Len(t, h.stamps, test.expectedAttemptCount, "%+v", test)
-	}
-}
-
-// excludeFirstRead submits a read, which a region that skips it excludes in answer to two pulls.
-func (h *harness) excludeFirstRead() (first, second *attempt) {
-	h.submitCall(txn.Call{Request: h.newRequest(txn.Get)})
-	first = h.takeAttempt()
-	h.receiveResult(3, &wire.Result{Ref: first.Ref, Verdict: txn.VerdictExcluded})
-	second = h.takeAttempt()
-	h.receiveResult(3, &wire.Result{Ref: first.Ref, Verdict: txn.VerdictExcluded})
-	return first, second
-}
-
-func TestReadThatOneRegionExcludesTakesTheResultOfAnother(t *testing.T) {
-	h := newHarness(t)
-	first, _ := h.excludeFirstRead()
-	h.sendResult(first)
-	h.runTick()
-	require.Len(t, h.replies, 1)
-	require.Nil(t, h.replies[0].Err)
-}
-
-func TestRetainedAttemptDelaysNoThirdOne(t *testing.T) {
-	h := newHarness(t)
-	_, second := h.excludeFirstRead()
-	h.receiveResult(0, &wire.Result{Ref: second.Ref, Verdict: txn.VerdictExcluded})
-	h.runTick()
-	require.Len(t, h.stamps, 3)
 }

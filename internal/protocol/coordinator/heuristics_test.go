@@ -89,11 +89,13 @@ func TestLargeReadAsksOneRegionAndIsPulledOnlyAtFirst(t *testing.T) {
 	}
 }
 
-func TestResultsComeFromTwoHealthyRegions(t *testing.T) {
-	h := newHarness(t)
-	h.context.View.Health[layout.GetNode(0, homeGroup)], h.context.View.Health[layout.GetNode(3, otherGroup)] = wire.Slow, wire.Slow
-	require.True(t, h.isAdmitted(homeKey))
-	require.EqualValues(t, 0b11101, h.takeAttempt().batch.ResultRegions)
+func TestResultsComeFromTwoHealthyReplicasOfEveryGroup(t *testing.T) {
+	for slowGroup, expected := range map[int]uint8{homeGroup: 0b11101, otherGroup: 0b01101} {
+		h := newHarness(t)
+		h.context.View.Health[layout.GetNode(0, homeGroup)], h.context.View.Health[layout.GetNode(3, slowGroup)] = wire.Slow, wire.Slow
+		require.True(t, h.isAdmitted(homeKey))
+		require.Equal(t, expected, h.takeAttempt().batch.ResultRegions)
+	}
 }
 
 func TestStampsGetAMarginWhileANodeIsAbsent(t *testing.T) {
@@ -135,7 +137,8 @@ func TestWindowReopensLateAndGraduallyWhileCallsAreRefused(t *testing.T) {
 	h.congestGroup(250 * time.Millisecond)
 	h.runFor(100 * time.Millisecond)
 	require.Less(t, h.countAdmitted(otherKey), congestedWindowLimit)
-	h.runUntil("a larger window", func() bool { return h.isAdmitted(otherKey) })
+	admittedCount := h.getAdmittedCount()
+	h.runUntil("a larger window", func() bool { return h.getAdmittedCount() > admittedCount })
 	for h.isAdmitted(otherKey) {
 		require.Less(t, h.GetCallCount(), 4*congestedWindowLimit)
 	}

@@ -43,7 +43,7 @@ type frontierSample struct {
 func (c *Coordinator) updateOutage() {
 	a, o, context := &c.admission, &c.admission.outage, c.context
 	*o = outageState{}
-	for group, status := range context.View.Groups {
+	for group, status := range context.View.ListActiveGroups() {
 		if context.ClusterTime-status.Frontier.GetEndTime() > context.View.GetDecisionDelay()+maxDecisionLag {
 			o.stalledGroups = append(o.stalledGroups, group)
 		}
@@ -122,9 +122,9 @@ func (c *Coordinator) exceedsOutageBudget(plan *txn.Plan) bool {
 	if o.stalledGroups == nil {
 		return false
 	}
-	budget := c.context.GetQueueBytes(protocol.BacklogShare) / max(c.context.View.CoordinatorCount, 1)
+	budget := c.context.GetQueueBytes(protocol.BacklogShare)
 	if slices.ContainsFunc(plan.Groups, func(group int) bool { return slices.Contains(o.stalledGroups, group) }) {
 		budget /= 4
 	}
-	return slices.ContainsFunc(plan.Groups, func(group int) bool { return o.overdueBytes[group] > budget })
+	return slices.ContainsFunc(plan.Groups, func(group int) bool { return o.overdueBytes[group] > budget/c.getShareCount(group) })
 }

@@ -65,7 +65,9 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 			if pending.countRegularAttempts() > 1 {
 				pending.lead = min(max(pending.lead, b.headroom-context.View.Headroom+notice.Lateness-(context.Now-b.stampedAt)), maxLead)
 			}
-			c.restampCall(pending, b)
+			if pending.mayFollow(b) { // The dropped attempt cannot succeed, so this is no duplicate and needs no budget.
+				c.enqueueCall(pending)
+			}
 		}
 		return
 	}
@@ -81,7 +83,7 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 	notices.regions |= 1 << region
 	notices.lead = min(notices.lead, max(notice.Closed.GetEndTime()+context.View.RoundTrips[region]/2-context.ClusterTime, 0))
 	// Fewer NO votes than these leave a fast quorum, or with three regions a majority.
-	if bits.OnesCount8(notices.regions) != min(2, context.Layout.RegionCount) {
+	if bits.OnesCount8(notices.regions) != min(2, context.Layout.RegionCount) && !notice.IsDecisive {
 		return
 	}
 	for _, pending := range b.calls {
@@ -92,33 +94,16 @@ func (c *Coordinator) handleLateNotice(from topology.NodeID, notice *wire.LateNo
 	}
 }
 
+// mayFollow reports whether the attempt in b is the latest of pending, which may have another.
+func (pending *call) mayFollow(b *batch) bool {
+	return !pending.queued && pending.attempts[len(pending.attempts)-1].batch == b && pending.countRegularAttempts() < maxAttemptCount
+}
+
 // restampCall adds an attempt beside that in b, unless there is a later one.
 func (c *Coordinator) restampCall(pending *call, b *batch) {
-	if !pending.queued && pending.attempts[len(pending.attempts)-1].batch == b && pending.countRegularAttempts() < maxAttemptCount &&
-		c.takeBudget(&c.recovery.retryBudget, pending) {
+	if pending.mayFollow(b) && c.takeBudget(&c.recovery.retryBudget, pending) {
 		c.enqueueCall(pending)
 	}
-}
-
-// retainExcludedRead follows an exclusion of excluded, and reports whether that attempt stays open beside a second one.
-// A region that skips a read reports it as excluded, and a substituted report can carry that verdict into a region that
-// loads it. Another region may still send the result, so the first attempt of a small read stays until the second is excluded.
-func (c *Coordinator) retainExcludedRead(excluded attempt, result *wire.Result) bool {
-	pending := excluded.getCall()
-	switch {
-	case pending.hasRetainedAttempt && excluded != pending.attempts[0]:
-		pending.attempts[0].removeCall()
-		pending.attempts, pending.hasRetainedAttempt = slices.Delete(pending.attempts, 0, 1), false
-	case pending.isFirstSmallRead() && result.NeededBytes == 0 && len(excluded.batch.notices) == 0:
-		c.restampCall(pending, excluded.batch)
-		pending.hasRetainedAttempt = pending.queued
-	}
-	return pending.hasRetainedAttempt
-}
-
-// isFirstSmallRead reports whether pending is a small read with one attempt.
-func (pending *call) isFirstSmallRead() bool {
-	return pending.plan.ReadOnly && pending.attemptCount == 1 && !pending.hasLargeResponse
 }
 
 func (c *Coordinator) getPullDelay() time.Duration {
@@ -150,13 +135,6 @@ func (c *Coordinator) lacksResultSource(b *batch) bool {
 	})
 }
 
-// lacksHealthyReader reports whether pending is a small read with one attempt, of which some group loads
-// the values only in replicas that have since become slow. No pull of another region can supply its result.
-func (c *Coordinator) lacksHealthyReader(pending *call, b *batch) bool {
-	return pending.isFirstSmallRead() &&
-		slices.ContainsFunc(pending.plan.Groups, func(group int) bool { return !c.context.HasHealthyReplica(group, b.resultRegions) })
-}
-
 func (c *Coordinator) pollBatch(b *batch) {
 	context, now := c.context, c.context.Now
 	roundTrip := context.View.GetMaxRoundTrip()
@@ -176,9 +154,6 @@ func (c *Coordinator) pollBatch(b *batch) {
 			c.failCall(pending, fmt.Sprintf("no result after %v", now-pending.submittedAt))
 			continue
 		}
-		if isPullDue && c.lacksHealthyReader(pending, b) {
-			c.restampCall(pending, b)
-		}
 		// In a group that is behind, another attempt would only lengthen the same queues.
 		if b.pollAt = min(b.pollAt, pending.deadline); !isPullDue || c.isBacklogged(pending) {
 			continue
@@ -195,7 +170,7 @@ func (c *Coordinator) pollBatch(b *batch) {
 			if pulls == nil {
 				pulls = map[int]*wire.Pull{}
 			}
-			home := pending.plan.Groups[0]
+			home := pending.getHomeGroup(b)
 			if pulls[home] == nil {
 				pulls[home] = &wire.Pull{Slot: b.Slot, Results: true}
 			}

@@ -2,7 +2,6 @@ package coordinator_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,12 +10,11 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// isGetAdmitted submits a Get of key, and reports whether it was not refused.
+// isGetAdmitted submits a Get of key, and reports whether it was admitted.
 func (h *harness) isGetAdmitted(key string) bool {
-	request, callCount := h.newRequest(txn.Get), h.GetCallCount()
+	request := h.newRequest(txn.Get)
 	request.Operations = []txn.Operation{{Kind: txn.Get, Key: key}}
-	h.submitCall(txn.Call{Request: request})
-	return h.GetCallCount() > callCount
+	return h.isRequestAdmitted(request)
 }
 
 // completeGet runs a Get of key that finds a value of size bytes.
@@ -25,7 +23,7 @@ func (h *harness) completeGet(key string, size int) {
 	var evaluation txn.Evaluation
 	program, keys := protocoltest.NewProgram(layout, h.plans[txn.RequestID{}], 0), []txn.KeyState{{Value: make([]byte, size), Version: 1}}
 	evaluation.Run(program, []txn.Report{evaluation.BuildReport(program, &txn.ReportInput{Keys: keys})}, keys)
-	h.receiveResult(0, &wire.Result{Ref: h.takeAttempt().Ref, Data: txn.GetResult(evaluation.EncodeStoredResult())})
+	h.receiveResult(0, &wire.Result{Ref: h.takeAttempt().Ref, Data: txn.GetResult(evaluation.EncodeStoredResult(txn.Position{}))})
 	require.Len(h.t, h.takeReply().Result.Operations[0].Value, size)
 }
 
@@ -51,7 +49,7 @@ func TestReadOfMediumSizeAsksOneRegionOnlyInAnOverload(t *testing.T) {
 	require.NotEqualValues(t, 0b1, h.takeAttempt().batch.ResultRegions)
 	for h.isAdmitted(otherKey) {
 	}
-	h.runFor(10 * time.Millisecond)
+	h.requireError(txn.CodeOverloaded)
 	h.attempts = nil
 	require.True(t, h.isGetAdmitted(homeKey))
 	require.EqualValues(t, 0b1, h.takeAttempt().batch.ResultRegions)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -33,6 +35,7 @@ type batch struct {
 	wire.Ref
 	calls     []*call // By index; nil once the call has ended or the attempt is excluded.
 	openCount int
+	placement *topology.Placement // That of its slot, or nil.
 
 	stampedAt, headroom time.Duration
 	// pollAt is the earliest deadline of a call, or time to pull results.
@@ -79,6 +82,8 @@ func (c *Coordinator) enqueueCall(pending *call) {
 	}
 	switch {
 	case pending.queued:
+	case pending.awaitsCopy:
+		c.awaitCopy(pending)
 	case pending.isBulk:
 		c.enqueueBulkCall(pending)
 	case pending.attemptCount > 0:
@@ -101,10 +106,23 @@ func (c *Coordinator) GetHeadroom() time.Duration {
 	if view.IsStarved {
 		return view.Headroom + view.MaxMargin*3/2
 	}
-	if c.admission.adjustedAt-c.stamper.allPresentAt > absenceDelay {
+	if c.isNodeAbsent() {
 		return view.Headroom + max(c.getLateness(), view.MaxMargin/2)
 	}
 	return view.Headroom + c.getLateness()
+}
+
+// getRestampHeadroom returns the headroom of a repeated attempt that needs margin. While a node is absent, the attempt
+// waits for the farthest vote, and the sum of margin and those of GetHeadroom would take it beyond the contract.
+func (c *Coordinator) getRestampHeadroom(margin time.Duration) time.Duration {
+	if c.isNodeAbsent() {
+		return max(c.GetHeadroom(), c.context.View.Headroom+margin)
+	}
+	return c.GetHeadroom() + margin
+}
+
+func (c *Coordinator) isNodeAbsent() bool {
+	return c.admission.adjustedAt-c.stamper.allPresentAt > absenceDelay
 }
 
 func (c *Coordinator) getLateness() time.Duration {
@@ -145,7 +163,7 @@ func (c *Coordinator) stampCalls() {
 		for _, pending := range s.repeated {
 			margin = max(margin, c.tuning.RestampMargin<<pending.getBackoffExponent()+pending.lead)
 		}
-		s.repeated = c.sendBatches(s.repeated, c.getStampSlot(c.GetHeadroom()+margin))
+		s.repeated = c.sendBatches(s.repeated, c.getStampSlot(c.getRestampHeadroom(margin)))
 	}
 }
 
@@ -195,12 +213,15 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot, stampedCount int
 	s, context, class := &c.stamper, c.context, calls[0].getBatchClass()
 	b := &batch{
 		Ref: wire.Ref{Slot: slot, ID: s.nextID}, calls: calls, openCount: len(calls),
-		stampedAt: context.Now, headroom: slot.GetEndTime() - context.ClusterTime,
+		stampedAt: context.Now, headroom: slot.GetEndTime() - context.ClusterTime, placement: c.getPlacement(slot),
 	}
 	dueIn := b.headroom + context.View.GetDecisionDelay()
 	b.pullAt = context.Now + dueIn + c.getPullDelay()
 	b.pollAt, c.batches, s.nextID = b.pullAt, append(c.batches, b), s.nextID+wire.MaxBatchLength
 	for index, pending := range calls {
+		if pending.placement != b.placement {
+			c.placeCall(pending, b.placement)
+		}
 		pending.plan.ReadAllowance, pending.sentBytes = c.getReadAllowance(pending, stampedCount), 0
 		for participant, group := range pending.plan.Groups {
 			s.program = pending.plan.AppendProgram(s.program[:0], participant)
@@ -230,8 +251,8 @@ func (c *Coordinator) sendBatch(calls []*call, slot state.Slot, stampedCount int
 }
 
 // chooseResultRegions returns this region and the nearest others, until there are two in which every
-// node is healthy. A pause then costs no detection, because a copy is on its way. No copy of a
-// large result would be sent, so another region would only load its disk.
+// node is healthy, or at least three in which every group has two healthy replicas. A pause then costs no
+// detection, because a copy is on its way. No copy of a large result would be sent, so another region would only load its disk.
 func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 	context := c.context
 	regions := uint8(1) << context.Region
@@ -241,7 +262,7 @@ func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 	hasHealthyRegion := c.isRegionHealthy(context.Region)
 	for _, region := range context.View.NearestRegions {
 		isHealthy := c.isRegionHealthy(region)
-		if regions |= 1 << region; isHealthy && hasHealthyRegion {
+		if regions |= 1 << region; isHealthy && hasHealthyRegion || bits.OnesCount8(regions) > 2 && c.hasTwoHealthyReplicas(regions) {
 			break
 		}
 		hasHealthyRegion = hasHealthyRegion || isHealthy
@@ -250,9 +271,21 @@ func (c *Coordinator) chooseResultRegions(class batchClass) uint8 {
 }
 
 func (c *Coordinator) isRegionHealthy(region int) bool {
-	for group := range c.context.Layout.GroupCount {
+	for group := range c.context.Layout.ListActiveGroups() {
 		if c.context.View.Health[c.context.Layout.GetNode(region, group)] != wire.Healthy {
 			return false
+		}
+	}
+	return true
+}
+
+// hasTwoHealthyReplicas reports whether every group has two healthy replicas in regions, which is a bit set.
+func (c *Coordinator) hasTwoHealthyReplicas(regions uint8) bool {
+	for group := range c.context.Layout.ListActiveGroups() {
+		for region := range c.context.Layout.RegionCount {
+			if !c.context.HasHealthyReplica(group, regions&^(1<<region)) {
+				return false
+			}
 		}
 	}
 	return true

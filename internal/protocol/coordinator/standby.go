@@ -27,6 +27,7 @@ type standby struct {
 	current, previous generation
 	rotatedAt         time.Duration
 	hedges            map[requestKey]*call
+	waiting           []*call // By ascending waitUntil; see awaitCopy.
 }
 
 // generation holds the copies of one period. Few are ever needed, so they are indexed only
@@ -35,6 +36,8 @@ type generation struct {
 	unindexed []*wire.Results
 	byRequest map[requestKey]wire.Result
 	size      int
+	// hasExclusion is set once a copy shows an attempt that its coordinator would have to repeat.
+	hasExclusion bool
 }
 
 func (pending *call) getRequestKey() requestKey {
@@ -48,6 +51,7 @@ func (g *generation) findResult(key requestKey) (result wire.Result, ok bool) {
 	for _, results := range g.unindexed {
 		for reader := wire.NewReader(results.Data); reader.ReadResult(&result); {
 			g.byRequest[requestKey{result.RequestID, result.Digest}] = result
+			g.hasExclusion = g.hasExclusion || !result.HasData()
 		}
 	}
 	g.unindexed = nil
@@ -67,8 +71,7 @@ func (s *standby) removeHedge(pending *call) {
 	}
 }
 
-// addHedge answers a hedged write from a stored copy, or makes it wait for one. Its own
-// attempt covers the case that the other coordinator stamped none.
+// addHedge answers a hedged write from a stored copy, or makes it wait for one.
 func (c *Coordinator) addHedge(pending *call) {
 	key := pending.getRequestKey()
 	c.standby.hedges[key] = pending
@@ -80,11 +83,19 @@ func (c *Coordinator) addHedge(pending *call) {
 	}
 }
 
+// isCopy reports whether results are those of another coordinator, of this region or of this group.
+func (c *Coordinator) isCopy(results *wire.Results) bool {
+	var first wire.Result
+	reader := wire.NewReader(results.Data)
+	return results.Coordinator != c.context.Group || reader.ReadResult(&first) && first.ID.GetCoordinator() != c.context.Self
+}
+
 func (c *Coordinator) handleCopies(results *wire.Results) {
 	s := &c.standby
 	var result wire.Result
 	for reader := wire.NewReader(results.Data); len(s.hedges) > 0 && reader.ReadResult(&result); {
 		c.answerHedge(&result)
+		s.current.hasExclusion = s.current.hasExclusion || !result.HasData()
 	}
 	if s.current.size < maxStandbyBytes {
 		s.current.unindexed, s.current.size = append(s.current.unindexed, results), s.current.size+len(results.Data)

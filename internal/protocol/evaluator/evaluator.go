@@ -13,6 +13,7 @@ import (
 	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -52,6 +53,7 @@ type Evaluator struct {
 	discardTimer protocol.Timer
 	size         int
 	executed     []executedSlot // Of the region's replicas, by group.
+	demand       demand
 
 	ready      []*task
 	evaluation txn.Evaluation
@@ -65,7 +67,16 @@ type Evaluator struct {
 
 // New returns an evaluator that knows no attempt.
 func New(context *protocol.Context) *Evaluator {
-	return &Evaluator{context: context, derived: make([][]byte, context.Layout.GroupCount), executed: make([]executedSlot, context.Layout.GroupCount)}
+	v := &Evaluator{context: context}
+	v.HandleLayout()
+	return v
+}
+
+// HandleLayout extends the state by group to the context's layout.
+func (v *Evaluator) HandleLayout() {
+	v.derived = topology.ExtendSlice(v.derived, v.context.Layout.GroupCount, nil)
+	v.executed = topology.ExtendSlice(v.executed, v.context.Layout.GroupCount, executedSlot{})
+	v.demand.taskCounts = topology.ExtendSlice(v.demand.taskCounts, v.context.Layout.GroupCount, 0)
 }
 
 // HandleInput accepts dependencies, or reports that a replica forwarded.
@@ -112,10 +123,16 @@ func (v *Evaluator) Flush() {
 // addTask reads a dependency of group, and reports whether there was one.
 func (v *Evaluator) addTask(reader *wire.Reader, group int) bool {
 	t := v.freeTasks.Get()
-	if !reader.ReadDependency(&t.dependency) || t.program.Decode(t.dependency.Program, v.context.Layout.GroupCount) != nil {
+	if !reader.ReadDependency(&t.dependency) || t.program.Decode(t.dependency.Program) != nil {
 		v.releaseTask(t)
 		return false
 	}
+	if t.program.GetNeededGroupCount() > v.context.Layout.GroupCount { // The replicas send their own reports.
+		v.releaseTask(t)
+		return true
+	}
+	v.demand.countTask(group)
+	t.program.SetPosition(t.dependency.GetPosition())
 	slices.SortFunc(t.dependency.Predecessors, wire.Ref.Compare)
 	t.group, t.size = group, taskMemoryBytes+len(t.dependency.Program)
 	for i := range t.dependency.Keys {
@@ -163,15 +180,12 @@ func (v *Evaluator) advanceTask(t *task) {
 		v.setReport(own, v.deriveReport(t))
 	}
 	v.reports = v.reports[:0]
-	for participant, group := range t.program.Groups {
+	for _, group := range t.program.Groups {
 		if t.dependency.Excluded { // No other report matters.
 			v.reports = append(v.reports, txn.ExcludedReport)
 			continue
 		}
-		p := own
-		if participant != t.program.Participant {
-			p = v.getOrCreatePart(t.dependency.Ref, int(group))
-		}
+		p := v.getOrCreateSibling(own, int(group))
 		if p.report == nil {
 			p.addWaiter(&p.reportWaiters, t)
 			return
@@ -251,7 +265,7 @@ func (v *Evaluator) deriveReport(t *task) txn.Report {
 
 func (v *Evaluator) computeEffects(t *task, own *part) {
 	verdict := v.evaluation.Run(&t.program, v.reports, t.before)
-	own.after = own.slot.keyStates.Allocate(len(t.before), chunkLength+2*len(own.slot.parts))
+	own.after = own.slot.keyStates.Allocate(len(t.before), chunkLength+2*own.slot.partCount)
 	copy(own.after, t.before)
 	local := 0
 	for i := range t.program.Keys {
@@ -264,13 +278,14 @@ func (v *Evaluator) computeEffects(t *task, own *part) {
 		}
 	}
 	if t.storesResult() && verdict == txn.VerdictEvaluated {
-		own.after[local] = txn.KeyState{Value: v.evaluation.EncodeStoredResult(), Version: 1}
+		own.after[local] = txn.KeyState{Value: v.evaluation.EncodeStoredResult(t.dependency.GetPosition()), Version: 1}
 		v.addSize(own, len(own.after[local].Value))
 	}
 }
 
 func (v *Evaluator) sendReports(group int) {
 	if len(v.derived[group]) > 0 {
-		v.context.Send(v.context.GetLocalReplica(group), protocol.RoutePaced, &wire.Reports{Route: wire.RouteDerived, Data: v.memory.Take(&v.derived[group])})
+		reports := &wire.Reports{Route: wire.RouteDerived, Data: v.memory.Take(&v.derived[group]), ShareCount: v.demand.getShareCount(group)}
+		v.context.Send(v.context.GetLocalReplica(group), protocol.RoutePaced, reports)
 	}
 }

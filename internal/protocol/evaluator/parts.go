@@ -27,6 +27,8 @@ const (
 // part is what the evaluator knows of one group's part in an attempt.
 type part struct {
 	slot   *slotParts
+	group  int
+	next   *part // In the ring of its attempt.
 	report txn.Report
 	// isFinished is set once the attempt has all its reports. after then holds the state of the
 	// group's keys.
@@ -36,16 +38,12 @@ type part struct {
 	reportWaiters, finishWaiters *task
 }
 
-type partKey struct {
-	id    wire.AttemptID
-	group int
-}
-
 // slotParts holds the parts of one slot. Nearly all accesses are to the latest few slots, which
 // thus stay in the processor's cache, and a slot is forgotten at once.
 type slotParts struct {
 	slot        state.Slot
-	parts       map[partKey]*part
+	parts       map[wire.AttemptID]*part // The first of each attempt.
+	partCount   int
 	usedAt      time.Duration
 	size        int
 	waiterCount int
@@ -63,16 +61,36 @@ func (v *Evaluator) getOrCreatePart(ref wire.Ref, group int) *part {
 			v.slots = slices.Insert(v.slots, index, v.freeSlots.Get())
 		}
 		if s, v.lastSlot = v.slots[index], v.slots[index]; s.parts == nil {
-			s.parts = map[partKey]*part{}
+			s.parts = map[wire.AttemptID]*part{}
 		}
 	}
 	s.slot, s.usedAt = ref.Slot, v.context.Now
-	p := s.parts[partKey{ref.ID, group}]
-	if p == nil {
-		p = &s.memory.Allocate(1, chunkLength+2*len(s.parts))[0]
-		p.slot, s.parts[partKey{ref.ID, group}] = s, p
-		v.addSize(p, partMemoryBytes)
+	first := s.parts[ref.ID]
+	if first == nil {
+		first = v.createPart(s, group)
+		s.parts[ref.ID] = first
 	}
+	return v.getOrCreateSibling(first, group)
+}
+
+// getOrCreateSibling returns the part of group in the attempt of p.
+func (v *Evaluator) getOrCreateSibling(p *part, group int) *part {
+	for candidate := p; ; candidate = candidate.next {
+		if candidate.group == group {
+			return candidate
+		}
+		if candidate.next == p {
+			candidate.next = v.createPart(p.slot, group)
+			candidate.next.next = p
+		}
+	}
+}
+
+func (v *Evaluator) createPart(s *slotParts, group int) *part {
+	p := &s.memory.Allocate(1, chunkLength+2*s.partCount)[0]
+	p.slot, p.group, p.next = s, group, p
+	s.partCount++
+	v.addSize(p, partMemoryBytes)
 	return p
 }
 
@@ -140,20 +158,22 @@ func (v *Evaluator) discardSlots() {
 func (v *Evaluator) releaseSlot(s *slotParts) {
 	const maxReusedPartCount = 4096
 	if s.waiterCount > 0 {
-		for _, p := range s.parts {
-			v.wakeWaiters(p, &p.reportWaiters)
-			v.wakeWaiters(p, &p.finishWaiters)
+		for _, first := range s.parts {
+			for p, isDone := first, false; !isDone; p, isDone = p.next, p.next == first {
+				v.wakeWaiters(p, &p.reportWaiters)
+				v.wakeWaiters(p, &p.finishWaiters)
+			}
 		}
 		for _, t := range v.ready {
 			v.releaseTask(t)
 		}
 		v.ready = v.ready[:0]
 	}
-	if v.size, s.slot = v.size-s.size, 0; v.freeSlots.GetLength() < maxFreeSlots && len(s.parts) <= maxReusedPartCount {
+	if v.size, s.slot = v.size-s.size, 0; v.freeSlots.GetLength() < maxFreeSlots && s.partCount <= maxReusedPartCount {
 		clear(s.parts)
 		s.memory.Reset()
 		s.keyStates.Reset()
-		s.size, s.taskCount = 0, 0
+		s.size, s.taskCount, s.partCount = 0, 0, 0
 		v.freeSlots.Put(s)
 	}
 }

@@ -25,7 +25,7 @@ func getLiveBytes() float64 {
 // fillBacklog delivers attempts that no other group reports on until the executor has no room.
 func fillBacklog(b *testing.B, context *protocol.Context, keyCount, accountCount, slotLength int) (e *execution.Executor, attemptCount int) {
 	slot := context.GetEndedSlot()
-	e, err := execution.New(context, execution.DefaultTuning, slot, nil)
+	e, err := execution.New(context, execution.DefaultTuning, slot, state.EffectSum{}, nil)
 	require.NoError(b, err)
 	for sequence := 0; e.GetProgress().Delivered == slot; {
 		var plans []*txn.Plan

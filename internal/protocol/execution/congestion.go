@@ -51,7 +51,10 @@ func (e *Executor) reportCongestion() {
 	var taskCount, spreadCount int
 	var spreadDelay time.Duration
 	// A later slot waits for a group that is behind, which is the one to limit.
-	frontier := slices.MinFunc(context.View.Groups, func(a, b wire.GroupStatus) int { return cmp.Compare(a.Frontier, b.Frontier) }).Frontier
+	frontier := context.View.Groups[context.Group].Frontier
+	for _, status := range context.View.ListActiveGroups() {
+		frontier = min(frontier, status.Frontier)
+	}
 	maxWait := context.View.GetBlockedLag()
 	if isOutage {
 		maxWait = blockedDelay

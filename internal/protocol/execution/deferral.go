@@ -8,6 +8,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // An attempt can stay unresolved for as long as another group is down. It must not hold back
@@ -21,12 +22,6 @@ import (
 // still before any is deferred.
 const minDeferredStall = 400 * time.Millisecond
 
-// getMaxResolvedSize is the memory of resolved tasks from which a full backlog defers the rest.
-func (e *Executor) getMaxResolvedSize() int { return e.getMaxBacklogSize() / 4 }
-
-// isFull reports whether a slot, a large task or a large result may be waiting for memory.
-func (e *Executor) isFull() bool { return !e.hasCapacity() || e.isThrottleFull() || e.isOutputFull() }
-
 // findDeferrableSlot returns the highest slot that should be applied, resolved or not.
 func (e *Executor) findDeferrableSlot() (through state.Slot) {
 	if e.executed == e.delivered {
@@ -38,7 +33,7 @@ func (e *Executor) findDeferrableSlot() (through state.Slot) {
 		return 0
 	}
 	// In an outage the reserve beside the deferred tasks fills, and never holds that many resolved ones.
-	isFull := e.isFull() && (e.resolvedSize > e.getMaxResolvedSize() || e.context.HasBlockedGroup()) && !e.writer.isFreeingMemory()
+	isFull := e.accounts.isFull() && (e.accounts.resolvedSize > e.accounts.getMaxResolvedSize() || e.context.HasBlockedGroup()) && !e.writer.isFreeingMemory()
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
 		if s.undecidedCount > 0 || s.unresolvedCount > 0 && !isFull && e.context.Now-s.deliveredAt < e.tuning.DeferDelay {
 			return s.slot - 1
@@ -55,19 +50,27 @@ func (e *Executor) getResolvedSlot(applied state.Slot) state.Slot {
 	return applied
 }
 
-// deferTask moves an unresolved task out of its slot, which is being collected.
+// deferUnresolvedTasks moves the unresolved tasks out of s, which is being collected. Only the resolved ones remain in
+// s.tasks, in any position.
+func (e *Executor) deferUnresolvedTasks(s *slotState) {
+	for t := range s.listUnresolvedTasks() {
+		e.deferTask(t)
+	}
+	s.tasks, s.unresolvedCount = slices.DeleteFunc(s.tasks, func(t *task) bool { return t.stage != stageResolved }), 0
+}
+
 func (e *Executor) deferTask(t *task) {
 	e.context.Counters[protocol.AttemptsDeferred]++
 	s := e.deferred.getOrCreate(t.Slot)
 	e.writer.next.hasUnlistedMemory = true
 	s.deliveredAt, s.trace, s.readStartedAt = t.slot.deliveredAt, t.slot.trace, t.slot.readStartedAt
 	s.addTask(t, *t.getAnswer())
-	if e.markDeferred(t); t.isExcluded {
+	if e.accounts.markDeferred(t); t.isExcluded {
 		return
 	}
 	entry := t.effects
 	if entry == nil {
-		e.assignVersion(t)
+		t.assignVersion()
 		entry = &wire.RecordEntry{ID: t.ID, VersionIndex: t.getVersionIndex(), Program: t.body}
 		// Reports from a record of format 1 may exist nowhere else.
 		for participant, report := range t.reports {
@@ -79,20 +82,14 @@ func (e *Executor) deferTask(t *task) {
 	e.storeDeferred(t.Ref, entry, state.DeferredPending)
 }
 
-func (e *Executor) markDeferred(t *task) {
-	if t.isDeferred = true; !t.isLarge {
-		e.deferredSize += t.size
-	}
-}
-
 // storeDeferred sets an entry of state.DeferredSpace in the next batch; version 0 deletes it.
 func (e *Executor) storeDeferred(ref wire.Ref, entry *wire.RecordEntry, version uint64) {
-	next, stored := e.getNextWrite(), state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(ref), Version: version}
+	next, stored := e.writer.getNextWrite(), state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(ref), Version: version}
 	if version != 0 {
-		stored.Value = wire.AppendRecordEntry(append(make([]byte, 0, 1+entry.GetMaxBytes()), wire.FormatVersion), entry)
+		stored.Value = wire.EncodeRecord(e.context.View.GetActiveVersion(), *entry)
 	}
 	size := len(stored.Value)
-	next.size, e.backlogSize, e.resolvedSize = next.size+size, e.backlogSize+size, e.resolvedSize+size
+	next.size, e.accounts.backlogSize, e.accounts.resolvedSize = next.size+size, e.accounts.backlogSize+size, e.accounts.resolvedSize+size
 	if index, found := next.deferredIndexes[ref]; found {
 		next.batch.Entries[index] = stored
 		return
@@ -106,18 +103,20 @@ func (e *Executor) storeDeferred(ref wire.Ref, entry *wire.RecordEntry, version 
 // collectDeferred adds a deferred task that has resolved to the next batch.
 func (e *Executor) collectDeferred(t *task) {
 	if !t.isLarge {
-		e.deferredSize -= t.size
+		e.accounts.deferredSize -= t.size
 	}
 	if t.program.ReadOnly || t.isExcluded {
 		e.storeDeferred(t.Ref, nil, 0)
 	} else {
-		e.storeDeferred(t.Ref, e.describeEffects(t), state.DeferredResolved)
+		effects, sums := e.phases.getSerialPart().recorder.digestEffects(t)
+		e.detector.AddSums(t.Slot, sums)
+		e.storeDeferred(t.Ref, effects, state.DeferredResolved)
 	}
 	// While its slot is retained, pulls are answered from there.
 	if original, index := e.slots.findAttempt(t.Ref); original != nil {
 		known := t.getAnswer()
 		size := len(known.report) + len(known.result)
-		original.answers[index], original.answerSize, e.answerSize = *known, original.answerSize+size, e.answerSize+size
+		original.answers[index], original.answerSize, e.accounts.answerSize = *known, original.answerSize+size, e.accounts.answerSize+size
 	}
 	s := t.slot
 	if s.tasks[t.index], s.answers[t.index] = nil, (answer{}); s.unresolvedCount == 0 {
@@ -126,7 +125,7 @@ func (e *Executor) collectDeferred(t *task) {
 	}
 	e.writer.next.hasUnlistedMemory = true
 	e.writer.next.loadedBytes += int(t.loadedBytes)
-	e.collectTask(t)
+	e.writer.collectTask(t)
 }
 
 // restoreDeferred queues the pending attempts of the store. Those beyond the backlog are unloaded
@@ -134,10 +133,15 @@ func (e *Executor) collectDeferred(t *task) {
 func (e *Executor) restoreDeferred(pending []state.Entry) error {
 	const usualUnloadedBytes = 512
 	var excess []*task
+	var program txn.Program
 	for index, record := range wire.ListDeferredRecords(pending) {
 		entries, err := wire.DecodeRecord(nil, record.Data, e.context.Layout, e.context.Group)
 		if err != nil || len(entries) != 1 {
 			return fmt.Errorf("an attempt of slot %d has %d entries: %w", record.Slot, len(entries), err)
+		}
+		if len(entries[0].Program) > 0 && program.Decode(entries[0].Program) == nil && program.GetNeededGroupCount() > e.context.Layout.GroupCount {
+			return &UnknownGroupError{program.GetNeededGroupCount(),
+				fmt.Sprintf("an attempt of slot %d has the groups %v, but this node knows only %d", record.Slot, program.Groups, e.context.Layout.GroupCount)}
 		}
 		if len(excess) > 0 && excess[0].Slot != record.Slot {
 			e.unloadTasks(excess)
@@ -145,14 +149,14 @@ func (e *Executor) restoreDeferred(pending []state.Entry) error {
 		}
 		s := e.deferred.getOrCreate(record.Slot)
 		s.deliveredAt = e.context.Now
-		if e.deferredSize+(len(pending)-index)*usualUnloadedBytes > e.getMaxBacklogSize() && len(entries[0].Program) > 0 {
+		if e.accounts.deferredSize+(len(pending)-index)*usualUnloadedBytes > e.accounts.getMaxBacklogSize() && len(entries[0].Program) > 0 {
 			excess = append(excess, e.queueWithoutKeys(s, &entries[0]))
 		} else {
 			e.queueRecordEntries(s, entries)
 		}
 		t := s.tasks[len(s.tasks)-1]
 		t.evictedBytes = pending[index].OmittedBytes
-		e.markDeferred(t)
+		e.accounts.markDeferred(t)
 	}
 	e.unloadTasks(excess)
 	return nil
@@ -161,10 +165,13 @@ func (e *Executor) restoreDeferred(pending []state.Entry) error {
 // queueWithoutKeys adds a task for entry to s and to its queues. It must be unloaded before the next step.
 func (e *Executor) queueWithoutKeys(s *slotState, entry *wire.RecordEntry) *task {
 	e.prepareSlot(s, 1)
-	t := e.addTask(s, entry.ID)
+	t := s.createTask(entry.ID)
 	e.setProgram(t, entry.Program)
+	for i := range t.keys {
+		t.keys[i].load = loadNone
+	}
 	for i := range t.links {
-		e.overlay.joinPartition(&t.links[i])
+		e.overlay.getLane(t.links[i].hash).joinPartition(&t.links[i])
 	}
 	return t
 }

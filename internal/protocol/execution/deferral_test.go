@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -71,4 +72,42 @@ func TestBacklogThatWaitsForTheStoreIsNotDeferred(t *testing.T) {
 	}
 	require.NotNil(t, r.write)
 	require.Zero(t, r.context.Counters[protocol.AttemptsDeferred])
+}
+
+// A full disk takes no write until the records up to the state slot are deleted.
+func TestStateSlotPassesAttemptsThatResolveOnlyAfterAWrite(t *testing.T) {
+	r := newSmallReplica(t)
+	r.downGroups = []int{1}
+	var blocked []sentAttempt
+	for range 40 {
+		blocked = append(blocked, r.deliverPut(1))
+	}
+	r.runFor(20 * time.Second)
+	r.restartExecutor()
+	for _, attempt := range blocked {
+		r.receiveEmptyReport(attempt, 1)
+	}
+	r.runWithoutWrites(selectAllReads)
+	require.Equal(t, blocked[0].Slot-1, r.GetProgress().Resolved)
+	require.Equal(t, r.appliedSlot, r.GetProgress().StateSlot)
+}
+
+func TestStateSlotWaitsForAnAttemptOnTheClusterState(t *testing.T) {
+	for _, attemptCount := range []int{1, 2} { // A partition has a queue only from its second user on.
+		r := newSmallReplica(t)
+		r.downGroups = []int{1}
+		var awaiting []sentAttempt
+		for range attemptCount {
+			awaiting = append(awaiting, r.deliverOperations(append(newAdds(r.context.Layout, 1), txn.Operation{Kind: txn.Put, Key: cluster.StateKey, Value: []byte("state")})...))
+		}
+		r.deliverPut()
+		r.runFor(20 * time.Second)
+		require.Equal(t, r.orderedSlot, r.appliedSlot)
+		for _, attempt := range awaiting {
+			require.Equal(t, attempt.Slot-1, r.GetProgress().StateSlot)
+			r.receiveEmptyReport(attempt, 1)
+			r.runWithoutWrites(selectAllReads)
+		}
+		require.Equal(t, r.appliedSlot, r.GetProgress().StateSlot)
+	}
 }

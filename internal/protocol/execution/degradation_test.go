@@ -45,17 +45,19 @@ func TestUnaskedReplicaSendsTheResultOfAWriteIfNoAskedOneIsHealthy(t *testing.T)
 	for name, test := range map[string]struct {
 		askedHealth   []wire.Health
 		kind          txn.OperationKind
+		resultRegions uint8
 		expectedCount int
 	}{
-		"one is healthy":           {[]wire.Health{wire.Slow, wire.Healthy}, txn.Add, 0},
-		"none is healthy":          {[]wire.Health{wire.Slow, wire.Silent}, txn.Add, 1},
-		"read that loads no value": {[]wire.Health{wire.Slow, wire.Silent}, txn.Get, 0},
+		"one is healthy":           {[]wire.Health{wire.Slow, wire.Healthy}, txn.Add, 0b011, 0},
+		"none is healthy":          {[]wire.Health{wire.Slow, wire.Silent}, txn.Add, 0b011, 1},
+		"small read":               {[]wire.Health{wire.Slow, wire.Silent}, txn.Get, 0b011, 1},
+		"read that loads no value": {[]wire.Health{wire.Slow, wire.Silent}, txn.Get, 0b001, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReplica(t, protocoltest.NewLayout(3, 1), 2)
 			copy(r.context.View.Health, test.askedHealth)
 			attempt := r.newNextAttempt(txn.Operation{Kind: test.kind, Key: "key"})
-			attempt.ResultRegions = 0b011
+			attempt.ResultRegions = test.resultRegions
 			r.deliverBatches(attempt.Slot, protocol.Candidate{Batch: attempt.Batch})
 			require.Len(t, r.runFor(100*time.Millisecond).listResults(), test.expectedCount)
 		})

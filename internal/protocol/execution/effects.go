@@ -42,7 +42,7 @@ func (e *Executor) getPosition() catchup.Position {
 	position := catchup.Position{Progress: e.GetProgress().Progress, Executed: e.executed, IsReading: e.isLoadingLocalReads()}
 	if !e.isServingLargeReads() {
 		position.IsStalled = e.context.Now-e.executedAt >= stallTimeout
-		if len(e.deferred.slots) > 0 && (!e.fetcher.HasRecords() || !e.hasCapacity()) {
+		if len(e.deferred.slots) > 0 && (!e.fetcher.HasRecords() || !e.accounts.hasCapacity()) {
 			position.Deferred = e.deferred.slots[0].slot
 		} else if len(e.deferred.slots) == 0 && position.IsStalled && e.executed < e.fetcher.GetRecordedSlot() { // The source had it deferred.
 			position.Deferred = e.executed + 1
@@ -73,20 +73,31 @@ func (e *Executor) handleRecords(from topology.NodeID, message *wire.Records) {
 	if c.Layout.GetGroup(from) != c.Group {
 		return
 	}
+	e.skipEarlierFormats(message.Records)
 	if s := e.deferred.findSlot(message.Through); s != nil && message.After+1 == message.Through && message.AfterID == 0 && !message.Compacted {
-		e.supplySlot(s, catchup.DecodeRecords(message.Records, c.Layout, c.Group))
+		e.supplySlot(s, e.decodeRecords(message.Records))
 	}
 	e.fetcher.HandleRecords(from, message)
+}
+
+// decodeRecords parses a peer's records of one slot. The frame's decoder has refused those of a later format, and
+// checksums protect them on disk and in transit, so only a defect can make one malformed.
+func (e *Executor) decodeRecords(records []state.SlotRecord) catchup.Entries {
+	entries, err := catchup.DecodeRecords(records, e.context.Layout, e.context.Group)
+	if err != nil {
+		panic(fmt.Sprintf("a peer's %v", err))
+	}
+	return entries
 }
 
 // queueRecordEntries adds the tasks of entries to s.
 func (e *Executor) queueRecordEntries(s *slotState, entries []wire.RecordEntry) {
 	e.prepareSlot(s, len(entries))
 	for i := range entries {
-		if t := e.addTask(s, entries[i].ID); len(entries[i].Program) > 0 {
+		if t := s.createTask(entries[i].ID); len(entries[i].Program) > 0 {
 			e.setProgram(t, entries[i].Program)
 		} else {
-			e.setEffects(t, &entries[i])
+			e.accounts.addBacklog(t, e.phases.getSerialPart().builder.setEffects(t, &entries[i]))
 		}
 	}
 	tasks := s.tasks[len(s.tasks)-len(entries):]
@@ -103,15 +114,15 @@ func (e *Executor) supplyTask(t *task, entry *wire.RecordEntry) {
 	}
 	if len(entry.Program) == 0 {
 		if t.effects == nil {
-			e.addBacklog(t, getEffectBytes(entry))
+			e.accounts.addBacklog(t, getEffectBytes(entry))
 		}
 		t.effects = entry
 	}
 	for _, report := range entry.Reports {
 		if report.Group == e.context.Group {
 			t.getAnswer().report = report.Data
-		} else if e.addReport(t, report.Group, report.Data) && !t.program.ReadOnly {
-			e.remoteReports.addCopiedSlot(t.Slot)
+		} else {
+			e.addReport(t, report.Group, report.Data)
 		}
 	}
 	e.decideTask(t, true)
@@ -130,13 +141,13 @@ func (e *Executor) supplyEntry(t *task, entries catchup.Entries) {
 	switch entry := entries.FindEntry(t.ID); {
 	case t.stub != nil:
 		e.supplyStub(t, entries)
-	case t.effects != nil || t.isExcluded:
+	case t.effects != nil || t.isExcluded && !t.isUndecided: // A closed gate excludes an attempt before its decision.
 	case entry != nil:
 		e.supplyTask(t, entry)
 	case t.isUndecided || t.program.ReadOnly:
 		// No other region sends the result of a large read, so its coordinator needs another attempt.
 		if (t.isWaiting || t.isLarge) && e.context.Layout.GetRegion(t.ID.GetCoordinator()) == e.context.Region {
-			e.sendResult(&wire.Result{Ref: t.Ref, Verdict: txn.VerdictExcluded}, false)
+			e.outbox.sendResult(&wire.Result{Ref: t.Ref, Verdict: txn.VerdictExcluded}, false)
 		}
 		e.decideTask(t, false)
 	default:
@@ -154,26 +165,22 @@ func (e *Executor) applyEffects(t *task) {
 	writes := t.effects.Writes
 	for i := range t.keys {
 		switch key := &t.keys[i]; {
-		case key.space == state.ResultSpace:
+		case t.storesResult && i == len(t.keys)-1:
 			if stored := t.effects.StoredResult; len(stored) > 0 {
 				key.writeState(txn.KeyState{Value: stored, Version: 1})
 			}
-		case len(writes) == 0 || writes[0].Key != key.key:
-		case writes[0].Deleted:
-			key.writeState(txn.KeyState{})
-			writes = writes[1:]
-		default:
-			key.writeState(txn.KeyState{Value: writes[0].Value, Version: t.version})
+		case len(writes) > 0 && writes[0].Key == key.key && writes[0].Space == key.space:
+			key.writeState(txn.KeyState{Value: writes[0].Value, Version: t.effects.GetWriteVersion(t.Slot, &writes[0])})
 			writes = writes[1:]
 		}
 	}
 	if len(writes) > 0 {
-		panic(fmt.Sprintf("replicas diverge: a peer's record of attempt %v writes the key %q, which it does not use", t.Ref, writes[0].Key))
+		e.addSuppliedDeletions(t, writes)
 	}
 	// The other groups of this region may be waiting for the report too.
 	report := t.getAnswer().report
-	if e.addAnswerSize(t, len(report)); report != nil && t.stage == stageQueued && e.context.View.Stage == wire.Active {
-		e.broadcastReport(t.Ref, &t.program, report)
+	if e.accounts.addAnswerSize(t, len(report)); report != nil && t.stage == stageQueued && e.context.View.Stage == wire.Active {
+		e.outbox.broadcastReport(t.Ref, &t.program, report)
 	}
 }
 
@@ -192,7 +199,7 @@ func (e *Executor) takeRecords(limit state.Slot) int {
 	if after > e.delivered {
 		panic(fmt.Sprintf("records begin after slot %d, but only slot %d is delivered", after, e.delivered))
 	}
-	entries := catchup.DecodeRecords(records, e.context.Layout, e.context.Group)
+	entries := e.decodeRecords(records)
 	for _, list := range [...]*slotList{&e.deferred, &e.slots} {
 		for _, s := range list.getRange(after, min(slot, e.delivered)) {
 			if s.slot == slot {

@@ -35,7 +35,7 @@ type evictionState struct {
 // It must precede queueSlots, so that stubs get free memory before new slots do.
 func (e *Executor) evictDeferredTasks() {
 	for _, s := range e.deferred.getRange(e.eviction.through, e.writer.applied) {
-		if e.deferredSize <= e.getMaxBacklogSize() {
+		if e.accounts.deferredSize <= e.accounts.getMaxBacklogSize() {
 			break
 		}
 		for t := range s.listUnresolvedTasks() {
@@ -53,16 +53,16 @@ func (e *Executor) evictTask(t *task) {
 	if size := t.program.GetOmittableBytes(); size > 0 && size >= e.tuning.MinEvictedBytes {
 		e.context.Counters[protocol.AttemptsEvicted]++
 		t.body, t.evictedBytes = t.body[:len(t.body)-size], int32(size)
-		e.addBacklog(t, -size)
+		e.accounts.addBacklog(t, -size)
 	}
 	t.body = bytes.Clone(t.body)
-	e.decodeProgram(&t.program, t.body, t.Ref)
+	decodeProgram(&t.program, t.body, t.Ref)
 	for i, keys := 0, t.getDataKeys(); len(keys) > 0; i++ {
 		if !t.program.IsLocal(i) {
 			continue
 		}
-		if t.replaceKeyString(&keys[0], t.program.Keys[i].Key); !keys[0].needsValue {
-			e.addBacklog(t, -keys[0].omitOwnValue())
+		if keys[0].replaceString(t.program.Keys[i].Key); !keys[0].needsValue {
+			e.accounts.addBacklog(t, -keys[0].omitOwnValue())
 		}
 		keys = keys[1:]
 	}
@@ -87,9 +87,9 @@ func (e *Executor) prepareEvaluation(t *task) bool {
 func (e *Executor) loadEvictedSteps() {
 	v := &e.eviction
 	var read *pendingRead
-	for ; len(v.waiting) > 0 && v.loadedBytes <= e.getMaxResolvedSize()/2; v.waiting[0], v.waiting = nil, v.waiting[1:] {
+	for ; len(v.waiting) > 0 && v.loadedBytes <= e.accounts.getMaxResolvedSize()/2; v.waiting[0], v.waiting = nil, v.waiting[1:] {
 		if read == nil {
-			read = e.loader.freeReads.Get()
+			read = newPendingRead()
 		}
 		t := v.waiting[0]
 		t.loadedBytes, v.loadedBytes = t.evictedBytes, v.loadedBytes+int(t.evictedBytes)
@@ -97,7 +97,7 @@ func (e *Executor) loadEvictedSteps() {
 		read.batch.Entries = append(read.batch.Entries, state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(t.Ref)})
 	}
 	if read != nil {
-		e.postRead(read)
+		e.loader.postRead(read)
 	}
 }
 
@@ -107,8 +107,8 @@ func (e *Executor) restoreSteps(t *task, stored *state.Entry) {
 	if err != nil || len(entries) != 1 || len(entries[0].Program) != len(t.body)+int(t.evictedBytes) || !bytes.HasPrefix(entries[0].Program, t.body) {
 		panic(fmt.Sprintf("the stored entry of deferred attempt %v, of %d bytes, lacks its program: %v", t.Ref, len(stored.Value), err))
 	}
-	e.addBacklog(t, int(t.evictedBytes))
+	e.accounts.addBacklog(t, int(t.evictedBytes))
 	t.body, t.evictedBytes = entries[0].Program, 0
-	e.decodeProgram(&t.program, t.body, t.Ref)
+	decodeProgram(&t.program, t.body, t.Ref)
 	e.decrementWaitCount(t)
 }

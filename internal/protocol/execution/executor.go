@@ -1,5 +1,3 @@
-// Package execution is the role that runs the attempts of one replica in slot order per
-// partition, exchanges reports with the other groups, and emits the store's writes.
 package execution
 
 import (
@@ -11,8 +9,8 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/catchup"
+	"github.com/forestamp/forestamp/internal/protocol/divergence"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // Tuning holds the constants of the role. None affects safety.
@@ -20,6 +18,8 @@ type Tuning struct {
 	// StepAttempts bounds the attempts that one step queues, so that reports leave and the
 	// tasks stay in the processor's cache under a backlog.
 	StepAttempts int
+	// ForkAttempts is the number of attempts from which a phase of a step runs on several cores.
+	ForkAttempts int
 	// WriteInterval is the period over which writes to one key are coalesced.
 	WriteInterval time.Duration
 	// ShareSpan is the distance between two attempts of a partition below which they count
@@ -37,7 +37,7 @@ type Tuning struct {
 
 // DefaultTuning is the Tuning of a server.
 var DefaultTuning = Tuning{
-	StepAttempts: 1024, WriteInterval: 16 * time.Millisecond, ShareSpan: 120 * time.Millisecond, ShareDelay: 8 * time.Millisecond,
+	StepAttempts: 2048, ForkAttempts: 512, WriteInterval: 16 * time.Millisecond, ShareSpan: 120 * time.Millisecond, ShareDelay: 8 * time.Millisecond,
 	PullDelay: 100 * time.Millisecond, DeferDelay: 3 * time.Second, MinEvictedBytes: 256,
 }
 
@@ -52,11 +52,14 @@ var DefaultTuning = Tuning{
 // Slots pass the marks retained <= applied <= collected <= executed <= delivered. Every
 // attempt up to executed is resolved or deferred.
 type Executor struct {
-	context *protocol.Context
-	tuning  Tuning
-	overlay overlay
-	loader  loader
-	scanner scanner
+	context    *protocol.Context
+	tuning     Tuning
+	phases     *phaseRunner
+	overlay    overlay
+	loader     loader
+	scanner    scanner
+	systemRows systemRows
+	localReads localReads
 	// Every attempt of a slot in (retained, delivered] is listed in slots, except for reads
 	// that a peer's record omitted. deferred lists those that outlast their slot's write.
 	slots, deferred slotList
@@ -68,20 +71,21 @@ type Executor struct {
 	// deliveries wait for memory. nextSlot is the Next of the last one that was queued.
 	deliveries []*protocol.Delivery
 	nextSlot   state.Slot
-	// The memory of messages for undelivered slots, of all tasks that are not applied, of
-	// the resolved ones among those, of the deferred ones that are not large, and of the answers.
-	earlySize, backlogSize, resolvedSize, deferredSize, answerSize int
+	logFloor   state.Slot // The last protocol.LogFloor.
+	accounts   memoryAccounts
 
-	ready      []*task
-	freeMemory *taskMemoryPool
-	resultKeys arena.Arena[byte]
-	throttle   throttle
-	eviction   eviction
+	ready       []*task
+	mirrorReady []taskHandle // See moving_links.go.
+	freeMemory  *taskMemoryPool
+	throttle    throttle
+	eviction    eviction
 	// largeResultTasks wait for memory for their results. It includes tasks that have since resolved.
 	largeResultTasks handleHeap
 
-	evaluation txn.Evaluation
-	keyStates  []txn.KeyState // Scratch.
+	// Scratch.
+	builtSlots []builtSlot
+	newTasks   []*task
+	outcomes   []outcome
 
 	outbox       outbox
 	substitution substitution
@@ -92,32 +96,40 @@ type Executor struct {
 	congestion   congestion
 	hot          hotPartitions
 	puller       puller
-
-	remoteReports remoteReports
+	detector     *divergence.Detector
 
 	progress       protocol.Progress // As last posted.
 	progressMemory arena.Arena[protocol.Progress]
 }
 
-// New returns an executor whose store has durably applied the slot applied and holds the
+// New returns an executor whose store has durably applied the slot applied with effectSum, and holds the
 // pending entries of state.DeferredSpace. Any of those may be a result of wire.OmitSteps.
-func New(context *protocol.Context, tuning Tuning, applied state.Slot, pending []state.Entry) (*Executor, error) {
+func New(context *protocol.Context, tuning Tuning, applied state.Slot, effectSum state.EffectSum, pending []state.Entry) (*Executor, error) {
 	e := &Executor{
-		context: context, tuning: tuning, overlay: overlay{table: newPartitionTable(rand.Uint64())},
-		freeMemory: new(taskMemoryPool), throttle: newThrottle(context),
+		context: context, tuning: tuning, phases: newPhaseRunner(context, tuning.ForkAttempts), overlay: newOverlay(rand.Uint64()),
+		loader: loader{context: context}, freeMemory: new(taskMemoryPool), throttle: newThrottle(context),
 		retained: applied, executed: applied, delivered: applied, executedAt: context.Now,
-		scanner:      scanner{partitions: map[uint64]*scanQueue{}},
-		outbox:       newOutbox(context.Layout),
-		substitution: substitution{subscriptions: make([]subscription, context.Layout.GroupCount)},
-		sharing:      sharing{epoch: 1, watched: make([]watchList, context.Layout.GroupCount)},
-		puller:       puller{extraSlots: make([]int, context.Layout.GroupCount), queries: map[queryKey]bool{}},
-		fetcher:      catchup.NewFetcher(context),
+		substitution: substitution{context: context},
+		systemRows:   newSystemRows(context, applied), fetcher: catchup.NewFetcher(context),
 	}
+	e.accounts = memoryAccounts{context: context, throttle: &e.throttle}
+	e.scanner = scanner{loader: &e.loader, partitions: map[uint64]*scanQueue{}}
+	e.outbox = newOutbox(context, &e.substitution)
+	e.sharing = sharing{
+		context: context, outbox: &e.outbox, substitution: &e.substitution, getResolvedSlot: func() state.Slot { return e.getResolvedSlot(e.executed) },
+		epoch: 1,
+	}
+	e.puller = puller{context: context, tuning: &e.tuning, throttle: &e.throttle, queries: map[queryKey]bool{}}
+	e.HandleLayout()
+	e.detector = divergence.New(context, applied, effectSum, e.hasDeferredAttempt)
 	if err := e.restoreDeferred(pending); err != nil {
 		return nil, fmt.Errorf("deferred attempts: %w", err)
 	}
 	resolved := e.getResolvedSlot(applied)
-	e.writer = writer{collected: applied, applied: applied, resolved: resolved, synced: applied, durable: resolved, batchNumber: 1}
+	e.writer = writer{
+		context: context, phases: e.phases, detector: e.detector,
+		collected: applied, applied: applied, resolved: resolved, synced: applied, durable: resolved, batchNumber: 1,
+	}
 	return e, nil
 }
 
@@ -126,50 +138,69 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 	switch body := input.Body.(type) {
 	case *protocol.Delivery:
 		e.addDelivery(body)
+	case protocol.LogFloor:
+		e.withdrawDeliveries(state.Slot(body))
 	case protocol.Decision, protocol.UnlistedBatch:
 		e.handleBatchEvent(body)
 	case *wire.Reports:
 		e.handleReports(input.Peer, body)
 	case *wire.Pull:
 		e.handlePull(input.Peer, body)
+	case *wire.ReadRequests:
+		e.handleReadRequests(input.Peer, body)
+	case protocol.ArrivedWrites:
+		e.localReads.addArrivedWrites(body)
 	case *wire.Subscription:
 		e.handleSubscription(input.Peer, body)
+	case *wire.EffectDigests, divergence.MaxIndependence:
+		e.detector.HandleInput(input)
 	case protocol.ContradictedRegions:
 		e.fetcher.SetContradictedRegions(body)
+		e.context.Post(protocol.RoleOrdering, body)
 	case protocol.SnapshotInterruption:
 		e.fetcher.HandleInterruption(body)
 	case *wire.Records:
 		e.handleRecords(input.Peer, body)
 	case *state.ReadBatch:
-		e.completeRead(body)
+		if !e.systemRows.completeSystemRead(body) && !e.completeLocalLoad(body) {
+			e.completeRead(body)
+		}
 	case *catchup.ReportQuery:
-		e.completeReportQuery(body)
+		e.puller.completeReportQuery(body)
 	case *state.WriteBatch:
 		e.completeWrite()
 	case protocol.DurableSlot:
-		e.setDurableSlot(state.Slot(body))
+		e.writer.setDurableSlot(state.Slot(body))
 	case protocol.SendBacklog:
 		e.throttle.queuedBytes = body
 	case protocol.SyncRequest:
 		e.writer.syncRequest = body
+	case protocol.ProgressRequest:
+		e.writer.isProgressRequested = true
 	case protocol.CutRequest:
-		e.requestCut(state.Slot(body))
+		e.writer.requestCut(state.Slot(body))
 	}
 }
 
 // Flush advances every task that can advance, and emits messages and storage requests.
 func (e *Executor) Flush() {
+	e.loadSystemRows()
 	e.evictDeferredTasks()
+	earlierSlot := e.delivered
 	e.queueSlots()
+	e.startLocalReads(earlierSlot)
 	e.runTasks()
 	e.shareTasks()
-	e.flushOutbox()
+	e.outbox.flushOutbox()
+	e.sharing.flushShares()
 	e.emitRead()
 	e.loadEvictedSteps()
-	e.startScans()
+	e.scanner.startScans()
+	e.flushLocalReads()
 	e.pollSubscriptions()
 	e.pullReports()
 	e.emitWrite()
+	e.detector.Flush(e.writer.collected)
 	e.pollFetcher()
 	e.reportCongestion()
 	e.throttle.emittedBytes = 0
@@ -184,7 +215,7 @@ func (e *Executor) Flush() {
 			e.context.PostLazily(protocol.RoleOrdering, posted)
 		}
 	}
-	if len(e.ready) > 0 || e.canQueueSlot() {
+	if len(e.ready)+len(e.mirrorReady) > 0 || e.canQueueSlot() {
 		e.context.WakeAt(e.context.Now)
 	}
 }
@@ -200,10 +231,14 @@ func (e *Executor) GetProgress() protocol.Progress {
 			awaited = min(awaited, read.slot)
 		}
 	}
+	var logged state.Slot
+	if e.logFloor > w.applied {
+		logged = e.logFloor
+	}
 	return protocol.Progress{
-		Progress:     wire.Progress{Awaited: awaited, Delivered: e.delivered, Applied: w.applied, Resolved: w.resolved, Durable: w.durable},
+		Progress:     wire.Progress{Awaited: awaited, Delivered: e.delivered, Applied: w.applied, Resolved: w.resolved, Durable: w.durable, Logged: logged},
 		AwaitedSince: e.findPostTime(awaited),
-		Recorded:     e.fetcher.GetRecordedSlot(), Synced: min(w.synced, w.applied),
+		Recorded:     e.fetcher.GetRecordedSlot(), Synced: min(w.synced, w.applied), StateSlot: e.getStateSlot(),
 	}
 }
 
@@ -229,69 +264,6 @@ func (e *Executor) GetLag() time.Duration {
 	return 0
 }
 
-// getMaxBacklogSize bounds the memory of the tasks that are not applied, apart from the large ones.
-// It includes the part of their share that those do not use.
-func (e *Executor) getMaxBacklogSize() int {
-	return e.context.GetQueueBytes(protocol.BacklogShare) + max(e.context.GetQueueBytes(protocol.LargeReadShare)-e.throttle.size, 0)
-}
-
-// hasCapacity reports whether another slot may be queued. The oldest unresolved slot of
-// the cluster never waits for a later one, so a full backlog cannot deadlock with another
-// group's. Deferred tasks may fill it for as long as a group is down, so the others have a
-// reserve beyond it.
-func (e *Executor) hasCapacity() bool {
-	limit := e.getMaxBacklogSize()
-	return e.getSmallBacklogSize() < min(max(limit, e.deferredSize+limit/4), limit*3/2)
-}
-
-func (e *Executor) getSmallBacklogSize() int { return e.backlogSize - e.throttle.size }
-
-func (e *Executor) addBacklog(t *task, size int) {
-	t.size += size
-	if e.backlogSize += size; t.isLarge {
-		e.throttle.size += size
-	} else if t.isDeferred {
-		e.deferredSize += size
-	}
-}
-
-func (e *Executor) decrementWaitCount(t *task) {
-	t.waitCount--
-	e.scheduleTask(t)
-}
-
-// scheduleTask lets t run unless it waits for a queue, a decision or the store.
-func (e *Executor) scheduleTask(t *task) {
-	if t.waitCount == 0 && !t.isReady && t.stage != stageResolved {
-		t.isReady, e.ready = true, append(e.ready, t)
-	}
-}
-
-func (e *Executor) runTasks() {
-	for index := 0; index < len(e.ready) || e.resumeLargeResultTask() || e.startLargeTask(); index++ {
-		prefetchTasks(e.ready, index)
-		t := e.ready[index]
-		t.isReady = false
-		switch {
-		case t.isExcluded || t.effects != nil:
-			e.applyEffects(t)
-		case t.stage == stageQueued && !e.prepareReport(t):
-			continue
-		default:
-			if t.stage == stageQueued {
-				e.emitReport(t)
-			}
-			if t.missingCount > 0 || !e.prepareEvaluation(t) || !e.prepareResult(t) {
-				continue
-			}
-			e.evaluateTask(t)
-		}
-		e.finishTask(t)
-	}
-	e.ready = e.ready[:0]
-	e.advanceExecuted()
-}
-
 func (e *Executor) advanceExecuted() {
 	executed := e.delivered
 	for _, s := range e.slots.getRange(e.executed, e.delivered) {
@@ -305,109 +277,5 @@ func (e *Executor) advanceExecuted() {
 	}
 	if oldest := e.getResolvedSlot(e.executed) + 1; oldest != e.oldest {
 		e.oldest, e.oldestSince = oldest, e.context.Now
-	}
-}
-
-// assignVersion chooses the version of a write's keys: the slot, followed by a number
-// above that of every earlier write to its partitions in the slot. Unlike a position in
-// the slot, this needs no decision on unrelated attempts. Each partition's writes get
-// theirs in order, once all ahead of them are decided.
-func (e *Executor) assignVersion(t *task) {
-	if t.version != 0 || t.program.ReadOnly {
-		return
-	}
-	t.version = uint64(t.Slot) << wire.VersionIndexBits
-	for i := range t.links {
-		if p := t.links[i].partition; p != nil {
-			t.version = max(t.version, p.lastVersion+1)
-		}
-	}
-	for i := range t.links {
-		if p := t.links[i].partition; p != nil {
-			p.lastVersion = t.version
-		}
-	}
-}
-
-// listKeyStates returns the current state of the task's local keys, in scratch memory.
-func (e *Executor) listKeyStates(t *task) []txn.KeyState {
-	e.keyStates = e.keyStates[:0]
-	for i := range t.getDataKeys() {
-		e.keyStates = append(e.keyStates, t.keys[i].getCurrent().KeyState)
-	}
-	return e.keyStates
-}
-
-func (e *Executor) buildReport(t *task) txn.Report {
-	switch e.assignVersion(t); {
-	case t.omitsValues:
-		return txn.ExcludedReport
-	case e.context.IsExpired(&t.program, t.Slot):
-		return txn.ExpiredReport
-	}
-	input := txn.ReportInput{WriteVersion: t.version, Keys: e.listKeyStates(t), Scans: t.scans, OmittedBytes: t.omittedBytes, StoredResult: t.getStoredResult()}
-	return e.evaluation.BuildReport(&t.program, &input)
-}
-
-var verdictCounters = [...]protocol.Counter{
-	txn.VerdictEvaluated: protocol.AttemptsEvaluated,
-	txn.VerdictExcluded:  protocol.AttemptsExcluded,
-	txn.VerdictDuplicate: protocol.AttemptsDuplicate,
-	txn.VerdictIDReused:  protocol.AttemptsIDReused,
-	txn.VerdictExpired:   protocol.AttemptsExpired,
-}
-
-// evaluateTask computes the outcome of a task that has all reports, and applies its share.
-func (e *Executor) evaluateTask(t *task) {
-	program := &t.program
-	if program.ReadOnly && (program.Participant != 0 || t.omitsValues) {
-		return
-	}
-	verdict := e.evaluation.Run(program, t.reports, e.listKeyStates(t))
-	e.context.Counters[verdictCounters[verdict]]++
-	local, writtenBytes := 0, 0
-	for i := range program.Keys {
-		if program.IsLocal(i) {
-			if e.evaluation.Written[i] {
-				t.keys[local].writeState(e.evaluation.After[i])
-				writtenBytes += len(e.evaluation.After[i].Value)
-			}
-			local++
-		}
-	}
-	if !t.isLarge && writtenBytes > len(t.body) { // The values of adds and moves. See finishReading for a large task.
-		e.addBacklog(t, writtenBytes-len(t.body))
-	}
-	if program.Participant != 0 {
-		return
-	}
-	var result []byte
-	switch verdict {
-	case txn.VerdictEvaluated:
-		stored := e.evaluation.EncodeStoredResult()
-		if result = txn.GetResult(stored); t.storesResult {
-			t.keys[local].writeState(txn.KeyState{Value: stored, Version: 1})
-		}
-	case txn.VerdictDuplicate:
-		result = t.reports[0][1:]
-	}
-	e.emitResult(t, verdict, result)
-}
-
-// finishTask releases the queues of a task whose effects are applied.
-func (e *Executor) finishTask(t *task) {
-	t.stage = stageResolved
-	for i := range t.links {
-		e.removeLink(&t.links[i])
-	}
-	e.finishSharing(t)
-	if t.slot.unresolvedCount--; t.isLarge {
-		e.finishReading(t)
-	}
-	if t.program.ReadOnly {
-		e.releaseReadData(t)
-	}
-	if e.resolvedSize += t.size; t.isDeferred {
-		e.collectDeferred(t)
 	}
 }

@@ -54,11 +54,11 @@ func TestReportsOfAnOldSlotArePulledAtOnce(t *testing.T) {
 func TestRegionsThatSkipAReadAreNotAskedForItsReport(t *testing.T) {
 	r := newReplica(t, sharingLayout, 0)
 	attempt := r.newNextAttempt(txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(sharingLayout, 0)}, txn.Operation{Kind: txn.Get, Key: protocoltest.FindGroupKey(sharingLayout, 1)})
-	attempt.ResultRegions = 0b11
+	attempt.ResultRegions = 0b1
 	r.deliverBatches(attempt.Slot, protocol.Candidate{Batch: attempt.Batch})
 	receivers := listReceivers[*wire.Pull](r.runFor(500 * time.Millisecond))
 	slices.Sort(receivers)
-	require.Equal(t, []topology.NodeID{localCounterparty, sharingLayout.GetNode(1, 1)}, slices.Compact(receivers))
+	require.Equal(t, []topology.NodeID{localCounterparty}, slices.Compact(receivers))
 }
 
 func TestSubscriberGetsNoCopyOfALargeReport(t *testing.T) {
@@ -122,5 +122,22 @@ func TestStandbysGetLocalResultsOnlyWhileTheCoordinatorIsSlow(t *testing.T) {
 		attempt := r.deliverOperations(newAdds(sharingLayout, 0)...)
 		r.context.View.Health[attempt.ID.GetCoordinator()] = health
 		require.Len(t, listReceivers[*wire.Results](r.runFor(50*time.Millisecond)), expectedCount)
+	}
+}
+
+func TestLocalCoordinatorGetsRemoteResultsOnlyWithoutAHealthyStandby(t *testing.T) {
+	for health, isExpected := range map[wire.Health]bool{wire.Healthy: false, wire.Silent: true} {
+		// The coordinator of the attempt is in region 0.
+		r := newReplica(t, sharingLayout, sharingLayout.GetNode(1, 1))
+		attempt := r.deliverOperations(newAdds(sharingLayout, 1)...)
+		coordinator := attempt.ID.GetCoordinator()
+		for group := range sharingLayout.GroupCount {
+			if node := sharingLayout.GetNode(0, group); node != coordinator {
+				r.context.View.Health[node] = health
+			}
+		}
+		receivers := listReceivers[*wire.Results](r.runFor(50 * time.Millisecond))
+		require.Contains(t, receivers, coordinator)
+		require.Equal(t, isExpected, slices.Contains(receivers, r.context.GetLocalReplica(sharingLayout.GetGroup(coordinator))))
 	}
 }

@@ -31,14 +31,17 @@ type hotPartitions struct {
 }
 
 func (h *hotPartitions) observeQueue(p *partition) {
-	// Sampling every few lengths keeps a hot queue's cost low.
-	if p.queueLength%hotQueueLength != 0 || len(p.entries) == 0 || p.entries[0].space != state.DataSpace {
+	first := p.firstEntry
+	for first != nil && first.space != state.DataSpace {
+		first = first.next
+	}
+	if first == nil || topology.IsSystemKey(first.key) {
 		return
 	}
 	if h.current == nil {
 		h.current = map[string]int{}
 	}
-	name := topology.GetPartition(p.entries[0].key)
+	name := topology.GetPartition(first.key)
 	if length, known := h.current[name]; p.queueLength > length && (known || len(h.current) < maxHotPartitionCount) {
 		h.current[strings.Clone(name)] = p.queueLength
 	}

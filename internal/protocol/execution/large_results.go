@@ -1,7 +1,7 @@
 package execution
 
 import (
-	"github.com/forestamp/forestamp/internal/protocol"
+	"math"
 )
 
 // The backlog and the throttle bound the inputs of tasks, but a result can be a thousand times larger than those.
@@ -11,41 +11,28 @@ import (
 // write frees it if its slot is executed. Otherwise an older slot is stalled, and findDeferrableSlot defers that
 // under the same condition.
 
-// isOutputFull reports whether the tasks exceed their shares, and the store's writes can free a part of that.
-func (e *Executor) isOutputFull() bool {
-	return e.backlogSize > e.getTaskShareBytes() && e.resolvedSize > e.getMaxResolvedSize()
-}
-
-func (e *Executor) getTaskShareBytes() int {
-	return e.context.GetQueueBytes(protocol.BacklogShare + protocol.LargeReadShare)
-}
-
 // mayTakeRecords is false only until the store completes its requests, so records can always resolve a stalled slot.
 func (e *Executor) mayTakeRecords() bool {
-	return len(e.eviction.stubs.supplied) == 0 && (!e.isOutputFull() || !e.writer.isFreeingMemory())
+	return len(e.eviction.stubs.supplied) == 0 && (!e.accounts.isOutputFull() || !e.writer.isFreeingMemory())
 }
 
 // mayComputeLargeResult lets the oldest slot exceed the limit if no write is pending. The resolved tasks
 // wait for that slot, and deferring it would take minDeferredStall.
 func (e *Executor) mayComputeLargeResult(t *task) bool {
-	return !e.isOutputFull() || t.Slot <= e.executed+1 && !e.writer.isFreeingMemory() && e.resolvedSize <= e.getTaskShareBytes()*3/2
+	return !e.accounts.isOutputFull() || t.Slot <= e.executed+1 && !e.writer.isFreeingMemory() && e.accounts.resolvedSize <= e.accounts.getTaskShareBytes()*3/2
 }
 
-// prepareResult reports whether t, which has its reports and steps, may be evaluated. Otherwise it becomes
-// ready again later. A task whose result is no larger than its inputs never waits.
-func (e *Executor) prepareResult(t *task) bool {
+// getMaxOutputBytes returns the size of the result with which t, which has its reports and steps, may be evaluated now.
+// A task whose result is no larger than its inputs never waits.
+func (e *Executor) getMaxOutputBytes(t *task) int {
 	if t.program.Participant != 0 || t.omitsValues || e.mayComputeLargeResult(t) {
-		return true
+		return math.MaxInt
 	}
-	states, inputBytes := e.listKeyStates(t), t.size
-	for i := range states {
-		inputBytes += len(states[i].Value)
+	inputBytes := t.size
+	for i := range t.getDataKeys() {
+		inputBytes += len(t.keys[i].getCurrent().Value)
 	}
-	if !e.evaluation.ExceedsOutputBytes(&t.program, t.reports, states, inputBytes) {
-		return true
-	}
-	e.largeResultTasks.pushHandle(t.getHandle())
-	return false
+	return inputBytes
 }
 
 // resumeLargeResultTask schedules the oldest of largeResultTasks if it may be evaluated, and reports whether it did.

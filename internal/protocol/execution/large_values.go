@@ -6,7 +6,6 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -29,10 +28,12 @@ const (
 
 // throttle holds the large tasks.
 type throttle struct {
+	context *protocol.Context
+
 	// waiting holds the granted tasks that have not started, and started those that have. Both are
 	// ascending, and include tasks that have since advanced.
 	waiting, started []taskHandle
-	// size is the part of Executor.backlogSize that belongs to the started tasks.
+	// size is the part of memoryAccounts.backlogSize that belongs to the started tasks.
 	size int
 	// The bytes for other nodes that started tasks are reading, that this step has emitted, and
 	// that the driver has queued.
@@ -43,7 +44,7 @@ type throttle struct {
 }
 
 func newThrottle(context *protocol.Context) throttle {
-	return throttle{unsentLimit: min(max(context.GetQueueBytes(protocol.LargeReadShare)/3, minUnsentBytes), maxUnsentBytes)}
+	return throttle{context: context, unsentLimit: min(max(context.GetQueueBytes(protocol.LargeReadShare)/3, minUnsentBytes), maxUnsentBytes)}
 }
 
 // throttleState is a task's part of the throttle.
@@ -59,28 +60,36 @@ type throttleState struct {
 // report and the result.
 func (s *throttleState) getReservedSize() int { return 3 * int(s.readBytes) }
 
-func (t *throttle) getUnsentBytes(region int) int { return t.emittedBytes + t.queuedBytes[region] }
+func (th *throttle) getUnsentBytes(region int) int { return th.emittedBytes + th.queuedBytes[region] }
 
 // maySendAnswer reports whether a report or result of size bytes may be sent to region, and counts it.
 // The requester of one that may not asks again.
-func (t *throttle) maySendAnswer(region, size int) bool {
-	if size >= largeReadBytes && t.getUnsentBytes(region) >= 2*t.unsentLimit {
+func (th *throttle) maySendAnswer(region, size int) bool {
+	if size >= largeReadBytes && th.getUnsentBytes(region) >= 2*th.unsentLimit {
 		return false
 	}
-	t.emittedBytes += size
+	th.emittedBytes += size
 	return true
 }
 
-// prepareReport reports whether a task that is granted its queues has all that its report
-// needs. Otherwise the task becomes ready again later.
-func (e *Executor) prepareReport(t *task) bool {
-	if t.omitsValues || e.context.IsExpired(&t.program, t.Slot) { // The report holds no values.
-		return true
+// reportReads is what the report of a task reads.
+type reportReads struct {
+	byteCount, omittedBytes int // Of its keys' values, and of those among them that are only in the store.
+	hasScans                bool
+}
+
+// measureReads returns what the report of a granted task reads. It also sets t.omittedBytes and t.neededBytes.
+func (t *task) measureReads(context *protocol.Context) reportReads {
+	if t.omitsValues || context.IsExpired(&t.program, t.Slot) { // The report holds no values.
+		return reportReads{}
 	}
 	isDuplicate := t.storesResult && t.keys[len(t.keys)-1].getCurrent().Version != 0
+	if t.program.IsRefused() && !isDuplicate {
+		return reportReads{}
+	}
 	if isDuplicate { // It reads only the stored result.
 		for i := range t.keys {
-			t.keys[i].needsValue = t.keys[i].space == state.ResultSpace
+			t.keys[i].needsValue = i == len(t.keys)-1
 		}
 	}
 	readBytes, omittedBytes, repeatedBytes := 0, 0, 0
@@ -95,14 +104,21 @@ func (e *Executor) prepareReport(t *task) bool {
 	if t.omittedBytes = omittedBytes; readBytes > txn.MaxReadBytes { // The report holds no values.
 		readBytes, omittedBytes, repeatedBytes = 0, 0, 0
 	}
-	switch neededBytes := txn.AddRepeatedBytes(readBytes, repeatedBytes); {
-	case t.program.ExceedsAllowance(neededBytes):
+	if neededBytes := txn.AddRepeatedBytes(readBytes, repeatedBytes); t.program.ExceedsAllowance(neededBytes) {
 		t.neededBytes = int32(neededBytes)
-		return true
-	case len(t.program.Scans) > 0 && !isDuplicate && !e.advanceScans(t, readBytes):
-	case readBytes >= minThrottledBytes && !t.isLarge && (t.isWaiting || readBytes >= e.getThrottledBytes()):
-		e.throttleTask(t, readBytes)
-	case omittedBytes > 0:
+		return reportReads{}
+	}
+	return reportReads{readBytes, omittedBytes, len(t.program.Scans) > 0 && !isDuplicate}
+}
+
+// prepareReport reports whether a task that is granted its queues has all that its report
+// needs. Otherwise the task becomes ready again later.
+func (e *Executor) prepareReport(t *task) bool {
+	switch reads := t.measureReads(e.context); {
+	case reads.hasScans && !e.advanceScans(t, reads.byteCount):
+	case reads.byteCount >= minThrottledBytes && !t.isLarge && (t.isWaiting || reads.byteCount >= e.accounts.getThrottledBytes()):
+		e.throttle.throttleTask(t, reads.byteCount)
+	case reads.omittedBytes > 0:
 		e.loadOmittedValues(t)
 	default:
 		return true
@@ -112,8 +128,8 @@ func (e *Executor) prepareReport(t *task) bool {
 
 // getThrottledBytes returns the size of the values from which a task is throttled. Thousands of
 // smaller reads can be granted at once, so it falls if they fill the memory or the connections.
-func (e *Executor) getThrottledBytes() int {
-	if e.getSmallBacklogSize() > e.getMaxBacklogSize()*9/8 || e.throttle.getUnsentBytes(e.context.Region) >= 2*e.throttle.unsentLimit {
+func (m *memoryAccounts) getThrottledBytes() int {
+	if m.getSmallBacklogSize() > m.getMaxBacklogSize()*9/8 || m.throttle.getUnsentBytes(m.context.Region) >= 2*m.throttle.unsentLimit {
 		return minThrottledBytes
 	}
 	return largeReadBytes
@@ -133,16 +149,16 @@ func skipAdvanced(handles []taskHandle, limit stage) []taskHandle {
 }
 
 // throttleTask makes t wait until it may read up to readBytes.
-func (e *Executor) throttleTask(t *task, readBytes int) {
+func (th *throttle) throttleTask(t *task, readBytes int) {
 	if !t.isWaiting {
-		t.isWaiting, t.readBytes, e.throttle.waiting = true, int32(min(readBytes, txn.MaxReadBytes)), insertHandle(e.throttle.waiting, t)
+		t.isWaiting, t.readBytes, th.waiting = true, int32(min(readBytes, txn.MaxReadBytes)), insertHandle(th.waiting, t)
 	}
 }
 
 // isThrottleFull reports whether a large task waits for memory. Large tasks have a share of
 // their own, so that they do not keep the slots of other partitions from being queued.
-func (e *Executor) isThrottleFull() bool {
-	return len(e.throttle.waiting) > 0 && e.throttle.size >= e.context.GetQueueBytes(protocol.LargeReadShare)
+func (th *throttle) isThrottleFull() bool {
+	return len(th.waiting) > 0 && th.size >= th.context.GetQueueBytes(protocol.LargeReadShare)
 }
 
 // startLargeTask schedules the oldest waiting task if it may start, and reports whether it did.
@@ -157,7 +173,7 @@ func (e *Executor) startLargeTask() bool {
 		return false
 	}
 	index := 0
-	if e.isThrottleFull() && (e.resolvedSize > e.getMaxResolvedSize() || len(th.started) > 0 && th.started[0].ref.Compare(th.waiting[0].ref) < 0) {
+	if e.throttle.isThrottleFull() && (e.accounts.resolvedSize > e.accounts.getMaxResolvedSize() || len(th.started) > 0 && th.started[0].ref.Compare(th.waiting[0].ref) < 0) {
 		if index = e.findUnblockedLargeTask(); index < 0 {
 			return false
 		}
@@ -171,10 +187,10 @@ func (e *Executor) startLargeTask() bool {
 	th.waiting[0], th.waiting, th.started = taskHandle{}, th.waiting[1:], insertHandle(th.started, t)
 	t.isWaiting, t.isReading, t.isLarge = false, true, true
 	if t.isDeferred {
-		e.deferredSize -= t.size
+		e.accounts.deferredSize -= t.size
 	}
 	th.size, th.readingBytes = th.size+t.size, th.readingBytes+int(t.readBytes)
-	e.addBacklog(t, t.getReservedSize())
+	e.accounts.addBacklog(t, t.getReservedSize())
 	if e.expeditePulls(t.slot); t.program.ReadOnly {
 		t.slot.readStartedAt = e.context.Now
 	}
@@ -187,7 +203,7 @@ func (e *Executor) startLargeTask() bool {
 // without them. The read allowances that were in flight when the group failed bound that memory.
 func (e *Executor) findUnblockedLargeTask() int {
 	th := &e.throttle
-	if len(e.deferred.slots) == 0 || e.resolvedSize > e.getMaxResolvedSize() || !e.context.HasBlockedGroup() {
+	if len(e.deferred.slots) == 0 || e.accounts.resolvedSize > e.accounts.getMaxResolvedSize() || !e.context.HasBlockedGroup() {
 		return -1
 	}
 	index := slices.IndexFunc(th.waiting, func(h taskHandle) bool {
@@ -214,23 +230,23 @@ func (e *Executor) isServingLargeReads() bool {
 // pulled again later. A replica that is ahead must not fill the backlog for later tasks.
 func (e *Executor) mayHoldLargeReport(t *task) bool {
 	if t.stage != stageQueued && !t.isLarge { // The oldest slot may exceed the limit, as in startLargeTask.
-		return e.hasCapacity() || t.Slot <= e.executed+1 && e.resolvedSize <= e.getMaxResolvedSize()
+		return e.accounts.hasCapacity() || t.Slot <= e.executed+1 && e.accounts.resolvedSize <= e.accounts.getMaxResolvedSize()
 	}
 	const nextTaskCount = 8
 	waiting := e.throttle.waiting
 	isNext := t.isWaiting && (len(waiting) <= nextTaskCount || t.Compare(waiting[nextTaskCount].ref) < 0)
-	return t.isLarge || isNext && e.hasCapacity() || e.getSmallBacklogSize() < e.getMaxBacklogSize()/2
+	return t.isLarge || isNext && e.accounts.hasCapacity() || e.accounts.getSmallBacklogSize() < e.accounts.getMaxBacklogSize()/2
 }
 
 // finishReading follows the report of a large task, or its resolution without one. From then on the
 // task is charged what it holds; a write also keeps a third of its reservation for its record.
-func (e *Executor) finishReading(t *task) {
+func (m *memoryAccounts) finishReading(t *task) {
 	if !t.isReading {
 		return
 	}
-	t.isReading, e.throttle.readingBytes = false, e.throttle.readingBytes-int(t.readBytes)
-	if e.addBacklog(t, -t.getReservedSize()); !t.program.ReadOnly {
-		e.addBacklog(t, int(t.readBytes))
+	t.isReading, m.throttle.readingBytes = false, m.throttle.readingBytes-int(t.readBytes)
+	if m.addBacklog(t, -t.getReservedSize()); !t.program.ReadOnly {
+		m.addBacklog(t, int(t.readBytes))
 	}
 }
 
@@ -246,7 +262,7 @@ func (k *localKey) omitOwnValue() int {
 
 // releaseReadData frees what a resolved read no longer needs, so that the next ones wait neither for
 // the rest of its slot nor for the store's writes. Other groups may still pull its report.
-func (e *Executor) releaseReadData(t *task) {
+func (m *memoryAccounts) releaseReadData(t *task) {
 	size := 0
 	for i := range t.keys {
 		size += t.keys[i].omitOwnValue()
@@ -256,17 +272,11 @@ func (e *Executor) releaseReadData(t *task) {
 			size, t.reports[participant] = size+len(report), nil
 		}
 	}
-	if known := t.getAnswer(); t.isLarge && len(e.throttle.waiting) > 0 && len(known.result) > 0 { // A coordinator that lacks it stamps a new attempt.
-		e.addAnswerSize(t, -len(known.result))
+	if known := t.getAnswer(); t.isLarge && len(m.throttle.waiting) > 0 && len(known.result) > 0 { // A coordinator that lacks it stamps a new attempt.
+		m.addAnswerSize(t, -len(known.result))
 		known.result, known.hasResult = nil, false
 	}
-	e.addBacklog(t, -size)
-}
-
-// releaseScratch drops the references of scratch memory to the values and reports of a large task.
-func (e *Executor) releaseScratch() {
-	e.evaluation.ReleaseValues()
-	e.keyStates, e.writer.entry = nil, wire.RecordEntry{}
+	m.addBacklog(t, -size)
 }
 
 // expeditePulls ends the backoff of the pulls for a slot in which a large task has started.

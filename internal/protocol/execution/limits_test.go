@@ -111,7 +111,7 @@ func TestPullOfADeletedRecordIsNeverAnsweredAsExcluded(t *testing.T) {
 func TestRecordsAreNeededUntilAMajorityOfEveryGroupHasThem(t *testing.T) {
 	r := newReplica(t, protocoltest.NewLayout(3, 2), 0)
 	start := r.appliedSlot
-	r.context.View.Groups[0].MajorityDurable, r.context.View.Groups[1].MajorityDurable = start+50, start+20
+	r.context.View.Groups[0].MajorityDurable, r.context.View.Groups[1].MajorityDurable, r.context.View.StateSlot = start+50, start+20, start+50
 	r.deliverBatches(start + 100)
 	r.postInput(protocol.SyncRequest{Applied: start + 100})
 	r.runOnce()

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -48,10 +49,12 @@ func listKeys(request *txn.Request, includeScans bool) (keys []string) {
 		}
 	}
 	for _, condition := range request.Conditions {
-		addKey(condition.Key)
+		if condition.Kind.HasKey() || condition.Kind == txn.CountAtMost && includeScans {
+			addKey(condition.Key)
+		}
 	}
 	for _, operation := range request.Operations {
-		if operation.Kind != txn.Scan || includeScans {
+		if !operation.Kind.IsRange() || includeScans {
 			addKey(operation.Key)
 		}
 		if operation.Kind == txn.Move {
@@ -61,16 +64,28 @@ func listKeys(request *txn.Request, includeScans bool) (keys []string) {
 	return keys
 }
 
-// runAttempt returns the verdict and result of an attempt of the given age.
-// excludingGroups holds the groups whose slot lacks it.
-func (m *model) runAttempt(request *txn.Request, age time.Duration, excludingGroups []int, homeGroup int) (txn.Verdict, *txn.Result) {
+// appendPosition returns request with the keys that it has at position.
+func appendPosition(request *txn.Request, position txn.Position) *txn.Request {
+	resolved := *request
+	resolved.Operations = slices.Clone(request.Operations)
+	for i := range resolved.Operations {
+		if resolved.Operations[i].AppendPosition {
+			resolved.Operations[i].Key += position.String()
+		}
+	}
+	return &resolved
+}
+
+// runAttempt returns the verdict and result of the attempt at position.
+// excludingGroups holds the groups whose slot lacks it, and refusal is the verdict of the gates.
+func (m *model) runAttempt(request *txn.Request, position txn.Position, excludingGroups []int, homeGroup int, refusal txn.Verdict) (txn.Verdict, *txn.Result) {
 	if slices.Contains(excludingGroups, homeGroup) {
 		return txn.VerdictExcluded, nil
 	}
 	key := storedKey{request.ID, topology.GetPartition(listKeys(request, true)[0])}
 	if stored, found := m.stored[key]; !request.IsReadOnly() {
 		switch {
-		case age > requestWindow:
+		case position.GetCommitTime()-request.ID.GetCreationTime() > requestWindow:
 			return txn.VerdictExpired, nil
 		case found && reflect.DeepEqual(stored.request, request):
 			return txn.VerdictDuplicate, stored.result
@@ -81,13 +96,16 @@ func (m *model) runAttempt(request *txn.Request, age time.Duration, excludingGro
 	if len(excludingGroups) > 0 {
 		return txn.VerdictExcluded, nil
 	}
+	if refusal != txn.VerdictEvaluated {
+		return refusal, nil
+	}
 	m.sequence++
-	after := maps.Clone(m.rows)
-	result := m.evaluateRequest(request, after)
+	after, resolved := maps.Clone(m.rows), appendPosition(request, position)
+	result := m.evaluateRequest(resolved, position.GetCommitTime(), after)
 	if !result.IsCommitted() {
 		after = m.rows
 	}
-	for _, key := range listKeys(request, false) {
+	for _, key := range listKeys(resolved, false) {
 		result.Versions = append(result.Versions, txn.KeyVersion{Key: key, Before: m.rows[key].Version, After: after[key].Version})
 	}
 	if m.rows = after; !request.IsReadOnly() {
@@ -96,9 +114,9 @@ func (m *model) runAttempt(request *txn.Request, age time.Duration, excludingGro
 	return txn.VerdictEvaluated, result
 }
 
-func (m *model) evaluateRequest(request *txn.Request, rows map[string]txn.Row) *txn.Result {
+func (m *model) evaluateRequest(request *txn.Request, commitTime time.Duration, rows map[string]txn.Row) *txn.Result {
 	for i, condition := range request.Conditions {
-		if !m.isSatisfied(condition) {
+		if !m.isSatisfied(condition, commitTime.Microseconds()) {
 			return &txn.Result{Failure: txn.FailureCondition, FailedIndex: i}
 		}
 	}
@@ -125,7 +143,7 @@ func parseInteger(row txn.Row) (integer *big.Int, payload string, ok bool) {
 	return integer, string(row.Value[len(match[1]):]), integer.IsInt64()
 }
 
-func (m *model) isSatisfied(condition txn.Condition) bool {
+func (m *model) isSatisfied(condition txn.Condition, commitTimeUs int64) bool {
 	row, exists := m.rows[condition.Key]
 	integer, _, isInteger := parseInteger(row)
 	switch condition.Kind {
@@ -140,6 +158,17 @@ func (m *model) isSatisfied(condition txn.Condition) bool {
 			return !exists
 		}
 		return m.versions[condition.Key][row.Version] == condition.Version
+	case txn.CommitBefore:
+		return commitTimeUs < condition.Integer
+	case txn.CommitNotBefore:
+		return commitTimeUs >= condition.Integer
+	case txn.CommitBeforeValue:
+		return isInteger && commitTimeUs < integer.Int64()
+	case txn.CommitNotBeforeValue:
+		return isInteger && commitTimeUs >= integer.Int64()
+	case txn.CountAtMost:
+		found, _ := scanRows(m.rows, state.RangeRead{Prefix: condition.Key, MaxRows: len(m.rows)})
+		return int64(len(found)) <= condition.Integer
 	case txn.IntegerAtLeast:
 		return isInteger && integer.Int64() >= condition.Integer
 	default:
@@ -154,11 +183,25 @@ func (m *model) applyOperation(operation txn.Operation, rows map[string]txn.Row,
 	case txn.Get:
 		output.Found, output.Value = exists, row.Value
 	case txn.Scan:
-		output.Rows, output.More = scanRows(rows, operation.Key, operation.Target, cmp.Or(operation.Limit, txn.DefaultScanRows))
+		output.Rows, output.More = scanRows(rows, state.RangeRead{
+			Prefix: operation.Key, After: operation.Target, Before: operation.EndBefore, Reverse: operation.Reverse, KeysOnly: operation.KeysOnly,
+			MaxRows: cmp.Or(operation.Limit, txn.DefaultScanRows),
+		})
 	case txn.Put:
-		putRow(operation.Key, operation.Value)
+		if putRow(operation.Key, operation.Value); operation.AppendPosition {
+			output.Key = operation.Key
+		}
 	case txn.Delete:
 		delete(rows, operation.Key)
+	case txn.DeletePrefix:
+		var found []txn.Row
+		found, output.More = scanRows(rows, state.RangeRead{Prefix: operation.Key, MaxRows: cmp.Or(operation.Limit, len(rows))})
+		for _, row := range found {
+			if delete(rows, row.Key); output.More {
+				output.Key = row.Key
+			}
+		}
+		output.DeletedCount = len(found)
 	case txn.Add:
 		sum, payload, ok := parseInteger(row)
 		if !ok {
@@ -182,13 +225,20 @@ func (m *model) applyOperation(operation txn.Operation, rows map[string]txn.Row,
 	return txn.FailureNone
 }
 
-func scanRows(rows map[string]txn.Row, prefix, after string, limit int) (found []txn.Row, more bool) {
+func scanRows(rows map[string]txn.Row, read state.RangeRead) (found []txn.Row, more bool) {
 	for _, key := range slices.Sorted(maps.Keys(rows)) {
-		if strings.HasPrefix(key, prefix) && key > after {
+		switch {
+		case !strings.HasPrefix(key, read.Prefix) || key <= read.After || read.Before != "" && key >= read.Before:
+		case read.KeysOnly:
+			found = append(found, txn.Row{Key: key})
+		default:
 			found = append(found, rows[key])
 		}
 	}
-	return found[:min(len(found), limit)], len(found) > limit
+	if read.Reverse {
+		slices.Reverse(found)
+	}
+	return found[:min(len(found), read.MaxRows)], len(found) > read.MaxRows
 }
 
 // matchVersion checks that the observed versions of key are a strictly
@@ -225,7 +275,7 @@ func (m *model) matchResult(expected, actual *txn.Result) error {
 	if expected.Failure != actual.Failure || expected.FailedIndex != actual.FailedIndex ||
 		!slices.EqualFunc(expected.Versions, actual.Versions, func(a, b txn.KeyVersion) bool { return a.Key == b.Key }) ||
 		!slices.EqualFunc(expected.Operations, actual.Operations, func(a, b txn.OperationResult) bool {
-			return a.Found == b.Found && string(a.Value) == string(b.Value) && a.Integer == b.Integer && a.More == b.More
+			return a.Found == b.Found && string(a.Value) == string(b.Value) && a.Integer == b.Integer && a.More == b.More && a.Key == b.Key && a.DeletedCount == b.DeletedCount
 		}) {
 		return fmt.Errorf("result is %+v, expected %+v", actual, expected)
 	}

@@ -19,6 +19,9 @@ const (
 
 // outbox collects the reports and results of one step into a message per receiver.
 type outbox struct {
+	context      *protocol.Context
+	substitution *substitution
+
 	reports []reportBuffer // By group.
 	results []resultBuffer // By NodeID, twice: for the coordinator alone, and also for its standbys.
 	pending []int          // The indexes of the non-empty elements of results.
@@ -33,8 +36,8 @@ type reportBuffer struct {
 
 type resultBuffer struct{ data []byte }
 
-func newOutbox(layout topology.Layout) outbox {
-	return outbox{reports: make([]reportBuffer, layout.GroupCount), results: make([]resultBuffer, 2*layout.NodeCount())}
+func newOutbox(context *protocol.Context, substitution *substitution) outbox {
+	return outbox{context: context, substitution: substitution}
 }
 
 // takeReports returns a message with the entries in buffer, and empties it.
@@ -43,35 +46,38 @@ func (o *outbox) takeReports(buffer *[]byte, route wire.ReportRoute) *wire.Repor
 }
 
 // sendReport sends this group's report to the local replica of group and to its subscribers.
-func (e *Executor) sendReport(group int, ref wire.Ref, data txn.Report) {
-	buffer := &e.outbox.reports[group]
-	if len(data) >= largeReadBytes { // An entry keeps its whole frame alive.
-		e.flushReports(group)
+func (o *outbox) sendReport(group int, ref wire.Ref, data txn.Report) {
+	if group >= len(o.reports) { // Only an exclusion can be for an unknown group, which pulls it.
+		return
 	}
-	buffer.data, buffer.maxSlot = wire.AppendReport(buffer.data, wire.Report{Ref: ref, Group: e.context.Group, Data: data}), max(buffer.maxSlot, ref.Slot)
+	buffer := &o.reports[group]
+	if len(data) >= largeReadBytes { // An entry keeps its whole frame alive.
+		o.flushReports(group)
+	}
+	buffer.data, buffer.maxSlot = wire.AppendReport(buffer.data, wire.Report{Ref: ref, Group: o.context.Group, Data: data}), max(buffer.maxSlot, ref.Slot)
 	if len(buffer.data) >= maxMessageBytes {
-		e.flushReports(group)
+		o.flushReports(group)
 	}
 }
 
-func (e *Executor) flushReports(group int) {
-	if buffer := &e.outbox.reports[group]; len(buffer.data) > 0 {
-		message := e.outbox.takeReports(&buffer.data, wire.RouteDirect)
-		e.context.Send(e.context.GetLocalReplica(group), protocol.RoutePaced, message)
-		e.serveSubscribers(group, buffer.maxSlot, message)
+func (o *outbox) flushReports(group int) {
+	if buffer := &o.reports[group]; len(buffer.data) > 0 {
+		message := o.takeReports(&buffer.data, wire.RouteDirect)
+		o.context.Send(o.context.GetLocalReplica(group), protocol.RoutePaced, message)
+		o.substitution.serveSubscribers(group, buffer.maxSlot, message)
 		buffer.maxSlot = 0
 	}
 }
 
 // sendResult sends result to its coordinator. From another region, or if that is not healthy, that of
 // a write also goes to the standby and to the standby's own standby, in case the coordinator is paused, or both are.
-func (e *Executor) sendResult(result *wire.Result, isWrite bool) {
-	o, coordinator := &e.outbox, result.ID.GetCoordinator()
+func (o *outbox) sendResult(result *wire.Result, isWrite bool) {
+	coordinator := result.ID.GetCoordinator()
 	index := 2 * int(coordinator)
 	if index >= len(o.results) {
 		return
 	}
-	needsCopies := e.context.Layout.GetRegion(coordinator) != e.context.Region || e.context.View.Health[coordinator] != wire.Healthy
+	needsCopies := o.context.Layout.GetRegion(coordinator) != o.context.Region || o.context.View.Health[coordinator] != wire.Healthy
 	if isWrite && needsCopies && len(result.Data) <= maxStandbyResultBytes {
 		index++
 	}
@@ -80,29 +86,41 @@ func (e *Executor) sendResult(result *wire.Result, isWrite bool) {
 		o.pending = append(o.pending, index)
 	}
 	if buffer.data = wire.AppendResult(buffer.data, result); len(buffer.data) >= maxMessageBytes {
-		e.flushResults(index)
+		o.flushResults(index)
 	}
 }
 
-func (e *Executor) flushResults(index int) {
-	o, layout, receiver := &e.outbox, e.context.Layout, topology.NodeID(index/2)
+func (o *outbox) flushResults(index int) {
+	layout, receiver := o.context.Layout, topology.NodeID(index/2)
 	if len(o.results[index].data) == 0 {
 		return
 	}
 	message := &wire.Results{Coordinator: layout.GetGroup(receiver), Data: o.memory.Take(&o.results[index].data)}
-	for range min(1+index%2*standbyCount, layout.GroupCount) {
-		e.context.Send(receiver, protocol.RoutePaced, message)
+	if index%2 == 1 && o.needsRemoteStandby(receiver) {
+		o.context.Send(o.context.GetLocalReplica(message.Coordinator), protocol.RoutePaced, message)
+	}
+	for range min(1+index%2*standbyCount, layout.CountActiveGroups()) {
+		o.context.Send(receiver, protocol.RoutePaced, message)
 		receiver = layout.GetStandby(receiver)
 	}
 }
 
-func (e *Executor) flushOutbox() {
-	for group := range e.outbox.reports {
-		e.flushReports(group)
+// needsRemoteStandby reports whether coordinator is in another region and has standbys, but no healthy one. Its
+// clients would then hedge to the replica of its group in this region.
+func (o *outbox) needsRemoteStandby(coordinator topology.NodeID) bool {
+	c := o.context
+	first := c.Layout.GetStandby(coordinator)
+	second := c.Layout.GetStandby(first)
+	return c.Layout.GetRegion(coordinator) != c.Region && first != coordinator &&
+		c.View.Health[first] != wire.Healthy && (second == coordinator || c.View.Health[second] != wire.Healthy)
+}
+
+func (o *outbox) flushOutbox() {
+	for group := range o.reports {
+		o.flushReports(group)
 	}
-	for _, index := range e.outbox.pending {
-		e.flushResults(index)
+	for _, index := range o.pending {
+		o.flushResults(index)
 	}
-	e.outbox.pending = e.outbox.pending[:0]
-	e.flushShares()
+	o.pending = o.pending[:0]
 }

@@ -1,6 +1,7 @@
 package execution
 
 import (
+	"hash/maphash"
 	"slices"
 
 	"github.com/forestamp/forestamp/internal/arena"
@@ -15,8 +16,11 @@ import (
 // Most tasks are the only user of their partitions, and hold all that state themselves. A
 // partition and its entries are created when a second task arrives.
 
-// entryMapThreshold is the entry count above which a partition indexes them.
-const entryMapThreshold = 8
+// maxFreeCount bounds the partitions, and the entries, that a lane keeps for reuse.
+const maxFreeCount = 1 << 15 / laneCount
+
+// keySeed is random, so that chosen keys cannot share a hash. No output depends on it.
+var keySeed = maphash.MakeSeed()
 
 // keyValue is what is known of a key.
 type keyValue struct {
@@ -29,18 +33,22 @@ type keyValue struct {
 
 // localKey is a task's use of one key.
 type localKey struct {
-	key string
+	key  string
+	hash uint64 // With keySeed.
 	// own is the key's state while entry is nil, and the state that the task wrote if written.
 	own   keyValue
 	entry *entry
 	// previousUser is the entry's lastUser from before this task was queued.
 	previousUser keyUser
-	batchIndex   int32  // In the task's write batch, if written.
+	batchIndex   int32  // In its lane's entries of the task's write batch, if written.
+	nextDistance int32  // In task.keys, to the next key of the same link, or 0.
 	link         uint16 // Index of task.links.
 	repeatCount  uint16 // See txn.KeyUse.
 	space        state.Space
+	load         loadPlan
 
 	written, needsValue bool
+	isInstalled         bool // See txn.ProgramKey.
 }
 
 // keyUser is element index of a task's keys.
@@ -57,28 +65,30 @@ func (k *localKey) getCurrent() *keyValue {
 }
 
 func (k *localKey) writeState(after txn.KeyState) {
-	if k.own, k.written = (keyValue{KeyState: after, loaded: true, isWritten: true}), true; k.entry != nil {
-		k.entry.keyValue = k.own
+	k.own.setWritten(after)
+	if k.written = true; k.entry != nil {
+		k.entry.setWritten(after)
 	}
 }
 
-type entryKey struct {
-	space state.Space
-	key   string
+func (v *keyValue) setWritten(after txn.KeyState) {
+	v.Value, v.Version, v.omittedBytes, v.loaded, v.isWritten = after.Value, after.Version, 0, true, true
 }
 
 // entry is the current state of a key in a partition that several tasks use.
 type entry struct {
-	entryKey
+	key            string
+	space          state.Space
+	nextWithHash   *entry // See overlayLane.entries.
+	previous, next *entry // In the list of its partition.
+	pinCount       int
 	keyValue
-	index    int // In partition.entries.
-	pinCount int
 	// While isLoading, waiters holds the tasks other than the one that started the load.
 	isLoading bool
 	waiters   []*task
 	lastUser  keyUser // The last task that uses the key and is not read-only.
 
-	// The entry is element batchIndex of the write batch batchNumber.
+	// The entry is element batchIndex of its lane's entries in the write batch batchNumber.
 	batchNumber uint64
 	batchIndex  int32
 }
@@ -91,150 +101,206 @@ type partition struct {
 	head, tail  *queueLink
 	queueLength int
 	lastWrite   taskHandle // The last queued task that is not read-only.
-	lastVersion uint64     // See Executor.assignVersion.
+	lastVersion uint64     // See task.assignVersion.
 
-	entries     []*entry
-	byKey       map[entryKey]*entry
-	entryBuffer [4]*entry
+	firstEntry *entry
 }
 
-type overlay struct {
-	table          partitionTable
+// partitionUsers has one of its fields set.
+type partitionUsers struct {
+	soleLink  *queueLink
+	partition *partition
+}
+
+type overlay struct{ lanes [laneCount]overlayLane }
+
+// overlayLane holds the partitions of one lane.
+type overlayLane struct {
+	partitions hashTable[partitionUsers]
+	// entries holds, by localKey.hash, a list of entries that nearly always has one element.
+	entries        hashTable[*entry]
 	freePartitions arena.Pool[partition]
 	freeEntries    arena.Pool[entry]
+	longQueues     []*partition // See takeLongQueues.
+	_              cacheLinePadding
 }
 
-// joinPartition queues link and reports whether it is granted.
-func (o *overlay) joinPartition(link *queueLink) bool {
-	cell := o.table.getOrCreateCell(link.hash)
+func newOverlay(random uint64) (o overlay) {
+	for index := range o.lanes {
+		o.lanes[index].partitions, o.lanes[index].entries = newHashTable[partitionUsers](random), newHashTable[*entry](random)
+	}
+	return o
+}
+
+func (o *overlay) getLane(partitionHash uint64) *overlayLane {
+	return &o.lanes[getLaneIndex(partitionHash)]
+}
+
+// hasUnresolvedTask reports whether the queue of the partition with hash is not empty.
+func (o *overlay) hasUnresolvedTask(hash uint64) bool { return o.findQueueHead(hash) != nil }
+
+// findQueueHead returns the first unresolved task or stub of the partition with hash, or nil.
+func (o *overlay) findQueueHead(hash uint64) *task {
+	switch found := o.getLane(hash).partitions.findValue(hash); {
+	case found.partition != nil && found.partition.head != nil:
+		return found.partition.head.task
+	case found.soleLink != nil && found.soleLink.task.stage != stageResolved:
+		return found.soleLink.task
+	}
+	return nil
+}
+
+// joinLinks queues the links of new tasks in order, and plans the loads of the keys that they share.
+func (o *overlay) joinLinks(links []laneLink) {
+	for group := range slices.Chunk(links, prefetchLinkCount) {
+		o.prefetchPartitions(group)
+		for i := range group {
+			link, lane := group[i].link, o.getLane(group[i].hash)
+			if lane.joinPartition(link); link.partition == nil {
+				continue
+			}
+			for distance, key := range group[i].listKeys() {
+				if lane.shareKey(link.partition, link.task, int(link.firstKey)+distance); key.load != loadNone {
+					link.task.planLoad(key)
+				}
+			}
+			if !link.granted && link.partition.queueLength%hotQueueLength == 0 {
+				lane.longQueues = append(lane.longQueues, link.partition)
+			}
+		}
+	}
+}
+
+// takeLongQueues passes to visit the partitions whose queues have reached a multiple of hotQueueLength since the last call.
+func (o *overlay) takeLongQueues(visit func(*partition)) {
+	for index := range o.lanes {
+		if lane := &o.lanes[index]; len(lane.longQueues) > 0 {
+			for _, p := range lane.longQueues {
+				visit(p)
+			}
+			lane.longQueues = slices.Delete(lane.longQueues, 0, len(lane.longQueues))
+		}
+	}
+}
+
+// joinPartition queues link.
+func (o *overlayLane) joinPartition(link *queueLink) {
+	cell := o.partitions.getOrCreateValue(link.hash)
 	switch {
 	case cell.partition != nil:
 	case cell.soleLink == nil:
 		cell.soleLink, link.granted = link, true
-		return true
+		return
 	default:
 		cell.partition, cell.soleLink = o.createPartition(cell.soleLink), nil
 	}
 	link.partition = cell.partition
 	link.partition.pinCount++
-	return link.partition.pushLink(link)
+	link.partition.pushLink(link)
 }
 
 // createPartition takes over the state that the sole user of a partition has held.
-func (o *overlay) createPartition(link *queueLink) *partition {
+func (o *overlayLane) createPartition(link *queueLink) *partition {
 	p, t := o.freePartitions.Get(), link.task
-	p.pinCount, p.entries, p.lastVersion, link.partition = 1, p.entryBuffer[:0], t.version, p
+	if p.pinCount, link.partition = 1, p; link.role == ownerLink {
+		p.lastVersion = t.version
+	}
 	if t.stage != stageResolved {
 		p.pushLink(link)
 	}
-	for i := range t.keys {
-		if key := &t.keys[i]; &t.links[key.link] == link {
-			o.shareKey(t, i)
-			key.entry.keyValue, key.entry.isLoading = key.own, !key.own.loaded && t.loadCount > 0
-			if key.written {
-				key.entry.batchNumber, key.entry.batchIndex = t.batchNumber, key.batchIndex
-			}
+	sole := newLaneLink(t, link)
+	for distance, key := range sole.listKeys() {
+		o.shareKey(p, t, int(link.firstKey)+distance)
+		key.entry.keyValue, key.entry.isLoading = key.own, !key.own.loaded && (t.loadCount > 0 || key.load == loadOwn)
+		if key.written {
+			key.entry.batchNumber, key.entry.batchIndex = t.batchNumber, key.batchIndex
 		}
 	}
 	return p
 }
 
-// shareKey gives element index of the task's keys an entry, if its partition has several users.
-func (o *overlay) shareKey(t *task, index int) {
+// shareKey gives element index of the task's keys an entry, if its partition p has several users.
+func (o *overlayLane) shareKey(p *partition, t *task, index int) {
 	key := &t.keys[index]
-	p := t.links[key.link].partition
 	if p == nil {
 		return
 	}
-	if key.entry = p.findEntry(entryKey{key.space, key.key}); key.entry == nil {
-		key.entry = o.createEntry(p, entryKey{key.space, key.key})
-	}
+	key.entry = o.getOrCreateEntry(p, key)
 	key.entry.pinCount++
-	if key.previousUser = key.entry.lastUser; !t.program.ReadOnly {
+	if key.previousUser = key.entry.lastUser; !t.program.ReadOnly && t.links[key.link].role != copySourceLink {
 		key.entry.lastUser = keyUser{t.getHandle(), index}
 	}
 }
 
-// replaceKeyString makes one of the task's keys, and its entry, refer to the memory of an equal string.
-func (t *task) replaceKeyString(key *localKey, equal string) {
-	if key.key = equal; key.entry == nil {
-		return
-	}
-	key.entry.key = equal
-	if byKey := t.links[key.link].partition.byKey; byKey != nil {
-		delete(byKey, key.entry.entryKey)
-		byKey[key.entry.entryKey] = key.entry
+// replaceString makes the key, and its entry, refer to the memory of an equal string.
+func (k *localKey) replaceString(equal string) {
+	if k.key = equal; k.entry != nil {
+		k.entry.key = equal
 	}
 }
 
-func (p *partition) findEntry(key entryKey) *entry {
-	if p.byKey != nil {
-		return p.byKey[key]
-	}
-	for _, e := range p.entries {
-		if e.entryKey == key {
+func (o *overlayLane) getOrCreateEntry(p *partition, key *localKey) *entry {
+	first := o.entries.getOrCreateValue(key.hash)
+	for e := *first; e != nil; e = e.nextWithHash {
+		if e.space == key.space && e.key == key.key {
 			return e
 		}
 	}
-	return nil
-}
-
-func (o *overlay) createEntry(p *partition, key entryKey) *entry {
 	e := o.freeEntries.Get()
-	e.entryKey, e.index = key, len(p.entries)
-	if p.entries = append(p.entries, e); p.byKey != nil {
-		p.byKey[key] = e
-	} else if len(p.entries) > entryMapThreshold {
-		p.byKey = make(map[entryKey]*entry, 4*entryMapThreshold)
-		for _, other := range p.entries {
-			p.byKey[other.entryKey] = other
-		}
+	if e.key, e.space, e.nextWithHash, e.next = key.key, key.space, *first, p.firstEntry; e.next != nil {
+		e.next.previous = e
 	}
+	*first, p.firstEntry = e, e
 	return e
 }
 
-// releaseTasks removes tasks whose writes the store has applied.
-func (o *overlay) releaseTasks(tasks []*task) {
-	for group := range slices.Chunk(tasks, prefetchGroupLength) {
-		prefetchKeys(group)
-		o.table.prefetchCells(group)
-		for _, t := range group {
-			t.prefetchOverlay()
-		}
-		o.unpinTasks(group)
-	}
-}
-
-func (o *overlay) unpinTasks(tasks []*task) {
-	for _, t := range tasks {
-		for i := range t.keys {
-			if key := &t.keys[i]; key.entry != nil {
-				o.unpinEntry(t.links[key.link].partition, key.entry)
-			}
-		}
-		for i := range t.links {
-			if p := t.links[i].partition; p != nil {
+// releaseLinks removes the links and keys of tasks whose writes the store has applied.
+func (o *overlayLane) releaseLinks(links []laneLink) {
+	for group := range slices.Chunk(links, prefetchLinkCount) {
+		o.prefetchSharedKeys(group)
+		for i := range group {
+			if p := o.partitions.findValue(group[i].hash).partition; p != nil {
+				for _, key := range group[i].listKeys() {
+					if key.entry != nil {
+						o.unpinEntry(p, key)
+					}
+				}
 				if p.pinCount--; p.pinCount > 0 {
 					continue
 				}
-				*p = partition{}
-				o.freePartitions.Put(p)
+				if *p = (partition{}); o.freePartitions.GetLength() < maxFreeCount {
+					o.freePartitions.Put(p)
+				}
 			}
-			o.table.removeCell(t.links[i].hash)
+			o.partitions.removeCell(group[i].hash)
 		}
 	}
 }
 
-func (o *overlay) unpinEntry(p *partition, e *entry) {
+// unpinEntry ends the use of the entry of key, which is in p.
+func (o *overlayLane) unpinEntry(p *partition, key *localKey) {
+	e := key.entry
 	if e.pinCount--; e.pinCount > 0 {
 		return
 	}
-	last := len(p.entries) - 1
-	p.entries[e.index], p.entries[last].index = p.entries[last], e.index
-	p.entries[last], p.entries = nil, p.entries[:last]
-	if p.byKey != nil {
-		delete(p.byKey, e.entryKey)
+	if e.previous == nil {
+		p.firstEntry = e.next
+	} else {
+		e.previous.next = e.next
 	}
-	*e = entry{waiters: e.waiters}
-	o.freeEntries.Put(e)
+	if e.next != nil {
+		e.next.previous = e.previous
+	}
+	if e.nextWithHash == nil && o.entries.findValue(key.hash) == e {
+		o.entries.removeCell(key.hash)
+	} else {
+		reference := o.entries.getOrCreateValue(key.hash)
+		for *reference != e {
+			reference = &(*reference).nextWithHash
+		}
+		*reference = e.nextWithHash
+	}
+	if *e = (entry{waiters: e.waiters}); o.freeEntries.GetLength() < maxFreeCount {
+		o.freeEntries.Put(e)
+	}
 }

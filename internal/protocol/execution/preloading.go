@@ -24,13 +24,13 @@ func (e *Executor) isDraining() bool { return e.context.Now-e.oldestSince < drai
 
 // mayPreload leaves the reserve of hasCapacity to the tasks that are not deferred.
 func (e *Executor) mayPreload() bool {
-	return e.isDraining() && e.deferredSize < e.getMaxBacklogSize()*5/4 && e.hasCapacity() && e.mayLoad()
+	return e.isDraining() && e.accounts.deferredSize < e.accounts.getMaxBacklogSize()*5/4 && e.accounts.hasCapacity() && e.mayLoad()
 }
 
 // getPreloadedSlot returns the slot up to which tasks are exempt from unloading, or 0. Its limit on
 // deferredSize exceeds that of mayPreload, so that the last stub's tasks do not cause the unloading of all.
 func (e *Executor) getPreloadedSlot() state.Slot {
-	if !e.isDraining() || e.deferredSize > e.getMaxBacklogSize()*11/8 {
+	if !e.isDraining() || e.accounts.deferredSize > e.accounts.getMaxBacklogSize()*11/8 {
 		return 0
 	}
 	return e.eviction.stubs.loadedThrough

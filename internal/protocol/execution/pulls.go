@@ -50,12 +50,12 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 		}
 		switch {
 		case pull.Results && known.hasResult && e.throttle.maySendAnswer(e.context.Layout.GetRegion(from), len(known.result)):
-			e.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, NeededBytes: known.neededBytes, Data: known.result}, false)
+			e.outbox.sendResult(&wire.Result{Ref: ref, Verdict: known.verdict, NeededBytes: known.neededBytes, Data: known.result}, false)
 		case !pull.Results && known.report != nil:
-			reports = e.appendPulledReport(from, reports, ref, known.report)
+			reports = e.puller.appendPulledReport(from, reports, ref, known.report)
 		}
 	}
-	e.sendPulledReports(from, reports)
+	e.puller.sendPulledReports(from, reports)
 	// A coordinator that gets no result stamps a new attempt.
 	if key, queries := (queryKey{from, pull.Slot}), e.puller.queries; len(recorded) > 0 && !pull.Results && !queries[key] && len(queries) < maxReportQueries {
 		queries[key] = true
@@ -63,38 +63,42 @@ func (e *Executor) handlePull(from topology.NodeID, pull *wire.Pull) {
 	}
 }
 
-func (e *Executor) completeReportQuery(query *catchup.ReportQuery) {
-	if delete(e.puller.queries, queryKey{query.Peer, query.Slot}); query.Compacted {
-		e.context.Counters[protocol.PullsCompacted]++
+func (p *puller) completeReportQuery(query *catchup.ReportQuery) {
+	if delete(p.queries, queryKey{query.Peer, query.Slot}); query.Compacted {
+		p.context.Counters[protocol.PullsCompacted]++
 		return
 	}
-	e.context.Counters[protocol.PullsFromRecords]++
+	p.context.Counters[protocol.PullsFromRecords]++
 	var reports []byte
 	for _, report := range query.Reports {
-		reports = e.appendPulledReport(query.Peer, reports, report.Ref, report.Data)
+		reports = p.appendPulledReport(query.Peer, reports, report.Ref, report.Data)
 	}
-	e.sendPulledReports(query.Peer, reports)
+	p.sendPulledReports(query.Peer, reports)
 }
 
-func (e *Executor) appendPulledReport(to topology.NodeID, reports []byte, ref wire.Ref, data txn.Report) []byte {
-	if !e.throttle.maySendAnswer(e.context.Layout.GetRegion(to), len(data)) {
+func (p *puller) appendPulledReport(to topology.NodeID, reports []byte, ref wire.Ref, data txn.Report) []byte {
+	if !p.throttle.maySendAnswer(p.context.Layout.GetRegion(to), len(data)) {
 		return reports
 	}
-	if reports = wire.AppendReport(reports, wire.Report{Ref: ref, Group: e.context.Group, Data: data}); len(reports) < maxMessageBytes {
+	if reports = wire.AppendReport(reports, wire.Report{Ref: ref, Group: p.context.Group, Data: data}); len(reports) < maxMessageBytes {
 		return reports
 	}
-	e.sendPulledReports(to, reports)
+	p.sendPulledReports(to, reports)
 	return nil
 }
 
-func (e *Executor) sendPulledReports(to topology.NodeID, reports []byte) {
+func (p *puller) sendPulledReports(to topology.NodeID, reports []byte) {
 	if len(reports) > 0 {
-		e.context.Send(to, protocol.RoutePaced, &wire.Reports{Route: wire.RoutePulled, Data: reports})
+		p.context.Send(to, protocol.RoutePaced, &wire.Reports{Route: wire.RoutePulled, Data: reports})
 	}
 }
 
 // puller holds the state of asking for reports.
 type puller struct {
+	context  *protocol.Context
+	tuning   *Tuning
+	throttle *throttle
+
 	timer protocol.Timer
 	// extraSlots is, by group, the number of slots beyond minPulledSlots about which it is asked.
 	extraSlots []int
@@ -137,7 +141,7 @@ func (e *Executor) pullReports() {
 		if slotCounts == nil {
 			slotCounts = make([]int, c.Layout.GroupCount)
 		}
-		if e.pullSlot(s, slotCounts); s.slot <= e.writer.collected {
+		if e.puller.pullSlot(s, slotCounts); s.slot <= e.writer.collected {
 			clear(slotCounts)
 		}
 	}
@@ -145,15 +149,15 @@ func (e *Executor) pullReports() {
 
 // pullSlot asks each group whose reports s lacks, unless it has too many older slots: first its
 // local replica, then all. slotCounts holds the number of those by group.
-func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
-	c := e.context
+func (p *puller) pullSlot(s *slotState, slotCounts []int) {
+	c := p.context
 	if c.Now >= s.nextScanAt { // A backlog has thousands of slots, so each is examined rarely.
-		s.nextScanAt = c.Now + min(max(e.tuning.PullDelay, (c.Now-s.deliveredAt)/2), maxPullInterval)
-		e.listMissingReports(s)
+		s.nextScanAt = c.Now + min(max(p.tuning.PullDelay, (c.Now-s.deliveredAt)/2), maxPullInterval)
+		p.listMissingReports(s)
 	}
 	for i := range s.pulls {
 		pull := &s.pulls[i]
-		if slotCounts[pull.group]++; slotCounts[pull.group] > minPulledSlots+e.puller.extraSlots[pull.group] || c.Now < pull.repeatAt {
+		if slotCounts[pull.group]++; slotCounts[pull.group] > minPulledSlots+p.extraSlots[pull.group] || c.Now < pull.repeatAt {
 			continue
 		}
 		message, local := &wire.Pull{Slot: s.slot}, c.GetLocalReplica(pull.group)
@@ -166,15 +170,18 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 				}
 				message.IDs = append(message.IDs, id)
 				for _, region := range c.View.NearestRegions {
-					if isOverdue || e.mayPullFrom(t, region, pull.group) {
+					if isOverdue || p.mayPullFrom(t, region, pull.group) {
 						remoteIDs[region] = append(remoteIDs[region], id)
 					}
 				}
 			}
 		}
-		if pull.repeatAt = c.Now + e.tuning.PullDelay; len(message.IDs) == 0 {
+		if pull.repeatAt = c.Now + p.tuning.PullDelay; len(message.IDs) == 0 {
 			slotCounts[pull.group]--
 			s.nextScanAt = c.Now
+			continue
+		}
+		if p.answerForRemovedGroup(pull.group, message) {
 			continue
 		}
 		c.Counters[protocol.ReportPulls]++
@@ -193,9 +200,9 @@ func (e *Executor) pullSlot(s *slotState, slotCounts []int) {
 
 // mayPullFrom reports whether the replica of group in another region is asked for its report of t. A region
 // that skips a read answers "excluded", which costs a new attempt, so it is asked only if no other will answer.
-func (e *Executor) mayPullFrom(t *task, region, group int) bool {
-	c := e.context
-	return !t.program.ReadOnly || t.omitsValues || t.resultRegions>>region&1 != 0 && !t.isLarge ||
+func (p *puller) mayPullFrom(t *task, region, group int) bool {
+	c := p.context
+	return !t.program.ReadOnly || t.omitsValues || !wire.OmitsReadValues(t.resultRegions, region) && !t.isLarge ||
 		c.View.Health[c.GetLocalReplica(group)] >= wire.Inactive && (t.isLarge || !c.HasHealthyReplica(group, t.resultRegions))
 }
 
@@ -232,8 +239,8 @@ func (t *task) listAwaitedReports() iter.Seq2[wire.AttemptID, int] {
 }
 
 // listMissingReports makes s.pulls hold exactly the groups whose reports s lacks.
-func (e *Executor) listMissingReports(s *slotState) {
-	isMissing := make([]bool, e.context.Layout.GroupCount)
+func (p *puller) listMissingReports(s *slotState) {
+	isMissing := make([]bool, p.context.Layout.GroupCount)
 	for t := range s.listUnresolvedTasks() {
 		for _, group := range t.listAwaitedReports() {
 			isMissing[group] = true
@@ -251,6 +258,6 @@ func (e *Executor) listMissingReports(s *slotState) {
 }
 
 // widenPulls follows an answer of group that supplied a missing report.
-func (e *Executor) widenPulls(group int) {
-	e.puller.extraSlots[group] = min(e.puller.extraSlots[group]+8, maxPulledSlots)
+func (p *puller) widenPulls(group int) {
+	p.extraSlots[group] = min(p.extraSlots[group]+8, maxPulledSlots)
 }

@@ -11,32 +11,35 @@ type queueLink struct {
 	previous, next *queueLink
 	lastWrite      taskHandle // The partition's lastWrite from before this link.
 
+	firstKey int32 // Index of task.keys, or their count if none is in the partition.
+
 	readOnly, granted bool
+	role              linkRole
 }
 
-// pushLink appends link to the queue and reports whether it is granted.
-func (p *partition) pushLink(link *queueLink) bool {
+// pushLink appends link to the queue.
+func (p *partition) pushLink(link *queueLink) {
 	link.previous, link.lastWrite, link.readOnly = p.tail, p.lastWrite, link.readOnly || link.task.program.ReadOnly
 	if p.tail == nil {
 		p.head, link.granted = link, true
 	} else {
 		p.tail.next, link.granted = link, link.readOnly && p.tail.readOnly && p.tail.granted
 	}
-	if !link.readOnly {
+	if !link.readOnly && link.role != copySourceLink {
 		p.lastWrite = link.task.getHandle()
 	}
 	p.tail = link
 	p.queueLength++
-	return link.granted
 }
 
 // moveLink gives the position of source in its queue to target, which is a link of owner.
 func (o *overlay) moveLink(source, target *queueLink, owner *task) {
+	firstKey := target.firstKey
 	*target = *source
-	target.task = owner
+	target.task, target.firstKey = owner, firstKey
 	p := target.partition
 	if p == nil {
-		o.table.getOrCreateCell(target.hash).soleLink = target
+		o.getLane(target.hash).partitions.getOrCreateValue(target.hash).soleLink = target
 		return
 	}
 	if target.previous == nil {
@@ -78,13 +81,15 @@ func (e *Executor) removeLink(link *queueLink) {
 }
 
 // appendBlockers appends the unresolved tasks that link directly waits for: the
-// last write and, if link is a write, the reads since then.
+// last write and, if link is a write, the reads since then. It omits each copySourceLink.
 func (link *queueLink) appendBlockers(blockers []*task) []*task {
 	if link.lastWrite.isBefore(stageResolved) {
 		blockers = append(blockers, link.lastWrite.task)
 	}
-	for ahead := link.previous; !link.readOnly && ahead != nil && ahead.readOnly; ahead = ahead.previous {
-		blockers = append(blockers, ahead.task)
+	for ahead := link.previous; !link.readOnly && ahead != nil && (ahead.readOnly || ahead.role == copySourceLink); ahead = ahead.previous {
+		if ahead.role != copySourceLink {
+			blockers = append(blockers, ahead.task)
+		}
 	}
 	return blockers
 }

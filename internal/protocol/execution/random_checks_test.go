@@ -51,9 +51,9 @@ func (run *randomRun) checkResult(sender *replica, message *wire.Result) {
 		return
 	}
 	require.Equal(run.t, attempt.verdict, message.Verdict, "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
-	if message.HasData() {
+	if message.HasData() && attempt.plan.Transfer == nil {
 		result, err := new(txn.ResultDecoder).DecodeResult(attempt.plan, message.Data)
-		require.NoError(run.t, err)
+		require.NoError(run.t, err, "attempt %v: the result is malformed", attempt.Ref)
 		require.NoError(run.t, run.model.matchResult(attempt.result, result), "attempt %v: %+v", attempt.Ref, attempt.plan.Request)
 		run.eventCounts[fmt.Sprint("failure ", result.Failure)]++
 	}
@@ -110,7 +110,7 @@ func (run *randomRun) applyWrite(r *replica) {
 			attempt.wasDeferred = attempt.wasDeferred || !isResolved && attempt.plan.Groups[0] == r.context.Group
 			for _, row := range attempt.writes {
 				switch {
-				case run.layout.GetKeyGroup(row.Key) != r.context.Group:
+				case row.group != r.context.Group:
 				case !isResolved:
 					isBlocked[row.Key] = true
 				case isBlocked[row.Key]:
@@ -118,13 +118,13 @@ func (run *randomRun) applyWrite(r *replica) {
 				case row.Version == 0:
 					delete(expected, row.Key)
 				default:
-					expected[row.Key] = row
+					expected[row.Key] = row.Row
 				}
 			}
 		}
 	}
-	expectedRows, _ := scanRows(expected, "", "", math.MaxInt)
-	rows, _ := scanRows(r.spaces[state.DataSpace], "", "", math.MaxInt)
+	expectedRows, _ := scanRows(expected, state.RangeRead{MaxRows: math.MaxInt})
+	rows, _ := scanRows(r.spaces[state.DataSpace], state.RangeRead{MaxRows: math.MaxInt})
 	require.NoError(run.t, run.model.matchRows(expectedRows, rows), "store of node %d at slot %d", r.context.Self, batch.AppliedSlot)
 	require.Equal(run.t, slices.Contains(*cuts, batch.AppliedSlot), batch.Cut)
 	if batch.Cut {

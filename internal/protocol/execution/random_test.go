@@ -59,7 +59,7 @@ func TestExecutionMatchesSerialModel(t *testing.T) {
 	for _, event := range []string{
 		"attempts_evaluated", "attempts_excluded", "attempts_duplicate", "attempts_expired", "attempts_id_reused",
 		"attempts_deferred", "attempts_evicted", "attempts_unloaded", "attempts_from_effects", "report_pulls", "pulls_from_records", "pulls_compacted", "record_fetches",
-		"scan_continuations", "subscriptions", "attempts_shared", "reshares", "reports_derived",
+		"scan_continuations", "subscriptions", "attempts_shared", "reshares", "forked_phases", "reports_derived",
 		"included later", "excluded later", "omitted read", "restart with deferred attempts", "lost disk", "snapshot", "dependency from another region",
 		"restamp 1", "cut", "cut of a deferred attempt", "failure 0", "failure 1", "failure 2", "failure 3", "failure 4", "failure 5",
 	} {
@@ -78,11 +78,13 @@ func newRandomRun(t *testing.T, seed uint64, eventCounts map[string]uint64) *ran
 	for node := range topology.NodeID(layout.NodeCount()) {
 		r := newReplica(t, layout, node)
 		r.tuning = execution.Tuning{
-			StepAttempts: pickOne(random, 1, 1024), WriteInterval: pickOne(random, 0, 16*time.Millisecond), ShareSpan: pickOne(random, 120*time.Millisecond, time.Hour),
+			StepAttempts: pickOne(random, 1, 1024), ForkAttempts: pickOne(random, 1, 1, 4, 512),
+			WriteInterval: pickOne(random, 0, 16*time.Millisecond), ShareSpan: pickOne(random, 120*time.Millisecond, time.Hour),
 			ShareDelay: pickOne(random, 0, 8*time.Millisecond),
 			PullDelay:  pickOne[time.Duration](random, 10, 100) * time.Millisecond, DeferDelay: pickOne(random, 0, 50*time.Millisecond, 3*time.Second),
 		}
-		r.context.QueueBytes = pickOne(random, 128<<10, protocol.MaxQueueBytes, protocol.MaxQueueBytes)
+		r.context.QueueBytes = pickOne(random, 128<<10, protocol.DefaultQueueBytes, protocol.DefaultQueueBytes)
+		r.delaysGateRead, r.context.RunParts = true, protocoltest.NewShuffledRunner(seed)
 		r.restartExecutor()
 		run.replicas, run.durableStores = append(run.replicas, r), append(run.durableStores, r.cloneStore())
 	}
@@ -245,6 +247,7 @@ func (run *randomRun) advanceTime(duration time.Duration) {
 			slices.Sort(durable[group])
 			view.Groups[group].MajorityDurable = max(view.Groups[group].MajorityDurable, durable[group][run.layout.RegionCount/2])
 		}
+		view.StateSlot = view.Groups[0].MajorityDurable
 		// A node that seems unhealthy causes subscriptions and early pulls.
 		if node := run.random.IntN(len(run.replicas)); run.random.Float64() < run.lossRate {
 			view.Health[node], view.EvaluatorGroup = pickOne(run.random, wire.Slow, wire.Silent), pickOne(run.random, 0, 0, run.layout.GroupCount-1)

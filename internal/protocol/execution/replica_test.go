@@ -1,12 +1,14 @@
 package execution_test
 
 import (
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/catchup"
@@ -21,6 +23,7 @@ import (
 // replica drives one Executor and one Evaluator on a store in memory. The test
 // decides when each storage request completes.
 type replica struct {
+	trace io.Writer // Optional.
 	*execution.Executor
 	store
 	t         *testing.T
@@ -41,6 +44,9 @@ type replica struct {
 	recordRequests, recordAnswers []message
 	cutAnswers                    []protocol.CutAnswer
 	congestion                    *protocol.Congestion
+
+	// delaysGateRead makes the read of the gate after a start wait in reads like any other.
+	delaysGateRead bool
 
 	snapshotSources []topology.NodeID
 	loadedBytes     int
@@ -64,7 +70,7 @@ func newReplica(t *testing.T, layout topology.Layout, self topology.NodeID) *rep
 func (r *replica) restartExecutor() {
 	r.context.TakeOutput()
 	var err error
-	r.Executor, err = execution.New(r.context, r.tuning, r.appliedSlot, r.listPending())
+	r.Executor, err = execution.New(r.context, r.tuning, r.appliedSlot, state.EffectSum{}, r.listPending())
 	require.NoError(r.t, err)
 	r.evaluator, r.orderedSlot, r.wakeAt = evaluator.New(r.context), r.appliedSlot, 0
 	r.write, r.isWriteApplied, r.reads, r.reportQueries, r.decisions, r.cutAnswers = nil, false, nil, nil, nil, nil
@@ -100,14 +106,19 @@ func (r *replica) runOnce() (messages []message) {
 	r.Flush()
 	r.evaluator.Flush()
 	output, wakeAt := protocoltest.TakeOutput(r.t, r.context)
-	r.wakeAt = wakeAt
+	if r.wakeAt = wakeAt; r.trace != nil {
+		traceOutputs(r.trace, output)
+	}
 	for _, envelope := range output {
 		switch body := envelope.Body.(type) {
 		case *state.WriteBatch:
 			require.Nil(r.t, r.write, "a second WriteBatch is outstanding")
 			r.write = body
 		case *state.ReadBatch:
-			r.reads = append(r.reads, body)
+			if r.reads = append(r.reads, body); !r.delaysGateRead && len(body.Entries) > 0 && body.Entries[0].Key == cluster.NewGateKey(r.context.Group) {
+				r.completeRead(len(r.reads) - 1)
+				defer func() { messages = append(messages, r.runOnce()...) }()
+			}
 		case *catchup.ReportQuery:
 			require.LessOrEqual(r.t, body.Slot, r.appliedSlot)
 			r.reportQueries = append(r.reportQueries, body)

@@ -22,6 +22,8 @@ const (
 
 // scanner limits the outstanding range reads.
 type scanner struct {
+	loader *loader
+
 	partitions map[uint64]*scanQueue
 	// runnable holds the scans that wait only for one of protocol.MaxRangeReads.
 	runnable  []*scan
@@ -38,30 +40,34 @@ type scanQueue struct {
 // the partition's queue, so the range cannot change, and its result does not
 // depend on which writes the store has applied.
 type scan struct {
-	task          *task
-	index         int // In task.scans.
-	partition     uint64
-	prefix, after string
-	limit         int
+	task      *task
+	index     int // In task.scans.
+	partition uint64
+	// ProgramScan has the part of the range that is not merged yet, and no default for Limit.
+	txn.ProgramScan
 	// maxBytes is the size at which the result ends, or a task that is not large abandons it.
 	maxBytes int
 	// overlayRows holds the overlay's keys in the range that are not merged yet,
-	// in order and with deletions as version 0.
-	overlayRows []txn.Row
-	result      txn.ScanResult
-	size        int
+	// in the scan's order and with deletions as version 0.
+	overlayRows    []txn.Row
+	result         txn.ScanResult
+	rowCount, size int
+}
+
+func newScan(ranged txn.ProgramScan, maxBytes int) scan {
+	if !ranged.IsCount {
+		ranged.Limit = cmp.Or(ranged.Limit, txn.DefaultScanRows)
+	}
+	return scan{partition: topology.HashPartition(ranged.Prefix), ProgramScan: ranged, maxBytes: maxBytes}
 }
 
 // advanceScans reports whether the scans of t, whose keys have readBytes of values, are complete.
 // Most scans are small, so a task tries without the throttle, and starts again if it was wrong.
 func (e *Executor) advanceScans(t *task, readBytes int) bool {
-	program, finishedCount, size := &t.program, len(t.scans), 0
-	for i := range t.scans {
-		size += t.scans[i].GetSize()
-	}
-	if !t.isLarge && (t.isWaiting || readBytes+size >= e.getThrottledBytes()) {
+	program, finishedCount, size := &t.program, len(t.scans), t.program.MeasureScans(t.scans)
+	if !t.isLarge && (t.isWaiting || readBytes+size >= e.accounts.getThrottledBytes()) {
 		t.scans = nil
-		e.throttleTask(t, readBytes+len(program.Scans)*txn.MaxScanBytes)
+		e.throttle.throttleTask(t, readBytes+len(program.Scans)*txn.MaxScanBytes)
 		return false
 	}
 	for i := 0; i < len(program.Scans) && size <= txn.MaxReadBytes && t.waitCount < maxParallelScans; i++ {
@@ -71,99 +77,120 @@ func (e *Executor) advanceScans(t *task, readBytes int) bool {
 		if finishedCount--; finishedCount >= 0 {
 			continue
 		}
-		operation := &program.Scans[i]
-		s := &scan{
-			task: t, index: len(t.scans), partition: topology.HashPartition(operation.Prefix), prefix: operation.Prefix, after: operation.After,
-			limit: cmp.Or(operation.Limit, txn.DefaultScanRows), maxBytes: largeReadBytes,
-		}
-		if t.isLarge {
+		s := newScan(program.Scans[i], largeReadBytes)
+		if s.task, s.index = t, len(t.scans); t.isLarge {
 			s.maxBytes = txn.MaxScanBytes
 		}
 		t.scans, t.waitCount = append(t.scans, txn.ScanResult{}), t.waitCount+1
-		e.queueScan(s)
+		e.scanner.queueScan(&s)
 	}
 	return t.waitCount == 0
 }
 
-func (e *Executor) queueScan(s *scan) {
-	queue := e.scanner.partitions[s.partition]
+func (r *scanner) queueScan(s *scan) {
+	queue := r.partitions[s.partition]
 	if queue == nil {
 		queue = new(scanQueue)
-		e.scanner.partitions[s.partition] = queue
+		r.partitions[s.partition] = queue
 	}
 	if queue.startedCount == maxPartitionRangeReads {
 		queue.waiting = append(queue.waiting, s)
 		return
 	}
 	queue.startedCount++
-	e.scanner.runnable = append(e.scanner.runnable, s)
+	r.runnable = append(r.runnable, s)
 }
 
 // startScans issues the first range reads of the scans that may run.
-func (e *Executor) startScans() {
-	for r := &e.scanner; len(r.runnable) > 0 && r.readCount < protocol.MaxRangeReads; r.readCount++ {
+func (r *scanner) startScans() {
+	for ; len(r.runnable) > 0 && r.readCount < protocol.MaxRangeReads; r.readCount++ {
 		s := r.runnable[0]
 		r.runnable[0], r.runnable = nil, r.runnable[1:]
-		for _, candidate := range s.task.listEntries(s.partition) {
-			if candidate.isWritten && candidate.space == state.DataSpace && candidate.key > s.after && strings.HasPrefix(candidate.key, s.prefix) {
-				s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
-			}
-		}
-		slices.SortFunc(s.overlayRows, func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
-		e.readRange(s)
+		s.addOverlayEntries(s.task.findFirstEntry(s.partition))
+		r.readRange(s)
 	}
 }
 
-// listEntries returns the entries of one of the task's partitions. If it is the only user, the
+// addOverlayEntries sets overlayRows from the list of a partition's entries.
+func (s *scan) addOverlayEntries(first *entry) {
+	for candidate := first; candidate != nil; candidate = candidate.next {
+		if candidate.isWritten && candidate.space == state.DataSpace && s.containsKey(candidate.key) {
+			s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
+		}
+	}
+	s.sortOverlayRows()
+}
+
+func (s *scan) sortOverlayRows() {
+	slices.SortFunc(s.overlayRows, func(a, b txn.Row) int { return s.compareKeys(a.Key, b.Key) })
+}
+
+// findFirstEntry returns the first entry of one of the task's partitions. If it is the only user, the
 // store is current.
-func (t *task) listEntries(hash uint64) []*entry {
+func (t *task) findFirstEntry(hash uint64) *entry {
 	for i := range t.links {
 		if link := &t.links[i]; link.hash == hash && link.partition != nil {
-			return link.partition.entries
+			return link.partition.firstEntry
 		}
 	}
 	return nil
 }
 
-// readRange asks for as many further rows as the overlay may hide.
-func (e *Executor) readRange(s *scan) {
-	rowCount := s.limit - len(s.result.Rows) + 1
+func (r *scanner) readRange(s *scan) {
+	read := newPendingRead()
+	read.scan, read.batch.Ranges = s, []state.RangeRead{s.buildRangeRead()}
+	r.loader.postRead(read)
+}
+
+// buildRangeRead asks for as many further rows as the overlay may hide.
+func (s *scan) buildRangeRead() state.RangeRead {
+	rowCount := s.Limit - s.rowCount + 1
 	for i := range s.overlayRows {
 		if s.overlayRows[i].Version == 0 {
 			rowCount++
 		}
 	}
-	read := e.loader.freeReads.Get()
-	read.scan, read.batch.Ranges = s, []state.RangeRead{{Prefix: s.prefix, After: s.after, MaxRows: rowCount, MaxBytes: s.maxBytes}}
-	e.postRead(read)
+	return state.RangeRead{Prefix: s.Prefix, After: s.After, Before: s.Before, Reverse: s.Reverse, KeysOnly: s.KeysOnly, MaxRows: rowCount, MaxBytes: s.maxBytes}
 }
 
-// continueScan merges the rows of a completed range read.
+// continueScan follows a completed range read.
 func (e *Executor) continueScan(s *scan, read *state.RangeRead) {
+	if !s.mergeRows(read) {
+		e.context.Counters[protocol.ScanContinuations]++
+		e.scanner.readRange(s)
+		return
+	}
+	s.task.scans[s.index] = s.result
+	e.finishScan(s)
+}
+
+// mergeRows adds the rows of a completed range read, and reports whether the result is complete.
+func (s *scan) mergeRows(read *state.RangeRead) bool {
 	for _, row := range read.Rows {
-		for len(s.overlayRows) > 0 && s.overlayRows[0].Key <= row.Key {
-			if s.overlayRows[0].Key == row.Key {
-				row.Version = 0
-			}
-			s.addRow(s.overlayRows[0])
-			s.overlayRows = s.overlayRows[1:]
+		isReplaced := false
+		for len(s.overlayRows) > 0 && s.compareKeys(s.overlayRows[0].Key, row.Key) <= 0 {
+			isReplaced = s.overlayRows[0].Key == row.Key
+			s.takeOverlayRow()
 		}
-		s.addRow(row)
+		if !isReplaced {
+			s.addRow(row)
+		}
 	}
 	if read.More && s.size >= s.maxBytes && len(s.overlayRows) == 0 {
 		s.result.More = true
 	}
 	if read.More && !s.result.More {
-		e.context.Counters[protocol.ScanContinuations]++
-		s.after = read.Rows[len(read.Rows)-1].Key
-		e.readRange(s)
-		return
+		if lastKey := read.Rows[len(read.Rows)-1].Key; s.Reverse {
+			s.Before = lastKey
+		} else {
+			s.After = lastKey
+		}
+		return false
 	}
-	for _, row := range s.overlayRows {
-		s.addRow(row)
+	for len(s.overlayRows) > 0 {
+		s.takeOverlayRow()
 	}
-	s.task.scans[s.index] = s.result
-	e.finishScan(s)
+	return true
 }
 
 func (e *Executor) finishScan(s *scan) {
@@ -177,12 +204,31 @@ func (e *Executor) finishScan(s *scan) {
 	e.decrementWaitCount(s.task)
 }
 
+func (s *scan) containsKey(key string) bool {
+	return key > s.After && (s.Before == "" || key < s.Before) && strings.HasPrefix(key, s.Prefix)
+}
+
+// compareKeys is negative if the scan returns a before b.
+func (s *scan) compareKeys(a, b string) int {
+	if s.Reverse {
+		return strings.Compare(b, a)
+	}
+	return strings.Compare(a, b)
+}
+
+func (s *scan) takeOverlayRow() {
+	if row := s.overlayRows[0]; row.Version != 0 && s.KeysOnly {
+		s.addRow(txn.Row{Key: row.Key})
+	} else if row.Version != 0 {
+		s.addRow(row)
+	}
+	s.overlayRows = s.overlayRows[1:]
+}
+
 func (s *scan) addRow(row txn.Row) {
-	switch {
-	case row.Version == 0:
-	case len(s.result.Rows) == s.limit || s.size >= s.maxBytes:
+	if s.rowCount == s.Limit || s.size >= s.maxBytes {
 		s.result.More = true
-	default:
+	} else if s.rowCount++; !s.IsCount {
 		s.result.Rows = append(s.result.Rows, row)
 		s.size += len(row.Key) + len(row.Value)
 	}

@@ -31,6 +31,8 @@ const (
 	maxWindowLength = 4096
 	sharedTaskBytes = 3072
 	windowTimeout   = time.Second
+	// A group gets an equal share of the evaluator's memory, or its fraction of the evaluator's tasks, up to one in minShareCount.
+	minShareCount = 6
 	// The window of a group with a hot partition is up to hotWindowFactor times longer, to span
 	// the windowSlotCount slots by which the reports of a substitute may be late.
 	hotWindowFactor = 4
@@ -48,6 +50,12 @@ const (
 // the evaluator's input grow beyond the traffic of the busy partitions. The second leaves out the
 // queue of a hot account whose counterparties are free, which costs no hop in series.
 type sharing struct {
+	context      *protocol.Context
+	outbox       *outbox
+	substitution *substitution
+	// getResolvedSlot returns the slot up to which all attempts are resolved.
+	getResolvedSlot func() state.Slot
+
 	watched    []watchList // By group.
 	candidates handleHeap  // To be examined.
 	// shared holds the tasks that were shared in this epoch, from the first that is still queued.
@@ -55,6 +63,9 @@ type sharing struct {
 	shared      []sharedTask
 	windowStart int
 	newestSlot  state.Slot // Of shared.
+	// shareCount is the last wire.Reports.ShareCount of the local evaluator. It applies until shareCountUntil.
+	shareCount      int
+	shareCountUntil time.Duration
 
 	evaluators []evaluatorFeed
 	// The times at which the budgets of takeReshareBudget are full again.
@@ -104,10 +115,10 @@ type shareState struct {
 func (s *sharing) isShared(t *task) bool { return t.sharedEpoch == s.epoch }
 
 // retrySharing follows an event for which sharing t may have waited.
-func (e *Executor) retrySharing(t *task) {
+func (s *sharing) retrySharing(t *task) {
 	if t.isUnsharable && !t.isUndecided && t.loadCount == 0 {
 		t.isUnsharable = false
-		e.sharing.candidates.pushHandle(t.getHandle())
+		s.candidates.pushHandle(t.getHandle())
 	}
 }
 
@@ -116,12 +127,12 @@ func (e *Executor) finishSharing(t *task) {
 	if s := &e.sharing; t.hasDerivedReport && t.Slot <= e.executed+frontSlotCount {
 		s.advancedAt, s.reshareCount = e.context.Now, 0
 	}
-	e.wakeShareWaiters(t)
+	e.sharing.wakeShareWaiters(t)
 }
 
 // detectLostChain follows a pulled report of source that was missing.
-func (e *Executor) detectLostChain(source topology.NodeID) {
-	s, c := &e.sharing, e.context
+func (s *sharing) detectLostChain(source topology.NodeID) {
+	c := s.context
 	local := c.GetLocalReplica(c.Layout.GetGroup(source))
 	if source != local && c.View.Health[local] == wire.Healthy && len(s.shared) > 0 && c.Now-s.resharedAt >= lostChainInterval {
 		s.hasLostChain = true
@@ -129,27 +140,27 @@ func (e *Executor) detectLostChain(source topology.NodeID) {
 }
 
 // wakeShareWaiters follows the sharing or the resolution of t.
-func (e *Executor) wakeShareWaiters(t *task) {
+func (s *sharing) wakeShareWaiters(t *task) {
 	for waiter := t.firstWaiter; waiter != nil; waiter = waiter.nextWaiter {
-		e.retrySharing(waiter)
+		s.retrySharing(waiter)
 	}
 	t.firstWaiter = nil
 }
 
-func (e *Executor) watchBlockedTask(t *task) {
+func (s *sharing) watchBlockedTask(t *task) {
 	for _, group := range t.program.Groups {
-		e.sharing.watched[group].tasks = append(e.sharing.watched[group].tasks, t.getHandle())
+		s.watched[group].tasks = append(s.watched[group].tasks, t.getHandle())
 	}
 }
 
 // findChainedTasks makes a candidate of each watched task that is still blocked when group has
 // reported for its slot but not for it. In the own group's list that is after delay.
-func (e *Executor) findChainedTasks(group int, delay time.Duration) {
-	s, c := &e.sharing, e.context
+func (s *sharing) findChainedTasks(group int, delay time.Duration) {
+	c := s.context
 	list := &s.watched[group]
 	for ; list.start < len(list.tasks); list.start++ {
 		h := list.tasks[list.start]
-		if !h.isBefore(stageReported) || s.isShared(h.task) || h.task.reports[h.task.program.GetParticipant(group)] != nil {
+		if !h.isBefore(stageReported) || s.isShared(h.task) || h.task.hasReportedEarly || h.task.reports[h.task.program.GetParticipant(group)] != nil {
 			continue
 		}
 		if deadline := h.task.slot.deliveredAt + delay; h.ref.Slot > list.reportedSlot && c.Now < deadline {
@@ -166,13 +177,18 @@ func (e *Executor) findChainedTasks(group int, delay time.Duration) {
 func (e *Executor) shareTasks() {
 	s, now := &e.sharing, e.context.Now
 	var maxLag time.Duration // A task that waits for a group with a backlog is in no chain.
-	for _, group := range e.context.View.Groups {
-		maxLag = max(maxLag, group.Lag)
+	for _, group := range e.context.View.ListActiveGroups() {
+		// A subscriber may have a late group's decisions sooner than this region, and then waits for the blocked tasks here.
+		if len(e.substitution.subscribers) > 0 && now >= e.substitution.highVolumeUntil {
+			maxLag = max(maxLag, group.QueueDelay)
+		} else {
+			maxLag = max(maxLag, group.Lag)
+		}
 	}
 	for group := range s.watched {
-		e.findChainedTasks(group, e.tuning.ShareDelay+2*min(maxLag, e.tuning.ShareSpan))
+		e.sharing.findChainedTasks(group, e.tuning.ShareDelay+2*min(maxLag, e.tuning.ShareSpan))
 	}
-	e.advanceShareWindow()
+	e.sharing.advanceShareWindow()
 	if len(s.candidates)+len(s.shared) == 0 {
 		return
 	}
@@ -183,7 +199,7 @@ func (e *Executor) shareTasks() {
 			e.context.WakeAt(deadline)
 		}
 	}
-	if e.updateEvaluators(isStalled) {
+	if e.sharing.updateEvaluators(isStalled) {
 		e.context.WakeAt(now + reshareInterval)
 		e.context.Counters[protocol.Reshares]++
 		for _, shared := range s.shared {
@@ -192,7 +208,7 @@ func (e *Executor) shareTasks() {
 		s.shared, s.windowStart, s.newestSlot = nil, 0, 0
 		s.epoch++
 	}
-	windowLength := min(e.context.GetQueueBytes(protocol.EvaluatorShare)/sharedTaskBytes/e.context.Layout.GroupCount, maxWindowLength)
+	windowLength := s.getWindowLength()
 	fitsWindow := func(slot state.Slot) bool {
 		length := len(s.shared) - s.windowStart
 		return length <= windowLength || slot <= s.newestSlot || length <= hotWindowFactor*windowLength && slot <= e.executed+windowSlotCount
@@ -204,12 +220,19 @@ func (e *Executor) shareTasks() {
 	}
 }
 
-func (e *Executor) advanceShareWindow() {
-	s := &e.sharing
+func (s *sharing) getWindowLength() int {
+	shareCount := s.context.Layout.CountActiveGroups()
+	if s.context.Now < s.shareCountUntil {
+		shareCount = min(shareCount, max(s.shareCount, minShareCount))
+	}
+	return min(s.context.GetQueueBytes(protocol.EvaluatorShare)/sharedTaskBytes/shareCount, maxWindowLength)
+}
+
+func (s *sharing) advanceShareWindow() {
 	for len(s.shared) > 0 && !s.shared[0].isBefore(stageReported) {
 		s.shared, s.windowStart = s.shared[1:], max(s.windowStart-1, 0)
 	}
-	for s.windowStart < len(s.shared) && (!s.shared[s.windowStart].isBefore(stageReported) || e.context.Now-s.shared[s.windowStart].sharedAt >= windowTimeout) {
+	for s.windowStart < len(s.shared) && (!s.shared[s.windowStart].isBefore(stageReported) || s.context.Now-s.shared[s.windowStart].sharedAt >= windowTimeout) {
 		s.windowStart++
 	}
 }
@@ -225,14 +248,14 @@ func (t *task) isBlocked() bool {
 
 // updateEvaluators lists the evaluators of this region and of the subscribers, and reports whether one needs all
 // tasks again: a new one, or the local one if isStalled. Each waits until its budget has room for that.
-func (e *Executor) updateEvaluators(isStalled bool) (needsReshare bool) {
-	s, c := &e.sharing, e.context
+func (s *sharing) updateEvaluators(isStalled bool) (needsReshare bool) {
+	c := s.context
 	var buffer [2 * topology.MaxRegionCount]topology.NodeID
 	nodes := buffer[:0]
 	if c.View.Stage == wire.Active {
 		nodes = append(nodes, c.GetLocalReplica(c.View.EvaluatorGroup))
 	}
-	for _, sub := range e.substitution.subscribers {
+	for _, sub := range s.substitution.subscribers {
 		if !slices.Contains(nodes, sub.evaluator) {
 			nodes = append(nodes, sub.evaluator)
 		}
@@ -241,7 +264,7 @@ func (e *Executor) updateEvaluators(isStalled bool) (needsReshare bool) {
 	for _, node := range nodes {
 		index := slices.IndexFunc(s.evaluators, func(feed evaluatorFeed) bool { return feed.node == node })
 		isLocal := c.Layout.GetRegion(node) == c.Region
-		if index >= 0 && (!isStalled || !isLocal) || !e.takeReshareBudget(isLocal) {
+		if index >= 0 && (!isStalled || !isLocal) || !s.takeReshareBudget(isLocal) {
 			continue
 		}
 		if needsReshare = true; index < 0 {
@@ -257,8 +280,8 @@ func (e *Executor) updateEvaluators(isStalled bool) (needsReshare bool) {
 }
 
 // takeReshareBudget reports whether the shared tasks may be described again, to a local or a remote evaluator.
-func (e *Executor) takeReshareBudget(isLocal bool) bool {
-	s, c := &e.sharing, e.context
+func (s *sharing) takeReshareBudget(isLocal bool) bool {
+	c := s.context
 	refilledAt := &s.remoteRefilledAt
 	if isLocal {
 		refilledAt = &s.localRefilledAt
@@ -267,7 +290,7 @@ func (e *Executor) takeReshareBudget(isLocal bool) bool {
 		c.WakeAt(availableAt)
 		return false
 	}
-	*refilledAt = max(*refilledAt, c.Now) + time.Duration(len(s.shared)*c.Layout.GroupCount)*time.Second/resharedTasksPerSecond
+	*refilledAt = max(*refilledAt, c.Now) + time.Duration(len(s.shared)*c.Layout.CountActiveGroups())*time.Second/resharedTasksPerSecond
 	return true
 }
 
@@ -279,7 +302,7 @@ func (e *Executor) shareTask(t *task) bool {
 		return s.isShared(t)
 	}
 	t.isUnsharable = true
-	if t.isUndecided || t.loadCount > 0 || t.effects != nil || len(t.program.Scans) > 0 || t.evictedBytes > 0 {
+	if t.isUndecided || t.loadCount > 0 || t.effects != nil || len(t.program.Scans) > 0 || t.evictedBytes > 0 || t.isCopy() {
 		return false
 	}
 	lacksHandles := e.mayFollowStub(t)
@@ -288,59 +311,63 @@ func (e *Executor) shareTask(t *task) bool {
 	}
 	start := len(s.blockers)
 	for i := range t.links {
-		s.blockers = t.links[i].appendBlockers(s.blockers)
+		if t.links[i].role == ownerLink {
+			s.blockers = t.links[i].appendBlockers(s.blockers)
+		}
 	}
 	blockers := s.blockers[start:]
 	defer func() { s.blockers = s.blockers[:start] }()
 	for _, blocker := range blockers {
-		if !s.isShared(blocker) && ((t.Slot-blocker.Slot).GetEndTime() >= e.tuning.ShareSpan || !e.shareTask(blocker)) {
+		if blocker.mirrorsPartitionOf(t) || !s.isShared(blocker) && ((t.Slot-blocker.Slot).GetEndTime() >= e.tuning.ShareSpan || !e.shareTask(blocker)) {
 			t.nextWaiter, blocker.firstWaiter = blocker.firstWaiter, t
 			return false
 		}
 	}
-	if lacksHandles && !t.restorePreviousUsers() || !e.describeTask(t, blockers) {
+	if lacksHandles && !t.restorePreviousUsers() || !e.sharing.describeTask(t, blockers) {
 		return false
 	}
 	for i := range s.evaluators {
 		if feed := &s.evaluators[i]; !feed.hasTask(t) {
-			e.appendTask(feed, t)
+			e.sharing.appendTask(feed, t)
 		}
 	}
 	t.sharedEpoch, t.isUnsharable, s.shared = s.epoch, false, append(s.shared, sharedTask{t.getHandle(), e.context.Now})
 	s.newestSlot = max(s.newestSlot, t.Slot)
-	e.wakeShareWaiters(t)
+	e.sharing.wakeShareWaiters(t)
 	return true
 }
 
 // appendTask adds sharing.dependency, which describes t, and the other groups' reports of t to feed.
-func (e *Executor) appendTask(feed *evaluatorFeed, t *task) {
-	e.context.Counters[protocol.AttemptsShared]++
-	feed.dependencies = wire.AppendDependency(feed.dependencies, &e.sharing.dependency)
+func (s *sharing) appendTask(feed *evaluatorFeed, t *task) {
+	s.context.Counters[protocol.AttemptsShared]++
+	feed.dependencies = wire.AppendDependency(feed.dependencies, &s.dependency)
 	for participant, report := range t.reports {
 		if report != nil && participant != t.program.Participant {
 			feed.reports = wire.AppendReport(feed.reports, wire.Report{Ref: t.Ref, Group: int(t.program.Groups[participant]), Data: report})
 		}
 		if max(len(feed.dependencies), len(feed.reports)) >= maxMessageBytes {
-			e.flushFeed(feed)
+			s.flushFeed(feed)
 		}
 	}
 }
 
 // describeTask sets sharing.dependency to the sources of the task's report, unless it is large.
-func (e *Executor) describeTask(t *task, blockers []*task) bool {
+func (s *sharing) describeTask(t *task, blockers []*task) bool {
 	if !t.isExcluded {
-		e.assignVersion(t)
+		t.assignVersion()
 	}
-	d, size := &e.sharing.dependency, len(t.body)
+	d, size := &s.dependency, len(t.body)
 	*d = wire.Dependency{
 		Ref: t.Ref, Program: t.body, WriteVersion: t.version, Predecessors: d.Predecessors[:0], Keys: d.Keys[:0],
-		Reported: t.stage == stageReported, OmitsValues: t.omitsValues, Excluded: t.isExcluded,
+		Reported: t.stage == stageReported || t.hasReportedEarly, OmitsValues: t.omitsValues, Excluded: t.isExcluded,
 	}
 	for _, blocker := range blockers {
 		d.Predecessors = append(d.Predecessors, blocker.Ref)
 	}
 	for i := range t.keys {
 		switch key := &t.keys[i]; {
+		case t.links[key.link].role == mirrorLink:
+			d.Keys = append(d.Keys, wire.KeySource{})
 		case key.previousUser.isBefore(stageResolved):
 			d.Keys = append(d.Keys, wire.KeySource{Writer: key.previousUser.ref, WriterIndex: key.previousUser.index})
 		case key.getCurrent().omittedBytes > 0:
@@ -353,28 +380,27 @@ func (e *Executor) describeTask(t *task, blockers []*task) bool {
 }
 
 // forwardReport passes a new report of t to the evaluators that have the task and may lack the report.
-func (e *Executor) forwardReport(t *task, report *wire.Report, isDerived bool) {
-	s := &e.sharing
+func (s *sharing) forwardReport(t *task, report *wire.Report, isDerived bool) {
 	for i := range s.evaluators {
 		if feed := &s.evaluators[i]; feed.hasTask(t) && (!isDerived || len(s.evaluators) > 1) {
 			if feed.reports = wire.AppendReport(feed.reports, *report); len(feed.reports) >= maxMessageBytes {
-				e.flushFeed(feed)
+				s.flushFeed(feed)
 			}
 		}
 	}
 }
 
-func (e *Executor) flushShares() {
-	for i := range e.sharing.evaluators {
-		e.flushFeed(&e.sharing.evaluators[i])
+func (s *sharing) flushShares() {
+	for i := range s.evaluators {
+		s.flushFeed(&s.evaluators[i])
 	}
 }
 
-func (e *Executor) flushFeed(feed *evaluatorFeed) {
+func (s *sharing) flushFeed(feed *evaluatorFeed) {
 	if len(feed.dependencies) > 0 {
-		e.context.Send(feed.node, protocol.RoutePaced, &wire.Dependencies{Executed: e.getResolvedSlot(e.executed), Data: e.outbox.memory.Take(&feed.dependencies)})
+		s.context.Send(feed.node, protocol.RoutePaced, &wire.Dependencies{Executed: s.getResolvedSlot(), Data: s.outbox.memory.Take(&feed.dependencies)})
 	}
 	if len(feed.reports) > 0 {
-		e.context.Send(feed.node, protocol.RoutePaced, e.outbox.takeReports(&feed.reports, wire.RouteEvaluator))
+		s.context.Send(feed.node, protocol.RoutePaced, s.outbox.takeReports(&feed.reports, wire.RouteEvaluator))
 	}
 }

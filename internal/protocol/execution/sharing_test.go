@@ -123,3 +123,19 @@ func TestWindowIsLongerForTasksOfTheOldestSlots(t *testing.T) {
 	}
 	require.Greater(t, countShared(0), 3*countShared(state.Slot(time.Second/state.SlotWidth)))
 }
+
+func TestWindowFollowsTheGroupsFractionOfTheEvaluatorsTasks(t *testing.T) {
+	const groupCount = 24
+	countShared := func(shareCount int, age time.Duration) int {
+		r := newReplica(t, protocoltest.NewLayout(sharingLayout.RegionCount, groupCount), 0)
+		r.context.QueueBytes = 4 << 20
+		r.handleMessage(r.context.GetLocalReplica(r.context.View.EvaluatorGroup), &wire.Reports{Route: wire.RouteDerived, ShareCount: shareCount})
+		r.runFor(age)
+		r.deliverChain("account", 300)
+		return len(r.runFor(50 * time.Millisecond).listSharedRefs())
+	}
+	equalCount := countShared(groupCount, 0)
+	require.Greater(t, countShared(1, 0), 3*equalCount)
+	require.Equal(t, equalCount, countShared(10*groupCount, 0))
+	require.Equal(t, equalCount, countShared(1, 2*time.Second))
+}

@@ -30,23 +30,19 @@ type answer struct {
 	hasResult   bool
 }
 
-type earlyReport struct {
-	wire.Report
-	source reportSource
-}
-
 // slotState holds the attempts of a delivered slot, or the messages that wait for its delivery.
 type slotState struct {
-	slot    state.Slot
-	ids     []wire.AttemptID // Ascending.
-	answers []answer         // Parallel to ids.
-	tasks   []*task          // Parallel to ids; an element is nil once it is collected.
-	memory  *taskMemory      // Of tasks, until they are collected.
+	slot      state.Slot
+	ids       []wire.AttemptID // Ascending.
+	lastIndex int              // See findIndex.
+	answers   []answer         // Parallel to ids.
+	tasks     []*task          // Parallel to ids; an element is nil once it is collected.
+	memory    *taskMemory      // Of tasks, until they are collected.
 
-	earlyReports []earlyReport
+	earlyReports []earlyReports
 	earlyEvents  []any // For handleBatchEvent.
-	// The slot's shares of Executor.earlySize and Executor.answerSize.
-	earlySize, answerSize int
+	// The slot's shares of memoryAccounts.earlySize and memoryAccounts.answerSize, and until it is collected of memoryAccounts.resolvedSize.
+	earlySize, answerSize, resolvedSize int
 
 	unresolvedCount, undecidedCount int
 	deliveredAt                     time.Duration
@@ -62,6 +58,25 @@ func (s *slotState) addTask(t *task, known answer) {
 	t.slot, t.index = s, int32(len(s.ids))
 	s.ids, s.answers, s.tasks = append(s.ids, t.ID), append(s.answers, known), append(s.tasks, t)
 	s.unresolvedCount++
+}
+
+// findIndex searches from the last result first, because the entries of a message are mostly ascending and close.
+func (s *slotState) findIndex(id wire.AttemptID) (index int, found bool) {
+	const maxDistance = 16
+	for index = s.lastIndex; index < min(s.lastIndex+maxDistance, len(s.ids)) && s.ids[index] < id; index++ {
+	}
+	if found = index < len(s.ids) && s.ids[index] == id; !found {
+		index, found = slices.BinarySearch(s.ids, id)
+	}
+	s.lastIndex = index
+	return index, found
+}
+
+// discardTasks removes the tasks of an undelivered slot.
+func (s *slotState) discardTasks(freeMemory *taskMemoryPool) {
+	freeMemory.putMemory(s.memory)
+	clear(s.tasks)
+	s.ids, s.answers, s.tasks, s.memory, s.unresolvedCount, s.undecidedCount = s.ids[:0], s.answers[:0], s.tasks[:0], nil, 0, 0
 }
 
 // listUnresolvedTasks yields the slot's unresolved tasks in order, and each stub once.
@@ -105,7 +120,7 @@ func (l *slotList) findSlot(slot state.Slot) *slotState {
 // findAttempt returns the slot and the index of a delivered attempt, or nil.
 func (l *slotList) findAttempt(ref wire.Ref) (*slotState, int) {
 	if s := l.findSlot(ref.Slot); s != nil {
-		if index, found := slices.BinarySearch(s.ids, ref.ID); found {
+		if index, found := s.findIndex(ref.ID); found {
 			return s, index
 		}
 	}
@@ -168,25 +183,12 @@ func (e *Executor) listUnresolvedSlots() iter.Seq[*slotState] {
 // that any other is excluded.
 func (e *Executor) isRetained(slot state.Slot) bool { return slot > e.retained && slot <= e.delivered }
 
-// hasEarlyRoom reports whether a message may wait for its slot. A dropped one is pulled later.
-func (e *Executor) hasEarlyRoom() bool {
-	return e.earlySize <= e.context.GetQueueBytes(protocol.EarlyReportShare)
-}
-
 // holdSlot returns an undelivered slot, and charges a message of size bytes to it.
 func (e *Executor) holdSlot(slot state.Slot, size int) *slotState {
 	s := e.slots.getOrCreate(slot)
 	s.earlySize += answerMemoryBytes + size
-	e.earlySize += answerMemoryBytes + size
+	e.accounts.earlySize += answerMemoryBytes + size
 	return s
-}
-
-// addAnswerSize charges a report or result, which outlives its task.
-func (e *Executor) addAnswerSize(t *task, size int) {
-	if e.addBacklog(t, size); !t.isDeferred {
-		t.slot.answerSize += answerMemoryBytes + size
-		e.answerSize += answerMemoryBytes + size
-	}
 }
 
 // discardAnswers drops the answers of applied slots after answerRetention, or sooner while
@@ -195,11 +197,11 @@ func (e *Executor) discardAnswers() {
 	applied := e.writer.applied
 	retained := max(e.retained, max(applied, answerRetention)-answerRetention)
 	for _, s := range e.slots.getRange(e.retained, applied) {
-		if s.slot > retained && e.answerSize <= e.context.GetQueueBytes(protocol.AnswerShare)/2 {
+		if s.slot > retained && e.accounts.answerSize <= e.context.GetQueueBytes(protocol.AnswerShare)/2 {
 			break
 		}
 		retained = max(retained, s.slot)
-		e.answerSize -= s.answerSize
+		e.accounts.answerSize -= s.answerSize
 	}
 	e.retained = retained
 	e.slots.discardSlots(retained)

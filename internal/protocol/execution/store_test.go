@@ -12,8 +12,6 @@ import (
 
 // store implements the requests of package state in memory.
 type store struct {
-	firstCopiedSlot, firstUnconfirmedSlot state.Slot // Of the last batch.
-
 	spaces                     [3]map[string]txn.Row // By state.Space.
 	records                    []state.SlotRecord
 	appliedSlot, compactedSlot state.Slot
@@ -36,14 +34,13 @@ func (s *store) applyBatch(batch *state.WriteBatch) {
 			delete(s.spaces[entry.Space], entry.Key)
 		}
 	}
-	s.firstCopiedSlot, s.firstUnconfirmedSlot = batch.FirstCopiedSlot, batch.FirstUnconfirmedSlot
 	maps.DeleteFunc(s.spaces[state.ResultSpace], func(key string, _ txn.Row) bool { return key < batch.ResultsExpireBefore })
 	s.records, s.appliedSlot, s.recordsNeededAfter = append(s.records, batch.Clone().Records...), batch.AppliedSlot, batch.RecordsNeededAfter
 }
 
 // listDeferred returns the deferred entries of the slots in (after, through].
 func (s *store) listDeferred(after, through state.Slot) (entries []state.Entry) {
-	rows, _ := scanRows(s.spaces[state.DeferredSpace], "", wire.NewDeferredKey(wire.Ref{Slot: after + 1}), math.MaxInt)
+	rows, _ := scanRows(s.spaces[state.DeferredSpace], state.RangeRead{After: wire.NewDeferredKey(wire.Ref{Slot: after + 1}), MaxRows: math.MaxInt})
 	for _, row := range rows {
 		if row.Key < wire.NewDeferredKey(wire.Ref{Slot: through + 1}) {
 			entries = append(entries, state.Entry{Space: state.DeferredSpace, Key: row.Key, Value: row.Value, Version: row.Version})
@@ -78,7 +75,7 @@ func (s *store) fillRead(batch *state.ReadBatch) (loadedBytes int) {
 	}
 	for i := range batch.Ranges {
 		read, byteCount := &batch.Ranges[i], 0
-		read.Rows, read.More = scanRows(s.spaces[state.DataSpace], read.Prefix, read.After, read.MaxRows)
+		read.Rows, read.More = scanRows(s.spaces[state.DataSpace], *read)
 		for count, row := range read.Rows {
 			if byteCount >= read.MaxBytes {
 				read.Rows, read.More = read.Rows[:count], true

@@ -41,18 +41,18 @@ func (e *Executor) supplyStub(t *task, entries catchup.Entries) {
 // pollStubs unloads tasks, or starts to load those of one stub.
 func (e *Executor) pollStubs() {
 	t := e.takeLoadableStub(e.advanceLoadedSlot())
-	if e.needsUnloading() && (e.eviction.stubs.timer.Fire(e.context, unloadInterval) || t != nil && !e.hasCapacity()) {
+	if e.needsUnloading() && (e.eviction.stubs.timer.Fire(e.context, unloadInterval) || t != nil && !e.accounts.hasCapacity()) {
 		e.unloadIdleTasks()
 	}
 	if t == nil {
 		return
 	}
-	read := e.loader.freeReads.Get()
+	read := newPendingRead()
 	for _, a := range t.stub.attempts {
 		read.batch.Entries = append(read.batch.Entries, state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(wire.Ref{Slot: t.Slot, ID: t.slot.ids[a.index]})})
 	}
 	read.stub, e.eviction.stubs.isLoading = t, true
-	e.postRead(read)
+	e.loader.postRead(read)
 }
 
 // takeLoadableStub returns a stub that is supplied, or else the oldest that can advance, or else
@@ -61,7 +61,7 @@ func (e *Executor) pollStubs() {
 // The tasks that fill the backlog may wait for a stub, so one may exceed it. That needs an idle store: the
 // tasks of the previous stub are then idle or applied, unless they wait for memory as those of this one would.
 func (e *Executor) takeLoadableStub(oldestStub *task) *task {
-	s, hasCapacity := &e.eviction.stubs, e.hasCapacity()
+	s, hasCapacity := &e.eviction.stubs, e.accounts.hasCapacity()
 	if s.isLoading || !hasCapacity && (len(e.loader.outstanding) > 0 || e.writer.isFreeingMemory()) {
 		return nil
 	}
@@ -73,7 +73,7 @@ func (e *Executor) takeLoadableStub(oldestStub *task) *task {
 		case !h.isBefore(stageResolved):
 		case !slices.ContainsFunc(h.task.stub.attempts, stubAttempt.canAdvance):
 			h.task.stub.isChanged = false
-		case !hasCapacity && (e.isOutputFull() || len(waiting) > 0 && waiting[0].ref.Compare(h.ref) < 0):
+		case !hasCapacity && (e.accounts.isOutputFull() || len(waiting) > 0 && waiting[0].ref.Compare(h.ref) < 0):
 			return nil
 		default:
 			return s.changed.popHandle().task
@@ -105,7 +105,7 @@ func (e *Executor) replaceStub(replaced *task, stored []state.Entry) {
 		}
 		for i := range t.keys {
 			key := &t.keys[i]
-			if e.overlay.shareKey(t, i); key.entry != nil { // The last user may be behind t.
+			if e.overlay.getLane(t.links[key.link].hash).shareKey(t.links[key.link].partition, t, i); key.entry != nil { // The last user may be behind t.
 				key.entry.lastUser, key.previousUser = key.previousUser, keyUser{}
 			}
 			e.loadKey(t, key)
@@ -123,7 +123,7 @@ func (e *Executor) replaceStub(replaced *task, stored []state.Entry) {
 			e.supplyEntry(s.tasks[a.index], replaced.stub.entries)
 		}
 	}
-	e.addBacklog(replaced, -replaced.size)
+	e.accounts.addBacklog(replaced, -replaced.size)
 	replaced.clearTask()
 	s.memory, e.eviction.stubs.isLoading = nil, false
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/arena"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/catchup"
@@ -80,7 +79,7 @@ func (t *task) isIdle() bool {
 
 // needsUnloading reports whether eviction has freed too little.
 func (e *Executor) needsUnloading() bool {
-	return e.deferredSize > e.getMaxBacklogSize() && len(e.deferred.getRange(e.eviction.through, e.delivered)) == 0
+	return e.accounts.deferredSize > e.accounts.getMaxBacklogSize() && len(e.deferred.getRange(e.eviction.through, e.delivered)) == 0
 }
 
 // unloadIdleTasks leaves no idle task behind an unloaded one, whose memory its handles would retain.
@@ -96,10 +95,11 @@ func (e *Executor) unloadIdleTasks() {
 		idle = idle[:0]
 	}
 	// The invalid handles and unused elements of these buffers still point into the memory of the tasks.
-	e.advanceShareWindow()
+	e.sharing.advanceShareWindow()
 	e.sharing.candidates.deleteInvalidHandles()
 	e.sharing.shared, e.sharing.candidates, e.sharing.blockers = slices.Clone(e.sharing.shared), slices.Clone(e.sharing.candidates), nil
-	e.ready, e.loader.freeReads = slices.Clone(e.ready), arena.Pool[pendingRead]{}
+	e.ready = slices.Clone(e.ready)
+	e.phases.releaseScratch()
 }
 
 // unloadTasks replaces tasks, which are in order, of one slot, and pending in the store.
@@ -137,13 +137,13 @@ func (e *Executor) createStub(tasks []*task) {
 			}
 		}
 		created.stub.attempts[index], created.stage, s.tasks[t.index], links = a, max(created.stage, t.stage), created, links[len(t.links):]
-		e.addBacklog(t, -t.size)
+		e.accounts.addBacklog(t, -t.size)
 		t.clearTask()
 	}
 	e.context.Counters[protocol.AttemptsUnloaded] += uint64(len(tasks))
 	s.memory, e.eviction.stubs.lastSlot = nil, max(e.eviction.stubs.lastSlot, s.slot)
 	e.eviction.stubs.loadedThrough = min(e.eviction.stubs.loadedThrough, s.slot-1)
-	e.addBacklog(created, size)
+	e.accounts.addBacklog(created, size)
 	e.markStubChanged(created)
 }
 
@@ -155,7 +155,7 @@ func (o *overlay) detachTask(t *task) {
 			if key.entry.lastUser.task == t {
 				key.entry.lastUser = keyUser{}
 			}
-			o.unpinEntry(t.links[key.link].partition, key.entry)
+			o.getLane(t.links[key.link].hash).unpinEntry(t.links[key.link].partition, key)
 		}
 	}
 	for i := range t.links {
@@ -186,7 +186,7 @@ func (e *Executor) addStubReport(t *task, index int, report *wire.Report) bool {
 		return false
 	}
 	missing.Data = bytes.Clone(report.Data)
-	e.addBacklog(t, len(report.Data))
+	e.accounts.addBacklog(t, len(report.Data))
 	e.markStubChanged(t)
 	return true
 }

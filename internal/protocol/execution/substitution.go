@@ -13,8 +13,8 @@ import (
 const (
 	// substituteCount replicas stand in for a slow one, so that a second fault costs nothing.
 	substituteCount = 2
-	leaseDuration   = 400 * time.Millisecond
-	renewalInterval = 150 * time.Millisecond
+	leaseDuration   = 200 * time.Millisecond
+	renewalInterval = 75 * time.Millisecond
 	// replayRetention covers the time from a replica's stall until a subscription arrives.
 	replayRetention = 300 * time.Millisecond
 
@@ -30,13 +30,14 @@ const (
 // group: in a large cluster every region has some slow node, so no whole region can stand
 // in for another.
 type substitution struct {
+	context *protocol.Context
+
 	subscriptions []subscription // This node's, by group.
-	// subscribedUntil is when the last reports that a subscription has caused should have arrived.
-	subscribedUntil time.Duration
 
 	subscribers     []subscriber
 	sent            []sentReports // Oldest first.
 	sentSize        int
+	unasked         unaskedResults
 	highVolumeUntil time.Duration
 }
 
@@ -63,26 +64,33 @@ type sentReports struct {
 // replica is not healthy. A group that is slow everywhere has none, so an overload adds no work.
 func (e *Executor) pollSubscriptions() {
 	c, s := e.context, &e.substitution
+	s.unasked.expireResults(c.Now)
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub subscriber) bool { return c.Now >= sub.expiresAt })
 	for group := 0; group < len(s.subscriptions) && c.View.Stage == wire.Active; group++ {
 		health, current, sourceCount := c.View.Health[c.GetLocalReplica(group)], &s.subscriptions[group], substituteCount
-		if group == c.Group || health == wire.Healthy {
+		if group == c.Group || health == wire.Healthy || !c.Layout.IsGroupActive(group) {
 			continue
 		}
 		if c.Now < s.highVolumeUntil {
-			if sourceCount = 1; health == wire.Slow && c.Now >= current.renewAt+renewalInterval && e.GetLag() < minSubstitutedLag {
+			if sourceCount = 1; health == wire.Slow && c.Now >= current.renewAt+leaseDuration-renewalInterval && e.GetLag() < minSubstitutedLag {
 				continue
 			}
 		}
 		var buffer [topology.MaxRegionCount]topology.NodeID
 		sources := c.AppendNearestReplicas(buffer[:0], group, wire.Healthy)
 		sources = sources[:min(len(sources), sourceCount)]
+		if c.Now >= current.renewAt+renewalInterval || current.evaluator != c.View.EvaluatorGroup {
+			for _, sent := range s.sent {
+				if sent.group == group && sent.maxSlot > e.executed {
+					s.copyToEvaluator(sent.message)
+				}
+			}
+		}
 		if c.Now >= current.renewAt || !slices.Equal(sources, current.sources[:len(sources)]) || current.evaluator != c.View.EvaluatorGroup {
 			copy(current.sources[:], sources)
 			current.evaluator, current.renewAt = c.View.EvaluatorGroup, c.Now+renewalInterval
 			for _, source := range sources {
 				c.Counters[protocol.Subscriptions]++
-				s.subscribedUntil = c.Now + 2*leaseDuration + c.View.GetMaxRoundTrip()
 				c.Send(source, protocol.RouteUrgent, &wire.Subscription{After: e.executed, EvaluatorGroup: current.evaluator})
 			}
 		}
@@ -92,6 +100,9 @@ func (e *Executor) pollSubscriptions() {
 
 func (e *Executor) handleSubscription(from topology.NodeID, subscription *wire.Subscription) {
 	c, s := e.context, &e.substitution
+	if region := c.Layout.GetRegion(from); !s.hasSubscriberIn(region) {
+		e.replayResults(region, subscription.After)
+	}
 	renewed := subscriber{from, c.Layout.GetNode(c.Layout.GetRegion(from), subscription.EvaluatorGroup), c.Now + leaseDuration}
 	if index := slices.IndexFunc(s.subscribers, func(sub subscriber) bool { return sub.node == from }); index >= 0 {
 		s.subscribers[index] = renewed
@@ -105,10 +116,18 @@ func (e *Executor) handleSubscription(from topology.NodeID, subscription *wire.S
 	}
 }
 
+// copyToEvaluator passes on a message for a local replica that has substitutes. That replica would forward the reports
+// of the tasks that it shares. A substitute gets them only from this region, so they would take a round trip.
+func (s *substitution) copyToEvaluator(message *wire.Reports) {
+	if c := s.context; c.Now >= s.highVolumeUntil {
+		c.Send(c.GetLocalReplica(c.View.EvaluatorGroup), protocol.RoutePaced, &wire.Reports{Route: wire.RouteEvaluator, Data: message.Data})
+	}
+}
+
 // serveSubscribers copies a message for the local replica of group to the subscribers of that
 // group, and keeps it for future ones.
-func (e *Executor) serveSubscribers(group int, maxSlot state.Slot, message *wire.Reports) {
-	c, s := e.context, &e.substitution
+func (s *substitution) serveSubscribers(group int, maxSlot state.Slot, message *wire.Reports) {
+	c := s.context
 	if len(message.Data) >= 2*maxMessageBytes { // It would delay the votes between the regions; a subscriber pulls it.
 		return
 	}
@@ -117,12 +136,15 @@ func (e *Executor) serveSubscribers(group int, maxSlot state.Slot, message *wire
 			c.Send(sub.node, protocol.RoutePaced, message)
 		}
 	}
+	if c.Now < s.subscriptions[group].renewAt {
+		s.copyToEvaluator(message)
+	}
 	s.sent, s.sentSize = append(s.sent, sentReports{group, maxSlot, c.Now, message}), s.sentSize+len(message.Data)
 	for len(s.sent) > 0 && (c.Now-s.sent[0].sentAt > replayRetention || s.sentSize > c.GetQueueBytes(protocol.AnswerShare)/2) {
 		s.sentSize -= len(s.sent[0].message.Data)
 		s.sent[0], s.sent = sentReports{}, s.sent[1:]
 	}
-	if s.sentSize >= highVolumeBytes*(c.Layout.GroupCount-1) {
+	if s.sentSize >= highVolumeBytes*(c.Layout.CountActiveGroups()-1) {
 		s.highVolumeUntil = c.Now + highVolumeHold
 	}
 }

@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -35,7 +36,7 @@ type decidedAttempt struct {
 	excludingGroups []int // The participants among those of the batch.
 	verdict         txn.Verdict
 	result          *txn.Result
-	writes          []txn.Row // Version 0 deletes.
+	writes          []groupRow
 	// predecessors holds, by group, the earlier conflicting attempts in each of its
 	// partitions, back to the last write.
 	predecessors map[int][]*decidedAttempt
@@ -43,6 +44,22 @@ type decidedAttempt struct {
 	isOmitted    bool // A region that was not asked for the result has reported the read as excluded.
 	isForgotten  bool // The store of some participant has passed it.
 	wasDeferred  bool // In the home group, which does not store who awaits the result.
+}
+
+// groupRow is a write in one group. Version 0 deletes.
+type groupRow struct {
+	txn.Row
+	group int
+}
+
+// groupPartition is the queue of a partition in one group.
+type groupPartition struct {
+	group     int
+	partition string
+}
+
+func (a *decidedAttempt) setExcludingGroups() {
+	a.excludingGroups = slices.DeleteFunc(slices.Clone(a.batch.excludingGroups), func(group int) bool { return !slices.Contains(a.plan.Groups, group) })
 }
 
 func (a *decidedAttempt) isIncluded(group int) bool {
@@ -61,13 +78,21 @@ type workload struct {
 	layout                   topology.Layout
 	partitionCount, keyCount int
 	hasScans, hasLargeValues bool
+	// extensionRate is the share of the steps with time, counts or options.
+	extensionRate float64
+	// deletesPrefixes turns each Delete into a DeletePrefix.
+	deletesPrefixes bool
+	// gateRate is the share of the requests that name a gate. slotStartRows is the model's state after the last slot.
+	gateRate      float64
+	slotStartRows map[string]txn.Row
 
 	model     *model
 	slots     []decidedSlot
 	batches   map[wire.Ref]*decidedBatch
 	attempts  map[wire.Ref]*decidedAttempt
 	requests  []*txn.Request
-	lastUsers map[string][]*decidedAttempt // By partition.
+	lastUsers map[groupPartition][]*decidedAttempt
+	mover     *modelMover // Nil in most runs.
 }
 
 func newWorkload(random *rand.Rand, layout topology.Layout) *workload {
@@ -75,7 +100,7 @@ func newWorkload(random *rand.Rand, layout topology.Layout) *workload {
 		random: random, layout: layout, model: newModel(),
 		partitionCount: pickOne(random, 2, 5, 20), keyCount: pickOne(random, 2, 4, 12), hasScans: random.IntN(2) == 0, hasLargeValues: random.IntN(8) == 0,
 		slots:   []decidedSlot{{slot: state.GetEndedSlot(protocoltest.StartTime)}},
-		batches: map[wire.Ref]*decidedBatch{}, attempts: map[wire.Ref]*decidedAttempt{}, lastUsers: map[string][]*decidedAttempt{},
+		batches: map[wire.Ref]*decidedBatch{}, attempts: map[wire.Ref]*decidedAttempt{}, lastUsers: map[groupPartition][]*decidedAttempt{},
 	}
 }
 
@@ -92,7 +117,29 @@ func (w *workload) generateKey() string {
 // largeValue is an integer whose readers are throttled, and not shared with an evaluator.
 var largeValue = []byte("4 " + strings.Repeat("x", 64<<10))
 
+func (w *workload) drawExtension() bool {
+	return w.extensionRate > 0 && w.random.Float64() < w.extensionRate
+}
+
+// generateTime returns a time at or next to the end of one of the next slots, in microseconds.
+func (w *workload) generateTime() int64 {
+	return (w.getLastSlot() + pickOne[state.Slot](w.random, 1, 1, 2, 5)).GetEndTime().Microseconds() + w.random.Int64N(3) - 1
+}
+
+func (w *workload) generateExtendedCondition() txn.Condition {
+	switch kind := txn.CommitBefore + txn.ConditionKind(w.random.IntN(5)); {
+	case kind == txn.CountAtMost && w.hasScans:
+		return txn.Condition{Kind: kind, Key: w.generatePrefix() + pickOne(w.random, "", "", "1"), Integer: w.random.Int64N(int64(w.keyCount))}
+	case kind == txn.CommitBefore || kind == txn.CommitNotBefore:
+		return txn.Condition{Kind: kind, Integer: w.generateTime()}
+	}
+	return txn.Condition{Kind: pickOne(w.random, txn.CommitBeforeValue, txn.CommitNotBeforeValue), Key: w.generateKey()}
+}
+
 func (w *workload) generateValue() []byte {
+	if w.drawExtension() {
+		return fmt.Append(nil, w.generateTime(), pickOne(w.random, "", " payload"))
+	}
 	if w.hasLargeValues && w.random.IntN(4) == 0 {
 		return largeValue
 	}
@@ -100,6 +147,9 @@ func (w *workload) generateValue() []byte {
 }
 
 func (w *workload) generateCondition() txn.Condition {
+	if w.drawExtension() {
+		return w.generateExtendedCondition()
+	}
 	condition := txn.Condition{Kind: txn.Exists + txn.ConditionKind(w.random.IntN(6)), Key: w.generateKey()}
 	switch condition.Kind {
 	case txn.ValueEquals:
@@ -123,8 +173,17 @@ func (w *workload) generateOperation() txn.Operation {
 		}
 		operation.Key, operation.Limit = w.generatePrefix()+pickOne(w.random, "", "", "1"), w.random.IntN(4)
 		operation.Target = pickOne(w.random, "", "", operation.Key+"1", w.generateKey())
+		if operation.Reverse, operation.KeysOnly = w.drawExtension(), w.drawExtension(); w.drawExtension() {
+			operation.EndBefore = pickOne(w.random, operation.Key+"1", operation.Key+"3", w.generateKey())
+		}
 	case txn.Put:
-		operation.Value = w.generateValue()
+		if operation.Value = w.generateValue(); w.drawExtension() && w.random.IntN(2) == 0 {
+			operation.AppendPosition = true
+		}
+	case txn.Delete:
+		if w.deletesPrefixes {
+			operation = txn.Operation{Kind: txn.DeletePrefix, Key: w.generatePrefix() + pickOne(w.random, "", "", "1"), Limit: pickOne(w.random, 0, 0, 1, 3)}
+		}
 	case txn.Add:
 		operation.Delta = pickOne[int64](w.random, 0, 1, 1, 2, -1, -1, -3, math.MinInt64)
 	case txn.Move:
@@ -143,6 +202,11 @@ func (w *workload) generateRequest(created time.Duration) *txn.Request {
 			return earlier
 		}
 		request.ID = earlier.ID
+	}
+	if w.gateRate > 0 && w.random.Float64() < w.gateRate {
+		request.Operations = []txn.Operation{w.generateGateOperation()}
+		w.requests = append(w.requests, request)
+		return request
 	}
 	for request.Validate() != nil {
 		request.Conditions, request.Operations = nil, nil
@@ -167,7 +231,7 @@ func (w *workload) decideSlot(batchCount int) {
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		w.decideBatch(&decided, id)
 	}
-	w.slots = append(w.slots, decided)
+	w.slots, w.slotStartRows = append(w.slots, decided), w.model.rows
 }
 
 func (w *workload) decideBatch(decided *decidedSlot, id wire.AttemptID) {
@@ -180,6 +244,9 @@ func (w *workload) decideBatch(decided *decidedSlot, id wire.AttemptID) {
 	var attempts []*decidedAttempt
 	for index := range wire.AttemptID(1 + w.random.IntN(3)) {
 		request := w.generateRequest(batch.Slot.GetEndTime() - pickOne(w.random, 0, 0, 0, requestWindow-state.SlotWidth, requestWindow))
+		if w.mover != nil && w.random.IntN(3) == 0 {
+			request = w.mover.generateMoverRequest(batch.Slot.GetEndTime())
+		}
 		attempts = append(attempts, w.decideAttempt(batch, id+index, request))
 	}
 	w.addBatch(decided, batch, attempts...)
@@ -194,7 +261,7 @@ func (w *workload) restampAttempts(attempts []*decidedAttempt) []*decidedAttempt
 		batch := &decidedBatch{Ref: wire.Ref{Slot: decided.slot, ID: id}, isDecided: map[int]bool{}}
 		w.addBatch(&decided, batch, w.decideAttempt(batch, id, &attempt.plan.Request))
 	}
-	w.slots = append(w.slots, decided)
+	w.slots, w.slotStartRows = append(w.slots, decided), w.model.rows
 	return decided.attempts
 }
 
@@ -214,21 +281,42 @@ func (w *workload) addBatch(decided *decidedSlot, batch *decidedBatch, attempts 
 
 func (w *workload) decideAttempt(batch *decidedBatch, id wire.AttemptID, request *txn.Request) *decidedAttempt {
 	ref := wire.Ref{Slot: batch.Slot, ID: id}
+	if w.mover != nil {
+		return w.mover.decideMovingAttempt(batch, ref, request)
+	}
 	attempt := &decidedAttempt{Ref: ref, batch: batch, plan: protocoltest.NewPlan(w.layout, request), predecessors: map[int][]*decidedAttempt{}}
-	attempt.excludingGroups = slices.DeleteFunc(slices.Clone(batch.excludingGroups), func(group int) bool { return !slices.Contains(attempt.plan.Groups, group) })
+	if w.gateRate > 0 {
+		attempt.plan.RestoreEpoch = pickOne[uint64](w.random, 0, minRestoreEpoch, 200)
+	}
+	attempt.setExcludingGroups()
 	keys, before := listKeys(request, true), w.model.rows
-	age := ref.Slot.GetEndTime() - request.ID.GetCreationTime()
-	attempt.verdict, attempt.result = w.model.runAttempt(request, age, attempt.excludingGroups, w.layout.GetKeyGroup(keys[0]))
-	for _, key := range listKeys(request, false) {
-		if after := w.model.rows[key]; after.Version != before[key].Version {
-			attempt.writes = append(attempt.writes, txn.Row{Key: key, Value: after.Value, Version: after.Version})
-		}
+	attempt.verdict, attempt.result = w.model.runAttempt(request, ref.GetPosition(), attempt.excludingGroups, w.layout.GetKeyGroup(keys[0]), w.getRefusal(attempt.plan))
+	w.recordEffects(attempt, before, func(key string) []int { return []int{w.layout.GetKeyGroup(key)} })
+	w.attempts[ref] = attempt
+	return attempt
+}
+
+// recordEffects sets the writes and the predecessors of an attempt that has found the rows before. listGroups returns the participants that have a key.
+func (w *workload) recordEffects(attempt *decidedAttempt, before map[string]txn.Row, listGroups func(key string) []int) {
+	request := &attempt.plan.Request
+	keys := listKeys(appendPosition(request, attempt.GetPosition()), false)
+	if w.deletesPrefixes {
+		keys = slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(keys, maps.Keys(before)))))
 	}
 	for _, key := range keys {
-		if group, partition := w.layout.GetKeyGroup(key), topology.GetPartition(key); attempt.isIncluded(group) {
+		for _, group := range listGroups(key) {
+			if after := w.model.rows[key]; after.Version != before[key].Version {
+				attempt.writes = append(attempt.writes, groupRow{txn.Row{Key: key, Value: after.Value, Version: after.Version}, group})
+			}
+		}
+	}
+	for _, key := range listKeys(request, true) {
+		for _, group := range slices.DeleteFunc(listGroups(key), func(group int) bool { return !attempt.isIncluded(group) }) {
+			partition := groupPartition{group, topology.GetPartition(key)}
 			users := w.lastUsers[partition]
 			for _, user := range users {
-				if user != attempt && (!user.plan.ReadOnly || !attempt.plan.ReadOnly) {
+				// The owner's report waits for the predecessors, so that of a mirror need not.
+				if user != attempt && group == listGroups(key)[0] && (!user.plan.ReadOnly || !attempt.plan.ReadOnly) {
 					attempt.predecessors[group] = append(attempt.predecessors[group], user)
 				}
 			}
@@ -238,8 +326,6 @@ func (w *workload) decideAttempt(batch *decidedBatch, id wire.AttemptID, request
 			w.lastUsers[partition] = append(users, attempt)
 		}
 	}
-	w.attempts[ref] = attempt
-	return attempt
 }
 
 func (w *workload) getLastSlot() state.Slot { return w.slots[len(w.slots)-1].slot }

@@ -22,6 +22,9 @@ const maxRegionLag = 100 * time.Millisecond
 // maxPastQueueDelay bounds what a group's past backlog can excuse, because slow nodes may have caused it.
 const maxPastQueueDelay = 120 * time.Millisecond
 
+// firstHoldDivisor shortens Tuning.SlowHold for a node that has not relapsed.
+const firstHoldDivisor = 8
+
 // getLowerMedian sorts values, which must not be empty.
 func getLowerMedian[T cmp.Ordered](values []T) T {
 	slices.Sort(values)
@@ -113,14 +116,20 @@ func (m *Monitor) isOutlier(delay, usualDelay time.Duration) bool {
 	return delay > 3*usualDelay+m.getActiveInterval()+m.tuning.SlowLag
 }
 
-// holdOpinion adds hysteresis to isSlow.
+// holdOpinion adds hysteresis to isSlow. All the work that replaces a node lasts as long as that, and after
+// one pause it would be most of the total. Only a node that has relapsed gets the full SlowHold.
 func (m *Monitor) holdOpinion(peer *neighbor, isSlow bool) wire.Health {
 	now := m.context.Now
 	if isSlow {
 		if now >= peer.slowUntil {
 			m.context.Counters[protocol.NodesFoundSlow]++
+			peer.hasRelapsed = now-peer.slowUntil < m.tuning.SlowHold
 		}
-		peer.slowUntil = now + m.tuning.SlowHold
+		hold := m.tuning.SlowHold
+		if !peer.hasRelapsed {
+			hold /= firstHoldDivisor
+		}
+		peer.slowUntil = max(peer.slowUntil, now+hold)
 	}
 	if now < peer.slowUntil {
 		return wire.Slow
@@ -139,7 +148,7 @@ func (m *Monitor) judgeGroupPeer(region int) wire.Health {
 		return wire.Silent
 	case !m.isActive(peer):
 		return wire.Inactive
-	case c.Now-peer.heardAt > peer.heartbeat.Interval+m.tuning.SlowLag+m.delays[region].jitter:
+	case c.Now-peer.heardAt > peer.heartbeat.Interval+m.tuning.SlowLag+m.delays[region].jitter && !m.MayStall(): // Its frames may be unread.
 		return wire.Slow
 	}
 	return min(peer.heartbeat.Health[c.Group], wire.Slow)
@@ -173,7 +182,9 @@ func (m *Monitor) judgeRemoteRegion(view *protocol.View, region int) (isReachabl
 // lasts until then, so that the region agrees on it however opinions of others differ.
 func (m *Monitor) chooseEvaluator(view *protocol.View) {
 	c := m.context
-	isHealthy := func(group int) bool { return view.Health[c.GetLocalReplica(group)] == wire.Healthy }
+	isHealthy := func(group int) bool {
+		return view.Health[c.GetLocalReplica(group)] == wire.Healthy && c.Layout.IsGroupActive(group)
+	}
 	if isHealthy(c.Group) && !isHealthy(m.evaluator.Group) && c.Now-m.proposedAt >= evaluatorProposalInterval {
 		for !isHealthy(m.evaluator.Group) {
 			m.evaluator.Group = (m.evaluator.Group + len(m.row) - 1) % len(m.row)
@@ -239,9 +250,11 @@ func (m *Monitor) updateGroups(view *protocol.View) {
 		case m.isActive(peer):
 			mergeStatus(&view.Groups[group], peer.heartbeat.Groups[0])
 			view.Groups[group].Lag, view.Groups[group].QueueDelay = peer.heartbeat.Groups[0].Lag, peer.heartbeat.Groups[0].QueueDelay
+			view.Groups[group].Load = peer.heartbeat.Groups[0].Load
 		default:
-			view.Groups[group].Lag, view.Groups[group].QueueDelay = 0, 0
+			view.Groups[group].Lag, view.Groups[group].QueueDelay, view.Groups[group].Load = 0, 0, 0
 		}
 	}
+	view.Groups[c.Group].Load = m.demand.updateLoad(c.Now)
 	view.Groups[c.Group].QueueDelay = min(m.getMedianQueueDelay(m.column), view.Groups[c.Group].Lag)
 }

@@ -38,6 +38,9 @@ func (m *Monitor) sendFrontierRequests(send SendFunc) {
 // HandleFrontierRequest answers for the requested groups that make progress.
 func (m *Monitor) HandleFrontierRequest(from topology.NodeID, request *wire.FrontierRequest, send SendFunc) {
 	for _, group := range request.Groups {
+		if group >= m.context.Layout.GroupCount {
+			continue
+		}
 		if slot := m.getKnownFrontier(m.context.View, group); !m.context.IsFrontierOverdue(slot) {
 			send(from, protocol.RouteLazy, &wire.Frontier{Group: group, Slot: slot})
 		}

@@ -56,9 +56,14 @@ func TestNodeThatTrailsIsSlowUntilItHasKeptUpForTheHoldTime(t *testing.T) {
 	slow.ExecutionLag = health.DefaultTuning.SlowLag / 2
 	requireOpinions(t, g, time.Second, opinions{})
 
-	slow.ExecutionLag = 60 * time.Millisecond
-	g.RunUntil("the local opinion", localTime, func() bool { return observer.View.Health[slow.Self] == wire.Slow })
-	g.RunFor(clusterTime)
+	waitForOpinion := func(lag time.Duration, expected wire.Health, timeout time.Duration) {
+		slow.ExecutionLag = lag
+		g.RunUntil("the local opinion", timeout, func() bool { return observer.View.Health[slow.Self] == expected })
+		g.RunFor(clusterTime)
+	}
+	waitForOpinion(60*time.Millisecond, wire.Slow, localTime)
+	waitForOpinion(0, wire.Healthy, 2*localTime) // The hold is short until a relapse.
+	waitForOpinion(60*time.Millisecond, wire.Slow, localTime)
 	foundCount := observer.Counters[protocol.NodesFoundSlow]
 	for range 3 {
 		for _, slow.ExecutionLag = range []time.Duration{60 * time.Millisecond, 0} {

@@ -91,3 +91,15 @@ func TestDisputedEvaluatorChangesRarely(t *testing.T) {
 		require.LessOrEqual(t, g.GetNode(0, group).Counters[protocol.EvaluatorChanges], uint64(10))
 	}
 }
+
+func TestStarvedNodeIsSlowBeforeItsNextStall(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 3)
+	starved, observer := g.GetNode(1, 1), g.GetNode(1, 0)
+	for range 8 { // Each has another phase of the heartbeats.
+		g.RunFor(time.Second + protocoltest.Tick)
+		require.Equal(t, wire.Healthy, observer.View.Health[starved.Self])
+		starved.HandleInput(protocol.Envelope{Body: protocol.Stall(30 * time.Millisecond)})
+		g.RunFor(2 * protocoltest.Tick)
+		require.Equal(t, wire.Slow, observer.View.Health[starved.Self])
+	}
+}

@@ -21,11 +21,20 @@ const (
 	// Records can bring it there while its caches are still too cold to keep up.
 	maxLiveLag  = 100 * time.Millisecond
 	minLiveTime = 400 * time.Millisecond
+	// Under a high load, a replica gains about maxPaddedLagFactor seconds per second. One that trails by more than
+	// that many warm-up times will not be active within one, and sends no padding.
+	maxPaddedLagFactor = 4
 )
 
 // GetWarmUpTime returns how long new connections need until they carry their full load.
 func (m *Monitor) GetWarmUpTime() time.Duration {
 	return idleInterval + joinRoundTripCount*m.context.View.GetMaxRoundTrip()
+}
+
+// NeedsPadding reports whether this replica may become active within GetWarmUpTime.
+func (m *Monitor) NeedsPadding() bool {
+	stage := m.context.View.Stage
+	return stage == wire.Joining || stage == wire.CatchingUp && m.GetCatchUpLag() <= maxPaddedLagFactor*m.GetWarmUpTime()
 }
 
 // AnnounceStop makes this node count as slow from now on. The others then replace its reports, its

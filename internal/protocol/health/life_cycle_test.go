@@ -189,3 +189,52 @@ func TestFirstDelaysAfterActivationMoveNoHeadroom(t *testing.T) {
 		require.Less(t, n.View.Headroom, expected+maxQuietMargin)
 	}
 }
+
+// Node 0 hears a majority first, so it is active while its peers are still joining. If it started its base clock at the last
+// decided slot, conditions on time and the bounds of snapshots would be wrong by the whole outage.
+func TestClusterTimeStartsAtTheWallClocksIfOneReplicaIsActiveFirst(t *testing.T) {
+	g := protocoltest.NewGrid(t, protocoltest.NewLayout(5, 1))
+	for _, n := range g.Nodes {
+		n.IsStalled, n.View.Stage = true, wire.Joining
+	}
+	g.BlockLinks(func(from, to topology.NodeID) bool { return from != 0 && to != 0 })
+	g.RunFor(time.Second)
+	require.Equal(t, []wire.Stage{wire.Active, wire.Joining}, []wire.Stage{g.Nodes[0].View.Stage, g.Nodes[1].View.Stage})
+	g.GetDelay = func(from, to topology.NodeID) time.Duration {
+		switch {
+		case from > 2 || to > 2:
+			return protocol.Never
+		case to == 0:
+			return 900 * time.Millisecond
+		}
+		return g.GetBaseDelay(from, to)
+	}
+	for range 300 {
+		g.RunFor(10 * time.Millisecond)
+		for _, n := range g.Nodes {
+			require.InDelta(t, protocoltest.StartTime+g.Now, n.ClusterTime, float64(time.Second), "node %d at %v", n.Self, g.Now)
+		}
+	}
+	require.True(t, g.Nodes[1].View.Synchronized)
+}
+
+func TestReplicaThatIsFarBehindSendsNoPadding(t *testing.T) {
+	g := protocoltest.StartGrid(t, 5, 1)
+	n := g.Nodes[4]
+	countPaddedFrames := func(lag time.Duration) (count int) {
+		n.ExecutionLag = lag
+		g.RunFor(time.Second)
+		require.Equal(t, wire.CatchingUp, n.View.Stage)
+		g.Frames = []protocoltest.SentFrame{}
+		g.Nodes[0].HandleInput(protocol.Envelope{Route: protocol.RouteUrgent, Peer: n.Self, Body: &wire.Padding{Data: make([]byte, 20_000)}})
+		g.RunFor(300 * time.Millisecond)
+		for _, frame := range g.Frames {
+			if frame.From == n.Self && len(frame.Data) >= 4000 {
+				count++
+			}
+		}
+		return count
+	}
+	require.Zero(t, countPaddedFrames(20*time.Second))
+	require.Equal(t, 4, countPaddedFrames(3*time.Second))
+}

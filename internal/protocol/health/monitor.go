@@ -1,9 +1,3 @@
-// Package health exchanges heartbeats and derives from them the protocol.View: cluster
-// time, link delays, and the one estimate of which nodes are slow.
-//
-// Health is progress, not liveness. A node is slow if the slot that its execution awaits
-// is much older than that of most nodes of its region and of its group. A paused node's slot ages like a busy
-// one's, and an overload of all nodes makes none of them slow.
 package health
 
 import (
@@ -14,6 +8,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/clock"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -23,7 +18,7 @@ type Tuning struct {
 	// by IntervalPerGroup in a large region.
 	UpdateInterval, IntervalPerGroup time.Duration
 	// SlowLag is how far a node may trail before it is slow, and SlowHold is how long it
-	// then stays so.
+	// then stays so, if it has relapsed.
 	SlowLag, SlowHold time.Duration
 	// The margin of a stamp is JitterFactor times a link's jitter plus MinMargin.
 	JitterFactor float64
@@ -72,8 +67,10 @@ type Monitor struct {
 	stalls                     stallMeter
 	isStopping                 bool
 	stalledUntil, starvedUntil time.Duration
+	isStarvationNew            bool // No heartbeat has announced it.
 	progressChanged            bool
 	majorityDurable            protocol.MajorityDurable
+	stateSlot                  state.Slot
 	isLowOnSpace               bool
 	spaceReports               [topology.MaxRegionCount]wire.SpaceReport
 	isCountedDown              [topology.MaxRegionCount]bool
@@ -81,7 +78,7 @@ type Monitor struct {
 	joinStartedAt              time.Duration // When the node last lacked its links or cluster time.
 	startedAt                  time.Duration
 	activeUntil                time.Duration
-	stampingUntil              []time.Duration // By node: the end of activeHold after its last batch.
+	demand                     demand
 	evaluator                  wire.EvaluatorChoice
 	proposedAt                 time.Duration
 	pathsRequestedAt           time.Duration
@@ -96,6 +93,8 @@ type neighbor struct {
 	heartbeat *wire.Heartbeat
 	sendTime  time.Duration // The peer's cluster time in its last synchronized frame, or 0.
 	slowUntil time.Duration
+	// hasRelapsed is set if the node last became slow within Tuning.SlowHold of the previous slowUntil.
+	hasRelapsed bool
 	// groupQueueDelay follows the QueueDelay of the node's group, in row only.
 	groupQueueDelay decayingMaximum
 	aheadUntil      time.Duration // See trackCatchUp.
@@ -116,15 +115,15 @@ type neighbor struct {
 // at localInterval.
 func NewMonitor(context *protocol.Context, tuning Tuning, clock *clock.Clock, localInterval time.Duration, progress wire.Progress) *Monitor {
 	past := context.Now - time.Second
-	return &Monitor{
+	m := &Monitor{
 		context: context, tuning: tuning, clock: clock, localInterval: localInterval, progress: progress,
-		row:       slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.GroupCount),
 		column:    slices.Repeat([]neighbor{{slowUntil: past}}, context.Layout.RegionCount),
-		paths:     slices.Repeat([]groupPaths{{sufficientAt: context.Now + startDelay}}, context.Layout.GroupCount),
 		evaluator: wire.EvaluatorChoice{Group: context.View.EvaluatorGroup}, proposedAt: context.Now, startedAt: context.Now,
-		stampingUntil: slices.Repeat([]time.Duration{past}, context.Layout.NodeCount()),
-		activeUntil:   past, updatedAt: past, groupSentAt: past, delaysUpdatedAt: past,
+		demand:      demand{updatedAt: context.Now},
+		activeUntil: past, updatedAt: past, groupSentAt: past, delaysUpdatedAt: past,
 	}
+	m.extendToLayout()
+	return m
 }
 
 // AdvanceClock moves to a new reading of the local clocks.
@@ -140,21 +139,6 @@ func (m *Monitor) AdvanceClock(monotonic, wall time.Duration) {
 
 // MarkActive reports that the node carries requests.
 func (m *Monitor) MarkActive() { m.activeUntil = m.context.Now + activeHold }
-
-// ObserveBatch reports that a batch of coordinator has arrived.
-func (m *Monitor) ObserveBatch(coordinator topology.NodeID) {
-	m.MarkActive()
-	m.stampingUntil[coordinator] = m.activeUntil
-}
-
-func (m *Monitor) countCoordinators() (count int) {
-	for _, until := range m.stampingUntil {
-		if m.context.Now < until {
-			count++
-		}
-	}
-	return count
-}
 
 // SetProgress reports the position of this node's execution.
 func (m *Monitor) SetProgress(progress wire.Progress, awaitedSince time.Duration) {
@@ -204,7 +188,7 @@ func (m *Monitor) HandleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbea
 	c, peer := m.context, m.findNeighbor(from)
 	healthCount, groupCount := c.Layout.RegionCount, 1
 	if c.Layout.GetGroup(from) == c.Group {
-		healthCount, groupCount = c.Layout.GroupCount, c.Layout.GroupCount
+		healthCount, groupCount, heartbeat = c.Layout.GroupCount, c.Layout.GroupCount, resizeHeartbeat(heartbeat, c.Layout.GroupCount)
 	}
 	if peer == nil || len(heartbeat.Health) != healthCount || len(heartbeat.Groups) != groupCount {
 		c.Counters[protocol.MalformedFrames]++
@@ -213,17 +197,34 @@ func (m *Monitor) HandleHeartbeat(from topology.NodeID, heartbeat *wire.Heartbea
 	if last := peer.heartbeat; last != nil && last.Clock.Boot == heartbeat.Clock.Boot && last.Clock.Monotonic >= heartbeat.Clock.Monotonic {
 		return // Reordered or duplicated.
 	}
+	if heartbeat.IsStarved && peer.heartbeat != nil && !peer.heartbeat.IsStarved && c.Now >= peer.slowUntil && c.Layout.GetRegion(from) == c.Region {
+		m.updatedAt = min(m.updatedAt, c.Now-m.getActiveInterval()) // Each millisecond until the next view would add to the latency.
+	}
 	peer.heartbeat = heartbeat
 	sample := heartbeat.Clock
-	if heartbeat.Stage != wire.Active && c.View.Stage == wire.Active { // The link is measured, but the clocks do not count.
+	// The link is measured, but the clocks do not count. An unsynchronized clock needs them: without a majority of
+	// wall clocks it would start at the last decided slot.
+	if heartbeat.Stage != wire.Active && c.View.Stage == wire.Active && c.View.Synchronized {
 		sample.Wall, sample.Base, sample.Reference = 0, 0, 0
 	}
 	m.clock.AddSample(from, sample, receivedAt)
 	m.clock.RaiseFloor(heartbeat.Progress.Delivered.GetEndTime())
-	if choice := heartbeat.Evaluator; c.Layout.GetRegion(from) == c.Region &&
+	if choice := heartbeat.Evaluator; c.Layout.GetRegion(from) == c.Region && choice.Group < c.Layout.GroupCount &&
 		(choice.Epoch > m.evaluator.Epoch || choice.Epoch == m.evaluator.Epoch && choice.Group > m.evaluator.Group) {
 		m.evaluator = choice
 	}
+}
+
+// resizeHeartbeat returns a group peer's heartbeat for groupCount groups. The peer reaches no node of a group that it does not know.
+func resizeHeartbeat(heartbeat *wire.Heartbeat, groupCount int) *wire.Heartbeat {
+	if len(heartbeat.Groups) == groupCount || len(heartbeat.Groups) != len(heartbeat.Health) || len(heartbeat.Groups) == 0 {
+		return heartbeat
+	}
+	resized := *heartbeat
+	resized.Health, resized.Groups = slices.Repeat([]wire.Health{wire.Silent}, groupCount), make([]wire.GroupStatus, groupCount)
+	copy(resized.Health, heartbeat.Health)
+	copy(resized.Groups, heartbeat.Groups)
+	return &resized
 }
 
 // isHeard reports whether the frames of peer arrive.
@@ -237,7 +238,7 @@ func (m *Monitor) isResponsive(peer *neighbor) bool {
 }
 
 func (m *Monitor) getActiveInterval() time.Duration {
-	return min(max(m.tuning.UpdateInterval, time.Duration(m.context.Layout.GroupCount)*m.tuning.IntervalPerGroup), idleInterval)
+	return min(max(m.tuning.UpdateInterval, time.Duration(m.context.Layout.CountActiveGroups())*m.tuning.IntervalPerGroup), idleInterval)
 }
 
 // Poll publishes a View and sends heartbeats when they are due.
@@ -249,16 +250,17 @@ func (m *Monitor) Poll(send SendFunc) {
 	} else if m.progressChanged { // The region must learn of it before it takes this node for slow.
 		localInterval = m.getActiveInterval()
 	}
-	if c.Now-m.updatedAt >= localInterval {
+	if c.Now-m.updatedAt >= localInterval || m.isStarvationNew {
 		m.updatedAt, m.progressChanged = c.Now, false
 		m.publishView()
 		m.sendHeartbeats(m.row, c.GetLocalReplica, idleInterval, send)
 		m.sendProbes(send)
 	}
-	if c.Now-m.groupSentAt >= groupInterval {
+	if c.Now-m.groupSentAt >= groupInterval || m.isStarvationNew {
 		m.groupSentAt = c.Now
 		m.sendHeartbeats(m.column, c.GetGroupPeer, groupInterval, send)
 	}
+	m.isStarvationNew = false
 	m.sendCongestion(send)
 	c.WakeAt(min(m.updatedAt+localInterval, m.groupSentAt+groupInterval))
 }
@@ -267,10 +269,10 @@ func (m *Monitor) publishView() {
 	c := m.context
 	previous, view, wasConfirmed := c.View, *c.View, c.IsClockConfirmed()
 	view.ClockOffset, view.Synchronized = c.ClusterTime-c.Now, m.clock.IsSynchronized()
-	view.WallOffset = view.ClockOffset - m.clock.GetWallOffset()
 	m.updateStage(&view)
 	m.updateGroups(&view)
 	m.updateHealth(&view)
+	m.updateStateSlot(&view)
 	m.updateCongestion(&view)
 	view.CoordinatorCount, view.IsStarved = m.countCoordinators(), c.Now < m.starvedUntil
 	if c.Now-m.delaysUpdatedAt >= idleInterval/2 {
@@ -285,6 +287,11 @@ func (m *Monitor) publishView() {
 		(view.ClockOffset-previous.ClockOffset).Abs() > maxUnnoticedStep || !slices.Equal(view.Health, previous.Health) {
 		route = protocol.RouteUrgent
 	}
+	m.emitView(route)
+}
+
+func (m *Monitor) emitView(route protocol.Route) {
+	c := m.context
 	for role := protocol.RoleNetwork + 1; role <= protocol.RoleDriver; role++ {
 		c.Emit(protocol.Envelope{To: role, Route: route, Peer: c.Self, Body: c.View})
 	}
@@ -306,6 +313,7 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	heartbeat := wire.Heartbeat{
 		Interval: interval, RoundTrips: view.RoundTrips, CloseDelay: view.CloseDelay,
 		Stage: view.Stage, IsStopping: m.isStopping, Evaluator: m.evaluator, Groups: view.Groups, SpaceReports: m.spaceReports,
+		ClusterEpoch: view.ClusterState.GetEpoch(), StateSlot: view.StateSlot,
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {
@@ -325,12 +333,13 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 		}
 	}
 	route := protocol.RouteLazy
-	if c.Now >= m.activeUntil {
+	if c.Now >= m.activeUntil || m.isStarvationNew { // A lazy one would wait for the next stall to end.
 		route = protocol.RouteUrgent
 	}
 	for index := range peers {
 		node := getNode(index)
-		if node == c.Self {
+		// A node of a removed group gets answers, from which it learns of its removal.
+		if node == c.Self || !isColumn && c.Layout.IsGroupRemoved(index) && !m.isHeard(&peers[index]) {
 			continue
 		}
 		m.RefreshHeartbeat(node, &heartbeat)
@@ -359,7 +368,7 @@ type PeerStatus struct {
 // ListPeers describes the links to all neighbors.
 func (m *Monitor) ListPeers() (peers []PeerStatus) {
 	for node := range topology.NodeID(m.context.Layout.NodeCount()) {
-		if peer := m.findNeighbor(node); peer != nil && node != m.context.Self {
+		if peer := m.findNeighbor(node); peer != nil && node != m.context.Self && !m.isForeignRemoved(m.context.Layout.GetGroup(node)) {
 			roundTrip, _ := m.clock.GetRoundTrip(node)
 			peers = append(peers, PeerStatus{node, m.isResponsive(peer), m.context.View.Health[node] == wire.Slow, roundTrip})
 		}

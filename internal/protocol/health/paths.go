@@ -88,7 +88,9 @@ func (m *Monitor) updatePaths(view *protocol.View) {
 	view.UnreachableGroups = nil
 	for group := range m.paths {
 		paths, gridCount := &m.paths[group], 0
-		paths.unreachedRegions = 0
+		if paths.unreachedRegions = 0; m.exemptInactiveGroup(group) {
+			continue
+		}
 		for region := range m.column {
 			switch node := c.Layout.GetNode(region, group); {
 			case m.hasGridPath(node):

@@ -132,7 +132,7 @@ func (m *Monitor) sendPathRequests(send SendFunc) {
 // HandlePathRequest answers for the requested nodes to which this node has a path that avoids from.
 func (m *Monitor) HandlePathRequest(from topology.NodeID, request *wire.PathRequest, send SendFunc) {
 	c := m.context
-	for group, regions := range request.Regions {
+	for group, regions := range request.Regions[:min(len(request.Regions), c.Layout.GroupCount)] {
 		for region := range m.column {
 			node := c.Layout.GetNode(region, group)
 			if regions>>region&1 == 0 || node == c.Self {

@@ -32,6 +32,7 @@ func (m *Monitor) AddStall(duration time.Duration) {
 		m.stalledUntil = now + longStallHold
 	}
 	if m.isStarved() {
+		m.isStarvationNew = m.isStarvationNew || now >= m.starvedUntil
 		m.starvedUntil = now + m.tuning.SlowHold
 	}
 }

@@ -1,10 +1,3 @@
-// Package network is the role that frames, routes and relays messages.
-//
-// The nodes form a grid of regions by groups. A node exchanges frames only with the
-// replicas of its group and the nodes of its region; any other message crosses regions
-// within some group, its column, and is relayed locally before and after. It goes
-// directly only while the grid does not reach a healthy majority of the receiver's group, or the sender's.
-// Longer paths are the last resort; see relay.go.
 package network
 
 import (
@@ -13,6 +6,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/health"
+	"github.com/forestamp/forestamp/internal/protocol/propagation"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -39,16 +33,19 @@ var DefaultTuning = Tuning{
 // GetLocalInterval returns the least time between paced frames to a node of the region.
 func (t *Tuning) GetLocalInterval(layout topology.Layout) time.Duration {
 	const maxInterval = 8 * time.Millisecond
-	return min(time.Duration(layout.GroupCount-1)*time.Second/time.Duration(t.LocalFramesPerSecond), maxInterval)
+	return min(time.Duration(layout.CountActiveGroups()-1)*time.Second/time.Duration(t.LocalFramesPerSecond), maxInterval)
 }
 
 // Network is the state machine of protocol.RoleNetwork.
 type Network struct {
-	context *protocol.Context
-	tuning  Tuning
-	monitor *health.Monitor
-	decoder wire.Decoder
-	outbox  outbox
+	context     *protocol.Context
+	tuning      Tuning
+	monitor     *health.Monitor
+	propagator  *propagation.Propagator
+	decoder     wire.Decoder
+	outbox      outbox
+	handovers   handovers
+	localRelays localRelays
 
 	secondRouteBudget protocol.TokenBucket
 }
@@ -57,6 +54,7 @@ type Network struct {
 func New(context *protocol.Context, tuning Tuning, monitor *health.Monitor) *Network {
 	n := &Network{context: context, tuning: tuning, monitor: monitor}
 	n.outbox.initBuffers(context, tuning, monitor)
+	n.propagator = propagation.New(context, n.outbox.addMessage)
 	return n
 }
 
@@ -73,10 +71,13 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 		n.monitor.AnnounceStop()
 	case *protocol.Progress:
 		n.monitor.SetProgress(body.Progress, body.AwaitedSince)
+		n.monitor.SetStateSlot(body.StateSlot)
 	case protocol.MajorityDurable:
 		n.monitor.SetMajorityDurable(body)
 	case protocol.LowOnSpace:
 		n.monitor.SetLowOnSpace(bool(body))
+	case protocol.CommittedState:
+		n.adoptState(body)
 	case *protocol.Congestion:
 		n.monitor.HandleCongestion(n.context.Self, (*wire.Congestion)(body))
 	case wire.Message:
@@ -88,27 +89,51 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 	}
 }
 
+func (n *Network) adoptState(data []byte) {
+	if n.propagator.AdoptState(data) {
+		localInterval := n.tuning.GetLocalInterval(n.context.Layout)
+		n.outbox.adoptLayout(localInterval)
+		n.monitor.AdoptLayout(localInterval)
+	}
+}
+
 // Flush emits the frames that are due. They are valid until the role's next step.
 func (n *Network) Flush() {
 	n.monitor.Poll(n.outbox.addMessage)
+	n.pollHandovers()
+	n.pollLocalRelays()
 	n.outbox.flushBuffers()
 }
 
 func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
-	frame, err := n.decoder.DecodeFrame(received.Data, n.context.Layout)
+	if int(from) >= n.context.Layout.NodeCount() {
+		n.context.Counters[protocol.MessagesOutsideLayout]++
+		return
+	}
+	frame, err := n.decoder.DecodeFrame(received.Data)
 	if err != nil {
 		n.context.Counters[protocol.MalformedFrames]++
 		return
 	}
 	n.monitor.ObserveFrame(from, frame.SendTime, received)
-	if view := n.context.View; view.Stage != wire.Active && view.Health[from] < wire.Inactive && frame.SendTime != 0 {
+	if n.monitor.NeedsPadding() && n.context.View.Health[from] < wire.Inactive && frame.SendTime != 0 {
 		n.outbox.schedulePadding(len(received.Data))
 	}
 	size := int32(1 + len(received.Data)/max(len(frame.Messages), 1))
-	for _, message := range frame.Messages {
+	var relayed *wire.Forward
+	for index, message := range frame.Messages {
+		if !n.decoder.FitsLayout(index, n.context.Layout) { // Every role recovers from the loss of a message.
+			n.context.Counters[protocol.MessagesOutsideLayout]++
+			continue
+		}
 		switch message := message.(type) {
 		case *wire.Heartbeat:
 			n.monitor.HandleHeartbeat(from, message, received.ReceivedAt)
+			n.propagator.HandleHeartbeat(from, message)
+		case *wire.ClusterStateRequest:
+			n.propagator.HandleRequest(from, message)
+		case *wire.ClusterState:
+			n.adoptState(message.Data)
 		case *wire.Probe:
 			n.monitor.HandleProbe(from, message)
 		case *wire.FrontierRequest:
@@ -123,18 +148,26 @@ func (n *Network) receiveFrame(from topology.NodeID, received *protocol.Frame) {
 			n.sendNextHop(message.Path, &message.Forward)
 		case *wire.Congestion:
 			n.monitor.HandleCongestion(from, message)
+		case *wire.HandoverAck:
+			n.handovers.handleAck(from, message)
+			n.localRelays.handleAck(n.context.Layout.GetGroup(from), message)
 		case *wire.Padding:
 		case *wire.Forward:
-			n.relayMessage(message, size)
+			if n.relayMessage(message, size); message.Column == n.context.Group && n.needsRelayAck(message) {
+				relayed = message
+			}
 		default:
 			n.deliverMessage(from, message, size)
 		}
 	}
+	if relayed != nil && n.context.Layout.GetRegion(from) == n.context.Region {
+		n.acknowledgeForward(from, relayed)
+	}
 }
 
 func (n *Network) deliverMessage(from topology.NodeID, message wire.Message, size int32) {
-	if _, isBatch := message.(*wire.Batch); isBatch {
-		n.monitor.ObserveBatch(from)
+	if batch, isBatch := message.(*wire.Batch); isBatch {
+		n.monitor.ObserveBatch(from, batch)
 	}
 	n.context.Emit(protocol.Envelope{To: protocol.GetHandler(message), Peer: from, Size: size, Body: message})
 }

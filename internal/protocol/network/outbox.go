@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
@@ -14,9 +15,8 @@ const (
 	// maximum, its buffer is still reused and the transport still sends it without a copy.
 	frameSplitBytes   = 96 << 10
 	largeMessageBytes = 256 << 10
-	// Up to maxFreeBufferCount buffers of up to maxFreeBufferBytes are reused, within freeBufferShare of the queues' memory.
+	// Up to maxFreeBufferCount buffers of up to maxFreeBufferBytes are reused, within protocol.FreeBufferShare.
 	maxFreeBufferCount = 64
-	freeBufferShare    = 1
 	maxFreeBufferBytes = wire.MaxReusedFrameBytes
 )
 
@@ -51,11 +51,20 @@ type peerBuffer struct {
 
 func (o *outbox) initBuffers(c *protocol.Context, tuning Tuning, monitor *health.Monitor) {
 	o.context, o.monitor, o.lazyDelay = c, monitor, tuning.LazyDelay
-	for group := range c.Layout.GroupCount {
-		o.buffers = append(o.buffers, peerBuffer{peer: c.GetLocalReplica(group), interval: tuning.GetLocalInterval(c.Layout), dueAt: protocol.Never})
-	}
 	for region := range c.Layout.RegionCount {
 		o.buffers = append(o.buffers, peerBuffer{peer: c.GetGroupPeer(region), interval: tuning.RemoteInterval, dueAt: protocol.Never})
+	}
+	o.adoptLayout(tuning.GetLocalInterval(c.Layout))
+}
+
+// adoptLayout gives each node of the region a buffer whose frames are paced at localInterval.
+func (o *outbox) adoptLayout(localInterval time.Duration) {
+	c := o.context
+	for group := range c.Layout.GroupCount {
+		if group == len(o.buffers)-c.Layout.RegionCount {
+			o.buffers = slices.Insert(o.buffers, group, peerBuffer{peer: c.GetLocalReplica(group), dueAt: protocol.Never})
+		}
+		o.buffers[group].interval = localInterval
 	}
 }
 
@@ -97,14 +106,17 @@ func (o *outbox) addMessage(to topology.NodeID, route protocol.Route, message wi
 	dueAt := c.Now
 	switch route {
 	case protocol.RoutePaced:
-		dueAt = buffer.sentAt + buffer.interval
+		// The next vote leaves a busy link about one interval after the last, and would not share a frame that is due then.
+		if dueAt = buffer.sentAt + buffer.interval; c.Layout.GetRegion(to) != c.Region && isReadMessage(message) {
+			dueAt += buffer.interval
+		}
 	case protocol.RouteLazy:
 		dueAt += max(o.lazyDelay, buffer.interval)
 	}
 	buffer.dueAt = min(buffer.dueAt, dueAt)
 	if heartbeat, ok := message.(*wire.Heartbeat); ok {
 		buffer.heartbeat, buffer.hasHeartbeat = *heartbeat, true
-	} else if o.encodeMessage(buffer, message); buffer.encoder.GetSize() >= frameSplitBytes {
+	} else if o.encodeMessage(&buffer.encoder, message); buffer.encoder.GetSize() >= frameSplitBytes {
 		o.finishFrame(buffer)
 	}
 }
@@ -125,6 +137,14 @@ func isLargeBatch(message wire.Message) bool {
 	return isBatch && len(batch.Data) >= protocol.LargeBatchBytes
 }
 
+func isReadMessage(message wire.Message) bool {
+	switch unwrapMessage(message).(type) {
+	case *wire.BoundRequest, *wire.ReadBound, *wire.ReadRequests, *wire.ReadAnswers:
+		return true
+	}
+	return false
+}
+
 // isLarge reports whether message needs a frame of its own, because a small message that the
 // receiver retains would keep its data alive.
 func isLarge(message wire.Message) bool {
@@ -139,19 +159,20 @@ func isLarge(message wire.Message) bool {
 	return false
 }
 
-func (o *outbox) encodeMessage(buffer *peerBuffer, message wire.Message) {
-	if last := len(o.free) - 1; last >= 0 && buffer.encoder.GetSize() == 0 {
+func (o *outbox) encodeMessage(encoder *wire.Encoder, message wire.Message) {
+	if last := len(o.free) - 1; last >= 0 && encoder.GetSize() == 0 {
 		o.freeBytes -= cap(o.free[last])
-		buffer.encoder.SetBuffer(o.free[last])
+		encoder.SetBuffer(o.free[last])
 		o.free[last], o.free = nil, o.free[:last]
 	}
-	buffer.encoder.Append(message)
+	encoder.Version = o.context.View.GetActiveVersion()
+	encoder.Append(message)
 }
 
 // emitMessage sends message to any node, at once and in a frame of its own.
 func (o *outbox) emitMessage(to topology.NodeID, route protocol.Route, message wire.Message) {
 	var encoder wire.Encoder
-	encoder.Append(message)
+	o.encodeMessage(&encoder, message)
 	o.emitFrame(to, route, encoder.TakeFrame(0))
 }
 
@@ -162,7 +183,7 @@ func (o *outbox) finishFrame(buffer *peerBuffer) {
 	}
 	if buffer.hasHeartbeat {
 		o.monitor.RefreshHeartbeat(buffer.peer, &buffer.heartbeat)
-		o.encodeMessage(buffer, &buffer.heartbeat)
+		o.encodeMessage(&buffer.encoder, &buffer.heartbeat)
 	}
 	o.padFrame(buffer)
 	buffer.dueAt, buffer.sentAt, buffer.hasHeartbeat = protocol.Never, o.context.Now, false
@@ -183,7 +204,7 @@ func (o *outbox) flushBuffers() {
 		}
 	}
 	for i := range o.sent {
-		if data := o.sent[i].Data; cap(data) <= maxFreeBufferBytes && len(o.free) < maxFreeBufferCount && o.freeBytes+cap(data) <= o.context.GetQueueBytes(freeBufferShare) {
+		if data := o.sent[i].Data; cap(data) <= maxFreeBufferBytes && len(o.free) < maxFreeBufferCount && o.freeBytes+cap(data) <= o.context.GetQueueBytes(protocol.FreeBufferShare) {
 			o.free, o.freeBytes = append(o.free, data), o.freeBytes+cap(data)
 		}
 	}

@@ -103,7 +103,7 @@ func TestOnlySynchronizedOrdinaryFramesCarryASendTime(t *testing.T) {
 		require.Len(t, g.Frames, 2)
 		require.NotEqual(t, g.Frames[0].Route == protocol.RouteBulk, g.Frames[1].Route == protocol.RouteBulk)
 		for _, sent := range g.Frames {
-			frame, err := wire.DecodeFrame(sent.Data, g.Layout)
+			frame, err := wire.DecodeFrame(sent.Data)
 			require.NoError(t, err)
 			if isSynchronized && sent.Route != protocol.RouteBulk {
 				require.Equal(t, n.ClusterTime, frame.SendTime)
@@ -120,7 +120,7 @@ func TestHeartbeatCarriesTheTimeAtWhichItsFrameLeaves(t *testing.T) {
 	g.RunFor(100 * time.Millisecond)
 	require.NotEmpty(t, g.Frames)
 	for _, sent := range g.Frames {
-		frame, err := wire.DecodeFrame(sent.Data, g.Layout)
+		frame, err := wire.DecodeFrame(sent.Data)
 		require.NoError(t, err)
 		require.Equal(t, sent.SentAt, frame.Messages[0].(*wire.Heartbeat).Clock.Monotonic)
 	}

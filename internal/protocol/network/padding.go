@@ -2,7 +2,7 @@ package network
 
 import "github.com/forestamp/forestamp/internal/format/wire"
 
-// A node that is not active sends to the other regions about as much as it receives, as it will when it
+// A node that is about to be active sends to the other regions about as much as it receives, as it will when it
 // is active. Its first votes and batches would otherwise wait for the slow start of those connections.
 
 var zeros [64 << 10]byte
@@ -20,7 +20,7 @@ func (o *outbox) schedulePadding(byteCount int) {
 
 func (o *outbox) padFrame(buffer *peerBuffer) {
 	if byteCount := buffer.minBytes - buffer.encoder.GetSize(); byteCount > 0 {
-		o.encodeMessage(buffer, &wire.Padding{Data: zeros[:min(byteCount, len(zeros))]})
+		o.encodeMessage(&buffer.encoder, &wire.Padding{Data: zeros[:min(byteCount, len(zeros))]})
 	}
 	buffer.minBytes = 0
 }

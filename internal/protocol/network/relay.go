@@ -12,7 +12,8 @@ import (
 // needsVerifiedPath reports whether a call can depend on message. Pulls repair the loss of other reports.
 func needsVerifiedPath(message wire.Message) bool {
 	switch message := message.(type) {
-	case *wire.Pull, *wire.Results, *wire.LateNotice, *wire.BulkAck, *wire.Consensus, *wire.ResendRequest, *wire.BodyRequest, *wire.Batch:
+	case *wire.Pull, *wire.Results, *wire.LateNotice, *wire.BulkAck, *wire.Consensus, *wire.ResendRequest, *wire.BodyRequest, *wire.Batch,
+		*wire.BoundRequest, *wire.ReadBound, *wire.ReadRequests, *wire.ReadAnswers:
 		return true
 	case *wire.Reports:
 		return message.Route == wire.RoutePulled

@@ -2,6 +2,7 @@ package network
 
 import (
 	"math/bits"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
@@ -11,8 +12,8 @@ import (
 const noColumn = -1
 
 // chooseColumn returns the column with the healthiest relays towards the node to, other
-// than excluded. Among equals it takes preferred.
-func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (column int, health wire.Health) {
+// than excluded. Among equals it takes preferred. The local relay of avoided counts as slow.
+func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded, avoided int) (column int, health wire.Health) {
 	c := n.context
 	region, best, bestHealth := c.Layout.GetRegion(to), noColumn, wire.Silent+1
 	if region != c.Region && !n.monitor.IsColumnIntact(c.Group, to) { // Of the others, only this route is known in full.
@@ -28,7 +29,7 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (col
 		if i >= 0 {
 			column = (next + i) % c.Layout.GroupCount
 		}
-		if column == excluded {
+		if column == excluded || !c.Layout.IsGroupActive(column) && column != c.Group && column != c.Layout.GetGroup(to) {
 			continue
 		}
 		worst := wire.Healthy
@@ -36,6 +37,9 @@ func (n *Network) chooseColumn(to topology.NodeID, preferred, excluded int) (col
 			if relay != c.Self && relay != to { // An end of the route is needed whatever its lag.
 				worst = max(worst, c.View.Health[relay])
 			}
+		}
+		if column == avoided && c.GetLocalReplica(column) != to {
+			worst = max(worst, wire.Slow)
 		}
 		if region != c.Region && !n.monitor.IsColumnIntact(column, to) {
 			worst = wire.Silent
@@ -56,7 +60,7 @@ func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message 
 	region, group := c.Layout.GetRegion(to), c.Layout.GetGroup(to)
 	column := noColumn
 	if region != c.Region && group != c.Group && !n.monitor.UsesDirectLink(to) {
-		column, _ = n.chooseColumn(to, group, noColumn)
+		column, _ = n.chooseColumn(to, group, noColumn, noColumn)
 	}
 	if needsVerifiedPath(message) && n.isRouteBlocked(column, to) {
 		isSent := n.sendOnVerifiedPath(to, wire.Forward{From: c.Self, Column: group, Group: group, Regions: 1 << region, Message: message})
@@ -72,23 +76,9 @@ func (n *Network) sendMessage(to topology.NodeID, route protocol.Route, message 
 	if n.startForward(&forward, route); route != protocol.RouteUrgent {
 		return
 	}
-	if forward.Column, _ = n.chooseColumn(to, group, column); forward.Column != noColumn {
+	if forward.Column, _ = n.chooseColumn(to, group, column, noColumn); forward.Column != noColumn {
 		n.startForward(&forward, route)
 	}
-}
-
-// sendBatch broadcasts a batch of this node. A stall between the frames would make it late at some replicas
-// only, so a node that may stall leaves the broadcast to a healthy one.
-func (n *Network) sendBatch(group int, batch *wire.Batch) {
-	c := n.context
-	n.monitor.MarkActive()
-	for relay := c.Layout.GetStandby(c.Self); relay != c.Self && n.monitor.MayStall(); relay = c.Layout.GetStandby(relay) {
-		if c.View.Health[relay] == wire.Healthy {
-			n.outbox.addForward(relay, protocol.RouteUrgent, &wire.Forward{From: c.Self, Column: c.Layout.GetGroup(relay), Group: group, Message: batch})
-			return
-		}
-	}
-	n.broadcastBatch(c.Self, group, batch)
 }
 
 // broadcastBatch sends batch to every replica of group on two routes that share no
@@ -99,13 +89,7 @@ func (n *Network) sendBatch(group int, batch *wire.Batch) {
 // A batch that is already too late is dropped: while it was undecided, it would block its partitions.
 func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Batch) {
 	c := n.context
-	if headroom := batch.Slot.GetEndTime() - c.ClusterTime; headroom < n.monitor.GetLongestDelay() {
-		notice := &wire.LateNotice{Ref: batch.Ref, Lateness: c.View.Headroom - headroom, IsDropped: true}
-		if from == c.Self {
-			c.Post(protocol.RoleCoordinator, notice)
-		} else {
-			n.sendMessage(from, protocol.RouteUrgent, notice)
-		}
+	if n.dropLateBatch(from, batch, n.monitor.GetLongestDelay()) {
 		return
 	}
 	rate := n.tuning.SecondRouteBytesPerSecond
@@ -121,8 +105,9 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 		}
 	}
 	var buffer [2 * topology.MaxRegionCount]wire.Forward
-	// Only a second route makes it harmless to pause with the batch in a buffer.
+	// Only a healthy second route makes it harmless to pause with the batch in a buffer.
 	forwards, ownRoute := buffer[:0], protocol.RouteLazy
+	overdueColumn := n.localRelays.getOverdueColumn(c.Now)
 	addRoute := func(column, region int) {
 		for i := range forwards {
 			if forwards[i].Column == column {
@@ -143,13 +128,13 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 			continue
 		}
 		if region != c.Region {
-			first, _ = n.chooseColumn(to, c.Group, noColumn)
+			first, _ = n.chooseColumn(to, c.Group, noColumn, overdueColumn)
 		}
 		addRoute(first, region)
 		if usesVerifiedPaths && region != c.Region && n.isRouteBlocked(first, to) {
 			n.sendOnVerifiedPath(to, newForward(group, region))
 		}
-		second, health := n.chooseColumn(to, c.Group, first)
+		second, health := n.chooseColumn(to, c.Group, first, overdueColumn)
 		// With few groups, one node that is down and one that is slow leave no punctual relay. While a group
 		// has no spare replica, each batch that is late at one takes the slow path.
 		if hasSecondRoute && health != wire.Healthy && region != c.Region && group != c.Group && c.View.Health[to] < wire.Inactive {
@@ -157,7 +142,8 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 		}
 		if hasSecondRoute && second != noColumn && to != c.Self {
 			addRoute(second, region)
-		} else if to != c.Self {
+		}
+		if to != c.Self && (!hasSecondRoute || health != wire.Healthy) {
 			ownRoute = protocol.RouteUrgent
 		}
 	}
@@ -166,8 +152,25 @@ func (n *Network) broadcastBatch(from topology.NodeID, group int, batch *wire.Ba
 			n.distributeForward(&forwards[i], ownRoute, 0)
 		} else {
 			n.startForward(&forwards[i], protocol.RouteUrgent)
+			n.watchForward(&forwards[i])
 		}
 	}
+}
+
+// dropLateBatch reports whether batch has less than minHeadroom left, and then tells its coordinator from.
+func (n *Network) dropLateBatch(from topology.NodeID, batch *wire.Batch, minHeadroom time.Duration) bool {
+	c := n.context
+	headroom := batch.Slot.GetEndTime() - c.ClusterTime
+	if headroom >= minHeadroom {
+		return false
+	}
+	notice := &wire.LateNotice{Ref: batch.Ref, Lateness: c.View.Headroom - headroom, IsDropped: true}
+	if from == c.Self {
+		c.Post(protocol.RoleCoordinator, notice)
+	} else {
+		n.sendMessage(from, protocol.RouteUrgent, notice)
+	}
+	return true
 }
 
 // chooseRoute returns the route of a hop towards region. A batch that may be lazy is so only
@@ -201,7 +204,7 @@ func (n *Network) relayMessage(forward *wire.Forward, size int32) {
 	c := n.context
 	switch batch, isBatch := forward.Message.(*wire.Batch); {
 	case isBatch && forward.Regions == 0:
-		n.broadcastBatch(forward.From, forward.Group, batch)
+		n.acceptHandover(forward.From, forward.Group, batch)
 	case forward.Column == c.Group:
 		route := protocol.RoutePaced
 		if isBatch {

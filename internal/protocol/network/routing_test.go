@@ -41,7 +41,7 @@ func broadcastBatch(g *protocoltest.Grid, from *protocoltest.GridNode, group, si
 }
 
 func listMessages(t *testing.T, g *protocoltest.Grid, sent protocoltest.SentFrame) []wire.Message {
-	frame, err := wire.DecodeFrame(sent.Data, g.Layout)
+	frame, err := wire.DecodeFrame(sent.Data)
 	require.NoError(t, err)
 	return slices.DeleteFunc(frame.Messages, func(message wire.Message) bool {
 		_, isHeartbeat := message.(*wire.Heartbeat)
@@ -54,7 +54,7 @@ func listRelays(t *testing.T, g *protocoltest.Grid, to topology.NodeID) map[int]
 	relays := map[int][]topology.NodeID{}
 	for _, sent := range g.Frames {
 		for _, message := range listMessages(t, g, sent) {
-			if forward := message.(*wire.Forward); forward.Regions>>g.Layout.GetRegion(to)&1 != 0 {
+			if forward, isForward := message.(*wire.Forward); isForward && forward.Regions>>g.Layout.GetRegion(to)&1 != 0 {
 				if relays[forward.Column] = append(relays[forward.Column], sent.To); sent.To == to {
 					relays[forward.Column] = relays[forward.Column][:len(relays[forward.Column])-1]
 				}

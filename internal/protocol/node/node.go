@@ -5,9 +5,11 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"math/rand/v2"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/clock"
@@ -26,6 +28,12 @@ type machine interface {
 	Flush()
 }
 
+// layoutFollower is a machine with state by group or by node.
+type layoutFollower interface {
+	// HandleLayout precedes the inputs of a step in which Context.Layout has changed.
+	HandleLayout()
+}
+
 // Node is one replica and coordinator. Calls for different roles may be concurrent.
 type Node struct {
 	contexts [protocol.RoleCount]*protocol.Context
@@ -40,22 +48,36 @@ type Node struct {
 // New returns a Node that resumes from disk, or an error if that is invalid. Every role
 // needs a first step.
 func New(config Config, disk Disk, now Time) (_ *Node, err error) {
-	config.QueueBytes = min(cmp.Or(config.QueueBytes, protocol.MaxQueueBytes), protocol.MaxQueueBytes)
+	config.QueueBytes = cmp.Or(config.QueueBytes, protocol.DefaultQueueBytes)
 	n, tuning := new(Node), &config.Tuning
+	clusterState := cmp.Or(disk.ClusterState, cluster.NewFirstState(config.Layout))
+	config.Layout = cluster.GetLayout(clusterState, config.Layout)
 	for role := range n.contexts {
 		n.contexts[role] = protocol.NewContext(config.Parameters, now.Monotonic)
-		n.contexts[role].View.WallOffset = max(now.Wall, 0) - now.Monotonic
+		n.contexts[role].View.ClusterState = clusterState
 		if !config.Trusted || disk.AppliedSlot > 0 { // Only a new cluster has nothing to catch up with.
 			n.contexts[role].View.Stage = wire.Joining
 		}
 	}
+	if config.RunParts != nil {
+		n.contexts[protocol.RoleExecution].RunParts = config.RunParts
+	}
 	random := rand.New(rand.NewPCG(config.Seed, uint64(config.Self)))
 	boot := random.Uint64() | 1
 	n.coordinator = coordinator.New(n.contexts[protocol.RoleCoordinator], tuning.Coordinator, random)
-	if n.replica, err = ordering.NewReplica(n.contexts[protocol.RoleOrdering], tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, config.Standing); err != nil {
+	if context := n.contexts[protocol.RoleOrdering]; config.Rebuild != nil {
+		n.replica, err = ordering.NewRebuildingReplica(context, tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, *config.Rebuild)
+	} else {
+		n.replica, err = ordering.NewReplica(context, tuning.Ordering, random, disk.LogChunks, disk.AppliedSlot, config.Trusted)
+	}
+	if err != nil {
 		return nil, err
 	}
-	if n.executor, err = execution.New(n.contexts[protocol.RoleExecution], tuning.Execution, disk.AppliedSlot, disk.PendingAttempts); err != nil {
+	if n.executor, err = execution.New(n.contexts[protocol.RoleExecution], tuning.Execution, disk.AppliedSlot, disk.EffectSum, disk.PendingAttempts); err != nil {
+		if unknown, ok := errors.AsType[*execution.UnknownGroupError](err); ok { // The cached cluster state is older than the store.
+			config.Layout = config.Layout.WithGroupCount(unknown.NeededGroupCount)
+			return New(config, disk, now)
+		}
 		return nil, err
 	}
 	if disk.IsStoreDiscarded {
@@ -88,11 +110,16 @@ func (n *Node) Step(role protocol.Role, now Time, inputs []protocol.Envelope) (o
 			context.View = view
 		}
 	}
+	if context.Layout != context.View.Layout {
+		context.Layout = context.View.Layout
+		if follower, ok := machine.(layoutFollower); ok {
+			follower.HandleLayout()
+		}
+	}
 	if role == protocol.RoleNetwork {
 		n.monitor.AdvanceClock(now.Monotonic, now.Wall)
 	} else {
 		context.SetTime(now.Monotonic)
-		context.InputLead = now.InputLead
 	}
 	for i := range inputs {
 		machine.HandleInput(&inputs[i])
@@ -111,6 +138,7 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 	switch role {
 	case protocol.RoleNetwork:
 		status.ClusterTime, status.ClockOffset, status.Synchronized = context.ClusterTime, n.monitor.GetWallOffset(), context.View.Synchronized
+		status.ClusterEpoch = context.View.ClusterState.Epoch
 		status.Stage, status.CatchUpLag, status.WarmUpTime = context.View.Stage, n.monitor.GetCatchUpLag(), n.monitor.GetWarmUpTime()
 		status.Peers, isReady = n.monitor.ListPeers(), status.CatchUpLag == 0 && context.View.Connected && len(context.View.UnreachableGroups) == 0 && !context.IsGroupBlocked(context.Group)
 	case protocol.RoleCoordinator:
@@ -118,10 +146,12 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 		isReady = n.coordinator.IsAdmitting() && context.View.Stage == wire.Active
 	case protocol.RoleOrdering:
 		status.Rebuilding, status.Voting, status.DecidedSlot = n.replica.IsRebuilding(), n.replica.IsVoting(), n.replica.GetDecidedSlot()
-		status.Standing, status.Replaced, isReady = n.replica.GetStanding(), n.replica.IsReplaced(), status.Voting
+		status.Trusted, status.Membership, isReady = !status.Rebuilding, n.replica.GetMembership(), status.Voting
+		status.Rebuild = n.replica.GetResumableRebuild()
 	case protocol.RoleExecution:
 		progress := n.executor.GetProgress()
 		status.AppliedSlot, status.DurableSlot = progress.Applied, progress.Synced
+		status.IsFrozen, status.GateVersion = n.executor.GetGate()
 		status.ExecutionLag, status.HotPartitions = n.executor.GetLag(), n.executor.GetHotPartitions()
 	}
 	status.Ready = status.Ready && isReady

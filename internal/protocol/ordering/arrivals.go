@@ -1,6 +1,7 @@
 package ordering
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -15,10 +16,13 @@ const (
 	// maxBatchLead bounds how far in the future an accepted batch may be.
 	maxBatchLead = 10 * time.Second
 	// prefetchInterval is the period over which keys to prefetch are collected.
-	prefetchInterval = 8 * time.Millisecond
+	prefetchInterval  = 8 * time.Millisecond
+	maxReusedKeyCount = 1 << 14
 	// A replica that trails by more than maxPrefetchLag will get the batch's effects from records. The
 	// rest of its catch-up takes about a second, in which the prefetches warm its caches.
 	maxPrefetchLag = state.Slot(8 * time.Second / state.SlotWidth)
+	// maxSlotSize keeps the attempts of one slot below the 2^20 that a version can number, whatever the memory.
+	maxSlotSize = 128 << 20
 )
 
 // arrivals holds the state of accepting batches.
@@ -52,16 +56,18 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 	}
 	earlierKeyCount := len(r.arrivals.keys)
 	collectKeys := func(program *txn.Program) {
-		if isSettled || program.ReadOnly && batch.ResultRegions>>c.Region&1 == 0 {
+		if isSettled || program.ReadOnly && wire.OmitsReadValues(batch.ResultRegions, c.Region) {
 			return
 		}
+		r.arrivedWrites.addProgram(program, batch.Slot, c.Now)
 		for i := range program.Keys {
-			if program.IsLocal(i) {
+			if program.IsLocal(i) && !program.Keys[i].IsResult {
 				r.arrivals.keys = append(r.arrivals.keys, program.Keys[i].Key)
 			}
 		}
 	}
-	if batch.Validate(c.Layout, c.Group, &r.arrivals.program, collectKeys) != nil {
+	batch, err := batch.Validate(c.Layout, c.Group, &r.arrivals.program, collectKeys)
+	if err != nil {
 		c.Counters[protocol.InvalidBatches]++
 		return
 	}
@@ -76,7 +82,8 @@ func (r *Replica) handleBatch(from topology.NodeID, batch *wire.Batch) {
 		c.Counters[protocol.LateBatches]++
 		if r.changed = true; from == batch.ID.GetCoordinator() && !batch.IsBulk && c.View.Stage == wire.Active {
 			lateness := c.ClusterTime - c.View.CloseDelay - batch.Slot.GetEndTime()
-			c.Send(from, protocol.RoutePaced, &wire.LateNotice{Ref: batch.Ref, Lateness: lateness, Closed: r.closed})
+			isDecisive := r.quorums.total-bits.OnesCount8(r.getAbsentRegions()) == r.quorums.majority
+			c.Send(from, protocol.RoutePaced, &wire.LateNotice{Ref: batch.Ref, Lateness: lateness, Closed: r.closed, IsDecisive: isDecisive})
 		}
 	}
 }
@@ -86,10 +93,10 @@ func (r *Replica) hasRoom(batch *wire.Batch) bool {
 	if !r.context.View.Synchronized { // The lead is unknown, so these may be held for hours.
 		isWithinLimits = r.bodies.heldSize <= r.getMaxHeldSize()/8
 	}
-	if isWithinLimits {
+	set := r.bodies.findSet(batch.Slot)
+	if isWithinLimits && (set == nil || set.size <= maxSlotSize) {
 		return true
 	}
-	set := r.bodies.findSet(batch.Slot)
 	return set != nil && containsID(set.missing, batch.ID) && r.mayFetchBatches(batch.Slot)
 }
 
@@ -98,7 +105,7 @@ func (r *Replica) hasRoom(batch *wire.Batch) bool {
 // vote in a decided slot, and lasts for the whole catch-up of a replica whose peers keep deciding.
 func (r *Replica) mayFetchBatches(slot state.Slot) bool {
 	const instanceCount = 16
-	if r.bodies.heldSize <= r.getMaxHeldSize() || r.membership.isAdopting() && !r.isSlotDecided(slot) {
+	if r.bodies.heldSize <= r.getMaxHeldSize() || r.membership.IsAdopting() && !r.isSlotDecided(slot) {
 		return true
 	}
 	next := r.timeline.getAfter(min(r.getSettledSlot(), r.bodies.consumed))
@@ -116,14 +123,17 @@ func (r *Replica) emitPrefetch() {
 	a := &r.arrivals
 	switch {
 	case len(a.keys) == 0:
-	case r.context.View.GetPeerSlot() > r.bodies.consumed+maxPrefetchLag:
+	case r.context.View.GetPeerSlot() > r.records.executionSlot+maxPrefetchLag:
 		clear(a.keys)
 		a.keys = a.keys[:0]
 	case r.context.Now < a.firstKeyAt+prefetchInterval:
 		r.context.WakeAt(a.firstKeyAt + prefetchInterval)
 	default:
-		r.context.Post(protocol.RoleDriver, &protocol.Prefetch{Keys: a.keys})
-		a.keys = make([]string, 0, min(len(a.keys)+len(a.keys)/4, 1<<14))
+		r.context.Post(protocol.RoleDriver, &protocol.Prefetch{Keys: slices.Clone(a.keys)})
+		if clear(a.keys); cap(a.keys) > maxReusedKeyCount {
+			a.keys = nil
+		}
+		a.keys = a.keys[:0]
 	}
 }
 

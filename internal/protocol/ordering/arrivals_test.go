@@ -1,13 +1,16 @@
 package ordering_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // countHeldBatches returns how many of batches the member of region sends in response to a wire.BodyRequest.
@@ -73,4 +76,22 @@ func TestAdoptionFetchesTheBatchesOfUndecidedSlotsBeyondTheMemoryLimit(t *testin
 	g.members[2].context.QueueBytes = batches[0].GetMemorySize()
 	g.waitUntilVoting()
 	require.Equal(t, len(batches), g.countHeldBatches(2, batches))
+}
+
+func TestOneSlotHoldsFewerAttemptsThanAVersionCanNumberWhateverTheMemory(t *testing.T) {
+	g := startGroup(t, 3)
+	g.members[1].context.QueueBytes, g.isDropped = 2<<30, isMessage[*wire.Batch]
+	plan := protocoltest.NewPlan(g.layout, &txn.Request{Operations: []txn.Operation{{Kind: txn.Delete, Key: protocoltest.FindGroupKey(g.layout, 0)}}})
+	full := protocoltest.NewBatch(g.layout, 0, g.newAttempt(0).Ref, slices.Repeat([]*txn.Plan{plan}, wire.MaxBatchLength)...)
+	var last wire.Batch
+	for index := range 1 << txn.VersionIndexBits / wire.MaxBatchLength {
+		batch := *full
+		batch.Ref = g.newAttempt(time.Second).Ref
+		if g.members[1].receiveBatch(&batch); index == 0 {
+			full = &batch
+		}
+		last = batch
+	}
+	require.Equal(t, 1, g.countHeldBatches(1, []*wire.Batch{full}))
+	require.Zero(t, g.countHeldBatches(1, []*wire.Batch{&last}))
 }

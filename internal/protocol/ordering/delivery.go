@@ -81,16 +81,22 @@ func (r *Replica) deliverInstance(in *instance) bool {
 // need no decision and no delivery. It frees the applied slots that peers are unlikely to
 // ask for; they get older ones from slot records.
 func (r *Replica) handleProgress(progress *protocol.Progress) {
-	if slot := progress.Recorded; slot > r.getSettledSlot() {
-		r.undecided = slices.DeleteFunc(r.undecided, func(batch *wire.Batch) bool { return batch.Slot <= slot })
-		r.timeline.raiseFloor(slot)
-		r.delivered, r.decided, r.changed = max(r.delivered, slot), max(r.decided, slot), true
-		r.advanceDecided()
-	}
+	r.skipSlots(progress.Recorded)
+	r.records.executionSlot = progress.Delivered
 	settled := r.getSettledSlot()
 	r.bodies.markConsumed(progress.Delivered)
 	r.timeline.raiseFloor(min(progress.Applied, max(settled, decisionRetention)-decisionRetention))
 	r.bodies.discardSlots(min(progress.Applied, max(settled, bodyRetention)-bodyRetention))
 	r.durability.stored = protocol.SyncRequest{Applied: progress.Synced, Resolved: progress.Durable}
 	r.durability.highest = max(r.durability.highest, progress.Durable)
+}
+
+// skipSlots ends consensus and delivery for the slots up to slot, which are on record.
+func (r *Replica) skipSlots(slot state.Slot) {
+	if slot > r.getSettledSlot() {
+		r.undecided = slices.DeleteFunc(r.undecided, func(batch *wire.Batch) bool { return batch.Slot <= slot })
+		r.timeline.raiseFloor(slot)
+		r.delivered, r.decided, r.changed = max(r.delivered, slot), max(r.decided, slot), true
+		r.advanceDecided()
+	}
 }

@@ -1,11 +1,8 @@
 package ordering
 
 import (
-	"slices"
-
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/topology"
 )
 
 // durability tracks what the stores of the group hold durably, and ends the rebuild.
@@ -27,7 +24,18 @@ type durability struct {
 
 // IsRebuilding reports whether the replica may still lack, on disk, a slot from
 // before its start or the effects of an attempt that a peer had resolved.
-func (r *Replica) IsRebuilding() bool { return !r.durability.isRebuilt || !r.log.durable.isComplete }
+func (r *Replica) IsRebuilding() bool {
+	return !r.durability.isRebuilt || !r.log.durable.GetHeader().Complete
+}
+
+// GetResumableRebuild returns the target of the rebuild if the next Replica of this process may keep its trust, or else nil.
+// That Replica casts no ballot and reports no state up to the floor of the log, so it needs no lost ballot of those slots.
+func (r *Replica) GetResumableRebuild() *protocol.SyncRequest {
+	if d := &r.durability; r.membership.IsTrusted() && !d.isRebuilt && r.records.floor > 0 && r.records.floor >= d.target.Applied {
+		return new(d.target)
+	}
+	return nil
+}
 
 // startRebuild sets the target. through bounds the slots in which a lost ballot may have counted.
 // Those may hold attempts that no replica can resolve while another group is down.
@@ -38,9 +46,10 @@ func (r *Replica) startRebuild(through state.Slot) {
 // trackRebuild makes the store sync the target, and ends the rebuild when it has.
 func (r *Replica) trackRebuild() {
 	switch d := &r.durability; {
-	case !r.membership.isTrusted || d.isRebuilt:
+	case !r.membership.IsTrusted() || d.isRebuilt:
 	case d.stored.Applied >= d.target.Applied && d.stored.Resolved >= d.target.Resolved:
-		d.isRebuilt = r.membership.completeRebuild()
+		d.isRebuilt = true
+		r.membership.CompleteRebuild()
 	case d.requested != d.target:
 		d.requested = d.target
 		r.context.Post(protocol.RoleExecution, d.target)
@@ -50,23 +59,12 @@ func (r *Replica) trackRebuild() {
 // updateMajorityDurable returns the replica's own wire.Announcement.Durable.
 func (r *Replica) updateMajorityDurable() (own state.Slot) {
 	d, m := &r.durability, &r.membership
-	if m.isTrusted {
+	if m.IsTrusted() {
 		own = d.stored.Resolved
 	}
-	var announced [topology.MaxRegionCount]state.Slot
-	for region := range announced {
-		announced[region] = m.peers[region].durable
-	}
-	announced[m.self] = own
-	if majority := r.quorums.getMajoritySlot(announced); majority > d.majority {
+	if majority := m.GetMajorityDurable(own); majority > d.majority {
 		d.majority = majority
 		r.context.PostLazily(protocol.RoleNetwork, protocol.MajorityDurable(majority))
 	}
 	return own
-}
-
-// getMajoritySlot returns the highest slot that a majority of slots, by region, has reached.
-func (q quorums) getMajoritySlot(slots [topology.MaxRegionCount]state.Slot) state.Slot {
-	slices.Sort(slots[:])
-	return slots[len(slots)-q.majority]
 }

@@ -95,9 +95,12 @@ func TestRebuildTargetSurvivesARestartOfAllReplicas(t *testing.T) {
 					message.HighestDurable = 0
 				}
 			case *wire.State:
-				return from == 1 && message.Trusted
+				return from == 1 && message.Status >= wire.StatusTrustedIncomplete
 			}
 			return false
+		}
+		if regionCount == 3 {
+			g.attestMember(rebuilt)
 		}
 		g.runFor(longTimeout)
 		require.True(t, rebuilt.IsVoting() && rebuilt.IsRebuilding())
@@ -121,6 +124,7 @@ func TestRebuildDoesNotWaitForAFutureVoteThatNoStateHolds(t *testing.T) {
 	g.startMember(0, false)
 	g.startMember(1, false)
 	g.members[0].handleInput(2, relayed)
+	g.attestMember(g.members[1])
 	require.True(t, g.waitForDecision(g.sendAttemptOnceVoting()))
 }
 
@@ -133,6 +137,7 @@ func TestRebuildLastsUntilADecidedSlotAboveTheAdoptedOnesIsApplied(t *testing.T)
 	g.startMember(1, false)
 	rebuilt := g.members[1]
 	rebuilt.handleInput(2, &wire.Consensus{Ballots: []wire.Ballot{{Kind: wire.Decision, First: decidedSlot, Last: decidedSlot}}})
+	g.attestMember(rebuilt)
 	g.runUntil("the end of the rebuild", func() bool { return !rebuilt.IsRebuilding() })
 	require.GreaterOrEqual(t, rebuilt.deliveredTo, decidedSlot)
 }

@@ -25,6 +25,9 @@ import (
 // A replica keeps casting ballots after the ID is decided, as it does while
 // another ID keeps the slot open. The ID stands for any batch, also one that the replica
 // which delivers the slot has never heard of.
+//
+// A first YES names either no absent region or all others, which keeps replicas interchangeable. That yields each
+// confirm that other names could yield from the same votes; TestExhaustiveAbsentRegions tries those in phase 1.
 
 const modelAttemptID wire.AttemptID = 7
 
@@ -36,6 +39,7 @@ type symbol uint8
 const (
 	symbolNone symbol = iota
 	symbolYes
+	symbolLoneYes // A first vote that names every other region as absent.
 	symbolNo
 	symbolIn
 	symbolOut
@@ -43,7 +47,11 @@ const (
 	symbolCount
 )
 
-func (s symbol) String() string { return [...]string{"-", "YES", "NO", "IN", "OUT", "UNSURE"}[s] }
+func (s symbol) String() string {
+	return [...]string{"-", "YES", "LONE YES", "NO", "IN", "OUT", "UNSURE"}[s]
+}
+
+func (s symbol) isYes() bool { return s == symbolYes || s == symbolLoneYes }
 
 func (s symbol) buildBallot(replica, phaseNumber int) *wire.Ballot {
 	ballot := &wire.Ballot{Kind: wire.Vote, Replica: replica, Phase: phaseNumber, First: 1, Last: 1}
@@ -53,6 +61,8 @@ func (s symbol) buildBallot(replica, phaseNumber int) *wire.Ballot {
 	switch s {
 	case symbolYes, symbolIn:
 		ballot.IDs = []wire.AttemptID{modelAttemptID}
+	case symbolLoneYes:
+		ballot.IDs, ballot.AbsentRegions = []wire.AttemptID{modelAttemptID}, (1<<topology.MaxRegionCount-1)&^(1<<replica)
 	case symbolUnsure:
 		ballot.Unsure = []wire.AttemptID{modelAttemptID}
 	}
@@ -135,7 +145,7 @@ type step struct {
 func (s modelState) applyStep(replicaCount, index int, next step) modelState {
 	r := &s.replicas[index]
 	if next.symbol < symbolIn {
-		*r = modelReplica{phase: next.phase, vote: next.symbol, hasLoggedBody: r.hasLoggedBody || next.symbol == symbolYes && next.hasBody}
+		*r = modelReplica{phase: next.phase, vote: next.symbol, hasLoggedBody: r.hasLoggedBody || next.symbol.isYes() && next.hasBody}
 	} else {
 		r.confirm = next.symbol
 	}
@@ -150,11 +160,10 @@ func buildInstance(r modelReplica, heard history) *instance {
 	for number, counts := range heard {
 		var nextReplicas [2]int // For votes and for confirms.
 		for s := symbolYes; s < symbolCount; s++ {
+			replica := &nextReplicas[s/symbolIn]
 			for range counts[s] {
-				ballot := s.buildBallot(0, number)
-				ballot.Replica = nextReplicas[ballot.Kind]
-				nextReplicas[ballot.Kind]++
-				in.addBallot(ballot)
+				in.addBallot(s.buildBallot(*replica, number))
+				*replica++
 			}
 		}
 	}
@@ -166,19 +175,6 @@ func buildInstance(r modelReplica, heard history) *instance {
 		}
 	}
 	return in
-}
-
-// memoizeFunction returns a function that calls compute once for each key.
-func memoizeFunction[Key comparable, Value any](compute func(Key) Value) func(Key) Value {
-	cache := make(map[Key]Value)
-	return func(key Key) Value {
-		value, ok := cache[key]
-		if !ok {
-			value = compute(key)
-			cache[key] = value
-		}
-		return value
-	}
 }
 
 // stepInput is everything that findNextBallot can observe.

@@ -76,7 +76,7 @@ func TestCheckerDetectsShortcuts(t *testing.T) {
 		{"a batch with a majority of NO is no candidate", instanceFile, candidate, "if included || !ok && in.phases[0].countBallots(id).no < q.majority {", "delivery"},
 		{"candidates come from the first phase", instanceFile, listed, "listed = in.phases[0*i].mergeListedIDs(listed)", "delivery"},
 		{"candidates come from votes", instanceFile, listed, "listed = (&phase{votes: in.phases[i].votes}).mergeListedIDs(listed)", "delivery"},
-		{"a majority of YES includes a batch", instanceFile, "if t.yes >= q.fast ||", "if t.yes >= q.majority ||", "delivery"},
+		{"a majority of YES includes a batch", instanceFile, "if t.yes >= q.fast &&", "if t.yes >= q.majority &&", "delivery"},
 		{"a new generation forgets an exclusion", recoveryFile, "t.in > 0 || t.out == 0 && t.yes > t.no", "t.in > 0 || t.out == 0 && t.yes > 0", "delivery"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -84,6 +84,54 @@ func TestCheckerDetectsShortcuts(t *testing.T) {
 			t.Log(mutation.RequireDetection(t, mutation.Mutation{
 				Edits:   []mutation.Edit{{File: test.file, Old: test.old, New: test.new}},
 				Package: "./internal/protocol/ordering", Run: "^TestExhaustiveConsensus$",
+				Arguments: []string{"-exhaustive.property", test.property}, ExpectedFailure: test.property + " is violated",
+			}))
+		})
+	}
+}
+
+// Each mutation drops one condition of the rule for absent regions.
+func TestAbsenceCheckerDetectsShortcuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the package once per mutation")
+	}
+	const (
+		instanceFile = "internal/protocol/ordering/instance.go"
+		absenceFile  = "internal/protocol/ordering/absence.go"
+	)
+	for _, test := range []struct{ name, file, old, new, property string }{
+		{"IN from incompatible votes", instanceFile, "p.hasYesMajority(q, id, t) || t.in > 0", "t.yes >= q.majority || t.in > 0", "agreement"},
+		{"fast path from incompatible votes", instanceFile, " && in.phases[i].hasYesMajority(q, id, t)", "", "agreement"},
+		{"OUT without a NO", absenceFile, " || t.no == 0", "", "recovery"},
+		{"an unheard vote counts as NO", absenceFile, "yesRegions|unheardRegions", "yesRegions|unheardRegions&^p.absentRegions", "agreement"},
+		{"an unheard vote counts as YES", absenceFile, "yesRegions, _ := p.getVoteRegions(q, id)", "yesRegions, unheard := p.getVoteRegions(q, id)\nyesRegions |= unheard", "agreement"},
+		{"the names of any vote count", absenceFile, "vote != nil && members>>region&1 != 0", "vote != nil && region >= 0", "agreement"},
+		{"names are ignored", absenceFile, " && members&absentRegions == 0", "", "progress"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			t.Log(mutation.RequireDetection(t, mutation.Mutation{
+				Edits:   []mutation.Edit{{File: test.file, Old: test.old, New: test.new}},
+				Package: "./internal/protocol/ordering", Run: "^TestExhaustiveAbsentRegions$", ExpectedFailure: test.property + " is violated",
+			}))
+		})
+	}
+}
+
+// Each mutation lets a majority of YES override an OUT confirm, which is safe unless votes name absent regions.
+func TestCheckerWithAbsentRegionsDetectsShortcuts(t *testing.T) {
+	if testing.Short() {
+		t.Skip("recompiles the package once per mutation")
+	}
+	for _, test := range []struct{ name, file, old, property string }{
+		{"next vote", "internal/protocol/ordering/instance.go", "t.out == 0 && t.no <= q.total-q.fast", "agreement"},
+		{"new generation", "internal/protocol/ordering/recovery.go", "t.out == 0 && t.yes > t.no", "recovery"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			t.Log(mutation.RequireDetection(t, mutation.Mutation{
+				Edits:   []mutation.Edit{{File: test.file, Old: test.old, New: "t.yes >= 3 || " + test.old}},
+				Package: "./internal/protocol/ordering", Run: "^TestExhaustiveConsensusWithAbsentRegions$/replicas=5",
 				Arguments: []string{"-exhaustive.property", test.property}, ExpectedFailure: test.property + " is violated",
 			}))
 		})

@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -28,6 +30,7 @@ type explorer struct {
 	quorums    quorums
 	phaseCount int
 	majorities []uint // Bit sets.
+	firstVotes []step
 
 	findStep     func(stepInput) step
 	listSteps    func(stepSource) []step
@@ -75,22 +78,23 @@ type survivors struct {
 
 func newExplorer(replicaCount, phaseCount int) *explorer {
 	q := newQuorums(replicaCount)
-	e := &explorer{quorums: q, phaseCount: phaseCount, findAdoption: memoizeFunction(findModelAdoption)}
+	e := &explorer{quorums: q, phaseCount: phaseCount, findAdoption: protocoltest.MemoizeFunction(findModelAdoption)}
+	e.firstVotes = []step{{1, symbolYes, true}, {1, symbolNo, false}}
 	for set := range uint(1) << q.total {
 		if bits.OnesCount(set) > q.total/2 {
 			e.majorities = append(e.majorities, set)
 		}
 	}
-	e.findStep = memoizeFunction(func(input stepInput) step { return findStep(q, input) })
-	e.findDecision = memoizeFunction(func(heard history) symbol { return findModelDecision(q, heard) })
-	e.listSteps, e.isDeadlocked = memoizeFunction(e.computeSteps), memoizeFunction(e.computeDeadlock)
-	e.listDecisions = memoizeFunction(func(sent ballotCounts) (decisions [symbolCount]bool) {
+	e.findStep = protocoltest.MemoizeFunction(func(input stepInput) step { return findStep(q, input) })
+	e.findDecision = protocoltest.MemoizeFunction(func(heard history) symbol { return findModelDecision(q, heard) })
+	e.listSteps, e.isDeadlocked = protocoltest.MemoizeFunction(e.computeSteps), protocoltest.MemoizeFunction(e.computeDeadlock)
+	e.listDecisions = protocoltest.MemoizeFunction(func(sent ballotCounts) (decisions [symbolCount]bool) {
 		for _, heard := range sent.listSubsets(ballotCounts{}) {
 			decisions[e.findDecision(history{1: heard})] = true
 		}
 		return decisions
 	})
-	e.listDeliveries = memoizeFunction(e.computeDeliveries)
+	e.listDeliveries = protocoltest.MemoizeFunction(e.computeDeliveries)
 	return e
 }
 
@@ -152,7 +156,7 @@ func selectReplicas(s *modelState, set uint) (group survivors) {
 func (e *explorer) computeSteps(source stepSource) (steps []step) {
 	r := source.replica
 	if r.phase == 0 {
-		return []step{{1, symbolYes, true}, {1, symbolNo, false}}
+		return e.firstVotes
 	}
 	contexts := []history{{}, {}}
 	copy(contexts[1][:r.phase], source.sent[:])
@@ -318,18 +322,30 @@ func (e *explorer) exploreStates() (int, error) {
 	return len(visits), nil
 }
 
-func TestExhaustiveConsensus(t *testing.T) {
-	require.True(t, 1 <= *exhaustivePhaseCount && *exhaustivePhaseCount <= maxModelPhaseCount, "-exhaustive.phases is out of range")
+func TestExhaustiveConsensus(t *testing.T) { checkConsensus(t, *exhaustivePhaseCount, false) }
+
+// Names triple the states, so this search ends one phase earlier.
+func TestExhaustiveConsensusWithAbsentRegions(t *testing.T) {
+	checkConsensus(t, *exhaustivePhaseCount-1, true)
+}
+
+func checkConsensus(t *testing.T, phaseCount int, namesAbsentRegions bool) {
+	require.True(t, 1 <= phaseCount && phaseCount <= maxModelPhaseCount, "-exhaustive.phases is out of range")
 	require.Contains(t, []string{"", "agreement", "durability", "recovery", "delivery", "progress"}, *exhaustiveProperty)
 	for _, replicaCount := range []int{3, 5} {
 		t.Run(fmt.Sprintf("replicas=%d", replicaCount), func(t *testing.T) {
-			e := newExplorer(replicaCount, *exhaustivePhaseCount)
+			e := newExplorer(replicaCount, phaseCount)
+			if namesAbsentRegions {
+				e.firstVotes = append(e.firstVotes, step{1, symbolLoneYes, true})
+			}
 			stateCount, err := e.exploreStates()
 			if err != nil {
 				t.Fatal(err)
 			}
 			t.Logf("%d states; IN can be decided in %d, OUT in %d", stateCount, e.decisionCounts[symbolIn], e.decisionCounts[symbolOut])
-			require.NotContains(t, e.stepCounts[symbolYes:], 0, "a kind of ballot is never cast")
+			for s := symbolYes; s < symbolCount; s++ {
+				require.Equal(t, s != symbolLoneYes || namesAbsentRegions, e.stepCounts[s] > 0, "whether %v is ever cast", s)
+			}
 			require.NotContains(t, e.decisionCounts[symbolIn:symbolUnsure], 0, "a decision is never reached")
 			require.True(t, e.undecidedDeliveryCount > 0 || !isChecked("delivery"), "no slot is delivered before its decision")
 		})

@@ -24,6 +24,8 @@ type phase struct {
 	number                  int
 	votes, confirms         [topology.MaxRegionCount]*wire.Ballot
 	voteCount, confirmCount int
+	// absentRegions is the union of those of the votes.
+	absentRegions uint8
 }
 
 // tally counts the ballots of a phase for one batch ID.
@@ -42,6 +44,7 @@ func (p *phase) addBallot(ballot *wire.Ballot) {
 	if ballots[ballot.Replica] == nil {
 		ballots[ballot.Replica] = ballot
 		*count++
+		p.absentRegions |= ballot.AbsentRegions
 	}
 }
 
@@ -90,9 +93,9 @@ func mergeIDs(a, b []wire.AttemptID) []wire.AttemptID {
 // received identical ballots; it spans more than one slot only while no ballot
 // lists an ID. It runs one binary consensus per batch ID, all in step.
 //
-// Safety within a generation: two majorities intersect, so a phase cannot hold
-// both IN and OUT. After a majority of equal confirms, every voter of the next
-// phase has seen one. After a fast quorum of YES, a majority of votes holds at
+// Safety within a generation: IN needs a compatible majority of YES, and OUT needs votes that rule one
+// out (absence.go), so a phase cannot hold both. After a majority of equal confirms, every voter of the next
+// phase has seen one. After a fast quorum of YES, which includes such a majority, a majority of votes holds at
 // most total-fast NO, and after a fast quorum of NO it holds more. So every vote
 // of a later phase equals the decision. Timers affect only when it is reached.
 type instance struct {
@@ -164,7 +167,7 @@ func (in *instance) findIDDecision(q quorums, id wire.AttemptID) (included, ok b
 	}
 	for i := range in.phases {
 		t := in.phases[i].countBallots(id)
-		if t.yes >= q.fast || t.in >= q.majority {
+		if t.yes >= q.fast && in.phases[i].hasYesMajority(q, id, t) || t.in >= q.majority {
 			return true, true
 		}
 		if t.no >= q.fast || t.out >= q.majority {
@@ -209,9 +212,9 @@ func (p *phase) buildConfirm(q quorums) wire.Ballot {
 	listed := p.mergeListedIDs(nil)
 	confirm := wire.Ballot{Kind: wire.Confirm, Phase: p.number, IDs: make([]wire.AttemptID, 0, len(listed))}
 	for _, id := range listed {
-		if t := p.countBallots(id); t.yes >= q.majority || t.in > 0 {
+		if t := p.countBallots(id); p.hasYesMajority(q, id, t) || t.in > 0 {
 			confirm.IDs = append(confirm.IDs, id)
-		} else if t.no < q.majority && t.out == 0 {
+		} else if !p.isYesMajorityImpossible(q, id, t) && t.out == 0 {
 			confirm.Unsure = append(confirm.Unsure, id)
 		}
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
+	"github.com/forestamp/forestamp/internal/protocol/membership"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -21,8 +23,7 @@ type voteLog struct {
 	ballots   []wire.Ballot // Cast for the next or the outstanding write.
 	decisions []wire.Ballot
 
-	written, durable promise         // Of the last write, and of the last durable one.
-	writtenSlots     wire.Generation // Those of the admissions in the last write.
+	written, durable membership.Promise // Of the last write, and of the last durable one.
 	outstanding      bool
 	writtenAt        time.Duration
 	syncDuration     time.Duration
@@ -50,31 +51,51 @@ func (r *Replica) writeLog() {
 	if log.outstanding {
 		return
 	}
-	if !r.membership.isVoting {
+	log.encoder.Version = r.context.View.GetActiveVersion()
+	if !r.records.hadRecords && r.writeRecords() {
+		return
+	}
+	if !r.membership.IsVoting() {
 		r.adoptVotes()
 	} else {
 		r.castBallots()
 	}
-	header := r.membership.promise
-	if len(log.ballots) == 0 && header == log.written && !r.recovery.isLoggingVotes && !r.hasUnloggedRenewal() {
-		if r.membership.isVoting {
-			r.scheduleBallots()
-		}
-		return
+	if len(log.ballots) > 0 || r.membership.GetPromise() != log.written || r.recovery.isLoggingVotes {
+		r.emitChunk(r.getFloorMarker(), log.ballots, log.decisions)
+		log.decisions, r.records.hadRecords = log.decisions[:0], false
+	} else if !r.writeRecords() && r.membership.IsVoting() {
+		r.scheduleBallots()
 	}
-	write := &state.LogWrite{}
-	log.encoder.Append(&wire.LogHeader{
-		Incarnations: header.incarnations, Complete: header.isComplete,
-		Owners: header.owners, Admissions: r.buildAdmissions(), WallTime: r.context.GetWallTime(),
-	})
-	for _, ballots := range [...][]wire.Ballot{log.ballots, log.decisions} {
-		log.encoder.Append(&wire.Consensus{Generation: header.generation, Ballots: ballots})
+}
+
+// writeRecords emits a chunk without ballots if that raises the floor, and reports whether it did.
+func (r *Replica) writeRecords() bool {
+	records := r.takeRecords()
+	if records != nil {
+		r.context.Counters[protocol.RecordChunksLogged]++
+		r.emitChunk(records, nil)
+		r.records.hadRecords = true
+	}
+	return records != nil
+}
+
+// emitChunk ends the chunk with the promise, with records unless those are nil, and with ballotLists.
+func (r *Replica) emitChunk(records *wire.Records, ballotLists ...[]wire.Ballot) {
+	log, promise := &r.log, r.membership.GetPromise()
+	write, header := &state.LogWrite{}, promise.GetHeader()
+	log.encoder.Append(&header)
+	if records != nil {
+		log.encoder.Append(records)
+		write.MaxSlot, write.Floor = records.Through, records.Through
+	}
+	for _, ballots := range ballotLists {
+		log.encoder.Append(&wire.Consensus{Generation: promise.GetGeneration(), Ballots: ballots})
 		for i := range ballots {
 			write.MaxSlot = max(write.MaxSlot, ballots[i].Last)
 		}
 	}
-	write.Data, log.decisions = log.encoder.Finish(), log.decisions[:0]
-	log.written, log.writtenSlots, log.outstanding, log.writtenAt = header, r.admissions.slots, true, r.context.Now
+	write.Data = log.encoder.Finish()
+	log.written, log.outstanding, log.writtenAt = promise, true, r.context.Now
 	r.context.Post(protocol.RoleDriver, write)
 }
 
@@ -83,29 +104,33 @@ func (r *Replica) completeLogWrite() {
 	log := &r.log
 	ballots := log.ballots
 	log.ballots, log.outstanding, log.durable, log.syncDuration = nil, false, log.written, r.context.Now-log.writtenAt
-	if len(ballots) > 0 && log.durable.generation == r.membership.generation {
-		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: log.durable.generation, Ballots: ballots})
+	if len(ballots) > 0 && log.durable.GetGeneration() == r.membership.GetGeneration() {
+		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: log.durable.GetGeneration(), Ballots: ballots})
 		for i := range ballots {
 			r.countBallot(&ballots[i])
 		}
 	}
 	if r.recovery.isLoggingVotes {
-		r.recovery.isLoggingVotes, r.membership.isTrusted = false, true
+		r.recovery.isLoggingVotes = false
+		r.membership.CompleteAdoption()
 	}
+	r.raiseLogFloor(r.records.written)
 }
 
-// ExtractPromise returns a chunk with the header and the generation of chunk, and no ballot or batch.
+// ExtractPromise returns a chunk with the header, the generation and the floor of chunk, and no ballot, batch or record.
 // As the last chunk of a log, it lets all others be deleted once their slots are durable.
 func ExtractPromise(chunk []byte, layout topology.Layout, group int) ([]byte, error) {
 	frame, err := wire.DecodeLogChunk(chunk, layout, group)
 	if err != nil {
 		return nil, err
 	}
-	var encoder wire.LogEncoder
+	encoder := wire.LogEncoder{Version: int(chunk[0])}
 	for _, message := range frame.Messages {
 		switch message := message.(type) {
 		case *wire.LogHeader:
 			encoder.Append(message)
+		case *wire.Records:
+			encoder.Append(catchup.NewFloorMarker(message.Through))
 		case *wire.Consensus:
 			encoder.Append(&wire.Consensus{Generation: message.Generation})
 		}
@@ -113,7 +138,8 @@ func ExtractPromise(chunk []byte, layout topology.Layout, group int) ([]byte, er
 	return encoder.Finish(), nil
 }
 
-func (r *Replica) replayChunk(chunk []byte) error {
+// replayChunk restores the ballots, the batches and the floor of chunk, and updates logged.
+func (r *Replica) replayChunk(chunk []byte, logged *membership.Promise) error {
 	frame, err := wire.DecodeLogChunk(chunk, r.context.Layout, r.context.Group)
 	if err != nil {
 		return err
@@ -121,23 +147,24 @@ func (r *Replica) replayChunk(chunk []byte) error {
 	for _, message := range frame.Messages {
 		switch message := message.(type) {
 		case *wire.LogHeader:
-			r.membership.incarnations, r.membership.isComplete, r.membership.owners = message.Incarnations, message.Complete, message.Owners
-			r.replayAdmissions(message)
+			*logged = membership.NewPromise(*message, logged.GetGeneration())
 		case *wire.Batch:
-			if err := message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
+			if message, err = message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
 				return err
 			}
 			if message.Slot > r.delivered {
 				r.bodies.addBatch(r.bodies.getOrCreateSet(message.Slot), message, true)
 			}
 		case *wire.Consensus:
-			r.membership.generation = message.Generation
+			*logged = membership.NewPromise(logged.GetHeader(), message.Generation)
 			for i := range message.Ballots {
 				if err := r.checkDecision(&message.Ballots[i]); err != nil {
 					return err
 				}
 				r.importHistory(&wire.Consensus{Generation: message.Generation, Ballots: message.Ballots[i : i+1]})
 			}
+		case *wire.Records:
+			r.records.written = message.Through
 		default:
 			return fmt.Errorf("unexpected record of type %T", message)
 		}

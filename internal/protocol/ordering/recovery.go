@@ -67,7 +67,7 @@ func (r *Replica) enterGeneration() {
 }
 
 func (r *Replica) requestStates() {
-	if !r.membership.isAdopting() || !r.isPromiseDurable() || !r.recovery.stateTimer.Fire(r.context, stateInterval) {
+	if !r.membership.IsAdopting() || !r.isPromiseDurable() || !r.recovery.stateTimer.Fire(r.context, stateInterval) {
 		return
 	}
 	for region := range r.quorums.total {
@@ -79,8 +79,7 @@ func (r *Replica) requestStates() {
 
 // buildState returns the state for a peer that has the slots up to peerDecided.
 func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
-	message := r.membership.buildState()
-	message.Admissions = r.buildAdmissions()
+	message := r.membership.BuildState()
 	message.Floor, message.Decided, message.HighestDurable = max(r.timeline.floor, min(r.decided, peerDecided)), r.decided, r.durability.highest
 	add := func(generation wire.Generation, ballot wire.Ballot) {
 		if count := len(message.History); count == 0 || message.History[count-1].Generation != generation {
@@ -106,17 +105,15 @@ func (r *Replica) buildState(peerDecided state.Slot) *wire.State {
 // slots which this replica has not decided is useless until it has caught up.
 func (r *Replica) handleState(region int, message *wire.State) {
 	m := &r.membership
-	m.mergeVectors(message.Incarnations, message.Generation)
-	r.mergeAdmissions(region, message.Owners, &message.Admissions)
-	m.mergeOwners(message.Owners)
+	m.MergeState(message)
 	r.followMembership()
 	r.durability.highest = max(r.durability.highest, message.HighestDurable)
 	switch {
-	case m.isVoting:
+	case m.IsVoting():
 		if message.NeedsReply && message.Decided >= r.timeline.floor && r.isPromiseDurable() {
 			r.context.Send(r.context.GetGroupPeer(region), protocol.RoutePaced, r.buildState(message.Decided))
 		}
-	case m.isAdopting() && message.Floor <= r.decided && m.addState(region, message):
+	case m.IsAdopting() && message.Floor <= r.decided && m.AddState(region, message):
 		for i := range message.History {
 			r.importHistory(&message.History[i])
 		}
@@ -146,17 +143,17 @@ func (r *Replica) importHistory(history *wire.Consensus) {
 // only holders of a batch may have failed since they sent their states.
 func (r *Replica) adoptVotes() {
 	m, recovery := &r.membership, &r.recovery
-	if !m.isAdopting() || !r.isPromiseDurable() || !r.mayClaimOwnership() || !recovery.adoptionTimer.Fire(r.context, adoptionRetryInterval) {
+	if !m.IsAdopting() || !r.isPromiseDurable() || !recovery.adoptionTimer.Fire(r.context, adoptionRetryInterval) {
 		return
 	}
 	allMembers := uint(1)<<r.quorums.total - 1
 	for members := allMembers; members > 0; members-- {
-		isTrusted, ok := m.checkQuorum(members)
+		isTrusted, ok := m.CheckQuorum(members)
 		isEarly := !isTrusted && members != allMembers && r.context.Now-recovery.changedAt < untrustedRecoveryDelay
 		if !ok || isEarly {
 			continue
 		}
-		isOwner := m.claimOwnership()
+		isOwner := m.ClaimOwnership()
 		if r.followMembership(); !isOwner || !r.castAdoptedVotes(members) {
 			continue
 		}
@@ -165,10 +162,12 @@ func (r *Replica) adoptVotes() {
 		} else {
 			r.context.Counters[protocol.RecoveriesUntrusted]++
 		}
-		if !m.isTrusted {
+		if !m.IsTrusted() {
 			r.startRebuild(r.findLastAdoptedSlot())
 		}
-		m.isVoting, recovery.isLoggingVotes, r.changed, r.announcer.timer = true, true, true, protocol.Timer{}
+		m.StartVoting()
+		r.confirmed = max(r.confirmed, r.findLastAdoptedSlot()) // An earlier incarnation may have confirmed those.
+		recovery.isLoggingVotes, r.changed, r.announcer.timer = true, true, protocol.Timer{}
 		return
 	}
 }
@@ -192,7 +191,7 @@ func (r *Replica) castAdoptedVotes(members uint) bool {
 		ids []wire.AttemptID
 	}
 	var adoptions []adoption
-	held, horizon := true, r.membership.getHorizon()
+	held, horizon := true, r.membership.GetHorizon()
 	for _, in := range r.timeline.getAfter(r.decided) {
 		if ids, ok := in.findAdoptedVote(members); ok {
 			if in.last > horizon {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/membership"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -24,7 +25,7 @@ const (
 type announcer struct {
 	timer protocol.Timer
 	// followed is the part of the membership to which the rest of the replica has been adjusted.
-	followed promise
+	followed membership.Promise
 
 	// isHeard marks the peers that have announced themselves in the current period.
 	isHeard              [topology.MaxRegionCount]bool
@@ -33,45 +34,52 @@ type announcer struct {
 }
 
 // IsVoting reports whether the replica votes in its current generation.
-func (r *Replica) IsVoting() bool { return r.membership.isVoting }
+func (r *Replica) IsVoting() bool { return r.membership.IsVoting() }
+
+// GetMembership describes the process and its disk to an operator.
+func (r *Replica) GetMembership() membership.Report { return r.membership.BuildReport(r.log.durable) }
 
 // isPromiseDurable reports whether the replica, if it restarted with its disk
 // intact, would know the current incarnations and stay out of older generations.
-func (r *Replica) isPromiseDurable() bool { return r.log.durable == r.membership.promise }
+func (r *Replica) isPromiseDurable() bool { return r.log.durable == r.membership.GetPromise() }
 
 // isIncarnationDurable reports whether peers may learn the own incarnation. One
 // that a crash erased could outrank the next and, arriving late, restart it.
 func (r *Replica) isIncarnationDurable() bool {
-	return r.log.durable.incarnations[r.context.Region] == r.membership.incarnations[r.context.Region]
+	return r.log.durable.GetHeader().Incarnations[r.context.Region] == r.membership.GetPromise().GetHeader().Incarnations[r.context.Region]
 }
 
 // followMembership must follow every call that may change the generation, the own incarnation or an owner.
 func (r *Replica) followMembership() {
-	m, followed := &r.membership, &r.announcer.followed
-	if m.incarnations[m.self] != followed.incarnations[m.self] {
+	promise, followed := r.membership.GetPromise(), &r.announcer.followed
+	if promise == *followed {
+		return
+	}
+	current, previous := promise.GetHeader(), followed.GetHeader()
+	if self := r.context.Region; current.Incarnations[self] != previous.Incarnations[self] {
 		r.context.Counters[protocol.IncarnationBumps]++
 		r.recovery.isLoggingVotes, r.durability.isRebuilt = false, false
-	} else if m.incarnations != followed.incarnations {
+	} else if current.Incarnations != previous.Incarnations {
 		r.context.Counters[protocol.PeerRestarts]++
 	}
-	if m.owners[m.self] != followed.owners[m.self] && m.isOwner() {
-		r.recordAdmission()
-	}
-	if m.owners != followed.owners { // A claim waits for announcements, and invalidates the earlier state of its replica.
+	// A claim waits for announcements, and invalidates the earlier state of its replica. So does an attestation.
+	if current.Owners != previous.Owners || current.Attested != previous.Attested {
 		r.announcer.timer, r.recovery.stateTimer = protocol.Timer{}, protocol.Timer{}
 	}
-	if m.generation != followed.generation {
+	if promise.GetGeneration() != followed.GetGeneration() {
 		r.announcer.timer, r.announcer.isHeard = protocol.Timer{}, [topology.MaxRegionCount]bool{}
 		r.enterGeneration()
 	}
-	*followed = m.promise
+	*followed = promise
 }
 
 func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
-	r.mergeAdmissions(region, message.Owners, &message.Admissions)
-	isCurrent, a := r.membership.addAnnouncement(region, message), &r.announcer
+	isCurrent, a := r.membership.AddAnnouncement(region, message), &r.announcer
 	r.followMembership()
 	r.durability.highest = max(r.durability.highest, message.HighestDurable)
+	if isCurrent { // It may confirm the own claim.
+		r.recovery.adoptionTimer = protocol.Timer{}
+	}
 	if a.isHeard[region] = a.isHeard[region] || isCurrent; message.Decided > a.peerDecided {
 		a.peerDecided, a.stalledIntervalCount = message.Decided, 0
 	}
@@ -81,20 +89,18 @@ func (r *Replica) handleAnnouncement(region int, message *wire.Announcement) {
 // reserves the slots that are due soon.
 func (r *Replica) pollMembership() {
 	m := &r.membership
-	if m.hasFence && r.mayClaimOwnership() { // The confirmation overlaps the catch-up.
-		m.claimOwnership()
-	}
-	if fence, wasTrusted := m.fence, m.isTrusted; r.mayClaimOwnership() && (r.context.View.Stage == wire.Active || m.isParticipant()) && m.completeRejoin(r.decided) {
+	m.ClaimWithFence()
+	if fence, wasTrusted := m.GetFence(), m.IsTrusted(); (r.context.View.Stage == wire.Active || m.IsParticipant()) && m.CompleteRejoin(r.decided) {
 		if r.context.Counters[protocol.Rejoins]++; !wasTrusted {
 			r.startRebuild(fence)
 		}
 	}
-	if !m.isParticipant() && r.isGenerationNeeded() {
-		m.startGeneration()
+	if !m.IsParticipant() && r.isGenerationNeeded() {
+		m.StartGeneration()
 	}
 	r.followMembership()
-	if m.isParticipant() {
-		m.reserveSlots(max(r.timeline.getEnd(), r.getClosableSlot()) + r.tuning.ReservedSlots)
+	if m.IsParticipant() {
+		m.ReserveSlots(max(r.timeline.getEnd(), r.getClosableSlot()) + r.tuning.ReservedSlots)
 	}
 }
 
@@ -103,11 +109,11 @@ func (r *Replica) isGenerationNeeded() bool {
 	m, a := &r.membership, &r.announcer
 	possibleVoterCount := r.quorums.total - 1
 	for region, isHeard := range a.isHeard {
-		if isHeard && !m.peers[region].isVoting {
+		if isHeard && !m.IsPeerVoting(region) {
 			possibleVoterCount--
 		}
 	}
-	return possibleVoterCount < r.quorums.majority || a.stalledIntervalCount > maxStalledIntervals || m.fence > a.peerDecided+maxFenceLead
+	return possibleVoterCount < r.quorums.majority || a.stalledIntervalCount > maxStalledIntervals || m.GetFence() > a.peerDecided+maxFenceLead
 }
 
 func (r *Replica) announceMembership() {
@@ -119,9 +125,8 @@ func (r *Replica) announceMembership() {
 		a.stalledIntervalCount++
 		clear(a.isHeard[:])
 	}
-	r.renewClaim()
-	message := r.membership.buildAnnouncement()
+	message := r.membership.BuildAnnouncement()
 	message.Decided, message.Durable = r.decided, r.updateMajorityDurable()
-	message.HighestDurable, message.Admissions = r.durability.highest, r.buildAdmissions()
+	message.HighestDurable = r.durability.highest
 	r.context.SendToGroupPeers(protocol.RoutePaced, &message)
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -55,7 +54,9 @@ func TestNoReplicaWaitsForTheVoteOfALearner(t *testing.T) {
 	g := startGroup(t, 5)
 	g.restartAsLearner(4)
 	context := g.members[0].context
-	context.View.RoundTrips[4] = time.Second
+	for _, member := range g.members { // No vote is overdue, so none names the learner as absent.
+		member.context.View.RoundTrips[4] = time.Minute
+	}
 	g.sendAttempt(2)
 	g.sendAttempt(5)
 	g.runFor(2 * oneWayDelay)
@@ -71,23 +72,17 @@ func TestLearnerVotesBeforeItHasCaughtUpIfTheGroupStalls(t *testing.T) {
 	require.True(t, g.waitForDecision(g.sendAttempt(3)))
 }
 
-// Their only delay is the rest of the 750 ms of uptime that a claim needs in a group of several replicas.
+// They need three round trips: for the incarnations, the states and the claims.
 func TestLearnersThatHearNoMajorityOfVotersStartAGenerationAtOnce(t *testing.T) {
-	const claimUptime = 750 * time.Millisecond
-	for _, test := range []struct {
-		regionCount           int
-		uptime, expectedDelay time.Duration
-	}{{1, 0, 0}, {3, claimUptime, 0}, {5, claimUptime, 0}, {3, 0, claimUptime}, {5, 0, claimUptime}} {
-		g := startGroup(t, test.regionCount)
-		g.runFor(test.uptime)
+	for _, regionCount := range []int{1, 3, 5} {
+		g := startGroup(t, regionCount)
 		g.leaveVotesUndecided()
-		for region := range test.regionCount/2 + 1 {
-			g.startMemberWithStanding(region, ordering.Standing{StartedAt: g.now - test.uptime})
+		for region := range regionCount/2 + 1 {
+			g.startMember(region, false)
 		}
 		start := g.now
 		g.waitUntilVoting()
-		require.GreaterOrEqual(t, g.now-start, test.expectedDelay, "%+v", test)
-		require.Less(t, g.now-start, test.expectedDelay+5*oneWayDelay, "%+v", test)
+		require.Less(t, g.now-start, 7*oneWayDelay, "%d regions", regionCount)
 	}
 }
 

@@ -55,7 +55,7 @@ func (r *Replica) handleResendRequest(peer topology.NodeID, request *wire.Resend
 		return
 	}
 	instances := r.timeline.getAfter(request.After)
-	message := &wire.Consensus{Generation: r.membership.generation}
+	message := &wire.Consensus{Generation: r.membership.GetGeneration()}
 	idCount := 0
 	for _, in := range instances[:min(len(instances), maxResendInstances)] {
 		if idCount >= maxResendIDs {

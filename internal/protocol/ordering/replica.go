@@ -1,5 +1,3 @@
-// Package ordering decides, without a leader, which batches are in each slot
-// of one replica group, and restores a replica's right to vote after a restart.
 package ordering
 
 import (
@@ -10,6 +8,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/membership"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -45,6 +44,7 @@ type Replica struct {
 	// to execution, some perhaps undecided; this replica has voted or has the decision
 	// up to closed.
 	decided, delivered, closed state.Slot
+	confirmed                  state.Slot // See wire.ReadBound.
 	peerClosed                 [topology.MaxRegionCount]state.Slot
 
 	// changed is set when an input may permit a new ballot.
@@ -53,49 +53,60 @@ type Replica struct {
 	// undecided holds the delivered candidates that still lack their Decision.
 	undecided []*wire.Batch
 
-	arrivals   arrivals
-	log        voteLog
-	membership membership
-	admissions admissionOrder
-	announcer  announcer
-	recovery   recovery
-	repair     repair
-	durability durability
-	bulk       bulkLoad
+	arrivals      arrivals
+	log           voteLog
+	records       recordLog
+	membership    membership.Machine
+	announcer     announcer
+	recovery      recovery
+	repair        repair
+	durability    durability
+	arrivedWrites arrivedWrites
+	bulk          bulkLoad
 }
 
 // NewReplica returns a replica that resumes after the applied slot from the
-// chunks of its log.
-func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chunks [][]byte, applied state.Slot, standing Standing) (*Replica, error) {
+// chunks of its log. isTrusted states that they lack no write of the incarnations that they name.
+// A process knows that only if it took part in init, or its previous Replica was not rebuilding.
+func NewReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chunks [][]byte, applied state.Slot, isTrusted bool) (*Replica, error) {
+	startMembership := membership.New
+	if isTrusted {
+		startMembership = membership.NewTrusted
+	}
+	return newReplica(context, tuning, random, chunks, applied, startMembership, durability{isRebuilt: isTrusted})
+}
+
+// NewRebuildingReplica is NewReplica for a process whose previous Replica returned target from GetResumableRebuild.
+func NewRebuildingReplica(context *protocol.Context, tuning Tuning, random *rand.Rand, chunks [][]byte, applied state.Slot, target protocol.SyncRequest) (*Replica, error) {
+	return newReplica(context, tuning, random, chunks, applied, membership.NewRebuilding, durability{target: target})
+}
+
+func newReplica(
+	context *protocol.Context, tuning Tuning, random *rand.Rand, chunks [][]byte, applied state.Slot,
+	startMembership func(self, regionCount int, logged membership.Promise, random uint64) membership.Machine, rebuild durability,
+) (*Replica, error) {
 	r := &Replica{
 		context: context, quorums: newQuorums(context.Layout.RegionCount), tuning: tuning,
 		timeline: timeline{floor: applied}, bodies: bodyStore{consumed: applied}, decided: applied, delivered: applied, closed: applied,
+		records: recordLog{executionSlot: applied, caughtUpAt: context.Now}, durability: rebuild,
 	}
+	var logged membership.Promise
 	for i, chunk := range chunks {
-		if err := r.replayChunk(chunk); err != nil {
+		if err := r.replayChunk(chunk, &logged); err != nil {
 			return nil, fmt.Errorf("vote log chunk %d: %w", i, err)
 		}
 	}
 	r.newDecisions, r.log.decisions, r.durability.stored.Applied = nil, nil, applied
-	if standing.Trusted {
-		r.membership, r.durability.isRebuilt = newTrustedMembership(context.Region, r.quorums, r.membership.promise, random.Uint64()), true
-	} else {
-		r.membership = newMembership(context.Region, r.quorums, r.membership.promise, random.Uint64())
-		r.membership.wasRebuilt = standing.WasRebuilt
-	}
-	r.announcer.followed = r.membership.promise
-	r.admissions = admissionOrder{
-		slots: r.admissions.slots, ownerTimes: r.admissions.ownerTimes,
-		startedAt: standing.StartedAt, startWallTime: standing.StartWallTime,
-		claimedIncarnation: standing.ClaimedIncarnation, wasReplacedAtClaim: standing.WasReplacedAtClaim, hasLearnedOwner: standing.HasLearnedOwner,
-	}
+	r.raiseLogFloor(r.records.written)
+	r.membership = startMembership(context.Region, r.quorums.total, logged, random.Uint64())
+	r.announcer.followed = r.membership.GetPromise()
 	return r, nil
 }
 
 // GetDecidedSlot returns the slot up to which every slot is decided.
 func (r *Replica) GetDecidedSlot() state.Slot { return r.decided }
 
-// HandleInput accepts a message, the completion of a log write, or execution's progress.
+// HandleInput accepts a message, the completion of a log write, execution's progress or a membership.Attestation.
 func (r *Replica) HandleInput(input *protocol.Envelope) {
 	switch body := input.Body.(type) {
 	case *wire.Batch:
@@ -106,6 +117,12 @@ func (r *Replica) HandleInput(input *protocol.Envelope) {
 	case *protocol.Progress:
 		r.handleProgress(body)
 		r.bulk.recordProgress(r.context, &body.Progress)
+	case *wire.BoundRequest:
+		r.handleBoundRequest(input.Peer, body)
+	case protocol.ContradictedRegions:
+		r.records.contradictedRegions, r.records.fetcher = body, nil
+	case membership.Attestation:
+		r.membership.Attest(body)
 	case wire.Message:
 		if r.context.Layout.GetGroup(input.Peer) == r.context.Group {
 			r.handleGroupMessage(input.Peer, body)
@@ -125,14 +142,18 @@ func (r *Replica) handleGroupMessage(from topology.NodeID, message wire.Message)
 		r.handleResendRequest(from, message)
 	case *wire.BodyRequest:
 		r.handleBodyRequest(from, message)
+	case *wire.Records:
+		if r.records.fetcher != nil {
+			r.records.fetcher.HandleRecords(from, message)
+		}
 	}
 }
 
 // handleConsensus processes ballots from the peer in region.
 func (r *Replica) handleConsensus(region int, message *wire.Consensus) {
-	r.membership.mergeVectors(wire.Generation{}, message.Generation)
+	r.membership.MergeGeneration(message.Generation)
 	r.followMembership()
-	current := message.Generation == r.membership.generation
+	current := message.Generation == r.membership.GetGeneration()
 	for i := range message.Ballots {
 		ballot := &message.Ballots[i]
 		if ballot.First > r.delivered+maxUndeliveredInstances && len(r.timeline.getAfter(r.delivered)) > maxUndeliveredInstances {
@@ -165,6 +186,7 @@ func (r *Replica) countBallot(ballot *wire.Ballot) {
 			continue
 		}
 		in.addBallot(ballot)
+		r.announceSplitVote(in, ballot)
 		r.changed = true
 		if decision, ok := in.findDecision(r.quorums); ok {
 			r.decideInstance(in, decision)
@@ -226,11 +248,11 @@ func (r *Replica) advanceDecided() {
 
 // Flush emits what is due: deliveries, messages and the next log write.
 func (r *Replica) Flush() {
-	r.checkAdmissionOrder()
 	r.pollMembership()
 	r.trackRebuild()
 	r.announceMembership()
 	r.requestStates()
+	r.pollRecords()
 	r.writeLog()
 	r.deliverSlots()
 	if len(r.newDecisions) > 0 { // Decisions hold in every generation.
@@ -241,4 +263,5 @@ func (r *Replica) Flush() {
 	r.requestResend()
 	r.requestBodies()
 	r.emitPrefetch()
+	r.emitArrivedWrites()
 }

@@ -1,6 +1,7 @@
 package ordering_test
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/membership"
 	"github.com/forestamp/forestamp/internal/protocol/ordering"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
@@ -35,6 +37,7 @@ type member struct {
 	wakeAt       time.Duration                     // The replica steps only for an input or at this time.
 	deliveries   map[state.Slot]*protocol.Delivery // Those with batches.
 	deliveredTo  state.Slot
+	stalledSlot  state.Slot // If not 0, execution queues no slot above it.
 	// undecided holds the candidates without a Decision; included has the outcome of the others.
 	undecided, included map[wire.Ref]bool
 	unlisted            []wire.Ref
@@ -80,17 +83,20 @@ func startGroup(t testing.TB, regionCount int) *group {
 
 // startMember starts a process from the synced chunks of the member's log.
 func (g *group) startMember(region int, trusted bool) {
-	g.startMemberWithStanding(region, ordering.Standing{Trusted: trusted})
-}
-
-func (g *group) startMemberWithStanding(region int, standing ordering.Standing) {
 	m := &member{context: protocoltest.NewContext(g.layout, topology.NodeID(region)), chunks: g.members[region].chunks, deliveredTo: startSlot}
 	protocoltest.AdvanceTime(m.context, g.now)
 	m.context.View.RoundTrips[(region+1)%len(g.members)] = 2 * oneWayDelay
 	var err error
-	m.Replica, err = ordering.NewReplica(m.context, ordering.DefaultTuning, g.random, m.chunks, startSlot, standing)
+	m.Replica, err = ordering.NewReplica(m.context, ordering.DefaultTuning, g.random, m.chunks, startSlot, trusted)
 	require.NoError(g.t, err)
 	m.deliveries, m.undecided, m.included, g.members[region] = map[state.Slot]*protocol.Delivery{}, map[wire.Ref]bool{}, map[wire.Ref]bool{}, m
+}
+
+// attestMember is needed once the other replicas are no quorum without the incomplete disk of m.
+func (g *group) attestMember(m *member) {
+	g.runUntil("the need for an attestation", func() bool { return m.GetMembership().NeedsAttestation })
+	report := m.GetMembership()
+	m.handleInput(m.context.Self, membership.Attestation{Incarnation: report.Incarnation, Owner: report.Owner})
 }
 
 func (g *group) stopMembers(regions ...int) {
@@ -134,7 +140,7 @@ func (g *group) runMember(m *member) {
 	if m.context.Now < m.wakeAt {
 		return
 	}
-	m.handleInput(m.context.Self, &protocol.Progress{Progress: wire.Progress{Delivered: m.deliveredTo, Durable: m.durable}, Synced: m.deliveredTo})
+	m.handleInput(m.context.Self, &protocol.Progress{Progress: wire.Progress{Delivered: cmp.Or(m.stalledSlot, m.deliveredTo), Durable: m.durable}, Synced: m.deliveredTo})
 	m.Flush()
 	output, wakeAt := protocoltest.TakeOutput(g.t, m.context)
 	require.Greater(g.t, wakeAt, m.context.Now, "the replica spins")
@@ -419,7 +425,7 @@ func TestInvalidLogChunkIsNamed(t *testing.T) {
 	var encoder wire.LogEncoder
 	encoder.Append(&wire.ResendRequest{})
 	for _, invalid := range [][]byte{nil, encoder.Finish(), g.members[0].chunks[0][:10]} {
-		_, err := ordering.NewReplica(g.members[0].context, ordering.DefaultTuning, g.random, [][]byte{g.members[0].chunks[0], invalid}, startSlot, ordering.Standing{})
+		_, err := ordering.NewReplica(g.members[0].context, ordering.DefaultTuning, g.random, [][]byte{g.members[0].chunks[0], invalid}, startSlot, false)
 		require.ErrorContains(t, err, "vote log chunk 1")
 	}
 }
@@ -435,7 +441,7 @@ func FuzzReplayLog(f *testing.F) {
 		f.Add(chunks[i], chunks[i])
 	}
 	f.Fuzz(func(_ *testing.T, first, second []byte) {
-		replica, err := ordering.NewReplica(protocoltest.NewContext(g.layout, 0), ordering.DefaultTuning, rand.New(rand.NewPCG(1, 1)), [][]byte{first, second}, startSlot, ordering.Standing{})
+		replica, err := ordering.NewReplica(protocoltest.NewContext(g.layout, 0), ordering.DefaultTuning, rand.New(rand.NewPCG(1, 1)), [][]byte{first, second}, startSlot, false)
 		if err == nil {
 			replica.Flush()
 		}

@@ -48,7 +48,7 @@ func (r *Replica) getNextSlot(after state.Slot) state.Slot {
 
 // castBallots closes the slots that are due and advances the undecided ones.
 func (r *Replica) castBallots() {
-	closable := min(r.getClosableSlot(), r.membership.getHorizon())
+	closable := min(r.getClosableSlot(), r.membership.GetHorizon())
 	if closable <= r.closed && r.context.Now < r.log.writtenAt+confirmDelay {
 		return
 	}
@@ -91,7 +91,7 @@ func (r *Replica) scheduleBallots() {
 
 // closeSlots votes by arrival in the slots (after, through] that have no vote, up to the horizon.
 func (r *Replica) closeSlots(after, through state.Slot) {
-	if through = min(through, r.membership.getHorizon()); through <= after {
+	if through = min(through, r.membership.GetHorizon()); through <= after {
 		return
 	}
 	sets := r.bodies.getRange(after, through)
@@ -102,6 +102,9 @@ func (r *Replica) closeSlots(after, through state.Slot) {
 		vote := wire.Ballot{Kind: wire.Vote, Phase: 1}
 		if len(sets) > 0 && sets[0].slot == in.last {
 			vote.IDs, sets = slices.Clone(sets[0].ids), sets[1:]
+		}
+		if len(vote.IDs) > 0 {
+			vote.AbsentRegions = r.getAbsentRegions()
 		}
 		if !in.decided && in.ownPhase == 0 {
 			r.castBallot(in, vote)
@@ -132,6 +135,8 @@ func (r *Replica) advanceInstances() {
 			r.context.Counters[protocol.LaterPhaseVotes]++
 		} else if len(ballot.Unsure) > 0 {
 			r.context.Counters[protocol.UnsureConfirms]++
+		} else if in.phases[0].excludesSplitVote(r.quorums, &ballot) {
+			r.context.Counters[protocol.SplitVotesExcluded]++
 		}
 		r.castBallot(in, ballot)
 	}
@@ -147,7 +152,7 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 		wait := time.Duration(min(in.ownPhase, maxUnsureWaitPhase)) * (view.GetMaxRoundTrip()/2 + unsureWaitMargin)
 		switch {
 		case in.ownPhase >= relayedVoteWaitPhase:
-		case health >= wire.Inactive || !r.membership.peers[region].isVoting:
+		case health >= wire.Inactive || !r.membership.IsPeerVoting(region):
 			continue
 		case health == wire.Slow:
 			wait = view.RoundTrips[region]/2 + unsureWaitMargin
@@ -163,8 +168,10 @@ func (r *Replica) hasVoteWaitEnded(in *instance) bool {
 // castBallot adds an own ballot, and the batches that it votes for, to the next log write.
 func (r *Replica) castBallot(in *instance, ballot wire.Ballot) {
 	ballot.Replica, ballot.First, ballot.Last = r.context.Region, in.first, in.last
-	in.markCast(&ballot)
-	in.recordBallot(&pastBallot{generation: r.membership.generation, Ballot: ballot})
+	if in.markCast(&ballot); ballot.Kind == wire.Confirm {
+		r.confirmed = max(r.confirmed, in.last)
+	}
+	in.recordBallot(&pastBallot{generation: r.membership.GetGeneration(), Ballot: ballot})
 	if ballot.Kind == wire.Vote {
 		in.votedAt = r.context.Now
 		if len(ballot.IDs) > 0 {

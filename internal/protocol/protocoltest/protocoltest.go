@@ -29,7 +29,7 @@ func NewLayout(regionCount, groupCount int) topology.Layout {
 
 // NewParameters returns the parameters of a node with the default queue size.
 func NewParameters(layout topology.Layout, self topology.NodeID) protocol.Parameters {
-	return protocol.Parameters{Layout: layout, Self: self, RequestWindow: RequestWindow, QueueBytes: protocol.MaxQueueBytes}
+	return protocol.Parameters{Layout: layout, Self: self, RequestWindow: RequestWindow, QueueBytes: protocol.DefaultQueueBytes}
 }
 
 // NewContext returns a synchronized context in which every node is healthy, and a
@@ -74,7 +74,7 @@ func TakeOutput(t testing.TB, context *protocol.Context) (output []protocol.Enve
 	output = slices.Clone(output)
 	for i := range output {
 		if message, ok := output[i].Body.(wire.Message); ok && output[i].To == protocol.RoleNetwork {
-			frame, err := wire.DecodeFrame(EncodeFrame(0, message), context.Layout)
+			frame, err := wire.DecodeFrame(EncodeFrame(0, message))
 			require.NoError(t, err)
 			output[i].Body = frame.Messages[0]
 		}
@@ -127,7 +127,7 @@ func NewPlan(layout topology.Layout, request *txn.Request) *txn.Plan {
 // NewProgram returns the program of a participant as a replica decodes it.
 func NewProgram(layout topology.Layout, plan *txn.Plan, participant int) *txn.Program {
 	program := new(txn.Program)
-	if err := program.Decode(plan.AppendProgram(nil, participant), layout.GroupCount); err != nil {
+	if err := program.Decode(plan.AppendProgram(nil, participant)); err != nil {
 		panic(fmt.Sprintf("program of request %v is malformed: %v", plan.ID, err))
 	}
 	return program

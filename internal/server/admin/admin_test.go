@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -30,28 +29,6 @@ func TestDiagnoseClusterListsEachProblemOnce(t *testing.T) {
 		"node c0 is unreachable from a0: connection refused",
 	}, cluster.Problems)
 	require.Equal(t, StateHealthy, cluster.Members[0].State)
-}
-
-func TestCompareNamesOnlyTheGroupThatDiffers(t *testing.T) {
-	newReplica := func(node string, group uint32, checksum uint64) ReplicaChecksum {
-		return ReplicaChecksum{node, group, fmt.Sprint(checksum), Evidence{node, checksum, NoCopiedSlot}}
-	}
-	report := &ChecksumReport{Slot: 7, Replicas: []ReplicaChecksum{newReplica("a0", 0, 11), newReplica("b0", 0, 11), newReplica("a1", 1, 22), newReplica("b1", 1, 22)}}
-	require.NoError(t, report.Compare())
-	report.Replicas[3] = newReplica("b1", 1, 23)
-	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
-group 1, node a1: 22 (no majority shows which replica is correct)
-group 1, node b1: 23 (no majority shows which replica is correct)`)
-	report.Replicas = append(report.Replicas, newReplica("c1", 1, 22))
-	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
-group 1, node a1: 22
-group 1, node b1: 23 (a majority contradicts it: stop it now, and rebuild it)
-group 1, node c1: 22`)
-	report.Replicas[4].evidence.FirstCopiedSlot = 7
-	require.EqualError(t, report.Compare(), `replicas have different checksums at slot 7:
-group 1, node a1: 22 (no majority shows which replica is correct)
-group 1, node b1: 23 (no majority shows which replica is correct)
-group 1, node c1: 22 (no majority shows which replica is correct; this one has copied from a peer, or a node of its region may have, so it does not count)`)
 }
 
 func TestChooseCutSlotIgnoresOneWrongClock(t *testing.T) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto/tls"
+	"path"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -16,10 +17,10 @@ import (
 )
 
 // GetAuthorizationOptions returns the options that make a TLS server check the
-// client's role on the methods of the admin service.
+// client's role on the methods of the admin services.
 func GetAuthorizationOptions() []grpc.ServerOption { return getGuardOptions(authorizeCall) }
 
-// getGuardOptions returns the options that make a server run check before each method of the admin service.
+// getGuardOptions returns the options that make a server run check before each method of the admin services.
 func getGuardOptions(check func(ctx context.Context, method string) error) []grpc.ServerOption {
 	checkCall := func(ctx context.Context, method string) error {
 		if !strings.HasPrefix(method, methodPrefix) {
@@ -43,11 +44,11 @@ func getGuardOptions(check func(ctx context.Context, method string) error) []grp
 	}
 }
 
-var methodPrefix = "/" + adminv1.Admin_ServiceDesc.ServiceName + "/"
+const methodPrefix = "/forestamp.admin.v1."
 
 func authorizeCall(ctx context.Context, method string) error {
 	required := security.RoleAdmin
-	if method == adminv1.Admin_GetNodeStatus_FullMethodName || method == adminv1.Admin_GetClusterStatus_FullMethodName {
+	if method == adminv1.Admin_GetNodeStatus_FullMethodName || method == adminv1.Admin_GetClusterStatus_FullMethodName || method == adminv1.Topology_GetTopologyStatus_FullMethodName {
 		required = security.RoleReadOnly
 	}
 	var connection *tls.ConnectionState
@@ -62,7 +63,7 @@ func authorizeCall(ctx context.Context, method string) error {
 	}
 	if !role.Allows(required) {
 		return status.Errorf(codes.PermissionDenied, "the client certificate has role %s, and %s needs role %s",
-			role, strings.TrimPrefix(method, methodPrefix), required)
+			role, path.Base(method), required)
 	}
 	return nil
 }

@@ -17,8 +17,13 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 	isWorking := func(status *adminv1.NodeStatus) bool { return isDeciding(status) && !status.DiskFull }
 	mayAdmitRequests := func(member *adminv1.Member) bool { return isDeciding(member.Status) && !member.Status.Draining }
 	isUnreachable := func(status *adminv1.NodeStatus) bool { return status == nil }
-	var unreachableGroups, stoppedGroups, fullGroups, groupsAtRisk []string
-	for group := range cluster.GroupCount {
+	// A replica whose execution is stalled keeps voting. It shows a lag, or stops admitting requests.
+	isExecuting := func(status *adminv1.NodeStatus) bool {
+		return (status.GetReady() || status.GetDraining()) && status.ExecutionLagMs <= maxLagMilliseconds
+	}
+	var unreachableGroups, stoppedGroups, fullGroups, stalledGroups, groupsAtRisk []string
+	groups := listServingGroups(cluster)
+	for _, group := range groups {
 		switch count, majority := len(listReplicas(cluster, group, isWorking)), len(cluster.Regions)/2+1; {
 		case len(listReplicas(cluster, group, isUnreachable)) >= majority: // They may commit beyond a partition.
 			unreachableGroups = append(unreachableGroups, strconv.Itoa(int(group)))
@@ -27,6 +32,8 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 			if len(listReplicas(cluster, group, isDeciding)) >= majority && slices.ContainsFunc(cluster.Members, mayAdmitRequests) {
 				fullGroups = append(fullGroups, strconv.Itoa(int(group)))
 			}
+		case len(listReplicas(cluster, group, isExecuting)) == 0:
+			stalledGroups = append(stalledGroups, strconv.Itoa(int(group)))
 		case count == majority && count < len(cluster.Regions):
 			groupsAtRisk = append(groupsAtRisk, strconv.Itoa(int(group)))
 		}
@@ -36,16 +43,18 @@ func summarizeAvailability(cluster *adminv1.ClusterStatus) (adminv1.Availability
 		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through %s, which belongs to no cluster yet.", cluster.Reporter)
 	case len(diagnoseRestore(cluster)) > 0:
 		return adminv1.Availability_AVAILABILITY_NONE, "Clients are refused until the restore is complete."
-	case len(stoppedGroups) == int(cluster.GroupCount):
+	case len(stoppedGroups) == len(groups):
 		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Commits have stopped: %s reaches no working majority of any group.", cluster.Reporter) +
 			describeFullGroups(fullGroups)
-	case outageCount == int(cluster.GroupCount):
+	case outageCount == len(groups):
 		return adminv1.Availability_AVAILABILITY_NONE, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups)
 	case !slices.ContainsFunc(cluster.Members, func(member *adminv1.Member) bool { return member.Status.GetReady() }):
 		return adminv1.Availability_AVAILABILITY_NONE, fmt.Sprintf("Nothing commits through the nodes that %s reaches: none of them admits requests.", cluster.Reporter)
 	case outageCount > 0:
 		return adminv1.Availability_AVAILABILITY_PARTIAL, describeOutages(cluster.Reporter, stoppedGroups, unreachableGroups) + describeFullGroups(fullGroups) +
-			" A transaction that was in flight to a stopped group also blocks its partitions in the other groups."
+			" A transaction that was in flight to a stopped group also blocks its partitions in the other groups." + describeStalledGroups(" ", stalledGroups)
+	case len(stalledGroups) > 0:
+		return adminv1.Availability_AVAILABILITY_PARTIAL, describeStalledGroups("", stalledGroups)
 	case len(groupsAtRisk) > 0:
 		return adminv1.Availability_AVAILABILITY_AT_RISK, fmt.Sprintf("Commits continue, but one more failure would stop %s.", formatGroups(groupsAtRisk))
 	}
@@ -62,6 +71,13 @@ func describeOutages(reporter string, stoppedGroups, unreachableGroups []string)
 			formatGroups(unreachableGroups), reporter))
 	}
 	return strings.Join(sentences, " ")
+}
+
+func describeStalledGroups(prefix string, groups []string) string {
+	if len(groups) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%sCommits are delayed or have stopped for the keys of %s: a majority votes, but no replica keeps up with execution.", prefix, formatGroups(groups))
 }
 
 func describeFullGroups(groups []string) string {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ const (
 	pollInterval     = 100 * time.Millisecond
 	// connectTimeout is how long an operation waits for a node that is starting.
 	connectTimeout = 10 * time.Second
+	// dialTimeout is shorter, so that a name that has moved is dialed again within connectTimeout.
+	dialTimeout = 4 * time.Second
 	// defaultCallTimeout applies to each unary call whose context has no deadline.
 	defaultCallTimeout = time.Minute
 	// A call fails if its node sends nothing for pingTimeout, and then answers no ping within another.
@@ -34,6 +37,7 @@ const (
 // Client is a connection to the admin service of one node.
 type Client struct {
 	adminv1.AdminClient
+	adminv1.TopologyClient
 	connection *grpc.ClientConn
 }
 
@@ -63,10 +67,14 @@ func dialAddress(address string, tlsConfig *tls.Config, option grpc.DialOption) 
 	}
 	retry := backoff.DefaultConfig
 	retry.BaseDelay, retry.MaxDelay = pollInterval/2, 5*pollInterval
-	connection, err := grpc.NewClient(address, option,
+	connection, err := grpc.NewClient(resolverBuilder{}.Scheme()+":///"+address, option,
+		grpc.WithResolvers(resolverBuilder{}),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return sharedDialer.DialAddress(ctx, address, dialTimeout)
+		}),
 		grpc.WithUnaryInterceptor(applyDefaultTimeout),
 		grpc.WithTransportCredentials(transportCredentials),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingTimeout, Timeout: pingTimeout}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingTimeout, Timeout: pingTimeout, PermitWithoutStream: true}),
 		grpc.WithNoProxy(),
 		grpc.WithDisableServiceConfig(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: retry, MinConnectTimeout: connectTimeout}),
@@ -74,7 +82,7 @@ func dialAddress(address string, tlsConfig *tls.Config, option grpc.DialOption) 
 	if err != nil {
 		return nil, fmt.Errorf("address %q: %w", address, err)
 	}
-	return &Client{AdminClient: adminv1.NewAdminClient(connection), connection: connection}, nil
+	return &Client{AdminClient: adminv1.NewAdminClient(connection), TopologyClient: adminv1.NewTopologyClient(connection), connection: connection}, nil
 }
 
 // Close closes the connection.
@@ -87,12 +95,16 @@ type ClusterClient struct {
 }
 
 // ListMembers returns the nodes of a cluster file, without their status.
-func ListMembers(cluster *config.Cluster) []*adminv1.Member {
-	members := make([]*adminv1.Member, len(cluster.Nodes))
-	for index, n := range cluster.Nodes {
-		members[index] = &adminv1.Member{Name: n.Name, Region: n.Region, Group: uint32(n.Group), ClientAddress: n.ClientAddress, HttpAddress: n.HTTPAddress}
+func ListMembers(cluster *config.Cluster) (members []*adminv1.Member) {
+	for _, n := range cluster.ListNodes() {
+		members = append(members, NewMember(n))
 	}
 	return members
+}
+
+// NewMember returns the Member of n, without its status.
+func NewMember(n config.Node) *adminv1.Member {
+	return &adminv1.Member{Name: n.Name, Region: n.Region, Group: uint32(n.Group), ClientAddress: n.ClientAddress, HttpAddress: n.HTTPAddress}
 }
 
 // DialCluster returns a ClusterClient with the DialMember of each of members.
@@ -119,10 +131,11 @@ func (c *ClusterClient) Close() {
 // GetStatuses returns the status of each node. An element is nil if that node
 // did not answer, and the error then names it.
 func (c *ClusterClient) GetStatuses(ctx context.Context) ([]*adminv1.NodeStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
 	statuses := make([]*adminv1.NodeStatus, len(c.clients))
 	return statuses, c.callNodes(func(index int, client *Client) (err error) {
+		WaitForLookup(ctx, c.members[index].ClientAddress)
+		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+		defer cancel()
 		statuses[index], err = client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{}, grpc.WaitForReady(true))
 		return err
 	})
@@ -138,15 +151,27 @@ func (c *ClusterClient) DrainNodes(ctx context.Context, request *adminv1.DrainRe
 
 // WaitUntilHealthy polls each node until it has StateHealthy, or ctx ends.
 func (c *ClusterClient) WaitUntilHealthy(ctx context.Context) error {
+	return c.waitForNodes(ctx, checkHealthy)
+}
+
+func checkHealthy(nodeStatus *adminv1.NodeStatus) error {
+	if state := GetState(nodeStatus); state != StateHealthy {
+		return fmt.Errorf("state is %s, expected %s", state, StateHealthy)
+	}
+	return nil
+}
+
+// waitForNodes polls each node until check accepts its status, or ctx ends.
+func (c *ClusterClient) waitForNodes(ctx context.Context, check func(*adminv1.NodeStatus) error) error {
 	return c.callNodes(func(_ int, client *Client) error {
 		var problem error
 		for {
 			nodeStatus, err := client.GetNodeStatus(ctx, &adminv1.GetNodeStatusRequest{})
-			switch state := GetState(nodeStatus); {
-			case state == StateHealthy:
-				return nil
+			switch {
 			case err == nil:
-				problem = fmt.Errorf("state is %s, expected %s", state, StateHealthy)
+				if problem = check(nodeStatus); problem == nil {
+					return nil
+				}
 			case problem == nil || ctx.Err() == nil:
 				problem = err
 			}

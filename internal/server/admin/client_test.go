@@ -3,24 +3,49 @@ package admin
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
+	"github.com/forestamp/forestamp/internal/testkit/mocknetwork"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-func TestUnimplementedMethodIsReportedAsReleaseMismatch(t *testing.T) {
+// startEmptyServer returns the address of a gRPC server that answers every call with codes.Unimplemented.
+func startEmptyServer(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
 	go func() { _ = server.Serve(listener) }()
-	defer server.Stop()
-	cluster, err := DialCluster("", []*adminv1.Member{{Name: "eu-0", ClientAddress: listener.Addr().String()}}, nil)
-	require.NoError(t, err)
-	defer cluster.Close()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
 
-	_, err = cluster.ChooseExportSlot(t.Context())
+func dialOneNode(t *testing.T, address string) *ClusterClient {
+	cluster, err := DialCluster("", []*adminv1.Member{{Name: "eu-0", ClientAddress: address}}, nil)
+	require.NoError(t, err)
+	t.Cleanup(cluster.Close)
+	return cluster
+}
+
+func TestNodeIsReachedOnceItsNameResolves(t *testing.T) {
+	correct := mocknetwork.Answer{IPs: []string{"127.0.0.1"}}
+	for name, firstAnswer := range map[string]mocknetwork.Answer{
+		"absent": {}, "moved": {IPs: []string{"127.0.0.2"}}, "slow": {IPs: correct.IPs, Delay: connectTimeout + 100*time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			host := mocknetwork.AddHost(firstAnswer)
+			time.AfterFunc(time.Second, func() { host.SetAnswer(correct) })
+			_, err := dialOneNode(t, host.ReplaceHost(startEmptyServer(t))).GetStatuses(t.Context())
+			require.ErrorContains(t, err, "runs another release")
+		})
+	}
+}
+
+func TestUnimplementedMethodIsReportedAsReleaseMismatch(t *testing.T) {
+	_, err := dialOneNode(t, startEmptyServer(t)).ChooseExportSlot(t.Context())
 	require.ErrorContains(t, err, "node eu-0")
 	require.ErrorContains(t, err, "runs another release")
 }

@@ -20,9 +20,9 @@ const maxListedNameCount = 8
 // DescribeConfiguration returns what node self reports of the cluster file that it uses.
 func DescribeConfiguration(cluster *config.Cluster, self topology.NodeID) *adminv1.Configuration {
 	configuration := &adminv1.Configuration{Settings: cluster.FormatSettings()}
-	for id, n := range cluster.Nodes {
+	for _, n := range cluster.ListNodes() {
 		digest := xxhash.Sum64String(strings.Join([]string{n.Name, n.PeerAddress, n.ClientAddress, n.HTTPAddress}, " "))
-		if configuration.AllAddressesDigest += digest; topology.NodeID(id) == self {
+		if configuration.AllAddressesDigest += digest; n.Name == cluster.Nodes[self].Name {
 			configuration.OwnAddressesDigest = digest
 		}
 	}

@@ -15,8 +15,8 @@ const NoCopiedSlot = state.Slot(math.MaxUint64)
 type Evidence struct {
 	Node     string `json:"node"`
 	Checksum uint64 `json:"checksum"`
-	// FirstCopiedSlot is the first slot whose writes the store may have taken from a peer, by snapshot,
-	// records or reports, and that no complete comparison has verified. Every later write may derive from those.
+	// FirstCopiedSlot is the first slot whose writes may repeat the error of a peer: 0 after an unverified
+	// snapshot, or that of a dispute about effects. A complete comparison in which all replicas agree clears it.
 	FirstCopiedSlot state.Slot `json:"first_copied_slot"`
 }
 
@@ -50,7 +50,7 @@ func ListContradicted(evidence []Evidence, writeSlot state.Slot, replicaCount in
 func AddDisputedShards(shards []uint32, statuses ...*adminv1.NodeStatus) []uint32 {
 	for _, status := range statuses {
 		for _, mismatch := range status.GetShardMismatches() {
-			if !mismatch.HasMajority && !slices.Contains(shards, mismatch.Shard) {
+			if !mismatch.HasMajority && !mismatch.InEffects && !slices.Contains(shards, mismatch.Shard) {
 				shards = append(shards, mismatch.Shard)
 			}
 		}

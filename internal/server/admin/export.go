@@ -2,10 +2,15 @@ package admin
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -16,18 +21,15 @@ const (
 	laggingExportDelay       = 100 * time.Millisecond
 )
 
-// progressInterval is the longest silence of an export that advances without finding rows.
+// progressInterval is the longest silence of an export that advances without sending rows.
 const progressInterval = time.Second
 
 // Export implements adminv1.AdminServer.
 func (s *Service) Export(request *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) error {
 	ctx, slot := stream.Context(), state.Slot(request.GetSlot())
-	e := &exporter{
-		backend: s.backend, stream: stream, bytesPerSecond: float64(request.GetBytesPerS()),
-		reportedAt: time.Now(), storeFirstSlot: s.backend.GetNodeStatus().StoreFirstSlot,
-	}
+	e := &exporter{backend: s.backend, stream: stream, sentAt: time.Now()}
 	if request.GetHeldShards() != nil {
-		return convertError(s.exportHeldCut(ctx, e, slot, request.HeldShards))
+		return convertError(s.exportHeldCut(ctx, e, request))
 	}
 	// A failed Send ends the stream and cancels ctx, which CutState reports.
 	view, err := s.backend.CutState(ctx, slot, func() { _ = stream.Send(&adminv1.ExportResponse{}) })
@@ -35,27 +37,40 @@ func (s *Service) Export(request *adminv1.ExportRequest, stream adminv1.Admin_Ex
 		return convertError(err)
 	}
 	defer view.Close()
-	if err := view.VisitRows(ctx, e.sendRows); err != nil {
+	e.flow = view.NewFlow(float64(request.GetBytesPerS()))
+	owned, err := s.readOwnedShards(ctx, view)
+	if err != nil {
+		return convertError(err)
+	}
+	_, layout := s.backend.GetGroup()
+	if err := view.VisitRows(ctx, func(rows []txn.Row) error {
+		return e.sendRows(slices.DeleteFunc(rows, func(row txn.Row) bool { return !owned.HasShard(layout.GetShard(row.Key)) }))
+	}); err != nil {
 		return convertError(err)
 	}
 	return convertError(e.sendAppliedRequests(ctx, view))
 }
 
 // exportHeldCut returns as soon as the cut is released. Only that ends a Send to a client that does not read.
-func (s *Service) exportHeldCut(ctx context.Context, e *exporter, slot state.Slot, shards *adminv1.ShardRange) error {
-	cut, err := s.cuts.updateCut(slot, func(cut *heldCut) { cut.exports.Add(1) })
+func (s *Service) exportHeldCut(ctx context.Context, e *exporter, request *adminv1.ExportRequest) error {
+	cut, err := s.cuts.updateCut(state.Slot(request.GetSlot()), func(cut *heldCut) { cut.exports.Add(1) })
 	if err != nil {
 		return err
 	}
-	e.listDisputedShards = func() []uint32 {
+	e.flow = cut.view.NewFlow(float64(request.GetBytesPerS()))
+	isDisputed := func(shard uint32) bool {
 		s.cuts.mutex.Lock()
 		defer s.cuts.mutex.Unlock()
-		return cut.disputedShards
+		return slices.Contains(cut.disputedShards, shard)
 	}
 	finished := make(chan error, 1)
 	go func() {
 		defer cut.exports.Done()
-		finished <- e.sendShards(ctx, cut.view, shards)
+		owned, err := s.readOwnedShards(ctx, cut.view)
+		if err == nil {
+			err = e.sendShards(ctx, cut.view, request.HeldShards, owned, isDisputed)
+		}
+		finished <- err
 	}()
 	select {
 	case err := <-finished:
@@ -67,62 +82,87 @@ func (s *Service) exportHeldCut(ctx context.Context, e *exporter, slot state.Slo
 
 // exporter sends the messages of one export.
 type exporter struct {
-	backend        Backend
-	stream         adminv1.Admin_ExportServer
-	bytesPerSecond float64 // 0 for no limit.
-	nextReadAt     time.Time
-	reportedAt     time.Time // Of the last message without rows.
-	storeFirstSlot uint64    // As of the start of the export.
-	// listDisputedShards is nil unless the cut is held.
-	listDisputedShards func() []uint32
+	backend Backend
+	stream  adminv1.Admin_ExportServer
+	flow    *pacing.Flow
+	sentAt  time.Time // Of the last message.
+	// hasher, if not nil, takes the rows in place of the stream.
+	hasher *ShardHasher
 }
 
-func (e *exporter) sendShards(ctx context.Context, view *storage.View, shards *adminv1.ShardRange) error {
-	for shard := int(shards.First); shard < int(shards.End); shard++ {
-		hasRows := false
-		err := view.VisitShards(ctx, state.DataSpace, shard, shard+1, func(rows []txn.Row) error {
-			hasRows = true
-			return e.sendRows(rows)
-		})
-		if err == nil && (hasRows || time.Since(e.reportedAt) >= progressInterval) {
-			err = e.sendProgress(&adminv1.ExportResponse{NextShard: uint32(shard + 1)})
+func (e *exporter) sendShards(ctx context.Context, view *storage.View, request *adminv1.HeldShards, owned cluster.ShardSet, isDisputed func(shard uint32) bool) error {
+	for _, shard := range request.Shards {
+		if !owned.HasShard(int(shard)) {
+			return fmt.Errorf("the node's group does not own shard %d in slot %d", shard, view.GetSlot())
 		}
-		if err != nil {
+		if request.IsDigestOnly {
+			e.hasher = NewShardHasher()
+		}
+		if err := view.VisitShards(ctx, state.DataSpace, int(shard), int(shard)+1, e.sendRows); err != nil {
 			return err
 		}
+		end := &adminv1.ShardEnd{Shard: shard, IsDisputed: isDisputed(shard)}
+		if request.IsDigestOnly {
+			end.Digest = e.hasher.GetDigest()
+		}
+		if err := e.sendMessage(&adminv1.ExportResponse{ShardEnd: end}); err != nil {
+			return err
+		}
+	}
+	if request.IsDigestOnly {
+		return nil
 	}
 	return e.sendAppliedRequests(ctx, view)
 }
 
-// sendProgress sends a message without rows.
-func (e *exporter) sendProgress(response *adminv1.ExportResponse) error {
-	response.StoreFirstSlot, e.reportedAt = e.storeFirstSlot, time.Now()
-	if e.listDisputedShards != nil {
-		response.DisputedShards = e.listDisputedShards()
-	}
+func (e *exporter) sendMessage(response *adminv1.ExportResponse) error {
+	e.sentAt = time.Now()
 	return e.stream.Send(response)
 }
 
-// sendRows sends rows, and returns when the next may be read.
+// reportProgress sends an empty message if one is due.
+func (e *exporter) reportProgress() {
+	if time.Since(e.sentAt) >= progressInterval {
+		_ = e.sendMessage(&adminv1.ExportResponse{}) // A failed Send cancels the stream's context.
+	}
+}
+
+// sendRows sends or hashes rows, and returns when the next may be read. It omits the system rows, which describe this cluster.
 func (e *exporter) sendRows(rows []txn.Row) error {
-	response, messages, byteCount := &adminv1.ExportResponse{Rows: make([]*adminv1.Row, len(rows))}, make([]adminv1.Row, len(rows)), 0
+	if rows = slices.DeleteFunc(rows, func(row txn.Row) bool { return topology.IsSystemKey(row.Key) }); len(rows) == 0 {
+		return nil
+	}
+	byteCount := 0
+	for _, row := range rows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	if e.hasher != nil {
+		for _, row := range rows {
+			e.hasher.AddRow(row)
+		}
+		e.reportProgress()
+	} else if err := e.sendMessage(newRowsMessage(rows)); err != nil {
+		return err
+	}
+	return e.waitForRate(byteCount)
+}
+
+func newRowsMessage(rows []txn.Row) *adminv1.ExportResponse {
+	response, messages := &adminv1.ExportResponse{Rows: make([]*adminv1.Row, len(rows))}, make([]adminv1.Row, len(rows))
 	for index, row := range rows {
 		message := &messages[index]
 		message.Key, message.Value, message.Version = []byte(row.Key), row.Value, row.Version
-		response.Rows[index], byteCount = message, byteCount+len(row.Key)+len(row.Value)
+		response.Rows[index] = message
 	}
-	if err := e.stream.Send(response); err != nil {
-		return err
-	}
-	if e.bytesPerSecond > 0 {
-		e.nextReadAt = e.nextReadAt.Add(time.Duration(float64(byteCount) / e.bytesPerSecond * float64(time.Second)))
-	}
-	// A slow read is made up for only briefly, so the rate has no bursts.
-	delay := max(time.Until(e.nextReadAt), -laggingExportDelay/2)
+	return response
+}
+
+// waitForRate follows the reading of byteCount bytes.
+func (e *exporter) waitForRate(byteCount int) error {
+	delay := e.flow.ReserveBytes(byteCount)
 	if e.backend.GetNodeStatus().ExecutionLagMs > maxExportLagMilliseconds {
 		delay = max(delay, laggingExportDelay)
 	}
-	e.nextReadAt = time.Now().Add(delay)
 	select {
 	case <-time.After(delay):
 		return nil
@@ -135,11 +175,10 @@ func (e *exporter) sendAppliedRequests(ctx context.Context, view *storage.View) 
 	// The results of earlier IDs may be deleted, so the set holds all of those.
 	applied := MergeRequestSets(e.backend.GetExpiredRequests(), &adminv1.RequestSet{BeforeMs: view.GetSlot().GetEndTime().Milliseconds() + 1})
 	if err := view.VisitRequestIDs(ctx, func(id txn.RequestID) {
-		if addRequestID(applied, id); time.Since(e.reportedAt) >= progressInterval {
-			_ = e.sendProgress(&adminv1.ExportResponse{}) // A failed Send cancels ctx.
-		}
+		AddRequestID(applied, id)
+		e.reportProgress()
 	}); err != nil {
 		return err
 	}
-	return e.sendProgress(&adminv1.ExportResponse{AppliedRequests: applied})
+	return e.sendMessage(&adminv1.ExportResponse{AppliedRequests: applied})
 }

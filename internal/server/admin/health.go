@@ -13,13 +13,16 @@ import (
 const (
 	StateUnreachable   = "unreachable"
 	StateUninitialized = "uninitialized"
+	StateRemoved       = "removed"
 	StateQuarantined   = "quarantined"
 	StateRebuilding    = "rebuilding"
 	StateDiskFull      = "disk-full"
 	StateDiskStalled   = "disk-stalled"
 	StateDraining      = "draining"
 	StateLagging       = "lagging"
+	StateStoreStalled  = "store-stalled"
 	StateRestoring     = "restoring"
+	StateIndexing      = "indexing"
 	StateUnavailable   = "unavailable"
 	StateSlow          = "slow" // Only of a Member: GetState gives such a node StateHealthy, since it serves.
 	StateHealthy       = "healthy"
@@ -37,6 +40,8 @@ func GetState(status *adminv1.NodeStatus) string {
 		return StateUnreachable
 	case status.ClusterId == "":
 		return StateUninitialized
+	case status.Removed:
+		return StateRemoved
 	case status.Quarantine != nil:
 		return StateQuarantined
 	case status.Rebuilding || status.ReceivingSnapshot:
@@ -45,8 +50,12 @@ func GetState(status *adminv1.NodeStatus) string {
 		return getBlockingState(status)
 	case status.DecisionLagMs+status.ExecutionLagMs > maxLagMilliseconds:
 		return StateLagging
+	case status.StoreStalled:
+		return StateStoreStalled
 	case IsRestoring(status.Restore) && status.Voting:
 		return StateRestoring
+	case status.IndexedShare != nil && status.Voting:
+		return StateIndexing
 	case !status.Ready:
 		return StateUnavailable
 	}
@@ -66,11 +75,14 @@ func getBlockingState(status *adminv1.NodeStatus) string {
 	return ""
 }
 
-// DescribeState returns the result of GetState, and after StateRebuilding the state that it hides.
+// DescribeState returns the result of GetState, after StateRebuilding the state that it hides, and after StateIndexing the progress.
 func DescribeState(status *adminv1.NodeStatus) string {
 	state := GetState(status)
 	if state == StateRebuilding && getBlockingState(status) != "" {
 		return state + " and " + getBlockingState(status)
+	}
+	if state == StateIndexing {
+		return fmt.Sprintf("%s (%d%% done)", state, int(100*status.GetIndexedShare()))
 	}
 	return state
 }
@@ -83,11 +95,14 @@ func DiagnoseCluster(cluster *adminv1.ClusterStatus) {
 		}
 	}
 	cluster.Availability, cluster.Summary = summarizeAvailability(cluster)
+	cluster.Summary = addFreezeSummary(cluster)
 	if cluster.ClusterId == "" {
 		cluster.Findings = []*adminv1.Finding{newFault(nil,
 			"node %s belongs to no cluster yet: run `forestamp init` for a new cluster, or check that it reaches its peers", cluster.Reporter)}
+	} else if IsReporterRemoved(cluster) {
+		cluster.Findings = []*adminv1.Finding{newFault(nil, "node %s belongs to a removed group: stop it, and ask another node", cluster.Reporter)}
 	} else {
-		cluster.Findings = slices.Concat(diagnoseQuorums(cluster), diagnoseRestore(cluster), diagnoseClocks(cluster), diagnoseShards(cluster),
+		cluster.Findings = slices.Concat(diagnoseQuorums(cluster), diagnoseAttestations(cluster), diagnoseRestore(cluster), diagnoseFreeze(cluster), diagnoseClocks(cluster), diagnoseShards(cluster),
 			diagnoseMembers(cluster), diagnoseScrubTimeouts(cluster), diagnoseAddresses(cluster), diagnoseSettings(cluster))
 	}
 	cluster.Problems = Selection{}.listProblems(cluster.Findings)
@@ -111,7 +126,7 @@ func listReplicas(cluster *adminv1.ClusterStatus, group uint32, matches func(*ad
 func matchAnyStatus(*adminv1.NodeStatus) bool { return true }
 
 func diagnoseQuorums(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding) {
-	for group := range cluster.GroupCount {
+	for _, group := range ListGroups(cluster) {
 		if voterCount, majority := len(listReplicas(cluster, group, (*adminv1.NodeStatus).GetVoting)), len(cluster.Regions)/2+1; voterCount < majority {
 			findings = append(findings, newFault(listReplicas(cluster, group, matchAnyStatus),
 				"group %d has %d voting replicas that %s reaches, and needs %d", group, voterCount, cluster.Reporter, majority))

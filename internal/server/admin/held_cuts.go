@@ -48,13 +48,22 @@ type heldCut struct {
 func (s *Service) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) (*adminv1.HoldCutResponse, error) {
 	slot, lease := state.Slot(request.GetSlot()), min(time.Duration(request.GetLeaseS())*time.Second, MaxCutLease)
 	if !request.GetIsNew() {
-		_, err := s.cuts.updateCut(slot, func(cut *heldCut) {
+		cut, err := s.cuts.updateCut(slot, func(cut *heldCut) {
+			cut.exports.Add(1)
 			cut.lease = max(cut.lease, lease)
 			if cut.expiresAt = time.Now().Add(cut.lease); lease == 0 {
 				cut.release(errors.New("another backup command released the cut"))
 			}
 		})
-		return &adminv1.HoldCutResponse{}, convertError(err)
+		if err != nil {
+			return nil, convertError(err)
+		}
+		defer cut.exports.Done()
+		response := new(adminv1.HoldCutResponse)
+		if request.GetListsShards() {
+			response.OwnedShards, err = s.readOwnedShards(ctx, cut.view)
+		}
+		return response, convertError(err)
 	}
 	view, err := s.backend.CutState(ctx, slot, func() {})
 	if errors.Is(err, ErrSlotInUse) {

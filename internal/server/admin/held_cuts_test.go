@@ -9,6 +9,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -43,17 +44,21 @@ func (b mismatchBackend) GetNodeStatus() *adminv1.NodeStatus {
 	}
 }
 
-func (mismatchBackend) GetExpiredRequests() *adminv1.RequestSet { return nil }
-
-type lastResponseStream struct {
-	adminv1.Admin_ExportServer
-	last *adminv1.ExportResponse
+func (mismatchBackend) GetGroup() (int, topology.Layout) {
+	return 0, topology.Layout{RegionCount: 1, GroupCount: 1, ShardCount: 16}
 }
 
-func (*lastResponseStream) Context() context.Context { return context.Background() }
+func (mismatchBackend) GetExpiredRequests() *adminv1.RequestSet { return nil }
 
-func (s *lastResponseStream) Send(response *adminv1.ExportResponse) error {
-	s.last = response
+type recordingStream struct {
+	adminv1.Admin_ExportServer
+	responses []*adminv1.ExportResponse
+}
+
+func (*recordingStream) Context() context.Context { return context.Background() }
+
+func (s *recordingStream) Send(response *adminv1.ExportResponse) error {
+	s.responses = append(s.responses, response)
 	return nil
 }
 
@@ -65,13 +70,20 @@ func TestExportListsTheShardsThatWereDisputedSinceTheCut(t *testing.T) {
 	for _, mismatch := range []*adminv1.ShardMismatch{{Shard: 7}, {Shard: 8}, {Shard: 9, HasMajority: true}} {
 		backend.mismatches <- mismatch
 	}
-	service, stream := NewService(backend), new(lastResponseStream)
+	service, stream := NewService(backend), new(recordingStream)
 	_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: 2, LeaseS: 3600, IsNew: true})
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return len(backend.mismatches) == 0 }, time.Minute, 10*time.Millisecond)
 
-	require.NoError(t, service.Export(&adminv1.ExportRequest{Slot: 2, HeldShards: &adminv1.ShardRange{End: 16}}, stream))
-	require.Equal(t, []uint32{7, 8}, stream.last.DisputedShards)
+	require.NoError(t, service.Export(&adminv1.ExportRequest{Slot: 2, HeldShards: &adminv1.HeldShards{Shards: []uint32{6, 7, 8, 9}}}, stream))
+	var disputedShards []uint32
+	for _, response := range stream.responses {
+		if response.ShardEnd.GetIsDisputed() {
+			disputedShards = append(disputedShards, response.ShardEnd.Shard)
+		}
+	}
+	require.Equal(t, []uint32{7, 8}, disputedShards)
+	require.ErrorContains(t, service.Export(&adminv1.ExportRequest{Slot: 2, HeldShards: &adminv1.HeldShards{Shards: []uint32{1 << 31}}}, stream), "does not own shard 2147483648")
 	_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: 2})
 	require.NoError(t, err)
 }

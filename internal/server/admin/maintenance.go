@@ -18,6 +18,16 @@ func describeCatchUp(progress *adminv1.CatchUpProgress) string {
 		return ": it needs a snapshot, which may delete the only correct copy of a differing shard. " +
 			"To permit that, stop it, save a copy of its data directory, delete the file SCRUB and start it"
 	}
+	if progress.SnapshotRefusal != "" {
+		return ": it refuses a snapshot, because " + progress.SnapshotRefusal + ". Start any replica that is down, or write the correct value"
+	}
+	if len(progress.UnmatchedPeers) > 0 {
+		return ": its store has nothing in common with that of " + strings.Join(progress.UnmatchedPeers, ", ") + ", so one may be of another cluster. " +
+			"Empty the data directory that has a copied store; if none has, delete the file UNCONFIRMED in this one"
+	}
+	if progress.IsStoreUnconfirmed {
+		return ": it waits for its peers, to compare its store of an earlier release with theirs. If none of them has data, delete the file UNCONFIRMED in its data directory"
+	}
 	formatSeconds := func(seconds float64) time.Duration { return time.Duration(max(seconds, 1)) * time.Second }
 	text := fmt.Sprintf(": %v behind", formatSeconds(progress.LagS))
 	roundUpToMiB := func(byteCount uint64) uint64 { return (byteCount + 1<<20 - 1) >> 20 }
@@ -46,27 +56,37 @@ func describeRepair(cluster *adminv1.ClusterStatus, quarantined *adminv1.Member)
 		}
 	}
 	cause := fmt.Sprintf("a majority contradicts its copy of shard %d", quarantined.Status.Quarantine.Shard)
+	if quarantine := quarantined.Status.Quarantine; quarantine.InEffects {
+		cause = fmt.Sprintf("a majority contradicts its %s", describeData(quarantine))
+	}
 	if len(incomplete) >= len(cluster.Regions)/2 {
 		return fmt.Sprintf("%s. Replace its data directory only if %d other replicas of group %d have kept their disks; that is not confirmed for %s",
 			cause, len(cluster.Regions)/2+1, quarantined.Group, strings.Join(incomplete, ", "))
 	}
 	for _, mismatch := range mismatches {
 		if !mismatch.HasMajority && slices.Contains(mismatch.Replicas, quarantined.Name) {
-			return fmt.Sprintf("%s. Keep its data directory until the other replicas have compared shard %d again", cause, mismatch.Shard)
+			return fmt.Sprintf("%s. Keep its data directory until the other replicas have compared %s again", cause, describeData(mismatch))
 		}
 	}
 	return cause + ". Stop it, move its data directory away and start it"
+}
+
+func describeData(mismatch *adminv1.ShardMismatch) string {
+	if mismatch.InEffects {
+		return fmt.Sprintf("execution near slot %d", mismatch.Slot)
+	}
+	return fmt.Sprintf("shard %d", mismatch.Shard)
 }
 
 // diagnoseShards returns one finding for each mismatch, which all replicas of its group report.
 func diagnoseShards(cluster *adminv1.ClusterStatus) (findings []*adminv1.Finding) {
 	for _, member := range cluster.Members {
 		for _, mismatch := range member.Status.GetShardMismatches() {
-			problem := fmt.Sprintf("shard %d of group %d is corrupt: the checksum on %s is not that of a majority of the replicas",
-				mismatch.Shard, member.Group, strings.Join(mismatch.Replicas, ", "))
+			problem := fmt.Sprintf("%s of group %d is corrupt: the checksum on %s is not that of a majority of the replicas",
+				describeData(mismatch), member.Group, strings.Join(mismatch.Replicas, ", "))
 			if !mismatch.HasMajority {
-				problem = fmt.Sprintf("shard %d of group %d differs among %s, and no majority shows which is correct: rebuild none of them, and start any replica that is down",
-					mismatch.Shard, member.Group, strings.Join(mismatch.Replicas, ", "))
+				problem = fmt.Sprintf("%s of group %d differs among %s, and no majority shows which is correct: rebuild none of them, and start any replica that is down",
+					describeData(mismatch), member.Group, strings.Join(mismatch.Replicas, ", "))
 			}
 			if !slices.ContainsFunc(findings, func(finding *adminv1.Finding) bool { return finding.Text == problem }) {
 				findings = append(findings, newFault(listReplicas(cluster, member.Group, matchAnyStatus), "%s", problem))

@@ -40,13 +40,14 @@ func MergeRequestSets(sets ...*adminv1.RequestSet) *adminv1.RequestSet {
 	}
 	for _, set := range sets {
 		for _, id := range set.GetIds() {
-			addRequestID(merged, txn.RequestID(id))
+			AddRequestID(merged, txn.RequestID(id))
 		}
 	}
 	return merged
 }
 
-func addRequestID(set *adminv1.RequestSet, id txn.RequestID) {
+// AddRequestID makes set a superset of its union with id.
+func AddRequestID(set *adminv1.RequestSet, id txn.RequestID) {
 	if ContainsRequestID(set, id) {
 		return
 	}

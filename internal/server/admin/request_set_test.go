@@ -18,7 +18,7 @@ func TestMergedRequestSetIsBoundedSuperset(t *testing.T) {
 	var ids []txn.RequestID
 	for index := range 5 * maxListedIDCount {
 		ids = append(ids, txn.NewRequestID(time.UnixMilli(random.Int64N(1000)), random.Uint64(), random.Uint64()))
-		addRequestID(sets[index%len(sets)], ids[index])
+		AddRequestID(sets[index%len(sets)], ids[index])
 	}
 	merged := MergeRequestSets(append(sets, nil)...)
 	require.NoError(t, CheckRequestSet(merged))

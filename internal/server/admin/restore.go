@@ -13,7 +13,7 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// advanceTimeout exceeds the longest timeout of a call plus the longest lead of its stamp.
+// advanceTimeout bounds each call of AdvanceRestore, which waits for a node that restarts.
 const advanceTimeout = 90 * time.Second
 
 // IsRestoring reports whether a node refuses clients in state restore, which may be nil.
@@ -27,6 +27,13 @@ func GetRestoreID(restore *adminv1.Restore) string {
 	return fmt.Sprint(restore.GetSequence(), ":", restore.GetBackupId())
 }
 
+// GetRestoreEpoch returns the txn.Call.RestoreEpoch of the calls that a node admits in state restore, which
+// may be nil. It rises with each later state.
+func GetRestoreEpoch(restore *adminv1.Restore) uint64 {
+	const phaseBits = 3
+	return restore.GetSequence()<<phaseBits | uint64(restore.GetPhase())
+}
+
 // MergeRestores returns the later of two states, which may be nil, or current if
 // neither is later. It modifies neither.
 func MergeRestores(current, other *adminv1.Restore) *adminv1.Restore {
@@ -37,6 +44,7 @@ func MergeRestores(current, other *adminv1.Restore) *adminv1.Restore {
 		return current
 	}
 	merged := proto.CloneOf(current)
+	merged.EndSlot = max(merged.EndSlot, other.GetEndSlot())
 	merged.LoadedGroups = append(merged.LoadedGroups, other.GetLoadedGroups()...)
 	slices.Sort(merged.LoadedGroups)
 	merged.LoadedGroups = slices.Compact(merged.LoadedGroups)
@@ -74,13 +82,21 @@ func diagnoseRestore(cluster *adminv1.ClusterStatus) []*adminv1.Finding {
 }
 
 // AdvanceRestore implements adminv1.AdminServer.
-func (s *Service) AdvanceRestore(ctx context.Context, request *adminv1.AdvanceRestoreRequest) (*adminv1.AdvanceRestoreResponse, error) {
-	response, err := s.backend.AdvanceRestore(ctx, request)
+func (s *Service) AdvanceRestore(_ context.Context, request *adminv1.AdvanceRestoreRequest) (*adminv1.AdvanceRestoreResponse, error) {
+	response, err := s.backend.AdvanceRestore(request)
 	return response, convertError(err)
 }
 
+// FenceCalls implements adminv1.AdminServer.
+func (s *Service) FenceCalls(ctx context.Context, request *adminv1.FenceCallsRequest) (*adminv1.FenceCallsResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, gateTimeout)
+	defer cancel()
+	return &adminv1.FenceCallsResponse{}, convertError(s.backend.GetClusterStore().FenceCalls(ctx, GetRestoreEpoch(request.GetRestore())))
+}
+
 // AdvanceRestore proposes a state to every node of cluster clusterID, and returns the
-// latest of their states. It fails unless all are then at that phase of that restore, or beyond.
+// latest of their states. It fails unless all are then at that phase of that restore, or beyond. If that
+// phase admits no call, it returns once no earlier call can still take effect.
 //
 // It repeats the proposal until that changes no phase. A node that returned with an old disk
 // during an earlier round may have taken its state from peers that the round had not reached.
@@ -104,7 +120,22 @@ func (c *ClusterClient) AdvanceRestore(ctx context.Context, clusterID string, pr
 			isChanged = isChanged || response.Previous.GetPhase() != response.Current.GetPhase()
 		}
 		if !isChanged {
-			return latest, nil
+			return latest, c.fenceCalls(ctx, proposed)
 		}
 	}
+}
+
+// fenceCalls tries one node after another, unless restore admits calls.
+func (c *ClusterClient) fenceCalls(ctx context.Context, restore *adminv1.Restore) (err error) {
+	if restore.Phase != adminv1.Restore_CHECKING && restore.Phase != adminv1.Restore_FINISHING {
+		return nil
+	}
+	const maxNodeCount = 3
+	for index, client := range c.clients[:min(len(c.clients), maxNodeCount)] {
+		_, err = client.FenceCalls(ctx, &adminv1.FenceCallsRequest{Restore: restore})
+		if err = c.describeError(index, err); err == nil {
+			break
+		}
+	}
+	return err
 }

@@ -7,14 +7,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/protocol/membership"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -29,20 +33,27 @@ type Backend interface {
 	// ExpireRequests durably adds to that field, unless the node is not in cluster clusterID.
 	ExpireRequests(clusterID string, requests *adminv1.RequestSet) error
 	// AdvanceRestore performs that RPC.
-	AdvanceRestore(ctx context.Context, request *adminv1.AdvanceRestoreRequest) (*adminv1.AdvanceRestoreResponse, error)
+	AdvanceRestore(request *adminv1.AdvanceRestoreRequest) (*adminv1.AdvanceRestoreResponse, error)
+	// GetClusterStore returns the access to the cluster state through this node.
+	GetClusterStore() *cluster.Store
+	// FinalizeUpgrade performs that RPC.
+	FinalizeUpgrade() (*adminv1.FinalizeUpgradeResponse, error)
 	GetNodeStatus() *adminv1.NodeStatus
+	// GetClusterStatus returns a status that is no older than the call.
 	GetClusterStatus() *adminv1.ClusterStatus
+	GetClusterTime() time.Duration
+	// GetGroup returns the node's group, and the layout of the latest cluster state that it knows.
+	GetGroup() (group int, layout topology.Layout)
 	// Drain refuses new calls and waits until none is in flight.
 	Drain(ctx context.Context) error
 	CancelDrain()
+	// Attest returns once statement is durable, or reports that the data directory is complete.
+	Attest(ctx context.Context, statement membership.Attestation) (isComplete bool, err error)
 	// GetReadSlot returns the slot of a new read in this node's group.
 	GetReadSlot(ctx context.Context) (state.Slot, error)
 	// CutState calls onAccepted once the replica is certain to stop at slot, and
 	// later returns the state as of slot. The caller must close the View.
 	CutState(ctx context.Context, slot state.Slot, onAccepted func()) (*storage.View, error)
-	// AdoptRegionCopies updates the status's first_copied_slot for the slots through slot, which the
-	// store has applied, with what the other nodes of the region have copied.
-	AdoptRegionCopies(ctx context.Context, slot state.Slot)
 }
 
 // Service implements adminv1.AdminServer.
@@ -50,6 +61,8 @@ type Service struct {
 	adminv1.UnimplementedAdminServer
 	backend Backend
 	cuts    heldCuts
+	// ServeChanges performs the ReadChanges RPC.
+	ServeChanges func(*adminv1.ReadChangesRequest, adminv1.Admin_ReadChangesServer) error
 }
 
 // NewService returns the Service of backend.
@@ -59,6 +72,11 @@ func NewService(backend Backend) *Service {
 
 // Register adds the Service to server.
 func (s *Service) Register(server *grpc.Server) { adminv1.RegisterAdminServer(server, s) }
+
+// ReadChanges implements adminv1.AdminServer.
+func (s *Service) ReadChanges(request *adminv1.ReadChangesRequest, stream adminv1.Admin_ReadChangesServer) error {
+	return s.ServeChanges(request, stream)
+}
 
 // PrepareInit implements adminv1.AdminServer.
 func (s *Service) PrepareInit(_ context.Context, request *adminv1.PrepareInitRequest) (*adminv1.PrepareInitResponse, error) {
@@ -102,9 +120,18 @@ func (s *Service) ComputeChecksum(ctx context.Context, request *adminv1.ComputeC
 	if err != nil {
 		return nil, convertError(cmp.Or(context.Cause(cutContext), err))
 	}
-	s.backend.AdoptRegionCopies(ctx, state.Slot(request.GetSlot()))
-	checksum, err := view.ComputeChecksum(ctx)
-	return &adminv1.ComputeChecksumResponse{Checksum: checksum}, convertError(err)
+	_, layout := s.backend.GetGroup()
+	if request.FirstShard >= uint32(layout.ShardCount) {
+		return nil, status.Errorf(codes.InvalidArgument, "first_shard is %d, but the cluster has %d shards", request.FirstShard, layout.ShardCount)
+	}
+	var deadline time.Time
+	if request.DurationMs > 0 {
+		deadline = time.Now().Add(time.Duration(request.DurationMs) * time.Millisecond)
+	}
+	checksums, err := view.ComputeShardChecksums(ctx, int(request.FirstShard), layout.ShardCount, deadline)
+	return &adminv1.ComputeChecksumResponse{
+		Checksum: storage.SumChecksums(checksums), ShardChecksums: checksums, HasMore: int(request.FirstShard)+len(checksums) < layout.ShardCount,
+	}, convertError(err)
 }
 
 // GetReadSlot implements adminv1.AdminServer.

@@ -27,13 +27,17 @@ func authorizeConnection(state *tls.ConnectionState) (security.Role, error) {
 	return security.GetRole(state)
 }
 
-func authorizeCaller(ctx context.Context) (security.Role, error) {
-	var state *tls.ConnectionState
+// getTLSState returns nil for an RPC without TLS.
+func getTLSState(ctx context.Context) *tls.ConnectionState {
 	if caller, ok := peer.FromContext(ctx); ok {
 		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
-			state = &info.State
+			return &info.State
 		}
 	}
+	return nil
+}
+
+func authorizeCaller(state *tls.ConnectionState) (security.Role, error) {
 	role, err := authorizeConnection(state)
 	if err != nil {
 		return 0, status.Error(codes.Unauthenticated, err.Error())

@@ -1,4 +1,3 @@
-// Package api serves the public gRPC and HTTP interfaces over a Backend.
 package api
 
 import (
@@ -36,6 +35,11 @@ type Identity struct {
 	StandbyAddress string // The standby's client address.
 	Region         string
 	ClusterID      string // Empty until the node has joined a cluster.
+	Group          int
+	// ReplicaAddresses holds the client addresses of the other replicas of Group.
+	ReplicaAddresses []string
+	// These hold the client addresses of the region's nodes whose groups have been added since init, or removed.
+	AddedAddresses, RemovedAddresses []string
 }
 
 // Acknowledge tells the clients that their calls have been stamped. The Backend

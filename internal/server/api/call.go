@@ -7,6 +7,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/server/clientload"
 	"github.com/forestamp/forestamp/internal/server/security"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -32,6 +33,7 @@ type caller struct {
 	service   *Service
 	ctx       context.Context
 	role      security.Role
+	counters  *clientload.Counters
 	isBulk    bool
 	restoreID string
 	callPools *callPools
@@ -102,14 +104,15 @@ func PrefetchCall(token any) {
 type encodedCall struct {
 	apicodec.Call
 	conditionCount, operationCount int
+	mayWrite                       bool
 }
 
 func newEncodedCall(call apicodec.Call) encodedCall {
 	conditionCount, operationCount := apicodec.CountElements(call.Request)
-	return encodedCall{call, conditionCount, operationCount}
+	return encodedCall{call, conditionCount, operationCount, apicodec.MayWrite(call.Request)}
 }
 
-// startCalls decodes and submits calls of source, after waiting for their memory.
+// startCalls decodes and submits calls of source, after waiting for their memory. All of encoded agree in mayWrite.
 // Each call finishes once and must then be released. buffer is scratch space.
 func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.Call) []call {
 	conditionCount, operationCount := 0, 0
@@ -130,9 +133,9 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		byteCount += minOutputCapacity
 	}
 	budget, receivedAt := c.getMemoryBudget(), time.Now().Add(-source.waitTime)
-	pool := c.callPools.getCallPool(len(encoded), byteCount)
+	pool := c.callPools.getCallPool(len(encoded), byteCount, encoded[0].mayWrite)
 	reserved, ok := pool.tryReserve(byteCount)
-	if !ok && !source.isRefused {
+	if !ok && !source.isRefused && (pool != c.callPools.reads || !c.stream.hasRecentWrite()) {
 		stopKeepalives := c.stream.startKeepalives()
 		reserved, ok = budget.reserveInput(c.ctx, pool, byteCount, bufferedBytes, receivedAt.Add(getMinTimeout(encoded)))
 		stopKeepalives()
@@ -162,7 +165,8 @@ func (c *caller) startCalls(source message, encoded []encodedCall, buffer []txn.
 		} else if waitTime >= call.timeout { // Its timeout expired during the wait for memory.
 			call.deliverReply(txn.Reply{Err: errNoMemory})
 		} else {
-			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, Timeout: call.timeout - waitTime, IsBulk: c.isBulk, RestoreID: c.restoreID,
+			buffer = append(buffer, txn.Call{Token: call, Request: &call.request, Hedge: encoded[i].Hedge, IsOriginalStamped: encoded[i].IsOriginalStamped,
+				Timeout: call.timeout - waitTime, IsBulk: c.isBulk, RestoreID: c.restoreID,
 				MissingOperand: call.missingOperand})
 		}
 	}
@@ -185,7 +189,11 @@ func (c *call) decodeRequest(message []byte) *txn.Error {
 	if err != nil {
 		return newInvalidError(err)
 	}
-	if err := c.request.Validate(); err != nil {
+	access := txn.UserAccess
+	if c.batch.caller.isBulk {
+		access = txn.BulkAccess
+	}
+	if err := c.request.ValidateFor(access); err != nil {
 		return err
 	}
 	switch caller := c.batch.caller; {
@@ -243,10 +251,22 @@ func (c *call) deliverReply(reply txn.Reply) {
 	} else if !c.reportsLatency && isClusterFailure(reply.Err.Code) {
 		caller.recordLatency(apicodec.Latency{Duration: apicodec.NoResultLatency, IsReadOnly: c.request.IsReadOnly()})
 	}
+	c.countReply(reply.Err)
 	if c.reply = reply; caller.stream != nil {
 		caller.stream.addReply(c)
 	} else {
 		close(caller.finished)
+	}
+}
+
+func (c *call) countReply(err *txn.Error) {
+	switch counters := c.batch.caller.counters; {
+	case err == nil && c.request.IsReadOnly():
+		counters.Reads.Add(1)
+	case err == nil:
+		counters.Writes.Add(1)
+	case isClusterFailure(err.Code) || err.Code == txn.CodeFrozen:
+		counters.Refusals.Add(1)
 	}
 }
 
@@ -306,7 +326,7 @@ func getResultBytes(result *txn.Result) int {
 	byteCount := 0
 	for i := range result.Operations {
 		operation := &result.Operations[i]
-		byteCount += len(operation.Value)
+		byteCount += len(operation.Value) + len(operation.Key)
 		for _, row := range operation.Rows {
 			byteCount += len(row.Key) + len(row.Value) + rowBytes
 		}

@@ -36,6 +36,17 @@ type connection struct {
 	service  *Service // Has the connection among its replySenders, unless it is nil.
 	// progressedAt is when gRPC last freed a piece of a long message, or a message that flow control or the link had delayed.
 	progressedAt time.Time
+	// lastSender is the RPC of that message, and earlierProgressAt the last progress of any other RPC.
+	lastSender        *rpc
+	earlierProgressAt time.Time
+}
+
+// recordProgress needs the mutex.
+func (c *connection) recordProgress(sender *rpc, now time.Time) {
+	if sender != c.lastSender {
+		c.lastSender, c.earlierProgressAt = sender, c.progressedAt
+	}
+	c.progressedAt = now
 }
 
 // registerWithService precedes the first RPC of s on the connection.
@@ -131,11 +142,12 @@ func (m *outputMessage) Get(length int) *[]byte { return new(make([]byte, length
 func (m *outputMessage) Put(*[]byte) {
 	c := m.connection
 	c.mutex.Lock()
-	isReusable := c.queued[m] != nil
+	sender := c.queued[m]
+	isReusable := sender != nil
 	if isReusable {
 		c.releaseMessage(m)
 		if time.Since(m.queuedAt) >= evictionPollInterval {
-			c.progressedAt = time.Now()
+			c.recordProgress(sender, time.Now())
 		}
 	}
 	c.mutex.Unlock()
@@ -155,7 +167,7 @@ func (p outputPiecePool) Put(*[]byte) {
 	defer c.mutex.Unlock()
 	if sender := c.queued[p.outputMessage]; sender != nil {
 		sender.progressedAt = time.Now()
-		c.progressedAt = sender.progressedAt
+		c.recordProgress(sender, sender.progressedAt)
 	}
 }
 
@@ -176,14 +188,43 @@ func (m *outputMessage) newBuffers() any {
 // before it, so their timeouts have not begun. The caller holds the connection's mutex.
 func (r *rpc) restartSendTimer() {
 	r.progressedAt = time.Now()
+	r.sendStartedAt = r.progressedAt
 	switch {
 	case len(r.queuedMessages) == 0:
 		r.sendTimer.Stop()
 	case r.sendTimer == nil:
-		r.sendTimer = r.startTransferTimer(len(r.queuedMessages[0].Data))
+		r.sendTimer = time.AfterFunc(r.getSendTimeout(), func() {
+			if r.checkSendTimeout() {
+				r.closeConnection()
+			}
+		})
 	default:
-		r.sendTimer.Reset(r.service.getTransferTimeout(len(r.queuedMessages[0].Data)))
+		r.sendTimer.Reset(r.getSendTimeout())
 	}
+}
+
+func (r *rpc) getSendTimeout() time.Duration {
+	return r.service.getTransferTimeout(len(r.queuedMessages[0].Data))
+}
+
+// checkSendTimeout reports whether the first queued message of r has timed out. The RPCs of a connection share its
+// window, so the timeout counts from the last progress of another one, unless a call waits for memory.
+func (r *rpc) checkSendTimeout() bool {
+	c := r.connection
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(r.queuedMessages) == 0 || time.Since(r.sendStartedAt) < r.getSendTimeout() {
+		return false // restartSendTimer has run since the timer fired.
+	}
+	otherProgressAt := c.progressedAt
+	if c.lastSender == r {
+		otherProgressAt = c.earlierProgressAt
+	}
+	if time.Since(otherProgressAt) >= r.getSendTimeout() || r.service.memory.hasBlockedReservation() || r.service.bulkMemory.hasBlockedReservation() {
+		return true
+	}
+	r.sendTimer.Reset(evictionPollInterval)
+	return false
 }
 
 // sendMessage takes over output and its calls, also after an error.

@@ -70,20 +70,49 @@ func readWithDelay(t *testing.T, roundTripTime, transferTimeout time.Duration, c
 }
 
 // The node cannot see the delay of these connections, as it cannot behind a proxy.
-func TestDistantClientsThatReadKeepTheirConnections(t *testing.T) {
-	for name, test := range map[string]struct {
-		transferTimeout                         time.Duration
-		connectionCount, callCount, resultBytes int
-	}{"eviction": {time.Hour, 9, 1, 1 << 20}, "transfer timeout": {5 * time.Second, 1, 20, 100_000}} {
+func TestDistantClientsThatReadKeepTheirConnectionsWhileOthersWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, readWithDelay(t, 100*time.Millisecond, time.Hour, 9, 1, 1<<20))
+		violation := readWithDelay(t, 630*time.Millisecond, time.Hour, 9, 1, 1<<20)
+		if violation != nil {
+			require.Equal(t, codes.Unavailable, status.Code(violation))
+		}
+		knownbug.ExpectFailure(t, "distant_reader_loses_connection", violation)
+	})
+}
+
+func TestConcurrentRepliesMayOutlastTheTimeoutOfOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, roundTripTime := range []time.Duration{100 * time.Millisecond, 630 * time.Millisecond} {
+			require.NoError(t, readWithDelay(t, roundTripTime, 5*time.Second, 1, 20, 100_000), roundTripTime)
+		}
+	})
+}
+
+// At 64 KiB per round trip, each connection needs longer than the timeout of one reply.
+func TestSlowRepliesTimeOutIfAloneOrIfOthersWait(t *testing.T) {
+	for name, test := range map[string]struct{ connectionCount, callCount, resultBytes int }{"alone": {1, 1, 4_000_000}, "others wait": {3, 40, 100_000}} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				require.NoError(t, readWithDelay(t, 100*time.Millisecond, test.transferTimeout, test.connectionCount, test.callCount, test.resultBytes))
-				violation := readWithDelay(t, 630*time.Millisecond, test.transferTimeout, test.connectionCount, test.callCount, test.resultBytes)
-				if violation != nil {
-					require.Equal(t, codes.Unavailable, status.Code(violation))
-				}
-				knownbug.ExpectFailure(t, "distant_reader_loses_connection", violation)
+				err := readWithDelay(t, 490*time.Millisecond, 5*time.Second, test.connectionCount, test.callCount, test.resultBytes)
+				require.Equal(t, codes.Unavailable, status.Code(err))
 			})
 		})
 	}
+}
+
+func TestConcurrentUnreadRepliesKeepTheTimeoutOfOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const replyCount, resultBytes, timeout = 8, 1 << 18, 6250 * time.Millisecond
+		node := startNodeInMemory(t, func(conn net.Conn) net.Conn { return conn })
+		node.service.SetTransferTimeout(5 * time.Second)
+		client := pb.NewForestampClient(node.dialWithOptions(grpc.WithStaticStreamWindowSize(1 << 16)))
+		for range replyCount {
+			require.NoError(t, openStream(t, client).Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newSizedRead(1, resultBytes, 0)}}}))
+		}
+		time.Sleep(timeout - 10*time.Millisecond)
+		require.False(t, node.service.IsMemoryFree())
+		time.Sleep(20 * time.Millisecond)
+		require.True(t, node.service.IsMemoryFree())
+	})
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"io"
 	"net"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -54,7 +53,6 @@ func (r *httpReply) getStalledReplyTime(cutoff time.Time) time.Time {
 
 // evictStalledReaders runs until Close. It measures readerStallTime in its own checks, so that a pause of this process counts against no client.
 func (s *Service) evictStalledReaders(closeStalledConnections func(map[ConnectionID]bool, time.Time)) {
-	pools := []*memoryPool{s.memory.calls, s.memory.largeCalls, s.memory.results, s.memory.smallResults}
 	var checkTimes [stallCheckCount]time.Time
 	for index := 0; ; index = (index + 1) % stallCheckCount {
 		select {
@@ -67,7 +65,7 @@ func (s *Service) evictStalledReaders(closeStalledConnections func(map[Connectio
 		if time.Since(checkTimes[(index+stallCheckCount-1)%stallCheckCount]) > 2*evictionPollInterval {
 			continue // Sockets may have drained during a pause, and their writers have not run yet.
 		}
-		if !slices.ContainsFunc(pools, func(pool *memoryPool) bool { return pool.blockedCount.Load() > 0 }) {
+		if !s.memory.hasBlockedCall() {
 			continue
 		}
 		if ids := s.findEvictableConnections(cutoff); len(ids) > 0 {

@@ -8,7 +8,7 @@ func (s *Service) SetTransferTimeout(timeout time.Duration) { s.transferTimeout 
 // IsMemoryFree reports whether the Service has no reservation.
 func (s *Service) IsMemoryFree() bool {
 	for _, pool := range []*memoryPool{s.memory.largeMessages, s.memory.mediumMessages, s.memory.calls, s.memory.results, s.memory.smallResults, s.memory.waiting,
-		s.memory.slowUploads, s.memory.conversions, s.memory.largeCalls, s.memory.streamUploads} {
+		s.memory.slowUploads, s.memory.conversions, s.memory.largeCalls, s.memory.reads, s.memory.streamUploads} {
 		reserved, ok := pool.tryReserve(pool.capacity)
 		if reserved.releaseMemory(); !ok {
 			return false

@@ -36,6 +36,8 @@ var httpStatusCodes = map[pb.Error_Code]int{
 	pb.Error_NO_RESULT:         http.StatusGatewayTimeout,
 	pb.Error_EXPIRED:           http.StatusGone,
 	pb.Error_PERMISSION_DENIED: http.StatusForbidden,
+	pb.Error_FROZEN:            http.StatusLocked,
+	pb.Error_TOO_STALE:         http.StatusPreconditionFailed,
 }
 
 // NewHTTPHandler returns the handler of the JSON API, to be mounted at "/v1/".
@@ -77,7 +79,7 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 		writeFailure(w, apicodec.NewErrorMessage(refusal, txn.RequestID{}))
 		return
 	}
-	finished, failure := (&caller{service: s, ctx: r.Context(), role: role, callPools: &s.memory.callPools}).runCall(request)
+	finished, failure := (&caller{service: s, ctx: r.Context(), role: role, counters: s.loads.GetCounters(r.TLS), callPools: &s.memory.callPools}).runCall(request)
 	if failure != nil {
 		writeFailure(w, failure)
 		return

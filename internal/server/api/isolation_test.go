@@ -79,6 +79,7 @@ func startNodeWithPendingWrites(t *testing.T, maxMessageWait time.Duration) (nod
 			apitest.CommitCall(call)
 		}
 	})
+	node.service.SetMaxMessageWait(time.Hour) // Otherwise a stall moves the uploads to the pool for slow ones.
 	for range writeCount {
 		group.Go(func() error { return node.commitOn("unary", newLargeWrite()) })
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 )
 
+// TotalShareCount is the sum of the pools of newMemoryBudget and newBulkBudget, in 32nds of their byteCount.
+const TotalShareCount = 60
+
 // rpcBytes estimates the memory of the goroutine and the transport's state of one RPC.
 const rpcBytes = 8 << 10
 
@@ -43,6 +46,7 @@ type memoryBudget struct {
 // callPools holds the pools whose memory a call keeps until its client reads the reply.
 type callPools struct {
 	largeCalls   *memoryPool // The part of calls for those above maxSmallCallBytes.
+	reads        *memoryPool // The part of calls for the smaller ones that only read, so that writes find memory however slow reads are.
 	calls        *memoryPool // Messages without a pool of their own, and decoded calls until their replies are sent.
 	results      *memoryPool // Results beyond inlineResultBytes, until they are sent.
 	smallResults *memoryPool // Those up to maxSmallResultBytes, which use results only while this pool is full.
@@ -52,15 +56,20 @@ type callPools struct {
 func (p *callPools) newConnectionShares() *callPools {
 	newShare := func(pool *memoryPool) *memoryPool { return pool.newChildPool(pool.capacity / 2) }
 	calls := p.calls.newChildPool(p.calls.capacity * 3 / 4)
-	// Large calls count toward that share too, through a pool with the same semaphore.
-	largeCalls := &memoryPool{semaphore: calls.semaphore, capacity: calls.capacity, parent: p.largeCalls}
-	return &callPools{largeCalls.newChildPool(p.largeCalls.capacity / 2), calls, newShare(p.results), newShare(p.smallResults)}
+	// Large calls and reads count toward that share too, through pools with the same semaphore.
+	newPart := func(parent *memoryPool, capacity int) *memoryPool {
+		return (&memoryPool{semaphore: calls.semaphore, capacity: calls.capacity, parent: parent}).newChildPool(capacity)
+	}
+	return &callPools{newPart(p.largeCalls, p.largeCalls.capacity/2), newPart(p.reads, p.calls.capacity/2), calls, newShare(p.results), newShare(p.smallResults)}
 }
 
 // getCallPool returns the pool for callCount calls with a total of byteCount bytes.
-func (p *callPools) getCallPool(callCount, byteCount int) *memoryPool {
+func (p *callPools) getCallPool(callCount, byteCount int, mayWrite bool) *memoryPool {
 	if byteCount > callCount*maxSmallCallBytes {
 		return p.largeCalls
+	}
+	if !mayWrite {
+		return p.reads
 	}
 	return p.calls
 }
@@ -73,6 +82,7 @@ func newMemoryBudget(byteCount int) memoryBudget {
 	}
 	b.callPools = callPools{calls: newMemoryPool(byteCount * 5 / 16), results: newMemoryPool(byteCount / 4), smallResults: newMemoryPool(byteCount / 32)}
 	b.slowUploads.parent, b.largeCalls = b.waiting, b.calls.newChildPool(b.calls.capacity*3/4)
+	b.reads = b.calls.newChildPool(b.calls.capacity * 3 / 4)
 	return b
 }
 
@@ -82,6 +92,7 @@ func (b *memoryBudget) newBulkBudget(byteCount int) memoryBudget {
 	bulk := *b
 	bulk.largeMessages, bulk.calls = newMemoryPool(byteCount*3/8), newMemoryPool(byteCount/8)
 	bulk.mediumMessages, bulk.largeCalls, bulk.slowUploads, bulk.maxMessageWait = bulk.largeMessages, bulk.calls, nil, math.MaxInt64/2
+	bulk.reads = bulk.calls
 	return bulk
 }
 
@@ -94,6 +105,16 @@ func (s *Service) TakeMemoryShortage() (byteCount int) {
 		}
 	}
 	return byteCount
+}
+
+// hasBlockedCall reports whether a call waits for one of the pools itself, and not for a connection's share of it.
+func (p *callPools) hasBlockedCall() bool {
+	return p.calls.isBlocking() || p.largeCalls.isBlocking() || p.reads.isBlocking() || p.results.isBlocking() || p.smallResults.isBlocking()
+}
+
+// hasBlockedReservation adds to hasBlockedCall the pools of messages, which their calls also keep until the reply is sent.
+func (b *memoryBudget) hasBlockedReservation() bool {
+	return b.hasBlockedCall() || b.largeMessages.isBlocking() || b.mediumMessages.isBlocking()
 }
 
 // getResultPool returns the pool that a result of byteCount bytes waits for.
@@ -159,6 +180,8 @@ func (p *memoryPool) getRootPool() *memoryPool {
 	}
 	return p
 }
+
+func (p *memoryPool) isBlocking() bool { return p.blockedCount.Load() > 0 }
 
 // getCharge returns what a reservation of byteCount bytes takes of p.
 func (p *memoryPool) getCharge(byteCount int) int64 { return int64(min(byteCount, p.capacity)) }

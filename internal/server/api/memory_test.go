@@ -227,13 +227,22 @@ func requireLaterDelivery(t *testing.T, resultBytes int) {
 
 func TestWriteWhoseResultWasDroppedIsNeverReportedAsNotCommitted(t *testing.T) {
 	runOnEveryInterface(t, func(t *testing.T, name string) {
-		var largeCount atomic.Int32
-		node := startNode(t, time.Hour, answerLargeKeys(testMemoryBytes/4, &largeCount))
+		var largeCount, submittedCount atomic.Int32
+		answer := answerLargeKeys(testMemoryBytes/4, &largeCount)
+		node := startNode(t, time.Hour, func(call txn.Call) {
+			submittedCount.Add(1)
+			answer(call)
+		})
 		blocker := node.sendWithoutReading("unary", newRead("large"))
 		waitUntil(t, "the first result", func() bool { return largeCount.Load() == 1 })
 		for expected, request := range map[string]*pb.CommitRequest{"NO_RESULT": newWrite("large"), "OVERLOADED": newRead("large")} {
 			request.TimeoutMs = 10
-			require.EqualError(t, node.commitOn(name, request), expected)
+			var err error
+			// A call whose timeout expires before its submission is refused, and has no result to drop.
+			for initialCount := submittedCount.Load(); submittedCount.Load() == initialCount; {
+				err = node.commitOn(name, request)
+			}
+			require.EqualError(t, err, expected)
 		}
 		require.NoError(t, blocker.Close())
 	})
@@ -252,7 +261,8 @@ func TestLargeRequestsWaitForMemory(t *testing.T) {
 				calls <- call
 			}
 		})
-		var group errgroup.Group
+		node.service.SetMaxMessageWait(time.Hour) // Otherwise all uploads must end within a second.
+		group, ctx := errgroup.WithContext(t.Context())
 		for range callCount {
 			group.Go(func() error { return node.commitOn(name, newLargeWrite()) })
 		}
@@ -261,7 +271,12 @@ func TestLargeRequestsWaitForMemory(t *testing.T) {
 		require.LessOrEqual(t, len(calls)*txn.MaxValueBytes, testMemoryBytes/8)
 		require.NoError(t, node.commitOn(name, newRead("small")))
 		for range callCount {
-			apitest.CommitCall(<-calls)
+			select {
+			case call := <-calls:
+				apitest.CommitCall(call)
+			case <-ctx.Done():
+				require.NoError(t, context.Cause(ctx))
+			}
 		}
 		require.NoError(t, group.Wait())
 		waitUntil(t, "the release of all memory", node.service.IsMemoryFree)

@@ -39,12 +39,14 @@ type rpc struct {
 	// The connection's mutex guards these.
 	queuedMessages []*outputMessage // Oldest first.
 	sendTimer      *time.Timer
-	progressedAt   time.Time // When the first of queuedMessages became the first, or a piece of it was written.
+	sendStartedAt  time.Time // When the first of queuedMessages became the first.
+	progressedAt   time.Time // sendStartedAt, or when a piece of that message was written.
 }
 
 func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 	ctx := serverStream.Context()
-	role, err := authorizeCaller(ctx)
+	tlsState := getTLSState(ctx)
+	role, err := authorizeCaller(tlsState)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +66,7 @@ func (s *Service) newRPC(serverStream grpc.ServerStream) (*rpc, error) {
 		pools = connection.shares
 	}
 	return &rpc{
-		caller:     caller{service: s, ctx: ctx, role: role, isBulk: isBulk, restoreID: restoreID, callPools: pools},
+		caller:     caller{service: s, ctx: ctx, role: role, counters: s.loads.GetCounters(tlsState), isBulk: isBulk, restoreID: restoreID, callPools: pools},
 		connection: connection, serverStream: serverStream, reader: reader,
 	}, nil
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	"github.com/forestamp/forestamp/internal/format/apicodec"
+	"github.com/forestamp/forestamp/internal/server/clientload"
 	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
@@ -53,6 +54,8 @@ type Service struct {
 	closeConnection  func(remote net.Addr)
 	replySenders     sync.Map // From each replySender to its ConnectionID.
 	observeLatency   func(latency time.Duration, isReadOnly bool)
+	loads            *clientload.Table
+	watch            WatchFunc
 	transferTimeout  time.Duration
 	startedAt        time.Time
 	ctx              context.Context // Ends in Close.
@@ -71,20 +74,25 @@ type Options struct {
 	// no way to close that.
 	CloseConnection func(remote net.Addr)
 	// CloseStalledConnections closes those of the connections in ids that have sent no data since cutoff, or
-	// that have no unsent or unacknowledged data. On the others, a reply may be waiting for the link and not for its client.
+	// whose peers have acknowledged all data of the stalled reply. On the others, a reply may be waiting for the link and not for its client.
 	CloseStalledConnections func(ids map[ConnectionID]bool, cutoff time.Time)
 	// ObserveLatency receives the latency of each request: as its client reports it, or else as the Service measures it.
 	ObserveLatency func(latency time.Duration, isReadOnly bool)
+	// Loads counts the calls of each client.
+	Loads *clientload.Table
+	// Watch runs the RPC of that name.
+	Watch WatchFunc
 }
 
 // NewService returns the Service of backend. The caller must Close it.
 func NewService(backend Backend, options Options) *Service {
+	baseBytes := options.MemoryBytes * 32 / TotalShareCount
 	s := &Service{
-		backend: backend, memory: newMemoryBudget(options.MemoryBytes), closeConnection: options.CloseConnection,
-		transferTimeout: baseTransferTimeout, startedAt: time.Now(), observeLatency: options.ObserveLatency,
+		backend: backend, memory: newMemoryBudget(baseBytes), closeConnection: options.CloseConnection,
+		transferTimeout: baseTransferTimeout, startedAt: time.Now(), observeLatency: options.ObserveLatency, loads: options.Loads, watch: options.Watch,
 	}
 	s.freeHandlerCount.Store(int64(options.MaxHandlerCount))
-	s.bulkMemory = s.memory.newBulkBudget(options.MemoryBytes)
+	s.bulkMemory = s.memory.newBulkBudget(baseBytes)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	go s.evictStalledReaders(options.CloseStalledConnections)
 	go s.closeStalledUploaders()
@@ -118,7 +126,7 @@ func (s *Service) Close() { s.cancel() }
 
 // GetNode implements the RPC.
 func (s *Service) GetNode(ctx context.Context, _ *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
-	if _, err := authorizeCaller(ctx); err != nil {
+	if _, err := authorizeCaller(getTLSState(ctx)); err != nil {
 		return nil, err
 	}
 	return s.describeNode(), nil
@@ -129,6 +137,7 @@ func (s *Service) describeNode() *pb.GetNodeResponse {
 	return &pb.GetNodeResponse{
 		Node: &pb.Node{
 			Name: identity.Name, StandbyName: identity.StandbyName, StandbyAddress: identity.StandbyAddress, Region: identity.Region, ClusterId: identity.ClusterID,
+			Group: uint32(identity.Group), ReplicaAddresses: identity.ReplicaAddresses, AddedAddresses: identity.AddedAddresses, RemovedAddresses: identity.RemovedAddresses,
 		},
 		ClusterTimeUs:   s.backend.GetClusterTime().Microseconds(),
 		RequestId:       s.newRequestID().String(),

@@ -21,6 +21,8 @@ const (
 	// A stream is not read while maxUnsentReplyCount replies wait for its client,
 	// so that one client that does not read takes little of the node's memory.
 	maxUnsentReplyCount = 1024
+	// For writePriorityTime after a write, a stream refuses the reads that lack memory. Their wait would hold back its next writes.
+	writePriorityTime = 5 * time.Second
 )
 
 // stream is the server end of a CommitStream. One goroutine receives and submits
@@ -30,13 +32,15 @@ type stream struct {
 	*rpc
 	senderSignal, receiverSignal chan struct{}
 	replyTimer                   *time.Timer
-	hasSentClusterID             bool // Only the sender uses it.
+	sentNode                     *apicodec.Node // Only the sender uses it, and nodeCheckedAt.
+	nodeCheckedAt                time.Duration
 
 	// The receiver's next batch.
-	source       message
-	encoded      []encodedCall
-	elementCount int
-	submitted    []txn.Call
+	source        message
+	writes, reads []encodedCall
+	elementCount  int
+	submitted     []txn.Call
+	lastWriteAt   time.Time
 
 	mutex   sync.Mutex
 	pending output
@@ -72,7 +76,7 @@ func (s *Service) CommitStream(serverStream pb.Forestamp_CommitStreamServer) err
 	}
 	rpc.stream = &stream{
 		rpc: rpc, senderSignal: make(chan struct{}, 1), receiverSignal: make(chan struct{}, 1), replyTimer: time.NewTimer(0),
-		hasSentClusterID: node.ClusterID != "",
+		sentNode: &node,
 	}
 	wakeSender := func() { sendSignal(rpc.stream.senderSignal) }
 	defer context.AfterFunc(rpc.ctx, wakeSender)()
@@ -124,16 +128,21 @@ func (s *stream) receiveCalls() (err error) {
 
 func (s *stream) addCall(call apicodec.Call) error {
 	encoded := newEncodedCall(call)
-	s.encoded = append(s.encoded, encoded)
-	if s.elementCount += encoded.conditionCount + encoded.operationCount; len(s.encoded) < maxBatchCallCount && s.elementCount < maxBatchElementCount {
+	if encoded.mayWrite {
+		s.writes = append(s.writes, encoded)
+	} else {
+		s.reads = append(s.reads, encoded)
+	}
+	if s.elementCount += encoded.conditionCount + encoded.operationCount; len(s.writes)+len(s.reads) < maxBatchCallCount && s.elementCount < maxBatchElementCount {
 		return nil
 	}
 	return s.startBatch()
 }
 
-// startBatch starts the calls in s.encoded once the client has read enough replies.
+// startBatch starts the calls in s.writes and s.reads once the client has read enough replies.
 func (s *stream) startBatch() error {
-	if len(s.encoded) == 0 {
+	callCount := len(s.writes) + len(s.reads)
+	if callCount == 0 {
 		return nil
 	}
 	startedAt := time.Now()
@@ -143,20 +152,33 @@ func (s *stream) startBatch() error {
 		<-s.receiverSignal
 		s.mutex.Lock()
 	}
-	s.callCount += len(s.encoded)
+	s.callCount += callCount
 	hasSenderReturned := s.hasSenderReturned
 	s.mutex.Unlock()
 	if hasSenderReturned {
 		return context.Canceled
 	}
-	if cap(s.submitted) < len(s.encoded) {
-		s.submitted = make([]txn.Call, 0, cap(s.encoded))
+	if cap(s.submitted) < callCount {
+		s.submitted = make([]txn.Call, 0, cap(s.writes)+cap(s.reads))
 	}
 	source := s.source
-	source.waitTime += time.Since(startedAt)
-	s.startCalls(source, s.encoded, s.submitted)
+	if len(s.writes) > 0 {
+		s.lastWriteAt = startedAt
+	}
+	// A batch keeps its memory until its last call ends, so writes and reads have their own. The writes start first.
+	for _, encoded := range [...][]encodedCall{s.writes, s.reads} {
+		if len(encoded) > 0 {
+			source.waitTime = s.source.waitTime + time.Since(startedAt)
+			s.startCalls(source, encoded, s.submitted)
+			clear(encoded)
+		}
+	}
 	s.source.waitTime += time.Since(startedAt) // The later batches of the message have waited too.
-	clear(s.encoded)
-	s.encoded, s.elementCount = s.encoded[:0], 0
+	s.writes, s.reads, s.elementCount = s.writes[:0], s.reads[:0], 0
 	return nil
+}
+
+// hasRecentWrite reports whether s, which may be nil, is likely to carry further writes.
+func (s *stream) hasRecentWrite() bool {
+	return s != nil && time.Since(s.lastWriteAt) < writePriorityTime
 }

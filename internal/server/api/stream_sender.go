@@ -3,6 +3,7 @@ package api
 import (
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 	"time"
 
@@ -119,6 +120,7 @@ func (s *stream) runSender() error {
 		if err := s.sendOutput(&taken); err != nil {
 			return err
 		}
+		isClosed := s.service.ctx.Err() != nil // Read first, so that isIdle counts every call that started before Close.
 		s.mutex.Lock()
 		isIdle, receiveErr := s.callCount == 0, s.receiveErr
 		s.mutex.Unlock()
@@ -130,7 +132,7 @@ func (s *stream) runSender() error {
 			return nil
 		case receiveErr != nil:
 			return receiveErr
-		case s.service.ctx.Err() != nil:
+		case isClosed:
 			return status.Error(codes.Unavailable, errClosed.Message)
 		}
 	}
@@ -165,7 +167,7 @@ func (s *stream) sendOutput(taken *output) (err error) {
 	replies, acknowledgements, pong := taken.replies, taken.acknowledgements, taken.isPongDue
 	for isDue := pong || taken.isKeepaliveDue; err == nil && (len(replies) > 0 || len(acknowledgements) > 0 || isDue); isDue, pong = false, false {
 		count := min(len(acknowledgements), maxAcknowledgementCount)
-		message := s.service.newStreamMessage(apicodec.Header{Pong: pong, Node: s.takeNodeUpdate(), Acknowledgements: acknowledgements[:count]})
+		message := s.service.newStreamMessage(apicodec.Header{Pong: pong, Node: s.takeNodeUpdate(elapsed), Acknowledgements: acknowledgements[:count]})
 		acknowledgements = acknowledgements[count:]
 		replyCount := 0
 		for ; replyCount < len(replies) && len(acknowledgements) == 0; replyCount++ {
@@ -186,16 +188,18 @@ func (s *stream) sendOutput(taken *output) (err error) {
 	return err
 }
 
-// takeNodeUpdate returns the Node once if it has joined a cluster since the first message, and otherwise nil.
-func (s *stream) takeNodeUpdate() *apicodec.Node {
-	if s.hasSentClusterID {
+// takeNodeUpdate returns the Node if it has changed since it was last sent, and otherwise nil.
+func (s *stream) takeNodeUpdate(elapsed time.Duration) *apicodec.Node {
+	const checkInterval = time.Second
+	if s.sentNode.ClusterID != "" && elapsed-s.nodeCheckedAt < checkInterval {
 		return nil
 	}
-	identity := s.service.backend.GetIdentity()
-	if s.hasSentClusterID = identity.ClusterID != ""; !s.hasSentClusterID {
+	node := new(apicodec.Node(s.service.backend.GetIdentity()))
+	if s.nodeCheckedAt = elapsed; reflect.DeepEqual(node, s.sentNode) {
 		return nil
 	}
-	return new(apicodec.Node(identity))
+	s.sentNode = node
+	return node
 }
 
 // prefetchReplies prefetches what encoding reads. The keys are in requests that arrived a round trip ago.

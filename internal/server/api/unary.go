@@ -24,6 +24,9 @@ var statusCodes = map[pb.Error_Code]codes.Code{
 	pb.Error_NO_RESULT:         codes.DeadlineExceeded,
 	pb.Error_EXPIRED:           codes.FailedPrecondition,
 	pb.Error_PERMISSION_DENIED: codes.PermissionDenied,
+	pb.Error_FROZEN:            codes.FailedPrecondition,
+	pb.Error_TOO_STALE:         codes.FailedPrecondition,
+	pb.Error_TOKEN_EXPIRED:     codes.OutOfRange,
 }
 
 // getServiceDescription returns the generated description with a handler of

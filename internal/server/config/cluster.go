@@ -5,6 +5,7 @@ package config
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -25,9 +26,14 @@ type Cluster struct {
 	// Regions lists the region names in index order. Fixed at init.
 	Regions []string `toml:"regions"`
 	Settings
-	// Nodes is indexed by topology.NodeID after Load or Parse.
+	// Nodes is indexed by topology.NodeID after Load or Parse. The nodes of a group that the file omits have no name.
 	Nodes []Node `toml:"node"`
+	// HasDefaultMemoryBudget states that the parsed file has no memory_budget_mib.
+	HasDefaultMemoryBudget bool `toml:"-"`
 }
+
+// DefaultMemoryBudgetMiB applies unless the server has a container of its own.
+const DefaultMemoryBudgetMiB = 1024
 
 // Settings holds the optional fields of a cluster file.
 type Settings struct {
@@ -36,7 +42,7 @@ type Settings struct {
 	// RequestWindowSeconds is node.Config.RequestWindow. Fixed at init.
 	RequestWindowSeconds int `toml:"request_window_s"`
 	// MemoryBudgetMiB is the resident memory that each server process stays within.
-	MemoryBudgetMiB int `toml:"memory_budget_mib"`
+	MemoryBudgetMiB int `toml:"memory_budget_mib,omitempty"`
 	// RecordRetentionMiB is the disk space for slot records, from which a replica
 	// catches up without a snapshot. 0 selects RecordRetentionPercent of the disk.
 	RecordRetentionMiB     int `toml:"record_retention_mib"`
@@ -74,6 +80,7 @@ type Node struct {
 	PeerAddress   string `toml:"peer_address"`   // Frames and snapshots from other nodes.
 	ClientAddress string `toml:"client_address"` // Public and admin gRPC services.
 	HTTPAddress   string `toml:"http_address"`   // Metrics, health checks and the status page.
+	IsRemoved     bool   `toml:"-"`              // See MergeState.
 }
 
 // NewCluster returns a Cluster with the default settings and no regions or nodes.
@@ -81,7 +88,7 @@ func NewCluster() *Cluster {
 	return &Cluster{Settings: Settings{
 		ShardCount:             topology.DefaultShardCount,
 		RequestWindowSeconds:   int(node.DefaultRequestWindow.Seconds()),
-		MemoryBudgetMiB:        1024,
+		MemoryBudgetMiB:        DefaultMemoryBudgetMiB,
 		RecordRetentionPercent: storage.DefaultRecordDiskPercent,
 		RecordRetentionSeconds: int(storage.DefaultRecordAge.Seconds()),
 		ErasureBoundSeconds:    int(storage.DefaultErasureBound.Seconds()),
@@ -109,27 +116,40 @@ func Load(path string) (*Cluster, error) {
 // Parse decodes and validates a cluster file. An error names the line and field.
 func Parse(document []byte) (*Cluster, error) {
 	cluster := NewCluster()
+	cluster.MemoryBudgetMiB = math.MinInt
 	err := toml.NewDecoder(bytes.NewReader(document)).DisallowUnknownFields().Decode(cluster)
 	if err != nil {
 		return nil, describeDecodeError(document, err)
 	}
+	if cluster.MemoryBudgetMiB == math.MinInt {
+		cluster.MemoryBudgetMiB, cluster.HasDefaultMemoryBudget = DefaultMemoryBudgetMiB, true
+	}
 	if invalid := cluster.validateFields(); invalid != nil {
 		return nil, invalid.addPosition(document)
 	}
-	slices.SortFunc(cluster.Nodes, func(a, b Node) int { return int(cluster.getID(a) - cluster.getID(b)) })
+	listed := cluster.Nodes
+	cluster.Nodes = cluster.newAbsentNodes(slices.MaxFunc(listed, func(a, b Node) int { return a.Group - b.Group }).Group + 1)
+	for _, n := range listed {
+		cluster.Nodes[cluster.getID(n)] = n
+	}
 	return cluster, nil
 }
 
 // Save writes the cluster file to path.
 func (c *Cluster) Save(path string) error {
-	document, err := toml.Marshal(c)
+	saved := *c
+	saved.Nodes = c.ListNodes()
+	if c.HasDefaultMemoryBudget && c.MemoryBudgetMiB == DefaultMemoryBudgetMiB {
+		saved.MemoryBudgetMiB = 0
+	}
+	document, err := toml.Marshal(&saved)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(path, document, 0o644)
 }
 
-// GetLayout returns the shape of the cluster.
+// GetLayout returns the layout that init gives the cluster.
 func (c *Cluster) GetLayout() topology.Layout {
 	return topology.Layout{RegionCount: len(c.Regions), GroupCount: len(c.Nodes) / len(c.Regions), ShardCount: c.ShardCount}
 }
@@ -137,8 +157,8 @@ func (c *Cluster) GetLayout() topology.Layout {
 // FindNode returns the ID of the node called name.
 func (c *Cluster) FindNode(name string) (topology.NodeID, error) {
 	index := slices.IndexFunc(c.Nodes, func(n Node) bool { return n.Name == name })
-	if index < 0 {
-		return 0, fmt.Errorf("the cluster file has no node with name %q, expected one of %q", name, c.ListNodeNames())
+	if index < 0 || name == "" {
+		return 0, fmt.Errorf("the cluster file has no node with name %q, expected one of %q", name, slices.DeleteFunc(c.ListNodeNames(), func(name string) bool { return name == "" }))
 	}
 	return topology.NodeID(index), nil
 }
@@ -152,12 +172,10 @@ func (c *Cluster) ListNodeNames() []string {
 	return names
 }
 
-// ListEndpoints returns the client addresses of region, indexed by group.
-func (c *Cluster) ListEndpoints(region int) []string {
-	layout := c.GetLayout()
-	endpoints := make([]string, layout.GroupCount)
-	for group := range endpoints {
-		endpoints[group] = c.Nodes[layout.GetNode(region, group)].ClientAddress
+// ListEndpoints returns the client addresses of region, by ascending group.
+func (c *Cluster) ListEndpoints(region int) (endpoints []string) {
+	for _, group := range c.ListGroups() {
+		endpoints = append(endpoints, c.Nodes[c.GetLayout().GetNode(region, group)].ClientAddress)
 	}
 	return endpoints
 }
@@ -165,7 +183,7 @@ func (c *Cluster) ListEndpoints(region int) []string {
 // RequireLoopback returns an error that names the first address of the cluster
 // that is not a loopback address.
 func (c *Cluster) RequireLoopback() error {
-	for _, n := range c.Nodes {
+	for _, n := range c.ListNodes() {
 		for _, address := range n.listAddresses() {
 			if !isLoopbackAddress(address.value) {
 				return fmt.Errorf("%s %s of node %s is not a loopback address", address.field, address.value, n.Name)

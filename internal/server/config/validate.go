@@ -62,7 +62,7 @@ func (c *Cluster) validateNodes() *fieldError {
 	names := map[string]bool{}
 	addressOwners := map[string]string{}
 	replicaOwners := map[topology.NodeID]string{}
-	maxGroup, highestGroup := topology.MaxNodeCount/len(c.Regions)-1, 0
+	maxGroup, groups := topology.MaxNodeCount/len(c.Regions)-1, []int{0}
 	for index, n := range c.Nodes {
 		switch {
 		case !namePattern.MatchString(n.Name):
@@ -77,7 +77,7 @@ func (c *Cluster) validateNodes() *fieldError {
 			return newFieldError(index, "group", "%d already has node %s in region %s", n.Group, replicaOwners[c.getID(n)], n.Region)
 		}
 		names[n.Name], replicaOwners[c.getID(n)] = true, n.Name
-		highestGroup = max(highestGroup, n.Group)
+		groups = append(groups, n.Group)
 		for _, address := range n.listAddresses() {
 			if !isReachableAddress(address.value) {
 				return newFieldError(index, address.field, "is %q, expected the host:port at which others reach this node", address.value)
@@ -88,7 +88,8 @@ func (c *Cluster) validateNodes() *fieldError {
 			addressOwners[address.value] = address.field + " of node " + n.Name
 		}
 	}
-	for group := range highestGroup + 1 {
+	slices.Sort(groups)
+	for _, group := range slices.Compact(groups) { // One that was removed may be absent.
 		for _, region := range c.Regions {
 			if replicaOwners[c.getID(Node{Region: region, Group: group})] == "" {
 				return newFieldError(topLevel, "regions", "contains %q, but no [[node]] has that region and group = %d; "+

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/topology"
@@ -14,7 +15,7 @@ import (
 // replaced files within a second. It implements transport.Credentials and is
 // safe for concurrent use.
 type NodeCredentials struct {
-	nodeNames []string
+	nodeNames atomic.Pointer[[]string]
 	reloader  *reloader
 }
 
@@ -44,8 +45,13 @@ func LoadNode(directory string, nodeNames []string, self topology.NodeID) (*Node
 	if err != nil {
 		return nil, err
 	}
-	return &NodeCredentials{nodeNames, reloader}, nil
+	credentials := &NodeCredentials{reloader: reloader}
+	credentials.SetNodeNames(nodeNames)
+	return credentials, nil
 }
+
+// SetNodeNames replaces the nodeNames of LoadNode.
+func (c *NodeCredentials) SetNodeNames(nodeNames []string) { c.nodeNames.Store(&nodeNames) }
 
 // GetServerConfig returns the configuration of a client-facing listener. It
 // requires a client certificate; GetRole tells what the client may do.
@@ -105,10 +111,11 @@ func (c *NodeCredentials) VerifyPeer(state tls.ConnectionState, node topology.No
 	if err != nil {
 		return err
 	}
-	if node < 0 || int(node) >= len(c.nodeNames) {
-		return fmt.Errorf("node is %d, expected 0 to %d", node, len(c.nodeNames)-1)
+	names := *c.nodeNames.Load()
+	if node < 0 || int(node) >= len(names) {
+		return fmt.Errorf("node is %d, expected 0 to %d", node, len(names)-1)
 	}
-	return verifyNodeName(certificate, c.nodeNames[node])
+	return verifyNodeName(certificate, names[node])
 }
 
 // GetExpiry returns the time at which the node's current certificate or its issuer expires, whichever is earlier.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -19,7 +20,7 @@ func BenchmarkLogAppend(b *testing.B) {
 			storage, err := Open(b.TempDir(), Options{})
 			require.NoError(b, err)
 			defer func() { require.NoError(b, storage.Close()) }()
-			write := state.LogWrite{Data: generateBytes(newRandom(1), chunkBytes), MaxSlot: state.Slot(slotsPerFlush)}
+			write := state.LogWrite{Data: storagetest.GenerateBytes(storagetest.NewRandom(1), chunkBytes), MaxSlot: state.Slot(slotsPerFlush)}
 			var durations []time.Duration
 			for b.Loop() {
 				write.MaxSlot++
@@ -38,7 +39,7 @@ func BenchmarkLogAppend(b *testing.B) {
 // BenchmarkOpen reports the time from Open to the first answered read, by data size.
 func BenchmarkOpen(b *testing.B) {
 	const rowBytes, batchRowCount = 1 << 10, 4 << 10
-	directory, noise, rowCount := b.TempDir(), generateBytes(newRandom(1), batchRowCount*rowBytes), 0
+	directory, noise, rowCount := b.TempDir(), storagetest.GenerateBytes(storagetest.NewRandom(1), batchRowCount*rowBytes), 0
 	getKey := func(index int) string { return fmt.Sprintf("{a%d}/b", index) }
 	for _, sizeMiB := range []int{64, 512, 4096} {
 		storage, err := Open(directory, Options{})

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -255,8 +256,8 @@ func BenchmarkTrades(b *testing.B) {
 	storage, err := Open(b.TempDir(), Options{MemoryBytes: *benchmarkMemoryMiB << 20})
 	require.NoError(b, err)
 	defer func() { require.NoError(b, storage.Close()) }()
-	random, firstSlot := newRandom(1), state.GetEndedSlot(time.Duration(time.Now().UnixNano()))
-	workload := tradeWorkload{random: random, noise: generateBytes(random, 16<<20), itemOwners: make([]int32, itemsPerAccount**benchmarkAccountCount)}
+	random, firstSlot := storagetest.NewRandom(1), state.GetEndedSlot(time.Duration(time.Now().UnixNano()))
+	workload := tradeWorkload{random: random, noise: storagetest.GenerateBytes(random, 16<<20), itemOwners: make([]int32, itemsPerAccount**benchmarkAccountCount)}
 	workload.loadStore(b, storage.Store, firstSlot)
 	waitForFilters(b, storage.Store)
 

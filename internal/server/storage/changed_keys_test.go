@@ -7,6 +7,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/index"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -19,14 +24,14 @@ func TestFirstCommitOfACollectionLooksUpOnlyTheKeysChangedDuringIt(t *testing.T)
 	applyBatch(t, store, earlier)
 	require.NoError(t, store.Flush())
 	e := store.engine.Load()
-	<-e.memory.index.built
+	<-e.index.Built()
 	e.collectionMutex.Lock()
 	defer e.collectionMutex.Unlock()
-	c := &collection{engine: e, usages: map[uint64]*fileUsage{}}
-	for _, usage := range e.rows.listUsage() {
-		c.usages[usage.file.number], usage.isVictim = usage, true
+	c := &collection{engine: e, usages: map[uint64]*rows.Usage{}}
+	for _, usage := range e.rows.ListUsage() {
+		c.usages[usage.File.Number], usage.IsVictim = usage, true
 	}
-	_, _, err := c.scanKeys(dataKeys.Start, false)
+	_, _, err := c.scanKeys(schema.DataKeys.Start, false)
 	require.NoError(t, err)
 	_, err = e.relocator.copyRows()
 	require.NoError(t, err)
@@ -35,12 +40,12 @@ func TestFirstCommitOfACollectionLooksUpOnlyTheKeysChangedDuringIt(t *testing.T)
 	later := &state.WriteBatch{AppliedSlot: 2, Entries: []state.Entry{{Key: "key7", Value: []byte("new"), Version: 2}}}
 	applyBatch(t, store, later)
 	require.NoError(t, store.Flush())
-	_, _, err = c.scanKeys([]byte{dataPrefix, 0xff}, false) // A further step must keep the filter.
+	_, _, err = c.scanKeys([]byte{schema.DataPrefix, 0xff}, false) // A further step must keep the filter.
 	require.NoError(t, err)
 	var changedKeys []string
-	require.NoError(t, visitChunkRows(e.relocator.rows, func(key, _ []byte) error {
-		if e.changedKeys.mayContain(key) {
-			changedKeys = append(changedKeys, string(getEntryKey(key)))
+	require.NoError(t, snapshot.VisitChunkRows(e.relocator.rows, func(key, _ []byte) error {
+		if e.changedKeys.MayContain(key) {
+			changedKeys = append(changedKeys, string(schema.GetEntryKey(key)))
 		}
 		return nil
 	}))
@@ -51,19 +56,19 @@ func TestFirstCommitOfACollectionLooksUpOnlyTheKeysChangedDuringIt(t *testing.T)
 
 func TestCollectionCommitsEarlyOnlyIfTheFilterIsFull(t *testing.T) {
 	// Only a step that follows a commit clears the filter. The rows take three steps, and reach no other bound of a commit.
-	for changedCount, expectedCount := range map[int64]int64{maxChangedKeyCount - 1: maxChangedKeyCount - 1, maxChangedKeyCount: 0} {
+	for changedCount, expectedCount := range map[int64]int64{index.MaxChangedKeyCount - 1: index.MaxChangedKeyCount - 1, index.MaxChangedKeyCount: 0} {
 		fileSystem, signals := newPausingFS(vfs.NewMem(), "copyRows")
 		store := openTestStorage(t, newTestOptions(fileSystem)).Store
 		e := store.engine.Load()
 		waitUntil(e.hasCountedGarbage.Load) // The first collection would clear the filter too.
-		overwriteRows(t, store, newRandom(1).Perm(5000))
+		overwriteRows(t, store, storagetest.NewRandom(1).Perm(5000))
 		go func() {
 			<-signals
-			e.changedKeys.keyCount.Store(changedCount)
+			e.changedKeys.KeyCount.Store(changedCount)
 			signals <- struct{}{}
 		}()
 		collectAllFiles(t, store)
-		require.Equal(t, expectedCount, e.changedKeys.keyCount.Load())
+		require.Equal(t, expectedCount, e.changedKeys.KeyCount.Load())
 		require.Len(t, readQueueKeys(t, store, 6000), 5000)
 	}
 }

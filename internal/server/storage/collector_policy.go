@@ -5,6 +5,10 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
 )
 
 const (
@@ -12,12 +16,13 @@ const (
 	// of them. It copies about as much, so the files peak at about 1.5 times the live rows.
 	maxGarbagePercent = 28
 	collectedPercent  = 6
+	// It also takes every file with at most 1/nearlyEmptyDivisor of live rows, whose copies cost less than an earlier next pass.
+	nearlyEmptyDivisor = 8
 	// Each collection passes all keys, so a small store keeps defaultMinGarbageBytes, or minGarbageDiskPercent of the disk if that is less.
 	defaultMinGarbageBytes = 1 << 30
 	minGarbageDiskPercent  = 2
-	// That allowance is at most smallStoreGarbageFactor times the live rows, or smallStoreGarbageBytes if that is more.
+	// That allowance is at most smallStoreGarbageFactor times the live rows, or rows.SmallStoreGarbageBytes if that is more.
 	smallStoreGarbageFactor = 4
-	smallStoreGarbageBytes  = 8 << 20
 
 	// A view that is older than longViewAge belongs to a snapshot or a backup, and may stay for hours.
 	longViewAge = 20 * time.Second
@@ -30,24 +35,17 @@ const (
 	startupBytesPerSecond = 96 << 20
 )
 
-func (o *Options) getMinGarbageBytes(space diskSpace) int64 {
-	return cmp.Or(o.minGarbageBytes, min(space.totalBytes/100*minGarbageDiskPercent, defaultMinGarbageBytes), defaultMinGarbageBytes)
-}
-
-func sumUsage(usages []*fileUsage) (liveBytes, garbageBytes int64) {
-	for _, usage := range usages {
-		liveBytes, garbageBytes = liveBytes+usage.totalBytes-usage.garbageBytes, garbageBytes+usage.garbageBytes
-	}
-	return liveBytes, garbageBytes
+func (o *Options) getMinGarbageBytes(space space.Sample) int64 {
+	return cmp.Or(o.minGarbageBytes, min(space.TotalBytes/100*minGarbageDiskPercent, defaultMinGarbageBytes), defaultMinGarbageBytes)
 }
 
 // getGarbageLimits returns the size of the garbage at which a collection is due, and what one frees.
-func (e *engine) getGarbageLimits(liveBytes int64, space diskSpace) (maxBytes, collectedBytes int64) {
-	allowedBytes := min(e.options.getMinGarbageBytes(space), max(smallStoreGarbageFactor*liveBytes, smallStoreGarbageBytes))
+func (e *engine) getGarbageLimits(liveBytes int64, space space.Sample) (maxBytes, collectedBytes int64) {
+	allowedBytes := min(e.options.getMinGarbageBytes(space), max(smallStoreGarbageFactor*liveBytes, rows.SmallStoreGarbageBytes))
 	maxBytes = max(liveBytes/100*maxGarbagePercent, allowedBytes)
 	collectedBytes = min(maxBytes-liveBytes/100*(maxGarbagePercent-collectedPercent), maxBytes/2)
-	if space.totalBytes > 0 { // On a disk that is nearly full, more copying is the lesser cost.
-		maxBytes = min(maxBytes, max(2*(space.availableBytes-space.getLowSpaceBytes()), maxBytes/8))
+	if space.TotalBytes > 0 { // On a disk that is nearly full, more copying is the lesser cost.
+		maxBytes = min(maxBytes, max(2*(space.AvailableBytes-space.GetLowSpaceBytes()), maxBytes/8))
 	}
 	return maxBytes, collectedBytes
 }
@@ -58,28 +56,46 @@ func (e *engine) getLongPinLimit() (numberLimit uint64) {
 	defer e.viewMutex.Unlock()
 	for view := range e.views {
 		if time.Since(view.pinnedAt) >= longViewAge {
-			numberLimit = max(numberLimit, view.pin.numberLimit)
+			numberLimit = max(numberLimit, view.pin.NumberLimit)
 		}
 	}
 	return numberLimit
 }
 
+// pinnedGarbage is a lower bound of the garbage in the finished files below numberLimit, until the next collection.
+type pinnedGarbage struct {
+	numberLimit uint64
+	byteCount   int64
+}
+
 // chooseVictims returns the files with the highest share of garbage, in that order, if a collection is due.
-func (e *engine) chooseVictims() (victims []*rowFile) {
-	usages := e.rows.listUsage()
-	liveBytes, _ := sumUsage(usages)
-	numberLimit := e.getLongPinLimit() // Collecting those files would only add their copies.
-	usages = slices.DeleteFunc(usages, func(usage *fileUsage) bool { return !usage.isFinished || usage.file.number < numberLimit })
-	_, garbageBytes := sumUsage(usages)
-	maxBytes, remainingBytes := e.getGarbageLimits(liveBytes, e.disk.measureSpace(e.directory))
+// It lists the files only if the totals permit that, less the garbage that the last listing has found pinned.
+func (e *engine) chooseVictims() (victims []*rows.File) {
+	totals, numberLimit := e.rows.GetTotals(), e.getLongPinLimit() // Collecting those files would only add their copies.
+	maxBytes, remainingBytes := e.getGarbageLimits(totals.LiveBytes, e.disk.MeasureSpace(e.directory))
+	garbageBytes := totals.FinishedGarbageBytes
+	if pinned := e.pinnedGarbage.Load(); pinned != nil && pinned.numberLimit <= numberLimit {
+		garbageBytes -= pinned.byteCount
+	}
 	if garbageBytes <= maxBytes {
 		return nil
 	}
-	slices.SortFunc(usages, func(a, b *fileUsage) int {
-		return cmp.Compare(float64(b.garbageBytes+1)/float64(b.totalBytes+1), float64(a.garbageBytes+1)/float64(a.totalBytes+1))
+	usages := slices.DeleteFunc(e.rows.ListUsage(), func(usage *rows.Usage) bool { return !usage.IsFinished || usage.File.Number < numberLimit })
+	if _, garbageBytes = rows.SumUsage(usages); garbageBytes <= maxBytes {
+		if numberLimit > 0 {
+			e.pinnedGarbage.Store(&pinnedGarbage{numberLimit, totals.FinishedGarbageBytes - garbageBytes})
+		}
+		return nil
+	}
+	slices.SortFunc(usages, func(a, b *rows.Usage) int {
+		return cmp.Compare(float64(b.GarbageBytes+1)/float64(b.TotalBytes+1), float64(a.GarbageBytes+1)/float64(a.TotalBytes+1))
 	})
-	for remainingBytes = min(max(remainingBytes, (garbageBytes-maxBytes)/2), garbageBytes/2); remainingBytes > 0; usages = usages[1:] {
-		victims, remainingBytes = append(victims, usages[0].file), remainingBytes-usages[0].garbageBytes
+	remainingBytes = min(max(remainingBytes, (garbageBytes-maxBytes)/2), garbageBytes/2)
+	for _, usage := range usages {
+		if remainingBytes <= 0 && usage.TotalBytes-usage.GarbageBytes > usage.TotalBytes/nearlyEmptyDivisor {
+			break
+		}
+		victims, remainingBytes = append(victims, usage.File), remainingBytes-usage.GarbageBytes
 	}
 	return victims
 }
@@ -87,16 +103,9 @@ func (e *engine) chooseVictims() (victims []*rowFile) {
 // isRecountDue reports whether the number of replaced rows suggests garbage beyond the limit that the estimates
 // have missed. They miss rows that rarely cross a page boundary, as if their length divides the page's payload.
 func (e *engine) isRecountDue() bool {
-	usages := e.rows.listUsage()
-	var liveBytes, garbageBytes, missedBytes int64
-	for _, usage := range usages {
-		fileGarbageBytes := max(usage.totalBytes-usage.tally.estimateLiveBytes(), usage.garbageBytes)
-		if liveBytes += usage.totalBytes - fileGarbageBytes; usage.isFinished {
-			garbageBytes, missedBytes = garbageBytes+fileGarbageBytes, missedBytes+fileGarbageBytes-usage.garbageBytes
-		}
-	}
-	maxBytes, _ := e.getGarbageLimits(liveBytes, e.disk.measureSpace(e.directory))
-	return garbageBytes > maxBytes && missedBytes > maxBytes/4
+	totals := e.rows.GetTotals()
+	maxBytes, _ := e.getGarbageLimits(totals.TalliedLiveBytes, e.disk.MeasureSpace(e.directory))
+	return totals.TalliedFinishedGarbageBytes > maxBytes && totals.TalliedFinishedGarbageBytes-totals.FinishedGarbageBytes > maxBytes/4
 }
 
 // recountPauseFactor is the pause before a lowSpaceRecount, relative to the duration of the last collection.
@@ -109,26 +118,25 @@ type lowSpaceRecount struct {
 }
 
 func (r *lowSpaceRecount) isDue(e *engine) bool {
-	return e.memory.index.staleCount.Load() != r.staleCount && time.Now().After(r.earliestAt) && e.disk.measureSpace(e.directory).getShortage() > 0
+	return e.index.StaleCount.Load() != r.staleCount && time.Now().After(r.earliestAt) && e.disk.MeasureSpace(e.directory).GetShortage() > 0
 }
 
 // isRefreshDue reports whether the point index has too many slots of deleted keys, or the estimates of garbage too many
-// gaps, by factor. A refresh costs less as part of a collection that is due anyway.
+// gaps, by factor. A refresh costs less as part of a collection that is due anyway, and can wait longer for one in an index with free capacity.
 func (e *engine) isRefreshDue(factor int64) bool {
-	index := e.memory.index
-	return index.staleCount.Load() > factor*max(e.keyCount.Load()/10, int64(len(index.tables))*pointTableSlotCount/24)
+	return e.index.StaleCount.Load() > factor*max(e.keyCount.Load()/10, factor*e.index.GetSlotCount()/24)
 }
 
 // limitVictims drops victims until the rest of their copies fit the disk, and returns the size of that rest.
-func (c *collection) limitVictims(space diskSpace) (remainingBytes int64) {
+func (c *collection) limitVictims(sample space.Sample) (remainingBytes int64) {
 	var indexBytes int64
 	for index, usage := range c.victims {
-		addedBytes := max(usage.totalBytes-usage.garbageBytes-usage.getLiveBytes(), 0)
+		addedBytes := max(usage.TotalBytes-usage.GarbageBytes-usage.GetLiveBytes(), 0)
 		// Each copy adds an entry with its key to the ordered index, which is as large as a small row.
-		indexBytes += int64(float64(addedBytes) * min(minLargeRowBytes*float64(usage.tally.rowCount)/float64(usage.tally.rowBytes+1), 1))
-		if space.totalBytes > 0 && remainingBytes+addedBytes+indexBytes >= space.availableBytes/2 {
+		indexBytes += int64(float64(addedBytes) * min(rows.MinLargeRowBytes*float64(usage.Tally.RowCount)/float64(usage.Tally.RowBytes+1), 1))
+		if remainingBytes+addedBytes+indexBytes >= sample.GetRoom(space.Collection) {
 			for _, dropped := range c.victims[index:] {
-				dropped.isVictim = false
+				dropped.IsVictim = false
 			}
 			c.victims = c.victims[:index]
 			break
@@ -138,24 +146,26 @@ func (c *collection) limitVictims(space diskSpace) (remainingBytes int64) {
 	return remainingBytes
 }
 
-// getBytesPerSecond returns the bytes per second at which the collection keeps up with new garbage. At full speed
-// it would delay the vote log's syncs and uncached reads.
-func (c *collection) getBytesPerSecond(space diskSpace, remainingBytes int64) float64 {
+// getRateBounds returns the rates at which the collection keeps up with new garbage. On a
+// congested disk, more garbage makes up for the lower one. Erasure and a lack of space do not yield.
+func (c *collection) getRateBounds(space space.Sample, remainingBytes int64) pacing.Bounds {
 	e := c.engine
-	if space.totalBytes > 0 && remainingBytes > 0 && (remainingBytes > space.availableBytes/4 || e.disk.isLowOnSpace()) {
-		return maxCollectionBytesPerSecond
+	if space.TotalBytes > 0 && remainingBytes > 0 && (remainingBytes > space.AvailableBytes/4 || e.disk.IsLowOnSpace()) {
+		return pacing.Bounds{Min: maxCollectionBytesPerSecond, Max: maxCollectionBytesPerSecond}
 	}
-	usages := e.rows.listUsage()
-	liveBytes, _ := sumUsage(usages)
-	_, otherGarbageBytes := sumUsage(slices.DeleteFunc(usages, func(usage *fileUsage) bool {
-		return c.usages[usage.file.number] != nil && c.usages[usage.file.number].isVictim
-	}))
-	victimLiveBytes, victimGarbageBytes := sumUsage(c.victims)
-	maxBytes, collectedBytes := e.getGarbageLimits(liveBytes, space)
+	totals := e.rows.GetTotals()
+	otherGarbageBytes := totals.GarbageBytes - e.rows.MeasureGarbage(c.victims)
+	victimLiveBytes, victimGarbageBytes := rows.SumUsage(c.victims)
+	maxBytes, collectedBytes := e.getGarbageLimits(totals.LiveBytes, space)
 	excessBytes := float64(otherGarbageBytes-maxBytes) + float64(victimGarbageBytes)*float64(remainingBytes)/float64(victimLiveBytes+1)
 	bytesPerSecond := minCollectionBytesPerSecond * math.Exp2(max(excessBytes, 0)/float64(collectedBytes)*doublingsPerCollection)
-	if !e.hasCountedGarbage.Load() || c.conversion.start != nil {
+	if !e.hasCountedGarbage.Load() || e.converter.IsConverting() {
 		bytesPerSecond = max(bytesPerSecond, startupBytesPerSecond)
 	}
-	return max(min(bytesPerSecond, maxCollectionBytesPerSecond), e.options.getErasureRate(e.rows.totalBytes.Load()))
+	erasureRate := e.options.getErasureRate(e.rows.GetTotalBytes())
+	if c.isRefreshRequired { // Together they take as long as one pass.
+		erasureRate *= float64(e.index.GetErasureRefreshCount())
+	}
+	bounds := pacing.GetBounds(bytesPerSecond)
+	return pacing.Bounds{Min: max(min(bounds.Min, maxCollectionBytesPerSecond), erasureRate), Max: min(bounds.Max, maxCollectionBytesPerSecond)}
 }

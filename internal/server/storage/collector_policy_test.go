@@ -3,27 +3,33 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 func waitForRowBytesBelow(t *testing.T, store *Store, maxBytes int) {
 	t.Helper()
-	require.Eventually(t, func() bool { return store.engine.Load().rows.totalBytes.Load() < int64(maxBytes) }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return store.engine.Load().rows.GetTotalBytes() < int64(maxBytes) }, time.Minute, time.Millisecond)
 }
 
 func TestRowsThatCrossNoPageBoundaryAreCollected(t *testing.T) {
 	const liveBytes = 2 << 20
-	for _, rowBytes := range []int{rowPayloadBytes / 18, rowPayloadBytes / 3, rowPayloadBytes} {
+	for _, rowBytes := range []int{rows.PayloadBytes / 18, rows.PayloadBytes / 3, rows.PayloadBytes} {
 		t.Run(fmt.Sprint(rowBytes), func(t *testing.T) {
 			t.Parallel()
-			options, random := newCollectingOptions(vfs.NewMem()), newRandom(1)
+			options, random := newCollectingOptions(vfs.NewMem()), storagetest.NewRandom(1)
 			options.FlushInterval = time.Millisecond
 			store, keyCount := openTestStorage(t, options).Store, liveBytes/rowBytes
 			waitForFilters(t, store)
@@ -33,7 +39,7 @@ func TestRowsThatCrossNoPageBoundaryAreCollected(t *testing.T) {
 				for _, index := range random.Perm(keyCount)[:rowCount] {
 					entry := state.Entry{Key: getQueueKey(index), Version: version}
 					if version > 0 {
-						entry.Value = generateBytes(random, rowBytes-headerBytes-versionBytes-len(entry.Key))
+						entry.Value = storagetest.GenerateBytes(random, rowBytes-headerBytes-versionBytes-len(entry.Key))
 					}
 					batch.Entries = append(batch.Entries, entry)
 				}
@@ -57,16 +63,16 @@ func TestSmallStoreKeepsLittleGarbage(t *testing.T) {
 	options.FlushInterval = time.Millisecond
 	store := openTestStorage(t, options).Store
 	for range 30 {
-		overwriteRows(t, store, newRandom(1).Perm(1000))
+		overwriteRows(t, store, storagetest.NewRandom(1).Perm(1000))
 	}
 	waitForRowBytesBelow(t, store, 16<<20)
 }
 
 func TestCopiesOfRowsAreNoLargerThanTheOriginals(t *testing.T) {
 	t.Parallel()
-	storage, random := openTestStorage(t, newTestOptions(vfs.NewMem())), newRandom(1)
+	storage, random := openTestStorage(t, newTestOptions(vfs.NewMem())), storagetest.NewRandom(1)
 	// Two flushes write the compressible and the incompressible rows, which alternate in key order.
-	for parity, value := range [][]byte{bytes.Repeat([]byte("text"), 1000), generateBytes(random, 300)} {
+	for parity, value := range [][]byte{bytes.Repeat([]byte("text"), 1000), storagetest.GenerateBytes(random, 300)} {
 		batch := &state.WriteBatch{AppliedSlot: state.Slot(parity + 1)}
 		for index := range 200 {
 			batch.Entries = append(batch.Entries, state.Entry{Key: getQueueKey(2*index + parity), Value: value, Version: 1})
@@ -85,15 +91,63 @@ func TestCopiesOfRowsAreNoLargerThanTheOriginals(t *testing.T) {
 
 func TestDiskThatIsLowOnSpaceHasRoomToCopyItsLargestRowFile(t *testing.T) {
 	for totalBytes := int64(1 << 30); totalBytes <= 64<<40; totalBytes *= 2 {
-		space := diskSpace{totalBytes: totalBytes}
-		space.availableBytes = space.getLowSpaceBytes() * 3 / 4 // Writes in flight and deletions have taken the rest.
-		files := &rowFiles{minFileBytes: new(Options).getMinGarbageBytes(space) / 32}
-		files.totalBytes.Store(totalBytes - space.availableBytes)
-		fileBytes := int64(files.getMaxPageCount()) * rowPageBytes
+		space := space.Sample{TotalBytes: totalBytes}
+		space.AvailableBytes = space.GetLowSpaceBytes() * 3 / 4 // Writes in flight and deletions have taken the rest.
+		fileBytes := new(Options).getRowOptions(space).GetMaxFileBytes(totalBytes - space.AvailableBytes)
 		for _, rowBytes := range []int64{32, 4000} {
-			victim := &fileUsage{totalBytes: fileBytes, garbageBytes: fileBytes / 20, tally: rowTally{rowCount: fileBytes / rowBytes, rowBytes: fileBytes}}
-			c := &collection{victims: []*fileUsage{victim}}
+			victim := &rows.Usage{TotalBytes: fileBytes, GarbageBytes: fileBytes / 20, Tally: rows.Tally{RowCount: fileBytes / rowBytes, RowBytes: fileBytes}}
+			c := &collection{victims: []*rows.Usage{victim}}
 			assert.Positive(t, c.limitVictims(space), "disk of %d GiB, rows of %d bytes", totalBytes>>30, rowBytes)
 		}
 	}
+}
+
+func TestCollectionTakesAllFilesOfReplacedBalancesAndCopiesNoReceipt(t *testing.T) {
+	const accountCount, receiptCount = 400, 100
+	store, random := openTestStorage(t, newCollectingOptions(vfs.NewMem())).Store, storagetest.NewRandom(1)
+	e := store.engine.Load()
+	e.collectionMutex.Lock()
+	defer e.collectionMutex.Unlock()
+	for round := range 24 {
+		batch := &state.WriteBatch{}
+		for index := range accountCount + receiptCount {
+			key := fmt.Sprintf("{account%d}/balance", index)
+			if index >= accountCount {
+				key = fmt.Sprintf("{receipt%d.%d}", round, index)
+			}
+			batch.Entries = append(batch.Entries, state.Entry{Key: key, Value: storagetest.GenerateBytes(random, 100), Version: 1})
+		}
+		applyBatch(t, store, batch)
+		require.NoError(t, store.Flush())
+	}
+	var victimBytes, copiedBytes int64
+	victims := e.chooseVictims()
+	for _, usage := range e.rows.ListUsage() {
+		if slices.Contains(victims, usage.File) {
+			victimBytes, copiedBytes = victimBytes+usage.TotalBytes, copiedBytes+usage.TotalBytes-usage.GarbageBytes
+		}
+	}
+	require.Greater(t, victimBytes, e.rows.GetTotals().GarbageBytes*2/3)
+	require.Less(t, copiedBytes, victimBytes/10)
+}
+
+func TestCollectionCountsNoRowOfARunningFlushAsGarbage(t *testing.T) {
+	var collect atomic.Pointer[func()]
+	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpLink { // An ingestion links its tables after the rows are written.
+			if run := collect.Swap(nil); run != nil {
+				(*run)()
+			}
+		}
+		return nil
+	}))
+	store := openTestStorage(t, newTestOptions(fileSystem)).Store
+	e := store.engine.Load()
+	collect.Store(new(func() {
+		_, err := e.collectGarbage(t.Context(), nil)
+		assert.NoError(t, err)
+	}))
+	overwriteRows(t, store, storagetest.NewRandom(1).Perm(1000))
+	require.Nil(t, collect.Load())
+	require.Greater(t, e.rows.GetTotals().LiveBytes, int64(1000*1000))
 }

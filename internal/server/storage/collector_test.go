@@ -19,8 +19,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -36,14 +40,7 @@ func newCollectingOptions(fileSystem vfs.FS) Options {
 // clearMemory flushes, and makes the following reads of all existing keys go to the files.
 func clearMemory(t *testing.T, store *Store) {
 	require.NoError(t, store.Flush())
-	m := store.engine.Load().memory
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	clear(m.buffer.getNewestTable().index)
-	m.buffer.removalCount++
-	for index := range m.cache.segments {
-		m.cache.compactSegment(index, rowReferenced+1)
-	}
+	store.engine.Load().memory.EvictRows()
 }
 
 // collectAllFiles copies every flushed row.
@@ -51,9 +48,9 @@ func collectAllFiles(t *testing.T, store *Store) {
 	e := store.engine.Load()
 	_, err := e.finishRowFiles()
 	assert.NoError(t, err)
-	var victims []*rowFile
-	for _, usage := range e.rows.listUsage() {
-		victims = append(victims, usage.file)
+	var victims []*rows.File
+	for _, usage := range e.rows.ListUsage() {
+		victims = append(victims, usage.File)
 	}
 	_, err = e.collectGarbage(t.Context(), victims)
 	assert.NoError(t, err)
@@ -64,7 +61,7 @@ func TestCollectingStoreMatchesModel(t *testing.T) {
 	for seed, test := range []struct{ maxValueBytes, ignoredBitCount int }{{20, 25}, {300, 22}, {300, 0}, {12_000, 21}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			t.Parallel()
-			random, expected, options := newRandom(uint64(seed)), newModel(), newCollectingOptions(vfs.NewMem())
+			random, expected, options := storagetest.NewRandom(uint64(seed)), newModel(), newCollectingOptions(vfs.NewMem())
 			options.FlushInterval, options.ignoredFingerprintBitCount = time.Millisecond, test.ignoredBitCount
 			storage := openTestStorage(t, options)
 			var view *View
@@ -81,7 +78,7 @@ func TestCollectingStoreMatchesModel(t *testing.T) {
 				case 0, 1, 2:
 					collectAllFiles(t, storage.Store)
 				case 3, 4, 5:
-					storage.Store.engine.Load().memory.index.staleCount.Add(1 << 30) // A refresh is due.
+					storage.Store.engine.Load().index.StaleCount.Add(1 << 30) // A refresh is due.
 					_, err := storage.Store.engine.Load().collectGarbage(t.Context(), nil)
 					require.NoError(t, err)
 				case 6:
@@ -120,7 +117,7 @@ func TestReadsAndWritesRaceWithCollections(t *testing.T) {
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		for store.GetAppliedSlot() < batchCount && !t.Failed() {
-			store.engine.Load().memory.index.staleCount.Add(1 << 30) // A refresh is due.
+			store.engine.Load().index.StaleCount.Add(1 << 30) // A refresh is due.
 			collectAllFiles(t, store)
 		}
 	})
@@ -136,11 +133,11 @@ func TestReadsAndWritesRaceWithCollections(t *testing.T) {
 			assert.GreaterOrEqual(t, append(read.Ranges[0].Rows, txn.Row{})[0].Version, minimums[1])
 		}
 	})
-	random := newRandom(1)
+	random := storagetest.NewRandom(1)
 	for slot := uint64(1); slot <= batchCount; slot++ {
 		batch, indexes := &state.WriteBatch{AppliedSlot: state.Slot(slot)}, random.Perm(keyCount)[:20]
 		for _, index := range indexes {
-			batch.Entries = append(batch.Entries, state.Entry{Key: getQueueKey(index), Value: generateBytes(random, 700), Version: slot})
+			batch.Entries = append(batch.Entries, state.Entry{Key: getQueueKey(index), Value: storagetest.GenerateBytes(random, 700), Version: slot})
 		}
 		applyBatch(t, store, batch)
 		for _, index := range indexes {
@@ -157,9 +154,9 @@ func TestRelocationYieldsToALaterFlush(t *testing.T) {
 	writeQueue(t, store, 0, 3, 1)
 	require.NoError(t, store.Flush())
 	e := store.engine.Load()
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: dataKeys.Start})
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: schema.DataKeys.Start})
 	require.NoError(t, err)
-	for key, stored := range getIteratorRows(iterator) {
+	for key, stored := range rows.GetIteratorRows(iterator) {
 		e.relocator.addRow(key, stored)
 	}
 	require.NoError(t, iterator.Close())
@@ -176,9 +173,9 @@ func TestRelocationYieldsToALaterFlush(t *testing.T) {
 
 // overwriteRows writes and flushes values of 1,000 bytes for the queue's keys at indexes.
 func overwriteRows(t *testing.T, store *Store, indexes []int) {
-	batch, random := &state.WriteBatch{}, newRandom(1)
+	batch, random := &state.WriteBatch{}, storagetest.NewRandom(1)
 	for _, index := range indexes {
-		batch.Entries = append(batch.Entries, state.Entry{Key: getQueueKey(index), Value: generateBytes(random, 1000), Version: 1})
+		batch.Entries = append(batch.Entries, state.Entry{Key: getQueueKey(index), Value: storagetest.GenerateBytes(random, 1000), Version: 1})
 	}
 	applyBatch(t, store, batch)
 	require.NoError(t, store.Flush())
@@ -187,7 +184,7 @@ func overwriteRows(t *testing.T, store *Store, indexes []int) {
 func TestCollectorBoundsGarbageAndAViewPinsOnlyItsFiles(t *testing.T) {
 	t.Parallel()
 	const keyCount, liveBytes = 2000, 2000 * 1000
-	options, random := newCollectingOptions(vfs.NewMem()), newRandom(1)
+	options, random := newCollectingOptions(vfs.NewMem()), storagetest.NewRandom(1)
 	options.FlushInterval = time.Millisecond
 	store := openTestStorage(t, options).Store
 	e := store.engine.Load()
@@ -206,7 +203,7 @@ func TestCollectorBoundsGarbageAndAViewPinsOnlyItsFiles(t *testing.T) {
 }
 
 func TestFilesThatALongViewPinsAreNotCopied(t *testing.T) {
-	store, random := openTestStorage(t, newCollectingOptions(vfs.NewMem())).Store, newRandom(1)
+	store, random := openTestStorage(t, newCollectingOptions(vfs.NewMem())).Store, storagetest.NewRandom(1)
 	e := store.engine.Load()
 	e.collectionMutex.Lock()
 	defer e.collectionMutex.Unlock()
@@ -227,19 +224,19 @@ func TestFilesWithoutLiveRowsAreDeletedOnAFullDisk(t *testing.T) {
 	waitForFilters(t, store)
 	e := store.engine.Load()
 	e.collectionMutex.Lock()
-	overwriteRows(t, store, newRandom(1).Perm(1000))
+	overwriteRows(t, store, storagetest.NewRandom(1).Perm(1000))
 	writeQueue(t, store, 0, 1000, 0)
 	require.NoError(t, store.Flush())
 	fileSystem.SetFull(true)
 	defer fileSystem.SetFull(false)
 	e.collectionMutex.Unlock()
-	require.Eventually(t, func() bool { return len(listPaths(t, fileSystem, testRowDirectory, rowFileSuffix)) == 1 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return len(storagetest.ListPaths(t, fileSystem, testRowDirectory, rows.FileSuffix)) == 1 }, time.Minute, time.Millisecond)
 }
 
 func TestCollectionCopiesNoMoreThanFits(t *testing.T) {
 	fileSystem := &measuredFS{FS: vfs.NewMem()}
 	storage := openTestStorage(t, newCollectingOptions(fileSystem.FS))
-	overwriteRows(t, storage.Store, newRandom(1).Perm(2000))
+	overwriteRows(t, storage.Store, storagetest.NewRandom(1).Perm(2000))
 	require.NoError(t, storage.Close())
 	fileSystem.capacityBytes = getDirectoryBytes(fileSystem, "/data/store") * 5 / 4
 	storage = openTestStorage(t, newCollectingOptions(fileSystem))
@@ -251,9 +248,9 @@ func TestCollectionCopiesNoMoreThanFits(t *testing.T) {
 
 func TestCollectionSurvivesCrashAtEveryWrite(t *testing.T) {
 	t.Parallel()
-	recorder, random := newCrashRecorder(), newRandom(3)
+	recorder, random := storagetest.NewCrashRecorder(), storagetest.NewRandom(3)
 	options := newCollectingOptions(recorder)
-	options.OnDurable = func(slot state.Slot) { recorder.confirmed.Store(int64(slot)) }
+	options.OnDurable = func(slot state.Slot) { recorder.Confirmed.Store(int64(slot)) }
 	store := openTestStorage(t, options).Store
 	var batches []*state.WriteBatch
 	for index := 1; index <= 3; index++ {
@@ -262,9 +259,9 @@ func TestCollectionSurvivesCrashAtEveryWrite(t *testing.T) {
 		applyBatch(t, store, batches[index-1])
 		require.NoError(t, store.Flush())
 		collectAllFiles(t, store)
-		require.Eventually(t, func() bool { return !store.engine.Load().rows.hasRetiredFileBelow(1000) }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return !store.engine.Load().rows.HasRetiredFileBelow(1000) }, time.Minute, time.Millisecond)
 	}
-	imageCount := recorder.checkImages(t, func(recovered *Storage, confirmed int64) {
+	imageCount := checkImages(t, recorder, func(recovered *Storage, confirmed int64) {
 		slot := recovered.Store.GetAppliedSlot()
 		require.GreaterOrEqual(t, int64(slot), confirmed)
 		expected := newModel(batches[:slot/10]...)
@@ -278,14 +275,14 @@ func TestCollectionSurvivesCrashAtEveryWrite(t *testing.T) {
 
 // writeInlineStore writes a store of format 2.
 func writeInlineStore(t *testing.T, fileSystem vfs.FS, rowCount int) *model {
-	random, batch := newRandom(1), &state.WriteBatch{AppliedSlot: 5}
+	random, batch := storagetest.NewRandom(1), &state.WriteBatch{AppliedSlot: 5}
 	useDatabase(t, fileSystem, func(database *pebble.DB) {
 		writes := database.NewBatch()
-		require.NoError(t, writes.Set(metadataKey, []byte(`{"version":2,"shard_count":4000,"applied_slot":5}`), nil))
+		require.NoError(t, writes.Set(schema.MetadataKey, []byte(`{"version":2,"shard_count":4000,"applied_slot":5}`), nil))
 		for index := range rowCount {
-			entry := state.Entry{Key: fmt.Sprintf("account/with/long/prefix/{%d}/%d", index%accountCount, index), Value: generateBytes(random, 2000), Version: 3}
+			entry := state.Entry{Key: fmt.Sprintf("account/with/long/prefix/{%d}/%d", index%accountCount, index), Value: storagetest.GenerateBytes(random, 2000), Version: 3}
 			batch.Entries = append(batch.Entries, entry)
-			require.NoError(t, writes.Set(keyCodec{4000}.appendKey(nil, state.DataSpace, entry.Key), appendValue(nil, entry.Version, entry.Value), nil))
+			require.NoError(t, writes.Set(schema.KeyCodec{ShardCount: 4000}.AppendKey(nil, state.DataSpace, entry.Key), schema.AppendValue(nil, entry.Version, entry.Value), nil))
 		}
 		require.NoError(t, writes.Commit(pebble.NoSync))
 	})
@@ -295,28 +292,28 @@ func writeInlineStore(t *testing.T, fileSystem vfs.FS, rowCount int) *model {
 func TestConversionOfFormat2SurvivesCrashAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	const rowCount = 40
-	recorder := newCrashRecorder()
-	recorder.enabled = false
+	recorder := storagetest.NewCrashRecorder()
+	recorder.SetEnabled(false)
 	expected := writeInlineStore(t, recorder, rowCount)
-	recorder.enabled = true
+	recorder.SetEnabled(true)
 	storage := openTestStorage(t, newCollectingOptions(recorder))
 	expected.requireEqual(t, storage.Store)
 	waitForFilters(t, storage.Store)
 	require.Less(t, storage.Store.engine.Load().database.Metrics().Total().TablesSize, int64(rowCount*200))
 	require.NoError(t, storage.Close())
-	for _, image := range recorder.images {
-		useDatabase(t, image.fileSystem, func(database *pebble.DB) {
-			stored, err := readMetadata(database)
+	for _, image := range recorder.Images {
+		useDatabase(t, image.FileSystem, func(database *pebble.DB) {
+			stored, err := schema.ReadMetadata(database)
 			require.NoError(t, err)
-			iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: dataKeys.Start})
+			iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: schema.DataKeys.Start})
 			require.NoError(t, err)
-			for _, value := range getIteratorRows(iterator) {
-				require.False(t, stored.Version == 2 && isAddress(value), "an earlier release would open the store and misread it")
+			for _, value := range rows.GetIteratorRows(iterator) {
+				require.False(t, stored.Version == 2 && rows.IsAddress(value), "an earlier release would open the store and misread it")
 			}
 			require.NoError(t, iterator.Close())
 		})
 	}
-	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) {
+	imageCount := checkImages(t, recorder, func(recovered *Storage, _ int64) {
 		expected.requireEqual(t, recovered.Store)
 		waitForFilters(t, recovered.Store)
 		clearMemory(t, recovered.Store)
@@ -332,10 +329,10 @@ func TestLostRowFileIsFatal(t *testing.T) {
 		options := newTestOptions(vfs.NewMem())
 		storage, _ := openLoadedStorage(t, options, 3, 100)
 		require.NoError(t, storage.Close())
-		path := slices.Max(listPaths(t, options.FS, testRowDirectory, rowFileSuffix))
+		path := slices.Max(storagetest.ListPaths(t, options.FS, testRowDirectory, rows.FileSuffix))
 		require.NoError(t, options.FS.Remove(path))
 		if isTruncated {
-			require.NoError(t, newGuardedFS(options.FS, options.Logger).writeFrameFile(path, nil))
+			require.NoError(t, disk.New(options.FS, options.Logger).WriteFrameFile(path, nil))
 		}
 		storage, err := Open(testDirectory, options)
 		if err == nil {
@@ -351,13 +348,13 @@ func TestLostRowFileIsFatal(t *testing.T) {
 
 // The point index rounds the five pages of the row up to six.
 func TestUnsyncedPagesAfterTheLastRowAreIgnoredAndErased(t *testing.T) {
-	test, random := newErasureTest(t), newRandom(1)
-	entry, unsynced := state.Entry{Key: "key", Value: generateBytes(random, 4*rowPageBytes), Version: 1}, generateBytes(random, rowPageBytes)
+	test, random := newErasureTest(t), storagetest.NewRandom(1)
+	entry, unsynced := state.Entry{Key: "key", Value: storagetest.GenerateBytes(random, 4*rows.PageBytes), Version: 1}, storagetest.GenerateBytes(random, rows.PageBytes)
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{entry}})
 	require.NoError(t, test.storage.Close())
-	file, err := test.options.FS.OpenReadWrite(listPaths(t, test.options.FS, testRowDirectory, rowFileSuffix)[0], vfs.WriteCategoryUnspecified)
+	file, err := test.options.FS.OpenReadWrite(storagetest.ListPaths(t, test.options.FS, testRowDirectory, rows.FileSuffix)[0], vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.WriteAt(bytes.Clone(unsynced), 5*rowPageBytes)
+	_, err = file.WriteAt(bytes.Clone(unsynced), 5*rows.PageBytes)
 	require.NoError(t, errors.Join(err, file.Close()))
 	test.storage = openTestStorage(t, test.options)
 	waitForFilters(t, test.storage.Store)
@@ -365,7 +362,7 @@ func TestUnsyncedPagesAfterTheLastRowAreIgnoredAndErased(t *testing.T) {
 	require.NoError(t, test.storage.Store.Read(&read))
 	require.Equal(t, entry, read.Entries[0])
 	test.stayIdle()
-	require.Empty(t, findFiles(test.options.FS, testDirectory, unsynced))
+	require.Empty(t, storagetest.FindFiles(test.options.FS, testDirectory, unsynced))
 }
 
 // newPausingFS pauses the first read of a file whose stack matches pattern. It signals on the channel, and then waits for a signal.
@@ -384,7 +381,7 @@ func newPausingFS(base vfs.FS, pattern string) (vfs.FS, chan struct{}) {
 func TestRangeReadKeepsTheFilesThatItHasYetToRead(t *testing.T) {
 	fileSystem, signals := newPausingFS(vfs.NewMem(), "readPayload.*readRange")
 	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
-	overwriteRows(t, store, newRandom(1).Perm(100))
+	overwriteRows(t, store, storagetest.NewRandom(1).Perm(100))
 	clearMemory(t, store)
 	var reader sync.WaitGroup
 	defer reader.Wait()
@@ -393,7 +390,7 @@ func TestRangeReadKeepsTheFilesThatItHasYetToRead(t *testing.T) {
 	<-signals
 	collectAllFiles(t, store)
 	files := store.engine.Load().rows
-	require.Never(t, func() bool { return files.totalBytes.Load() < 2*100*1000 }, 100*time.Millisecond, time.Millisecond)
+	require.Never(t, func() bool { return files.GetTotalBytes() < 2*100*1000 }, 100*time.Millisecond, time.Millisecond)
 }
 
 func TestBuildOfThePointIndexUndoesNoDeletion(t *testing.T) {
@@ -429,7 +426,7 @@ func (f *adjustableSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestLongViewPausesConversionButNotCollection(t *testing.T) {
 	const rowCount = 40
 	fileSystem := &adjustableSpaceFS{FS: vfs.NewMem()}
-	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of mayConvert.
+	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of Converter.MayConvert.
 	expected := writeInlineStore(t, fileSystem, rowCount)
 	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
 	waitForFilters(t, store)

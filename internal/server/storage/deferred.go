@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"maps"
 	"math"
@@ -14,11 +13,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/server/storage/lsm"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
-	slotKeyBytes = 8
 	// The pending attempts can exceed the memory. Once maxCompletePendingBytes of them are read,
 	// those of minShortenedBytes or more lack their steps.
 	maxCompletePendingBytes = 8 << 20
@@ -33,18 +33,6 @@ type deferredGeneration map[string]state.Entry
 type deferredBuffer struct {
 	mutex       sync.Mutex
 	generations []deferredGeneration // Oldest first; all but the last are sealed.
-}
-
-func getDeferredSlot(key string) state.Slot {
-	return state.Slot(binary.BigEndian.Uint64([]byte(key[:slotKeyBytes])))
-}
-
-// getDeferredBound returns the least Pebble key of the slots above after.
-func getDeferredBound(after state.Slot) []byte {
-	if after == math.MaxUint64 {
-		return []byte{deferredPrefix + 1}
-	}
-	return binary.BigEndian.AppendUint64([]byte{deferredPrefix}, uint64(after+1))
 }
 
 func (g deferredGeneration) getBytes() (total int64) {
@@ -104,12 +92,12 @@ func (e *engine) visitDeferred(after, through state.Slot, keys []string, visit f
 	e.deferred.mutex.Lock()
 	for _, generation := range e.deferred.generations {
 		for key, entry := range generation {
-			if slot := getDeferredSlot(key); slot > after && slot <= through && isListed(key) {
+			if slot := schema.GetDeferredSlot(key); slot > after && slot <= through && isListed(key) {
 				newest[key] = entry
 			}
 		}
 	}
-	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: getDeferredBound(after), UpperBound: getDeferredBound(through)})
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: schema.GetDeferredBound(after), UpperBound: schema.GetDeferredBound(through)})
 	e.deferred.mutex.Unlock()
 	if err != nil {
 		return err
@@ -122,7 +110,7 @@ func (e *engine) visitDeferred(after, through state.Slot, keys []string, visit f
 		} else {
 			entry.Key = string(iterator.Key()[1:])
 			if isListed(entry.Key) {
-				entry.Version, entry.Value, err = readIteratorValue(iterator)
+				entry.Version, entry.Value, err = schema.ReadIteratorValue(iterator)
 			}
 		}
 		if err != nil || entry.Version != 0 && !visit(entry) {
@@ -159,7 +147,7 @@ func (e *engine) addDeferred(read *state.RecordRead) error {
 		if entry.Key <= read.DeferredAfter {
 			return true
 		}
-		if next := getDeferredSlot(entry.Key); next != slot {
+		if next := schema.GetDeferredSlot(entry.Key); next != slot {
 			full = advanceSlot(next)
 		}
 		if read.IsTruncated = !full && read.MaxDeferredBytes > 0 && deferredBytes >= read.MaxDeferredBytes; full || read.IsTruncated {
@@ -173,7 +161,7 @@ func (e *engine) addDeferred(read *state.RecordRead) error {
 		read.Records, read.Through = read.Records[:recordCount], slot
 	}
 	// The entries are deleted after the records, so this detects a concurrent deletion.
-	if read.After < e.records.getCompactedSlot() {
+	if read.After < e.records.GetCompactedSlot() {
 		read.Compacted, read.Records, read.Deferred = true, nil, nil
 	}
 	return err
@@ -186,13 +174,13 @@ func (e *engine) readDeferredEntry(entry *state.Entry) error {
 		entry.Version, entry.Value = unflushed.Version, unflushed.Value
 		return nil
 	}
-	key := append([]byte{deferredPrefix}, entry.Key...)
+	key := append([]byte{schema.DeferredPrefix}, entry.Key...)
 	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: key, UpperBound: append(slices.Clip(key), 0)})
 	if err != nil {
 		return err
 	}
 	if iterator.First() {
-		entry.Version, entry.Value, err = readIteratorValue(iterator)
+		entry.Version, entry.Value, err = schema.ReadIteratorValue(iterator)
 		entry.Value = bytes.Clone(entry.Value)
 	}
 	return errors.Join(err, iterator.Close())
@@ -217,16 +205,10 @@ func (e *engine) readPendingAttempts() (pending []state.Entry, err error) {
 	return pending, err
 }
 
-// getDeletedDeferredSlot returns the slot up to which the DeferredSpace entries are deleted. A full
-// disk also deletes the records of later slots, whose attempts may still be pending.
-func (m *metadata) getDeletedDeferredSlot() state.Slot {
-	return min(m.CompactedSlot, m.RecordsNeededAfter)
-}
-
 // writeDeferredTables writes the job's entries, and deletes those whose records are deleted.
 func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) error {
-	start, end := []byte{deferredPrefix}, getDeferredBound(job.metadata.getDeletedDeferredSlot())
-	exist, err := checkKeysExist(e.database, start, end)
+	start, end := []byte{schema.DeferredPrefix}, schema.GetDeferredBound(job.metadata.GetDeletedDeferredSlot())
+	exist, err := lsm.CheckKeysExist(e.database.DB, start, end)
 	if exist && err == nil {
 		err = tables.writeRangeDeletions(pebble.KeyRange{Start: start, End: end})
 	}
@@ -234,27 +216,13 @@ func (e *engine) writeDeferredTables(job *flushJob, tables *tableSetWriter) erro
 		return err
 	}
 	for _, key := range slices.Sorted(maps.Keys(job.deferred)) {
-		if getDeferredSlot(key) <= job.metadata.getDeletedDeferredSlot() {
+		if schema.GetDeferredSlot(key) <= job.metadata.GetDeletedDeferredSlot() {
 			continue
 		}
 		entry := job.deferred[key]
-		if err := tables.writeKey(append([]byte{deferredPrefix}, key...), appendValue(nil, entry.Version, entry.Value)); err != nil {
+		if err := tables.writeKey(append([]byte{schema.DeferredPrefix}, key...), schema.AppendValue(nil, entry.Version, entry.Value)); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// checkPendingAttemptExists reports whether the tables of database hold a pending attempt in a slot up to through.
-func checkPendingAttemptExists(database *pebble.DB, through state.Slot) (exists bool, _ error) {
-	iterator, err := database.NewIter(&pebble.IterOptions{LowerBound: []byte{deferredPrefix}, UpperBound: getDeferredBound(through)})
-	if err != nil {
-		return false, err
-	}
-	for valid := iterator.First(); valid && !exists && err == nil; valid = iterator.Next() {
-		var version uint64
-		version, _, err = readIteratorValue(iterator)
-		exists = version == state.DeferredPending
-	}
-	return exists, errors.Join(err, iterator.Close())
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -21,17 +23,17 @@ func newDeferredEntry(slot state.Slot, suffix string, version uint64, value []by
 }
 
 func TestRecordReadsIncludeDeferredEntries(t *testing.T) {
-	random, options := newRandom(1), newTestOptions(vfs.NewMem())
+	random, options := storagetest.NewRandom(1), newTestOptions(vfs.NewMem())
 	storage := openTestStorage(t, options)
 	records, entries := map[state.Slot]state.SlotRecord{}, map[string]state.Entry{}
 	for slot := state.Slot(1); slot <= 200; slot++ {
 		batch := &state.WriteBatch{AppliedSlot: slot}
 		if random.IntN(2) == 0 {
-			records[slot] = state.SlotRecord{Slot: slot, Data: generateBytes(random, 1+random.IntN(100))}
+			records[slot] = state.SlotRecord{Slot: slot, Data: storagetest.GenerateBytes(random, 1+random.IntN(100))}
 			batch.Records = append(batch.Records, records[slot])
 		}
 		for index := range random.IntN(3) {
-			entry := newDeferredEntry(slot-state.Slot(random.IntN(min(int(slot), 9))), fmt.Sprint(index), 1+random.Uint64N(2), generateBytes(random, 1+random.IntN(100)))
+			entry := newDeferredEntry(slot-state.Slot(random.IntN(min(int(slot), 9))), fmt.Sprint(index), 1+random.Uint64N(2), storagetest.GenerateBytes(random, 1+random.IntN(100)))
 			entries[entry.Key], batch.Entries = entry, append(batch.Entries, entry)
 		}
 		applyBatch(t, storage.Store, batch)
@@ -50,7 +52,7 @@ func TestRecordReadsIncludeDeferredEntries(t *testing.T) {
 				expected.Records, byteCount = append(expected.Records, record), byteCount+len(record.Data)
 			}
 			for _, key := range keys {
-				if getDeferredSlot(key) == next {
+				if schema.GetDeferredSlot(key) == next {
 					expected.Deferred, byteCount = append(expected.Deferred, entries[key]), byteCount+len(entries[key].Value)
 				}
 			}
@@ -81,7 +83,7 @@ func TestRecordReadsIncludeDeferredEntries(t *testing.T) {
 }
 
 func TestDeferredEntriesAreCopiedAndDeletedWithRecords(t *testing.T) {
-	random, options := newRandom(1), newTestOptions(vfs.NewMem())
+	random, options := storagetest.NewRandom(1), newTestOptions(vfs.NewMem())
 	options.RecordBytes = 1
 	source := openTestStorage(t, options).Store
 	computeChecksum := func() uint64 {
@@ -94,10 +96,10 @@ func TestDeferredEntriesAreCopiedAndDeletedWithRecords(t *testing.T) {
 	emptyChecksum := computeChecksum()
 	var entries []state.Entry
 	for slot := state.Slot(1); slot <= 8; slot++ {
-		entries = append(entries, newDeferredEntry(slot, "attempt", state.DeferredPending, generateBytes(random, 3<<20)))
+		entries = append(entries, newDeferredEntry(slot, "attempt", state.DeferredPending, storagetest.GenerateBytes(random, 3<<20)))
 		applyBatch(t, source, &state.WriteBatch{
 			AppliedSlot: slot, RecordsNeededAfter: min(slot-1, 4), Entries: entries[slot-1:],
-			Records: []state.SlotRecord{{Slot: slot, Data: generateBytes(random, 1<<20)}},
+			Records: []state.SlotRecord{{Slot: slot, Data: storagetest.GenerateBytes(random, 1<<20)}},
 		})
 		require.NoError(t, source.Flush())
 	}
@@ -105,7 +107,7 @@ func TestDeferredEntriesAreCopiedAndDeletedWithRecords(t *testing.T) {
 
 	var storedSlots []state.Slot
 	require.NoError(t, source.engine.Load().visitDeferred(0, 8, nil, func(entry state.Entry) bool {
-		storedSlots = append(storedSlots, getDeferredSlot(entry.Key))
+		storedSlots = append(storedSlots, schema.GetDeferredSlot(entry.Key))
 		return true
 	}))
 	require.Equal(t, []state.Slot{5, 6, 7, 8}, storedSlots)
@@ -163,9 +165,9 @@ func TestTruncatedRecordReadContinuesAfterItsLastEntry(t *testing.T) {
 func TestPendingAttemptsAreReadWithinBoundedMemory(t *testing.T) {
 	const attemptCount = 24
 	layout, storage := protocoltest.NewLayout(1, 1), openTestStorage(t, newTestOptions(vfs.NewMem()))
-	put := txn.Operation{Kind: txn.Put, Key: "key", Value: generateBytes(newRandom(1), txn.MaxValueBytes)}
+	put := txn.Operation{Kind: txn.Put, Key: "key", Value: storagetest.GenerateBytes(storagetest.NewRandom(1), txn.MaxValueBytes)}
 	program := protocoltest.NewPlan(layout, &txn.Request{Operations: []txn.Operation{put}}).AppendProgram(nil, 0)
-	value := wire.AppendRecordEntry([]byte{wire.FormatVersion}, &wire.RecordEntry{ID: 7, VersionIndex: 3, Program: program})
+	value := wire.EncodeRecord(wire.MinVersion, wire.RecordEntry{ID: 7, VersionIndex: 3, Program: program})
 	for slot := state.Slot(1); slot <= attemptCount; slot++ {
 		applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: slot, Entries: []state.Entry{newDeferredEntry(slot, "7", state.DeferredPending, value)}})
 	}
@@ -175,7 +177,7 @@ func TestPendingAttemptsAreReadWithinBoundedMemory(t *testing.T) {
 	byteCount := 0
 	for _, stored := range pending {
 		kept := &wire.RecordEntry{ID: 7, VersionIndex: 3, Program: program[:len(program)-int(stored.OmittedBytes)]}
-		require.Equal(t, wire.AppendRecordEntry([]byte{wire.FormatVersion}, kept), stored.Value)
+		require.Equal(t, wire.EncodeRecord(wire.MinVersion, *kept), stored.Value)
 		byteCount += cap(stored.Value)
 	}
 	require.Less(t, byteCount, maxCompletePendingBytes)

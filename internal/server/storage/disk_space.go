@@ -1,166 +1,113 @@
 package storage
 
 import (
-	"cmp"
+	"context"
 	"errors"
+	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/forestamp/forestamp/internal/server/storage/background"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-const (
-	// A disk is low on space below lowSpacePercent of its size, within these bounds and at most a fifth.
-	// The rest is for the writes in flight, for deletions, and for the compactions that follow them.
-	lowSpacePercent                    = 4
-	minLowSpaceBytes, maxLowSpaceBytes = 32 << 20, 1 << 30
-	// A large disk is low on space below lowSpaceRowFileCount of the largest row files that it can have. A collection uses
-	// half of the free space, and a copy of small rows takes twice their size, so this is twice what one file needs.
-	lowSpaceRowFileCount = 8
+const spaceCheckInterval = 100 * time.Millisecond
 
-	spaceCheckInterval      = 100 * time.Millisecond
-	compactionRetryInterval = time.Second
-)
-
-// diskSpace is a sample of the data directory's file system. It is zero if that reports no size.
-type diskSpace struct{ totalBytes, availableBytes int64 }
-
-func (g *guardedFS) measureSpace(path string) diskSpace {
-	usage, _ := g.GetDiskUsage(path)
-	if g.quotaWaiterCount.Load() > 0 { // statfs does not show the quota of a user or group.
-		usage.AvailBytes = 0
-	}
-	return diskSpace{int64(usage.TotalBytes), int64(usage.AvailBytes)}
-}
-
-// getHeadroomBytes returns the free space that writes in flight, deletions and compactions need.
-func (s diskSpace) getHeadroomBytes() int64 {
-	return min(max(s.totalBytes/100*lowSpacePercent, minLowSpaceBytes), maxLowSpaceBytes, s.totalBytes/5)
-}
-
-// getLowSpaceBytes returns getHeadroomBytes, or the space for a collection of the largest row file if that is more.
-func (s diskSpace) getLowSpaceBytes() int64 {
-	collectionBytes := lowSpaceRowFileCount * min(s.totalBytes/targetRowFileCount, rowPageBytes<<slotPageBits)
-	return max(s.getHeadroomBytes(), collectionBytes)
-}
-
-// getFlushBytes returns the size of the records at which a flush is due. Only a flush
-// frees them and their part of the vote log, so they must never fill the disk.
-func (s diskSpace) getFlushBytes() int64 { return cmp.Or(s.getHeadroomBytes(), maxLowSpaceBytes) / 8 }
-
-// isLowOnSpace reports whether a write waits for space, or the last sample was below getLowSpaceBytes.
-func (g *guardedFS) isLowOnSpace() bool {
-	return g.wasLowOnSpace.Load() || g.blockedWriterCount.Load() > 0
-}
-
-// IsLowOnSpace reports whether the disk is full or nearly so. It never blocks.
-func (s *Storage) IsLowOnSpace() bool { return s.disk.isLowOnSpace() }
+// IsLowOnSpace reports whether the disk is full or nearly so, or the vote log nears the space that a snapshot needs. It never blocks.
+func (s *Storage) IsLowOnSpace() bool { return s.disk.IsLowOnSpace() }
 
 // SetPulledRecordsBound states that no other group needs the records up to slot. Unlike
 // WriteBatch.RecordsNeededAfter, this reaches a store whose writes wait for space. It never blocks.
 func (s *Storage) SetPulledRecordsBound(slot state.Slot) { s.pulledRecordsBound.Store(uint64(slot)) }
 
-// reportBlockedOpen implements Options.OnOpenBlocked.
-func (g *guardedFS) reportBlockedOpen(onBlocked func(), opened <-chan struct{}) {
-	for waitUnlessStopping(time.Second, opened) {
-		if g.blockedWriterCount.Load() > 0 {
-			onBlocked()
-			return
-		}
-	}
-}
-
 // runSpaceMonitor calls checkSpace until Close. It depends on no flush and takes no lock of a writer.
 func (s *Storage) runSpaceMonitor() {
-	for waitUnlessStopping(spaceCheckInterval, s.disk.closing) {
-		if s.disk.recordFailure(s.checkSpace()) != nil {
+	for background.WaitUnlessStopping(spaceCheckInterval, s.disk.Closing()) {
+		if s.disk.RecordFailure(s.checkSpace()) != nil {
 			return
 		}
 	}
 }
 
-// checkSpace deletes records and free log segments if space is short, and then updates the result of isLowOnSpace.
+// checkSpace deletes records and free log segments if space is short, and then updates the result of IsLowOnSpace.
 func (s *Storage) checkSpace() error {
 	e := s.Store.engine.Load()
-	measureSpace := func() diskSpace {
-		space := s.disk.measureSpace(s.directory)
-		space.availableBytes = max(space.availableBytes-e.memory.buffer.unflushedBytes.Load(), 0)
-		return space
+	sample, unneededSlot := s.disk.MeasureSpace(s.directory), state.Slot(0)
+	sample.AvailableBytes = max(sample.AvailableBytes-e.memory.GetUnflushedBytes(), 0)
+	if s.disk.IsWriteBlocked() { // The sample may count space that the write cannot use.
+		sample.AvailableBytes, unneededSlot = 0, state.Slot(s.pulledRecordsBound.Load())
 	}
-	space, unneededSlot := measureSpace(), state.Slot(0)
-	if s.disk.blockedWriterCount.Load() > 0 { // The sample may count space that the write cannot use.
-		space.availableBytes, unneededSlot = 0, state.Slot(s.pulledRecordsBound.Load())
+	if e.indexLog.ReleaseSpace(sample) { // That may have freed enough.
+		return s.checkSpace()
 	}
-	if space.getShortage() > 0 {
-		if err := errors.Join(s.Log.pool.removeSurplus(0), e.records.reclaimSpace(space, unneededSlot)); err != nil {
+	if sample.GetShortage() > 0 {
+		if err := errors.Join(s.Log.RemoveFreeSegments(), e.records.ReclaimSpace(sample, unneededSlot)); err != nil {
 			return err
 		}
-		space = measureSpace()
 	}
-	s.disk.refillReserve()
-	if isLow := space.availableBytes < space.getLowSpaceBytes(); !s.disk.wasLowOnSpace.Swap(isLow) && isLow {
-		s.disk.logger.Warn("the disk is nearly full", "available_bytes", space.availableBytes, "total_bytes", space.totalBytes)
-	}
-	return nil
-}
-
-// getCompactionFloorBytes returns the free space that compactions leave to the shrinker.
-func (s diskSpace) getCompactionFloorBytes() int64 { return s.getHeadroomBytes() / 4 }
-
-// hasRoomForCompaction reports whether a compaction may write byteCount more bytes.
-func (s diskSpace) hasRoomForCompaction(byteCount int64) bool {
-	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getCompactionFloorBytes()
-}
-
-// hasRoomForShrinking is hasRoomForCompaction for the shrinker, which must still work once compactions have failed.
-func (s diskSpace) hasRoomForShrinking(byteCount int64) bool {
-	return s.totalBytes == 0 || s.availableBytes-byteCount >= s.getHeadroomBytes()/16
-}
-
-// compactionFile cancels its compaction, which deletes all its output, before that takes the last
-// space. A compaction that waited instead would keep the deletions from being written that make it fit.
-type compactionFile struct {
-	vfs.File
-	disk      *guardedFS
-	directory string
-	hasRoom   func(diskSpace, int64) bool
-}
-
-// errNoCompactionSpace is not pebble.ErrCancelledCompaction, after which DB.Compact would retry for ever.
-var errNoCompactionSpace = errors.New("too little free space for a compaction")
-
-func (g *guardedFS) checkCompactionSpace(directory string) error {
-	if !g.measureSpace(directory).hasRoomForCompaction(0) {
-		return errNoCompactionSpace
+	s.disk.RefillReserve()
+	sample = s.disk.MeasureSpace(s.directory)
+	if snapshotBytes := s.measureSnapshotDemand(sample); s.disk.Space.UpdateState(sample, max(e.memory.GetUnflushedBytes(), snapshotBytes)) {
+		s.disk.Logger.Warn("the disk is nearly full", "available_bytes", sample.AvailableBytes, "total_bytes", sample.TotalBytes,
+			"log_bytes", s.Log.GetTotalBytes(), "snapshot_bytes", snapshotBytes)
 	}
 	return nil
 }
 
-// waitForCompactionRetry precedes the output of a compaction. One that waited before its failure would keep its space meanwhile.
-func (g *guardedFS) waitForCompactionRetry() {
-	if abortedAt := g.compactionAbortedAt.Load(); abortedAt != nil {
-		waitUnlessStopping(compactionRetryInterval-time.Since(*abortedAt), g.closing)
+// measureSnapshotDemand returns the space that new data must leave so that a snapshot can complete. In a bare majority
+// only its installation truncates the vote log, and the copy waits for space once less than its floor would remain.
+func (s *Storage) measureSnapshotDemand(sample space.Sample) int64 {
+	progress := s.Store.GetSnapshotProgress()
+	if progress.TotalBytes == 0 || s.Log.GetTotalBytes() < sample.GetHeadroomBytes() {
+		return 0
 	}
+	byteCount := progress.TotalBytes - progress.CopiedBytes + sample.GetFloorBytes(space.Snapshot)
+	if byteCount > sample.GetBytesAboveFloor(space.NewData) && s.Store.IsRedundant(s.Store.GetAppliedSlot()) {
+		byteCount -= s.Store.measureStore()
+	}
+	return byteCount
 }
 
-func (f *compactionFile) Write(data []byte) (int, error) {
-	if !f.hasRoom(f.disk.measureSpace(f.directory), int64(len(data))) {
-		// vfs.NewSyncingFile does not close a file after a failed sync, and a deleted file keeps its blocks while it is open.
-		err := f.Close()
-		if f.File = (abortedFile{f.File}); err != nil {
-			return 0, err
+// reserveSpace precedes a flush or a relocation of byteCount bytes, and the caller releases writer afterwards. Writes are not
+// refused while a majority of the group has space, so nothing else keeps them from the space with which the store frees more.
+// They take that only when neither a collection nor the shrinker can free any: once blocked, they would keep flushMutex from both.
+func (e *engine) reserveSpace(writer space.Writer, byteCount int64) (err error) {
+	measureSpace := func() space.Sample { return e.disk.MeasureSpace(e.directory) }
+	tryReserve := func() bool { return e.isStopping() || e.disk.Space.TryReserve(measureSpace(), writer, byteCount) }
+	checkViews := func() error { // A long view stops the shrinker.
+		if byteCount > 0 && e.getLongPinLimit() > 0 && measureSpace().GetBytesAboveFloor(space.Compaction) < byteCount && !e.isStopping() {
+			return syscall.ENOSPC
 		}
-		f.disk.compactionAbortedAt.Store(new(time.Now()))
+		return nil
 	}
-	return f.File.Write(data)
+	for isShrunk := false; err == nil && !tryReserve(); {
+		switch {
+		case checkViews() != nil: // The wait makes the disk Exhausted, which revokes the views.
+			isShrunk, err = false, e.disk.RetryWhileFull(e.directory, false, checkViews)
+		case writer == space.Flush && measureSpace().IsReserving(space.Collection):
+			time.Sleep(minFlushGap) // isShrunk stays set, because collections may follow each other without end.
+		case e.database.Metrics().Table.ZombieCount > 0: // A compaction keeps replaced tables until it ends.
+			time.Sleep(minFlushGap)
+		case isShrunk:
+			e.disk.Space.Reserve(writer, byteCount)
+			return nil
+		default:
+			var pass shrinkPass
+			pass, err = e.shrinkChangedTables(context.Background(), &e.urgentlyShrunkCount, true, func(int64) bool { return tryReserve() })
+			if isShrunk = !pass.hasReplaced; isShrunk && !tryReserve() {
+				background.WaitUnlessStopping(collectionCheckInterval, e.stopping) // A collection that is due starts meanwhile.
+			}
+		}
+	}
+	return err
 }
 
-// abortedFile is the closed output of a compaction that lacked space.
-type abortedFile struct{ vfs.File }
-
-func (abortedFile) Write([]byte) (int, error)  { return 0, errNoCompactionSpace }
-func (abortedFile) Sync() error                { return errNoCompactionSpace }
-func (abortedFile) SyncData() error            { return errNoCompactionSpace }
-func (abortedFile) SyncTo(int64) (bool, error) { return false, errNoCompactionSpace }
-func (abortedFile) Close() error               { return nil }
+func (e *engine) isStopping() bool {
+	select {
+	case <-e.stopping:
+	case <-e.disk.Closing():
+	default:
+		return false
+	}
+	return true
+}

@@ -10,8 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 )
 
 var pendingAttempt = state.Entry{Space: state.DeferredSpace, Key: wire.NewDeferredKey(wire.Ref{Slot: 1, ID: 1}), Value: []byte("attempt"), Version: state.DeferredPending}
@@ -24,7 +26,7 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 func newRecordBatch(slot state.Slot) *state.WriteBatch {
 	return &state.WriteBatch{
 		AppliedSlot: slot, Entries: []state.Entry{{Key: "key", Value: []byte("value"), Version: uint64(slot)}},
-		Records: []state.SlotRecord{{Slot: slot, Data: generateBytes(newRandom(uint64(slot)), 1<<20)}},
+		Records: []state.SlotRecord{{Slot: slot, Data: storagetest.GenerateBytes(storagetest.NewRandom(uint64(slot)), 1<<20)}},
 	}
 }
 
@@ -64,7 +66,7 @@ func TestFullDiskDeletesRecordsOnceNoOtherGroupNeedsThem(t *testing.T) {
 		_, err := storage.Store.Apply(newRecordBatch(21))
 		result <- err
 	}()
-	require.Eventually(t, func() bool { return storage.disk.blockedWriterCount.Load() > 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return storage.disk.IsWriteBlocked() }, time.Minute, time.Millisecond)
 	require.NoError(t, storage.checkSpace())
 	require.False(t, isCompacted(t, storage.Store, 0))
 	require.Empty(t, result)
@@ -75,7 +77,7 @@ func TestFullDiskDeletesRecordsOnceNoOtherGroupNeedsThem(t *testing.T) {
 	require.False(t, isCompacted(t, storage.Store, 10))
 
 	// The metadata of this image still needs the deleted records.
-	require.NoError(t, storage.disk.syncDirectory(testRecordDirectory))
+	require.NoError(t, storage.disk.SyncDirectory(testRecordDirectory))
 	recovered := openTestStorage(t, newTestOptions(base.CrashClone(vfs.CrashCloneCfg{}))).Store
 	require.True(t, isCompacted(t, recovered, 0))
 	require.False(t, isCompacted(t, recovered, 10))
@@ -126,7 +128,7 @@ func TestScrubFileIsDurableOnFullDisk(t *testing.T) {
 	storage, disk, base := openFullStorage(t)
 	defer time.AfterFunc(30*time.Second, storage.CancelSpaceWaits).Stop()
 	for seed := range uint64(3) {
-		expected := generateBytes(newRandom(seed), 20<<10)
+		expected := storagetest.GenerateBytes(storagetest.NewRandom(seed), 20<<10)
 		require.NoError(t, disk.FillDisk(testDirectory))
 		require.NoError(t, storage.WriteScrubFile(expected))
 		actual, err := openTestStorage(t, newTestOptions(base.CrashClone(vfs.CrashCloneCfg{}))).ReadScrubFile()
@@ -141,8 +143,8 @@ func TestSnapshotIsReleasedOnlyWhenAWriteBlocks(t *testing.T) {
 	_, err := receiveSnapshot(t, openTestStorage(t, newTestOptions(vfs.NewMem())).Store, &testSource{store: storage.Store})
 	require.NoError(t, err)
 	e := storage.Store.engine.Load()
-	storage.disk.wasLowOnSpace.Store(true)
-	e.leases.expireLeases(time.Now())
+	storage.disk.Space.UpdateState(space.Sample{TotalBytes: 1 << 30}, 0)
+	e.leases.ExpireLeases()
 	require.True(t, e.hasViewBefore(math.MaxUint64))
 
 	fileSystem.SetFull(true)

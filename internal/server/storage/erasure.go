@@ -15,6 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/lsm"
+	"github.com/forestamp/forestamp/internal/server/storage/records"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -34,7 +38,6 @@ func (o *Options) getErasureRate(byteCount int64) float64 {
 }
 
 const (
-	erasureFileName = "ERASURE"
 	// A step of a pass is one compaction per level. Close waits for them.
 	minErasureStepBytes = 64 << 20
 	maxErasureStepBytes = 1 << 30
@@ -55,22 +58,22 @@ type erasureProgress struct {
 // getErasedSlot returns a slot such that no record file or table holds what was
 // deleted up to it, or 0 before the first flush.
 func (e *engine) getErasedSlot() state.Slot {
-	return e.records.getOldestSlot(state.Slot(e.tablesErasedSlot.Load()))
+	return e.records.GetOldestSlot(state.Slot(e.tablesErasedSlot.Load()))
 }
 
 // runEraser rewrites the row files and the tables once per period, because collections and compactions
 // never reach one that has little garbage. It is driven by flushes, which an idle node also has.
 // mayHoldGarbage states that the store had rows of the current format when it was opened.
 func (e *engine) runEraser(ctx context.Context, mayHoldGarbage bool) {
-	path, manifestPath := e.disk.PathJoin(e.directory, erasureFileName), e.disk.PathJoin(e.directory, manifestFileName)
+	path, manifestPath := e.disk.PathJoin(e.directory, disk.ErasureFileName), e.disk.PathJoin(e.directory, disk.ManifestFileName)
 	var progress erasureProgress
-	body, err := e.disk.readOptionalFrameFile(path)
+	body, err := e.disk.ReadOptionalFrameFile(path)
 	if body != nil {
 		err = json.Unmarshal(body, &progress)
 	} else if err == nil && mayHoldGarbage {
 		// Unless the store is a snapshot that was just installed, the file is lost, and a pass is due.
 		var isNew bool
-		if isNew, err = e.disk.checkExists(manifestPath); !isNew {
+		if isNew, err = e.disk.CheckExists(manifestPath); !isNew {
 			progress.ErasedSlot = 1
 		}
 	}
@@ -79,7 +82,7 @@ func (e *engine) runEraser(ctx context.Context, mayHoldGarbage bool) {
 		var hasAdvanced bool
 		if hasAdvanced, err = e.advanceErasure(ctx, &progress); err == nil && hasAdvanced {
 			if body, err = json.Marshal(progress); err == nil {
-				err = e.disk.writeFrameFile(path, body)
+				err = e.disk.WriteFrameFile(path, body)
 			}
 			if err == nil {
 				err = e.disk.RemoveAll(manifestPath)
@@ -92,7 +95,7 @@ func (e *engine) runEraser(ctx context.Context, mayHoldGarbage bool) {
 		}
 	}
 	if ctx.Err() == nil {
-		_ = e.disk.recordFailure(fmt.Errorf("erase deleted values: %w", err))
+		_ = e.disk.RecordFailure(fmt.Errorf("erase deleted values: %w", err))
 	}
 }
 
@@ -105,10 +108,10 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 		progress.ErasedSlot, progress.PassSlot = durableSlot, state.GetEndedSlot(durableSlot.GetEndTime()-rand.N(period/2))
 		return durableSlot > 0, nil
 	case progress.NextKey == nil:
-		if getSlotAge(progress.PassSlot, durableSlot) < period {
+		if records.GetSlotAge(progress.PassSlot, durableSlot) < period {
 			return false, nil
 		}
-		progress.PassSlot, progress.NextKey = durableSlot, metadataKey
+		progress.PassSlot, progress.NextKey = durableSlot, schema.MetadataKey
 		var err error
 		progress.RowFileLimit, err = e.finishRowFiles()
 		return true, err
@@ -118,40 +121,36 @@ func (e *engine) advanceErasure(ctx context.Context, progress *erasureProgress) 
 		numberLimit := progress.RowFileLimit
 		progress.RowFileLimit = 0
 		err := e.eraseRows(ctx, numberLimit, progress.PassSlot)
-		if errors.Is(err, errNoCompactionSpace) { // The files of the next pass may need less space.
+		if errors.Is(err, disk.ErrNoCompactionSpace) { // The files of the next pass may need less space.
 			progress.NextKey, err = nil, nil
 		}
 		return true, err
 	}
-	deadline := time.Now().Add(period/2 - getSlotAge(progress.PassSlot, durableSlot))
-	end, err := e.rewriteFirstTables(ctx, keyRange{progress.NextKey, replicatedKeys.End}, deadline)
-	if errors.Is(err, errNoCompactionSpace) && dataKeys.containsKey(progress.NextKey) {
-		err = e.replaceTables(ctx, keyRange{progress.NextKey, end})
+	deadline := time.Now().Add(period/2 - records.GetSlotAge(progress.PassSlot, durableSlot))
+	end, err := e.rewriteFirstTables(ctx, schema.KeyRange{Start: progress.NextKey, End: schema.ReplicatedKeys.End}, deadline)
+	if errors.Is(err, disk.ErrNoCompactionSpace) && schema.DataKeys.ContainsKey(progress.NextKey) {
+		err = e.replaceTables(ctx, schema.KeyRange{Start: progress.NextKey, End: end})
 	}
-	if errors.Is(err, errNoCompactionSpace) {
-		if getSlotAge(progress.PassSlot, durableSlot) >= period { // The next pass is due, and its row files need less space.
+	if errors.Is(err, disk.ErrNoCompactionSpace) {
+		if records.GetSlotAge(progress.PassSlot, durableSlot) >= period { // The next pass is due, and its row files need less space.
 			progress.NextKey = nil
 		}
 		return progress.NextKey == nil, nil
 	}
-	if progress.NextKey = end; bytes.Equal(end, replicatedKeys.End) {
+	if progress.NextKey = end; bytes.Equal(end, schema.ReplicatedKeys.End) {
 		progress.ErasedSlot, progress.NextKey = progress.PassSlot, nil
 	}
 	return true, err
 }
 
 // replaceTables is rewriteTables for DataSpace on a nearly full disk: it needs room for one table at a time.
-// It fails with errNoCompactionSpace if a range remains.
-func (e *engine) replaceTables(ctx context.Context, keys keyRange) error {
-	ranges, err := e.listTableRanges(keys)
+// It fails with disk.ErrNoCompactionSpace if a range remains.
+func (e *engine) replaceTables(ctx context.Context, keys schema.KeyRange) error {
+	ranges, err := e.database.ListTableRanges(keys)
 	for ; err == nil && len(ranges) > 0; ranges = ranges[1:] {
 		e.shrinkMutex.Lock()
-		rangeCount := e.shrunkRangeCount.Load()
-		if err = cmp.Or(ctx.Err(), e.disk.checkCompactionSpace(e.directory)); err == nil {
+		if err = cmp.Or(ctx.Err(), e.disk.CheckCompactionSpace(e.directory)); err == nil {
 			err = e.replaceRange(ctx, ranges[0])
-		}
-		if err == nil && e.shrunkRangeCount.Load() == rangeCount {
-			err = errNoCompactionSpace
 		}
 		e.shrinkMutex.Unlock()
 	}
@@ -159,16 +158,16 @@ func (e *engine) replaceTables(ctx context.Context, keys keyRange) error {
 }
 
 // rewriteFirstTables applies rewriteTables to one step's share of keys, and returns the end of that.
-func (e *engine) rewriteFirstTables(ctx context.Context, keys keyRange, deadline time.Time) ([]byte, error) {
-	ranges, err := e.splitKeys(0, func(totalBytes int64) int64 {
+func (e *engine) rewriteFirstTables(ctx context.Context, keys schema.KeyRange, deadline time.Time) ([]byte, error) {
+	ranges, err := e.database.SplitKeys(e.keys.ShardCount, 0, func(totalBytes int64) int64 {
 		return min(max(totalBytes/256, minErasureStepBytes), maxErasureStepBytes)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(ranges, func(r sizedRange) bool { return r.containsKey(keys.Start) }); index < 0 {
-		keys.End = replicatedKeys.Start
-	} else if keys.containsKey(ranges[index].End) {
+	if index := slices.IndexFunc(ranges, func(r lsm.SizedRange) bool { return r.ContainsKey(keys.Start) }); index < 0 {
+		keys.End = schema.ReplicatedKeys.Start
+	} else if keys.ContainsKey(ranges[index].End) {
 		keys.End = ranges[index].End
 	}
 	return keys.End, e.rewriteTables(ctx, keys, deadline)
@@ -185,23 +184,25 @@ func (e *engine) hasViewBefore(slot state.Slot) bool {
 	return false
 }
 
-// rewriteTables merges all tables in keys into the bottom level, unless they hold only live values. deadline is that of compactRange.
-func (e *engine) rewriteTables(ctx context.Context, keys keyRange, deadline time.Time) error {
+// rewriteTables merges all tables in keys into the bottom level, unless they hold only live values and have checksums. deadline is that of CompactRange.
+func (e *engine) rewriteTables(ctx context.Context, keys schema.KeyRange, deadline time.Time) error {
 	// Compact descends to one level below the last that holds tables of the range.
-	for range bottomLevel + 1 {
+	for range lsm.BottomLevel + 1 {
 		levels, err := e.database.SSTables(pebble.WithKeyRangeFilter(keys.Start, keys.End))
-		if err := cmp.Or(err, ctx.Err(), e.disk.checkCompactionSpace(e.directory)); err != nil {
+		if err := cmp.Or(err, ctx.Err(), e.disk.CheckCompactionSpace(e.directory)); err != nil {
 			return err
 		}
 		// Pebble zeroes the sequence number of a key that has no older version and no tombstone.
-		if len(slices.Concat(levels[:bottomLevel]...)) == 0 &&
-			!slices.ContainsFunc(levels[bottomLevel], func(table pebble.SSTableInfo) bool { return table.LargestSeqNum > 0 || table.Virtual }) {
-			return nil
+		if len(slices.Concat(levels[:lsm.BottomLevel]...)) == 0 &&
+			!slices.ContainsFunc(levels[lsm.BottomLevel], func(table pebble.SSTableInfo) bool { return table.LargestSeqNum > 0 || table.Virtual }) {
+			if unverified, err := e.listUnverifiedTables(ctx, levels[lsm.BottomLevel]); err != nil || len(unverified) == 0 {
+				return err
+			}
 		}
 		if err := e.ingestEmptySpan(ctx, keys); err != nil {
 			return err
 		}
-		if err := e.compactRange(ctx, keys, deadline); err != nil || len(levels[bottomLevel]) > 0 {
+		if err := e.database.CompactRange(ctx, keys, deadline); err != nil || len(levels[lsm.BottomLevel]) > 0 {
 			return err
 		}
 	}
@@ -211,15 +212,15 @@ func (e *engine) rewriteTables(ctx context.Context, keys keyRange, deadline time
 // ingestEmptySpan adds a table that overlaps all of keys and changes nothing: it deletes
 // Pebble range keys, of which the store has none. Without it Compact would skip a bottom
 // table with nothing above it, or move a table whole, with the versions that a View once pinned.
-func (e *engine) ingestEmptySpan(ctx context.Context, keys keyRange) error {
+func (e *engine) ingestEmptySpan(ctx context.Context, keys schema.KeyRange) error {
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
 	path := e.getScratchPath("erasure.sst")
-	file, err := e.disk.createBulkFile(path)
+	file, err := e.disk.CreateBulkFile(path)
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.database.GetWriterOptions(0))
 	if err := cmp.Or(writer.RangeKeyDelete(keys.Start, keys.End), writer.Close()); err != nil {
 		return err
 	}

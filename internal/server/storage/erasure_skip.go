@@ -5,6 +5,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/server/storage/records"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -21,13 +24,13 @@ func (o *Options) getMinSkippedAge() time.Duration { return o.ErasureBound / 16 
 // It returns the redundant slot once erasure requires DiscardStore at that slot, and otherwise 0.
 func (s *Store) GetErasureDiscardSlot() state.Slot {
 	stored, redundant := cmp.Or(s.GetDurableSlot(), s.GetAppliedSlot()), state.Slot(s.redundantSlot.Load())
-	if stored == 0 || getSlotAge(stored, redundant) < s.options.getMinSkippedAge() {
+	if stored == 0 || records.GetSlotAge(stored, redundant) < s.options.getMinSkippedAge() {
 		return 0
 	}
 	return redundant
 }
 
-func (s *Store) getAppliedMetadata() (applied metadata, err error) {
+func (s *Store) getAppliedMetadata() (applied schema.Metadata, err error) {
 	err = s.useEngine(func(e *engine) error {
 		e.applyMutex.Lock()
 		defer e.applyMutex.Unlock()
@@ -40,21 +43,21 @@ func (s *Store) getAppliedMetadata() (applied metadata, err error) {
 // SkipSlots durably advances the store, without changing a row, to a slot that a majority of every group has
 // durably resolved. It learns that from the peer that runs ServeSnapshot on the other end of stream. No Apply may follow.
 func (s *Store) SkipSlots(stream io.ReadWriter) error {
-	response, err := exchangeMessages(stream, snapshotRequest{Kind: boundsRequest})
+	bounds, err := snapshot.RequestBounds(stream)
 	if err != nil {
 		return err
 	}
 	// The majority stays strictly ahead, so that none of its replicas counts on this one when it discards its store.
-	slot := max(response.Metadata.RecordsNeededAfter, 1) - 1
-	if applied := s.GetAppliedSlot(); slot <= applied || !s.IsDiscarded() && getSlotAge(applied, slot) < s.options.getMinSkippedAge() {
+	slot := max(bounds.RecordsNeededAfter, 1) - 1
+	if applied := s.GetAppliedSlot(); slot <= applied || !s.IsDiscarded() && records.GetSlotAge(applied, slot) < s.options.getMinSkippedAge() {
 		return nil
 	}
 	return s.useOpenEngine(func(e *engine) error {
-		e.leases.releaseLeases()
+		e.leases.ReleaseLeases()
 		e.applyMutex.Lock()
 		e.applied.HasSkippedSlots = true
 		e.applyMutex.Unlock()
-		batch := &state.WriteBatch{AppliedSlot: slot, RecordsNeededAfter: slot, ResultsExpireBefore: string(response.Metadata.ResultsExpireBefore)}
+		batch := &state.WriteBatch{AppliedSlot: slot, RecordsNeededAfter: slot, ResultsExpireBefore: string(bounds.ResultsExpireBefore)}
 		err := e.applyBatch(batch, nil)
 		if err == nil {
 			err = e.flushBatches()
@@ -62,6 +65,6 @@ func (s *Store) SkipSlots(stream io.ReadWriter) error {
 		if err == nil {
 			s.discardedSlot.Store(uint64(slot))
 		}
-		return s.disk.recordFailure(err)
+		return s.disk.RecordFailure(err)
 	})
 }

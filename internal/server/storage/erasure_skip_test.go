@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -15,22 +16,22 @@ func (t *erasureTest) skipSlots(peer *erasureTest) {
 
 // The store of a quarantined replica receives no further batch.
 func TestStoreWithoutFurtherBatchesErasesValues(t *testing.T) {
-	test, peer, random, secrets := newErasureTest(t), newErasureTest(t), newRandom(1), map[string][]byte{}
+	test, peer, random, secrets := newErasureTest(t), newErasureTest(t), storagetest.NewRandom(1), map[string][]byte{}
 	for _, name := range []string{"deleted", "result", "record", "deferred", "live"} {
-		secrets[name] = generateBytes(random, 64)
+		secrets[name] = storagetest.GenerateBytes(random, 64)
 	}
 	test.applyAfter(time.Second, state.WriteBatch{Records: []state.SlotRecord{{Data: secrets["record"]}}, Entries: []state.Entry{
 		{Key: "deleted", Value: secrets["deleted"], Version: 1},
 		{Key: "live", Value: secrets["live"], Version: 1},
 		{Space: state.ResultSpace, Key: getResultKey(int(test.getTime().Seconds()), 1), Value: secrets["result"], Version: 1},
 	}})
-	_, err := SnapshotSource{UseStream: (&testSource{store: test.storage.Store}).useStream}.requestManifest(t.Context(), 0)
+	_, err := SnapshotSource{UseStream: (&testSource{store: test.storage.Store}).useStream}.RequestManifest(t.Context(), 0)
 	require.NoError(t, err, "a lease holds the deleted value")
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{
 		{Key: "deleted"}, newDeferredEntry(test.storage.Store.GetAppliedSlot()+1, "attempt", state.DeferredPending, secrets["deferred"]),
 	}})
 	for name, secret := range secrets {
-		require.NotEmpty(t, findFiles(test.options.FS, testDirectory, secret), name)
+		require.NotEmpty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret), name)
 	}
 
 	const stepCount = 60
@@ -44,7 +45,7 @@ func TestStoreWithoutFurtherBatchesErasesValues(t *testing.T) {
 	}
 	test.storage.Store.engine.Load().database.TestOnlyWaitForCleaning()
 	for name, secret := range secrets {
-		require.Equal(t, name == "live", len(findFiles(test.options.FS, testDirectory, secret)) > 0, name)
+		require.Equal(t, name == "live", len(storagetest.FindFiles(test.options.FS, testDirectory, secret)) > 0, name)
 	}
 	entries := []state.Entry{{Key: "live"}}
 	require.NoError(t, test.storage.Store.ReadEvidence(entries))

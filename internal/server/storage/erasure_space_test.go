@@ -9,9 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 )
 
 // The tables take 24 of 36 MiB, so their compaction never fits. One value is inline in a table, and one is written after the first pass.
@@ -26,32 +28,32 @@ func TestValuesAreErasedWithoutRoomForACompaction(t *testing.T) {
 	test.storage = openTestStorage(t, test.options)
 	test.applyAfter(1000*DefaultErasureBound, state.WriteBatch{})
 	requireErasure := func(key string, secret []byte) {
-		require.NotEmpty(t, findFiles(base, testDirectory, secret))
+		require.NotEmpty(t, storagetest.FindFiles(base, testDirectory, secret))
 		test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: key}}})
 		test.applyAfter(DefaultErasureBound/2, state.WriteBatch{})
-		for deadline := time.Now().Add(time.Minute); len(findFiles(base, testDirectory, secret)) > 0; time.Sleep(100 * time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); len(storagetest.FindFiles(base, testDirectory, secret)) > 0; time.Sleep(100 * time.Millisecond) {
 			require.True(t, time.Now().Before(deadline), "the value of key %q remains", key)
 			test.applyAfter(time.Second, state.WriteBatch{})
 		}
 	}
 	requireErasure(inlineRow.Key, inlineRow.Value)
-	secret := generateBytes(newRandom(7), 64)
+	secret := storagetest.GenerateBytes(storagetest.NewRandom(7), 64)
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "deleted", Value: secret, Version: 1}, {Key: "live", Value: []byte("value"), Version: 1}}})
 	requireErasure("deleted", secret)
 }
 
 // newErasureTestWithoutCompactions opens the store in base on a disk with under 6 MiB free. Flushes fit, but no compaction starts.
 func newErasureTestWithoutCompactions(t *testing.T, base vfs.FS) *erasureTest {
-	disk, err := faultfs.NewLimited(base, testDirectory, 128<<20)
+	fileSystem, err := faultfs.NewLimited(base, testDirectory, 128<<20)
 	require.NoError(t, err)
-	filler, err := disk.Create("/filler", vfs.WriteCategoryUnspecified)
+	filler, err := fileSystem.Create("/filler", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.NoError(t, filler.Preallocate(0, newGuardedFS(disk, nil).measureSpace(testDirectory).availableBytes-6<<20))
-	test := &erasureTest{T: t, options: newTestOptions(unlockedFS{disk})}
+	require.NoError(t, filler.Preallocate(0, disk.New(fileSystem, nil).MeasureSpace(testDirectory).AvailableBytes-6<<20))
+	test := &erasureTest{T: t, options: newTestOptions(unlockedFS{fileSystem})}
 	test.options.FlushInterval = 10 * time.Millisecond
 	test.storage = openTestStorage(t, test.options)
 	test.applyAfter(1000*DefaultErasureBound, state.WriteBatch{})
-	require.ErrorIs(t, test.storage.disk.checkCompactionSpace(testDirectory), errNoCompactionSpace)
+	require.ErrorIs(t, test.storage.disk.CheckCompactionSpace(testDirectory), disk.ErrNoCompactionSpace)
 	return test
 }
 
@@ -60,11 +62,11 @@ func TestRowFilesAreErasedWhileNoCompactionStarts(t *testing.T) {
 	base := vfs.NewMem()
 	test := newErasureTestWithoutCompactions(t, base)
 	for index := range uint64(2) { // The first pass never finishes.
-		secret := generateBytes(newRandom(index), 64)
+		secret := storagetest.GenerateBytes(storagetest.NewRandom(index), 64)
 		test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "deleted", Value: secret, Version: 1}, {Key: fmt.Sprint(index), Value: []byte("live"), Version: 1}}})
-		require.NotEmpty(t, findFiles(base, testDirectory, secret))
+		require.NotEmpty(t, storagetest.FindFiles(base, testDirectory, secret))
 		test.applyAfter(DefaultErasureBound/2, state.WriteBatch{Entries: []state.Entry{{Key: "deleted"}}})
-		for deadline := time.Now().Add(time.Minute); len(findFiles(base, testDirectory, secret)) > 0; time.Sleep(100 * time.Millisecond) {
+		for deadline := time.Now().Add(time.Minute); len(storagetest.FindFiles(base, testDirectory, secret)) > 0; time.Sleep(100 * time.Millisecond) {
 			require.True(t, time.Now().Before(deadline), "value %d remains", index)
 			test.applyAfter(time.Second, state.WriteBatch{})
 		}
@@ -85,15 +87,15 @@ func TestRowFileWithoutRoomForItsCopyDelaysNoLaterErasure(t *testing.T) {
 	test.applyAfter(DefaultErasureBound/2, state.WriteBatch{Entries: []state.Entry{{Key: large.Entries[0].Key}}})
 	require.Eventually(t, func() bool {
 		var progress erasureProgress
-		body, err := test.storage.disk.readFrameFile("/data/store/" + erasureFileName)
+		body, err := test.storage.disk.ReadFrameFile("/data/store/" + disk.ErasureFileName)
 		return err == nil && json.Unmarshal(body, &progress) == nil && progress.RowFileLimit > 0
 	}, time.Minute, time.Millisecond)
 
-	secret := generateBytes(newRandom(7), 64)
+	secret := storagetest.GenerateBytes(storagetest.NewRandom(7), 64)
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "deleted", Value: secret, Version: 1}, {Key: "live", Value: []byte("value"), Version: 1}}})
-	require.NotEmpty(t, findFiles(base, testDirectory, secret))
+	require.NotEmpty(t, storagetest.FindFiles(base, testDirectory, secret))
 	test.applyAfter(DefaultErasureBound/2, state.WriteBatch{Entries: []state.Entry{{Key: "deleted"}}})
-	require.Eventually(t, func() bool { return len(findFiles(base, testDirectory, secret)) == 0 }, time.Minute, 50*time.Millisecond)
+	require.Eventually(t, func() bool { return len(storagetest.FindFiles(base, testDirectory, secret)) == 0 }, time.Minute, 50*time.Millisecond)
 }
 
 func TestInlineValueIsErasedWhileNoCompactionStarts(t *testing.T) {
@@ -106,7 +108,7 @@ func TestInlineValueIsErasedWhileNoCompactionStarts(t *testing.T) {
 		test.applyAfter(DefaultErasureBound/4, state.WriteBatch{})
 	}
 	var violation error
-	if paths := findFiles(base, testDirectory, inlineRow.Value); len(paths) > 0 {
+	if paths := storagetest.FindFiles(base, testDirectory, inlineRow.Value); len(paths) > 0 {
 		violation = fmt.Errorf("the deleted value is in %v after twice the erasure bound", paths)
 	}
 	knownbug.ExpectFailure(t, "erasure_without_space", violation)

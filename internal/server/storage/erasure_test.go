@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"testing"
@@ -10,24 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
+	"github.com/forestamp/forestamp/internal/server/storage/votelog"
 	"github.com/forestamp/forestamp/internal/state"
 )
-
-// findFiles returns the files below directory that contain the first or the second 32 bytes of secret.
-// The secret is random, so compression keeps it as it is.
-func findFiles(fileSystem vfs.FS, directory string, secret []byte) (paths []string) {
-	disk := newGuardedFS(fileSystem, nil)
-	names, _ := fileSystem.List(directory) // Files come and go during the search.
-	for _, name := range names {
-		path := fileSystem.PathJoin(directory, name)
-		if info, err := fileSystem.Stat(path); err == nil && info.IsDir() {
-			paths = append(paths, findFiles(fileSystem, path, secret)...)
-		} else if data, _ := disk.readFileRange(path, 0, -1); bytes.Contains(data, secret[:32]) || bytes.Contains(data, secret[32:64]) {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
 
 // erasureTest is a store whose cluster time advances in steps, each after the eraser has done what is due.
 type erasureTest struct {
@@ -86,9 +72,9 @@ func (t *erasureTest) stayIdle() {
 func TestIdleStoreErasesValuesWithinTheBound(t *testing.T) {
 	for _, valueBytes := range []int{64, 200_000} {
 		t.Run(fmt.Sprint(valueBytes), func(t *testing.T) {
-			test, random, secrets := newErasureTest(t), newRandom(1), map[string][]byte{}
+			test, random, secrets := newErasureTest(t), storagetest.NewRandom(1), map[string][]byte{}
 			for _, name := range []string{"deleted", "overwritten", "result", "record", "deferred", "live"} {
-				secrets[name] = generateBytes(random, valueBytes)
+				secrets[name] = storagetest.GenerateBytes(random, valueBytes)
 			}
 			// Among these rows one tombstone is too few for Pebble to compact a table by itself.
 			var others state.WriteBatch
@@ -110,13 +96,13 @@ func TestIdleStoreErasesValuesWithinTheBound(t *testing.T) {
 			}})
 			require.NoError(t, test.storage.Store.engine.Load().database.Compact(t.Context(), nil, []byte{0xff}, false))
 			for name, secret := range secrets {
-				require.NotEmpty(t, findFiles(test.options.FS, testDirectory, secret), name)
+				require.NotEmpty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret), name)
 			}
 			view.Close()
 
 			test.stayIdle()
 			for name, secret := range secrets {
-				require.Equal(t, name == "live", len(findFiles(test.options.FS, testDirectory, secret)) > 0, name)
+				require.Equal(t, name == "live", len(storagetest.FindFiles(test.options.FS, testDirectory, secret)) > 0, name)
 			}
 			read := state.ReadBatch{Entries: []state.Entry{{Key: "deleted"}, {Key: "overwritten"}, {Key: "live"}}}
 			require.NoError(t, test.storage.Store.Read(&read))
@@ -127,22 +113,22 @@ func TestIdleStoreErasesValuesWithinTheBound(t *testing.T) {
 
 // The secret is at the end of an oversized file, which no later use of that file overwrites.
 func TestReusedRecordFileIsErasedWithinTheBound(t *testing.T) {
-	test, random := newErasureTest(t), newRandom(1)
-	secret := generateBytes(random, 64)
-	test.applyAfter(time.Second, state.WriteBatch{Records: []state.SlotRecord{{Data: append(generateBytes(random, 500_000), secret...)}}})
+	test, random := newErasureTest(t), storagetest.NewRandom(1)
+	secret := storagetest.GenerateBytes(random, 64)
+	test.applyAfter(time.Second, state.WriteBatch{Records: []state.SlotRecord{{Data: append(storagetest.GenerateBytes(random, 500_000), secret...)}}})
 	deletedAt, wasReused := test.getTime(), false
 	for test.getTime() < deletedAt+DefaultErasureBound*3/4 {
-		test.applyAfter(DefaultErasureBound/200, state.WriteBatch{Records: []state.SlotRecord{{Data: generateBytes(random, 70_000)}}})
+		test.applyAfter(DefaultErasureBound/200, state.WriteBatch{Records: []state.SlotRecord{{Data: storagetest.GenerateBytes(random, 70_000)}}})
 		if !wasReused && isCompacted(t, test.storage.Store, state.GetEndedSlot(deletedAt)) {
-			wasReused = len(findFiles(test.options.FS, testDirectory, secret)) > 0
+			wasReused = len(storagetest.FindFiles(test.options.FS, testDirectory, secret)) > 0
 		}
 	}
 	require.True(t, wasReused)
-	require.Empty(t, findFiles(test.options.FS, testDirectory, secret))
+	require.Empty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret))
 }
 
 func TestOpenViewDelaysErasureAndShowsInTheMetric(t *testing.T) {
-	test, secret := newErasureTest(t), generateBytes(newRandom(1), 64)
+	test, secret := newErasureTest(t), storagetest.GenerateBytes(storagetest.NewRandom(1), 64)
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "key", Value: secret, Version: 1}}})
 	view := cutStore(t, test.storage.Store)
 	require.Eventually(t, func() bool { return test.storage.GetMetrics().ErasedSlot > 0 }, time.Minute, time.Millisecond)
@@ -155,22 +141,22 @@ func TestOpenViewDelaysErasureAndShowsInTheMetric(t *testing.T) {
 	test.applyAfter(time.Second, state.WriteBatch{})
 	require.Eventually(t, func() bool { return test.storage.GetMetrics().ErasedSlot >= deletedSlot }, time.Minute, time.Millisecond)
 	test.storage.Store.engine.Load().database.TestOnlyWaitForCleaning()
-	require.Empty(t, findFiles(test.options.FS, testDirectory, secret))
+	require.Empty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret))
 }
 
 // The later chunks are too small to overwrite the secret, however often they reuse its segment.
 func TestVoteLogErasesDeletedChunks(t *testing.T) {
 	t.Parallel()
-	options, secret := newTestOptions(vfs.NewMem()), generateBytes(newRandom(1), 64)
+	options, secret := newTestOptions(vfs.NewMem()), storagetest.GenerateBytes(storagetest.NewRandom(1), 64)
 	options.ErasureBound = time.Second
 	log := openTestStorage(t, options).Log
-	require.NoError(t, log.Append(&state.LogWrite{Data: append(generateBytes(newRandom(2), 2*minLogSegmentBytes), secret...), MaxSlot: 1}))
-	require.NotEmpty(t, findFiles(options.FS, testDirectory, secret))
+	require.NoError(t, log.Append(&state.LogWrite{Data: append(storagetest.GenerateBytes(storagetest.NewRandom(2), 2*votelog.MinLogSegmentBytes), secret...), MaxSlot: 1}))
+	require.NotEmpty(t, storagetest.FindFiles(options.FS, testDirectory, secret))
 	slot := state.Slot(1)
 	require.Eventually(t, func() bool {
 		log.Truncate(slot)
 		slot++
-		return log.Append(&state.LogWrite{Data: binary.AppendUvarint(nil, uint64(slot)), MaxSlot: slot}) == nil && len(findFiles(options.FS, testDirectory, secret)) == 0
+		return log.Append(&state.LogWrite{Data: binary.AppendUvarint(nil, uint64(slot)), MaxSlot: slot}) == nil && len(storagetest.FindFiles(options.FS, testDirectory, secret)) == 0
 	}, time.Minute, 20*time.Millisecond)
 	chunks, err := log.ReadChunks()
 	require.NoError(t, err)
@@ -178,14 +164,14 @@ func TestVoteLogErasesDeletedChunks(t *testing.T) {
 }
 
 func TestLossOfTheErasureFileStartsAPass(t *testing.T) {
-	test, secret := newErasureTest(t), generateBytes(newRandom(1), 64)
+	test, secret := newErasureTest(t), storagetest.GenerateBytes(storagetest.NewRandom(1), 64)
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "key", Value: secret, Version: 1}, {Key: "live", Value: []byte("value"), Version: 1}}})
 	test.applyAfter(time.Second, state.WriteBatch{Entries: []state.Entry{{Key: "key"}}})
 	deletedSlot := test.storage.Store.GetAppliedSlot()
 	test.waitForEraser()
 	require.NoError(t, test.storage.Close())
-	require.NoError(t, test.options.FS.Remove("/data/store/"+erasureFileName))
+	require.NoError(t, test.options.FS.Remove("/data/store/"+disk.ErasureFileName))
 	test.storage = openTestStorage(t, test.options)
 	require.Eventually(t, func() bool { return test.storage.GetMetrics().ErasedSlot >= deletedSlot }, time.Minute, time.Millisecond)
-	require.Empty(t, findFiles(test.options.FS, testDirectory, secret))
+	require.Empty(t, storagetest.FindFiles(test.options.FS, testDirectory, secret))
 }

@@ -8,8 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 )
 
 func TestWritesResumeAfterDiskFull(t *testing.T) {
@@ -36,7 +38,7 @@ func TestWritesResumeAfterDiskFull(t *testing.T) {
 		fileSystem.SetFull(true)
 		result := make(chan error, 1)
 		go func() { result <- operation() }()
-		require.Eventually(t, func() bool { return storage.disk.blockedWriterCount.Load() > 0 }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return storage.disk.IsWriteBlocked() }, time.Minute, time.Millisecond)
 		require.Empty(t, result)
 		fileSystem.SetFull(false)
 		require.NoError(t, <-result)
@@ -75,18 +77,18 @@ func TestFailedSyncIsFatal(t *testing.T) {
 }
 
 func TestCorruptStoreFileIsFatal(t *testing.T) {
-	for directory, suffix := range map[string]string{"/data/store/records": ".rec", testRowDirectory: rowFileSuffix} {
+	for directory, suffix := range map[string]string{"/data/store/records": ".rec", testRowDirectory: rows.FileSuffix} {
 		t.Run(suffix, func(t *testing.T) {
 			fileSystem := vfs.NewMem()
 			storage, _ := openLoadedStorage(t, newTestOptions(fileSystem), 3, 10_000)
 			require.NoError(t, storage.Close())
 			var damagedPath string
-			for _, path := range listPaths(t, fileSystem, directory, suffix) {
+			for _, path := range storagetest.ListPaths(t, fileSystem, directory, suffix) {
 				if info, err := fileSystem.Stat(path); err == nil && info.Size() > 30_000 {
 					damagedPath = path
 				}
 			}
-			flipBit(t, fileSystem, damagedPath, 20_000)
+			storagetest.FlipBit(t, fileSystem, damagedPath, 20_000)
 
 			storage, err := Open(testDirectory, newTestOptions(fileSystem))
 			if err == nil { // The background scan of the keys may find the damage first.
@@ -105,7 +107,7 @@ func TestMissingRecordFileIsAnError(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	storage, _ := openLoadedStorage(t, options, 3, 100)
 	require.NoError(t, storage.Close())
-	path := listPaths(t, options.FS, "/data/store/records", ".rec")[0]
+	path := storagetest.ListPaths(t, options.FS, "/data/store/records", ".rec")[0]
 	require.NoError(t, options.FS.Remove(path))
 	_, err := Open(testDirectory, options)
 	require.ErrorContains(t, err, path)
@@ -117,12 +119,12 @@ func TestCorruptTableIsFatal(t *testing.T) {
 	writeQueue(t, storage.Store, 0, 3000, 1)
 	require.NoError(t, storage.Close())
 	var damagedPath string
-	for _, path := range listPaths(t, fileSystem, "/data/store/state", ".sst") {
+	for _, path := range storagetest.ListPaths(t, fileSystem, "/data/store/state", ".sst") {
 		if info, err := fileSystem.Stat(path); err == nil && info.Size() > 30_000 {
 			damagedPath = path
 		}
 	}
-	flipBit(t, fileSystem, damagedPath, 20_000)
+	storagetest.FlipBit(t, fileSystem, damagedPath, 20_000)
 	storage, err := Open(testDirectory, newTestOptions(fileSystem))
 	if err == nil { // The background scan of the keys may find the damage first.
 		defer func() { _ = storage.Close() }()

@@ -1,97 +1,76 @@
 package storage
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/server/storage/background"
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/lsm"
 )
 
-const fileCheckInterval = time.Second
+// Up to maxCheckedFileCount files are checked in each fileCheckInterval, so a store of 4 TB takes most of a minute.
+const (
+	fileCheckInterval   = time.Second
+	maxCheckedFileCount = 256
+)
 
 // runFileMonitor makes the deletion or truncation of a file fatal. Open descriptors would hide it until the next start.
 func (e *engine) runFileMonitor() {
-	for waitUnlessStopping(fileCheckInterval, e.stopping) {
-		// A file can become obsolete and be deleted during one check, but the next does not require it.
-		if first := e.checkFiles(); first != nil && !isResourceShortage(first) {
-			if second := e.checkFiles(); second != nil && second.Error() == first.Error() {
-				_ = e.disk.recordFailure(second)
-				return
-			}
+	for background.WaitUnlessStopping(fileCheckInterval, e.stopping) {
+		if err := e.checkFiles(); err != nil && !isResourceShortage(err) {
+			_ = e.disk.RecordFailure(err)
+			return
 		}
 	}
+}
+
+// checkFiles makes one pass. A file can become obsolete and be deleted meanwhile, so it fails only for one that is still required afterwards.
+func (e *engine) checkFiles() error {
+	databasePath := e.disk.PathJoin(e.directory, disk.DatabaseDirectoryName)
+	if _, first := lsm.DescribeDatabase(e.disk, databasePath); first != nil {
+		if _, second := lsm.DescribeDatabase(e.disk, databasePath); second != nil && second.Error() == first.Error() {
+			return second
+		}
+	}
+	files, err := e.listRequiredFiles()
+	failedPaths := map[string]bool{}
+	for index, file := range files {
+		if index > 0 && index%maxCheckedFileCount == 0 && !background.WaitUnlessStopping(fileCheckInterval, e.stopping) {
+			return nil
+		}
+		if _, err := e.disk.CheckFileSize(file.Path, file.MinBytes); err != nil {
+			failedPaths[file.Path] = true
+		}
+	}
+	if len(failedPaths) == 0 {
+		return err
+	}
+	if files, err = e.listRequiredFiles(); err != nil {
+		return err
+	}
+	return e.disk.CheckFileSizes(slices.DeleteFunc(files, func(file disk.RequiredFile) bool { return !failedPaths[file.Path] }))
+}
+
+func (e *engine) listRequiredFiles() ([]disk.RequiredFile, error) {
+	levels, err := e.database.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	files := slices.Concat(e.inventory.ListRequiredFiles(), e.rows.ListRequiredFiles(), e.records.ListRequiredFiles())
+	for _, table := range slices.Concat(levels...) {
+		file := disk.RequiredFile{Path: e.database.GetTablePath(table)}
+		if !table.Virtual { // Otherwise its size is an estimate.
+			file.MinBytes = int64(table.Size)
+		}
+		files = append(files, file)
+	}
+	return files, nil
 }
 
 // isResourceShortage reports whether err says nothing about the files.
 func isResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
-}
-
-type requiredFile struct {
-	path     string
-	minBytes int64
-}
-
-// checkFileSizes returns the error of the first file, in the order of paths, that is missing or truncated.
-func (g *guardedFS) checkFileSizes(files []requiredFile) error {
-	slices.SortFunc(files, func(a, b requiredFile) int { return cmp.Compare(a.path, b.path) })
-	for _, file := range files {
-		if _, err := g.checkFileSize(file.path, file.minBytes); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (e *engine) checkFiles() error {
-	databasePath := e.disk.PathJoin(e.directory, databaseDirectoryName)
-	if _, err := describeDatabase(e.disk, databasePath); err != nil {
-		return err
-	}
-	levels, err := e.database.SSTables()
-	if err != nil {
-		return err
-	}
-	files := slices.Concat(e.inventory.listRequiredFiles(), e.rows.listRequiredFiles(), e.records.listRequiredFiles())
-	for _, table := range slices.Concat(levels...) {
-		file := requiredFile{path: e.disk.PathJoin(databasePath, table.BackingSSTNum.String()+".sst")}
-		if !table.Virtual { // Otherwise its size is an estimate.
-			file.minBytes = int64(table.Size)
-		}
-		files = append(files, file)
-	}
-	return e.disk.checkFileSizes(files)
-}
-
-func (v *inventory) listRequiredFiles() (files []requiredFile) {
-	for name, size := range v.getContents().LogSegments {
-		files = append(files, requiredFile{v.disk.PathJoin(v.directory, logDirectoryName, name), size})
-	}
-	if v.hasIdentity.Load() {
-		files = append(files, requiredFile{v.disk.PathJoin(v.directory, identityFileName), frameHeaderBytes})
-	}
-	return files
-}
-
-func (r *rowFiles) listRequiredFiles() (files []requiredFile) {
-	for _, usage := range r.listUsage() {
-		if usage.totalBytes > 0 { // Otherwise it may not be created yet.
-			files = append(files, requiredFile{r.getPath(usage.file.number), usage.totalBytes})
-		}
-	}
-	return files
-}
-
-func (r *recordStore) listRequiredFiles() (files []requiredFile) {
-	r.mutex.Lock()
-	extents := make([]recordExtent, len(r.segments))
-	for i, segment := range r.segments {
-		extents[i] = segment.recordExtent
-	}
-	r.mutex.Unlock()
-	for _, extent := range extents {
-		files = append(files, requiredFile{r.getPath(extent.getFileName()), extent.Bytes})
-	}
-	return files
 }

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"errors"
-	"os"
 	"path/filepath"
 	"runtime/debug"
 	"strings"
@@ -15,33 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 )
-
-func TestAppendFailsIfTheNextStartWouldNotFindIt(t *testing.T) {
-	for name, change := range map[string]func(path string) error{
-		"removed":   os.Remove,
-		"renamed":   func(path string) error { return os.Rename(path, path+".1") },
-		"truncated": func(path string) error { return os.Truncate(path, 0) },
-		"replaced": func(path string) error {
-			data, err := os.ReadFile(path)
-			return errors.Join(err, os.Remove(path), os.WriteFile(path, data, 0o600))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			storage, err := Open(t.TempDir(), newTestOptions(nil))
-			require.NoError(t, err)
-			defer storage.Log.pool.worker.Wait() // After a failure Close does not wait for it.
-			defer func() { _ = storage.Close() }()
-			write := &state.LogWrite{Data: []byte("vote")}
-			require.NoError(t, storage.Log.Append(write))
-			path := storage.Log.chunks[0].segment.path
-			require.NoError(t, change(path))
-			require.ErrorContains(t, storage.Log.Append(write), path)
-			require.ErrorContains(t, storage.Err(), path)
-		})
-	}
-}
 
 func TestDeletionOfAFileOfAnOpenStorageIsFatal(t *testing.T) {
 	for _, prefix := range []string{"IDENTITY", "log/", "store/rows/", "store/records/", "store/state/0", "store/state/MANIFEST", "store/state/marker.manifest"} {
@@ -51,7 +25,7 @@ func TestDeletionOfAFileOfAnOpenStorageIsFatal(t *testing.T) {
 			storage, _ := openLoadedStorage(t, newTestOptions(fileSystem), 2, 100)
 			require.NoError(t, errors.Join(storage.WriteIdentity([]byte("cluster")), storage.Store.Flush()))
 			waitForFilters(t, storage.Store)
-			for _, path := range listPaths(t, fileSystem, filepath.Dir("/data/"+prefix), "") {
+			for _, path := range storagetest.ListPaths(t, fileSystem, filepath.Dir("/data/"+prefix), "") {
 				if strings.HasPrefix(path, "/data/"+prefix) {
 					require.NoError(t, fileSystem.RemoveAll(path))
 				}

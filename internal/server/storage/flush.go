@@ -5,6 +5,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/server/storage/background"
+	"github.com/forestamp/forestamp/internal/server/storage/cache"
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/index"
+	"github.com/forestamp/forestamp/internal/server/storage/records"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
+	"github.com/forestamp/forestamp/internal/state"
 )
 
 // minFlushGap bounds the rate of small tables when many batches set Sync.
@@ -12,10 +21,11 @@ const minFlushGap = 50 * time.Millisecond
 
 // flushJob makes the batches between two seals durable.
 type flushJob struct {
-	metadata          metadata
-	ranges            []rowRange
+	number            uint64 // From 1, in the order of the seals.
+	metadata          schema.Metadata
+	ranges            []cache.RowRange
 	deferred          deferredGeneration
-	recordSync        recordSync
+	recordSync        records.PendingSync
 	keepsValuesInline bool   // A collection converts them later.
 	tablePrefix       string // Of the tables' names in the scratch directory.
 	view              *View
@@ -24,15 +34,31 @@ type flushJob struct {
 
 // sealJob queues the flush of the batches since the last seal. The caller holds applyMutex.
 func (e *engine) sealJob() *flushJob {
-	job := &flushJob{metadata: e.applied, done: make(chan struct{})}
-	job.recordSync = e.records.sealRecords(&job.metadata)
-	job.ranges = e.memory.sealRows(&job.metadata)
+	if getVersion := e.options.GetActiveVersion; getVersion != nil {
+		e.applied.Version = max(e.applied.Version, getVersion())
+	}
+	e.jobCount++
+	job := &flushJob{number: e.jobCount, metadata: e.applied, done: make(chan struct{})}
+	if e.syncRequested || e.rangeReadIsSlow.Load() {
+		e.endPacing(job.number)
+	}
+	job.recordSync = e.records.SealRecords(&job.metadata)
+	job.ranges = e.memory.SealRows(&job.metadata)
 	job.deferred = e.deferred.sealGeneration()
 	e.rangeReadIsSlow.Store(false)
-	e.disk.unsealedLogBytes.Store(0)
+	e.disk.UnsealedLogBytes.Store(0)
 	e.sealedJobs, e.lastJob, e.modified, e.syncRequested = append(e.sealedJobs, job), job, false, false
 	return job
 }
+
+// endPacing lets the jobs up to jobNumber run at full speed.
+func (e *engine) endPacing(jobNumber uint64) {
+	for current := e.awaitedJobNumber.Load(); current < jobNumber && !e.awaitedJobNumber.CompareAndSwap(current, jobNumber); {
+		current = e.awaitedJobNumber.Load()
+	}
+}
+
+func (e *engine) isJobAwaited(job *flushJob) bool { return job.number <= e.awaitedJobNumber.Load() }
 
 // flushBatches returns when every applied batch is durable.
 func (e *engine) flushBatches() error {
@@ -45,15 +71,15 @@ func (e *engine) flushBatches() error {
 	if job == nil {
 		return nil
 	}
-	sendSignal(e.flushRequested)
+	background.SendSignal(e.flushRequested)
 	return e.waitForJob(context.Background(), job)
 }
 
 // waitForRoom waits while too many rows, records or logged batches are unflushed: for the flush in progress, and only then for a new one.
 func (e *engine) waitForRoom() error {
 	hasRoom := func() bool {
-		return e.memory.buffer.unflushedBytes.Load() < e.memory.buffer.getMaxBytes() && e.records.hasRoom() &&
-			e.disk.unsealedLogBytes.Load() < 2*e.options.getLogFlushBytes()
+		return e.memory.HasRoom() && e.records.HasRoom() &&
+			e.disk.UnsealedLogBytes.Load() < 2*e.options.getLogFlushBytes()
 	}
 	if hasRoom() {
 		return nil
@@ -69,18 +95,24 @@ func (e *engine) waitForRoom() error {
 	return e.flushBatches()
 }
 
+// waitForJob is waitForPacedJob, but lets the flush run at full speed.
 func (e *engine) waitForJob(ctx context.Context, job *flushJob) error {
+	e.endPacing(job.number)
+	return e.waitForPacedJob(ctx, job)
+}
+
+func (e *engine) waitForPacedJob(ctx context.Context, job *flushJob) error {
 	select {
 	case <-job.done:
 		return nil
-	case <-e.disk.failed:
-		return e.disk.failure
+	case <-e.disk.Failed():
+		return e.disk.GetFailure()
 	case <-e.stopping:
 		select {
 		case <-job.done:
 			return nil
 		default:
-			return fmt.Errorf("%w: %w", errStoreReplaced, errWriteCanceled)
+			return fmt.Errorf("%w: %w", errStoreReplaced, disk.ErrWriteCanceled)
 		}
 	case <-ctx.Done():
 		return ctx.Err()
@@ -106,23 +138,20 @@ func (e *engine) runFlusher() {
 		if e.modified && len(e.sealedJobs) == 0 && (!isRequested || e.isFlushDue()) {
 			e.sealJob()
 		} else if e.syncRequested {
-			sendSignal(e.flushRequested)
+			background.SendSignal(e.flushRequested)
 		}
 		jobs := e.sealedJobs
 		e.sealedJobs = nil
 		e.applyMutex.Unlock()
 		for _, job := range jobs {
-			if e.durable.Version == storeFormatVersion { // A collection waits for the flush of the format version.
-				e.waitForReclamation(e.memory.buffer.unflushedBytes.Load(), e.isCopyingVictims.Load)
-			}
 			if err := e.runJob(job); err != nil {
-				_ = e.disk.recordFailure(fmt.Errorf("flush the store at slot %d: %w", job.metadata.AppliedSlot, err))
+				_ = e.disk.RecordFailure(fmt.Errorf("flush the store at slot %d: %w", job.metadata.AppliedSlot, err))
 				return
 			}
 		}
 		// An obsolete request must not postpone the periodic flush.
 		if len(jobs) > 0 || !isRequested {
-			timer.Reset(drawInterval())
+			timer.Reset(drawInterval() - min(time.Since(started), e.options.FlushInterval/2))
 		}
 		select {
 		case <-e.stopping:
@@ -132,29 +161,31 @@ func (e *engine) runFlusher() {
 }
 
 func (e *engine) runJob(job *flushJob) error {
-	if e.options.BeforeFlush != nil {
-		if err := e.options.BeforeFlush(); err != nil {
+	if e.durable.Version >= schema.FormatVersion { // A collection waits for the flush of the format version.
+		defer e.disk.Space.Release(space.Flush)
+		if err := e.reserveSpace(space.Flush, e.memory.GetUnflushedBytes()); err != nil {
 			return err
 		}
 	}
-	e.waitForCompactions()
+	e.database.WaitForCompactions()
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()
 	if err := e.ingestTables(func(tables *tableSetWriter) error { return e.writeTables(job, tables) }); err != nil {
 		return err
 	}
-	if len(e.flushedUpdates.updates) > 0 {
-		e.areTablesShrunk.Store(false)
+	e.disk.Space.Release(space.Flush) // The files now take that space, and a caller that awaits the job may measure it.
+	if e.flushedUpdates.GetCount() > 0 {
+		e.tableChangeCount.Add(1)
 	}
-	e.changedKeys.addKeys(&e.flushedUpdates)
-	e.memory.index.applyWrites(&e.flushedUpdates, causeFlush, e.rows)
-	e.flushedRows.finishFiles()
-	e.memory.markFlushed(job.ranges)
-	e.memory.shrinkCache()
+	e.changedKeys.AddKeys(&e.flushedUpdates)
+	e.index.ApplyWrites(&e.flushedUpdates, index.CauseFlush, e.rows)
+	e.flushedRows.FinishFiles()
+	e.memory.MarkFlushed(job.ranges)
+	e.memory.ShrinkCache()
 	e.deferred.dropOldestGeneration()
-	e.memory.buffer.unflushedBytes.Add(-job.deferred.getBytes())
+	e.memory.AddUnflushedBytes(-job.deferred.getBytes())
 	e.durable = job.metadata
-	if err := e.inventory.recordDurableState(job.metadata.AppliedSlot, job.metadata.Version); err != nil {
+	if err := e.inventory.RecordDurableState(job.metadata.AppliedSlot, job.metadata.Version); err != nil {
 		return err
 	}
 	if slot := job.metadata.AppliedSlot; e.durableSlot.Swap(uint64(slot)) < uint64(slot) {
@@ -168,6 +199,22 @@ func (e *engine) runJob(job *flushJob) error {
 		return err
 	}
 	close(job.done)
-	sendSignal(e.flushed)
+	background.SendSignal(e.flushed)
 	return nil
+}
+
+// applyRetention runs after each flush.
+func (e *engine) applyRetention(durable *schema.Metadata) error {
+	pinnedAfter := e.leases.ExpireLeases()
+	if err := e.records.ApplyBounds(durable, pinnedAfter); err != nil {
+		return err
+	}
+	// Deferred entries are deleted up to the compacted slot, which must also pass those that no record follows.
+	compactedSlot, expiredSlot := e.records.GetExpiredSlots(durable, pinnedAfter)
+	err := e.visitDeferred(compactedSlot, expiredSlot, nil, func(entry state.Entry) bool {
+		compactedSlot = schema.GetDeferredSlot(entry.Key)
+		return true
+	})
+	e.records.RaiseCompactedSlot(compactedSlot)
+	return err
 }

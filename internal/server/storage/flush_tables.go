@@ -11,6 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/forestamp/forestamp/internal/server/storage/cache"
+	"github.com/forestamp/forestamp/internal/server/storage/index"
+	"github.com/forestamp/forestamp/internal/server/storage/lsm"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 )
 
 const (
@@ -35,55 +41,62 @@ const (
 
 // ingestTables atomically adds to Pebble what write writes. The caller holds flushMutex.
 func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
-	tables := tableSetWriter{engine: e, options: e.databaseOptions.MakeWriterOptions(0, e.database.TableFormat())}
+	tables := tableSetWriter{engine: e, options: e.database.GetWriterOptions(0)}
 	tables.options.Compression = sstable.NoCompression // Addresses do not compress, and results expire.
 	tables.syncs.SetLimit(maxConcurrentSyncCount)
-	err := write(&tables)
+	position, err := e.indexPosition, write(&tables)
+	if err == nil {
+		position, err = e.logIndexUpdates(&tables)
+	}
 	tables.finishTable()
 	if err := errors.Join(err, tables.syncs.Wait()); err != nil || len(tables.paths) == 0 {
 		return err
 	}
-	return e.database.Ingest(context.Background(), tables.paths)
+	if err = e.database.Ingest(context.Background(), tables.paths); err == nil {
+		e.indexPosition = position
+	}
+	return err
 }
 
 // writeTables writes the job's metadata, deletions, rows and deferred entries, and syncs its records.
 func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
-	tables.namePrefix = job.tablePrefix
-	tables.syncs.Go(func() error { return e.records.syncRecords(job.recordSync) })
-	if firstPeriod := getResultPeriod(job.metadata.ResultsExpireBefore); firstPeriod > e.firstResultPeriod {
-		if err := tables.writeRangeDeletions(pebble.KeyRange{Start: appendPeriodStart(nil, e.firstResultPeriod), End: appendPeriodStart(nil, firstPeriod)}); err != nil {
+	tables.namePrefix, tables.indexUpdates = job.tablePrefix, &e.flushedUpdates
+	tables.syncs.Go(func() error { return e.records.SyncRecords(job.recordSync) })
+	if firstPeriod := schema.GetResultPeriod(job.metadata.ResultsExpireBefore); firstPeriod > e.firstResultPeriod {
+		if err := tables.writeRangeDeletions(pebble.KeyRange{Start: schema.AppendPeriodStart(nil, e.firstResultPeriod), End: schema.AppendPeriodStart(nil, firstPeriod)}); err != nil {
 			return err
 		}
 		e.firstResultPeriod = firstPeriod
 	}
-	e.sorter.distributeRows(job.ranges, &job.metadata)
+	e.sorter.DistributeRows(job.ranges, &job.metadata)
+	tables.pacer = e.newFlushPacer(job, e.sorter.MeasureRows(0, cache.BinCount))
 	if tables.keepsValuesInline = job.keepsValuesInline; job.keepsValuesInline {
 		tables.options.Compression = sstable.FastestCompression
 	}
-	if err := e.writeDataBins(tables, 0, dataBinCount); err != nil {
+	if err := e.writeDataBins(tables, 0, cache.DataBinCount); err != nil {
 		return err
 	}
-	tables.syncs.Go(e.flushedRows.syncRows)
-	if err := e.writeBins(tables, dataBinCount, binCount); err != nil {
+	tables.syncs.Go(e.flushedRows.SyncRows)
+	if err := e.writeBins(tables, cache.DataBinCount, cache.BinCount); err != nil {
 		return err
 	}
 	if err := e.writeDeferredTables(job, tables); err != nil {
 		return err
 	}
 	stored := job.metadata
-	stored.NextRowFileNumber = e.rows.getNextNumber()
+	stored.NextRowFileNumber = e.rows.GetNextNumber()
 	value, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
 	tables.finishTable()
-	return tables.writeKey(metadataKey, value)
+	return tables.writeKey(schema.MetadataKey, value)
 }
 
 func (e *engine) writeDataBins(tables *tableSetWriter, start, end int) error {
-	tableBytes := e.sorter.binOffsets[end] - e.sorter.binOffsets[start]
+	tableBytes := e.sorter.MeasureRows(start, end)
 	if !tables.keepsValuesInline {
-		tableBytes = typicalIndexEntryBytes * e.sorter.countRows(start, end)
+		tableBytes = typicalIndexEntryBytes * e.sorter.CountRows(start, end)
 	}
 	if end-start == 1 || tableBytes <= targetTableBytes {
 		return e.writeBins(tables, start, end)
@@ -97,17 +110,21 @@ func (e *engine) writeDataBins(tables *tableSetWriter, start, end int) error {
 // writeBins writes the rows of the bins in [start, end), except expired results, and ends the table.
 func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
 	for bin := start; bin < end; bin++ {
-		if e.sorter.binOffsets[bin] == e.sorter.binOffsets[bin+1] {
+		binBytes := e.sorter.MeasureRows(bin, bin+1)
+		if binBytes == 0 {
 			continue
 		}
-		for r := range e.sorter.sortBin(bin) {
-			key := r.getDatabaseKey()
-			if key[0] == resultPrefix && getResultPeriod(getEntryKey(key)) < e.firstResultPeriod {
+		sorted := e.sorter.SortBin(bin)
+		meanRowBytes := binBytes / len(sorted) // It includes the replaced rows, as the pacer's total does.
+		for _, r := range sorted {
+			key := r.GetDatabaseKey()
+			if key[0] == schema.ResultPrefix && schema.GetResultPeriod(schema.GetEntryKey(key)) < e.firstResultPeriod {
 				continue
 			}
-			if err := tables.writeRow(key, r.getDatabaseValue()); err != nil {
+			if err := tables.writeRow(key, r.GetDatabaseValue(), r.IsActive()); err != nil {
 				return err
 			}
+			tables.pacer.addRow(meanRowBytes)
 		}
 	}
 	tables.finishTable()
@@ -128,26 +145,32 @@ type tableSetWriter struct {
 	keepsValuesInline bool
 	address           []byte
 	lastResultKey     []byte
+	pacer             flushPacer
+	indexUpdates      *index.Updates // Of the DataSpace keys that the tables change, if any.
 }
 
 // writeRow writes a row of the write buffer. The value of a DataSpace row goes to a row file.
-func (w *tableSetWriter) writeRow(key, value []byte) error {
+func (w *tableSetWriter) writeRow(key, value []byte, isActive bool) error {
 	e := w.engine
-	if key[0] == resultPrefix {
+	if key[0] == schema.ResultPrefix {
 		return w.writeResult(key, value)
 	}
 	if w.keepsValuesInline {
 		return w.writeKey(key, value)
 	}
 	if len(value) == 0 {
-		e.flushedUpdates.addDeletion(key)
+		e.flushedUpdates.AddDeletion(key)
 		return w.writeKey(key, nil)
 	}
-	address, err := e.flushedRows.appendRow(key, value)
+	appendRow := (*rows.Writer).AppendRow
+	if isActive {
+		appendRow = (*rows.Writer).AppendActiveRow
+	}
+	address, err := appendRow(e.flushedRows, key, value)
 	if err != nil {
 		return err
 	}
-	e.flushedUpdates.addRow(key, address)
+	e.flushedUpdates.AddRow(key, address)
 	return w.writeAddress(key, address)
 }
 
@@ -164,8 +187,8 @@ func (w *tableSetWriter) writeResult(key, value []byte) error {
 	return w.writeKey(key, value)
 }
 
-func (w *tableSetWriter) writeAddress(key []byte, address rowAddress) error {
-	w.address = appendAddress(w.address[:0], address)
+func (w *tableSetWriter) writeAddress(key []byte, address rows.Address) error {
+	w.address = rows.AppendAddress(w.address[:0], address)
 	return w.writeKey(key, w.address)
 }
 
@@ -174,8 +197,8 @@ func (w *tableSetWriter) writeAddress(key []byte, address rowAddress) error {
 func (w *tableSetWriter) writeKey(key, value []byte) error {
 	if w.writer == nil || !bytes.HasPrefix(key, w.section) || w.isTableFull() {
 		staysInTable := w.writer != nil && key[0] == w.section[0] && !w.isTableFull() && len(w.paths) >= maxSeparateTableCount
-		if w.section = append(w.section[:0], getSection(key)...); !staysInTable {
-			if err := w.startTable(key[0] == dataPrefix); err != nil {
+		if w.section = append(w.section[:0], schema.GetSection(key)...); !staysInTable {
+			if err := w.startTable(key[0] == schema.DataPrefix); err != nil {
 				return err
 			}
 		}
@@ -209,7 +232,7 @@ func (w *tableSetWriter) startTable(hasDataRows bool) error {
 	w.finishTable()
 	e := w.engine
 	path := e.getScratchPath(fmt.Sprintf("%s%d.sst", w.namePrefix, len(w.paths)))
-	file, err := e.disk.createBulkFile(path)
+	file, err := e.disk.CreateBulkFile(path)
 	if err != nil {
 		return err
 	}
@@ -217,7 +240,7 @@ func (w *tableSetWriter) startTable(hasDataRows bool) error {
 	if !hasDataRows {
 		options.BlockSizeThreshold = 1 // A block ends before a row that does not fit, even if it is 1% full.
 	}
-	w.topLevelBytes = trackTopLevelBytes(&options)
+	w.topLevelBytes = lsm.TrackTopLevelBytes(&options)
 	w.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	w.paths, w.tableBytes = append(w.paths, path), 0
 	return nil

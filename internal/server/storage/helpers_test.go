@@ -2,18 +2,22 @@ package storage
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -24,7 +28,17 @@ const testDirectory = "/data"
 var testLayout = topology.Layout{ShardCount: topology.DefaultShardCount}
 
 func newTestOptions(fileSystem vfs.FS) Options {
-	return Options{FS: fileSystem, MemoryBytes: MinMemoryBytes, FlushInterval: time.Hour, Logger: slog.New(slog.DiscardHandler)}
+	return Options{FS: fileSystem, MemoryBytes: MinMemoryBytes, FlushInterval: time.Hour, Logger: slog.New(slog.DiscardHandler), clock: new(testClock)}
+}
+
+// testClock runs ahead of the system's by an offset.
+type testClock struct{ offset atomic.Int64 }
+
+func (c *testClock) Now() time.Time { return time.Now().Add(time.Duration(c.offset.Load())) }
+
+// advanceClock brings the timeouts of the leases and the transfer of store closer by duration.
+func advanceClock(store *Store, duration time.Duration) {
+	store.options.clock.(*testClock).offset.Add(int64(duration))
 }
 
 func openTestStorage(t testing.TB, options Options) *Storage {
@@ -35,19 +49,9 @@ func openTestStorage(t testing.TB, options Options) *Storage {
 	return storage
 }
 
-func newRandom(seed uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, 1)) }
-
-func generateBytes(random *rand.Rand, length int) []byte {
-	data := make([]byte, length+8)
-	for i := 0; i < length; i += 8 {
-		byteOrder.PutUint64(data[i:], random.Uint64())
-	}
-	return data[:length]
-}
-
 func getResultKey(second int, suffix uint64) string {
 	id := txn.NewRequestID(time.Unix(int64(second), 0), 0, suffix<<2)
-	return string(byteOrder.AppendUint64(id[:], (suffix+uint64(second))*0x9e3779b97f4a7c15))
+	return string(binary.LittleEndian.AppendUint64(id[:], (suffix+uint64(second))*0x9e3779b97f4a7c15))
 }
 
 func applyBatch(t testing.TB, store *Store, batch *state.WriteBatch) {
@@ -95,13 +99,13 @@ func generateKey(random *rand.Rand) string {
 func generateBatch(random *rand.Rand, index, maxValueBytes int) *state.WriteBatch {
 	batch := &state.WriteBatch{
 		AppliedSlot: state.Slot(10 * index), RecordsNeededAfter: state.Slot(10 * max(index-3, 0)),
-		ResultsExpireBefore: getResultKey(10*max(index-4, 0), 0),
+		ResultsExpireBefore: getResultKey(10*max(index-4, 0), 0), EffectSum: state.EffectSum{Origin: 1, Total: math.MaxUint64 - uint64(index), OpenWindow: 2},
 	}
 	used := map[string]bool{}
 	for range random.IntN(40) {
 		entry := state.Entry{Key: generateKey(random)}
 		if random.IntN(4) > 0 {
-			entry.Version, entry.Value = uint64(index), generateBytes(random, 1+random.IntN(maxValueBytes))
+			entry.Version, entry.Value = uint64(index), storagetest.GenerateBytes(random, 1+random.IntN(maxValueBytes))
 		}
 		if !used[entry.Key] {
 			used[entry.Key], batch.Entries = true, append(batch.Entries, entry)
@@ -110,7 +114,7 @@ func generateBatch(random *rand.Rand, index, maxValueBytes int) *state.WriteBatc
 	batch.Entries = append(batch.Entries, state.Entry{Space: state.ResultSpace, Key: getResultKey(10*index, 1), Value: []byte("result"), Version: 1})
 	for slot := batch.AppliedSlot - 9; slot <= batch.AppliedSlot; slot++ {
 		if random.IntN(2) == 0 {
-			batch.Records = append(batch.Records, state.SlotRecord{Slot: slot, Data: generateBytes(random, 1+random.IntN(20_000))})
+			batch.Records = append(batch.Records, state.SlotRecord{Slot: slot, Data: storagetest.GenerateBytes(random, 1+random.IntN(20_000))})
 		}
 	}
 	return batch
@@ -154,10 +158,16 @@ func (m *model) getSortedRows() []txn.Row {
 }
 
 func (m *model) readRange(read state.RangeRead) state.RangeRead {
-	byteCount := 0
-	for _, r := range m.getSortedRows() {
-		if !strings.HasPrefix(r.Key, read.Prefix) || r.Key <= read.After {
+	byteCount, sorted := 0, m.getSortedRows()
+	if read.Reverse {
+		slices.Reverse(sorted)
+	}
+	for _, r := range sorted {
+		if !strings.HasPrefix(r.Key, read.Prefix) || r.Key <= read.After || read.Before != "" && r.Key >= read.Before {
 			continue
+		}
+		if read.KeysOnly {
+			r = txn.Row{Key: r.Key}
 		}
 		if read.More = len(read.Rows) >= read.MaxRows || byteCount >= read.MaxBytes; read.More {
 			break
@@ -193,9 +203,12 @@ func (m *model) requireRecords(t testing.TB, store *Store, request state.RecordR
 	return read.Compacted
 }
 
-// requireEqual compares the slot, the rows, the unexpired results and the records.
+// requireEqual compares the slot, the sum of effects, the rows, the unexpired results and the records.
 func (m *model) requireEqual(t testing.TB, store *Store) {
 	t.Helper()
+	effectSum, sumErr := store.GetEffectSum()
+	require.NoError(t, sumErr)
+	require.Equal(t, m.last.EffectSum, effectSum)
 	require.Equal(t, m.last.AppliedSlot, store.GetAppliedSlot())
 	batch := state.ReadBatch{Ranges: getAccountRanges()}
 	expected := slices.Collect(maps.Values(m.results))
@@ -218,23 +231,4 @@ func (m *model) requireEqual(t testing.TB, store *Store) {
 	for after := state.Slot(0); m.requireRecords(t, store, state.RecordRead{After: after, Through: m.last.AppliedSlot, MaxBytes: 1 << 30}); {
 		after++
 	}
-}
-
-func listPaths(t testing.TB, fileSystem vfs.FS, directory, suffix string) (paths []string) {
-	t.Helper()
-	names, err := fileSystem.List(directory)
-	require.NoError(t, err)
-	for _, name := range slices.Sorted(slices.Values(names)) {
-		if strings.HasSuffix(name, suffix) {
-			paths = append(paths, fileSystem.PathJoin(directory, name))
-		}
-	}
-	return paths
-}
-
-func flipBit(t testing.TB, fileSystem *vfs.MemFS, path string, offset int64) {
-	t.Helper()
-	data, err := fileSystem.UnsafeGetFileDataBuffer(path)
-	require.NoError(t, err)
-	data[offset] ^= 0x10
 }

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -43,17 +44,17 @@ func TestTopLevelIndexOfLongKeysWithACommonPrefixIsSmall(t *testing.T) {
 
 // flushLongKeys flushes keys of the maximum length that differ only in their last suffixBytes, and returns the tables of DataSpace.
 func flushLongKeys(t *testing.T, keyCount, suffixBytes int) (*engine, []pebble.SSTableInfo) {
-	options, batch, random := newTestOptions(vfs.NewMem()), &state.WriteBatch{AppliedSlot: 1}, newRandom(1)
+	options, batch, random := newTestOptions(vfs.NewMem()), &state.WriteBatch{AppliedSlot: 1}, storagetest.NewRandom(1)
 	options.MemoryBytes = 512 << 20
 	for range keyCount {
-		key := fmt.Sprintf("{a}%0*d%s", txn.MaxKeyBytes-3-suffixBytes, 0, generateBytes(random, suffixBytes))
+		key := fmt.Sprintf("{a}%0*d%s", txn.MaxKeyBytes-3-suffixBytes, 0, storagetest.GenerateBytes(random, suffixBytes))
 		batch.Entries = append(batch.Entries, state.Entry{Key: key, Value: []byte("v"), Version: 1})
 	}
 	store := openTestStorage(t, options).Store
 	applyBatch(t, store, batch)
 	require.NoError(t, store.Flush())
 	e := store.engine.Load()
-	levels, err := e.database.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(dataKeys.Start, dataKeys.End))
+	levels, err := e.database.SSTables(pebble.WithProperties(), pebble.WithKeyRangeFilter(schema.DataKeys.Start, schema.DataKeys.End))
 	require.NoError(t, err)
 	require.NotEmpty(t, slices.Concat(levels...))
 	return e, slices.Concat(levels...)
@@ -73,23 +74,15 @@ func TestFlushBoundsTheTopLevelIndexOfEachTable(t *testing.T) {
 
 func TestReadsWaitForTheMemoryOfTopLevelIndexes(t *testing.T) {
 	e, tables := flushLongKeys(t, 1000, 600)
-	require.Eventually(t, func() bool { return e.iterators.bytesPerIterator.Load() > 0 }, time.Minute, time.Millisecond)
-	require.EqualValues(t, tables[0].Properties.TopLevelIndexSize, e.iterators.bytesPerIterator.Load())
-	require.True(t, e.iterators.memory.TryAcquire(e.iterators.maxBytes))
+	require.Eventually(t, func() bool { return e.database.Iterators.BytesPerIterator.Load() > 0 }, time.Minute, time.Millisecond)
+	require.EqualValues(t, tables[0].Properties.TopLevelIndexSize, e.database.Iterators.BytesPerIterator.Load())
+	require.True(t, e.database.Iterators.Memory.TryAcquire(e.database.Iterators.MaxBytes))
 	finished := make(chan error, 1)
 	go func() { finished <- e.readRange(&state.RangeRead{Prefix: "{a}", MaxRows: 1, MaxBytes: 1}) }()
 	// TryAcquire fails while there is a waiter.
-	require.Eventually(t, func() bool { return !e.iterators.memory.TryAcquire(0) || len(finished) > 0 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return !e.database.Iterators.Memory.TryAcquire(0) || len(finished) > 0 }, time.Minute, time.Millisecond)
 	require.Empty(t, finished)
-	e.iterators.releaseMemory(e.iterators.maxBytes)
+	e.database.Iterators.ReleaseMemory(e.database.Iterators.MaxBytes)
 	require.NoError(t, <-finished)
-	require.True(t, e.iterators.memory.TryAcquire(e.iterators.maxBytes))
-}
-
-func TestIteratorLimiterAdmitsTwoOversizedReads(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		limiter := newIteratorLimiter(100)
-		limiter.bytesPerIterator.Store(1000)
-		require.EqualValues(t, 100, limiter.acquireMemory()+limiter.acquireMemory())
-	})
+	require.True(t, e.database.Iterators.Memory.TryAcquire(e.database.Iterators.MaxBytes))
 }

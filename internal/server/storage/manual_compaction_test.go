@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -18,7 +19,7 @@ type compactionHookFS struct {
 }
 
 func (f *compactionHookFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionWriteCategory {
+	if category == disk.CompactionWriteCategory {
 		f.onCreate()
 	}
 	return f.FS.Create(path, category)
@@ -69,7 +70,7 @@ func TestCompactionRateRisesWhileErasureWaits(t *testing.T) {
 	overwriteAfter(t, store, DefaultErasureBound)
 	overwriteUntil(t, store, time.Second, hasStarted.Load)
 	startErasurePass(t, store)
-	require.Eventually(t, func() bool { return e.pacer.limiter.Limit() >= startupBytesPerSecond }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return e.database.GetCompactionRate() >= startupBytesPerSecond }, time.Minute, time.Millisecond)
 }
 
 func TestCompactionWithoutSpaceDelaysNeitherCloseNorCollection(t *testing.T) {

@@ -1,25 +1,30 @@
 package storage
 
+import (
+	"github.com/forestamp/forestamp/internal/server/storage/cache"
+	"github.com/forestamp/forestamp/internal/server/storage/offheap"
+)
+
 // maxHeapBlockCacheBytes bounds the collector's work when the block cache is on
 // the Go heap. The page cache holds the blocks that do not fit.
 const maxHeapBlockCacheBytes = 256 << 20
 
 // memoryBudget divides Options.MemoryBytes.
 type memoryBudget struct {
-	rowCacheBytes, writeBufferBytes, blockCacheBytes int
-	pointIndexBytes, overflowFilterBytes             int // Upper bounds. What they use is taken from the row cache.
-	resultFilterBytes                                int
-	flushBytes                                       int // For sorting rows, writing files and updating the point index.
+	cache.Sizes
+	blockCacheBytes                      int
+	pointIndexBytes, overflowFilterBytes int // Upper bounds. What they use is taken from the row cache.
+	flushBytes                           int // For sorting rows, writing files and updating the point index.
 }
 
 func newMemoryBudget(totalBytes int64) memoryBudget {
 	percent := int(totalBytes / 100)
 	b := memoryBudget{
-		rowCacheBytes: 70 * percent, writeBufferBytes: 20 * percent, blockCacheBytes: 4 * percent, resultFilterBytes: 2 * percent, flushBytes: 4 * percent,
-		pointIndexBytes: 48 * percent, overflowFilterBytes: 8 * percent,
+		Sizes:           cache.Sizes{RowCacheBytes: 70 * percent, WriteBufferBytes: 20 * percent, ResultFilterBytes: 2 * percent},
+		blockCacheBytes: 4 * percent, flushBytes: 4 * percent, pointIndexBytes: 48 * percent, overflowFilterBytes: 8 * percent,
 	}
 	if excess := b.blockCacheBytes - maxHeapBlockCacheBytes; isBlockCacheOnHeap && excess > 0 {
-		b.blockCacheBytes, b.rowCacheBytes = maxHeapBlockCacheBytes, b.rowCacheBytes+excess
+		b.blockCacheBytes, b.RowCacheBytes = maxHeapBlockCacheBytes, b.RowCacheBytes+excess
 	}
 	return b
 }
@@ -32,10 +37,30 @@ func (o *Options) getLogFlushBytes() int64 { return o.MemoryBytes / 8 }
 // Go heap. The runtime's memory limit must leave room for it.
 func GetHeapBytes(memoryBytes int64) int64 {
 	b := newMemoryBudget(memoryBytes)
-	heapBytes := b.resultFilterBytes + b.flushBytes
+	heapBytes := b.ResultFilterBytes + b.flushBytes
 	if isBlockCacheOnHeap {
 		// The allocator rounds a block of just over 4 KiB up, and the cache's entries are not counted in its size.
 		heapBytes += b.blockCacheBytes * 5 / 4
 	}
 	return int64(heapBytes)
 }
+
+// LendMemory keeps the row cache byteCount below its size, so that another part of the
+// process can use that memory. It replaces the previous loan, and leaves the cache an eighth.
+func (s *Store) LendMemory(byteCount int64) error {
+	return s.useEngine(func(e *engine) error {
+		e.memory.LendMemory(byteCount)
+		return nil
+	})
+}
+
+// GetSpareMemoryBytes returns two thirds of the largest possible loan. It never blocks.
+func (s *Store) GetSpareMemoryBytes() int64 { return s.engine.Load().memory.GetLendableBytes() * 2 / 3 }
+
+// EstimateSpareMemoryBytes returns GetSpareMemoryBytes of a store with a budget of memoryBytes, whose point index takes indexBytes.
+func EstimateSpareMemoryBytes(memoryBytes, indexBytes int64) int64 {
+	return cache.PlanLendableBytes(newMemoryBudget(memoryBytes).RowCacheBytes, indexBytes) * 2 / 3
+}
+
+// CheckMemory returns an error unless the kernel lets the process map size bytes. It touches none.
+func CheckMemory(size int64) error { return offheap.CheckMemory(size) }

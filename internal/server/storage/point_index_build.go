@@ -10,7 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/server/storage/background"
+	"github.com/forestamp/forestamp/internal/server/storage/index"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 )
 
 const (
@@ -22,18 +25,24 @@ const (
 	buildBytesPerSecond = 256 << 20
 )
 
-// buildPointIndex adds the keys of the ordered index. It runs in the background, so restart time does not depend on it.
+// GetIndexBuildProgress returns the share of the shards that the point index holds, and whether that is all of them. It never blocks.
+func (s *Store) GetIndexBuildProgress() (builtShare float64, isBuilt bool) {
+	x := s.engine.Load().index
+	return float64(x.GetBuiltShardCount()) / float64(s.options.ShardCount), x.IsBuilt()
+}
+
+// buildPointIndex adds the keys of the ordered index, in the background, if no checkpoint was loaded.
 func (e *engine) buildPointIndex(ctx context.Context) {
 	var workers errgroup.Group
 	workers.SetLimit(min(max(runtime.GOMAXPROCS(0)/2, 1), maxBuildWorkerCount))
 	limiter, previousDone := rate.NewLimiter(buildBytesPerSecond, maxStepBytes), make(chan error, 1)
 	previousDone <- nil
-	for firstShard, shardsPerPart := 0, e.keys.shardCount/buildPartCount+1; firstShard < e.keys.shardCount; firstShard += shardsPerPart {
-		endShard, earlierDone, done := min(firstShard+shardsPerPart, e.keys.shardCount), previousDone, make(chan error, 1)
+	for firstShard, shardsPerPart := 0, e.keys.ShardCount/buildPartCount+1; firstShard < e.keys.ShardCount; firstShard += shardsPerPart {
+		endShard, earlierDone, done := min(firstShard+shardsPerPart, e.keys.ShardCount), previousDone, make(chan error, 1)
 		workers.Go(func() error {
-			err := e.indexKeys(ctx, keyRange{getShardStart(firstShard), getShardStart(endShard)}, limiter)
+			err := e.indexKeys(ctx, schema.KeyRange{Start: schema.GetShardStart(firstShard), End: schema.GetShardStart(endShard)}, limiter)
 			if err = cmp.Or(<-earlierDone, err); err == nil {
-				e.memory.index.builtShardCount.Store(int64(endShard))
+				e.index.MarkShardsBuilt(endShard)
 			}
 			done <- err
 			return err
@@ -41,48 +50,41 @@ func (e *engine) buildPointIndex(ctx context.Context) {
 		previousDone = done
 	}
 	if err := workers.Wait(); err == nil {
-		e.memory.index.finishBuild()
+		e.index.FinishBuild()
 	} else if ctx.Err() == nil {
-		_ = e.disk.recordFailure(fmt.Errorf("build the point index: %w", err))
+		_ = e.disk.RecordFailure(fmt.Errorf("build the point index: %w", err))
 	}
 }
 
-func (e *engine) indexKeys(ctx context.Context, keys keyRange, limiter *rate.Limiter) (err error) {
-	var updates indexUpdates
+func (e *engine) indexKeys(ctx context.Context, keys schema.KeyRange, limiter *rate.Limiter) (err error) {
+	var updates index.Updates
 	for err = ctx.Err(); keys.Start != nil && err == nil; {
 		var scannedBytes int
 		keys.Start, scannedBytes, err = e.indexFirstKeys(keys, &updates)
-		e.memory.shrinkCache()
-		err = cmp.Or(err, waitForBytes(ctx, limiter, scannedBytes))
+		e.memory.ShrinkCache()
+		err = cmp.Or(err, background.WaitForBytes(ctx, limiter, scannedBytes))
 	}
 	return err
 }
 
 // indexFirstKeys takes one step, and returns the first key that it omits, or nil, and the size of what it has read.
-func (e *engine) indexFirstKeys(keys keyRange, updates *indexUpdates) (nextKey []byte, scannedBytes int, err error) {
-	index := e.memory.index
-	index.scanMutex.RLock()
-	defer index.scanMutex.RUnlock()
+func (e *engine) indexFirstKeys(keys schema.KeyRange, updates *index.Updates) (nextKey []byte, scannedBytes int, err error) {
+	e.index.StartScan()
+	defer e.index.FinishScan()
 	iterator, err := e.newDataIterator(keys)
 	if err != nil {
 		return nil, 0, err
 	}
-	for key, stored := range getIteratorRows(iterator) {
-		var address rowAddress
-		if address, err = decodeAddress(stored); err != nil || len(updates.updates) >= maxStepKeyCount || scannedBytes >= maxStepBytes {
+	for key, stored := range rows.GetIteratorRows(iterator) {
+		var address rows.Address
+		if address, err = rows.DecodeAddress(stored); err != nil || updates.GetCount() >= maxStepKeyCount || scannedBytes >= maxStepBytes {
 			nextKey = bytes.Clone(key)
 			break
 		}
-		updates.addRow(key, address)
+		updates.AddRow(key, address)
 		scannedBytes += len(key) + len(stored)
 	}
-	e.keyCount.Add(int64(len(updates.updates)))
-	index.applyUpdates(updates, causeRefresh, e.rows)
+	e.keyCount.Add(int64(updates.GetCount()))
+	e.index.ApplyUpdates(updates, index.CauseRefresh, e.rows)
 	return nextKey, scannedBytes, cmp.Or(err, iterator.Close())
-}
-
-// isIndexed reports whether the point index has received all keys in the shard of a DataSpace key.
-func (e *engine) isIndexed(key string) bool {
-	index := e.memory.index
-	return index.isBuilt.Load() || int64(getPartitionHash(state.DataSpace, key)%uint64(e.keys.shardCount)) < index.builtShardCount.Load()
 }

@@ -5,83 +5,43 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/forestamp/forestamp/internal/server/storage/cache"
+	"github.com/forestamp/forestamp/internal/server/storage/index"
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-const (
-	// maxValueChunkBytes bounds the memory that one retained value keeps alive.
-	maxValueChunkBytes = 32 << 10
-	// A chunk has room for chunkBytesPerValue for each value that may follow.
-	chunkBytesPerValue = 64
-)
-
-// valueCopier copies the values of one batch into shared chunks.
-type valueCopier struct {
-	chunk          []byte
-	remainingCount int // An upper bound of the values still to be copied.
-	optionalBytes  int // The part of state.MaxOptionalBytes that is left.
-}
-
-func newValueCopier(valueCount int) *valueCopier {
-	return &valueCopier{remainingCount: valueCount, optionalBytes: state.MaxOptionalBytes}
-}
-
-func (c *valueCopier) copyValue(value []byte) []byte {
-	c.remainingCount--
-	if c.chunk == nil || len(value) > cap(c.chunk)-len(c.chunk) {
-		spareBytes := max(c.remainingCount, 0) * max(chunkBytesPerValue, len(value)/4)
-		c.chunk = make([]byte, 0, max(len(value), min(len(value)+spareBytes, maxValueChunkBytes)))
-	}
-	start := len(c.chunk)
-	c.chunk = append(c.chunk, value...)
-	return c.chunk[start:len(c.chunk):len(c.chunk)]
-}
-
-// setValue gives entry a copy of value, or only its length.
-func (c *valueCopier) setValue(entry *state.Entry, version uint64, value []byte) {
-	entry.Version, entry.Value, entry.OmittedBytes = version, nil, 0
-	switch {
-	case version == 0:
-		c.remainingCount--
-	case entry.MayOmit && len(value) > c.optionalBytes:
-		entry.OmittedBytes = int32(len(value))
-	default:
-		if entry.Value = c.copyValue(value); entry.MayOmit {
-			c.optionalBytes -= len(value)
-		}
-	}
-}
-
 // readEntries fills in entries and returns how many of them it read from disk.
 func (e *engine) readEntries(entries []state.Entry) (int, error) {
-	copier := newValueCopier(len(entries))
-	misses, _ := e.memory.readEntries(entries, copier, workerLookup)
+	copier := cache.NewValueCopier(len(entries))
+	misses, _ := e.memory.ReadEntries(entries, copier, cache.WorkerLookup)
 	return len(misses), e.readMisses(misses, copier)
 }
 
 // readMisses reads keys from disk into their entries and the row cache.
-func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
+func (e *engine) readMisses(misses []cache.Miss, copier *cache.ValueCopier) error {
 	if len(misses) == 0 {
 		return nil
 	}
-	defer e.rows.releasePin(e.rows.pinFiles())
-	results := &missResults{e.memory, copier, diskRowPool.Get().(*diskRows)}
+	defer e.rows.ReleasePin(e.rows.PinFiles())
+	results := &missResults{e.memory, copier, diskRowPool.Get().(*cache.DiskRows)}
 	defer diskRowPool.Put(results.rows)
-	defer e.memory.admitRows(results.rows)
-	located, ranges := make([]*cacheMiss, 0, len(misses)), make([]pageRange, 0, len(misses))
-	var unlocated []*cacheMiss
+	defer e.memory.AdmitRows(results.rows)
+	located, ranges := make([]*cache.Miss, 0, len(misses)), make([]rows.PageRange, 0, len(misses))
+	var unlocated []*cache.Miss
 	for i := range misses {
-		miss, pages, mayExist := &misses[i], pageRange{}, true
-		if miss.space == state.DataSpace {
-			isIndexed := e.isIndexed(miss.key)
-			pages, mayExist = e.memory.index.findRow(hashKey(miss.key))
+		miss, pages, mayExist := &misses[i], rows.PageRange{}, true
+		if miss.Space == state.DataSpace {
+			isIndexed := e.index.IsKeyIndexed(miss.Key, e.keys.ShardCount)
+			pages, mayExist = e.index.FindRow(index.ComputeDigest(miss.Key))
 			mayExist = mayExist || !isIndexed
 		}
 		switch {
-		case pages.count > 0:
+		case pages.Count > 0:
 			located, ranges = append(located, miss), append(ranges, pages)
 		case mayExist:
 			unlocated = append(unlocated, miss)
@@ -90,13 +50,17 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 		}
 	}
 	var decompressed []byte
-	err := e.rows.readPages(ranges, func(index int, payload pagePayload) error {
-		r, found := e.memory.index.matchRow(payload, located[index].key)
-		if !found || payload.checksumError != nil {
+	startedAt := time.Now()
+	err := e.rows.ReadPages(ranges, func(index int, payload rows.PagePayload) error {
+		if index == 0 { // The time until the last row depends on their number.
+			e.disk.Pacer.ObserveLatency(pacing.RowRead, time.Since(startedAt))
+		}
+		r, found := e.index.MatchRow(payload, located[index].Key)
+		if !found || payload.ChecksumError != nil {
 			unlocated = append(unlocated, located[index])
 			return nil
 		}
-		stored, err := r.getDatabaseValue(&decompressed)
+		stored, err := r.GetDatabaseValue(&decompressed)
 		if err != nil {
 			return err
 		}
@@ -109,24 +73,22 @@ func (e *engine) readMisses(misses []cacheMiss, copier *valueCopier) error {
 }
 
 // readThroughOrderedIndex reads the keys for which the point index has no answer. The caller holds a pin.
-func (e *engine) readThroughOrderedIndex(misses []*cacheMiss, results *missResults) error {
-	e.pacer.readCost.Add(pointReadCompactionBytes * int64(len(misses)))
+func (e *engine) readThroughOrderedIndex(misses []*cache.Miss, results *missResults) error {
+	e.database.RecordPointReads(len(misses))
 	e.orderedReadCount.Add(int64(len(misses)))
-	if slices.ContainsFunc(misses, func(miss *cacheMiss) bool { return miss.space == state.DataSpace }) {
-		defer e.iterators.releaseMemory(e.iterators.acquireMemory())
+	if slices.ContainsFunc(misses, func(miss *cache.Miss) bool { return miss.Space == state.DataSpace }) {
+		defer e.database.Iterators.ReleaseMemory(e.database.Iterators.AcquireMemory())
 	}
-	// The bottom level's filters are not used: they would not fit the block cache
-	// of a large store, and the point index has excluded most absent keys.
 	iterator, err := e.database.NewIter(nil)
 	if err != nil {
 		return err
 	}
-	var found []*cacheMiss
-	_, err = e.rows.loadRows(func(yield func(key, stored []byte) bool) {
+	var found []*cache.Miss
+	_, err = e.rows.LoadRows(func(yield func(key, stored []byte) bool) {
 		var key []byte
 		for _, miss := range misses {
-			if key = e.keys.appendKey(key[:0], miss.space, miss.key); iterator.SeekPrefixGE(key) {
-				if found = append(found, miss); !yieldIteratorRow(iterator, yield) {
+			if key = e.keys.AppendKey(key[:0], miss.Space, miss.Key); e.database.SeekKey(iterator, key) {
+				if found = append(found, miss); !rows.YieldIteratorRow(iterator, yield) {
 					return
 				}
 			} else if iterator.Error() != nil {
@@ -143,36 +105,27 @@ func (e *engine) readThroughOrderedIndex(misses []*cacheMiss, results *missResul
 	return cmp.Or(err, iterator.Close())
 }
 
-var diskRowPool = sync.Pool{New: func() any { return new(diskRows) }}
+var diskRowPool = sync.Pool{New: func() any { return new(cache.DiskRows) }}
 
 // missResults passes what the disk holds to the entries of misses and to the row cache.
 type missResults struct {
-	memory *memoryStore
-	copier *valueCopier
-	rows   *diskRows
+	memory *cache.Store
+	copier *cache.ValueCopier
+	rows   *cache.DiskRows
 }
 
 // addValue takes an inline Pebble value.
-func (r *missResults) addValue(miss *cacheMiss, stored []byte) error {
-	version, value, err := decodeValue(stored)
+func (r *missResults) addValue(miss *cache.Miss, stored []byte) error {
+	version, value, err := schema.DecodeValue(stored)
 	if err == nil {
 		r.addState(miss, version, value)
 	}
 	return err
 }
 
-func (r *missResults) addState(miss *cacheMiss, version uint64, value []byte) {
-	if miss.entry != nil {
-		r.copier.setValue(miss.entry, version, value)
+func (r *missResults) addState(miss *cache.Miss, version uint64, value []byte) {
+	if miss.Entry != nil {
+		r.copier.SetValue(miss.Entry, version, value)
 	}
-	r.memory.addDiskRow(r.rows, miss, version, value)
-}
-
-// readIteratorValue returns the version and the inline value, not a copy, at the iterator's position.
-func readIteratorValue(iterator *pebble.Iterator) (uint64, []byte, error) {
-	stored, err := iterator.ValueAndErr()
-	if err != nil {
-		return 0, nil, err
-	}
-	return decodeValue(stored)
+	r.memory.AddDiskRow(r.rows, miss, version, value)
 }

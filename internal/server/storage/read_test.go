@@ -32,7 +32,7 @@ func TestReadCachedFindsPrefetchedKeys(t *testing.T) {
 	require.NoError(t, storage.Store.Prefetch(keys))
 	require.True(t, storage.Store.ReadCached(&read))
 	require.Equal(t, expected, read.Entries)
-	require.Less(t, testing.AllocsPerRun(10, func() { storage.Store.ReadCached(&read) }), 5.0)
+	require.Less(t, countAllocations(func() { storage.Store.ReadCached(&read) }), 5.0)
 
 	require.NoError(t, storage.Close())
 	require.False(t, storage.Store.ReadCached(&read))

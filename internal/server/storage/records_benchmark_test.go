@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -21,8 +22,8 @@ const (
 )
 
 func appendBenchmarkRecords(b *testing.B, store *Store, slotCount int) {
-	random := newRandom(1)
-	noise, batch := generateBytes(random, 16<<20), &state.WriteBatch{}
+	random := storagetest.NewRandom(1)
+	noise, batch := storagetest.GenerateBytes(random, 16<<20), &state.WriteBatch{}
 	for slot, last := store.GetAppliedSlot()+1, store.GetAppliedSlot()+state.Slot(slotCount); slot <= last; slot++ {
 		batch.Records = append(batch.Records, state.SlotRecord{Slot: slot, Data: noise[random.IntN(len(noise)-recordSlotBytes):][:recordSlotBytes]})
 		if slot%recordSlotsPerBatch == 0 {
@@ -61,7 +62,7 @@ func BenchmarkRecordRead(b *testing.B) {
 	appendBenchmarkRecords(b, storage.Store, int(slotCount))
 	restartStorage := func() {
 		require.NoError(b, storage.Close())
-		for _, path := range listPaths(b, vfs.Default, directory+"/store/records", "") {
+		for _, path := range storagetest.ListPaths(b, vfs.Default, directory+"/store/records", "") {
 			file, err := os.Open(path)
 			require.NoError(b, err)
 			require.NoError(b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
@@ -87,7 +88,7 @@ func BenchmarkRecordRead(b *testing.B) {
 
 	restartStorage()
 	for _, unit := range []string{"cold-point-µs", "cached-point-µs"} {
-		random, start := newRandom(1), time.Now()
+		random, start := storagetest.NewRandom(1), time.Now()
 		for range pointReadCount {
 			after := state.Slot(random.IntN(int(slotCount)))
 			readRecords(after, after+1, math.MaxInt)

@@ -13,6 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/frame"
+	"github.com/forestamp/forestamp/internal/server/storage/records"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -34,13 +38,13 @@ func TestDefaultRetentionIsAShareOfTheDisk(t *testing.T) {
 	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes / 2})
 	options := newTestOptions(fileSystem)
 	options.FlushInterval = time.Millisecond
-	storage, data := openTestStorage(t, options), generateBytes(newRandom(1), bytesPerHour/10)
+	storage, data := openTestStorage(t, options), storagetest.GenerateBytes(storagetest.NewRandom(1), bytesPerHour/10)
 	for range 60 {
 		applyRecord(t, storage.Store, time.Hour/10, data)
 	}
 	metrics := storage.GetMetrics()
 	require.LessOrEqual(t, metrics.RecordBytes, int64(diskBytes/10))
-	require.Greater(t, getSlotAge(metrics.CompactedSlot, storage.Store.GetAppliedSlot()), 3*time.Hour)
+	require.Greater(t, records.GetSlotAge(metrics.CompactedSlot, storage.Store.GetAppliedSlot()), 3*time.Hour)
 }
 
 func TestRecordsAreDeletedByAge(t *testing.T) {
@@ -52,7 +56,7 @@ func TestRecordsAreDeletedByAge(t *testing.T) {
 	}
 	read := state.RecordRead{After: storage.GetMetrics().CompactedSlot, Through: storage.Store.GetAppliedSlot(), MaxBytes: math.MaxInt}
 	require.False(t, expected.requireRecords(t, storage.Store, read))
-	age := getSlotAge(read.After, read.Through)
+	age := records.GetSlotAge(read.After, read.Through)
 	require.GreaterOrEqual(t, age, DefaultRecordAge)
 	require.LessOrEqual(t, age, DefaultRecordAge*5/4)
 }
@@ -61,8 +65,8 @@ func TestNearlyFullDiskOverridesPinsButNotNeededRecords(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	options := newTestOptions(fileSystem)
 	options.RecordBytes = 1
-	store, data := openTestStorage(t, options).Store, generateBytes(newRandom(1), recordBlockBytes)
-	store.engine.Load().leases.updateLease(0, func(lease *peerLease) { lease.pinRecords(0) })
+	store, data := openTestStorage(t, options).Store, storagetest.GenerateBytes(storagetest.NewRandom(1), records.BlockBytes)
+	store.engine.Load().leases.PinRecords(0, 0)
 	fileSystem.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1e9, AvailBytes: 5e7})
 	for range 3 {
 		applyRecord(t, store, time.Second, data)
@@ -76,37 +80,32 @@ func TestNearlyFullDiskOverridesPinsButNotNeededRecords(t *testing.T) {
 
 // writeRecordFiles returns a closed store with fileCount record files, all of them needed.
 func writeRecordFiles(t *testing.T, fileCount int) (Options, *model) {
-	options, random, expected := newTestOptions(vfs.NewMem()), newRandom(1), newModel()
+	options, random, expected := newTestOptions(vfs.NewMem()), storagetest.NewRandom(1), newModel()
 	options.RecordBytes = 1
 	storage := openTestStorage(t, options)
 	for index := range state.Slot(fileCount) {
 		batch := &state.WriteBatch{AppliedSlot: 10*index + 9, Records: []state.SlotRecord{
-			{Slot: 10*index + 3, Data: []byte("first")}, {Slot: 10*index + 5, Data: generateBytes(random, recordBlockBytes)}}}
+			{Slot: 10*index + 3, Data: []byte("first")}, {Slot: 10*index + 5, Data: storagetest.GenerateBytes(random, records.BlockBytes)}}}
 		applyBatch(t, storage.Store, batch)
 		expected.applyBatch(batch)
 	}
 	require.NoError(t, storage.Close())
-	require.Len(t, listPaths(t, options.FS, testRecordDirectory, ".rec"), fileCount)
+	require.Len(t, storagetest.ListPaths(t, options.FS, testRecordDirectory, ".rec"), fileCount)
 	return options, expected
 }
 
-func TestMetadataAndMemoryDoNotGrowWithRecordFiles(t *testing.T) {
+func TestMetadataDoesNotGrowWithRecordFiles(t *testing.T) {
 	options, expected := writeRecordFiles(t, 500)
 	store := openTestStorage(t, options).Store
 	expected.requireEqual(t, store)
 	require.Len(t, store.engine.Load().durable.RecordExtents, 1)
-	indexCount := 0
-	for _, segment := range store.engine.Load().records.segments {
-		indexCount += min(len(segment.blocks), 1)
-	}
-	require.Equal(t, maxCachedIndexCount, indexCount)
 }
 
 func TestGapInNeededRecordsIsAnError(t *testing.T) {
 	for _, index := range []int{0, 2} {
 		options, _ := writeRecordFiles(t, 4)
 		for _, suffix := range []string{".rec", ".idx"} {
-			require.NoError(t, options.FS.Remove(listPaths(t, options.FS, testRecordDirectory, suffix)[index]))
+			require.NoError(t, options.FS.Remove(storagetest.ListPaths(t, options.FS, testRecordDirectory, suffix)[index]))
 		}
 		_, err := Open(testDirectory, options)
 		require.ErrorContains(t, err, fmt.Sprintf("to %d are missing", 10*index+5))
@@ -115,23 +114,24 @@ func TestGapInNeededRecordsIsAnError(t *testing.T) {
 
 func TestDamagedIndexIsRecomputed(t *testing.T) {
 	options, expected := writeRecordFiles(t, 3)
-	flipBit(t, options.FS.(*vfs.MemFS), listPaths(t, options.FS, testRecordDirectory, ".idx")[1], frameHeaderBytes)
+	storagetest.FlipBit(t, options.FS.(*vfs.MemFS), storagetest.ListPaths(t, options.FS, testRecordDirectory, ".idx")[1], frame.HeaderBytes)
 	expected.requireEqual(t, openTestStorage(t, options).Store)
 }
 
 // Format 1 has no index files, and lists every extent in the metadata.
 func TestRecordsOfFormat1AreKept(t *testing.T) {
 	options, expected := writeRecordFiles(t, 4)
-	var extents []recordExtent
-	for _, path := range listPaths(t, options.FS, testRecordDirectory, ".idx") {
-		extent, _ := parseIndexName(options.FS.PathBase(path))
-		extent.AfterSlot = 0
+	var extents []schema.RecordExtent
+	for _, path := range storagetest.ListPaths(t, options.FS, testRecordDirectory, ".idx") {
+		var extent schema.RecordExtent
+		_, err := fmt.Sscanf(options.FS.PathBase(path), "%d-%d-%d-%d.idx", &extent.FirstSlot, &extent.LastSlot, new(state.Slot), &extent.Bytes)
+		require.NoError(t, err)
 		extents = append(extents, extent)
 		require.NoError(t, options.FS.Remove(path))
 	}
 	useDatabase(t, options.FS, func(database *pebble.DB) {
-		value, err := json.Marshal(metadata{Version: 1, AppliedSlot: expected.last.AppliedSlot, RecordExtents: extents})
-		require.NoError(t, errors.Join(err, database.Set(metadataKey, value, pebble.NoSync)))
+		value, err := json.Marshal(schema.Metadata{Version: 1, AppliedSlot: expected.last.AppliedSlot, RecordExtents: extents})
+		require.NoError(t, errors.Join(err, database.Set(schema.MetadataKey, value, pebble.NoSync)))
 	})
 	for range 2 {
 		storage := openTestStorage(t, options)
@@ -151,7 +151,7 @@ func TestMisplacedRecordBlockIsReported(t *testing.T) {
 		applyRecord(t, storage.Store, time.Second, []byte("record"))
 	}
 	require.NoError(t, storage.Close())
-	path := listPaths(t, options.FS, testRecordDirectory, ".rec")[0]
+	path := storagetest.ListPaths(t, options.FS, testRecordDirectory, ".rec")[0]
 	for index := range blockCount * blockCount {
 		files, target, source := readTree(t, options.FS, testDirectory), index/blockCount, index%blockCount
 		blocks := slices.Collect(slices.Chunk(files[path][start:], (len(files[path])-start)/blockCount))

@@ -9,22 +9,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 )
 
 // competingFS emulates a program that takes all free space before each creation of a file, unless the reserve is released.
 type competingFS struct {
 	*faultfs.Limited
-	filler  vfs.File
-	reserve atomic.Pointer[spaceReserve] // Nil until the program starts.
+	filler    vfs.File
+	isRunning atomic.Bool
 }
 
 func (f *competingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if reserve := f.reserve.Load(); reserve != nil && reserve.mutex.TryRLock() {
+	if _, err := f.Stat(f.PathJoin(testDirectory, disk.ReserveFileName)); err == nil && f.isRunning.Load() {
 		_ = f.filler.Preallocate(0, 1<<30)
-		reserve.mutex.RUnlock()
 	}
 	return f.Limited.Create(path, category)
 }
@@ -40,7 +40,7 @@ func TestStoreIsDiscardedRepeatedlyAndOpensWhileAnotherProgramFillsTheDisk(t *te
 	storage := openTestStorage(t, newTestOptions(unlockedFS{disk}))
 	defer time.AfterFunc(time.Minute, storage.CancelSpaceWaits).Stop()
 	require.NoError(t, storage.Log.Append(&state.LogWrite{Data: []byte("vote"), MaxSlot: 1000}))
-	disk.reserve.Store(&storage.disk.reserve)
+	disk.isRunning.Store(true)
 	for slot := state.Slot(1); slot <= 100; slot++ {
 		require.NoError(t, storage.Store.DiscardStore(slot))
 	}
@@ -51,16 +51,16 @@ func TestStoreIsDiscardedRepeatedlyAndOpensWhileAnotherProgramFillsTheDisk(t *te
 // A program that writes in the moment in which the reserve is released takes its blocks.
 func TestStorageOpensOnAFullDiskAfterTheLossOfItsReserve(t *testing.T) {
 	t.Parallel()
-	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 8<<20)
+	fileSystem, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 8<<20)
 	require.NoError(t, err)
-	options := newTestOptions(disk)
+	options := newTestOptions(fileSystem)
 	require.NoError(t, openTestStorage(t, options).Close())
-	require.NoError(t, disk.Remove(disk.PathJoin(testDirectory, reserveFileName)))
-	require.NoError(t, disk.FillDisk(testDirectory))
+	require.NoError(t, fileSystem.Remove(fileSystem.PathJoin(testDirectory, disk.ReserveFileName)))
+	require.NoError(t, fileSystem.FillDisk(testDirectory))
 	violations := make(chan error, 2)
 	options.OnOpenBlocked = func() {
 		violations <- errors.New("the start waited for free space")
-		removeFillers(t, disk)
+		removeFillers(t, fileSystem)
 	}
 	openTestStorage(t, options)
 	violations <- nil

@@ -22,9 +22,9 @@ func TestNumberOfAMissingRowFileIsNotReused(t *testing.T) {
 			writeRows(storage.Store)
 			require.NoError(t, storage.Store.Flush())
 			rows := storage.Store.engine.Load().rows
-			lastNumber := rows.getNextNumber() - 1
+			lastNumber := rows.GetNextNumber() - 1
 			require.NoError(t, storage.Close())
-			require.NoError(t, options.FS.Remove(rows.getPath(lastNumber)))
+			require.NoError(t, options.FS.Remove(rows.GetPath(lastNumber)))
 
 			storage, err := Open(testDirectory, options)
 			if err != nil { // The first collection has already run.
@@ -32,7 +32,7 @@ func TestNumberOfAMissingRowFileIsNotReused(t *testing.T) {
 				return
 			}
 			defer func() { _ = storage.Close() }()
-			require.Greater(t, storage.Store.engine.Load().rows.getNextNumber(), lastNumber)
+			require.Greater(t, storage.Store.engine.Load().rows.GetNextNumber(), lastNumber)
 		})
 	}
 }

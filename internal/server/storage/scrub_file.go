@@ -1,13 +1,13 @@
 package storage
 
-const scrubFileName = "SCRUB"
+import "github.com/forestamp/forestamp/internal/server/storage/disk"
 
 // ReadScrubFile returns the bytes last passed to WriteScrubFile, or nil if there are none.
 func (s *Storage) ReadScrubFile() ([]byte, error) {
-	return s.disk.readOptionalFrameFile(s.disk.PathJoin(s.directory, scrubFileName))
+	return s.disk.ReadOptionalFrameFile(s.disk.PathJoin(s.directory, disk.ScrubFileName))
 }
 
 // WriteScrubFile replaces the scrubber's state atomically and durably.
 func (s *Storage) WriteScrubFile(data []byte) error {
-	return s.disk.writeFrameFile(s.disk.PathJoin(s.directory, scrubFileName), data)
+	return s.disk.WriteFrameFile(s.disk.PathJoin(s.directory, disk.ScrubFileName), data)
 }

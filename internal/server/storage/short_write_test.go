@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -35,7 +37,7 @@ type shortWriteImage struct {
 
 func newShortWriteFS() *shortWriteFS {
 	f := &shortWriteFS{base: vfs.NewCrashableMem(), fileKinds: map[string]bool{}}
-	f.FS = serializedFS{f.base, &f.mutex}
+	f.FS = storagetest.SerializedFS{FS: f.base, Mutex: &f.mutex}
 	return f
 }
 
@@ -43,7 +45,7 @@ var fileNumberPattern = regexp.MustCompile(`\d[\da-f-]*`)
 
 func (f *shortWriteFS) wrapFile(file vfs.File, path string, category vfs.DiskWriteCategory) vfs.File {
 	kind := fileNumberPattern.ReplaceAllString(path[len(testDirectory)+1:], "N")
-	if category == compactionWriteCategory {
+	if category == disk.CompactionWriteCategory {
 		kind = "compaction"
 	}
 	return &shortWriteFile{File: file, fileSystem: f, kind: kind}
@@ -84,7 +86,7 @@ func (f *shortWriteFile) writePart(data []byte, write func([]byte) (int, error))
 	owner.mutex.Lock()
 	defer owner.mutex.Unlock()
 	image := shortWriteImage{durableSlot: owner.durableSlot.Load(), chunkCount: owner.chunkCount.Load()}
-	image.fileSystem = owner.base.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: newRandom(1)})
+	image.fileSystem = owner.base.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: storagetest.NewRandom(1)})
 	owner.fileKinds[f.kind], owner.images = true, append(owner.images, image)
 	return count, &fs.PathError{Op: "write", Path: f.kind, Err: syscall.ENOSPC}
 }
@@ -93,7 +95,7 @@ func (f *shortWriteFile) writePart(data []byte, write func([]byte) (int, error))
 func TestShortWritesInEveryKindOfFile(t *testing.T) {
 	t.Parallel()
 	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 12, 100)
-	fileSystem, random := newShortWriteFS(), newRandom(1)
+	fileSystem, random := newShortWriteFS(), storagetest.NewRandom(1)
 	options := newTestOptions(fileSystem)
 	options.RecordBytes = 1
 	options.OnDurable = func(slot state.Slot) { fileSystem.durableSlot.Store(int64(slot)) }
@@ -101,7 +103,7 @@ func TestShortWritesInEveryKindOfFile(t *testing.T) {
 	require.NoError(t, storage.WriteIdentity([]byte("cluster")))
 	var chunks [][]byte
 	for _, batch := range batches[:6] {
-		chunks = append(chunks, generateBytes(random, 1+random.IntN(100_000)))
+		chunks = append(chunks, storagetest.GenerateBytes(random, 1+random.IntN(100_000)))
 		require.NoError(t, storage.Log.Append(&state.LogWrite{Data: chunks[len(chunks)-1]}))
 		fileSystem.chunkCount.Add(1)
 		applyBatch(t, storage.Store, batch)

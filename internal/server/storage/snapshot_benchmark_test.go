@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -25,10 +27,10 @@ func openBenchmarkStore(b *testing.B, options Options, rowCount int) *Store {
 	storage, err := Open(b.TempDir(), options)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, storage.Close()) })
-	random, batch := newRandom(1), &state.WriteBatch{AppliedSlot: 1}
+	random, batch := storagetest.NewRandom(1), &state.WriteBatch{AppliedSlot: 1}
 	for index := range rowCount {
 		key := fmt.Sprintf("{a%08d}/i/%06d", index/4, index%4)
-		if batch.Entries = append(batch.Entries, state.Entry{Key: key, Value: generateBytes(random, benchmarkRowBytes-len(key)), Version: 1}); len(batch.Entries) == 1000 {
+		if batch.Entries = append(batch.Entries, state.Entry{Key: key, Value: storagetest.GenerateBytes(random, benchmarkRowBytes-len(key)), Version: 1}); len(batch.Entries) == 1000 {
 			applyBatch(b, storage.Store, batch)
 			batch.Entries = batch.Entries[:0]
 		}
@@ -103,12 +105,14 @@ func BenchmarkSnapshot(b *testing.B) {
 		roundTrip                time.Duration
 	}{{1, 1, 190 * time.Millisecond}, {1, 6, 190 * time.Millisecond}, {4, 6, 190 * time.Millisecond}, {4, 6, 0}} {
 		b.Run(fmt.Sprintf("sources=%d,streams=%d,rtt=%v", variant.sourceCount, variant.streamCount, variant.roundTrip), func(b *testing.B) {
-			source.snapshotLimiter.SetLimit(rate.Limit(variant.sourceCount * DefaultSnapshotBytesPerSecond))
+			bounds := pacing.GetBounds(float64(variant.sourceCount * DefaultSnapshotBytesPerSecond))
+			source.snapshotFlow.SetBounds(bounds)
+			source.hashFlow.SetBounds(bounds)
 			var sources []SnapshotSource
 			for index := range variant.sourceCount {
 				sources = append(sources, listenForReceiver(b, source, index, variant.roundTrip))
 			}
-			target := openBenchmarkStore(b, Options{SnapshotBytesPerSecond: int64(variant.streamCount)*streamBytesPerSecond - 1}, 0)
+			target := openBenchmarkStore(b, Options{SnapshotBytesPerSecond: int64(variant.streamCount)*snapshot.StreamBytesPerSecond - 1}, 0)
 			start, startCPU := time.Now(), getCPUTime(b, unix.CLOCK_PROCESS_CPUTIME_ID)
 			_, err := target.ReceiveSnapshot(b.Context(), sources, source.GetAppliedSlot)
 			require.NoError(b, err)

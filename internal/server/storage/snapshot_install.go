@@ -1,55 +1,62 @@
 package storage
 
 import (
-	"encoding/json"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
-	"time"
+
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
+	"github.com/forestamp/forestamp/internal/state"
 )
 
-// A copy is received into the incoming directory. Renaming that to the
-// installing directory commits it: from then on every start discards the old store.
-const (
-	incomingDirectoryName   = "incoming"
-	installingDirectoryName = "installing"
-	manifestFileName        = "SNAPSHOT"
-)
+// SnapshotSource is a peer of the same group, whose streams lead to its ServeSnapshot.
+type SnapshotSource = snapshot.Source
 
-func (s *Store) getIncomingPath(elements ...string) string {
-	return s.disk.PathJoin(append([]string{s.directory, incomingDirectoryName}, elements...)...)
+// ErrSnapshotDisputed is the error of ReceiveSnapshot if the peers' rows differ, and no majority shows which are correct.
+var ErrSnapshotDisputed = snapshot.ErrDisputed
+
+// SnapshotProgress describes a transfer.
+type SnapshotProgress = snapshot.Progress
+
+// getMaxStreamCount bounds the streams per source by the limit on open files.
+func getMaxStreamCount(openTableCount int) int { return max(openTableCount/MinOpenTableCount, 1) }
+
+// GetSnapshotFileCount returns the number of descriptors that receiving a snapshot needs beyond those of the store.
+func GetSnapshotFileCount(openTableCount, sourceCount int) int {
+	return snapshot.GetFileCount(getMaxStreamCount(openTableCount), sourceCount)
 }
 
-func (s *Store) readIncomingManifest() (manifest snapshotManifest, err error) {
-	body, err := s.disk.readFrameFile(s.getIncomingPath(manifestFileName))
-	if err == nil {
-		err = json.Unmarshal(body, &manifest)
-	}
-	return manifest, err
+func (s *Store) createReceiver() *snapshot.Receiver {
+	o := &s.options
+	return snapshot.NewReceiver(s.disk, s.directory, snapshot.Options{
+		BytesPerSecond: o.SnapshotBytesPerSecond, MemoryBytes: o.MemoryBytes, MaxStreamCount: getMaxStreamCount(o.OpenTableCount),
+		BlockCacheBytes: newMemoryBudget(MinMemoryBytes).blockCacheBytes, Rows: o.getRowOptions(s.disk.MeasureSpace(s.directory)),
+		Records: o.getRecordOptions(), Sizes: o.snapshotSizes, CheckSpace: s.checkSnapshotSpace, GetTime: o.clock.Now,
+	})
 }
 
-func (s *Store) writeIncomingManifest(manifest snapshotManifest) error {
-	return s.disk.replaceFile(s.getIncomingPath(manifestFileName), func(writer io.Writer) error { return writeMessage(writer, manifest) })
+// ReceiveSnapshot copies the state of a group beside this store, at the result of chooseCutSlot if the sources can
+// cut there, and returns the copy's applied slot. After an error or a restart, another call resumes the copy.
+// A copy that does not fit ends with ErrDiscardRequired or ErrInsufficientSpace, and one of peers that differ with ErrSnapshotDisputed.
+func (s *Store) ReceiveSnapshot(ctx context.Context, sources []SnapshotSource, chooseCutSlot func() state.Slot) (state.Slot, error) {
+	s.receiveMutex.Lock()
+	defer s.receiveMutex.Unlock()
+	defer s.disk.Space.Release(space.Snapshot)
+	return s.receiver.ReceiveCopy(ctx, sources, chooseCutSlot)
 }
 
-func (s *Store) isIncomingComplete() bool {
-	manifest, err := s.readIncomingManifest()
-	return err == nil && manifest.Complete
-}
+// GetSnapshotProgress returns zeros unless a snapshot is being received or awaits installation.
+func (s *Store) GetSnapshotProgress() SnapshotProgress { return s.receiver.GetProgress() }
 
-func (s *Store) startTransfer(manifest snapshotManifest, hasDirectory bool) {
-	transfer := &snapshotTransfer{manifest: manifest, startedAt: time.Now(), hasDirectory: hasDirectory}
-	transfer.progressAt.Store(&transfer.startedAt)
-	s.transfer.Store(transfer)
-}
-
-// recoverIncoming prepares to resume the copy of an earlier process, or removes it if that is impossible.
-func (s *Store) recoverIncoming() error {
-	if manifest, err := s.readIncomingManifest(); err == nil && manifest.validateRanges() == nil && manifest.AppliedSlot > s.GetAppliedSlot() {
-		s.startTransfer(manifest, true)
-		return nil
-	}
-	return s.removeIncoming()
+// ReportProgress asks the peer that runs ServeSnapshot on the other end of stream to keep the
+// records that this store lacks, and its snapshot. The peer does so while the reports show progress.
+func (s *Store) ReportProgress(stream io.ReadWriter, isCaughtUp bool) error {
+	return s.receiver.ReportProgress(stream, s.GetDurableSlot(), isCaughtUp)
 }
 
 // RemoveOvertakenSnapshot removes an incomplete copy if the store has since caught up without it.
@@ -58,44 +65,14 @@ func (s *Store) RemoveOvertakenSnapshot() error {
 		return nil
 	}
 	defer s.receiveMutex.Unlock()
-	if transfer := s.transfer.Load(); transfer == nil || transfer.manifest.AppliedSlot > s.GetDurableSlot() {
+	if slot, exists := s.receiver.GetSlot(); !exists || slot > s.GetDurableSlot() {
 		return nil
 	}
-	return s.disk.recordFailure(s.removeIncoming())
+	return s.disk.RecordFailure(s.removeOvertakenCopy())
 }
 
-// removeIncoming removes the manifest first, and is durable, so a manifest never outlives or precedes its files.
-func (s *Store) removeIncoming() error {
-	s.transfer.Store(nil)
-	if exists, err := s.disk.checkExists(s.getIncomingPath()); !exists {
-		return err
-	}
-	if err := s.disk.RemoveAll(s.getIncomingPath(manifestFileName)); err != nil {
-		return err
-	}
-	if err := s.disk.syncDirectory(s.getIncomingPath()); err != nil {
-		return err
-	}
-	if err := s.disk.RemoveAll(s.getIncomingPath()); err != nil {
-		return err
-	}
-	return s.disk.syncDirectory(s.directory)
-}
-
-// createIncoming writes nothing for a copy that does not fit, because on a full disk that write would wait.
-func (s *Store) createIncoming(transfer *snapshotTransfer) error {
-	if transfer.hasDirectory {
-		return nil
-	}
-	err := s.checkSnapshotSpace(transfer, false)
-	if err == nil {
-		err = s.disk.createDirectory(s.getIncomingPath())
-	}
-	if err == nil {
-		err = s.writeIncomingManifest(transfer.manifest)
-	}
-	transfer.hasDirectory = err == nil
-	return err
+func (s *Store) removeOvertakenCopy() error {
+	return cmp.Or(s.receiver.RemoveIncoming(), s.receiver.ForgetDispute())
 }
 
 // InstallSnapshot atomically replaces the store with the received copy if that is ahead, also in its
@@ -106,91 +83,73 @@ func (s *Store) InstallSnapshot() (bool, error) {
 	if err := s.Flush(); err != nil {
 		return false, err
 	}
-	transfer := s.transfer.Load()
-	if transfer == nil { // RemoveOvertakenSnapshot has run.
+	slot, exists := s.receiver.GetSlot()
+	if !exists { // RemoveOvertakenSnapshot has run.
 		return false, nil
 	}
-	if transfer.manifest.AppliedSlot <= s.GetAppliedSlot() {
-		return false, s.removeIncoming()
+	if slot <= s.GetAppliedSlot() {
+		return false, s.removeOvertakenCopy()
 	}
-	if !s.isIncomingComplete() {
+	if !s.receiver.IsIncomingComplete() {
 		return false, errors.New("the received snapshot is incomplete")
 	}
-	isBehind, err := s.checkIncomingResolvedLess(transfer)
+	isBehind, err := s.checkIncomingResolvedLess()
 	if err != nil {
-		return false, s.disk.recordFailure(err)
+		return false, s.disk.RecordFailure(err)
 	}
 	if isBehind {
-		return false, s.removeIncoming()
+		return false, s.receiver.RemoveIncoming()
 	}
-	if err := s.disk.runUntilFailed(s.replaceEngine); err != nil {
-		return false, s.disk.recordFailure(fmt.Errorf("install snapshot of slot %d: %w", transfer.manifest.AppliedSlot, err))
+	if err := s.disk.RunUntilFailed(s.replaceEngine); err != nil {
+		return false, s.disk.RecordFailure(fmt.Errorf("install snapshot of slot %d: %w", slot, err))
 	}
-	return true, nil
+	return true, s.disk.RecordFailure(s.receiver.ForgetDispute())
 }
 
 // checkIncomingResolvedLess reports whether the copy has a pending attempt at or below the resolved slot of
 // the store. The replica may have announced that slot as durable, which lets other groups delete their reports.
-func (s *Store) checkIncomingResolvedLess(transfer *snapshotTransfer) (bool, error) {
+func (s *Store) checkIncomingResolvedLess() (bool, error) {
 	pending, err := s.ReadPendingAttempts()
 	if err != nil {
 		return false, err
 	}
 	resolvedSlot := s.GetAppliedSlot()
 	if len(pending) > 0 {
-		resolvedSlot = getDeferredSlot(pending[0].Key) - 1
+		resolvedSlot = schema.GetDeferredSlot(pending[0].Key) - 1
 	}
-	staged, err := s.openStagedStore(transfer)
-	if err != nil {
-		return false, err
-	}
-	hasPending, err := checkPendingAttemptExists(staged.database, resolvedSlot)
-	return hasPending, errors.Join(err, staged.database.Close())
+	return s.receiver.CheckHasPendingAttempt(resolvedSlot)
 }
 
 func (s *Store) replaceEngine() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.closed {
-		return errClosed
+		return disk.ErrClosed
 	}
 	if err := s.closeEngine(); err != nil {
 		return err
 	}
 	// A start would take an unmarked copy that an earlier release has received for the store of another data directory.
-	if err := s.inventory.createStoreMarker(incomingDirectoryName); err != nil {
+	if err := s.inventory.CreateStoreMarker(disk.IncomingDirectoryName); err != nil {
 		return err
 	}
-	// A process that exited during the transfer may have left the manifest's rename unsynced.
-	if err := s.disk.syncDirectory(s.getIncomingPath()); err != nil {
-		return err
-	}
-	s.transfer.Store(nil)
-	if err := s.disk.Rename(s.getIncomingPath(), s.disk.PathJoin(s.directory, installingDirectoryName)); err != nil {
+	if err := s.receiver.CommitIncoming(); err != nil {
 		return err
 	}
 	return s.openEngine()
 }
 
-// findStoreName returns the name of the subdirectory whose contents are the store after finishInstallation.
-func findStoreName(disk *guardedFS, directory string) (string, error) {
-	if isInstalling, err := disk.checkExists(disk.PathJoin(directory, installingDirectoryName)); !isInstalling {
-		return storeDirectoryName, err
-	}
-	return installingDirectoryName, nil
-}
-
 // finishInstallation makes a committed copy the store. It is idempotent.
 func (s *Store) finishInstallation() error {
-	if err := s.disk.syncDirectory(s.directory); err != nil {
+	if err := s.disk.SyncDirectory(s.directory); err != nil {
 		return err
 	}
-	installing, store := s.disk.PathJoin(s.directory, installingDirectoryName), s.disk.PathJoin(s.directory, storeDirectoryName)
-	if exists, err := s.disk.checkExists(installing); !exists {
+	installing, store := s.disk.PathJoin(s.directory, disk.InstallingDirectoryName), s.disk.PathJoin(s.directory, disk.StoreDirectoryName)
+	if exists, err := s.disk.CheckExists(installing); !exists {
 		return err
 	}
 	if err := s.disk.RemoveAll(store); err != nil {
 		return err
 	}
-	return s.disk.renameDurably(installing, store)
+	return s.disk.RenameDurably(installing, store)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -16,7 +17,7 @@ func openSourceWithNeededRecords(t *testing.T, recordMiB int) *Store {
 	source := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
 	applyBatch(t, source, newRowBatch(firstNeededSlot-1, 1))
 	for index := range state.Slot(recordMiB) {
-		record := state.SlotRecord{Slot: firstNeededSlot + index, Data: generateBytes(newRandom(uint64(index)), 1<<20)}
+		record := state.SlotRecord{Slot: firstNeededSlot + index, Data: storagetest.GenerateBytes(storagetest.NewRandom(uint64(index)), 1<<20)}
 		applyBatch(t, source, &state.WriteBatch{AppliedSlot: record.Slot, Records: []state.SlotRecord{record}})
 	}
 	return source
@@ -41,7 +42,7 @@ func TestSnapshotSpaceIncludesTheNeededRecords(t *testing.T) {
 func TestSnapshotSpaceIncludesTheDeferredAttempts(t *testing.T) {
 	source, batch := openSourceWithNeededRecords(t, 0), &state.WriteBatch{AppliedSlot: 2 * firstNeededSlot}
 	for index := range state.Slot(23) {
-		batch.Entries = append(batch.Entries, newDeferredEntry(firstNeededSlot+index, "attempt", state.DeferredPending, generateBytes(newRandom(uint64(index)), 1<<20)))
+		batch.Entries = append(batch.Entries, newDeferredEntry(firstNeededSlot+index, "attempt", state.DeferredPending, storagetest.GenerateBytes(storagetest.NewRandom(uint64(index)), 1<<20)))
 	}
 	applyBatch(t, source, batch)
 	target, _ := openOutdatedStorage(t)

@@ -12,16 +12,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 )
 
 const outdatedSlot = 10
 
 func newRowBatch(slot state.Slot, mebibyteCount int) *state.WriteBatch {
-	batch, random := &state.WriteBatch{AppliedSlot: slot}, newRandom(uint64(slot))
+	batch, random := &state.WriteBatch{AppliedSlot: slot}, storagetest.NewRandom(uint64(slot))
 	for index := range 16 * mebibyteCount {
-		batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint("outdated/", slot, "/", index), Value: generateBytes(random, 64<<10), Version: 1})
+		batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint("outdated/", slot, "/", index), Value: storagetest.GenerateBytes(random, 64<<10), Version: 1})
 	}
 	return batch
 }
@@ -31,7 +35,7 @@ func openOutdatedStorage(t *testing.T) (*Storage, *faultfs.Limited) {
 	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 24<<20)
 	require.NoError(t, err)
 	options := newTestOptions(disk)
-	options.SnapshotBytesPerSecond = streamBytesPerSecond
+	options.SnapshotBytesPerSecond = snapshot.StreamBytesPerSecond
 	storage := openTestStorage(t, options)
 	timeout := time.AfterFunc(2*time.Minute, storage.CancelSpaceWaits)
 	t.Cleanup(func() { timeout.Stop() })
@@ -42,7 +46,7 @@ func openOutdatedStorage(t *testing.T) (*Storage, *faultfs.Limited) {
 }
 
 func removeFillers(t *testing.T, disk vfs.FS) {
-	for _, path := range listPaths(t, disk, testDirectory, "") {
+	for _, path := range storagetest.ListPaths(t, disk, testDirectory, "") {
 		if strings.Contains(path, "filler") {
 			require.NoError(t, disk.Remove(path))
 		}
@@ -60,7 +64,7 @@ func requireDiscarded(t *testing.T, storage *Storage, appliedSlot state.Slot) {
 	require.ErrorIs(t, store.Read(&read), errStoreDiscarded)
 	_, err := store.Apply(&state.WriteBatch{AppliedSlot: appliedSlot + 1})
 	require.ErrorIs(t, err, errStoreDiscarded)
-	_, err = SnapshotSource{UseStream: (&testSource{store: store}).useStream}.requestManifest(t.Context(), 0)
+	_, err = SnapshotSource{UseStream: (&testSource{store: store}).useStream}.RequestManifest(t.Context(), 0)
 	require.ErrorContains(t, err, errStoreDiscarded.Error())
 	chunks, err := storage.Log.ReadChunks()
 	require.NoError(t, err)
@@ -89,11 +93,11 @@ func TestSnapshotTakesTheSpaceOfTheStoreOnlyIfThatIsRedundant(t *testing.T) {
 // Another program fills the disk during the copy.
 func TestSnapshotStopsWithoutSpaceAndResumesWithIt(t *testing.T) {
 	sources, expected := openReplicas(t, 1)
-	target, disk := openOutdatedStorage(t)
+	target, fileSystem := openOutdatedStorage(t)
 	require.NoError(t, target.Store.DiscardStore(outdatedSlot))
 	takeSpace := sync.OnceFunc(func() {
-		filler, _ := disk.Create(disk.PathJoin(testDirectory, "filler"), vfs.WriteCategoryUnspecified)
-		_ = filler.Preallocate(0, target.disk.measureSpace(testDirectory).getSpareBytes())
+		filler, _ := fileSystem.Create(fileSystem.PathJoin(testDirectory, "filler"), vfs.WriteCategoryUnspecified)
+		_ = filler.Preallocate(0, target.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot))
 	})
 	sources[0].beforeRead = func(readBytes int64) {
 		if readBytes > 6<<20 {
@@ -102,9 +106,9 @@ func TestSnapshotStopsWithoutSpaceAndResumesWithIt(t *testing.T) {
 	}
 	_, err := receiveSnapshot(t, target.Store, sources...)
 	require.ErrorIs(t, err, ErrInsufficientSpace)
-	require.NoError(t, target.Log.Append(&state.LogWrite{Data: generateBytes(newRandom(1), 1<<20), MaxSlot: 100}))
+	require.NoError(t, target.Log.Append(&state.LogWrite{Data: storagetest.GenerateBytes(storagetest.NewRandom(1), 1<<20), MaxSlot: 100}))
 
-	removeFillers(t, disk)
+	removeFillers(t, fileSystem)
 	source := &testSource{store: sources[0].store}
 	_, err = receiveSnapshot(t, target.Store, source)
 	require.NoError(t, err)
@@ -126,8 +130,8 @@ func TestStoreIsKeptIfTheSnapshotWouldNotFitWithoutIt(t *testing.T) {
 func TestStoreIsDiscardedWhileItsWritesWaitForSpace(t *testing.T) {
 	for name, batch := range map[string]*state.WriteBatch{"record": newRecordBatch(outdatedSlot + 1), "flush": newRowBatch(outdatedSlot+1, 4)} {
 		t.Run(name, func(t *testing.T) {
-			target, disk := openOutdatedStorage(t)
-			require.NoError(t, disk.FillDisk(testDirectory))
+			target, fileSystem := openOutdatedStorage(t)
+			require.NoError(t, fileSystem.FillDisk(testDirectory))
 			result := make(chan error, 1)
 			go func() {
 				_, err := target.Store.Apply(batch)
@@ -136,10 +140,10 @@ func TestStoreIsDiscardedWhileItsWritesWaitForSpace(t *testing.T) {
 				}
 				result <- err
 			}()
-			require.Eventually(t, func() bool { return target.disk.blockedWriterCount.Load() > 0 }, time.Minute, time.Millisecond)
+			require.Eventually(t, func() bool { return target.disk.IsWriteBlocked() }, time.Minute, time.Millisecond)
 			require.NoError(t, target.Store.DiscardStore(batch.AppliedSlot))
 			err := <-result // If another writer was blocked first, the call may have followed DiscardStore.
-			require.True(t, errors.Is(err, errWriteCanceled) || errors.Is(err, errStoreDiscarded), "the write ended with %v", err)
+			require.True(t, errors.Is(err, disk.ErrWriteCanceled) || errors.Is(err, errStoreDiscarded), "the write ended with %v", err)
 			require.NoError(t, target.Err())
 			requireDiscarded(t, target, batch.AppliedSlot)
 			require.Greater(t, target.GetMetrics().AvailableBytes, int64(13<<20))
@@ -150,22 +154,22 @@ func TestStoreIsDiscardedWhileItsWritesWaitForSpace(t *testing.T) {
 func TestDiscardAndSnapshotSurviveCrashAtEveryWrite(t *testing.T) {
 	t.Parallel()
 	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 6, 100)
-	recorder := newCrashRecorder()
-	recorder.enabled = false
+	recorder := storagetest.NewCrashRecorder()
+	recorder.SetEnabled(false)
 	target := openTestStorage(t, newTestOptions(recorder))
 	require.NoError(t, target.Log.Append(&state.LogWrite{Data: []byte("vote"), MaxSlot: 100}))
 	applyBatch(t, target.Store, batches[0])
 	require.NoError(t, target.Store.Flush())
 	applyBatch(t, target.Store, batches[1])
-	recorder.setEnabled(true)
+	recorder.SetEnabled(true)
 
 	require.NoError(t, target.Store.DiscardStore(20))
-	recorder.confirmed.Store(20)
+	recorder.Confirmed.Store(20)
 	installSnapshot(t, source.Store, target.Store)
-	recorder.confirmed.Store(60)
+	recorder.Confirmed.Store(60)
 	require.NoError(t, target.WriteIdentity(nil))
 	var slots []state.Slot
-	recorder.checkImages(t, func(recovered *Storage, confirmed int64) {
+	checkImages(t, recorder, func(recovered *Storage, confirmed int64) {
 		slot := recovered.Store.GetAppliedSlot()
 		slots = append(slots, slot)
 		require.GreaterOrEqual(t, int64(slot), confirmed)
@@ -184,14 +188,14 @@ func TestDiscardAndSnapshotSurviveCrashAtEveryWrite(t *testing.T) {
 }
 
 func TestSnapshotTakesTheSpaceOfRecordsOnlyIfItThenFits(t *testing.T) {
-	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 32<<20)
+	fileSystem, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 32<<20)
 	require.NoError(t, err)
-	options := newTestOptions(disk)
+	options := newTestOptions(fileSystem)
 	options.RecordBytes = 32 << 20
 	target := openTestStorage(t, options).Store
 	for slot := range state.Slot(outdatedSlot) {
 		batch := newRecordBatch(slot + 1)
-		batch.RecordsNeededAfter, batch.Records[0].Data = slot, generateBytes(newRandom(uint64(slot)), 3<<19)
+		batch.RecordsNeededAfter, batch.Records[0].Data = slot, storagetest.GenerateBytes(storagetest.NewRandom(uint64(slot)), 3<<19)
 		applyBatch(t, target, batch)
 		require.NoError(t, target.Flush())
 	}
@@ -211,8 +215,8 @@ func TestSnapshotTakesTheSpaceOfRecordsOnlyIfItThenFits(t *testing.T) {
 
 func TestSnapshotMayUseAllButOneGiBOfALargeDisk(t *testing.T) {
 	for totalBytes := int64(32 << 30); totalBytes <= 64<<40; totalBytes *= 2 {
-		space := diskSpace{totalBytes: totalBytes, availableBytes: 5 << 30}
-		require.EqualValues(t, 4<<30, space.getSpareBytes(), "disk of %d GiB", totalBytes>>30)
-		require.EqualValues(t, 256<<20, space.getCompactionFloorBytes(), "disk of %d GiB", totalBytes>>30)
+		sample := space.Sample{TotalBytes: totalBytes, AvailableBytes: 5 << 30}
+		require.EqualValues(t, 4<<30, sample.GetRoom(space.Snapshot), "disk of %d GiB", totalBytes>>30)
+		require.EqualValues(t, 256<<20, sample.GetFloorBytes(space.Compaction), "disk of %d GiB", totalBytes>>30)
 	}
 }

@@ -14,11 +14,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/frame"
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 func openLoadedStorage(t *testing.T, options Options, batchCount, maxValueBytes int) (*Storage, []*state.WriteBatch) {
-	storage, random := openTestStorage(t, options), newRandom(5)
+	storage, random := openTestStorage(t, options), storagetest.NewRandom(5)
 	var batches []*state.WriteBatch
 	for index := 1; index <= batchCount; index++ {
 		batches = append(batches, generateBatch(random, index, maxValueBytes))
@@ -30,7 +35,7 @@ func openLoadedStorage(t *testing.T, options Options, batchCount, maxValueBytes 
 	return storage, batches
 }
 
-func installSnapshot(t *testing.T, source, target *Store) {
+func installSnapshot(t testing.TB, source, target *Store) {
 	t.Helper()
 	slot, err := receiveSnapshot(t, target, &testSource{store: source})
 	require.NoError(t, err)
@@ -77,7 +82,11 @@ func (s *testSource) cutState(_ context.Context, slot state.Slot) (*View, error)
 	if s.cutError != nil {
 		return nil, s.cutError
 	}
-	return s.store.Apply(&state.WriteBatch{AppliedSlot: slot, Cut: true})
+	effectSum, err := s.store.GetEffectSum()
+	if err != nil {
+		return nil, err
+	}
+	return s.store.Apply(&state.WriteBatch{AppliedSlot: slot, EffectSum: effectSum, Cut: true})
 }
 
 func (s *testSource) useStream(ctx context.Context, use func(io.ReadWriter) error) error {
@@ -97,7 +106,7 @@ func (s *testSource) useStream(ctx context.Context, use func(io.ReadWriter) erro
 func receiveSnapshot(t testing.TB, target *Store, sources ...*testSource) (state.Slot, error) {
 	var peers []SnapshotSource
 	for index, source := range sources {
-		peers = append(peers, SnapshotSource{fmt.Sprint(index), source.useStream})
+		peers = append(peers, SnapshotSource{Name: fmt.Sprint(index), UseStream: source.useStream})
 	}
 	return target.ReceiveSnapshot(t.Context(), peers, sources[0].store.GetAppliedSlot)
 }
@@ -117,14 +126,14 @@ func requireInstallation(t *testing.T, target *Store, expected *model) {
 // openReplicas returns stores with the same batches, flushed at different slots.
 func openReplicas(t *testing.T, replicaCount int) (sources []*testSource, expected *model) {
 	for replica := range replicaCount {
-		options, random := newTestOptions(vfs.NewMem()), newRandom(5)
+		options, random := newTestOptions(vfs.NewMem()), storagetest.NewRandom(5)
 		options.RecordBytes, options.SnapshotBytesPerSecond = 1, 1<<30
 		store := openTestStorage(t, options).Store
 		expected = newModel()
 		for index := 1; index <= 18; index++ {
 			batch := generateBatch(random, index, 20_000)
 			for row := range 100 {
-				batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("row/%d/%d", index, row), Value: generateBytes(random, 5000), Version: 1})
+				batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("row/%d/%d", index, row), Value: storagetest.GenerateBytes(random, 5000), Version: 1})
 			}
 			applyBatch(t, store, batch)
 			if expected.applyBatch(batch); index%(replica+3) == 0 {
@@ -140,7 +149,7 @@ func openReplicas(t *testing.T, replicaCount int) (sources []*testSource, expect
 func advanceStore(t *testing.T, store *Store, batchCount int) (batches []*state.WriteBatch) {
 	for range batchCount {
 		index := int(store.GetAppliedSlot())/10 + 1
-		batches = append(batches, generateBatch(newRandom(uint64(index)), index, 100))
+		batches = append(batches, generateBatch(storagetest.NewRandom(uint64(index)), index, 100))
 		applyBatch(t, store, batches[len(batches)-1])
 		require.NoError(t, store.Flush())
 	}
@@ -172,7 +181,7 @@ func TestSnapshotComesFromAllSourcesAndSurvivesLossOfOne(t *testing.T) {
 	}
 	sources[0].endOffset = 500_000
 	options := newTestOptions(vfs.NewMem())
-	options.SnapshotBytesPerSecond = streamBytesPerSecond
+	options.SnapshotBytesPerSecond = snapshot.StreamBytesPerSecond
 	target := openTestStorage(t, options).Store
 	_, err := receiveSnapshot(t, target, sources...)
 	require.NoError(t, err)
@@ -197,11 +206,12 @@ func TestSnapshotComesFromOneSourceIfNoneCanCut(t *testing.T) {
 }
 
 func TestSnapshotWaitsForLaterCutIfFirstSourceFails(t *testing.T) {
+	t.Parallel() // It waits for the hash of a failed source.
 	sources, expected := openReplicas(t, 2)
 	sources[0].endOffset = 500_000
 	sources[1].beforeCut = func() {
 		waitUntil(func() bool { return sources[0].readBytes.Load() >= sources[0].endOffset })
-		time.Sleep(minSourceRetryDelay)
+		time.Sleep(snapshot.MinSourceRetryDelay)
 	}
 	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
 	_, err := receiveSnapshot(t, target, sources...)
@@ -215,8 +225,8 @@ func TestLateCutDoesNotReplaceTheSnapshotBeingCopied(t *testing.T) {
 	sources, expected := openReplicas(t, 2)
 	target := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
 	for _, source := range sources {
-		source.beforeCut = func() { waitUntil(func() bool { return target.transfer.Load() != nil }) }
-		source.store.snapshotLimiter.SetLimit(4 << 20)
+		source.beforeCut = func() { waitUntil(func() bool { return target.GetSnapshotProgress().TotalBytes > 0 }) }
+		source.store.snapshotFlow.SetBounds(pacing.GetBounds(4 << 20))
 	}
 	_, err := receiveSnapshot(t, target, sources...)
 	require.NoError(t, err)
@@ -225,9 +235,10 @@ func TestLateCutDoesNotReplaceTheSnapshotBeingCopied(t *testing.T) {
 }
 
 func TestSnapshotResumesFromAnotherSourceAfterRestart(t *testing.T) {
+	t.Parallel() // It waits for the hash of a failed source.
 	sources, expected := openReplicas(t, 2)
 	options := newTestOptions(vfs.NewMem())
-	options.SnapshotBytesPerSecond = streamBytesPerSecond
+	options.SnapshotBytesPerSecond = snapshot.StreamBytesPerSecond
 	target := openTestStorage(t, options)
 	sources[0].endOffset, sources[1].endOffset = 4<<20, 4<<20
 	_, err := receiveSnapshot(t, target.Store, sources...)
@@ -256,17 +267,10 @@ func TestSnapshotRestartsIfNoSourceHoldsIt(t *testing.T) {
 	_, err := receiveSnapshot(t, target, sources[0])
 	require.Error(t, err)
 	expected.applyBatch(advanceStore(t, sources[1].store, 1)[0])
-	target.transfer.Load().progressAt.Store(new(time.Now().Add(-leaseTimeout)))
+	advanceClock(target, snapshot.LeaseTimeout)
 	_, err = receiveSnapshot(t, target, sources[1])
 	require.NoError(t, err)
 	requireInstallation(t, target, expected)
-}
-
-// ageLeases moves the leases of store into the past by duration.
-func ageLeases(store *Store, duration time.Duration) {
-	store.engine.Load().leases.updateLease(0, func(lease *peerLease) {
-		lease.exportExpiresAt, lease.pinExpiresAt = lease.exportExpiresAt.Add(-duration), lease.pinExpiresAt.Add(-duration)
-	})
 }
 
 func TestRecordsStayPinnedWhileThePeerMakesProgress(t *testing.T) {
@@ -276,7 +280,7 @@ func TestRecordsStayPinnedWhileThePeerMakesProgress(t *testing.T) {
 	batches := advanceStore(t, source, 20)
 	for _, batch := range batches[:10] {
 		reportProgress(t, target, source, false)
-		ageLeases(source, leaseTimeout*3/4)
+		advanceClock(source, snapshot.LeaseTimeout*3/4)
 		advanceStore(t, source, 1)
 		require.False(t, isCompacted(t, source, target.GetDurableSlot()))
 		applyBatch(t, target, batch)
@@ -287,7 +291,7 @@ func TestRecordsStayPinnedWhileThePeerMakesProgress(t *testing.T) {
 
 	for _, expected := range []bool{false, true} {
 		reportProgress(t, target, source, false)
-		ageLeases(source, leaseTimeout*3/4)
+		advanceClock(source, snapshot.LeaseTimeout*3/4)
 		advanceStore(t, source, 1)
 		require.Equal(t, expected, isCompacted(t, source, target.GetDurableSlot()), "reports without progress renew nothing")
 	}
@@ -301,12 +305,12 @@ func TestLeaseEndsWhenThePeerIsSilentOrHasCaughtUp(t *testing.T) {
 		if isCaughtUp {
 			reportProgress(t, target, source, true)
 		} else {
-			ageLeases(source, leaseTimeout)
+			advanceClock(source, snapshot.LeaseTimeout)
 		}
 		advanceStore(t, source, 10)
 		require.True(t, isCompacted(t, source, 180))
 		require.Empty(t, source.engine.Load().views)
-		require.Equal(t, state.Slot(math.MaxUint64), source.engine.Load().leases.expireLeases(time.Now()))
+		require.Equal(t, state.Slot(math.MaxUint64), source.engine.Load().leases.ExpireLeases())
 	}
 }
 
@@ -316,7 +320,7 @@ func TestDamagedSnapshotChunkIsRejected(t *testing.T) {
 	options.SnapshotBytesPerSecond = 1 << 20 // One stream, so that the offset is within a chunk.
 	target := openTestStorage(t, options)
 	_, err := receiveSnapshot(t, target.Store, &testSource{store: source.Store, damagedOffset: 100_000})
-	require.ErrorIs(t, err, errFrameChecksum)
+	require.ErrorIs(t, err, frame.ErrChecksum)
 	installSnapshot(t, source.Store, target.Store)
 	newModel(batches...).requireEqual(t, target.Store)
 }
@@ -340,9 +344,9 @@ func TestOvertakenCopyIsRemovedAtStart(t *testing.T) {
 	_, err := receiveSnapshot(t, target.Store, &testSource{store: source.Store})
 	require.NoError(t, err)
 	require.NoError(t, target.Close())
-	require.Len(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName), 1)
+	require.Len(t, storagetest.ListPaths(t, options.FS, testDirectory, disk.IncomingDirectoryName), 1)
 	openTestStorage(t, options)
-	require.Empty(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName))
+	require.Empty(t, storagetest.ListPaths(t, options.FS, testDirectory, disk.IncomingDirectoryName))
 }
 
 func TestOvertakenCopyIsRemovedWhileRunning(t *testing.T) {
@@ -354,17 +358,6 @@ func TestOvertakenCopyIsRemovedWhileRunning(t *testing.T) {
 	for _, expectedCount := range []int{1, 0} {
 		advanceStore(t, target, 1)
 		require.NoError(t, target.RemoveOvertakenSnapshot())
-		require.Len(t, listPaths(t, options.FS, testDirectory, incomingDirectoryName), expectedCount)
-	}
-}
-
-func TestManifestMustCoverAllKeys(t *testing.T) {
-	start, middle, end := replicatedKeys.Start, getShardStart(7), replicatedKeys.End
-	for _, ranges := range [][]keyRange{nil, {{start, middle}}, {{middle, end}}, {{start, end}, {end, middle}, {middle, end}}} {
-		var manifest snapshotManifest
-		for _, keys := range ranges {
-			manifest.Ranges = append(manifest.Ranges, sizedRange{keyRange: keys})
-		}
-		require.Error(t, manifest.validateRanges())
+		require.Len(t, storagetest.ListPaths(t, options.FS, testDirectory, disk.IncomingDirectoryName), expectedCount)
 	}
 }

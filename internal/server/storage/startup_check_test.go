@@ -15,13 +15,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/frame"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 // readTree returns the contents of all files below directory, by path.
 func readTree(t *testing.T, fileSystem vfs.FS, directory string) map[string][]byte {
 	files := map[string][]byte{}
-	for _, filePath := range listPaths(t, fileSystem, directory, "") {
+	for _, filePath := range storagetest.ListPaths(t, fileSystem, directory, "") {
 		info, err := fileSystem.Stat(filePath)
 		if require.NoError(t, err); info.IsDir() {
 			maps.Copy(files, readTree(t, fileSystem, filePath))
@@ -56,13 +61,13 @@ type closedDirectory struct {
 
 // addBatches returns the directory after a process that has logged, applied and flushed batchCount more batches.
 func (d closedDirectory) addBatches(t *testing.T, batchCount int) closedDirectory {
-	fileSystem, random := createTree(t, d.files), newRandom(uint64(len(d.batches)))
+	fileSystem, random := createTree(t, d.files), storagetest.NewRandom(uint64(len(d.batches)))
 	storage := openTestStorage(t, newTestOptions(fileSystem))
 	require.NoError(t, storage.WriteIdentity([]byte("cluster")))
 	for range batchCount {
 		batch := generateBatch(random, len(d.batches)+1, 500)
 		for range 3 {
-			require.NoError(t, storage.Log.Append(&state.LogWrite{Data: generateBytes(random, 15_000), MaxSlot: batch.AppliedSlot}))
+			require.NoError(t, storage.Log.Append(&state.LogWrite{Data: storagetest.GenerateBytes(random, 15_000), MaxSlot: batch.AppliedSlot}))
 		}
 		applyBatch(t, storage.Store, batch)
 		require.NoError(t, storage.Store.Flush())
@@ -87,7 +92,7 @@ func (d closedDirectory) openChanged(t *testing.T, change func(files map[string]
 		if regexp.MustCompile(`\.sst is corrupt|\.rows|ERASURE`).MatchString(err.Error()) {
 			return err // A background worker has found it, just before Open returned.
 		}
-		keptSuffixes := []string{rowFileSuffix, ".rec"}
+		keptSuffixes := []string{rows.FileSuffix, ".rec"}
 		if strings.Contains(err.Error(), "store/state") {
 			keptSuffixes = append(keptSuffixes, ".sst")
 		}
@@ -103,7 +108,7 @@ func (d closedDirectory) openChanged(t *testing.T, change func(files map[string]
 	}
 	defer func() { _ = storage.Close() }()
 	expected, e := newModel(d.batches...), storage.Store.engine.Load()
-	records := state.RecordRead{After: e.records.getCompactedSlot(), Through: expected.last.AppliedSlot, MaxBytes: 1 << 30}
+	records := state.RecordRead{After: e.records.GetCompactedSlot(), Through: expected.last.AppliedSlot, MaxBytes: 1 << 30}
 	read := state.ReadBatch{Ranges: getAccountRanges()}
 	for key := range expected.rows {
 		read.Entries = append(read.Entries, state.Entry{Key: key})
@@ -234,34 +239,13 @@ func TestFilesOfOtherProgramsAreKept(t *testing.T) {
 	require.Equal(t, []byte("contents"), directory.addBatches(t, 1).files["/data/store/records/notes.txt"])
 }
 
-func TestRemovalOfLogSegmentsSurvivesCrashAtEveryWrite(t *testing.T) {
-	t.Parallel()
-	recorder := newCrashRecorder()
-	recorder.enabled = false
-	storage, _ := openLoadedStorage(t, newTestOptions(recorder), 1, 100)
-	require.NoError(t, storage.Log.Append(&state.LogWrite{Data: []byte("vote"), MaxSlot: 100}))
-	for range spareSegmentCount + 1 {
-		segment, err := storage.Log.pool.createSegment()
-		require.NoError(t, err)
-		storage.Log.pool.releaseSegment(segment)
-	}
-	recorder.setEnabled(true)
-	require.NoError(t, storage.Log.pool.removeSurplus(0))
-	require.NotEmpty(t, listPaths(t, recorder, "/data/log", "marker"))
-	require.NoError(t, storage.Store.Flush())
-	require.Empty(t, listPaths(t, recorder, "/data/log", "marker"))
-	require.NoError(t, storage.Close())
-	imageCount := recorder.checkImages(t, func(recovered *Storage, _ int64) { requireChunks(t, recovered.Log, [][]byte{[]byte("vote")}) })
-	require.Greater(t, imageCount, 20)
-}
-
 // An earlier release accepts the directory until the first flush of this one, and does not update the inventory.
 func TestInventoryOfAnAbortedUpgradeRequiresNoLogSegment(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	require.NoError(t, openTestStorage(t, newTestOptions(fileSystem)).Close())
 	require.NoError(t, errors.Join(fileSystem.RemoveAll("/data/store"), fileSystem.Remove("/data/INVENTORY")))
 	useDatabase(t, fileSystem, func(database *pebble.DB) {
-		require.NoError(t, database.Set(metadataKey, []byte(`{"version":3,"shard_count":4000,"applied_slot":5}`), pebble.NoSync))
+		require.NoError(t, database.Set(schema.MetadataKey, []byte(`{"version":3,"shard_count":4000,"applied_slot":5}`), pebble.NoSync))
 	})
 	replaceSegments := func(files map[string][]byte) vfs.FS {
 		for _, filePath := range slices.Collect(maps.Keys(files)) {
@@ -285,7 +269,7 @@ func TestInventoryOfAnAbortedUpgradeRequiresNoLogSegment(t *testing.T) {
 func TestErrorAfterARefusedDowngradeNamesTheRepair(t *testing.T) {
 	directory := closedDirectory{}.addBatches(t, 1)
 	maps.DeleteFunc(directory.files, func(filePath string, data []byte) bool {
-		return path.Dir(filePath) == "/data/log" && strings.Count(string(data), frameMagic) == 1 // Only the header.
+		return path.Dir(filePath) == "/data/log" && strings.Count(string(data), frame.Magic) == 1 // Only the header.
 	})
 	require.ErrorContains(t, directory.openChanged(t, removePrefixes()), "delete /data/INVENTORY")
 	require.NoError(t, directory.openChanged(t, removePrefixes("INVENTORY")))
@@ -293,7 +277,7 @@ func TestErrorAfterARefusedDowngradeNamesTheRepair(t *testing.T) {
 
 func TestStoreOfAnotherDirectoryIsRefused(t *testing.T) {
 	own, other := closedDirectory{}.addBatches(t, 2), closedDirectory{}.addBatches(t, 3)
-	isInStore := func(filePath string) bool { return strings.Contains(filePath, "/"+storeDirectoryName+"/") }
+	isInStore := func(filePath string) bool { return strings.Contains(filePath, "/"+disk.StoreDirectoryName+"/") }
 	maps.DeleteFunc(own.files, func(filePath string, _ []byte) bool { return isInStore(filePath) })
 	maps.DeleteFunc(other.files, func(filePath string, _ []byte) bool { return !isInStore(filePath) })
 	maps.Copy(own.files, other.files)

@@ -7,27 +7,29 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
+	"github.com/forestamp/forestamp/internal/server/storage/cache"
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/inventory"
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-const storeDirectoryName = "store"
-
 // Store holds the entries and slot records. Its methods are safe for concurrent use.
 type Store struct {
-	disk      *guardedFS
+	disk      *disk.FS
 	directory string // The data directory.
-	inventory *inventory
+	inventory *inventory.Inventory
 	options   Options
 
 	readCount, stateReadCount atomic.Int64
-	snapshotLimiter           *rate.Limiter
-	receiveMutex              sync.Mutex                       // Guards the incoming directory.
-	transfer                  atomic.Pointer[snapshotTransfer] // Describes the last snapshot that was requested, until it is installed or removed.
+	snapshotFlow, hashFlow    *pacing.Flow
+	receiveMutex              sync.Mutex // Guards the receiver.
+	receiver                  *snapshot.Receiver
 
 	redundantSlot, discardedSlot atomic.Uint64 // The latter is 0 unless the store is discarded.
+	isConfirmed                  atomic.Bool   // See CheckIsConfirmed.
 	isDiscarding                 atomic.Bool   // DiscardStore is closing the engine.
 
 	// mutex is held exclusively to close or replace the engine.
@@ -36,31 +38,33 @@ type Store struct {
 	closed bool
 }
 
-func openStore(disk *guardedFS, directory string, inventory *inventory, options Options) (*Store, error) {
+func openStore(disk *disk.FS, directory string, inventory *inventory.Inventory, options Options) (*Store, error) {
 	s := &Store{
 		disk: disk, directory: directory, inventory: inventory, options: options,
-		snapshotLimiter: rate.NewLimiter(rate.Limit(options.SnapshotBytesPerSecond), snapshotChunkBytes),
+		snapshotFlow: disk.Pacer.NewFlow(pacing.GetBounds(float64(options.SnapshotBytesPerSecond))),
+		hashFlow:     disk.Pacer.NewFlow(pacing.GetBounds(float64(options.SnapshotBytesPerSecond))),
 	}
+	s.receiver = s.createReceiver()
 	if err := s.openEngine(); err != nil {
 		return nil, err
 	}
-	disk.shouldCancelWait.Store(new(s.delaysDiscard))
-	return s, disk.recordFailure(s.recoverIncoming())
+	disk.SetWaitCancellation(s.delaysDiscard)
+	return s, disk.RecordFailure(s.receiver.RecoverIncoming(s.GetAppliedSlot()))
 }
 
 func (s *Store) openEngine() error {
 	if err := s.finishInstallation(); err != nil {
 		return err
 	}
-	discardedSlot, err := s.disk.readDiscardedSlot(s.disk.PathJoin(s.directory, storeDirectoryName))
-	if err := cmp.Or(err, s.inventory.recordDurableState(state.Slot(discardedSlot), 0)); err != nil {
+	discardedSlot, err := s.disk.ReadDiscardedSlot(s.disk.PathJoin(s.directory, disk.StoreDirectoryName))
+	if err := cmp.Or(err, s.inventory.RecordDurableState(state.Slot(discardedSlot), 0)); err != nil {
 		return err
 	}
-	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, storeDirectoryName), s.inventory, s.options)
+	e, err := openEngine(s.disk, s.disk.PathJoin(s.directory, disk.StoreDirectoryName), s.inventory, s.options)
 	if err != nil {
 		return err
 	}
-	if err := s.inventory.createStoreMarker(storeDirectoryName); err != nil {
+	if err := s.inventory.CreateStoreMarker(disk.StoreDirectoryName); err != nil {
 		return errors.Join(err, e.close())
 	}
 	if e.applied.HasSkippedSlots {
@@ -84,13 +88,13 @@ func (s *Store) useEngine(operation func(*engine) error) error {
 
 // useOpenEngine keeps the engine open while operation runs.
 func (s *Store) useOpenEngine(operation func(*engine) error) error {
-	if err := s.disk.getFailure(); err != nil {
+	if err := s.disk.GetFailure(); err != nil {
 		return err
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.closed {
-		return errClosed
+		return disk.ErrClosed
 	}
 	return operation(s.engine.Load())
 }
@@ -118,7 +122,7 @@ func (s *Store) Read(batch *state.ReadBatch) error {
 			for i := 0; i < len(batch.Entries) && err == nil; i++ {
 				err = e.readDeferredEntry(&batch.Entries[i])
 			}
-			return s.disk.recordFailure(err)
+			return s.disk.RecordFailure(err)
 		}
 		missCount, err := e.readEntries(batch.Entries)
 		s.readCount.Add(int64(len(batch.Entries)))
@@ -126,7 +130,7 @@ func (s *Store) Read(batch *state.ReadBatch) error {
 		for i := 0; i < len(batch.Ranges) && err == nil; i++ {
 			err = e.readRange(&batch.Ranges[i])
 		}
-		return s.disk.recordFailure(err)
+		return s.disk.RecordFailure(err)
 	})
 }
 
@@ -134,7 +138,7 @@ func (s *Store) Read(batch *state.ReadBatch) error {
 func (s *Store) ReadEvidence(entries []state.Entry) error {
 	return s.useOpenEngine(func(e *engine) error {
 		_, err := e.readEntries(entries)
-		return s.disk.recordFailure(err)
+		return s.disk.RecordFailure(err)
 	})
 }
 
@@ -148,7 +152,7 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 	if s.closed || s.IsDiscarded() {
 		return false
 	}
-	if _, isComplete := s.engine.Load().memory.readEntries(batch.Entries, newValueCopier(len(batch.Entries)), inlineLookup); !isComplete {
+	if _, isComplete := s.engine.Load().memory.ReadEntries(batch.Entries, cache.NewValueCopier(len(batch.Entries)), cache.InlineLookup); !isComplete {
 		return false
 	}
 	s.readCount.Add(int64(len(batch.Entries)))
@@ -159,11 +163,14 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 // to find them or their absence. It retains none of the strings.
 func (s *Store) Prefetch(keys []string) error {
 	return s.useEngine(func(e *engine) error {
-		misses := e.memory.findMisses(keys)
+		misses := e.memory.FindMisses(keys)
 		s.stateReadCount.Add(int64(len(misses)))
-		return s.disk.recordFailure(e.readMisses(misses, nil))
+		return s.disk.RecordFailure(e.readMisses(misses, nil))
 	})
 }
+
+// GetUncachedReadCount returns the number of keys that Read and Prefetch have not found in memory.
+func (s *Store) GetUncachedReadCount() int64 { return s.stateReadCount.Load() }
 
 // Apply makes batch visible and retains none of its memory. If batch.Cut is set
 // it returns a View as of the batch, which the caller must close; otherwise nil.
@@ -173,7 +180,7 @@ func (s *Store) Apply(batch *state.WriteBatch) (*View, error) {
 		if batch.Cut {
 			view = &View{store: s, engine: e}
 		}
-		return s.disk.recordFailure(e.applyBatch(batch, view))
+		return s.disk.RecordFailure(e.applyBatch(batch, view))
 	})
 	if err != nil {
 		return nil, err
@@ -195,11 +202,11 @@ func (s *Store) ReadRecords(read *state.RecordRead) error {
 		return nil
 	}
 	return s.useEngine(func(e *engine) error {
-		err := e.records.readRecords(read)
+		err := e.records.ReadRecords(read)
 		if err == nil && !read.Compacted {
 			err = e.addDeferred(read)
 		}
-		return s.disk.recordFailure(err)
+		return s.disk.RecordFailure(err)
 	})
 }
 
@@ -211,9 +218,18 @@ func (s *Store) ReadPendingAttempts() (pending []state.Entry, err error) {
 	}
 	err = s.useEngine(func(e *engine) (err error) {
 		pending, err = e.readPendingAttempts()
-		return s.disk.recordFailure(err)
+		return s.disk.RecordFailure(err)
 	})
 	return pending, err
+}
+
+// GetEffectSum returns that of the last batch, or the zero value for a discarded store.
+func (s *Store) GetEffectSum() (state.EffectSum, error) {
+	if s.IsDiscarded() {
+		return state.EffectSum{}, nil
+	}
+	applied, err := s.getAppliedMetadata()
+	return applied.EffectSum, err
 }
 
 func (s *Store) close() error {

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/background"
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/frame"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -20,7 +25,7 @@ func TestStoreMatchesModel(t *testing.T) {
 	for seed, maxValueBytes := range []int{20, 300, 20_000} {
 		t.Run(fmt.Sprint(maxValueBytes), func(t *testing.T) {
 			t.Parallel()
-			random, expected := newRandom(uint64(seed)), newModel()
+			random, expected := storagetest.NewRandom(uint64(seed)), newModel()
 			options := newTestOptions(vfs.NewMem())
 			options.RecordBytes, options.FlushInterval = 1<<20, 20*time.Millisecond
 			storage := openTestStorage(t, options)
@@ -28,7 +33,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			for index := 1; index <= 400; index++ {
 				batch := generateBatch(random, index, maxValueBytes)
 				if index%97 == 0 {
-					batch.Entries = append(batch.Entries, state.Entry{Key: "oversized", Value: generateBytes(random, 2<<20), Version: uint64(index)})
+					batch.Entries = append(batch.Entries, state.Entry{Key: "oversized", Value: storagetest.GenerateBytes(random, 2<<20), Version: uint64(index)})
 				}
 				applyBatch(t, storage.Store, batch)
 				expected.applyBatch(batch)
@@ -43,11 +48,22 @@ func TestStoreMatchesModel(t *testing.T) {
 				}
 				scan.After = []string{"", key, generateKey(random)}[random.IntN(3)]
 				read := state.ReadBatch{Ranges: []state.RangeRead{scan}}
+				for variant := range 8 {
+					other := scan
+					other.Reverse, other.KeysOnly = variant&1 != 0, variant&2 != 0
+					if variant&4 != 0 {
+						other.After, other.Before = "", []string{key, scan.After}[index%2]
+					}
+					read.Ranges = append(read.Ranges, other)
+				}
+				requested := slices.Clone(read.Ranges)
 				for range 30 {
 					read.Entries = append(read.Entries, state.Entry{Key: generateKey(random)})
 				}
 				require.NoError(t, storage.Store.Read(&read))
-				require.Equal(t, expected.readRange(scan), read.Ranges[0])
+				for i := range requested {
+					require.Equal(t, expected.readRange(requested[i]), read.Ranges[i])
+				}
 				for _, entry := range read.Entries {
 					require.Equal(t, expected.rows[entry.Key].Version, entry.Version)
 					require.Equal(t, expected.rows[entry.Key].Value, entry.Value)
@@ -80,7 +96,7 @@ func TestConcurrentReadsAreNeverStale(t *testing.T) {
 	var readers sync.WaitGroup
 	for seed := range uint64(3) {
 		readers.Go(func() {
-			for random := newRandom(seed); storage.Store.GetAppliedSlot() < batchCount; {
+			for random := storagetest.NewRandom(seed); storage.Store.GetAppliedSlot() < batchCount; {
 				index := random.IntN(keyCount)
 				minimum := versions[index].Load()
 				read := state.ReadBatch{Entries: []state.Entry{{Key: fmt.Sprint(index)}}}
@@ -95,8 +111,8 @@ func TestConcurrentReadsAreNeverStale(t *testing.T) {
 			}
 		})
 	}
-	random := newRandom(9)
-	value := generateBytes(random, 4000)
+	random := storagetest.NewRandom(9)
+	value := storagetest.GenerateBytes(random, 4000)
 	for slot := uint64(1); slot <= batchCount; slot++ {
 		batch := &state.WriteBatch{AppliedSlot: state.Slot(slot)}
 		first := random.IntN(keyCount - 10)
@@ -151,13 +167,13 @@ func TestObsoleteRequestsDoNotPostponeThePeriodicFlush(t *testing.T) {
 	store := openTestStorage(t, options).Store
 	applyBatch(t, store, &state.WriteBatch{AppliedSlot: 7})
 	require.Eventually(t, func() bool {
-		sendSignal(store.engine.Load().flushRequested)
+		background.SendSignal(store.engine.Load().flushRequested)
 		return store.GetDurableSlot() == 7
 	}, time.Minute, time.Millisecond)
 }
 
 func TestViewIgnoresLaterBatches(t *testing.T) {
-	random, expected := newRandom(1), newModel()
+	random, expected := storagetest.NewRandom(1), newModel()
 	storage := openTestStorage(t, newTestOptions(vfs.NewMem()))
 	var view *View
 	for index := 1; index <= 40; index++ {
@@ -176,13 +192,13 @@ func TestViewIgnoresLaterBatches(t *testing.T) {
 
 	require.NoError(t, storage.Close())
 	_, err := view.ComputeChecksum(t.Context())
-	require.ErrorIs(t, err, errClosed)
+	require.ErrorIs(t, err, disk.ErrClosed)
 	view.Close()
 }
 
 func TestChecksumDependsOnlyOnEntries(t *testing.T) {
 	computeChecksum := func(flushPeriod int, alter func(*state.WriteBatch)) uint64 {
-		random := newRandom(1)
+		random := storagetest.NewRandom(1)
 		store := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
 		for index := 1; index <= 12; index++ {
 			batch := generateBatch(random, index, 100)
@@ -231,16 +247,16 @@ func TestIdentityIsDurableAndChecksummed(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "cluster", string(identity))
 
-	flipBit(t, fileSystem, "/data/IDENTITY", frameHeaderBytes)
+	storagetest.FlipBit(t, fileSystem, "/data/IDENTITY", frame.HeaderBytes)
 	_, err = storage.ReadIdentity()
 	require.ErrorContains(t, err, "/data/IDENTITY is corrupt")
-	flipBit(t, fileSystem, "/data/IDENTITY", int64(len(frameMagic)))
+	storagetest.FlipBit(t, fileSystem, "/data/IDENTITY", int64(len(frame.Magic)))
 	_, err = storage.ReadIdentity()
 	require.ErrorContains(t, err, "format version 17, expected 1")
 }
 
 func TestReadOmitsOnlyOptionalValuesBeyondItsBudget(t *testing.T) {
-	options, value := newTestOptions(vfs.NewMem()), generateBytes(newRandom(1), state.MaxOptionalBytes*2/3)
+	options, value := newTestOptions(vfs.NewMem()), storagetest.GenerateBytes(storagetest.NewRandom(1), state.MaxOptionalBytes*2/3)
 	storage := openTestStorage(t, options)
 	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: []state.Entry{
 		{Key: "a", Value: value, Version: 1}, {Key: "b", Value: value, Version: 2}, {Key: "c", Value: value, Version: 3},
@@ -248,11 +264,15 @@ func TestReadOmitsOnlyOptionalValuesBeyondItsBudget(t *testing.T) {
 	for _, source := range []string{"row cache", "Pebble"} {
 		read := state.ReadBatch{Entries: []state.Entry{{Key: "a", MayOmit: true}, {Key: "b", MayOmit: true}, {Key: "c"}}}
 		require.NoError(t, storage.Store.Read(&read))
-		require.Equal(t, []state.Entry{
-			{Key: "a", MayOmit: true, Value: value, Version: 1},
-			{Key: "b", MayOmit: true, OmittedBytes: int32(len(value)), Version: 2},
-			{Key: "c", Value: value, Version: 3},
-		}, read.Entries, source)
+		expected := []state.Entry{
+			{Key: "a", MayOmit: true, Value: value, Version: 1}, {Key: "b", MayOmit: true, Value: value, Version: 2}, {Key: "c", Value: value, Version: 3},
+		}
+		omitted := &expected[1]
+		if source == "Pebble" && read.Entries[0].OmittedBytes > 0 { // The order of the loads depends on whether the point index is built.
+			omitted = &expected[0]
+		}
+		omitted.Value, omitted.OmittedBytes = nil, int32(len(value))
+		require.Equal(t, expected, read.Entries, source)
 		require.NoError(t, storage.Close())
 		storage = openTestStorage(t, options)
 	}

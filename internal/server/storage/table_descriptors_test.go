@@ -11,6 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 )
 
 // slowCloseFS counts the open tables of the ordered index, and closes them as late as a busy host does.
@@ -29,7 +32,7 @@ func (f *slowCloseFS) addOpenCount(delta int) {
 
 func (f *slowCloseFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	file, err := f.FS.Open(path, options...)
-	if err != nil || !strings.HasSuffix(path, tableSuffix) || f.PathBase(f.PathDir(path)) != databaseDirectoryName {
+	if err != nil || !strings.HasSuffix(path, disk.TableSuffix) || f.PathBase(f.PathDir(path)) != disk.DatabaseDirectoryName {
 		return file, err
 	}
 	f.addOpenCount(1)
@@ -55,14 +58,19 @@ func TestEvictedTablesCountAsOpenTables(t *testing.T) {
 	options.OpenTableCount = MinOpenTableCount
 	storage := openTestStorage(t, options)
 	e := storage.Store.engine.Load()
-	getKey := func(index int) []byte { return fmt.Appendf([]byte{resultPrefix + 1}, "%08d", index) }
-	require.NoError(t, e.ingestTables(func(tables *tableSetWriter) error {
+	getKey := func(index int) []byte { return fmt.Appendf([]byte{schema.ResultPrefix + 1}, "%08d", index) }
+	e.flushMutex.Lock()
+	err := e.ingestTables(func(tables *tableSetWriter) error {
 		for index := range tableCount {
-			require.NoError(t, tables.writeKey(getKey(index), getKey(index)))
+			if err := tables.writeKey(getKey(index), getKey(index)); err != nil {
+				return err
+			}
 			tables.finishTable()
 		}
 		return nil
-	}))
+	})
+	e.flushMutex.Unlock()
+	require.NoError(t, err)
 	var readers errgroup.Group
 	for range readerCount {
 		readers.Go(func() error {

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -25,11 +27,11 @@ func writeSuccessiveTables(t *testing.T, isCompacted bool) (map[string][]byte, s
 		applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: 1, Entries: entries})
 		require.NoError(t, storage.Store.Flush())
 		if isCompacted {
-			require.NoError(t, storage.Store.engine.Load().database.Compact(t.Context(), dataKeys.Start, dataKeys.End, false))
+			require.NoError(t, storage.Store.engine.Load().database.Compact(t.Context(), schema.DataKeys.Start, schema.DataKeys.End, false))
 		}
 		require.NoError(t, storage.Close())
 		files := readTree(t, options.FS, testDirectory)
-		for _, tablePath := range listPaths(t, options.FS, "/data/store/state", ".sst") {
+		for _, tablePath := range storagetest.ListPaths(t, options.FS, "/data/store/state", ".sst") {
 			if bytes.Contains(files[tablePath], []byte("balance")) {
 				path, contents = tablePath, files[tablePath]
 			}
@@ -64,7 +66,7 @@ func TestTableWithTheContentsOfAnEarlierOneIsReported(t *testing.T) {
 func TestDamagedFooterOfATableIsReportedOrHarmless(t *testing.T) {
 	t.Parallel()
 	directory := closedDirectory{}.addBatches(t, 1)
-	path := slices.Max(listPaths(t, createTree(t, directory.files), "/data/store/state", ".sst"))
+	path := slices.Max(storagetest.ListPaths(t, createTree(t, directory.files), "/data/store/state", ".sst"))
 	for distance := 1; distance <= 53; distance++ {
 		_ = directory.openChanged(t, func(files map[string][]byte) { // It verifies every result unless there is an error.
 			files[path] = slices.Clone(files[path])

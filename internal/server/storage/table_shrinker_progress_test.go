@@ -2,6 +2,7 @@ package storage
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -18,14 +22,14 @@ func writeLevel0Table(t *testing.T, fileSystem vfs.FS, rows []txn.Row) {
 	useDatabase(t, fileSystem, func(database *pebble.DB) {
 		batch := database.NewBatch()
 		for _, row := range rows {
-			require.NoError(t, batch.Set(keyCodec{4000}.appendKey(nil, state.DataSpace, row.Key), appendValue(nil, row.Version, row.Value), nil))
+			require.NoError(t, batch.Set(schema.KeyCodec{ShardCount: 4000}.AppendKey(nil, state.DataSpace, row.Key), schema.AppendValue(nil, row.Version, row.Value), nil))
 		}
 		require.NoError(t, batch.Commit(pebble.NoSync))
 	})
 }
 
 func getDatabaseFileBytes(storage *Storage) int64 {
-	return storage.disk.measureTree(storage.disk.PathJoin(testDirectory, storeDirectoryName, databaseDirectoryName))
+	return storage.disk.MeasureTree(storage.disk.PathJoin(testDirectory, disk.StoreDirectoryName, disk.DatabaseDirectoryName))
 }
 
 // The first and the last range have one row each in the table of level 0, which keeps its whole file.
@@ -48,7 +52,7 @@ func (largeIndexFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 15 << 20, AvailBytes: 5 << 20}, nil
 }
 
-// The garbage is 4% of each range. As on a large disk, that is more than getCompactionFloorBytes.
+// The garbage is 4% of each range. As on a large disk, that is more than the floor of compactions.
 func TestWaitingFlushMakesTheShrinkerFreeEvenlySpreadGarbage(t *testing.T) {
 	t.Parallel()
 	base := vfs.NewMem()
@@ -60,7 +64,7 @@ func TestWaitingFlushMakesTheShrinkerFreeEvenlySpreadGarbage(t *testing.T) {
 	writeLevel0Table(t, base, rows)
 	storage := openTestStorage(t, newTestOptions(largeIndexFS{base}))
 	fileBytes := getDatabaseFileBytes(storage)
-	storage.Store.engine.Load().waitForReclamation(5<<20, func() bool { return false })
+	require.NoError(t, storage.Store.engine.Load().reserveSpace(space.Relocation, 5<<20))
 	require.Eventually(t, func() bool { return getDatabaseFileBytes(storage) < fileBytes-800<<10 }, 30*time.Second, 10*time.Millisecond)
 	expected.requireEqual(t, storage.Store)
 }
@@ -89,6 +93,29 @@ func TestFlushRequiresTheReleaseOfAViewThatStopsTheShrinker(t *testing.T) {
 	require.Less(t, getTableBytes(storage.Store), tableBytes*2/3)
 }
 
+// The iterator stands for a compaction that began before the tables were replaced.
+func TestFlushWaitsForTheSpaceOfReplacedTables(t *testing.T) {
+	t.Parallel()
+	fileSystem := &adjustableSpaceFS{FS: vfs.NewMem()}
+	storage, view, expected := openShrinkableStorage(t, fileSystem)
+	view.Close()
+	e := storage.Store.engine.Load()
+	iterator, err := e.newDataIterator(schema.DataKeys)
+	require.NoError(t, err)
+	closeIterator := sync.OnceValue(iterator.Close)
+	defer func() { require.NoError(t, closeIterator()) }()
+	deleteRows(t, storage.Store, expected, 2)
+	require.Eventually(t, func() bool { return e.database.Metrics().Table.ZombieCount > 0 }, time.Minute, time.Millisecond)
+
+	fileSystem.availableBytes.Store(15 << 20)
+	applyBatch(t, storage.Store, &state.WriteBatch{AppliedSlot: storage.Store.GetAppliedSlot(), Entries: []state.Entry{{Key: "absent"}}})
+	result := make(chan error, 1)
+	go func() { result <- storage.Store.Flush() }()
+	require.Never(t, func() bool { return len(result) > 0 }, 4*collectionCheckInterval, time.Millisecond)
+	require.NoError(t, closeIterator())
+	require.NoError(t, <-result)
+}
+
 func TestCompactionsRunWhileTheShrinkerWaitsForAView(t *testing.T) {
 	t.Parallel()
 	storage, view, expected := openShrinkableStorage(t, &adjustableSpaceFS{FS: vfs.NewMem()})
@@ -96,7 +123,7 @@ func TestCompactionsRunWhileTheShrinkerWaitsForAView(t *testing.T) {
 	e := storage.Store.engine.Load()
 	deleteRows(t, storage.Store, expected, 2)
 	waitUntilShrinkerWaits(t, e)
-	require.NoError(t, e.rewriteTables(t.Context(), dataKeys, time.Now()))
+	require.NoError(t, e.rewriteTables(t.Context(), schema.DataKeys, time.Now()))
 }
 
 // waitUntilShrinkerWaits returns once shrinkRange has been running at 100 consecutive polls.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,8 +17,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/faultfs"
+	"github.com/forestamp/forestamp/internal/tools/faultfs"
 )
 
 func getTableBytes(store *Store) int64 {
@@ -31,9 +36,9 @@ func writeInlineTables(t *testing.T, fileSystem vfs.FS, tableCount int) *model {
 	useDatabase(t, fileSystem, func(database *pebble.DB) {
 		for rows := range slices.Chunk(expected.getSortedRows(), 500) {
 			for _, row := range rows {
-				require.NoError(t, database.Set(keyCodec{4000}.appendKey(nil, state.DataSpace, row.Key), appendValue(nil, row.Version, row.Value), pebble.NoSync))
+				require.NoError(t, database.Set(schema.KeyCodec{ShardCount: 4000}.AppendKey(nil, state.DataSpace, row.Key), schema.AppendValue(nil, row.Version, row.Value), pebble.NoSync))
 			}
-			require.NoError(t, database.Compact(t.Context(), dataKeys.Start, dataKeys.End, false))
+			require.NoError(t, database.Compact(t.Context(), schema.DataKeys.Start, schema.DataKeys.End, false))
 		}
 	})
 	return expected
@@ -48,11 +53,11 @@ func TestOverwritesOfInlineValuesDoNotFillTheDisk(t *testing.T) {
 	require.NoError(t, err)
 	storage := openTestStorage(t, newCollectingOptions(unlockedFS{disk}))
 	defer time.AfterFunc(2*time.Minute, storage.CancelSpaceWaits).Stop()
-	rows, random := expected.getSortedRows(), newRandom(2)
+	rows, random := expected.getSortedRows(), storagetest.NewRandom(2)
 	for indexes := range slices.Chunk(random.Perm(len(rows)), 500) {
 		batch := &state.WriteBatch{AppliedSlot: 6}
 		for _, index := range indexes {
-			batch.Entries = append(batch.Entries, state.Entry{Key: rows[index].Key, Value: generateBytes(random, 2000), Version: 4})
+			batch.Entries = append(batch.Entries, state.Entry{Key: rows[index].Key, Value: storagetest.GenerateBytes(random, 2000), Version: 4})
 		}
 		applyBatch(t, storage.Store, batch)
 		expected.applyBatch(batch)
@@ -87,8 +92,8 @@ func deleteRows(t *testing.T, store *Store, expected *model, period int) {
 
 func TestShrinkerWaitsForViewsAndSurvivesCrashAtEveryWrite(t *testing.T) {
 	t.Parallel()
-	recorder := newCrashRecorder()
-	recorder.setEnabled(false)
+	recorder := storagetest.NewCrashRecorder()
+	recorder.SetEnabled(false)
 	storage, view, expected := openShrinkableStorage(t, &adjustableSpaceFS{FS: recorder})
 	store, viewRows, tableBytes := storage.Store, expected.getSortedRows(), getTableBytes(storage.Store)
 	deleteRows(t, store, expected, 2)
@@ -96,13 +101,13 @@ func TestShrinkerWaitsForViewsAndSurvivesCrashAtEveryWrite(t *testing.T) {
 	require.Never(t, func() bool { return getTableBytes(store) < tableBytes }, 4*minFlushGap, time.Millisecond)
 	require.Equal(t, viewRows, readViewRows(t, view))
 
-	recorder.setEnabled(true)
+	recorder.SetEnabled(true)
 	view.Close()
 	require.Eventually(t, func() bool {
-		return getTableBytes(store) < tableBytes*2/3 && !store.engine.Load().pacer.isShrinking.Load()
+		return getTableBytes(store) < tableBytes*2/3 && !store.engine.Load().database.IsShrinking()
 	}, time.Minute, time.Millisecond)
-	recorder.setEnabled(false)
-	require.Greater(t, recorder.checkImages(t, func(recovered *Storage, _ int64) { expected.requireEqual(t, recovered.Store) }), 5)
+	recorder.SetEnabled(false)
+	require.Greater(t, checkImages(t, recorder, func(recovered *Storage, _ int64) { expected.requireEqual(t, recovered.Store) }), 5)
 
 	deleteRows(t, store, expected, 1)
 	require.Eventually(t, func() bool { return getTableBytes(store) < tableBytes/8 }, time.Minute, time.Millisecond)
@@ -121,14 +126,16 @@ func TestReadsAndTheReplacementOfARangeExcludeEachOther(t *testing.T) {
 	defer close(signals)
 
 	var isPinReleased, hasRead atomic.Bool
-	pin := e.rows.pinFiles()
+	pin := e.rows.PinFiles()
 	time.AfterFunc(4*minFlushGap, func() {
 		isPinReleased.Store(true)
-		e.rows.releasePin(pin)
+		e.rows.ReleasePin(pin)
 	})
 	workers.Go(func() {
-		for !hasRead.Load() && assert.NoError(t, e.replaceRange(t.Context(), dataKeys)) {
-			time.Sleep(time.Millisecond)
+		for ; !hasRead.Load(); time.Sleep(time.Millisecond) {
+			if err := e.replaceRange(t.Context(), schema.DataKeys); !errors.Is(err, errRangeInUse) && !assert.NoError(t, err) {
+				return
+			}
 		}
 	})
 	<-signals
@@ -139,7 +146,7 @@ func TestReadsAndTheReplacementOfARangeExcludeEachOther(t *testing.T) {
 	})
 	workers.Go(func() {
 		defer hasRead.Store(true)
-		if iterator, err := e.newDataIterator(dataKeys); assert.NoError(t, err) {
+		if iterator, err := e.newDataIterator(schema.DataKeys); assert.NoError(t, err) {
 			assert.True(t, iterator.First())
 			assert.NoError(t, iterator.Close())
 		}
@@ -164,14 +171,14 @@ func TestReplacementThatWaitsForSpaceBlocksNoDeletion(t *testing.T) {
 	defer workers.Wait()
 	isFull.Store(true)
 	defer isFull.Store(false)
-	workers.Go(func() { assert.NoError(t, e.replaceRange(t.Context(), dataKeys)) })
-	require.Eventually(t, func() bool { return e.disk.blockedWriterCount.Load() > 0 }, time.Minute, time.Millisecond)
+	workers.Go(func() { assert.NoError(t, e.replaceRange(t.Context(), schema.DataKeys)) })
+	require.Eventually(t, func() bool { return e.disk.IsWriteBlocked() }, time.Minute, time.Millisecond)
 
 	var hasReturned atomic.Bool
 	workers.Go(func() {
 		defer hasReturned.Store(true)
 		assert.NoError(t, storage.checkSpace())
-		assert.NoError(t, e.rows.deleteRetiredFiles())
+		assert.NoError(t, e.rows.DeleteRetiredFiles())
 	})
 	require.Eventually(t, hasReturned.Load, 10*time.Second, time.Millisecond)
 }
@@ -189,7 +196,7 @@ type countedFile struct {
 
 func (f *compactionCountingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
-	if err != nil || category != compactionWriteCategory {
+	if err != nil || category != disk.CompactionWriteCategory {
 		return file, err
 	}
 	f.openCount.Add(1)
@@ -209,13 +216,13 @@ func (f countedFile) Close() error {
 func TestCompactionWithoutSpaceEndsAndClosesItsOutput(t *testing.T) {
 	t.Parallel()
 	fileSystem := &compactionCountingFS{adjustableSpaceFS: &adjustableSpaceFS{FS: vfs.NewMem()}}
-	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of mayConvert.
+	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of Converter.MayConvert.
 	expected := writeInlineStore(t, fileSystem.FS, 1000)
 	storage := openTestStorage(t, newTestOptions(fileSystem))
 	result := make(chan error, 1)
-	go func() { result <- storage.Store.engine.Load().rewriteTables(t.Context(), dataKeys, time.Now()) }()
+	go func() { result <- storage.Store.engine.Load().rewriteTables(t.Context(), schema.DataKeys, time.Now()) }()
 	require.Eventually(t, func() bool { return len(result) > 0 }, 30*time.Second, time.Millisecond)
-	require.ErrorIs(t, <-result, errNoCompactionSpace)
+	require.ErrorIs(t, <-result, disk.ErrNoCompactionSpace)
 	expected.requireEqual(t, storage.Store)
 	require.NoError(t, storage.Close())
 	require.Zero(t, fileSystem.openCount.Load())
@@ -230,16 +237,17 @@ func TestFlushLeavesTheLastSpaceToACollection(t *testing.T) {
 	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
 	resumeCollection := sync.OnceFunc(func() { close(signals) })
 	defer resumeCollection()
-	overwriteRows(t, store, newRandom(1).Perm(2000))
-	overwriteRows(t, store, newRandom(2).Perm(2000)[:1000])
+	overwriteRows(t, store, storagetest.NewRandom(1).Perm(2000))
+	overwriteRows(t, store, storagetest.NewRandom(2).Perm(2000)[:1000])
 	<-signals
 	fileSystem.availableBytes.Store(20 << 20)
-	require.Eventually(t, store.disk.isLowOnSpace, time.Minute, time.Millisecond)
+	require.Eventually(t, store.disk.IsLowOnSpace, time.Minute, time.Millisecond)
 	writeQueue(t, store, 0, 1, 2)
 	result := make(chan error, 1)
 	go func() { result <- store.Flush() }()
 	require.Never(t, func() bool { return len(result) > 0 }, 10*minFlushGap, time.Millisecond)
 	resumeCollection()
+	require.Eventually(t, func() bool { return len(result) > 0 }, 30*time.Second, time.Millisecond, "later collections keep the flush waiting")
 	require.NoError(t, <-result)
 }
 
@@ -247,7 +255,7 @@ func TestConversionResumesWhenSpaceIsFreed(t *testing.T) {
 	t.Parallel()
 	const rowCount = 40
 	fileSystem := &adjustableSpaceFS{FS: vfs.NewMem()}
-	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of mayConvert.
+	fileSystem.availableBytes.Store(60 << 20) // Below the threshold of Converter.MayConvert.
 	expected := writeInlineStore(t, fileSystem, rowCount)
 	store := openTestStorage(t, newCollectingOptions(fileSystem)).Store
 	waitForFilters(t, store)
@@ -257,6 +265,17 @@ func TestConversionResumesWhenSpaceIsFreed(t *testing.T) {
 	expected.requireEqual(t, store)
 }
 
+// shrinkOnlyFS aborts each compaction, so that only the shrinker frees the space of tables.
+type shrinkOnlyFS struct{ vfs.FS }
+
+func (f shrinkOnlyFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == disk.CompactionWriteCategory && f.PathBase(path) != disk.ShrunkTableName {
+		time.Sleep(minFlushGap) // Pebble retries at once.
+		return nil, disk.ErrNoCompactionSpace
+	}
+	return f.FS.Create(path, category)
+}
+
 // The overwritten values are in the last tables, so the shrinker first passes ranges that it leaves unchanged.
 func TestFlushThatDoesNotFitWaitsForTheShrinker(t *testing.T) {
 	t.Parallel()
@@ -264,7 +283,7 @@ func TestFlushThatDoesNotFitWaitsForTheShrinker(t *testing.T) {
 	expected := writeInlineTables(t, base, 24)
 	disk, err := faultfs.NewLimited(base, testDirectory, 36<<20)
 	require.NoError(t, err)
-	options := newCollectingOptions(unlockedFS{disk})
+	options := newCollectingOptions(shrinkOnlyFS{unlockedFS{disk}})
 	options.MemoryBytes = 256 << 20
 	storage := openTestStorage(t, options)
 	defer time.AfterFunc(time.Minute, storage.CancelSpaceWaits).Stop()
@@ -287,9 +306,7 @@ func TestFlushThatDoesNotFitWaitsForTheShrinker(t *testing.T) {
 	expected.applyBatch(batch)
 	result := make(chan error, 1)
 	go func() { result <- storage.Store.Flush() }()
-	require.Eventually(t, func() bool {
-		return e.reclamationWaiterCount.Load() > 0 || e.disk.blockedWriterCount.Load() > 0 || len(result) > 0
-	}, time.Minute, time.Millisecond)
+	require.Never(t, func() bool { return e.disk.IsWriteBlocked() || len(result) > 0 }, 10*minFlushGap, time.Millisecond)
 	resumeShrinker()
 	require.NoError(t, <-result)
 	expected.requireEqual(t, storage.Store)
@@ -304,21 +321,23 @@ func TestDeletingSmallKeysEndsLowSpace(t *testing.T) {
 	storage := openTestStorage(t, newTestOptions(disk))
 	defer time.AfterFunc(2*time.Minute, storage.CancelSpaceWaits).Stop()
 	writeKeys := func(batchIndex int, version uint64) {
-		batch, random := &state.WriteBatch{AppliedSlot: storage.Store.GetAppliedSlot() + 1}, newRandom(uint64(batchIndex))
+		batch, random := &state.WriteBatch{AppliedSlot: storage.Store.GetAppliedSlot() + 1}, storagetest.NewRandom(uint64(batchIndex))
 		for range 4000 {
-			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("%x", generateBytes(random, 100)), Value: make([]byte, 8*version), Version: version})
+			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("%x", storagetest.GenerateBytes(random, 100)), Value: make([]byte, 8*version), Version: version})
 		}
 		applyBatch(t, storage.Store, batch)
 		require.NoError(t, storage.Store.Flush())
 	}
 	batchCount := 0
-	for ; storage.disk.measureSpace(testDirectory).getSpareBytes() > 0; batchCount++ {
+	for ; storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot) > 0; batchCount++ {
 		writeKeys(batchCount, 1)
 	}
 	for index := range batchCount * 3 / 5 {
 		writeKeys(index, 0)
 	}
-	require.Eventually(t, func() bool { return storage.disk.measureSpace(testDirectory).getSpareBytes() > 1<<20 }, 2*time.Minute, 10*time.Millisecond)
+	require.Eventually(t, func() bool {
+		return storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot) > 1<<20
+	}, 2*time.Minute, 10*time.Millisecond)
 }
 
 func TestNearlyFullDiskCollectsDeletedRowsOutsideThePointIndex(t *testing.T) {
@@ -330,22 +349,22 @@ func TestNearlyFullDiskCollectsDeletedRowsOutsideThePointIndex(t *testing.T) {
 	storage := openTestStorage(t, options)
 	e := storage.Store.engine.Load()
 	writeKeys := func(prefix string, keyCount, valueBytes int, version uint64) {
-		batch, random := &state.WriteBatch{AppliedSlot: 1}, newRandom(1)
+		batch, random := &state.WriteBatch{AppliedSlot: 1}, storagetest.NewRandom(1)
 		for index := range keyCount {
-			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint(prefix, index), Value: generateBytes(random, valueBytes), Version: version})
+			batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprint(prefix, index), Value: storagetest.GenerateBytes(random, valueBytes), Version: version})
 		}
 		applyBatch(t, storage.Store, batch)
 		require.NoError(t, storage.Store.Flush())
 	}
 	for index := range 12 { // The point index then admits no further small row.
-		writeKeys(fmt.Sprint(index, "/"), len(e.memory.index.tables)*maxUnselectiveCount/10, 1, 1)
+		writeKeys(fmt.Sprint(index, "/"), int(e.index.GetSlotCount())/3/10, 1, 1)
 	}
 	writeKeys("receipt/", 20_000, 180, 1)
 	_, err := e.collectGarbage(t.Context(), nil)
 	require.NoError(t, err)
 	rowBytes := storage.GetMetrics().RowBytes
 	writeKeys("receipt/", 20_000, 0, 0)
-	disk.availableBytes.Store(uint64(e.disk.measureSpace(testDirectory).getLowSpaceBytes() - 1))
+	disk.availableBytes.Store(uint64(e.disk.MeasureSpace(testDirectory).GetLowSpaceBytes() - 1))
 	require.Eventually(t, func() bool { return storage.GetMetrics().RowBytes < rowBytes-2<<20 }, time.Minute, 10*time.Millisecond)
 }
 
@@ -359,7 +378,7 @@ func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	defer time.AfterFunc(4*time.Minute, storage.CancelSpaceWaits).Stop()
 	const batchKeyCount = 4000
 	writeKeys := func(batchIndex int, version uint64) {
-		batch, random := &state.WriteBatch{AppliedSlot: storage.Store.GetAppliedSlot() + 1}, newRandom(uint64(batchIndex))
+		batch, random := &state.WriteBatch{AppliedSlot: storage.Store.GetAppliedSlot() + 1}, storagetest.NewRandom(uint64(batchIndex))
 		for range batchKeyCount {
 			key := fmt.Sprintf("%016x%016x%016x", random.Uint64(), random.Uint64(), random.Uint64())
 			batch.Entries = append(batch.Entries, state.Entry{Key: key, Value: make([]byte, 8*version), Version: version})
@@ -376,12 +395,12 @@ func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	require.Eventually(t, func() bool { return storage.Store.engine.Load().database.Metrics().Compact.NumInProgress == 0 }, time.Minute, time.Millisecond)
 	filler, err := disk.Create(disk.PathJoin(testDirectory, "filler"), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.NoError(t, filler.Preallocate(0, max(storage.disk.measureSpace(testDirectory).getSpareBytes()+1<<20, 1)))
+	require.NoError(t, filler.Preallocate(0, max(storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot)+1<<20, 1)))
 	rowBytes := storage.GetMetrics().RowBytes
 	for index := batchCount * 5 / 6; index < batchCount; index++ {
 		writeKeys(index, 0)
 	}
 	require.Eventually(t, func() bool {
-		return storage.GetMetrics().RowBytes < rowBytes*9/10 && storage.disk.measureSpace(testDirectory).getSpareBytes() > 1<<20
+		return storage.GetMetrics().RowBytes < rowBytes*9/10 && storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot) > 1<<20
 	}, 2*time.Minute, 10*time.Millisecond)
 }

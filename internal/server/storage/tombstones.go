@@ -6,6 +6,9 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/forestamp/forestamp/internal/server/storage/background"
+	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
@@ -23,11 +26,13 @@ func getStepCount(iterator *pebble.Iterator) int {
 
 // reportSparseRange queues the keys that the iterator of a range read has passed, if most of them were
 // deleted in Pebble. Each unflushed row may hide one that is not.
-func (e *engine) reportSparseRange(iterator *pebble.Iterator, bounds pebble.KeyRange, rowCount, unflushedCount int) {
-	if getStepCount(iterator) < minGapStepCount+stepsPerRow*rowCount+unflushedCount {
+func (e *engine) reportSparseRange(iterator *pebble.Iterator, bounds pebble.KeyRange, read *state.RangeRead, unflushedCount int) {
+	if getStepCount(iterator) < minGapStepCount+stepsPerRow*len(read.Rows)+unflushedCount {
 		return
 	}
-	if iterator.Valid() {
+	if iterator.Valid() && read.Reverse {
+		bounds.Start = bytes.Clone(iterator.Key())
+	} else if iterator.Valid() {
 		bounds.End = bytes.Clone(iterator.Key())
 	}
 	select {
@@ -40,12 +45,12 @@ func (e *engine) reportSparseRange(iterator *pebble.Iterator, bounds pebble.KeyR
 // that is used as a queue has them at its head. That changes no entry. A read
 // skips the range in one step, and Pebble drops the covered data early.
 func (e *engine) runGapDeleter() {
-	for waitUnlessStopping(minFlushGap, e.stopping) {
+	for background.WaitUnlessStopping(minFlushGap, e.stopping) {
 		select {
 		case <-e.stopping:
 		case sparse := <-e.sparseRanges:
 			if err := e.deleteGaps(sparse); err != nil {
-				_ = e.disk.recordFailure(fmt.Errorf("delete a range of tombstones: %w", err))
+				_ = e.disk.RecordFailure(fmt.Errorf("delete a range of tombstones: %w", err))
 				return
 			}
 		}
@@ -53,7 +58,7 @@ func (e *engine) runGapDeleter() {
 }
 
 func (e *engine) deleteGaps(bounds pebble.KeyRange) error {
-	e.waitForCompactions()
+	e.database.WaitForCompactions()
 	// No flush may add a key to a gap between the search and the deletion.
 	e.flushMutex.Lock()
 	defer e.flushMutex.Unlock()

@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -40,7 +42,7 @@ type compactionBlockingFS struct {
 }
 
 func (f compactionBlockingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if category == compactionWriteCategory {
+	if category == disk.CompactionWriteCategory {
 		<-f.released
 	}
 	return f.FS.Create(path, category)
@@ -63,7 +65,7 @@ func TestRangeReadsStopPassingTombstones(t *testing.T) {
 	expected := []string{getQueueKey(5), getQueueKey(survivor), getQueueKey(head)}
 
 	countSteps := func() int {
-		iterator, err := store.engine.Load().database.NewIter(&pebble.IterOptions{LowerBound: []byte{dataPrefix}})
+		iterator, err := store.engine.Load().database.NewIter(&pebble.IterOptions{LowerBound: []byte{schema.DataPrefix}})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, iterator.Close()) }()
 		require.True(t, iterator.First() && iterator.Next())

@@ -6,11 +6,19 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/forestamp/forestamp/internal/server/storage/background"
+	"github.com/forestamp/forestamp/internal/server/storage/cache"
+	"github.com/forestamp/forestamp/internal/server/storage/disk"
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/space"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -29,12 +37,14 @@ type View struct {
 	store  *Store
 	engine *engine
 	job    *flushJob // The view is readable once this job is done.
+	readAt atomic.Pointer[time.Time]
 
 	// Guarded by engine.viewMutex.
-	snapshot *pebble.Snapshot
-	pin      rowPin
-	pinnedAt time.Time
-	closed   bool
+	snapshot  *pebble.Snapshot
+	pin       rows.Pin
+	pinnedAt  time.Time
+	liveBytes int64 // Of the row files at pinnedAt.
+	closed    bool
 }
 
 // pinState is called by the flusher when Pebble holds exactly the view's state.
@@ -42,8 +52,8 @@ func (v *View) pinState() {
 	v.engine.viewMutex.Lock()
 	defer v.engine.viewMutex.Unlock()
 	if !v.closed {
-		v.pin, v.pinnedAt = v.engine.rows.pinFilesBelow(v.engine.rows.getNextNumber()), time.Now()
-		v.snapshot = v.engine.database.NewSnapshot()
+		v.pin, v.pinnedAt = v.engine.rows.PinFilesBelow(v.engine.rows.GetNextNumber()), time.Now()
+		v.snapshot, v.liveBytes = v.engine.database.NewSnapshot(), v.engine.rows.GetTotals().LiveBytes
 		v.engine.views[v] = struct{}{}
 	}
 }
@@ -53,7 +63,7 @@ func (v *View) WaitForFlush(ctx context.Context) error {
 	select {
 	case <-v.job.done:
 	default:
-		sendSignal(v.engine.flushRequested)
+		background.SendSignal(v.engine.flushRequested)
 	}
 	return v.engine.waitForJob(ctx, v.job)
 }
@@ -61,48 +71,44 @@ func (v *View) WaitForFlush(ctx context.Context) error {
 // GetSlot returns the slot of the view.
 func (v *View) GetSlot() state.Slot { return v.job.metadata.AppliedSlot }
 
-// IsReleaseRequired reports whether a write waits for disk space. A backup or a snapshot must then close
-// its view, which pins row files. A disk that is only low on space keeps them. It never blocks.
+// IsReleaseRequired reports whether a backup or a snapshot must close its view, which pins row files: while a write waits for space,
+// or if the disk is low on space, the view is not being read, and it keeps replaced rows beyond the limit. It never waits for the disk.
 func (v *View) IsReleaseRequired() bool {
-	return v.engine.disk.blockedWriterCount.Load() > 0 || v.engine.viewWaiterCount.Load() > 0
-}
-
-// ComputeChecksum returns a hash of the entries, equal on all replicas of a group at the same slot.
-func (v *View) ComputeChecksum(ctx context.Context) (uint64, error) {
-	return v.ComputeShardChecksum(ctx, 0, v.engine.keys.shardCount)
-}
-
-// ComputeShardChecksum is like ComputeChecksum for the shards in [firstShard, endShard).
-func (v *View) ComputeShardChecksum(ctx context.Context, firstShard, endShard int) (uint64, error) {
-	digest := xxhash.New()
-	var encoded []byte
-	for space := range state.Space(spaceCount) {
-		err := v.VisitShards(ctx, space, firstShard, endShard, func(rows []txn.Row) error {
-			encoded = encoded[:0]
-			for _, r := range rows {
-				encoded = byteOrder.AppendUint64(append(encoded, byte(space)), r.Version)
-				encoded = append(byteOrder.AppendUint32(encoded, uint32(len(r.Key))), r.Key...)
-				encoded = append(byteOrder.AppendUint32(encoded, uint32(len(r.Value))), r.Value...)
-			}
-			_, err := digest.Write(encoded)
-			return err
-		})
-		if err != nil {
-			return 0, err
-		}
+	e := v.engine
+	if diskState, readAt := e.disk.Space.GetState(), v.readAt.Load(); diskState != space.Low || readAt != nil && time.Since(*readAt) < longViewAge {
+		return diskState == space.Exhausted
 	}
-	return digest.Sum64(), nil
+	e.viewMutex.Lock()
+	numberLimit, pinnedBytes := v.pin.NumberLimit, v.liveBytes
+	e.viewMutex.Unlock()
+	liveBytes, _ := rows.SumUsage(slices.DeleteFunc(e.rows.ListUsage(), func(usage *rows.Usage) bool { return usage.File.Number >= numberLimit }))
+	return pinnedBytes-liveBytes > e.disk.MeasureSpace(e.directory).GetPinLimit()
+}
+
+// newIterator marks the view as being read.
+func (v *View) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	v.readAt.Store(new(time.Now()))
+	return v.snapshot.NewIter(options)
+}
+
+// minViewBytesPerSecond is the rate of a backup or a checksum on a congested disk. It bounds the time for which their view pins garbage.
+const minViewBytesPerSecond = 16 << 20
+
+// NewFlow returns the Flow for one reader of the view. maxBytesPerSecond is 0 for no limit.
+func (v *View) NewFlow(maxBytesPerSecond float64) *pacing.Flow {
+	maxBytesPerSecond = cmp.Or(maxBytesPerSecond, pacing.Unlimited)
+	return v.engine.disk.Pacer.NewFlow(pacing.Bounds{Min: min(maxBytesPerSecond, minViewBytesPerSecond), Max: maxBytesPerSecond})
 }
 
 // VisitRows calls visit with successive batches of the DataSpace rows, ordered by
 // shard and then by key. A batch ends with the row that takes it to 1 MiB.
 func (v *View) VisitRows(ctx context.Context, visit func([]txn.Row) error) error {
-	return v.VisitShards(ctx, state.DataSpace, 0, v.engine.keys.shardCount, visit)
+	return v.VisitShards(ctx, state.DataSpace, 0, v.engine.keys.ShardCount, visit)
 }
 
 // VisitRequestIDs calls visit with the request ID of each unexpired result, in any order.
 func (v *View) VisitRequestIDs(ctx context.Context, visit func(txn.RequestID)) error {
-	return v.VisitShards(ctx, state.ResultSpace, 0, v.engine.keys.shardCount, func(rows []txn.Row) error {
+	return v.VisitShards(ctx, state.ResultSpace, 0, v.engine.keys.ShardCount, func(rows []txn.Row) error {
 		for _, row := range rows {
 			visit(txn.RequestID([]byte(row.Key)))
 		}
@@ -116,14 +122,14 @@ func (v *View) VisitShards(ctx context.Context, space state.Space, firstShard, e
 	if err := v.WaitForFlush(ctx); err != nil {
 		return err
 	}
-	for position := []byte{getSpacePrefix(space)}; position != nil && ctx.Err() == nil; {
+	for position := []byte{schema.GetSpacePrefix(space)}; position != nil && ctx.Err() == nil; {
 		var rows []txn.Row
 		err := v.store.useSameEngine(v.engine, func() (err error) {
 			if v.closed {
-				return errClosed
+				return disk.ErrClosed
 			}
 			rows, position, err = v.readRows(position, firstShard, endShard)
-			return v.engine.disk.recordFailure(err)
+			return v.engine.disk.RecordFailure(err)
 		})
 		if err == nil && len(rows) > 0 {
 			err = visit(rows)
@@ -139,31 +145,31 @@ func (v *View) VisitShards(ctx context.Context, space state.Space, firstShard, e
 // otherwise step over the deleted and later entries of all shards up to the next visible row.
 func getShardBounds(start []byte, firstShard, endShard int) *pebble.IterOptions {
 	options := &pebble.IterOptions{LowerBound: start, UpperBound: []byte{start[0] + 1}}
-	if start[0] == dataPrefix && firstShard < endShard && endShard <= maxShardCount {
-		options.UpperBound = getPrefixEnd(appendShard([]byte{dataPrefix}, endShard-1))
+	if start[0] == schema.DataPrefix && firstShard < endShard && endShard <= schema.MaxShardCount {
+		options.UpperBound = schema.GetPrefixEnd(schema.AppendShard([]byte{schema.DataPrefix}, endShard-1))
 		if len(start) == 1 {
-			options.LowerBound = appendShard([]byte{dataPrefix}, firstShard)
+			options.LowerBound = schema.AppendShard([]byte{schema.DataPrefix}, firstShard)
 		}
 	}
 	return options
 }
 
 // readRows returns one batch from the Pebble key start on, and the start of the next or nil.
-func (v *View) readRows(start []byte, firstShard, endShard int) (rows []txn.Row, next []byte, err error) {
-	iterator, err := v.snapshot.NewIter(getShardBounds(start, firstShard, endShard))
+func (v *View) readRows(start []byte, firstShard, endShard int) (batch []txn.Row, next []byte, err error) {
+	iterator, err := v.newIterator(getShardBounds(start, firstShard, endShard))
 	if err != nil {
 		return nil, nil, err
 	}
-	copier := newValueCopier(viewBatchBytes / viewRowOverheadBytes)
-	next, err = v.engine.rows.loadRows(func(yield func(key, stored []byte) bool) {
+	copier := cache.NewValueCopier(viewBatchBytes / viewRowOverheadBytes)
+	next, err = v.engine.rows.LoadRows(func(yield func(key, stored []byte) bool) {
 		for iterator.First(); iterator.Valid(); {
 			// The shards are one range in DataSpace, and one in each period of ResultSpace.
 			switch key := iterator.Key(); {
-			case getKeyShard(key) < firstShard:
-				iterator.SeekGE(appendShard(bytes.Clone(getSection(key)), firstShard))
-			case getKeyShard(key) >= endShard:
-				iterator.SeekGE(getPrefixEnd(bytes.Clone(getSection(key))))
-			case key[0] == resultPrefix && bytes.Compare(getEntryKey(key), v.job.metadata.ResultsExpireBefore) < 0, yieldIteratorRow(iterator, yield):
+			case schema.GetKeyShard(key) < firstShard:
+				iterator.SeekGE(schema.AppendShard(bytes.Clone(schema.GetSection(key)), firstShard))
+			case schema.GetKeyShard(key) >= endShard:
+				iterator.SeekGE(schema.GetPrefixEnd(bytes.Clone(schema.GetSection(key))))
+			case v.isExpiredResult(key), rows.YieldIteratorRow(iterator, yield):
 				iterator.Next()
 			default:
 				return
@@ -171,10 +177,10 @@ func (v *View) readRows(start []byte, firstShard, endShard int) (rows []txn.Row,
 		}
 	}, math.MaxInt, viewBatchBytes, func(key, stored []byte) (int, error) {
 		r, err := decodeRow(key, stored, copier)
-		rows = append(rows, r)
+		batch = append(batch, r)
 		return len(r.Key) + len(r.Value) + viewRowOverheadBytes, err
 	})
-	return rows, next, cmp.Or(err, iterator.Close())
+	return batch, next, cmp.Or(err, iterator.Close())
 }
 
 // Close releases the view. It may be called more than once.
@@ -193,8 +199,8 @@ func (v *View) releaseState() {
 	v.closed = true
 	if _, pinned := v.engine.views[v]; pinned {
 		delete(v.engine.views, v)
-		v.engine.rows.releasePin(v.pin)
-		_ = v.engine.disk.recordFailure(v.snapshot.Close())
+		v.engine.rows.ReleasePin(v.pin)
+		_ = v.engine.disk.RecordFailure(v.snapshot.Close())
 	}
 }
 

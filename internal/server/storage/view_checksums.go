@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"golang.org/x/time/rate"
+
+	"github.com/forestamp/forestamp/internal/server/storage/cache"
+	"github.com/forestamp/forestamp/internal/server/storage/pacing"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
 )
 
 const (
@@ -28,8 +32,8 @@ func (s SpanStart) Equal(other SpanStart) bool {
 }
 
 // getKeyRange returns the keys from s to the end of its shard.
-func (s SpanStart) getKeyRange() keyRange {
-	return keyRange{append(getShardStart(s.Shard), s.Key...), getShardStart(s.Shard + 1)}
+func (s SpanStart) getKeyRange() schema.KeyRange {
+	return schema.KeyRange{Start: append(schema.GetShardStart(s.Shard), s.Key...), End: schema.GetShardStart(s.Shard + 1)}
 }
 
 // SpanChecksum is the hash of consecutive rows of one shard. Where a span ends
@@ -39,28 +43,28 @@ type SpanChecksum struct {
 	Checksum uint64 `json:"checksum"`
 }
 
-// ComputeSpanChecksums hashes about maxBytes of rows from start on, spread over duration,
-// and returns where to continue. Unlike the other methods it waits for the next regular
-// flush and does not request one. With an error it returns the spans that it has finished.
+// ComputeSpanChecksums hashes about maxBytes of rows from start on, spread over duration or, on a congested
+// disk, longer, and returns where to continue. Unlike the other methods it waits for the next regular
+// flush, and neither requests nor hurries one. With an error it returns the spans that it has finished.
 func (v *View) ComputeSpanChecksums(ctx context.Context, start SpanStart, maxBytes int64, duration time.Duration) (spans []SpanChecksum, next SpanStart, err error) {
-	if err := v.engine.waitForJob(ctx, v.job); err != nil {
+	if err := v.engine.waitForPacedJob(ctx, v.job); err != nil {
 		return nil, start, err
 	}
-	limiter, shardCount := rate.NewLimiter(rate.Limit(float64(maxBytes)/duration.Seconds()), spanBytes), v.engine.keys.shardCount
+	flow, shardCount := v.engine.disk.Pacer.NewFlow(pacing.GetBounds(float64(maxBytes)/duration.Seconds())), v.engine.keys.ShardCount
 	var chunk, nextKey []byte
 	next = SpanStart{min(max(start.Shard, 0), shardCount-1), start.Key}
 	for remainingCount := min(maxShardsPerScrub, shardCount); maxBytes > 0 && remainingCount > 0; maxBytes -= int64(len(chunk)) {
-		if chunk, nextKey, err = v.readChunk(chunk[:0], next.getKeyRange(), spanBytes); err == nil {
-			err = waitForBytes(ctx, limiter, len(chunk))
-		}
-		if err != nil {
+		if chunk, nextKey, err = v.readChunk(chunk[:0], next.getKeyRange(), spanBytes); err != nil {
 			return spans, next, err
 		}
 		spans = append(spans, SpanChecksum{next, xxhash.Sum64(append(chunk, nextKey...))})
 		if nextKey != nil {
-			next.Key = getEntryKey(nextKey)
+			next.Key = schema.GetEntryKey(nextKey)
 		} else {
 			next, remainingCount = SpanStart{Shard: (next.Shard + 1) % shardCount}, remainingCount-1
+		}
+		if err := flow.WaitForBytes(ctx, len(chunk)); err != nil {
+			return spans, next, err
 		}
 	}
 	return spans, next, nil
@@ -86,13 +90,11 @@ func (v *View) ComputeRowChecksums(start SpanStart) (rows []RowChecksum, err err
 	if err != nil {
 		return nil, err
 	}
-	copier := newValueCopier(viewBatchBytes / viewRowOverheadBytes)
-	err = visitChunkRows(chunk, func(key, stored []byte) error {
+	copier := cache.NewValueCopier(viewBatchBytes / viewRowOverheadBytes)
+	err = snapshot.VisitChunkRows(chunk, func(key, stored []byte) error {
 		row, err := decodeRow(key, stored, copier)
 		rows = append(rows, RowChecksum{[]byte(row.Key), row.Version, ComputeRowChecksum(row.Version, row.Value)})
 		return err
 	})
 	return rows, err
 }
-
-func getShardStart(shard int) []byte { return appendShard([]byte{dataPrefix}, shard) }

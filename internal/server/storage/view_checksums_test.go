@@ -13,15 +13,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
 // computePassChecksums returns the spans of all shards, from rounds of 2 MiB, after the large shard's rows and changes.
 func computePassChecksums(t *testing.T, changes ...state.Entry) (spans []SpanChecksum) {
-	store, random, batch := openTestStorage(t, newTestOptions(vfs.NewMem())).Store, newRandom(1), &state.WriteBatch{AppliedSlot: 1}
+	store, random, batch := openTestStorage(t, newTestOptions(vfs.NewMem())).Store, storagetest.NewRandom(1), &state.WriteBatch{AppliedSlot: 1}
 	for index := range 500 {
 		batch.Entries = append(batch.Entries,
-			state.Entry{Key: fmt.Sprintf("{large}/%03d", index), Value: generateBytes(random, 10_000), Version: 1},
+			state.Entry{Key: fmt.Sprintf("{large}/%03d", index), Value: storagetest.GenerateBytes(random, 10_000), Version: 1},
 			state.Entry{Key: fmt.Sprint(index), Value: []byte("small"), Version: 1})
 	}
 	applyBatch(t, store, batch)
@@ -68,7 +70,7 @@ func TestSpanChecksumsKeepTheirProgressAtADeadline(t *testing.T) {
 	view := cutStore(t, store)
 	defer view.Close()
 	require.NoError(t, store.Flush())
-	// The rate limiter fails at once for a span that would end after the deadline.
+	// The wait after the first span fails at once, because it would end after the deadline.
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	start := SpanStart{Shard: testLayout.GetShard("{large}")}
@@ -93,6 +95,7 @@ func TestCutAndItsChecksumsRequestNoFlush(t *testing.T) {
 	_, _, err = view.ComputeSpanChecksums(ctx, SpanStart{}, 1<<20, time.Millisecond)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Zero(t, store.GetDurableSlot())
+	require.False(t, view.engine.isJobAwaited(view.job), "the flush must stay paced")
 }
 
 // A full write buffer starts the flushes, and each ends before the next batch.
@@ -101,15 +104,15 @@ func TestCutMovesTheEndOfAFlushAndAddsNone(t *testing.T) {
 	options := newTestOptions(vfs.NewMem())
 	options.OnDurable = func(slot state.Slot) { durableSlots = append(durableSlots, slot) }
 	storage := openTestStorage(t, options)
-	buffer := storage.Store.engine.Load().memory.buffer
+	memory := storage.Store.engine.Load().memory
 	for slot := state.Slot(1); slot <= 30; slot++ {
 		view, err := storage.Store.Apply(&state.WriteBatch{AppliedSlot: slot, Cut: slot == 15, Entries: []state.Entry{
-			{Key: fmt.Sprint(slot), Value: make([]byte, buffer.getFlushBytes()/10), Version: 1}}})
+			{Key: fmt.Sprint(slot), Value: make([]byte, memory.GetFlushBytes()/10), Version: 1}}})
 		require.NoError(t, err)
 		if view != nil {
 			view.Close()
 		}
-		require.Eventually(t, func() bool { return buffer.unflushedBytes.Load() < buffer.getFlushBytes() }, time.Minute, time.Millisecond)
+		require.Eventually(t, func() bool { return !memory.IsFlushDue() }, time.Minute, time.Millisecond)
 	}
 	require.NoError(t, storage.Close())
 	period := durableSlots[0]
@@ -120,14 +123,14 @@ func TestCutMovesTheEndOfAFlushAndAddsNone(t *testing.T) {
 func TestSpanOfAdjacentRowsCostsOneRead(t *testing.T) {
 	var readCount atomic.Int64
 	options := newTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, rowFileSuffix) {
+		if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, rows.FileSuffix) {
 			readCount.Add(1)
 		}
 		return nil
 	})))
-	store, random, batch := openTestStorage(t, options).Store, newRandom(1), &state.WriteBatch{AppliedSlot: 1}
+	store, random, batch := openTestStorage(t, options).Store, storagetest.NewRandom(1), &state.WriteBatch{AppliedSlot: 1}
 	for index := range 15 {
-		batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("{large}/%02d", index), Value: generateBytes(random, spanBytes/16), Version: 1})
+		batch.Entries = append(batch.Entries, state.Entry{Key: fmt.Sprintf("{large}/%02d", index), Value: storagetest.GenerateBytes(random, spanBytes/16), Version: 1})
 	}
 	applyBatch(t, store, batch)
 	view := cutStore(t, store)

@@ -4,11 +4,14 @@ import (
 	"encoding/binary"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/server/storage/storagetest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -22,7 +25,7 @@ func TestViewSelectsShards(t *testing.T) {
 	for index := range 200 {
 		key, resultKey := fmt.Sprintf("{%d}/key", index), getResultKey(index, 1)
 		all.Entries = append(all.Entries,
-			state.Entry{Key: key, Value: generateBytes(newRandom(1), 20_000), Version: 1},
+			state.Entry{Key: key, Value: storagetest.GenerateBytes(storagetest.NewRandom(1), 20_000), Version: 1},
 			state.Entry{Space: state.ResultSpace, Key: resultKey, Value: []byte("result"), Version: 1})
 		if shard := (topology.Layout{ShardCount: shardCount}).GetShard(key); shard >= firstShard && shard < endShard {
 			selected.Entries = append(selected.Entries, all.Entries[2*index])
@@ -47,9 +50,9 @@ func TestViewSelectsShards(t *testing.T) {
 			}))
 		}
 		require.ElementsMatch(t, selected.Entries, visited)
-		checksum, err := view.ComputeShardChecksum(t.Context(), firstShard, endShard)
+		shardChecksums, err := view.ComputeShardChecksums(t.Context(), firstShard, endShard, time.Time{})
 		require.NoError(t, err)
-		checksums = append(checksums, checksum)
+		checksums = append(checksums, SumChecksums(shardChecksums))
 		view.Close()
 	}
 	require.Equal(t, checksums[0], checksums[1])
@@ -64,12 +67,12 @@ func TestReadOfAnEmptyShardSkipsNoEntriesOfOtherShards(t *testing.T) {
 	defer view.Close()
 	require.Empty(t, readViewRows(t, view))
 	for index := range deletedCount {
-		key := fmt.Append(appendShard([]byte{dataPrefix}, index%shardCount), index)
+		key := fmt.Append(schema.AppendShard([]byte{schema.DataPrefix}, index%shardCount), index)
 		require.NoError(t, view.engine.database.Delete(key, pebble.NoSync))
 	}
 	var visitedCount uint64
 	for shard := range shardCount {
-		iterator, err := view.engine.database.NewIter(getShardBounds([]byte{dataPrefix}, shard, shard+1))
+		iterator, err := view.engine.database.NewIter(getShardBounds([]byte{schema.DataPrefix}, shard, shard+1))
 		require.NoError(t, err)
 		require.False(t, iterator.First())
 		visitedCount += iterator.Stats().InternalStats.PointCount

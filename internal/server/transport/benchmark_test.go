@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 

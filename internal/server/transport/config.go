@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/protocol/upgrade"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -25,7 +26,7 @@ type Config struct {
 	Self   topology.NodeID
 	// Listener accepts the peers' TCP connections. The Transport closes it.
 	Listener net.Listener
-	// Addresses holds the host:port of every node, indexed by NodeID.
+	// Addresses holds the host:port of every node, indexed by NodeID. See Transport.SetAddress.
 	Addresses []string
 
 	// HandleFrame receives each frame, in memory that it may keep. Connections
@@ -45,6 +46,9 @@ type Config struct {
 	// return nil. The dialing end's check runs even if the accepting end rejected
 	// it, so a node without an identity can learn one through Probe.
 	CheckIdentity func(from topology.NodeID, identity []byte) error
+	// GetVersions and CheckVersions, if set, do the same for the versions. That check follows a successful CheckIdentity.
+	GetVersions   func() upgrade.Versions
+	CheckVersions func(from topology.NodeID, versions upgrade.Versions) error
 
 	// Credentials, if set, enables mutual TLS.
 	Credentials Credentials

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/dialer"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 )
@@ -15,7 +16,7 @@ const (
 	maxQueuedBytes = 16 << 20
 	// maxQueueAge is the time after which a queued frame is dropped.
 	maxQueueAge = 2 * time.Second
-	// The delay between failed dials doubles from the minimum to the maximum.
+	// These bound the delay between failed dials, which a connection from the peer ends.
 	minRedialDelay = 20 * time.Millisecond
 	maxRedialDelay = 250 * time.Millisecond
 	// idleTimeout is the time after which an unused additional connection closes.
@@ -37,10 +38,11 @@ type connection struct {
 	isAdditional bool // Opened for redundancy; closes after idleTimeout.
 
 	socket      *socket // Nil while disconnected.
+	isRemoved   bool    // From the rotation. A dial that is in progress closes its socket.
 	isDialing   bool
 	isWriting   bool // The writer goroutine owns socket.
 	redialAt    time.Duration
-	redialDelay time.Duration
+	backoff     dialer.Backoff
 	queue       []queuedFrame
 	queuedBytes int
 	takenAt     time.Duration   // When the writer goroutine last took frames from queue.
@@ -119,8 +121,11 @@ func (c *connection) runConnection() {
 	transport, mutex := c.peer.transport, &c.peer.mutex
 	if socket, err := transport.dialPeer(transport.ctx, c.peer, c.kind); err == nil {
 		mutex.Lock()
-		c.socket, c.isDialing, c.redialDelay = socket, false, 0
-		if len(c.queue) > 0 {
+		c.socket, c.isDialing = socket, false
+		c.backoff.Reset()
+		if c.isRemoved {
+			socket.close()
+		} else if len(c.queue) > 0 {
 			c.startWriter()
 		}
 		mutex.Unlock()
@@ -129,14 +134,20 @@ func (c *connection) runConnection() {
 	}
 	mutex.Lock()
 	defer mutex.Unlock()
-	if bulk := c.peer.bulk.socket; c == &c.peer.primary && c.socket == nil && bulk != nil { // The dial has failed.
-		bulk.close() // It would outlast a partition, and then wait for a retransmission timer that has backed off.
+	// After a failed dial, the bulk connection would outlast a partition, and then wait for a retransmission timer that has
+	// backed off. After a broken connection, a firewall may have dropped both flows. An idle one is cheap
+	// to replace, but a busy one may hold a frame that a slow link has carried for seconds.
+	if bulk := &c.peer.bulk; c == &c.peer.primary && bulk.socket != nil {
+		if c.socket == nil || !bulk.isWriting && bulk.socket.countUnacknowledgedBytes() == 0 {
+			bulk.socket.close()
+		} else {
+			bulk.socket.closeUnlessAcknowledged(bulkConfirmationTimeout)
+		}
 	}
 	transport.counters.droppedFrames.Add(uint64(len(c.queue)))
 	c.addQueuedBytes(-c.queuedBytes)
 	c.socket, c.isDialing, c.isWriting, c.queue, c.inFlight = nil, false, false, nil, nil
-	c.redialDelay = min(max(2*c.redialDelay, minRedialDelay), maxRedialDelay)
-	c.redialAt = hrtimer.Now() + c.redialDelay
+	c.redialAt = hrtimer.Now() + c.backoff.GetNextDelay()
 }
 
 // waitUntilClosed relies on the accepting end sending nothing after its hello.

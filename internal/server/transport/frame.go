@@ -14,7 +14,7 @@ import (
 //
 //	payload length (4) | flags (1) | sequence (4) | send time (8) | payload CRC-32C (4) | header CRC-32C (4)
 //
-// The header has its own checksum so that a corrupt length causes no allocation.
+// The header has its own checksum so that a corrupt length causes no allocation. With TLS, only the payload of a bulk frame or a hello has one.
 const headerBytes = 25
 
 const (
@@ -37,6 +37,8 @@ type frame struct {
 	sentAt   time.Duration // hrtimer.Now at the sender.
 	checksum uint32
 	payload  []byte
+	// discardedBytes, if not 0, is the length of a payload that the reader has dropped as a copy.
+	discardedBytes int
 }
 
 func newFrame(payload []byte) frame {
@@ -53,7 +55,7 @@ func computeChecksum(data []byte) (checksum uint32) {
 	return checksum
 }
 
-func (f *frame) getWireBytes() int { return headerBytes + len(f.payload) }
+func (f *frame) getWireBytes() int { return headerBytes + len(f.payload) + f.discardedBytes }
 
 func (f *frame) encodeHeader(header *[headerBytes]byte) {
 	binary.LittleEndian.PutUint32(header[0:], uint32(len(f.payload)))
@@ -69,43 +71,62 @@ func (f *frame) encodeHeader(header *[headerBytes]byte) {
 type frameReader struct {
 	source          io.Reader
 	maxPayloadBytes uint32
+	isAuthenticated bool // By TLS, so a payload has no checksum.
+	// duplicates, unless it is nil, holds the sequence numbers whose payloads need neither memory nor a checksum.
+	duplicates *duplicateFilter
 
 	header                    [headerBytes]byte
-	payload                   []byte // Nil until the header is complete.
-	headerCount, payloadCount int    // Bytes of the current frame that are read.
+	current                   frame // Set once the header is complete.
+	headerCount, payloadCount int   // Bytes of the current frame that are read.
 }
 
-// readFrame returns the next frame, with a newly allocated payload.
+// readFrame returns the next frame, with a newly allocated payload unless it is a known copy.
 func (r *frameReader) readFrame() (frame, error) {
-	header := r.header[:]
-	if r.payload == nil {
-		if err := r.fillBuffer(header, &r.headerCount); err != nil {
+	if r.current.payload == nil && r.current.discardedBytes == 0 {
+		if err := r.readHeader(); err != nil {
 			return frame{}, err
 		}
-		if computeChecksum(header[:21]) != binary.LittleEndian.Uint32(header[21:]) {
-			return frame{}, fmt.Errorf("%w: header checksum mismatch", errCorruptFrame)
-		}
-		length := binary.LittleEndian.Uint32(header)
-		if length > r.maxPayloadBytes {
-			return frame{}, fmt.Errorf("%w: length is %d, expected at most %d", errCorruptFrame, length, r.maxPayloadBytes)
-		}
-		r.payload = make([]byte, length)
 	}
-	if err := r.fillBuffer(r.payload, &r.payloadCount); err != nil {
+	if err := r.readPayload(); err != nil {
 		return frame{}, err
 	}
-	decoded := frame{
-		flags:    header[4],
-		sequence: binary.LittleEndian.Uint32(header[5:]),
-		sentAt:   time.Duration(binary.LittleEndian.Uint64(header[9:])),
-		checksum: binary.LittleEndian.Uint32(header[17:]),
-		payload:  r.payload,
-	}
-	r.payload, r.headerCount, r.payloadCount = nil, 0, 0
-	if computeChecksum(decoded.payload) != decoded.checksum {
+	decoded := r.current
+	r.current, r.headerCount, r.payloadCount = frame{}, 0, 0
+	if decoded.discardedBytes == 0 && !r.isAuthenticated && computeChecksum(decoded.payload) != decoded.checksum {
 		return frame{}, fmt.Errorf("%w: payload checksum mismatch", errCorruptFrame)
 	}
 	return decoded, nil
+}
+
+func (r *frameReader) readHeader() error {
+	header, f := r.header[:], &r.current
+	if err := r.fillBuffer(header, &r.headerCount); err != nil {
+		return err
+	}
+	if computeChecksum(header[:21]) != binary.LittleEndian.Uint32(header[21:]) {
+		return fmt.Errorf("%w: header checksum mismatch", errCorruptFrame)
+	}
+	length := binary.LittleEndian.Uint32(header)
+	if length > r.maxPayloadBytes {
+		return fmt.Errorf("%w: length is %d, expected at most %d", errCorruptFrame, length, r.maxPayloadBytes)
+	}
+	f.flags, f.sequence = header[4], binary.LittleEndian.Uint32(header[5:])
+	f.sentAt, f.checksum = time.Duration(binary.LittleEndian.Uint64(header[9:])), binary.LittleEndian.Uint32(header[17:])
+	if length > 0 && f.flags&flagHasCopies != 0 && r.duplicates != nil && r.duplicates.isReceived(f.sequence) {
+		f.discardedBytes = int(length)
+	} else {
+		f.payload = make([]byte, length)
+	}
+	return nil
+}
+
+func (r *frameReader) readPayload() error {
+	if r.current.discardedBytes == 0 {
+		return r.fillBuffer(r.current.payload, &r.payloadCount)
+	}
+	byteCount, err := io.CopyN(io.Discard, r.source, int64(r.current.discardedBytes-r.payloadCount))
+	r.payloadCount += int(byteCount)
+	return err
 }
 
 func (r *frameReader) fillBuffer(buffer []byte, filledCount *int) error {

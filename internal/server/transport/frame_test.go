@@ -53,11 +53,39 @@ func TestReaderResumesAtEveryOffset(t *testing.T) {
 	}
 }
 
+func TestReaderDiscardsOnlyKnownCopiesAndResumesAtEveryOffset(t *testing.T) {
+	duplicates, source := new(duplicateFilter), new(bytes.Buffer)
+	duplicates.markReceived(7)
+	reader := frameReader{source: source, maxPayloadBytes: 1000, duplicates: duplicates}
+	for _, test := range []struct {
+		flags    uint8
+		sequence uint32
+		isCopy   bool
+	}{{flagHasCopies, 7, true}, {flagHasCopies, 8, false}, {flagHasCopies, 7 + duplicateWindow, false}, {0, 7, false}} {
+		expected := newFrame([]byte("payload"))
+		expected.flags, expected.sequence = test.flags, test.sequence
+		encoded := encodeFrame(expected)
+		if test.isCopy {
+			expected.payload, expected.discardedBytes = nil, len(expected.payload)
+		}
+		for offset := range encoded {
+			source.Write(encoded[:offset])
+			_, err := reader.readFrame()
+			require.Error(t, err)
+			source.Write(encoded[offset:])
+			decoded, err := reader.readFrame()
+			require.NoError(t, err)
+			require.Equal(t, expected, decoded)
+			require.Equal(t, len(encoded), decoded.getWireBytes())
+		}
+	}
+}
+
 func TestHelloOfAnotherVersionIsRejected(t *testing.T) {
 	encoded := hello{}.encodePayload()
 	encoded[len(helloMagic)] = 1
 	_, err := readHello(bytes.NewReader(encoded))
-	require.ErrorContains(t, err, "peer protocol version is 1, expected 4")
+	require.ErrorContains(t, err, "peer protocol version is 1, expected 5")
 }
 
 func FuzzReadFrame(f *testing.F) {

@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/protocol/upgrade"
 	"github.com/forestamp/forestamp/internal/server/security"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -99,4 +101,39 @@ func TestPlaintextAndTLSNodesDoNotConnect(t *testing.T) {
 	transports := cluster.startNodes()
 	require.Error(t, transports[0].Probe(t.Context(), 1))
 	require.Error(t, transports[1].Probe(t.Context(), 0))
+}
+
+func TestNodeOfALargerClusterFileLearnsThatTheFilesDiffer(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, cluster *testCluster) {
+		smaller := &cluster.configs[0]
+		smaller.Layout.RegionCount, smaller.Addresses = 1, smaller.Addresses[:1]
+		cluster.configs[2].CheckIdentity = func(_ topology.NodeID, identity []byte) error {
+			t.Errorf("a node that the acceptor cannot authenticate has received the identity %q", identity)
+			return nil
+		}
+		err := cluster.startNodes()[2].Probe(t.Context(), 0)
+		require.ErrorIs(t, err, ErrRejected)
+		require.ErrorContains(t, err, "the cluster files differ: that of the dialing node makes it node 2")
+	})
+}
+
+func TestBothEndsLearnWhyTheirVersionsConflict(t *testing.T) {
+	cluster := newTestCluster(t, 3, 1)
+	nodes := []upgrade.Node{
+		{Supported: upgrade.Range{Min: 5, Max: 6}, Record: upgrade.Record{Active: 5, Promise: upgrade.Attempt{Version: 6}}},
+		{Supported: upgrade.Range{Min: 5, Max: 5}, Record: upgrade.Record{Active: 5}},
+		{Supported: upgrade.Range{Min: 4, Max: 7}, Record: upgrade.Record{Active: 5}},
+	}
+	for index, node := range nodes {
+		cluster.configs[index].GetVersions = node.GetVersions
+		cluster.configs[index].CheckVersions = func(from topology.NodeID, versions upgrade.Versions) error {
+			assert.Equal(t, nodes[from].GetVersions(), versions)
+			return new(node).AcceptPeer(from, versions)
+		}
+	}
+	transports := cluster.startNodes()
+	require.ErrorContains(t, transports[0].Probe(t.Context(), 1), "the peer's release supports only version 5, but `forestamp upgrade finalize` has begun for version 6")
+	require.ErrorContains(t, transports[1].Probe(t.Context(), 0), "this node's release supports only version 5")
+	require.NoError(t, transports[2].Probe(t.Context(), 0))
+	require.NoError(t, transports[2].Probe(t.Context(), 1))
 }

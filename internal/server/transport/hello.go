@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/internal/codec"
-	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/upgrade"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
-// A hello is the magic, wire.ProtocolVersion (2 bytes, little endian) and a frame whose payload is
-// a codec.Section. Nodes that cannot decode each other's frames thus never connect.
+// A hello is the magic, helloVersion (2 bytes, little endian) and a frame whose payload is a codec.Section.
+// A later release adds fields at the end, and keeps helloVersion: the versions that it supports are such fields.
 const (
+	// helloVersion is higher than that of the releases that needed equal versions.
+	helloVersion  = 5
 	helloMagic    = "FSTP"
 	maxHelloBytes = 2 * MaxIdentityBytes
 )
@@ -27,7 +29,7 @@ const (
 	kindBulk
 	kindStream
 	kindProbe
-	kindRejected // Only in a reply: CheckIdentity returned an error.
+	kindRejected // Only in a reply.
 )
 
 // hello is the first message in each direction. The reply repeats the kind.
@@ -37,6 +39,8 @@ type hello struct {
 	sentAt    time.Duration
 	identity  []byte
 	processID uint64 // Random, and equal for all connections of a Transport.
+	versions  upgrade.Versions
+	rejection string // The reason for kindRejected.
 }
 
 func (h *hello) code(c *codec.Coder) {
@@ -46,6 +50,13 @@ func (h *hello) code(c *codec.Coder) {
 	codec.Uvarint(c, &h.to)
 	codec.Bytes(c, &h.identity)
 	codec.Fixed64(c, &h.processID)
+	codec.Uvarint(c, &h.versions.Supported.Min)
+	codec.Uvarint(c, &h.versions.Supported.Max)
+	codec.Uvarint(c, &h.versions.Active)
+	codec.Uvarint(c, &h.versions.Promised)
+	codec.Uvarint(c, &h.versions.ObservedEpoch)
+	codec.Uvarint(c, &h.versions.PromisedEpoch)
+	codec.String(c, &h.rejection)
 	c.EndSection(section)
 }
 
@@ -56,7 +67,7 @@ func (h hello) encodePayload() []byte {
 	body.sentAt = h.sentAt
 	var header [headerBytes]byte
 	body.encodeHeader(&header)
-	return slices.Concat(binary.LittleEndian.AppendUint16([]byte(helloMagic), wire.ProtocolVersion), header[:], body.payload)
+	return slices.Concat(binary.LittleEndian.AppendUint16([]byte(helloMagic), helloVersion), header[:], body.payload)
 }
 
 func readHello(source io.Reader) (hello, error) {
@@ -67,9 +78,9 @@ func readHello(source io.Reader) (hello, error) {
 	if magic := string(preamble[:len(helloMagic)]); magic != helloMagic {
 		return hello{}, fmt.Errorf("magic is %q, expected %q: the other end is no node or differs in its use of TLS", magic, helloMagic)
 	}
-	if version := binary.LittleEndian.Uint16(preamble[len(helloMagic):]); version != wire.ProtocolVersion {
+	if version := binary.LittleEndian.Uint16(preamble[len(helloMagic):]); version != helloVersion {
 		return hello{}, fmt.Errorf("peer protocol version is %d, expected %d: the other end runs an incompatible release; "+
-			"follow the upgrade steps in CHANGELOG.md", version, wire.ProtocolVersion)
+			"follow the upgrade steps in CHANGELOG.md", version, helloVersion)
 	}
 	reader := frameReader{source: source, maxPayloadBytes: maxHelloBytes}
 	body, err := reader.readFrame()

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/security"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 

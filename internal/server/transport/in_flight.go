@@ -60,8 +60,6 @@ func (c *connection) removeAcknowledgedFrames() {
 		return
 	}
 	acknowledgedBytes := c.socket.flushedBytes.Load()
-	if descriptor := c.socket.descriptor; descriptor != nil {
-		_ = descriptor.Control(func(fd uintptr) { acknowledgedBytes -= getUnacknowledgedBytes(fd) }) // A closed socket holds no frame.
-	}
+	acknowledgedBytes -= c.socket.countUnacknowledgedBytes()
 	c.inFlight = slices.DeleteFunc(c.inFlight, func(sent inFlightFrame) bool { return sent.endOffset <= acknowledgedBytes })
 }

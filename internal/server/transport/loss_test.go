@@ -3,10 +3,14 @@ package transport
 import (
 	"encoding/binary"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/server/hrtimer"
 )
 
 // detectLoss feeds a lossDetector 3 s of frames on two links, one per millisecond
@@ -101,7 +105,7 @@ func TestRequestedRedundancyDeliversEachFrameOnce(t *testing.T) {
 		requester.lossDetector.activeUntil.Store(math.MaxInt64)
 		cluster.sendUntilReceived(requester, 0, "request")
 	}
-	require.Zero(t, sender.peers[3].redundantUntil.Load(), "node 3 is in the sender's region")
+	require.Zero(t, sender.listPeers()[3].redundantUntil.Load(), "node 3 is in the sender's region")
 
 	for index := range uint32(frameCount) {
 		sender.Send(1, binary.LittleEndian.AppendUint32(nil, index), false)
@@ -118,4 +122,51 @@ func TestRequestedRedundancyDeliversEachFrameOnce(t *testing.T) {
 	require.Len(t, received, frameCount)
 	require.Positive(t, transports[1].GetStats().DuplicateFrames)
 	require.LessOrEqual(t, sender.GetStats().ConnectionCount, maxConnectionCount+2)
+}
+
+func TestCopiesOfFramesStayWithinTheirBudget(t *testing.T) {
+	const frameCount, frameBytes = 400, 32 << 10
+	cluster := newTestCluster(t, 3, 1)
+	transports := cluster.startNodes()
+	sender, receiver := transports[0], transports[1]
+	sender.listPeers()[1].redundantUntil.Store(math.MaxInt64)
+	waitUntil(t, func() bool {
+		cluster.sendUntilReceived(sender, 1, "dial")
+		return receiver.GetStats().DuplicateFrames > 0
+	})
+	incompressible := make([]byte, frameBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+	startTime, before := time.Now(), sender.GetStats().SentBytes
+	for range frameCount {
+		sender.Send(1, incompressible, false)
+		for len(cluster.receiveFrame(1).data) != frameBytes {
+		}
+	}
+	copiedBytes := float64(sender.GetStats().SentBytes-before) - 1.01*frameCount*frameBytes
+	require.Less(t, copiedBytes, copyBurstBytes+frameBytes+copyBytesPerSecond*time.Since(startTime).Seconds())
+}
+
+func TestLowerMaxConnectionCountClosesTheSurplus(t *testing.T) {
+	cluster := newTestCluster(t, 3, 1)
+	sender := cluster.startNodes()[0]
+	cluster.sendUntilReceived(sender, 1, "before")
+	p := sender.listPeers()[1]
+	countOpen := func(connections []*connection) int {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return len(slices.DeleteFunc(slices.Clone(connections), func(c *connection) bool { return c.socket == nil && !c.isDialing }))
+	}
+	dialConnections := func() []*connection {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		for range 4 {
+			p.rotation.dialConnection(hrtimer.Now())
+		}
+		return slices.Clone(p.rotation.connections)
+	}
+	connections := dialConnections()
+	require.Greater(t, len(connections), 2)
+	sender.SetMaxConnectionCount(2)
+	waitUntil(t, func() bool { return countOpen(connections[2:]) == 0 })
+	require.Len(t, dialConnections(), 2)
 }

@@ -6,8 +6,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/dialer"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	// A peer is logged once its dials have failed for longer than a usual restart takes, and then at an interval.
+	firstDialWarningDelay = 10 * time.Second
+	dialWarningInterval   = time.Minute
 )
 
 // peer holds the state for one other node. Each direction has its own connections.
@@ -28,20 +35,26 @@ type peer struct {
 	primary, bulk connection
 	rotation      rotation
 	sequence      uint32
+	// nextDialWarningAt is 0 unless the last dial has failed.
+	nextDialWarningAt time.Duration
 }
 
 func newPeer(transport *Transport, id topology.NodeID) *peer {
 	config := &transport.config
 	p := &peer{
-		transport: transport, id: id, address: config.Addresses[id],
+		transport: transport, id: id,
 		isRemote: config.Layout.GetRegion(id) != config.Layout.GetRegion(config.Self),
 		// The receiver may remember sequence numbers from this node's previous process.
 		sequence: rand.Uint32(),
 	}
-	p.primary = connection{peer: p, kind: kindFrames}
-	p.bulk = connection{peer: p, kind: kindBulk}
+	p.primary = p.newConnection(kindFrames)
+	p.bulk = p.newConnection(kindBulk)
 	p.rotation = rotation{peer: p, connections: []*connection{&p.primary}}
 	return p
+}
+
+func (p *peer) newConnection(kind connectionKind) connection {
+	return connection{peer: p, kind: kind, backoff: dialer.Backoff{Min: minRedialDelay, Max: maxRedialDelay}}
 }
 
 func (p *peer) sendFrame(f frame, bulk bool) {
@@ -81,6 +94,24 @@ func (p *peer) setAddress(address string) {
 		if c.socket != nil {
 			c.socket.close()
 		}
+	}
+}
+
+// recordDial logs a lasting failure to resolve or connect to the peer's address. err is nil after a success.
+func (p *peer) recordDial(err error, now time.Duration) {
+	p.mutex.Lock()
+	isWarningDue := false
+	switch {
+	case err == nil:
+		p.nextDialWarningAt = 0
+	case p.nextDialWarningAt == 0:
+		p.nextDialWarningAt = now + firstDialWarningDelay
+	case now >= p.nextDialWarningAt:
+		p.nextDialWarningAt, isWarningDue = now+dialWarningInterval, true
+	}
+	p.mutex.Unlock()
+	if isWarningDue {
+		p.transport.config.Logger.Warn("peer dial failed", "peer_address", p.getAddress(), "error", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -33,6 +34,8 @@ type poller struct {
 
 	mutex   sync.Mutex            // Held while sockets are read.
 	sockets map[int]*polledSocket // By descriptor; nil after the goroutine exits.
+	// buffer serves all sockets, and so stays in the processor's cache. A turn ends only when it is empty, or closes the socket.
+	buffer *bufio.Reader
 }
 
 func startPoller(t *Transport) (*poller, error) {
@@ -40,8 +43,8 @@ func startPoller(t *Transport) (*poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	growDescriptorTable(set.inner, 256+2*len(t.peers)*(t.config.Redundancy.MaxConnectionCount+1))
-	p := &poller{transport: t, set: set, resumed: make(chan struct{}, 1), sockets: map[int]*polledSocket{}}
+	growDescriptorTable(set.inner, 256+2*len(t.listPeers())*(t.config.Redundancy.MaxConnectionCount+1))
+	p := &poller{transport: t, set: set, resumed: make(chan struct{}, 1), sockets: map[int]*polledSocket{}, buffer: bufio.NewReaderSize(nil, readBufferBytes)}
 	context.AfterFunc(t.ctx, set.interruptWait)
 	t.goroutines.Go(p.pollInBackground)
 	return p, nil
@@ -77,7 +80,7 @@ func (p *poller) addReceiver(r *receiver) bool {
 		return false
 	}
 	p.sockets[fd] = &polledSocket{fd: fd, receiver: r}
-	r.socket.source = p.sockets[fd]
+	r.socket.source = p.buffer
 	if r.schedule == nil {
 		r.confirmLoss = p.sockets[fd].confirmLoss
 	}
@@ -118,6 +121,7 @@ func (p *poller) pollSockets() {
 		for _, event := range events {
 			socket := p.sockets[int(event.Fd)]
 			socket.remainingBytes, socket.isDrained = maxTurnBytes, false
+			p.buffer.Reset(socket)
 			if err := socket.receiver.receiveFrames(); !errors.Is(err, errWouldBlock) {
 				p.closeSocket(socket.fd)
 			}

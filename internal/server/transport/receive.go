@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	// The read buffer is below TLS, which would otherwise read about one record per system call.
 	readBufferBytes = 64 << 10
 	// acceptRetryDelay follows a failed accept, as when descriptors are exhausted.
 	acceptRetryDelay = 50 * time.Millisecond
@@ -35,7 +36,7 @@ func (t *Transport) acceptConnections() {
 			request, err := t.acceptHandshake(socket)
 			<-handshakes
 			if err == nil {
-				t.serveConnection(socket, t.peers[request.from], request.kind)
+				t.serveConnection(socket, t.listPeers()[request.from], request.kind)
 			}
 		})
 	}
@@ -48,6 +49,7 @@ func (t *Transport) serveConnection(socket *socket, from *peer, kind connectionK
 	case kind == kindFrames || kind == kindBulk:
 		// The poller would delay other connections while it reads a large bulk frame.
 		if r := t.newReceiver(socket, from, kind); kind == kindBulk || !t.poller.addReceiver(r) {
+			socket.source = bufio.NewReaderSize(socket.Conn, readBufferBytes)
 			_ = r.receiveFrames()
 		}
 	case kind == kindStream && t.config.HandleStream != nil:
@@ -70,9 +72,11 @@ type receiver struct {
 }
 
 func (t *Transport) newReceiver(socket *socket, from *peer, kind connectionKind) *receiver {
-	source := bufio.NewReaderSize(socket.stream, readBufferBytes)
-	r := &receiver{socket: socket, from: from, kind: kind, reader: frameReader{source: source, maxPayloadBytes: wire.MaxFrameBytes}}
-	if t.config.Emulator != nil {
+	r := &receiver{socket: socket, from: from, kind: kind, reader: frameReader{source: socket.stream, maxPayloadBytes: wire.MaxFrameBytes}}
+	r.reader.isAuthenticated = t.config.Credentials != nil && kind == kindFrames
+	if t.config.Emulator == nil { // An emulated link needs the size of each payload.
+		r.reader.duplicates = &from.duplicates
+	} else {
 		r.schedule = t.config.Emulator.OpenLink(from.id, headerBytes, func(sentAt time.Duration, tag uint64, payload []byte) {
 			r.deliverFrame(frame{flags: uint8(tag >> 32), sequence: uint32(tag), sentAt: sentAt, payload: payload})
 		})
@@ -117,7 +121,7 @@ func (r *receiver) deliverFrame(f frame) {
 	if f.flags&flagRequestsRedundancy != 0 {
 		from.redundantUntil.Store(int64(now + redundancyLease))
 	}
-	if f.flags&flagHasCopies != 0 && !from.duplicates.markReceived(f.sequence) {
+	if f.discardedBytes > 0 || f.flags&flagHasCopies != 0 && !from.duplicates.markReceived(f.sequence) {
 		t.counters.duplicateFrames.Add(1)
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol"
 )
 
 const (
@@ -12,6 +14,9 @@ const (
 	// another connection. It equals TCP's initial congestion window.
 	packetsPerTurn = 10
 	packetBytes    = 1500
+	// The second copies on a link have a budget. An overloaded receiver loses packets too, and twice the bytes would keep it overloaded.
+	copyBytesPerSecond = 2 << 20
+	copyBurstBytes     = copyBytesPerSecond / 8
 	// maxConcurrentDials spreads the cost of a growing rotation over time.
 	maxConcurrentDials = 8
 	// duplicateWindow is the number of recent sequence numbers that a receiver
@@ -30,13 +35,18 @@ type rotation struct {
 	peer        *peer
 	connections []*connection // The first is peer.primary.
 	current     []*connection // One per copy; nil if too few are connected.
+	copyBudget  protocol.TokenBucket
 }
 
 func (r *rotation) sendFrame(f frame, now time.Duration) {
 	if r.current == nil {
 		r.current = make([]*connection, r.peer.transport.config.Redundancy.CopyCount)
 	}
+	isSent := false
 	for copyIndex, c := range r.current {
+		if isSent && !r.copyBudget.Take(now, f.getWireBytes(), copyBytesPerSecond, copyBurstBytes) {
+			return
+		}
 		if c == nil || c.socket == nil || c.packetCount >= packetsPerTurn {
 			r.current[copyIndex] = nil
 			if c = r.selectConnection(now); c == nil {
@@ -46,6 +56,7 @@ func (r *rotation) sendFrame(f frame, now time.Duration) {
 		}
 		c.packetCount += (f.getWireBytes() + packetBytes - 1) / packetBytes
 		c.sendFrame(f, now)
+		isSent = true
 	}
 }
 
@@ -77,8 +88,9 @@ func (r *rotation) dialConnection(now time.Duration) {
 			closed = c
 		}
 	}
-	if closed == nil && len(r.connections) < r.peer.transport.config.Redundancy.MaxConnectionCount {
-		closed = &connection{peer: r.peer, kind: kindFrames, isAdditional: true}
+	if closed == nil && len(r.connections) < int(r.peer.transport.maxConnectionCount.Load()) {
+		closed = new(r.peer.newConnection(kindFrames))
+		closed.isAdditional = true
 		r.connections = append(r.connections, closed)
 	}
 	if closed != nil && dialCount < maxConcurrentDials {
@@ -86,10 +98,34 @@ func (r *rotation) dialConnection(now time.Duration) {
 	}
 }
 
+// SetMaxConnectionCount replaces Redundancy.MaxConnectionCount, and closes the connections beyond count, which must be positive.
+func (t *Transport) SetMaxConnectionCount(count int) {
+	t.maxConnectionCount.Store(int64(count))
+	for _, p := range t.listPeers() {
+		p.mutex.Lock()
+		if r := &p.rotation; len(r.connections) > count {
+			for _, c := range r.connections[count:] {
+				if c.isRemoved = true; c.socket != nil {
+					c.socket.close()
+				}
+			}
+			r.connections, r.current = r.connections[:count], nil
+		}
+		p.mutex.Unlock()
+	}
+}
+
 // duplicateFilter recognizes the copies of a peer's recent frames.
 type duplicateFilter struct {
 	mutex     sync.Mutex
 	sequences *[duplicateWindow]uint32 // Allocated on first use.
+}
+
+// isReceived reports whether markReceived has recently recorded sequence.
+func (d *duplicateFilter) isReceived(sequence uint32) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.sequences != nil && d.sequences[sequence%duplicateWindow] == sequence
 }
 
 // markReceived records sequence and reports whether it was new.

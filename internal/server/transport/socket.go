@@ -19,6 +19,11 @@ const (
 	// A connection whose sent data stays unacknowledged for this long is closed.
 	frameProgressTimeout = 2 * time.Second
 	bulkProgressTimeout  = 30 * time.Second
+	// bulkConfirmationTimeout replaces bulkProgressTimeout when the connection for frames breaks. It covers the
+	// next retransmission after an outage that is too short for a dial to fail.
+	bulkConfirmationTimeout = 5 * time.Second
+	// keepAliveIdleTime is below the idle timeout of firewalls and address translators.
+	keepAliveIdleTime = 5 * time.Second
 )
 
 var bufferPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -30,7 +35,7 @@ type socket struct {
 	net.Conn
 	// stream is the socket itself, or a tls.Conn that wraps it.
 	stream net.Conn
-	// source serves Read: Conn, until a poller takes over the descriptor.
+	// source serves Read: Conn, until a receiver takes over.
 	source io.Reader
 	// close is idempotent and also runs when the Transport closes.
 	close func()
@@ -73,15 +78,14 @@ func (s *socket) configureOptions(kind connectionKind, isDialer, isRemote bool) 
 	if kind == kindFrames {
 		s.progressTimeout = frameProgressTimeout
 	}
-	// The sender of frames detects a dead connection by its unacknowledged data.
-	// The receiver needs keepalives only to free the socket at some point. It has
-	// no user timeout, with which Linux would ignore their count.
-	keepAlive := net.KeepAliveConfig{Enable: !isDialer, Idle: 5 * time.Minute, Interval: time.Second, Count: 10}
+	// With a user timeout, Linux ignores the count of keepalives. The sender of frames therefore
+	// sends none, since one lost keepalive would exceed frameProgressTimeout.
+	keepAlive := net.KeepAliveConfig{
+		Enable: kind != kindFrames || !isDialer, Idle: keepAliveIdleTime, Interval: time.Second,
+		Count: int((bulkProgressTimeout - keepAliveIdleTime) / time.Second),
+	}
 	userTimeout := s.progressTimeout
-	if kind == kindStream {
-		const idle = 5 * time.Second
-		keepAlive.Enable, keepAlive.Idle, keepAlive.Count = true, idle, int((userTimeout-idle)/keepAlive.Interval)
-	} else if !isDialer {
+	if !isDialer && kind != kindStream {
 		userTimeout = 0
 	}
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
@@ -93,6 +97,27 @@ func (s *socket) configureOptions(kind connectionKind, isDialer, isRemote bool) 
 			}
 		})
 	}
+}
+
+func (s *socket) countUnacknowledgedBytes() (byteCount int64) {
+	if s.descriptor != nil {
+		_ = s.descriptor.Control(func(fd uintptr) { byteCount = getUnacknowledgedBytes(fd) }) // A closed socket holds none.
+	}
+	return byteCount
+}
+
+// closeUnlessAcknowledged closes s after timeout, unless it receives an acknowledgment by then.
+func (s *socket) closeUnlessAcknowledged(timeout time.Duration) {
+	if s.descriptor == nil {
+		return
+	}
+	const kernelClockResolution = 10 * time.Millisecond
+	time.AfterFunc(timeout+kernelClockResolution, func() {
+		var age time.Duration
+		if _ = s.descriptor.Control(func(fd uintptr) { age = getAcknowledgmentAge(fd) }); age >= timeout { // It fails only if s is closed.
+			s.close()
+		}
+	})
 }
 
 func (s *socket) Read(buffer []byte) (int, error) { return s.source.Read(buffer) }

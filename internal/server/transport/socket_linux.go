@@ -48,6 +48,15 @@ func getUnacknowledgedBytes(fd uintptr) int64 {
 	return int64(byteCount)
 }
 
+// getAcknowledgmentAge returns the time since the last acknowledgment, a duplicate one included, or 0 on any error.
+func getAcknowledgmentAge(fd uintptr) time.Duration {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_ack_recv) * time.Millisecond
+}
+
 // writeWithoutBlocking returns the number of bytes written, 0 on any error. The
 // call cannot block, so it is raw: the runtime need not hand off the processor.
 func writeWithoutBlocking(fd uintptr, parts *[2][]byte) int {

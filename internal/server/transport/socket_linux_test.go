@@ -7,22 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
-)
 
-// dropIncomingPackets makes the kernel discard the packets for conn until acceptPackets is called.
-func dropIncomingPackets(t *testing.T, conn net.Conn) (acceptPackets func()) {
-	descriptor, err := conn.(*net.TCPConn).SyscallConn()
-	require.NoError(t, err)
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	require.NoError(t, descriptor.Control(func(fd uintptr) {
-		require.NoError(t, unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
-	}))
-	return func() {
-		require.NoError(t, descriptor.Control(func(fd uintptr) {
-			require.NoError(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0))
-		}))
-	}
-}
+	"github.com/forestamp/forestamp/internal/testkit/mocknetwork"
+)
 
 // The frames are too small to fill a buffer, so only the missing acknowledgments
 // reveal the failure.
@@ -30,7 +17,7 @@ func TestBlackHoledConnectionIsReplaced(t *testing.T) {
 	t.Parallel()
 	cluster := newTestCluster(t, 3, 1)
 	sender := cluster.startNode(0)
-	dropIncomingPackets(t, cluster.acceptWithoutReading(sender))
+	mocknetwork.DropIncomingPackets(t, cluster.acceptWithoutReading(sender))
 	cluster.startNode(1)
 	cluster.sendUntilReceived(sender, 1, "x")
 }
@@ -64,4 +51,31 @@ func TestOnlyConnectionsWithoutVotesArePaced(t *testing.T) {
 	for kind, expected := range map[connectionKind]bool{kindFrames: false, kindBulk: true, kindStream: true} {
 		require.Equal(t, expected, getOption(t, kind, true, unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE) != unlimited)
 	}
+}
+
+// Firewalls drop a flow after as little as a minute without a packet, and tell neither end.
+func TestIdleConnectionsSendKeepalives(t *testing.T) {
+	for _, kind := range []connectionKind{kindFrames, kindBulk, kindStream} {
+		for _, isDialer := range []bool{false, true} {
+			isEnabled := getOption(t, kind, isDialer, unix.SOL_SOCKET, unix.SO_KEEPALIVE) != 0
+			require.Equal(t, kind != kindFrames || !isDialer, isEnabled, "kind %d, isDialer %v", kind, isDialer)
+			require.Less(t, getOption(t, kind, isDialer, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE), 30)
+		}
+	}
+}
+
+func TestPeerWithAnUnreachableFirstAddressIsReached(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3, 1)
+	sender := cluster.startNodes()[0]
+	sender.SetAddress(1, mocknetwork.AddHostWithUnreachableFirstIP(t, cluster.configs[1].Addresses[1]))
+	cluster.sendUntilReceived(sender, 1, "x")
+}
+
+func TestPeerWithAPausedFirstAddressIsReached(t *testing.T) {
+	t.Parallel()
+	cluster := newTestCluster(t, 3, 1)
+	sender := cluster.startNodes()[0]
+	sender.SetAddress(1, mocknetwork.AddHostWithPausedFirstIP(t, cluster.configs[1].Addresses[1]))
+	cluster.sendUntilReceived(sender, 1, "x")
 }

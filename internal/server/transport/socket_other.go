@@ -14,3 +14,5 @@ func enablePacing(uintptr) {}
 
 // getUnacknowledgedBytes treats all data that the kernel has accepted as acknowledged.
 func getUnacknowledgedBytes(uintptr) int64 { return 0 }
+
+func getAcknowledgmentAge(uintptr) time.Duration { return 0 }

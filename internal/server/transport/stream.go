@@ -15,7 +15,7 @@ func (t *Transport) OpenStream(ctx context.Context, to topology.NodeID) (net.Con
 	if err := t.validateNode(to); err != nil {
 		return nil, err
 	}
-	socket, err := t.dialPeer(ctx, t.peers[to], kindStream)
+	socket, err := t.dialPeer(ctx, t.listPeers()[to], kindStream)
 	if err != nil {
 		return nil, err
 	}
@@ -24,7 +24,7 @@ func (t *Transport) OpenStream(ctx context.Context, to topology.NodeID) (net.Con
 
 func (t *Transport) newStream(socket *socket, peer topology.NodeID) net.Conn {
 	stream := socket.stream
-	if t.peers[peer].isRemote {
+	if t.listPeers()[peer].isRemote {
 		stream = &countingStream{stream, &t.counters.remoteSentBytes}
 	}
 	if t.config.Emulator == nil {

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/dialer"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/hrtimer"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -29,11 +30,15 @@ const warningInterval = 5 * time.Second
 type Transport struct {
 	config       Config
 	processID    uint64
-	peers        []*peer // Indexed by NodeID.
+	peers        atomic.Pointer[[]*peer] // Indexed by NodeID. SetAddress appends, under peersMutex.
+	peersMutex   sync.Mutex
+	dialer       dialer.Dialer
 	poller       *poller
 	lossDetector lossDetector
 	counters     counters
 	nextWarning  atomic.Int64
+	// maxConnectionCount is Redundancy.MaxConnectionCount, or its replacement by SetMaxConnectionCount.
+	maxConnectionCount atomic.Int64
 
 	ctx    context.Context // Canceled by Close.
 	cancel context.CancelFunc
@@ -68,8 +73,10 @@ func New(config Config) (*Transport, error) {
 		return nil, fmt.Errorf("copy count is %d, expected 1 to %d", redundancy.CopyCount, redundancy.MaxConnectionCount)
 	}
 	t := &Transport{config: config, processID: rand.Uint64()}
-	for id := range config.Addresses {
-		t.peers = append(t.peers, newPeer(t, topology.NodeID(id)))
+	t.peers.Store(new([]*peer))
+	t.SetMaxConnectionCount(redundancy.MaxConnectionCount)
+	for id, address := range config.Addresses {
+		t.SetAddress(topology.NodeID(id), address)
 	}
 	if err := t.validateNode(config.Self); err != nil {
 		return nil, err
@@ -94,13 +101,23 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 		t.logWarning("frame dropped", nil, fmt.Errorf("frame has %d bytes, expected at most %d", len(data), wire.MaxFrameBytes))
 		return
 	}
+	peers := t.listPeers()
+	if int(to) >= len(peers) { // The roles may learn of a node before its address is set.
+		t.counters.droppedFrames.Add(1)
+		return
+	}
 	// TLS does not hide sizes, and that of a compressed frame shows whether its requests hold the same bytes.
-	if bulk || !t.peers[to].isRemote || t.config.Credentials != nil {
-		t.peers[to].sendFrame(newFrame(data), bulk)
+	// It makes a checksum needless, except that a bulk connection recognizes its frames by that.
+	if t.config.Credentials != nil && !bulk {
+		peers[to].sendFrame(frame{payload: data}, false)
+		return
+	}
+	if bulk || !peers[to].isRemote {
+		peers[to].sendFrame(newFrame(data), bulk)
 		return
 	}
 	buffer := compressionBuffers.Get().(*[]byte)
-	t.peers[to].sendFrame(newCompressedFrame(data, buffer), false)
+	peers[to].sendFrame(newCompressedFrame(data, buffer), false)
 	compressionBuffers.Put(buffer)
 }
 
@@ -108,7 +125,7 @@ func (t *Transport) Send(to topology.NodeID, data []byte, bulk bool) {
 // the stamp of a large batch leaves no time for a dial. It never blocks.
 func (t *Transport) DialBulkConnections() {
 	now := hrtimer.Now()
-	for _, p := range t.peers {
+	for _, p := range t.listPeers() {
 		p.mutex.Lock()
 		if p.isRemote && p.primary.socket != nil {
 			p.bulk.startDial(now)
@@ -124,7 +141,7 @@ func (t *Transport) GetSendBacklog() (backlogBytes [topology.MaxRegionCount]int)
 		return backlogBytes
 	}
 	now := hrtimer.Now()
-	for id, p := range t.peers {
+	for id, p := range t.listPeers() {
 		region := t.config.Layout.GetRegion(topology.NodeID(id))
 		p.mutex.Lock()
 		for _, c := range p.rotation.connections {
@@ -156,11 +173,20 @@ func (t *Transport) Poll() {
 	}
 }
 
-// SetAddress changes the address of a peer and closes the frame connections to
-// its previous address.
+// SetAddress adds a peer, or changes its address and closes the frame connections to
+// the previous one. A peer with an empty address is not dialed.
 func (t *Transport) SetAddress(node topology.NodeID, address string) {
-	t.peers[node].setAddress(address)
+	t.peersMutex.Lock()
+	defer t.peersMutex.Unlock()
+	peers := t.listPeers()
+	for len(peers) <= int(node) {
+		peers = append(peers, newPeer(t, topology.NodeID(len(peers))))
+	}
+	peers[node].setAddress(address)
+	t.peers.Store(&peers)
 }
+
+func (t *Transport) listPeers() []*peer { return *t.peers.Load() }
 
 // Probe performs one handshake with a peer, so that Config.CheckIdentity runs on
 // both ends. It returns nil if both accept.
@@ -168,7 +194,7 @@ func (t *Transport) Probe(ctx context.Context, to topology.NodeID) error {
 	if err := t.validateNode(to); err != nil {
 		return err
 	}
-	socket, err := t.dialPeer(ctx, t.peers[to], kindProbe)
+	socket, err := t.dialPeer(ctx, t.listPeers()[to], kindProbe)
 	if err == nil {
 		socket.close()
 	}
@@ -214,8 +240,8 @@ func (t *Transport) startGoroutine(function func()) bool {
 }
 
 func (t *Transport) validateNode(node topology.NodeID) error {
-	if node < 0 || int(node) >= len(t.peers) {
-		return fmt.Errorf("node is %d, expected 0 to %d", node, len(t.peers)-1)
+	if node < 0 || int(node) >= len(t.listPeers()) {
+		return fmt.Errorf("node is %d, expected 0 to %d", node, len(t.listPeers())-1)
 	}
 	return nil
 }

@@ -159,7 +159,7 @@ func TestSendDoesNotRetainData(t *testing.T) {
 
 func TestQueuedFramesExpire(t *testing.T) {
 	transport := newTestCluster(t, 3, 1).startNode(0)
-	c := &connection{peer: transport.peers[1], isDialing: true}
+	c := &connection{peer: transport.listPeers()[1], isDialing: true}
 	c.sendFrame(newFrame([]byte("old")), 0)
 	c.sendFrame(newFrame([]byte("new")), maxQueueAge+1)
 	require.Len(t, c.queue, 1)
@@ -169,7 +169,7 @@ func TestQueuedFramesExpire(t *testing.T) {
 
 func TestSendBacklogIgnoresAStalledConnection(t *testing.T) {
 	transport := newTestCluster(t, 3, 1).startNode(0)
-	c := &transport.peers[1].primary
+	c := &transport.listPeers()[1].primary
 	c.socket, c.isWriting = new(socket), true
 	defer func() { c.socket = nil }()
 	c.sendFrame(newFrame(make([]byte, 1<<20)), 0)
@@ -232,29 +232,36 @@ func TestConnectionWithoutProgressIsReplaced(t *testing.T) {
 }
 
 // After a partition, its retransmission timer would delay large batches for as long again.
-func TestBulkConnectionEndsOnlyOnceThePrimaryOneCannotBeDialed(t *testing.T) {
+// TestBusyBulkConnectionOutlastsTheConnectionForFramesOnlyIfItIsAcknowledged has the case in which it stays open.
+func TestBulkConnectionEndsIfItIsIdleOrThePrimaryOneCannotBeDialed(t *testing.T) {
 	cluster := newTestCluster(t, 3, 1)
 	sender := cluster.startNodes()[0]
 	for _, isBulk := range []bool{false, true} {
 		sender.Send(1, []byte("x"), isBulk)
 		cluster.receiveFrame(1)
 	}
-	getSocket := func(c *connection) *socket {
-		c.peer.mutex.Lock()
-		defer c.peer.mutex.Unlock()
-		return c.socket
+	peer := sender.listPeers()[1]
+	isBulkClosed := func() bool {
+		_, bulk := peer.getSockets()
+		return bulk == nil
 	}
-	primary, bulk := &sender.peers[1].primary, &sender.peers[1].bulk
-	expected := getSocket(bulk)
-	getSocket(primary).close()
-	cluster.sendUntilReceived(sender, 1, "y")
-	require.Same(t, expected, getSocket(bulk))
+	primary, bulk := peer.getSockets()
+	waitUntil(t, func() bool {
+		peer.mutex.Lock()
+		defer peer.mutex.Unlock()
+		return !peer.bulk.isWriting && bulk.countUnacknowledgedBytes() == 0
+	})
+	primary.close()
+	waitUntil(t, isBulkClosed)
 
+	waitUntil(t, func() bool {
+		sender.Send(1, []byte("y"), true)
+		return !isBulkClosed()
+	})
 	require.NoError(t, cluster.configs[1].Listener.Close())
-	getSocket(primary).close()
 	waitUntil(t, func() bool {
 		sender.Send(1, []byte("z"), false)
-		return getSocket(bulk) == nil
+		return isBulkClosed()
 	})
 }
 

@@ -23,14 +23,14 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/clienttxn"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-var archiveBinary = flag.String("archive-binary", "", "forestamp executable of the release for TestWriteCrashArchive; the default is this build")
+var archiveBinary = flag.String("archive-binary", "", "forestamp executable of the release that writes an archive; the default is this build")
 
 const (
 	crashRegionCount, crashGroupCount = 3, 3

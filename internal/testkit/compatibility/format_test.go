@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 var outputArchive = flag.String("write-archive", "", "write the data directories of this build to a new zip `file`")
@@ -31,7 +31,7 @@ func getItemKey(owner, item int) string {
 }
 
 func startCluster(t *testing.T) *localcluster.Cluster {
-	return localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 2, DiskFaults: true})
+	return localclustertest.Start(t, localcluster.Options{RegionCount: 1, GroupCount: 2, DiskFaults: true, Binary: *archiveBinary})
 }
 
 func connectClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
@@ -102,6 +102,8 @@ func TestFormatVersion1Opens(t *testing.T) { requireArchiveOpens(t, "testdata/fo
 
 func TestFormatVersion2Opens(t *testing.T) { requireArchiveOpens(t, "testdata/format-2.zip") }
 
+func TestFormatVersion4Opens(t *testing.T) { requireArchiveOpens(t, "testdata/format-4.zip") }
+
 // After the trades, the wall clock of this cluster read 2227 for three seconds. The
 // release that wrote the archive then answered every write with EXPIRED.
 func TestFormatVersion1OfTheYear2227IsWritable(t *testing.T) {
@@ -115,20 +117,25 @@ func openArchive(t *testing.T, path string) fs.FS {
 	return archive
 }
 
-// restartFromArchive replaces the data directory of every node.
-func restartFromArchive(t *testing.T, cluster *localcluster.Cluster, archive fs.FS) {
+// replaceDataDirectories leaves all nodes stopped.
+func replaceDataDirectories(t *testing.T, cluster *localcluster.Cluster, archive fs.FS) {
 	for _, node := range cluster.GetNodes() {
 		files, err := fs.Sub(archive, node.GetName())
 		require.NoError(t, err)
 		require.NoError(t, node.Destroy())
 		require.NoError(t, os.CopyFS(node.GetDataDirectory(), files))
 	}
+}
+
+func restartFromArchive(t *testing.T, cluster *localcluster.Cluster, archive fs.FS) {
+	replaceDataDirectories(t, cluster, archive)
 	for _, node := range cluster.GetNodes() {
 		require.NoError(t, node.Restart())
 	}
 }
 
 func requireArchiveOpens(t *testing.T, path string) {
+	t.Parallel()
 	cluster := startCluster(t)
 	restartFromArchive(t, cluster, openArchive(t, path))
 	c := connectClient(t, cluster)

@@ -71,7 +71,16 @@ func TestWriteOutageArchive(t *testing.T) {
 }
 
 func TestFormatVersion2KeepsExtremeRowsAndResolvesDeferredAttempts(t *testing.T) {
-	archive, directory := openArchive(t, "testdata/format-2-outage.zip"), t.TempDir()
+	requireOutageArchiveOpens(t, "testdata/format-2-outage.zip")
+}
+
+func TestFormatVersion4KeepsExtremeRowsAndResolvesDeferredAttempts(t *testing.T) {
+	requireOutageArchiveOpens(t, "testdata/format-4-outage.zip")
+}
+
+func requireOutageArchiveOpens(t *testing.T, path string) {
+	t.Parallel()
+	archive, directory := openArchive(t, path), t.TempDir()
 	files, err := fs.Sub(archive, "r0n0")
 	require.NoError(t, err)
 	require.NoError(t, os.CopyFS(directory, files))

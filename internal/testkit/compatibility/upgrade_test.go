@@ -21,16 +21,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/clienttxn"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 var crashArchive = flag.String("crash-archive", "testdata/format-*-crash.zip", "pattern of the results of TestWriteCrashArchive to open")
 
 func runForCrashArchives(t *testing.T, test func(t *testing.T, path string)) {
+	t.Parallel()
 	paths, err := filepath.Glob(*crashArchive)
 	require.NotEmpty(t, paths, err)
 	for _, path := range paths {
@@ -44,6 +45,11 @@ func readCrashArchive(t *testing.T, path string) (archive fs.FS, history crashHi
 	require.NoError(t, err)
 	require.NoError(t, json.Unmarshal(data, &history))
 	return archive, history
+}
+
+// listCrashClocks returns clocks that continue from the crash, so that its requests are within their window.
+func listCrashClocks(history crashHistory, nodeCount int) []emulation.ClockError {
+	return slices.Repeat([]emulation.ClockError{{Offset: time.Until(history.CrashedAt)}}, nodeCount)
 }
 
 // readAccounts returns all rows by key.
@@ -129,10 +135,24 @@ func TestEarlierReleaseKilledUnderLoadKeepsEveryCommitAndResult(t *testing.T) {
 }
 
 func requireCommitsAndResultsAreKept(t *testing.T, path string) {
-	for name, interrupt := range map[string]func(*localclustertest.Cluster){
-		"one start": func(*localclustertest.Cluster) {},
+	startRegions := func(cluster *localclustertest.Cluster, regions ...int) {
+		for _, region := range regions {
+			for group := range crashGroupCount {
+				require.NoError(cluster.T, cluster.GetNode(cluster.GetLayout().GetNode(region, group)).Restart())
+			}
+		}
+	}
+	for name, start := range map[string]func(*localclustertest.Cluster){
+		"one start": func(cluster *localclustertest.Cluster) { startRegions(cluster, 0, 1, 2) },
+		// Its peers have then replayed their logs, which overwrites rows and writes records of the new format.
+		"one region starts late": func(cluster *localclustertest.Cluster) {
+			startRegions(cluster, 1, 2)
+			time.Sleep(3 * time.Second)
+			startRegions(cluster, 0)
+		},
 		// The logs and records then hold both formats.
 		"crash after the first commit": func(cluster *localclustertest.Cluster) {
+			startRegions(cluster, 0, 1, 2)
 			cluster.WaitUntil("a commit", func() bool {
 				_, err := cluster.ConnectClient(0).Put(cluster.NewTimeoutContext(), "key", nil)
 				return err == nil
@@ -147,11 +167,10 @@ func requireCommitsAndResultsAreKept(t *testing.T, path string) {
 		t.Run(name, func(t *testing.T) {
 			archive, history := readCrashArchive(t, path)
 			options := newCrashOptions()
-			// The clocks continue from the crash, so the requests are within their window.
-			options.Emulation.Clocks = slices.Repeat([]emulation.ClockError{{Offset: time.Until(history.CrashedAt)}}, crashRegionCount*crashGroupCount)
+			options.Emulation.Clocks = listCrashClocks(history, crashRegionCount*crashGroupCount)
 			cluster := localclustertest.StartParallel(t, options)
-			restartFromArchive(t, cluster.Cluster, archive)
-			interrupt(cluster)
+			replaceDataDirectories(t, cluster.Cluster, archive)
+			start(cluster)
 			cluster.RequireReady()
 
 			rows, unknownCount := readAccounts(cluster), 0
@@ -178,7 +197,9 @@ func TestBackupOfEarlierReleaseRestores(t *testing.T) { runForCrashArchives(t, r
 
 func requireBackupRestores(t *testing.T, path string) {
 	archive, history := readCrashArchive(t, path)
-	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 2})
+	options := localcluster.Options{RegionCount: 1, GroupCount: 2}
+	options.Emulation.Clocks = listCrashClocks(history, 2)
+	cluster := localclustertest.StartParallel(t, options)
 	files, err := fs.Sub(archive, backupDirectory)
 	require.NoError(t, err)
 	directory := filepath.Join(t.TempDir(), backupDirectory)
@@ -194,11 +215,24 @@ func requireBackupRestores(t *testing.T, path string) {
 		}
 	}
 	requireBalancesMatchReceipts(t, history.Calls, rows)
+
+	regionClient, retryCount := cluster.ConnectClient(0), 0
+	for _, call := range history.Calls {
+		if call.BeforeBackup {
+			_, err := regionClient.Commit(cluster.NewTimeoutContext(), call.Txn)
+			var failure *client.Error
+			require.ErrorAs(t, err, &failure)
+			require.Equal(t, client.CodeExpired, failure.Code)
+			retryCount++
+		}
+	}
+	require.Positive(t, retryCount)
+	require.Equal(t, rows, readAccounts(cluster), "a retry was applied again")
 }
 
 // All earlier releases make the same test of the version, so neither end accepts the other.
 func TestPeerOfAnEarlierProtocolVersionIsRefusedInTheHandshake(t *testing.T) {
-	for _, version := range []byte{1, 2, 3} {
+	for _, version := range []byte{1, 2, 3, 4} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 1, GroupCount: 1})
 			connection, err := net.Dial("tcp", cluster.GetConfig().Nodes[0].PeerAddress)
@@ -209,7 +243,7 @@ func TestPeerOfAnEarlierProtocolVersionIsRefusedInTheHandshake(t *testing.T) {
 			reply, err := io.ReadAll(connection)
 			require.NoError(t, err)
 			require.Empty(t, reply)
-			expected := fmt.Sprintf("peer protocol version is %d, expected 4", version)
+			expected := fmt.Sprintf("peer protocol version is %d, expected 5", version)
 			cluster.WaitUntil("the warning", func() bool { return strings.Contains(cluster.ReadLog(0), expected) })
 		})
 	}

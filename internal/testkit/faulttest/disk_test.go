@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/config"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -25,9 +25,9 @@ func TestFullDisksAcknowledgeNothingAndServiceResumes(t *testing.T) {
 	require.Contains(t, load.ReadLog(2), "no space left on device")
 
 	load.SetDiskFull(true, 1)
-	load.RequireNoAnswer(0, 1, 2)
+	load.RequireNoCommit(0, 1, 2)
 	load.SetDiskFull(true, 0)
-	load.RequireNoAnswer(0, 1, 2)
+	load.RequireNoCommit(0, 1, 2)
 
 	// The majority that resumes includes the replica that is furthest behind.
 	load.SetDiskFull(false, 1, 2)

@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -121,12 +121,19 @@ func (l *TradeLoad) WaitForTrades(regions ...int) {
 
 // RequireNoAnswer requires that neither a new write nor a new read gets a result
 // in any of the regions.
-func (l *TradeLoad) RequireNoAnswer(regions ...int) {
+func (l *TradeLoad) RequireNoAnswer(regions ...int) { l.probeRegions(false, regions) }
+
+// RequireNoCommit is RequireNoAnswer for a majority that is reachable but cannot log. A read needs no log, so it may get a
+// result, which must show none of the writes. No earlier probe may have committed.
+func (l *TradeLoad) RequireNoCommit(regions ...int) { l.probeRegions(true, regions) }
+
+func (l *TradeLoad) probeRegions(mayRead bool, regions []int) {
 	var calls sync.WaitGroup
 	for _, region := range regions {
 		for _, transaction := range []*client.Txn{client.NewTxn().Add("probe", 1), client.NewTxn().Get("probe")} {
 			calls.Go(func() {
-				if result, err := l.CommitOnce(region, transaction); err == nil {
+				isPermitted := mayRead && transaction.Operations[0].Kind == client.OperationGet
+				if result, err := l.CommitOnce(region, transaction); err == nil && (!isPermitted || result.Operations[0].Found) {
 					l.T.Errorf("region %d answered without a quorum: %+v", region, result)
 				}
 			})

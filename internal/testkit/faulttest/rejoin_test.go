@@ -3,7 +3,7 @@ package faulttest
 import (
 	"testing"
 
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 

@@ -1,6 +1,7 @@
 package memorytest
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
@@ -11,8 +12,8 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/config"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 // The test is not parallel, because its clients starve those of other tests in this process.
@@ -31,11 +32,16 @@ func TestManyClientsLeaveRoomOnTheHeap(t *testing.T) {
 	for index := range clientCount {
 		puts.Go(func() error {
 			c, err := client.New(client.Options{Endpoints: cluster.GetEndpoints(0), AttemptTimeout: time.Minute})
-			if err == nil {
-				t.Cleanup(c.Close)
-				_, err = c.Put(ctx, fmt.Sprint(index), make([]byte, 20_000))
+			if err != nil {
+				return err
 			}
-			return err
+			t.Cleanup(c.Close)
+			for { // A node that the host has stalled refuses calls while it is backlogged.
+				if _, err = c.Put(ctx, fmt.Sprint(index), make([]byte, 20_000)); !errors.Is(err, client.ErrNotCommitted) || ctx.Err() != nil {
+					return err
+				}
+				time.Sleep(100 * time.Millisecond)
+			}
 		})
 	}
 	require.NoError(t, puts.Wait())

@@ -10,7 +10,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/testkit/faulttest"
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 // Half of the clients put and get 3 MiB per transaction, and the others get 7 MiB.

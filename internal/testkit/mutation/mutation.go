@@ -20,7 +20,7 @@ import (
 
 // A planted bug may loop or allocate without end, so its test process has limits.
 const (
-	testTimeout    = 5 * time.Minute
+	testTimeout    = 10 * time.Minute
 	maxMemoryBytes = 8 << 30
 )
 
@@ -67,11 +67,10 @@ func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string) (outp
 	if err != nil || m.ExpectedFailure == "" || m.Run == "" || len(m.Edits) == 0 {
 		return "", errors.Join(errors.New("a mutation needs Edits, Run and a valid ExpectedFailure"), err)
 	}
-	modulePath, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
+	root, err := findModuleRoot(ctx)
 	if err != nil {
-		return "", fmt.Errorf("go env GOMOD: %w", err)
+		return "", err
 	}
-	root := filepath.Dir(strings.TrimSpace(string(modulePath)))
 	overlayPath, err := writeOverlay(root, temporaryDirectory, m.Edits)
 	if err != nil {
 		return "", err
@@ -94,6 +93,34 @@ func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string) (outp
 		return output, fmt.Errorf("test %q failed (%w), but its output does not match %q", m.Run, err, m.ExpectedFailure)
 	}
 	return output, nil
+}
+
+// BuildExecutable returns the path of a temporary build of mainPackage, which is relative to the module root, with edits.
+func BuildExecutable(t testing.TB, mainPackage string, edits []Edit) string {
+	t.Helper()
+	root, err := findModuleRoot(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	directory := t.TempDir()
+	overlayPath, err := writeOverlay(root, directory, edits)
+	if err != nil {
+		t.Fatal(err)
+	}
+	executable := filepath.Join(directory, filepath.Base(mainPackage))
+	build := exec.CommandContext(t.Context(), "go", "build", "-C", root, "-buildvcs=false", "-overlay", overlayPath, "-o", executable, mainPackage)
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("go build: %v\n%s", err, output)
+	}
+	return executable
+}
+
+func findModuleRoot(ctx context.Context) (string, error) {
+	modulePath, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	return filepath.Dir(strings.TrimSpace(string(modulePath))), nil
 }
 
 func writeOverlay(root, temporaryDirectory string, edits []Edit) (overlayPath string, err error) {

@@ -18,8 +18,8 @@ import (
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/testkit/faulttest"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 

@@ -223,7 +223,7 @@ func TestCrashOfRegionsCausesNoRelayPaths(t *testing.T) {
 	runScript(t, newScriptProfile(5, 3), func(s *script) {
 		requestCount := 0
 		s.network.observeFrame = func(_, _ topology.NodeID, data []byte) {
-			frame, err := wire.DecodeFrame(data, s.layout)
+			frame, err := wire.DecodeFrame(data)
 			require.NoError(t, err)
 			for _, message := range frame.Messages {
 				switch message.(type) {

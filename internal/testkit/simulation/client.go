@@ -24,15 +24,18 @@ type request struct {
 
 // call is one submission of a request.
 type call struct {
-	request *request
-	hedge   bool
-	isBulk  bool
-	timeout time.Duration
-	onReply func()
+	request                  *request
+	hedge, isOriginalStamped bool
+	isBulk                   bool
+	timeout                  time.Duration
+	onReply                  func()
 
-	process   *process // The receiver, once it has passed the call to its Node.
-	reply     *txn.Reply
-	replyTime time.Duration
+	process              *process // The receiver, once it has passed the call to its Node.
+	sendTime, submitTime time.Duration
+	dueTime              time.Duration // Of the result, by the last acknowledgement, or 0.
+	isRetryOfResult      bool          // The request had a result at submitTime.
+	reply                *txn.Reply
+	replyTime            time.Duration
 }
 
 // newRequest gives content an ID whose creation time is that of a client of h.
@@ -48,6 +51,7 @@ func (c *cluster) newRequest(content txn.Request, h *host) *request {
 // sendCall submits sent to h. It is lost if h is down.
 func (c *cluster) sendCall(h *host, sent *call) *call {
 	receiver := h.process
+	sent.sendTime = c.now
 	if h.replaced != nil && c.drawBool(0.5) {
 		receiver = h.replaced
 	}
@@ -108,6 +112,7 @@ func (c *cluster) startRandomRequest(successorCount int) {
 	h := drawElement(c.scheduler, c.hosts...)
 	started := c.newRequest(content, h)
 	started.isAudit = isAudit
+	c.recorder.chooseSnapshot(started)
 	client := &client{cluster: c, request: started, retryCount: drawElement(c.scheduler, 0, 1, 3, 6), successorCount: successorCount}
 	client.startCall(h)
 	if !content.IsReadOnly() && c.drawBool(0.1) {
@@ -158,7 +163,7 @@ func (c *client) startCall(h *host) {
 
 func (c *client) startHedge(h *host, primary *call) {
 	c.countEvent("hedge")
-	hedge := &call{request: primary.request, hedge: true, timeout: primary.timeout}
+	hedge := &call{request: primary.request, hedge: true, isOriginalStamped: primary.request.ID[15]%2 == 0, timeout: primary.timeout}
 	hedge.onReply = func() {
 		if hedge.reply.Result != nil {
 			c.finishRequest()

@@ -8,9 +8,10 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	clusterstate "github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
-	"github.com/forestamp/forestamp/internal/protocol/ordering"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -18,21 +19,28 @@ import (
 // cluster is the whole simulated system.
 type cluster struct {
 	*scheduler
-	options  Options
-	profile  profile
-	layout   topology.Layout
-	network  *network
-	hosts    []*host
-	ledgers  []*ledger
-	messages *messageLedger
-	recorder *recorder
-	workload *workload
+	options       Options
+	profile       profile
+	layout        topology.Layout // That of init, with every added group as a joining one.
+	network       *network
+	hosts         []*host
+	ledgers       []*ledger
+	messages      *messageLedger
+	recorder      *recorder
+	workload      *workload
+	administrator *administrator   // Nil in most runs.
+	moves         *shardMoves      // Nil in most runs.
+	topology      *topologyChanges // Nil in most runs.
+	feed          *feedConsumer    // Nil in scripted runs.
+	// statesByEpoch holds the committed cluster states that anyone has seen.
+	statesByEpoch map[uint64]*clusterstate.State
+	alteration    *alteration // Nil until alterValue.
 	// observeEnvelope, if set, is called for every output of a role.
 	observeEnvelope func(p *process, output *protocol.Envelope)
 
 	clientsStopped bool // No further call is sent.
-	// deletableSlot is the highest slot that a majority of every group is known to have resolved durably.
-	deletableSlot state.Slot
+	// deletableSlots holds, by group, the highest slot whose records a node has been permitted to delete although the group may have needed them.
+	deletableSlots map[int]state.Slot
 
 	counters  map[string]uint64 // Of the simulator and of the stopped processes.
 	traceHash uint64
@@ -61,7 +69,7 @@ type host struct {
 	loss    writeLoss
 	// hasEverLostWrites stays set after the rebuild that clears loss.
 	hasEverLostWrites bool
-	hadTwoProcesses   bool
+	claims            []ownerClaim // Of all its disks.
 	// lostThrough is the highest slot for which a replaced process may have voted.
 	lostThrough state.Slot
 
@@ -75,6 +83,8 @@ type host struct {
 	isReplacedExempt bool
 
 	lease snapshotLease
+	// isShutDown is set once the host of a removed group has stopped for good.
+	isShutDown bool
 }
 
 // violation is the panic value with which a failed check ends the run.
@@ -84,6 +94,8 @@ type violation string
 func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 	c := &cluster{scheduler: s, options: options, profile: runProfile, layout: runProfile.Layout, counters: map[string]uint64{}}
 	c.network = &network{cluster: c, connections: map[connectionKey]*connection{}}
+	c.statesByEpoch = map[uint64]*clusterstate.State{}
+	c.deletableSlots = map[int]state.Slot{}
 	c.messages = newMessageLedger()
 	c.recorder = newRecorder(c)
 	c.workload = newWorkload(c)
@@ -95,7 +107,7 @@ func newCluster(s *scheduler, runProfile profile, options Options) *cluster {
 		c.correctClock(created)
 		c.hosts = append(c.hosts, created)
 		c.scheduleEvent(c.drawUniform(0, 10*millisecond), func() {
-			c.startProcess(created, c.newStanding(created, true))
+			c.startProcess(created, true)
 		})
 	}
 	return c
@@ -127,22 +139,33 @@ func (c *cluster) hashFrame(data []byte) {
 	c.traceHash = xxhash.Sum64(buffer[:])
 }
 
-func (c *cluster) startProcess(h *host, standing ordering.Standing) {
-	c.logf("node %d starts: %+v, applied slot %d, %d log chunks", h.id, standing, h.disk.durable.appliedSlot, len(h.disk.log))
+func (c *cluster) startProcess(h *host, isTrusted bool) {
+	c.replaceNode(h, node.Status{Trusted: isTrusted})
+}
+
+// replaceNode starts a process that has the trust of previous.
+func (c *cluster) replaceNode(h *host, previous node.Status) {
+	c.logf("node %d starts: trusted %v, applied slot %d, %d log chunks", h.id, previous.Trusted, h.disk.durable.appliedSlot, len(h.disk.log))
 	settings := drawSettings(c.scheduler, c.profile.Settings, c.profile.NodeVariation)
-	parameters := protocol.Parameters{Layout: c.layout, Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: settings.QueueBytes}
+	parameters := protocol.Parameters{Layout: c.layout.GetInitial().WithGroupCount(c.layout.GetGroup(h.id) + 1), Self: h.id, RequestWindow: c.profile.RequestWindow, QueueBytes: settings.QueueBytes}
 	now := h.clock.getTime(c.now)
-	started, err := node.New(node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Standing: standing}, h.disk.getRecoveredState(), now)
+	config := node.Config{Parameters: parameters, Tuning: settings.Tuning, Seed: c.Uint64(), Trusted: previous.Trusted, Rebuild: previous.Rebuild}
+	if previous.Rebuild != nil {
+		c.countEvent("rebuild_resumed")
+	}
+	config.RunParts = protocoltest.NewShuffledRunner(config.Seed)
+	started, err := node.New(config, h.disk.getRecoveredState(c.layout, c.layout.GetGroup(h.id)), now)
 	if err != nil {
 		c.failf("node %d cannot start: %v", h.id, err)
 	}
 	c.logf("node %d has the settings %+v", h.id, settings)
 	h.recordDurableState(h.disk)
 	h.process = &process{
-		cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, view: &protocol.View{ClockOffset: now.Wall - now.Monotonic},
+		cluster: c, id: h.id, node: started, disk: h.disk, clock: h.clock, view: &protocol.View{Layout: parameters.Layout, ClockOffset: now.Wall - now.Monotonic},
 		queueBytes: settings.QueueBytes, processor: processor{attemptCost: c.profile.AttemptCost, layout: c.layout, group: c.layout.GetGroup(h.id)},
 	}
 	h.process.startRoles()
+	h.process.reportMaxIndependence()
 }
 
 func (c *cluster) stopProcess(p *process) {
@@ -151,7 +174,14 @@ func (c *cluster) stopProcess(p *process) {
 	for name, count := range counters {
 		c.counters[name] += count
 	}
-	if rejectedCount := counters["malformed_frames"] + counters["invalid_batches"]; rejectedCount > p.corruptFrameCount {
+	if counters["read_mismatches"] > 0 && c.alteration == nil {
+		c.failf("false mismatch: node %d has received different results of a read", p.id)
+	}
+	outsideLayoutCount := counters["messages_outside_layout"] - p.earlyMessageCount
+	if p.view.Layout.GroupCount < c.layout.GroupCount {
+		outsideLayoutCount = 0
+	}
+	if rejectedCount := max(counters["malformed_frames"]+counters["invalid_batches"], outsideLayoutCount); rejectedCount > p.corruptFrameCount {
 		c.failf("node %d rejects %d frames or batches, but received %d corrupt ones", p.id, rejectedCount, p.corruptFrameCount)
 	}
 }
@@ -163,12 +193,14 @@ func (h *host) recordDurableState(d *disk) {
 // checkRecordDeletion verifies that node id may delete its records through slot. Another
 // group's deferred attempt needs their reports until a majority there has its effects.
 func (c *cluster) checkRecordDeletion(id topology.NodeID, slot state.Slot) {
-	for group := 0; slot > c.deletableSlot && group < c.layout.GroupCount; group++ {
-		if !c.hasMajorityResolved(group, slot) {
+	for group := range c.layout.GroupCount {
+		if slot <= c.deletableSlots[group] || !c.topology.mayNeedRecords(group, c.layout.GetGroup(id), slot) {
+			continue
+		}
+		if c.deletableSlots[group] = slot; !c.hasMajorityResolved(group, slot) {
 			c.failf("lost report: node %d may delete slot %d, which no majority of group %d has durably resolved", id, slot, group)
 		}
 	}
-	c.deletableSlot = max(c.deletableSlot, slot)
 }
 
 func (c *cluster) hasMajorityResolved(group int, slot state.Slot) bool {
@@ -201,28 +233,34 @@ func (c *cluster) crashHost(h *host, survivalProbability float64) {
 }
 
 func (c *cluster) restartHost(h *host) {
-	if h.process == nil {
+	if h.process == nil && !h.disk.isQuarantined && !h.isShutDown {
 		if c.profile.QuarantineRate > 0 && c.drawBool(c.profile.QuarantineRate) {
 			c.skipSlots(h)
 		}
 		h.clock.resetMonotonic(c.now, c.drawLogUniform(microsecond, 1000*time.Hour))
-		c.startProcess(h, c.newStanding(h, false))
+		c.startProcess(h, false)
 	}
 }
 
 // hasContendingProcess reports whether a replaced process can take over through the peers of the
-// current one, which keeps h counted against the fault model.
+// current one, or counts in quorums with a copied or attested directory. Either keeps h counted against the fault model.
 func (h *host) hasContendingProcess() bool {
-	return h.replaced != nil && h.replacedPeers == nil && !h.isReplacedExempt
+	if h.replaced == nil {
+		return false
+	}
+	d := h.replaced.disk
+	return h.replacedPeers == nil && !h.isReplacedExempt || d.isCopy && d.header.Complete || d.header.Attested || d.pendingHeader.Attested
 }
 
 // updateLoss stops counting h against the fault model once it is rebuilt.
 func (c *cluster) updateLoss(h *host) {
-	if h.loss != noLoss && h.process != nil && !h.hasContendingProcess() && h.disk.durable.appliedSlot >= h.lostThrough &&
-		!h.process.node.GetStatus().Rebuilding {
+	if h.loss == noLoss || h.process == nil || h.process.node.GetStatus().Rebuilding {
+		return
+	}
+	if h.disk.isCopy = false; !h.hasContendingProcess() && h.disk.durable.appliedSlot >= h.lostThrough {
 		h.loss, h.resolvedSlot = noLoss, h.disk.durable.getResolvedSlot()
-		if !c.hasMajorityResolved(c.layout.GetGroup(h.id), c.deletableSlot) {
-			c.failf("lost effects: node %d is rebuilt, and no majority of its group has durably resolved the deletable slot %d", h.id, c.deletableSlot)
+		if group := c.layout.GetGroup(h.id); !c.hasMajorityResolved(group, c.deletableSlots[group]) {
+			c.failf("lost effects: node %d is rebuilt, and no majority of its group has durably resolved the deletable slot %d", h.id, c.deletableSlots[group])
 		}
 	}
 }
@@ -280,10 +318,4 @@ func (c *cluster) logStatuses() {
 		c.logf("node %d: loss %d, %+v", h.id, h.loss, status)
 		c.logf("node %d: health %v, groups %v", h.id, h.process.view.Health, h.process.view.Groups)
 	}
-}
-
-// newStanding returns the Standing of a process that starts on h now.
-func (c *cluster) newStanding(h *host, isTrusted bool) ordering.Standing {
-	now := h.clock.getTime(c.now)
-	return ordering.Standing{Trusted: isTrusted, StartedAt: now.Monotonic, StartWallTime: now.Wall}
 }

@@ -16,7 +16,7 @@ func TestConnectionDialsAndDoublesItsWindowAndKeepsOrder(t *testing.T) {
 	c := newCluster(newScheduler(1), slow, Options{})
 	c.heap = nil // No node starts, so the frames stay in the receiver's mailbox.
 	for _, h := range c.hosts {
-		h.process = &process{cluster: c, id: h.id, clock: &hostClock{}, queueBytes: protocol.MaxQueueBytes}
+		h.process = &process{cluster: c, id: h.id, clock: &hostClock{}, queueBytes: protocol.DefaultQueueBytes}
 	}
 	sender, receiver := c.hosts[0].process, c.hosts[1].process
 	expectedRoundTrips := []int{3, 4, 4, 5, 5, 5, 5, 6, 6, 6, 6, 7}

@@ -67,7 +67,9 @@ func TestEffectsOfDeferredAttemptSurviveSuccessiveDiskLosses(t *testing.T) {
 		s.replaceDisk(second, newDisk(), emptyDisk)
 
 		s.healCluster()
+		s.startOperator() // The third may not have regained its trust before this loss. The group then needs an attestation.
 		s.waitUntilReady()
+		require.Zero(t, s.counters["simulator_attestation_accepts_data_loss"], "two disks are complete")
 		require.Equal(t, 1, s.readCounter(first))
 		s.commitOnce(first, increment)
 		require.Equal(t, 1, s.readCounter(third))

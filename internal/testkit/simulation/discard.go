@@ -55,7 +55,7 @@ func (c *cluster) discardStore(h *host, slot state.Slot) {
 
 // skipSlots changes the disk of a stopped host as a quarantine does; see storage.Store.SkipSlots.
 func (c *cluster) skipSlots(h *host) {
-	if slot := max(c.deletableSlot, 1) - 1; slot > h.disk.durable.appliedSlot {
+	if slot := max(c.deletableSlots[c.layout.GetGroup(h.id)], 1) - 1; slot > h.disk.durable.appliedSlot {
 		c.discardStore(h, slot)
 		h.disk.truncateLog()
 		c.countEvent("slots_skipped")

@@ -45,7 +45,7 @@ func (f *faultInjector) injectTimestampInversion(h *host) bool {
 
 // removeHeartbeats returns a frame without its heartbeats, or nil if nothing else remains.
 func (c *cluster) removeHeartbeats(data []byte) []byte {
-	frame, err := wire.DecodeFrame(data, c.layout)
+	frame, err := wire.DecodeFrame(data)
 	if err != nil {
 		c.failf("a node sends a malformed frame: %v", err)
 	}

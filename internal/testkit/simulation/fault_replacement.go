@@ -1,26 +1,22 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
-// replacementInjector injects the faults of a replacement seed, and counts them against the fault model
-// as docs/guarantees.md does. It also counts a restart during a replacement's rebuild as an old disk, because of
-// journal/bug-start_during_rebuild_counts.md. Every restart is immediate, since blocked links stand for downtime.
+// replacementInjector injects the faults of a replacement seed. It counts them against the fault model as
+// docs/guarantees.md does, and each empty disk as if it were attested, so that the group can always recover.
+// Every restart is immediate, since blocked links stand for downtime.
 type replacementInjector struct {
 	*faultInjector
-	claims []ownerClaim // By node.
-	// mayStop is set once claims of replaced processes have left only a minority of complete, current disks.
-	mayStop bool
+	// isFocused omits the deviations from the order of a seed. With all of them, few seeds would complete it.
+	isFocused bool
 }
 
-// ownerClaim is the claim of ownership with the highest incarnation of a node.
-type ownerClaim struct {
-	incarnation uint64
-	time        time.Duration
-	// lacksCompleteDisk is set from a claim of the replaced process until the latest claimant is rebuilt.
-	lacksCompleteDisk bool
+func (f *replacementInjector) drawDeviation(probability float64) bool {
+	return !f.isFocused && f.drawBool(probability)
 }
 
 func (p *process) isReplaced() bool { return p == p.hosts[p.id].replaced }
@@ -37,38 +33,39 @@ func (f *replacementInjector) watchClaims() {
 }
 
 // followClaims makes a replaced process the current one once it votes with the latest claim of its node.
+// The node then counts as having lost writes until that process is rebuilt.
 func (f *replacementInjector) followClaims() {
-	for _, p := range f.listProcesses() {
-		h, claim, status := f.hosts[p.id], &f.claims[p.id], p.node.GetStatus()
-		if status.ClaimedIncarnation > claim.incarnation {
-			*claim = ownerClaim{status.ClaimedIncarnation, f.now, claim.lacksCompleteDisk || p.isReplaced()}
-		}
-		if claim.incarnation == 0 || status.ClaimedIncarnation != claim.incarnation {
+	for _, h := range f.hosts {
+		if f.updateLoss(h); h.replaced == nil || len(h.claims) == 0 {
 			continue
 		}
-		if p.isReplaced() && claim.lacksCompleteDisk && (status.Voting || !status.Rebuilding) {
-			f.recordReadmission(h)
+		latest := slices.MaxFunc(h.claims, func(a, b ownerClaim) int { return cmp.Compare(a.incarnation, b.incarnation) })
+		if !latest.isReadmission || latest.disk != h.replaced.disk {
+			continue
 		}
-		claim.lacksCompleteDisk = claim.lacksCompleteDisk && status.Rebuilding
+		status := h.replaced.node.GetStatus()
+		if !status.Voting && status.Rebuilding {
+			continue
+		}
+		// Beyond the fault model the current directory may hold the last copy of a write, so it is the one to keep.
+		h.loss, h.isReplacedExempt = max(h.loss, emptyDisk), false
+		if status.Rebuilding && !f.canLoseWrites(h, emptyDisk) {
+			continue
+		}
+		f.logf("the replaced process of node %d is readmitted", h.id)
+		f.countEvent("replaced_process_readmitted")
+		h.swapProcesses()
+		h.isReplacedExempt = true
+		for i := range h.claims {
+			h.claims[i].isReadmission = false
+		}
 	}
-	incompleteHosts := slices.DeleteFunc(slices.Clone(f.hosts), func(h *host) bool {
-		f.updateLoss(h)
-		return h.loss == noLoss && !f.claims[h.id].lacksCompleteDisk
-	})
-	f.mayStop = f.mayStop || len(incompleteHosts) > len(f.hosts)/2
 }
 
-// recordReadmission counts h as having lost writes until its readmitted process is rebuilt. If the other
-// process started after that one's claim, or just before, that was a start on the replaced directory.
-func (f *replacementInjector) recordReadmission(h *host) {
-	f.logf("the replaced process of node %d is readmitted", h.id)
-	f.countEvent("replaced_process_readmitted")
-	startedAt := f.now - (h.clock.getMonotonic(f.now) - h.process.node.GetStatus().StartedAt)
-	h.loss, h.isReplacedExempt = max(h.loss, emptyDisk), startedAt+time.Second <= f.claims[h.id].time
-	if !h.isReplacedExempt {
-		h.loss = oldDisk
-	}
-	h.swapProcesses()
+// watchStatus is an operator who works during the faults, and so accepts no data loss.
+func (f *replacementInjector) watchStatus() {
+	f.attestWaitingNodes(false)
+	f.scheduleUnlessStopped(f.drawUniform(0, maxAdmissionTime), f.watchStatus)
 }
 
 func (f *replacementInjector) copyDisks() {
@@ -122,11 +119,9 @@ func (f *replacementInjector) injectRandomFault() {
 // injectNewIncarnation makes p install a snapshot, or restart with or without its disk, if the fault model permits that.
 func (f *replacementInjector) injectNewIncarnation(p *process) {
 	f.followClaims()
-	h, installsSnapshot := f.hosts[p.id], f.drawBool(0.3)
+	h, installsSnapshot := f.hosts[p.id], f.drawBool(0.4)
 	if p.isReplaced() {
-		if installsSnapshot = f.drawBool(0.7) || !f.canLoseWrites(h, oldDisk); !installsSnapshot {
-			h.loss, h.isReplacedExempt = oldDisk, false
-		}
+		f.countEvent("replaced_process_restarted")
 		f.logf("the next start is that of node %s", p.formatName())
 		isExempt := h.isReplacedExempt
 		h.isReplacedExempt = false // The status of p must not clear h.loss.
@@ -149,8 +144,8 @@ func (f *replacementInjector) injectNewIncarnation(p *process) {
 
 // installOwnSnapshot installs a snapshot that equals the store. That needs no source, and affects the membership as any other does.
 func (c *cluster) installOwnSnapshot(h *host) {
-	standing := h.process.node.GetStatus().Standing
+	previous := h.process.node.GetStatus()
 	h.disk.syncStore(len(h.disk.unsynced))
 	c.crashHost(h, 1)
-	c.startProcess(h, standing)
+	c.replaceNode(h, previous)
 }

@@ -45,7 +45,7 @@ func (f *faultInjector) rotateMajority(regions []int, connectedCount int) {
 		f.Shuffle(connectedCount, func(i, j int) { next[i], next[j] = next[j], next[i] })
 		slices.Reverse(next)
 		nextCount := len(next)/2 + drawElement(f.scheduler, 1, 1, 2)
-		for i, h := range f.hosts {
+		for i, h := range f.hosts[:len(replacements)] {
 			if isConnected(h.id) && slices.Contains(next[:nextCount], f.layout.GetRegion(h.id)) {
 				f.restartSharedReplica(h, replacements[i])
 			}

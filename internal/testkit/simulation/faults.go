@@ -210,7 +210,7 @@ func (f *faultInjector) injectReplacedProcess(h *host) bool {
 func (c *cluster) startReplacement(h *host, replacement *disk, loss writeLoss) {
 	clock := *h.clock
 	h.replaced, h.process, h.disk, h.clock = h.process, nil, replacement, &clock
-	h.loss, h.hasEverLostWrites, h.hadTwoProcesses = loss, true, true
+	h.loss, h.hasEverLostWrites = loss, true
 	c.restartHost(h)
 }
 
@@ -253,7 +253,7 @@ func (f *faultInjector) injectThrottle(h *host) bool {
 	return h.process != nil
 }
 
-// injectCorruptFrame gives h a truncated frame, or a batch that no replica may vote for.
+// injectCorruptFrame gives h a truncated frame, or a message about an unknown group and a batch that no replica may vote for.
 func (f *faultInjector) injectCorruptFrame(h *host) bool {
 	p, sender := h.process, f.layout.GetNode(f.IntN(f.layout.RegionCount), f.layout.GetGroup(h.id))
 	if p == nil || sender == h.id {
@@ -261,6 +261,7 @@ func (f *faultInjector) injectCorruptFrame(h *host) bool {
 	}
 	var encoder wire.Encoder
 	ref := wire.Ref{Slot: state.GetEndedSlot(p.getClusterTime() + 50*millisecond), ID: wire.NewAttemptID(sender, wire.MaxBatchLength)}
+	encoder.Append(&wire.Frontier{Group: f.layout.GroupCount, Slot: ref.Slot})
 	encoder.Append(&wire.Batch{Ref: ref, Count: 1, Data: wire.AppendAttempt(nil, 0, []byte("invalid"))})
 	data := encoder.Finish(0)
 	p.corruptFrameCount++
@@ -304,7 +305,7 @@ func (f *faultInjector) injectGroupPartition(h *host) bool {
 
 // drawLinks returns a predicate that matches a random set of directed links.
 func (f *faultInjector) drawLinks() func(from, to topology.NodeID) bool {
-	nodeCount, share := len(f.hosts), drawElement(f.scheduler, 0.1, 0.3, 0.5)
+	nodeCount, share := f.getMaxHostCount(), drawElement(f.scheduler, 0.1, 0.3, 0.5)
 	selected := make([]bool, nodeCount*nodeCount)
 	for i := range selected {
 		selected[i] = f.drawBool(share)

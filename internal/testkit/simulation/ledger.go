@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -41,6 +42,10 @@ func newLedger() *ledger {
 
 // applyUpdate applies update to the store of p and verifies it.
 func (l *ledger) applyUpdate(p *process, update *storeUpdate) {
+	if p.alteration != nil {
+		p.disk.writeUpdate(update)
+		return
+	}
 	batch, current := &update.batch, p.disk.visible
 	previousSlot := current.appliedSlot
 	if batch.AppliedSlot < previousSlot {
@@ -55,6 +60,9 @@ func (l *ledger) applyUpdate(p *process, update *storeUpdate) {
 			p.id, resolvedSlot, batch.AppliedSlot, batch.Cut, batch.RecordsNeededAfter)
 	}
 	p.checkRecordDeletion(p.id, batch.RecordsNeededAfter)
+	if p.feed != nil {
+		p.feed.pollReplicas()
+	}
 	if slices.ContainsFunc(current.pending, l.isWrite) {
 		return
 	}
@@ -141,13 +149,21 @@ func (l *ledger) checkEffects(p *process, batch *state.WriteBatch, attempts []st
 		return
 	}
 	data, results := map[string]state.Entry{}, map[txn.RequestID][]byte{}
+	positions := map[txn.RequestID]txn.Position{}
 	for _, attempt := range attempts {
 		if l.checkAttempt(p, attempt); attempt.isPending {
 			continue
 		}
-		version := uint64(attempt.Slot)<<wire.VersionIndexBits | uint64(attempt.entry.VersionIndex)
 		for _, write := range attempt.entry.Writes {
-			if earlier := max(data[write.Key].Version, p.disk.visible.spaces[state.DataSpace][write.Key].Version); earlier >= version {
+			version := cmp.Or(attempt.entry.GetWriteVersion(attempt.Slot, &write), uint64(attempt.Slot)<<wire.VersionIndexBits|uint64(attempt.entry.VersionIndex))
+			if write.Space == state.ResultSpace {
+				results[txn.RequestID([]byte(write.Key))] = write.Value
+				continue
+			}
+			if write.Deleted && write.IsInstalled() { // It follows a version of the source, with which this group's are not ordered within a slot.
+				version |= 1<<wire.VersionIndexBits - 1
+			}
+			if earlier := max(data[write.Key].Version, p.disk.visible.spaces[state.DataSpace][write.Key].Version); earlier > version || earlier == version && !write.IsInstalled() {
 				p.failf("replicas diverge: node %d writes version %d of %q after version %d", p.id, version, write.Key, earlier)
 			}
 			if data[write.Key] = (state.Entry{Value: write.Value, Version: version}); write.Deleted {
@@ -155,7 +171,7 @@ func (l *ledger) checkEffects(p *process, batch *state.WriteBatch, attempts []st
 			}
 		}
 		if stored := attempt.entry.StoredResult; len(stored) > 0 {
-			results[attempt.entry.RequestID] = stored
+			results[attempt.entry.RequestID], positions[attempt.entry.RequestID] = stored, attempt.GetPosition()
 		}
 	}
 	for _, entry := range batch.Entries {
@@ -173,7 +189,9 @@ func (l *ledger) checkEffects(p *process, batch *state.WriteBatch, attempts []st
 			}
 			delete(results, id)
 			l.results[entry.Key] = entry.Value
-			p.recorder.recordStoredResult(id)
+			if position, isEvaluated := positions[id]; p.moves.recordResult(p, entry) && isEvaluated {
+				p.recorder.recordStoredResult(id, position)
+			}
 		}
 	}
 	if len(data)+len(results) > 0 {
@@ -195,7 +213,10 @@ func (l *ledger) checkAttempt(p *process, attempt storedAttempt) {
 		}
 		return
 	}
-	effects := summarizeBytes(wire.AppendRecordEntry(nil, attempt.entry))
+	if participant := slices.Index(attempt.entry.Groups, uint16(p.layout.GetGroup(p.id))); participant < 0 || participant > 0 && len(attempt.entry.StoredResult) > 0 {
+		p.failf("node %d records the participants %v for attempt %v, expected its own group, and first if it stores the result", p.id, attempt.entry.Groups, attempt.Ref)
+	}
+	effects := summarizeBytes(wire.EncodeRecord(wire.MinVersion, *attempt.entry))
 	if known.effects == "" {
 		l.attempts[attempt.Ref] = ledgerAttempt{known.versionIndex, effects}
 	} else if known.effects != effects {

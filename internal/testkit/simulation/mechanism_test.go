@@ -72,6 +72,20 @@ func TestHotAccountsWithSlowNodeInEveryRegionKeepLatency(t *testing.T) {
 	})
 }
 
+// Region 0 has asked regions 0 and 1 for results. The first lacks the home group, and the second a participant.
+func TestSubstituteSendsTheResultsThatBothAskedRegionsLack(t *testing.T) {
+	runWorldScript(t, 4, func(s *script) {
+		s.startLoad(s.getReplicas(2), 300, 800*millisecond, s.drawTrade)
+		hot := s.drawAccount(1)
+		trades := s.startLoad(s.hosts[:1], 500, 800*millisecond, func() txn.Request { return newTransfer(s.drawAccount(3), hot) })
+		s.runFor(400 * millisecond)
+		for _, h := range []*host{s.getHost(0, 3), s.getHost(1, 1)} {
+			h.process.pausedUntil = s.now + 500*millisecond
+		}
+		s.requireWithin(1.85, trades.summarizeCalls())
+	})
+}
+
 func TestHotAccountsKeepLatency(t *testing.T) {
 	runWorldScript(t, 4, func(s *script) {
 		s.requireWithin(1.8, s.startLoad(s.hosts, 2000, 2*time.Second, s.newHotTrades(4)).summarizeCalls())

@@ -19,6 +19,7 @@ type messageLedger struct {
 	isWrite map[wire.Ref]bool
 	parts   map[reportKey]*attemptPart
 	voters  voterLedger
+	digests digestLedger
 	program txn.Program // Scratch.
 }
 
@@ -34,7 +35,7 @@ func (k reportKey) compare(other reportKey) int {
 func newMessageLedger() *messageLedger {
 	return &messageLedger{
 		reports: map[reportKey]string{}, results: map[wire.Ref]string{}, isWrite: map[wire.Ref]bool{},
-		parts: map[reportKey]*attemptPart{}, voters: voterLedger{},
+		parts: map[reportKey]*attemptPart{}, voters: voterLedger{}, digests: digestLedger{},
 	}
 }
 
@@ -52,20 +53,27 @@ func (l *messageLedger) checkMessage(sender *process, body any) {
 	switch message := body.(type) {
 	case *wire.Batch:
 		for id, data := range message.ListAttempts() {
-			if err := l.program.Decode(data, sender.layout.GroupCount); err != nil {
+			if err := l.program.Decode(data); err != nil {
 				sender.failf("node %d sends the malformed attempt %d: %v", sender.id, id, err)
 			}
 			key := reportKey{wire.Ref{Slot: message.Slot, ID: id}, int(l.program.Groups[l.program.Participant])}
+			if sender.topology != nil {
+				sender.topology.recordAttempt(message.Slot, &l.program)
+			}
 			if l.isWrite[key.Ref] = !l.program.ReadOnly; len(l.program.Groups) > 1 && l.parts[key] == nil {
 				l.parts[key] = newAttemptPart(&l.program)
 			}
 		}
 	case *state.LogWrite:
 		l.voters.checkLogWrite(sender, message)
+	case *wire.EffectDigests:
+		l.digests.checkDigests(sender, message)
 	case *wire.Reports:
 		var report wire.Report
 		for reader := wire.NewReader(message.Data); reader.ReadReport(&report); {
-			l.checkReport(sender, &report)
+			if l.checkReport(sender, &report); message.Route == wire.RoutePulled && report.Group != sender.layout.GetGroup(sender.id) && sender.topology.isRemoved(report.Group) {
+				sender.countEvent("report_for_removed_group")
+			}
 		}
 	case *wire.Results:
 		var result wire.Result

@@ -27,7 +27,7 @@ func (c *cluster) runOutagePhase() {
 		}
 		c.runFor(300 * millisecond)
 		// The attempts that wait for the failed group may fill a smaller queue.
-		if !slices.ContainsFunc(replicas, func(h *host) bool { return h.process.queueBytes < protocol.MaxQueueBytes }) {
+		if !slices.ContainsFunc(replicas, func(h *host) bool { return h.process.queueBytes < protocol.DefaultQueueBytes }) {
 			c.requireGroupCommit(group)
 		}
 	}

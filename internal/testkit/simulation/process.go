@@ -8,6 +8,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/catchup"
+	"github.com/forestamp/forestamp/internal/protocol/divergence"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -33,6 +34,9 @@ type process struct {
 	pausedUntil time.Duration
 	stopped     bool
 
+	// These are the last incarnations with which the process has logged a claim of ownership, and a vote.
+	claimedIncarnation, votingIncarnation uint64
+
 	calls           []*call // Not yet passed to the coordinator.
 	openCallCount   int
 	writePending    bool
@@ -40,6 +44,8 @@ type process struct {
 	snapshotPending bool
 	// cuts holds the requested cuts that are neither written nor refused.
 	cuts []requestedCut
+	// earlyMessageCount is the value of messages_outside_layout when the view last gained a group. A node drops the messages about an unknown group.
+	earlyMessageCount uint64
 	// corruptFrameCount is the number of invalid frames that a fault has sent to the process.
 	corruptFrameCount uint64
 
@@ -83,8 +89,11 @@ func (p *process) takeCalls() protocol.Envelope {
 	calls := make(protocol.Calls, len(p.calls))
 	for i, submitted := range p.calls {
 		submitted.process = p
-		p.recorder.recordSubmission(submitted)
-		calls[i] = txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, IsBulk: submitted.isBulk, Timeout: submitted.timeout}
+		if !p.moves.isInternal(submitted.request.ID) {
+			p.recorder.recordSubmission(submitted)
+		}
+		calls[i] = txn.Call{Token: submitted, Request: &submitted.request.Request, Hedge: submitted.hedge, IsOriginalStamped: submitted.isOriginalStamped,
+			IsBulk: submitted.isBulk, Timeout: submitted.timeout}
 	}
 	p.calls = nil
 	return protocol.Envelope{To: protocol.RoleCoordinator, Peer: p.id, Body: calls}
@@ -96,10 +105,10 @@ func (p *process) performOutput(output *protocol.Envelope) {
 	case *protocol.Frame:
 		p.sendFrame(output.Peer, slices.Clone(body.Data), output.Route == protocol.RouteBulk)
 	case *protocol.View:
-		p.view = body
+		p.setView(body)
 	case *protocol.Answers:
 		for _, stamp := range body.Stamps {
-			p.getOpenCall(stamp.Token)
+			p.getOpenCall(stamp.Token).dueTime = p.now + stamp.ResultDueIn
 		}
 		for _, reply := range body.Replies {
 			p.deliverReply(reply)
@@ -119,6 +128,10 @@ func (p *process) performOutput(output *protocol.Envelope) {
 		p.handleCutAnswer(body)
 	case protocol.SnapshotRequest:
 		p.startSnapshot(body.Sources)
+	case divergence.Contradiction:
+		p.handleContradiction(body)
+	case divergence.Dispute:
+		p.handleDispute(body)
 	default:
 		p.failf("node %d gives its driver an output of type %T", p.id, body)
 	}
@@ -128,8 +141,9 @@ func (p *process) sendFrame(to topology.NodeID, data []byte, isBulk bool) {
 	if to == p.id || len(data) > wire.MaxFrameBytes {
 		p.failf("node %d sends a frame of %d bytes to node %d", p.id, len(data), to)
 	}
-	p.hashFrame(data)
-	p.network.sendFrame(p, to, data, isBulk)
+	if p.hashFrame(data); !p.disk.isQuarantined {
+		p.network.sendFrame(p, to, data, isBulk)
+	}
 }
 
 func (p *process) getOpenCall(token any) *call {
@@ -146,8 +160,9 @@ func (p *process) deliverReply(reply txn.Reply) {
 		p.failf("node %d sends a reply with result %v and error %v", p.id, reply.Result, reply.Err)
 	}
 	p.openCallCount--
-	answered.reply = &reply
-	p.recorder.recordReply(answered)
+	if answered.reply = &reply; !p.moves.isInternal(answered.request.ID) {
+		p.recorder.recordReply(answered)
+	}
 	if answered.onReply != nil {
 		p.scheduleEvent(0, answered.onReply)
 	}

@@ -191,6 +191,7 @@ func (p *process) finishStep(runner *roleRunner, outputs []protocol.Envelope, wa
 		if p.observeOutput(runner.role, output); output.To == protocol.RoleDriver {
 			p.performOutput(output)
 		} else {
+			p.moves.withholdShardMap(p, output)
 			p.pushInput(*output)
 			receivers[output.To] = true
 		}
@@ -211,7 +212,7 @@ func (p *process) finishStep(runner *roleRunner, outputs []protocol.Envelope, wa
 
 // observeOutput logs the messages that reach a role, and checks those that one produces.
 func (p *process) observeOutput(from protocol.Role, output *protocol.Envelope) {
-	if from != protocol.RoleNetwork {
+	if from != protocol.RoleNetwork && p.alteration == nil {
 		p.messages.checkMessage(p, output.Body)
 	}
 	if p.observeEnvelope != nil {

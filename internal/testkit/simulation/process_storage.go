@@ -32,7 +32,10 @@ func (p *process) startLogWrite(chunk *state.LogWrite) {
 		p.failf("node %d has two outstanding log writes", p.id)
 	}
 	data := slices.Clone(chunk.Data)
-	p.disk.pendingLog = &state.LogWrite{Data: data, MaxSlot: chunk.MaxSlot}
+	p.disk.pendingLog = &state.LogWrite{Data: data, MaxSlot: chunk.MaxSlot, Floor: chunk.Floor}
+	if p.view.Groups != nil {
+		p.disk.majorityDurableSlot = p.view.GetMajorityDurableSlot(p.layout.GetGroup(p.id))
+	}
 	p.scheduleDiskOperation(p.profile.FsyncLatency, func() {
 		if !bytes.Equal(data, chunk.Data) {
 			p.failf("node %d modifies the data of an outstanding log write", p.id)
@@ -88,7 +91,11 @@ func (r recordReader) ReadRecords(read *state.RecordRead) error {
 
 func (p *process) serveRecords(peer topology.NodeID, request *wire.RecordRequest) {
 	p.scheduleDiskOperation(p.profile.ReadLatency, func() {
-		parts, _ := catchup.AnswerRequest(recordReader{p}, request, p.layout, p.layout.GetGroup(p.id))
+		group := p.layout.GetGroup(p.id)
+		parts, _ := catchup.AnswerRequest(catchup.SelectReader(recordReader{p}, p.disk, request, p.view.Layout, group), request, p.view.Layout, group)
+		if request.IsFromLog && len(parts) > 0 && !parts[0].Compacted {
+			p.countEvent("records_served_from_log")
+		}
 		for _, part := range parts {
 			var encoder wire.Encoder
 			encoder.Append(part)
@@ -184,7 +191,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 			p.postInput(protocol.RoleExecution, protocol.SnapshotInterruption{LacksSpace: true})
 			return
 		}
-		standing := p.node.GetStatus().Standing
+		previous := p.node.GetStatus()
 		p.stopProcess(p)
 		p.disk.syncLog()
 		p.disk.syncStore(len(p.disk.unsynced))
@@ -196,7 +203,7 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 			p.disk.replaceStore(snapshot)
 			p.countEvent("snapshot_installed")
 		}
-		p.startProcess(p.hosts[p.id], standing)
+		p.replaceNode(p.hosts[p.id], previous)
 	}
 	p.scheduleEvent(p.profile.MinSnapshotLatency, func() { p.scheduleDiskOperation(p.profile.SnapshotLatency, installSnapshot) })
 }

@@ -18,6 +18,7 @@ type processor struct {
 	// attemptCost is the time to execute one attempt, of which all other costs are
 	// fractions. Steps take no time if it is 0.
 	attemptCost time.Duration
+	usedTime    time.Duration // By all steps.
 	layout      topology.Layout
 	group       int
 	// Until throttledUntil, the process runs for one throttleQuantum per throttlePeriod.
@@ -68,7 +69,9 @@ func (c *processor) measureStep(role protocol.Role, inputs, outputs []protocol.E
 			units += c.measureQueuedSlots(body)
 		}
 	}
-	return c.attemptCost * time.Duration(units) / attemptUnits
+	cost := c.attemptCost * time.Duration(units) / attemptUnits
+	c.usedTime += cost
+	return cost
 }
 
 func (c *processor) measureInput(body any) (units int) {
@@ -84,7 +87,8 @@ func (c *processor) measureInput(body any) (units int) {
 	case *wire.Dependencies:
 		return len(body.Data) / bytesPerUnit
 	case *wire.Records:
-		return effectUnits * len(catchup.DecodeRecords(body.Records, c.layout, c.group))
+		entries, _ := catchup.DecodeRecords(body.Records, c.layout, c.group) // The executor fails on a malformed one.
+		return effectUnits * len(entries)
 	case *protocol.Delivery:
 		delivered := deliveredSlot{slot: body.Slot}
 		for _, candidate := range body.Batches {

@@ -39,6 +39,12 @@ type profile struct {
 	// QuarantineRate is the share of restarts before which the store has skipped slots.
 	QuarantineRate float64
 
+	HasAdministrator bool // See FirstAdministratorSeed.
+	MovesShards      bool // See FirstMoveSeed.
+	ChangesTopology  bool // See FirstTopologySeed.
+	UsesRanges       bool // See FirstRangeSeed.
+	DeletesPrefixes  bool // See DeletionSeedOffset.
+
 	TruncatesLog        bool
 	CachedReadRate      float64 // Share of read batches that complete at once.
 	CompactionRate      float64 // Share of batches that delete all that they permit.

@@ -20,8 +20,11 @@ type quorum struct {
 func (c *cluster) runQuorumPhase() {
 	var quorums []quorum
 	var members []*host
-	isConnected := make([]bool, len(c.hosts))
+	isConnected := topology.ExtendSlice(make([]bool, len(c.hosts)), c.getMaxHostCount(), true)
 	for group := range c.layout.GroupCount {
+		if c.topology.isRemoved(group) {
+			continue
+		}
 		drawn := c.drawQuorum(group)
 		quorums, members = append(quorums, drawn), append(members, drawn.members...)
 		c.connectHosts(drawn.members, isConnected)

@@ -14,15 +14,19 @@ import (
 // that a client never receives, and its intervals are the tightest possible.
 type recorder struct {
 	*cluster
-	requests     []*request
-	byID         map[txn.RequestID]*request
-	answeredSlot state.Slot // The highest of any result.
+	requests []*request
+	byID     map[txn.RequestID]*request
+	// storedPositions holds the attempt that has stored the result of each write.
+	storedPositions map[txn.RequestID]txn.Position
+	answeredSlot    state.Slot   // The highest of any result.
+	lastPosition    txn.Position // Of the latest result.
+	setupPosition   txn.Position
 	// Each of onResult is called once, at the next result of a write.
 	onResult []func()
 }
 
 func newRecorder(c *cluster) *recorder {
-	return &recorder{cluster: c, byID: map[txn.RequestID]*request{}}
+	return &recorder{cluster: c, byID: map[txn.RequestID]*request{}, storedPositions: map[txn.RequestID]txn.Position{}}
 }
 
 func (r *recorder) recordSubmission(submitted *call) {
@@ -31,7 +35,7 @@ func (r *recorder) recordSubmission(submitted *call) {
 		sent.invokeTime = r.now
 		r.requests, r.byID[sent.ID] = append(r.requests, sent), sent
 	}
-	sent.calls = append(sent.calls, submitted)
+	sent.calls, submitted.submitTime, submitted.isRetryOfResult = append(sent.calls, submitted), r.now, sent.result != nil
 	if r.options.Log != nil {
 		r.logf("call %v on node %d, hedge %v:%s", sent.ID, submitted.process.id, submitted.hedge, formatRequest(&sent.Request))
 	}
@@ -44,6 +48,9 @@ func formatRequest(content *txn.Request) string {
 	}
 	for _, o := range content.Operations {
 		fmt.Fprintf(&text, " do(kind %d, %s, %q, %.24q, delta %d, limit %d)", o.Kind, o.Key, o.Target, o.Value, o.Delta, o.Limit)
+		if o.HasOptions() {
+			fmt.Fprintf(&text, "(reverse %t, keys only %t, position %t, before %q)", o.Reverse, o.KeysOnly, o.AppendPosition, o.EndBefore)
+		}
 	}
 	return text.String()
 }
@@ -62,7 +69,10 @@ func (r *recorder) recordReply(answered *call) {
 	if sent.reusesID {
 		r.failf("a different request with the used ID %v gets the result %+v", sent.ID, *result)
 	}
-	if sent.isAudit {
+	if result.Position.IsZero() {
+		r.failf("wrong_position: the result of request %v has none", sent.ID)
+	}
+	if r.checkSnapshotRead(answered); sent.isAudit {
 		r.workload.checkAudit(result)
 	}
 	if !sent.IsReadOnly() && sent.result != nil && !slices.Equal(sent.result.Versions, result.Versions) {
@@ -87,6 +97,8 @@ func (r *recorder) checkError(answered *call) {
 		if !answered.request.reusesID {
 			r.failf("request %v has a unique ID and gets the error %q", answered.request.ID, err)
 		}
+	case txn.CodeFrozen:
+		r.checkFrozenError(answered)
 	case txn.CodeExpired:
 		r.countEvent("expired")
 	case txn.CodeUnknown:
@@ -96,12 +108,12 @@ func (r *recorder) checkError(answered *call) {
 	}
 }
 
-func (r *recorder) recordStoredResult(id txn.RequestID) {
+func (r *recorder) recordStoredResult(id txn.RequestID, position txn.Position) {
 	stored := r.byID[id]
 	if stored == nil {
 		r.failf("a replica stores a result for request %v, which no client sent", id)
 	}
-	stored.stored = true
+	stored.stored, r.storedPositions[id] = true, position
 }
 
 func (c *call) hasNoEffect() bool {
@@ -124,6 +136,9 @@ func (r *recorder) checkHistory() {
 		}
 		if !sent.stored && sent.result != nil && !sent.IsReadOnly() {
 			r.failf("lost commit: request %v was acknowledged and has no stored result", sent.ID)
+		}
+		if expected := r.storedPositions[sent.ID]; sent.stored && sent.result != nil && sent.result.Position != expected {
+			r.failf("wrong_position: request %v has the position %v, expected that of its attempt, %v", sent.ID, sent.result.Position, expected)
 		}
 		for _, made := range sent.calls {
 			recorded := history.Call{Request: &sent.Request, Start: sent.invokeTime, End: r.now, NotCommitted: made.hasNoEffect()}

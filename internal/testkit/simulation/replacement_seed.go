@@ -25,10 +25,10 @@ func drawReplacementProfile(s *scheduler) profile {
 	return p
 }
 
-// runReplacementSeed replaces one or two processes. Every step is random, but their
-// order is the one in which a replaced process can lose a commit.
+// runReplacementSeed replaces one or two processes, in turn or at once. Every step is random, but
+// their order is the one in which a replaced process can lose a commit.
 func (c *cluster) runReplacementSeed() {
-	f := &replacementInjector{faultInjector: &faultInjector{cluster: c}, claims: make([]ownerClaim, len(c.hosts))}
+	f := &replacementInjector{&faultInjector{cluster: c}, c.drawBool(0.25)}
 	h := drawElement(c.scheduler, c.hosts...)
 	if c.drawBool(0.1) { // No peer ever hears the process of init.
 		c.network.processLinks = processLinks{}
@@ -41,18 +41,40 @@ func (c *cluster) runReplacementSeed() {
 	c.initializeCluster()
 	c.network.frameFaults = c.profile.FrameFaults
 	f.watchClaims()
-	for range drawElement(c.scheduler, 1, 1, 1, 2) {
+	if c.drawBool(0.5) {
+		f.watchStatus()
+	}
+	for range drawElement(c.scheduler, 1, 1, 2) {
 		f.copyDisks()
 		if h.replaced == nil {
 			f.interruptAdmission(h)
 			f.replaceProcess(h)
 		}
-		for f.admitProcess(h); h.replaced != nil && c.drawBool(0.3); f.admitProcess(h) {
+		order := []*host{h} // The targets come first, and then the other writers.
+		for _, index := range c.Perm(len(c.hosts)) {
+			if c.hosts[index] != h {
+				order = append(order, c.hosts[index])
+			}
+		}
+		targets := order[:1]
+		if len(order) > 3 && order[1].replaced == nil && c.drawBool(0.6) {
+			targets = order[:2]
+			f.replaceProcess(order[1])
+			if h.replaced != nil && order[1].replaced != nil {
+				c.countEvent("concurrent_replacements")
+			}
+		}
+		if len(targets) > 1 || f.isFocused || c.drawBool(0.2) {
+			f.admitWithoutPeer(targets, order[len(order)-1])
+		} else {
+			f.admitProcess(h)
+		}
+		for ; h.replaced != nil && f.drawDeviation(0.3); f.admitProcess(h) {
 			f.interruptReadmission(h)
 		}
-		f.commitWithBareMajority(h)
+		f.commitWithBareMajority(order[:len(order)/2+1], len(targets))
 		for range 1 + c.IntN(4) {
-			f.runRandomPartition(h)
+			f.runRandomPartition(targets, order[len(order)/2+1:len(order)-1])
 		}
 		if h = drawElement(c.scheduler, c.hosts...); c.drawBool(0.5) {
 			f.followClaims()
@@ -61,12 +83,8 @@ func (c *cluster) runReplacementSeed() {
 	}
 	f.followClaims()
 	f.stopFaults()
-	if f.mayStop {
-		c.countEvent("recovery_not_required")
-		return
-	}
 	c.network.processLinks = nil
-	c.scheduleEvent(replacedRestartDelay, c.restartReplacedProcesses)
+	c.startOperator()
 	c.healCluster()
 	c.checkRecovery()
 }
@@ -96,10 +114,10 @@ func (f *replacementInjector) runIntoAdmission(p *process) {
 		f.runFor(f.drawAdmissionTime())
 		return
 	}
-	stepIndex, previousClaim := drawElement(f.scheduler, 0, 0, 1, 2), p.node.GetStatus().ClaimedIncarnation
+	stepIndex, previousClaim := drawElement(f.scheduler, 0, 0, 1, 2), p.claimedIncarnation
 	f.runUntil(maxAdmissionTime, func() bool {
 		status := p.node.GetStatus()
-		return [...]bool{status.Synchronized, status.ClaimedIncarnation != previousClaim, status.Voting}[stepIndex]
+		return [...]bool{status.Synchronized, p.claimedIncarnation != previousClaim, status.Voting}[stepIndex]
 	})
 }
 
@@ -121,6 +139,35 @@ func (f *replacementInjector) admitProcess(h *host) {
 	}
 }
 
+// admitWithoutPeer usually stops the processes of targets between their fences and their claims. They
+// then reach each other and all peers but absent, and finally that one too unless they are rebuilt without it.
+func (f *replacementInjector) admitWithoutPeer(targets []*host, absent *host) {
+	f.partitionProcesses(func(p *process) int { return p.selectSide(!p.isReplaced(), false) })
+	if f.drawDeviation(0.3) {
+		f.runIntoAdmission(targets[0].process)
+	} else {
+		// Each pauses during the log write of its claim.
+		for deadline, pausedCount := f.now+maxAdmissionTime, 0; pausedCount < len(targets) && f.now < deadline; f.runNextEvent() {
+			for _, h := range targets {
+				if p := h.process; p.claimedIncarnation != 0 && p.pausedUntil <= f.now {
+					f.pauseProcess(p)
+					pausedCount++
+				}
+			}
+		}
+		f.runFor(f.drawUniform(0, 2*maxAdmissionTime)) // The others decide the slots up to the fences.
+	}
+	f.partitionProcesses(func(p *process) int { return p.selectSide(!p.isReplaced() && p.id != absent.id, false) })
+	for _, h := range targets {
+		h.process.resumeRoles()
+	}
+	if !f.runUntil(2*maxAdmissionTime, func() bool { return isRebuilt(targets[0]) && isRebuilt(targets[len(targets)-1]) }) {
+		for _, h := range targets {
+			f.admitProcess(h)
+		}
+	}
+}
+
 // interruptReadmission connects the replaced process of h in place of the current one, up to a random point of its admission.
 func (f *replacementInjector) interruptReadmission(h *host) {
 	earlier := h.replaced
@@ -131,26 +178,26 @@ func (f *replacementInjector) interruptReadmission(h *host) {
 	}
 }
 
-// commitWithBareMajority commits with the current process of h, and then injects faults on the other writers.
-func (f *replacementInjector) commitWithBareMajority(h *host) {
-	writers := []*host{h}
-	for _, index := range f.Perm(len(f.hosts)) {
-		if f.hosts[index] != h && len(writers) <= len(f.hosts)/2 {
-			writers = append(writers, f.hosts[index])
-		}
-	}
-	connectsOthers := f.drawBool(0.3)
+// commitWithBareMajority commits with the current processes of writers, and then injects faults on all but the first targetCount.
+func (f *replacementInjector) commitWithBareMajority(writers []*host, targetCount int) {
+	connectsOthers := f.drawDeviation(0.3)
 	f.partitionProcesses(func(p *process) int {
 		return p.selectSide(!p.isReplaced() && slices.Contains(writers, f.hosts[p.id]), connectsOthers)
 	})
-	f.runUntil(maxAdmissionTime, func() bool { return isRebuilt(h) })
-	f.copyDisks()
+	f.runUntil(maxAdmissionTime, func() bool { return isRebuilt(writers[0]) })
+	if !f.isFocused {
+		f.copyDisks()
+	}
 	f.runFor(f.drawLogUniform(millisecond, time.Second))
 	sent := f.submitProbe(drawElement(f.scheduler, writers...).process)
 	if f.runUntil(maxAdmissionTime, func() bool { return sent.reply != nil }); sent.request.result != nil {
 		f.countEvent("bare_majority_commit")
 	}
-	for _, writer := range writers[1:] {
+	if f.isFocused { // No frame in flight then tells a lost disk what it has forgotten.
+		f.partitionProcesses(func(p *process) int { return p.selectSide(false, false) })
+		f.runFor(500 * millisecond)
+	}
+	for _, writer := range writers[targetCount:] {
 		if f.drawBool(0.85) {
 			f.loseDisk(writer)
 		}
@@ -168,14 +215,19 @@ func (p *process) selectSide(isMember, connectsOthers bool) int {
 	return int(p.id)
 }
 
-// runRandomPartition usually separates the current process of h from most others, and sends a request to every process.
-func (f *replacementInjector) runRandomPartition(h *host) {
-	for f.drawBool(0.25) {
+// runRandomPartition usually separates the current processes of targets from most others, and sends a request to every process.
+// Half of the time it also separates witnesses, which may have heard the claims of targets but have not written.
+func (f *replacementInjector) runRandomPartition(targets, witnesses []*host) {
+	for f.drawDeviation(0.25) {
 		f.injectRandomFault()
 	}
-	share, connectsOthers := drawElement(f.scheduler, 1, 1, 0.8, 0.5), f.drawBool(0.5)
+	share, connectsOthers, separatesWitnesses := drawElement(f.scheduler, 1, 1, 0.8, 0.5), f.drawBool(0.5), f.drawBool(0.5)
 	f.partitionProcesses(func(p *process) int {
-		return p.selectSide(p == h.replaced || p != h.process && f.drawBool(share), connectsOthers)
+		if slices.Contains(targets, f.hosts[p.id]) {
+			return p.selectSide(p.isReplaced(), connectsOthers)
+		}
+		isSeparated := separatesWitnesses && slices.Contains(witnesses, f.hosts[p.id])
+		return p.selectSide(!isSeparated && f.drawBool(share), connectsOthers)
 	})
 	for _, p := range f.listProcesses() {
 		if f.drawBool(0.8) {
@@ -197,8 +249,8 @@ func (f *replacementInjector) partitionProcesses(getSide func(*process) int) {
 	for _, p := range f.listProcesses() {
 		sides[p] = getSide(p)
 	}
-	f.connectProcesses(func(from, to *process) bool { return (sides[from] == sides[to]) != f.drawBool(inversionRate) })
-	if f.network.linkFaults = nil; f.drawBool(0.15) {
+	f.connectProcesses(func(from, to *process) bool { return (sides[from] == sides[to]) != f.drawDeviation(inversionRate) })
+	if f.network.linkFaults = nil; f.drawDeviation(0.15) {
 		delayed, isOutbound := drawElement(f.scheduler, f.listProcesses()...).id, f.drawBool(0.6)
 		f.network.addLinkFault(f.drawLogUniform(100*millisecond, 2*time.Second), func(from, to topology.NodeID) bool {
 			return isOutbound && from == delayed || !isOutbound && to == delayed

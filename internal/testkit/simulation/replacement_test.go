@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -56,14 +55,18 @@ func (s replacementScript) commitWithReplacement(replacement *disk, loss writeLo
 	s.commitOnce(s.writers[0], s.newIncrement())
 }
 
-// requireCommitSurvives connects the earlier process to peers alone, and later stops it and heals the cluster.
 func (s replacementScript) requireCommitSurvives(peers []*host) {
+	s.requireNoStaleRead(peers)
+	require.Equal(s.t, 1, s.readCounter(s.minority[0]))
+}
+
+// requireNoStaleRead connects the earlier process to peers alone, and later stops it and heals the cluster.
+func (s replacementScript) requireNoStaleRead(peers []*host) {
 	s.replaced.replacedPeers, s.network.linkFaults = peers, nil
 	s.isolateHosts(append(slices.Clone(peers), s.replaced)...)
 	require.Nil(s.t, s.commitWithRetries(s.newCounterRequest(txn.Get), s.minority[0], 6*time.Second, true), "replicas without the commit answer a read")
 	(&faultInjector{cluster: s.cluster}).stopReplacedProcess(s.replaced)
 	s.healCluster()
-	require.Equal(s.t, 1, s.readCounter(s.minority[0]))
 }
 
 func TestUnheardProcessOfInitIsNotTrustedAfterItsReplacement(t *testing.T) {
@@ -125,13 +128,17 @@ func TestCommitOfAReplacementSurvivesOneMoreLostDisk(t *testing.T) {
 				s.isolateHosts(writer)
 				s.runFor(time.Second) // The frames in flight find no process.
 				s.restartHost(writer)
-				s.requireCommitSurvives(append([]*host{writer}, s.minority...))
+				s.requireNoStaleRead(append([]*host{writer}, s.minority...))
+				if len(s.hosts) == 3 && test.writerLoss == emptyDisk { // The earlier process has ended the trust of its replacement.
+					s.startOperator()
+				}
+				require.Equal(s.t, 1, s.readCounter(s.minority[0]))
 			})
 		})
 	}
 }
 
-func TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas(t *testing.T) {
+func TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOnceAttested(t *testing.T) {
 	for name, loss := range map[string]writeLoss{"empty": emptyDisk, "old": oldDisk} {
 		t.Run(name, func(t *testing.T) {
 			runReplacementScripts(t, 1, func(s replacementScript) {
@@ -155,6 +162,8 @@ func TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas(t *t
 					s.crashHost(h, 0)
 				}
 				s.healCluster()
+				s.requireWaitForOperator(s.hosts[:len(s.hosts)/2]...)
+				s.attestWaitingNodes(false)
 				require.Equal(s.t, 1, s.readCounter(s.replaced))
 			})
 		})
@@ -165,7 +174,7 @@ func TestDiskThatIsLostAfterTheLastAdmissionCompletesTheQuorumOfAllReplicas(t *t
 func TestRestartedProcessWithAStoppedClockCountsInNoQuorum(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkProcessWithStoppedClock(t, 0))
-	knownbug.ExpectFailure(t, "restarted_process_counts", checkProcessWithStoppedClock(t, time.Hour))
+	require.NoError(t, checkProcessWithStoppedClock(t, time.Hour))
 }
 
 // checkProcessWithStoppedClock returns an error if a replaced process, which started with wallError, completes a quorum.

@@ -1,6 +1,3 @@
-// Package simulation runs production nodes on a simulated network, disk and
-// clock. One seed determines the topology, the workload, the faults and every
-// delay, so a failure replays exactly.
 package simulation
 
 import (
@@ -49,12 +46,19 @@ func Run(seed uint64, options Options) Report {
 			c.runReplacementSeed()
 			return
 		}
+		c.feed = newFeedConsumer(c, seed)
+		if c.profile.MovesShards {
+			c.moves = newShardMoves(c)
+		}
+		if c.profile.ChangesTopology {
+			c.topology = newTopologyChanges(c)
+		}
 		c.initializeCluster()
 		if c.profile.OutageDuration > 0 {
 			c.runOutagePhase()
 		}
 		c.runFaultPhase()
-		c.scheduleEvent(replacedRestartDelay, c.restartReplacedProcesses)
+		c.startOperator()
 		c.runQuorumPhase()
 		c.healCluster()
 		c.checkRecovery()
@@ -73,8 +77,20 @@ func drawSeedProfile(s *scheduler, seed uint64) profile {
 	if seed%deferralSeedInterval == 0 && runProfile.Layout.GroupCount > 1 {
 		runProfile.biasTowardsDeferral(s)
 	}
-	if seed >= FirstDiscardSeed {
+	runProfile.Settings.Tuning.Coordinator.LogsStrictReads = (seed+3)%loggedReadSeedInterval == 0
+	runProfile.UsesRanges = seed >= FirstRangeSeed
+	runProfile.DeletesPrefixes = runProfile.UsesRanges && seed%(2*DeletionSeedOffset) >= DeletionSeedOffset
+	if runProfile.HasAdministrator = seed >= FirstAdministratorSeed && (!runProfile.UsesRanges || seed%8 == 3); runProfile.HasAdministrator { // A command takes several commits.
+		runProfile.FaultDuration, runProfile.FaultInterval = runProfile.FaultDuration+3*time.Second, 2*runProfile.FaultInterval
+	}
+	if seed >= FirstDiscardSeed && (seed < FirstAdministratorSeed || seed%4 == 1) {
 		runProfile.LacksSnapshotSpace, runProfile.QuarantineRate = true, discardSeedQuarantineRate
+	}
+	if seed >= FirstMoveSeed {
+		runProfile.biasTowardsMoves(s)
+	}
+	if seed >= FirstTopologySeed {
+		runProfile.biasTowardsTopologyChanges(s)
 	}
 	return runProfile
 }
@@ -103,26 +119,38 @@ func (c *cluster) requireProgress(goal string, condition func() bool) {
 
 func (c *cluster) waitUntilReady() {
 	c.requireProgress("every node to be ready and rebuilt", func() bool {
-		return isEveryHost(c.hosts, func(status node.Status) bool { return status.Ready && !status.Rebuilding })
+		return isEveryHost(c.listMembers(), func(status node.Status) bool { return status.Ready && !status.Rebuilding })
 	})
 }
 
 func (c *cluster) initializeCluster() {
 	c.waitUntilReady()
-	if c.commitWithRetries(c.workload.newSetup(), c.hosts[0], progressTimeout, false) == nil {
+	result := c.commitWithRetries(c.workload.newSetup(), c.hosts[0], progressTimeout, false)
+	if result == nil {
 		c.failf("no progress: expected the first request to commit within %v", progressTimeout)
 	}
+	c.recorder.setupPosition = result.Position
 }
 
 func (c *cluster) runFaultPhase() {
 	c.logf("fault phase")
 	injector := startFaults(c)
+	if c.profile.HasAdministrator {
+		c.startAdministrator()
+	}
+	if c.topology != nil {
+		c.topology.startDrivers()
+		defer func() { c.topology.isOperatorStopped = true }()
+	} else if c.moves != nil {
+		c.moves.startMovers()
+	}
 	c.runClients(c.now + c.profile.FaultDuration)
 	c.runFor(c.profile.FaultDuration)
 	injector.stopFaults()
 }
 
 func (c *cluster) requireCommit(situation string, h *host) {
+	c.finishAdministrator(h)
 	result := c.commitWithRetries(c.workload.newProbe(), h, progressTimeout, true)
 	if result == nil || !result.IsCommitted() {
 		c.failf("no progress: expected a commit %s through node %d within %v, got %v", situation, h.id, progressTimeout, result)
@@ -146,24 +174,41 @@ func (c *cluster) healCluster() {
 // answered, and then checks the history.
 func (c *cluster) checkRecovery() {
 	c.waitUntilReady()
-	c.requireCommit("after healing", drawElement(c.scheduler, c.hosts...))
+	if c.topology != nil {
+		c.topology.finishChange()
+	}
+	if c.moves != nil {
+		c.moves.finishMoves()
+	}
+	members := c.listMembers()
+	c.requireCommit("after healing", drawElement(c.scheduler, members...))
 	c.clientsStopped = true
 	c.requireProgress("a reply to every call", func() bool {
-		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.process.openCallCount > 0 })
+		return !slices.ContainsFunc(members, func(h *host) bool { return h.process.openCallCount > 0 })
 	})
 	// Any replica may be behind, so the target is what any has decided. An attempt may be answered
 	// while another batch keeps its slot undecided.
 	target := c.recorder.answeredSlot
-	for _, h := range c.hosts {
+	for _, h := range members {
 		target = max(target, h.process.node.GetStatus().DecidedSlot)
 	}
 	c.requireProgress("every replica to resolve all decided slots", func() bool {
-		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.disk.visible.getResolvedSlot() < target })
+		return !slices.ContainsFunc(members, func(h *host) bool { return h.disk.visible.getResolvedSlot() < target })
 	})
-	for _, h := range c.hosts {
+	c.checkPropagation()
+	for _, h := range members {
 		c.stopProcess(h.process)
+	}
+	if c.administrator != nil {
+		c.administrator.checkFreezes()
 	}
 	c.checkDecidedTime()
 	c.recorder.checkHistory()
 	c.messages.checkReportOrder(c)
+	if c.feed != nil {
+		c.feed.checkFeed()
+	}
+	if c.moves != nil {
+		c.moves.checkStoredShards()
+	}
 }

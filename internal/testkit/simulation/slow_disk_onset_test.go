@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -40,11 +39,7 @@ func TestReadsInFlightWhenTwoDisksBecomeSlowKeepTheContract(t *testing.T) {
 		for _, h := range slowHosts {
 			h.disk.extraLatency = 300 * millisecond
 		}
-		var violation error
-		if summary := calls.summarizeCalls(); summary.MaxRatio > contractRatio {
-			violation = fmt.Errorf("a call took %.1f round trips", summary.MaxRatio)
-		}
-		knownbug.ExpectFailure(t, "read_with_two_slow_replicas", violation)
+		s.requireWithin(contractRatio, calls.summarizeCalls())
 		for _, h := range slowHosts {
 			h.disk.extraLatency = 0
 		}

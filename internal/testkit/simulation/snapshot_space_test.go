@@ -37,6 +37,12 @@ func TestGroupRecoversFromPowerLossWhileAStoreIsDiscarded(t *testing.T) {
 // need them, and are at the same slot.
 func TestMajorityWithoutSpaceForASnapshotDiscardsItsStoresInTurn(t *testing.T) {
 	t.Parallel()
+	t.Run("sources pin their records", func(t *testing.T) { checkSuccessiveDiscards(t, true) })
+	t.Run("sources delete their records", func(t *testing.T) { checkSuccessiveDiscards(t, false) })
+}
+
+// A server pins the records that follow its snapshot, unless its disk is nearly full. Their deletion can cause a further discard.
+func checkSuccessiveDiscards(t *testing.T, pinsRecords bool) {
 	small := newSyncingProfile(3)
 	small.LacksSnapshotSpace = true
 	runScript(t, small, func(s *script) {
@@ -59,12 +65,16 @@ func TestMajorityWithoutSpaceForASnapshotDiscardsItsStoresInTurn(t *testing.T) {
 		ahead.compactedSlot, ahead.records = ahead.appliedSlot, nil
 		s.crashHost(replicas[0], 0)
 		replicas[0].disk.replaceStore(ahead)
+		if pinsRecords {
+			s.profile.CompactionRate = 0
+		}
 		s.profile.UnrequestedSyncRate = 1
 		for _, h := range replicas {
 			s.restartHost(h)
 		}
 		require.Equal(t, 11, s.readCounter(replicas[1]))
 		s.waitUntilReady()
-		require.EqualValues(t, 2, s.counters["simulator_store_discarded"])
+		discardCount := s.counters["simulator_store_discarded"]
+		require.True(t, discardCount == 2 || !pinsRecords && discardCount > 2, "%d stores are discarded, expected 2", discardCount)
 	})
 }

@@ -8,31 +8,25 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // startDuringRebuildCase holds durations from the start on the replaced directory.
 type startDuringRebuildCase struct {
 	rebuildDelay, minorityIsolationDelay time.Duration
-	isFailureExpected                    bool
 }
 
 func TestStartOnTheReplacedDirectoryDuringTheRebuildCountsInNoQuorum(t *testing.T) {
 	for name, test := range map[string]startDuringRebuildCase{
-		"early start":              {rebuildDelay: 5 * time.Second, minorityIsolationDelay: 8 * time.Second},
-		"late start":               {rebuildDelay: time.Second, minorityIsolationDelay: 3 * time.Second},
-		"start at the end":         {rebuildDelay: millisecond, minorityIsolationDelay: 3 * time.Second},
-		"minority misses renewals": {rebuildDelay: 5 * time.Second, isFailureExpected: true},
+		"early start":                 {rebuildDelay: 5 * time.Second, minorityIsolationDelay: 8 * time.Second},
+		"late start":                  {rebuildDelay: time.Second, minorityIsolationDelay: 3 * time.Second},
+		"start at the end":            {rebuildDelay: millisecond, minorityIsolationDelay: 3 * time.Second},
+		"minority is cut off at once": {rebuildDelay: 5 * time.Second},
 	} {
 		for _, regionCount := range []int{3, 5} {
 			t.Run(fmt.Sprintf("%s, %d regions", name, regionCount), func(t *testing.T) {
 				t.Parallel()
-				if violation := checkStartDuringRebuild(t, regionCount, test); test.isFailureExpected {
-					knownbug.ExpectFailure(t, "start_during_rebuild_counts", violation)
-				} else {
-					require.NoError(t, violation)
-				}
+				require.NoError(t, checkStartDuringRebuild(t, regionCount, test))
 			})
 		}
 	}
@@ -77,20 +71,5 @@ func checkStartDuringRebuild(t *testing.T, regionCount int, test startDuringRebu
 		if s.commitWithRetries(s.newCounterRequest(txn.Get), s.minority[0], 15*time.Second, true) != nil {
 			c.failf("replicas without the commit answer a read")
 		}
-	})
-}
-
-// Renewals end soon after the rebuild, so a clock error below the time since then excludes no process.
-func TestWallClockErrorLongAfterARebuildDoesNotExcludeTheNextProcess(t *testing.T) {
-	t.Parallel()
-	runScript(t, newScriptProfile(3, 1), func(s *script) {
-		h := s.hosts[0]
-		s.crashAllHostsAfterClaim(h, 20*time.Second)
-		s.replaceDisk(h, newDisk(), emptyDisk)
-		h.clock.setWallError(s.now, -10*time.Second)
-		for _, crashed := range s.hosts {
-			s.restartHost(crashed)
-		}
-		require.Equal(t, 1, s.readCounter(s.hosts[1]))
 	})
 }

@@ -21,6 +21,7 @@ type store struct {
 	spaces              [3]map[string]state.Entry // By state.Space.
 	records             []state.SlotRecord
 	appliedSlot         state.Slot
+	effectSum           state.EffectSum
 	compactedSlot       state.Slot // Records up to this slot may have been deleted.
 	pending             []wire.Ref // The keys with state.DeferredPending, ascending.
 	dataChecksum        uint64
@@ -79,7 +80,7 @@ func (s *store) applyUpdate(update *storeUpdate) {
 			return key < batch.ResultsExpireBefore
 		})
 	}
-	s.records, s.appliedSlot = append(s.records, batch.Records...), batch.AppliedSlot
+	s.records, s.appliedSlot, s.effectSum = append(s.records, batch.Records...), batch.AppliedSlot, batch.EffectSum
 	if update.compactThrough > s.compactedSlot {
 		s.compactedSlot, s.records = update.compactThrough, s.getRecordsAfter(update.compactThrough)
 		maps.DeleteFunc(s.spaces[state.DeferredSpace], func(key string, _ state.Entry) bool { return parseDeferredKey(key).Slot <= s.compactedSlot })
@@ -126,11 +127,13 @@ func (s *store) readRanges(reads []state.RangeRead) {
 func (s *store) readRange(read *state.RangeRead) {
 	var keys []string
 	for key := range s.spaces[state.DataSpace] {
-		if strings.HasPrefix(key, read.Prefix) && key > read.After {
+		if strings.HasPrefix(key, read.Prefix) && key > read.After && (read.Before == "" || key < read.Before) {
 			keys = append(keys, key)
 		}
 	}
-	slices.Sort(keys)
+	if slices.Sort(keys); read.Reverse {
+		slices.Reverse(keys)
+	}
 	byteCount := 0
 	for _, key := range keys {
 		if len(read.Rows) >= read.MaxRows || byteCount >= read.MaxBytes {
@@ -138,6 +141,9 @@ func (s *store) readRange(read *state.RangeRead) {
 			return
 		}
 		entry := s.spaces[state.DataSpace][key]
+		if read.KeysOnly {
+			entry = state.Entry{}
+		}
 		read.Rows = append(read.Rows, txn.Row{Key: key, Value: bytes.Clone(entry.Value), Version: entry.Version})
 		byteCount += len(key) + len(entry.Value)
 	}

@@ -14,7 +14,7 @@ type nodeSettings struct {
 	QueueBytes int
 }
 
-var defaultSettings = nodeSettings{node.DefaultTuning, protocol.MaxQueueBytes}
+var defaultSettings = nodeSettings{node.DefaultTuning, protocol.DefaultQueueBytes}
 
 // drawSettings returns base with each constant replaced, with the given probability, by
 // a value that makes some rare branch common.
@@ -25,7 +25,7 @@ func drawSettings(s *scheduler, base nodeSettings, probability float64) nodeSett
 		}
 	}
 	network, health, coordinator, execution := &base.Tuning.Network, &base.Tuning.Health, &base.Tuning.Coordinator, &base.Tuning.Execution
-	varyValue(s, probability, &base.QueueBytes, 16<<10, 64<<10, 64<<10, 512<<10, protocol.MaxQueueBytes) // A few requests fill the smallest.
+	varyValue(s, probability, &base.QueueBytes, 16<<10, 64<<10, 64<<10, 512<<10, protocol.DefaultQueueBytes) // A few requests fill the smallest.
 
 	varyValue(s, probability, &network.LocalFramesPerSecond, 100, 1000, 100_000)
 	varyDuration(&network.RemoteInterval, 100*microsecond, 20*millisecond)
@@ -45,16 +45,18 @@ func drawSettings(s *scheduler, base nodeSettings, probability float64) nodeSett
 	varyDuration(&coordinator.LatenessHalfLife, 10*millisecond, 10*time.Second)
 	varyDuration(&coordinator.QueueAllowance, 20*millisecond, time.Second)
 	varyValue(s, probability, &coordinator.BaseWindow, 4, 32, 1024)
+	varyValue(s, probability, &coordinator.MaxAdmissionWait, 0, 20*millisecond, 2*time.Second)
 
 	varyValue[state.Slot](s, probability, &base.Tuning.Ordering.ReservedSlots, 1, 25, 100, 1000)
 
 	varyValue(s, probability, &execution.StepAttempts, 1, 1, 3, 1024)
+	varyValue(s, min(2*probability, 1), &execution.ForkAttempts, 1, 1, 4, 16)
 	varyDuration(&execution.WriteInterval, 100*microsecond, 300*millisecond)
 	varyDuration(&execution.ShareSpan, millisecond, 10*time.Second)
 	varyDuration(&execution.ShareDelay, 10*microsecond, 100*millisecond)
 	varyDuration(&execution.PullDelay, 10*millisecond, time.Second)
 	varyValue(s, probability, &execution.DeferDelay, 0, 5*millisecond, 50*millisecond, 300*millisecond, 10*time.Second)
-	if base.QueueBytes < protocol.MaxQueueBytes { // The programs of the workload are short.
+	if base.QueueBytes < protocol.DefaultQueueBytes { // The programs of the workload are short.
 		execution.MinEvictedBytes = 0
 	}
 	return base

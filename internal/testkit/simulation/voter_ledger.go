@@ -26,10 +26,17 @@ func (l voterLedger) checkLogWrite(writer *process, write *state.LogWrite) {
 		writer.failf("node %d writes a malformed log chunk: %v", writer.id, err)
 	}
 	for _, message := range chunk.Messages {
+		if header, ok := message.(*wire.LogHeader); ok {
+			writer.recordLogHeader(*header)
+		}
 		logged, ok := message.(*wire.Consensus)
 		for i := 0; ok && i < len(logged.Ballots); i++ {
 			ballot := &logged.Ballots[i]
-			if ballot.Kind == wire.Vote && ballot.Phase == 1 && !l.addRange(voterKey{writer.id, logged.Generation}, slotRange{ballot.First, ballot.Last}) {
+			if ballot.Kind != wire.Vote || ballot.Phase != 1 {
+				continue
+			}
+			writer.votingIncarnation = writer.disk.pendingHeader.Incarnations[ballot.Replica]
+			if !l.addRange(voterKey{writer.id, logged.Generation}, slotRange{ballot.First, ballot.Last}) {
 				writer.failf("second vote: node %d votes again between the slots %d and %d of generation %v", writer.id, ballot.First, ballot.Last, logged.Generation)
 			}
 		}

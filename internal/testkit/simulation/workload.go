@@ -35,10 +35,10 @@ func getItemKey(account, item int) string { return getItemPrefix(account) + strc
 
 func getPartitionPrefix(partition int) string { return fmt.Sprintf("{p%d}/", partition) }
 
-// getGroupKey returns a key that group stores and that no random request uses.
+// getGroupKey returns a key that group stores at init, if it exists then, and that no random request uses.
 func (c *cluster) getGroupKey(group int) string {
 	for i := 0; ; i++ {
-		if key := "counter" + strconv.Itoa(i); c.layout.GetKeyGroup(key) == group {
+		if key := "counter" + strconv.Itoa(i); c.layout.GetKeyGroup(key) == group%c.layout.GetInitialGroupCount() {
 			return key
 		}
 	}
@@ -92,7 +92,7 @@ func (w *workload) newProbe() txn.Request {
 	for partition := range w.profile.PartitionCount {
 		request.Operations = append(request.Operations, txn.Operation{Kind: txn.Scan, Key: getPartitionPrefix(partition)})
 	}
-	for group := range w.layout.GroupCount {
+	for group := range w.layout.GetInitialGroupCount() {
 		request.Operations = append(request.Operations, txn.Operation{Kind: txn.Add, Key: w.getGroupKey(group), Delta: 1})
 	}
 	return request
@@ -121,7 +121,11 @@ func (w *workload) drawRequest() (request txn.Request, isAudit bool) {
 		if w.drawBool(0.1) {
 			return w.newAudit(), true
 		}
-		return w.drawTrade(), false
+		request = w.drawTrade()
+		if w.profile.UsesRanges {
+			w.extendTrade(&request)
+		}
+		return request, false
 	}
 	if w.profile.UsesRegisters {
 		return w.drawRegisterRequest(), false
@@ -133,6 +137,9 @@ func (w *workload) drawRequest() (request txn.Request, isAudit bool) {
 		}
 		for range drawElement(w.scheduler, 0, 1, 1, 1, 1, 2, 2, 2, 3, 4) {
 			request.Operations = append(request.Operations, w.drawOperation(readOnly))
+		}
+		if w.profile.UsesRanges {
+			w.extendRequest(&request)
 		}
 	}
 	return request, false
@@ -195,6 +202,9 @@ func (w *workload) drawOperation(readOnly bool) txn.Operation {
 }
 
 func (w *workload) observeResult(request *txn.Request, result *txn.Result) {
+	if w.profile.UsesRanges {
+		w.countExtensions(request, result)
+	}
 	for _, version := range result.Versions {
 		w.observed[version.Key] = txn.Row{Value: w.observed[version.Key].Value, Version: version.After}
 	}

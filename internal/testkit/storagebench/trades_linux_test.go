@@ -29,6 +29,7 @@ const (
 
 // tradeSlot is the storage work of one slot.
 type tradeSlot struct {
+	encoder        wire.RecordEncoder
 	slot           state.Slot
 	trades         []workload.Trade
 	keys           []string
@@ -81,11 +82,11 @@ func (r *replica) generateSlot(tradeCount int) *tradeSlot {
 		}
 		r.owners[trade.Item] = trade.Buyer
 
-		entry := wire.RecordEntry{RequestID: request.ID, StoredResult: d.GetReceiptValue(&trade, workload.MaxReceiptCount)[:storedResultBytes], HomePartition: topology.HashPartition(s.writes[first].Key)}
+		entry := wire.RecordEntry{RequestID: request.ID, StoredResult: d.GetReceiptValue(&trade, workload.MaxReceiptCount)[:storedResultBytes], HomePartition: topology.HashPartition(s.writes[first].Key), IsFirstWriteHome: true}
 		for _, write := range s.writes[first:] {
 			entry.Writes = append(entry.Writes, wire.Write{Key: write.Key, Value: write.Value, Deleted: write.Version == 0})
 		}
-		s.record = wire.AppendRecordEntry(s.record, &entry)
+		s.record = s.encoder.AppendEntry(s.record, &entry)
 		s.addCheckedKey(state.Entry{Space: state.ResultSpace, Key: string(binary.BigEndian.AppendUint64(request.ID[:], entry.HomePartition)), Value: entry.StoredResult, Version: 1}, nil)
 	}
 	return s

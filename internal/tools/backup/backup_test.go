@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 const (
@@ -188,7 +188,7 @@ func TestReadManifestRejectsInvalidFiles(t *testing.T) {
 	_, err := backup.ReadManifest(directory)
 	require.ErrorContains(t, err, "is not a complete backup")
 	for contents, expected := range map[string]string{
-		`{"version": 3}`: "format version 3, expected 1 to 2",
+		`{"version": 4}`: "format version 4, expected 1 to 3",
 		`{"version": 1, "group_count": 2, "groups": [{}]}`: "lists 1 groups, but group_count is 2",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), []byte(contents), 0o600))

@@ -9,10 +9,10 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 // Region 0 receives every frame 1.5 s late, so it is ready but has not seen the step when the backup starts.

@@ -2,197 +2,242 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
-	"os"
+	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/klauspost/compress/s2"
-	"google.golang.org/protobuf/encoding/protodelim"
-
-	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/progress"
-	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 const (
-	// A part ends with the first shard that ends after partDuration. A failure repeats only the current part.
-	partDuration = 3 * time.Second
-	// Unreachable replicas are tried every retryInterval, until no part has ended for retryTimeout.
+	// Unreachable replicas are tried every retryInterval, by default until there has been no progress for retryTimeout.
 	retryInterval = time.Second
 	retryTimeout  = time.Minute
+	// maxExportShardCount keeps a request, with up to 3 bytes for each shard, within a node's limit of 64 KiB.
+	maxExportShardCount = 16 << 10
+	// manifestBytesPerShard is about the size of a Shard in a manifest file.
+	manifestBytesPerShard = 180
 )
 
-var errCutLost = errors.New("no replica can serve the backup's state, which a restart, a full disk or the end of --hold releases; start a new backup in an empty directory")
+// ErrCutLost is an error of Create after which the backup cannot be resumed.
+var ErrCutLost = errors.New("no further replica can serve the backup's state, which a restart, a full disk or the end of --hold releases; start a new backup in an empty directory")
 
-// groupCopier copies one group from whichever of its replicas hold the cut.
+// groupCopier copies one group from whichever of its replicas hold the cut. While one replica sends rows, another
+// sends its digests of the same shards. A verified shard is final, whatever becomes of those replicas.
 type groupCopier struct {
 	Cluster
 	options   Options
 	directory string
-	manifest  *Manifest
-	group     *Group // The only one of manifest.
 	meter     *progress.Meter
 	// estimatedBytes is the group's share of the meter's total.
 	estimatedBytes int64
-	// corruptNodes names the replicas that a majority has contradicted.
-	corruptNodes []string
-	// copyingGroupCount counts the command's groups in copyParts. Their exports can fill the queue of a link,
-	// which delays a probe beyond probeTimeout, so a failed probe counts only while this is 0.
-	copyingGroupCount *atomic.Int32
-	// comparingGroupCount counts those in confirmParts. They do not postpone each other's comparisons, which might never end.
-	comparingGroupCount *atomic.Int32
+	// shards lists those of the group, in ascending order. It is nil until a replica has named them.
+	shards []uint32
+	// activeGroupCount counts the command's groups that have neither ended nor stalled. Their exports can fill
+	// the queue of a link, which fails new connections, so a stalled group gives up only once this is 0.
+	activeGroupCount *atomic.Int32
+
+	// While an export runs, mutex guards the remaining fields.
+	mutex    sync.Mutex
+	manifest *Manifest
+	group    *Group // The only one of manifest.
+	votes    map[uint32]digestVotes
+	// progressCount counts the finished parts and the received digests.
+	progressCount int
+	// unsavedPartBytes is the size of the parts that the manifest file does not list yet.
+	unsavedPartBytes int64
 }
 
+// copyGroup returns nil once all shards are copied and verified.
 func (g *groupCopier) copyGroup(ctx context.Context) error {
+	if g.group.IsComplete { // Its replicas may have released the cut.
+		g.shards = append([]uint32{}, slices.Sorted(maps.Keys(g.group.Shards))...)
+	}
+	if len(g.listReplicas(g.group.Index)) == 0 {
+		if groups := g.Status.Groups; !g.group.IsComplete && g.group.Index < len(groups) && state.Slot(groups[g.group.Index].LastSlot) >= g.manifest.Slot {
+			return errors.Join(fmt.Errorf("group %d was removed after the cut at slot %d", g.group.Index, g.manifest.Slot), ErrCutLost)
+		}
+		g.group.IsComplete, g.group.IsEmpty = true, len(g.group.Shards) == 0
+		return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+	}
+	for _, replica := range g.listReplicas(g.group.Index) {
+		g.group.addDisputedShards(admin.AddDisputedShards(nil, replica.Status)...)
+	}
+	g.loadVotes()
 	_, byteCount := g.manifest.GetTotals()
 	g.meter.SkipBytes(byteCount)
 	g.updateEstimate()
-	var statuses []*adminv1.NodeStatus
-	for _, replica := range g.listReplicas(g.group.Index) {
-		statuses = append(statuses, replica.Status)
-	}
-	if err := g.recordDisputedShards(statuses); err != nil {
-		return err
-	}
-	for {
-		var reason string
-		err := g.copyParts(ctx)
-		if err == nil {
-			reason, err = g.discardUntrustedParts(ctx)
-		}
-		switch {
-		case err != nil:
-			return fmt.Errorf("group %d: %w", g.group.Index, err)
-		case reason != "":
-			_, _ = fmt.Fprintf(g.options.Log, "Group %d is copied again, because %s.\n", g.group.Index, reason)
-		default:
-			g.group.IsComplete = true
-			if err = g.saveManifest(); err == nil {
-				g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
-			}
-			return err
-		}
-	}
-}
 
-func (g *groupCopier) saveManifest() error {
-	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
-}
-
-// copyParts copies the remaining shards. The last part sets Manifest.AppliedRequests.
-func (g *groupCopier) copyParts(ctx context.Context) error {
-	g.copyingGroupCount.Add(1)
-	defer g.copyingGroupCount.Add(-1)
-	for deadline := time.Now().Add(retryTimeout); g.manifest.AppliedRequests == nil; {
-		partCount := len(g.group.Parts)
-		isTransient, err := g.copyFromReplicas(ctx)
-		if len(g.group.Parts) > partCount {
-			deadline = time.Now().Add(retryTimeout)
-		}
-		if err != nil && (!isTransient || time.Now().After(deadline)) {
-			return err
-		} else if err != nil {
-			time.Sleep(retryInterval)
-		}
+	err := g.retryRounds(ctx)
+	if err == nil {
+		err = g.findDisputes(ctx)
+	}
+	if err := g.saveManifest(); err != nil {
+		return fmt.Errorf("group %d: %w", g.group.Index, err)
+	}
+	if err == nil || g.group.IsComplete && errors.Is(err, ErrCutLost) {
+		g.setLease(ctx, g.listReplicas(g.group.Index), g.manifest.Slot, 0)
+	}
+	if err != nil {
+		return fmt.Errorf("group %d: %w", g.group.Index, err)
 	}
 	return nil
 }
 
-// copyFromReplicas tries each replica once. isTransient is set if one of them may still hold the cut.
-func (g *groupCopier) copyFromReplicas(ctx context.Context) (isTransient bool, err error) {
-	var failures []error
-	for _, replica := range g.listReplicas(g.group.Index) {
-		if slices.Contains(g.corruptNodes, replica.Name) {
-			continue
-		}
-		hasStarted := false
-		err := g.exportShards(ctx, replica, &adminv1.ShardRange{First: g.group.NextShard, End: g.Status.ShardCount}, func(receiveBatch batchReceiver) (err error) {
-			for err == nil && g.manifest.AppliedRequests == nil {
-				err = g.copyPart(replica.Name, func() (*adminv1.ExportResponse, error) {
-					batch, err := receiveBatch()
-					hasStarted = hasStarted || err == nil
-					return batch, err
-				})
-			}
+// retryRounds repeats runRound while a replica that has failed may still hold the cut.
+func (g *groupCopier) retryRounds(ctx context.Context) error {
+	activeCount := int32(1) // This group's share of activeGroupCount.
+	setActiveCount := func(count int32) {
+		g.activeGroupCount.Add(count - activeCount)
+		activeCount = count
+	}
+	defer setActiveCount(0)
+	var failingSince time.Time
+	for {
+		progressCount, isLastRound := g.progressCount, g.activeGroupCount.Load() == 0
+		err := g.runRound(ctx)
+		failures, isOfReplicas := errors.AsType[replicaErrors](err)
+		switch {
+		case !isOfReplicas || ctx.Err() != nil:
 			return err
-		})
-		failure, isOfReplica := errors.AsType[*replicaError](err)
-		if !isOfReplica || ctx.Err() != nil {
-			return false, err
+		case !failures.isTransient():
+			return errors.Join(err, ErrCutLost)
+		case g.progressCount > progressCount || failingSince.IsZero():
+			failingSince = time.Now()
+			setActiveCount(1)
+		case isLastRound:
+			return err
+		case time.Since(failingSince) > g.options.StallTimeout:
+			setActiveCount(0)
 		}
-		if failures, isTransient = append(failures, failure), isTransient || !failure.isPermanent; hasStarted {
-			_, _ = fmt.Fprintf(g.options.Log, "Group %d continues from another replica, after this error of %v\n", g.group.Index, failure)
-		}
+		time.Sleep(retryInterval)
 	}
-	if !isTransient {
-		failures = append(failures, errCutLost)
-	}
-	return isTransient, errors.Join(failures...)
 }
 
-// exportShards runs an export of the cut, and refuses the messages of a replica that cannot be a source.
-func (g *groupCopier) exportShards(ctx context.Context, replica *adminv1.Member, shards *adminv1.ShardRange, consume func(batchReceiver) error) error {
-	layout := topology.Layout{GroupCount: g.manifest.GroupCount, ShardCount: int(g.Status.ShardCount)}
-	request := &adminv1.ExportRequest{Slot: uint64(g.manifest.Slot), BytesPerS: g.options.BytesPerSecond, HeldShards: shards}
-	return g.runExport(ctx, replica, request, func(receiveBatch batchReceiver) error {
-		return consume(func() (*adminv1.ExportResponse, error) {
+// runRound copies the missing shards, verifies all, and copies those again whose source the other replicas outvote.
+func (g *groupCopier) runRound(ctx context.Context) (err error) {
+	if g.shards == nil {
+		if g.shards, err = g.listOwnedShards(ctx, g.group.Index, g.manifest.Slot); err != nil {
+			return err
+		}
+		g.loadVotes()
+		g.updateEstimate()
+	}
+	for {
+		if err := g.copyMissingShards(ctx); err != nil {
+			return err
+		}
+		failures := g.collectDigests(ctx, g.listReplicas(g.group.Index), func() []uint32 { return g.manifest.listUnverifiedShards(g.group) })
+		if err := errors.Join(context.Cause(ctx), g.resolveDifferences()); err != nil {
+			return err
+		}
+		if unverified := g.manifest.listUnverifiedShards(g.group); g.group.IsComplete && len(unverified) == 0 {
+			return nil
+		} else if g.group.IsComplete {
+			return errors.Join(g.describeDifferences(unverified), failures)
+		}
+	}
+}
+
+// copyMissingShards tries each replica once. It returns replicaErrors if they leave the group incomplete.
+func (g *groupCopier) copyMissingShards(ctx context.Context) error {
+	var failures replicaErrors
+	replicas := g.listReplicas(g.group.Index)
+	for index, source := range replicas {
+		if g.group.IsComplete {
+			break
+		}
+		shards := slices.DeleteFunc(slices.Clone(g.shards), func(shard uint32) bool {
+			_, isCopied := g.group.Shards[shard]
+			return isCopied || g.votes[shard].isOutvoted(source.Name)
+		})
+		if len(shards) == 0 && len(g.group.Shards) < len(g.shards) {
+			continue
+		}
+		err := g.copyFromReplica(ctx, source, slices.Concat(replicas[index+1:], replicas[:index]), shards)
+		if failure, isOfReplica := errors.AsType[*replicaError](err); isOfReplica && ctx.Err() == nil {
+			failures = append(failures, failure)
+		} else if err != nil {
+			return err
+		}
+	}
+	if g.group.IsComplete {
+		return nil
+	}
+	return failures
+}
+
+// copyFromReplica copies shards from source, and meanwhile collects one digest of each from peers.
+func (g *groupCopier) copyFromReplica(ctx context.Context, source *adminv1.Member, peers []*adminv1.Member, shards []uint32) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var collector sync.WaitGroup
+	defer collector.Wait()
+	collector.Go(func() {
+		_ = g.collectDigests(ctx, peers, func() []uint32 { // runRound asks again for the digests that remain.
+			return slices.DeleteFunc(slices.Clone(shards), func(shard uint32) bool {
+				return slices.ContainsFunc(peers, func(peer *adminv1.Member) bool { return g.votes[shard][peer.Name] != "" })
+			})
+		})
+	})
+	hasStarted := false
+	err := g.exportShards(ctx, source, shards, false, func(shards []uint32, receiveBatch batchReceiver) error {
+		return g.copyParts(source.Name, shards, func() (*adminv1.ExportResponse, error) {
 			batch, err := receiveBatch()
-			if err := checkRowGroups(batch.GetRows(), layout, g.group.Index); err != nil {
-				return nil, &replicaError{replica.Name, err.Error(), true}
-			}
-			// The store's identity would change after the copy, which recheckSources takes for a rebuild.
-			if err == nil && len(batch.Rows) == 0 && batch.StoreFirstSlot == 0 && len(g.Status.Regions) > 1 {
-				return nil, &replicaError{replica.Name, "its store has not finished rebuilding", false}
-			}
+			hasStarted = hasStarted || err == nil
 			return batch, err
 		})
 	})
+	if failure, isOfReplica := errors.AsType[*replicaError](err); isOfReplica && hasStarted && ctx.Err() == nil {
+		_, _ = fmt.Fprintf(g.options.Log, "Group %d continues from another replica, after this error of %v\n", g.group.Index, failure)
+	}
+	if err != nil {
+		cancel()
+	}
+	return err
 }
 
-// copyPart makes the next part durable, and then the manifest that lists it.
-func (g *groupCopier) copyPart(node string, receiveBatch batchReceiver) error {
-	path, part, digest := g.manifest.getPartPath(g.directory, g.group.Index, len(g.group.Parts)), Part{Node: node}, sha256.New()
-	var last *adminv1.ExportResponse
-	if err := storage.ReplaceFile(path, func(file io.Writer) (err error) {
-		compressor := s2.NewWriter(io.MultiWriter(file, digest, g.meter), s2.WriterConcurrency(2))
-		defer func() { err = errors.Join(err, compressor.Close()) }()
-		for started := time.Now(); err == nil; {
-			if last, err = receiveBatch(); err != nil || last.AppliedRequests != nil || last.NextShard != 0 && time.Since(started) >= partDuration {
-				break
-			}
-			if part.RowCount += int64(len(last.Rows)); len(last.Rows) > 0 {
-				_, err = protodelim.MarshalTo(compressor, last)
-			}
+// exportShards calls consume for each of the exports among which it divides shards.
+// Without any shard there is still one, for the applied requests.
+func (g *groupCopier) exportShards(ctx context.Context, replica *adminv1.Member, shards []uint32, isDigestOnly bool, consume func([]uint32, batchReceiver) error) error {
+	for {
+		held := &adminv1.HeldShards{Shards: shards[:min(len(shards), maxExportShardCount)], IsDigestOnly: isDigestOnly}
+		request := &adminv1.ExportRequest{Slot: uint64(g.manifest.Slot), BytesPerS: g.options.BytesPerSecond, HeldShards: held}
+		err := g.runExport(ctx, replica, request, func(receiveBatch batchReceiver) error { return consume(held.Shards, receiveBatch) })
+		if shards = shards[len(held.Shards):]; err != nil || len(shards) == 0 {
+			return err
 		}
-		return err
-	}); err != nil {
-		return err
 	}
-	info, err := os.Stat(path)
-	if err != nil {
-		return err
+}
+
+// saveProgress is saveManifest, but skips a rewrite of a large, incomplete manifest that exceeds the size of its new
+// parts. The bytes written would otherwise be quadratic in the number of shards.
+func (g *groupCopier) saveProgress() error {
+	if count := len(g.group.Shards); maxExportShardCount < count && count < len(g.shards) && g.unsavedPartBytes < int64(count)*manifestBytesPerShard {
+		return nil
 	}
-	part.Bytes, part.SHA256, part.StoreFirstSlot = info.Size(), hex.EncodeToString(digest.Sum(nil)), last.StoreFirstSlot
-	if part.EndShard = last.NextShard; last.AppliedRequests != nil {
-		part.EndShard = g.Status.ShardCount
-	}
-	g.group.Parts, g.group.NextShard, g.manifest.AppliedRequests = append(g.group.Parts, part), part.EndShard, last.AppliedRequests
-	g.group.addDisputedShards(last.DisputedShards)
-	g.updateEstimate()
 	return g.saveManifest()
+}
+
+func (g *groupCopier) saveManifest() error {
+	g.unsavedPartBytes = 0
+	if g.shards != nil {
+		g.group.IsComplete, g.group.IsEmpty = len(g.group.Shards) == len(g.shards) && g.manifest.AppliedRequests != nil, len(g.shards) == 0
+	}
+	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
 }
 
 // updateEstimate extrapolates the group's size from the shards so far.
 func (g *groupCopier) updateEstimate() {
-	if _, byteCount := g.manifest.GetTotals(); g.group.NextShard > 0 {
-		estimate := int64(float64(byteCount) * float64(g.Status.ShardCount) / float64(g.group.NextShard))
+	if _, byteCount := g.manifest.GetTotals(); len(g.group.Shards) > 0 && g.shards != nil {
+		estimate := int64(float64(byteCount) * float64(len(g.shards)) / float64(len(g.group.Shards)))
 		g.meter.AddTotalBytes(estimate - g.estimatedBytes)
 		g.estimatedBytes = estimate
 	}

@@ -6,17 +6,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/fileutil"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/tools/objectstore"
 	"github.com/forestamp/forestamp/internal/tools/progress"
 )
 
@@ -33,6 +31,8 @@ type Options struct {
 	BytesPerSecond uint64
 	// Lease is how long after an interruption the backup can resume. The default is DefaultLease.
 	Lease time.Duration
+	// StallTimeout is how long a group without progress retries its replicas. The default is retryTimeout.
+	StallTimeout time.Duration
 	// Log, if not nil, receives the progress and notices.
 	Log io.Writer
 }
@@ -41,6 +41,7 @@ type Options struct {
 // manifest of the selected groups. The failure of one group does not stop the others.
 func (c Cluster) Create(ctx context.Context, directory string, options Options) (*Manifest, error) {
 	options.Lease, options.Log = cmp.Or(options.Lease, DefaultLease), cmp.Or(options.Log, io.Discard)
+	options.StallTimeout = cmp.Or(options.StallTimeout, retryTimeout)
 	groups, err := selectGroups(options.Groups, int(c.Status.GroupCount))
 	if err != nil {
 		return nil, err
@@ -52,8 +53,11 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 		return nil, err
 	}
 	for _, group := range groups {
+		if !objectstore.IsLocal(directory) { // See getNextPartNumber.
+			break
+		}
 		path := getGroupPath(directory, group, "lock")
-		unlock, err := storage.LockFile(path)
+		unlock, err := fileutil.LockFile(path)
 		if err != nil {
 			return nil, fmt.Errorf("lock %s, which another backup command may hold: %w", path, err)
 		}
@@ -67,19 +71,26 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 		return nil, err
 	}
 	m := mergeManifests(manifests)
-	if len(m.Groups) < m.GroupCount {
-		return m, m.CheckDisputedShards()
+	if err := m.checkShardCoverage(); err != nil {
+		return nil, fmt.Errorf("the groups have changed since the cut, and the backup is incomplete: %w; start a new one in an empty directory", err)
 	}
-	return m, cmp.Or(m.writeFile(filepath.Join(directory, manifestFileName)), m.CheckDisputedShards())
+	if len(m.Groups) < m.GroupCount {
+		return m, m.CheckShards()
+	}
+	return m, cmp.Or(m.writeFile(objectstore.JoinPath(directory, manifestFileName)), m.CheckShards())
 }
 
 func prepareDirectory(directory string) error {
-	if err := storage.CreateDirectory(directory); err != nil {
-		return err
+	if objectstore.IsLocal(directory) {
+		if err := fileutil.CreateDirectory(directory); err != nil {
+			return err
+		}
 	}
-	entries, err := os.ReadDir(directory)
-	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return !unfinishedFileName.MatchString(entry.Name()) }) {
-		return fmt.Errorf("directory %s is not empty, and holds no unfinished backup", directory)
+	names, err := objectstore.ListNames(directory)
+	for _, name := range names {
+		if name != "lost+found" && !unfinishedFileName.MatchString(name) {
+			return fmt.Errorf("directory %s is not empty: it holds %q, which is no file of an unfinished backup", directory, name)
+		}
 	}
 	return err
 }
@@ -94,10 +105,14 @@ func (c Cluster) openGroups(ctx context.Context, directory string, groups []int,
 	if err != nil {
 		return nil, err
 	}
-	for _, group := range groups {
+	groupCount := int(c.Status.GroupCount)
+	if len(stored) > 0 { // A group that has joined since has no part in this cut.
+		groupCount = stored[0].GroupCount
+	}
+	for _, group := range slices.DeleteFunc(groups, func(group int) bool { return group >= groupCount }) {
 		m := &Manifest{
 			Version: formatVersion, ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
-			GroupCount: int(c.Status.GroupCount), Groups: []Group{{Index: group}},
+			GroupCount: groupCount, ShardCount: int(c.Status.ShardCount), ReplicaCount: len(c.Status.Regions), Groups: []Group{{Index: group}},
 		}
 		if index := slices.IndexFunc(stored, func(m *Manifest) bool { return m.Groups[0].Index == group }); index >= 0 {
 			m = stored[index]
@@ -108,6 +123,9 @@ func (c Cluster) openGroups(ctx context.Context, directory string, groups []int,
 		}
 		manifests = append(manifests, m)
 	}
+	if len(manifests) == 0 {
+		return nil, fmt.Errorf("--groups has only groups that joined after the cut, expected 0 to %d", groupCount-1)
+	}
 	return manifests, nil
 }
 
@@ -116,7 +134,7 @@ func (c Cluster) findSlot(ctx context.Context, directory string, stored []*Manif
 	switch {
 	case len(stored) > 0:
 		m := stored[0]
-		if m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
+		if m.Version != formatVersion || m.ClusterID != c.Status.ClusterId || m.Slot != cmp.Or(options.Slot, m.Slot) {
 			return 0, fmt.Errorf("directory %s is not empty: it holds another backup, of cluster %s at slot %d", directory, m.ClusterID, m.Slot)
 		}
 		if options.Slot == 0 && slices.ContainsFunc(stored, func(m *Manifest) bool { return !m.IsUndivided }) {
@@ -137,24 +155,30 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 	defer c.startLeaseRenewal(ctx, manifests[0].Slot, options.Lease)()
 	meter := progress.Start(options.Log, "copying", 0)
 	defer meter.Stop()
-	var copyingGroupCount, comparingGroupCount atomic.Int32
-	runForEachGroup := func(operation func(*groupCopier, context.Context) error) error {
-		var workers sync.WaitGroup
-		failures := make([]error, len(manifests))
-		for index, m := range manifests {
-			copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter,
-				copyingGroupCount: &copyingGroupCount, comparingGroupCount: &comparingGroupCount}
-			workers.Go(func() { failures[index] = operation(copier, ctx) })
-		}
-		workers.Wait()
-		return errors.Join(failures...)
+	var activeGroupCount atomic.Int32
+	activeGroupCount.Store(int32(len(manifests)))
+	var workers, copies sync.WaitGroup
+	copies.Add(len(manifests))
+	failures := make([]error, len(manifests))
+	for index, m := range manifests {
+		copier := &groupCopier{Cluster: c, options: options, directory: directory, manifest: m, group: &m.Groups[0], meter: meter, activeGroupCount: &activeGroupCount}
+		workers.Go(func() {
+			failures[index] = copier.copyGroup(ctx)
+			copies.Done()
+			if copies.Wait(); failures[index] == nil && len(c.listReplicas(copier.group.Index)) > 0 { // A difference may have been found while other groups were copied.
+				failures[index] = errors.Join(copier.findDisputes(ctx), copier.saveManifest())
+			}
+		})
 	}
-	err := runForEachGroup((*groupCopier).copyGroup)
+	workers.Wait()
+	err := errors.Join(failures...)
 	if err == nil {
-		err = runForEachGroup((*groupCopier).recheckSources)
+		return nil
+	} else if !errors.Is(err, ErrCutLost) {
+		err = fmt.Errorf("%w\nthe same command resumes the backup within %v", cmp.Or(context.Cause(ctx), err), options.Lease)
 	}
-	if err == nil || errors.Is(err, errCutLost) || errors.Is(err, errCopyDiscarded) {
-		return err
+	if m := mergeManifests(manifests); m.isComplete() {
+		return errors.Join(err, m.CheckShards())
 	}
-	return fmt.Errorf("%w\nthe same command resumes the backup within %v", cmp.Or(context.Cause(ctx), err), options.Lease)
+	return err
 }

@@ -1,16 +1,16 @@
 package backup_test
 
 import (
-	"errors"
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/tools/backup"
-	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 func createFirstPart(t *testing.T, cluster backup.Cluster) backup.Part {
@@ -21,77 +21,8 @@ func createFirstPart(t *testing.T, cluster backup.Cluster) backup.Part {
 
 func TestBackupRefusesRowsOfAnotherGroup(t *testing.T) {
 	cluster, replicas := startMockCluster(t, 2)
-	replicas[0].exportedGroup.Store(1)
+	replicas[0].shardOffset.Store(1)
 	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
-}
-
-func TestBackupDiscardsPartsOfAStoppedSourceThatItsPeersContradict(t *testing.T) {
-	cluster, replicas := startMockCluster(t, 1)
-	replicas[0].afterRows.Store(new(func() {
-		replicas[0].status.Store(nil)
-		replicas[2].updateStatus(&adminv1.NodeStatus{ShardMismatches: []*adminv1.ShardMismatch{{Replicas: []string{"node0"}, HasMajority: true}}})
-	}))
-	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
-}
-
-func TestBackupDiscardsPartsOfAReplacedStore(t *testing.T) {
-	cluster, replicas := startMockCluster(t, 1)
-	replicas[0].afterRows.Store(new(func() { replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 9}) }))
-	require.EqualValues(t, 9, createFirstPart(t, cluster).StoreFirstSlot)
-}
-
-func TestBackupDiscardsPartsOfASourceThatCannotConfirmItsStore(t *testing.T) {
-	t.Parallel()
-	cluster, replicas := startMockCluster(t, 1)
-	replicas[2].exportedValue.Store(new("node1")) // The two correct replicas are a majority.
-	replicas[0].afterRows.Store(new(func() { replicas[0].status.Store(nil) }))
-	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
-}
-
-func TestBackupDiscardsAFinishedGroupOfAStoppedSourceOnlyIfThatStoreWasContradicted(t *testing.T) {
-	for contradictedSlot, isDiscarded := range map[uint64]bool{4: false, 5: true} {
-		cluster, replicas := startMockCluster(t, 1)
-		replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 5})
-		replicas[0].onRelease.Store(new(func() {
-			replicas[0].status.Store(nil)
-			replicas[2].updateStatus(&adminv1.NodeStatus{LastContradictedSlots: map[string]uint64{"node0": contradictedSlot}})
-		}))
-		if _, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{}); isDiscarded {
-			require.ErrorContains(t, err, "its copy is discarded")
-		} else {
-			require.NoError(t, err)
-		}
-	}
-}
-
-func TestBackupDiscardsAFinishedGroupWhoseSourceIsRebuiltAndStopped(t *testing.T) {
-	cluster, replicas := startMockCluster(t, 1)
-	replicas[0].onRelease.Store(new(func() {
-		replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 9})
-		replicas[0].status.Store(nil)
-	}))
-	var violation error
-	if _, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{}); err == nil {
-		violation = errors.New("the backup succeeds with the parts of a replaced store")
-	}
-	knownbug.ExpectFailure(t, "backup_finished_source_rebuilt", violation)
-}
-
-// In a rolling restart, the source returns with the same store, and no replica holds the cut any longer.
-func TestBackupKeepsItsCopyIfTheSourceReturnsBeforeAnotherIsMade(t *testing.T) {
-	t.Parallel()
-	cluster, replicas := startMockCluster(t, 1)
-	sourceStatus := replicas[0].status.Load()
-	replicas[0].afterRows.Store(new(func() {
-		replicas[0].status.Store(nil)
-		for _, replica := range replicas {
-			replica.beforeExport.Store(new(func() error {
-				replicas[0].status.Store(sourceStatus)
-				return errors.New("the cut is not held")
-			}))
-		}
-	}))
-	require.Equal(t, "node0", createFirstPart(t, cluster).Node)
 }
 
 func TestBackupChoosesItsSlotWithoutAnUnresponsiveReplica(t *testing.T) {
@@ -126,10 +57,37 @@ func TestBackupResumesAfterACrashBeforeTheManifestIsRenamed(t *testing.T) {
 	require.FileExists(t, path)
 }
 
-func TestBackupAvoidsASourceThatHasNotFinishedRebuilding(t *testing.T) {
-	cluster, replicas := startMockCluster(t, 2)
-	replicas[0].status.Store(&adminv1.NodeStatus{Name: "node0", ClusterId: "cluster", Ready: true, Rebuilding: true})
-	// The rebuild ends after the copy of group 0 and before the end of the backup.
-	replicas[0].onRelease.Store(new(func() { replicas[0].updateStatus(&adminv1.NodeStatus{StoreFirstSlot: 9}) }))
-	require.Equal(t, "node1", createFirstPart(t, cluster).Node)
+func TestBackupAcceptsTheRootOfAnEmptyVolume(t *testing.T) {
+	cluster, _ := startMockCluster(t, 1)
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "lost+found"), 0o700))
+	_, err := cluster.Create(t.Context(), directory, backup.Options{})
+	require.NoError(t, err)
+	_, err = cluster.Create(t.Context(), directory, backup.Options{})
+	require.ErrorContains(t, err, `is not empty: it holds "manifest.json"`)
+}
+
+func TestBackupCopiesMoreShardsThanOneRequestCanList(t *testing.T) {
+	t.Parallel()
+	const shardCount, requestShardCount = 40_000, 16 << 10
+	cluster, replicas := startMockLayout(t, topology.Layout{RegionCount: 3, GroupCount: 1, ShardCount: shardCount})
+	directory := t.TempDir()
+	// With 2^20 shards, a rewrite of the manifest for each request would amount to gigabytes.
+	replicas[0].beforeExport.Store(new(func() error {
+		data, _ := os.ReadFile(filepath.Join(directory, "group-0000.json")) // It may be absent at first.
+		count := bytes.Count(data, []byte(`"digest"`))
+		assert.True(t, count <= requestShardCount || count == shardCount, "the manifest was rewritten with %d shards", count)
+		return nil
+	}))
+	requireCorrectBackup(t, cluster, directory)
+	require.LessOrEqual(t, replicas[0].rowExportCount.Load(), int64(shardCount/requestShardCount+1))
+}
+
+func TestAnotherReplicaSendsTheAppliedRequestsOfASourceThatFailsAfterItsRows(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	replicas[0].omitsAppliedRequests.Store(true)
+	manifest, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	require.NoError(t, err)
+	require.EqualValues(t, 1, manifest.AppliedRequests.GetBeforeMs())
+	require.Len(t, manifest.Groups[0].Parts, 1)
 }

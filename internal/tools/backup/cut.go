@@ -35,10 +35,14 @@ type Cluster struct {
 }
 
 // listReplicas returns the nodes of group, beginning with the one in the region of the status's reporter.
+// A group that is joining or removed has none, and no shard.
 func (c Cluster) listReplicas(group int) []*adminv1.Member {
+	if !admin.GetLayout(c.Status).IsGroupActive(group) {
+		return nil
+	}
 	regionCount := len(c.Status.Regions)
 	region := max(slices.IndexFunc(c.Status.Members, func(member *adminv1.Member) bool { return member.Name == c.Status.Reporter }), 0) % regionCount
-	replicas := c.Status.Members[group*regionCount:][:regionCount]
+	replicas := slices.DeleteFunc(slices.Clone(c.Status.Members), func(member *adminv1.Member) bool { return int(member.Group) != group })
 	return slices.Concat(replicas[region:], replicas[:region])
 }
 
@@ -54,7 +58,7 @@ func (c Cluster) probeNodes(ctx context.Context, members []*adminv1.Member) ([]*
 	return clients.GetStatuses(ctx)
 }
 
-// listReadyReplicas returns those of listReplicas that are ready, by group. It asks the nodes
+// listReadyReplicas returns those of listReplicas that are ready, for each active group. It asks the nodes
 // itself, because c.Status may be stale and does not show which of them this process can reach.
 // It waits up to readinessTimeout for every group to have one.
 func (c Cluster) listReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
@@ -67,15 +71,16 @@ func (c Cluster) listReadyReplicas(ctx context.Context) ([][]*adminv1.Member, er
 
 func (c Cluster) probeReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
 	statuses, probeErr := c.probeNodes(ctx, c.Status.Members)
-	groups := make([][]*adminv1.Member, c.Status.GroupCount)
-	for group := range groups {
+	var groups [][]*adminv1.Member
+	for group := range admin.GetLayout(c.Status).ListActiveGroups() {
+		var ready []*adminv1.Member
 		for _, member := range c.listReplicas(group) {
 			node := statuses[slices.Index(c.Status.Members, member)]
 			if (node.GetReady() || admin.GetState(node) == admin.StateRestoring) && node.ClusterId == c.Status.ClusterId && node.Name == member.Name {
-				groups[group] = append(groups[group], member)
+				ready = append(ready, member)
 			}
 		}
-		if len(groups[group]) == 0 {
+		if groups = append(groups, ready); len(ready) == 0 {
 			return nil, errors.Join(fmt.Errorf(`group %d has no ready replica; see "forestamp status"`, group), probeErr)
 		}
 	}
@@ -119,7 +124,7 @@ func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slo
 	}
 	// The random delay separates commands that have chosen the same slot.
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(rand.N(retryInterval)) {
-		if slot, err := c.holdNextCut(ctx, lease); !errors.Is(err, admin.ErrSlotInUse) || time.Now().After(deadline) {
+		if slot, err := c.holdNextCut(ctx, lease); !errors.Is(err, admin.ErrSlotInUse) && !errors.Is(err, errOwnersDisagree) || time.Now().After(deadline) {
 			return slot, err
 		}
 	}
@@ -134,17 +139,20 @@ func (c Cluster) holdNextCut(ctx context.Context, lease time.Duration) (state.Sl
 	defer c.startLeaseRenewal(ctx, slot, lease)() // The wait for one replica may outlast the lease of the others.
 	replicas := slices.Concat(groups...)
 	isHeld, err := c.holdCut(ctx, replicas, admin.CutTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds()), IsNew: true})
-	isGroupHeld := make([]bool, len(groups))
 	var holders []*adminv1.Member
 	for index := range isHeld {
 		if isHeld[index] {
-			isGroupHeld[replicas[index].Group], holders = true, append(holders, replicas[index])
+			holders = append(holders, replicas[index])
 		}
 	}
-	if group := slices.Index(isGroupHeld, false); group >= 0 {
-		err = fmt.Errorf("no replica of group %d holds its state at slot %d:\n%w", group, slot, err)
+	if index := slices.IndexFunc(groups, func(members []*adminv1.Member) bool {
+		return !slices.ContainsFunc(holders, func(holder *adminv1.Member) bool { return holder.Group == members[0].Group })
+	}); index >= 0 {
+		err = fmt.Errorf("no replica of group %d holds its state at slot %d:\n%w", groups[index][0].Group, slot, err)
 	} else if !errors.Is(err, admin.ErrSlotInUse) {
-		return slot, nil
+		if _, err = c.listShardsByGroup(ctx, slot); err == nil {
+			return slot, nil
+		}
 	}
 	c.setLease(context.WithoutCancel(ctx), holders, slot, 0)
 	return 0, err

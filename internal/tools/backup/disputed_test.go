@@ -1,13 +1,16 @@
 package backup_test
 
 import (
+	"context"
+	"fmt"
 	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -15,18 +18,18 @@ func TestBackupFailsIfReplicasDifferWithoutAMajority(t *testing.T) {
 	disputed := &adminv1.NodeStatus{ShardMismatches: []*adminv1.ShardMismatch{{Shard: 7, Replicas: []string{"node0", "node1"}}}}
 	for name, addMismatch := range map[string]func(backup.Cluster, []*mockReplica){
 		"overwritten during the copy": func(cluster backup.Cluster, _ []*mockReplica) { cluster.Status.Members[1].Status = disputed },
-		"found during the copy": func(_ backup.Cluster, replicas []*mockReplica) {
-			replicas[0].afterRows.Store(new(func() { replicas[1].updateStatus(disputed) }))
+		"known to the source":         func(_ backup.Cluster, replicas []*mockReplica) { replicas[0].disputedShard.Store(new(uint32(7))) },
+		"known to the verifier":       func(_ backup.Cluster, replicas []*mockReplica) { replicas[1].disputedShard.Store(new(uint32(7))) },
+		"found during the copy by a third replica, and then overwritten": func(_ backup.Cluster, replicas []*mockReplica) {
+			replicas[0].afterRows.Store(new(func() { replicas[2].reportMismatch(disputed.ShardMismatches[0]) }))
+			replicas[2].onRelease.Store(new(func() { replicas[2].status.Store(nil) }))
 		},
 		"found after the copy": func(_ backup.Cluster, replicas []*mockReplica) {
-			replicas[0].onRelease.Store(new(func() { replicas[1].updateStatus(disputed) }))
-		},
-		"overwritten between the cut and the copy": func(_ backup.Cluster, replicas []*mockReplica) {
-			replicas[0].disputedShards.Store(&[]uint32{7})
+			replicas[0].onRelease.Store(new(func() { replicas[1].reportMismatch(disputed.ShardMismatches[0]) }))
 		},
 		"one of the replicas is quarantined": func(_ backup.Cluster, replicas []*mockReplica) {
-			replicas[0].updateStatus(disputed)
-			replicas[1].updateStatus(&adminv1.NodeStatus{Quarantine: &adminv1.ShardMismatch{Shard: 8}})
+			replicas[0].reportMismatch(disputed.ShardMismatches[0])
+			replicas[1].status.Store(&adminv1.NodeStatus{Name: "node1", Quarantine: &adminv1.ShardMismatch{Shard: 8}})
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,7 +48,50 @@ func TestBackupFailsIfReplicasDifferWithoutAMajority(t *testing.T) {
 
 func TestBackupIgnoresADifferenceWithAQuarantinedReplica(t *testing.T) {
 	cluster, replicas := startMockCluster(t, 1)
-	replicas[0].updateStatus(&adminv1.NodeStatus{ShardMismatches: []*adminv1.ShardMismatch{{Shard: 8, Replicas: []string{"node1"}, HasMajority: true}}})
+	replicas[0].reportMismatch(&adminv1.ShardMismatch{Shard: 8, Replicas: []string{"node1"}, HasMajority: true})
+	cluster.Status.Members[0].Status = replicas[0].status.Load()
 	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{Slot: 2})
 	require.NoError(t, err)
+}
+
+func TestBackupFailsIfAMajorityContradictsBothItsSourceAndItsVerifier(t *testing.T) {
+	cluster, replicas := startMockLayout(t, topology.Layout{RegionCount: 5, GroupCount: 1, ShardCount: 12})
+	alterValues(replicas, []string{"x", "x"})
+	replicas[0].onRelease.Store(new(func() {
+		replicas[1].status.Store(&adminv1.NodeStatus{Name: "node1", Quarantine: &adminv1.ShardMismatch{InEffects: true}})
+		replicas[4].reportMismatch(&adminv1.ShardMismatch{InEffects: true, Replicas: []string{"node0"}, HasMajority: true})
+	}))
+	_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+	require.ErrorContains(t, err, "may hold wrong values")
+}
+
+func TestDigestsOfAllReplicasLocateADisputeAboutEffects(t *testing.T) {
+	startDisputingCluster := func(values ...string) (backup.Cluster, []*mockReplica) {
+		cluster, replicas := startMockCluster(t, 1)
+		alterValues(replicas, values)
+		replicas[0].reportMismatch(&adminv1.ShardMismatch{InEffects: true, Replicas: []string{"node0", "node1", "node2"}})
+		return cluster, replicas
+	}
+	t.Run("the source and the verifier share an error", func(t *testing.T) {
+		cluster, replicas := startDisputingCluster("x", "x")
+		_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+		require.ErrorContains(t, err, fmt.Sprintf("may hold wrong values in shards [%d] of", replicas[0].layout.GetShard("key0")))
+	})
+	t.Run("the third replica lacks the cut", func(t *testing.T) {
+		cluster, replicas := startDisputingCluster("x", "x")
+		replicas[2].failExports(errCutNotHeld)
+		_, err := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+		require.ErrorContains(t, err, "and 2 more of group 0: its replicas differed")
+	})
+	t.Run("the rows are equal, and the comparison is interrupted", func(t *testing.T) {
+		cluster, replicas := startDisputingCluster()
+		ctx, interrupt := context.WithCancel(t.Context())
+		defer interrupt()
+		replicas[2].beforeExport.Store(new(func() error { interrupt(); return errUnreachable }))
+		directory := t.TempDir()
+		_, err := cluster.Create(ctx, directory, backup.Options{})
+		require.ErrorContains(t, err, "the same command resumes")
+		replicas[2].failExports(nil)
+		requireCorrectBackup(t, cluster, directory)
+	})
 }

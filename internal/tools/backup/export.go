@@ -1,11 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +31,22 @@ type replicaError struct {
 }
 
 func (e *replicaError) Error() string { return "node " + e.node + ": " + e.message }
+
+// replicaErrors holds the failures of a pass over a group's replicas that has left work undone. It may be empty.
+type replicaErrors []*replicaError
+
+func (e replicaErrors) Error() string {
+	var lines []string
+	for _, failure := range e {
+		lines = append(lines, failure.Error())
+	}
+	return cmp.Or(strings.Join(lines, "\n"), "every replica has been asked")
+}
+
+// isTransient reports whether one of the replicas may still hold the cut.
+func (e replicaErrors) isTransient() bool {
+	return slices.ContainsFunc(e, func(failure *replicaError) bool { return !failure.isPermanent })
+}
 
 // batchReceiver returns the next message of an export, io.EOF or a *replicaError.
 type batchReceiver func() (*adminv1.ExportResponse, error)

@@ -1,5 +1,3 @@
-// Package backup copies all rows of a cluster as of one slot to a directory, and reads them back.
-// docs/backup.md describes the format.
 package backup
 
 import (
@@ -8,23 +6,22 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
-	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/tools/objectstore"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 const (
-	formatVersion    = 2
+	formatVersion    = 3
 	manifestFileName = "manifest.json"
 )
 
@@ -38,7 +35,10 @@ type Manifest struct {
 	Slot        state.Slot `json:"slot"`
 	ClusterTime time.Time  `json:"cluster_time"`
 	GroupCount  int        `json:"group_count"`
-	Groups      []Group    `json:"groups"` // By ascending Index.
+	// ShardCount and ReplicaCount are 0 before format 3.
+	ShardCount   int     `json:"shard_count,omitempty"`
+	ReplicaCount int     `json:"replica_count,omitempty"`
+	Groups       []Group `json:"groups"` // By ascending Index.
 	// AppliedRequests is a superset of the request IDs whose results those groups stored.
 	// It is absent if a source node was of the first release.
 	AppliedRequests *adminv1.RequestSet `json:"applied_requests,omitempty"`
@@ -46,54 +46,112 @@ type Manifest struct {
 	IsUndivided bool `json:"is_undivided,omitempty"`
 	// Checksum is the SHA-256 of the file as compact JSON, with checksumPlaceholder here. Earlier releases wrote none.
 	Checksum string `json:"checksum,omitempty"`
+	// RestoredPosition is set in memory if a restore adds the archived changes up to it.
+	RestoredPosition txn.Position `json:"-"`
 }
 
 // Group describes the copy of one replica group.
 type Group struct {
 	Index int    `json:"index"`
 	Parts []Part `json:"parts"`
-	// The parts hold the shards below NextShard, which is the cluster's shard count if IsComplete. Format 1 has none.
-	NextShard uint32 `json:"next_shard"`
-	// IsComplete is set once the parts hold all shards and their sources have confirmed their stores.
+	// Shards describes the shards that the parts hold, empty ones included, by their number. It is absent before format 3.
+	Shards map[uint32]Shard `json:"shards,omitempty"`
+	// NextShard is the cluster's shard count in a complete group of format 2, and 0 in other formats.
+	NextShard uint32 `json:"next_shard,omitempty"`
+	// IsComplete is set while the parts hold all shards of the group, verified or not.
 	IsComplete bool `json:"is_complete"`
-	// DisputedShards differed among the replicas during the copy, without a majority for one version.
+	// IsEmpty is set for a group that had no shard, and so has no parts.
+	IsEmpty bool `json:"is_empty,omitempty"`
+	// DisputedShards differed among the replicas during the backup, and no majority confirmed the copied version.
 	DisputedShards []uint32 `json:"disputed_shards,omitempty"`
 	// Part is the only file of a group in format 1. readManifestFile moves it to Parts.
 	*Part
 }
 
-// Part describes a file with the rows of consecutive shards of one group.
+// Part describes a file with the rows of whole shards of one group.
 type Part struct {
+	// Number is in the name of the file. Before format 3 that has the part's index in Group.Parts.
+	Number   int    `json:"number,omitempty"`
 	Node     string `json:"node"`
 	RowCount int64  `json:"row_count"`
 	Bytes    int64  `json:"bytes"`
 	SHA256   string `json:"sha256"`
-	// StoreFirstSlot identifies the store of Node; see adminv1.NodeStatus.
-	StoreFirstSlot uint64 `json:"store_first_slot,omitempty"`
-	// EndShard is the first shard after those of the part. Earlier releases wrote none.
-	EndShard uint32 `json:"end_shard,omitempty"`
-	// These keep Node and StoreFirstSlot of the replica that supplied the rows, once another has confirmed them. Either one suffices.
-	OriginalNode      string `json:"original_node,omitempty"`
-	OriginalFirstSlot uint64 `json:"original_first_slot,omitempty"`
 }
 
-func (g *Group) addDisputedShards(shards []uint32) {
+// Shard describes the copy of one shard.
+type Shard struct {
+	PartNumber int   `json:"part"`
+	RowCount   int64 `json:"row_count"`
+	// Digest is that of admin.ShardHasher, in hexadecimal.
+	Digest string `json:"digest"`
+	// VerifiedBy names a replica, other than the Node of the part, that has computed the same Digest.
+	VerifiedBy string `json:"verified_by,omitempty"`
+}
+
+// isComplete reports whether all groups that m lists are.
+func (m *Manifest) isComplete() bool {
+	return !slices.ContainsFunc(m.Groups, func(group Group) bool { return !group.IsComplete })
+}
+
+func (g *Group) addDisputedShards(shards ...uint32) {
 	g.DisputedShards = slices.Compact(slices.Sorted(slices.Values(slices.Concat(g.DisputedShards, shards))))
+}
+
+// listUnverifiedShards returns those of group that lack a second replica's digest, in ascending order.
+func (m *Manifest) listUnverifiedShards(group *Group) (shards []uint32) {
+	for number, shard := range group.Shards {
+		if shard.VerifiedBy == "" && m.ReplicaCount > 1 {
+			shards = append(shards, number)
+		}
+	}
+	slices.Sort(shards)
+	return shards
+}
+
+// CheckShards returns an error that lists the disputed and the unverified shards, if there are any.
+func (m *Manifest) CheckShards() error {
+	var failures []error
+	for _, group := range m.Groups {
+		addFailure := func(shards []uint32, reason string) {
+			if len(shards) > 0 {
+				failures = append(failures, fmt.Errorf("the backup may hold wrong values in %s of group %d: %s", describeShards(shards), group.Index, reason))
+			}
+		}
+		addFailure(group.DisputedShards, "its replicas differed, and no majority confirmed the copy")
+		addFailure(m.listUnverifiedShards(&group), "no second replica has verified them")
+	}
+	if len(failures) == 0 {
+		return nil
+	}
+	return errors.Join(append(failures, errors.New(`the backup can be restored, but replace it once "forestamp status" reports no problem`))...)
+}
+
+func describeShards(shards []uint32) string {
+	const maxListedCount = 10
+	if len(shards) > maxListedCount {
+		return fmt.Sprintf("shards %v and %d more", shards[:maxListedCount], len(shards)-maxListedCount)
+	}
+	return fmt.Sprint("shards ", shards)
 }
 
 func (m *Manifest) getPartPath(directory string, group, part int) string {
 	if m.Version == 1 {
-		return filepath.Join(directory, fmt.Sprintf("group-%04d.rows", group))
+		return objectstore.JoinPath(directory, fmt.Sprintf("group-%04d.rows", group))
 	}
-	return filepath.Join(directory, fmt.Sprintf("group-%04d-%06d.rows", group, part))
+	return objectstore.JoinPath(directory, fmt.Sprintf("group-%04d-%06d.rows", group, part))
 }
 
 func getGroupPath(directory string, group int, extension string) string {
-	return filepath.Join(directory, fmt.Sprintf("group-%04d.%s", group, extension))
+	return objectstore.JoinPath(directory, fmt.Sprintf("group-%04d.%s", group, extension))
 }
 
 // getID returns a name that no other backup has, unless it holds the same rows.
-func (m *Manifest) getID() string { return fmt.Sprintf("%s@%d", m.ClusterID, m.Slot) }
+func (m *Manifest) getID() string {
+	if m.RestoredPosition.IsZero() {
+		return fmt.Sprintf("%s@%d", m.ClusterID, m.Slot)
+	}
+	return fmt.Sprintf("%s@%d+%v", m.ClusterID, m.Slot, m.RestoredPosition)
+}
 
 // GetSourceID returns a name for the sequence of rows that a Reader of m yields.
 func (m *Manifest) GetSourceID() string {
@@ -120,15 +178,15 @@ func (m *Manifest) writeFile(path string) error {
 	if err := m.updateChecksum(); err != nil {
 		return err
 	}
-	return storage.ReplaceFile(path, func(writer io.Writer) error {
-		encoder := json.NewEncoder(writer)
-		encoder.SetIndent("", "  ")
-		return encoder.Encode(m)
-	})
+	data, err := json.MarshalIndent(m, "", "  ")
+	if err != nil {
+		return err
+	}
+	return objectstore.WriteFile(path, append(data, '\n'))
 }
 
 func readManifestFile(path string) (*Manifest, error) {
-	data, err := os.ReadFile(path)
+	data, err := objectstore.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +199,7 @@ func readManifestFile(path string) (*Manifest, error) {
 	case m.GroupCount < 1 || m.GroupCount > topology.MaxNodeCount || len(m.Groups) != m.GroupCount && (len(m.Groups) != 1 || filepath.Base(path) == manifestFileName):
 		return nil, fmt.Errorf("%s lists %d groups, but group_count is %d", path, len(m.Groups), m.GroupCount)
 	}
-	if err := m.checkIntegrity(data); err != nil {
+	if err := cmp.Or(m.checkIntegrity(data), m.checkShardCoverage()); err != nil {
 		return nil, fmt.Errorf("%s is corrupt: %w", path, err)
 	}
 	if err := admin.CheckRequestSet(m.AppliedRequests); err != nil {
@@ -151,25 +209,28 @@ func readManifestFile(path string) (*Manifest, error) {
 		if m.Version == 1 && group.Part != nil {
 			m.Groups[index] = Group{Index: index, Parts: []Part{*group.Part}, IsComplete: true}
 		}
+		for number := 0; m.Version == 2 && number < len(group.Parts); number++ {
+			group.Parts[number].Number = number
+		}
 	}
 	return m, nil
 }
 
 // readGroupManifests returns the manifests of single groups in directory, which are all of one backup.
 func readGroupManifests(directory string) (manifests []*Manifest, err error) {
-	entries, err := os.ReadDir(directory)
-	for _, entry := range entries {
-		if !groupManifestName.MatchString(entry.Name()) {
+	names, err := objectstore.ListNames(directory)
+	for _, name := range names {
+		if !groupManifestName.MatchString(name) {
 			continue
 		}
-		m, err := readManifestFile(filepath.Join(directory, entry.Name()))
+		m, err := readManifestFile(objectstore.JoinPath(directory, name))
 		if err != nil {
 			return nil, err
 		}
 		if manifests = append(manifests, m); m.getID() != manifests[0].getID() {
 			return nil, fmt.Errorf("%s mixes two backups: group %d is of %s, and group %d of %s", directory, manifests[0].Groups[0].Index, manifests[0].getID(), m.Groups[0].Index, m.getID())
 		} else if !m.isSameBackup(manifests[0]) {
-			return nil, fmt.Errorf("%s is corrupt: version, group_count or cluster_time differs between groups %d and %d", directory, manifests[0].Groups[0].Index, m.Groups[0].Index)
+			return nil, fmt.Errorf("%s is corrupt: the version, the layout or cluster_time differs between groups %d and %d", directory, manifests[0].Groups[0].Index, m.Groups[0].Index)
 		}
 	}
 	return manifests, err
@@ -200,11 +261,11 @@ func selectGroups(groups []int, groupCount int) (selected []int, err error) {
 // ReadManifest describes the given groups, by default all, of the backup in directory. It fails
 // unless they are complete.
 func ReadManifest(directory string, groups ...int) (*Manifest, error) {
-	m, err := readManifestFile(filepath.Join(directory, manifestFileName))
+	m, err := readManifestFile(objectstore.JoinPath(directory, manifestFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		manifests, groupErr := readGroupManifests(directory)
 		if len(manifests) == 0 {
-			return nil, fmt.Errorf("%s is not a complete backup: %w", directory, cmp.Or(groupErr, err))
+			return nil, fmt.Errorf("%s %w: %w", directory, ErrIncomplete, cmp.Or(groupErr, err))
 		}
 		m, err = mergeManifests(manifests), groupErr
 	} else if err == nil && m.Checksum == "" {
@@ -219,11 +280,14 @@ func ReadManifest(directory string, groups ...int) (*Manifest, error) {
 	listed := m.Groups
 	m.Groups = nil
 	for _, group := range groups {
-		index := slices.IndexFunc(listed, func(g Group) bool { return g.Index == group && g.IsComplete && len(g.Parts) > 0 })
+		index := slices.IndexFunc(listed, func(g Group) bool { return g.Index == group && g.IsComplete && (len(g.Parts) > 0 || g.IsEmpty) })
 		if index < 0 {
-			return nil, fmt.Errorf("%s is not a complete backup: group %d is absent or unfinished", directory, group)
+			return nil, fmt.Errorf("%s %w: group %d is absent or unfinished", directory, ErrIncomplete, group)
 		}
 		m.Groups = append(m.Groups, listed[index])
+	}
+	if err := m.checkShardCoverage(); err != nil {
+		return nil, fmt.Errorf("%s is corrupt: %w", directory, err)
 	}
 	return m, nil
 }

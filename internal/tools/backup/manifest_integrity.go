@@ -56,5 +56,27 @@ func (m *Manifest) compareGroupManifests(directory string) error {
 }
 
 func (m *Manifest) isSameBackup(other *Manifest) bool {
-	return m.getID() == other.getID() && m.Version == other.Version && m.GroupCount == other.GroupCount && m.ClusterTime.Equal(other.ClusterTime)
+	return m.getID() == other.getID() && m.Version == other.Version && m.ClusterTime.Equal(other.ClusterTime) &&
+		m.GroupCount == other.GroupCount && m.ShardCount == other.ShardCount && m.ReplicaCount == other.ReplicaCount
+}
+
+// checkShardCoverage returns an error if a shard is in two groups of m or in no part, or if m is a complete backup and lacks a shard.
+func (m *Manifest) checkShardCoverage() error {
+	isListed := map[uint32]bool{}
+	for _, group := range m.Groups {
+		partNumbers := map[int]bool{}
+		for _, part := range group.Parts {
+			partNumbers[part.Number] = true
+		}
+		for number, shard := range group.Shards {
+			if isListed[number] || int(number) >= m.ShardCount || !partNumbers[shard.PartNumber] {
+				return fmt.Errorf("shard %d of group %d is listed twice, exceeds shard_count or is in no listed part", number, group.Index)
+			}
+			isListed[number] = true
+		}
+	}
+	if len(m.Groups) == m.GroupCount && m.isComplete() && len(isListed) != m.ShardCount {
+		return fmt.Errorf("its groups list %d shards, expected %d", len(isListed), m.ShardCount)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -14,46 +15,60 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
+	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// mockReplica exports the keys of exportedGroup, with its own name as their value.
+const (
+	mockKeyCount = 20
+	correctValue = "correct"
+	// maxRequestBytes is a node's limit for the message of an admin call.
+	maxRequestBytes = 64 << 10
+)
+
+var (
+	errCutNotHeld  = errors.New("the cut is not held")
+	errUnreachable = status.Error(codes.Unavailable, "stopped")
+)
+
+// mockReplica holds mockKeyCount keys, of which it exports those of the requested shards.
 type mockReplica struct {
 	adminv1.UnimplementedAdminServer
 	layout        topology.Layout
-	exportedGroup atomic.Int64
 	status        atomic.Pointer[adminv1.NodeStatus] // Nil once the node has stopped.
 	blocksReads   atomic.Bool
 	readSlot      atomic.Uint64
-	beforeExport  atomic.Pointer[func() error]
-	afterRows     atomic.Pointer[func()] // Runs in the first export.
-	onRelease     atomic.Pointer[func()] // Runs when the cut is released.
+	beforeHoldCut atomic.Pointer[func(*adminv1.HoldCutRequest) error]
+	beforeExport  atomic.Pointer[func() error] // Runs for rows and for digests.
+	afterRows     atomic.Pointer[func()]       // Runs in the first export of rows.
+	onRelease     atomic.Pointer[func()]       // Runs when the cut is released.
 
-	onFailedProbe  atomic.Pointer[func()]
-	beforeHoldCut  atomic.Pointer[func(*adminv1.HoldCutRequest) error]
-	disputedShards atomic.Pointer[[]uint32] // Of the cut.
-	exportedValue  atomic.Pointer[string]   // If not nil, it replaces the name.
+	shardOffset    atomic.Uint32                     // Is added to the shard whose rows the replica reads.
+	disputedShard  atomic.Pointer[uint32]            // Of the cut.
+	alteredValues  atomic.Pointer[map[string]string] // By key.
+	ownedShards    atomic.Pointer[cluster.ShardSet]  // Of the cut.
+	rowExportCount atomic.Int64
+	// omitsAppliedRequests ends an export of rows before its last message.
+	omitsAppliedRequests atomic.Bool
 }
 
 func (r *mockReplica) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (*adminv1.NodeStatus, error) {
 	if current := r.status.Load(); current != nil {
 		return current, nil
 	}
-	if callback := r.onFailedProbe.Load(); callback != nil {
-		(*callback)()
-	}
-	return nil, status.Error(codes.Unavailable, "stopped")
+	return nil, errUnreachable
 }
 
-func (r *mockReplica) updateStatus(update *adminv1.NodeStatus) {
-	merged := proto.CloneOf(r.status.Load())
-	proto.Merge(merged, update)
-	r.status.Store(merged)
+func (r *mockReplica) reportMismatch(mismatch *adminv1.ShardMismatch) {
+	r.status.Store(&adminv1.NodeStatus{Name: r.status.Load().Name, ClusterId: "cluster", Ready: true, ShardMismatches: []*adminv1.ShardMismatch{mismatch}})
 }
+
+func (r *mockReplica) failExports(err error) { r.beforeExport.Store(new(func() error { return err })) }
 
 func (r *mockReplica) GetReadSlot(ctx context.Context, _ *adminv1.GetReadSlotRequest) (*adminv1.GetReadSlotResponse, error) {
 	if r.blocksReads.Load() {
@@ -71,47 +86,65 @@ func (r *mockReplica) HoldCut(_ context.Context, request *adminv1.HoldCutRequest
 	if callback := r.onRelease.Load(); callback != nil && request.LeaseS == 0 {
 		(*callback)()
 	}
-	return &adminv1.HoldCutResponse{}, nil
+	return &adminv1.HoldCutResponse{OwnedShards: *cmp.Or(r.ownedShards.Load(), new(cluster.ShardSet))}, nil
 }
 
-func (r *mockReplica) Export(_ *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) error {
+func (r *mockReplica) listRows(shard uint32) (rows []*adminv1.Row) {
+	alteredValues := *cmp.Or(r.alteredValues.Load(), new(map[string]string))
+	for index := range mockKeyCount {
+		if key := fmt.Sprint("key", index); uint32(r.layout.GetShard(key)) == shard+r.shardOffset.Load() {
+			rows = append(rows, &adminv1.Row{Key: []byte(key), Value: []byte(cmp.Or(alteredValues[key], correctValue))})
+		}
+	}
+	return rows
+}
+
+func (r *mockReplica) Export(request *adminv1.ExportRequest, stream adminv1.Admin_ExportServer) (err error) {
 	if callback := r.beforeExport.Load(); callback != nil {
 		if err := (*callback)(); err != nil {
 			return err
 		}
 	}
-	self, batch := r.status.Load(), new(adminv1.ExportResponse)
-	if self == nil {
-		return status.Error(codes.Unavailable, "stopped")
+	if r.status.Load() == nil {
+		return errUnreachable
 	}
-	for index := range 20 {
-		if key := fmt.Sprint("key", index); int64(r.layout.GetKeyGroup(key)) == r.exportedGroup.Load() {
-			batch.Rows = append(batch.Rows, &adminv1.Row{Key: []byte(key), Value: []byte(*cmp.Or(r.exportedValue.Load(), &self.Name))})
+	if request.HeldShards == nil { // The caller only checks whether the replica is empty.
+		return stream.Send(&adminv1.ExportResponse{Rows: r.listRows(uint32(r.layout.GetShard("key0")))})
+	}
+	for _, shard := range request.HeldShards.Shards {
+		rows, hasher, disputed := r.listRows(shard), admin.NewShardHasher(), r.disputedShard.Load()
+		end := &adminv1.ShardEnd{Shard: shard, IsDisputed: disputed != nil && *disputed == shard}
+		if request.HeldShards.IsDigestOnly {
+			for _, row := range rows {
+				hasher.AddRow(txn.Row{Key: string(row.Key), Value: row.Value})
+			}
+			rows, end.Digest = nil, hasher.GetDigest()
 		}
+		err = cmp.Or(err, stream.Send(&adminv1.ExportResponse{Rows: rows}), stream.Send(&adminv1.ExportResponse{ShardEnd: end}))
 	}
-	if err := stream.Send(batch); err != nil {
+	if err != nil || request.HeldShards.IsDigestOnly || r.omitsAppliedRequests.Load() {
 		return err
 	}
+	r.rowExportCount.Add(1)
 	if callback := r.afterRows.Swap(nil); callback != nil {
 		(*callback)()
 	}
-	last := &adminv1.ExportResponse{AppliedRequests: &adminv1.RequestSet{BeforeMs: 1}, StoreFirstSlot: self.StoreFirstSlot}
-	if shards := r.disputedShards.Load(); shards != nil {
-		last.DisputedShards = *shards
-	}
-	return stream.Send(last)
+	return stream.Send(&adminv1.ExportResponse{AppliedRequests: &adminv1.RequestSet{BeforeMs: 1}})
 }
 
-func startMockCluster(t *testing.T, groupCount int) (cluster backup.Cluster, replicas []*mockReplica) {
-	layout := topology.Layout{RegionCount: 3, GroupCount: groupCount, ShardCount: 12}
-	cluster.Status = &adminv1.ClusterStatus{ClusterId: "cluster", GroupCount: uint32(groupCount), ShardCount: uint32(layout.ShardCount), Regions: []string{"a", "b", "c"}}
+func startMockCluster(t *testing.T, groupCount int) (backup.Cluster, []*mockReplica) {
+	return startMockLayout(t, topology.Layout{RegionCount: 3, GroupCount: groupCount, ShardCount: 12})
+}
+
+func startMockLayout(t *testing.T, layout topology.Layout) (cluster backup.Cluster, replicas []*mockReplica) {
+	cluster.Status = &adminv1.ClusterStatus{ClusterId: "cluster", GroupCount: uint32(layout.GroupCount), ShardCount: uint32(layout.ShardCount), Regions: make([]string, layout.RegionCount)}
 	for id := range topology.NodeID(layout.NodeCount()) {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		member := &adminv1.Member{Name: fmt.Sprintf("node%d", id), Group: uint32(layout.GetGroup(id)), ClientAddress: listener.Addr().String()}
-		server, replica := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second})), &mockReplica{layout: layout}
-		replica.exportedGroup.Store(int64(member.Group))
-		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true, StoreFirstSlot: 1})
+		server := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}), grpc.MaxRecvMsgSize(maxRequestBytes))
+		replica := &mockReplica{layout: layout}
+		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true})
 		adminv1.RegisterAdminServer(server, replica)
 		go func() { _ = server.Serve(listener) }() // The callers report any failure.
 		t.Cleanup(server.Stop)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -16,8 +17,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protodelim"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/tools/importer"
+	"github.com/forestamp/forestamp/internal/tools/objectstore"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -32,22 +36,13 @@ type partFile struct {
 	Part
 	path   string
 	group  int
-	layout topology.Layout // Of the source cluster.
+	layout topology.Layout  // Of the source cluster. Format 1 has no ShardCount.
+	shards map[uint32]Shard // Of the group; nil before format 3.
 }
 
 func (m *Manifest) getPartFile(directory string, group Group, index int) partFile {
-	layout := topology.Layout{GroupCount: m.GroupCount, ShardCount: int(group.NextShard)}
-	return partFile{group.Parts[index], m.getPartPath(directory, group.Index, index), group.Index, layout}
-}
-
-// checkRowGroups returns an error unless group stores all of rows. Without a ShardCount, as in format 1, it accepts any.
-func checkRowGroups(rows []*adminv1.Row, layout topology.Layout, group int) error {
-	for index := 0; index < len(rows) && layout.ShardCount > 0; index++ {
-		if actual := layout.GetKeyGroup(string(rows[index].Key)); actual != group {
-			return fmt.Errorf("key %.100q belongs to group %d, expected %d", rows[index].Key, actual, group)
-		}
-	}
-	return nil
+	part, layout := group.Parts[index], topology.Layout{GroupCount: m.GroupCount, ShardCount: max(m.ShardCount, int(group.NextShard))}
+	return partFile{part, m.getPartPath(directory, group.Index, part.Number), group.Index, layout, group.Shards}
 }
 
 // ListFiles returns the files in directory that hold the rows after the first skippedRowCount of a Reader.
@@ -81,7 +76,7 @@ func (f Files) GetByteCount() (byteCount int64) {
 	return byteCount
 }
 
-// Verify checks every file's checksum, its row count and the group of each row.
+// Verify checks every file's checksum, its row count, and the digest of each shard or, in format 2, the group of each row.
 // It copies the bytes that it reads to progress, concurrently.
 func (f Files) Verify(ctx context.Context, progress io.Writer) error {
 	workers, ctx := errgroup.WithContext(ctx)
@@ -99,18 +94,52 @@ func (p partFile) verifyContents(ctx context.Context, progress io.Writer) error 
 		return err
 	}
 	defer func() { _ = reader.file.Close() }() // Read-only.
-	for err == nil {
-		if err = context.Cause(ctx); err == nil {
-			_, err = reader.readRows()
+	hashers := map[uint32]*admin.ShardHasher{}
+	for number, shard := range p.shards {
+		if shard.PartNumber == p.Number {
+			hashers[number] = admin.NewShardHasher()
 		}
 	}
-	if err != io.EOF {
-		return err
+	for {
+		rows, err := reader.readRows()
+		if err == io.EOF {
+			break
+		} else if err = cmp.Or(err, context.Cause(ctx)); err != nil {
+			return err
+		}
+		if err := p.checkRows(rows, hashers); err != nil {
+			return fmt.Errorf("%s is corrupt: %w", p.path, err)
+		}
 	}
 	if actual := hex.EncodeToString(digest.Sum(nil)); actual != p.SHA256 {
 		return fmt.Errorf("%s is corrupt: its SHA-256 is %s, expected %q", p.path, actual, p.SHA256)
 	}
+	for number, hasher := range hashers {
+		if actual, expected := hex.EncodeToString(hasher.GetDigest()), p.shards[number].Digest; actual != expected {
+			return fmt.Errorf("%s is corrupt: the digest of shard %d is %s, expected %q", p.path, number, actual, expected)
+		}
+	}
 	return nil
+}
+
+// checkRows returns an error if a row does not belong in the file. In format 3 it adds each to the hasher of its shard.
+func (p partFile) checkRows(rows []*adminv1.Row, hashers map[uint32]*admin.ShardHasher) error {
+	for index := 0; index < len(rows) && p.layout.ShardCount > 0; index++ {
+		row := convertRow(rows[index])
+		switch shard := p.layout.GetShard(row.Key); {
+		case hashers[uint32(shard)] != nil:
+			hashers[uint32(shard)].AddRow(row)
+		case p.shards != nil:
+			return fmt.Errorf("key %.100q belongs to shard %d, which the manifest does not list for this file", row.Key, shard)
+		case shard%p.layout.GroupCount != p.group:
+			return fmt.Errorf("key %.100q belongs to group %d, expected %d", row.Key, shard%p.layout.GroupCount, p.group)
+		}
+	}
+	return nil
+}
+
+func convertRow(row *adminv1.Row) txn.Row {
+	return txn.Row{Key: string(row.Key), Value: row.Value, Version: row.Version}
 }
 
 // Reader is an importer.Source of a backup's rows. It takes a batch from each
@@ -124,13 +153,13 @@ type Reader struct {
 
 type partReader struct {
 	partFile
-	file              *os.File
+	file              io.ReadCloser
 	decompressor      *bufio.Reader
 	remainingRowCount int64
 }
 
 func (p partFile) openReader(progress io.Writer) (*partReader, error) {
-	file, err := os.Open(p.path)
+	file, err := objectstore.OpenFile(p.path)
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +172,6 @@ func (p *partReader) readRows() ([]*adminv1.Row, error) {
 	err := protodelim.UnmarshalFrom(p.decompressor, &batch)
 	if err == nil {
 		p.remainingRowCount -= int64(len(batch.Rows))
-		err = checkRowGroups(batch.Rows, p.layout, p.group)
 	} else if err == io.EOF && p.remainingRowCount != 0 {
 		err = fmt.Errorf("its row count differs from the manifest's by %d", -p.remainingRowCount)
 	}
@@ -158,16 +186,22 @@ func (f Files) NewReader(progress io.Writer) *Reader { return &Reader{files: f, 
 
 // ReadRecord implements importer.Source.
 func (r *Reader) ReadRecord() (importer.Record, error) {
+	row, err := r.ReadRow()
+	return importer.Record{Key: row.Key, Value: row.Value}, err
+}
+
+// ReadRow returns the next row, or io.EOF after the last.
+func (r *Reader) ReadRow() (txn.Row, error) {
 	for len(r.rows) == 0 {
 		if err := r.readBatch(); err != nil {
-			return importer.Record{}, err
+			return txn.Row{}, err
 		}
 		skippedCount := min(r.files.skippedRowCount, int64(len(r.rows)))
 		r.rows, r.files.skippedRowCount = r.rows[skippedCount:], r.files.skippedRowCount-skippedCount
 	}
 	row := r.rows[0]
 	r.rows = r.rows[1:]
-	return importer.Record{Key: string(row.Key), Value: row.Value}, nil
+	return convertRow(row), nil
 }
 
 func (r *Reader) readBatch() error {

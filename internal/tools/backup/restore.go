@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -86,7 +87,7 @@ func (r *Restore) closeCluster(ctx context.Context) error {
 	case checkErr != nil && r.state.Phase == adminv1.Restore_CANCELED: // The cancellation may have been interrupted.
 		return errors.Join(checkErr, r.advancePhase(ctx, adminv1.Restore_CANCELED))
 	case r.state.GetPhase() != adminv1.Restore_CHECKING || r.state.BackupId != r.manifest.getID():
-		r.state = &adminv1.Restore{Sequence: r.state.GetSequence() + 1, BackupId: r.manifest.getID(), GroupCount: uint32(r.manifest.GroupCount)}
+		r.state = &adminv1.Restore{Sequence: r.state.GetSequence() + 1, BackupId: r.manifest.getID(), GroupCount: uint32(r.manifest.GroupCount), EndSlot: r.state.GetEndSlot()}
 	}
 	if err := r.advancePhase(ctx, adminv1.Restore_CHECKING); err != nil {
 		return err
@@ -142,6 +143,13 @@ func (r *Restore) Finish(ctx context.Context) (remainingGroups []uint32, err err
 	}
 	if len(remainingGroups) > 0 {
 		return remainingGroups, nil
+	}
+	if r.state.Phase < adminv1.Restore_FINISHING {
+		statuses, err := r.getStatuses(ctx)
+		if err != nil {
+			return nil, err
+		}
+		r.state.EndSlot = uint64(state.GetEndedSlot(admin.GetMedianClusterTime(statuses...)))
 	}
 	if err := r.advancePhase(ctx, adminv1.Restore_FINISHING); err != nil {
 		return nil, err

@@ -18,10 +18,10 @@ import (
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/admin"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/tools/importer"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -212,7 +212,7 @@ func TestFailedBeginningSaysWhetherTheClusterMayRefuseClients(t *testing.T) {
 	require.ErrorContains(t, err, "the cluster is not empty")
 	require.NotContains(t, err.Error(), notice)
 
-	replicas[0].exportedGroup.Store(-1) // The first check finds no key, and the mock fails AdvanceRestore.
+	replicas[0].shardOffset.Store(cluster.Status.ShardCount) // The first check finds no key, and the mock fails AdvanceRestore.
 	_, err = cluster.BeginRestore(t.Context(), manifest)
 	require.ErrorContains(t, err, notice)
 }

@@ -73,5 +73,42 @@ func TestVerificationChecksRowCountsAndGroups(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "group-0000-000000.rows"), rows, 0o600))
 	editManifest(t, directory, func(m *backup.Manifest) { m.Groups[0].Parts = m.Groups[1].Parts })
 	_, err = verifyBackup(t, directory)
+	require.ErrorContains(t, err, "which the manifest does not list for this file")
+
+	editManifest(t, directory, func(m *backup.Manifest) {
+		for index := range m.Groups {
+			m.Groups[index].Shards, m.Groups[index].NextShard = nil, uint32(m.ShardCount)
+		}
+		m.Version, m.ShardCount, m.ReplicaCount = 2, 0, 0
+	})
+	_, err = verifyBackup(t, directory)
 	require.ErrorContains(t, err, "belongs to group 1, expected 0")
+}
+
+func TestVerificationChecksThatEachShardIsListedOnceWithItsDigest(t *testing.T) {
+	for expected, edit := range map[string]func(shards map[uint32]backup.Shard){
+		"the digest of shard 0 is":           func(shards map[uint32]backup.Shard) { shards[0] = backup.Shard{Digest: "00"} },
+		"list 11 shards, expected 12":        func(shards map[uint32]backup.Shard) { delete(shards, 0) },
+		"shard 1 of group 1 is listed twice": func(shards map[uint32]backup.Shard) { shards[1] = shards[0] },
+		"is in no listed part":               func(shards map[uint32]backup.Shard) { shards[0] = backup.Shard{PartNumber: 1} },
+	} {
+		directory := createMockBackup(t)
+		editManifest(t, directory, func(m *backup.Manifest) { edit(m.Groups[0].Shards) })
+		_, err := verifyBackup(t, directory)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestPartsOfFormat2AreNumberedByTheirIndex(t *testing.T) {
+	directory := createMockBackup(t)
+	expected := readBackup(t, directory)
+	editManifest(t, directory, func(m *backup.Manifest) {
+		m.Groups = []backup.Group{{Parts: append(m.Groups[0].Parts, m.Groups[1].Parts...), NextShard: uint32(m.ShardCount), IsComplete: true}}
+		m.Version, m.GroupCount, m.ShardCount, m.ReplicaCount = 2, 1, 0, 0
+	})
+	require.NoError(t, os.Remove(filepath.Join(directory, "group-0001.json")))
+	require.NoError(t, os.Rename(filepath.Join(directory, "group-0001-000000.rows"), filepath.Join(directory, "group-0000-000001.rows")))
+	_, err := verifyBackup(t, directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, readBackup(t, directory))
 }

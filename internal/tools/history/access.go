@@ -31,7 +31,8 @@ type access struct {
 	constraintKind constraintKind
 	effect         effectKind
 	isUnknown      bool // The outcome is unknown, so there are no versions.
-	isRow          bool // A scan returned the key.
+	isRow          bool // A scan returned the key. If it has keysOnly, there are no versions.
+	isAppended     bool // The key may be that of a put with a position and an unknown outcome.
 }
 
 // keyReference identifies a key by its index among the named keys of a call,
@@ -44,6 +45,8 @@ func (e *evaluator) getKey(keyIndex uint32) string {
 	}
 	return e.record.rows[int(keyIndex)-len(e.states)].key
 }
+
+func (a *access) isKeyOnly() bool { return a.isRow && a.before == 0 }
 
 func (a *access) getConstraint() constraint {
 	return constraint{a.constraintKind, a.constraintOperand}

@@ -1,6 +1,3 @@
-// Package history records client calls and checks them for strict
-// serializability. docs/history-checker.md describes the method, its limits and
-// the file formats.
 package history
 
 import (
@@ -91,6 +88,8 @@ const (
 	KindUnexplained ViolationKind = "unexplained_state"
 	// KindCycle is a cycle of data dependencies and real-time order.
 	KindCycle ViolationKind = "cycle"
+	// KindPosition is a position that two transactions share, or a pair of positions against a dependency.
+	KindPosition ViolationKind = "wrong_position"
 )
 
 // Violation is a proof that a history is not strictly serializable.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -40,6 +41,7 @@ type requestEntry struct {
 type blockSummary struct {
 	moveCount, accessCount int64
 	notCommittedCount      int
+	appendedPrefixes       []string // Of the puts with a position and an unknown outcome.
 }
 
 // mergeCalls assigns each call its role and interval, indexes the
@@ -58,6 +60,7 @@ func (c *checker) mergeCalls() (accessCount int64, err error) {
 	}
 	c.report.CallCount = callCount
 	c.roles, c.starts, c.ends = make([]role, callCount), make([]int64, callCount), make([]int64, callCount)
+	c.positions, c.appendedPrefixes = make([]txn.Position, callCount), make(map[string]bool)
 
 	bucketCount := getBucketCount(int64(callCount))
 	entries, summaries := make([]bucketedItems[requestEntry], len(c.blocks)), make([]blockSummary, len(c.blocks))
@@ -78,6 +81,9 @@ func (c *checker) mergeCalls() (accessCount int64, err error) {
 		c.firstVariables[i+1] = uint32(variableCount)
 		accessCount += summary.accessCount
 		c.report.NotCommittedCount += summary.notCommittedCount
+		for _, prefix := range summary.appendedPrefixes {
+			c.appendedPrefixes[prefix] = true
+		}
 	}
 	if err := c.buildScanIndex(ranges, bucketCount); err != nil {
 		return 0, err
@@ -108,8 +114,11 @@ func (c *checker) summarizeBlock(w *worker, blockIndex, bucketCount int) (summar
 		}
 		c.roles[call], c.starts[call], c.ends[call] = r.getRole(), r.start-uncertainty, maxTime
 		if hasResult {
-			c.ends[call] = r.end + uncertainty
+			c.ends[call], c.positions[call] = r.end+uncertainty, r.position
 			summary.accessCount += int64(len(r.versions) + len(r.rows))
+			if err := c.addSnapshotRead(r, call); err != nil {
+				return err
+			}
 		} else {
 			summary.accessCount += int64(len(r.operations)) + int64(r.moveCount)
 		}
@@ -117,7 +126,8 @@ func (c *checker) summarizeBlock(w *worker, blockIndex, bucketCount int) (summar
 			entry := requestEntry{getHash(r.encodedRequest), getHash(r.encodedResult), call, r.readOnly}
 			w.requests.addItem(&entry, getBucket(r.encodedRequest, bucketCount))
 		}
-		if err := collectScans(&w.scans, r, call, bucketCount); err != nil {
+		summary.appendedPrefixes = r.appendUnknownPrefixes(summary.appendedPrefixes)
+		if err := cmp.Or(collectScans(&w.scans, r, call, bucketCount), collectCounts(&w.scans, r, call, bucketCount), collectDeletions(&w.scans, r, call, bucketCount)); err != nil {
 			return fmt.Errorf("%s: %w", c.getCallName(call), err)
 		}
 		return nil

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // maxCallCount leaves half of the 32-bit node numbers to virtual nodes.
@@ -22,13 +24,17 @@ const maxCallCount = math.MaxInt32
 //     dependency edges.
 //  3. unknown.go attributes the versions that have no known writer to
 //     transactions with an unknown outcome.
-//  4. graph.go looks for a cycle of dependencies and real-time order.
+//  4. graph.go looks for a cycle of dependencies and real-time order, and positions.go
+//     for positions that repeat or contradict a dependency.
 //  5. moves.go checks the values that Move carried from key to key.
 //
 // Every edge and constraint holds in every valid serial order, so a violation is
 // never a false alarm. Where an observation has several explanations, only their
 // common consequences are used, and partialCheckCount counts it.
 type checker struct {
+	// appendedPrefixes holds the keys to which a call with an unknown outcome appends its position.
+	appendedPrefixes map[string]bool
+
 	options     Options
 	blocks      []block
 	workerCount int
@@ -40,6 +46,7 @@ type checker struct {
 	// By call: its role, and the interval in which its transaction took effect.
 	roles        []role
 	starts, ends []int64
+	positions    []txn.Position // Zero if no result has one.
 	scans        scanIndex
 
 	nodeCount         atomic.Uint32 // Calls, then virtual nodes.
@@ -86,7 +93,10 @@ func (c *checker) runSteps() error {
 	if err := cmp.Or(c.checkGraph(attribution), err); err != nil {
 		return err
 	}
-	return c.checkMovedValues()
+	if err := cmp.Or(c.checkMovedValues(), c.checkCounts(), c.checkDeletedCounts()); err != nil {
+		return err
+	}
+	return c.checkUniquePositions()
 }
 
 const maxPassCount = 256
@@ -140,6 +150,7 @@ func (c *checker) checkKeys(pass, passCount, bucketCount int) error {
 				bucket := getBucket(getBytes(key), passCount*bucketCount) - pass*bucketCount
 				if bucket >= 0 && bucket < bucketCount && (!a.isUnknown || a.effect != effectNone) {
 					a.keyHash, a.segment = getHash(getBytes(key)), c.scans.findSegment(key)
+					a.isAppended = c.mayBeAppended(key)
 					w.accesses.addItem(a, bucket)
 				}
 			}

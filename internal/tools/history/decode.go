@@ -23,13 +23,18 @@ type condition struct {
 
 // operation combines a txn.Operation with its txn.OperationResult.
 type operation struct {
-	kind        txn.OperationKind
-	key, target string
-	value       digest // Put: the operand. Get: the result.
-	delta, sum  int64
-	limit       uint64
-	found, more bool
-	rows        []row
+	kind              txn.OperationKind
+	key, target       string
+	value             digest // Put: the operand. Get: the result.
+	delta, sum        int64  // DeletePrefix: sum is the count.
+	limit             uint64
+	found, more       bool
+	reverse, keysOnly bool
+	endBefore         string
+	// If appendsPosition is set and the call has a result, key includes the position. outputKey is that of the result.
+	appendsPosition bool
+	outputKey       string
+	rows            []row
 }
 
 type row struct {
@@ -47,11 +52,15 @@ type record struct {
 	operations []operation
 	readOnly   bool
 	moveCount  uint32
+	// These are set only with a result.
+	isSnapshot  bool
+	minPosition txn.Position
 
 	failure     txn.Failure
 	failedIndex int64
 	versions    []txn.KeyVersion
 	outputCount uint64
+	position    txn.Position
 	rows        []row // The rows of all scans.
 
 	encodedRequest, encodedResult []byte
@@ -68,6 +77,10 @@ func (r *record) decodeCall(data []byte) ([]byte, error) {
 	*r = record{conditions: r.conditions[:0], operations: r.operations[:0], versions: r.versions[:0], rows: r.rows[:0], readOnly: true}
 	d := decoder{data: data}
 	r.outcome = outcome(d.readByte())
+	hasPosition := r.outcome&positionFlag != 0
+	if r.isSnapshot = r.outcome&snapshotFlag != 0; r.outcome&^(positionFlag|snapshotFlag) == outcomeResult {
+		r.outcome = outcomeResult
+	}
 	r.start = d.readSigned()
 	r.end = r.start + d.readSigned()
 	request := d.data
@@ -75,10 +88,19 @@ func (r *record) decodeCall(data []byte) ([]byte, error) {
 	r.encodedRequest = request[:len(request)-len(d.data)]
 	if r.outcome == outcomeResult {
 		result := d.data
-		r.decodeResult(&d)
-		r.encodedResult = result[:len(result)-len(d.data)]
+		if r.decodeResult(&d); hasPosition {
+			copy(r.position[:], d.readBytes(uint64(len(r.position))))
+		}
+		if r.encodedResult = result[:len(result)-len(d.data)]; r.isSnapshot {
+			copy(r.minPosition[:], d.readBytes(uint64(len(r.minPosition))))
+		}
+		for i := range r.operations {
+			if r.operations[i].appendsPosition {
+				r.operations[i].key += r.position.String()
+			}
+		}
 	}
-	if d.failed || r.outcome > outcomeResult {
+	if d.failed || r.outcome > outcomeResult || r.isSnapshot && !r.readOnly {
 		return nil, errMalformedCall
 	}
 	return d.data, nil
@@ -93,16 +115,22 @@ func (r *record) decodeRequest(d *decoder) {
 			c.value = d.readDigest()
 		case txn.VersionEquals:
 			c.version = d.readUnsigned()
-		case txn.IntegerAtLeast, txn.IntegerAtMost:
+		case txn.IntegerAtLeast, txn.IntegerAtMost, txn.CommitBefore, txn.CommitNotBefore, txn.CountAtMost:
 			c.integer = d.readSigned()
 		}
 		r.conditions = append(r.conditions, c)
 	}
 	for count := d.readUnsigned(); count > 0 && !d.failed; count-- {
-		o := operation{kind: txn.OperationKind(d.readByte()), key: d.readString()}
-		switch o.kind {
+		kind := d.readByte()
+		o := operation{kind: txn.OperationKind(kind &^ optionsFlag)}
+		if kind&optionsFlag != 0 {
+			o.reverse, o.keysOnly, o.appendsPosition, o.endBefore = d.readByte() != 0, d.readByte() != 0, d.readByte() != 0, d.readString()
+		}
+		switch o.key = d.readString(); o.kind {
 		case txn.Scan:
 			o.target, o.limit = d.readString(), d.readUnsigned()
+		case txn.DeletePrefix:
+			o.limit = d.readUnsigned()
 		case txn.Put:
 			o.value = d.readDigest()
 		case txn.Add:
@@ -143,8 +171,14 @@ func (r *record) decodeResult(d *decoder) {
 			if o.found = d.readByte() != 0; o.found {
 				o.value = d.readDigest()
 			}
+		case txn.Put:
+			if o.appendsPosition {
+				o.outputKey = d.readString()
+			}
 		case txn.Add:
 			o.sum = d.readSigned()
+		case txn.DeletePrefix:
+			o.sum, o.more, o.outputKey = d.readSigned(), d.readByte() != 0, d.readString()
 		case txn.Scan:
 			o.more = d.readByte() != 0
 			first := len(r.rows)
@@ -171,14 +205,19 @@ func (r *record) getUsedKey(use int) string {
 // hasOutputs reports whether the call is known to have committed.
 func (r *record) hasOutputs() bool { return r.outcome == outcomeResult && r.failure == txn.FailureNone }
 
-// visitKeys visits the keys of conditions and non-scan operations, in order of use.
+// lacksKey reports whether o puts a key that is unknown, because the call has no position.
+func (r *record) lacksKey(o *operation) bool { return o.appendsPosition && r.outcome != outcomeResult }
+
+// visitKeys visits the keys of conditions and operations without a range, in order of use.
 func (r *record) visitKeys(visit func(key string)) {
 	for i := range r.conditions {
-		visit(r.conditions[i].key)
+		if r.conditions[i].kind.HasKey() {
+			visit(r.conditions[i].key)
+		}
 	}
 	for i := range r.operations {
 		o := &r.operations[i]
-		if o.kind != txn.Scan {
+		if !o.kind.IsRange() && !r.lacksKey(o) {
 			visit(o.key)
 		}
 		if o.kind == txn.Move {

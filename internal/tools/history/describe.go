@@ -25,6 +25,7 @@ var failureNames = []string{
 	txn.FailureSourceAbsent: "source_absent",
 	txn.FailureTargetExists: "target_exists",
 	txn.FailureReadTooLarge: "read_too_large",
+	txn.FailureTooManyKeys:  "too_many_keys",
 }
 
 var errCallFound = errors.New("call found")
@@ -65,6 +66,9 @@ func (c *checker) describeCall(call uint32, r *record) string {
 	} else if r.failure != txn.FailureNone && int(r.failure) < len(failureNames) {
 		result = fmt.Sprintf("to %d ns, rejected: %s at index %d", r.end, failureNames[r.failure], r.failedIndex)
 	}
+	if !r.position.IsZero() {
+		result += ", position " + r.position.String()
+	}
 	return fmt.Sprintf("%s (request %v, from %d %s)", c.getCallName(call), r.id, r.start, result)
 }
 
@@ -95,9 +99,22 @@ func (e *evaluator) describeAccess(key string) (description string, isWrite bool
 		return "", false
 	}
 	for i := range e.record.operations {
+		if o := &e.record.operations[i]; o.kind == txn.DeletePrefix && e.record.failure == txn.FailureNone {
+			if low, high := o.getDeletedRange(); key >= low && key < high {
+				return "removes it by prefix", true
+			}
+		}
+	}
+	for i := range e.record.operations {
 		if o := &e.record.operations[i]; o.kind == txn.Scan && e.record.hasOutputs() {
-			if version, isCovered := o.findRow(key); isCovered {
-				return describeVersions(version, version) + " in a scan", false
+			switch found, isCovered := o.findRow(key); {
+			case !isCovered:
+			case found == nil:
+				return "finds it absent in a scan", false
+			case o.keysOnly:
+				return "finds it in a scan", false
+			default:
+				return describeVersions(found.version, found.version) + " in a scan", false
 			}
 		}
 	}

@@ -15,6 +15,15 @@ const (
 	outcomeResult
 )
 
+// positionFlag is added to outcomeResult if the result ends with a position.
+const positionFlag = 4
+
+// snapshotFlag is added to outcomeResult for a snapshot read. The call then ends with its minimum position.
+const snapshotFlag = 8
+
+// optionsFlag is added to the kind of an operation that is followed by its options.
+const optionsFlag = 0x40
+
 // appendCall appends the encoding of call, which record.decode reads.
 func appendCall(data []byte, call *Call) []byte {
 	kind := outcomeUnknown
@@ -23,12 +32,26 @@ func appendCall(data []byte, call *Call) []byte {
 	} else if call.NotCommitted {
 		kind = outcomeNotCommitted
 	}
+	hasPosition := call.Result != nil && !call.Result.Position.IsZero()
+	if hasPosition {
+		kind |= positionFlag
+	}
+	isSnapshot := call.Result != nil && call.Request.Snapshot != nil
+	if isSnapshot {
+		kind |= snapshotFlag
+	}
 	data = append(data, byte(kind))
 	data = binary.AppendVarint(data, int64(call.Start))
 	data = binary.AppendVarint(data, int64(call.End-call.Start))
 	data = appendRequest(data, call.Request)
 	if call.Result != nil {
 		data = appendResult(data, call.Request, call.Result)
+	}
+	if hasPosition {
+		data = append(data, call.Result.Position[:]...)
+	}
+	if isSnapshot {
+		data = append(data, call.Request.Snapshot.MinPosition[:]...)
 	}
 	return data
 }
@@ -44,17 +67,25 @@ func appendRequest(data []byte, request *txn.Request) []byte {
 			data = appendValue(data, condition.Value)
 		case txn.VersionEquals:
 			data = binary.AppendUvarint(data, condition.Version)
-		case txn.IntegerAtLeast, txn.IntegerAtMost:
+		case txn.IntegerAtLeast, txn.IntegerAtMost, txn.CommitBefore, txn.CommitNotBefore, txn.CountAtMost:
 			data = binary.AppendVarint(data, condition.Integer)
 		}
 	}
 	data = appendCount(data, len(request.Operations))
 	for i := range request.Operations {
 		operation := &request.Operations[i]
-		data = appendString(append(data, byte(operation.Kind)), operation.Key)
+		if operation.HasOptions() {
+			data = appendBool(appendBool(append(data, byte(operation.Kind)|optionsFlag), operation.Reverse), operation.KeysOnly)
+			data = appendString(appendBool(data, operation.AppendPosition), operation.EndBefore)
+		} else {
+			data = append(data, byte(operation.Kind))
+		}
+		data = appendString(data, operation.Key)
 		switch operation.Kind {
 		case txn.Scan:
 			data = appendCount(appendString(data, operation.Target), operation.Limit)
+		case txn.DeletePrefix:
+			data = appendCount(data, operation.Limit)
 		case txn.Put:
 			data = appendValue(data, operation.Value)
 		case txn.Add:
@@ -99,8 +130,14 @@ func appendResult(data []byte, request *txn.Request, result *txn.Result) []byte 
 			if data = appendBool(data, output.Found); output.Found {
 				data = appendValue(data, output.Value)
 			}
+		case txn.Put:
+			if request.Operations[i].AppendPosition {
+				data = appendString(data, output.Key)
+			}
 		case txn.Add:
 			data = binary.AppendVarint(data, output.Integer)
+		case txn.DeletePrefix:
+			data = appendString(appendBool(binary.AppendVarint(data, int64(output.DeletedCount)), output.More), output.Key)
 		case txn.Scan:
 			data = appendCount(appendBool(data, output.More), len(output.Rows))
 			for _, row := range output.Rows {

@@ -199,9 +199,21 @@ func (e *evaluator) checkVersions() error {
 
 // requireCondition reports whether c can have the expected truth value.
 func (e *evaluator) requireCondition(c *condition, expected bool) bool {
+	if c.kind >= txn.CommitBefore && c.kind <= txn.CountAtMost && (c.kind == txn.CountAtMost || e.record.position.IsZero()) {
+		e.isPartial = true // See countCheck.
+		return true
+	}
+	commitTimeUs := e.record.position.GetCommitTime().Microseconds()
+	if !c.kind.HasKey() {
+		return commitTimeUs < c.integer == (c.kind == txn.CommitBefore == expected)
+	}
 	s := e.getState(c.key)
 	low, high := int64(math.MinInt64), int64(math.MaxInt64)
 	switch c.kind {
+	case txn.CommitBeforeValue:
+		low = commitTimeUs + 1
+	case txn.CommitNotBeforeValue:
+		high = commitTimeUs
 	case txn.Exists, txn.Absent:
 		return s.exists == (c.kind == txn.Exists == expected)
 	case txn.VersionEquals:
@@ -292,6 +304,9 @@ func (e *evaluator) requireFailure(o *operation) bool {
 		return !e.getState(o.key).exists
 	case o.kind == txn.Move && failure == txn.FailureTargetExists:
 		return e.getState(o.key).exists && e.getState(o.target).exists
+	case o.kind == txn.DeletePrefix && failure == txn.FailureTooManyKeys:
+		e.isPartial = true
+		return true
 	}
 	return false
 }
@@ -299,6 +314,15 @@ func (e *evaluator) requireFailure(o *operation) bool {
 func (e *evaluator) applyOperation(o *operation) error {
 	if o.kind == txn.Scan {
 		return e.applyScan(o)
+	}
+	if o.kind == txn.DeletePrefix {
+		return e.applyDeletion(o)
+	}
+	if e.record.lacksKey(o) {
+		return nil
+	}
+	if o.appendsPosition && e.record.hasOutputs() && (o.outputKey != o.key || e.record.position.IsZero()) {
+		return fmt.Errorf("the put returns the key %q, expected its own key followed by the position", o.outputKey)
 	}
 	s := e.getState(o.key)
 	switch o.kind {

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	fileMagic     = "FSTHIST\n"
-	formatVersion = 1
+	fileMagic = "FSTHIST\n"
+	// formatVersion 2 added positions, options and the conditions on time and counts to version 1.
+	formatVersion = 2
 	// maxDecodedBytes exceeds blockBytes by enough for the largest single call.
 	maxDecodedBytes = 256 << 20
 )
@@ -152,8 +153,8 @@ func indexSection(blocks []block, file *os.File, input *io.SectionReader) ([]blo
 	if err := binary.Read(input, binary.LittleEndian, &header); err != nil {
 		return nil, err
 	}
-	if header.Version != formatVersion {
-		return nil, fmt.Errorf("format version is %d, expected %d", header.Version, formatVersion)
+	if header.Version < 1 || header.Version > formatVersion {
+		return nil, fmt.Errorf("format version is %d, expected 1 to %d", header.Version, formatVersion)
 	}
 	name := make([]byte, header.NameLength)
 	if _, err := io.ReadFull(input, name); err != nil {

@@ -80,7 +80,7 @@ func TestDamagedFileIsAnError(t *testing.T) {
 	file[len(file)-16] ^= 1
 	require.ErrorContains(t, checkData(file), "block at offset")
 	file[len(fileMagic)]++
-	require.ErrorContains(t, checkData(file), "format version is 2")
+	require.ErrorContains(t, checkData(file), "format version is 3")
 }
 
 type failingWriter struct{}

@@ -65,6 +65,7 @@ func (c *checker) checkGraph(a *attribution) error {
 	g := c.buildGraph(a)
 	callCount := uint32(len(c.roles))
 	marks, instants := make([]uint8, len(g.offsets)-1), make([]int64, len(g.offsets)-1)
+	order := newPositionOrder(c.positions, len(marks))
 	var stack []frame
 	pushNode := func(node uint32) {
 		marks[node], instants[node] = onStack, minTime
@@ -86,6 +87,10 @@ func (c *checker) checkGraph(a *attribution) error {
 					startsLater := func(other uint32) bool { return other < callCount && c.starts[other] > c.ends[node] }
 					return c.newCycleViolation(g.findPath(node, startsLater))
 				}
+				if c.isSnapshotRead(node) {
+					instants[node] = minTime
+				}
+				order.addNode(node, predecessors)
 				marks[node], stack = finished, stack[:len(stack)-1]
 				continue
 			}
@@ -100,7 +105,7 @@ func (c *checker) checkGraph(a *attribution) error {
 			}
 		}
 	}
-	return nil
+	return c.checkPositionOrder(order)
 }
 
 // findPath returns a shortest nonempty path that ends at last and begins at a

@@ -19,16 +19,18 @@ import (
 )
 
 const (
-	jsonFormatName   = "forestamp-history"
-	maxJSONLineBytes = 128 << 20
+	jsonFormatName    = "forestamp-history"
+	jsonFormatVersion = 1
+	maxJSONLineBytes  = 128 << 20
 )
 
 var (
 	conditionNames = []string{
 		txn.Exists: "exists", txn.Absent: "absent", txn.ValueEquals: "value_equals", txn.VersionEquals: "version_equals",
-		txn.IntegerAtLeast: "integer_at_least", txn.IntegerAtMost: "integer_at_most",
+		txn.IntegerAtLeast: "integer_at_least", txn.IntegerAtMost: "integer_at_most", txn.CommitBefore: "commit_before", txn.CommitNotBefore: "commit_not_before",
+		txn.CommitBeforeValue: "commit_before_value", txn.CommitNotBeforeValue: "commit_not_before_value", txn.CountAtMost: "count_at_most",
 	}
-	operationNames = []string{txn.Get: "get", txn.Scan: "scan", txn.Put: "put", txn.Delete: "delete", txn.Add: "add", txn.Move: "move"}
+	operationNames = []string{txn.Get: "get", txn.Scan: "scan", txn.Put: "put", txn.Delete: "delete", txn.Add: "add", txn.Move: "move", txn.DeletePrefix: "delete_prefix"}
 )
 
 type jsonHeader struct {
@@ -52,19 +54,28 @@ type jsonCall struct {
 		Kind, Key, Target, Value string
 		Delta                    json.Number
 		Limit                    int
+		Reverse                  bool
+		KeysOnly                 bool   `json:"keys_only"`
+		AppendPosition           bool   `json:"append_position"`
+		EndBefore                string `json:"end_before"`
 	} `json:"operations"`
+	Snapshot *struct {
+		MinPosition string `json:"min_position"`
+	} `json:"snapshot"`
 	Outcome     string `json:"outcome"`
 	Failure     string `json:"failure"`
 	FailedIndex int    `json:"failed_index"`
+	Position    string `json:"position"`
 	Versions    []struct {
 		Key           string
 		Before, After json.Number
 	} `json:"versions"`
 	Results []struct {
-		Found, More bool
-		Value       string
-		Integer     json.Number
-		Rows        []struct {
+		Found, More  bool
+		Key, Value   string
+		Integer      json.Number
+		DeletedCount int `json:"deleted_count"`
+		Rows         []struct {
 			Key, Value string
 			Version    json.Number
 		}
@@ -83,8 +94,8 @@ func readJSONLines(input io.Reader, defaultName string) ([]block, error) {
 		switch line := bytes.TrimSpace(lines.Bytes()); {
 		case len(line) == 0:
 		case recorder == nil:
-			if err = decodeJSONLine(line, &header); err != nil || header.Format != jsonFormatName || header.Version != formatVersion {
-				err = errors.Join(fmt.Errorf(`expected a binary history or the header {"format":%q,"version":%d}`, jsonFormatName, formatVersion), err)
+			if err = decodeJSONLine(line, &header); err != nil || header.Format != jsonFormatName || header.Version != jsonFormatVersion {
+				err = errors.Join(fmt.Errorf(`expected a binary history or the header {"format":%q,"version":%d}`, jsonFormatName, jsonFormatVersion), err)
 			}
 			recorder = NewRecorder(Source{Name: cmp.Or(header.Source, defaultName), ClockUncertainty: time.Duration(header.ClockUncertainty)})
 		default:
@@ -125,6 +136,10 @@ func recordJSONLine(recorder *Recorder, line []byte, isBase64 bool) error {
 		Request: p.parseRequest(&input),
 		Start:   time.Duration(p.parseSigned("start_ns", input.Start)),
 		End:     time.Duration(p.parseSigned("end_ns", input.End)),
+	}
+	if input.Snapshot != nil {
+		minPosition, err := txn.ParsePosition(input.Snapshot.MinPosition)
+		p.err, call.Request.Snapshot = cmp.Or(p.err, err), &txn.SnapshotRead{MinPosition: minPosition}
 	}
 	switch input.Outcome {
 	case "committed", "rejected":
@@ -172,6 +187,7 @@ func (p *jsonParser) parseRequest(input *jsonCall) *txn.Request {
 			Kind: txn.OperationKind(p.parseName("operation kind", o.Kind, operationNames)),
 			Key:  p.parseText("key", o.Key), Target: p.parseText("target", o.Target), Value: []byte(p.parseText("value", o.Value)),
 			Delta: p.parseSigned("delta", o.Delta), Limit: o.Limit,
+			Reverse: o.Reverse, KeysOnly: o.KeysOnly, AppendPosition: o.AppendPosition, EndBefore: p.parseText("end_before", o.EndBefore),
 		})
 	}
 	return request
@@ -179,6 +195,9 @@ func (p *jsonParser) parseRequest(input *jsonCall) *txn.Request {
 
 func (p *jsonParser) parseResult(input *jsonCall) *txn.Result {
 	result := &txn.Result{Failure: txn.Failure(p.parseName("failure", input.Failure, failureNames)), FailedIndex: input.FailedIndex}
+	position, err := txn.ParsePosition(input.Position)
+	p.setError("position", err)
+	result.Position = position
 	for _, v := range input.Versions {
 		result.Versions = append(result.Versions, txn.KeyVersion{
 			Key: p.parseText("key", v.Key), Before: p.parseUnsigned("before", v.Before), After: p.parseUnsigned("after", v.After),
@@ -186,6 +205,7 @@ func (p *jsonParser) parseResult(input *jsonCall) *txn.Result {
 	}
 	for _, r := range input.Results {
 		output := txn.OperationResult{Found: r.Found, More: r.More, Value: []byte(p.parseText("value", r.Value)), Integer: p.parseSigned("integer", r.Integer)}
+		output.Key, output.DeletedCount = p.parseText("key", r.Key), r.DeletedCount
 		for _, scanned := range r.Rows {
 			output.Rows = append(output.Rows, txn.Row{
 				Key: p.parseText("key", scanned.Key), Value: []byte(p.parseText("value", scanned.Value)), Version: p.parseUnsigned("version", scanned.Version),

@@ -17,6 +17,7 @@ type worker struct {
 	record    record
 	evaluator evaluator
 	requests  shuffler[requestEntry]
+	positions shuffler[positionEntry]
 	scans     shuffler[scanRange]
 	accesses  shuffler[access]
 	timeline  timeline

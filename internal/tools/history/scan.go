@@ -21,20 +21,31 @@ type scanRange struct {
 	low, high string
 	tagHash   uint64
 	call      uint32
+	count     *countCheck     // Set if it is the range of a count condition, which reads no absence.
+	deletion  *prefixDeletion // Set if it is that of a DeletePrefix.
 }
 
 // getCoveredRange returns the keys about which the result of a scan is complete.
 func (o *operation) getCoveredRange() (low, high string) {
-	low = max(o.key, o.target+"\x00")
-	if o.more && len(o.rows) > 0 {
-		return low, o.rows[len(o.rows)-1].key + "\x00"
+	if low, high = max(o.key, o.target+"\x00"), getPrefixEnd(o.key); o.endBefore != "" {
+		high = min(high, o.endBefore)
 	}
-	end := []byte(o.key)
+	switch {
+	case !o.more || len(o.rows) == 0:
+		return low, high
+	case o.reverse:
+		return o.rows[len(o.rows)-1].key, high
+	}
+	return low, o.rows[len(o.rows)-1].key + "\x00"
+}
+
+func getPrefixEnd(prefix string) string {
+	end := []byte(prefix)
 	for end[len(end)-1] == 0xff { // The prefix contains a hash tag, so this ends.
 		end = end[:len(end)-1]
 	}
 	end[len(end)-1]++
-	return low, string(end)
+	return string(end)
 }
 
 // collectScans adds the ranges of the scans of a call.
@@ -50,7 +61,7 @@ func collectScans(ranges *shuffler[scanRange], r *record, call uint32, bucketCou
 		}
 		if low, high := o.getCoveredRange(); r.hasOutputs() && low < high {
 			tagHash := getHash(getBytes(tag))
-			ranges.addItem(&scanRange{strings.Clone(low), high, tagHash, call}, getTagBucket(tagHash, bucketCount))
+			ranges.addItem(&scanRange{low: strings.Clone(low), high: strings.Clone(high), tagHash: tagHash, call: call}, getTagBucket(tagHash, bucketCount))
 		}
 	}
 	return nil
@@ -71,6 +82,12 @@ type scanBucket struct {
 	// calls[i] the call of each scan that covers it, in order.
 	boundaries []string
 	calls      [][]uint32
+	// counts holds all count conditions, and segmentCounts those that cover each segment.
+	counts        []*countCheck
+	segmentCounts [][]*countCheck
+	// deletions and segmentDeletions are the same for DeletePrefix.
+	deletions        []*prefixDeletion
+	segmentDeletions [][]*prefixDeletion
 }
 
 func (c *checker) buildScanIndex(ranges []bucketedItems[scanRange], bucketCount int) error {
@@ -93,10 +110,24 @@ func (b *scanBucket) addPartition(ranges []*scanRange) error {
 	boundaries := slices.Compact(b.boundaries[first:])
 	b.boundaries = b.boundaries[:first+len(boundaries)]
 	b.calls = append(b.calls, make([][]uint32, len(boundaries))...)
+	b.segmentCounts = append(b.segmentCounts, make([][]*countCheck, len(boundaries))...)
+	b.segmentDeletions = append(b.segmentDeletions, make([][]*prefixDeletion, len(boundaries))...)
 	b.partitions[ranges[0].tagHash] = [2]uint32{uint32(first), uint32(len(b.boundaries))}
 	for _, r := range ranges {
+		if r.count != nil {
+			b.counts = append(b.counts, r.count)
+		} else if r.deletion != nil {
+			b.deletions = append(b.deletions, r.deletion)
+		}
 		for i, _ := slices.BinarySearch(boundaries, r.low); boundaries[i] != r.high; i++ {
-			b.calls[first+i] = append(b.calls[first+i], r.call)
+			switch {
+			case r.count != nil:
+				b.segmentCounts[first+i] = append(b.segmentCounts[first+i], r.count)
+			case r.deletion != nil:
+				b.segmentDeletions[first+i] = append(b.segmentDeletions[first+i], r.deletion)
+			default:
+				b.calls[first+i] = append(b.calls[first+i], r.call)
+			}
 		}
 	}
 	return nil
@@ -130,6 +161,22 @@ func (s scanIndex) getScanCalls(segment uint32) []uint32 {
 		return nil
 	}
 	return s[segment%uint32(len(s))].calls[segment/uint32(len(s))-1]
+}
+
+// getCounts returns the count conditions that cover a segment.
+func (s scanIndex) getCounts(segment uint32) []*countCheck {
+	if segment == 0 {
+		return nil
+	}
+	return s[segment%uint32(len(s))].segmentCounts[segment/uint32(len(s))-1]
+}
+
+// getDeletions returns the DeletePrefix operations that cover a segment.
+func (s scanIndex) getDeletions(segment uint32) []*prefixDeletion {
+	if segment == 0 {
+		return nil
+	}
+	return s[segment%uint32(len(s))].segmentDeletions[segment/uint32(len(s))-1]
 }
 
 // appendScanAbsences appends the calls with a scan that covers the key of
@@ -166,34 +213,51 @@ func (e *evaluator) applyScan(o *operation) error {
 	}
 	// That a further key existed at this very moment is not checked.
 	e.isPartial = e.isPartial || o.more
-	previousKey := o.target
 	for i := range o.rows {
 		r := &o.rows[i]
-		if r.key <= previousKey || !strings.HasPrefix(r.key, o.key) || r.version == 0 {
+		if i > 0 && o.compareKeys(o.rows[i-1].key, r.key) >= 0 || !o.containsKey(r.key) || r.version == 0 && !o.keysOnly {
 			return fmt.Errorf("row %q with version %d is absent, out of order or outside the range", r.key, r.version)
 		}
-		e.isPartial = e.isPartial || r.value.tag&nonCanonicalFlag != 0
-		previousKey = r.key
+		if o.keysOnly && (r.version != 0 || r.value != computeDigest(nil)) {
+			return fmt.Errorf("row %q has a value or a version, but the scan has keys_only", r.key)
+		}
+		e.isPartial = e.isPartial || o.keysOnly || r.value.tag&nonCanonicalFlag != 0
 	}
 	for i := range e.states {
 		s := &e.states[i]
-		if version, isCovered := o.findRow(s.key); isCovered && version != s.before {
-			return fmt.Errorf("the scan reads key %q at version %d, the rest of the request at version %d", s.key, version, s.before)
+		switch found, isCovered := o.findRow(s.key); {
+		case !isCovered:
+		case (found != nil) != (s.before != 0):
+			return fmt.Errorf("the scan has a row for key %q: %t, but the rest of the request reads version %d", s.key, found != nil, s.before)
+		case found != nil && !o.keysOnly && found.version != s.before:
+			return fmt.Errorf("the scan reads key %q at version %d, the rest of the request at version %d", s.key, found.version, s.before)
 		}
 	}
 	return nil
 }
 
-// findRow returns the version at which a scan read key, if it covers the key.
-func (o *operation) findRow(key string) (version uint64, isCovered bool) {
-	if !strings.HasPrefix(key, o.key) || key <= o.target {
-		return 0, false
+func (o *operation) containsKey(key string) bool {
+	return strings.HasPrefix(key, o.key) && key > o.target && (o.endBefore == "" || key < o.endBefore)
+}
+
+// compareKeys is negative if a scan returns a before b.
+func (o *operation) compareKeys(a, b string) int {
+	if o.reverse {
+		a, b = b, a
 	}
-	index, found := slices.BinarySearchFunc(o.rows, key, func(r row, key string) int { return strings.Compare(r.key, key) })
+	return strings.Compare(a, b)
+}
+
+// findRow returns the row of key, or nil, and whether the scan covers the key.
+func (o *operation) findRow(key string) (_ *row, isCovered bool) {
+	if !o.containsKey(key) {
+		return nil, false
+	}
+	index, found := slices.BinarySearchFunc(o.rows, key, func(r row, key string) int { return o.compareKeys(r.key, key) })
 	if found {
-		return o.rows[index].version, true
+		return &o.rows[index], true
 	}
-	return 0, !o.more || index < len(o.rows)
+	return nil, !o.more || index < len(o.rows)
 }
 
 func checkScanSize(o *operation) error {

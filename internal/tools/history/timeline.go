@@ -76,6 +76,8 @@ type timeline struct {
 
 func (t *timeline) checkKey(accesses []*access) error {
 	t.keyCount++
+	t.absenceReads = t.checker.appendScanAbsences(t.absenceReads[:0], accesses)
+	accesses = append(slices.Clip(accesses), t.deriveDeletions(accesses)...)
 	t.classifyAccesses(accesses)
 	if err := t.orderVersions(); err != nil {
 		return err
@@ -87,7 +89,11 @@ func (t *timeline) checkKey(accesses []*access) error {
 	if err := t.locateAbsenceReads(); err != nil {
 		return err
 	}
-	if t.checker.options.AllowMissingCalls {
+	if err := t.checkExistence(accesses); err != nil || t.checker.options.AllowMissingCalls {
+		return err
+	}
+	if accesses[0].isAppended && t.hasUnwrittenFirstVersion() {
+		t.checker.partialCheckCount.Add(1)
 		return nil
 	}
 	return t.collectGaps()
@@ -98,10 +104,11 @@ func (t *timeline) classifyAccesses(accesses []*access) {
 	// A hot key has tens of millions of accesses, and growing by steps would
 	// leave several times their size as garbage.
 	t.events, t.versions = slices.Grow(t.events[:0], 2*len(accesses)), slices.Grow(t.versions[:0], len(accesses))
-	t.absenceReads, t.unknownWrites = t.checker.appendScanAbsences(t.absenceReads[:0], accesses), t.unknownWrites[:0]
+	t.unknownWrites = t.unknownWrites[:0]
 	t.hasUnknownRemoval, t.hasUnknownCreator = t.checker.options.AllowMissingCalls, false
 	for _, a := range accesses {
 		switch {
+		case a.isKeyOnly():
 		case a.isUnknown:
 			t.unknownWrites = append(t.unknownWrites, a)
 			t.hasUnknownRemoval = t.hasUnknownRemoval || a.effect.isRemoval()
@@ -304,6 +311,9 @@ func (t *timeline) locateAbsenceReads() error {
 			v := &t.versions[t.absences[last].index]
 			message := fmt.Sprintf("a call found the key absent, but from version %d on it existed for the whole duration of the call", v.number)
 			return t.newViolation(KindUnexplained, message, call, t.findWitness(v.events))
+		}
+		if c.isSnapshotRead(call) {
+			first, last = t.narrowByPosition(call, first, last)
 		}
 		span := t.absences[first]
 		t.addEdge(span.absenceNode, call)

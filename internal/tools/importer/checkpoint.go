@@ -9,12 +9,10 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/server/storage"
+	"github.com/forestamp/forestamp/internal/fileutil"
 )
 
 const checkpointVersion = 1
@@ -39,26 +37,10 @@ type Checkpoint struct {
 	// any other is read from its start and compared.
 	SourceID string `json:"source_id,omitempty"`
 	Position
-	// PendingRequests holds the first key of each batch that may have been sent and has no result.
-	// A paused node can apply such a batch long after the command has ended.
-	PendingRequests map[client.RequestID][]byte `json:"pending_requests,omitempty"`
-	// FileChecksum covers the fields above. Earlier releases wrote none.
+	// FileChecksum covers the text of the file without this member, which is the last. Earlier releases wrote none.
 	FileChecksum string `json:"file_checksum,omitempty"`
 
 	path string
-	// copyPath, if not "", is a temporary checkpoint in which imports with another path find the PendingRequests.
-	copyPath        string
-	reportCopyError func(error)
-	// isImport makes Load also revoke the requests in abandoned temporary checkpoints.
-	isImport bool
-	// unlockTemporary, if not nil, lets other imports revoke the PendingRequests.
-	unlockTemporary func()
-	// During a load, mutex guards the fields above and updateCount.
-	mutex       sync.Mutex
-	updateCount int
-	// saveMutex guards the file, which holds savedUpdateCount updates.
-	saveMutex        sync.Mutex
-	savedUpdateCount int
 }
 
 // OpenCheckpoint reads the checkpoint at path, or returns an empty one if there
@@ -86,12 +68,21 @@ func OpenCheckpoint(path, clusterID, sourceID string) (*Checkpoint, error) {
 	return c, nil
 }
 
-func (c *Checkpoint) updateFileChecksum() error {
-	c.FileChecksum = ""
-	data, err := json.Marshal(c)
-	c.FileChecksum = fmt.Sprintf("%016x", xxhash.Sum64(data))
-	return err
+// LockCheckpoint is OpenCheckpoint for an import. Until unlock is called, it fails for any other import with that path.
+func LockCheckpoint(path, clusterID string) (c *Checkpoint, unlock func(), err error) {
+	if unlock = func() {}; path != "" {
+		if unlock, err = fileutil.LockFile(path + ".lock"); err != nil {
+			return nil, nil, fmt.Errorf("lock checkpoint %s, which another import may hold (--checkpoint chooses another path): %w", path, err)
+		}
+	}
+	if c, err = OpenCheckpoint(path, clusterID, ""); err != nil {
+		unlock()
+		return nil, nil, err
+	}
+	return c, unlock, nil
 }
+
+func computeFileChecksum(data []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(data)) }
 
 // checkIntegrity checks data, from which c was decoded.
 func (c *Checkpoint) checkIntegrity(data []byte) error {
@@ -101,10 +92,11 @@ func (c *Checkpoint) checkIntegrity(data []byte) error {
 		decoder.DisallowUnknownFields()
 		return decoder.Decode(new(Checkpoint))
 	}
-	if err := c.updateFileChecksum(); err != nil || c.FileChecksum == expected {
-		return err
+	member := fmt.Appendf(nil, `,"file_checksum":%q`, expected)
+	if actual := computeFileChecksum(bytes.Replace(bytes.TrimSpace(data), member, nil, 1)); actual != expected {
+		return fmt.Errorf("its checksum is %s, expected %q", actual, expected)
 	}
-	return fmt.Errorf("its checksum is %s, expected %q", c.FileChecksum, expected)
+	return nil
 }
 
 // skipRecords reads the records that are already written and checks that they are unchanged.
@@ -128,49 +120,20 @@ func (c *Checkpoint) skipRecords(ctx context.Context, source Source) error {
 	return nil
 }
 
-// saveUpdate calls update and makes its effect durable. Concurrent calls share one write.
-func (c *Checkpoint) saveUpdate(update func()) error {
-	c.mutex.Lock()
-	update()
-	c.updateCount++
-	updateCount := c.updateCount
-	c.mutex.Unlock()
-
-	c.saveMutex.Lock()
-	defer c.saveMutex.Unlock()
-	if c.path == "" || c.savedUpdateCount >= updateCount {
+// writeFile makes the checkpoint durable, unless it has no path.
+func (c *Checkpoint) writeFile() error {
+	if c.path == "" {
 		return nil
 	}
-	var data bytes.Buffer
-	c.mutex.Lock()
-	updateCount = c.updateCount
-	err := errors.Join(c.updateFileChecksum(), json.NewEncoder(&data).Encode(c))
-	c.mutex.Unlock()
-	if err == nil {
-		err = c.writeFiles(data.Bytes())
+	c.FileChecksum = ""
+	data, err := json.Marshal(c)
+	if c.FileChecksum = computeFileChecksum(data); err == nil {
+		err = fileutil.ReplaceFile(c.path, func(writer io.Writer) error { return json.NewEncoder(writer).Encode(c) })
 	}
 	if err != nil {
 		return fmt.Errorf("save the checkpoint (--checkpoint chooses another path): %w", err)
 	}
-	c.savedUpdateCount = updateCount
 	return nil
-}
-
-func (c *Checkpoint) writeFiles(data []byte) error {
-	writeData := func(writer io.Writer) error {
-		_, err := writer.Write(data)
-		return err
-	}
-	var copier sync.WaitGroup
-	defer copier.Wait()
-	if c.copyPath != "" {
-		copier.Go(func() {
-			if err := storage.ReplaceFile(c.copyPath, writeData); err != nil {
-				c.reportCopyError(err)
-			}
-		})
-	}
-	return storage.ReplaceFile(c.path, writeData)
 }
 
 // RemoveFile deletes the stored checkpoint, if there is one.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -11,24 +12,10 @@ import (
 	"unicode/utf8"
 )
 
-const (
-	headerSyntax = `expected JSON, or CSV whose first row names the columns "key" and "value"`
-	verbatimHint = "correct it, or pass --verbatim to import it as it is"
-	// maxNumberBytes exceeds the length of any formatted int64.
-	maxNumberBytes  = 64
-	currencyPattern = `\p{Lu}{0,3}\p{Sc}|USD|EUR|GBP|CHF|JPY|kr\.?|zł|Kč`
-)
+const headerSyntax = `expected JSON, or CSV whose first row names the columns "key" and "value"`
 
 var (
 	delimiterPattern = regexp.MustCompile(`[,;\t|]`)
-	// formattedInteger matches a whole number with the padding, currency, sign, digit grouping, zero
-	// decimals or exponent of a spreadsheet, and a plainInteger.
-	formattedInteger = regexp.MustCompile(`^([\s\pZ('−+-]|` + currencyPattern + `)*` +
-		`(\p{Nd}+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\pZ)\p{Sc}-]*\pZ\p{Lu}{3}[\pZ)\p{Sc}-]*|([\s\pZ)-]|` + currencyPattern + `)*)$`)
-	// spaceGroupedNumber matches an amount of which transactions would read only the first digit group.
-	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?(\D*(\pL\d)?|\pZ?\pL\S*)$`)
-	// plainInteger matches what transactions read as that integer. They keep the text after a space.
-	plainInteger = regexp.MustCompile(`^[+-]?\d+( \pL+)?$`)
 	// loneCarriageReturn matches a first line that ends with neither LF nor CRLF.
 	loneCarriageReturn = regexp.MustCompile(`^[^\r\n]*\r[^\n]`)
 )
@@ -42,6 +29,10 @@ type csvSource struct {
 	columns []field
 	// names holds the cells of the header, up to the last that is not blank.
 	names []string
+	// rowText is the last row as written, and unparsedText the input that reader has buffered after it.
+	// Both are nil unless the file may have no quoting: its delimiter is a tab or a bar, and its header has no quotes.
+	rowText      []byte
+	unparsedText *bytes.Buffer
 }
 
 // newCSVSource takes the first delimiter in start, the beginning of input, as that of all rows.
@@ -55,12 +46,19 @@ func newCSVSource(input io.Reader, start []byte, options InputOptions) (Source, 
 	if delimiter := delimiterPattern.Find(start); delimiter != nil {
 		s.reader.Comma = rune(delimiter[0])
 	}
+	if s.reader.Comma == '\t' || s.reader.Comma == '|' {
+		s.unparsedText = new(bytes.Buffer)
+		s.input.copy = s.unparsedText
+	}
 	header, err := s.readRow()
 	if err != nil {
 		return nil, fmt.Errorf("%w; %s", err, headerSyntax)
 	}
 	if err := s.parseHeader(header); err != nil {
 		return nil, fmt.Errorf("%w; %s", s.describeError(err), headerSyntax)
+	}
+	if bytes.ContainsRune(s.rowText, '"') {
+		s.rowText, s.unparsedText, s.input.copy = nil, nil, nil
 	}
 	return s, nil
 }
@@ -124,7 +122,11 @@ func (s *csvSource) describeError(err error) error {
 func (s *csvSource) readRow() ([]string, error) {
 	for {
 		s.input.byteCount = 0
+		offset := s.reader.InputOffset()
 		row, err := s.reader.Read()
+		if s.unparsedText != nil {
+			s.rowText = s.unparsedText.Next(int(s.reader.InputOffset() - offset))
+		}
 		if failure, ok := errors.AsType[*csv.ParseError](err); ok {
 			return nil, fmt.Errorf("line %d: %w", failure.StartLine, failure.Err)
 		} else if err != nil && len(row) > 0 {
@@ -182,7 +184,8 @@ func (s *csvSource) parseRow(row []string) (Record, error) {
 		fields[valueBytesField] = nil
 	}
 	record, err := fields.buildRecord()
-	if err == nil && len(row) < len(s.names) {
+	// An unquoted delimiter in a value moves the rest of that value into an ignored column, and a blank cell beyond the last.
+	if err == nil && (len(row) < len(s.names) || len(row) > len(s.columns) && slices.Contains(s.columns[1:], ignoredField)) {
 		return Record{}, fmt.Errorf("the row has %d cells, and the header has %d", len(row), len(s.names))
 	}
 	if err == nil && len(record.Value) == 0 && !s.IsVerbatim { // CSV cannot tell it from a missing one.
@@ -191,22 +194,33 @@ func (s *csvSource) parseRow(row []string) (Record, error) {
 	return record, err
 }
 
-// checkCell refuses what would only later show as a missing key, or as a balance that is no integer.
 func (s *csvSource) checkCell(column field, cell string) error {
 	switch {
 	case !utf8.ValidString(cell):
 		return fmt.Errorf("invalid UTF-8 in %.100q; save the file as UTF-8", cell)
-	case s.IsVerbatim:
-	case (column == keyField || column == valueField) && strings.HasPrefix(cell, string(byteOrderMark)):
-		return fmt.Errorf("%.100q begins with a byte order mark; %s", cell, verbatimHint)
-	case (column == keyField || column == valueField) && strings.HasSuffix(cell, string(byteOrderMark)):
-		return fmt.Errorf("%.100q ends with a byte order mark; %s", cell, verbatimHint)
-	case column == keyField && cell != strings.TrimSpace(cell):
-		return fmt.Errorf("key %.100q begins or ends with a space; %s", cell, verbatimHint)
-	case column == valueField && len(cell) <= maxNumberBytes && !plainInteger.MatchString(cell) && (formattedInteger.MatchString(cell) || spaceGroupedNumber.MatchString(cell)):
-		return fmt.Errorf("value %q is a formatted number, which transactions do not read as an integer; %s", cell, verbatimHint)
-	case column == valueField && cell != strings.Trim(cell, " "):
-		return fmt.Errorf("value %.100q begins or ends with a space; %s", cell, verbatimHint)
+	case s.IsVerbatim || column == ignoredField || cell == "":
+		return nil
+	case s.hasNeedlessQuotes(cell):
+		return fmt.Errorf("the quotes around %.100q may be part of its text, since many programs write no quotes of their own between tabs or bars; "+
+			"export the file with commas, or pass --verbatim to import the text between the quotes", cell)
+	}
+	// The text formats with escapes have no quoting, which a quote, a tab or a line end in a cell requires.
+	mayHaveEscapes := s.reader.Comma == '\t' && s.rowText != nil && !strings.ContainsAny(cell, "\"\t\n")
+	if err := checkCell(column, cell, mayHaveEscapes); err != nil {
+		return fmt.Errorf("%w; %s", err, verbatimHint)
 	}
 	return nil
+}
+
+// hasNeedlessQuotes reports whether rowText has cell in quotes that a CSV writer would have omitted.
+func (s *csvSource) hasNeedlessQuotes(cell string) bool {
+	quotedCharacters := "|\"\r\n"
+	if s.reader.Comma == '\t' {
+		quotedCharacters = "\t\"\r\n,;" // Spreadsheets quote the usual delimiters there too.
+	}
+	if !bytes.ContainsRune(s.rowText, '"') || strings.ContainsAny(cell, quotedCharacters) {
+		return false
+	}
+	delimiter := string(s.reader.Comma) // It excludes a match within the doubled quotes of another cell.
+	return strings.Contains(delimiter+strings.TrimLeft(string(s.rowText), "\r\n"), delimiter+`"`+cell+`"`)
 }

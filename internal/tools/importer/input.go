@@ -38,7 +38,7 @@ var jsonStart = regexp.MustCompile(`^\s*($|\[|\{\s*["'}])`)
 
 // InputOptions configures NewSource.
 type InputOptions struct {
-	// IsVerbatim accepts the fields of CSV that are empty, or that a spreadsheet or an editor seems to have reformatted.
+	// IsVerbatim accepts the fields that are empty in CSV, or that the exporting program or an editor seems to have reformatted.
 	IsVerbatim bool
 	// IgnoresUnknownFields drops the members and columns with other names, instead of failing.
 	IgnoresUnknownFields bool
@@ -101,6 +101,7 @@ var errRecordTooLong = fmt.Errorf("the record is longer than %d bytes, or lacks 
 type recordLimiter struct {
 	io.Reader
 	byteCount int
+	copy      *bytes.Buffer // If not nil, it receives all bytes that are read.
 }
 
 func (l *recordLimiter) Read(buffer []byte) (int, error) {
@@ -108,6 +109,9 @@ func (l *recordLimiter) Read(buffer []byte) (int, error) {
 		return 0, errRecordTooLong
 	}
 	count, err := l.Reader.Read(buffer[:min(len(buffer), bufferBytes)])
+	if l.copy != nil {
+		l.copy.Write(buffer[:count])
+	}
 	if l.byteCount += count; errors.Is(err, io.ErrUnexpectedEOF) {
 		err = errors.New("the compressed input is truncated") // A parser may take the original for the end of its input.
 	}

@@ -7,11 +7,15 @@ import (
 	"io"
 	"math"
 	"math/big"
+	"regexp"
 	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 )
+
+// typedScalar matches the objects in which DynamoDB, MongoDB and Node.js wrap a single value.
+var typedScalar = regexp.MustCompile(`^\{\s*("[NSB]"\s*:\s*"([^"\\]|\\.)*"\s*}|"\$(number(Int|Long|Double|Decimal)|binary)"|"type"\s*:\s*"Buffer"\s*,\s*"data")`)
 
 // jsonSource is a Source of the JSON objects at the top level of its input, or in arrays there.
 type jsonSource struct {
@@ -68,13 +72,20 @@ func (s *jsonSource) describeError(unread []byte, err error) error {
 
 func (s *jsonSource) readMembers() (Record, error) {
 	var fields fieldValues
+	isFromScan := false // The base64 of "forestamp scan --json" is exact, even if it resembles hexadecimal text.
 	for {
 		name, err := s.decoder.ReadToken()
 		if err != nil {
 			return Record{}, err
 		} else if name.Kind() == '}' {
+			if !s.IsVerbatim && !isFromScan {
+				if err := checkBase64(string(fields[valueBytesField])); err != nil {
+					return Record{}, fmt.Errorf("%w; %s", err, verbatimHint)
+				}
+			}
 			return fields.buildRecord()
 		}
+		isFromScan = isFromScan || name.String() == "version"
 		field, err := s.parseFieldName(name.String())
 		if err != nil {
 			return Record{}, err
@@ -85,7 +96,7 @@ func (s *jsonSource) readMembers() (Record, error) {
 		case fields[field] != nil:
 			err = jsontext.ErrDuplicateName
 		default:
-			fields[field], err = s.readValue()
+			fields[field], err = s.readValue(field)
 		}
 		if err != nil {
 			return Record{}, err
@@ -94,19 +105,29 @@ func (s *jsonSource) readMembers() (Record, error) {
 }
 
 // readValue returns the text of a string, nil for null, and any other value as JSON.
-func (s *jsonSource) readValue() ([]byte, error) {
+func (s *jsonSource) readValue(field field) ([]byte, error) {
 	value, err := s.decoder.ReadValue()
 	switch kind := value.Kind(); {
 	case err != nil || kind == 'n':
 		return nil, err
 	case kind == '"':
 		return jsontext.AppendUnquote(make([]byte, 0, len(value)), value)
+	case field == valueBytesField:
+		return nil, fmt.Errorf(`"valueBytes" is %s, expected a base64 string`, describeKind(kind))
+	case field == keyField && kind != '0':
+		return nil, fmt.Errorf(`"key" is %s, expected a string; export one flat object for each record`, describeKind(kind))
+	case kind == '{' && !s.IsVerbatim && typedScalar.Match(value):
+		return nil, fmt.Errorf(`"value" is %.100s, a database's notation for one number, string or byte sequence; %s`, value, verbatimHint)
 	case kind == '0' && bytes.ContainsAny(value, ".eE"):
 		return convertFloat(string(value))
 	}
 	value = value.Clone()
 	err = value.Compact()
 	return value, err
+}
+
+func describeKind(kind jsontext.Kind) string {
+	return map[jsontext.Kind]string{'{': "an object", '[': "an array", 't': "a boolean", 'f': "a boolean", '0': "a number"}[kind]
 }
 
 // convertFloat returns a whole number such as 100.0 as the integer that Add and the conditions

@@ -1,5 +1,3 @@
-// Package importer writes a stream of records to a cluster through the public client. It is
-// the loader of import, restore and the benchmark.
 package importer
 
 import (
@@ -38,6 +36,9 @@ type Record struct {
 	Value []byte
 }
 
+// ErrOmitted is returned by a Source with a record that counts in the checkpoint, but must not be written.
+var ErrOmitted = errors.New("the record is omitted")
+
 // Source yields records, and io.EOF after the last. It does not reuse their memory.
 type Source interface {
 	ReadRecord() (Record, error)
@@ -45,7 +46,7 @@ type Source interface {
 
 // Options configures Load.
 type Options struct {
-	// Committer retries by itself, like a Session.
+	// Committer retries by itself, like a Session or a FencedSession.
 	Committer Committer
 	Layout    topology.Layout
 	// Concurrency bounds the transactions in flight per replica group.
@@ -71,7 +72,6 @@ type loader struct {
 	// lock serializes Load and its flusher, which take it in turn while either waits for the cluster.
 	lock       chan struct{}
 	checkpoint *Checkpoint
-	abandoned  abandonedRequests
 	position   Position
 	open       []*batch        // By group.
 	limiters   []*rate.Limiter // By group.
@@ -99,22 +99,11 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	if options.Concurrency < 1 {
 		return 0, errors.New("concurrency must be positive")
 	}
-	if err := checkpoint.revokePendingRequests(ctx, options.Committer); err != nil {
-		return checkpoint.RecordCount, err
-	}
-	var abandoned abandonedRequests
-	if checkpoint.isImport {
-		var err error
-		if abandoned, err = readAbandonedRequests(checkpoint.ClusterID, options.Layout); err != nil {
-			return checkpoint.RecordCount, err
-		}
-		defer abandoned.removeRevokedDirectories()
-	}
 	if err := checkpoint.skipRecords(ctx, source); err != nil {
 		return 0, err
 	}
 	l := &loader{
-		Options: options, checkpoint: checkpoint, abandoned: abandoned, position: checkpoint.Position,
+		Options: options, checkpoint: checkpoint, position: checkpoint.Position,
 		open: make([]*batch, options.Layout.GroupCount), unfinished: map[*batch]struct{}{},
 		writers: map[string]*batch{}, finished: make(chan *batch, maxInFlightCount),
 		lock: make(chan struct{}, 1), inFlightCounts: make([]int, options.Layout.GroupCount),
@@ -124,20 +113,21 @@ func Load(ctx context.Context, source Source, checkpoint *Checkpoint, options Op
 	}
 	ctx, l.cancelBatches = context.WithCancel(ctx)
 	defer l.cancelBatches()
-	if checkpoint.unlockTemporary != nil { // The next import may start while this one still waits for its attempts.
-		context.AfterFunc(ctx, checkpoint.unlockTemporary)
-	}
 	l.saveCheckpoint()
 	var sourceErr error
 	isReading := l.err == nil
 	stopFlusher := l.startFlusher(ctx)
 	for isReading {
 		var record Record
-		if record, sourceErr = source.ReadRecord(); sourceErr != nil {
+		if record, sourceErr = source.ReadRecord(); sourceErr != nil && sourceErr != ErrOmitted {
 			break
 		}
-		l.lock <- struct{}{}
-		l.addRecord(ctx, record)
+		if l.lock <- struct{}{}; sourceErr == nil {
+			l.addRecord(ctx, record)
+		} else {
+			l.position.addRecord(record)
+			sourceErr = nil
+		}
 		l.err = cmp.Or(l.err, context.Cause(ctx))
 		isReading = l.err == nil
 		<-l.lock
@@ -222,9 +212,7 @@ func (l *loader) sendBatch(ctx context.Context, group int) {
 	l.inFlightCounts[group]++
 	l.inFlightBytes += b.byteCount
 	go func() {
-		if b.err = l.abandoned.revokeGroup(ctx, l.Committer, group); b.err == nil {
-			_, b.err = l.Committer.Commit(ctx, &b.transaction)
-		}
+		_, b.err = l.Committer.Commit(ctx, &b.transaction)
 		l.finished <- b
 	}()
 }
@@ -275,7 +263,8 @@ func (l *loader) saveCheckpoint() {
 		}
 	}
 	if position != l.checkpoint.Position || l.savedAt.IsZero() {
-		l.err = cmp.Or(l.err, l.checkpoint.saveUpdate(func() { l.checkpoint.Position = position }))
+		l.checkpoint.Position = position
+		l.err = cmp.Or(l.err, l.checkpoint.writeFile())
 	}
 	l.savedAt = time.Now()
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -40,10 +39,15 @@ func newSharedLink(bytesPerSecond int) CommitterFunc {
 	}
 }
 
-func newTrackingSession(committer Committer) *Session {
-	session := NewSession(committer)
-	session.TrackRequests(new(Checkpoint), func(context.Context) (client.RequestID, error) { return endedRequestID, nil })
-	return session
+// newMockSession returns a session whose batches go to link, and whose fences no other load changes.
+func newMockSession(link Committer) *FencedSession {
+	var version atomic.Uint64
+	return NewFencedSession(CommitterFunc(func(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+		if len(transaction.Conditions) == 0 {
+			return &client.Result{Versions: []client.KeyVersion{{After: version.Add(1)}}}, nil
+		}
+		return link.Commit(ctx, transaction)
+	}), testLayout)
 }
 
 func TestLoadRunsAtTheRateOfASlowLink(t *testing.T) {
@@ -53,7 +57,7 @@ func TestLoadRunsAtTheRateOfASlowLink(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				source := &generatedSource{recordCount: recordCount, getRecord: func(index int) Record { return newGroupRecord(0, index, link.valueBytes) }}
 				checkpoint, startedAt := openTestCheckpoint(t, filepath.Join(t.TempDir(), "checkpoint")), time.Now()
-				_, err := Load(t.Context(), source, checkpoint, Options{Committer: newTrackingSession(newSharedLink(link.bytesPerSecond)), Layout: testLayout})
+				_, err := Load(t.Context(), source, checkpoint, Options{Committer: newMockSession(newSharedLink(link.bytesPerSecond)), Layout: testLayout})
 				require.NoError(t, err)
 				require.InEpsilon(t, recordCount*link.valueBytes/link.bytesPerSecond, time.Since(startedAt).Seconds(), 0.25)
 			})
@@ -64,9 +68,8 @@ func TestLoadRunsAtTheRateOfASlowLink(t *testing.T) {
 func TestLoadOfSmallRecordsFinishesOnALinkTooSlowForAFullBatch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source := &generatedSource{recordCount: 5000, getRecord: func(index int) Record { return newGroupRecord(0, index, 200) }}
-		_, err := Load(t.Context(), source, new(Checkpoint), Options{Committer: newTrackingSession(newSharedLink(16_000)), Layout: testLayout})
-		require.True(t, err == nil || hasErrorCode(err, client.CodeUnavailable), err)
-		knownbug.ExpectFailure(t, "import_small_records_slow_link", err)
+		_, err := Load(t.Context(), source, new(Checkpoint), Options{Committer: newMockSession(newSharedLink(16_000)), Layout: testLayout})
+		require.NoError(t, err)
 	})
 }
 
@@ -76,7 +79,7 @@ func TestQueuedBatchesDoNotCommitLongAfterARefusedOne(t *testing.T) {
 			var isFirstCommitted atomic.Bool
 			var lateCount atomic.Int64
 			link, startedAt, value := newSharedLink(1_250_000), time.Now(), make([]byte, maxBatchBytes)
-			session := newTrackingSession(CommitterFunc(func(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+			session := newMockSession(CommitterFunc(func(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
 				if transaction.Operations[0].Key == "0" {
 					if time.Since(startedAt) < refusalDuration {
 						return nil, &client.Error{Code: client.CodeOverloaded}
@@ -119,19 +122,49 @@ func TestLoadBoundsTheBytesOfLargeBatchesInFlight(t *testing.T) {
 	})
 }
 
-func TestAnsweredRevocationsDoNotShrinkTheWindow(t *testing.T) {
-	for _, code := range []client.ErrorCode{client.CodeIDReused, client.CodeExpired} {
-		synctest.Test(t, func(t *testing.T) {
-			const roundTripTime = 200 * time.Millisecond
-			checkpoint, startedAt := &Checkpoint{PendingRequests: map[client.RequestID][]byte{}}, time.Now()
-			for index := range maxInFlightCount {
-				checkpoint.PendingRequests[client.RequestID{1, byte(index >> 8), byte(index)}] = []byte("key")
+func TestBatchThatTimesOutIsDividedOnlyOnceItCannotApply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, link := newModelStore(), newSharedLink(16_000)
+		var unanswered []*client.Txn
+		var records []Record
+		for _, value := range []string{"earlier", "later"} {
+			for index := range txn.MaxOperationCount {
+				records = append(records, Record{fmt.Sprint("{a}", index), fmt.Appendf(nil, "%-200s", value)})
 			}
-			require.NoError(t, checkpoint.revokePendingRequests(t.Context(), newTrackingSession(CommitterFunc(func(context.Context, *client.Txn) (*client.Result, error) {
-				time.Sleep(roundTripTime)
-				return nil, &client.Error{Code: code}
-			}))))
-			require.Less(t, time.Since(startedAt), 10*roundTripTime)
-		})
-	}
+		}
+		require.NoError(t, loadRecords(t.Context(), CommitterFunc(func(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+			sent := store.assignID(transaction)
+			if _, err := link(ctx, sent); err != nil {
+				unanswered = append(unanswered, sent)
+				return nil, &client.Error{Code: client.CodeUnknown, OutcomeUnknown: true, Delivery: client.Delivery{RequestID: sent.ID}}
+			}
+			return store.Commit(ctx, sent)
+		}), testLayout, records...))
+		require.NotEmpty(t, unanswered)
+		for _, transaction := range unanswered {
+			result, err := store.Commit(t.Context(), transaction)
+			require.NoError(t, err)
+			require.False(t, result.IsCommitted())
+		}
+		for _, record := range records[txn.MaxOperationCount:] {
+			require.Equal(t, record.Value, store.rows[record.Key].Value)
+		}
+	})
+}
+
+func TestLoadFinishesIfItsLinkTurnsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fastBatchCount, batchCount = 500, 600
+		fast, slow, value := newSharedLink(1<<30), newSharedLink(16_000), make([]byte, 16<<10)
+		var attemptCount atomic.Int64
+		session := newMockSession(CommitterFunc(func(ctx context.Context, transaction *client.Txn) (*client.Result, error) {
+			if attemptCount.Add(1) <= fastBatchCount {
+				return fast(ctx, transaction)
+			}
+			return slow(ctx, transaction)
+		}))
+		source := &generatedSource{recordCount: batchCount * maxBatchBytes / len(value), getRecord: func(index int) Record { return Record{fmt.Sprint("{a}", index), value} }}
+		_, err := Load(t.Context(), source, new(Checkpoint), Options{Committer: session, Layout: testLayout})
+		require.NoError(t, err)
+	})
 }

@@ -40,6 +40,7 @@ type window struct {
 type windowRequest struct {
 	slotCount   float64
 	isWaiting   bool
+	isInFlight  bool
 	firstSentAt time.Time
 	admitted    chan struct{}
 }
@@ -52,10 +53,31 @@ func newWindow() *window {
 func (w *window) addRequest(byteCount int) *windowRequest {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	slotCount := math.Round(float64(byteCount)/maxBatchBytes/minWindowSize) * minWindowSize
-	request := &windowRequest{slotCount: max(slotCount, w.minSlotCount), admitted: make(chan struct{}, 1)}
+	request := &windowRequest{slotCount: w.countSlots(byteCount), admitted: make(chan struct{}, 1)}
 	w.requests = append(w.requests, request)
 	return request
+}
+
+func (w *window) countSlots(byteCount int) float64 {
+	return max(math.Round(float64(byteCount)/maxBatchBytes/minWindowSize)*minWindowSize, w.minSlotCount)
+}
+
+// resizeRequest changes the size of request, which is not waiting.
+func (w *window) resizeRequest(request *windowRequest, byteCount int) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	slotCount := w.countSlots(byteCount)
+	if request.isInFlight {
+		w.inFlightCount += slotCount - request.slotCount
+	}
+	request.slotCount = slotCount
+}
+
+// getByteCount returns the size of the window in bytes.
+func (w *window) getByteCount() int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return int(w.size * maxBatchBytes)
 }
 
 func (w *window) removeRequest(request *windowRequest) {
@@ -92,7 +114,7 @@ func (w *window) admitRequests() {
 		}
 		w.inFlightCount += request.slotCount
 		w.peakCount = max(w.peakCount, w.inFlightCount)
-		request.isWaiting = false
+		request.isWaiting, request.isInFlight = false, true
 		request.admitted <- struct{}{}
 	}
 }
@@ -107,6 +129,8 @@ func (w *window) releaseSlot(request *windowRequest, sentAt time.Time, succeeded
 		w.minLatency, w.lastSuccessAt = min(w.minLatency, latency), time.Now()
 	}
 	switch {
+	case !succeeded && latency > maxAttemptLatency: // Only a few rounds of timeouts fit in defaultStallTimeout, so each quarters what is in use.
+		w.size = max(min(w.size, w.peakCount)-slotCount*3/4, minWindowSize)
 	case !succeeded || latency > maxAttemptLatency:
 		w.size = max(w.size-slotCount/2, minWindowSize)
 	case latency-w.minLatency > maxQueueingDelay && w.size >= minQueuedSize:
@@ -114,7 +138,7 @@ func (w *window) releaseSlot(request *windowRequest, sentAt time.Time, succeeded
 	default:
 		w.size = min(w.size+slotCount, max(w.size, 2*w.peakCount))
 	}
-	w.inFlightCount -= request.slotCount
+	w.inFlightCount, request.isInFlight = w.inFlightCount-request.slotCount, false
 	w.admitRequests()
 	return time.Since(w.lastSuccessAt)
 }

@@ -37,6 +37,9 @@ const (
 	Failure_TARGET_EXISTS Failure_Reason = 5
 	// The values read, or the response, exceed the limit.
 	Failure_READ_TOO_LARGE Failure_Reason = 6
+	// The transaction would remove over 10,000 keys by prefix, or a DeletePrefix without a limit
+	// over 1 MiB of key text.
+	Failure_TOO_MANY_KEYS Failure_Reason = 7
 )
 
 // Enum value maps for Failure_Reason.
@@ -49,6 +52,7 @@ var (
 		4: "SOURCE_ABSENT",
 		5: "TARGET_EXISTS",
 		6: "READ_TOO_LARGE",
+		7: "TOO_MANY_KEYS",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
@@ -58,6 +62,7 @@ var (
 		"SOURCE_ABSENT":      4,
 		"TARGET_EXISTS":      5,
 		"READ_TOO_LARGE":     6,
+		"TOO_MANY_KEYS":      7,
 	}
 )
 
@@ -85,7 +90,7 @@ func (x Failure_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Failure_Reason.Descriptor instead.
 func (Failure_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{4, 0}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{5, 0}
 }
 
 type Error_Code int32
@@ -106,19 +111,28 @@ const (
 	Error_EXPIRED Error_Code = 6
 	// The caller's role does not allow the request.
 	Error_PERMISSION_DENIED Error_Code = 7
+	// An operator has frozen the cluster, which refuses writes until it is unfrozen.
+	Error_FROZEN Error_Code = 8
+	// The region cannot meet the bounds of a SnapshotRead with local_only.
+	Error_TOO_STALE Error_Code = 9
+	// The changes that follow the start of a Watch are no longer retained.
+	Error_TOKEN_EXPIRED Error_Code = 10
 )
 
 // Enum value maps for Error_Code.
 var (
 	Error_Code_name = map[int32]string{
-		0: "CODE_UNSPECIFIED",
-		1: "INVALID",
-		2: "OVERLOADED",
-		3: "UNAVAILABLE",
-		4: "ID_REUSED",
-		5: "NO_RESULT",
-		6: "EXPIRED",
-		7: "PERMISSION_DENIED",
+		0:  "CODE_UNSPECIFIED",
+		1:  "INVALID",
+		2:  "OVERLOADED",
+		3:  "UNAVAILABLE",
+		4:  "ID_REUSED",
+		5:  "NO_RESULT",
+		6:  "EXPIRED",
+		7:  "PERMISSION_DENIED",
+		8:  "FROZEN",
+		9:  "TOO_STALE",
+		10: "TOKEN_EXPIRED",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":  0,
@@ -129,6 +143,9 @@ var (
 		"NO_RESULT":         5,
 		"EXPIRED":           6,
 		"PERMISSION_DENIED": 7,
+		"FROZEN":            8,
+		"TOO_STALE":         9,
+		"TOKEN_EXPIRED":     10,
 	}
 )
 
@@ -156,7 +173,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{9, 0}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{10, 0}
 }
 
 type Error_Outcome int32
@@ -207,11 +224,12 @@ func (x Error_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Outcome.Descriptor instead.
 func (Error_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{9, 1}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{10, 1}
 }
 
 // CommitRequest is a one-shot transaction: if all conditions hold, all
-// operations apply in order; otherwise nothing does.
+// operations apply in order; otherwise nothing does. It is INVALID if it sets a
+// field that is marked as not supported yet.
 type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A version 7 UUID whose timestamp is near the cluster time. A write applies
@@ -220,7 +238,9 @@ type CommitRequest struct {
 	Conditions []*Condition `protobuf:"bytes,2,rep,name=conditions,proto3" json:"conditions,omitempty"`
 	Operations []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	// Bounds the time until the reply; 0 selects the server's default.
-	TimeoutMs     uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Without it a read is strictly serializable. A write with it is INVALID.
+	Snapshot      *SnapshotRead `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +303,78 @@ func (x *CommitRequest) GetTimeoutMs() uint32 {
 	return 0
 }
 
+func (x *CommitRequest) GetSnapshot() *SnapshotRead {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+// SnapshotRead lets the node's region answer a read alone. The read sees one prefix of
+// the serial order in all its partitions, which may lack acknowledged writes.
+type SnapshotRead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bounds the age of that prefix, by the node's clock; 0 selects no bound.
+	MaxStalenessMs uint32 `protobuf:"varint,1,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	// The prefix includes this position, whatever the clocks.
+	MinPosition string `protobuf:"bytes,2,opt,name=min_position,json=minPosition,proto3" json:"min_position,omitempty"`
+	// If the region cannot meet the bounds, the call is TOO_STALE instead of a strict read.
+	LocalOnly     bool `protobuf:"varint,3,opt,name=local_only,json=localOnly,proto3" json:"local_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotRead) Reset() {
+	*x = SnapshotRead{}
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRead) ProtoMessage() {}
+
+func (x *SnapshotRead) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRead.ProtoReflect.Descriptor instead.
+func (*SnapshotRead) Descriptor() ([]byte, []int) {
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SnapshotRead) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
+func (x *SnapshotRead) GetMinPosition() string {
+	if x != nil {
+		return x.MinPosition
+	}
+	return ""
+}
+
+func (x *SnapshotRead) GetLocalOnly() bool {
+	if x != nil {
+		return x.LocalOnly
+	}
+	return false
+}
+
 // Condition is a test on the state of a key before the transaction.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -295,6 +387,10 @@ type Condition struct {
 	//	*Condition_Version
 	//	*Condition_AtLeast
 	//	*Condition_AtMost
+	//	*Condition_CommitBeforeUs
+	//	*Condition_CommitNotBeforeUs
+	//	*Condition_CommitBeforeValue
+	//	*Condition_CountAtMost
 	Test          isCondition_Test `protobuf_oneof:"test"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -302,7 +398,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[1]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +410,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[1]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +423,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{1}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Condition) GetKey() string {
@@ -398,6 +494,42 @@ func (x *Condition) GetAtMost() int64 {
 	return 0
 }
 
+func (x *Condition) GetCommitBeforeUs() int64 {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_CommitBeforeUs); ok {
+			return x.CommitBeforeUs
+		}
+	}
+	return 0
+}
+
+func (x *Condition) GetCommitNotBeforeUs() int64 {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_CommitNotBeforeUs); ok {
+			return x.CommitNotBeforeUs
+		}
+	}
+	return 0
+}
+
+func (x *Condition) GetCommitBeforeValue() bool {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_CommitBeforeValue); ok {
+			return x.CommitBeforeValue
+		}
+	}
+	return false
+}
+
+func (x *Condition) GetCountAtMost() uint32 {
+	if x != nil {
+		if x, ok := x.Test.(*Condition_CountAtMost); ok {
+			return x.CountAtMost
+		}
+	}
+	return 0
+}
+
 type isCondition_Test interface {
 	isCondition_Test()
 }
@@ -429,6 +561,26 @@ type Condition_AtMost struct {
 	AtMost int64 `protobuf:"zigzag64,7,opt,name=at_most,json=atMost,proto3,oneof"`
 }
 
+type Condition_CommitBeforeUs struct {
+	// The transaction's commit_time_us is less than this time, or is not. key must be empty.
+	CommitBeforeUs int64 `protobuf:"varint,8,opt,name=commit_before_us,json=commitBeforeUs,proto3,oneof"`
+}
+
+type Condition_CommitNotBeforeUs struct {
+	CommitNotBeforeUs int64 `protobuf:"varint,9,opt,name=commit_not_before_us,json=commitNotBeforeUs,proto3,oneof"`
+}
+
+type Condition_CommitBeforeValue struct {
+	// True requires that commit_time_us is less than the key's integer value, false that it is not.
+	CommitBeforeValue bool `protobuf:"varint,10,opt,name=commit_before_value,json=commitBeforeValue,proto3,oneof"`
+}
+
+type Condition_CountAtMost struct {
+	// At most this many keys have the prefix key, which must contain a complete {hash tag}.
+	// These bounds of one transaction may total 10,000.
+	CountAtMost uint32 `protobuf:"varint,11,opt,name=count_at_most,json=countAtMost,proto3,oneof"`
+}
+
 func (*Condition_Exists) isCondition_Test() {}
 
 func (*Condition_Value) isCondition_Test() {}
@@ -441,6 +593,14 @@ func (*Condition_AtLeast) isCondition_Test() {}
 
 func (*Condition_AtMost) isCondition_Test() {}
 
+func (*Condition_CommitBeforeUs) isCondition_Test() {}
+
+func (*Condition_CommitNotBeforeUs) isCondition_Test() {}
+
+func (*Condition_CommitBeforeValue) isCondition_Test() {}
+
+func (*Condition_CountAtMost) isCondition_Test() {}
+
 // Operation is one step of a transaction.
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -452,6 +612,7 @@ type Operation struct {
 	//	*Operation_Delete_
 	//	*Operation_Add_
 	//	*Operation_Move_
+	//	*Operation_DeletePrefix_
 	Kind          isOperation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -459,7 +620,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[2]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +632,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[2]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +645,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Operation) GetKind() isOperation_Kind {
@@ -548,6 +709,15 @@ func (x *Operation) GetMove() *Operation_Move {
 	return nil
 }
 
+func (x *Operation) GetDeletePrefix() *Operation_DeletePrefix {
+	if x != nil {
+		if x, ok := x.Kind.(*Operation_DeletePrefix_); ok {
+			return x.DeletePrefix
+		}
+	}
+	return nil
+}
+
 type isOperation_Kind interface {
 	isOperation_Kind()
 }
@@ -576,6 +746,10 @@ type Operation_Move_ struct {
 	Move *Operation_Move `protobuf:"bytes,6,opt,name=move,proto3,oneof"`
 }
 
+type Operation_DeletePrefix_ struct {
+	DeletePrefix *Operation_DeletePrefix `protobuf:"bytes,7,opt,name=delete_prefix,json=deletePrefix,proto3,oneof"`
+}
+
 func (*Operation_Get_) isOperation_Kind() {}
 
 func (*Operation_Scan_) isOperation_Kind() {}
@@ -588,6 +762,8 @@ func (*Operation_Add_) isOperation_Kind() {}
 
 func (*Operation_Move_) isOperation_Kind() {}
 
+func (*Operation_DeletePrefix_) isOperation_Kind() {}
+
 // CommitResponse is the final outcome of a transaction.
 type CommitResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -598,15 +774,23 @@ type CommitResponse struct {
 	// One element per distinct key outside scans, in order of first use.
 	Versions []*KeyVersion `protobuf:"bytes,4,rep,name=versions,proto3" json:"versions,omitempty"`
 	// One element per operation, or none after a failure.
-	Results       []*OperationResult `protobuf:"bytes,5,rep,name=results,proto3" json:"results,omitempty"`
-	Trace         *Trace             `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	Results []*OperationResult `protobuf:"bytes,5,rep,name=results,proto3" json:"results,omitempty"`
+	Trace   *Trace             `protobuf:"bytes,6,opt,name=trace,proto3" json:"trace,omitempty"`
+	// The transaction's index in the serial order: 28 hexadecimal digits that sort as that order does.
+	// It is unique in the cluster and equal for all retries of a write. It is empty only for the
+	// retry of a write that a release without positions has stored.
+	Position string `protobuf:"bytes,7,opt,name=position,proto3" json:"position,omitempty"`
+	// The cluster time of position, in microseconds since the Unix epoch.
+	CommitTimeUs int64 `protobuf:"varint,8,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	// Of a SnapshotRead: the age of the prefix that it has seen, which position ends.
+	StalenessUs   uint64 `protobuf:"varint,9,opt,name=staleness_us,json=stalenessUs,proto3" json:"staleness_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[3]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -618,7 +802,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[3]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -631,7 +815,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitResponse) GetRequestId() string {
@@ -676,6 +860,27 @@ func (x *CommitResponse) GetTrace() *Trace {
 	return nil
 }
 
+func (x *CommitResponse) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *CommitResponse) GetCommitTimeUs() int64 {
+	if x != nil {
+		return x.CommitTimeUs
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetStalenessUs() uint64 {
+	if x != nil {
+		return x.StalenessUs
+	}
+	return 0
+}
+
 // Failure names the condition or operation that prevented a commit.
 type Failure struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -696,7 +901,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[4]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +913,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[4]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +926,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{4}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Failure) GetReason() Failure_Reason {
@@ -792,7 +997,7 @@ type KeyVersion struct {
 
 func (x *KeyVersion) Reset() {
 	*x = KeyVersion{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[5]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +1009,7 @@ func (x *KeyVersion) String() string {
 func (*KeyVersion) ProtoMessage() {}
 
 func (x *KeyVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[5]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +1022,7 @@ func (x *KeyVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyVersion.ProtoReflect.Descriptor instead.
 func (*KeyVersion) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{5}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *KeyVersion) GetKey() string {
@@ -857,15 +1062,19 @@ type OperationResult struct {
 	Integer int64 `protobuf:"zigzag64,2,opt,name=integer,proto3" json:"integer,omitempty"`
 	// Scan.
 	Rows []*Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
-	// Scan: further keys with the prefix exist.
-	More          bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// Scan, DeletePrefix: further keys in the range exist.
+	More bool `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// DeletePrefix.
+	DeletedCount uint32 `protobuf:"varint,7,opt,name=deleted_count,json=deletedCount,proto3" json:"deleted_count,omitempty"`
+	// Put with append_position: the key that was set. DeletePrefix with more: the last key removed.
+	Key           string `protobuf:"bytes,8,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperationResult) Reset() {
 	*x = OperationResult{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[6]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +1086,7 @@ func (x *OperationResult) String() string {
 func (*OperationResult) ProtoMessage() {}
 
 func (x *OperationResult) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[6]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +1099,7 @@ func (x *OperationResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperationResult.ProtoReflect.Descriptor instead.
 func (*OperationResult) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{6}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OperationResult) GetFound() bool {
@@ -946,6 +1155,20 @@ func (x *OperationResult) GetMore() bool {
 	return false
 }
 
+func (x *OperationResult) GetDeletedCount() uint32 {
+	if x != nil {
+		return x.DeletedCount
+	}
+	return 0
+}
+
+func (x *OperationResult) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type isOperationResult_Data interface {
 	isOperationResult_Data()
 }
@@ -978,7 +1201,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[7]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1213,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[7]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1226,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{7}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Row) GetKey() string {
@@ -1086,7 +1309,7 @@ type Trace struct {
 
 func (x *Trace) Reset() {
 	*x = Trace{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[8]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1321,7 @@ func (x *Trace) String() string {
 func (*Trace) ProtoMessage() {}
 
 func (x *Trace) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[8]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1334,7 @@ func (x *Trace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trace.ProtoReflect.Descriptor instead.
 func (*Trace) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{8}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Trace) GetHeadroomUs() int32 {
@@ -1181,14 +1404,18 @@ type Error struct {
 	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// With EXPIRED: this call had no effect. A caller whose other calls with the ID had none
 	// either may send the transaction again with a new ID.
-	NotAttempted  bool `protobuf:"varint,6,opt,name=not_attempted,json=notAttempted,proto3" json:"not_attempted,omitempty"`
+	NotAttempted bool `protobuf:"varint,6,opt,name=not_attempted,json=notAttempted,proto3" json:"not_attempted,omitempty"`
+	// With TOO_STALE: the age of the region's state.
+	StalenessUs uint64 `protobuf:"varint,7,opt,name=staleness_us,json=stalenessUs,proto3" json:"staleness_us,omitempty"`
+	// With TOKEN_EXPIRED: the earliest token from which a Watch can start, if that is known.
+	OldestToken   string `protobuf:"bytes,8,opt,name=oldest_token,json=oldestToken,proto3" json:"oldest_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[9]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1427,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[9]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1440,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{9}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1258,6 +1485,20 @@ func (x *Error) GetNotAttempted() bool {
 	return false
 }
 
+func (x *Error) GetStalenessUs() uint64 {
+	if x != nil {
+		return x.StalenessUs
+	}
+	return 0
+}
+
+func (x *Error) GetOldestToken() string {
+	if x != nil {
+		return x.OldestToken
+	}
+	return ""
+}
+
 // CommitStreamRequest is a batch of calls.
 type CommitStreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1276,7 +1517,7 @@ type CommitStreamRequest struct {
 
 func (x *CommitStreamRequest) Reset() {
 	*x = CommitStreamRequest{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[10]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1288,7 +1529,7 @@ func (x *CommitStreamRequest) String() string {
 func (*CommitStreamRequest) ProtoMessage() {}
 
 func (x *CommitStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[10]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1301,7 +1542,7 @@ func (x *CommitStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStreamRequest.ProtoReflect.Descriptor instead.
 func (*CommitStreamRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{10}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CommitStreamRequest) GetCalls() []*Call {
@@ -1337,10 +1578,13 @@ type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and returned in the Reply.
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	// The caller still waits for the same request on the node whose standby this
-	// is, so a write may be answered with that call's result. A read is not.
+	// The caller still waits for the same request on the node whose standby or
+	// replica this is, so a write may be answered with that call's result. A read is not.
 	Hedge   bool           `protobuf:"varint,2,opt,name=hedge,proto3" json:"hedge,omitempty"`
 	Request *CommitRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	// With hedge: the other node has acknowledged the write, and has sent a message at least 15 ms
+	// later. This node then waits for a copy of that result before it makes an attempt of its own.
+	OriginalStamped bool `protobuf:"varint,4,opt,name=original_stamped,json=originalStamped,proto3" json:"original_stamped,omitempty"`
 	// The caller will send the request's latency in latencies_us, so the node does not measure it.
 	ReportsLatency bool `protobuf:"varint,14,opt,name=reports_latency,json=reportsLatency,proto3" json:"reports_latency,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1349,7 +1593,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[11]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1605,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[11]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1618,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{11}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -1396,6 +1640,13 @@ func (x *Call) GetRequest() *CommitRequest {
 		return x.Request
 	}
 	return nil
+}
+
+func (x *Call) GetOriginalStamped() bool {
+	if x != nil {
+		return x.OriginalStamped
+	}
+	return false
 }
 
 func (x *Call) GetReportsLatency() bool {
@@ -1429,7 +1680,7 @@ type CommitStreamResponse struct {
 
 func (x *CommitStreamResponse) Reset() {
 	*x = CommitStreamResponse{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[12]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1692,7 @@ func (x *CommitStreamResponse) String() string {
 func (*CommitStreamResponse) ProtoMessage() {}
 
 func (x *CommitStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[12]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1705,7 @@ func (x *CommitStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitStreamResponse.ProtoReflect.Descriptor instead.
 func (*CommitStreamResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{12}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitStreamResponse) GetReplies() []*Reply {
@@ -1514,8 +1765,8 @@ func (x *CommitStreamResponse) GetCommitLatencyUs() uint64 {
 }
 
 // Acknowledgement states that the node has stamped calls and sent them to the
-// replicas. They can now take effect even if the node stops. A call is acknowledged
-// again if it is stamped again, and may get its reply without an acknowledgement.
+// replicas, or has queued them. They may now take effect even if the node stops. A call is
+// acknowledged whenever it is stamped, and may get its reply without an acknowledgement.
 type Acknowledgement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The calls have call_count consecutive tags from first_tag.
@@ -1529,7 +1780,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1541,7 +1792,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[13]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1554,7 +1805,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{13}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Acknowledgement) GetFirstTag() uint64 {
@@ -1593,7 +1844,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1856,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[14]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1869,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{14}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -1679,14 +1930,21 @@ type Node struct {
 	Region         string `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`
 	// Empty until the node has joined a cluster. The node at standby_address is the standby
 	// only if it has the same ID.
-	ClusterId     string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId string `protobuf:"bytes,5,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The node's replica group, and the client addresses of that group's replicas in the other
+	// regions. While the node has no healthy standby, the nearest of them stand in.
+	Group            uint32   `protobuf:"varint,6,opt,name=group,proto3" json:"group,omitempty"`
+	ReplicaAddresses []string `protobuf:"bytes,7,rep,name=replica_addresses,json=replicaAddresses,proto3" json:"replica_addresses,omitempty"`
+	// The client addresses of the region's nodes in the groups that have been added since init, and in those that have been removed.
+	AddedAddresses   []string `protobuf:"bytes,8,rep,name=added_addresses,json=addedAddresses,proto3" json:"added_addresses,omitempty"`
+	RemovedAddresses []string `protobuf:"bytes,9,rep,name=removed_addresses,json=removedAddresses,proto3" json:"removed_addresses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1956,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[15]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1969,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{15}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Node) GetName() string {
@@ -1749,6 +2007,34 @@ func (x *Node) GetClusterId() string {
 	return ""
 }
 
+func (x *Node) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Node) GetReplicaAddresses() []string {
+	if x != nil {
+		return x.ReplicaAddresses
+	}
+	return nil
+}
+
+func (x *Node) GetAddedAddresses() []string {
+	if x != nil {
+		return x.AddedAddresses
+	}
+	return nil
+}
+
+func (x *Node) GetRemovedAddresses() []string {
+	if x != nil {
+		return x.RemovedAddresses
+	}
+	return nil
+}
+
 type GetNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1757,7 +2043,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +2055,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[16]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2068,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{16}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{17}
 }
 
 type GetNodeResponse struct {
@@ -1804,7 +2090,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1816,7 +2102,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[17]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1829,7 +2115,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{17}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetNodeResponse) GetNode() *Node {
@@ -1874,6 +2160,366 @@ func (x *GetNodeResponse) GetCommitLatencyUs() uint64 {
 	return 0
 }
 
+// WatchRequest selects a part of the change feed.
+type WatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without one, the feed starts at the current resolved time: it has every transaction
+	// that is submitted after the first response.
+	//
+	// Types that are valid to be assigned to Start:
+	//
+	//	*WatchRequest_AfterToken
+	//	*WatchRequest_AfterTimeUs
+	Start isWatchRequest_Start `protobuf_oneof:"start"`
+	// Such as "{*}/balance" or "{alice}/*"; "*" matches any text. A transaction that writes
+	// a matching key is sent whole. No pattern selects all. The limit is 64.
+	KeyPatterns []string `protobuf:"bytes,3,rep,name=key_patterns,json=keyPatterns,proto3" json:"key_patterns,omitempty"`
+	// Selects one of split_count disjoint parts, by the shard of each transaction's first
+	// key. A split_count of 0 selects the whole feed.
+	SplitIndex    uint32 `protobuf:"varint,4,opt,name=split_index,json=splitIndex,proto3" json:"split_index,omitempty"`
+	SplitCount    uint32 `protobuf:"varint,5,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchRequest) Reset() {
+	*x = WatchRequest{}
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchRequest) ProtoMessage() {}
+
+func (x *WatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
+func (*WatchRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *WatchRequest) GetStart() isWatchRequest_Start {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetAfterToken() string {
+	if x != nil {
+		if x, ok := x.Start.(*WatchRequest_AfterToken); ok {
+			return x.AfterToken
+		}
+	}
+	return ""
+}
+
+func (x *WatchRequest) GetAfterTimeUs() int64 {
+	if x != nil {
+		if x, ok := x.Start.(*WatchRequest_AfterTimeUs); ok {
+			return x.AfterTimeUs
+		}
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetKeyPatterns() []string {
+	if x != nil {
+		return x.KeyPatterns
+	}
+	return nil
+}
+
+func (x *WatchRequest) GetSplitIndex() uint32 {
+	if x != nil {
+		return x.SplitIndex
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
+}
+
+type isWatchRequest_Start interface {
+	isWatchRequest_Start()
+}
+
+type WatchRequest_AfterToken struct {
+	// Of a WatchResponse, a Transaction or an export, from any region of this cluster.
+	AfterToken string `protobuf:"bytes,1,opt,name=after_token,json=afterToken,proto3,oneof"`
+}
+
+type WatchRequest_AfterTimeUs struct {
+	// The feed starts with the first transaction whose commit_time_us is greater.
+	AfterTimeUs int64 `protobuf:"varint,2,opt,name=after_time_us,json=afterTimeUs,proto3,oneof"`
+}
+
+func (*WatchRequest_AfterToken) isWatchRequest_Start() {}
+
+func (*WatchRequest_AfterTimeUs) isWatchRequest_Start() {}
+
+// WatchResponse is the next part of the feed. One without transactions is a heartbeat,
+// sent at the start and after 100 ms of silence. Only one with a single transaction exceeds 1 MiB.
+type WatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By ascending position.
+	Transactions []*Transaction `protobuf:"bytes,1,rep,name=transactions,proto3" json:"transactions,omitempty"`
+	// Resumes the feed after this message.
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// Every selected transaction whose commit_time_us is at most this has been sent.
+	ResolvedTimeUs int64 `protobuf:"varint,3,opt,name=resolved_time_us,json=resolvedTimeUs,proto3" json:"resolved_time_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchResponse) Reset() {
+	*x = WatchResponse{}
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchResponse) ProtoMessage() {}
+
+func (x *WatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
+func (*WatchResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *WatchResponse) GetTransactions() []*Transaction {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *WatchResponse) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *WatchResponse) GetResolvedTimeUs() int64 {
+	if x != nil {
+		return x.ResolvedTimeUs
+	}
+	return 0
+}
+
+// Transaction is a committed write.
+type Transaction struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Position     string                 `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	CommitTimeUs int64                  `protobuf:"varint,2,opt,name=commit_time_us,json=commitTimeUs,proto3" json:"commit_time_us,omitempty"`
+	RequestId    string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// One element per key that it wrote, in key order.
+	Changes []*Change `protobuf:"bytes,4,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Resumes the feed after this transaction.
+	Token         string `protobuf:"bytes,5,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transaction) Reset() {
+	*x = Transaction{}
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transaction) ProtoMessage() {}
+
+func (x *Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
+func (*Transaction) Descriptor() ([]byte, []int) {
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Transaction) GetPosition() string {
+	if x != nil {
+		return x.Position
+	}
+	return ""
+}
+
+func (x *Transaction) GetCommitTimeUs() int64 {
+	if x != nil {
+		return x.CommitTimeUs
+	}
+	return 0
+}
+
+func (x *Transaction) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *Transaction) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *Transaction) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+// Change is the state of a key after a Transaction.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// 0 if the key was removed, which then has no data.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Types that are valid to be assigned to Data:
+	//
+	//	*Change_Value
+	//	*Change_ValueBytes
+	Data          isChange_Data `protobuf_oneof:"data"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Change) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Change) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Change) GetData() isChange_Data {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Change) GetValue() string {
+	if x != nil {
+		if x, ok := x.Data.(*Change_Value); ok {
+			return x.Value
+		}
+	}
+	return ""
+}
+
+func (x *Change) GetValueBytes() []byte {
+	if x != nil {
+		if x, ok := x.Data.(*Change_ValueBytes); ok {
+			return x.ValueBytes
+		}
+	}
+	return nil
+}
+
+type isChange_Data interface {
+	isChange_Data()
+}
+
+type Change_Value struct {
+	Value string `protobuf:"bytes,3,opt,name=value,proto3,oneof"`
+}
+
+type Change_ValueBytes struct {
+	ValueBytes []byte `protobuf:"bytes,4,opt,name=value_bytes,json=valueBytes,proto3,oneof"`
+}
+
+func (*Change_Value) isChange_Data() {}
+
+func (*Change_ValueBytes) isChange_Data() {}
+
 // Get reads a key, including the effects of earlier operations.
 type Operation_Get struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1884,7 +2530,7 @@ type Operation_Get struct {
 
 func (x *Operation_Get) Reset() {
 	*x = Operation_Get{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1896,7 +2542,7 @@ func (x *Operation_Get) String() string {
 func (*Operation_Get) ProtoMessage() {}
 
 func (x *Operation_Get) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[18]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1909,7 +2555,7 @@ func (x *Operation_Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Get.ProtoReflect.Descriptor instead.
 func (*Operation_Get) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2, 0}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *Operation_Get) GetKey() string {
@@ -1926,14 +2572,20 @@ type Operation_Scan struct {
 	Prefix     string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	StartAfter string `protobuf:"bytes,2,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
 	// The maximum row count; 0 selects 1,000.
-	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The rows descend from the end of the range; continue with end_before.
+	Reverse bool `protobuf:"varint,7,opt,name=reverse,proto3" json:"reverse,omitempty"`
+	// If not empty, the range holds only keys below this one.
+	EndBefore string `protobuf:"bytes,8,opt,name=end_before,json=endBefore,proto3" json:"end_before,omitempty"`
+	// The rows have neither values nor versions.
+	KeysOnly      bool `protobuf:"varint,9,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Operation_Scan) Reset() {
 	*x = Operation_Scan{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2597,7 @@ func (x *Operation_Scan) String() string {
 func (*Operation_Scan) ProtoMessage() {}
 
 func (x *Operation_Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[19]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2610,7 @@ func (x *Operation_Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Scan.ProtoReflect.Descriptor instead.
 func (*Operation_Scan) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2, 1}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3, 1}
 }
 
 func (x *Operation_Scan) GetPrefix() string {
@@ -1982,6 +2634,27 @@ func (x *Operation_Scan) GetLimit() uint32 {
 	return 0
 }
 
+func (x *Operation_Scan) GetReverse() bool {
+	if x != nil {
+		return x.Reverse
+	}
+	return false
+}
+
+func (x *Operation_Scan) GetEndBefore() string {
+	if x != nil {
+		return x.EndBefore
+	}
+	return ""
+}
+
+func (x *Operation_Scan) GetKeysOnly() bool {
+	if x != nil {
+		return x.KeysOnly
+	}
+	return false
+}
+
 // Put sets a key to a value.
 type Operation_Put struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1990,14 +2663,17 @@ type Operation_Put struct {
 	//
 	//	*Operation_Put_Value
 	//	*Operation_Put_ValueBytes
-	Data          isOperation_Put_Data `protobuf_oneof:"data"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data isOperation_Put_Data `protobuf_oneof:"data"`
+	// The key that is set is key, which must contain a complete
+	// {hash tag}, followed by the transaction's position.
+	AppendPosition bool `protobuf:"varint,10,opt,name=append_position,json=appendPosition,proto3" json:"append_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Operation_Put) Reset() {
 	*x = Operation_Put{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2685,7 @@ func (x *Operation_Put) String() string {
 func (*Operation_Put) ProtoMessage() {}
 
 func (x *Operation_Put) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[20]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2698,7 @@ func (x *Operation_Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Put.ProtoReflect.Descriptor instead.
 func (*Operation_Put) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2, 2}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3, 2}
 }
 
 func (x *Operation_Put) GetKey() string {
@@ -2057,6 +2733,13 @@ func (x *Operation_Put) GetValueBytes() []byte {
 	return nil
 }
 
+func (x *Operation_Put) GetAppendPosition() bool {
+	if x != nil {
+		return x.AppendPosition
+	}
+	return false
+}
+
 type isOperation_Put_Data interface {
 	isOperation_Put_Data()
 }
@@ -2083,7 +2766,7 @@ type Operation_Delete struct {
 
 func (x *Operation_Delete) Reset() {
 	*x = Operation_Delete{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2095,7 +2778,7 @@ func (x *Operation_Delete) String() string {
 func (*Operation_Delete) ProtoMessage() {}
 
 func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[21]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2108,7 +2791,7 @@ func (x *Operation_Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Delete.ProtoReflect.Descriptor instead.
 func (*Operation_Delete) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2, 3}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3, 3}
 }
 
 func (x *Operation_Delete) GetKey() string {
@@ -2129,7 +2812,7 @@ type Operation_Add struct {
 
 func (x *Operation_Add) Reset() {
 	*x = Operation_Add{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2824,7 @@ func (x *Operation_Add) String() string {
 func (*Operation_Add) ProtoMessage() {}
 
 func (x *Operation_Add) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[22]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2837,7 @@ func (x *Operation_Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Add.ProtoReflect.Descriptor instead.
 func (*Operation_Add) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2, 4}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3, 4}
 }
 
 func (x *Operation_Add) GetKey() string {
@@ -2182,7 +2865,7 @@ type Operation_Move struct {
 
 func (x *Operation_Move) Reset() {
 	*x = Operation_Move{}
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[23]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2194,7 +2877,7 @@ func (x *Operation_Move) String() string {
 func (*Operation_Move) ProtoMessage() {}
 
 func (x *Operation_Move) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_v1_forestamp_proto_msgTypes[23]
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2207,7 +2890,7 @@ func (x *Operation_Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation_Move.ProtoReflect.Descriptor instead.
 func (*Operation_Move) Descriptor() ([]byte, []int) {
-	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{2, 5}
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3, 5}
 }
 
 func (x *Operation_Move) GetKey() string {
@@ -2224,11 +2907,68 @@ func (x *Operation_Move) GetTarget() string {
 	return ""
 }
 
+// DeletePrefix removes the keys that have a prefix. No earlier operation may write in its range,
+// and of the later ones only a put may use it.
+type Operation_DeletePrefix struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Must contain a complete {hash tag}.
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Without it, all keys are removed, or the operation fails with TOO_MANY_KEYS. With 1 to 10,000 it
+	// removes at most that many of the first, and reports whether more exist. 0 is INVALID.
+	Limit         *uint32 `protobuf:"varint,6,opt,name=limit,proto3,oneof" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Operation_DeletePrefix) Reset() {
+	*x = Operation_DeletePrefix{}
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Operation_DeletePrefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Operation_DeletePrefix) ProtoMessage() {}
+
+func (x *Operation_DeletePrefix) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_v1_forestamp_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Operation_DeletePrefix.ProtoReflect.Descriptor instead.
+func (*Operation_DeletePrefix) Descriptor() ([]byte, []int) {
+	return file_forestamp_v1_forestamp_proto_rawDescGZIP(), []int{3, 6}
+}
+
+func (x *Operation_DeletePrefix) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *Operation_DeletePrefix) GetLimit() uint32 {
+	if x != nil && x.Limit != nil {
+		return *x.Limit
+	}
+	return 0
+}
+
 var File_forestamp_v1_forestamp_proto protoreflect.FileDescriptor
 
 const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\n" +
-	"\x1cforestamp/v1/forestamp.proto\x12\fforestamp.v1\"\xbf\x01\n" +
+	"\x1cforestamp/v1/forestamp.proto\x12\fforestamp.v1\"\xf7\x01\n" +
 	"\rCommitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x127\n" +
@@ -2239,7 +2979,13 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"operations\x18\x03 \x03(\v2\x17.forestamp.v1.OperationR\n" +
 	"operations\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"\xce\x01\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x126\n" +
+	"\bsnapshot\x18\x05 \x01(\v2\x1a.forestamp.v1.SnapshotReadR\bsnapshot\"z\n" +
+	"\fSnapshotRead\x12(\n" +
+	"\x10max_staleness_ms\x18\x01 \x01(\rR\x0emaxStalenessMs\x12!\n" +
+	"\fmin_position\x18\x02 \x01(\tR\vminPosition\x12\x1d\n" +
+	"\n" +
+	"local_only\x18\x03 \x01(\bR\tlocalOnly\"\x85\x03\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\x06exists\x18\x02 \x01(\bH\x00R\x06exists\x12\x16\n" +
@@ -2248,27 +2994,39 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"valueBytes\x12\x1a\n" +
 	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x12\x1b\n" +
 	"\bat_least\x18\x06 \x01(\x12H\x00R\aatLeast\x12\x19\n" +
-	"\aat_most\x18\a \x01(\x12H\x00R\x06atMostB\x06\n" +
-	"\x04test\"\x91\x05\n" +
+	"\aat_most\x18\a \x01(\x12H\x00R\x06atMost\x12*\n" +
+	"\x10commit_before_us\x18\b \x01(\x03H\x00R\x0ecommitBeforeUs\x121\n" +
+	"\x14commit_not_before_us\x18\t \x01(\x03H\x00R\x11commitNotBeforeUs\x120\n" +
+	"\x13commit_before_value\x18\n" +
+	" \x01(\bH\x00R\x11commitBeforeValue\x12$\n" +
+	"\rcount_at_most\x18\v \x01(\rH\x00R\vcountAtMostB\x06\n" +
+	"\x04test\"\xac\a\n" +
 	"\tOperation\x12/\n" +
 	"\x03get\x18\x01 \x01(\v2\x1b.forestamp.v1.Operation.GetH\x00R\x03get\x122\n" +
 	"\x04scan\x18\x02 \x01(\v2\x1c.forestamp.v1.Operation.ScanH\x00R\x04scan\x12/\n" +
 	"\x03put\x18\x03 \x01(\v2\x1b.forestamp.v1.Operation.PutH\x00R\x03put\x128\n" +
 	"\x06delete\x18\x04 \x01(\v2\x1e.forestamp.v1.Operation.DeleteH\x00R\x06delete\x12/\n" +
 	"\x03add\x18\x05 \x01(\v2\x1b.forestamp.v1.Operation.AddH\x00R\x03add\x122\n" +
-	"\x04move\x18\x06 \x01(\v2\x1c.forestamp.v1.Operation.MoveH\x00R\x04move\x1a\x17\n" +
+	"\x04move\x18\x06 \x01(\v2\x1c.forestamp.v1.Operation.MoveH\x00R\x04move\x12K\n" +
+	"\rdelete_prefix\x18\a \x01(\v2$.forestamp.v1.Operation.DeletePrefixH\x00R\fdeletePrefix\x1a\x17\n" +
 	"\x03Get\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x1aU\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x1a\xab\x01\n" +
 	"\x04Scan\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vstart_after\x18\x02 \x01(\tR\n" +
 	"startAfter\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\x1aZ\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x18\n" +
+	"\areverse\x18\a \x01(\bR\areverse\x12\x1d\n" +
+	"\n" +
+	"end_before\x18\b \x01(\tR\tendBefore\x12\x1b\n" +
+	"\tkeys_only\x18\t \x01(\bR\bkeysOnly\x1a\x83\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x12!\n" +
 	"\vvalue_bytes\x18\x04 \x01(\fH\x00R\n" +
-	"valueBytesB\x06\n" +
+	"valueBytes\x12'\n" +
+	"\x0fappend_position\x18\n" +
+	" \x01(\bR\x0eappendPositionB\x06\n" +
 	"\x04data\x1a\x1a\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x1a-\n" +
@@ -2277,8 +3035,12 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x05delta\x18\x05 \x01(\x12R\x05delta\x1a0\n" +
 	"\x04Move\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
-	"\x06target\x18\x02 \x01(\tR\x06targetB\x06\n" +
-	"\x04kind\"\xab\x02\n" +
+	"\x06target\x18\x02 \x01(\tR\x06target\x1aK\n" +
+	"\fDeletePrefix\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x19\n" +
+	"\x05limit\x18\x06 \x01(\rH\x00R\x05limit\x88\x01\x01B\b\n" +
+	"\x06_limitB\x06\n" +
+	"\x04kind\"\x90\x03\n" +
 	"\x0eCommitResponse\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12!\n" +
@@ -2286,15 +3048,18 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\v2\x15.forestamp.v1.FailureR\afailure\x124\n" +
 	"\bversions\x18\x04 \x03(\v2\x18.forestamp.v1.KeyVersionR\bversions\x127\n" +
 	"\aresults\x18\x05 \x03(\v2\x1d.forestamp.v1.OperationResultR\aresults\x12)\n" +
-	"\x05trace\x18\x06 \x01(\v2\x13.forestamp.v1.TraceR\x05traceB\f\n" +
+	"\x05trace\x18\x06 \x01(\v2\x13.forestamp.v1.TraceR\x05trace\x12\x1a\n" +
+	"\bposition\x18\a \x01(\tR\bposition\x12$\n" +
+	"\x0ecommit_time_us\x18\b \x01(\x03R\fcommitTimeUs\x12!\n" +
+	"\fstaleness_us\x18\t \x01(\x04R\vstalenessUsB\f\n" +
 	"\n" +
-	"_committed\"\xb8\x02\n" +
+	"_committed\"\xcb\x02\n" +
 	"\aFailure\x124\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1c.forestamp.v1.Failure.ReasonR\x06reason\x12\x19\n" +
 	"\x05index\x18\x02 \x01(\rH\x01R\x05index\x88\x01\x01\x12\x16\n" +
 	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x12!\n" +
 	"\vvalue_bytes\x18\x04 \x01(\fH\x00R\n" +
-	"valueBytes\"\x8e\x01\n" +
+	"valueBytes\"\xa1\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCONDITION_FALSE\x10\x01\x12\x0f\n" +
@@ -2302,14 +3067,15 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\bOVERFLOW\x10\x03\x12\x11\n" +
 	"\rSOURCE_ABSENT\x10\x04\x12\x11\n" +
 	"\rTARGET_EXISTS\x10\x05\x12\x12\n" +
-	"\x0eREAD_TOO_LARGE\x10\x06B\x06\n" +
+	"\x0eREAD_TOO_LARGE\x10\x06\x12\x11\n" +
+	"\rTOO_MANY_KEYS\x10\aB\x06\n" +
 	"\x04dataB\b\n" +
 	"\x06_index\"L\n" +
 	"\n" +
 	"KeyVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"\xbf\x01\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\xf6\x01\n" +
 	"\x0fOperationResult\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x16\n" +
 	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x12!\n" +
@@ -2317,7 +3083,9 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"valueBytes\x12\x18\n" +
 	"\ainteger\x18\x02 \x01(\x12R\ainteger\x12%\n" +
 	"\x04rows\x18\x05 \x03(\v2\x11.forestamp.v1.RowR\x04rows\x12\x12\n" +
-	"\x04more\x18\x06 \x01(\bR\x04moreB\x06\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12#\n" +
+	"\rdeleted_count\x18\a \x01(\rR\fdeletedCount\x12\x10\n" +
+	"\x03key\x18\b \x01(\tR\x03keyB\x06\n" +
 	"\x04data\"t\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
@@ -2336,7 +3104,7 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x0ereport_wait_us\x18\x05 \x01(\x05R\freportWaitUs\x12\x1b\n" +
 	"\tfast_path\x18\x06 \x01(\bR\bfastPath\x12\x16\n" +
 	"\x06remote\x18\a \x01(\bR\x06remote\x12#\n" +
-	"\rattempt_count\x18\b \x01(\rR\fattemptCount\"\xc3\x03\n" +
+	"\rattempt_count\x18\b \x01(\rR\fattemptCount\"\xb7\x04\n" +
 	"\x05Error\x12,\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x18.forestamp.v1.Error.CodeR\x04code\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.forestamp.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
@@ -2344,7 +3112,9 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
-	"\rnot_attempted\x18\x06 \x01(\bR\fnotAttempted\"\x8c\x01\n" +
+	"\rnot_attempted\x18\x06 \x01(\bR\fnotAttempted\x12!\n" +
+	"\fstaleness_us\x18\a \x01(\x04R\vstalenessUs\x12!\n" +
+	"\foldest_token\x18\b \x01(\tR\voldestToken\"\xba\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aINVALID\x10\x01\x12\x0e\n" +
@@ -2354,7 +3124,12 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\tID_REUSED\x10\x04\x12\r\n" +
 	"\tNO_RESULT\x10\x05\x12\v\n" +
 	"\aEXPIRED\x10\x06\x12\x15\n" +
-	"\x11PERMISSION_DENIED\x10\a\"B\n" +
+	"\x11PERMISSION_DENIED\x10\a\x12\n" +
+	"\n" +
+	"\x06FROZEN\x10\b\x12\r\n" +
+	"\tTOO_STALE\x10\t\x12\x11\n" +
+	"\rTOKEN_EXPIRED\x10\n" +
+	"\"B\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rNOT_COMMITTED\x10\x01\x12\v\n" +
@@ -2363,11 +3138,12 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x05calls\x18\x01 \x03(\v2\x12.forestamp.v1.CallR\x05calls\x12\x12\n" +
 	"\x04ping\x18\x02 \x01(\bR\x04ping\x12!\n" +
 	"\flatencies_us\x18\x0f \x03(\rR\vlatenciesUs\x12*\n" +
-	"\x11read_latencies_us\x18\x0e \x03(\rR\x0freadLatenciesUs\"\x8e\x01\n" +
+	"\x11read_latencies_us\x18\x0e \x03(\rR\x0freadLatenciesUs\"\xb9\x01\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12\x14\n" +
 	"\x05hedge\x18\x02 \x01(\bR\x05hedge\x125\n" +
-	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\x12'\n" +
+	"\arequest\x18\x03 \x01(\v2\x1b.forestamp.v1.CommitRequestR\arequest\x12)\n" +
+	"\x10original_stamped\x18\x04 \x01(\bR\x0foriginalStamped\x12'\n" +
 	"\x0freports_latency\x18\x0e \x01(\bR\x0ereportsLatency\"\xdc\x02\n" +
 	"\x14CommitStreamResponse\x12-\n" +
 	"\areplies\x18\x01 \x03(\v2\x13.forestamp.v1.ReplyR\areplies\x12&\n" +
@@ -2387,14 +3163,18 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12:\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1c.forestamp.v1.CommitResponseH\x00R\bresponse\x12+\n" +
 	"\x05error\x18\x03 \x01(\v2\x13.forestamp.v1.ErrorH\x00R\x05errorB\t\n" +
-	"\aoutcome\"\x9d\x01\n" +
+	"\aoutcome\"\xb6\x02\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstandby_name\x18\x02 \x01(\tR\vstandbyName\x12'\n" +
 	"\x0fstandby_address\x18\x03 \x01(\tR\x0estandbyAddress\x12\x16\n" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x05 \x01(\tR\tclusterId\"\x10\n" +
+	"cluster_id\x18\x05 \x01(\tR\tclusterId\x12\x14\n" +
+	"\x05group\x18\x06 \x01(\rR\x05group\x12+\n" +
+	"\x11replica_addresses\x18\a \x03(\tR\x10replicaAddresses\x12'\n" +
+	"\x0fadded_addresses\x18\b \x03(\tR\x0eaddedAddresses\x12+\n" +
+	"\x11removed_addresses\x18\t \x03(\tR\x10removedAddresses\"\x10\n" +
 	"\x0eGetNodeRequest\"\xe8\x01\n" +
 	"\x0fGetNodeResponse\x12&\n" +
 	"\x04node\x18\x01 \x01(\v2\x12.forestamp.v1.NodeR\x04node\x12&\n" +
@@ -2403,11 +3183,40 @@ const file_forestamp_v1_forestamp_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12\x18\n" +
 	"\alagging\x18\x04 \x01(\bR\alagging\x12 \n" +
 	"\vunavailable\x18\x05 \x01(\bR\vunavailable\x12*\n" +
-	"\x11commit_latency_us\x18\x06 \x01(\x04R\x0fcommitLatencyUs2\xf3\x01\n" +
+	"\x11commit_latency_us\x18\x06 \x01(\x04R\x0fcommitLatencyUs\"\xc5\x01\n" +
+	"\fWatchRequest\x12!\n" +
+	"\vafter_token\x18\x01 \x01(\tH\x00R\n" +
+	"afterToken\x12$\n" +
+	"\rafter_time_us\x18\x02 \x01(\x03H\x00R\vafterTimeUs\x12!\n" +
+	"\fkey_patterns\x18\x03 \x03(\tR\vkeyPatterns\x12\x1f\n" +
+	"\vsplit_index\x18\x04 \x01(\rR\n" +
+	"splitIndex\x12\x1f\n" +
+	"\vsplit_count\x18\x05 \x01(\rR\n" +
+	"splitCountB\a\n" +
+	"\x05start\"\x8e\x01\n" +
+	"\rWatchResponse\x12=\n" +
+	"\ftransactions\x18\x01 \x03(\v2\x19.forestamp.v1.TransactionR\ftransactions\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12(\n" +
+	"\x10resolved_time_us\x18\x03 \x01(\x03R\x0eresolvedTimeUs\"\xb4\x01\n" +
+	"\vTransaction\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\tR\bposition\x12$\n" +
+	"\x0ecommit_time_us\x18\x02 \x01(\x03R\fcommitTimeUs\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12.\n" +
+	"\achanges\x18\x04 \x03(\v2\x14.forestamp.v1.ChangeR\achanges\x12\x14\n" +
+	"\x05token\x18\x05 \x01(\tR\x05token\"w\n" +
+	"\x06Change\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
+	"\x05value\x18\x03 \x01(\tH\x00R\x05value\x12!\n" +
+	"\vvalue_bytes\x18\x04 \x01(\fH\x00R\n" +
+	"valueBytesB\x06\n" +
+	"\x04data2\xb7\x02\n" +
 	"\tForestamp\x12C\n" +
 	"\x06Commit\x12\x1b.forestamp.v1.CommitRequest\x1a\x1c.forestamp.v1.CommitResponse\x12Y\n" +
 	"\fCommitStream\x12!.forestamp.v1.CommitStreamRequest\x1a\".forestamp.v1.CommitStreamResponse(\x010\x01\x12F\n" +
-	"\aGetNode\x12\x1c.forestamp.v1.GetNodeRequest\x1a\x1d.forestamp.v1.GetNodeResponseB?Z=github.com/forestamp/forestamp/proto/forestamp/v1;forestampv1b\x06proto3"
+	"\aGetNode\x12\x1c.forestamp.v1.GetNodeRequest\x1a\x1d.forestamp.v1.GetNodeResponse\x12B\n" +
+	"\x05Watch\x12\x1a.forestamp.v1.WatchRequest\x1a\x1b.forestamp.v1.WatchResponse0\x01B?Z=github.com/forestamp/forestamp/proto/forestamp/v1;forestampv1b\x06proto3"
 
 var (
 	file_forestamp_v1_forestamp_proto_rawDescOnce sync.Once
@@ -2422,72 +3231,84 @@ func file_forestamp_v1_forestamp_proto_rawDescGZIP() []byte {
 }
 
 var file_forestamp_v1_forestamp_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_forestamp_v1_forestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_forestamp_v1_forestamp_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_forestamp_v1_forestamp_proto_goTypes = []any{
-	(Failure_Reason)(0),          // 0: forestamp.v1.Failure.Reason
-	(Error_Code)(0),              // 1: forestamp.v1.Error.Code
-	(Error_Outcome)(0),           // 2: forestamp.v1.Error.Outcome
-	(*CommitRequest)(nil),        // 3: forestamp.v1.CommitRequest
-	(*Condition)(nil),            // 4: forestamp.v1.Condition
-	(*Operation)(nil),            // 5: forestamp.v1.Operation
-	(*CommitResponse)(nil),       // 6: forestamp.v1.CommitResponse
-	(*Failure)(nil),              // 7: forestamp.v1.Failure
-	(*KeyVersion)(nil),           // 8: forestamp.v1.KeyVersion
-	(*OperationResult)(nil),      // 9: forestamp.v1.OperationResult
-	(*Row)(nil),                  // 10: forestamp.v1.Row
-	(*Trace)(nil),                // 11: forestamp.v1.Trace
-	(*Error)(nil),                // 12: forestamp.v1.Error
-	(*CommitStreamRequest)(nil),  // 13: forestamp.v1.CommitStreamRequest
-	(*Call)(nil),                 // 14: forestamp.v1.Call
-	(*CommitStreamResponse)(nil), // 15: forestamp.v1.CommitStreamResponse
-	(*Acknowledgement)(nil),      // 16: forestamp.v1.Acknowledgement
-	(*Reply)(nil),                // 17: forestamp.v1.Reply
-	(*Node)(nil),                 // 18: forestamp.v1.Node
-	(*GetNodeRequest)(nil),       // 19: forestamp.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),      // 20: forestamp.v1.GetNodeResponse
-	(*Operation_Get)(nil),        // 21: forestamp.v1.Operation.Get
-	(*Operation_Scan)(nil),       // 22: forestamp.v1.Operation.Scan
-	(*Operation_Put)(nil),        // 23: forestamp.v1.Operation.Put
-	(*Operation_Delete)(nil),     // 24: forestamp.v1.Operation.Delete
-	(*Operation_Add)(nil),        // 25: forestamp.v1.Operation.Add
-	(*Operation_Move)(nil),       // 26: forestamp.v1.Operation.Move
+	(Failure_Reason)(0),            // 0: forestamp.v1.Failure.Reason
+	(Error_Code)(0),                // 1: forestamp.v1.Error.Code
+	(Error_Outcome)(0),             // 2: forestamp.v1.Error.Outcome
+	(*CommitRequest)(nil),          // 3: forestamp.v1.CommitRequest
+	(*SnapshotRead)(nil),           // 4: forestamp.v1.SnapshotRead
+	(*Condition)(nil),              // 5: forestamp.v1.Condition
+	(*Operation)(nil),              // 6: forestamp.v1.Operation
+	(*CommitResponse)(nil),         // 7: forestamp.v1.CommitResponse
+	(*Failure)(nil),                // 8: forestamp.v1.Failure
+	(*KeyVersion)(nil),             // 9: forestamp.v1.KeyVersion
+	(*OperationResult)(nil),        // 10: forestamp.v1.OperationResult
+	(*Row)(nil),                    // 11: forestamp.v1.Row
+	(*Trace)(nil),                  // 12: forestamp.v1.Trace
+	(*Error)(nil),                  // 13: forestamp.v1.Error
+	(*CommitStreamRequest)(nil),    // 14: forestamp.v1.CommitStreamRequest
+	(*Call)(nil),                   // 15: forestamp.v1.Call
+	(*CommitStreamResponse)(nil),   // 16: forestamp.v1.CommitStreamResponse
+	(*Acknowledgement)(nil),        // 17: forestamp.v1.Acknowledgement
+	(*Reply)(nil),                  // 18: forestamp.v1.Reply
+	(*Node)(nil),                   // 19: forestamp.v1.Node
+	(*GetNodeRequest)(nil),         // 20: forestamp.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),        // 21: forestamp.v1.GetNodeResponse
+	(*WatchRequest)(nil),           // 22: forestamp.v1.WatchRequest
+	(*WatchResponse)(nil),          // 23: forestamp.v1.WatchResponse
+	(*Transaction)(nil),            // 24: forestamp.v1.Transaction
+	(*Change)(nil),                 // 25: forestamp.v1.Change
+	(*Operation_Get)(nil),          // 26: forestamp.v1.Operation.Get
+	(*Operation_Scan)(nil),         // 27: forestamp.v1.Operation.Scan
+	(*Operation_Put)(nil),          // 28: forestamp.v1.Operation.Put
+	(*Operation_Delete)(nil),       // 29: forestamp.v1.Operation.Delete
+	(*Operation_Add)(nil),          // 30: forestamp.v1.Operation.Add
+	(*Operation_Move)(nil),         // 31: forestamp.v1.Operation.Move
+	(*Operation_DeletePrefix)(nil), // 32: forestamp.v1.Operation.DeletePrefix
 }
 var file_forestamp_v1_forestamp_proto_depIdxs = []int32{
-	4,  // 0: forestamp.v1.CommitRequest.conditions:type_name -> forestamp.v1.Condition
-	5,  // 1: forestamp.v1.CommitRequest.operations:type_name -> forestamp.v1.Operation
-	21, // 2: forestamp.v1.Operation.get:type_name -> forestamp.v1.Operation.Get
-	22, // 3: forestamp.v1.Operation.scan:type_name -> forestamp.v1.Operation.Scan
-	23, // 4: forestamp.v1.Operation.put:type_name -> forestamp.v1.Operation.Put
-	24, // 5: forestamp.v1.Operation.delete:type_name -> forestamp.v1.Operation.Delete
-	25, // 6: forestamp.v1.Operation.add:type_name -> forestamp.v1.Operation.Add
-	26, // 7: forestamp.v1.Operation.move:type_name -> forestamp.v1.Operation.Move
-	7,  // 8: forestamp.v1.CommitResponse.failure:type_name -> forestamp.v1.Failure
-	8,  // 9: forestamp.v1.CommitResponse.versions:type_name -> forestamp.v1.KeyVersion
-	9,  // 10: forestamp.v1.CommitResponse.results:type_name -> forestamp.v1.OperationResult
-	11, // 11: forestamp.v1.CommitResponse.trace:type_name -> forestamp.v1.Trace
-	0,  // 12: forestamp.v1.Failure.reason:type_name -> forestamp.v1.Failure.Reason
-	10, // 13: forestamp.v1.OperationResult.rows:type_name -> forestamp.v1.Row
-	1,  // 14: forestamp.v1.Error.code:type_name -> forestamp.v1.Error.Code
-	2,  // 15: forestamp.v1.Error.outcome:type_name -> forestamp.v1.Error.Outcome
-	14, // 16: forestamp.v1.CommitStreamRequest.calls:type_name -> forestamp.v1.Call
-	3,  // 17: forestamp.v1.Call.request:type_name -> forestamp.v1.CommitRequest
-	17, // 18: forestamp.v1.CommitStreamResponse.replies:type_name -> forestamp.v1.Reply
-	18, // 19: forestamp.v1.CommitStreamResponse.node:type_name -> forestamp.v1.Node
-	16, // 20: forestamp.v1.CommitStreamResponse.acknowledgements:type_name -> forestamp.v1.Acknowledgement
-	6,  // 21: forestamp.v1.Reply.response:type_name -> forestamp.v1.CommitResponse
-	12, // 22: forestamp.v1.Reply.error:type_name -> forestamp.v1.Error
-	18, // 23: forestamp.v1.GetNodeResponse.node:type_name -> forestamp.v1.Node
-	3,  // 24: forestamp.v1.Forestamp.Commit:input_type -> forestamp.v1.CommitRequest
-	13, // 25: forestamp.v1.Forestamp.CommitStream:input_type -> forestamp.v1.CommitStreamRequest
-	19, // 26: forestamp.v1.Forestamp.GetNode:input_type -> forestamp.v1.GetNodeRequest
-	6,  // 27: forestamp.v1.Forestamp.Commit:output_type -> forestamp.v1.CommitResponse
-	15, // 28: forestamp.v1.Forestamp.CommitStream:output_type -> forestamp.v1.CommitStreamResponse
-	20, // 29: forestamp.v1.Forestamp.GetNode:output_type -> forestamp.v1.GetNodeResponse
-	27, // [27:30] is the sub-list for method output_type
-	24, // [24:27] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	5,  // 0: forestamp.v1.CommitRequest.conditions:type_name -> forestamp.v1.Condition
+	6,  // 1: forestamp.v1.CommitRequest.operations:type_name -> forestamp.v1.Operation
+	4,  // 2: forestamp.v1.CommitRequest.snapshot:type_name -> forestamp.v1.SnapshotRead
+	26, // 3: forestamp.v1.Operation.get:type_name -> forestamp.v1.Operation.Get
+	27, // 4: forestamp.v1.Operation.scan:type_name -> forestamp.v1.Operation.Scan
+	28, // 5: forestamp.v1.Operation.put:type_name -> forestamp.v1.Operation.Put
+	29, // 6: forestamp.v1.Operation.delete:type_name -> forestamp.v1.Operation.Delete
+	30, // 7: forestamp.v1.Operation.add:type_name -> forestamp.v1.Operation.Add
+	31, // 8: forestamp.v1.Operation.move:type_name -> forestamp.v1.Operation.Move
+	32, // 9: forestamp.v1.Operation.delete_prefix:type_name -> forestamp.v1.Operation.DeletePrefix
+	8,  // 10: forestamp.v1.CommitResponse.failure:type_name -> forestamp.v1.Failure
+	9,  // 11: forestamp.v1.CommitResponse.versions:type_name -> forestamp.v1.KeyVersion
+	10, // 12: forestamp.v1.CommitResponse.results:type_name -> forestamp.v1.OperationResult
+	12, // 13: forestamp.v1.CommitResponse.trace:type_name -> forestamp.v1.Trace
+	0,  // 14: forestamp.v1.Failure.reason:type_name -> forestamp.v1.Failure.Reason
+	11, // 15: forestamp.v1.OperationResult.rows:type_name -> forestamp.v1.Row
+	1,  // 16: forestamp.v1.Error.code:type_name -> forestamp.v1.Error.Code
+	2,  // 17: forestamp.v1.Error.outcome:type_name -> forestamp.v1.Error.Outcome
+	15, // 18: forestamp.v1.CommitStreamRequest.calls:type_name -> forestamp.v1.Call
+	3,  // 19: forestamp.v1.Call.request:type_name -> forestamp.v1.CommitRequest
+	18, // 20: forestamp.v1.CommitStreamResponse.replies:type_name -> forestamp.v1.Reply
+	19, // 21: forestamp.v1.CommitStreamResponse.node:type_name -> forestamp.v1.Node
+	17, // 22: forestamp.v1.CommitStreamResponse.acknowledgements:type_name -> forestamp.v1.Acknowledgement
+	7,  // 23: forestamp.v1.Reply.response:type_name -> forestamp.v1.CommitResponse
+	13, // 24: forestamp.v1.Reply.error:type_name -> forestamp.v1.Error
+	19, // 25: forestamp.v1.GetNodeResponse.node:type_name -> forestamp.v1.Node
+	24, // 26: forestamp.v1.WatchResponse.transactions:type_name -> forestamp.v1.Transaction
+	25, // 27: forestamp.v1.Transaction.changes:type_name -> forestamp.v1.Change
+	3,  // 28: forestamp.v1.Forestamp.Commit:input_type -> forestamp.v1.CommitRequest
+	14, // 29: forestamp.v1.Forestamp.CommitStream:input_type -> forestamp.v1.CommitStreamRequest
+	20, // 30: forestamp.v1.Forestamp.GetNode:input_type -> forestamp.v1.GetNodeRequest
+	22, // 31: forestamp.v1.Forestamp.Watch:input_type -> forestamp.v1.WatchRequest
+	7,  // 32: forestamp.v1.Forestamp.Commit:output_type -> forestamp.v1.CommitResponse
+	16, // 33: forestamp.v1.Forestamp.CommitStream:output_type -> forestamp.v1.CommitStreamResponse
+	21, // 34: forestamp.v1.Forestamp.GetNode:output_type -> forestamp.v1.GetNodeResponse
+	23, // 35: forestamp.v1.Forestamp.Watch:output_type -> forestamp.v1.WatchResponse
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_v1_forestamp_proto_init() }
@@ -2495,50 +3316,64 @@ func file_forestamp_v1_forestamp_proto_init() {
 	if File_forestamp_v1_forestamp_proto != nil {
 		return
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[1].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[2].OneofWrappers = []any{
 		(*Condition_Exists)(nil),
 		(*Condition_Value)(nil),
 		(*Condition_ValueBytes)(nil),
 		(*Condition_Version)(nil),
 		(*Condition_AtLeast)(nil),
 		(*Condition_AtMost)(nil),
+		(*Condition_CommitBeforeUs)(nil),
+		(*Condition_CommitNotBeforeUs)(nil),
+		(*Condition_CommitBeforeValue)(nil),
+		(*Condition_CountAtMost)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[2].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[3].OneofWrappers = []any{
 		(*Operation_Get_)(nil),
 		(*Operation_Scan_)(nil),
 		(*Operation_Put_)(nil),
 		(*Operation_Delete_)(nil),
 		(*Operation_Add_)(nil),
 		(*Operation_Move_)(nil),
+		(*Operation_DeletePrefix_)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[3].OneofWrappers = []any{}
-	file_forestamp_v1_forestamp_proto_msgTypes[4].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[4].OneofWrappers = []any{}
+	file_forestamp_v1_forestamp_proto_msgTypes[5].OneofWrappers = []any{
 		(*Failure_Value)(nil),
 		(*Failure_ValueBytes)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[6].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[7].OneofWrappers = []any{
 		(*OperationResult_Value)(nil),
 		(*OperationResult_ValueBytes)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[7].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[8].OneofWrappers = []any{
 		(*Row_Value)(nil),
 		(*Row_ValueBytes)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[14].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[15].OneofWrappers = []any{
 		(*Reply_Response)(nil),
 		(*Reply_Error)(nil),
 	}
-	file_forestamp_v1_forestamp_proto_msgTypes[20].OneofWrappers = []any{
+	file_forestamp_v1_forestamp_proto_msgTypes[19].OneofWrappers = []any{
+		(*WatchRequest_AfterToken)(nil),
+		(*WatchRequest_AfterTimeUs)(nil),
+	}
+	file_forestamp_v1_forestamp_proto_msgTypes[22].OneofWrappers = []any{
+		(*Change_Value)(nil),
+		(*Change_ValueBytes)(nil),
+	}
+	file_forestamp_v1_forestamp_proto_msgTypes[25].OneofWrappers = []any{
 		(*Operation_Put_Value)(nil),
 		(*Operation_Put_ValueBytes)(nil),
 	}
+	file_forestamp_v1_forestamp_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_v1_forestamp_proto_rawDesc), len(file_forestamp_v1_forestamp_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

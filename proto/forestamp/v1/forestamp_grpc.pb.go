@@ -22,6 +22,7 @@ const (
 	Forestamp_Commit_FullMethodName       = "/forestamp.v1.Forestamp/Commit"
 	Forestamp_CommitStream_FullMethodName = "/forestamp.v1.Forestamp/CommitStream"
 	Forestamp_GetNode_FullMethodName      = "/forestamp.v1.Forestamp/GetNode"
+	Forestamp_Watch_FullMethodName        = "/forestamp.v1.Forestamp/Watch"
 )
 
 // ForestampClient is the client API for Forestamp service.
@@ -38,6 +39,10 @@ type ForestampClient interface {
 	CommitStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CommitStreamRequest, CommitStreamResponse], error)
 	// GetNode describes the node and generates a request ID.
 	GetNode(ctx context.Context, in *GetNodeRequest, opts ...grpc.CallOption) (*GetNodeResponse, error)
+	// Watch streams each committed write once, whole and in position order. After
+	// UNAVAILABLE or OVERLOADED, resume on any node with the last token.
+	// An error status carries an Error detail.
+	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error)
 }
 
 type forestampClient struct {
@@ -81,6 +86,25 @@ func (c *forestampClient) GetNode(ctx context.Context, in *GetNodeRequest, opts 
 	return out, nil
 }
 
+func (c *forestampClient) Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Forestamp_ServiceDesc.Streams[1], Forestamp_Watch_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[WatchRequest, WatchResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Forestamp_WatchClient = grpc.ServerStreamingClient[WatchResponse]
+
 // ForestampServer is the server API for Forestamp service.
 // All implementations must embed UnimplementedForestampServer
 // for forward compatibility.
@@ -95,6 +119,10 @@ type ForestampServer interface {
 	CommitStream(grpc.BidiStreamingServer[CommitStreamRequest, CommitStreamResponse]) error
 	// GetNode describes the node and generates a request ID.
 	GetNode(context.Context, *GetNodeRequest) (*GetNodeResponse, error)
+	// Watch streams each committed write once, whole and in position order. After
+	// UNAVAILABLE or OVERLOADED, resume on any node with the last token.
+	// An error status carries an Error detail.
+	Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error
 	mustEmbedUnimplementedForestampServer()
 }
 
@@ -113,6 +141,9 @@ func (UnimplementedForestampServer) CommitStream(grpc.BidiStreamingServer[Commit
 }
 func (UnimplementedForestampServer) GetNode(context.Context, *GetNodeRequest) (*GetNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetNode not implemented")
+}
+func (UnimplementedForestampServer) Watch(*WatchRequest, grpc.ServerStreamingServer[WatchResponse]) error {
+	return status.Error(codes.Unimplemented, "method Watch not implemented")
 }
 func (UnimplementedForestampServer) mustEmbedUnimplementedForestampServer() {}
 func (UnimplementedForestampServer) testEmbeddedByValue()                   {}
@@ -178,6 +209,17 @@ func _Forestamp_GetNode_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Forestamp_Watch_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(WatchRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(ForestampServer).Watch(m, &grpc.GenericServerStream[WatchRequest, WatchResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Forestamp_WatchServer = grpc.ServerStreamingServer[WatchResponse]
+
 // Forestamp_ServiceDesc is the grpc.ServiceDesc for Forestamp service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -200,6 +242,11 @@ var Forestamp_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _Forestamp_CommitStream_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "Watch",
+			Handler:       _Forestamp_Watch_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "forestamp/v1/forestamp.proto",

@@ -23,11 +23,14 @@ from ._result import (
     Row,
 )
 from ._txn import Txn
+from ._watch import Change, CommittedTransaction, TokenExpiredError, WatchBatch, WatchError
 
 __all__ = [
     "AsyncClient",
+    "Change",
     "Client",
     "CommitError",
+    "CommittedTransaction",
     "ErrorCode",
     "Failure",
     "FailureReason",
@@ -38,5 +41,8 @@ __all__ = [
     "OutcomeUnknownError",
     "Result",
     "Row",
+    "TokenExpiredError",
     "Txn",
+    "WatchBatch",
+    "WatchError",
 ]

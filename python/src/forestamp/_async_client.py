@@ -4,7 +4,8 @@ import asyncio
 import random
 import secrets
 import time
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
+from datetime import datetime
 from uuid import UUID
 
 from ._fork import check_process, grpc_users, register_client
@@ -13,7 +14,9 @@ from ._options import Options
 from ._result import ErrorCode, NotCommittedError, OutcomeUnknownError, Result, Row, convert_response
 from ._router import TICK_INTERVAL, Budget, Router
 from ._txn import Txn
+from ._update import build_update, draw_conflict_delay
 from ._waiters import MAX_IN_FLIGHT_COUNT
+from ._watch import WatchBatch, WatchError, create_watch_request, stream_batches
 from .v1 import forestamp_pb2 as pb
 
 _RETRYABLE_CODES = (pb.Error.OVERLOADED, pb.Error.UNAVAILABLE, pb.Error.NO_RESULT)
@@ -22,21 +25,24 @@ _MAX_REDIRECT_COUNT = 2
 _TIME_REFRESH_TIMEOUT = 1.0
 # A larger request is invalid. Above 8 MiB it would also end the stream, with the other calls on it.
 _MAX_REQUEST_BYTES = 5 << 20
+# A stream is ordered, so a request delays all later ones while it is sent or waits for the node's memory.
+# Those from this size have their own streams. A batch of the others is within the size that a node receives without waiting.
+_MIN_LARGE_REQUEST_BYTES = 60 << 10
 
 
 class AsyncClient:
     """A client for asyncio. Create it in a running event loop, and use one per process and region.
 
     endpoints holds the host:port client addresses of the nodes of that region; hedging needs two.
+    The client also uses the nodes of groups that are added to the cluster, and drops those of removed ones.
     """
 
     def __init__(self, endpoints: Sequence[str], options: Options = Options()) -> None:
         check_process()
         self._options, self._router, self._retry_budget = options, Router(endpoints, options), Budget()
+        self._large_call_router: Router | None = None
         self._is_closed = False
-        loop = asyncio.get_running_loop()
-        self._tasks = [loop.create_task(node.maintain_connection()) for node in self._router.nodes]
-        self._tasks.append(loop.create_task(self._router.run_monitor()))
+        self._router.start_tasks()
         register_client(self)
 
     async def __aenter__(self) -> AsyncClient:
@@ -48,17 +54,15 @@ class AsyncClient:
     async def close(self) -> None:
         """End all unfinished transactions with an error, and close the connections."""
         self._is_closed = True
-        self._router.connection_waiters.wake_all()
-        for task in self._tasks:
-            task.cancel()
-        if self._tasks:
-            await asyncio.wait(self._tasks)
-        self._tasks = []  # Their tracebacks refer to the channels.
+        routers = [router for router in (self._router, self._large_call_router) if router]
+        for router in routers:
+            router.connection_waiters.wake_all()
+        await asyncio.gather(*(router.stop_tasks() for router in routers))
         grpc_users.discard(self)
 
     async def create_request_id(self) -> UUID:
         """Return an ID for commit. Store it first to be able to commit again after a crash or a cancellation."""
-        node = await self._wait_for_node()
+        node = await self._wait_for_node(self._router)
         if isinstance(node, pb.Error):
             raise NotCommittedError(ErrorCode(node.code), node.message, None)
         requested_at = time.monotonic()
@@ -82,6 +86,9 @@ class AsyncClient:
         call = Call(pb.CommitRequest(request_id=str(request_id or "")), is_read_only, may_have_applied=bool(request_id))
         call.request.conditions.extend(transaction.message.conditions)
         call.request.operations.extend(transaction.message.operations)
+        if transaction.message.HasField("snapshot"):
+            call.request.snapshot.CopyFrom(transaction.message.snapshot)
+            call.request.snapshot.SetInParent()
         try:
             outcome = await self._run_call(call)
         finally:
@@ -95,9 +102,31 @@ class AsyncClient:
 
     async def get(self, key: str) -> Row | None:
         """Return key with its value and version, or None if it is absent."""
-        result = await self.commit(Txn().get(key))
-        value = result.operations[0].value
-        return None if value is None else Row(key, value, result.versions[key].before)
+        return (await self.get_many([key]))[0]
+
+    async def get_many(self, keys: Sequence[str]) -> list[Row | None]:
+        """Return the result of get for each of keys, as of one state."""
+        if isinstance(keys, str):
+            raise TypeError(f"keys is the str {keys!r}, expected a sequence of keys")
+        transaction = Txn()
+        for key in keys:
+            transaction.get(key)
+        result = await self.commit(transaction)
+        if result.failure:
+            raise NotCommittedError(ErrorCode.INVALID, f"get {result.failure.index} failed with {result.failure.reason.name}", result.request_id)
+        return [None if output.value is None else Row(key, output.value, result.versions[key].before) for key, output in zip(keys, result.operations)]
+
+    async def update(self, keys: Sequence[str], modify: Callable[[list[Row | None], Txn], object]) -> Result:
+        """Read keys, let modify append to a transaction that requires their versions, and commit it.
+
+        All steps are repeated while one of the keys changes in between, so modify must have no other effect. Its exception
+        ends the call without a write. After an OutcomeUnknownError, commit the last transaction that modify got with that request_id.
+        """
+        while True:
+            result = await self.commit(build_update(keys, await self.get_many(keys), modify))
+            if (delay := draw_conflict_delay(result, len(keys), self._options)) is None:
+                return result
+            await asyncio.sleep(delay)
 
     async def put(self, key: str, value: str | bytes) -> int:
         """Set key to value and return its new version."""
@@ -107,15 +136,34 @@ class AsyncClient:
         """Remove key and return whether it existed."""
         return (await self.commit(Txn().delete(key))).versions[key].before != 0
 
-    async def scan(self, prefix: str, start_after: str = "", page_size: int = 1000) -> AsyncIterator[Row]:
-        """Iterate in key order over the keys that have prefix. Each page is one transaction."""
+    async def scan(
+        self, prefix: str, start_after: str = "", page_size: int = 1000, *, end_before: str = "", reverse: bool = False, keys_only: bool = False
+    ) -> AsyncIterator[Row]:
+        """Iterate over all rows that Txn.scan selects. Each page is one transaction."""
         has_more = True
         while has_more:
-            page = (await self.commit(Txn().scan(prefix, start_after, page_size))).operations[0]
+            transaction = Txn().scan(prefix, start_after, page_size, end_before=end_before, reverse=reverse, keys_only=keys_only)
+            page = (await self.commit(transaction)).operations[0]
             for row in page.rows:
-                start_after = row.key
+                start_after, end_before = (start_after, row.key) if reverse else (row.key, end_before)
                 yield row
             has_more = page.more
+
+    def watch(
+        self, after: str | datetime | None = None, key_patterns: Sequence[str] = (), split_index: int = 0, split_count: int = 0
+    ) -> AsyncGenerator[WatchBatch, None]:
+        """Yield each committed write once, whole and in position order, from after a token or a time, or from now.
+
+        A transaction that writes a key of key_patterns, such as "{*}/balance", is selected, if it is in part split_index of split_count.
+        It resumes on another node after any failure that may pass. Otherwise it raises WatchError, or its subclass TokenExpiredError.
+        """
+
+        def list_nodes() -> list[Node]:
+            if self._is_closed:
+                raise WatchError("the client is closed")
+            return [node for node in self._router.nodes if self._router.select_node([node])]
+
+        return stream_batches(create_watch_request(after, key_patterns, split_index, split_count), list_nodes, self._options.credentials)
 
     async def _run_call(self, call: Call) -> pb.CommitResponse | pb.Error:
         if (byte_count := call.request.ByteSize()) > _MAX_REQUEST_BYTES:
@@ -126,24 +174,32 @@ class AsyncClient:
             cause = f"the client has {MAX_IN_FLIGHT_COUNT} other calls in flight, and no result for {limiter.waiters.timeout:g} s"
             return pb.Error(code=pb.Error.OVERLOADED, message=cause)
         try:
-            return await self._run_attempts(call)
+            return await self._run_attempts(self._select_router(byte_count), call)
         finally:
             limiter.release_slot()
 
-    async def _run_attempts(self, call: Call) -> pb.CommitResponse | pb.Error:
+    def _select_router(self, request_bytes: int) -> Router:
+        if request_bytes < _MIN_LARGE_REQUEST_BYTES or self._is_closed:
+            return self._router
+        if not self._large_call_router:
+            self._large_call_router = self._router.create_copy()
+            self._large_call_router.start_tasks()
+        return self._large_call_router
+
+    async def _run_attempts(self, router: Router, call: Call) -> pb.CommitResponse | pb.Error:
         self._retry_budget.add_request()
-        self._router.hedge_budget.add_request()
-        outcome = await self._run_attempt(call)
+        router.hedge_budget.add_request()
+        outcome = await self._run_attempt(router, call)
         for _ in range(self._options.max_attempts - 1):
             if not isinstance(outcome, pb.Error) or outcome.code not in _RETRYABLE_CODES or self._is_closed or not self._retry_budget.take_token():
                 break
             await asyncio.sleep(outcome.retry_after_ms / 1000 + random.uniform(self._options.min_backoff, self._options.max_backoff))
-            outcome = await self._run_attempt(call)
+            outcome = await self._run_attempt(router, call)
         return outcome
 
-    async def _run_attempt(self, call: Call) -> pb.CommitResponse | pb.Error:
+    async def _run_attempt(self, router: Router, call: Call) -> pb.CommitResponse | pb.Error:
         """Return the first response to an attempt, its hedges or its redirections, or else the last error."""
-        node = await self._wait_for_node(call.tried_nodes)
+        node = await self._wait_for_node(router, call.tried_nodes)
         if isinstance(node, pb.Error):
             return node
         call.tried_nodes.clear()
@@ -156,21 +212,21 @@ class AsyncClient:
             outcome = await call.outcomes.get()
             while isinstance(outcome, pb.Error) and (call.attempts or not call.outcomes.empty()):
                 outcome = await call.outcomes.get()
-            target = self._find_redirection(call) if isinstance(outcome, pb.Error) and outcome.code == pb.Error.UNAVAILABLE else None
+            target = self._find_redirection(router, call) if isinstance(outcome, pb.Error) and outcome.code == pb.Error.UNAVAILABLE else None
         return outcome
 
-    def _find_redirection(self, call: Call) -> Node | None:
+    def _find_redirection(self, router: Router, call: Call) -> Node | None:
         # If nodes refuse this call but admit others, every node may have the same reason.
         if self._is_closed or sum(node.is_usable() for node in call.tried_nodes) > _MAX_REDIRECT_COUNT:
             return None
-        return self._router.select_node(node for node in self._router.nodes if node.is_usable() and node not in call.tried_nodes)
+        return router.select_node(node for node in router.nodes if node.is_usable() and node not in call.tried_nodes)
 
-    async def _wait_for_node(self, avoided: Sequence[Node] = ()) -> Node | pb.Error:
+    async def _wait_for_node(self, router: Router, avoided: Sequence[Node] = ()) -> Node | pb.Error:
         while not self._is_closed:
-            if node := self._router.select_node(self._router.nodes, avoided):
+            if node := router.select_node(router.nodes, avoided):
                 return node
-            if not await self._router.connection_waiters.add_waiter():
-                causes = "".join(f"; {node.connection_error}" for node in self._router.nodes)
+            if not await router.connection_waiters.add_waiter():
+                causes = "".join(f"; {node.connection_error}" for node in router.nodes)
                 return pb.Error(code=pb.Error.UNAVAILABLE, message=f"no connection within {self._options.attempt_timeout} s{causes}")
         return pb.Error(code=pb.Error.UNAVAILABLE, message="the client is closed")
 

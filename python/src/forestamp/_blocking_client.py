@@ -5,8 +5,10 @@ import functools
 import os
 import sys
 import threading
-from collections.abc import Awaitable, Iterator, Sequence
+import time
+from collections.abc import Awaitable, Callable, Generator, Iterator, Sequence
 from typing import TypeVar
+from datetime import datetime
 from uuid import UUID
 
 from ._async_client import AsyncClient
@@ -14,6 +16,8 @@ from ._fork import check_process
 from ._options import Options
 from ._result import Result, Row
 from ._txn import Txn
+from ._update import build_update, draw_conflict_delay
+from ._watch import WatchBatch
 
 _T = TypeVar("_T")
 _loop_lock = threading.Lock()
@@ -46,6 +50,7 @@ class Client:
         async def create_client() -> AsyncClient:
             return AsyncClient(endpoints, options)
 
+        self._options = options
         self._client = _wait_for_result(create_client())
 
     def __enter__(self) -> Client:
@@ -71,6 +76,18 @@ class Client:
         """See AsyncClient.get."""
         return _wait_for_result(self._client.get(key))
 
+    def get_many(self, keys: Sequence[str]) -> list[Row | None]:
+        """See AsyncClient.get_many."""
+        return _wait_for_result(self._client.get_many(keys))
+
+    def update(self, keys: Sequence[str], modify: Callable[[list[Row | None], Txn], object]) -> Result:
+        """See AsyncClient.update. modify runs in the calling thread, so it may use this client."""
+        while True:
+            result = self.commit(build_update(keys, self.get_many(keys), modify))
+            if (delay := draw_conflict_delay(result, len(keys), self._options)) is None:
+                return result
+            time.sleep(delay)
+
     def put(self, key: str, value: str | bytes) -> int:
         """See AsyncClient.put."""
         return _wait_for_result(self._client.put(key, value))
@@ -79,8 +96,18 @@ class Client:
         """See AsyncClient.delete."""
         return _wait_for_result(self._client.delete(key))
 
-    def scan(self, prefix: str, start_after: str = "", page_size: int = 1000) -> Iterator[Row]:
+    def scan(
+        self, prefix: str, start_after: str = "", page_size: int = 1000, *, end_before: str = "", reverse: bool = False, keys_only: bool = False
+    ) -> Iterator[Row]:
         """See AsyncClient.scan."""
-        rows = self._client.scan(prefix, start_after, page_size)
+        rows = self._client.scan(prefix, start_after, page_size, end_before=end_before, reverse=reverse, keys_only=keys_only)
         while row := _wait_for_result(anext(rows, None)):
             yield row
+
+    def watch(
+        self, after: str | datetime | None = None, key_patterns: Sequence[str] = (), split_index: int = 0, split_count: int = 0
+    ) -> Generator[WatchBatch, None, None]:
+        """See AsyncClient.watch."""
+        batches = self._client.watch(after, key_patterns, split_index, split_count)
+        while True:  # The event loop closes batches once it is unreferenced.
+            yield _wait_for_result(anext(batches))

@@ -1,11 +1,12 @@
 """gRPC's threads do not survive a fork, and they stop only when its last channel has been freed."""
 
+import contextlib
 import gc
-import glob
 import os
 import sys
 import threading
 import time
+from pathlib import Path
 from weakref import WeakSet
 
 import grpc
@@ -39,7 +40,13 @@ def register_client(client: object) -> None:
 
 
 def _list_native_threads() -> set[int]:
-    return {int(os.path.basename(path)) for path in glob.glob("/proc/self/task/*")} - {thread.native_id for thread in threading.enumerate()}
+    """Return the threads that may be gRPC's. It names each of its own, while those of numpy, for one, inherit the name of a Python thread."""
+    names = {}
+    for path in Path("/proc/self/task").glob("*"):
+        with contextlib.suppress(OSError):  # The thread has ended.
+            names[int(path.name)] = (path / "comm").read_bytes()
+    python_names = {names.get(thread_id) for thread_id in (os.getpid(), *(thread.native_id or 0 for thread in threading.enumerate()))}
+    return {thread_id for thread_id, name in names.items() if name not in python_names}
 
 
 def _wait_for_grpc_shutdown() -> None:

@@ -12,7 +12,7 @@ from uuid import UUID
 
 from ._cluster_selection import ClusterSelection
 from ._options import Options
-from ._probe import probe_address
+from ._probe import MIN_REDIAL_DELAY, Probe
 from ._stream import Stream
 from .v1 import forestamp_pb2 as pb
 
@@ -25,10 +25,11 @@ _MIN_LATE_DELAY = 0.1
 _BUSY_PING_INTERVAL = 0.25
 _IDLE_PING_INTERVAL = 10.0
 _CONNECTION_TIMEOUT = 3.0
+# It doubles this often for handshakes that time out. A node with a backlog would otherwise finish only those whose client has left.
+_MAX_HANDSHAKE_TIMEOUT_SHIFT = 2
 # The slowest rate that a node accepts.
 _MAX_TRANSFER_TIME_PER_BYTE = 5.0 / (1 << 20)
 _MAX_OUTPUT_BYTES: dict[str | None, int] = {"get": 1 << 20, "scan": 8 << 20}
-_RECONNECT_DELAY = 0.1
 # The delay doubles up to this while an address accepts TCP connections but sends no message.
 _MAX_RECONNECT_DELAY = 1.0
 # The distance from the cluster time at which an ID is replaced.
@@ -84,9 +85,12 @@ class Attempt:
 
 
 class Node:
-    def __init__(self, address: str, is_fallback: bool, options: Options, cluster: ClusterSelection) -> None:
+    def __init__(self, address: str, is_fallback: bool, options: Options, cluster: ClusterSelection, is_listed: bool = True) -> None:
         self.address, self.is_fallback, self._options, self._cluster = address, is_fallback, options, cluster
-        self.is_first_connection_pending = True
+        self.is_listed = self.is_first_connection_pending = is_listed
+        self.probe, self._handshake_timeout_count = Probe(address), 0
+        self.call_count_since_failure = 0
+        """The calls that the client has routed since the last attempt to connect has failed."""
         self.identity = pb.Node()
         self.is_connected = self.is_lagging = self.is_unavailable = self.is_stalled = self.is_late = False
         self.connection_error = f"connection to {address}: no message yet"
@@ -168,30 +172,41 @@ class Node:
 
     async def maintain_connection(self) -> None:
         """Keep a stream open until canceled."""
-        delay = _RECONNECT_DELAY
+        delay, is_probe_needed = MIN_REDIAL_DELAY, self.probe.has_host_name
+
+        def record_probe_failure(cause: str) -> None:
+            nonlocal delay
+            delay, self._handshake_timeout_count = MIN_REDIAL_DELAY, 0
+            self._record_failure(cause)
+
         while True:
-            cause, self._has_received = "the client is closed", False
+            target, cause, self._has_received = self.address, "the client is closed", False
+            if is_probe_needed:
+                with contextlib.suppress(Exception):  # The probe is optional, and the stream reports a lasting cause.
+                    target = await self.probe.find_target(_CONNECTION_TIMEOUT, record_probe_failure)
             try:
-                await self._run_stream()
+                await self._run_stream(target)
             except ConnectionError as error:
                 cause = str(error)
             except Exception as error:  # Such as a thread that cannot start, which may be temporary too.
                 cause = repr(error)
             finally:
-                self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
-                self.is_first_connection_pending = False
+                self._record_failure(cause)
                 self._unsent.clear()
                 self._unanswered_calls.clear()
                 for attempt in list(self.attempts.values()):
                     self.end_attempt(attempt, pb.Error(code=pb.Error.UNAVAILABLE, message=self.connection_error))
-            delay = _RECONNECT_DELAY if self._has_received else min(2 * delay, _MAX_RECONNECT_DELAY)
+            if not self._has_received:
+                self.probe.record_handshake_failure()
+            delay, is_probe_needed = MIN_REDIAL_DELAY if self._has_received else min(2 * delay, _MAX_RECONNECT_DELAY), True
             await asyncio.sleep(random.uniform(0.5, 1.5) * delay)
-            with contextlib.suppress(Exception):  # The probe is optional, and the stream reports a lasting cause.
-                async for probe_error in probe_address(self.address, _CONNECTION_TIMEOUT, _RECONNECT_DELAY):
-                    self.connection_error, delay = f"connection to {self.address}: {probe_error}", _RECONNECT_DELAY
 
-    async def _run_stream(self) -> None:
-        stream = Stream(self.address, self._options.credentials)
+    def _record_failure(self, cause: str) -> None:
+        self.is_connected, self.connection_error = False, f"connection to {self.address}: {cause}"
+        self.is_first_connection_pending, self.call_count_since_failure = False, 0
+
+    async def _run_stream(self, target: str) -> None:
+        stream = Stream(self.address, target, self._options.credentials)
         self._heard_at, self.round_trip = time.monotonic(), 0.0
         tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
         try:
@@ -206,10 +221,12 @@ class Node:
     async def _detect_silence(self) -> None:
         # It counts its own wake-ups, so that a blocked event loop does not count against the node.
         silent_time, interval = 0.0, _CONNECTION_TIMEOUT / 3
-        while silent_time < _CONNECTION_TIMEOUT or silent_time < self._get_transfer_timeout():
+        while silent_time < _CONNECTION_TIMEOUT * 2**self._handshake_timeout_count or silent_time < self._get_transfer_timeout():
             heard_at, is_waiting = self._heard_at, self._is_pong_awaited or not self.is_connected
             await asyncio.sleep(interval)
             silent_time = silent_time + interval if is_waiting and heard_at == self._heard_at else 0.0
+        if not self.is_connected:
+            self._handshake_timeout_count = min(self._handshake_timeout_count + 1, _MAX_HANDSHAKE_TIMEOUT_SHIFT)
         raise ConnectionError(f"no message within {silent_time:g} s")
 
     def _get_transfer_timeout(self) -> float:
@@ -266,13 +283,14 @@ class Node:
     def _handle_message(self, message: pb.CommitStreamResponse, now: float) -> None:
         if message.HasField("node"):
             self.identity, self.is_first_connection_pending = message.node, False
-            self._cluster.record_id(self.address, message.node.cluster_id)
+            if self.is_listed:
+                self._cluster.record_id(self.address, message.node.cluster_id)
         self._cluster.check_id(self.identity.cluster_id, message.unavailable)
         self._heard_at, self._has_received = now, True
         self._record_cluster_time(message, now)
         self.is_lagging, self.is_unavailable, self.commit_latency = message.lagging, message.unavailable, message.commit_latency_us / 1e6
         if not self.is_connected:
-            self.is_connected, self.is_stalled, self.is_late = True, False, False
+            self.is_connected, self.is_stalled, self.is_late, self._handshake_timeout_count = True, False, False, 0
             self._send_ping(now)
         if message.pong and self._is_pong_awaited:
             # The estimate rises slowly, so it follows a new route but not a pause.

@@ -1,8 +1,11 @@
 import enum
 from dataclasses import dataclass
+from datetime import datetime, timedelta, timezone
 from uuid import UUID
 
 from .v1 import forestamp_pb2 as pb
+
+UNIX_EPOCH = datetime.fromtimestamp(0, timezone.utc)
 
 
 class FailureReason(enum.Enum):
@@ -14,6 +17,7 @@ class FailureReason(enum.Enum):
     SOURCE_ABSENT = 4
     TARGET_EXISTS = 5
     READ_TOO_LARGE = 6
+    TOO_MANY_KEYS = 7
 
 
 @dataclass(frozen=True)
@@ -54,7 +58,11 @@ class OperationResult:
     """The sum of an add."""
     rows: list[Row]
     more: bool
-    """Whether a scan has further rows."""
+    """Whether the range of a scan or a delete_prefix has further keys."""
+    key: str | None = None
+    """The key that an append has set, or the last that a delete_prefix with more has removed."""
+    deleted_count: int = 0
+    """Of a delete_prefix."""
 
 
 @dataclass(frozen=True)
@@ -67,6 +75,14 @@ class Result:
     versions: dict[str, KeyVersion]
     operations: list[OperationResult]
     """One per operation, or none after a failure."""
+    position: str | None = None
+    """The index in the cluster's serial order, as text that sorts. Every retry of a write returns the same.
+
+    None only for the retry of a write that a release without positions has stored."""
+    commit_time: datetime | None = None
+    """The cluster time of position, in UTC."""
+    staleness: float = 0.0
+    """Of a snapshot read: the age of its state in seconds, when the node received it."""
 
 
 class ErrorCode(enum.Enum):
@@ -79,6 +95,8 @@ class ErrorCode(enum.Enum):
     NO_RESULT = 5
     EXPIRED = 6
     PERMISSION_DENIED = 7
+    FROZEN = 8
+    TOO_STALE = 9
 
 
 class CommitError(Exception):
@@ -116,8 +134,16 @@ def convert_response(response: pb.CommitResponse) -> Result:
         {version.key: KeyVersion(version.before, version.after) for version in response.versions},
         [
             OperationResult(
-                _get_value(output), output.integer, [Row(row.key, _get_value(row) or b"", row.version) for row in output.rows], output.more
+                _get_value(output),
+                output.integer,
+                [Row(row.key, _get_value(row) or b"", row.version) for row in output.rows],
+                output.more,
+                output.key or None,
+                output.deleted_count,
             )
             for output in response.results
         ],
+        response.position or None,
+        UNIX_EPOCH + timedelta(microseconds=response.commit_time_us) if response.position else None,
+        response.staleness_us / 1e6,
     )

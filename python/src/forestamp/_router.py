@@ -17,6 +17,10 @@ _MAX_TICK_DURATION = 0.1
 _START_TIMEOUT = 0.25
 # The first call waits this long for the fallbacks to name their cluster, which takes four round trips.
 _FALLBACK_START_TIMEOUT = 1.5
+# The period at which the nodes of added and removed groups are connected and dropped.
+_FOLLOW_INTERVAL = 0.5
+# This many calls end the backoff of a disconnected node while another takes them.
+_CALLS_PER_REDIAL = 8
 
 
 class Budget:
@@ -44,16 +48,55 @@ class Router:
                 raise ValueError(f"endpoint {address!r} is not host:port; expected a list of such addresses")
         self._cluster = ClusterSelection()
         self.nodes = [Node(address, address not in endpoints, options, self._cluster) for address in addresses]
+        self._options = options
+        self._tasks: list[asyncio.Task[None]] = []
+        self._connection_tasks: dict[Node, asyncio.Task[None]] = {}
         self.hedge_budget = Budget()
-        self._has_new_call, self._monitor_signal = False, asyncio.Event()
+        self._new_call_count, self._monitor_signal = 0, asyncio.Event()
         self._total_tick_duration = 0.0
         self._fallback_start_timeout = min(_FALLBACK_START_TIMEOUT, 0.75 * options.attempt_timeout)
         self.connection_waiters = WaitQueue(options.attempt_timeout)
         self.call_limiter = CallLimiter(options.max_attempts * options.attempt_timeout)
 
+    def create_copy(self) -> "Router":
+        """Return a router for the same nodes and cluster, with its own connections and measurements."""
+        copy = Router([node.address for node in self.nodes], self._options)
+        copy._cluster, copy.hedge_budget = self._cluster, self.hedge_budget
+        copy.nodes = [Node(node.address, node.is_fallback, self._options, self._cluster, node.is_listed) for node in self.nodes]
+        return copy
+
+    def start_tasks(self) -> None:
+        for node in self.nodes:
+            self._start_connection(node)
+        self._tasks.append(asyncio.get_running_loop().create_task(self.run_monitor()))
+
+    def _start_connection(self, node: Node) -> None:
+        self._connection_tasks[node] = asyncio.get_running_loop().create_task(node.maintain_connection())
+        self._tasks.append(self._connection_tasks[node])
+
+    async def stop_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+        self._tasks, self._connection_tasks = [], {}  # Their tracebacks refer to the channels.
+
+    def _follow_groups(self, source: Node) -> None:
+        """Connect to the added nodes that source names, and drop the removed ones. The last listed endpoint stays, because those define the cluster."""
+        addresses = {node.address for node in self.nodes}
+        for address in source.identity.added_addresses:
+            if address not in addresses:
+                added = Node(address, source.is_fallback, self._options, self._cluster, is_listed=False)
+                self.nodes.append(added)
+                self._start_connection(added)
+        for removed in [node for node in self.nodes if not node.is_connected and node.address in source.identity.removed_addresses]:
+            if any(node.is_listed and node is not removed for node in self.nodes):
+                self.nodes.remove(removed)
+                self._connection_tasks.pop(removed).cancel()
+
     def select_node(self, candidates: Iterable[Node], avoided: Sequence[Node] = ()) -> Node | None:
         """Return the best connected one of candidates, and start the monitor."""
-        self._has_new_call = True
+        self._new_call_count += 1
         self._monitor_signal.set()
         if self._is_starting():
             return None
@@ -80,12 +123,13 @@ class Router:
 
     async def run_monitor(self) -> None:
         """Do all time-driven work until canceled."""
-        previous_tick_at = earlier_tick_at = slept_at = time.monotonic()
+        previous_tick_at = earlier_tick_at = slept_at = followed_at = time.monotonic()
         while True:
-            now, is_busy = time.monotonic(), self._has_new_call or any(node.attempts for node in self.nodes)
+            now, is_busy = time.monotonic(), self._new_call_count > 0 or any(node.attempts for node in self.nodes)
             if self.connection_waiters and self.select_node(self.nodes):
                 self.connection_waiters.wake_all()
-            self._has_new_call, tick_duration = False, min(now - slept_at, _MAX_TICK_DURATION)
+            self._end_backoffs(is_busy or bool(self.connection_waiters))
+            self._new_call_count, tick_duration = 0, min(now - slept_at, _MAX_TICK_DURATION)
             self._total_tick_duration += tick_duration
             for waiters in (self.connection_waiters, self.call_limiter.waiters):
                 is_busy = is_busy or bool(waiters)
@@ -98,6 +142,10 @@ class Router:
             for node in connected_nodes:
                 if node.is_stalled:
                     self._hedge_attempts(node, now)
+            if now - followed_at >= _FOLLOW_INTERVAL:
+                followed_at = now
+                for node in connected_nodes:
+                    self._follow_groups(node)
             earlier_tick_at, previous_tick_at = previous_tick_at, now
             self.nodes.append(self.nodes.pop(0))  # Among equal nodes, the first gets the calls of a tick as one batch.
             if not is_busy:
@@ -107,6 +155,15 @@ class Router:
                 timer.cancel()
             slept_at = now if is_busy else time.monotonic()
             await asyncio.sleep(TICK_INTERVAL)
+
+    def _end_backoffs(self, is_busy: bool) -> None:
+        """Redial the nodes for which calls have a use, so that the rate of redials follows the load and not the number of clients."""
+        for node in self.nodes:
+            if not node.is_connected and is_busy:
+                node.call_count_since_failure += self._new_call_count
+                has_local = any(other.is_usable() and not other.is_stalled and not other.is_fallback for other in self.nodes)
+                if not has_local or node.call_count_since_failure >= _CALLS_PER_REDIAL:
+                    node.probe.end_backoff()
 
     def _hedge_attempts(self, stalled: Node, now: float) -> None:
         # While the node works, whatever delays its results would delay those of a fallback too.

@@ -13,9 +13,10 @@ from collections.abc import AsyncIterator, Callable, Iterator
 import grpc
 
 from ._fork import grpc_objects
+from ._gevent import adapt_grpc_to_gevent
 from .v1 import forestamp_pb2 as pb
 
-_CHANNEL_OPTIONS = [
+_CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
     ("grpc.max_receive_message_length", 16 << 20),
     ("grpc.enable_http_proxy", 0),
     ("grpc.enable_retries", 0),
@@ -24,14 +25,22 @@ _CHANNEL_OPTIONS = [
 ]
 
 
+def open_channel(target: str, credentials: grpc.ChannelCredentials | None, overrides: dict[str, int | str]) -> grpc.Channel:
+    """Return a channel with a connection of its own, and with the options in overrides."""
+    adapt_grpc_to_gevent()
+    options = list((dict(_CHANNEL_OPTIONS) | overrides).items())
+    return grpc.secure_channel(target, credentials, options) if credentials else grpc.insecure_channel(target, options)
+
+
 class Stream:
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
+    def __init__(self, address: str, target: str, credentials: grpc.ChannelCredentials | None) -> None:
+        """Connect to target, which is address or one of its IP addresses. The node's certificate must name address."""
         self._loop = asyncio.get_running_loop()
         self._requests: queue.SimpleQueue[pb.CommitStreamRequest | None] = queue.SimpleQueue()
         # The last element is the cause of the stream's end.
         self._responses: asyncio.Queue[pb.CommitStreamResponse | str] = asyncio.Queue()
         self._is_written = asyncio.Event()
-        channel = grpc.secure_channel(address, credentials, _CHANNEL_OPTIONS) if credentials else grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+        channel = open_channel(target, credentials, {} if target == address else {"grpc.default_authority": address})
         self._call = channel.stream_stream(
             "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
         )(self._iterate_requests())

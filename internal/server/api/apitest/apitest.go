@@ -2,6 +2,7 @@
 package apitest
 
 import (
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -12,13 +13,15 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/forestamp/forestamp/internal/server/api"
+	"github.com/forestamp/forestamp/internal/server/clientload"
 	"github.com/forestamp/forestamp/internal/txn"
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
 // ClusterTime is the constant cluster time of a Backend, years from the wall clock.
 const ClusterTime = 1_500_000_000 * time.Second
 
-// MemoryBytes is about the share of a node with the default memory budget.
+// MemoryBytes gives the pools of a node with the default memory budget.
 const MemoryBytes = 88 << 20
 
 // maxHandlerCount is that of a node with the default memory budget.
@@ -76,6 +79,11 @@ func CommitCall(call txn.Call) {
 		}
 	}
 	api.Complete(txn.Reply{Token: call.Token, Result: result, Trace: txn.Trace{AttemptCount: 1}})
+}
+
+// Watcher is a backend that also serves the change feed, as an api.WatchFunc does.
+type Watcher interface {
+	Watch(ctx context.Context, request *pb.WatchRequest, send func(*pb.WatchResponse) error) *pb.Error
 }
 
 // Server is a running gRPC server.
@@ -136,7 +144,7 @@ func StartServer(t testing.TB, listener net.Listener, backend api.Backend, optio
 	return StartServerWithMemory(t, listener, backend, MemoryBytes, options...)
 }
 
-// StartServerWithMemory is StartServer with a choice of api.Options.MemoryBytes.
+// StartServerWithMemory is StartServer with pools that are shares of memoryBytes; see api.TotalShareCount.
 func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Backend, memoryBytes int, options ...grpc.ServerOption) *Server {
 	tracker := &trackingListener{listener, new(sync.Map)}
 	writeLatencyCount := new(atomic.Int64)
@@ -151,11 +159,15 @@ func StartServerWithMemory(t testing.TB, listener net.Listener, backend api.Back
 			tracker.closeConnections(ids)
 		}
 	}
+	var watch api.WatchFunc
+	if watcher, ok := backend.(Watcher); ok {
+		watch = watcher.Watch
+	}
 	server := &Server{
 		Server: grpc.NewServer(append(api.GetServerOptions(), options...)...),
 		Service: api.NewService(backend, api.Options{
-			MemoryBytes: memoryBytes, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: observeLatency,
-			CloseStalledConnections: closeStalledConnections,
+			MemoryBytes: memoryBytes / 32 * api.TotalShareCount, MaxHandlerCount: maxHandlerCount, CloseConnection: tracker.closeConnection, ObserveLatency: observeLatency,
+			CloseStalledConnections: closeStalledConnections, Loads: new(clientload.Table), Watch: watch,
 		}),
 		Address: listener.Addr().String(), WriteLatencyCount: writeLatencyCount, IsEvictionDisabled: isEvictionDisabled, connections: tracker.connections,
 	}

@@ -6,11 +6,12 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/mutation"
 )
 
-// safetyFailure matches the failures that prove a wrong answer or a lost write,
-// as opposed to a stall or a broken contract with the driver.
-const safetyFailure = `not strictly serializable|lost commit|replicas diverge|applied twice|an audit reads|has two decisions`
+const safetyFailure = mutation.SafetyFailure
 
 var newEdits = mutation.NewProtocolEdits
+
+// onlyLoggedReads makes every read of the seeds an attempt, which shortens the search for a bug in those.
+var onlyLoggedReads = newEdits("../testkit/simulation/snapshot_reads.go", "loggedReadSeedInterval = 4", "loggedReadSeedInterval = 1", "bits%3 != 0", "true")
 
 var plantedBugs = []struct {
 	name            string
@@ -19,27 +20,31 @@ var plantedBugs = []struct {
 }{
 	{"vote counts before fsync", newEdits("ordering/log.go", "r.context.Post(protocol.RoleDriver, write)", `
 		r.context.Post(protocol.RoleDriver, write)
-		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: header.generation, Ballots: log.ballots})
+		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: promise.GetGeneration(), Ballots: log.ballots})
 		for i := range log.ballots { r.countBallot(&log.ballots[i]) }`,
 	), safetyFailure},
-	{"report precedes the resolution of an earlier read", newEdits("execution/queue.go", "\tp.tail = link\n", `
+	{"report precedes the resolution of an earlier read", append(newEdits("execution/queue.go", "\tp.tail = link\n", `
 		ahead := p.tail
 		for ahead != nil && ahead.readOnly && ahead.task.stage == stageReported && ahead.task.program.Participant != 0 { ahead = ahead.previous }
 		link.granted, p.tail = link.granted || ahead == nil, link
 		`,
-	), `not strictly serializable: cycle`},
-	{"old disk is trusted", newEdits("ordering/membership.go", "if summary.isTrusted {", "if summary.isTrusted || summary.isComplete {"), safetyFailure},
-	{"votes pass the horizon", newEdits("ordering/voting.go",
-		"min(r.getClosableSlot(), r.membership.getHorizon())", "r.getClosableSlot()", "through = min(through, r.membership.getHorizon()); ", ""), `second vote`},
-	{"rejoin precedes the decision of the fence", newEdits("ordering/rejoin.go", "m.completeRejoin(r.decided)", "m.completeRejoin(fence)"), `second vote`},
+	), onlyLoggedReads...), `not strictly serializable: cycle`},
+	{"old disk is trusted", newEdits("membership/quorum.go", "countAtLeast(wire.StatusTrustedIncomplete)", "countAtLeast(wire.StatusComplete)"), safetyFailure},
+	{"rejoin precedes the decision of the fence", newEdits("ordering/rejoin.go", "m.CompleteRejoin(r.decided)", "m.CompleteRejoin(fence)"), `second vote`},
+	{"feed passes a pending attempt", newEdits("feed/reader.go", "p.Through, p.IsFull = wire.ListDeferredRecords(read.Deferred[index:][:1])[0].Slot-1, false",
+		"read.Deferred = read.Deferred[:index]"), `wrong_feed`},
 	{"duplicate check is skipped", newEdits("../txn/report.go", "if len(input.StoredResult) > 0 {", "if false {"), `applied twice`},
+	{"retry returns the position of its own attempt", newEdits("coordinator/coordinator.go", "if pending.plan.ReadOnly {\n\t\tdecoded.Position", "if true {\ndecoded.Position"),
+		`duplicate_application|wrong_position: request`},
+	{"position of a read is at the start of its slot", newEdits("coordinator/coordinator.go",
+		"result.GetPosition()", "txn.NewPosition(uint64(result.Slot)-1, uint64(result.ID)|1<<63)"), `wrong_position: the first transaction must precede`},
 	{"delivery gate ignores an undecided batch", newEdits("ordering/delivery.go", "Undecided: !isDecided}", "Undecided: !isDecided && false}"), safetyFailure},
-	{"excluded candidate counts towards versions", newEdits("execution/effects.go", "if t.isExcluded {\n", "if t.isExcluded {\ne.assignVersion(t)\n"), safetyFailure},
+	{"excluded candidate counts towards versions", newEdits("execution/effects.go", "if t.isExcluded {\n", "if t.isExcluded {\nt.assignVersion()\n"), safetyFailure},
 	{"deferred attempt is not restored", newEdits("execution/executor.go", "e.restoreDeferred(pending)", "e.restoreDeferred(nil)"), safetyFailure},
 	{"evaluator derives before its predecessors have all reports", newEdits("evaluator/evaluator.go",
 		"if t.finishedCount < len(d.Predecessors) {", "if false {"), `premature report`},
-	{"effects are applied out of queue order", newEdits("execution/task.go",
-		"if !e.overlay.joinPartition(&t.links[i]) {", "if !e.overlay.joinPartition(&t.links[i]) && t.effects == nil {"), safetyFailure},
+	{"effects are applied out of queue order", newEdits("execution/scheduling.go",
+		"if !t.links[i].granted {", "if !t.links[i].granted && t.effects == nil {"), safetyFailure},
 	{"majority is durable despite deferred attempts", newEdits("execution/writer.go",
 		"w.unsynced[0].resolved, w.unsynced[1:]", "w.unsynced[0].applied, w.unsynced[1:]"), `lost report`},
 	{"rebuild ends before the store is durable", newEdits("ordering/durability.go",
@@ -55,10 +60,7 @@ func TestSeedsDetectPlantedBugs(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			t.Log(mutation.RequireDetection(t, mutation.Mutation{
-				Edits: bug.edits, Package: "./internal/testkit/simulation/seedtest", Run: "^TestFixedSeeds$", ExpectedFailure: bug.expectedFailure,
-				Arguments: []string{"-seeds", "4000", "-stop-at", bug.expectedFailure},
-			}))
+			mutation.RequireDetectionBySeeds(t, "^TestFixedSeeds$", 4000, bug.edits, bug.expectedFailure)
 		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 var (
 	seedCount      = flag.Uint64("seeds", 600, "number of seeds that TestFixedSeeds runs")
-	failurePattern = flag.String("stop-at", "", "regular expression for the failure at which TestFixedSeeds stops")
+	failurePattern = flag.String("stop-at", "", "regular expression for the failure at which a range of seeds stops")
 )
 
 func TestSeedsThatDiscardStores(t *testing.T) {
@@ -59,6 +59,9 @@ func TestFixedSeeds(t *testing.T) {
 	if t.Failed() {
 		return
 	}
+	delete(counters, "attempts_refused") // Required by the seeds with an administrator.
+	delete(counters, "wrong_owners")     // Required by TestSeedsThatMoveShards.
+	delete(counters, "read_mismatches")  // It fails a seed.
 	for name, count := range counters {
 		if count == 0 {
 			t.Errorf("no seed reaches the event %s", name)

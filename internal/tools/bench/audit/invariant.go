@@ -18,9 +18,11 @@ const (
 	CommitsPresent = "every acknowledged commit is present"
 	EqualReplicas  = "replicas have equal checksums"
 	NoProcessExit  = "no process exited unexpectedly"
+	// GroupsChanged is reported only if Findings has a result for it.
+	GroupsChanged = "each change of the groups ended in time"
 )
 
-var invariantNames = []string{Serializable, MoneyConserved, NonNegative, SingleOwner, AppliedOnce, CommitsPresent, EqualReplicas, NoProcessExit}
+var invariantNames = []string{Serializable, MoneyConserved, NonNegative, SingleOwner, AppliedOnce, CommitsPresent, EqualReplicas, NoProcessExit, GroupsChanged}
 
 // maxExampleCount bounds the messages kept for one invariant.
 const maxExampleCount = 5
@@ -82,7 +84,10 @@ func (f *Findings) GetInvariants() []Invariant {
 	defer f.mutex.Unlock()
 	var results []Invariant
 	for _, name := range invariantNames {
-		invariant := f.invariants[name]
+		invariant, isRecorded := f.invariants[name]
+		if !isRecorded && name == GroupsChanged {
+			continue
+		}
 		invariant.Name, invariant.OK = name, invariant.ViolationCount == 0 && invariant.NotVerified == ""
 		results = append(results, invariant)
 	}

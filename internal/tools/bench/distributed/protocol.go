@@ -1,9 +1,3 @@
-// Package distributed drives an existing cluster from one or more load machines.
-//
-// Each machine runs one generator. Generator 0 is also the collector: the others
-// join it, take their plan and clock from it, and deliver their summary, ledger
-// and history to it. The messages are gob-encoded data over HTTP; every call is
-// idempotent and retried, so a generator survives a partition from the collector.
 package distributed
 
 import (

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"github.com/forestamp/forestamp/client"
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/events"
@@ -22,6 +20,8 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/monitor"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 // Launcher starts the clusters of one scenario.
@@ -56,7 +56,8 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 	layout, environment := l.Scenario.GetLayout(), events.NewEnvironment(l.Scenario)
 	c := &cluster{Launcher: l}
 	options := localcluster.Options{
-		RegionCount: layout.RegionCount, GroupCount: layout.GroupCount, Binary: l.Binary, TLS: l.TLS,
+		RegionCount: layout.RegionCount, GroupCount: layout.GroupCount, SpareGroupCount: l.Scenario.GetFinalLayout().GroupCount - layout.GroupCount,
+		Binary: l.Binary, TLS: l.TLS,
 		Emulation: environment.GetInitialSettings(seed), MemoryLimitMiB: l.Scenario.Cluster.MemoryLimitMiB,
 	}
 	for _, occurrence := range l.Scenario.GetOccurrences() {
@@ -77,7 +78,7 @@ func (l *Launcher) StartCluster(ctx context.Context, seed uint64, reportExit fun
 			return nil, errors.Join(err, c.processes.Close())
 		}
 	}
-	if c.servers, err = monitor.New(l.Scenario, c.processes.GetConfig(), c.processes.GetClientTLSConfig()); err != nil {
+	if c.servers, err = monitor.New(l.Scenario, c.describeAllNodes(), c.processes.GetClientTLSConfig()); err != nil {
 		return nil, errors.Join(err, c.processes.Close())
 	}
 	if c.profiler, err = bench.NewProfiler(l.Profile, l.Scenario, seed, c.servers); err == nil {
@@ -98,6 +99,9 @@ func (l *Launcher) chooseDirectory(options *localcluster.Options, seed uint64) (
 	if !l.ReusesData {
 		options.Directory, err = os.MkdirTemp(l.DataDirectory, prefix)
 		return err
+	}
+	if slices.ContainsFunc(l.Scenario.Events, func(event scenario.Event) bool { return event.IsTopologyChange() }) {
+		return errors.New("a scenario that adds or removes a group cannot reuse its data")
 	}
 	namespace, err := workload.GetReusableNamespace(l.Scenario, seed, l.Scenario.GetLayout())
 	if err != nil {
@@ -124,10 +128,11 @@ func (c *cluster) connectClients(ctx context.Context) (*bench.Connections, error
 
 // newDialer returns a dialer that adds the base round trip from region to the region of each address.
 func (c *cluster) newDialer(region int) func(context.Context, string) (net.Conn, error) {
+	nodes := c.describeAllNodes()
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		rtt := c.Scenario.Network.LocalRTT
 		for other, otherRTT := range c.Scenario.Network.RTT[region] {
-			if other != region && slices.Contains(c.processes.GetEndpoints(other), address) {
+			if other != region && slices.Contains(nodes.ListEndpoints(other), address) {
 				rtt = otherRTT
 			}
 		}
@@ -167,7 +172,7 @@ func (c *cluster) GetCommitters() (measured, bulk []load.Committer) {
 }
 
 func (c *cluster) GetEndpointGroups() map[string]int {
-	return monitor.GetEndpointGroups(c.processes.GetConfig())
+	return monitor.GetEndpointGroups(c.describeAllNodes())
 }
 
 func (c *cluster) PrepareLoad(context.Context) error {

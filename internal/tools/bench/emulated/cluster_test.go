@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster/localclustertest"
+	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"

@@ -6,11 +6,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
-	"github.com/forestamp/forestamp/internal/testkit/localcluster"
 	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/events"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
 // injector implements events.Injector.
@@ -27,6 +27,7 @@ type faultyNode struct {
 	*localcluster.Node
 	mutex                             sync.Mutex
 	pauseCount, stallCount, killCount int
+	hasLostData                       bool                   // Since its last start.
 	throttles                         []*scenario.Occurrence // In order of their start; the latest prevails.
 	progress                          *bench.Progress
 	copies                            map[*scenario.Occurrence]string
@@ -92,6 +93,7 @@ func (n *faultyNode) startFault(occurrence *scenario.Occurrence) error {
 		return n.SetDiskStalled(true)
 	}
 	n.killCount++
+	n.hasLostData = n.hasLostData || occurrence.Event.Kind == scenario.EventDestroy || occurrence.Event.Kind == scenario.EventRollback
 	switch occurrence.Event.Kind {
 	case scenario.EventStop:
 		return n.Stop()
@@ -117,9 +119,23 @@ func (n *faultyNode) revertFault(occurrence *scenario.Occurrence) error {
 		return n.SetDiskStalled(n.stallCount > 0)
 	default:
 		if n.killCount--; n.killCount == 0 {
-			return n.Restart()
+			return n.restartProcess()
 		}
 	}
+	return nil
+}
+
+// restartProcess also attests a node that has lost its data directory, as an operator would.
+func (n *faultyNode) restartProcess() error {
+	if err := n.Restart(); err != nil || !n.hasLostData {
+		return err
+	}
+	n.hasLostData = false
+	go func() {
+		if err := n.Attest(); err != nil {
+			n.progress.Printf("%s was not attested: %v", n.GetName(), err)
+		}
+	}()
 	return nil
 }
 

@@ -17,6 +17,7 @@ import (
 func (c *cluster) Supervise(ctx context.Context, start time.Time, loadEnded <-chan struct{}, measurements *report.Measurements) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return events.Run(ctx, c.Scenario, start, loadEnded, c.injector) })
+	group.Go(func() error { return c.changeGroups(ctx, start, &measurements.Findings) })
 	group.Go(func() error {
 		c.profiler.WriteProfiles(ctx, start, c.Progress)
 		return nil

@@ -15,13 +15,13 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/tools/bench"
 	"github.com/forestamp/forestamp/internal/tools/bench/audit"
 	"github.com/forestamp/forestamp/internal/tools/bench/events"
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
 	"github.com/forestamp/forestamp/internal/tools/bench/report"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
 )
 
 const (
@@ -41,7 +41,7 @@ type Launcher struct {
 
 // Validate returns an error if the scenario has a setting that etcd cannot be given.
 func (l *Launcher) Validate() error {
-	supported := []string{scenario.EventPause, scenario.EventSetRTT, scenario.EventSetLoss, scenario.EventClockStep, scenario.EventSetDrift}
+	supported := []string{scenario.EventPause, scenario.EventClientPause, scenario.EventSetRTT, scenario.EventSetLoss, scenario.EventClockStep, scenario.EventSetDrift}
 	for index, event := range l.Scenario.Events {
 		if !slices.Contains(supported, event.Kind) {
 			return fmt.Errorf("event[%d].kind is %q, but the comparison with etcd supports only %v", index, event.Kind, supported)

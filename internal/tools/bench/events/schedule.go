@@ -19,11 +19,14 @@ type Injector interface {
 	RevertEvent(occurrence *scenario.Occurrence) error
 }
 
-// Run injects the scenario's events, whose time 0 is start. When loadEnded is
+// Run injects the scenario's faults, whose time 0 is start. When loadEnded is
 // closed it reverts those still active, except a permanent destroy, and returns.
 func Run(ctx context.Context, description *scenario.Scenario, start time.Time, loadEnded <-chan struct{}, injector Injector) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, occurrence := range description.GetOccurrences() {
+		if occurrence.Event.Kind == scenario.EventClientPause || occurrence.Event.IsTopologyChange() {
+			continue
+		}
 		group.Go(func() error {
 			if err := runOccurrence(ctx, &occurrence, start, loadEnded, injector); err != nil {
 				return fmt.Errorf("event %q at %v: %w", occurrence.Label, occurrence.Start, err)

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/forestamp/forestamp/internal/testkit/emulation"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
+	"github.com/forestamp/forestamp/internal/tools/emulation"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -61,8 +61,10 @@ func (e *Environment) SetActive(settings *emulation.Settings, occurrence *scenar
 }
 
 func (e *Environment) getDrift(node topology.NodeID) float64 {
-	layout := e.scenario.GetLayout()
-	drift := e.scenario.Clock.DriftPPM[layout.GetRegion(node)][layout.GetGroup(node)]
+	layout, drift := e.scenario.GetLayout(), 0.0
+	if int(node) < layout.NodeCount() { // An added group has no clock error.
+		drift = e.scenario.Clock.DriftPPM[layout.GetRegion(node)][layout.GetGroup(node)]
+	}
 	for _, occurrence := range e.active {
 		if occurrence.Event.Kind == scenario.EventSetDrift && slices.Contains(occurrence.Nodes, node) {
 			drift = *occurrence.Event.DriftPPM

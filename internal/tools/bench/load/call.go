@@ -17,6 +17,7 @@ type call struct {
 	stream   *stream
 	sample   *Sample
 	request  txn.Request
+	snapshot txn.SnapshotRead
 	sentAt   time.Duration
 	callback func(*client.Result, error)
 	// readRegion is the region that reads the keys after a commit, or noRegion.
@@ -69,6 +70,9 @@ func (s *stream) sendTrade(arrival workload.Arrival) {
 
 func (s *stream) sendRead(arrival workload.Arrival) {
 	c := s.startCall(s.addSample(Read, s.region, arrival.Time, arrival.HotSet))
+	if load := &s.generator.Dataset.Scenario.Load; load.SnapshotReadFraction > 0 && s.random.Float64() < load.SnapshotReadFraction {
+		c.sample.Kind, c.snapshot, c.request.Snapshot = SnapshotRead, txn.SnapshotRead{MaxStaleness: load.MaxStaleness.ToDuration()}, &c.snapshot
+	}
 	s.readKeys = s.chooser.AppendReadKeys(s.readKeys[:0], arrival)
 	for _, key := range s.readKeys {
 		clienttxn.GetTxn(&c.request).Get(s.generator.Dataset.GetKey(key))
@@ -106,7 +110,7 @@ func (c *call) submitRequest() {
 func (c *call) handleOutcome(result *client.Result, err error) {
 	g, sample := c.stream.generator, c.sample
 	now := g.getTime()
-	sample.Latency = convertToMicroseconds(now - sample.Scheduled)
+	sample.Latency = convertToMicroseconds(g.pauses[sample.Region].GetResumeTime(now) - sample.Scheduled)
 	delivery := sample.setOutcome(result, err)
 	if group, isKnown := g.EndpointGroups[delivery.FirstEndpoint]; isKnown {
 		sample.Coordinator = int16(group)

@@ -67,6 +67,7 @@ type Config struct {
 type Generator struct {
 	Config
 	inventory *workload.Inventory
+	pauses    []scenario.ClientPauses // By region.
 	streams   []*stream
 	senders   [][]*stream   // The streams of each goroutine.
 	start     time.Duration // Time 0 of the scenario on the timeline.
@@ -86,14 +87,15 @@ type stream struct {
 	peers     []int // The other regions that have a committer.
 	readKeys  []workload.Key
 	samples   *sampleStore
-	next      workload.Arrival // Its Time is scenario.Never after the last.
+	next      workload.Arrival
+	sendTime  time.Duration // Of next, or scenario.Never after the last arrival.
 
 	completedCount, failedCount atomic.Int64
 }
 
 // NewGenerator allocates the inventory and the storage for all samples and their history.
 func NewGenerator(config Config) *Generator {
-	g := &Generator{Config: config, inventory: workload.NewInventory(config.Dataset, config.Share)}
+	g := &Generator{Config: config, inventory: workload.NewInventory(config.Dataset, config.Share), pauses: config.Dataset.Scenario.ListClientPauses()}
 	g.calls.New = func() any { return newCall() }
 	expectedCount, senderRate := 0.0, math.Inf(1)
 	for region, fraction := range config.Fractions {
@@ -163,7 +165,7 @@ func (g *Generator) sendArrivals(ctx context.Context, streams []*stream) {
 		now, nextTime := g.getTime(), scenario.Never
 		for _, s := range streams {
 			s.sendDueRequests(now)
-			nextTime = min(nextTime, s.next.Time)
+			nextTime = min(nextTime, s.sendTime)
 		}
 		if nextTime == scenario.Never {
 			return
@@ -175,7 +177,7 @@ func (g *Generator) sendArrivals(ctx context.Context, streams []*stream) {
 }
 
 func (s *stream) sendDueRequests(now time.Duration) {
-	for count := 0; count < maxTurnCount && s.next.Time <= now; count++ {
+	for count := 0; count < maxTurnCount && s.sendTime <= now; count++ {
 		if s.next.IsRead {
 			s.sendRead(s.next)
 		} else {
@@ -190,4 +192,5 @@ func (s *stream) drawArrival() {
 	if s.next, found = s.arrivals.DrawArrival(); !found {
 		s.next.Time = scenario.Never
 	}
+	s.sendTime = s.generator.pauses[s.region].GetResumeTime(s.next.Time)
 }

@@ -39,6 +39,7 @@ const (
 	// RemoteRead is a read after a commit that a load machine sends across the
 	// wide-area network. It is checked for correctness but has no ratio.
 	RemoteRead
+	SnapshotRead
 )
 
 // NoCoordinator is the Sample.Coordinator of a request that went to no known node.
@@ -67,6 +68,7 @@ type Sample struct {
 	Latency, Lateness Microseconds
 	// HedgeDelay is 0 if the client sent no hedge.
 	HedgeDelay Microseconds
+	Staleness  Microseconds // Of a SnapshotRead.
 	// These fields copy txn.Trace.
 	Headroom, Fsync, VoteWait, ExecutionQueue, ReportWait Microseconds
 	FastPath, Remote                                      bool
@@ -103,6 +105,7 @@ func (s *Sample) setOutcome(result *client.Result, err error) (delivery client.D
 			s.Outcome = Committed
 		}
 		trace := &result.Trace
+		s.Staleness = convertToMicroseconds(result.Staleness)
 		s.Headroom, s.Fsync, s.VoteWait = convertToMicroseconds(trace.Headroom), convertToMicroseconds(trace.Fsync), convertToMicroseconds(trace.VoteWait)
 		s.ExecutionQueue, s.ReportWait = convertToMicroseconds(trace.ExecutionQueue), convertToMicroseconds(trace.ReportWait)
 		s.FastPath, s.Remote, s.StampCount = trace.FastPath, trace.Remote, uint8(min(trace.AttemptCount, math.MaxUint8))

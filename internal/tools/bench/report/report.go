@@ -1,4 +1,3 @@
-// Package report presents the result of a benchmark as JSON, text and HTML.
 package report
 
 import (
@@ -38,7 +37,7 @@ type Measurements struct {
 	Servers []monitor.Observation
 }
 
-// Report is the result of a benchmark. docs/benchmarks.md describes its fields.
+// Report is the result of a benchmark. The package comment describes its fields.
 type Report struct {
 	FormatVersion   int     `json:"format_version"`
 	Scenario        string  `json:"scenario"`

@@ -44,6 +44,7 @@ func TestReportFormats(t *testing.T) {
 
 	require.Equal(t, []string{"no_result", "hedged"}, []string{result.LateCauses[0].Cause, result.LateCauses[1].Cause})
 	require.Equal(t, map[string]int64{"hedged": 1}, result.Seconds[2].LateCounts)
+	require.Equal(t, map[int]map[string]int64{0: {"hedged": 1}}, result.Seconds[2].RegionLateCounts)
 	require.Equal(t, Peak{"first", 70}, result.Seconds[2].MaxExecutionLag)
 	require.Equal(t, Gauge{Mean: 40, Max: 70}, result.Servers[0].ExecutionLag)
 	require.Equal(t, 1.0, result.Servers[0].Late.Coordinator)

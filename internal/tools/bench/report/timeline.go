@@ -18,8 +18,11 @@ type Second struct {
 	Start int `json:"start_s"`
 	Statistics
 	MaxLateness float64           `json:"max_generator_lateness_ms"`
+	MaxFsync    float64           `json:"max_fsync_ms"`
 	Mean        summary.Breakdown `json:"mean"`
 	LateCounts  map[string]int64  `json:"late_causes,omitempty"`
+	// RegionLateCounts divides LateCounts by the region of the client.
+	RegionLateCounts map[int]map[string]int64 `json:"late_causes_by_region,omitempty"`
 
 	MaxDecisionLag  Peak              `json:"max_decision_lag,omitzero"`
 	MaxExecutionLag Peak              `json:"max_execution_lag,omitzero"`
@@ -45,12 +48,11 @@ func (r *Report) addSeconds(servers []monitor.Observation) {
 		trades := &r.summary.Seconds[index]
 		second := Second{
 			Start: index, Statistics: newStatistics(&trades.Tally), MaxLateness: convertToMilliseconds(trades.MaxLateness),
-			Mean: trades.Breakdown.GetMean(trades.GetCompletedCount()), LateCounts: map[string]int64{},
+			MaxFsync: convertToMilliseconds(trades.MaxFsync), Mean: trades.Breakdown.GetMean(trades.GetCompletedCount()),
+			LateCounts: map[string]int64{}, RegionLateCounts: map[int]map[string]int64{},
 		}
-		for cause, count := range trades.LateCounts {
-			if count > 0 {
-				second.LateCounts[summary.Cause(cause).String()] = count
-			}
+		for region := range trades.LateCounts {
+			second.addLateCounts(region, &trades.LateCounts[region])
 		}
 		var all monitor.Samples
 		for _, server := range servers {
@@ -60,6 +62,16 @@ func (r *Report) addSeconds(servers []monitor.Observation) {
 		}
 		second.Counters = all.Counters
 		r.Seconds = append(r.Seconds, second)
+	}
+}
+
+func (s *Second) addLateCounts(region int, counts *[summary.CauseCount]int64) {
+	byName := map[string]int64{}
+	for cause, count := range counts {
+		if name := summary.Cause(cause).String(); count > 0 {
+			s.LateCounts[name] += count
+			byName[name], s.RegionLateCounts[region] = count, byName
+		}
 	}
 }
 
@@ -83,7 +95,7 @@ func (r *Report) getTimelineTable() *table {
 		seconds = seconds[:maxTimelineRowCount]
 		slices.SortFunc(seconds, func(a, b Second) int { return a.Start - b.Start })
 	}
-	t := newTable(title, "s", "count", "p50", "p99", "max", "late", "main cause", "no result", "hedged", "re-stamped", "remote", "generator", "decision lag", "execution lag", "starting events")
+	t := newTable(title, "s", "count", "p50", "p99", "max", "late", "main cause", "no result", "hedged", "re-stamped", "remote", "generator", "fsync", "decision lag", "execution lag", "starting events")
 	for _, s := range seconds {
 		var labels []string
 		for _, event := range r.Events {
@@ -92,7 +104,7 @@ func (r *Report) getTimelineTable() *table {
 			}
 		}
 		t.addRow(s.Start, s.Count, s.P50Ratio, s.P99Ratio, s.MaxRatio, s.LateCount, s.getMainCause(), s.GetFailedCount(), s.HedgedCount,
-			s.RestampedCount, s.RemoteResultCount, fmt.Sprintf("%.1f", s.MaxLateness), s.MaxDecisionLag, s.MaxExecutionLag, strings.Join(labels, "; "))
+			s.RestampedCount, s.RemoteResultCount, fmt.Sprintf("%.1f", s.MaxLateness), fmt.Sprintf("%.1f", s.MaxFsync), s.MaxDecisionLag, s.MaxExecutionLag, strings.Join(labels, "; "))
 	}
 	return t
 }

@@ -13,18 +13,22 @@ import (
 
 // The values of Event.Kind.
 const (
-	EventPause     = "pause"
-	EventThrottle  = "throttle"
-	EventDiskStall = "disk_stall"
-	EventStop      = "stop"
-	EventCrash     = "crash"
-	EventDestroy   = "destroy"
-	EventRollback  = "rollback"
-	EventClockStep = "clock_step"
-	EventSetDrift  = "set_drift"
-	EventSetRTT    = "set_rtt"
-	EventSetLoss   = "set_loss"
-	EventPartition = "partition"
+	EventPause       = "pause"
+	EventThrottle    = "throttle"
+	EventDiskStall   = "disk_stall"
+	EventStop        = "stop"
+	EventCrash       = "crash"
+	EventDestroy     = "destroy"
+	EventRollback    = "rollback"
+	EventClockStep   = "clock_step"
+	EventSetDrift    = "set_drift"
+	EventSetRTT      = "set_rtt"
+	EventSetLoss     = "set_loss"
+	EventPartition   = "partition"
+	EventAddGroup    = "add_group"
+	EventRemoveGroup = "remove_group"
+	// EventClientPause is performed by the load generator, not by an injector.
+	EventClientPause = "client_pause"
 )
 
 // Event is one [[event]] table. A nil field is absent from the file.
@@ -44,6 +48,7 @@ type Event struct {
 	LossRate     *float64      `toml:"loss_rate"`
 	Sources      []int         `toml:"sources"`
 	Destinations []int         `toml:"destinations"`
+	Group        *int          `toml:"group"`
 	OneWay       *bool         `toml:"one_way"`
 }
 
@@ -84,10 +89,11 @@ func (s *Scenario) IsTerminated(node topology.NodeID) bool {
 	})
 }
 
-// IsDestroyed reports whether an event destroys node permanently.
+// IsDestroyed reports whether an event destroys node permanently, or removes its group.
 func (s *Scenario) IsDestroyed(node topology.NodeID) bool {
 	return slices.ContainsFunc(s.GetOccurrences(), func(o Occurrence) bool {
-		return o.Event.Kind == EventDestroy && o.End == Never && slices.Contains(o.Nodes, node)
+		return o.Event.Kind == EventDestroy && o.End == Never && slices.Contains(o.Nodes, node) ||
+			o.Event.Kind == EventRemoveGroup && *o.Event.Group == s.GetLayout().GetGroup(node)
 	})
 }
 
@@ -97,7 +103,7 @@ func (s *Scenario) newOccurrence(event *Event, start Seconds, targets []string) 
 		occurrence.End = occurrence.Start + event.Duration.ToDuration()
 	}
 	for _, target := range targets {
-		nodes, _ := parseTarget(target, s.GetLayout()) // validate has rejected malformed targets.
+		nodes, _ := parseTarget(target, s.getLayoutAt(start)) // validate has rejected malformed targets.
 		occurrence.Nodes = append(occurrence.Nodes, nodes...)
 	}
 	slices.Sort(occurrence.Nodes)
@@ -107,8 +113,10 @@ func (s *Scenario) newOccurrence(event *Event, start Seconds, targets []string) 
 		subject = fmt.Sprint(event.Link)
 	} else if event.Sources != nil {
 		subject = fmt.Sprint(event.Sources, " from ", event.Destinations)
+	} else if event.Group != nil {
+		subject = fmt.Sprint(*event.Group)
 	}
-	occurrence.Label = event.Kind + " " + subject
+	occurrence.Label = strings.TrimSpace(event.Kind + " " + subject)
 	return occurrence
 }
 

@@ -123,6 +123,8 @@ type Load struct {
 	ReadFraction            float64      `toml:"read_fraction"`
 	ReadKeyCountRange       []int        `toml:"read_key_count_range"`
 	ReadAfterCommitFraction float64      `toml:"read_after_commit_fraction"`
+	SnapshotReadFraction    float64      `toml:"snapshot_read_fraction"`
+	MaxStaleness            Milliseconds `toml:"max_staleness_ms"`
 }
 
 // The values of HotSet.Kind.
@@ -171,8 +173,9 @@ type Client struct {
 
 // The values of Check.Operation.
 const (
-	OperationTrade = "trade"
-	OperationRead  = "read"
+	OperationTrade        = "trade"
+	OperationRead         = "read"
+	OperationSnapshotRead = "snapshot_read"
 )
 
 // Check is one [[check]] table. A nil limit is not checked.
@@ -184,6 +187,8 @@ type Check struct {
 	HotSetOnly              bool          `toml:"hot_set_only"`
 	MaxP9999Ratio           *float64      `toml:"max_p9999_ratio"`
 	MaxP50Ratio             *float64      `toml:"max_p50_ratio"`
+	MaxP99Milliseconds      *float64      `toml:"max_p99_ms"`
+	MaxP99Staleness         *float64      `toml:"max_p99_staleness_ms"`
 	Deadline                *Milliseconds `toml:"deadline_ms"`
 	MinCompletedFraction    *float64      `toml:"min_completed_fraction"`
 	RejectedFractionRange   []float64     `toml:"rejected_fraction_range"`

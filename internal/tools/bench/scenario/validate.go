@@ -3,8 +3,10 @@ package scenario
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/topology"
@@ -221,6 +223,8 @@ func (v *validator) validateLoad() {
 	requireBetween(v, "load.zipf_exponent", load.ZipfExponent, 0, 4)
 	requireBetween(v, "load.read_fraction", load.ReadFraction, 0, 0.999)
 	requireBetween(v, "load.read_after_commit_fraction", load.ReadAfterCommitFraction, 0, 1)
+	requireBetween(v, "load.snapshot_read_fraction", load.SnapshotReadFraction, 0, 1)
+	requireBetween(v, "load.max_staleness_ms", load.MaxStaleness, 0, maxDelay)
 	if load.ReadFraction != 0 || load.ReadKeyCountRange != nil {
 		requireRange(v, "load.read_key_count_range", load.ReadKeyCountRange, 1, MaxReadKeyCount)
 	}
@@ -247,9 +251,10 @@ func (v *validator) validateHotSet(prefix string, set *HotSet) {
 // eventFields lists the fields that each kind of event requires.
 var eventFields = map[string][]string{
 	EventPause: {"targets"}, EventDiskStall: {"targets"}, EventStop: {"targets"}, EventCrash: {"targets"}, EventDestroy: {"targets"},
-	EventThrottle: {"targets", "run_ms", "stop_ms"},
+	EventThrottle: {"targets", "run_ms", "stop_ms"}, EventClientPause: {"targets"},
 	EventRollback: {"targets", "age_s"}, EventClockStep: {"targets", "step_ms"}, EventSetDrift: {"targets", "drift_ppm"},
 	EventSetRTT: {"link", "rtt_ms"}, EventSetLoss: {"link", "loss_rate"}, EventPartition: {"sources", "destinations"},
+	EventAddGroup: nil, EventRemoveGroup: {"group"},
 }
 
 // requireOptional validates value if it is present, and reports whether it is.
@@ -262,7 +267,7 @@ func requireOptional[T number](v *validator, field string, value *T, low, high T
 
 func (v *validator) validateEvent(prefix string, event *Event) {
 	required, known := eventFields[event.Kind]
-	if !v.requireCondition(known, "%skind is %q, expected pause, throttle, disk_stall, crash, destroy, rollback, clock_step, set_drift, set_rtt, set_loss or partition", prefix, event.Kind) {
+	if !v.requireCondition(known, "%skind is %q, expected one of %s", prefix, event.Kind, strings.Join(slices.Sorted(maps.Keys(eventFields)), ", ")) {
 		return
 	}
 	for _, field := range []struct {
@@ -278,6 +283,7 @@ func (v *validator) validateEvent(prefix string, event *Event) {
 		{"drift_ppm", requireOptional(v, prefix+"drift_ppm", event.DriftPPM, -maxDriftPPM, maxDriftPPM)},
 		{"rtt_ms", requireOptional(v, prefix+"rtt_ms", event.RTT, 0.001, maxDelay)},
 		{"loss_rate", requireOptional(v, prefix+"loss_rate", event.LossRate, 0, 1)},
+		{"group", requireOptional(v, prefix+"group", event.Group, 1, v.getLayoutAt(event.At).GroupCount-1)},
 	} {
 		expected := slices.Contains(required, field.name)
 		v.requireCondition(field.present || !expected, "%s%s is required by kind %q", prefix, field.name, event.Kind)
@@ -290,10 +296,15 @@ func (v *validator) validateEvent(prefix string, event *Event) {
 		v.requireCondition(last <= v.Duration, "%speriod_s puts the last target at %v s, after duration_s", prefix, last)
 	}
 	v.requireCondition(event.OneWay == nil || event.Kind == EventPartition, "%sone_way does not apply to kind %q", prefix, event.Kind)
-	for _, target := range event.Targets {
-		_, err := parseTarget(target, v.GetLayout())
-		v.requireCondition(err == nil, "%stargets: %v", prefix, err)
+	if event.IsTopologyChange() {
+		v.validateTopologyChange(prefix, event)
 	}
+	for _, target := range event.Targets {
+		_, err := parseTarget(target, v.getLayoutAt(event.At))
+		v.requireCondition(err == nil, "%stargets: %v", prefix, err)
+		v.requireCondition(event.Kind != EventClientPause || !strings.Contains(target, "n"), "%stargets has the node %q, but kind %q takes regions such as r2", prefix, target, event.Kind)
+	}
+	v.requireCondition(event.Kind != EventClientPause || event.Duration != nil, "%sduration_ms is required by kind %q", prefix, event.Kind)
 	v.requireCondition(event.Link == nil || len(event.Link) == 2, "%slink is %v, expected two regions", prefix, event.Link)
 	v.requireRegions(prefix+"link", event.Link)
 	v.requireRegions(prefix+"sources and destinations", slices.Concat(event.Sources, event.Destinations))
@@ -311,11 +322,15 @@ func (v *validator) validateCheck(prefix string, check *Check) {
 	if check.Operation == "" {
 		check.Operation = OperationTrade
 	}
-	v.requireCondition(check.Operation == OperationTrade || check.Operation == OperationRead, "%soperation is %q, expected trade or read", prefix, check.Operation)
+	v.requireCondition(slices.Contains([]string{OperationTrade, OperationRead, OperationSnapshotRead}, check.Operation),
+		"%soperation is %q, expected trade, read or snapshot_read", prefix, check.Operation)
+	v.requireCondition(check.MaxP99Staleness == nil || check.Operation == OperationSnapshotRead, "%smax_p99_staleness_ms requires the operation snapshot_read", prefix)
 	v.requireCondition(!check.HotSetOnly || len(v.HotSets) > 0, "%shot_set_only requires a hot_set", prefix)
 	limits := []bool{
 		requireOptional(v, prefix+"max_p9999_ratio", check.MaxP9999Ratio, 0, 1e9),
 		requireOptional(v, prefix+"max_p50_ratio", check.MaxP50Ratio, 0, 1e9),
+		requireOptional(v, prefix+"max_p99_ms", check.MaxP99Milliseconds, 0, 1e9),
+		requireOptional(v, prefix+"max_p99_staleness_ms", check.MaxP99Staleness, 0, 1e9),
 		requireOptional(v, prefix+"deadline_ms", check.Deadline, 0, maxDelay),
 		requireOptional(v, prefix+"min_completed_fraction", check.MinCompletedFraction, 0, 1),
 		requireOptional(v, prefix+"commits_per_contested_item", check.CommitsPerContestedItem, 0, maxObjectCount),

@@ -7,7 +7,7 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
 )
 
-// Cause is the main reason why a trade was slow. docs/benchmarks.md defines each.
+// Cause is the main reason why a trade was slow. The doc comment of package report defines each.
 type Cause uint8
 
 // The causes.
@@ -19,6 +19,7 @@ const (
 	CauseHedged
 	CauseHeadroom
 	CauseVoteWait
+	CauseLogSync
 	CauseExecutionQueue
 	CauseReportWait
 	CauseRemoteResult
@@ -27,7 +28,7 @@ const (
 )
 
 var causeNames = [CauseCount]string{
-	"no_result", "generator_late", "retried", "restamped", "hedged", "headroom", "vote_wait", "execution_queue", "report_wait", "remote_result", "coordinator",
+	"no_result", "generator_late", "retried", "restamped", "hedged", "headroom", "vote_wait", "log_sync", "execution_queue", "report_wait", "remote_result", "coordinator",
 }
 
 func (c Cause) String() string { return causeNames[c] }
@@ -43,6 +44,9 @@ func getParts(s *load.Sample) latencyParts {
 	remainder := s.Latency - s.Lateness - s.Headroom - s.VoteWait - s.ExecutionQueue - s.ReportWait
 	return latencyParts{s.Lateness, s.Headroom, s.VoteWait, s.ExecutionQueue, s.ReportWait, remainder}
 }
+
+// A decision takes up to two syncs in series, and each may wait for the one in progress.
+const logSyncFactor = 4
 
 // baselineStride is the number of trades of a region per trade that findBaselines examines.
 const baselineStride = 16
@@ -87,6 +91,8 @@ func findCause(sample *load.Sample, baseline *latencyParts) Cause {
 		excess[remainderPart], excess[headroomPart] = excess[remainderPart]+excess[headroomPart], 0
 	}
 	switch part := slices.Index(excess[:], slices.Max(excess[:])); {
+	case partCauses[part] == CauseVoteWait && logSyncFactor*sample.Fsync >= excess[part]:
+		return CauseLogSync
 	case part != remainderPart:
 		return partCauses[part]
 	case sample.RetryCount > 0:

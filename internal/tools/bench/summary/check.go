@@ -1,6 +1,7 @@
 package summary
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -17,14 +18,34 @@ type CheckTally struct {
 	Tally
 	// InTimeCount counts final results within the check's deadline, if it has one.
 	InTimeCount int64
+	// These are in milliseconds, and are filled only for a check that limits them.
+	Latencies, Stalenesses Histogram
+}
+
+// operations holds the scenario.Check.Operation of each load.Kind.
+var operations = [...]string{load.Trade: scenario.OperationTrade, load.Read: scenario.OperationRead, load.SnapshotRead: scenario.OperationSnapshotRead}
+
+func (t *CheckTally) merge(other *CheckTally) {
+	t.Merge(&other.Tally)
+	t.InTimeCount += other.InTimeCount
+	t.Latencies.Merge(&other.Latencies)
+	t.Stalenesses.Merge(&other.Stalenesses)
 }
 
 func (t *CheckTally) addSample(check *scenario.Check, sample *load.Sample, ratio float64) {
-	if !check.Window.Contains(sample.Scheduled) || (sample.Kind == load.Read) != (check.Operation == scenario.OperationRead) ||
+	if !check.Window.Contains(sample.Scheduled) || operations[sample.Kind] != cmp.Or(check.Operation, scenario.OperationTrade) ||
 		check.HotSetOnly && sample.HotSet == workload.NoHotSet {
 		return
 	}
 	t.Tally.addSample(sample, ratio)
+	if check.MaxP99Milliseconds != nil && sample.Outcome.IsFinal() {
+		t.Latencies.Add(float64(sample.Latency) / 1000)
+	} else if check.MaxP99Milliseconds != nil {
+		t.Latencies.Add(math.Inf(1))
+	}
+	if check.MaxP99Staleness != nil && sample.Outcome.IsFinal() {
+		t.Stalenesses.Add(float64(sample.Staleness) / 1000)
+	}
 	t.InTimeCount += countIf(sample.Outcome.IsFinal() && (check.Deadline == nil || sample.Latency.ToDuration() <= check.Deadline.ToDuration()))
 }
 
@@ -105,7 +126,7 @@ func (s *Summary) EvaluateChecks(description *scenario.Scenario) []CheckResult {
 }
 
 func describeSelection(check *scenario.Check) string {
-	subject := check.Operation + "s"
+	subject := strings.ReplaceAll(check.Operation, "_", " ") + "s"
 	if check.HotSetOnly {
 		subject = "hot-set " + subject
 	}
@@ -160,6 +181,8 @@ func (s *Summary) evaluateLimits(description *scenario.Scenario, check *scenario
 	}
 	addRegionalLimit("p50_ratio", "<=", 1, check.MaxP50Ratio, func(t *CheckTally) float64 { return t.Ratios.GetQuantiles(0.5)[0] })
 	addRegionalLimit("p9999_ratio", "<=", 1, check.MaxP9999Ratio, func(t *CheckTally) float64 { return t.Ratios.GetQuantiles(0.9999)[0] })
+	addRegionalLimit("p99_ms", "<=", 1, check.MaxP99Milliseconds, func(t *CheckTally) float64 { return t.Latencies.GetQuantiles(0.99)[0] })
+	addRegionalLimit("p99_staleness_ms", "<=", 1, check.MaxP99Staleness, func(t *CheckTally) float64 { return t.Stalenesses.GetQuantiles(0.99)[0] })
 	addRegionalLimit("completed_fraction", ">=", -1, check.MinCompletedFraction, func(t *CheckTally) float64 { return float64(t.InTimeCount) / float64(t.Ratios.Count) })
 	if check.Deadline != nil {
 		limits[len(limits)-1].Expected += fmt.Sprintf(" within %v ms", *check.Deadline)

@@ -12,6 +12,7 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/bench/load"
 	"github.com/forestamp/forestamp/internal/tools/bench/scenario"
 	"github.com/forestamp/forestamp/internal/tools/bench/workload"
+	"github.com/forestamp/forestamp/internal/topology"
 )
 
 const (
@@ -74,10 +75,10 @@ func (t *Tally) Merge(other *Tally) {
 // Second holds the trades scheduled in one second.
 type Second struct {
 	Tally
-	MaxLateness time.Duration
+	MaxLateness, MaxFsync time.Duration
 	// Breakdown is the sum over the trades with a final result.
 	Breakdown  Breakdown
-	LateCounts [CauseCount]int64
+	LateCounts [topology.MaxRegionCount][CauseCount]int64
 }
 
 // Interval holds the trades of one region scheduled in 1/IntervalCount of the run.
@@ -110,7 +111,7 @@ func (t *SlowTrade) diagnoseTrade(dataset *workload.Dataset, baselines []latency
 
 // Summary holds the statistics of the requests scheduled from time 0 on.
 type Summary struct {
-	// Trades and Reads are indexed by region.
+	// Trades and Reads are indexed by region. Snapshot reads count only in Checks.
 	Trades, Reads []Tally
 	Seconds       []Second
 	Intervals     [][IntervalCount]Interval // By region.
@@ -169,6 +170,8 @@ func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summa
 		}
 		if sample.Kind == load.Read {
 			s.Reads[sample.Region].addSample(sample, ratio)
+		}
+		if sample.Kind != load.Trade {
 			continue
 		}
 		s.Trades[sample.Region].addSample(sample, ratio)
@@ -176,13 +179,14 @@ func Summarize(dataset *workload.Dataset, samples iter.Seq[*load.Sample]) *Summa
 		second := &s.Seconds[scheduled/time.Second]
 		second.addSample(sample, ratio)
 		second.MaxLateness = max(second.MaxLateness, sample.Lateness.ToDuration())
+		second.MaxFsync = max(second.MaxFsync, sample.Fsync.ToDuration())
 		s.Involvements.AddTrade(sample, nil, regionCount)
 		if ratio > LateRatio {
 			late.Sample, late.Ratio = *sample, ratio
 			late.diagnoseTrade(dataset, baselines)
 			s.LateCauses.AddTrade(&late)
 			s.LateInvolvements.AddTrade(sample, late.Groups, regionCount)
-			second.LateCounts[late.Cause]++
+			second.LateCounts[sample.Region][late.Cause]++
 		}
 		interval := &s.Intervals[sample.Region][scheduled*IntervalCount/duration]
 		if !sample.Outcome.IsFinal() {
@@ -238,17 +242,18 @@ func (s *Summary) Merge(other *Summary) {
 			interval.LastFailure = max(interval.LastFailure, added.LastFailure)
 		}
 		for index := range s.Checks {
-			s.Checks[index][region].Merge(&other.Checks[index][region].Tally)
-			s.Checks[index][region].InTimeCount += other.Checks[index][region].InTimeCount
+			s.Checks[index][region].merge(&other.Checks[index][region])
 		}
 	}
 	for index := range s.Seconds {
 		second, added := &s.Seconds[index], &other.Seconds[index]
 		second.Merge(&added.Tally)
-		second.MaxLateness = max(second.MaxLateness, added.MaxLateness)
+		second.MaxLateness, second.MaxFsync = max(second.MaxLateness, added.MaxLateness), max(second.MaxFsync, added.MaxFsync)
 		second.Breakdown.Merge(added.Breakdown)
-		for cause, count := range added.LateCounts {
-			second.LateCounts[cause] += count
+		for region := range added.LateCounts {
+			for cause, count := range added.LateCounts[region] {
+				second.LateCounts[region][cause] += count
+			}
 		}
 	}
 	s.LateCauses.merge(&other.LateCauses)

@@ -47,7 +47,8 @@ func TestChecks(t *testing.T) {
 	samples = append(samples,
 		&load.Sample{Scheduled: -1, Outcome: load.Unknown},
 		&load.Sample{Scheduled: 2 * time.Second, Outcome: load.Unknown},
-		&load.Sample{Scheduled: time.Second, Kind: load.Read, Latency: 60_000, Outcome: load.Committed})
+		&load.Sample{Scheduled: time.Second, Kind: load.Read, Latency: 60_000, Outcome: load.Committed},
+		&load.Sample{Scheduled: time.Second, Kind: load.SnapshotRead, Latency: 4_000, Staleness: 96_000, Outcome: load.Committed})
 
 	for name, test := range map[string]struct {
 		check    scenario.Check
@@ -57,6 +58,9 @@ func TestChecks(t *testing.T) {
 		"one region over the limit": {scenario.Check{Regions: []int{0, 1, 2}, MaxP50Ratio: new(1.49)}, false},
 		"infinite p99.99":           {scenario.Check{Regions: []int{0, 1, 2}, MaxP9999Ratio: new(1e9)}, false},
 		"reads alone":               {scenario.Check{Regions: []int{0}, Operation: scenario.OperationRead, MaxP50Ratio: new(2.9)}, false},
+		"snapshot reads alone":      {scenario.Check{Regions: []int{0}, Operation: scenario.OperationSnapshotRead, MaxP99Milliseconds: new(4.0), MaxP99Staleness: new(96.0)}, true},
+		"slow snapshot reads":       {scenario.Check{Regions: []int{0}, Operation: scenario.OperationSnapshotRead, MaxP99Milliseconds: new(3.9)}, false},
+		"stale snapshot reads":      {scenario.Check{Regions: []int{0}, Operation: scenario.OperationSnapshotRead, MaxP99Staleness: new(95.0)}, false},
 		"no samples":                {scenario.Check{Regions: []int{1}, Operation: scenario.OperationRead, MaxP50Ratio: new(9.0)}, false},
 		"completed":                 {scenario.Check{Regions: []int{0, 1}, MinCompletedFraction: new(0.9999)}, true},
 		"not completed":             {scenario.Check{Regions: []int{0, 2}, MinCompletedFraction: new(0.9999)}, false},
@@ -99,6 +103,7 @@ func TestLateTradesAreAttributedToCausesAndServers(t *testing.T) {
 		CauseHedged:         func(s *load.Sample) { s.HedgeDelay, s.Remote = delay, true },
 		CauseHeadroom:       func(s *load.Sample) { s.Headroom += delay },
 		CauseVoteWait:       func(s *load.Sample) { s.VoteWait += delay },
+		CauseLogSync:        func(s *load.Sample) { s.VoteWait, s.Fsync = s.VoteWait+delay, delay/2 },
 		CauseExecutionQueue: func(s *load.Sample) { s.ExecutionQueue, s.Remote = delay, true },
 		CauseReportWait:     func(s *load.Sample) { s.ReportWait = delay },
 		CauseRemoteResult:   func(s *load.Sample) { s.Remote = true },
@@ -110,7 +115,7 @@ func TestLateTradesAreAttributedToCausesAndServers(t *testing.T) {
 		pooled := New(description)
 		pooled.Merge(Summarize(dataset, slices.Values(append(slices.Repeat([]*load.Sample{&undisturbed}, 100), &late))))
 		require.EqualValues(t, 1, pooled.LateCauses[expected].Ratios.Count, expected)
-		require.EqualValues(t, 1, pooled.Seconds[0].LateCounts[expected], expected)
+		require.EqualValues(t, 1, pooled.Seconds[0].LateCounts[late.Region][expected], expected)
 		layout := description.GetLayout()
 		require.EqualValues(t, 100, pooled.Involvements.Get(layout.GetNode(2, 0)).CoordinatedCount)
 		require.EqualValues(t, 1, pooled.LateInvolvements.Get(layout.GetNode(2, 1)).CoordinatedCount)

@@ -1,5 +1,3 @@
-// Package workload defines the data of a scenario, draws its trades and reads,
-// and expresses them as requests. It performs no I/O.
 package workload
 
 import (

@@ -7,6 +7,7 @@
 package adminv1
 
 import (
+	v1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -193,19 +194,20 @@ func (x Finding_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Finding_Kind.Descriptor instead.
 func (Finding_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11, 0}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17, 0}
 }
 
-// Identity is created by init. Only expired_requests and restore change, and they only advance.
+// Identity is created by init. Only nonces, expired_requests and restore change, and they only advance.
 type Identity struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion  uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	ClusterId      string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Regions        []string               `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
-	GroupCount     uint32                 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	ShardCount     uint32                 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	RequestWindowS uint32                 `protobuf:"varint,6,opt,name=request_window_s,json=requestWindowS,proto3" json:"request_window_s,omitempty"`
-	// The nonces of the processes that took part in init, by node ID.
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Regions       []string               `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
+	// Of init.
+	GroupCount     uint32 `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	ShardCount     uint32 `protobuf:"varint,5,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	RequestWindowS uint32 `protobuf:"varint,6,opt,name=request_window_s,json=requestWindowS,proto3" json:"request_window_s,omitempty"`
+	// The nonces of the processes that took part in init or in the addition of their group, by node ID.
 	Nonces []uint64 `protobuf:"fixed64,7,rep,packed,name=nonces,proto3" json:"nonces,omitempty"`
 	// The IDs that are refused because the source of a restored backup may have applied them.
 	ExpiredRequests *RequestSet `protobuf:"bytes,8,opt,name=expired_requests,json=expiredRequests,proto3" json:"expired_requests,omitempty"`
@@ -316,8 +318,10 @@ type Restore struct {
 	// The backup's cluster ID and slot.
 	BackupId string `protobuf:"bytes,3,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	// The number of groups in the backup, and those that are loaded, in ascending order.
-	GroupCount    uint32   `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	LoadedGroups  []uint32 `protobuf:"varint,5,rep,packed,name=loaded_groups,json=loadedGroups,proto3" json:"loaded_groups,omitempty"`
+	GroupCount   uint32   `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	LoadedGroups []uint32 `protobuf:"varint,5,rep,packed,name=loaded_groups,json=loadedGroups,proto3" json:"loaded_groups,omitempty"`
+	// The cluster time, as a slot, at which this restore or an earlier one had loaded all rows, or 0.
+	EndSlot       uint64 `protobuf:"varint,6,opt,name=end_slot,json=endSlot,proto3" json:"end_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +389,13 @@ func (x *Restore) GetLoadedGroups() []uint32 {
 		return x.LoadedGroups
 	}
 	return nil
+}
+
+func (x *Restore) GetEndSlot() uint64 {
+	if x != nil {
+		return x.EndSlot
+	}
+	return 0
 }
 
 // RequestSet is a set of request IDs.
@@ -672,6 +683,255 @@ func (*InitResponse) Descriptor() ([]byte, []int) {
 	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
+type FenceCallsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Restore       *Restore               `protobuf:"bytes,1,opt,name=restore,proto3" json:"restore,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceCallsRequest) Reset() {
+	*x = FenceCallsRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceCallsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceCallsRequest) ProtoMessage() {}
+
+func (x *FenceCallsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceCallsRequest.ProtoReflect.Descriptor instead.
+func (*FenceCallsRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FenceCallsRequest) GetRestore() *Restore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+type FenceCallsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceCallsResponse) Reset() {
+	*x = FenceCallsResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceCallsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceCallsResponse) ProtoMessage() {}
+
+func (x *FenceCallsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceCallsResponse.ProtoReflect.Descriptor instead.
+func (*FenceCallsResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+type ReadGatesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadGatesRequest) Reset() {
+	*x = ReadGatesRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadGatesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadGatesRequest) ProtoMessage() {}
+
+func (x *ReadGatesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadGatesRequest.ProtoReflect.Descriptor instead.
+func (*ReadGatesRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+type ReadGatesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the system row that says whether a group is frozen, by group.
+	GateVersions  []uint64 `protobuf:"varint,1,rep,packed,name=gate_versions,json=gateVersions,proto3" json:"gate_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadGatesResponse) Reset() {
+	*x = ReadGatesResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadGatesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadGatesResponse) ProtoMessage() {}
+
+func (x *ReadGatesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadGatesResponse.ProtoReflect.Descriptor instead.
+func (*ReadGatesResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReadGatesResponse) GetGateVersions() []uint64 {
+	if x != nil {
+		return x.GateVersions
+	}
+	return nil
+}
+
+type SetFrozenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Frozen        bool                   `protobuf:"varint,1,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	GateVersions  []uint64               `protobuf:"varint,2,rep,packed,name=gate_versions,json=gateVersions,proto3" json:"gate_versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetFrozenRequest) Reset() {
+	*x = SetFrozenRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetFrozenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetFrozenRequest) ProtoMessage() {}
+
+func (x *SetFrozenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetFrozenRequest.ProtoReflect.Descriptor instead.
+func (*SetFrozenRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetFrozenRequest) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *SetFrozenRequest) GetGateVersions() []uint64 {
+	if x != nil {
+		return x.GateVersions
+	}
+	return nil
+}
+
+type SetFrozenResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetFrozenResponse) Reset() {
+	*x = SetFrozenResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetFrozenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetFrozenResponse) ProtoMessage() {}
+
+func (x *SetFrozenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetFrozenResponse.ProtoReflect.Descriptor instead.
+func (*SetFrozenResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
 type GetNodeStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -680,7 +940,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +952,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[8]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +965,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 type GetClusterStatusRequest struct {
@@ -716,7 +976,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +988,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[9]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,33 +1001,38 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 type ClusterStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty before init.
-	ClusterId  string   `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Regions    []string `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
-	GroupCount uint32   `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
-	ShardCount uint32   `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ClusterId string   `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Regions   []string `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	// The number of group IDs in use, those of removed groups included.
+	GroupCount uint32 `protobuf:"varint,3,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
+	ShardCount uint32 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// The node that collected this status.
 	Reporter string `protobuf:"bytes,5,opt,name=reporter,proto3" json:"reporter,omitempty"`
-	// Indexed by node ID, which is group * len(regions) + region index.
+	// By group, and then in the order of regions. A removed group has none, unless it is that of the reporter.
 	Members []*Member `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty"`
 	// The text of each finding other than a difference.
 	Problems     []string     `protobuf:"bytes,7,rep,name=problems,proto3" json:"problems,omitempty"`
 	Findings     []*Finding   `protobuf:"bytes,8,rep,name=findings,proto3" json:"findings,omitempty"`
 	Availability Availability `protobuf:"varint,9,opt,name=availability,proto3,enum=forestamp.admin.v1.Availability" json:"availability,omitempty"`
 	// One sentence that explains availability.
-	Summary       string `protobuf:"bytes,10,opt,name=summary,proto3" json:"summary,omitempty"`
+	Summary string `protobuf:"bytes,10,opt,name=summary,proto3" json:"summary,omitempty"`
+	// By ID, as of the latest cluster state that the reporter knows. These three are absent before init.
+	Groups        []*GroupStatus  `protobuf:"bytes,20,rep,name=groups,proto3" json:"groups,omitempty"`
+	ShardMap      *v1.ShardMap    `protobuf:"bytes,21,opt,name=shard_map,json=shardMap,proto3" json:"shard_map,omitempty"`
+	Topology      *TopologyStatus `protobuf:"bytes,22,opt,name=topology,proto3" json:"topology,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1044,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1057,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetClusterId() string {
@@ -865,6 +1130,27 @@ func (x *ClusterStatus) GetSummary() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetGroups() []*GroupStatus {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetShardMap() *v1.ShardMap {
+	if x != nil {
+		return x.ShardMap
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetTopology() *TopologyStatus {
+	if x != nil {
+		return x.Topology
+	}
+	return nil
+}
+
 // Finding is something that an operator should know.
 type Finding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -878,7 +1164,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1176,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1189,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Finding) GetKind() Finding_Kind {
@@ -937,7 +1223,7 @@ type Member struct {
 	Status *NodeStatus `protobuf:"bytes,5,opt,name=status,proto3" json:"status,omitempty"`
 	// Why status is absent.
 	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
-	// unreachable, uninitialized, quarantined, rebuilding, disk-full, disk-stalled, draining, lagging, restoring, unavailable, slow or healthy.
+	// unreachable, uninitialized, removed, quarantined, rebuilding, disk-full, disk-stalled, draining, lagging, store-stalled, restoring, indexing, unavailable, slow or healthy.
 	State         string `protobuf:"bytes,7,opt,name=state,proto3" json:"state,omitempty"`
 	HttpAddress   string `protobuf:"bytes,8,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -946,7 +1232,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1244,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[12]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1257,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Member) GetName() string {
@@ -1031,9 +1317,10 @@ func (x *Member) GetHttpAddress() string {
 }
 
 type NodeStatus struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Version string                 `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Of the release.
+	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Empty before init.
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The node votes, has caught up and admits requests.
@@ -1069,31 +1356,48 @@ type NodeStatus struct {
 	CatchUp *CatchUpProgress `protobuf:"bytes,24,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
 	// The shards of this node's group whose replicas differ.
 	ShardMismatches []*ShardMismatch `protobuf:"bytes,25,rep,name=shard_mismatches,json=shardMismatches,proto3" json:"shard_mismatches,omitempty"`
-	Restore         *Restore         `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Of the latest cluster state that the node knows.
+	ClusterEpoch uint64 `protobuf:"varint,30,opt,name=cluster_epoch,json=clusterEpoch,proto3" json:"cluster_epoch,omitempty"`
+	// The node's group refuses writes, according to this version of its gate.
+	Frozen      bool      `protobuf:"varint,31,opt,name=frozen,proto3" json:"frozen,omitempty"`
+	GateVersion uint64    `protobuf:"varint,32,opt,name=gate_version,json=gateVersion,proto3" json:"gate_version,omitempty"`
+	Restore     *Restore  `protobuf:"bytes,40,opt,name=restore,proto3" json:"restore,omitempty"`
+	Versions    *Versions `protobuf:"bytes,90,opt,name=versions,proto3" json:"versions,omitempty"`
+	// The replica of this node's group that holds a restart lease, according to cluster_epoch.
+	RestartLeaseHolder string `protobuf:"bytes,100,opt,name=restart_lease_holder,json=restartLeaseHolder,proto3" json:"restart_lease_holder,omitempty"`
+	// The clients that have made calls in about the last 10 seconds, by name.
+	Clients []*ClientLoad `protobuf:"bytes,101,rep,name=clients,proto3" json:"clients,omitempty"`
+	// The replica has decided slots for 20 s, but durable_slot has not advanced.
+	StoreStalled bool `protobuf:"varint,102,opt,name=store_stalled,json=storeStalled,proto3" json:"store_stalled,omitempty"`
+	// Present while the node builds its point index, without which uncached reads are slow: the finished share, from 0 to 1.
+	IndexedShare *float64 `protobuf:"fixed64,130,opt,name=indexed_share,json=indexedShare,proto3,oneof" json:"indexed_share,omitempty"`
 	// Present if a majority of the group contradicts this replica, which then serves nothing.
 	Quarantine    *ShardMismatch `protobuf:"bytes,50,opt,name=quarantine,proto3" json:"quarantine,omitempty"`
 	Slowness      *Slowness      `protobuf:"bytes,51,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	Configuration *Configuration `protobuf:"bytes,52,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	// The first slot whose writes the store may have taken from a peer, and that no complete
-	// comparison has verified. It is the maximum value if there is none.
+	// The first slot whose writes may repeat the error of a peer, after an unverified snapshot or a
+	// difference of effects without a majority. It is the maximum value if there is none.
 	FirstCopiedSlot uint64 `protobuf:"varint,60,opt,name=first_copied_slot,json=firstCopiedSlot,proto3" json:"first_copied_slot,omitempty"`
 	// The consecutive scrub rounds in which this replica hashed nothing in time.
 	ScrubTimeoutCount uint32 `protobuf:"varint,61,opt,name=scrub_timeout_count,json=scrubTimeoutCount,proto3" json:"scrub_timeout_count,omitempty"`
 	// A write of the vote log takes over 2 s, so the replica does not vote.
-	DiskStalled bool `protobuf:"varint,62,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
-	// The first slot at which the scrubber may compare the replica's store, or 0 until then.
-	// It changes whenever the store is replaced.
-	StoreFirstSlot uint64 `protobuf:"varint,70,opt,name=store_first_slot,json=storeFirstSlot,proto3" json:"store_first_slot,omitempty"`
-	// By name, the last slot at which a majority has contradicted a replica of the group.
-	// Unlike shard_mismatches, it remains after that replica's rebuild.
-	LastContradictedSlots map[string]uint64 `protobuf:"bytes,71,rep,name=last_contradicted_slots,json=lastContradictedSlots,proto3" json:"last_contradicted_slots,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	DiskStalled bool        `protobuf:"varint,62,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
+	Membership  *Membership `protobuf:"bytes,80,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The node's group has been removed, so the node refuses calls.
+	Removed bool `protobuf:"varint,140,opt,name=removed,proto3" json:"removed,omitempty"`
+	// The size of the store, and the size and free space of its file system.
+	StoreBytes     int64 `protobuf:"varint,141,opt,name=store_bytes,json=storeBytes,proto3" json:"store_bytes,omitempty"`
+	DiskBytes      int64 `protobuf:"varint,142,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	AvailableBytes int64 `protobuf:"varint,143,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
+	// The limit on open files of the process.
+	OpenFileLimit uint32 `protobuf:"varint,144,opt,name=open_file_limit,json=openFileLimit,proto3" json:"open_file_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1409,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[13]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1422,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1296,11 +1600,67 @@ func (x *NodeStatus) GetShardMismatches() []*ShardMismatch {
 	return nil
 }
 
+func (x *NodeStatus) GetClusterEpoch() uint64 {
+	if x != nil {
+		return x.ClusterEpoch
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
+func (x *NodeStatus) GetGateVersion() uint64 {
+	if x != nil {
+		return x.GateVersion
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetRestore() *Restore {
 	if x != nil {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetVersions() *Versions {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRestartLeaseHolder() string {
+	if x != nil {
+		return x.RestartLeaseHolder
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetClients() []*ClientLoad {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetStoreStalled() bool {
+	if x != nil {
+		return x.StoreStalled
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIndexedShare() float64 {
+	if x != nil && x.IndexedShare != nil {
+		return *x.IndexedShare
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetQuarantine() *ShardMismatch {
@@ -1345,18 +1705,206 @@ func (x *NodeStatus) GetDiskStalled() bool {
 	return false
 }
 
-func (x *NodeStatus) GetStoreFirstSlot() uint64 {
+func (x *NodeStatus) GetMembership() *Membership {
 	if x != nil {
-		return x.StoreFirstSlot
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetStoreBytes() int64 {
+	if x != nil {
+		return x.StoreBytes
 	}
 	return 0
 }
 
-func (x *NodeStatus) GetLastContradictedSlots() map[string]uint64 {
+func (x *NodeStatus) GetDiskBytes() int64 {
 	if x != nil {
-		return x.LastContradictedSlots
+		return x.DiskBytes
 	}
-	return nil
+	return 0
+}
+
+func (x *NodeStatus) GetAvailableBytes() int64 {
+	if x != nil {
+		return x.AvailableBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetOpenFileLimit() uint32 {
+	if x != nil {
+		return x.OpenFileLimit
+	}
+	return 0
+}
+
+// Versions describes the versions of the formats between nodes and on their disks.
+type Versions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range of the node's release.
+	MinSupported uint32 `protobuf:"varint,1,opt,name=min_supported,json=minSupported,proto3" json:"min_supported,omitempty"`
+	MaxSupported uint32 `protobuf:"varint,2,opt,name=max_supported,json=maxSupported,proto3" json:"max_supported,omitempty"`
+	// The one that the node writes.
+	Active uint32 `protobuf:"varint,3,opt,name=active,proto3" json:"active,omitempty"`
+	// While FinalizeUpgrade runs, the one below which the node may no longer roll back; otherwise 0.
+	Promised      uint32 `protobuf:"varint,4,opt,name=promised,proto3" json:"promised,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Versions) Reset() {
+	*x = Versions{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Versions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Versions) ProtoMessage() {}
+
+func (x *Versions) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Versions.ProtoReflect.Descriptor instead.
+func (*Versions) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Versions) GetMinSupported() uint32 {
+	if x != nil {
+		return x.MinSupported
+	}
+	return 0
+}
+
+func (x *Versions) GetMaxSupported() uint32 {
+	if x != nil {
+		return x.MaxSupported
+	}
+	return 0
+}
+
+func (x *Versions) GetActive() uint32 {
+	if x != nil {
+		return x.Active
+	}
+	return 0
+}
+
+func (x *Versions) GetPromised() uint32 {
+	if x != nil {
+		return x.Promised
+	}
+	return 0
+}
+
+type FinalizeUpgradeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+type FinalizeUpgradeResponse struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	PreviousVersion uint32                 `protobuf:"varint,1,opt,name=previous_version,json=previousVersion,proto3" json:"previous_version,omitempty"`
+	ActiveVersion   uint32                 `protobuf:"varint,2,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeResponse) Reset() {
+	*x = FinalizeUpgradeResponse{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeResponse) ProtoMessage() {}
+
+func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FinalizeUpgradeResponse) GetPreviousVersion() uint32 {
+	if x != nil {
+		return x.PreviousVersion
+	}
+	return 0
+}
+
+func (x *FinalizeUpgradeResponse) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 // Slowness describes about the last 10 seconds.
@@ -1374,7 +1922,7 @@ type Slowness struct {
 
 func (x *Slowness) Reset() {
 	*x = Slowness{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1934,7 @@ func (x *Slowness) String() string {
 func (*Slowness) ProtoMessage() {}
 
 func (x *Slowness) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[14]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1947,7 @@ func (x *Slowness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
 func (*Slowness) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Slowness) GetIsSlow() bool {
@@ -1437,7 +1985,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1997,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[15]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +2010,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Configuration) GetSettings() map[string]string {
@@ -1499,13 +2047,19 @@ type CatchUpProgress struct {
 	MissingBytes uint64 `protobuf:"varint,5,opt,name=missing_bytes,json=missingBytes,proto3" json:"missing_bytes,omitempty"`
 	// The replica needs a snapshot, but copies none while a mismatch without a majority names its store.
 	KeepsDisputedStore bool `protobuf:"varint,6,opt,name=keeps_disputed_store,json=keepsDisputedStore,proto3" json:"keeps_disputed_store,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The difference between its peers for which the replica has refused their snapshot.
+	SnapshotRefusal string `protobuf:"bytes,7,opt,name=snapshot_refusal,json=snapshotRefusal,proto3" json:"snapshot_refusal,omitempty"`
+	// The store is of an earlier release, and too few peers have shown that it is of this cluster.
+	IsStoreUnconfirmed bool `protobuf:"varint,8,opt,name=is_store_unconfirmed,json=isStoreUnconfirmed,proto3" json:"is_store_unconfirmed,omitempty"`
+	// Until then, the peers whose stores have no row or record in common with it.
+	UnmatchedPeers []string `protobuf:"bytes,9,rep,name=unmatched_peers,json=unmatchedPeers,proto3" json:"unmatched_peers,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CatchUpProgress) Reset() {
 	*x = CatchUpProgress{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +2071,7 @@ func (x *CatchUpProgress) String() string {
 func (*CatchUpProgress) ProtoMessage() {}
 
 func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[16]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +2084,7 @@ func (x *CatchUpProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUpProgress.ProtoReflect.Descriptor instead.
 func (*CatchUpProgress) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CatchUpProgress) GetSnapshotBytes() uint64 {
@@ -1575,6 +2129,27 @@ func (x *CatchUpProgress) GetKeepsDisputedStore() bool {
 	return false
 }
 
+func (x *CatchUpProgress) GetSnapshotRefusal() string {
+	if x != nil {
+		return x.SnapshotRefusal
+	}
+	return ""
+}
+
+func (x *CatchUpProgress) GetIsStoreUnconfirmed() bool {
+	if x != nil {
+		return x.IsStoreUnconfirmed
+	}
+	return false
+}
+
+func (x *CatchUpProgress) GetUnmatchedPeers() []string {
+	if x != nil {
+		return x.UnmatchedPeers
+	}
+	return nil
+}
+
 type ShardMismatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1583,14 +2158,16 @@ type ShardMismatch struct {
 	// The slot of the comparison that found the difference.
 	Slot uint64 `protobuf:"varint,3,opt,name=slot,proto3" json:"slot,omitempty"`
 	// A majority of the group's replicas agree on the shard.
-	HasMajority   bool `protobuf:"varint,4,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
+	HasMajority bool `protobuf:"varint,4,opt,name=has_majority,json=hasMajority,proto3" json:"has_majority,omitempty"`
+	// The digests of effects differ, for the 64 slots that begin or end with slot. The shard is unknown.
+	InEffects     bool `protobuf:"varint,5,opt,name=in_effects,json=inEffects,proto3" json:"in_effects,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardMismatch) Reset() {
 	*x = ShardMismatch{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +2179,7 @@ func (x *ShardMismatch) String() string {
 func (*ShardMismatch) ProtoMessage() {}
 
 func (x *ShardMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[17]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +2192,7 @@ func (x *ShardMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMismatch.ProtoReflect.Descriptor instead.
 func (*ShardMismatch) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ShardMismatch) GetShard() uint32 {
@@ -1646,6 +2223,13 @@ func (x *ShardMismatch) GetHasMajority() bool {
 	return false
 }
 
+func (x *ShardMismatch) GetInEffects() bool {
+	if x != nil {
+		return x.InEffects
+	}
+	return false
+}
+
 // Latency describes a coordinator's writes of the last 10 seconds, as clients report them.
 // A write without a result counts as 60 s in the percentiles, and not in the rate.
 type Latency struct {
@@ -1660,7 +2244,7 @@ type Latency struct {
 
 func (x *Latency) Reset() {
 	*x = Latency{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +2256,7 @@ func (x *Latency) String() string {
 func (*Latency) ProtoMessage() {}
 
 func (x *Latency) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[18]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +2269,7 @@ func (x *Latency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Latency.ProtoReflect.Descriptor instead.
 func (*Latency) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Latency) GetResultsPerS() float64 {
@@ -1716,6 +2300,77 @@ func (x *Latency) GetP9999Ms() float64 {
 	return 0
 }
 
+// ClientLoad describes the calls that a node has answered for one certificate name. Hedges and retries count.
+type ClientLoad struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "(anonymous)" without TLS, and "(other)" for the names beyond the node's limit.
+	Name       string  `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	WritesPerS float64 `protobuf:"fixed64,2,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
+	ReadsPerS  float64 `protobuf:"fixed64,3,opt,name=reads_per_s,json=readsPerS,proto3" json:"reads_per_s,omitempty"`
+	// Calls that ended as overloaded, unavailable, frozen or unknown.
+	RefusalsPerS  float64 `protobuf:"fixed64,4,opt,name=refusals_per_s,json=refusalsPerS,proto3" json:"refusals_per_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientLoad) Reset() {
+	*x = ClientLoad{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientLoad) ProtoMessage() {}
+
+func (x *ClientLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientLoad.ProtoReflect.Descriptor instead.
+func (*ClientLoad) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ClientLoad) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ClientLoad) GetWritesPerS() float64 {
+	if x != nil {
+		return x.WritesPerS
+	}
+	return 0
+}
+
+func (x *ClientLoad) GetReadsPerS() float64 {
+	if x != nil {
+		return x.ReadsPerS
+	}
+	return 0
+}
+
+func (x *ClientLoad) GetRefusalsPerS() float64 {
+	if x != nil {
+		return x.RefusalsPerS
+	}
+	return 0
+}
+
 type Link struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Peer          string                 `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
@@ -1727,7 +2382,7 @@ type Link struct {
 
 func (x *Link) Reset() {
 	*x = Link{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +2394,7 @@ func (x *Link) String() string {
 func (*Link) ProtoMessage() {}
 
 func (x *Link) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[19]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +2407,7 @@ func (x *Link) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Link.ProtoReflect.Descriptor instead.
 func (*Link) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Link) GetPeer() string {
@@ -1787,7 +2442,7 @@ type HotPartition struct {
 
 func (x *HotPartition) Reset() {
 	*x = HotPartition{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2454,7 @@ func (x *HotPartition) String() string {
 func (*HotPartition) ProtoMessage() {}
 
 func (x *HotPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[20]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2467,7 @@ func (x *HotPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HotPartition.ProtoReflect.Descriptor instead.
 func (*HotPartition) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *HotPartition) GetPartition() string {
@@ -1839,7 +2494,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1851,7 +2506,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[21]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1864,7 +2519,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DrainRequest) GetCancel() bool {
@@ -1882,7 +2537,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2549,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[22]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,19 +2562,22 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type ComputeChecksumRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Slot          uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Slot       uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	FirstShard uint32                 `protobuf:"varint,2,opt,name=first_shard,json=firstShard,proto3" json:"first_shard,omitempty"`
+	// The time after which the node hashes no further shard. 0 for no limit.
+	DurationMs    uint32 `protobuf:"varint,3,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ComputeChecksumRequest) Reset() {
 	*x = ComputeChecksumRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2589,7 @@ func (x *ComputeChecksumRequest) String() string {
 func (*ComputeChecksumRequest) ProtoMessage() {}
 
 func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[23]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2602,7 @@ func (x *ComputeChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ComputeChecksumRequest) GetSlot() uint64 {
@@ -1954,16 +2612,35 @@ func (x *ComputeChecksumRequest) GetSlot() uint64 {
 	return 0
 }
 
+func (x *ComputeChecksumRequest) GetFirstShard() uint32 {
+	if x != nil {
+		return x.FirstShard
+	}
+	return 0
+}
+
+func (x *ComputeChecksumRequest) GetDurationMs() uint32 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
 type ComputeChecksumResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Checksum      uint64                 `protobuf:"fixed64,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The sum of shard_checksums.
+	Checksum uint64 `protobuf:"fixed64,1,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Of at least one shard, from first_shard on.
+	ShardChecksums []uint64 `protobuf:"fixed64,2,rep,packed,name=shard_checksums,json=shardChecksums,proto3" json:"shard_checksums,omitempty"`
+	// Set if the last of those is not the last shard of the cluster.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ComputeChecksumResponse) Reset() {
 	*x = ComputeChecksumResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2652,7 @@ func (x *ComputeChecksumResponse) String() string {
 func (*ComputeChecksumResponse) ProtoMessage() {}
 
 func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[24]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2665,7 @@ func (x *ComputeChecksumResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeChecksumResponse.ProtoReflect.Descriptor instead.
 func (*ComputeChecksumResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ComputeChecksumResponse) GetChecksum() uint64 {
@@ -1996,6 +2673,20 @@ func (x *ComputeChecksumResponse) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ComputeChecksumResponse) GetShardChecksums() []uint64 {
+	if x != nil {
+		return x.ShardChecksums
+	}
+	return nil
+}
+
+func (x *ComputeChecksumResponse) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 type GetReadSlotRequest struct {
@@ -2006,7 +2697,7 @@ type GetReadSlotRequest struct {
 
 func (x *GetReadSlotRequest) Reset() {
 	*x = GetReadSlotRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2709,7 @@ func (x *GetReadSlotRequest) String() string {
 func (*GetReadSlotRequest) ProtoMessage() {}
 
 func (x *GetReadSlotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[25]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2722,7 @@ func (x *GetReadSlotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadSlotRequest.ProtoReflect.Descriptor instead.
 func (*GetReadSlotRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 type GetReadSlotResponse struct {
@@ -2043,7 +2734,7 @@ type GetReadSlotResponse struct {
 
 func (x *GetReadSlotResponse) Reset() {
 	*x = GetReadSlotResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2746,7 @@ func (x *GetReadSlotResponse) String() string {
 func (*GetReadSlotResponse) ProtoMessage() {}
 
 func (x *GetReadSlotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[26]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2759,7 @@ func (x *GetReadSlotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReadSlotResponse.ProtoReflect.Descriptor instead.
 func (*GetReadSlotResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetReadSlotResponse) GetSlot() uint64 {
@@ -2083,15 +2774,17 @@ type HoldCutRequest struct {
 	Slot  uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
 	// The time from now until the cut is released. The longest one so far applies.
 	// 0 releases the cut, which no later request reverses.
-	LeaseS        uint32 `protobuf:"varint,2,opt,name=lease_s,json=leaseS,proto3" json:"lease_s,omitempty"`
-	IsNew         bool   `protobuf:"varint,3,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	LeaseS uint32 `protobuf:"varint,2,opt,name=lease_s,json=leaseS,proto3" json:"lease_s,omitempty"`
+	IsNew  bool   `protobuf:"varint,3,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	// Asks for owned_shards. It is ignored with is_new.
+	ListsShards   bool `protobuf:"varint,4,opt,name=lists_shards,json=listsShards,proto3" json:"lists_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldCutRequest) Reset() {
 	*x = HoldCutRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2796,7 @@ func (x *HoldCutRequest) String() string {
 func (*HoldCutRequest) ProtoMessage() {}
 
 func (x *HoldCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[27]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2809,7 @@ func (x *HoldCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCutRequest.ProtoReflect.Descriptor instead.
 func (*HoldCutRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *HoldCutRequest) GetSlot() uint64 {
@@ -2140,15 +2833,24 @@ func (x *HoldCutRequest) GetIsNew() bool {
 	return false
 }
 
+func (x *HoldCutRequest) GetListsShards() bool {
+	if x != nil {
+		return x.ListsShards
+	}
+	return false
+}
+
 type HoldCutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bit s mod 8 of byte s / 8 is set if the node's group owns shard s in the cut.
+	OwnedShards   []byte `protobuf:"bytes,1,opt,name=owned_shards,json=ownedShards,proto3" json:"owned_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HoldCutResponse) Reset() {
 	*x = HoldCutResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2862,7 @@ func (x *HoldCutResponse) String() string {
 func (*HoldCutResponse) ProtoMessage() {}
 
 func (x *HoldCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[28]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,33 +2875,40 @@ func (x *HoldCutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldCutResponse.ProtoReflect.Descriptor instead.
 func (*HoldCutResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
-type ShardRange struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	First uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
-	// Excluded.
-	End           uint32 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+func (x *HoldCutResponse) GetOwnedShards() []byte {
+	if x != nil {
+		return x.OwnedShards
+	}
+	return nil
+}
+
+type HeldShards struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// The replica sends ShardEnd.digest in place of the rows, and no applied_requests.
+	IsDigestOnly  bool `protobuf:"varint,2,opt,name=is_digest_only,json=isDigestOnly,proto3" json:"is_digest_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ShardRange) Reset() {
-	*x = ShardRange{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+func (x *HeldShards) Reset() {
+	*x = HeldShards{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ShardRange) String() string {
+func (x *HeldShards) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ShardRange) ProtoMessage() {}
+func (*HeldShards) ProtoMessage() {}
 
-func (x *ShardRange) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[29]
+func (x *HeldShards) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,39 +2919,39 @@ func (x *ShardRange) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ShardRange.ProtoReflect.Descriptor instead.
-func (*ShardRange) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{29}
+// Deprecated: Use HeldShards.ProtoReflect.Descriptor instead.
+func (*HeldShards) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
-func (x *ShardRange) GetFirst() uint32 {
+func (x *HeldShards) GetShards() []uint32 {
 	if x != nil {
-		return x.First
+		return x.Shards
 	}
-	return 0
+	return nil
 }
 
-func (x *ShardRange) GetEnd() uint32 {
+func (x *HeldShards) GetIsDigestOnly() bool {
 	if x != nil {
-		return x.End
+		return x.IsDigestOnly
 	}
-	return 0
+	return false
 }
 
 type ExportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Slot  uint64                 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	// If present, these shards of a held cut are exported.
-	HeldShards *ShardRange `protobuf:"bytes,2,opt,name=held_shards,json=heldShards,proto3" json:"held_shards,omitempty"`
-	// Limits the keys and values, unless it is 0.
-	BytesPerS     uint64 `protobuf:"varint,3,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"`
+	// Limits the keys and values that the replica reads, unless it is 0.
+	BytesPerS uint64 `protobuf:"varint,3,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"`
+	// If present, these shards of a held cut are exported, in that order.
+	HeldShards    *HeldShards `protobuf:"bytes,4,opt,name=held_shards,json=heldShards,proto3" json:"held_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2963,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[30]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2976,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ExportRequest) GetSlot() uint64 {
@@ -2277,13 +2986,6 @@ func (x *ExportRequest) GetSlot() uint64 {
 	return 0
 }
 
-func (x *ExportRequest) GetHeldShards() *ShardRange {
-	if x != nil {
-		return x.HeldShards
-	}
-	return nil
-}
-
 func (x *ExportRequest) GetBytesPerS() uint64 {
 	if x != nil {
 		return x.BytesPerS
@@ -2291,25 +2993,28 @@ func (x *ExportRequest) GetBytesPerS() uint64 {
 	return 0
 }
 
+func (x *ExportRequest) GetHeldShards() *HeldShards {
+	if x != nil {
+		return x.HeldShards
+	}
+	return nil
+}
+
+// ExportResponse is empty if it only shows that the export advances.
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Only in the last message: a superset of the IDs that have affected the rows.
 	AppliedRequests *RequestSet `protobuf:"bytes,2,opt,name=applied_requests,json=appliedRequests,proto3" json:"applied_requests,omitempty"`
-	// With held_shards, in a message without rows: all rows of the lower shards have been sent.
-	NextShard uint32 `protobuf:"varint,3,opt,name=next_shard,json=nextShard,proto3" json:"next_shard,omitempty"`
-	// With next_shard or applied_requests: that field of the replica's NodeStatus.
-	StoreFirstSlot uint64 `protobuf:"varint,4,opt,name=store_first_slot,json=storeFirstSlot,proto3" json:"store_first_slot,omitempty"`
-	// With store_first_slot and held_shards: the shards for which the replica has known
-	// a mismatch without a majority at any time since it took the cut.
-	DisputedShards []uint32 `protobuf:"varint,5,rep,packed,name=disputed_shards,json=disputedShards,proto3" json:"disputed_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With held_shards, in the message that follows the rows of each shard.
+	ShardEnd      *ShardEnd `protobuf:"bytes,6,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +3026,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[31]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +3039,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ExportResponse) GetRows() []*Row {
@@ -2351,25 +3056,74 @@ func (x *ExportResponse) GetAppliedRequests() *RequestSet {
 	return nil
 }
 
-func (x *ExportResponse) GetNextShard() uint32 {
+func (x *ExportResponse) GetShardEnd() *ShardEnd {
 	if x != nil {
-		return x.NextShard
-	}
-	return 0
-}
-
-func (x *ExportResponse) GetStoreFirstSlot() uint64 {
-	if x != nil {
-		return x.StoreFirstSlot
-	}
-	return 0
-}
-
-func (x *ExportResponse) GetDisputedShards() []uint32 {
-	if x != nil {
-		return x.DisputedShards
+		return x.ShardEnd
 	}
 	return nil
+}
+
+type ShardEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// With is_digest_only: the SHA-256 of the rows in key order. Each is its version (8 bytes), the
+	// lengths of its key and value (4 bytes each), all big-endian, and then the key and the value.
+	Digest []byte `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// At some time since it took the cut, the replica has known a mismatch of this shard without a majority.
+	IsDisputed    bool `protobuf:"varint,3,opt,name=is_disputed,json=isDisputed,proto3" json:"is_disputed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardEnd) Reset() {
+	*x = ShardEnd{}
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardEnd) ProtoMessage() {}
+
+func (x *ShardEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardEnd.ProtoReflect.Descriptor instead.
+func (*ShardEnd) Descriptor() ([]byte, []int) {
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *ShardEnd) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardEnd) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ShardEnd) GetIsDisputed() bool {
+	if x != nil {
+		return x.IsDisputed
+	}
+	return false
 }
 
 type ExpireRequestsRequest struct {
@@ -2382,7 +3136,7 @@ type ExpireRequestsRequest struct {
 
 func (x *ExpireRequestsRequest) Reset() {
 	*x = ExpireRequestsRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2394,7 +3148,7 @@ func (x *ExpireRequestsRequest) String() string {
 func (*ExpireRequestsRequest) ProtoMessage() {}
 
 func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[32]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2407,7 +3161,7 @@ func (x *ExpireRequestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsRequest.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ExpireRequestsRequest) GetClusterId() string {
@@ -2436,7 +3190,7 @@ type ExpireRequestsResponse struct {
 
 func (x *ExpireRequestsResponse) Reset() {
 	*x = ExpireRequestsResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2448,7 +3202,7 @@ func (x *ExpireRequestsResponse) String() string {
 func (*ExpireRequestsResponse) ProtoMessage() {}
 
 func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[33]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2461,7 +3215,7 @@ func (x *ExpireRequestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireRequestsResponse.ProtoReflect.Descriptor instead.
 func (*ExpireRequestsResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ExpireRequestsResponse) GetBeforeMs() int64 {
@@ -2488,7 +3242,7 @@ type AdvanceRestoreRequest struct {
 
 func (x *AdvanceRestoreRequest) Reset() {
 	*x = AdvanceRestoreRequest{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2500,7 +3254,7 @@ func (x *AdvanceRestoreRequest) String() string {
 func (*AdvanceRestoreRequest) ProtoMessage() {}
 
 func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[34]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2513,7 +3267,7 @@ func (x *AdvanceRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreRequest.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AdvanceRestoreRequest) GetClusterId() string {
@@ -2541,7 +3295,7 @@ type AdvanceRestoreResponse struct {
 
 func (x *AdvanceRestoreResponse) Reset() {
 	*x = AdvanceRestoreResponse{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +3307,7 @@ func (x *AdvanceRestoreResponse) String() string {
 func (*AdvanceRestoreResponse) ProtoMessage() {}
 
 func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[35]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +3320,7 @@ func (x *AdvanceRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceRestoreResponse.ProtoReflect.Descriptor instead.
 func (*AdvanceRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AdvanceRestoreResponse) GetPrevious() *Restore {
@@ -2594,7 +3348,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +3360,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[36]
+	mi := &file_forestamp_admin_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +3373,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_forestamp_admin_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Row) GetKey() []byte {
@@ -2647,7 +3401,7 @@ var File_forestamp_admin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1eforestamp/admin/v1/admin.proto\x12\x12forestamp.admin.v1\"\xf0\x02\n" +
+	"\x1eforestamp/admin/v1/admin.proto\x12\x12forestamp.admin.v1\x1a forestamp/admin/v1/archive.proto\x1a#forestamp/admin/v1/membership.proto\x1a forestamp/admin/v1/restart.proto\x1a!forestamp/admin/v1/topology.proto\x1a\"forestamp/cluster/v1/cluster.proto\"\xf0\x02\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -2660,14 +3414,15 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x10request_window_s\x18\x06 \x01(\rR\x0erequestWindowS\x12\x16\n" +
 	"\x06nonces\x18\a \x03(\x06R\x06nonces\x12I\n" +
 	"\x10expired_requests\x18\b \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fexpiredRequests\x125\n" +
-	"\arestore\x18\t \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\"\xa7\x02\n" +
+	"\arestore\x18\t \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\"\xc2\x02\n" +
 	"\aRestore\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x127\n" +
 	"\x05phase\x18\x02 \x01(\x0e2!.forestamp.admin.v1.Restore.PhaseR\x05phase\x12\x1b\n" +
 	"\tbackup_id\x18\x03 \x01(\tR\bbackupId\x12\x1f\n" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12#\n" +
-	"\rloaded_groups\x18\x05 \x03(\rR\floadedGroups\"d\n" +
+	"\rloaded_groups\x18\x05 \x03(\rR\floadedGroups\x12\x19\n" +
+	"\bend_slot\x18\x06 \x01(\x04R\aendSlot\"d\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCHECKING\x10\x01\x12\f\n" +
@@ -2689,9 +3444,19 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"G\n" +
 	"\vInitRequest\x128\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1c.forestamp.admin.v1.IdentityR\bidentity\"\x0e\n" +
-	"\fInitResponse\"\x16\n" +
+	"\fInitResponse\"J\n" +
+	"\x11FenceCallsRequest\x125\n" +
+	"\arestore\x18\x01 \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\"\x14\n" +
+	"\x12FenceCallsResponse\"\x12\n" +
+	"\x10ReadGatesRequest\"8\n" +
+	"\x11ReadGatesResponse\x12#\n" +
+	"\rgate_versions\x18\x01 \x03(\x04R\fgateVersions\"O\n" +
+	"\x10SetFrozenRequest\x12\x16\n" +
+	"\x06frozen\x18\x01 \x01(\bR\x06frozen\x12#\n" +
+	"\rgate_versions\x18\x02 \x03(\x04R\fgateVersions\"\x13\n" +
+	"\x11SetFrozenResponse\"\x16\n" +
 	"\x14GetNodeStatusRequest\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x91\x03\n" +
+	"\x17GetClusterStatusRequest\"\xc7\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -2706,7 +3471,10 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\bfindings\x18\b \x03(\v2\x1b.forestamp.admin.v1.FindingR\bfindings\x12D\n" +
 	"\favailability\x18\t \x01(\x0e2 .forestamp.admin.v1.AvailabilityR\favailability\x12\x18\n" +
 	"\asummary\x18\n" +
-	" \x01(\tR\asummary\"\xbb\x01\n" +
+	" \x01(\tR\asummary\x127\n" +
+	"\x06groups\x18\x14 \x03(\v2\x1f.forestamp.admin.v1.GroupStatusR\x06groups\x12;\n" +
+	"\tshard_map\x18\x15 \x01(\v2\x1e.forestamp.cluster.v1.ShardMapR\bshardMap\x12>\n" +
+	"\btopology\x18\x16 \x01(\v2\".forestamp.admin.v1.TopologyStatusR\btopology\"\xbb\x01\n" +
 	"\aFinding\x124\n" +
 	"\x04kind\x18\x01 \x01(\x0e2 .forestamp.admin.v1.Finding.KindR\x04kind\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x14\n" +
@@ -2725,7 +3493,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x05 \x01(\v2\x1e.forestamp.admin.v1.NodeStatusR\x06status\x12\x14\n" +
 	"\x05error\x18\x06 \x01(\tR\x05error\x12\x14\n" +
 	"\x05state\x18\a \x01(\tR\x05state\x12!\n" +
-	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xba\r\n" +
+	"\fhttp_address\x18\b \x01(\tR\vhttpAddress\"\xb7\x10\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -2757,8 +3525,16 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x0ehot_partitions\x18\x16 \x03(\v2 .forestamp.admin.v1.HotPartitionR\rhotPartitions\x12H\n" +
 	"\bcounters\x18\x17 \x03(\v2,.forestamp.admin.v1.NodeStatus.CountersEntryR\bcounters\x12>\n" +
 	"\bcatch_up\x18\x18 \x01(\v2#.forestamp.admin.v1.CatchUpProgressR\acatchUp\x12L\n" +
-	"\x10shard_mismatches\x18\x19 \x03(\v2!.forestamp.admin.v1.ShardMismatchR\x0fshardMismatches\x125\n" +
-	"\arestore\x18( \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\x12A\n" +
+	"\x10shard_mismatches\x18\x19 \x03(\v2!.forestamp.admin.v1.ShardMismatchR\x0fshardMismatches\x12#\n" +
+	"\rcluster_epoch\x18\x1e \x01(\x04R\fclusterEpoch\x12\x16\n" +
+	"\x06frozen\x18\x1f \x01(\bR\x06frozen\x12!\n" +
+	"\fgate_version\x18  \x01(\x04R\vgateVersion\x125\n" +
+	"\arestore\x18( \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\x128\n" +
+	"\bversions\x18Z \x01(\v2\x1c.forestamp.admin.v1.VersionsR\bversions\x120\n" +
+	"\x14restart_lease_holder\x18d \x01(\tR\x12restartLeaseHolder\x128\n" +
+	"\aclients\x18e \x03(\v2\x1e.forestamp.admin.v1.ClientLoadR\aclients\x12#\n" +
+	"\rstore_stalled\x18f \x01(\bR\fstoreStalled\x12)\n" +
+	"\rindexed_share\x18\x82\x01 \x01(\x01H\x00R\findexedShare\x88\x01\x01\x12A\n" +
 	"\n" +
 	"quarantine\x182 \x01(\v2!.forestamp.admin.v1.ShardMismatchR\n" +
 	"quarantine\x128\n" +
@@ -2766,15 +3542,30 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\rconfiguration\x184 \x01(\v2!.forestamp.admin.v1.ConfigurationR\rconfiguration\x12*\n" +
 	"\x11first_copied_slot\x18< \x01(\x04R\x0ffirstCopiedSlot\x12.\n" +
 	"\x13scrub_timeout_count\x18= \x01(\rR\x11scrubTimeoutCount\x12!\n" +
-	"\fdisk_stalled\x18> \x01(\bR\vdiskStalled\x12(\n" +
-	"\x10store_first_slot\x18F \x01(\x04R\x0estoreFirstSlot\x12q\n" +
-	"\x17last_contradicted_slots\x18G \x03(\v29.forestamp.admin.v1.NodeStatus.LastContradictedSlotsEntryR\x15lastContradictedSlots\x1a;\n" +
+	"\fdisk_stalled\x18> \x01(\bR\vdiskStalled\x12>\n" +
+	"\n" +
+	"membership\x18P \x01(\v2\x1e.forestamp.admin.v1.MembershipR\n" +
+	"membership\x12\x19\n" +
+	"\aremoved\x18\x8c\x01 \x01(\bR\aremoved\x12 \n" +
+	"\vstore_bytes\x18\x8d\x01 \x01(\x03R\n" +
+	"storeBytes\x12\x1e\n" +
+	"\n" +
+	"disk_bytes\x18\x8e\x01 \x01(\x03R\tdiskBytes\x12(\n" +
+	"\x0favailable_bytes\x18\x8f\x01 \x01(\x03R\x0eavailableBytes\x12'\n" +
+	"\x0fopen_file_limit\x18\x90\x01 \x01(\rR\ropenFileLimit\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aH\n" +
-	"\x1aLastContradictedSlotsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"o\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\x10\n" +
+	"\x0e_indexed_shareJ\x04\bF\x10GJ\x04\bG\x10H\"\x88\x01\n" +
+	"\bVersions\x12#\n" +
+	"\rmin_supported\x18\x01 \x01(\rR\fminSupported\x12#\n" +
+	"\rmax_supported\x18\x02 \x01(\rR\fmaxSupported\x12\x16\n" +
+	"\x06active\x18\x03 \x01(\rR\x06active\x12\x1a\n" +
+	"\bpromised\x18\x04 \x01(\rR\bpromised\"\x18\n" +
+	"\x16FinalizeUpgradeRequest\"k\n" +
+	"\x17FinalizeUpgradeResponse\x12)\n" +
+	"\x10previous_version\x18\x01 \x01(\rR\x0fpreviousVersion\x12%\n" +
+	"\x0eactive_version\x18\x02 \x01(\rR\ractiveVersion\"o\n" +
 	"\bSlowness\x12\x17\n" +
 	"\ais_slow\x18\x01 \x01(\bR\x06isSlow\x12#\n" +
 	"\rstalled_share\x18\x02 \x01(\x01R\fstalledShare\x12%\n" +
@@ -2785,7 +3576,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x14all_addresses_digest\x18\x03 \x01(\x06R\x12allAddressesDigest\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xee\x02\n" +
 	"\x0fCatchUpProgress\x12%\n" +
 	"\x0esnapshot_bytes\x18\x01 \x01(\x04R\rsnapshotBytes\x12!\n" +
 	"\fcopied_bytes\x18\x02 \x01(\x04R\vcopiedBytes\x12\x13\n" +
@@ -2793,17 +3584,29 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\vremaining_s\x18\x04 \x01(\x01R\n" +
 	"remainingS\x12#\n" +
 	"\rmissing_bytes\x18\x05 \x01(\x04R\fmissingBytes\x120\n" +
-	"\x14keeps_disputed_store\x18\x06 \x01(\bR\x12keepsDisputedStore\"x\n" +
+	"\x14keeps_disputed_store\x18\x06 \x01(\bR\x12keepsDisputedStore\x12)\n" +
+	"\x10snapshot_refusal\x18\a \x01(\tR\x0fsnapshotRefusal\x120\n" +
+	"\x14is_store_unconfirmed\x18\b \x01(\bR\x12isStoreUnconfirmed\x12'\n" +
+	"\x0funmatched_peers\x18\t \x03(\tR\x0eunmatchedPeers\"\x97\x01\n" +
 	"\rShardMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x12\n" +
 	"\x04slot\x18\x03 \x01(\x04R\x04slot\x12!\n" +
-	"\fhas_majority\x18\x04 \x01(\bR\vhasMajority\"v\n" +
+	"\fhas_majority\x18\x04 \x01(\bR\vhasMajority\x12\x1d\n" +
+	"\n" +
+	"in_effects\x18\x05 \x01(\bR\tinEffects\"v\n" +
 	"\aLatency\x12\"\n" +
 	"\rresults_per_s\x18\x01 \x01(\x01R\vresultsPerS\x12\x15\n" +
 	"\x06p50_ms\x18\x02 \x01(\x01R\x05p50Ms\x12\x15\n" +
 	"\x06p99_ms\x18\x03 \x01(\x01R\x05p99Ms\x12\x19\n" +
-	"\bp9999_ms\x18\x04 \x01(\x01R\ap9999Ms\"^\n" +
+	"\bp9999_ms\x18\x04 \x01(\x01R\ap9999Ms\"\x88\x01\n" +
+	"\n" +
+	"ClientLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\fwrites_per_s\x18\x02 \x01(\x01R\n" +
+	"writesPerS\x12\x1e\n" +
+	"\vreads_per_s\x18\x03 \x01(\x01R\treadsPerS\x12$\n" +
+	"\x0erefusals_per_s\x18\x04 \x01(\x01R\frefusalsPerS\"^\n" +
 	"\x04Link\x12\x12\n" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\x12\x1e\n" +
 	"\n" +
@@ -2815,35 +3618,45 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\fqueue_length\x18\x02 \x01(\rR\vqueueLength\"&\n" +
 	"\fDrainRequest\x12\x16\n" +
 	"\x06cancel\x18\x01 \x01(\bR\x06cancel\"\x0f\n" +
-	"\rDrainResponse\",\n" +
+	"\rDrainResponse\"n\n" +
 	"\x16ComputeChecksumRequest\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\x04R\x04slot\"5\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x1f\n" +
+	"\vfirst_shard\x18\x02 \x01(\rR\n" +
+	"firstShard\x12\x1f\n" +
+	"\vduration_ms\x18\x03 \x01(\rR\n" +
+	"durationMs\"y\n" +
 	"\x17ComputeChecksumResponse\x12\x1a\n" +
-	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\"\x14\n" +
+	"\bchecksum\x18\x01 \x01(\x06R\bchecksum\x12'\n" +
+	"\x0fshard_checksums\x18\x02 \x03(\x06R\x0eshardChecksums\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\x14\n" +
 	"\x12GetReadSlotRequest\")\n" +
 	"\x13GetReadSlotResponse\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\x04R\x04slot\"T\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\"w\n" +
 	"\x0eHoldCutRequest\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x17\n" +
 	"\alease_s\x18\x02 \x01(\rR\x06leaseS\x12\x15\n" +
-	"\x06is_new\x18\x03 \x01(\bR\x05isNew\"\x11\n" +
-	"\x0fHoldCutResponse\"4\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\x12!\n" +
+	"\flists_shards\x18\x04 \x01(\bR\vlistsShards\"4\n" +
+	"\x0fHoldCutResponse\x12!\n" +
+	"\fowned_shards\x18\x01 \x01(\fR\vownedShards\"J\n" +
 	"\n" +
-	"ShardRange\x12\x14\n" +
-	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\x84\x01\n" +
+	"HeldShards\x12\x16\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12$\n" +
+	"\x0eis_digest_only\x18\x02 \x01(\bR\fisDigestOnly\"\x8a\x01\n" +
 	"\rExportRequest\x12\x12\n" +
-	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12?\n" +
-	"\vheld_shards\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.ShardRangeR\n" +
-	"heldShards\x12\x1e\n" +
-	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\"\xfa\x01\n" +
+	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x1e\n" +
+	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\x12?\n" +
+	"\vheld_shards\x18\x04 \x01(\v2\x1e.forestamp.admin.v1.HeldShardsR\n" +
+	"heldShardsJ\x04\b\x02\x10\x03\"\xc9\x01\n" +
 	"\x0eExportResponse\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\x12I\n" +
-	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\x12\x1d\n" +
-	"\n" +
-	"next_shard\x18\x03 \x01(\rR\tnextShard\x12(\n" +
-	"\x10store_first_slot\x18\x04 \x01(\x04R\x0estoreFirstSlot\x12'\n" +
-	"\x0fdisputed_shards\x18\x05 \x03(\rR\x0edisputedShards\"r\n" +
+	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\x129\n" +
+	"\tshard_end\x18\x06 \x01(\v2\x1c.forestamp.admin.v1.ShardEndR\bshardEndJ\x04\b\x03\x10\x06\"Y\n" +
+	"\bShardEnd\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1f\n" +
+	"\vis_disputed\x18\x03 \x01(\bR\n" +
+	"isDisputed\"r\n" +
 	"\x15ExpireRequestsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12:\n" +
@@ -2868,19 +3681,27 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x11AVAILABILITY_FULL\x10\x01\x12\x18\n" +
 	"\x14AVAILABILITY_AT_RISK\x10\x02\x12\x18\n" +
 	"\x14AVAILABILITY_PARTIAL\x10\x03\x12\x15\n" +
-	"\x11AVAILABILITY_NONE\x10\x042\x84\b\n" +
+	"\x11AVAILABILITY_NONE\x10\x042\xac\r\n" +
 	"\x05Admin\x12^\n" +
 	"\vPrepareInit\x12&.forestamp.admin.v1.PrepareInitRequest\x1a'.forestamp.admin.v1.PrepareInitResponse\x12I\n" +
 	"\x04Init\x12\x1f.forestamp.admin.v1.InitRequest\x1a .forestamp.admin.v1.InitResponse\x12Y\n" +
 	"\rGetNodeStatus\x12(.forestamp.admin.v1.GetNodeStatusRequest\x1a\x1e.forestamp.admin.v1.NodeStatus\x12b\n" +
 	"\x10GetClusterStatus\x12+.forestamp.admin.v1.GetClusterStatusRequest\x1a!.forestamp.admin.v1.ClusterStatus\x12L\n" +
-	"\x05Drain\x12 .forestamp.admin.v1.DrainRequest\x1a!.forestamp.admin.v1.DrainResponse\x12j\n" +
+	"\x05Drain\x12 .forestamp.admin.v1.DrainRequest\x1a!.forestamp.admin.v1.DrainResponse\x12v\n" +
+	"\x13AcquireRestartLease\x12..forestamp.admin.v1.AcquireRestartLeaseRequest\x1a/.forestamp.admin.v1.AcquireRestartLeaseResponse\x12O\n" +
+	"\x06Attest\x12!.forestamp.admin.v1.AttestRequest\x1a\".forestamp.admin.v1.AttestResponse\x12j\n" +
+	"\x0fFinalizeUpgrade\x12*.forestamp.admin.v1.FinalizeUpgradeRequest\x1a+.forestamp.admin.v1.FinalizeUpgradeResponse\x12j\n" +
 	"\x0fComputeChecksum\x12*.forestamp.admin.v1.ComputeChecksumRequest\x1a+.forestamp.admin.v1.ComputeChecksumResponse\x12^\n" +
 	"\vGetReadSlot\x12&.forestamp.admin.v1.GetReadSlotRequest\x1a'.forestamp.admin.v1.GetReadSlotResponse\x12R\n" +
 	"\aHoldCut\x12\".forestamp.admin.v1.HoldCutRequest\x1a#.forestamp.admin.v1.HoldCutResponse\x12Q\n" +
-	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01\x12g\n" +
+	"\x06Export\x12!.forestamp.admin.v1.ExportRequest\x1a\".forestamp.admin.v1.ExportResponse0\x01\x12`\n" +
+	"\vReadChanges\x12&.forestamp.admin.v1.ReadChangesRequest\x1a'.forestamp.admin.v1.ReadChangesResponse0\x01\x12g\n" +
 	"\x0eExpireRequests\x12).forestamp.admin.v1.ExpireRequestsRequest\x1a*.forestamp.admin.v1.ExpireRequestsResponse\x12g\n" +
-	"\x0eAdvanceRestore\x12).forestamp.admin.v1.AdvanceRestoreRequest\x1a*.forestamp.admin.v1.AdvanceRestoreResponseBAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
+	"\x0eAdvanceRestore\x12).forestamp.admin.v1.AdvanceRestoreRequest\x1a*.forestamp.admin.v1.AdvanceRestoreResponse\x12[\n" +
+	"\n" +
+	"FenceCalls\x12%.forestamp.admin.v1.FenceCallsRequest\x1a&.forestamp.admin.v1.FenceCallsResponse\x12X\n" +
+	"\tReadGates\x12$.forestamp.admin.v1.ReadGatesRequest\x1a%.forestamp.admin.v1.ReadGatesResponse\x12X\n" +
+	"\tSetFrozen\x12$.forestamp.admin.v1.SetFrozenRequest\x1a%.forestamp.admin.v1.SetFrozenResponseBAZ?github.com/forestamp/forestamp/proto/forestamp/admin/v1;adminv1b\x06proto3"
 
 var (
 	file_forestamp_admin_v1_admin_proto_rawDescOnce sync.Once
@@ -2895,51 +3716,71 @@ func file_forestamp_admin_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_forestamp_admin_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_forestamp_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 50)
 var file_forestamp_admin_v1_admin_proto_goTypes = []any{
-	(Availability)(0),               // 0: forestamp.admin.v1.Availability
-	(Restore_Phase)(0),              // 1: forestamp.admin.v1.Restore.Phase
-	(Finding_Kind)(0),               // 2: forestamp.admin.v1.Finding.Kind
-	(*Identity)(nil),                // 3: forestamp.admin.v1.Identity
-	(*Restore)(nil),                 // 4: forestamp.admin.v1.Restore
-	(*RequestSet)(nil),              // 5: forestamp.admin.v1.RequestSet
-	(*StoredIdentity)(nil),          // 6: forestamp.admin.v1.StoredIdentity
-	(*PrepareInitRequest)(nil),      // 7: forestamp.admin.v1.PrepareInitRequest
-	(*PrepareInitResponse)(nil),     // 8: forestamp.admin.v1.PrepareInitResponse
-	(*InitRequest)(nil),             // 9: forestamp.admin.v1.InitRequest
-	(*InitResponse)(nil),            // 10: forestamp.admin.v1.InitResponse
-	(*GetNodeStatusRequest)(nil),    // 11: forestamp.admin.v1.GetNodeStatusRequest
-	(*GetClusterStatusRequest)(nil), // 12: forestamp.admin.v1.GetClusterStatusRequest
-	(*ClusterStatus)(nil),           // 13: forestamp.admin.v1.ClusterStatus
-	(*Finding)(nil),                 // 14: forestamp.admin.v1.Finding
-	(*Member)(nil),                  // 15: forestamp.admin.v1.Member
-	(*NodeStatus)(nil),              // 16: forestamp.admin.v1.NodeStatus
-	(*Slowness)(nil),                // 17: forestamp.admin.v1.Slowness
-	(*Configuration)(nil),           // 18: forestamp.admin.v1.Configuration
-	(*CatchUpProgress)(nil),         // 19: forestamp.admin.v1.CatchUpProgress
-	(*ShardMismatch)(nil),           // 20: forestamp.admin.v1.ShardMismatch
-	(*Latency)(nil),                 // 21: forestamp.admin.v1.Latency
-	(*Link)(nil),                    // 22: forestamp.admin.v1.Link
-	(*HotPartition)(nil),            // 23: forestamp.admin.v1.HotPartition
-	(*DrainRequest)(nil),            // 24: forestamp.admin.v1.DrainRequest
-	(*DrainResponse)(nil),           // 25: forestamp.admin.v1.DrainResponse
-	(*ComputeChecksumRequest)(nil),  // 26: forestamp.admin.v1.ComputeChecksumRequest
-	(*ComputeChecksumResponse)(nil), // 27: forestamp.admin.v1.ComputeChecksumResponse
-	(*GetReadSlotRequest)(nil),      // 28: forestamp.admin.v1.GetReadSlotRequest
-	(*GetReadSlotResponse)(nil),     // 29: forestamp.admin.v1.GetReadSlotResponse
-	(*HoldCutRequest)(nil),          // 30: forestamp.admin.v1.HoldCutRequest
-	(*HoldCutResponse)(nil),         // 31: forestamp.admin.v1.HoldCutResponse
-	(*ShardRange)(nil),              // 32: forestamp.admin.v1.ShardRange
-	(*ExportRequest)(nil),           // 33: forestamp.admin.v1.ExportRequest
-	(*ExportResponse)(nil),          // 34: forestamp.admin.v1.ExportResponse
-	(*ExpireRequestsRequest)(nil),   // 35: forestamp.admin.v1.ExpireRequestsRequest
-	(*ExpireRequestsResponse)(nil),  // 36: forestamp.admin.v1.ExpireRequestsResponse
-	(*AdvanceRestoreRequest)(nil),   // 37: forestamp.admin.v1.AdvanceRestoreRequest
-	(*AdvanceRestoreResponse)(nil),  // 38: forestamp.admin.v1.AdvanceRestoreResponse
-	(*Row)(nil),                     // 39: forestamp.admin.v1.Row
-	nil,                             // 40: forestamp.admin.v1.NodeStatus.CountersEntry
-	nil,                             // 41: forestamp.admin.v1.NodeStatus.LastContradictedSlotsEntry
-	nil,                             // 42: forestamp.admin.v1.Configuration.SettingsEntry
+	(Availability)(0),                   // 0: forestamp.admin.v1.Availability
+	(Restore_Phase)(0),                  // 1: forestamp.admin.v1.Restore.Phase
+	(Finding_Kind)(0),                   // 2: forestamp.admin.v1.Finding.Kind
+	(*Identity)(nil),                    // 3: forestamp.admin.v1.Identity
+	(*Restore)(nil),                     // 4: forestamp.admin.v1.Restore
+	(*RequestSet)(nil),                  // 5: forestamp.admin.v1.RequestSet
+	(*StoredIdentity)(nil),              // 6: forestamp.admin.v1.StoredIdentity
+	(*PrepareInitRequest)(nil),          // 7: forestamp.admin.v1.PrepareInitRequest
+	(*PrepareInitResponse)(nil),         // 8: forestamp.admin.v1.PrepareInitResponse
+	(*InitRequest)(nil),                 // 9: forestamp.admin.v1.InitRequest
+	(*InitResponse)(nil),                // 10: forestamp.admin.v1.InitResponse
+	(*FenceCallsRequest)(nil),           // 11: forestamp.admin.v1.FenceCallsRequest
+	(*FenceCallsResponse)(nil),          // 12: forestamp.admin.v1.FenceCallsResponse
+	(*ReadGatesRequest)(nil),            // 13: forestamp.admin.v1.ReadGatesRequest
+	(*ReadGatesResponse)(nil),           // 14: forestamp.admin.v1.ReadGatesResponse
+	(*SetFrozenRequest)(nil),            // 15: forestamp.admin.v1.SetFrozenRequest
+	(*SetFrozenResponse)(nil),           // 16: forestamp.admin.v1.SetFrozenResponse
+	(*GetNodeStatusRequest)(nil),        // 17: forestamp.admin.v1.GetNodeStatusRequest
+	(*GetClusterStatusRequest)(nil),     // 18: forestamp.admin.v1.GetClusterStatusRequest
+	(*ClusterStatus)(nil),               // 19: forestamp.admin.v1.ClusterStatus
+	(*Finding)(nil),                     // 20: forestamp.admin.v1.Finding
+	(*Member)(nil),                      // 21: forestamp.admin.v1.Member
+	(*NodeStatus)(nil),                  // 22: forestamp.admin.v1.NodeStatus
+	(*Versions)(nil),                    // 23: forestamp.admin.v1.Versions
+	(*FinalizeUpgradeRequest)(nil),      // 24: forestamp.admin.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),     // 25: forestamp.admin.v1.FinalizeUpgradeResponse
+	(*Slowness)(nil),                    // 26: forestamp.admin.v1.Slowness
+	(*Configuration)(nil),               // 27: forestamp.admin.v1.Configuration
+	(*CatchUpProgress)(nil),             // 28: forestamp.admin.v1.CatchUpProgress
+	(*ShardMismatch)(nil),               // 29: forestamp.admin.v1.ShardMismatch
+	(*Latency)(nil),                     // 30: forestamp.admin.v1.Latency
+	(*ClientLoad)(nil),                  // 31: forestamp.admin.v1.ClientLoad
+	(*Link)(nil),                        // 32: forestamp.admin.v1.Link
+	(*HotPartition)(nil),                // 33: forestamp.admin.v1.HotPartition
+	(*DrainRequest)(nil),                // 34: forestamp.admin.v1.DrainRequest
+	(*DrainResponse)(nil),               // 35: forestamp.admin.v1.DrainResponse
+	(*ComputeChecksumRequest)(nil),      // 36: forestamp.admin.v1.ComputeChecksumRequest
+	(*ComputeChecksumResponse)(nil),     // 37: forestamp.admin.v1.ComputeChecksumResponse
+	(*GetReadSlotRequest)(nil),          // 38: forestamp.admin.v1.GetReadSlotRequest
+	(*GetReadSlotResponse)(nil),         // 39: forestamp.admin.v1.GetReadSlotResponse
+	(*HoldCutRequest)(nil),              // 40: forestamp.admin.v1.HoldCutRequest
+	(*HoldCutResponse)(nil),             // 41: forestamp.admin.v1.HoldCutResponse
+	(*HeldShards)(nil),                  // 42: forestamp.admin.v1.HeldShards
+	(*ExportRequest)(nil),               // 43: forestamp.admin.v1.ExportRequest
+	(*ExportResponse)(nil),              // 44: forestamp.admin.v1.ExportResponse
+	(*ShardEnd)(nil),                    // 45: forestamp.admin.v1.ShardEnd
+	(*ExpireRequestsRequest)(nil),       // 46: forestamp.admin.v1.ExpireRequestsRequest
+	(*ExpireRequestsResponse)(nil),      // 47: forestamp.admin.v1.ExpireRequestsResponse
+	(*AdvanceRestoreRequest)(nil),       // 48: forestamp.admin.v1.AdvanceRestoreRequest
+	(*AdvanceRestoreResponse)(nil),      // 49: forestamp.admin.v1.AdvanceRestoreResponse
+	(*Row)(nil),                         // 50: forestamp.admin.v1.Row
+	nil,                                 // 51: forestamp.admin.v1.NodeStatus.CountersEntry
+	nil,                                 // 52: forestamp.admin.v1.Configuration.SettingsEntry
+	(*GroupStatus)(nil),                 // 53: forestamp.admin.v1.GroupStatus
+	(*v1.ShardMap)(nil),                 // 54: forestamp.cluster.v1.ShardMap
+	(*TopologyStatus)(nil),              // 55: forestamp.admin.v1.TopologyStatus
+	(*Membership)(nil),                  // 56: forestamp.admin.v1.Membership
+	(*AcquireRestartLeaseRequest)(nil),  // 57: forestamp.admin.v1.AcquireRestartLeaseRequest
+	(*AttestRequest)(nil),               // 58: forestamp.admin.v1.AttestRequest
+	(*ReadChangesRequest)(nil),          // 59: forestamp.admin.v1.ReadChangesRequest
+	(*AcquireRestartLeaseResponse)(nil), // 60: forestamp.admin.v1.AcquireRestartLeaseResponse
+	(*AttestResponse)(nil),              // 61: forestamp.admin.v1.AttestResponse
+	(*ReadChangesResponse)(nil),         // 62: forestamp.admin.v1.ReadChangesResponse
 }
 var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: forestamp.admin.v1.Identity.expired_requests:type_name -> forestamp.admin.v1.RequestSet
@@ -2948,57 +3789,78 @@ var file_forestamp_admin_v1_admin_proto_depIdxs = []int32{
 	3,  // 3: forestamp.admin.v1.StoredIdentity.identity:type_name -> forestamp.admin.v1.Identity
 	6,  // 4: forestamp.admin.v1.PrepareInitRequest.proposal:type_name -> forestamp.admin.v1.StoredIdentity
 	3,  // 5: forestamp.admin.v1.InitRequest.identity:type_name -> forestamp.admin.v1.Identity
-	15, // 6: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
-	14, // 7: forestamp.admin.v1.ClusterStatus.findings:type_name -> forestamp.admin.v1.Finding
-	0,  // 8: forestamp.admin.v1.ClusterStatus.availability:type_name -> forestamp.admin.v1.Availability
-	2,  // 9: forestamp.admin.v1.Finding.kind:type_name -> forestamp.admin.v1.Finding.Kind
-	16, // 10: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
-	21, // 11: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
-	22, // 12: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
-	23, // 13: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
-	40, // 14: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
-	19, // 15: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
-	20, // 16: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
-	4,  // 17: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
-	20, // 18: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
-	17, // 19: forestamp.admin.v1.NodeStatus.slowness:type_name -> forestamp.admin.v1.Slowness
-	18, // 20: forestamp.admin.v1.NodeStatus.configuration:type_name -> forestamp.admin.v1.Configuration
-	41, // 21: forestamp.admin.v1.NodeStatus.last_contradicted_slots:type_name -> forestamp.admin.v1.NodeStatus.LastContradictedSlotsEntry
-	42, // 22: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
-	32, // 23: forestamp.admin.v1.ExportRequest.held_shards:type_name -> forestamp.admin.v1.ShardRange
-	39, // 24: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
-	5,  // 25: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
-	5,  // 26: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
-	4,  // 27: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
-	4,  // 28: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
-	4,  // 29: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
-	7,  // 30: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
-	9,  // 31: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
-	11, // 32: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
-	12, // 33: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
-	24, // 34: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
-	26, // 35: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
-	28, // 36: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
-	30, // 37: forestamp.admin.v1.Admin.HoldCut:input_type -> forestamp.admin.v1.HoldCutRequest
-	33, // 38: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
-	35, // 39: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
-	37, // 40: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
-	8,  // 41: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
-	10, // 42: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
-	16, // 43: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
-	13, // 44: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
-	25, // 45: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
-	27, // 46: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
-	29, // 47: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
-	31, // 48: forestamp.admin.v1.Admin.HoldCut:output_type -> forestamp.admin.v1.HoldCutResponse
-	34, // 49: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
-	36, // 50: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
-	38, // 51: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
-	41, // [41:52] is the sub-list for method output_type
-	30, // [30:41] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	4,  // 6: forestamp.admin.v1.FenceCallsRequest.restore:type_name -> forestamp.admin.v1.Restore
+	21, // 7: forestamp.admin.v1.ClusterStatus.members:type_name -> forestamp.admin.v1.Member
+	20, // 8: forestamp.admin.v1.ClusterStatus.findings:type_name -> forestamp.admin.v1.Finding
+	0,  // 9: forestamp.admin.v1.ClusterStatus.availability:type_name -> forestamp.admin.v1.Availability
+	53, // 10: forestamp.admin.v1.ClusterStatus.groups:type_name -> forestamp.admin.v1.GroupStatus
+	54, // 11: forestamp.admin.v1.ClusterStatus.shard_map:type_name -> forestamp.cluster.v1.ShardMap
+	55, // 12: forestamp.admin.v1.ClusterStatus.topology:type_name -> forestamp.admin.v1.TopologyStatus
+	2,  // 13: forestamp.admin.v1.Finding.kind:type_name -> forestamp.admin.v1.Finding.Kind
+	22, // 14: forestamp.admin.v1.Member.status:type_name -> forestamp.admin.v1.NodeStatus
+	30, // 15: forestamp.admin.v1.NodeStatus.latency:type_name -> forestamp.admin.v1.Latency
+	32, // 16: forestamp.admin.v1.NodeStatus.links:type_name -> forestamp.admin.v1.Link
+	33, // 17: forestamp.admin.v1.NodeStatus.hot_partitions:type_name -> forestamp.admin.v1.HotPartition
+	51, // 18: forestamp.admin.v1.NodeStatus.counters:type_name -> forestamp.admin.v1.NodeStatus.CountersEntry
+	28, // 19: forestamp.admin.v1.NodeStatus.catch_up:type_name -> forestamp.admin.v1.CatchUpProgress
+	29, // 20: forestamp.admin.v1.NodeStatus.shard_mismatches:type_name -> forestamp.admin.v1.ShardMismatch
+	4,  // 21: forestamp.admin.v1.NodeStatus.restore:type_name -> forestamp.admin.v1.Restore
+	23, // 22: forestamp.admin.v1.NodeStatus.versions:type_name -> forestamp.admin.v1.Versions
+	31, // 23: forestamp.admin.v1.NodeStatus.clients:type_name -> forestamp.admin.v1.ClientLoad
+	29, // 24: forestamp.admin.v1.NodeStatus.quarantine:type_name -> forestamp.admin.v1.ShardMismatch
+	26, // 25: forestamp.admin.v1.NodeStatus.slowness:type_name -> forestamp.admin.v1.Slowness
+	27, // 26: forestamp.admin.v1.NodeStatus.configuration:type_name -> forestamp.admin.v1.Configuration
+	56, // 27: forestamp.admin.v1.NodeStatus.membership:type_name -> forestamp.admin.v1.Membership
+	52, // 28: forestamp.admin.v1.Configuration.settings:type_name -> forestamp.admin.v1.Configuration.SettingsEntry
+	42, // 29: forestamp.admin.v1.ExportRequest.held_shards:type_name -> forestamp.admin.v1.HeldShards
+	50, // 30: forestamp.admin.v1.ExportResponse.rows:type_name -> forestamp.admin.v1.Row
+	5,  // 31: forestamp.admin.v1.ExportResponse.applied_requests:type_name -> forestamp.admin.v1.RequestSet
+	45, // 32: forestamp.admin.v1.ExportResponse.shard_end:type_name -> forestamp.admin.v1.ShardEnd
+	5,  // 33: forestamp.admin.v1.ExpireRequestsRequest.requests:type_name -> forestamp.admin.v1.RequestSet
+	4,  // 34: forestamp.admin.v1.AdvanceRestoreRequest.restore:type_name -> forestamp.admin.v1.Restore
+	4,  // 35: forestamp.admin.v1.AdvanceRestoreResponse.previous:type_name -> forestamp.admin.v1.Restore
+	4,  // 36: forestamp.admin.v1.AdvanceRestoreResponse.current:type_name -> forestamp.admin.v1.Restore
+	7,  // 37: forestamp.admin.v1.Admin.PrepareInit:input_type -> forestamp.admin.v1.PrepareInitRequest
+	9,  // 38: forestamp.admin.v1.Admin.Init:input_type -> forestamp.admin.v1.InitRequest
+	17, // 39: forestamp.admin.v1.Admin.GetNodeStatus:input_type -> forestamp.admin.v1.GetNodeStatusRequest
+	18, // 40: forestamp.admin.v1.Admin.GetClusterStatus:input_type -> forestamp.admin.v1.GetClusterStatusRequest
+	34, // 41: forestamp.admin.v1.Admin.Drain:input_type -> forestamp.admin.v1.DrainRequest
+	57, // 42: forestamp.admin.v1.Admin.AcquireRestartLease:input_type -> forestamp.admin.v1.AcquireRestartLeaseRequest
+	58, // 43: forestamp.admin.v1.Admin.Attest:input_type -> forestamp.admin.v1.AttestRequest
+	24, // 44: forestamp.admin.v1.Admin.FinalizeUpgrade:input_type -> forestamp.admin.v1.FinalizeUpgradeRequest
+	36, // 45: forestamp.admin.v1.Admin.ComputeChecksum:input_type -> forestamp.admin.v1.ComputeChecksumRequest
+	38, // 46: forestamp.admin.v1.Admin.GetReadSlot:input_type -> forestamp.admin.v1.GetReadSlotRequest
+	40, // 47: forestamp.admin.v1.Admin.HoldCut:input_type -> forestamp.admin.v1.HoldCutRequest
+	43, // 48: forestamp.admin.v1.Admin.Export:input_type -> forestamp.admin.v1.ExportRequest
+	59, // 49: forestamp.admin.v1.Admin.ReadChanges:input_type -> forestamp.admin.v1.ReadChangesRequest
+	46, // 50: forestamp.admin.v1.Admin.ExpireRequests:input_type -> forestamp.admin.v1.ExpireRequestsRequest
+	48, // 51: forestamp.admin.v1.Admin.AdvanceRestore:input_type -> forestamp.admin.v1.AdvanceRestoreRequest
+	11, // 52: forestamp.admin.v1.Admin.FenceCalls:input_type -> forestamp.admin.v1.FenceCallsRequest
+	13, // 53: forestamp.admin.v1.Admin.ReadGates:input_type -> forestamp.admin.v1.ReadGatesRequest
+	15, // 54: forestamp.admin.v1.Admin.SetFrozen:input_type -> forestamp.admin.v1.SetFrozenRequest
+	8,  // 55: forestamp.admin.v1.Admin.PrepareInit:output_type -> forestamp.admin.v1.PrepareInitResponse
+	10, // 56: forestamp.admin.v1.Admin.Init:output_type -> forestamp.admin.v1.InitResponse
+	22, // 57: forestamp.admin.v1.Admin.GetNodeStatus:output_type -> forestamp.admin.v1.NodeStatus
+	19, // 58: forestamp.admin.v1.Admin.GetClusterStatus:output_type -> forestamp.admin.v1.ClusterStatus
+	35, // 59: forestamp.admin.v1.Admin.Drain:output_type -> forestamp.admin.v1.DrainResponse
+	60, // 60: forestamp.admin.v1.Admin.AcquireRestartLease:output_type -> forestamp.admin.v1.AcquireRestartLeaseResponse
+	61, // 61: forestamp.admin.v1.Admin.Attest:output_type -> forestamp.admin.v1.AttestResponse
+	25, // 62: forestamp.admin.v1.Admin.FinalizeUpgrade:output_type -> forestamp.admin.v1.FinalizeUpgradeResponse
+	37, // 63: forestamp.admin.v1.Admin.ComputeChecksum:output_type -> forestamp.admin.v1.ComputeChecksumResponse
+	39, // 64: forestamp.admin.v1.Admin.GetReadSlot:output_type -> forestamp.admin.v1.GetReadSlotResponse
+	41, // 65: forestamp.admin.v1.Admin.HoldCut:output_type -> forestamp.admin.v1.HoldCutResponse
+	44, // 66: forestamp.admin.v1.Admin.Export:output_type -> forestamp.admin.v1.ExportResponse
+	62, // 67: forestamp.admin.v1.Admin.ReadChanges:output_type -> forestamp.admin.v1.ReadChangesResponse
+	47, // 68: forestamp.admin.v1.Admin.ExpireRequests:output_type -> forestamp.admin.v1.ExpireRequestsResponse
+	49, // 69: forestamp.admin.v1.Admin.AdvanceRestore:output_type -> forestamp.admin.v1.AdvanceRestoreResponse
+	12, // 70: forestamp.admin.v1.Admin.FenceCalls:output_type -> forestamp.admin.v1.FenceCallsResponse
+	14, // 71: forestamp.admin.v1.Admin.ReadGates:output_type -> forestamp.admin.v1.ReadGatesResponse
+	16, // 72: forestamp.admin.v1.Admin.SetFrozen:output_type -> forestamp.admin.v1.SetFrozenResponse
+	55, // [55:73] is the sub-list for method output_type
+	37, // [37:55] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_forestamp_admin_v1_admin_proto_init() }
@@ -3006,13 +3868,18 @@ func file_forestamp_admin_v1_admin_proto_init() {
 	if File_forestamp_admin_v1_admin_proto != nil {
 		return
 	}
+	file_forestamp_admin_v1_archive_proto_init()
+	file_forestamp_admin_v1_membership_proto_init()
+	file_forestamp_admin_v1_restart_proto_init()
+	file_forestamp_admin_v1_topology_proto_init()
+	file_forestamp_admin_v1_admin_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_forestamp_admin_v1_admin_proto_rawDesc), len(file_forestamp_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   50,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

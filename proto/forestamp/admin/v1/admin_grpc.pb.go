@@ -19,17 +19,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_PrepareInit_FullMethodName      = "/forestamp.admin.v1.Admin/PrepareInit"
-	Admin_Init_FullMethodName             = "/forestamp.admin.v1.Admin/Init"
-	Admin_GetNodeStatus_FullMethodName    = "/forestamp.admin.v1.Admin/GetNodeStatus"
-	Admin_GetClusterStatus_FullMethodName = "/forestamp.admin.v1.Admin/GetClusterStatus"
-	Admin_Drain_FullMethodName            = "/forestamp.admin.v1.Admin/Drain"
-	Admin_ComputeChecksum_FullMethodName  = "/forestamp.admin.v1.Admin/ComputeChecksum"
-	Admin_GetReadSlot_FullMethodName      = "/forestamp.admin.v1.Admin/GetReadSlot"
-	Admin_HoldCut_FullMethodName          = "/forestamp.admin.v1.Admin/HoldCut"
-	Admin_Export_FullMethodName           = "/forestamp.admin.v1.Admin/Export"
-	Admin_ExpireRequests_FullMethodName   = "/forestamp.admin.v1.Admin/ExpireRequests"
-	Admin_AdvanceRestore_FullMethodName   = "/forestamp.admin.v1.Admin/AdvanceRestore"
+	Admin_PrepareInit_FullMethodName         = "/forestamp.admin.v1.Admin/PrepareInit"
+	Admin_Init_FullMethodName                = "/forestamp.admin.v1.Admin/Init"
+	Admin_GetNodeStatus_FullMethodName       = "/forestamp.admin.v1.Admin/GetNodeStatus"
+	Admin_GetClusterStatus_FullMethodName    = "/forestamp.admin.v1.Admin/GetClusterStatus"
+	Admin_Drain_FullMethodName               = "/forestamp.admin.v1.Admin/Drain"
+	Admin_AcquireRestartLease_FullMethodName = "/forestamp.admin.v1.Admin/AcquireRestartLease"
+	Admin_Attest_FullMethodName              = "/forestamp.admin.v1.Admin/Attest"
+	Admin_FinalizeUpgrade_FullMethodName     = "/forestamp.admin.v1.Admin/FinalizeUpgrade"
+	Admin_ComputeChecksum_FullMethodName     = "/forestamp.admin.v1.Admin/ComputeChecksum"
+	Admin_GetReadSlot_FullMethodName         = "/forestamp.admin.v1.Admin/GetReadSlot"
+	Admin_HoldCut_FullMethodName             = "/forestamp.admin.v1.Admin/HoldCut"
+	Admin_Export_FullMethodName              = "/forestamp.admin.v1.Admin/Export"
+	Admin_ReadChanges_FullMethodName         = "/forestamp.admin.v1.Admin/ReadChanges"
+	Admin_ExpireRequests_FullMethodName      = "/forestamp.admin.v1.Admin/ExpireRequests"
+	Admin_AdvanceRestore_FullMethodName      = "/forestamp.admin.v1.Admin/AdvanceRestore"
+	Admin_FenceCalls_FullMethodName          = "/forestamp.admin.v1.Admin/FenceCalls"
+	Admin_ReadGates_FullMethodName           = "/forestamp.admin.v1.Admin/ReadGates"
+	Admin_SetFrozen_FullMethodName           = "/forestamp.admin.v1.Admin/SetFrozen"
 )
 
 // AdminClient is the client API for Admin service.
@@ -48,8 +55,15 @@ type AdminClient interface {
 	GetNodeStatus(ctx context.Context, in *GetNodeStatusRequest, opts ...grpc.CallOption) (*NodeStatus, error)
 	// GetClusterStatus describes every node, as far as this node reaches it.
 	GetClusterStatus(ctx context.Context, in *GetClusterStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
-	// Drain makes the coordinator refuse new calls and returns when it has none in flight.
+	// Drain makes the coordinator refuse new calls and returns when it has none in flight. It checks nothing.
 	Drain(ctx context.Context, in *DrainRequest, opts ...grpc.CallOption) (*DrainResponse, error)
+	// AcquireRestartLease grants or renews a node's exclusive right to stop within its group and its region, if the other
+	// replicas of its group are healthy. The node ends the lease once it is healthy after a start or a canceled drain.
+	AcquireRestartLease(ctx context.Context, in *AcquireRestartLeaseRequest, opts ...grpc.CallOption) (*AcquireRestartLeaseResponse, error)
+	// Attest states that the node has no other data directory, and returns once that is durable.
+	Attest(ctx context.Context, in *AttestRequest, opts ...grpc.CallOption) (*AttestResponse, error)
+	// FinalizeUpgrade raises the active version to the highest that all nodes support. It continues if the caller stops.
+	FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(ctx context.Context, in *ComputeChecksumRequest, opts ...grpc.CallOption) (*ComputeChecksumResponse, error)
 	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
@@ -61,11 +75,20 @@ type AdminClient interface {
 	// Export streams this replica's rows as of a held cut or of a future slot. For the latter, the
 	// first message is empty and confirms that the replica will stop at the slot.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error)
+	// ReadChanges streams the change feed of the whole cluster for an archive. It ends with OUT_OF_RANGE if that has expired.
+	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChangesResponse], error)
 	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
 	ExpireRequests(ctx context.Context, in *ExpireRequestsRequest, opts ...grpc.CallOption) (*ExpireRequestsResponse, error)
-	// AdvanceRestore durably merges a state into this node's Identity.restore. If the
-	// result admits no call, it returns once no earlier call can still take effect.
+	// AdvanceRestore durably merges a state into this node's Identity.restore.
 	AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequest, opts ...grpc.CallOption) (*AdvanceRestoreResponse, error)
+	// FenceCalls returns once no call that any node admitted before a state of a restore can still take effect.
+	// Every node must have reached that state, or its calls are refused until it does.
+	FenceCalls(ctx context.Context, in *FenceCallsRequest, opts ...grpc.CallOption) (*FenceCallsResponse, error)
+	// ReadGates returns what SetFrozen needs.
+	ReadGates(ctx context.Context, in *ReadGatesRequest, opts ...grpc.CallOption) (*ReadGatesResponse, error)
+	// SetFrozen makes every group refuse writes, or accept them again. It has no effect on a group that
+	// another call has changed since ReadGates, and then fails unless that group is as requested.
+	SetFrozen(ctx context.Context, in *SetFrozenRequest, opts ...grpc.CallOption) (*SetFrozenResponse, error)
 }
 
 type adminClient struct {
@@ -126,6 +149,36 @@ func (c *adminClient) Drain(ctx context.Context, in *DrainRequest, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) AcquireRestartLease(ctx context.Context, in *AcquireRestartLeaseRequest, opts ...grpc.CallOption) (*AcquireRestartLeaseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcquireRestartLeaseResponse)
+	err := c.cc.Invoke(ctx, Admin_AcquireRestartLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Attest(ctx context.Context, in *AttestRequest, opts ...grpc.CallOption) (*AttestResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AttestResponse)
+	err := c.cc.Invoke(ctx, Admin_Attest_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) FinalizeUpgrade(ctx context.Context, in *FinalizeUpgradeRequest, opts ...grpc.CallOption) (*FinalizeUpgradeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinalizeUpgradeResponse)
+	err := c.cc.Invoke(ctx, Admin_FinalizeUpgrade_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ComputeChecksum(ctx context.Context, in *ComputeChecksumRequest, opts ...grpc.CallOption) (*ComputeChecksumResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ComputeChecksumResponse)
@@ -175,6 +228,25 @@ func (c *adminClient) Export(ctx context.Context, in *ExportRequest, opts ...grp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ExportClient = grpc.ServerStreamingClient[ExportResponse]
 
+func (c *adminClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadChangesResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[1], Admin_ReadChanges_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadChangesRequest, ReadChangesResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ReadChangesClient = grpc.ServerStreamingClient[ReadChangesResponse]
+
 func (c *adminClient) ExpireRequests(ctx context.Context, in *ExpireRequestsRequest, opts ...grpc.CallOption) (*ExpireRequestsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ExpireRequestsResponse)
@@ -189,6 +261,36 @@ func (c *adminClient) AdvanceRestore(ctx context.Context, in *AdvanceRestoreRequ
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(AdvanceRestoreResponse)
 	err := c.cc.Invoke(ctx, Admin_AdvanceRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) FenceCalls(ctx context.Context, in *FenceCallsRequest, opts ...grpc.CallOption) (*FenceCallsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FenceCallsResponse)
+	err := c.cc.Invoke(ctx, Admin_FenceCalls_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ReadGates(ctx context.Context, in *ReadGatesRequest, opts ...grpc.CallOption) (*ReadGatesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadGatesResponse)
+	err := c.cc.Invoke(ctx, Admin_ReadGates_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SetFrozen(ctx context.Context, in *SetFrozenRequest, opts ...grpc.CallOption) (*SetFrozenResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetFrozenResponse)
+	err := c.cc.Invoke(ctx, Admin_SetFrozen_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -211,8 +313,15 @@ type AdminServer interface {
 	GetNodeStatus(context.Context, *GetNodeStatusRequest) (*NodeStatus, error)
 	// GetClusterStatus describes every node, as far as this node reaches it.
 	GetClusterStatus(context.Context, *GetClusterStatusRequest) (*ClusterStatus, error)
-	// Drain makes the coordinator refuse new calls and returns when it has none in flight.
+	// Drain makes the coordinator refuse new calls and returns when it has none in flight. It checks nothing.
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
+	// AcquireRestartLease grants or renews a node's exclusive right to stop within its group and its region, if the other
+	// replicas of its group are healthy. The node ends the lease once it is healthy after a start or a canceled drain.
+	AcquireRestartLease(context.Context, *AcquireRestartLeaseRequest) (*AcquireRestartLeaseResponse, error)
+	// Attest states that the node has no other data directory, and returns once that is durable.
+	Attest(context.Context, *AttestRequest) (*AttestResponse, error)
+	// FinalizeUpgrade raises the active version to the highest that all nodes support. It continues if the caller stops.
+	FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error)
 	// ComputeChecksum hashes this replica's state as of a future slot.
 	ComputeChecksum(context.Context, *ComputeChecksumRequest) (*ComputeChecksumResponse, error)
 	// GetReadSlot orders a read in this node's group and returns its slot. Whatever
@@ -224,11 +333,20 @@ type AdminServer interface {
 	// Export streams this replica's rows as of a held cut or of a future slot. For the latter, the
 	// first message is empty and confirms that the replica will stop at the slot.
 	Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error
+	// ReadChanges streams the change feed of the whole cluster for an archive. It ends with OUT_OF_RANGE if that has expired.
+	ReadChanges(*ReadChangesRequest, grpc.ServerStreamingServer[ReadChangesResponse]) error
 	// ExpireRequests durably adds to this node's Identity.expired_requests. It is idempotent.
 	ExpireRequests(context.Context, *ExpireRequestsRequest) (*ExpireRequestsResponse, error)
-	// AdvanceRestore durably merges a state into this node's Identity.restore. If the
-	// result admits no call, it returns once no earlier call can still take effect.
+	// AdvanceRestore durably merges a state into this node's Identity.restore.
 	AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error)
+	// FenceCalls returns once no call that any node admitted before a state of a restore can still take effect.
+	// Every node must have reached that state, or its calls are refused until it does.
+	FenceCalls(context.Context, *FenceCallsRequest) (*FenceCallsResponse, error)
+	// ReadGates returns what SetFrozen needs.
+	ReadGates(context.Context, *ReadGatesRequest) (*ReadGatesResponse, error)
+	// SetFrozen makes every group refuse writes, or accept them again. It has no effect on a group that
+	// another call has changed since ReadGates, and then fails unless that group is as requested.
+	SetFrozen(context.Context, *SetFrozenRequest) (*SetFrozenResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -254,6 +372,15 @@ func (UnimplementedAdminServer) GetClusterStatus(context.Context, *GetClusterSta
 func (UnimplementedAdminServer) Drain(context.Context, *DrainRequest) (*DrainResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Drain not implemented")
 }
+func (UnimplementedAdminServer) AcquireRestartLease(context.Context, *AcquireRestartLeaseRequest) (*AcquireRestartLeaseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcquireRestartLease not implemented")
+}
+func (UnimplementedAdminServer) Attest(context.Context, *AttestRequest) (*AttestResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Attest not implemented")
+}
+func (UnimplementedAdminServer) FinalizeUpgrade(context.Context, *FinalizeUpgradeRequest) (*FinalizeUpgradeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinalizeUpgrade not implemented")
+}
 func (UnimplementedAdminServer) ComputeChecksum(context.Context, *ComputeChecksumRequest) (*ComputeChecksumResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ComputeChecksum not implemented")
 }
@@ -266,11 +393,23 @@ func (UnimplementedAdminServer) HoldCut(context.Context, *HoldCutRequest) (*Hold
 func (UnimplementedAdminServer) Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
 }
+func (UnimplementedAdminServer) ReadChanges(*ReadChangesRequest, grpc.ServerStreamingServer[ReadChangesResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadChanges not implemented")
+}
 func (UnimplementedAdminServer) ExpireRequests(context.Context, *ExpireRequestsRequest) (*ExpireRequestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ExpireRequests not implemented")
 }
 func (UnimplementedAdminServer) AdvanceRestore(context.Context, *AdvanceRestoreRequest) (*AdvanceRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AdvanceRestore not implemented")
+}
+func (UnimplementedAdminServer) FenceCalls(context.Context, *FenceCallsRequest) (*FenceCallsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FenceCalls not implemented")
+}
+func (UnimplementedAdminServer) ReadGates(context.Context, *ReadGatesRequest) (*ReadGatesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadGates not implemented")
+}
+func (UnimplementedAdminServer) SetFrozen(context.Context, *SetFrozenRequest) (*SetFrozenResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetFrozen not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -383,6 +522,60 @@ func _Admin_Drain_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_AcquireRestartLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcquireRestartLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).AcquireRestartLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_AcquireRestartLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).AcquireRestartLease(ctx, req.(*AcquireRestartLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Attest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AttestRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Attest(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Attest_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Attest(ctx, req.(*AttestRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_FinalizeUpgrade_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinalizeUpgradeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FinalizeUpgrade_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FinalizeUpgrade(ctx, req.(*FinalizeUpgradeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ComputeChecksum_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ComputeChecksumRequest)
 	if err := dec(in); err != nil {
@@ -448,6 +641,17 @@ func _Admin_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ExportServer = grpc.ServerStreamingServer[ExportResponse]
 
+func _Admin_ReadChanges_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadChangesRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).ReadChanges(m, &grpc.GenericServerStream[ReadChangesRequest, ReadChangesResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_ReadChangesServer = grpc.ServerStreamingServer[ReadChangesResponse]
+
 func _Admin_ExpireRequests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ExpireRequestsRequest)
 	if err := dec(in); err != nil {
@@ -484,6 +688,60 @@ func _Admin_AdvanceRestore_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_FenceCalls_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FenceCallsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).FenceCalls(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_FenceCalls_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).FenceCalls(ctx, req.(*FenceCallsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ReadGates_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadGatesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReadGates(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReadGates_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReadGates(ctx, req.(*ReadGatesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SetFrozen_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetFrozenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetFrozen(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetFrozen_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetFrozen(ctx, req.(*SetFrozenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -512,6 +770,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_Drain_Handler,
 		},
 		{
+			MethodName: "AcquireRestartLease",
+			Handler:    _Admin_AcquireRestartLease_Handler,
+		},
+		{
+			MethodName: "Attest",
+			Handler:    _Admin_Attest_Handler,
+		},
+		{
+			MethodName: "FinalizeUpgrade",
+			Handler:    _Admin_FinalizeUpgrade_Handler,
+		},
+		{
 			MethodName: "ComputeChecksum",
 			Handler:    _Admin_ComputeChecksum_Handler,
 		},
@@ -531,11 +801,28 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			MethodName: "AdvanceRestore",
 			Handler:    _Admin_AdvanceRestore_Handler,
 		},
+		{
+			MethodName: "FenceCalls",
+			Handler:    _Admin_FenceCalls_Handler,
+		},
+		{
+			MethodName: "ReadGates",
+			Handler:    _Admin_ReadGates_Handler,
+		},
+		{
+			MethodName: "SetFrozen",
+			Handler:    _Admin_SetFrozen_Handler,
+		},
 	},
 	Streams: []grpc.StreamDesc{
 		{
 			StreamName:    "Export",
 			Handler:       _Admin_Export_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadChanges",
+			Handler:       _Admin_ReadChanges_Handler,
 			ServerStreams: true,
 		},
 	},

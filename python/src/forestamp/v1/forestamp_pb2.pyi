@@ -17,44 +17,66 @@ class Acknowledgement(_message.Message):
     def __init__(self, first_tag: _Optional[int] = ..., call_count: _Optional[int] = ..., result_due_in_us: _Optional[int] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ["hedge", "reports_latency", "request", "tag"]
+    __slots__ = ["hedge", "original_stamped", "reports_latency", "request", "tag"]
     HEDGE_FIELD_NUMBER: _ClassVar[int]
+    ORIGINAL_STAMPED_FIELD_NUMBER: _ClassVar[int]
     REPORTS_LATENCY_FIELD_NUMBER: _ClassVar[int]
     REQUEST_FIELD_NUMBER: _ClassVar[int]
     TAG_FIELD_NUMBER: _ClassVar[int]
     hedge: bool
+    original_stamped: bool
     reports_latency: bool
     request: CommitRequest
     tag: int
-    def __init__(self, tag: _Optional[int] = ..., hedge: bool = ..., request: _Optional[_Union[CommitRequest, _Mapping]] = ..., reports_latency: bool = ...) -> None: ...
+    def __init__(self, tag: _Optional[int] = ..., hedge: bool = ..., request: _Optional[_Union[CommitRequest, _Mapping]] = ..., original_stamped: bool = ..., reports_latency: bool = ...) -> None: ...
+
+class Change(_message.Message):
+    __slots__ = ["key", "value", "value_bytes", "version"]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    VALUE_BYTES_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    key: str
+    value: str
+    value_bytes: bytes
+    version: int
+    def __init__(self, key: _Optional[str] = ..., version: _Optional[int] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ...) -> None: ...
 
 class CommitRequest(_message.Message):
-    __slots__ = ["conditions", "operations", "request_id", "timeout_ms"]
+    __slots__ = ["conditions", "operations", "request_id", "snapshot", "timeout_ms"]
     CONDITIONS_FIELD_NUMBER: _ClassVar[int]
     OPERATIONS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     conditions: _containers.RepeatedCompositeFieldContainer[Condition]
     operations: _containers.RepeatedCompositeFieldContainer[Operation]
     request_id: str
+    snapshot: SnapshotRead
     timeout_ms: int
-    def __init__(self, request_id: _Optional[str] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., timeout_ms: _Optional[int] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[str] = ..., conditions: _Optional[_Iterable[_Union[Condition, _Mapping]]] = ..., operations: _Optional[_Iterable[_Union[Operation, _Mapping]]] = ..., timeout_ms: _Optional[int] = ..., snapshot: _Optional[_Union[SnapshotRead, _Mapping]] = ...) -> None: ...
 
 class CommitResponse(_message.Message):
-    __slots__ = ["committed", "failure", "request_id", "results", "trace", "versions"]
+    __slots__ = ["commit_time_us", "committed", "failure", "position", "request_id", "results", "staleness_us", "trace", "versions"]
     COMMITTED_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_TIME_US_FIELD_NUMBER: _ClassVar[int]
     FAILURE_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     RESULTS_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_US_FIELD_NUMBER: _ClassVar[int]
     TRACE_FIELD_NUMBER: _ClassVar[int]
     VERSIONS_FIELD_NUMBER: _ClassVar[int]
+    commit_time_us: int
     committed: bool
     failure: Failure
+    position: str
     request_id: str
     results: _containers.RepeatedCompositeFieldContainer[OperationResult]
+    staleness_us: int
     trace: Trace
     versions: _containers.RepeatedCompositeFieldContainer[KeyVersion]
-    def __init__(self, request_id: _Optional[str] = ..., committed: bool = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., versions: _Optional[_Iterable[_Union[KeyVersion, _Mapping]]] = ..., results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ..., trace: _Optional[_Union[Trace, _Mapping]] = ...) -> None: ...
+    def __init__(self, request_id: _Optional[str] = ..., committed: bool = ..., failure: _Optional[_Union[Failure, _Mapping]] = ..., versions: _Optional[_Iterable[_Union[KeyVersion, _Mapping]]] = ..., results: _Optional[_Iterable[_Union[OperationResult, _Mapping]]] = ..., trace: _Optional[_Union[Trace, _Mapping]] = ..., position: _Optional[str] = ..., commit_time_us: _Optional[int] = ..., staleness_us: _Optional[int] = ...) -> None: ...
 
 class CommitStreamRequest(_message.Message):
     __slots__ = ["calls", "latencies_us", "ping", "read_latencies_us"]
@@ -89,9 +111,13 @@ class CommitStreamResponse(_message.Message):
     def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., cluster_time_us: _Optional[int] = ..., pong: bool = ..., node: _Optional[_Union[Node, _Mapping]] = ..., acknowledgements: _Optional[_Iterable[_Union[Acknowledgement, _Mapping]]] = ..., lagging: bool = ..., unavailable: bool = ..., commit_latency_us: _Optional[int] = ...) -> None: ...
 
 class Condition(_message.Message):
-    __slots__ = ["at_least", "at_most", "exists", "key", "value", "value_bytes", "version"]
+    __slots__ = ["at_least", "at_most", "commit_before_us", "commit_before_value", "commit_not_before_us", "count_at_most", "exists", "key", "value", "value_bytes", "version"]
     AT_LEAST_FIELD_NUMBER: _ClassVar[int]
     AT_MOST_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_BEFORE_US_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_BEFORE_VALUE_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_NOT_BEFORE_US_FIELD_NUMBER: _ClassVar[int]
+    COUNT_AT_MOST_FIELD_NUMBER: _ClassVar[int]
     EXISTS_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     VALUE_BYTES_FIELD_NUMBER: _ClassVar[int]
@@ -99,15 +125,19 @@ class Condition(_message.Message):
     VERSION_FIELD_NUMBER: _ClassVar[int]
     at_least: int
     at_most: int
+    commit_before_us: int
+    commit_before_value: bool
+    commit_not_before_us: int
+    count_at_most: int
     exists: bool
     key: str
     value: str
     value_bytes: bytes
     version: int
-    def __init__(self, key: _Optional[str] = ..., exists: bool = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., version: _Optional[int] = ..., at_least: _Optional[int] = ..., at_most: _Optional[int] = ...) -> None: ...
+    def __init__(self, key: _Optional[str] = ..., exists: bool = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., version: _Optional[int] = ..., at_least: _Optional[int] = ..., at_most: _Optional[int] = ..., commit_before_us: _Optional[int] = ..., commit_not_before_us: _Optional[int] = ..., commit_before_value: bool = ..., count_at_most: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["code", "message", "not_attempted", "outcome", "request_id", "retry_after_ms"]
+    __slots__ = ["code", "message", "not_attempted", "oldest_token", "outcome", "request_id", "retry_after_ms", "staleness_us"]
     class Code(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
@@ -115,27 +145,34 @@ class Error(_message.Message):
     CODE_FIELD_NUMBER: _ClassVar[int]
     CODE_UNSPECIFIED: Error.Code
     EXPIRED: Error.Code
+    FROZEN: Error.Code
     ID_REUSED: Error.Code
     INVALID: Error.Code
     MESSAGE_FIELD_NUMBER: _ClassVar[int]
     NOT_ATTEMPTED_FIELD_NUMBER: _ClassVar[int]
     NOT_COMMITTED: Error.Outcome
     NO_RESULT: Error.Code
+    OLDEST_TOKEN_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_FIELD_NUMBER: _ClassVar[int]
     OUTCOME_UNSPECIFIED: Error.Outcome
     OVERLOADED: Error.Code
     PERMISSION_DENIED: Error.Code
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    STALENESS_US_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_EXPIRED: Error.Code
+    TOO_STALE: Error.Code
     UNAVAILABLE: Error.Code
     UNKNOWN: Error.Outcome
     code: Error.Code
     message: str
     not_attempted: bool
+    oldest_token: str
     outcome: Error.Outcome
     request_id: str
     retry_after_ms: int
-    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., outcome: _Optional[_Union[Error.Outcome, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., not_attempted: bool = ...) -> None: ...
+    staleness_us: int
+    def __init__(self, code: _Optional[_Union[Error.Code, str]] = ..., outcome: _Optional[_Union[Error.Outcome, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ..., request_id: _Optional[str] = ..., not_attempted: bool = ..., staleness_us: _Optional[int] = ..., oldest_token: _Optional[str] = ...) -> None: ...
 
 class Failure(_message.Message):
     __slots__ = ["index", "reason", "value", "value_bytes"]
@@ -150,6 +187,7 @@ class Failure(_message.Message):
     REASON_UNSPECIFIED: Failure.Reason
     SOURCE_ABSENT: Failure.Reason
     TARGET_EXISTS: Failure.Reason
+    TOO_MANY_KEYS: Failure.Reason
     VALUE_BYTES_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
     index: int
@@ -189,21 +227,29 @@ class KeyVersion(_message.Message):
     def __init__(self, key: _Optional[str] = ..., before: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
 
 class Node(_message.Message):
-    __slots__ = ["cluster_id", "name", "region", "standby_address", "standby_name"]
+    __slots__ = ["added_addresses", "cluster_id", "group", "name", "region", "removed_addresses", "replica_addresses", "standby_address", "standby_name"]
+    ADDED_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
+    GROUP_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     REGION_FIELD_NUMBER: _ClassVar[int]
+    REMOVED_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    REPLICA_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     STANDBY_ADDRESS_FIELD_NUMBER: _ClassVar[int]
     STANDBY_NAME_FIELD_NUMBER: _ClassVar[int]
+    added_addresses: _containers.RepeatedScalarFieldContainer[str]
     cluster_id: str
+    group: int
     name: str
     region: str
+    removed_addresses: _containers.RepeatedScalarFieldContainer[str]
+    replica_addresses: _containers.RepeatedScalarFieldContainer[str]
     standby_address: str
     standby_name: str
-    def __init__(self, name: _Optional[str] = ..., standby_name: _Optional[str] = ..., standby_address: _Optional[str] = ..., region: _Optional[str] = ..., cluster_id: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., standby_name: _Optional[str] = ..., standby_address: _Optional[str] = ..., region: _Optional[str] = ..., cluster_id: _Optional[str] = ..., group: _Optional[int] = ..., replica_addresses: _Optional[_Iterable[str]] = ..., added_addresses: _Optional[_Iterable[str]] = ..., removed_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class Operation(_message.Message):
-    __slots__ = ["add", "delete", "get", "move", "put", "scan"]
+    __slots__ = ["add", "delete", "delete_prefix", "get", "move", "put", "scan"]
     class Add(_message.Message):
         __slots__ = ["delta", "key"]
         DELTA_FIELD_NUMBER: _ClassVar[int]
@@ -216,6 +262,13 @@ class Operation(_message.Message):
         KEY_FIELD_NUMBER: _ClassVar[int]
         key: str
         def __init__(self, key: _Optional[str] = ...) -> None: ...
+    class DeletePrefix(_message.Message):
+        __slots__ = ["limit", "prefix"]
+        LIMIT_FIELD_NUMBER: _ClassVar[int]
+        PREFIX_FIELD_NUMBER: _ClassVar[int]
+        limit: int
+        prefix: str
+        def __init__(self, prefix: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
     class Get(_message.Message):
         __slots__ = ["key"]
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -229,52 +282,66 @@ class Operation(_message.Message):
         target: str
         def __init__(self, key: _Optional[str] = ..., target: _Optional[str] = ...) -> None: ...
     class Put(_message.Message):
-        __slots__ = ["key", "value", "value_bytes"]
+        __slots__ = ["append_position", "key", "value", "value_bytes"]
+        APPEND_POSITION_FIELD_NUMBER: _ClassVar[int]
         KEY_FIELD_NUMBER: _ClassVar[int]
         VALUE_BYTES_FIELD_NUMBER: _ClassVar[int]
         VALUE_FIELD_NUMBER: _ClassVar[int]
+        append_position: bool
         key: str
         value: str
         value_bytes: bytes
-        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ...) -> None: ...
+        def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., append_position: bool = ...) -> None: ...
     class Scan(_message.Message):
-        __slots__ = ["limit", "prefix", "start_after"]
+        __slots__ = ["end_before", "keys_only", "limit", "prefix", "reverse", "start_after"]
+        END_BEFORE_FIELD_NUMBER: _ClassVar[int]
+        KEYS_ONLY_FIELD_NUMBER: _ClassVar[int]
         LIMIT_FIELD_NUMBER: _ClassVar[int]
         PREFIX_FIELD_NUMBER: _ClassVar[int]
+        REVERSE_FIELD_NUMBER: _ClassVar[int]
         START_AFTER_FIELD_NUMBER: _ClassVar[int]
+        end_before: str
+        keys_only: bool
         limit: int
         prefix: str
+        reverse: bool
         start_after: str
-        def __init__(self, prefix: _Optional[str] = ..., start_after: _Optional[str] = ..., limit: _Optional[int] = ...) -> None: ...
+        def __init__(self, prefix: _Optional[str] = ..., start_after: _Optional[str] = ..., limit: _Optional[int] = ..., reverse: bool = ..., end_before: _Optional[str] = ..., keys_only: bool = ...) -> None: ...
     ADD_FIELD_NUMBER: _ClassVar[int]
     DELETE_FIELD_NUMBER: _ClassVar[int]
+    DELETE_PREFIX_FIELD_NUMBER: _ClassVar[int]
     GET_FIELD_NUMBER: _ClassVar[int]
     MOVE_FIELD_NUMBER: _ClassVar[int]
     PUT_FIELD_NUMBER: _ClassVar[int]
     SCAN_FIELD_NUMBER: _ClassVar[int]
     add: Operation.Add
     delete: Operation.Delete
+    delete_prefix: Operation.DeletePrefix
     get: Operation.Get
     move: Operation.Move
     put: Operation.Put
     scan: Operation.Scan
-    def __init__(self, get: _Optional[_Union[Operation.Get, _Mapping]] = ..., scan: _Optional[_Union[Operation.Scan, _Mapping]] = ..., put: _Optional[_Union[Operation.Put, _Mapping]] = ..., delete: _Optional[_Union[Operation.Delete, _Mapping]] = ..., add: _Optional[_Union[Operation.Add, _Mapping]] = ..., move: _Optional[_Union[Operation.Move, _Mapping]] = ...) -> None: ...
+    def __init__(self, get: _Optional[_Union[Operation.Get, _Mapping]] = ..., scan: _Optional[_Union[Operation.Scan, _Mapping]] = ..., put: _Optional[_Union[Operation.Put, _Mapping]] = ..., delete: _Optional[_Union[Operation.Delete, _Mapping]] = ..., add: _Optional[_Union[Operation.Add, _Mapping]] = ..., move: _Optional[_Union[Operation.Move, _Mapping]] = ..., delete_prefix: _Optional[_Union[Operation.DeletePrefix, _Mapping]] = ...) -> None: ...
 
 class OperationResult(_message.Message):
-    __slots__ = ["found", "integer", "more", "rows", "value", "value_bytes"]
+    __slots__ = ["deleted_count", "found", "integer", "key", "more", "rows", "value", "value_bytes"]
+    DELETED_COUNT_FIELD_NUMBER: _ClassVar[int]
     FOUND_FIELD_NUMBER: _ClassVar[int]
     INTEGER_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     VALUE_BYTES_FIELD_NUMBER: _ClassVar[int]
     VALUE_FIELD_NUMBER: _ClassVar[int]
+    deleted_count: int
     found: bool
     integer: int
+    key: str
     more: bool
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     value: str
     value_bytes: bytes
-    def __init__(self, found: bool = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., integer: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ...) -> None: ...
+    def __init__(self, found: bool = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., integer: _Optional[int] = ..., rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., deleted_count: _Optional[int] = ..., key: _Optional[str] = ...) -> None: ...
 
 class Reply(_message.Message):
     __slots__ = ["error", "response", "tag"]
@@ -298,6 +365,16 @@ class Row(_message.Message):
     version: int
     def __init__(self, key: _Optional[str] = ..., value: _Optional[str] = ..., value_bytes: _Optional[bytes] = ..., version: _Optional[int] = ...) -> None: ...
 
+class SnapshotRead(_message.Message):
+    __slots__ = ["local_only", "max_staleness_ms", "min_position"]
+    LOCAL_ONLY_FIELD_NUMBER: _ClassVar[int]
+    MAX_STALENESS_MS_FIELD_NUMBER: _ClassVar[int]
+    MIN_POSITION_FIELD_NUMBER: _ClassVar[int]
+    local_only: bool
+    max_staleness_ms: int
+    min_position: str
+    def __init__(self, max_staleness_ms: _Optional[int] = ..., min_position: _Optional[str] = ..., local_only: bool = ...) -> None: ...
+
 class Trace(_message.Message):
     __slots__ = ["attempt_count", "execution_queue_us", "fast_path", "fsync_us", "headroom_us", "remote", "report_wait_us", "vote_wait_us"]
     ATTEMPT_COUNT_FIELD_NUMBER: _ClassVar[int]
@@ -317,3 +394,41 @@ class Trace(_message.Message):
     report_wait_us: int
     vote_wait_us: int
     def __init__(self, headroom_us: _Optional[int] = ..., fsync_us: _Optional[int] = ..., vote_wait_us: _Optional[int] = ..., execution_queue_us: _Optional[int] = ..., report_wait_us: _Optional[int] = ..., fast_path: bool = ..., remote: bool = ..., attempt_count: _Optional[int] = ...) -> None: ...
+
+class Transaction(_message.Message):
+    __slots__ = ["changes", "commit_time_us", "position", "request_id", "token"]
+    CHANGES_FIELD_NUMBER: _ClassVar[int]
+    COMMIT_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    POSITION_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    changes: _containers.RepeatedCompositeFieldContainer[Change]
+    commit_time_us: int
+    position: str
+    request_id: str
+    token: str
+    def __init__(self, position: _Optional[str] = ..., commit_time_us: _Optional[int] = ..., request_id: _Optional[str] = ..., changes: _Optional[_Iterable[_Union[Change, _Mapping]]] = ..., token: _Optional[str] = ...) -> None: ...
+
+class WatchRequest(_message.Message):
+    __slots__ = ["after_time_us", "after_token", "key_patterns", "split_count", "split_index"]
+    AFTER_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    AFTER_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    KEY_PATTERNS_FIELD_NUMBER: _ClassVar[int]
+    SPLIT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    SPLIT_INDEX_FIELD_NUMBER: _ClassVar[int]
+    after_time_us: int
+    after_token: str
+    key_patterns: _containers.RepeatedScalarFieldContainer[str]
+    split_count: int
+    split_index: int
+    def __init__(self, after_token: _Optional[str] = ..., after_time_us: _Optional[int] = ..., key_patterns: _Optional[_Iterable[str]] = ..., split_index: _Optional[int] = ..., split_count: _Optional[int] = ...) -> None: ...
+
+class WatchResponse(_message.Message):
+    __slots__ = ["resolved_time_us", "token", "transactions"]
+    RESOLVED_TIME_US_FIELD_NUMBER: _ClassVar[int]
+    TOKEN_FIELD_NUMBER: _ClassVar[int]
+    TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
+    resolved_time_us: int
+    token: str
+    transactions: _containers.RepeatedCompositeFieldContainer[Transaction]
+    def __init__(self, transactions: _Optional[_Iterable[_Union[Transaction, _Mapping]]] = ..., token: _Optional[str] = ..., resolved_time_us: _Optional[int] = ...) -> None: ...

@@ -1,0 +1,248 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
+)
+
+const (
+	// A node sends a heartbeat every 100 ms, so one that is silent for watchSilenceTimeout is replaced.
+	watchSilenceTimeout = 5 * time.Second
+	watchRetryDelay     = 200 * time.Millisecond
+	// A stream from another region ends for a usable local node once it has lasted for a delay. That doubles while such returns fail.
+	minWatchReturnDelay, maxWatchReturnDelay = time.Second, 5 * time.Minute
+)
+
+// WatchOptions selects a part of the change feed. The zero value selects all of it from now on: every
+// transaction that is submitted after the first batch, and possibly some from just before.
+type WatchOptions struct {
+	// AfterToken is of a WatchBatch, a Transaction or an export, from any region of this cluster.
+	AfterToken string
+	// AfterTime, without an AfterToken, starts with the first transaction whose commit time is later.
+	AfterTime time.Time
+	// KeyPatterns, such as "{*}/balance", selects the transactions that write a matching key, whole. "*" matches any text.
+	KeyPatterns []string
+	// SplitIndex selects one of SplitCount disjoint parts, by the shard of each transaction's first key.
+	SplitIndex, SplitCount uint32
+	// OnInterruption, if set, receives each failure after which Watch tries another node.
+	OnInterruption func(error)
+}
+
+// WatchBatch is the next part of the feed. One without transactions is a heartbeat.
+type WatchBatch struct {
+	Transactions []Transaction // By ascending position.
+	// Token resumes the feed after this batch.
+	Token string
+	// Every selected transaction with a commit time up to ResolvedTime has been delivered.
+	ResolvedTime time.Time
+}
+
+// Transaction is a committed write.
+type Transaction struct {
+	Position  Position
+	RequestID RequestID
+	// Changes holds the new state of each key that it wrote, in key order. A removed key has Version 0.
+	Changes []Row
+	// Token resumes the feed after this transaction.
+	Token string
+}
+
+// TokenExpiredError reports that the cluster no longer retains the changes that follow the start of a Watch.
+type TokenExpiredError struct {
+	Message string
+	// OldestToken is the earliest from which a Watch can start, or empty if that is unknown.
+	OldestToken string
+}
+
+func (e *TokenExpiredError) Error() string { return "token expired: " + e.Message }
+
+// Watch yields each committed write once, whole and in position order. It resumes on another node after
+// any failure that may pass, for as long as ctx lasts. It ends with one error: the cause of ctx, ErrClosed,
+// a *TokenExpiredError, or a node's refusal of options or of the certificate.
+func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*WatchBatch, error] {
+	return func(yield func(*WatchBatch, error) bool) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
+		defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
+		request := newWatchRequest(options)
+		if _, err := proto.Marshal(request); err != nil {
+			yield(nil, fmt.Errorf("watch options: %w", err))
+			return
+		}
+		for failureCount, returnDelay := 0, minWatchReturnDelay; ; failureCount++ {
+			startedAt, returnsToLocal := c.getTime(), false
+			err := c.runWatchStream(ctx, request, failureCount, func(batch *WatchBatch, isRemote bool) bool {
+				if previous := request.GetAfterToken(); previous != "" && previous != batch.Token {
+					if failureCount = -1; !isRemote {
+						returnDelay = minWatchReturnDelay
+					}
+				}
+				request.Start = &pb.WatchRequest_AfterToken{AfterToken: batch.Token}
+				if !yield(batch, nil) {
+					return false
+				}
+				returnsToLocal = isRemote && c.getTime()-startedAt >= returnDelay && c.hasUsableLocalEndpoint()
+				return !returnsToLocal
+			})
+			if returnsToLocal {
+				failureCount, returnDelay = -1, min(2*returnDelay, maxWatchReturnDelay)
+				continue
+			}
+			if err == nil {
+				return
+			}
+			if final := cmp.Or(context.Cause(ctx), getFinalWatchError(err)); final != nil {
+				yield(nil, final)
+				return
+			}
+			if options.OnInterruption != nil {
+				options.OnInterruption(errors.New(status.Convert(err).Message()))
+			}
+			select {
+			case <-ctx.Done():
+			case <-time.After(watchRetryDelay):
+			}
+		}
+	}
+}
+
+func newWatchRequest(options WatchOptions) *pb.WatchRequest {
+	request := &pb.WatchRequest{KeyPatterns: options.KeyPatterns, SplitIndex: options.SplitIndex, SplitCount: options.SplitCount}
+	if options.AfterToken != "" {
+		request.Start = &pb.WatchRequest_AfterToken{AfterToken: options.AfterToken}
+	} else if !options.AfterTime.IsZero() {
+		request.Start = &pb.WatchRequest_AfterTimeUs{AfterTimeUs: options.AfterTime.UnixMicro()}
+	}
+	return request
+}
+
+// getFinalWatchError returns nil if another node, or a later attempt, may succeed.
+func getFinalWatchError(err error) error {
+	failure := status.Convert(err)
+	for _, detail := range failure.Details() {
+		if detail, ok := detail.(*pb.Error); ok && detail.Code == pb.Error_TOKEN_EXPIRED {
+			return &TokenExpiredError{detail.Message, detail.OldestToken}
+		} else if ok && detail.Code == pb.Error_OVERLOADED {
+			return nil
+		}
+	}
+	switch failure.Code() {
+	case codes.InvalidArgument, codes.ResourceExhausted, codes.Unimplemented, codes.Unauthenticated, codes.PermissionDenied:
+		return errors.New("watch refused: " + failure.Message())
+	}
+	return nil
+}
+
+// selectWatchAddress rotates through the connected endpoints, which are of the Client's cluster, beginning with the nearest region.
+func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (address string, isRemote bool, err error) {
+	if err := c.WaitUntilConnected(ctx); err != nil {
+		return "", false, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.disconnectOtherClusters()
+	connected := slices.DeleteFunc(slices.Clone(c.endpoints), func(e *endpoint) bool { return !e.isConnected })
+	if len(connected) == 0 {
+		return "", false, errors.New("no endpoint is connected")
+	}
+	slices.SortStableFunc(connected, func(a, b *endpoint) int { return cmp.Compare(a.region.rank, b.region.rank) })
+	selected := connected[failureCount%len(connected)]
+	return selected.address, selected.region.isRemote(), nil
+}
+
+func (c *Client) hasUsableLocalEndpoint() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.getTime()
+	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.isUsable(now) && !e.region.isRemote() })
+}
+
+// runWatchStream uses a connection of its own, so that a slow consumer delays no commit. It returns nil once accept has returned false.
+func (c *Client) runWatchStream(ctx context.Context, request *pb.WatchRequest, failureCount int, accept func(batch *WatchBatch, isRemote bool) bool) error {
+	address, isRemote, err := c.selectWatchAddress(ctx, failureCount)
+	if err != nil {
+		return err
+	}
+	e := newEndpoint(address, false)
+	conn, err := c.dialEndpoint(ctx, e)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close() }() // The channel may have closed it.
+	channel, err := grpc.NewClient("passthrough:///"+address, c.getDialOptions(e, conn)...)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = channel.Close() }() // Fails only if already closed.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	isReceiving := make(chan bool)
+	go detectSilence(ctx, e, isReceiving, cancel)
+	setReceiving := func(value bool) {
+		select {
+		case isReceiving <- value:
+		case <-ctx.Done():
+		}
+	}
+	stream, err := pb.NewForestampClient(channel).Watch(ctx, request)
+	for err == nil {
+		var batch *WatchBatch
+		if batch, err = receiveBatch(stream); err == nil {
+			if setReceiving(false); !accept(batch, isRemote) {
+				return nil
+			}
+			setReceiving(true)
+		}
+	}
+	return cmp.Or(context.Cause(ctx), err)
+}
+
+// detectSilence cancels a stream on which no byte arrives for watchSilenceTimeout while the consumer waits.
+func detectSilence(ctx context.Context, e *endpoint, updates <-chan bool, cancel context.CancelCauseFunc) {
+	for isReceiving, lastReadAt := true, e.lastReadAt.Load(); ; lastReadAt = e.lastReadAt.Load() {
+		select {
+		case <-ctx.Done():
+			return
+		case isReceiving = <-updates:
+		case <-time.After(watchSilenceTimeout):
+			if isReceiving && e.lastReadAt.Load() == lastReadAt {
+				cancel(fmt.Errorf("%s has sent nothing for %v", e.address, watchSilenceTimeout))
+			}
+		}
+	}
+}
+
+func receiveBatch(stream pb.Forestamp_WatchClient) (*WatchBatch, error) {
+	response, err := stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	batch := &WatchBatch{make([]Transaction, len(response.Transactions)), response.Token, time.UnixMicro(response.ResolvedTimeUs)}
+	for index, message := range response.Transactions {
+		position, positionErr := ParsePosition(message.Position)
+		id, err := ParseRequestID(message.RequestId)
+		if err := errors.Join(positionErr, err); err != nil {
+			return nil, err
+		}
+		changes := make([]Row, len(message.Changes))
+		for i, change := range message.Changes {
+			if changes[i] = (Row{change.Key, change.GetValueBytes(), change.Version}); change.Version != 0 && changes[i].Value == nil {
+				changes[i].Value = []byte(change.GetValue())
+			}
+		}
+		batch.Transactions[index] = Transaction{position, id, changes, message.Token}
+	}
+	return batch, nil
+}

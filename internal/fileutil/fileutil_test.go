@@ -1,0 +1,53 @@
+package fileutil
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLockFileHasOneHolder(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	unlock, err := LockFile(path)
+	require.NoError(t, err)
+	_, err = LockFile(path)
+	require.ErrorIs(t, err, ErrLocked)
+
+	// Another command has opened the file, and requests the lock only after the holder has released it.
+	delayed, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	unlock()
+	require.NoError(t, syscall.Flock(int(delayed.Fd()), syscall.LOCK_EX|syscall.LOCK_NB))
+	_, err = LockFile(path)
+	require.ErrorIs(t, err, ErrLocked)
+
+	require.NoError(t, delayed.Close())
+	unlock, err = LockFile(path)
+	require.NoError(t, err)
+	unlock()
+}
+
+func TestReplaceFileKeepsContentsAfterFailedWrite(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "parent", "child")
+	require.NoError(t, CreateDirectory(directory))
+	path := filepath.Join(directory, "file")
+	replaceContents := func(contents string, writeErr error) error {
+		return ReplaceFile(path, func(writer io.Writer) error {
+			_, err := io.WriteString(writer, contents)
+			return errors.Join(err, writeErr)
+		})
+	}
+	require.NoError(t, os.WriteFile(path+".tmp", []byte("leftover of a crash"), 0o600))
+	require.NoError(t, replaceContents("first", nil))
+	require.ErrorIs(t, replaceContents("second", syscall.ENOSPC), syscall.ENOSPC)
+
+	contents, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "first", string(contents))
+	require.NoFileExists(t, path+".tmp")
+}

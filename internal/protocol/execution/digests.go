@@ -1,0 +1,20 @@
+package execution
+
+import (
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// skipEarlierFormats exempts from the comparison what a peer has executed before the last upgrade with a full stop.
+// Other replicas may have executed the same slots afterwards, and encode their results differently.
+func (e *Executor) skipEarlierFormats(records []state.SlotRecord) {
+	const firstComparedFormat = 5
+	for _, record := range records {
+		if len(record.Data) > 0 && record.Data[0] < firstComparedFormat {
+			e.detector.SkipSlot(record.Slot)
+		}
+	}
+}
+
+func (e *Executor) hasDeferredAttempt(after, through state.Slot) bool {
+	return len(e.deferred.getRange(after, through)) > 0
+}

@@ -1,0 +1,153 @@
+package feed
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// Transaction is a committed write that has changed a key of a user.
+type Transaction struct {
+	Position  txn.Position
+	RequestID txn.RequestID
+	// Changes ascends by key. Version 0 is a deletion.
+	Changes []txn.Row
+}
+
+// Merger joins the pages of all groups. A slot is complete once every group's page has passed it.
+//
+// It accepts a page only from a group that is at the minimum, all of whose entries it has thus returned, so it
+// holds at most one page per group. It begins with group 0 alone, whose pages announce each further group
+// no later than with that group's first slot. A cached cluster state would give no such guarantee.
+type Merger struct {
+	selection Selection
+	after     txn.Position
+	groups    []groupCursor
+	parts     []part // Scratch.
+}
+
+type groupCursor struct {
+	through state.Slot
+	slots   []SlotEntries // Above the minimum of through.
+}
+
+// part is one group's share of an attempt.
+type part struct {
+	slot  state.Slot
+	group int
+	*wire.RecordEntry
+}
+
+// NewMerger returns the Merger of the selected transactions whose positions follow after.
+func NewMerger(after txn.Position, selection Selection) *Merger {
+	return &Merger{selection: selection, after: after, groups: []groupCursor{{through: GetCompleteSlot(after)}}}
+}
+
+// GetAwaitedPage returns the group and the Request.After of the page that AddPage needs next.
+func (m *Merger) GetAwaitedPage() (group int, after state.Slot) {
+	for index := range m.groups {
+		if m.groups[index].through < m.groups[group].through {
+			group = index
+		}
+	}
+	return group, m.groups[group].through
+}
+
+// GetPosition returns the position through which AddPage has returned all selected transactions.
+func (m *Merger) GetPosition() txn.Position { return m.after }
+
+// AddPage takes the awaited page, which must not be compacted or limited to shards, and returns the
+// transactions that it completes. They alias the pages. After an error the Merger is unusable.
+func (m *Merger) AddPage(page *Page) (transactions []Transaction, _ error) {
+	group, after := m.GetAwaitedPage()
+	if page.After != after || page.Through < after || page.IsCompacted {
+		return nil, fmt.Errorf("page of group %d has the slots (%d, %d] and compacted %v, expected those after %d", group, page.After, page.Through, page.IsCompacted, after)
+	}
+	m.groups[group] = groupCursor{page.Through, page.Slots}
+	for len(m.groups) < page.GroupCount {
+		m.groups = append(m.groups, groupCursor{through: after})
+	}
+	_, through := m.GetAwaitedPage()
+	if through == after {
+		return nil, nil
+	}
+	m.collectParts(through)
+	defer clear(m.parts)
+	for parts, count := m.parts, 0; len(parts) > 0; parts = parts[count:] {
+		count = 1
+		for count < len(parts) && parts[count].slot == parts[0].slot && parts[count].ID == parts[0].ID {
+			count++
+		}
+		transaction, err := m.joinParts(parts[:count])
+		if err != nil {
+			return nil, fmt.Errorf("attempt at position %v: %w", transaction.Position, err)
+		}
+		if len(transaction.Changes) > 0 || m.selection.IncludesIDsAhead && transaction.IsRequestIDAhead() {
+			transactions = append(transactions, transaction)
+		}
+	}
+	m.after = GetSlotEnd(through)
+	return transactions, nil
+}
+
+// collectParts moves the entries of the slots up to through to m.parts, in the serial order.
+func (m *Merger) collectParts(through state.Slot) {
+	m.parts = m.parts[:0]
+	for group := range m.groups {
+		cursor := &m.groups[group]
+		for ; len(cursor.slots) > 0 && cursor.slots[0].Slot <= through; cursor.slots = cursor.slots[1:] {
+			for i := range cursor.slots[0].Entries {
+				m.parts = append(m.parts, part{cursor.slots[0].Slot, group, &cursor.slots[0].Entries[i]})
+			}
+		}
+	}
+	slices.SortFunc(m.parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.ID, b.ID)) })
+}
+
+// joinParts returns the transaction of one attempt, without Changes unless it is selected.
+// A failed condition, a duplicate and an excluded attempt have no writes in any group.
+func (m *Merger) joinParts(parts []part) (Transaction, error) {
+	joined := Transaction{Position: txn.NewPosition(uint64(parts[0].slot), uint64(parts[0].ID))}
+	writeCount := 0
+	for index, part := range parts {
+		if part.IsInstall { // Other readers may share the page.
+			part.RecordEntry = new(*part.RecordEntry)
+			part.Writes = slices.DeleteFunc(slices.Clone(part.Writes), func(write wire.Write) bool { return write.IsInstalled() })
+			parts[index] = part
+		}
+		writeCount += len(part.Writes)
+	}
+	if joined.Position.Compare(m.after) <= 0 {
+		return joined, nil
+	}
+	if index := slices.IndexFunc(parts, func(part part) bool { return len(part.StoredResult) > 0 }); index >= 0 {
+		joined.RequestID = parts[index].RequestID
+	}
+	if writeCount == 0 {
+		return joined, nil
+	}
+	participants := parts[0].Groups
+	homeIndex := slices.IndexFunc(parts, func(part part) bool { return part.group == int(participants[0]) && len(part.StoredResult) > 0 })
+	if len(parts) != len(participants) || homeIndex < 0 {
+		return joined, fmt.Errorf("it has writes in %d entries, expected one of each of the groups %v and a result in the first", len(parts), participants)
+	}
+	changes := make([]txn.Row, 0, writeCount)
+	for _, part := range parts {
+		for i := range part.Writes {
+			if write := &part.Writes[i]; !topology.IsSystemKey(write.Key) {
+				changes = append(changes, txn.Row{Key: write.Key, Value: write.Value, Version: part.GetWriteVersion(part.slot, write)})
+			}
+		}
+	}
+	if home := parts[homeIndex]; m.selection.matchTransaction(home.HomePartition, changes) {
+		slices.SortFunc(changes, func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
+		joined.Changes = changes
+	}
+	return joined, nil
+}

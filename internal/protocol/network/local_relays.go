@@ -1,0 +1,92 @@
+package network
+
+import (
+	"slices"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// The view shows a stall of a local relay after 40 ms, and one of a remote relay after over 100. Both routes of a batch
+// may have one in that time. A local relay therefore acknowledges its batches, soon enough to leave time for another.
+
+// relayTimeout, plus the pacing of local frames and their round trip, is the wait for an acknowledgement: a tick at each end, and a late one.
+const relayTimeout = 3 * time.Millisecond
+
+// localRelays holds the unacknowledged forwards of batches to other columns, for at most the timeout.
+type localRelays struct {
+	pending []relayedBatch // Oldest first.
+	// overdueColumn is avoided until overdueUntil. No forward is repeated meanwhile, which bounds the traffic of an overload.
+	overdueColumn int
+	overdueUntil  time.Duration
+}
+
+type relayedBatch struct {
+	forward  wire.Forward
+	deadline time.Duration
+}
+
+// getOverdueColumn returns the column that batches avoid, or noColumn. A message with one route stays on it: after
+// a brief stall, that relay is a smaller risk than one in the receiver's region, whose pause would show late.
+func (r *localRelays) getOverdueColumn(now time.Duration) int {
+	if now < r.overdueUntil {
+		return r.overdueColumn
+	}
+	return noColumn
+}
+
+// needsRelayAck reports whether the local relay of forward acknowledges it. With two groups no other could replace it.
+func (n *Network) needsRelayAck(forward *wire.Forward) bool {
+	batch, isBatch := forward.Message.(*wire.Batch)
+	return isBatch && !batch.IsBulk && !isLargeBatch(batch) && forward.Regions != 0 && n.context.Layout.CountActiveGroups() > 2
+}
+
+// watchForward follows the sending of forward to another column.
+func (n *Network) watchForward(forward *wire.Forward) {
+	if c, r := n.context, &n.localRelays; c.Now >= r.overdueUntil && n.needsRelayAck(forward) {
+		r.pending = append(r.pending, relayedBatch{*forward, c.Now + relayTimeout + n.tuning.GetLocalInterval(c.Layout) + c.View.RoundTrips[c.Region]})
+	}
+}
+
+// acknowledgeForward acknowledges forward, the last one that needs it in a frame of the node from.
+func (n *Network) acknowledgeForward(from topology.NodeID, forward *wire.Forward) {
+	n.outbox.addMessage(from, protocol.RoutePaced, &wire.HandoverAck{Ref: forward.Message.(*wire.Batch).Ref, Group: forward.Group})
+}
+
+// handleAck removes the forward that ack names, and the earlier ones to column.
+func (r *localRelays) handleAck(column int, ack *wire.HandoverAck) {
+	count := 1 + slices.IndexFunc(r.pending, func(sent relayedBatch) bool {
+		return sent.forward.Column == column && sent.forward.Group == ack.Group && sent.forward.Message.(*wire.Batch).Ref == ack.Ref
+	})
+	keptCount := len(slices.DeleteFunc(r.pending[:count], func(sent relayedBatch) bool { return sent.forward.Column == column }))
+	r.pending = slices.Delete(r.pending, keptCount, count)
+}
+
+// pollLocalRelays sends the forwards of an overdue relay to the next healthy one.
+func (n *Network) pollLocalRelays() {
+	c, r := n.context, &n.localRelays
+	if len(r.pending) == 0 {
+		return
+	}
+	if c.Now < r.pending[0].deadline {
+		c.WakeAt(r.pending[0].deadline)
+		return
+	}
+	overdue := c.GetLocalReplica(r.pending[0].forward.Column)
+	for relay, count := overdue, 1; count < c.Layout.CountActiveGroups(); count++ {
+		if relay = c.Layout.GetStandby(relay); relay == c.Self || relay == overdue || c.View.Health[relay] != wire.Healthy {
+			continue
+		}
+		r.overdueColumn, r.overdueUntil = c.Layout.GetGroup(overdue), c.Now+relayPenalty
+		for i := range r.pending {
+			if forward := &r.pending[i].forward; forward.Column == r.overdueColumn {
+				forward.Column = c.Layout.GetGroup(relay)
+				n.startForward(forward, protocol.RouteUrgent)
+			}
+		}
+		break
+	}
+	r.pending = slices.Delete(r.pending, 0, len(r.pending))
+}

@@ -1,0 +1,134 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/protocol/feed"
+	"github.com/forestamp/forestamp/internal/server/host"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+const (
+	// pollInterval separates the reads of a GroupReader that has reached the end of the records, and its rounds over the replicas.
+	pollInterval = 50 * time.Millisecond
+	// minReadTimeout doubles with each round in which no replica answers, up to host.StreamIdleTimeout.
+	minReadTimeout = time.Second
+	// A GroupReader leaves a replica whose records end more than maxReplicaLag ago, once it has used it for that long.
+	// That exceeds the age of an idle store's applied slot at the first read.
+	maxReplicaLag = 1500 * time.Millisecond
+	// returnInterval is how long it reads in other regions before it tries its own again.
+	returnInterval = 30 * time.Second
+	// compactionTimeout is how long it waits for a minority that does not answer, once all others lack the records.
+	compactionTimeout = 5 * time.Second
+)
+
+// CompactedError reports that no replica of Group has the changes above After.
+type CompactedError struct {
+	Group int
+	After state.Slot
+	// CompactedSlot is the lowest slot above which a replica has all records, or 0 if those are from before format 5.
+	CompactedSlot state.Slot
+}
+
+func (e *CompactedError) Error() string {
+	cause := "no longer retains the changes"
+	if e.CompactedSlot == 0 {
+		cause = "has records of a release without a change feed"
+	}
+	return fmt.Sprintf("group %d %s after %s", e.Group, cause, time.Unix(0, int64(e.After.GetEndTime())).UTC().Format(time.RFC3339Nano))
+}
+
+// GroupReader reads the changes of one group from whichever replica has them, preferably in this node's region.
+// It holds no cursor, and nothing on a replica but a connection. It is not safe for concurrent use.
+type GroupReader struct {
+	service *Service
+	group   int
+	region  int
+	stream  net.Conn // To the replica in region, or nil.
+
+	switchedAt, leftAt time.Time // When it chose region, and when it last left its own.
+	nextReadAt         time.Time
+}
+
+// NewGroupReader returns a GroupReader, which the caller must close.
+func (s *Service) NewGroupReader(group int) *GroupReader {
+	return &GroupReader{service: s, group: group, region: s.getRegion()}
+}
+
+// Close releases the connection.
+func (r *GroupReader) Close() {
+	if r.stream != nil {
+		_ = r.stream.Close() // Nothing is unsent.
+		r.stream = nil
+	}
+}
+
+// ReadChanges returns a page that is not compacted, but may be empty. After one that is not full, the next call waits for
+// pollInterval. It retries until ctx ends, and fails otherwise only with a *CompactedError.
+func (r *GroupReader) ReadChanges(ctx context.Context, request feed.Request) (*feed.Page, error) {
+	s := r.service
+	if r.region != s.getRegion() && time.Since(r.leftAt) > returnInterval {
+		r.switchRegion(s.getRegion())
+	}
+	regionCount, startedAt := s.host.Layout.RegionCount, time.Now()
+	for timeout := minReadTimeout; host.SleepContext(ctx, time.Until(r.nextReadAt)); {
+		r.nextReadAt = time.Now().Add(pollInterval)
+		compacted, compactedCount := &CompactedError{Group: r.group, After: request.After}, 0
+		for range regionCount {
+			page, err := r.readPage(ctx, request, timeout)
+			if err == nil && !page.IsCompacted {
+				r.observePage(page)
+				return page, nil
+			}
+			if err == nil {
+				if compactedCount++; compacted.CompactedSlot == 0 || page.CompactedSlot != 0 && page.CompactedSlot < compacted.CompactedSlot {
+					compacted.CompactedSlot = page.CompactedSlot
+				}
+			}
+			r.switchRegion((r.region + 1) % regionCount)
+		}
+		if compactedCount == regionCount || 2*compactedCount > regionCount && time.Since(startedAt) > compactionTimeout {
+			return nil, compacted
+		}
+		timeout, r.nextReadAt = min(2*timeout, host.StreamIdleTimeout), time.Now().Add(4*pollInterval)
+	}
+	return nil, context.Cause(ctx)
+}
+
+// observePage chooses the time and the replica of the next read.
+func (r *GroupReader) observePage(page *feed.Page) {
+	if page.IsFull {
+		r.nextReadAt = time.Time{}
+	} else if r.service.backend.GetClusterTime()-min(page.Through, page.AppliedSlot).GetEndTime() > maxReplicaLag && time.Since(r.switchedAt) > maxReplicaLag {
+		r.switchRegion((r.region + 1) % r.service.host.Layout.RegionCount)
+	}
+}
+
+func (r *GroupReader) switchRegion(region int) {
+	if r.Close(); r.region == r.service.getRegion() {
+		r.leftAt = time.Now()
+	}
+	r.region, r.switchedAt = region, time.Now()
+}
+
+func (r *GroupReader) readPage(ctx context.Context, request feed.Request, timeout time.Duration) (_ *feed.Page, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	h := r.service.host
+	replica := h.Layout.GetNode(r.region, r.group)
+	if replica == h.Self {
+		return r.service.readLocalPage(ctx, request)
+	}
+	if r.stream == nil {
+		if r.stream, err = h.Transport.OpenStream(ctx, replica); err != nil {
+			return nil, err
+		}
+		if _, err := r.stream.Write([]byte{byte(host.ChangeStream)}); err != nil {
+			return nil, err
+		}
+	}
+	return exchangeMessages(ctx, r.stream, request)
+}

@@ -1,0 +1,173 @@
+package cache
+
+import (
+	"encoding/binary"
+
+	"github.com/forestamp/forestamp/internal/codec"
+	"github.com/forestamp/forestamp/internal/cpucache"
+	"github.com/forestamp/forestamp/internal/server/storage/offheap"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+// Offsets of the fields of a row. The Pebble key follows the header and the Pebble value follows the key.
+const (
+	rowSizeOffset       = 0
+	rowValueBytesOffset = 4
+	rowNextOffset       = 8 // The previous row of the same scan chain, or 0.
+	rowKeyBytesOffset   = 12
+	rowIsActiveOffset   = 14
+	rowHeaderBytes      = 15
+
+	firstRowOffset = 1 // Offset 0 means no row.
+
+	typicalRowBytes    = 160
+	arenaBytesPerSlot  = 80
+	arenaBytesPerChain = 256
+)
+
+// row is the memory of a table from the start of one row. Only its value and IsActive ever change.
+type row []byte
+
+func (r row) getSize() int { return int(binary.LittleEndian.Uint32(r[rowSizeOffset:])) }
+func (r row) getNext() int { return int(binary.LittleEndian.Uint32(r[rowNextOffset:])) }
+func (r row) getKeyEnd() int {
+	return rowHeaderBytes + int(binary.LittleEndian.Uint16(r[rowKeyBytesOffset:]))
+}
+
+// IsActive reports whether the row has replaced a cached one, or is new in a partition in which its batch did that.
+func (r row) IsActive() bool { return r[rowIsActiveOffset] != 0 }
+
+func (r row) markActive() { r[rowIsActiveOffset] = 1 }
+
+func (r row) GetDatabaseKey() []byte { return r[rowHeaderBytes:r.getKeyEnd()] }
+
+// GetDatabaseValue returns no bytes for a deletion.
+func (r row) GetDatabaseValue() []byte {
+	return r[r.getKeyEnd():][:binary.LittleEndian.Uint32(r[rowValueBytesOffset:])]
+}
+
+// getValue returns version 0 for a deletion.
+func (r row) getValue() (version uint64, value []byte) {
+	stored := r.GetDatabaseValue()
+	version, length := codec.DecodeUvarint(stored)
+	return version, stored[length:]
+}
+
+func (r row) setValue(entry *state.Entry) {
+	binary.LittleEndian.PutUint32(r[rowValueBytesOffset:], uint32(len(schema.AppendValue(r[r.getKeyEnd():][:0], entry.Version, entry.Value))))
+}
+
+func getRowSize(entry *state.Entry) int {
+	size := rowHeaderBytes + schema.GetHeaderBytes(schema.GetSpacePrefix(entry.Space)) + len(entry.Key)
+	if entry.Version != 0 {
+		size += binary.MaxVarintLen64 + len(entry.Value)
+	}
+	return size
+}
+
+// keyHashes are the hashes of one entry's key.
+type keyHashes struct{ key, partition uint64 }
+
+// rowTable is an append-only arena of rows with a hash index of each key's latest row.
+type rowTable struct {
+	memory   offheap.Memory
+	index    []uint64 // Linear probing; the high half of the hash above the row's offset.
+	chains   []uint32 // By hash of the partition, the offset of its latest DataSpace row.
+	arena    []byte
+	rowCount int
+	// Rows before flushedEnd are on disk. Rows before sealedEnd are immutable.
+	flushedEnd, sealedEnd, end int
+	referenceCount             int       // The write buffer's, and one for each range read.
+	filterBit                  tableMask // In writeBuffer.filter, or 0 if all bits were in use.
+	populatedBytes             int       // See offheap.PopulateAhead.
+}
+
+func newRowTable(arenaBytes int) *rowTable {
+	slotCount, chainCount := arenaBytes/arenaBytesPerSlot, arenaBytes/arenaBytesPerChain
+	t := &rowTable{memory: offheap.MapDenseMemory(slotCount*8 + chainCount*4 + arenaBytes)}
+	t.index, t.arena = offheap.SplitWords[uint64](t.memory, slotCount)
+	t.chains, t.arena = offheap.SplitWords[uint32](t.arena, chainCount)
+	t.flushedEnd, t.sealedEnd, t.end = firstRowOffset, firstRowOffset, firstRowOffset
+	return t
+}
+
+func (t *rowTable) removeAllRows() {
+	clear(t.index)
+	clear(t.chains)
+	t.rowCount, t.flushedEnd, t.sealedEnd, t.end = 0, firstRowOffset, firstRowOffset, firstRowOffset
+}
+
+func (t *rowTable) getRow(offset int) row { return t.arena[offset:] }
+
+// getChain uses the high half of the hash, because the partitions of a node agree in the low bits.
+func (t *rowTable) getChain(partitionHash uint64) *uint32 {
+	return &t.chains[offheap.ReduceHash(partitionHash>>32, len(t.chains))]
+}
+
+func (t *rowTable) preloadIndex(hash uint64) {
+	cpucache.PrefetchObject(&t.index[offheap.ReduceHash(hash, len(t.index))])
+}
+
+// preloadRow loads the row that findRow would examine first.
+func (t *rowTable) preloadRow(hash uint64) {
+	for _, word := range t.index[offheap.ReduceHash(hash, len(t.index)):] {
+		if word == 0 {
+			return
+		}
+		if word>>32 == hash>>32 {
+			t.preloadRowAt(int(uint32(word)))
+			return
+		}
+	}
+}
+
+func (t *rowTable) preloadRowAt(offset int) {
+	cpucache.PrefetchBytes(t.arena[offset:min(offset+typicalRowBytes, len(t.arena))])
+}
+
+// findRow returns the key's position in the index, and the offset of its row or 0.
+func (t *rowTable) findRow(space state.Space, key string, hash uint64) (position, offset int) {
+	for position = offheap.ReduceHash(hash, len(t.index)); ; position++ {
+		if position == len(t.index) {
+			position = 0
+		}
+		word := t.index[position]
+		if word == 0 {
+			return position, 0
+		}
+		if offset = int(uint32(word)); word>>32 == hash>>32 {
+			if found := t.getRow(offset).GetDatabaseKey(); found[0] == schema.GetSpacePrefix(space) && string(schema.GetEntryKey(found)) == key {
+				return position, offset
+			}
+		}
+	}
+}
+
+// putRow stores entry, in place if its row is not sealed, and returns that row, or nil if it does not fit.
+func (t *rowTable) putRow(keys schema.KeyCodec, entry *state.Entry, hashes keyHashes) row {
+	size := getRowSize(entry)
+	position, offset := t.findRow(entry.Space, entry.Key, hashes.key)
+	if offset >= t.sealedEnd && size <= t.getRow(offset).getSize() {
+		t.getRow(offset).setValue(entry)
+		return t.getRow(offset)
+	}
+	if t.end+size > len(t.arena) || t.rowCount >= len(t.index)*3/4 {
+		return nil
+	}
+	r := t.getRow(t.end)
+	binary.LittleEndian.PutUint32(r[rowSizeOffset:], uint32(size))
+	key := keys.AppendHashedKey(r[rowHeaderBytes:rowHeaderBytes], entry.Space, entry.Key, hashes.partition)
+	binary.LittleEndian.PutUint16(r[rowKeyBytesOffset:], uint16(len(key)))
+	r[rowIsActiveOffset] = 0
+	r.setValue(entry)
+	if entry.Space == state.DataSpace {
+		chain := t.getChain(hashes.partition)
+		binary.LittleEndian.PutUint32(r[rowNextOffset:], *chain)
+		*chain = uint32(t.end)
+	}
+	t.index[position] = hashes.key>>32<<32 | uint64(t.end)
+	t.end += size
+	t.rowCount++
+	return r
+}

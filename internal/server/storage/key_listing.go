@@ -1,0 +1,103 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/forestamp/forestamp/internal/protocol/placement"
+	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// maxListedBytes is the size of the examined keys at which a page ends.
+const maxListedBytes = 2 << 20
+
+// ListKeys answers request from the ordered index, and reads no row. It returns nil while the store
+// has not resolved request.ResolvedSlot. The first listing for that slot flushes the store.
+func (s *Store) ListKeys(request *placement.KeyRequest) (page *placement.KeyPage, err error) {
+	if prefix := schema.GetSpacePrefix(request.Space); len(request.Shards) == 0 || request.Start != "" && request.Start[0] != prefix {
+		return nil, fmt.Errorf("listing has %d shards and the start %.40q, expected at least one and the prefix %d", len(request.Shards), request.Start, prefix)
+	}
+	err = s.useEngine(func(e *engine) error {
+		isResolved, err := e.flushResolvedSlot(request.ResolvedSlot)
+		if isResolved && err == nil {
+			page, err = e.listKeys(request)
+			err = e.disk.RecordFailure(err)
+		}
+		return err
+	})
+	return page, err
+}
+
+// flushResolvedSlot reports whether all attempts up to slot are resolved. If so, the ordered index then has their effects.
+func (e *engine) flushResolvedSlot(slot state.Slot) (isResolved bool, _ error) {
+	if state.Slot(e.listableSlot.Load()) >= slot {
+		return true, nil
+	}
+	isResolved = state.Slot(e.appliedSlot.Load()) >= slot
+	err := e.visitDeferred(0, slot, nil, func(entry state.Entry) bool {
+		isResolved = isResolved && entry.Version != state.DeferredPending
+		return isResolved
+	})
+	if err != nil || !isResolved {
+		return false, e.disk.RecordFailure(err)
+	}
+	if err = e.flushBatches(); err == nil {
+		e.listableSlot.Store(uint64(slot))
+	}
+	return err == nil, err
+}
+
+func (e *engine) listKeys(request *placement.KeyRequest) (*placement.KeyPage, error) {
+	defer e.database.Iterators.ReleaseMemory(e.database.Iterators.AcquireMemory())
+	prefix := schema.GetSpacePrefix(request.Space)
+	iterator, err := e.database.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	if err != nil {
+		return nil, err
+	}
+	page, byteCount := new(placement.KeyPage), 0
+	for iterator.SeekGE([]byte(request.Start)); iterator.Valid() && page.Next == "" && err == nil; {
+		// The shards are in one section of DataSpace, and in one for each period of ResultSpace.
+		key := iterator.Key()
+		switch index, isListed := slices.BinarySearch(request.Shards, schema.GetKeyShard(key)); {
+		case index == len(request.Shards):
+			iterator.SeekGE(schema.GetPrefixEnd(bytes.Clone(schema.GetSection(key))))
+		case !isListed:
+			iterator.SeekGE(schema.AppendShard(bytes.Clone(schema.GetSection(key)), request.Shards[index]))
+		case len(page.Keys) >= max(request.MaxCount, 1) || byteCount >= maxListedBytes:
+			page.Next = string(key)
+		default:
+			byteCount, err = byteCount+len(key), listKey(page, request, iterator)
+			iterator.Next()
+		}
+	}
+	return page, cmp.Or(err, iterator.Close())
+}
+
+// listKey adds the key at the iterator's position to page, unless request omits it.
+func listKey(page *placement.KeyPage, request *placement.KeyRequest, iterator *pebble.Iterator) error {
+	stored, err := iterator.ValueAndErr()
+	listed := placement.ListedKey{Key: string(schema.GetEntryKey(iterator.Key())), StoredBytes: len(stored)}
+	switch {
+	case err != nil || request.Space == state.DataSpace && topology.IsSystemKey(listed.Key):
+		return err
+	case rows.IsAddress(stored):
+		address, err := rows.DecodeAddress(stored)
+		if err != nil {
+			return err
+		}
+		listed.StoredBytes = int(address.Length)
+	case request.Space == state.ResultSpace:
+		if _, result, err := schema.DecodeValue(stored); err != nil || request.IsMirroredResult(listed.Key, result) {
+			return err
+		}
+	}
+	page.Keys = append(page.Keys, listed)
+	return nil
+}

@@ -1,0 +1,2 @@
+// Package feedtest tests the change feed and the export on real processes.
+package feedtest

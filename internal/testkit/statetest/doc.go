@@ -1,0 +1,2 @@
+// Package statetest tests system rows, the cluster state and freezing on real processes.
+package statetest

@@ -1,0 +1,139 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/admin"
+	"github.com/forestamp/forestamp/internal/server/host"
+	"github.com/forestamp/forestamp/internal/tools/backup"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+const (
+	// The archive is listed this often, and while it needs a base or the interval is short, up to every minMaintenanceDelay.
+	minMaintenanceDelay, maxMaintenanceDelay = time.Second, 10 * time.Minute
+	statusTimeout                            = 6 * time.Second
+)
+
+// maintainBases begins anew with each span, since a base from before a gap cannot serve the changes after it.
+func (a *Archiver) maintainBases(ctx context.Context) {
+	var maintainer sync.WaitGroup
+	lostBases := map[string]bool{}
+	for stop := func() {}; ; {
+		select {
+		case <-ctx.Done():
+		case <-a.spanStarts:
+		}
+		stop()
+		if maintainer.Wait(); ctx.Err() != nil {
+			return
+		}
+		spanContext, cancel := context.WithCancel(ctx)
+		stop = cancel
+		maintainer.Go(func() { a.maintainSpan(spanContext, lostBases) })
+	}
+}
+
+// maintainSpan adds the unfinished bases whose cut no replica holds to lostBases.
+func (a *Archiver) maintainSpan(ctx context.Context, lostBases map[string]bool) {
+	for backoff := minMaintenanceDelay; ; {
+		delay, err := a.runMaintenance(ctx, lostBases)
+		if err != nil && ctx.Err() == nil {
+			a.Logger.Error("the maintenance of the bases will be retried", "error", err)
+		}
+		if err != nil || a.BaseInterval == 0 && a.metrics.needsBase.Load() {
+			delay, backoff = backoff, min(2*backoff, maxMaintenanceDelay)
+		} else {
+			backoff = minMaintenanceDelay
+		}
+		if !host.SleepContext(ctx, delay) {
+			return
+		}
+	}
+}
+
+// runMaintenance prunes, takes a base if one is due, and returns the delay until its next call.
+func (a *Archiver) runMaintenance(ctx context.Context, lostBases map[string]bool) (time.Duration, error) {
+	catalog, err := a.ReadCatalog()
+	if err != nil {
+		return 0, err
+	}
+	for _, problem := range catalog.Problems {
+		a.Logger.Warn("ignoring a base", "error", problem)
+	}
+	current := catalog.findCurrentBase()
+	if a.metrics.needsBase.Store(current == nil); current != nil {
+		a.metrics.baseSlot.Store(int64(current.manifest.Slot))
+	}
+	delay := maxMaintenanceDelay
+	if a.Retention > 0 {
+		delay = min(delay, a.Retention/4)
+		var pruner sync.WaitGroup
+		defer pruner.Wait()
+		pruner.Go(func() { a.pruneArchive(ctx, catalog) })
+	}
+	if err := a.refreshStatus(ctx); err != nil {
+		return 0, err
+	}
+	if a.BaseInterval > 0 {
+		if current == nil || a.metrics.getAge(current.manifest.Slot) >= a.BaseInterval {
+			return 0, a.createBase(ctx, catalog, current, lostBases)
+		}
+		delay = min(delay, a.BaseInterval-a.metrics.getAge(current.manifest.Slot))
+	} else if current == nil {
+		a.Logger.Error(`the newest changes cannot be restored until "forestamp backup" has written a base`, "directory", a.getBasePath("NAME"))
+	}
+	return max(delay, minMaintenanceDelay), nil
+}
+
+// pruneArchive may take hours, so it runs beside createBase. That resumes no base which is old enough to be deleted.
+func (a *Archiver) pruneArchive(ctx context.Context, catalog *Catalog) {
+	if firstTime, err := catalog.Prune(ctx, a.Retention); err != nil && ctx.Err() == nil {
+		a.Logger.Error("cannot prune the archive", "error", err)
+	} else if err == nil && firstTime != "" {
+		a.Logger.Info("pruned the archive", "before", firstTime)
+	}
+}
+
+// refreshStatus learns of the nodes that have joined or left.
+func (a *Archiver) refreshStatus(ctx context.Context) (err error) {
+	cluster := *a.cluster.Load()
+	for _, member := range a.listMembers() {
+		var client *admin.Client
+		if client, err = admin.DialMember(a.ClusterID, member, cluster.TLS); err != nil {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, statusTimeout)
+		cluster.Status, err = client.GetClusterStatus(callContext, &adminv1.GetClusterStatusRequest{})
+		cancel()
+		if client.Close(); err == nil {
+			a.cluster.Store(&cluster)
+			return nil
+		}
+	}
+	return fmt.Errorf("no node reports the cluster's status: %w", err)
+}
+
+// createBase resumes an unfinished base that is newer than current, which may be nil, or else takes a new one.
+func (a *Archiver) createBase(ctx context.Context, catalog *Catalog, current *base, lostBases map[string]bool) error {
+	name := fmt.Sprintf("%s-%08x", time.Now().UTC().Format("20060102T150405Z"), rand.Uint32())
+	if unfinished := catalog.findLastBase(func(b base) bool {
+		isDisputed := slices.ContainsFunc(b.manifest.Groups, func(group backup.Group) bool { return len(group.DisputedShards) > 0 })
+		return b.manifest.IsUndivided && !isDisputed && !lostBases[b.name] && catalog.isCurrent(b) && (current == nil || b.manifest.Slot > current.manifest.Slot)
+	}); unfinished != nil {
+		name = unfinished.name
+	}
+	a.Logger.Info("taking a base backup", "name", name)
+	manifest, err := a.cluster.Load().Create(ctx, a.getBasePath(name), backup.Options{BytesPerSecond: a.BaseBytesPerSecond, Log: a.BaseLog})
+	if err == nil {
+		a.Logger.Info("the base backup is complete", "name", name, "time", formatSlot(manifest.Slot))
+	}
+	lostBases[name] = errors.Is(err, backup.ErrCutLost)
+	return err
+}

@@ -1,0 +1,15 @@
+// Package backup copies all rows of a cluster as of one slot to a directory, and reads them back.
+//
+// # Files
+//
+//   - group-NNNN-NNNNNN.rows: A part of a group: an S2 stream of length-delimited forestamp.admin.v1.ExportResponse messages.
+//   - group-NNNN.json: Format version (3), cluster ID, slot, cluster time, layout and applied request IDs. For each part: its source node,
+//     row count, size and SHA-256. Under shards, for each shard: its part, row count, digest and verified_by. is_empty marks a group
+//     without shards. checksum is the SHA-256 of this file as compact JSON, with "0" as that member.
+//   - manifest.json: The same for all groups, written last by a command that copies and verifies all of them.
+//
+// ShardEnd in admin.proto defines the digest. Backups of formats 1 and 2 list no shards, and still restore.
+//
+// A verification checks the manifest's checksum, each part's SHA-256 and row count, and that each shard is present once, with its digest. A
+// manifest.json of an earlier release has no checksum, and is compared with the group-NNNN.json files instead.
+package backup

@@ -1,0 +1,23 @@
+package backup
+
+import (
+	"errors"
+	"regexp"
+)
+
+// ErrIncomplete is an error of ReadManifest.
+var ErrIncomplete = errors.New("is not a complete backup")
+
+// ReadAnyGroupManifest returns the manifest of one group of the backup in directory, finished or not, or nil if there is none.
+func ReadAnyGroupManifest(directory string) (*Manifest, error) {
+	manifests, err := readGroupManifests(directory)
+	if len(manifests) == 0 {
+		return nil, err
+	}
+	return manifests[0], err
+}
+
+var fileNamePattern = regexp.MustCompile(`^(manifest\.json|group-\d{4,}(\.json|\.lock|-\d{6,}\.rows))$`)
+
+// IsFileName reports whether a backup of format 2 or later can have a file with name.
+func IsFileName(name string) bool { return fileNamePattern.MatchString(name) }

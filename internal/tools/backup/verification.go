@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+)
+
+// digestVotes holds each replica's digest of one shard at the cut, by node name.
+type digestVotes map[string]string
+
+// listVoters returns the replicas that have digest, in ascending order.
+func (v digestVotes) listVoters(digest string) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(v)), func(node string) bool { return v[node] != digest })
+}
+
+// findWinner returns the digest that at least two replicas have, and more than have any other, or "".
+func (v digestVotes) findWinner() (winner string) {
+	maxCount := 1
+	for _, digest := range slices.Compact(slices.Sorted(maps.Values(v))) {
+		if count := len(v.listVoters(digest)); count > maxCount {
+			winner, maxCount = digest, count
+		} else if count == maxCount {
+			winner = ""
+		}
+	}
+	return winner
+}
+
+func (v digestVotes) isOutvoted(node string) bool {
+	winner := v.findWinner()
+	return winner != "" && v[node] != "" && v[node] != winner
+}
+
+func (g *groupCopier) getPart(shard Shard) Part {
+	index, _ := slices.BinarySearchFunc(g.group.Parts, shard.PartNumber, func(part Part, number int) int { return cmp.Compare(part.Number, number) })
+	return g.group.Parts[index]
+}
+
+// loadVotes begins with the digests that an earlier command has stored.
+func (g *groupCopier) loadVotes() {
+	g.votes = map[uint32]digestVotes{}
+	for _, number := range g.shards {
+		g.votes[number] = digestVotes{}
+		if shard, isCopied := g.group.Shards[number]; isCopied {
+			if g.votes[number][g.getPart(shard).Node] = shard.Digest; shard.VerifiedBy != "" {
+				g.votes[number][shard.VerifiedBy] = shard.Digest
+			}
+		}
+	}
+}
+
+// addVote marks a copied shard as verified if all its votes are equal. Otherwise every replica is asked before resolveDifferences decides.
+func (g *groupCopier) addVote(number uint32, node, digest string) {
+	votes := g.votes[number]
+	votes[node] = digest
+	g.progressCount++
+	if shard, isCopied := g.group.Shards[number]; isCopied && len(votes.listVoters(shard.Digest)) == len(votes) {
+		g.markVerified(number)
+	}
+}
+
+// markVerified names a second replica that has the digest of the copied shard, if there is one.
+func (g *groupCopier) markVerified(number uint32) {
+	shard := g.group.Shards[number]
+	for _, node := range g.votes[number].listVoters(shard.Digest) {
+		if node != g.getPart(shard).Node {
+			shard.VerifiedBy = node
+		}
+	}
+	g.group.Shards[number] = shard
+}
+
+// collectDigests asks each of replicas in turn for its digests of the shards that listShards then returns.
+func (g *groupCopier) collectDigests(ctx context.Context, replicas []*adminv1.Member, listShards func() []uint32) (failures replicaErrors) {
+	for _, replica := range replicas {
+		g.mutex.Lock()
+		shards := slices.DeleteFunc(listShards(), func(shard uint32) bool { return g.votes[shard][replica.Name] != "" })
+		g.mutex.Unlock()
+		if len(shards) == 0 || ctx.Err() != nil {
+			continue
+		}
+		err := g.exportShards(ctx, replica, shards, true, func(shards []uint32, receiveBatch batchReceiver) error {
+			return g.receiveDigests(replica.Name, shards, receiveBatch)
+		})
+		if failure, isOfReplica := errors.AsType[*replicaError](err); isOfReplica {
+			failures = append(failures, failure)
+		} else if err != nil {
+			failures = append(failures, &replicaError{replica.Name, err.Error(), true})
+		}
+	}
+	return failures
+}
+
+func (g *groupCopier) receiveDigests(node string, shards []uint32, receiveBatch batchReceiver) error {
+	for len(shards) > 0 {
+		batch, err := receiveBatch()
+		if err != nil {
+			return describeEarlyEnd(node, err)
+		} else if batch.ShardEnd == nil {
+			continue
+		}
+		if err := g.acceptShardEnd(node, shards[0], batch.ShardEnd); err != nil {
+			return err
+		}
+		g.mutex.Lock()
+		g.addVote(shards[0], node, hex.EncodeToString(batch.ShardEnd.Digest))
+		g.mutex.Unlock()
+		shards = shards[1:]
+	}
+	return nil
+}
+
+// resolveDifferences marks each shard whose copy has won the vote as verified, and discards the part of each that has lost it.
+func (g *groupCopier) resolveDifferences() error {
+	for _, number := range g.manifest.listUnverifiedShards(g.group) {
+		shard, isCopied := g.group.Shards[number]
+		switch winner := g.votes[number].findWinner(); {
+		case !isCopied || winner == "":
+		case winner == shard.Digest:
+			g.markVerified(number)
+			g.reportOutvotedReplicas(number)
+		default:
+			part := g.getPart(shard)
+			_, _ = fmt.Fprintf(g.options.Log, "Part %d of group %d is copied again, because other replicas contradict its source %s.\n", part.Number, g.group.Index, part.Node)
+			if err := g.discardPart(part); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *groupCopier) reportOutvotedReplicas(number uint32) {
+	votes := g.votes[number]
+	for _, node := range slices.Sorted(maps.Keys(votes)) {
+		if votes.isOutvoted(node) {
+			_, _ = fmt.Fprintf(g.options.Log, "Warning: shard %d on %s differs from that on %v, which the backup holds; run \"forestamp checksum\".\n", number, node, votes.listVoters(votes.findWinner()))
+		}
+	}
+}
+
+// describeDifferences returns an error for those of the unverified shards on which replicas differ, or nil.
+func (g *groupCopier) describeDifferences(unverified []uint32) error {
+	if differing := slices.DeleteFunc(unverified, func(shard uint32) bool { return len(g.votes[shard]) < 2 }); len(differing) > 0 {
+		return fmt.Errorf("the replicas differ in %s, and no further replica decides between them", describeShards(differing))
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package txn
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+const (
+	importFenceName = "import-fence"
+	// maxImportFenceBytes bounds the value of an import fence, which a group accepts even if it is low on disk space.
+	maxImportFenceBytes = 64
+)
+
+// NewImportFenceKey returns the key of the system row of group whose version the batches of an import test.
+func NewImportFenceKey(group int) string { return topology.NewSystemKey(group, importFenceName) }
+
+// IsImportFenceKey reports whether key is a result of NewImportFenceKey.
+func IsImportFenceKey(key string) bool {
+	if !topology.IsSystemKey(key) {
+		return false
+	}
+	_, name, ok := topology.ParseSystemKey(key)
+	return ok && name == importFenceName
+}
+
+// IsImportBatch reports whether the first key is an import fence. Its other keys may have moved to other groups since the import began.
+func (p *Plan) IsImportBatch() bool { return len(p.Keys) > 0 && IsImportFenceKey(p.Keys[0].Key) }
+
+// Access selects the system rows that a request may name.
+type Access uint8
+
+// The kinds of access. The server's own requests are not validated, and may name any system row.
+const (
+	UserAccess Access = iota // None.
+	BulkAccess               // Import fences: in Get, Put and VersionEquals.
+)
+
+// isImportFence reports whether access permits key as an import fence.
+func (a Access) isImportFence(key string) bool { return a == BulkAccess && IsImportFenceKey(key) }
+
+// ValidateGroups returns an error with CodeInvalid if a system row of the request is addressed to a group
+// that layout lacks. BuildPlan requires that there is none.
+func (r *Request) ValidateGroups(layout topology.Layout) *Error {
+	for key := range r.listKeys() {
+		if topology.IsSystemKey(key) && layout.GetKeyGroup(key) >= layout.GroupCount {
+			return newInvalidError("request names a system row of group %d, expected 0 to %d", layout.GetKeyGroup(key), layout.GroupCount-1)
+		}
+	}
+	return nil
+}
+
+// NewRemovedGroupError returns the refusal of a request that names a system row of group, which has been removed.
+// An import recognizes it by its Message, so that must stay the same in later releases.
+func NewRemovedGroupError(group int) *Error {
+	return newInvalidError("request names a system row of group %d, which has been removed from the cluster", group)
+}
+
+// RefuseRemovedGroups returns a NewRemovedGroupError if a system row of the request is addressed to a group that layout has as removed.
+func (r *Request) RefuseRemovedGroups(layout topology.Layout) *Error {
+	for key := range r.listKeys() {
+		if !topology.IsSystemKey(key) {
+			continue
+		}
+		if group := layout.GetKeyGroup(key); group < layout.GroupCount && layout.IsGroupRemoved(group) {
+			return NewRemovedGroupError(group)
+		}
+	}
+	return nil
+}
+
+// IsSystemOnly reports whether the request names no user's key.
+func (r *Request) IsSystemOnly() bool {
+	for key := range r.listKeys() {
+		if !topology.IsSystemKey(key) {
+			return false
+		}
+	}
+	return true
+}
+
+// listKeys yields each key and scan prefix of the request, with repetitions.
+func (r *Request) listKeys() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for i := range r.Conditions {
+			if key := r.Conditions[i].Key; key != "" && !yield(key) { // A bound on the commit time has none.
+				return
+			}
+		}
+		for i := range r.Operations {
+			if operation := &r.Operations[i]; !yield(operation.Key) || operation.Kind == Move && !yield(operation.Target) {
+				return
+			}
+		}
+	}
+}
+
+func validateImportFenceValue(value []byte) error {
+	if len(value) > maxImportFenceBytes {
+		return fmt.Errorf("value of an import fence has %d bytes, the limit is %d", len(value), maxImportFenceBytes)
+	}
+	return nil
+}

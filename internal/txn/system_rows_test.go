@@ -1,0 +1,36 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+func TestOnlyBulkAccessPermitsOnlyTheImportFence(t *testing.T) {
+	fence, other := NewImportFenceKey(1), topology.NewSystemKey(1, "other")
+	for name, test := range map[string]struct {
+		request     Request
+		isPermitted bool
+	}{
+		"get":           {Request{Operations: []Operation{{Kind: Get, Key: fence}}}, true},
+		"put":           {Request{Operations: []Operation{{Kind: Put, Key: fence, Value: make([]byte, maxImportFenceBytes)}}}, true},
+		"version":       {Request{Conditions: []Condition{{Kind: VersionEquals, Key: fence}}}, true},
+		"long value":    {Request{Operations: []Operation{{Kind: Put, Key: fence, Value: make([]byte, maxImportFenceBytes+1)}}}, false},
+		"delete":        {Request{Operations: []Operation{{Kind: Delete, Key: fence}}}, false},
+		"move target":   {Request{Operations: []Operation{{Kind: Move, Key: "key", Target: fence}}}, false},
+		"other get":     {Request{Operations: []Operation{{Kind: Get, Key: other}}}, false},
+		"other version": {Request{Conditions: []Condition{{Kind: VersionEquals, Key: other}}}, false},
+	} {
+		require.NotNil(t, test.request.Validate(), name)
+		require.Equal(t, test.isPermitted, test.request.ValidateFor(BulkAccess) == nil, name)
+	}
+}
+
+func TestSystemRowAddsNoData(t *testing.T) {
+	request := Request{Operations: []Operation{{Kind: Put, Key: NewImportFenceKey(0)}}}
+	require.False(t, request.AddsData())
+	request.Operations = append(request.Operations, Operation{Kind: Put, Key: "key"})
+	require.True(t, request.AddsData())
+}

@@ -1,9 +1,0 @@
-# A backup fails while its comparisons delay the only replica with a cut (open)
-
-**Found by** an independent, model-run test of backup, in 2 of 2 runs. The sources' region was down, one replica had restarted, and the link had 1 Mbit/s and a long queue. The command exited 1.
-
-**Cause.** Only other groups' copies extend the minute in which a part must be confirmed. Their comparisons delay the probes too.
-
-**Not tried.** Extending it during any comparison could let two failing groups wait for each other for ever.
-
-**Test.** `backup.TestReplicaThatAnotherComparisonDelaysStillConfirmsAPart`, expected to fail.

@@ -1,22 +1,0 @@
-# A long chain recovers slowly with little memory (open)
-
-**Found** during the fix for [unloaded chains](bug-unloaded_chain_recovers_slowly.md), whose simulation still failed afterwards. Each region lacks one node,
-and about 1,500 trades on four accounts wait for a group. Only availability is affected. Each figure is one simulated run.
-
-| Build | 2 MiB of queues | 64 MiB |
-| --- | --- | --- |
-| 6c2f984, which unloads nothing | 14.6 s | 3.0 s |
-| With preloading | 15.1 s | 1.1 s |
-| The same, with unloading disabled | 13.4 s | |
-| The same, with unloading and 8 MiB for the evaluator | 4.0 s | |
-| As the previous row, with the sharing window of those 8 MiB | 2.7 s | |
-
-**Causes.** The sharing window and the evaluator's memory are shares of the queues, and the last two rows show that they limit the recovery. The replicas
-described their chains again about five times per second.
-
-A task whose steps are evicted is not shared at all. With every second restored task evicted, the 4,000 transfers of `TestUnloadedChainResolvesManyAttemptsPerHop`
-took 2,063 hops instead of 334.
-
-**Tried.** Denying deferred slots the longer window of hot partitions gave 6.3 s. With four times the trades and the memory it gave 48 s instead of 10 s, so it was dropped.
-
-**Test.** `simulation.TestSmallQueuesDoNotDelayTheRecoveryOfAChain` is expected to fail.

@@ -1,0 +1,79 @@
+"""The change feed of both clients against real servers."""
+
+import asyncio
+import subprocess
+import sys
+import unittest
+from collections.abc import AsyncGenerator
+from contextlib import ExitStack, aclosing
+from datetime import datetime
+from unittest import mock
+
+from cluster import Cluster
+from forestamp import AsyncClient, Change, Client, CommittedTransaction, Options, Txn, WatchBatch, WatchError, _watch
+
+
+class WatchTest(unittest.TestCase):
+    def test_feed_resumes_in_another_client(self) -> None:
+        cleanups = ExitStack()
+        self.addCleanup(cleanups.close)
+        cluster = Cluster(cleanups)
+        options = Options(credentials=cluster.get_credentials(), attempt_timeout=60, max_attempts=100)
+        client = cleanups.enter_context(Client(cluster.get_endpoints(0), options))
+        batches = client.watch(key_patterns=["{*}/balance"])
+        next(batches)
+        client.put("unselected", "")
+        first = client.commit(Txn().add("{alice}/balance", 5).put("{bob}/avatar", b"\xff").put("{carol}/empty", ""))
+        self.assertFalse(client.commit(Txn().if_at_least("{alice}/balance", 6).add("{alice}/balance", -6)).committed)
+        second = client.commit(Txn().delete("{alice}/balance"))
+
+        transaction = next(transaction for batch in batches for transaction in batch.transactions)
+        batches.close()
+        self.assertEqual((transaction.position, transaction.commit_time, transaction.request_id), (first.position, first.commit_time, first.request_id))
+        values = {"{alice}/balance": b"5", "{bob}/avatar": b"\xff", "{carol}/empty": b""}
+        self.assertEqual(transaction.changes, [Change(key, value, first.versions[key].after) for key, value in values.items()])
+
+        async def read_next_transaction() -> CommittedTransaction:
+            async with AsyncClient(cluster.get_endpoints(0), options) as other, aclosing(other.watch(transaction.token, ["{*}/balance"])) as resumed:
+                while not (batch := await anext(resumed)).transactions:
+                    pass
+                return batch.transactions[0]
+
+        deletion = asyncio.run(read_next_transaction())
+        self.assertEqual((deletion.position, deletion.changes), (second.position, [Change("{alice}/balance", None, 0)]))
+        self.assertEqual(next(each for batch in client.watch(first.commit_time, ["{alice}/*"]) for each in batch.transactions), deletion)
+        with self.assertRaisesRegex(WatchError, "belongs to cluster"):
+            next(client.watch("other" + transaction.token))
+        with self.assertRaisesRegex(WatchError, "the limit is"):
+            next(client.watch(key_patterns=["a" * 4096] * 16))
+
+    def test_feed_returns_from_a_fallback(self) -> None:
+        local, fallback = mock.Mock(address="L", is_fallback=False), mock.Mock(address="R", is_fallback=True)
+        nodes = [fallback]
+
+        async def read_stream(request: object, address: str, *_: object) -> AsyncGenerator[WatchBatch, None]:
+            while True:
+                yield WatchBatch([], address, datetime.min)
+
+        async def list_sources() -> str:
+            batches, sources = _watch.stream_batches(_watch.create_watch_request(None, [], 0, 0), lambda: list(nodes), None), ""
+            async with aclosing(batches):
+                for index in range(5):
+                    if index == 2:
+                        nodes.append(local)
+                    sources += (await anext(batches)).token
+            return sources
+
+        with mock.patch.multiple(_watch, _read_stream=read_stream, _MIN_RETURN_DELAY=0):
+            self.assertEqual(asyncio.run(list_sources()), "RRLLL")
+
+    def test_program_exits_with_an_open_watch(self) -> None:
+        with ExitStack() as cleanups:
+            cluster = Cluster(cleanups)
+            program = f"""
+import forestamp, grpc, sys
+credentials = grpc.ssl_channel_credentials(*(open(path, "rb").read() for path in sys.argv[1:]))
+client = forestamp.Client({cluster.get_endpoints(0)}, forestamp.Options(credentials=credentials))
+batches = client.watch()
+next(batches), next(batches)"""
+            subprocess.run([sys.executable, "-c", program, *cluster.get_credential_paths("reader")], check=True, timeout=120)
