@@ -97,3 +97,10 @@ Only `mission_faults` was verified: money, items and receipts over the whole run
 - **The threshold of 150 ms was a wrong guess.** It applies from 35 MB/s of reports per node, and these nodes made about 14. So every slow replica had two substitutes at once,
   as on one host, which is part of the traffic in the collapse. The run with 60 ms in effect repeated the others.
 - **The episodes at 102, 135 and 216 s** were waits for execution and reports in all regions, with votes in later phases. They were not traced further.
+
+## Fourth set of machines
+
+1. Does the network's per-byte work on other threads prevent the collapse of the rolling restart? Does a lower threshold for a high volume of reports?
+   One host cannot offer a node 250 MB/s and idle cores at once.
+2. Do three consecutive, verified runs on one store hold the target?
+3. On ten servers: does `cold_steady` hold with the paced background work? On one host all nodes share one disk.
