@@ -3,6 +3,9 @@
 Each file records one design decision: the problem, the options with their figures, what failed, and the choice. Figures are of the commits that
 the file names; [the manual](../README.md#documentation) describes the present. [bugs/](bugs) has one file for each bug, with its cause and fix.
 
+The history between 35f793f and 9c5416e is one commit. Commit names from that range only tell builds apart and cannot be checked out, so the designs that
+those commits tried and removed survive only as their descriptions here.
+
 ## Protocol
 
 - [Choice of protocol](protocol.md)
