@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -71,22 +72,35 @@ func (f *fixture) requireFailure(expected string, arguments ...string) {
 
 var rangePattern = regexp.MustCompile(`from (\S+Z) to (\S+Z)`)
 
-// waitUntilRestorable returns the first time of the last range, once that reaches last and has a verified base.
-func (f *fixture) waitUntilRestorable(last time.Time) (first time.Time) {
+type timeRange struct{ first, last time.Time }
+
+// listRanges returns the restorable ranges that include changes, or nil while the newest changes lack a verified base.
+// A base can be complete before the changes up to it are stored. Until then it is a range of one instant, which is no gap.
+func (f *fixture) listRanges() (ranges []timeRange) {
+	output, err := f.runCommand("archive", "status", f.location)
+	if err != nil {
+		return nil
+	}
+	for _, match := range rangePattern.FindAllStringSubmatch(output, -1) {
+		var next timeRange
+		require.NoError(f.T, errors.Join(next.first.UnmarshalText([]byte(match[1])), next.last.UnmarshalText([]byte(match[2]))))
+		if next.last.After(next.first) {
+			ranges = append(ranges, next)
+		}
+	}
+	return ranges
+}
+
+// waitUntilRestorable returns the first time of the last range of listRanges, once that reaches last.
+func (f *fixture) waitUntilRestorable(last time.Time) time.Time {
 	f.T.Helper()
+	var ranges []timeRange
 	f.WaitUntil("a restorable range up to "+last.String(), func() bool {
 		time.Sleep(200 * time.Millisecond)
-		output, err := f.runCommand("archive", "status", f.location)
-		ranges := rangePattern.FindAllStringSubmatch(output, -1)
-		if err != nil || len(ranges) == 0 {
-			return false
-		}
-		var end time.Time
-		require.NoError(f.T, first.UnmarshalText([]byte(ranges[len(ranges)-1][1])))
-		require.NoError(f.T, end.UnmarshalText([]byte(ranges[len(ranges)-1][2])))
-		return !end.Before(last)
+		ranges = f.listRanges()
+		return len(ranges) > 0 && !ranges[len(ranges)-1].last.Before(last)
 	})
-	return first
+	return ranges[len(ranges)-1].first
 }
 
 type row struct{ Value, Version string }

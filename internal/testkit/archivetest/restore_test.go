@@ -190,17 +190,16 @@ func TestRestoreIntoAnArchivedClusterIsAGap(t *testing.T) {
 	restored.requireSuccess("restore", directory, "--groups", "0")
 	partialTime := time.Now().Format(time.RFC3339Nano)
 	restored.requireSuccess("restore", directory, "--groups", "1")
-	var last time.Time
+	var ranges []timeRange
 	restored.WaitUntil("a range after the restore", func() bool {
-		output, _ := restored.runCommand("archive", "status", f.location) // It fails until the new base is complete.
-		ranges := rangePattern.FindAllStringSubmatch(output, -1)
-		return len(ranges) > 1 && last.UnmarshalText([]byte(ranges[len(ranges)-1][2])) == nil
+		ranges = restored.listRanges()
+		return len(ranges) > 1
 	})
 	restored.requireFailure("the changes from .* are missing", "export", "-", "--backup", f.location, "--at", partialTime)
 	require.Empty(t, restored.exportRows("--backup", f.location, "--at", start.Format(time.RFC3339Nano)))
 
 	target := f.newTarget(t, 1)
-	target.requireSuccess("restore", f.location, "--at", last.Format(time.RFC3339Nano))
+	target.requireSuccess("restore", f.location, "--at", ranges[len(ranges)-1].last.Format(time.RFC3339Nano))
 	var failure *client.Error
 	_, err := target.ConnectClient(0).Commit(target.NewTimeoutContext(), increment)
 	require.ErrorAs(t, err, &failure)
