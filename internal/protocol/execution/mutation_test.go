@@ -39,7 +39,6 @@ func TestSerialModelDetectsShortcuts(t *testing.T) {
 			mutation.RequireDetection(t, mutation.Mutation{
 				Edits:   []mutation.Edit{{File: "internal/protocol/execution/" + test.file, Old: test.old, New: test.new}},
 				Package: "./internal/protocol/execution", Run: "^TestExecutionMatchesSerialModel$", ExpectedFailure: violation,
-				Arguments: []string{"-timeout", "4m"}, // A mutation may loop forever.
 			})
 		})
 	}

@@ -18,11 +18,8 @@ import (
 	"time"
 )
 
-// A planted bug may loop or allocate without end, so its test process has limits.
-const (
-	testTimeout    = 10 * time.Minute
-	maxMemoryBytes = 8 << 30
-)
+// maxMemoryBytes limits the test process of a planted bug, which may allocate without end.
+const maxMemoryBytes = 8 << 30
 
 // Edit replaces Old, which must occur exactly once in File, with New.
 type Edit struct {
@@ -53,16 +50,25 @@ type Mutation struct {
 
 // RequireDetection fails t unless the mutated code compiles and its test fails
 // with the expected output, which it returns.
-func RequireDetection(t testing.TB, m Mutation) string {
+func RequireDetection(t *testing.T, m Mutation) string {
 	t.Helper()
-	output, err := m.runTest(t.Context(), t.TempDir())
+	output, err := m.runTest(t.Context(), t.TempDir(), getTimeout(t))
 	if err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	return output
 }
 
-func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string) (output string, err error) {
+// getTimeout returns the time until the deadline of t, or 0 if it has none. A planted bug may loop without end,
+// but any shorter limit would depend on the share of the CPUs that its process gets among the other mutations.
+func getTimeout(t *testing.T) time.Duration {
+	if deadline, hasDeadline := t.Deadline(); hasDeadline {
+		return time.Until(deadline)
+	}
+	return 0
+}
+
+func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string, timeout time.Duration) (output string, err error) {
 	expected, err := regexp.Compile(m.ExpectedFailure)
 	if err != nil || m.ExpectedFailure == "" || m.Run == "" || len(m.Edits) == 0 {
 		return "", errors.Join(errors.New("a mutation needs Edits, Run and a valid ExpectedFailure"), err)
@@ -76,7 +82,7 @@ func (m *Mutation) runTest(ctx context.Context, temporaryDirectory string) (outp
 		return "", err
 	}
 	arguments := []string{
-		"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-timeout", testTimeout.String(),
+		"test", "-overlay", overlayPath, "-vet=off", "-count=1", "-failfast", "-timeout", timeout.String(),
 		"-exec", fmt.Sprintf(`sh -c 'ulimit -S -d %d; exec "$0" "$@"'`, maxMemoryBytes>>10), "-run", m.Run, m.Package,
 	}
 	command := exec.CommandContext(ctx, "go", append(arguments, m.Arguments...)...)

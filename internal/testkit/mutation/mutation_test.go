@@ -2,6 +2,7 @@ package mutation
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -22,7 +23,7 @@ func TestMutationOutcomes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			m := Mutation{Edits: test.edits, Package: "./internal/testkit/mutation/testdata/sample", Run: "TestSum", ExpectedFailure: "sum is 6"}
-			_, err := m.runTest(t.Context(), t.TempDir())
+			_, err := m.runTest(t.Context(), t.TempDir(), getTimeout(t))
 			if test.expectedError == "" {
 				require.NoError(t, err)
 			} else {
@@ -34,14 +35,18 @@ func TestMutationOutcomes(t *testing.T) {
 
 func TestMutatedProcessHasLimits(t *testing.T) {
 	const file = "internal/testkit/mutation/testdata/sample/sample_test.go"
-	for expectedFailure, expression := range map[string]string{
-		"out of memory|cannot allocate memory": "func() int { block := make([]byte, a<<33); return int(block[b]) }()",
-		"test timed out":                       "func() int { for { a += b } }()",
+	for _, test := range []struct {
+		expression, expectedFailure string
+		timeout                     time.Duration
+	}{
+		{"func() int { block := make([]byte, a<<33); return int(block[b]) }()", "out of memory|cannot allocate memory", getTimeout(t)},
+		{"func() int { for { a += b } }()", "test timed out", 2 * time.Second},
 	} {
 		m := Mutation{
-			Edits: []Edit{{file, "a + b", expression}}, Package: "./internal/testkit/mutation/testdata/sample", Run: "TestSum",
-			Arguments: []string{"-timeout", "2s"}, ExpectedFailure: expectedFailure,
+			Edits: []Edit{{file, "a + b", test.expression}}, Package: "./internal/testkit/mutation/testdata/sample", Run: "TestSum",
+			ExpectedFailure: test.expectedFailure,
 		}
-		RequireDetection(t, m)
+		output, err := m.runTest(t.Context(), t.TempDir(), test.timeout)
+		require.NoError(t, err, output)
 	}
 }

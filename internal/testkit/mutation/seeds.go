@@ -11,7 +11,7 @@ const SafetyFailure = `not strictly serializable|lost commit|replicas diverge|ap
 
 // RequireDetectionBySeeds is RequireDetection for the test of package seedtest that matches run. Its seeds run concurrently,
 // so the search passes other failures: which of them follow the first one depends on the schedule.
-func RequireDetectionBySeeds(t testing.TB, run string, seedCount int, edits []Edit, expectedFailure string) {
+func RequireDetectionBySeeds(t *testing.T, run string, seedCount int, edits []Edit, expectedFailure string) {
 	t.Helper()
 	t.Log(RequireDetection(t, Mutation{
 		Edits: edits, Package: "./internal/testkit/simulation/seedtest", Run: run, ExpectedFailure: expectedFailure,
