@@ -172,7 +172,7 @@ func (c *ClusterClient) waitForNodes(ctx context.Context, check func(*adminv1.No
 				if problem = check(nodeStatus); problem == nil {
 					return nil
 				}
-			case problem == nil || ctx.Err() == nil:
+			case problem == nil || !hasContextEnded(ctx):
 				problem = err
 			}
 			select {
@@ -182,6 +182,12 @@ func (c *ClusterClient) waitForNodes(ctx context.Context, check func(*adminv1.No
 			}
 		}
 	})
+}
+
+// hasContextEnded also checks the deadline, at which gRPC can fail a call before ctx has an error.
+func hasContextEnded(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return ctx.Err() != nil || hasDeadline && !time.Now().Before(deadline)
 }
 
 // callNodes runs call for all nodes concurrently and joins the errors.

@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"context"
 	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/testkit/mocknetwork"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
@@ -48,4 +50,32 @@ func TestUnimplementedMethodIsReportedAsReleaseMismatch(t *testing.T) {
 	_, err := dialOneNode(t, startEmptyServer(t)).ChooseExportSlot(t.Context())
 	require.ErrorContains(t, err, "node eu-0")
 	require.ErrorContains(t, err, "runs another release")
+}
+
+// expiredContext has passed its deadline, but the timer that ends it has not yet run.
+type expiredContext struct{ context.Context }
+
+func (expiredContext) Deadline() (time.Time, bool) { return time.Unix(0, 0), true }
+
+// timingOutNode answers one call, fails the later ones as gRPC does after a deadline, and calls endContext in the third.
+type timingOutNode struct {
+	adminv1.AdminClient
+	callCount  int
+	endContext func()
+}
+
+func (n *timingOutNode) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest, ...grpc.CallOption) (*adminv1.NodeStatus, error) {
+	if n.callCount++; n.callCount == 1 {
+		return &adminv1.NodeStatus{}, nil
+	} else if n.callCount == 3 {
+		n.endContext()
+	}
+	return nil, status.FromContextError(context.DeadlineExceeded).Err()
+}
+
+func TestWaitReportsTheLastStateIfACallSeesTheDeadlineBeforeItsContextEnds(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	cluster := &ClusterClient{members: []*adminv1.Member{{Name: "eu-0"}}, clients: []*Client{{AdminClient: &timingOutNode{endContext: cancel}}}}
+	require.ErrorContains(t, cluster.WaitUntilHealthy(expiredContext{ctx}), "state is uninitialized")
 }
