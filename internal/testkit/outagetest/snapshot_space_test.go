@@ -165,7 +165,8 @@ func checkErasureWithoutSpace(t *testing.T, takeSpace func(*faulttest.TradeLoad)
 	directory, secret := load.GetNode(outdatedNode).GetDataDirectory(), generateItem(itemCount)[:64]
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Put("secret", secret)))
 	require.NotNil(t, load.RetryUnrecorded(2, client.NewTxn().Delete("secret")))
-	require.True(t, checkFilesContain(directory, "", secret))
+	// The two other replicas suffice for a commit, so the node may sync its copy later.
+	load.WaitUntil("the write of the value", func() bool { return checkFilesContain(directory, "", secret) })
 	takeSpace(load)
 	for _, suffix := range []string{".rec", ".log", ""} {
 		load.WaitUntil("the erasure of the files *"+suffix, func() bool { return !checkFilesContain(directory, suffix, secret) })

@@ -19,6 +19,17 @@ func TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt(t *testing.T) {
 	load := cluster.NewLoad()
 	c := load.Clients[0]
 	getSum := func(series string) float64 { return cluster.GetMetric(0, series) + cluster.GetMetric(3, series) }
+	waitForCount := func(expected float64) {
+		cluster.WaitUntil("the client's reports", func() bool { return getSum("forestamp_client_latency_seconds_count") >= expected })
+		require.Equal(t, expected, getSum("forestamp_client_latency_seconds_count"))
+	}
+	// A node measures the first request. If that node stalls and a hedge succeeds, its latency differs from the client's.
+	_, err := c.Put(t.Context(), "first", nil)
+	require.NoError(t, err)
+	waitForCount(1)
+	const sumSeries, fastSeries, finiteSeries = "forestamp_client_latency_seconds_sum", `forestamp_client_latency_seconds_bucket{le="0.016"}`, `forestamp_client_latency_seconds_bucket{le="16.384"}`
+	firstSeconds, firstFastCount, firstFiniteCount := getSum(sumSeries), getSum(fastSeries), getSum(finiteSeries)
+
 	var mutex sync.Mutex
 	var requestCount, totalSeconds float64
 	for worker := range 32 {
@@ -37,16 +48,12 @@ func TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt(t *testing.T) {
 	require.NoError(t, cluster.GetNode(3).Resume())
 	load.WaitForSuccesses(200, 0)
 	load.StopWorkers()
-	_, err := c.Get(t.Context(), "key0")
+	_, err = c.Get(t.Context(), "key0")
 	require.NoError(t, err)
 	cluster.WaitUntil("the report of the read", func() bool { return getSum("forestamp_client_read_latency_seconds_count") == 1 })
-	waitForCount := func(expected float64) {
-		cluster.WaitUntil("the client's reports", func() bool { return getSum("forestamp_client_latency_seconds_count") >= expected })
-		require.Equal(t, expected, getSum("forestamp_client_latency_seconds_count"))
-	}
-	waitForCount(requestCount)
-	require.LessOrEqual(t, getSum("forestamp_client_latency_seconds_sum"), totalSeconds)
-	require.Zero(t, getSum(`forestamp_client_latency_seconds_bucket{le="0.016"}`), "a commit needs a round trip, also if a hedge gets its result at once")
+	waitForCount(1 + requestCount)
+	require.LessOrEqual(t, getSum(sumSeries)-firstSeconds, totalSeconds)
+	require.Equal(t, firstFastCount, getSum(fastSeries), "a commit needs a round trip, also if a hedge gets its result at once")
 
 	for _, id := range []int{1, 2, 4, 5} {
 		require.NoError(t, cluster.GetNodes()[id].Crash())
@@ -55,6 +62,6 @@ func TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt(t *testing.T) {
 	defer cancel()
 	_, err = c.Put(ctx, "key", nil)
 	require.Error(t, err)
-	waitForCount(requestCount + 1)
-	require.Equal(t, requestCount, getSum(`forestamp_client_latency_seconds_bucket{le="16.384"}`), "a request without a result counts as infinitely late")
+	waitForCount(2 + requestCount)
+	require.Equal(t, firstFiniteCount+requestCount, getSum(finiteSeries), "a request without a result counts as infinitely late")
 }

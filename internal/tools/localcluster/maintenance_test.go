@@ -193,7 +193,8 @@ func TestScrubberNamesTheShardAndReplicaOfAnAlteredValue(t *testing.T) {
 		cluster.WaitUntil("the log record", func() bool {
 			return strings.Contains(cluster.ReadLog(id), fmt.Sprintf(`"shard":%d,"differing_replicas":["r1n0"]`, shard))
 		})
-		require.Equal(t, 1.0, cluster.GetMetric(id, "forestamp_mismatched_shards"))
+		// The log record precedes the change of the metric.
+		cluster.WaitUntil("one mismatched shard", func() bool { return cluster.GetMetric(id, "forestamp_mismatched_shards") == 1 })
 	}
 
 	require.NoError(t, node.Destroy())

@@ -129,7 +129,11 @@ func TestContradictedReplicaServesNothingUntilItIsRebuilt(t *testing.T) {
 	waitForProblem(cluster, `^shard \d+ of group 0 is corrupt: the checksum on r1n0 is not`)
 	requireRefusal()
 	for _, id := range []topology.NodeID{0, 2, 3, 4} {
-		cluster.WaitUntil("the verdict on every replica", func() bool { return cluster.GetMetric(id, "forestamp_mismatched_shards") == 1 })
+		// The metric changes before the file is written.
+		cluster.WaitUntil("the durable verdict on every replica", func() bool {
+			file, _ := os.ReadFile(filepath.Join(cluster.GetNode(id).GetDataDirectory(), "SCRUB"))
+			return cluster.GetMetric(id, "forestamp_mismatched_shards") == 1 && strings.Contains(string(file), `"has_majority":true`)
+		})
 	}
 
 	crashAndRestartNodes(cluster)

@@ -2,6 +2,7 @@ package localcluster_test
 
 import (
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,12 +18,25 @@ import (
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
-// requireStatus runs `forestamp status` against node 0.
-func requireStatus(cluster *localclustertest.Cluster, expectsSuccess bool, expectedPattern string, arguments ...string) {
+// runStatus returns the output of `forestamp status` against node 0.
+func runStatus(cluster *localclustertest.Cluster, expectsSuccess bool, arguments ...string) string {
 	cluster.T.Helper()
 	output, err := runCommand(cluster, 0, append([]string{"status"}, arguments...)...)
 	require.Equal(cluster.T, expectsSuccess, err == nil, output)
-	require.Regexp(cluster.T, expectedPattern, output)
+	return output
+}
+
+func requireStatus(cluster *localclustertest.Cluster, expectsSuccess bool, expectedPattern string, arguments ...string) {
+	cluster.T.Helper()
+	require.Regexp(cluster.T, expectedPattern, runStatus(cluster, expectsSuccess, arguments...))
+}
+
+// waitForStatusOutput is requireStatus for output that a brief stall of a node can change. Every run must have the expected exit status.
+func waitForStatusOutput(cluster *localclustertest.Cluster, expectsSuccess bool, expectedPattern string, arguments ...string) {
+	cluster.T.Helper()
+	cluster.WaitUntil("a status that matches "+expectedPattern, func() bool {
+		return regexp.MustCompile(expectedPattern).MatchString(runStatus(cluster, expectsSuccess, arguments...))
+	})
 }
 
 func TestStatusGatesARollingRestartAndARegionsMaintenance(t *testing.T) {
@@ -38,7 +52,7 @@ func TestStatusGatesARollingRestartAndARegionsMaintenance(t *testing.T) {
 
 	require.NoError(t, cluster.GetNode(5).Stop())
 	for _, selection := range []string{"--group=0", "--node=r1n1", "--region=r0,r1"} {
-		requireStatus(cluster, true, "one more failure would stop group 1", selection, "--allow-slow", "--wait=2m")
+		waitForStatusOutput(cluster, true, "one more failure would stop group 1", selection, "--allow-slow", "--wait=2m")
 	}
 	for _, selection := range []string{"--group=1", "--node=r2n1", "--region=r2"} {
 		requireStatus(cluster, false, "Problem: node r2n1 is unreachable", selection, "--wait=1s")
@@ -57,7 +71,7 @@ func TestStatusNamesANodeThatStaysSlow(t *testing.T) {
 	_, err := cluster.GetNode(1).SetThrottle(localcluster.Throttle{Run: 20 * time.Millisecond, Stop: 80 * time.Millisecond})
 	require.NoError(t, err)
 	waitForProblem(cluster, `^node r1n0 is slow: its process could not run for \d\d% of the last 10 s`)
-	requireStatus(cluster, false, `r1n0 +r1 +0 +slow`)
+	waitForStatusOutput(cluster, false, `r1n0 +r1 +0 +slow`)
 	requireStatus(cluster, true, "Note: node r1n0 is slow", "--allow-slow", "--wait=2m")
 	require.Equal(t, 1.0, cluster.GetMetric(1, "forestamp_slow"))
 

@@ -151,7 +151,7 @@ func TestGroupsJoinAndLeaveUnderLoad(t *testing.T) {
 	require.NoError(t, absent.Restart())
 	o.requireOutput("3 groups", "status", "--wait", "1m")
 	added := layout.GetNode(0, 2)
-	require.EqualValues(t, 4, o.GetMetric(added, "forestamp_group_shards"))
+	o.WaitUntil("4 shards in the new node's cluster state", func() bool { return o.GetMetric(added, "forestamp_group_shards") == 4 })
 	o.WaitUntil("calls to the new node", func() bool {
 		_, metrics := o.GetPage(added, o.GetClientTLSConfig(), "/metrics")
 		return strings.Contains(metrics, "forestamp_client_calls_total{")
