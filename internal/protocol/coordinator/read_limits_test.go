@@ -9,6 +9,7 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/coordinator"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -61,4 +62,24 @@ func TestReadsKeepTheQueueOfTheirReplicaShort(t *testing.T) {
 	h.offerSnapshotReads(3*time.Second, 100*time.Microsecond)
 	servedCount, _ = h.offerSnapshotReads(time.Second, 100*time.Microsecond)
 	require.InDelta(t, 2000, servedCount, 10, "the limit outlasts the overload")
+}
+
+func TestStrictReadOfABlockedGroupThatLagsIsUnavailable(t *testing.T) {
+	h := newExactHarness(t, coordinator.DefaultTuning)
+	h.startPolling()
+	h.downGroups, h.context.View.Groups[otherGroup].Lag = []int{otherGroup}, time.Minute
+	h.runFor(time.Second)
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Add)})
+	h.requireError(txn.CodeUnavailable)
+
+	h.submitCall(txn.Call{Request: h.newRequest(txn.Get)})
+	h.runUntil("the reply to the read", func() bool { return len(h.replies) > 0 })
+	refusal := h.takeReply().Err
+	require.NotNil(t, refusal)
+	var violation error
+	if refusal.Code != txn.CodeUnavailable {
+		require.Equal(t, txn.CodeOverloaded, refusal.Code, refusal.Message)
+		violation = refusal
+	}
+	knownbug.ExpectFailure(t, "blocked_group_read_overloaded", violation)
 }
