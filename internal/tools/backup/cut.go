@@ -60,31 +60,35 @@ func (c Cluster) probeNodes(ctx context.Context, members []*adminv1.Member) ([]*
 
 // listReadyReplicas returns those of listReplicas that are ready, for each active group. It asks the nodes
 // itself, because c.Status may be stale and does not show which of them this process can reach.
-// It waits up to readinessTimeout for every group to have one.
+// It waits up to readinessTimeout for every group to have one, and for the voting replicas that are unavailable.
+// After a stall those return at different times, and a cut that only the first one holds cannot be verified.
 func (c Cluster) listReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
 	for deadline := time.Now().Add(readinessTimeout); ; time.Sleep(readinessTimeout / 50) {
-		if groups, err := c.probeReadyReplicas(ctx); err == nil || ctx.Err() != nil || time.Now().After(deadline) {
+		if groups, isAnyReturning, err := c.probeReadyReplicas(ctx); err == nil && !isAnyReturning || ctx.Err() != nil || time.Now().After(deadline) {
 			return groups, err
 		}
 	}
 }
 
-func (c Cluster) probeReadyReplicas(ctx context.Context) ([][]*adminv1.Member, error) {
+func (c Cluster) probeReadyReplicas(ctx context.Context) (groups [][]*adminv1.Member, isAnyReturning bool, _ error) {
 	statuses, probeErr := c.probeNodes(ctx, c.Status.Members)
-	var groups [][]*adminv1.Member
 	for group := range admin.GetLayout(c.Status).ListActiveGroups() {
 		var ready []*adminv1.Member
 		for _, member := range c.listReplicas(group) {
 			node := statuses[slices.Index(c.Status.Members, member)]
-			if (node.GetReady() || admin.GetState(node) == admin.StateRestoring) && node.ClusterId == c.Status.ClusterId && node.Name == member.Name {
+			switch nodeState := admin.GetState(node); {
+			case node == nil || node.ClusterId != c.Status.ClusterId || node.Name != member.Name:
+			case node.Ready || nodeState == admin.StateRestoring:
 				ready = append(ready, member)
+			case node.Voting && nodeState == admin.StateUnavailable:
+				isAnyReturning = true
 			}
 		}
 		if groups = append(groups, ready); len(ready) == 0 {
-			return nil, errors.Join(fmt.Errorf(`group %d has no ready replica; see "forestamp status"`, group), probeErr)
+			return nil, false, errors.Join(fmt.Errorf(`group %d has no ready replica; see "forestamp status"`, group), probeErr)
 		}
 	}
-	return groups, nil
+	return groups, isAnyReturning, nil
 }
 
 // chooseCut returns listReadyReplicas, and a future slot that follows every acknowledged transaction.

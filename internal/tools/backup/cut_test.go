@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"context"
-	"net"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -33,13 +31,7 @@ func TestDeniedPermissionIsNotRetried(t *testing.T) {
 	cluster, replicas := startMockCluster(t, 1)
 	var denialCount atomic.Int32
 	for index, replica := range replicas {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		server := grpc.NewServer()
-		adminv1.RegisterAdminServer(server, denyingReplica{replica, &denialCount})
-		go func() { _ = server.Serve(listener) }() // PrepareCut reports any failure.
-		t.Cleanup(server.Stop)
-		cluster.Status.Members[index].ClientAddress = listener.Addr().String()
+		cluster.Status.Members[index].ClientAddress = startAdminServer(t, denyingReplica{replica, &denialCount})
 	}
 	_, err := cluster.PrepareCut(t.Context(), time.Minute)
 	require.ErrorContains(t, err, "the call needs the role admin")
@@ -85,4 +77,32 @@ func TestConcurrentBackupsHoldDistinctSlots(t *testing.T) {
 	require.NoError(t, commands.Wait())
 	slices.Sort(slots)
 	require.Len(t, slices.Compact(slots), len(slots))
+}
+
+// returningReplica is unavailable in its first status, as after a stall of its host or of the network.
+type returningReplica struct {
+	*mockReplica
+	hasAnswered *atomic.Bool
+}
+
+func (r returningReplica) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (*adminv1.NodeStatus, error) {
+	return &adminv1.NodeStatus{Name: r.status.Load().Name, ClusterId: "cluster", Voting: true, Ready: r.hasAnswered.Swap(true)}, nil
+}
+
+// With one holder of the cut, no shard of the backup could be verified.
+func TestCutWaitsForReplicasThatAreBrieflyUnavailable(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	var holderCount atomic.Int32
+	for index, replica := range replicas[1:] {
+		cluster.Status.Members[1+index].ClientAddress = startAdminServer(t, returningReplica{replica, new(atomic.Bool)})
+		replica.beforeHoldCut.Store(new(func(request *adminv1.HoldCutRequest) error {
+			if request.IsNew {
+				holderCount.Add(1)
+			}
+			return nil
+		}))
+	}
+	_, err := cluster.PrepareCut(t.Context(), time.Minute)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, holderCount.Load())
 }

@@ -132,6 +132,17 @@ func (r *mockReplica) Export(request *adminv1.ExportRequest, stream adminv1.Admi
 	return stream.Send(&adminv1.ExportResponse{AppliedRequests: &adminv1.RequestSet{BeforeMs: 1}})
 }
 
+// startAdminServer serves service until the test ends, and returns its address.
+func startAdminServer(t *testing.T, service adminv1.AdminServer) string {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}), grpc.MaxRecvMsgSize(maxRequestBytes))
+	adminv1.RegisterAdminServer(server, service)
+	go func() { _ = server.Serve(listener) }() // The callers report any failure.
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
 func startMockCluster(t *testing.T, groupCount int) (backup.Cluster, []*mockReplica) {
 	return startMockLayout(t, topology.Layout{RegionCount: 3, GroupCount: groupCount, ShardCount: 12})
 }
@@ -139,15 +150,9 @@ func startMockCluster(t *testing.T, groupCount int) (backup.Cluster, []*mockRepl
 func startMockLayout(t *testing.T, layout topology.Layout) (cluster backup.Cluster, replicas []*mockReplica) {
 	cluster.Status = &adminv1.ClusterStatus{ClusterId: "cluster", GroupCount: uint32(layout.GroupCount), ShardCount: uint32(layout.ShardCount), Regions: make([]string, layout.RegionCount)}
 	for id := range topology.NodeID(layout.NodeCount()) {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		member := &adminv1.Member{Name: fmt.Sprintf("node%d", id), Group: uint32(layout.GetGroup(id)), ClientAddress: listener.Addr().String()}
-		server := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}), grpc.MaxRecvMsgSize(maxRequestBytes))
 		replica := &mockReplica{layout: layout}
+		member := &adminv1.Member{Name: fmt.Sprintf("node%d", id), Group: uint32(layout.GetGroup(id)), ClientAddress: startAdminServer(t, replica)}
 		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true})
-		adminv1.RegisterAdminServer(server, replica)
-		go func() { _ = server.Serve(listener) }() // The callers report any failure.
-		t.Cleanup(server.Stop)
 		cluster.Status.Members, replicas = append(cluster.Status.Members, member), append(replicas, replica)
 	}
 	return cluster, replicas
