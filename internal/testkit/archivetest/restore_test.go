@@ -92,11 +92,8 @@ func TestNoRetryAppliesTwiceAndBadInputLoadsNothing(t *testing.T) {
 	included := []*client.Txn{newIncrement(time.Hour).IfValue("count", []byte("2")), newIncrement(0), newIncrement(time.Hour)}
 	var position client.Position
 	for index, transaction := range included {
-		var result *client.Result
-		f.WaitUntil("a result", func() bool {
-			result, _ = committer.Commit(t.Context(), transaction)
-			return result != nil
-		})
+		result, err := f.RetryCommit(committer, transaction)
+		require.NoError(t, err)
 		require.Equal(t, index > 0, result.IsCommitted())
 		position = result.Position
 	}
@@ -132,7 +129,7 @@ func TestNoRetryAppliesTwiceAndBadInputLoadsNothing(t *testing.T) {
 	target.requireSuccess("restore", f.location, "--at", position.String())
 	for _, transaction := range included {
 		var failure *client.Error
-		_, err := committer.Commit(target.NewTimeoutContext(), transaction)
+		_, err := target.RetryCommit(committer, transaction)
 		require.ErrorAs(t, err, &failure)
 		require.Equal(t, client.CodeExpired, failure.Code)
 	}
@@ -201,7 +198,7 @@ func TestRestoreIntoAnArchivedClusterIsAGap(t *testing.T) {
 	target := f.newTarget(t, 1)
 	target.requireSuccess("restore", f.location, "--at", ranges[len(ranges)-1].last.Format(time.RFC3339Nano))
 	var failure *client.Error
-	_, err := target.ConnectClient(0).Commit(target.NewTimeoutContext(), increment)
+	_, err := target.RetryCommit(target.ConnectClient(0), increment)
 	require.ErrorAs(t, err, &failure)
 	require.Equal(t, client.CodeExpired, failure.Code)
 	require.Equal(t, "1", target.exportRows()["count"].Value)

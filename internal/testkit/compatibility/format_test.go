@@ -36,7 +36,7 @@ func startCluster(t *testing.T) *localcluster.Cluster {
 
 func connectClient(t *testing.T, cluster *localcluster.Cluster) *client.Client {
 	require.NoError(t, cluster.WaitUntilReady(t.Context()))
-	c, err := client.New(client.Options{Endpoints: cluster.GetEndpoints(0)})
+	c, err := client.New(client.Options{Endpoints: cluster.GetEndpoints(0), MaxAttempts: 50}) // The attempts outlast a stall of the host.
 	require.NoError(t, err)
 	t.Cleanup(c.Close)
 	require.NoError(t, c.WaitUntilConnected(t.Context()))

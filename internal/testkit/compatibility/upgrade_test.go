@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"io"
@@ -56,10 +57,16 @@ func listCrashClocks(history crashHistory, nodeCount int) []emulation.ClockError
 func readAccounts(cluster *localclustertest.Cluster) map[string]client.Row {
 	rows, regionClient := map[string]client.Row{}, cluster.ConnectClient(0)
 	for account := range accountCount {
-		for row, err := range regionClient.Scan(cluster.NewTimeoutContext(), fmt.Sprintf("{account%d}/", account), "", 0) {
-			require.NoError(cluster.T, err)
-			rows[row.Key] = row
-		}
+		cluster.WaitUntil("a complete scan", func() bool {
+			for row, err := range regionClient.Scan(cluster.NewTimeoutContext(), fmt.Sprintf("{account%d}/", account), "", 0) {
+				if failure, isFailure := errors.AsType[*client.Error](err); isFailure && failure.IsRetryable() {
+					return false
+				}
+				require.NoError(cluster.T, err)
+				rows[row.Key] = row
+			}
+			return true
+		})
 	}
 	return rows
 }
@@ -112,12 +119,12 @@ func requireVersionChains(t *testing.T, calls []recordedCall, rows map[string]cl
 // retryCalls requires that each acknowledged call returns its result again, and sets those of the others.
 func retryCalls(cluster *localclustertest.Cluster, calls []recordedCall) {
 	const workerCount = 64
-	regionClient, ctx := cluster.ConnectClient(1), cluster.NewTimeoutContext()
+	regionClient := cluster.ConnectClient(1)
 	var workers sync.WaitGroup
 	for chunk := range slices.Chunk(calls, 1+len(calls)/workerCount) {
 		workers.Go(func() {
 			for i := range chunk {
-				result, err := regionClient.Commit(ctx, chunk[i].Txn)
+				result, err := cluster.RetryCommit(regionClient, chunk[i].Txn)
 				if !assert.NoError(cluster.T, err) || chunk[i].Result != nil && !assert.Equal(cluster.T, fmt.Sprintf("%+v", *chunk[i].Result), fmt.Sprintf("%+v", *clienttxn.GetResult(result))) {
 					return
 				}
@@ -166,10 +173,11 @@ func requireCommitsAndResultsAreKept(t *testing.T, path string) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			archive, history := readCrashArchive(t, path)
-			options := newCrashOptions()
-			options.Emulation.Clocks = listCrashClocks(history, crashRegionCount*crashGroupCount)
-			cluster := localclustertest.StartParallel(t, options)
+			cluster := localclustertest.StartParallel(t, newCrashOptions())
 			replaceDataDirectories(t, cluster.Cluster, archive)
+			require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) {
+				settings.Clocks = listCrashClocks(history, len(cluster.GetNodes()))
+			}))
 			start(cluster)
 			cluster.RequireReady()
 
@@ -196,10 +204,11 @@ func requireCommitsAndResultsAreKept(t *testing.T, path string) {
 func TestBackupOfEarlierReleaseRestores(t *testing.T) { runForCrashArchives(t, requireBackupRestores) }
 
 func requireBackupRestores(t *testing.T, path string) {
+	t.Parallel() // The clocks must not run while the test waits for its turn.
 	archive, history := readCrashArchive(t, path)
 	options := localcluster.Options{RegionCount: 1, GroupCount: 2}
 	options.Emulation.Clocks = listCrashClocks(history, 2)
-	cluster := localclustertest.StartParallel(t, options)
+	cluster := &localclustertest.Cluster{Cluster: localclustertest.Start(t, options), T: t}
 	files, err := fs.Sub(archive, backupDirectory)
 	require.NoError(t, err)
 	directory := filepath.Join(t.TempDir(), backupDirectory)
@@ -219,7 +228,7 @@ func requireBackupRestores(t *testing.T, path string) {
 	regionClient, retryCount := cluster.ConnectClient(0), 0
 	for _, call := range history.Calls {
 		if call.BeforeBackup {
-			_, err := regionClient.Commit(cluster.NewTimeoutContext(), call.Txn)
+			_, err := cluster.RetryCommit(regionClient, call.Txn)
 			var failure *client.Error
 			require.ErrorAs(t, err, &failure)
 			require.Equal(t, client.CodeExpired, failure.Code)

@@ -3,6 +3,7 @@ package localclustertest
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -98,13 +99,28 @@ func (c *Cluster) ConnectClient(region int) *client.Client {
 	return regionClient
 }
 
-// RequireCommit repeats an idempotent transaction until it has a result. All replicas share
-// the host's disk, whose stalls can outlast the client's own retries.
+// RetryCommit repeats transaction after each retryable error, for at most WaitTimeout, and keeps its request ID once the outcome
+// is unknown. All replicas share one host, whose stalls can outlast the client's own retries. Any goroutine may call it.
+func (c *Cluster) RetryCommit(committer *client.Client, transaction *client.Txn) (*client.Result, error) {
+	attempt := *transaction
+	for deadline := time.Now().Add(WaitTimeout); ; time.Sleep(20 * time.Millisecond) {
+		result, err := committer.Commit(c.T.Context(), &attempt)
+		failure, isFailure := errors.AsType[*client.Error](err)
+		if !isFailure || !failure.IsRetryable() || c.T.Context().Err() != nil || c.Err() != nil || time.Now().After(deadline) {
+			return result, err
+		}
+		if c.T.Log(err); failure.OutcomeUnknown {
+			attempt.ID = failure.RequestID
+		}
+	}
+}
+
+// RequireCommit repeats RetryCommit until transaction has a result, and requires that it has committed.
 func (c *Cluster) RequireCommit(committer *client.Client, transaction *client.Txn) (result *client.Result) {
 	c.T.Helper()
 	c.WaitUntil("a result", func() bool {
 		var err error
-		if result, err = committer.Commit(c.T.Context(), transaction); err != nil {
+		if result, err = c.RetryCommit(committer, transaction); err != nil {
 			c.T.Log(err)
 		}
 		return err == nil

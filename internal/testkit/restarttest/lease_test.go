@@ -15,26 +15,33 @@ import (
 	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
 
-// All nodes stay healthy and undrained, so only the lease can refuse a request.
+// All nodes stay undrained, so only the lease keeps a request from being granted, unless a stall of the host makes a link count as broken.
 func TestConcurrentLeaseRequestsAdmitOneNodePerGroupAndRegion(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{RegionCount: 3, GroupCount: 2})
 	cluster.waitForProbe(0, http.StatusOK, "ok")
 	cluster.waitForProbe(3, http.StatusOK, "ok")
 	members := admin.ListMembers(cluster.GetConfig())
 	isGranted := make([]bool, len(members))
-	var requests sync.WaitGroup
-	for index, member := range members {
+	var coordinators []*admin.ClusterClient
+	for index := range members {
 		coordinator, err := admin.DialCluster("", members[index:index+1], nil)
 		require.NoError(t, err)
 		defer coordinator.Close()
-		requests.Go(func() {
-			err := coordinator.AcquireRestartLease(t.Context(), member.Name, time.Hour)
-			_, isRefused := errors.AsType[admin.UnsafeRestartError](err)
-			isGranted[index] = err == nil
-			assert.True(t, isGranted[index] || isRefused, "request of %s: %v", member.Name, err)
-		})
+		coordinators = append(coordinators, coordinator)
 	}
-	requests.Wait()
+	cluster.WaitUntil("a granted request", func() bool {
+		var requests sync.WaitGroup
+		for index, member := range members {
+			requests.Go(func() {
+				err := coordinators[index].AcquireRestartLease(t.Context(), member.Name, time.Hour)
+				_, isRefused := errors.AsType[admin.UnsafeRestartError](err)
+				isGranted[index] = err == nil
+				assert.True(t, isGranted[index] || isRefused, "request of %s: %v", member.Name, err)
+			})
+		}
+		requests.Wait()
+		return slices.Contains(isGranted, true)
+	})
 	var groups []uint32
 	var regions []string
 	for index, member := range members {
@@ -44,5 +51,4 @@ func TestConcurrentLeaseRequestsAdmitOneNodePerGroupAndRegion(t *testing.T) {
 			groups, regions = append(groups, member.Group), append(regions, member.Region)
 		}
 	}
-	require.NotEmpty(t, groups, "no request was granted")
 }

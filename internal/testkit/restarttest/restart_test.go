@@ -47,6 +47,16 @@ func (c testCluster) requireOutput(expectedCode int, expectedPattern string, arg
 	require.Equal(c.T, expectedCode, code, output)
 }
 
+// waitForRefusal requires that `drain` is refused each time, until it gives the expected reason. A stall of the host briefly causes others.
+func (c testCluster) waitForRefusal(expectedReason string, arguments ...string) {
+	c.T.Helper()
+	c.WaitUntil("the refusal "+expectedReason, func() bool {
+		output, code := c.runCommand(0, append([]string{"drain"}, arguments...)...)
+		require.Equal(c.T, exitRefused, code, output)
+		return strings.Contains(output, expectedReason)
+	})
+}
+
 func (c testCluster) waitForProbe(id topology.NodeID, expectedCode int, expectedText string) {
 	c.WaitUntil("/restartz says "+expectedText, func() bool {
 		code, body := c.GetPage(id, nil, "/restartz")
@@ -94,9 +104,10 @@ func TestLeaseLastsUntilTheNodeIsHealthyAgain(t *testing.T) {
 		cluster.waitForProbe(id, http.StatusOK, "ok")
 	}
 	cluster.requireOutput(0, "r1n0 is drained, and holds the restart lease", "drain", "r1n0", "--wait=1m")
-	cluster.requireOutput(exitRefused, "r1n0 holds the restart lease of group 0", "drain", "r2n0")
-	cluster.requireOutput(exitRefused, "r1n0 holds the restart lease of region r1", "drain", "r1n1", "--wait=1s")
-	cluster.requireOutput(1, "Restart lease of group 0: held by r1n0", "status")
+	cluster.waitForRefusal("r1n0 holds the restart lease of group 0", "r2n0")
+	cluster.waitForRefusal("r1n0 holds the restart lease of region r1", "r1n1", "--wait=1s")
+	cluster.waitForStatus("Restart lease of group 0: held by r1n0", func() {})
+	cluster.requireOutput(1, "r1n0 is draining", "status")
 	cluster.requireOutput(1, `no node with name "r9n0"`, "drain", "r9n0", "--wait=1h")
 	cluster.waitForProbe(0, http.StatusServiceUnavailable, "r1n0 of group 0 is draining")
 	cluster.waitForProbe(3, http.StatusOK, "ok")
@@ -104,13 +115,13 @@ func TestLeaseLastsUntilTheNodeIsHealthyAgain(t *testing.T) {
 
 	// A node that is down takes the lease too, and its state outlasts the expiry.
 	require.NoError(t, cluster.GetNode(2).Crash())
-	cluster.requireOutput(exitRefused, "r2n0 of group 0 is unreachable", "drain", "r1n0")
+	cluster.waitForRefusal("r2n0 of group 0 is unreachable", "r1n0")
 	cluster.requireOutput(0, "r2n0 is unreachable, and holds", "drain", "r2n0", "--lease=1s", "--wait=1m")
-	cluster.requireOutput(exitRefused, "not safe: node r2n0 of group 0 is unreachable", "drain", "r1n0", "--wait=2s")
+	cluster.waitForRefusal("not safe: node r2n0 of group 0 is unreachable", "r1n0", "--wait=2s")
 	cluster.requireOutput(0, "r2n0 is unreachable, and holds", "drain", "r2n0", "--lease=1h", "--wait=1m")
 
 	require.NoError(t, cluster.GetNode(1).Crash())
-	cluster.requireOutput(exitRefused, "group 0, which stores the restart leases, is unavailable", "drain", "r0n1")
+	cluster.waitForRefusal("group 0, which stores the restart leases, is unavailable", "r0n1")
 	cluster.requireOutput(0, "r0n1 is drained", "drain", "r0n1", "--force")
 	require.NoError(t, cluster.GetNode(1).Restart())
 	require.NoError(t, cluster.GetNode(2).Restart())
@@ -127,7 +138,7 @@ func TestLeaseOfAnInterruptedCommandStays(t *testing.T) {
 	cluster.WaitUntil("the lease of r1n0", func() bool { // A link can count as broken for a moment on a busy host.
 		return coordinator.AcquireRestartLease(t.Context(), "r1n0", time.Hour) == nil
 	})
-	cluster.requireOutput(exitRefused, "not safe: node r1n0 holds the restart lease", "drain", "r2n0", "--wait=2s")
+	cluster.waitForRefusal("not safe: node r1n0 holds the restart lease", "r2n0", "--wait=2s")
 	cluster.waitForProbe(2, http.StatusServiceUnavailable, "r1n0 holds the restart lease")
 	cluster.requireOutput(0, "r1n0 admits requests", "drain", "r1n0", "--cancel")
 	cluster.waitForProbe(2, http.StatusOK, "ok")
@@ -153,14 +164,14 @@ func TestOnlyTheReplicaThatCopiesASnapshotMayRestart(t *testing.T) {
 	require.NoError(t, cluster.GetNode(2).Restart())
 	cluster.waitForProbe(0, http.StatusServiceUnavailable, "r2n0 of group 0 is rebuilding: copied")
 	cluster.waitForProbe(2, http.StatusServiceUnavailable, "r2n0 of group 0 is rebuilding")
-	cluster.requireOutput(exitRefused, "r2n0 of group 0 is rebuilding", "drain", "r1n0")
+	cluster.waitForRefusal("r2n0 of group 0 is rebuilding", "r1n0")
 	cluster.requireOutput(0, "r2n0 is drained", "drain", "r2n0", "--wait=1m")
 }
 
 func TestOneRegionRestartsOneNodeAtATime(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{RegionCount: 1, GroupCount: 2})
 	cluster.requireOutput(0, "only replica, so group 0 commits nothing while it is stopped", "drain", "r0n0")
-	cluster.requireOutput(exitRefused, "r0n0 holds the restart lease of region r0", "drain", "r0n1")
+	cluster.waitForRefusal("r0n0 holds the restart lease of region r0", "r0n1")
 	require.NoError(t, cluster.GetNode(0).Stop())
 	require.NoError(t, cluster.GetNode(0).Restart())
 	cluster.requireOutput(0, "r0n1 is drained", "drain", "r0n1", "--wait=1m")

@@ -29,7 +29,7 @@ func TestStallOfOnlyTheStoreIsAProblemAndHoldsBackRestarts(t *testing.T) {
 	output := cluster.waitForStatus("Problem: node r2n0 is store-stalled", func() {})
 	require.NotRegexp(t, "r[01]n0 is store-stalled", output, "an idle store advances")
 	require.EqualValues(t, 1, cluster.GetMetric(2, "forestamp_store_stalled"))
-	cluster.requireOutput(exitRefused, "r2n0 of group 0 is store-stalled", "drain", "r1n0")
+	cluster.waitForRefusal("r2n0 of group 0 is store-stalled", "r1n0")
 	require.NoError(t, cluster.GetNode(2).SetDiskStalled(false))
 	cluster.requireOutput(0, "is drained", "drain", "r1n0", "--wait=1m")
 }

@@ -47,7 +47,7 @@ func TestImportFenceIsForBulkCallsAndNotInBackups(t *testing.T) {
 		version := c.RequireCommit(loader, client.NewTxn().Put(fence, []byte("1"))).Versions[0].After
 		c.RequireCommit(loader, client.NewTxn().IfVersion(fence, version).Put(key, []byte("current")))
 		c.RequireCommit(loader, client.NewTxn().Put(fence, []byte("2")))
-		result, err := loader.Commit(t.Context(), client.NewTxn().IfVersion(fence, version).Put(key, []byte("stale")))
+		result, err := c.RetryCommit(loader, client.NewTxn().IfVersion(fence, version).Put(key, []byte("stale")))
 		require.NoError(t, err)
 		require.False(t, result.IsCommitted())
 

@@ -46,11 +46,7 @@ func TestUnmarkedStoreOfAnotherClusterIsNeverServed(t *testing.T) {
 	require.NoError(t, os.CopyFS(store, os.DirFS(filepath.Join(other.GetNode(0).GetDataDirectory(), "store"))))
 
 	requireBalance := func(region int) {
-		reader := cluster.ConnectClient(region)
-		cluster.RequireCommit(reader, client.NewTxn().Get("balance")) // It waits for a quorum.
-		row, err := reader.Get(cluster.NewTimeoutContext(), "balance")
-		require.NoError(t, err)
-		require.Equal(t, "100", string(row.Value))
+		require.Equal(t, "100", string(cluster.RequireCommit(cluster.ConnectClient(region), client.NewTxn().Get("balance")).Operations[0].Value))
 	}
 	for _, node := range cluster.GetNodes() {
 		require.NoError(t, node.Restart())

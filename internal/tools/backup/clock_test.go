@@ -31,11 +31,9 @@ func TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete(t *testing.T
 	require.NoError(t, cluster.UpdateEmulation(func(settings *emulation.Settings) {
 		settings.Clocks[1].MonotonicOffset, settings.Clocks[2].MonotonicOffset = 20*time.Second, 20*time.Second
 	}))
-	// A repeated commit would end after region 0 has seen the step.
-	_, err := c.Commit(t.Context(), client.NewTxn().Put("key", []byte("acknowledged")))
-	require.NoError(t, err)
+	cluster.RequireCommit(c, client.NewTxn().Put("key", []byte("acknowledged")))
 	directory := filepath.Join(t.TempDir(), "backup")
-	_, err = source.Create(t.Context(), directory, backup.Options{})
+	_, err := source.Create(t.Context(), directory, backup.Options{})
 	require.NoError(t, err)
 	require.Equal(t, map[string]string{"key": "acknowledged"}, readBackup(t, directory))
 }

@@ -81,7 +81,8 @@ func TestPartlyRestoredClusterRefusesClients(t *testing.T) {
 	target.RequireReady()
 
 	interruptRestore(target, directory)
-	require.Error(t, incrementCounter(target, client.RequestID{}))
+	_, err := target.ConnectClient(0).Commit(target.NewTimeoutContext(), client.NewTxn().Add(counterKey, 1))
+	require.Error(t, err)
 	requireRefusals(target)
 	requireFailure(t, "until the restore of backup", target.Cluster, "backup", filepath.Join(t.TempDir(), "partial"))
 	editManifest(t, directory, func(m *backup.Manifest) { m.Slot++ })
@@ -91,7 +92,7 @@ func TestPartlyRestoredClusterRefusesClients(t *testing.T) {
 	require.NoError(t, oldNode.Destroy())
 	require.NoError(t, os.CopyFS(oldNode.GetDataDirectory(), os.DirFS(oldDisk)))
 	require.NoError(t, oldNode.Restart())
-	_, err := target.ConnectClient(1).Commit(target.NewTimeoutContext(), client.NewTxn().Add(counterKey, 1))
+	_, err = target.ConnectClient(1).Commit(target.NewTimeoutContext(), client.NewTxn().Add(counterKey, 1))
 	require.Error(t, err, "a write through a node with a disk from before the restore")
 	requireRefusals(target)
 
@@ -144,9 +145,7 @@ func TestRestoreKeepsWritesInFlight(t *testing.T) {
 	}
 	require.ErrorContains(t, err, "the cluster is not empty")
 	target.RequireReady()
-	result, err := writer.Commit(target.NewTimeoutContext(), client.NewTxn().IfAtLeast(counterKey, max(commitCount.Load(), 1)))
-	require.NoError(t, err)
-	require.True(t, result.IsCommitted())
+	target.RequireCommit(writer, client.NewTxn().IfAtLeast(counterKey, max(commitCount.Load(), 1)))
 }
 
 func TestBatchOfFinishedRestoreIsRefused(t *testing.T) {

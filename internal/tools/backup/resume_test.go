@@ -28,8 +28,7 @@ func writeRows(c *localclustertest.Cluster) map[string]string {
 			values[key] = strings.Repeat(key, 2048)
 			transaction.Put(key, []byte(values[key]))
 		}
-		_, err := writer.Commit(c.NewTimeoutContext(), transaction)
-		require.NoError(c.T, err)
+		c.RequireCommit(writer, transaction)
 	}
 	return values
 }
@@ -39,8 +38,7 @@ func deleteRows(c *localclustertest.Cluster, values map[string]string) {
 	for key := range values {
 		transaction.Delete(key)
 	}
-	_, err := c.ConnectClient(0).Commit(c.NewTimeoutContext(), transaction)
-	require.NoError(c.T, err)
+	c.RequireCommit(c.ConnectClient(0), transaction)
 }
 
 func startCommand(c *localclustertest.Cluster, arguments ...string) (*exec.Cmd, *bytes.Buffer) {

@@ -39,15 +39,13 @@ func newRequestID(lead time.Duration) client.RequestID {
 func incrementCounter(c *localclustertest.Cluster, id client.RequestID) (err error) {
 	transaction := client.NewTxn().Add(counterKey, 1)
 	transaction.ID = id
-	_, err = c.ConnectClient(0).Commit(c.NewTimeoutContext(), transaction)
+	_, err = c.RetryCommit(c.ConnectClient(0), transaction)
 	return err
 }
 
 func requireCounter(c *localclustertest.Cluster, expected string) {
 	c.T.Helper()
-	row, err := c.ConnectClient(0).Get(c.NewTimeoutContext(), counterKey)
-	require.NoError(c.T, err)
-	require.Equal(c.T, expected, string(row.Value))
+	require.Equal(c.T, expected, string(c.RequireCommit(c.ConnectClient(0), client.NewTxn().Get(counterKey)).Operations[0].Value))
 }
 
 // requireExpired retries each ID on a stream, and on the unary RPC and HTTP of every node.

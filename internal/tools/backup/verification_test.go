@@ -13,10 +13,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
+	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -233,9 +236,9 @@ func TestResumedBackupKeepsThePartsOfAnUnreachableSource(t *testing.T) {
 
 func TestBackupOutvotesAValueThatIsAlteredInTheStoreOfItsSource(t *testing.T) {
 	t.Parallel()
-	source, directory := startCluster(t, 3, 1), t.TempDir()
-	version, err := source.ConnectClient(0).Put(source.NewTimeoutContext(), "balance", []byte("100"))
-	require.NoError(t, err)
+	options := localcluster.Options{RegionCount: 3, GroupCount: 1, Configure: func(file *config.Cluster) { file.ScrubRateMiB = 0 }} // A scrub would quarantine the source.
+	source, directory := &localclustertest.Cluster{Cluster: localclustertest.Start(t, options), T: t}, t.TempDir()
+	version := source.RequireCommit(source.ConnectClient(0), client.NewTxn().Put("balance", []byte("100"))).Versions[0].After
 	source.WaitUntil("equal replicas", func() bool { return source.CompareChecksums(source.NewTimeoutContext()) == nil })
 	node := source.GetNode(0)
 	require.NoError(t, node.Stop())

@@ -49,7 +49,7 @@ func TestBatchOfAnEndedImportCannotApplyAfterALaterImport(t *testing.T) {
 		}
 
 		require.NoError(t, loadRecords(t.Context(), c, cluster.GetLayout(), Record{key, []byte("later")}))
-		result, err := c.Commit(t.Context(), unanswered)
+		result, err := cluster.RetryCommit(c, unanswered)
 		require.NoError(t, err)
 		require.Equal(t, !isDelayed, result.IsCommitted())
 		cluster.RequireCommit(c, client.NewTxn().IfValue(key, []byte("later")))
