@@ -368,12 +368,14 @@ func TestNearlyFullDiskCollectsDeletedRowsOutsideThePointIndex(t *testing.T) {
 	require.Eventually(t, func() bool { return storage.GetMetrics().RowBytes < rowBytes-2<<20 }, time.Minute, 10*time.Millisecond)
 }
 
+// The deletions can free about 2.3 MiB each in the row files and in the ordered index, and the disk needs both.
 func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	t.Parallel()
 	disk, err := faultfs.NewLimited(vfs.NewMem(), testDirectory, 64<<20)
 	require.NoError(t, err)
 	options := newCollectingOptions(disk)
-	options.MemoryBytes = MinMemoryBytes
+	// The unused end of a file counts as garbage. Smaller files have so much of it that a full disk copies them without end.
+	options.minGarbageBytes = 5 << 20
 	storage := openTestStorage(t, options)
 	defer time.AfterFunc(4*time.Minute, storage.CancelSpaceWaits).Stop()
 	const batchKeyCount = 4000
@@ -390,17 +392,19 @@ func TestDeletingTheNewestKeysEndsLowSpace(t *testing.T) {
 	for index := range batchCount {
 		writeKeys(index, 1)
 	}
-	_, err = storage.Store.engine.Load().collectGarbage(t.Context(), nil) // With the keys counted, the deletions are too few for a refresh.
+	e := storage.Store.engine.Load()
+	_, err = e.collectGarbage(t.Context(), nil) // With the keys counted, the deletions are too few for a refresh.
 	require.NoError(t, err)
-	require.Eventually(t, func() bool { return storage.Store.engine.Load().database.Metrics().Compact.NumInProgress == 0 }, time.Minute, time.Millisecond)
+	require.NoError(t, e.database.Compact(t.Context(), nil, []byte{0xff}, false)) // No compaction then changes the free space.
+	e.database.TestOnlyWaitForCleaning()
 	filler, err := disk.Create(disk.PathJoin(testDirectory, "filler"), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.NoError(t, filler.Preallocate(0, max(storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot)+1<<20, 1)))
+	require.NoError(t, filler.Preallocate(0, storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot)+3584<<10))
 	rowBytes := storage.GetMetrics().RowBytes
 	for index := batchCount * 5 / 6; index < batchCount; index++ {
 		writeKeys(index, 0)
 	}
 	require.Eventually(t, func() bool {
-		return storage.GetMetrics().RowBytes < rowBytes*9/10 && storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot) > 1<<20
+		return storage.GetMetrics().RowBytes < rowBytes*9/10 && storage.disk.MeasureSpace(testDirectory).GetBytesAboveFloor(space.Snapshot) > 0
 	}, 2*time.Minute, 10*time.Millisecond)
 }
