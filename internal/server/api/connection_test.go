@@ -107,8 +107,9 @@ func TestTimeoutOfAMessageExcludesTheMessagesAheadOfIt(t *testing.T) {
 
 func TestMessageBehindAReadMessageHasATimeout(t *testing.T) {
 	var largeCount atomic.Int32
-	node := startNode(t, 500*time.Millisecond, answerLargeKeys(2<<20, &largeCount))
+	node := startNode(t, time.Hour, answerLargeKeys(2<<20, &largeCount))
 	stream := openStream(t, pb.NewForestampClient(node.dialWithOptions(grpc.WithStaticStreamWindowSize(1<<16))))
+	node.service.SetTransferTimeout(500 * time.Millisecond)
 	require.NoError(t, stream.Send(&pb.CommitStreamRequest{Calls: []*pb.Call{{Request: newRead("large")}, {Tag: 1, Request: newRead("large")}}}))
 	waitUntil(t, "the results", func() bool { return largeCount.Load() == 2 })
 	_, _ = stream.Recv() // On a slow machine the first reply times out too.

@@ -2,7 +2,7 @@ package api
 
 import "time"
 
-// SetTransferTimeout must precede the first request.
+// SetTransferTimeout must not run while the transfer of a message starts.
 func (s *Service) SetTransferTimeout(timeout time.Duration) { s.transferTimeout = timeout }
 
 // IsMemoryFree reports whether the Service has no reservation.

@@ -112,6 +112,10 @@ func (n *testNode) sendWithoutReading(name string, request *pb.CommitRequest) io
 	}
 	stream, err := channel.NewStream(t.Context(), &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}, method)
 	require.NoError(t, err)
+	if name == "stream" {
+		_, err = stream.Header() // It arrives with the first message of the node.
+		require.NoError(t, err)
+	}
 	require.NoError(t, stream.SendMsg(message))
 	return channel
 }
@@ -176,7 +180,11 @@ func TestClientsThatDoNotReadHoldBoundedMemory(t *testing.T) {
 func TestClientThatDoesNotReadLosesItsConnection(t *testing.T) {
 	runOnEveryInterface(t, func(t *testing.T, name string) {
 		var largeCount atomic.Int32
-		node := startNode(t, 50*time.Millisecond, answerLargeKeys(7<<20, &largeCount))
+		var node *testNode
+		node = startNode(t, time.Hour, func(call txn.Call) {
+			node.service.SetTransferTimeout(50 * time.Millisecond) // The request and the first message of a stream could exceed it too.
+			answerLargeKeys(7<<20, &largeCount)(call)
+		})
 		conn := node.sendWithoutReading(name, newRead("large"))
 		waitUntil(t, "the release of all memory", func() bool { return largeCount.Load() == 1 && node.service.IsMemoryFree() })
 		require.NoError(t, conn.Close())
