@@ -86,6 +86,12 @@ type exportedView struct{ *View }
 func (v exportedView) GetMetadata() schema.Metadata { return v.job.metadata }
 func (v exportedView) ReleaseState()                { v.releaseState() }
 
+// IsReleaseRequired also holds once a nearly full disk has lost records of the snapshot, which no peer can then complete from this store.
+func (v exportedView) IsReleaseRequired() bool {
+	lacksRecords := v.job.metadata.GetSnapshotRecordsBound() < min(v.engine.records.GetCompactedSlot(), v.GetSlot())
+	return lacksRecords || v.View.IsReleaseRequired()
+}
+
 func (v exportedView) ReadChunk(chunk []byte, keys schema.KeyRange, maxBytes int) (_, nextKey []byte, _ error) {
 	return v.readChunk(chunk, keys, maxBytes)
 }

@@ -32,5 +32,5 @@
 //
 // A replica that copies a snapshot, or is over 5 s behind, reports its progress to its group every 2 s. Each peer keeps a lease for it: the
 // snapshot, and the records above the reported slot. A lease ends when the replica has caught up, 10 minutes after its last progress, or
-// when the peer restarts.
+// when the peer restarts. A peer that is nearly full deletes those records regardless, and then releases the snapshot.
 package snapshot

@@ -146,6 +146,8 @@ type snapshotTransfer struct {
 	isRefused bool
 	// hasDirectory is set once the incoming directory holds the manifest.
 	hasDirectory bool
+	// hasAllRanges is set once this process has copied every range. Asking for their empty remainders again would count as progress.
+	hasAllRanges bool
 	// isComplete is set once this process has found every range. A copy may lose files between two processes.
 	isComplete bool
 }
@@ -296,8 +298,9 @@ func (r *Receiver) copyMissingParts(ctx context.Context, transfer *snapshotTrans
 	if err == nil && len(tasks) > 0 {
 		err = r.checkSpace(transfer, false)
 	}
-	if err == nil {
+	if err == nil && !transfer.hasAllRanges {
 		err = runCopyTasks(ctx, sources, r.options.getStreamCount(len(sources)), tasks)
+		transfer.hasAllRanges = err == nil
 	}
 	if err == nil {
 		err = runCopyTasks(ctx, sources, 1, []copyTask{staged.copyRecords})

@@ -30,7 +30,7 @@ type Cut interface {
 	// ReadChunk appends the first rows in keys to chunk, as length-prefixed Pebble keys and inline values,
 	// until it holds maxBytes. It skips expired results, which replicas delete at different times. It returns the first key that it omits, or nil.
 	ReadChunk(chunk []byte, keys schema.KeyRange, maxBytes int) (_, nextKey []byte, _ error)
-	// IsReleaseRequired reports whether a write needs the disk space that the cut holds.
+	// IsReleaseRequired reports whether a write needs the disk space that the cut holds, or its records are deleted.
 	IsReleaseRequired() bool
 	Close()
 	// ReleaseState is Close for a caller that keeps the store open.
