@@ -12,7 +12,7 @@ A trace of one node's windows, at a quarter of the scale, showed the others:
 
 ## Decision
 
-A call waits only while the usual latency, its groups' delay and the queue allowance fit its timeout. An expired wait of 400 ms or more makes a window overloaded: it refuses its
+A call waits only while the usual latency, its groups' delay and the queue allowance fit its timeout; the delay [overlaps the wait](bugs/stall_near_capacity.md). An expired wait of 400 ms or more makes a window overloaded: it refuses its
 whole queue, and then hedges and every call that would wait. A window that is overloaded, or full while it has some delay, grows by an eighth per 100 ms or with its mean
 completion rate. Waiting calls count against the room for hedges. The state lasts a second; with 300 ms, `overload.toml` still queued 23,000 to 67,000 calls in each
 later second of its burst, and now queues at most 16,000.

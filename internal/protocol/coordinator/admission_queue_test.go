@@ -89,8 +89,9 @@ func TestShortTimeoutOfOneCallRefusesNoOther(t *testing.T) {
 	}
 }
 
+// The call waits for 300 ms, which are part of the group's delay.
 func TestWaitingCallThatCannotFinishIsRefusedAlthoughThereIsRoom(t *testing.T) {
-	for queueDelay, isAdmitted := range map[time.Duration]bool{100 * time.Millisecond: true, time.Second: false} {
+	for queueDelay, isAdmitted := range map[time.Duration]bool{100 * time.Millisecond: true, time.Second: true, 1300 * time.Millisecond: false} {
 		h := newFullHarness(t)
 		require.True(t, h.isQueued(txn.Call{Request: h.newRequest(txn.Add), Timeout: 1500 * time.Millisecond}))
 		h.runFor(300 * time.Millisecond)

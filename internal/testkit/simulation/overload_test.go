@@ -1,18 +1,33 @@
 package simulation
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
 // scaledCapacity is the rate of drawTrade that runScaledScript can complete.
 const scaledCapacity = 6600
+
+// countRemoteBytes runs the cluster for duration, and returns its bytes between regions.
+func (s *script) countRemoteBytes(duration time.Duration) (byteCount float64) {
+	s.network.observeFrame = func(from, to topology.NodeID, data []byte) {
+		if s.layout.GetRegion(from) != s.layout.GetRegion(to) {
+			byteCount += float64(len(data))
+		}
+	}
+	s.runFor(duration)
+	s.network.observeFrame = nil
+	return byteCount
+}
 
 // measureCost runs the cluster for duration, and returns its bytes between regions and its CPU seconds, per result of clients.
 func (s *script) measureCost(clients []*exchangeClient, duration time.Duration) (byteCount, cpuSeconds float64) {
@@ -21,15 +36,9 @@ func (s *script) measureCost(clients []*exchangeClient, duration time.Duration) 
 			cpuSeconds += sign * h.process.processor.usedTime.Seconds()
 		}
 	}
-	s.network.observeFrame = func(from, to topology.NodeID, data []byte) {
-		if s.layout.GetRegion(from) != s.layout.GetRegion(to) {
-			byteCount += float64(len(data))
-		}
-	}
 	addCPUTime(-1)
-	s.runFor(duration)
+	byteCount = s.countRemoteBytes(duration)
 	addCPUTime(1)
-	s.network.observeFrame = nil
 	resultCount := float64(countResults(clients, s.now-duration, s.now))
 	s.t.Logf("%.0f results per second, each with %.0f bytes and %.0f µs", resultCount/duration.Seconds(), byteCount/resultCount, 1e6*cpuSeconds/resultCount)
 	return byteCount / resultCount, cpuSeconds / resultCount
@@ -86,4 +95,54 @@ func TestBurstOnHotAccountsLeavesNoStandingQueue(t *testing.T) {
 		require.Less(t, burst.MedianRatio, 3.0, "limit exceeded: latency")
 		s.requireWithin(1.75, s.summarizeTrades(after, startTime+duration+1500*millisecond, s.now).loadSummary)
 	})
+}
+
+// newHotOverloadTrades returns a generator of the trades of scenarios/hot_overload.toml outside its burst: Zipf 0.9, and three hot accounts.
+func (s *script) newHotOverloadTrades() func() txn.Request {
+	hot := [...]string{s.drawAccount(0), s.drawAccount(1), s.drawAccount(2)}
+	drawAccount := func() string { return fmt.Sprintf("{z%d}/balance", int(math.Pow(1+2.53*s.Float64(), 10))) }
+	return func() txn.Request {
+		keys := []string{drawAccount(), drawAccount()}
+		if first := s.IntN(len(hot)); s.drawBool(0.3) {
+			if keys[0] = hot[first]; s.drawBool(0.25) {
+				keys[1] = hot[(first+1+s.IntN(2))%len(hot)]
+			}
+		}
+		return newTransfer(slices.Compact(keys)...)
+	}
+}
+
+// measureDiskStall runs an eighth of scenarios/hot_overload.toml, and stalls all disks for 600 ms. Calls then wait for admission while the groups' delay peaks.
+func measureDiskStall(t *testing.T, attemptCost time.Duration) (summary exchangeSummary) {
+	const scale, stall, recoveryTime = 8, 600 * millisecond, 2 * time.Second
+	world := newWorldProfile(3)
+	world.AttemptCost, world.Settings.QueueBytes = attemptCost, 176<<20/scale
+	world.Settings.Tuning.Coordinator.BaseWindow /= scale
+	runScript(t, world, func(s *script) {
+		s.warmUp()
+		clients := s.startExchangeClients(40_000/scale, time.Second+stall+recoveryTime, s.newHotOverloadTrades())
+		s.runFor(time.Second)
+		s.requireWithin(1.75, s.summarizeTrades(clients, 0, s.now-400*millisecond).loadSummary)
+		for _, h := range s.hosts {
+			h.disk.stalledUntil = s.now + stall
+		}
+		s.runFor(stall + recoveryTime + clientTimeout)
+		summary = s.summarizeTrades(clients, 0, s.now)
+	})
+	return summary
+}
+
+func TestStallOfAllDisksRefusesNothing(t *testing.T) {
+	t.Parallel()
+	summary := measureDiskStall(t, 240*microsecond)
+	require.Zero(t, summary.RefusalCount+summary.ErrorCount, "limit exceeded: refused or failed calls")
+}
+
+func TestStallOfAllDisksNearTheCapacityRefusesNothing(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if summary := measureDiskStall(t, 310*microsecond); summary.ErrorCount > 0 {
+		violation = fmt.Errorf("%d trades have no result", summary.ErrorCount)
+	}
+	knownbug.ExpectFailure(t, "stall_near_capacity", violation)
 }

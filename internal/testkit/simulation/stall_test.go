@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol"
-	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -118,16 +117,9 @@ func TestSlowNodeInEveryRegionAddsFewBytesBetweenRegions(t *testing.T) {
 	runWorldScript(t, 6, func(s *script) {
 		const duration = 1500 * millisecond
 		measureBytesPerTrade := func() float64 {
-			byteCount := 0
-			s.network.observeFrame = func(from, to topology.NodeID, data []byte) {
-				if s.layout.GetRegion(from) != s.layout.GetRegion(to) {
-					byteCount += len(data)
-				}
-			}
 			clients := s.startExchangeClients(4000, duration, s.drawTrade)
-			s.runFor(duration + 400*millisecond)
-			s.network.observeFrame = nil
-			return float64(byteCount) / float64(s.summarizeTrades(clients, 0, s.now).ResultCount)
+			byteCount := s.countRemoteBytes(duration + 400*millisecond)
+			return byteCount / float64(s.summarizeTrades(clients, 0, s.now).ResultCount)
 		}
 		calmBytes := measureBytesPerTrade()
 		s.throttleOnePerRegion(duration)

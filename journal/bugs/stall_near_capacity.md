@@ -1,0 +1,32 @@
+# A stall of all disks made every window refuse its queue (open near the capacity)
+
+**Found by** one of three runs of `hot_overload.toml` on a contended host: 24,898 trades had no result for 2 s, 17 s after the burst. That is 0.6 s of its load.
+The run was not traced, so it is not proven that this was its cause. Three later runs on a quiet host refused nothing after the burst. They had 1.92 to 2.54, each time
+during [slow syncs of the shared disk](shared_disk_syncs.md).
+
+**Cause.** A call waits for admission only while it is predicted to finish. The prediction added its groups' delay to the time that it had waited. That delay is the age of the
+oldest backlog, and peaks just before the backlog ends, because nothing has been admitted meanwhile. A call that had waited 400 ms thus seemed to need another 400, its wait
+counted as expired, and the window refused its whole queue. Two of three groups were idle 100 ms later.
+
+**Fix.** The delay counts from the call's arrival.
+
+An eighth of the scenario in the simulator, with all disks stalled for 600 ms. Seeds 1 to 3, of 18,000 trades each:
+
+| cost of an attempt | without a result, before | after |
+| --- | --- | --- |
+| 240 µs, about 70% of the capacity | 2,344; 1,715; 1,950 | 0; 0; 0 |
+| 310 µs, about 90% | 3,091 to 3,323 | 292; 905; 356 |
+
+**Cost.** The backlog is now served, so trades exceed 1.75 round trips for 2.6 s after the start of the stall instead of 1.1. Bursts of five times the capacity did not change: in nine pairs of runs with three sizes of
+the base window, the results and the unknown outcomes differed by under 1%. Nothing was measured on real processes.
+
+**Wrong guesses.**
+
+- [Load that moves between coordinators](../demand-shares.md#load-that-moves-between-coordinators). Without that rule, nine runs with stalls of 300 to 600 ms had exactly the same refusals.
+- State that the burst leaves behind. A stall of 300 ms of all nodes and clients, 8 s after a burst, left no trade without a result at two thirds of the capacity.
+- Stalls of 300 ms at that load, of one node, or of all nodes, clients, disks, executions or evaluators. None refused a call, nor did that of all nodes and clients at the full scale.
+
+**Still open.** Near the capacity the backlog drains so slowly that some waits do expire. A stall of 300 ms of all nodes and their clients also caused refusals there, in some seeds, through about 1,500 hedges.
+It has no test, because the simulator's client hedges sooner after its own stall than the Go client does.
+
+**Tests.** `simulation.TestStallOfAllDisksRefusesNothing`. `TestStallOfAllDisksNearTheCapacityRefusesNothing` is expected to fail.
