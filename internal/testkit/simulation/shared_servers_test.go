@@ -11,10 +11,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-var sharedServerRate = flag.Float64("shared-server-rate", 5000, "trades per second of TestRandomStallsOnEveryServerKeepTheContract; 80000 takes minutes and 9 GB")
+var sharedServerRate = flag.Float64("shared-server-rate", 5000, "trades per second of the tests in shared_servers_test.go; 80000 takes minutes and 9 GB")
 
 // stolenPercents holds, by region and group, the share of its CPU time that each of 30 virtual machines lost to other tenants.
 var stolenPercents = [...][6]float64{
@@ -38,6 +39,13 @@ func (s *script) startRandomStalls(h *host, stolenShare float64, endTime time.Du
 	s.scheduleEvent(s.drawUniform(0, maxStall), startStall)
 }
 
+// stealCPUTime stalls each thread of the server on h by itself.
+func (s *script) stealCPUTime(h *host, stolenShare float64, endTime time.Duration) {
+	s.startRandomStalls(h, stolenShare, endTime, protocol.RoleNetwork, protocol.RoleOrdering, protocol.RoleCoordinator)
+	s.startRandomStalls(h, stolenShare, endTime, protocol.RoleExecution)
+	s.startRandomStalls(h, stolenShare, endTime, protocol.RoleEvaluator)
+}
+
 // newMissionTrades returns a generator of the trades of scenarios/cluster/mission.toml: Zipf 0.7, two hot accounts, and receipts.
 func (s *script) newMissionTrades() func() txn.Request {
 	hot := [...]string{s.drawAccount(0), s.drawAccount(1)}
@@ -56,24 +64,25 @@ func (s *script) newMissionTrades() func() txn.Request {
 	}
 }
 
-// Execution is half busy without the stalls, as on 30 servers at 160,000 trades/s. See journal/thirty-servers.md.
-func TestRandomStallsOnEveryServerKeepTheContract(t *testing.T) {
-	t.Parallel()
-	const adaptationTime, duration = time.Second, 1500 * millisecond
+// newSharedServerProfile keeps execution half busy at sharedServerRate, as on 30 servers at 160,000 trades/s. See journal/thirty-servers.md.
+func newSharedServerProfile() profile {
 	world := newWorldProfile(len(stolenPercents[0]))
 	world.AttemptCost = time.Duration(1.12 * float64(time.Second) / *sharedServerRate)
 	world.Settings.Tuning.Execution.StepAttempts = int(*sharedServerRate / 300)
 	for region := range stolenPercents {
 		world.Delays[region][region] = 1500 * microsecond
 	}
-	runScript(t, world, func(s *script) {
+	return world
+}
+
+func TestRandomStallsOnEveryServerKeepTheContract(t *testing.T) {
+	t.Parallel()
+	const adaptationTime, duration = time.Second, 1500 * millisecond
+	runScript(t, newSharedServerProfile(), func(s *script) {
 		s.warmUp()
 		endTime := s.now + adaptationTime + duration
 		for _, h := range s.hosts {
-			stolenShare := stolenPercents[s.layout.GetRegion(h.id)][s.layout.GetGroup(h.id)] / 100
-			s.startRandomStalls(h, stolenShare, endTime, protocol.RoleNetwork, protocol.RoleOrdering, protocol.RoleCoordinator)
-			s.startRandomStalls(h, stolenShare, endTime, protocol.RoleExecution)
-			s.startRandomStalls(h, stolenShare, endTime, protocol.RoleEvaluator)
+			s.stealCPUTime(h, stolenPercents[s.layout.GetRegion(h.id)][s.layout.GetGroup(h.id)]/100, endTime)
 		}
 		clients := s.startExchangeClients(*sharedServerRate, adaptationTime+duration, s.newMissionTrades())
 		s.runFor(adaptationTime)
@@ -82,5 +91,35 @@ func TestRandomStallsOnEveryServerKeepTheContract(t *testing.T) {
 		summary := s.summarizeTrades(clients, endTime-duration, endTime)
 		require.Zero(t, summary.RefusalCount, "limit exceeded: refused calls")
 		s.requireWithin(contractRatio, summary.loadSummary)
+	})
+}
+
+// One server of each region stops, while seven others lose half of their CPU time. The test ends before the catch-up, whose records are not redundant.
+func TestRestartsBesideSlowServersAddFewBytesBetweenRegions(t *testing.T) {
+	t.Parallel()
+	const adaptationTime, duration = 400 * millisecond, 600 * millisecond
+	runScript(t, newSharedServerProfile(), func(s *script) {
+		s.warmUp()
+		var stopped []*host
+		for region := range s.layout.RegionCount {
+			stopped = append(stopped, s.getHost(region, region))
+		}
+		trades := s.startLoad(s.excludeHosts(stopped...), *sharedServerRate, 2*(adaptationTime+duration), s.newMissionTrades())
+		s.runFor(adaptationTime)
+		calmByteCount := s.countRemoteBytes(duration)
+		for _, h := range []*host{s.getHost(0, 3), s.getHost(1, 0), s.getHost(1, 2), s.getHost(2, 1), s.getHost(3, 1), s.getHost(4, 3), s.getHost(4, 5)} {
+			s.stealCPUTime(h, 0.5, trades.endTime)
+		}
+		for _, h := range stopped {
+			s.crashHost(h, 0)
+		}
+		s.runFor(adaptationTime)
+		amplification := s.countRemoteBytes(duration) / calmByteCount
+		require.Zero(t, trades.summarizeCalls().ErrorCount, "limit exceeded: refused or failed calls")
+		var violation error
+		if amplification > 1.15 {
+			violation = fmt.Errorf("a trade takes %.2f times the bytes between regions of a calm one", amplification)
+		}
+		knownbug.ExpectFailure(t, "restarts_amplify_traffic", violation)
 	})
 }
