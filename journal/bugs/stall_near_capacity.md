@@ -1,7 +1,7 @@
 # A stall of all disks made every window refuse its queue (open near the capacity)
 
 **Found by** one of three runs of `hot_overload.toml` on a contended host: 24,898 trades had no result for 2 s, 17 s after the burst. That is 0.6 s of its load.
-The run was not traced, so it is not proven that this was its cause. Three later runs on a quiet host refused nothing after the burst. They had 1.92 to 2.54, each time
+The run was not traced, so it is not proven that this was its cause. In three later runs on a quiet host, every trade had a result from 1.3 s after the burst. They had 1.92 to 2.54, each time
 during [slow syncs of the shared disk](shared_disk_syncs.md).
 
 **Cause.** A call waits for admission only while it is predicted to finish. The prediction added its groups' delay to the time that it had waited. That delay is the age of the
