@@ -35,6 +35,17 @@ func requireBinaryOutput(t *testing.T, expectedCode int, expectedPattern string,
 	require.Equal(t, expectedCode, code, output)
 }
 
+// waitUntilServersAnswer must precede init, which waits only 10 s for the syncs of their new data directories.
+func waitUntilServersAnswer(t *testing.T, cluster *localcluster.Cluster) {
+	t.Helper()
+	for _, node := range cluster.GetConfig().Nodes {
+		require.EventuallyWithT(t, func(collector *assert.CollectT) {
+			output, _ := runBinary(t, "status", "--endpoint", node.ClientAddress)
+			assert.Contains(collector, output, "belongs to no cluster yet")
+		}, localclustertest.WaitTimeout, 20*time.Millisecond)
+	}
+}
+
 func TestOperatorRunsProductionServers(t *testing.T) {
 	// The local cluster only provides the cluster file and reserves the ports.
 	cluster := localclustertest.Start(t, localcluster.Options{RegionCount: 3, GroupCount: 1, SkipInit: true})
@@ -52,6 +63,7 @@ func TestOperatorRunsProductionServers(t *testing.T) {
 		servers = append(servers, server)
 	}
 
+	waitUntilServersAnswer(t, cluster)
 	content, err := os.ReadFile(file)
 	require.NoError(t, err)
 	otherFile := filepath.Join(t.TempDir(), "cluster.toml")

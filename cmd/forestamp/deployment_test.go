@@ -71,6 +71,7 @@ func TestNodesServeBehindAddressTranslation(t *testing.T) {
 		translateAddress(t, advertised.ClientAddress, local.ClientAddress)
 		translateAddress(t, advertised.HTTPAddress, local.HTTPAddress)
 	}
+	waitUntilServersAnswer(t, cluster.Cluster)
 	requireBinaryOutput(t, 0, "is ready", "init", "--config", cluster.GetClusterFile())
 	requireBinaryOutput(t, 0, "", "put", "--endpoint", cluster.GetEndpoints(0)[0], "key", "value")
 	requireBinaryOutput(t, 0, "value", "get", "--endpoint", cluster.GetEndpoints(2)[0], "key")

@@ -49,6 +49,7 @@ func startServerProcess(t *testing.T, descriptorLimit int, log io.Writer) *serve
 }
 
 func (p *serverProcess) initCluster() {
+	waitUntilServersAnswer(p.T, p.Cluster.Cluster)
 	requireBinaryOutput(p.T, 0, "is ready", "init", "--config", p.GetClusterFile())
 }
 

@@ -32,7 +32,7 @@ class Cluster:
             self.run_command(command)
         cleanups.callback(lambda: self.stop_nodes(signal.SIGKILL, *self._processes))
         self._start_nodes()
-        self.run_command("init")
+        self.run_command("init --if-needed")  # A plain init waits only 10 s for the syncs of the new data directories.
 
     def get_endpoints(self, region: int) -> list[str]:
         return [self.addresses[f"r{region}n{group}"] for group in range(GROUP_COUNT)]
