@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
@@ -38,12 +40,12 @@ func requireBinaryOutput(t *testing.T, expectedCode int, expectedPattern string,
 // waitUntilServersAnswer must precede init, which waits only 10 s for the syncs of their new data directories.
 func waitUntilServersAnswer(t *testing.T, cluster *localcluster.Cluster) {
 	t.Helper()
-	for _, node := range cluster.GetConfig().Nodes {
-		require.EventuallyWithT(t, func(collector *assert.CollectT) {
-			output, _ := runBinary(t, "status", "--endpoint", node.ClientAddress)
-			assert.Contains(collector, output, "belongs to no cluster yet")
-		}, localclustertest.WaitTimeout, 20*time.Millisecond)
-	}
+	nodes, err := admin.DialCluster("", admin.ListMembers(cluster.GetConfig()), nil)
+	require.NoError(t, err)
+	defer nodes.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), localclustertest.WaitTimeout)
+	defer cancel()
+	require.NoError(t, nodes.WaitUntilRunning(ctx))
 }
 
 func TestOperatorRunsProductionServers(t *testing.T) {

@@ -149,6 +149,11 @@ func (c *ClusterClient) DrainNodes(ctx context.Context, request *adminv1.DrainRe
 	})
 }
 
+// WaitUntilRunning polls each node until it answers, or ctx ends.
+func (c *ClusterClient) WaitUntilRunning(ctx context.Context) error {
+	return c.waitForNodes(ctx, func(*adminv1.NodeStatus) error { return nil })
+}
+
 // WaitUntilHealthy polls each node until it has StateHealthy, or ctx ends.
 func (c *ClusterClient) WaitUntilHealthy(ctx context.Context) error {
 	return c.waitForNodes(ctx, checkHealthy)

@@ -102,6 +102,10 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	err = c.useAdminClient(ctx, func(ctx context.Context, client *admin.ClusterClient) error {
+		// On a slow disk, the syncs of a new data directory take longer than Init waits for a node.
+		if err := client.WaitUntilRunning(ctx); err != nil {
+			return err
+		}
 		_, err := client.Init(ctx, c.GetConfig())
 		return err
 	})
