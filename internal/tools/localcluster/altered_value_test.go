@@ -26,8 +26,7 @@ func TestValueThatDiffersOnOneReplicaIsNeverServed(t *testing.T) {
 		file.ScrubRateMiB = 0
 	}})
 	reader := cluster.ConnectClient(1)
-	version, err := reader.Put(cluster.NewTimeoutContext(), "balance", []byte("100"))
-	require.NoError(t, err)
+	version := putValue(cluster, reader, "balance", []byte("100"))
 	cluster.WaitUntil("the flush of the value", func() bool {
 		return getClusterStatus(cluster).Members[1].Status.GetDurableSlot() >= version>>wire.VersionIndexBits
 	})
@@ -50,8 +49,7 @@ func TestReplicaStopsAtItsFirstWrongEffect(t *testing.T) {
 			cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 5, GroupCount: 1, Configure: func(file *config.Cluster) {
 				file.ScrubRateMiB = 0
 			}})
-			version, err := cluster.ConnectClient(0).Put(cluster.NewTimeoutContext(), "balance", []byte("100"))
-			require.NoError(t, err)
+			version := putValue(cluster, cluster.ConnectClient(0), "balance", []byte("100"))
 			waitForIndependentRows(cluster, version)
 			alterEntry(cluster, cluster.GetNode(1), state.Entry{Key: "balance", Value: []byte("900"), Version: version})
 			cluster.RequireReady()

@@ -30,8 +30,7 @@ func TestChecksumOutlastsARestartResumesFromItsCheckpointAndNamesTheShard(t *tes
 	for index, rowCounts := 0, [shardCount]int{}; rowCounts != [shardCount]int{8, 8, 8, 8}; index++ {
 		if key := fmt.Sprint("item/", index); rowCounts[layout.GetShard(key)] < 8 {
 			rowCounts[layout.GetShard(key)]++
-			version, err := writer.Put(cluster.NewTimeoutContext(), key, generateValue(512<<10))
-			require.NoError(t, err)
+			version := putValue(cluster, writer, key, generateValue(512<<10))
 			if layout.GetShard(key) == 1 {
 				corrupt = state.Entry{Key: key, Value: []byte("altered"), Version: version}
 			}

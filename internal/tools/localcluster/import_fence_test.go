@@ -63,7 +63,7 @@ func TestImportFencesFollowTheReplacementOfAGroup(t *testing.T) {
 	require.NoError(t, err)
 	o.RequireCommit(c, client.NewTxn().IfValue(key, []byte("after")))
 
-	_, err = c.Commit(t.Context(), client.NewTxn().Put(txn.NewImportFenceKey(1), nil))
+	_, err = o.RetryCommit(c, client.NewTxn().Put(txn.NewImportFenceKey(1), nil))
 	require.ErrorIs(t, err, client.ErrNotCommitted)
 	require.ErrorContains(t, err, "group 1, which has been removed")
 
@@ -74,7 +74,7 @@ func TestImportFencesFollowTheReplacementOfAGroup(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("key,value\n"+key+",latest\n"), 0o600))
 	output, err := o.runCommand("import", path, "--endpoint", startOutdatedNode(t, initialStatus)+","+o.GetEndpoints(0)[0])
 	require.NoError(t, err, output)
-	result, err := c.Commit(o.NewTimeoutContext(), late)
+	result, err := o.RetryCommit(c, late)
 	require.NoError(t, err)
 	require.False(t, result.IsCommitted())
 	o.RequireCommit(c, client.NewTxn().IfValue(key, []byte("latest")))

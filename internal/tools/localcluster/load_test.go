@@ -35,8 +35,7 @@ func startLoad(cluster *localclustertest.Cluster, receiptBytes int) *transferLoa
 	for index := range accountCount {
 		deposits.Add(formatAccount(index), initialBalance)
 	}
-	_, err := l.commitRecorded(l.Clients[0], deposits)
-	require.NoError(l.T, err)
+	l.requireRecordedResult(l.Clients[0], deposits)
 	for region := range l.Clients {
 		for worker := range workersPerRegion {
 			l.startTransfers(region, worker, receiptBytes)
@@ -70,6 +69,14 @@ func (l *transferLoad) commitRecorded(c *client.Client, transaction *client.Txn)
 	return l.RecordCall(transaction, func() (*client.Result, error) { return c.Commit(context.Background(), transaction) })
 }
 
+// requireRecordedResult is for the set-up and the audit, which a stall of the host must not fail.
+func (l *transferLoad) requireRecordedResult(c *client.Client, transaction *client.Txn) *client.Result {
+	l.T.Helper()
+	result, err := l.RecordCall(transaction, func() (*client.Result, error) { return l.RetryCommit(c, transaction) })
+	require.NoError(l.T, err)
+	return result
+}
+
 // waitForProgress waits for further results in the given regions, by default in all.
 func (l *transferLoad) waitForProgress(regions ...int) {
 	l.T.Helper()
@@ -95,8 +102,7 @@ func (l *transferLoad) finishLoad() {
 	}
 	for region := range l.Clients {
 		// A new client has the addresses that a test may have changed.
-		result, err := l.commitRecorded(l.ConnectClient(region), read)
-		require.NoError(l.T, err)
+		result := l.requireRecordedResult(l.ConnectClient(region), read)
 		total := 0
 		for _, operation := range result.Operations {
 			balance, err := strconv.Atoi(string(operation.Value))

@@ -30,6 +30,11 @@ func generateValue(byteCount int) []byte {
 	return value
 }
 
+func putValue(cluster *localclustertest.Cluster, writer *client.Client, key string, value []byte) (version uint64) {
+	cluster.T.Helper()
+	return cluster.RequireCommit(writer, client.NewTxn().Put(key, value)).Versions[0].After
+}
+
 func waitForProblem(cluster *localclustertest.Cluster, pattern string) {
 	cluster.T.Helper()
 	cluster.WaitUntil("the problem "+pattern, func() bool {
@@ -48,8 +53,7 @@ func TestRebuildCopiesOneSnapshotFromSeveralPeers(t *testing.T) {
 		for index := range 16 {
 			transaction.Put(fmt.Sprint("item/", batch, "/", index), generateValue(64<<10))
 		}
-		_, err := writer.Commit(cluster.NewTimeoutContext(), transaction)
-		require.NoError(t, err)
+		cluster.RequireCommit(writer, transaction)
 	}
 	load := startLoad(cluster, 1<<10)
 	for peer := range topology.NodeID(4) {
@@ -96,31 +100,25 @@ func TestIdleClusterErasesDeletedAndOverwrittenValues(t *testing.T) {
 		file.RequestWindowSeconds, file.ErasureBoundSeconds = 5, 120
 	}})
 	c, deleted, overwritten, live := cluster.ConnectClient(0), generateValue(100), generateValue(100_000), generateValue(100)
-	commit := func(transaction *client.Txn) {
-		_, err := c.Commit(cluster.NewTimeoutContext(), transaction)
-		require.NoError(t, err)
-	}
 	waitForFiles := func(value []byte, suffix string, expected bool) {
 		cluster.WaitUntil(fmt.Sprintf("the presence of a value in a file *%s to be %v", suffix, expected), func() bool {
 			return expected == slices.ContainsFunc(findFilesWithValue(cluster, value), func(path string) bool { return strings.HasSuffix(path, suffix) })
 		})
 	}
-	commit(client.NewTxn().Put("deleted", deleted).Put("overwritten", overwritten).Put("live", live))
+	cluster.RequireCommit(c, client.NewTxn().Put("deleted", deleted).Put("overwritten", overwritten).Put("live", live))
 	for index := range 8 {
-		commit(client.NewTxn().Put(fmt.Sprint("other/", index), nil).Get("deleted"))
+		cluster.RequireCommit(c, client.NewTxn().Put(fmt.Sprint("other/", index), nil).Get("deleted"))
 	}
 	for _, suffix := range []string{".log", ".rec", ".sst"} {
 		waitForFiles(deleted, suffix, true)
 	}
-	commit(client.NewTxn().Delete("deleted").Put("overwritten", []byte("new")))
+	cluster.RequireCommit(c, client.NewTxn().Delete("deleted").Put("overwritten", []byte("new")))
 	waitForFiles(deleted, ".rec", false)
 	waitForFiles(deleted, "", false)
 	waitForFiles(overwritten, "", false)
 	require.Empty(t, findFilesWithValue(cluster, deleted))
 	waitForFiles(live, "", true)
-	row, err := c.Get(cluster.NewTimeoutContext(), "live")
-	require.NoError(t, err)
-	require.Equal(t, live, row.Value)
+	require.Equal(t, live, cluster.RequireCommit(c, client.NewTxn().Get("live")).Operations[0].Value)
 }
 
 // readInventorySlot returns the durable slot of the store, which the status of a quarantined node omits.
@@ -141,8 +139,7 @@ func TestQuarantinedNodeErasesDeletedValuesAndKeepsItsRows(t *testing.T) {
 		file.ShardCount, file.RequestWindowSeconds, file.ErasureBoundSeconds = 16, 30, 120
 	}})
 	c, node, deleted, altered := cluster.ConnectClient(0), cluster.GetNode(1), generateValue(100), generateValue(100)
-	version, err := c.Put(cluster.NewTimeoutContext(), "balance", []byte("100"))
-	require.NoError(t, err)
+	version := putValue(cluster, c, "balance", []byte("100"))
 	hasValue := func(value []byte, suffix string) bool {
 		return slices.ContainsFunc(findFilesWithValue(cluster, value), func(path string) bool {
 			return strings.HasPrefix(path, node.GetDataDirectory()) && strings.HasSuffix(path, suffix)
@@ -181,8 +178,7 @@ func TestScrubberNamesTheShardAndReplicaOfAnAlteredValue(t *testing.T) {
 		file.ShardCount = shardCount
 	}})
 	c, node, shard := cluster.ConnectClient(0), cluster.GetNode(1), topology.Layout{ShardCount: shardCount}.GetShard(key)
-	version, err := c.Put(cluster.NewTimeoutContext(), key, []byte("sword"))
-	require.NoError(t, err)
+	version := putValue(cluster, c, key, []byte("sword"))
 	load := startLoad(cluster, 128)
 	waitForIndependentRows(cluster, version)
 

@@ -30,8 +30,7 @@ func startWithTwoGroups(t *testing.T) (_ *localclustertest.Cluster, corrupt stat
 		file.ShardCount = twoGroupLayout.ShardCount
 	}})
 	payer := protocoltest.FindGroupKey(twoGroupLayout, 0)
-	version, err := cluster.ConnectClient(0).Put(cluster.NewTimeoutContext(), payer, []byte("100"))
-	require.NoError(t, err)
+	version := putValue(cluster, cluster.ConnectClient(0), payer, []byte("100"))
 	waitForIndependentRows(cluster, version)
 	return cluster, state.Entry{Key: payer, Value: []byte("900"), Version: version}, protocoltest.FindGroupKey(twoGroupLayout, 1)
 }
@@ -58,7 +57,7 @@ func TestValueFromAnotherGroupOutvotesNoReplica(t *testing.T) {
 			cluster.WaitUntil("a difference in group 1", func() bool {
 				if roundCount := cluster.GetMetric(twoGroupLayout.GetNode(0, 1), "forestamp_scrub_rounds_total"); roundCount != lastRoundCount {
 					lastRoundCount = roundCount
-					_, err := committer.Commit(cluster.NewTimeoutContext(), client.NewTxn().IfAtLeast(corrupt.Key, 500).Add(payee, 1))
+					_, err := cluster.RetryCommit(committer, client.NewTxn().IfAtLeast(corrupt.Key, 500).Add(payee, 1))
 					require.NoError(t, err)
 				}
 				return slices.ContainsFunc(getClusterStatus(cluster).Members, func(member *adminv1.Member) bool {

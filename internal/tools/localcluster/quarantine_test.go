@@ -77,12 +77,10 @@ func startWithBalance(t *testing.T, regionCount int) (*localclustertest.Cluster,
 		file.ShardCount, file.RecordRetentionMiB = 64, 1
 	}})
 	writer := cluster.ConnectClient(0)
-	version, err := writer.Put(cluster.NewTimeoutContext(), "balance", []byte("100"))
-	require.NoError(t, err)
+	version := putValue(cluster, writer, "balance", []byte("100"))
 	// The items exceed the record retention, so a rebuild copies a snapshot, and one message of an export.
 	for index := range 64 {
-		_, err := writer.Commit(cluster.NewTimeoutContext(), client.NewTxn().Put(fmt.Sprint("item/", index), generateValue(128<<10)))
-		require.NoError(t, err)
+		putValue(cluster, writer, fmt.Sprint("item/", index), generateValue(128<<10))
 	}
 	waitForIndependentRows(cluster, version)
 	return cluster, state.Entry{Key: "balance", Value: []byte("900"), Version: version}
@@ -90,9 +88,8 @@ func startWithBalance(t *testing.T, regionCount int) (*localclustertest.Cluster,
 
 func requireBalance(cluster *localclustertest.Cluster, region int) {
 	cluster.T.Helper()
-	row, err := cluster.ConnectClient(region).Get(cluster.NewTimeoutContext(), "balance")
-	require.NoError(cluster.T, err)
-	require.Equal(cluster.T, "100", string(row.Value))
+	result := cluster.RequireCommit(cluster.ConnectClient(region), client.NewTxn().Get("balance"))
+	require.Equal(cluster.T, "100", string(result.Operations[0].Value))
 }
 
 func crashAndRestartNodes(cluster *localclustertest.Cluster) {
