@@ -13,19 +13,27 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// throttledConn transfers 1 Mbit/s in each direction.
-type throttledConn struct{ net.Conn }
+// throttledConn transfers 1 Mbit/s in each direction, on average since its dial, so that late wake-ups do not add up.
+type throttledConn struct {
+	net.Conn
+	nextReadAt, nextWriteAt time.Time
+}
 
 const throttledTimePerByte = 8 * time.Second / 1e6
 
-func (c throttledConn) Read(buffer []byte) (int, error) {
+func waitForTransfer(nextAt *time.Time, byteCount int) {
+	*nextAt = nextAt.Add(time.Duration(byteCount) * throttledTimePerByte)
+	time.Sleep(time.Until(*nextAt))
+}
+
+func (c *throttledConn) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
-	time.Sleep(time.Duration(byteCount) * throttledTimePerByte)
+	waitForTransfer(&c.nextReadAt, byteCount)
 	return byteCount, err
 }
 
-func (c throttledConn) Write(data []byte) (int, error) {
-	time.Sleep(time.Duration(len(data)) * throttledTimePerByte)
+func (c *throttledConn) Write(data []byte) (int, error) {
+	waitForTransfer(&c.nextWriteAt, len(data))
 	return c.Conn.Write(data)
 }
 
@@ -47,7 +55,7 @@ func TestTransferMayTakeLongerThanConnectionTimeout(t *testing.T) {
 				Endpoints: []string{server.Address}, MaxAttempts: 1, AttemptTimeout: time.Minute,
 				Dialer: func(ctx context.Context, address string) (net.Conn, error) {
 					conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-					return throttledConn{conn}, err
+					return &throttledConn{conn, time.Now(), time.Now()}, err
 				},
 			})
 			require.NoError(t, err)
