@@ -118,4 +118,5 @@ those commits tried and removed survive only as their descriptions here.
 - [The simulator lacked the leases of a snapshot](simulated-snapshot-leases.md)
 - [History checker](history-checker.md)
 - [Promise audit](promise-audit.md)
+- [Release checks: seeds, upgrades and earlier bugs](release-checks.md)
 - [A test suite that passes on 2 cores](test-suite.md)
