@@ -34,6 +34,7 @@ type Transport struct {
 	peersMutex   sync.Mutex
 	dialer       dialer.Dialer
 	poller       *poller
+	sender       sender
 	lossDetector lossDetector
 	counters     counters
 	nextWarning  atomic.Int64
@@ -72,7 +73,7 @@ func New(config Config) (*Transport, error) {
 	case redundancy.CopyCount < 1 || redundancy.CopyCount > redundancy.MaxConnectionCount:
 		return nil, fmt.Errorf("copy count is %d, expected 1 to %d", redundancy.CopyCount, redundancy.MaxConnectionCount)
 	}
-	t := &Transport{config: config, processID: rand.Uint64()}
+	t := &Transport{config: config, processID: rand.Uint64(), sender: sender{queue: make(chan submittedFrame, maxSubmittedFrameCount)}}
 	t.peers.Store(new([]*peer))
 	t.SetMaxConnectionCount(redundancy.MaxConnectionCount)
 	for id, address := range config.Addresses {
@@ -88,6 +89,7 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t.goroutines.Go(t.acceptConnections)
+	t.goroutines.Go(t.sendSubmittedFrames)
 	return t, nil
 }
 
