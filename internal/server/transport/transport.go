@@ -167,7 +167,7 @@ func (t *Transport) SetManualPolling(isManual bool) {
 }
 
 // Poll passes the frames that have arrived to Config.HandleFrame, on the calling
-// goroutine. It does not wait for any.
+// goroutine, and on others too if they are large. It does not wait for any to arrive.
 func (t *Transport) Poll() {
 	t.poller.pollSockets()
 	if t.config.Emulator != nil {
