@@ -101,6 +101,7 @@ those commits tried and removed survive only as their descriptions here.
 - [The cost of a trade in a steady state](steady-state-cost.md)
 - [Small costs in a flat profile](flat-profile.md)
 - [Thread wake-ups](wakeups.md)
+- [Socket I/O outside the tick](parallel-socket-io.md)
 - [The cost of each interface](interfaces.md)
 - [What the correctness fixes cost](cost-of-fixes.md)
 - [Real machines](real-machines.md)
