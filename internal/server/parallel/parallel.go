@@ -24,11 +24,6 @@ const (
 // RunParts is a protocol.PartRunner. The caller takes parts too, and waits only for those that
 // another goroutine has started, so it loses nothing if no other core is free.
 func RunParts(partCount int, runPart func(index int)) (gain time.Duration) {
-	return RunPartsOnWorkers(maxWorkerCount, partCount, runPart)
-}
-
-// RunPartsOnWorkers is RunParts on at most workerCount goroutines, the caller included.
-func RunPartsOnWorkers(workerCount, partCount int, runPart func(index int)) (gain time.Duration) {
 	start := time.Now()
 	var nextIndex, totalDuration atomic.Int64
 	var parts sync.WaitGroup
@@ -41,7 +36,7 @@ func RunPartsOnWorkers(workerCount, partCount int, runPart func(index int)) (gai
 			parts.Done()
 		}
 	}
-	for range min(workerCount, partCount, getWorkerCount()) - 1 {
+	for range min(partCount, getWorkerCount()) - 1 {
 		go takeParts()
 	}
 	go func() {}() // The runtime reserves the newest goroutine for this core, and another takes it only after about 100 µs.

@@ -157,7 +157,7 @@ func (d *Driver) readNeededChunks() ([][]byte, error) {
 func (r *replica) startUrgentWork(output *protocol.Envelope) {
 	switch body := output.Body.(type) {
 	case *protocol.Frame:
-		r.driver.Transport.Submit(output.Peer, body.Data, output.Route == protocol.RouteBulk)
+		r.driver.Transport.Send(output.Peer, body.Data, output.Route == protocol.RouteBulk)
 	case *state.LogWrite:
 		r.logWriter.submitItems(body)
 	}

@@ -11,8 +11,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/forestamp/forestamp/internal/server/parallel"
 )
 
 const (
@@ -20,8 +18,6 @@ const (
 	maxTurnBytes = 256 << 10
 	// maxPollRounds bounds the turns of a connection in one pollSockets call.
 	maxPollRounds = 8
-	// minWorkerBytes is the data per goroutine from which several read faster than one. journal/parallel-socket-io.md has the figures.
-	minWorkerBytes = 96 << 10
 )
 
 // errWouldBlock is a temporary net.Error, so a tls.Conn stays usable after it.
@@ -38,12 +34,9 @@ type poller struct {
 
 	mutex   sync.Mutex            // Held while sockets are read.
 	sockets map[int]*polledSocket // By descriptor; nil after the goroutine exits.
-	// lastPollBytes is what the last pollSockets call read, and the estimate for the next.
-	lastPollBytes int
+	// buffer serves all sockets, and so stays in the processor's cache. A turn ends only when it is empty, or closes the socket.
+	buffer *bufio.Reader
 }
-
-// readBuffers serve all sockets, and so stay in the processors' caches. A turn ends only when its buffer is empty, or closes the socket.
-var readBuffers = sync.Pool{New: func() any { return bufio.NewReaderSize(nil, readBufferBytes) }}
 
 func startPoller(t *Transport) (*poller, error) {
 	set, err := newEpollSet()
@@ -51,7 +44,7 @@ func startPoller(t *Transport) (*poller, error) {
 		return nil, err
 	}
 	growDescriptorTable(set.inner, 256+2*len(t.listPeers())*(t.config.Redundancy.MaxConnectionCount+1))
-	p := &poller{transport: t, set: set, resumed: make(chan struct{}, 1), sockets: map[int]*polledSocket{}}
+	p := &poller{transport: t, set: set, resumed: make(chan struct{}, 1), sockets: map[int]*polledSocket{}, buffer: bufio.NewReaderSize(nil, readBufferBytes)}
 	context.AfterFunc(t.ctx, set.interruptWait)
 	t.goroutines.Go(p.pollInBackground)
 	return p, nil
@@ -87,6 +80,7 @@ func (p *poller) addReceiver(r *receiver) bool {
 		return false
 	}
 	p.sockets[fd] = &polledSocket{fd: fd, receiver: r}
+	r.socket.source = p.buffer
 	if r.schedule == nil {
 		r.confirmLoss = p.sockets[fd].confirmLoss
 	}
@@ -121,31 +115,18 @@ func (p *poller) pollInBackground() {
 func (p *poller) pollSockets() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	pollBytes := 0
 	for round, isDrained := 0, p.sockets == nil; !isDrained && round < maxPollRounds; round++ {
 		events := p.set.listReady()
 		isDrained = len(events) < len(p.set.events)
-		p.readSockets(events, max(p.lastPollBytes, pollBytes))
 		for _, event := range events {
 			socket := p.sockets[int(event.Fd)]
-			if !errors.Is(socket.err, errWouldBlock) {
+			socket.remainingBytes, socket.isDrained = maxTurnBytes, false
+			p.buffer.Reset(socket)
+			if err := socket.receiver.receiveFrames(); !errors.Is(err, errWouldBlock) {
 				p.closeSocket(socket.fd)
 			}
 			isDrained = isDrained && socket.isDrained
-			pollBytes += maxTurnBytes - socket.remainingBytes
 		}
-	}
-	p.lastPollBytes = pollBytes
-}
-
-// readSockets gives each socket in events one turn, on several cores if expectedBytes is large.
-func (p *poller) readSockets(events []unix.EpollEvent, expectedBytes int) {
-	if workerCount := min(len(events), expectedBytes/minWorkerBytes); workerCount > 1 {
-		parallel.RunPartsOnWorkers(workerCount, len(events), func(index int) { p.sockets[int(events[index].Fd)].readTurn() })
-		return
-	}
-	for _, event := range events {
-		p.sockets[int(event.Fd)].readTurn()
 	}
 }
 
@@ -171,19 +152,9 @@ type polledSocket struct {
 	fd             int
 	receiver       *receiver
 	remainingBytes int
-	isDrained      bool  // A read of this turn was short, so another would fail.
-	err            error // What ended the last turn.
+	isDrained      bool // A read of this turn was short, so another would fail.
 	// outOfOrderCount is the kernel's count of such packets at the last confirmLoss.
 	outOfOrderCount uint32
-}
-
-// readTurn delivers the frames in at most maxTurnBytes. Turns of different sockets may run concurrently.
-func (s *polledSocket) readTurn() {
-	buffer := readBuffers.Get().(*bufio.Reader)
-	buffer.Reset(s)
-	s.receiver.socket.source, s.remainingBytes, s.isDrained = buffer, maxTurnBytes, false
-	s.err = s.receiver.receiveFrames()
-	readBuffers.Put(buffer)
 }
 
 // confirmLoss reports whether packets arrived out of order since the last call, as

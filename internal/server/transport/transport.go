@@ -34,7 +34,6 @@ type Transport struct {
 	peersMutex   sync.Mutex
 	dialer       dialer.Dialer
 	poller       *poller
-	sender       sender
 	lossDetector lossDetector
 	counters     counters
 	nextWarning  atomic.Int64
@@ -73,7 +72,7 @@ func New(config Config) (*Transport, error) {
 	case redundancy.CopyCount < 1 || redundancy.CopyCount > redundancy.MaxConnectionCount:
 		return nil, fmt.Errorf("copy count is %d, expected 1 to %d", redundancy.CopyCount, redundancy.MaxConnectionCount)
 	}
-	t := &Transport{config: config, processID: rand.Uint64(), sender: sender{queue: make(chan submittedFrame, maxSubmittedFrameCount)}}
+	t := &Transport{config: config, processID: rand.Uint64()}
 	t.peers.Store(new([]*peer))
 	t.SetMaxConnectionCount(redundancy.MaxConnectionCount)
 	for id, address := range config.Addresses {
@@ -89,7 +88,6 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t.goroutines.Go(t.acceptConnections)
-	t.goroutines.Go(t.sendSubmittedFrames)
 	return t, nil
 }
 
@@ -167,7 +165,7 @@ func (t *Transport) SetManualPolling(isManual bool) {
 }
 
 // Poll passes the frames that have arrived to Config.HandleFrame, on the calling
-// goroutine, and on others too if they are large. It does not wait for any to arrive.
+// goroutine. It does not wait for any.
 func (t *Transport) Poll() {
 	t.poller.pollSockets()
 	if t.config.Emulator != nil {
