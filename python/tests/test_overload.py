@@ -126,10 +126,16 @@ class OverloadTest(unittest.IsolatedAsyncioTestCase):
         address = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
         server.start()
         self.addCleanup(server.stop, None)
+        delivery_patch = mock.patch.object(Stream, "_call_on_loop", autospec=True, side_effect=Stream._call_on_loop)
+        call_on_loop = delivery_patch.start()
+        self.addCleanup(delivery_patch.stop)
         async with AsyncClient([address], Options(attempt_timeout=60)) as client:
-            commit, iteration_count = asyncio.create_task(client.commit(WRITE)), 0
+            commit, iteration_count, deadline = asyncio.create_task(client.commit(WRITE)), 0, time.monotonic() + 50
             while not commit.done():
                 time.sleep(0.01)
+                while is_answered.is_set() and call_on_loop.call_count < message_count:
+                    self.assertLess(time.monotonic(), deadline, "the stream's thread reads nothing while the event loop is blocked")
+                    time.sleep(0.01)
                 await asyncio.sleep(0)
                 iteration_count += is_answered.is_set()
                 self.assertLess(iteration_count, message_count / 2)

@@ -138,10 +138,11 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
                 await client.commit(transaction, request_id)
             self.assertEqual(node.errors, [])
 
+    @mock.patch("forestamp._node._MIN_LATE_DELAY", 3600)  # A delayed thread would make the client avoid the node before its pause.
     async def test_calls_of_a_paused_node_are_hedged_to_its_standby(self) -> None:
         client, (paused, standby) = await self.start_client(2)
         standby.is_unavailable = True
-        while not standby.calls:
+        while not any(node.is_unavailable for node in client._router.nodes):
             await client.commit(WRITE)
         paused.is_running.clear()
         standby.is_unavailable = False
@@ -162,6 +163,7 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
             await client.commit(WRITE)
         self.assertCountEqual([node.address for node in client._router.nodes], [listed.address, added.address])
 
+    @mock.patch.multiple("forestamp._node", _MAX_STAMP_DELAY=3600, _MIN_LATE_DELAY=3600)  # A delayed thread would also move calls to the fallback.
     async def test_fallback_serves_only_while_the_region_is_unavailable(self) -> None:
         client, (first, second, fallback) = await self.start_client(2, fallback_count=1)
         first.is_unavailable = True
@@ -197,7 +199,8 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
         client, (node,) = await self.start_client(1, max_attempts=5)
         node.is_running.clear()
         commit = asyncio.create_task(client.commit(WRITE))
-        await asyncio.sleep(0.05)
+        while not any(attempt.is_sent for attempt in client._router.nodes[0].attempts.values()):
+            await asyncio.sleep(0.01)
         await client.close()
         with self.assertRaises(OutcomeUnknownError):
             await commit
