@@ -57,6 +57,22 @@ The store's crash tests took 88 s of CPU time with 8 threads. The whole package 
 On 4 threads, the planted bugs took 1,010 s of CPU time before their split in two, `simulation` 640 s, `seedtest` 630 s, `mechanismtest` 480 s and `execution` about 370 s.
 CI's concurrent first phase took 470 s on a host that gave it about 15 cores, and the two phases with servers 360 s. The servers mostly wait, but a run beside the first phase was not tried, to keep their timeouts safe.
 
+### Stalls in the tests of local clusters
+
+The tests of `localcluster`, `faulttest`, `outagetest` and `memorytest` ran about 1,500 times on 7 saturated cores, with one of four disturbances or none: frozen processes, sleeps at random
+statements of the server, blocked syncs of up to 3 s, or a freeze of the servers for 320 to 770 ms at random statements of the test. Four runs failed. Reading the tests found more than that did.
+
+| test | cause | remedy |
+| --- | --- | --- |
+| `TestContradictedReplicaServesNothingUntilItIsRebuilt`, in a run of `.ci/run` | gRPC failed a call at its deadline before the context had an error, so `drain --cancel` printed that timeout instead of the node's state. | The wait also checks the deadline. |
+| `TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt` | A node measures a client's first request, and exceeds the client's latency if a hedge succeeds (5 of 12 runs with a stall there). After a stall the client also reports to other regions (one run). | The first request runs alone, and the sums cover all nodes. |
+| `TestImportFencesFollowTheReplacementOfAGroup`, once | Its client makes one attempt, which a stall of 300 ms makes a node refuse. | It uses `RetryCommit`, as do the set-up and audit calls of its package. |
+| `TestScrubberNamesTheShardAndReplicaOfAnAlteredValue` | It read a metric once, after the log record that precedes the change. A delay between the two failed it. | It awaits the metric. Five similar checks, which were not seen to fail, now wait too. |
+
+**Not changed.** A test that permits no failed request fails if all servers or all disks stall for over about 2 s, which outlasts the client's five attempts. That failed
+`TestGroupsJoinAndLeaveUnderLoad` and `TestRollingRestartFailsNoRequest` once each. `TestBlockedFsyncKeepsMemoryWithinBudget` slows down most on starved cores: one of its waits took 74 of its 120 s.
+In a slow run, 121 attempts were stamped again and 15 calls timed out, but only 4 were refused. Presumably its writes of 2 MiB reach the bare majority late.
+
 ## Result
 
 Seconds per package on 0ddd257, on four machines with 2 cores, two packages at a time. That pair of tests failed once, and no other did. Every other package took under 160 s.
