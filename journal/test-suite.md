@@ -73,6 +73,18 @@ statements of the server, blocked syncs of up to 3 s, or a freeze of the servers
 `TestGroupsJoinAndLeaveUnderLoad` and `TestRollingRestartFailsNoRequest` once each. `TestBlockedFsyncKeepsMemoryWithinBudget` slows down most on starved cores: one of its waits took 74 of its 120 s.
 In a slow run, 121 attempts were stamped again and 15 calls timed out, but only 4 were refused. Presumably its writes of 2 MiB reach the bare majority late.
 
+### Stalls in the tests of archives, backups and restarts
+
+These packages ran with delayed system calls, slow syncs, and freezes of some or all of their processes for up to 1.3 s.
+
+| test | cause | remedy |
+| --- | --- | --- |
+| `TestArchiveAndBackupInObjectStorage`, in CI | A base can be complete up to 2 s before the changes that lead to it are stored. `archive status` then lists it as a range of one instant, which the test took for a gap. With segments delayed by 1.9 s, 2 of 3 runs failed. | The archive tests ignore such a range. |
+| Two tests that take a backup | After a stall, only the first replica that was ready again held the cut, so no second one could verify the copy. | The product waits up to 10 s for voting replicas that are unavailable. |
+| Two tests of the restart lease | After a stall, a request was refused for a broken link or an unavailable replica. | They wait for the expected answer, and a wrong grant still fails them. |
+
+**Not changed.** The two rolling restarts that permit no failed call failed three times, only with repeated freezes of all processes for 0.4 to 1.3 s. In 20 runs without those, no call needed a third of its five attempts.
+
 ## Result
 
 Seconds per package on 0ddd257, on four machines with 2 cores, two packages at a time. That pair of tests failed once, and no other did. Every other package took under 160 s.
