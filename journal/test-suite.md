@@ -85,6 +85,23 @@ These packages ran with delayed system calls, slow syncs, and freezes of some or
 
 **Not changed.** The two rolling restarts that permit no failed call failed three times, only with repeated freezes of all processes for 0.4 to 1.3 s. In 20 runs without those, no call needed a third of its five attempts.
 
+### Stalls in the tests of the store, the API, the clients and the command
+
+About 20,000 processes of one test each ran on 5 saturated cores, with sleeps at random locks and channel operations, freezes of up to 1.2 s, or slow syncs.
+Freezing a whole Python process found nothing, because its client discounts its own pauses. Delaying single threads failed four tests within minutes.
+
+| test | cause | remedy |
+| --- | --- | --- |
+| `TestDeletingTheNewestKeysEndsLowSpace`, in 2 of 3 runs of its package on starved cores | The unused ends of its row files of 16 KiB count as garbage, and exceeded the limit of a full disk. Collections never stopped, so it passed only if the shrinker overtook them. The first guess, a wrong measurement of the free space, was not the cause. | Its files have 160 KiB, and it must free 3.5 MiB instead of 2. Files that small need a disk below about 250 MB. |
+| Tests that start servers with real syncs, and `forestamp dev` | A new data directory takes about 40 sequential syncs, and `init` waits 10 s for a node. | They and `localcluster.Start` wait for the nodes first. |
+| `TestClientThatDoesNotReadLosesItsConnection` | Its transfer timeout of 50 ms also applied to the first message of the stream. | It starts with the call. |
+| `TestTransferMayTakeLongerThanConnectionTimeout` | The late wake-ups of its throttle added up to more than the 1.6 s of slack. | The throttle follows a schedule. |
+| Four Python tests | A delay of one gRPC thread made the client avoid a node, or outlasted a sleep or an iteration count. | Two raise the client's delay thresholds, and two wait for a condition. |
+
+No run failed for these two causes, which were removed too: a mutated test had a timeout of its own, 4 minutes in `execution`, whose package took 307 s in CI's first phase; and the property tests drew new cases in each run.
+Two or three runs of each package under `internal/protocol` with `-short` logged identical output. An earlier failure of `TestFramesAreCompressedOnlyBetweenRegions` under freezes did not recur, nor did one of the store's crash tests.
+The first presumably lost its single frame to a dial that exceeded 1.5 s.
+
 ## Result
 
 Seconds per package on 0ddd257, on four machines with 2 cores, two packages at a time. That pair of tests failed once, and no other did. Every other package took under 160 s.
