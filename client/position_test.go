@@ -9,13 +9,43 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/client"
+	"github.com/forestamp/forestamp/internal/server/config"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/localcluster"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
+
+// commitUnary returns the first answer of node other than Unavailable, with which it refuses calls briefly after a stall of the host.
+func commitUnary(cluster *localclustertest.Cluster, node config.Node, request *pb.CommitRequest) (response *pb.CommitResponse, err error) {
+	connection, err := grpc.NewClient(node.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(cluster.T, err)
+	defer func() { require.NoError(cluster.T, connection.Close()) }()
+	cluster.WaitUntil("an available node", func() bool {
+		response, err = pb.NewForestampClient(connection).Commit(cluster.NewTimeoutContext(), request)
+		return status.Code(err) != codes.Unavailable
+	})
+	return response, err
+}
+
+// postCommit is commitUnary for HTTP. It decodes the answer into decoded.
+func postCommit(cluster *localclustertest.Cluster, node config.Node, body string, decoded any) (statusCode int) {
+	cluster.WaitUntil("an available node", func() bool {
+		response, err := http.Post("http://"+node.HTTPAddress+"/v1/commit", "application/json", strings.NewReader(body))
+		require.NoError(cluster.T, err)
+		defer func() { require.NoError(cluster.T, response.Body.Close()) }()
+		if statusCode = response.StatusCode; statusCode == http.StatusServiceUnavailable {
+			return false
+		}
+		require.NoError(cluster.T, json.NewDecoder(response.Body).Decode(decoded))
+		return true
+	})
+	return statusCode
+}
 
 func TestPositionsAscendAndEveryRetryReturnsTheOriginal(t *testing.T) {
 	cluster := localclustertest.StartParallel(t, localcluster.Options{RegionCount: 3, GroupCount: 1})
@@ -43,23 +73,17 @@ func TestPositionsAscendAndEveryRetryReturnsTheOriginal(t *testing.T) {
 	}
 
 	expected, node := results[0].Position, cluster.GetConfig().Nodes[2]
-	connection, err := grpc.NewClient(node.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, connection.Close()) }()
-	unary, err := pb.NewForestampClient(connection).Commit(cluster.NewTimeoutContext(), &pb.CommitRequest{
+	unary, err := commitUnary(cluster, node, &pb.CommitRequest{
 		RequestId: put.ID.String(), Operations: []*pb.Operation{{Kind: &pb.Operation_Put_{Put: &pb.Operation_Put{Key: "key", Data: &pb.Operation_Put_Value{Value: "1"}}}}},
 	})
 	require.NoError(t, err)
 	require.Equal(t, []any{expected.String(), expected.GetCommitTime().UnixMicro()}, []any{unary.Position, unary.CommitTimeUs})
 
 	body := `{"requestId": "` + put.ID.String() + `", "operations": [{"put": {"key": "key", "value": "1"}}]}`
-	response, err := http.Post("http://"+node.HTTPAddress+"/v1/commit", "application/json", strings.NewReader(body))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, response.Body.Close()) }()
 	var decoded struct {
 		Position     client.Position
 		CommitTimeUs string
 	}
-	require.NoError(t, json.NewDecoder(response.Body).Decode(&decoded))
+	require.Equal(t, http.StatusOK, postCommit(cluster, node, body, &decoded))
 	require.Equal(t, []any{expected, strconv.FormatInt(unary.CommitTimeUs, 10)}, []any{decoded.Position, decoded.CommitTimeUs})
 }

@@ -1,16 +1,12 @@
 package client_test
 
 import (
-	"encoding/json"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/client"
@@ -56,28 +52,21 @@ func TestSnapshotReadsOnEveryInterface(t *testing.T) {
 	require.Equal(t, client.CodeTooStale, failure.Code, err)
 	require.Greater(t, failure.Staleness, minStaleness/2)
 
-	connection, err := grpc.NewClient(node.ClientAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
-	require.NoError(t, err)
-	defer func() { require.NoError(t, connection.Close()) }()
 	request := &pb.CommitRequest{Operations: []*pb.Operation{{Kind: &pb.Operation_Get_{Get: &pb.Operation_Get{Key: "{a}1"}}}}, Snapshot: new(pb.SnapshotRead)}
-	unary, err := pb.NewForestampClient(connection).Commit(ctx, request)
+	unary, err := commitUnary(cluster, node, request)
 	require.NoError(t, err)
 	require.Equal(t, "x", unary.Results[0].GetValue())
 	require.Positive(t, unary.StalenessUs)
 	request.Snapshot = &pb.SnapshotRead{MaxStalenessMs: 1, LocalOnly: true}
-	_, err = pb.NewForestampClient(connection).Commit(ctx, request)
+	_, err = commitUnary(cluster, node, request)
 	require.Equal(t, codes.FailedPrecondition, status.Code(err), err)
 
 	for snapshot, expectedStatus := range map[string]int{
 		`{}`: http.StatusOK, `{"maxStalenessMs": 1, "localOnly": true}`: http.StatusPreconditionFailed, `{"minPosition": "7"}`: http.StatusBadRequest,
 	} {
 		body := `{"operations": [{"get": {"key": "{a}1"}}], "snapshot": ` + snapshot + `}`
-		response, err := http.Post("http://"+node.HTTPAddress+"/v1/commit", "application/json", strings.NewReader(body))
-		require.NoError(t, err)
 		var decoded struct{ StalenessUs string }
-		require.NoError(t, json.NewDecoder(response.Body).Decode(&decoded))
-		require.NoError(t, response.Body.Close())
-		require.Equal(t, expectedStatus, response.StatusCode, snapshot)
+		require.Equal(t, expectedStatus, postCommit(cluster, node, body, &decoded), snapshot)
 		require.Equal(t, expectedStatus == http.StatusBadRequest, decoded.StalenessUs == "", snapshot)
 	}
 }

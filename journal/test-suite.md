@@ -96,6 +96,7 @@ Freezing a whole Python process found nothing, because its client discounts its 
 | Tests that start servers with real syncs, and `forestamp dev` | A new data directory takes about 40 sequential syncs, and `init` waits 10 s for a node. | They and `localcluster.Start` wait for the nodes first. |
 | `TestClientThatDoesNotReadLosesItsConnection` | Its transfer timeout of 50 ms also applied to the first message of the stream. | It starts with the call. |
 | `TestTransferMayTakeLongerThanConnectionTimeout` | The late wake-ups of its throttle added up to more than the 1.6 s of slack. | The throttle follows a schedule. |
+| Two tests of the Go client that also call gRPC and HTTP directly | A node refused such a call as unavailable after a stall. | They wait for another answer. |
 | Four Python tests | A delay of one gRPC thread made the client avoid a node, or outlasted a sleep or an iteration count. | Two raise the client's delay thresholds, and two wait for a condition. |
 
 No run failed for these two causes, which were removed too: a mutated test had a timeout of its own, 4 minutes in `execution`, whose package took 307 s in CI's first phase; and the property tests drew new cases in each run.
