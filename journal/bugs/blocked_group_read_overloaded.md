@@ -1,12 +1,14 @@
-# A strict read of a blocked group can be `OVERLOADED` instead of `UNAVAILABLE` (open)
+# Reads of a blocked group were `OVERLOADED` (open for snapshot reads)
 
 **Found by** the model-run [release checks](../release-checks.md). A group waited for an operator. Every node answered writes with `UNAVAILABLE`, and strict
 reads with "the node has no capacity for more reads". The fourth release answers both with `UNAVAILABLE`. The outcome, `NOT_COMMITTED`, is correct.
 
-**Cause.** The replicas are connected, so they report their lag, and the group counts as congested. `admitLocalRead` tests the capacity before `startStrictRead`
-calls `findUnavailability`. With a majority of the replicas stopped, the code is `UNAVAILABLE`. By the source, the same test of capacity refuses snapshot reads.
+**Cause.** The replicas are connected, so they report their lag, and the group counts as congested. `admitLocalRead` tested the capacity before `startStrictRead`
+called `findUnavailability`. With a majority of the replicas stopped, the code was `UNAVAILABLE`.
 
-**Option.** If a strict read has no capacity, call `findUnavailability` in `admitLocalRead`. That makes the test's read `UNAVAILABLE`. It changes the course of
-simulated seeds, and was found too late to repeat those.
+**Fix.** A strict read without capacity calls `findUnavailability` before it waits or is refused, as a write does.
 
-**Test.** `coordinator.TestStrictReadOfABlockedGroupThatLagsIsUnavailable` is expected to fail.
+**Open.** The same test of capacity refuses snapshot reads. They need no quorum, so `findUnavailability` does not apply: they should be served, which needs a
+signal of congestion that excludes the lag of a blocked group.
+
+**Tests.** `coordinator.TestStrictReadOfABlockedGroupThatLagsIsUnavailable`. `TestSnapshotReadOfABlockedGroupThatLagsIsNotOverloaded` is expected to fail.

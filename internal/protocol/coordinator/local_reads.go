@@ -106,6 +106,12 @@ func (c *Coordinator) admitLocalRead(pending *call) bool {
 		return false
 	}
 	hasCapacity := l.size < c.getMaxLocalReadSize() && c.takeReadCapacity(plan)
+	if !hasCapacity && plan.Snapshot == nil { // A group that decides nothing lags, and so also counts as congested.
+		if err := c.findUnavailability(pending); err != nil {
+			c.completeAdmission(pending, err)
+			return true
+		}
+	}
 	if l.size >= c.getMaxLocalReadSize() || !hasCapacity && c.context.Now < l.overloadedUntil {
 		l.overloadedUntil = c.context.Now + overloadHold
 		c.completeAdmission(pending, errReadsOverloaded)

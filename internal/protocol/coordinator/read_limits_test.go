@@ -73,11 +73,20 @@ func TestStrictReadOfABlockedGroupThatLagsIsUnavailable(t *testing.T) {
 	h.requireError(txn.CodeUnavailable)
 
 	h.submitCall(txn.Call{Request: h.newRequest(txn.Get)})
+	h.requireError(txn.CodeUnavailable)
+}
+
+func TestSnapshotReadOfABlockedGroupThatLagsIsNotOverloaded(t *testing.T) {
+	h := newExactHarness(t, coordinator.DefaultTuning)
+	h.startPolling()
+	h.downGroups, h.context.View.Groups[otherGroup].Lag = []int{otherGroup}, time.Minute
+	h.runFor(time.Second)
+	request := h.newRequest(txn.Get)
+	request.Snapshot = new(txn.SnapshotRead)
+	h.submitCall(txn.Call{Request: request})
 	h.runUntil("the reply to the read", func() bool { return len(h.replies) > 0 })
-	refusal := h.takeReply().Err
-	require.NotNil(t, refusal)
 	var violation error
-	if refusal.Code != txn.CodeUnavailable {
+	if refusal := h.takeReply().Err; refusal != nil && refusal.Code != txn.CodeUnavailable {
 		require.Equal(t, txn.CodeOverloaded, refusal.Code, refusal.Message)
 		violation = refusal
 	}
