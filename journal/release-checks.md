@@ -1,6 +1,6 @@
 # Release checks: seeds, upgrades and earlier bugs
 
-A model that wrote none of the code ran these checks on 9c5416e, on a shared host with 32 cores and a load average of about 200. They found no loss and no wrong answer, and two open bugs.
+A model that wrote none of the code ran these checks on 9c5416e, on a shared host with 32 cores and a load average of about 200. They found no loss and no wrong answer, and two bugs.
 
 ## 50,000 new seeds
 
@@ -16,11 +16,11 @@ Each family ran from its first seed plus 40,000,000, in 8.3 core-hours in all. T
 | 8e9, 8.5e9 | Shard moves, and added and removed groups | 5,000 | 2 | 1.46 |
 | 1e12 | Replaced processes | 10,000 | 0 | 0.10 |
 
-All three failures are of progress within 30 s. That limit is unchanged, so the three seeds still fail.
+All three failures are of progress within 30 s. That limit is unchanged, so the last two seeds still fail.
 
 | Seed | Cause | Evidence |
 | --- | --- | --- |
-| 8040002421 | [An open bug](bugs/snapshot_at_delivered_slot.md): a bare majority stalls. | A trial fix lets the seed pass. |
+| 8040002421 | [A bug](bugs/snapshot_at_delivered_slot.md): a bare majority stalled. | The seed passes with its fix. |
 | 8040001200 | A replica with 16 KiB of queues catches up slowly, because its mailbox of 2 KiB drops answers. | It is ready after 30.6 s, or after 9.1 s without those drops, and every later check passes. |
 | 7540003195 | Such a replica has a backlog of 4 KiB, so each write of its store holds a few attempts, and takes about 100 ms. | It is ready after 39.6 s, with or without the drops, and every later check passes. |
 
@@ -58,7 +58,7 @@ In the first run 86 passed. Four needed another set-up, one of them a script tha
 | `replaced_process_complete` | `attest` at the end. It had passed while the group waited for an operator, and now requires the acknowledged value on every node. |
 | `collection_inflates_store` | It waits up to 110 s until the disks are half empty; 60 s failed once. After its burst the vote log had 64 and 85 MiB, against 46 and 68 MiB on 35f793f, until its free segments were deleted. With a wait it still fails on 83e5266. |
 
-The output of `replaced_process_complete` showed [the second open bug](bugs/blocked_group_read_overloaded.md), a misleading error code.
+The output of `replaced_process_complete` showed [the second bug](bugs/blocked_group_read_overloaded.md), a misleading error code.
 
 Two scripts depend on free CPU time:
 

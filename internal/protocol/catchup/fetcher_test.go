@@ -83,6 +83,8 @@ type group struct {
 	isFull                                      bool
 	recordCount, sentRecordCount, snapshotCount int
 	snapshotSources                             []topology.NodeID // Of the last request.
+	// If fixedPosition is not nil, the Fetcher gets it in place of the position of executed and queued.
+	fixedPosition *catchup.Position
 }
 
 // newGroup returns a group whose peers have the records of the last backlog, and the replica nothing.
@@ -112,6 +114,9 @@ func (g *group) runFor(duration time.Duration) {
 			g.executed, g.recordCount = through, g.recordCount+len(records)
 		}
 		g.Poll(func() catchup.Position {
+			if g.fixedPosition != nil {
+				return *g.fixedPosition
+			}
 			delivered := max(g.executed, g.queued)
 			return catchup.Position{
 				Progress: wire.Progress{Awaited: delivered + 1, Delivered: delivered, Applied: g.executed, Resolved: g.executed}, Executed: g.executed, IsStalled: delivered > g.executed,

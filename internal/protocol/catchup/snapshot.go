@@ -83,13 +83,18 @@ func (f *Fetcher) requestSnapshot(failed *fetch, position *Position) (isNeeded b
 	if lacksSpace && c.View.Groups[c.Group].MajorityDurable <= position.Resolved {
 		return false
 	}
+	// If the quorum needs this replica's vote, no peer passes Delivered. A store installs only a copy above Applied.
+	minSourceSlot := position.Delivered + 1
+	if position.IsStalled && c.IsGroupBlocked(c.Group) && position.Delivered > position.Applied {
+		minSourceSlot = position.Delivered
+	}
 	var sources []topology.NodeID
 	for _, peer := range c.AppendNearestReplicas(nil, c.Group, wire.Inactive) {
 		switch progress := &c.View.Peers[c.Layout.GetRegion(peer)]; {
 		case !failed.isUseful(progress) || f.isExcluded(c.Layout.GetRegion(peer)):
 		// A copy that is not ahead would only restart this replica, or turn effects that it has
 		// reported as durable back into deferred attempts.
-		case progress.Applied > position.Delivered && progress.Resolved >= position.Resolved:
+		case progress.Applied >= minSourceSlot && progress.Resolved >= position.Resolved:
 			sources, isNeeded = append(sources, peer), true
 		// Execution queues slots beyond one that it cannot resolve, so no peer gets ahead unless it is held.
 		case failed.isForDeferred, position.IsStalled && progress.Resolved >= position.Resolved:

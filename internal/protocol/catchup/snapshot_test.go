@@ -8,6 +8,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/catchup"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -94,4 +95,40 @@ func TestPeerThatIsFarBehindIsTheLastSourceOfASnapshot(t *testing.T) {
 	}
 	g.runFor(3 * time.Second)
 	require.Equal(t, []topology.NodeID{2, 3, 4, 1}, g.snapshotSources)
+}
+
+// The two connected peers cannot decide another slot without this replica.
+func TestStalledReplicaRequestsASnapshotOfItsDeliveredSlot(t *testing.T) {
+	for _, test := range []struct {
+		name            string
+		isGroupBlocked  bool
+		changePosition  func(position *catchup.Position)
+		expectedSources []topology.NodeID
+	}{
+		{"stalled", true, func(*catchup.Position) {}, []topology.NodeID{1, 2}},
+		{"group is not blocked", false, func(*catchup.Position) {}, nil},
+		{"not stalled", true, func(p *catchup.Position) { p.IsStalled = false }, nil},
+		{"peers have not applied the delivered slot", true, func(p *catchup.Position) { p.Delivered++ }, nil},
+		{"store has applied the delivered slot", true, func(p *catchup.Position) {
+			p.Applied, p.Executed, p.Deferred = p.Delivered, p.Delivered, p.Resolved+1
+		}, nil},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			g := newGroup(t, time.Minute)
+			g.deleteNextRecord(1, 2)
+			g.disconnectPeer(3)
+			g.disconnectPeer(4)
+			progress := wire.Progress{Awaited: g.sources[1].applied + 1, Delivered: g.sources[1].applied, Applied: g.executed, Resolved: g.executed}
+			g.fixedPosition = &catchup.Position{Progress: progress, Executed: g.executed, IsStalled: true}
+			test.changePosition(g.fixedPosition)
+			for range 5 * time.Second / tick {
+				if test.isGroupBlocked { // Each tick resets Frontier.
+					g.context.View.Groups[g.context.Group].Frontier = progress.Delivered
+				}
+				g.runFor(tick)
+			}
+			require.NotZero(t, g.sources[1].requestCount)
+			require.Equal(t, test.expectedSources, g.snapshotSources)
+		})
+	}
 }
