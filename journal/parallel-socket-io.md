@@ -46,3 +46,8 @@ Three servers with TLS on the same cores took 2,000 puts of 8 KB per second, all
 and 2,254 after. Its CPU time was 3.3 to 4.0 s before and 3.4 to 3.8 after. The p99 latency was 20, 27 and 37 ms before, and 24, 15 and 44 after.
 
 The benchmark uses loopback and equal frames, and nothing here ran on 8 cores. The metric of the network role's steps no longer includes the writes of large frames.
+
+## Decision
+
+**Not kept.** On [30 servers](thirty-servers.md#rolling-restarts) it refused 5.1% of the trades against 8.5% in one pair of runs, for 8% more CPU time, and 6.6% on better machines. So it does not prevent the collapse,
+in which execution is the limit too. 892742d and 7108c13 add it, with `BenchmarkTick`, and 172f2ab removes it.

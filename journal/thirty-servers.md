@@ -98,9 +98,47 @@ Only `mission_faults` was verified: money, items and receipts over the whole run
   as on one host, which is part of the traffic in the collapse. The run with 60 ms in effect repeated the others.
 - **The episodes at 102, 135 and 216 s** were waits for execution and reports in all regions, with votes in later phases. They were not traced further.
 
-## Fourth set of machines
+## Fourth and fifth sets of machines
 
 1. Does the network's per-byte work on other threads prevent the collapse of the rolling restart? Does a lower threshold for a high volume of reports?
    One host cannot offer a node 250 MB/s and idle cores at once.
 2. Do three consecutive, verified runs on one store hold the target?
 3. On ten servers: does `cold_steady` hold with the paced background work? On one host all nodes share one disk.
+
+### Rolling restarts
+
+The fourth set lost 1.2 to 1.7 cores per server on average, and refused trades at 180,000 per second before the first restart. One store, on cf74faa, in this order:
+
+| variant | length | refused | late or without a result | µs per trade | KB to peers |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 140 s | 6.3% | 21% | 397 | 19.6 |
+| [socket I/O on other threads](parallel-socket-io.md), and a high volume from 512 KiB in place of 2 MiB | 140 s | 7.5% | 27% | 406 | 16.7 |
+| as it is | 72 s | 8.5% | 27% | 417 | 18.9 |
+| socket I/O on other threads | 72 s | 5.1% | 24% | 452 | 20.3 |
+| both changes | 72 s | 9.2% | 33% | 447 | 16.9 |
+
+**Neither change was kept.** The lower threshold saves 10 to 15% of the bytes, and makes more trades late. The socket change's one better run also lost less CPU time, and on the fifth set
+it still refused 6.6%. Most late trades waited for execution or a remote result, not for the network's thread. Five further runs were spoilt by errors in the script that restarted
+the servers, so no variant has three.
+
+### Three runs on one store
+
+The fifth set lost 0.2 to 0.6 cores per server, and some of its processors lacked AVX-512. One store on 2d0e728, in this order:
+
+| load | p99.99 | without a result | µs per trade | KB between regions |
+| --- | --- | --- | --- | --- |
+| 180,000 for 100 s | 1.63 | none | 331 | 4.1 |
+| the same | ∞ | 0.63%, from 61 to 70 s | 372 | 5.1 |
+| the same | ∞ | 0.69%, from 79 to 82 s | 366 | 4.6 |
+| `mission_faults` | ∞ in each window | 1.7% until 54 s, 2.4% around the region's return and 4.6% during the restarts, in the worst region | 411 | 5.9 |
+| `mission_faults` at 120,000, with hot accounts at 6,000; not verified | 3.11, 3.45 and 3.83 | none in its checks | 460 | 4.7 |
+
+The first four kept money, items and receipts. Their histories were checked for the first 10 or 20 s, and the replicas' checksums were equal after the fourth.
+In the last, the worst region's load machine lost 3.8 of its 8 cores. The three other regions that were never down had 1.93 to 2.39 over the whole run.
+
+- **The margin at 180,000 is too small.** Execution is busy for 61% of the time without a fault. Once several nodes count as slow, four to five times as many attempts are shared with
+  evaluators, and that work falls on the nodes that were still in time. Seconds of refusals follow a disturbance of a few hundred ms.
+- **The second run's episodes** began when eight servers lost 2 to 4.6 cores at once. **The third's had no such cause:** only one server lost over 1.6 cores. Its onset is not traced.
+- **`mission_faults` did worse than on the third set,** with less stolen time. Its store was older and its processors differed, and the two were not separated.
+- **A bulk load from one region sometimes ran at 0.5 to 1 MB/s** instead of 10 to 15, for 80 to 200 s: in three runs, each the first after a start of all servers. The servers logged nothing. That is about one batch
+  per round trip, which is the rate of a [congestion window](loading.md) at its minimum. The cause is not traced.

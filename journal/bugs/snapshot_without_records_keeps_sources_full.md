@@ -9,4 +9,7 @@ the hashes of those counted as progress at the receiver, and the reads marked th
 
 **Fix.** A source releases a snapshot once it lacks its records, which happens before it refuses writes. A receiver that has all ranges asks only for the records.
 
+**Cost.** An independent, model-run test on real processes confirmed the failure and the fix. With two sources of which only one is nearly full, that one no longer verifies the other's rows: the rebuild
+ended unverified after 55 s, where it had ended verified after 37. A later release would keep the verification, but lets the source refuse writes.
+
 **Tests.** `storage.TestSourceReleasesASnapshotWhoseRecordsItHasDeleted` and `storage.TestCopyWhoseRecordsNoSourceDeliversStartsAgain`.
