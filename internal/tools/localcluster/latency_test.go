@@ -37,11 +37,16 @@ func TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt(t *testing.T) {
 		return getSum(countSeries)
 	}
 	// The nodes measure the attempts of the first request. If one stalls and a hedge succeeds, its latency differs from the client's.
+	firstStartedAt := time.Now()
 	first, err := c.Commit(t.Context(), client.NewTxn().Put("first", nil))
 	require.NoError(t, err)
 	firstCount := waitForCount(1)
 	require.LessOrEqual(t, firstCount, float64(1+first.RetryCount))
 	firstSeconds, firstFastCount, firstFiniteCount := getSum(sumSeries), getSum(fastSeries), getSum(finiteSeries)
+	if first.RetryCount == 0 && first.HedgeDelay == 0 {
+		require.Zero(t, firstFastCount, "a node's own measurement includes the round trip")
+		require.LessOrEqual(t, firstSeconds, time.Since(firstStartedAt).Seconds())
+	}
 
 	var mutex sync.Mutex
 	var requestCount, totalSeconds float64
