@@ -157,3 +157,25 @@ Independent, model-run tests of the later fixes also reviewed the tests that tho
 A last independent, model-run review compared all 41 test files with changed lines against 83e5266. Three weaker tests were restored: `TestRandomBlockedLinks` again forbids
 a false outage, the API's memory tests use the real wait for a message, and a restore must reject a wrong row count. Three stay weaker: the learners' uptime above, the
 scrubber's precondition, and two benchmark tests that omit the host's syncs. The [simulated leases](simulated-snapshot-leases.md) are more lenient than a server's, which expire and end with a restart.
+
+### Review of the remedies for rare failures
+
+An independent, model-run review read every change to tests, their helpers and `.ci/run` from 9c5416e to 75a427a. No scenario, simulator seed or latency limit changed,
+and the loads that permit no failed call still use no retry helper.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `TestLatencyMetricCountsEachRequestOnceAsItsClientSawIt` | It no longer checked the latency of the first request, which the node measures. | Weaker: a planted latency of 0 passed. Restored unless that request was hedged or retried; it then passed 40 of 40 runs. |
+| New callers of `RetryCommit`, `RequireCommit`, `commitUnary` and `postCommit`; the compatibility tests' scans and attempts | Set-up calls and checks of values repeat after an error. | The same values and final error codes. Weaker for a transient refusal, as just after a restore, and with `RequireCommit` for any transient error. Kept, because a stall of the host causes such refusals. |
+| `TestConcurrentLeaseRequestsAdmitOneNodePerGroupAndRegion` | It repeats a round without a grant. | A planted second grant fails it. Weaker for contention that sometimes refuses all requests; kept, because a stall does that too. |
+| `waitForRefusal`, `waitForStatusOutput`, and the waits for a metric or a file | They poll for the expected text or value. | Each command must still have the expected exit code. A state that appears late now passes. |
+| `TestDeletingTheNewestKeysEndsLowSpace` | Larger row files, more memory, and 3.5 MiB to free instead of 2. | It fails without the shrinker. Three planted bugs of the collector pass both versions. It no longer runs with the small files that a full disk copies without end. |
+| `TestBackupThroughARegionThatMissedAStepOfClusterTimeIsComplete` | Its commit may repeat, and the run then misses the race. | Both versions passed 3 of 3 runs with a cut that ignores the read slots. `TestCutFollowsTheLatestReadSlotOfAnyGroup` detects that. |
+| `TestWaitingCallThatCannotFinishIsRefusedAlthoughThereIsRoom` | A group's delay of 1 s now admits the call, and 1.3 s refuses it. | It follows the changed rule, and fails if the delay is ignored. |
+| The transfer timeouts of the API and the Go client; Python's busy event loop | Later timeouts, a scheduled throttle, a wait for a thread. | As strict: a planted bug fails each. |
+| Python's tests of hedges and fallbacks | They disable the client's thresholds of delay. | The same assertions, but no longer with the default thresholds. |
+| `.ci/run`, mutations | Packages get 40 minutes, mutations their test's deadline, and property tests one seed. | No assertion depends on those timeouts. CI no longer draws new cases; `go test` still does. |
+| The others | Ranges of one instant in the archive tests, waits before `init`, shared helpers. | As strict. |
+
+The [promise audit](promise-audit.md#failed-runs) replaced its timeout for a change of the groups by a check of progress, with its faults suspended after 30 s.
+No document promises a duration, and a change must still complete, so no promise goes unchecked. It does not show that a change ends while faults continue.
