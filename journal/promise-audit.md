@@ -1,7 +1,7 @@
 # Promise audit
 
-A model-run check of the documented promises from the client's side, by a tester who wrote none of the product. In 33 runs with 1.1 million requests and 737 faults it found
-no wrong answer, lost commit, gap in the feed or crash. Two runs [failed for errors of the driver](#failed-runs). The driver is not in this repository, and shares no checking code with `internal/tools/history`.
+A model-run check of the documented promises from the client's side, by a tester who wrote none of the product. It found
+no lost commit, violation of the serial order, gap in the feed or crash, and [one error of cluster time](bugs/start_follows_late_clock.md). Two runs [failed for errors of the driver](#failed-runs). The driver is not in this repository, and shares no checking code with `internal/tools/history`.
 
 ## Method
 
@@ -24,7 +24,7 @@ Each watch, export, backup and restore is compared with the same replay. A write
 
 ## Results
 
-Totals of all runs, on commits from 9c5416e to 1e7be36. The last nine runs, on 1e7be36 with the final driver, had 293,200 requests, 207 faults and no violation.
+Totals of the first 33 runs, with 1.1 million requests and 737 faults, on commits from 9c5416e to 1e7be36. The last nine runs, on 1e7be36 with the final driver, had 293,200 requests, 207 faults and no violation.
 
 | Promise | Volume | Result |
 | --- | --- | --- |
@@ -47,6 +47,9 @@ Totals of all runs, on commits from 9c5416e to 1e7be36. The last nine runs, on 1
 
 Two behaviors fail with an error and are by design. A backup that began before the end of a group's removal fails if that group's nodes are then stopped; the manual now says to wait for it.
 `archive run` exits if no node answers at its start, so it needs a service manager.
+
+The check was repeated after the last change to the product, on 75a427a, with 301,434 requests and 215 faults. Eight scenarios passed. The ninth **violated the promise on a minority of wrong clocks** 103 times
+within 1.2 s, and no other: [a start of all nodes followed a clock that was behind](bugs/start_follows_late_clock.md).
 
 ## The checks can fail
 
