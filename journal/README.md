@@ -107,6 +107,7 @@ those commits tried and removed survive only as their descriptions here.
 - [Real machines](real-machines.md)
 - [Thirty servers](thirty-servers.md)
 - [Runs of the third release](third-release-runs.md)
+- [Runs of the fifth release](fifth-release-runs.md)
 - [Runs of `peak_faults.toml`](peak-faults-runs.md)
 - [Further measurements](further-measurements.md)
 - [The load generator](load-generator.md)
