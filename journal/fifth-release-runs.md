@@ -1,8 +1,8 @@
 # Runs of the fifth release
 
-Five series on new 32-core AMD EPYC virtual machines that ran nothing else, with one virtual disk each. Two builds ran alternately, in the order of the rows.
+Five series on new 32-core AMD EPYC virtual machines that ran nothing else, with one virtual disk each. In series 1 to 4, two builds ran alternately.
 35f793f is the previous release and 40c0123 the baseline. "Later" is 9c5416e with the fixes after it, of which one line of admission
-([a waiting call's delay](bugs/stall_near_capacity.md)) is on a trade's path.
+([a waiting call's delay](bugs/stall_near_capacity.md)) is on a trade's path. Two last fixes, for groups that are blocked, came after all runs.
 
 The **CPU wait** is the time that the virtual CPUs waited for the physical host, over a whole round of scenarios. Ratios are the worst region's p99.99 in each check's window.
 Costs are per trade. 35f793f does not report fsyncs. Every invariant held unless a row says otherwise.
@@ -80,7 +80,24 @@ Series 3. Each round ran `exchange`, and then its other scenarios with the later
 | | `skewed_data`, with fsyncs of up to 100 ms | 2.08 | 0 | 20,005 | 622 |
 | 1 | later `exchange`; etcd 3 | 1.47 | 0 | 19,955 | 482 |
 
-@SERIES5@
+## The later build alone
+
+Series 5, one run each. A second `slow_nodes` and two more comparisons with etcd were planned, but did not run.
+
+| CPU wait, s | scenario | ratios | no result | longest fsync, ms | µs |
+| --- | --- | --- | --- | --- | --- |
+| 349 | `growth` | 1.88, ∞ | 64,271 at 50 to 59 s | 258 | 781 |
+| | `slow_nodes` | 1.50, 1.83, 1.99 | 0 | 63 | 715 |
+| | `exchange` | 1.503 | 0 | 20 | 502 |
+| 620 | `cold_data` | ∞ | 94,783 | 144 | 517 |
+| | `jitter_pauses`, and then the interfaces | 1.65 | 0 | 39 | 534 |
+| 38 | `returns` | 1.71, 1.53, 1.51, 1.39, 1.17 | 124,465 during the region's loss | 53 | 302 |
+| | `faults` | 1.19 | 19,036: 453 at a partition's start, the rest at the crash of all nodes | 10 | 935 |
+| 2,083 | `peak_faults` | ∞, 2.41, ∞, ∞ | 85,223 | 440 | 327 |
+| | `extra/snapshot_reads` | 3.31; ∞ for strict reads; an infinite p99 and a p99 staleness of 177 ms for snapshots | No trade | 152 | 3,466 |
+
+The store's benchmark ran between `faults` and `peak_faults`, with a CPU wait of 175 s; [the manual](../docs/performance.md#uncached-data) has its figures. Why it fell behind was not traced.
+Its memory flags may differ from those of the third release's run, so the two do not show a regression.
 
 ## Against etcd
 
@@ -91,7 +108,6 @@ Debian's etcd 3.4.23, and 30,234 trades. The ratios of region 0 were not kept in
 | 1 | 2,771 | 2.15, ∞, ∞ | 10,932; 1,488 | 1.16, 1.36, 1.58 | 0 |
 | 2 | 621 | ∞, ∞, ∞ | 29,925; 7,890 | 1.12, 1.18, 1.43 | 0 |
 | 3 | 1 | 1.34, 2.72, 4.45 | 393; 0 | 1.12, 1.16, 1.43 | 0 |
-@ETCD@
 
 ## Figures of earlier releases that were not measured again
 
