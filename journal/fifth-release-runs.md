@@ -118,3 +118,21 @@ They left the manual, and still explain a limit. [The third release's runs](thir
   the benchmark's load from five regions at 73 to 94, against a target of 100. With 12 groups and 1 GiB per node, that load reached only 30 to 42 MB/s per group.
 - A replica caught up at 7.6 times the write rate with cached data, and at about three times with uncached data, against a target of five.
 - `extra/disk_bound` requires that 10% of the reads complete: 11% to 17% did in five runs, but 6% to 9% in three on a disk of 190 MiB/s.
+
+On ten separate machines, the third release had these figures, of which † marks those of its earlier builds.
+
+| scenario | phase | target | p99.99 of each run |
+| --- | --- | --- | --- |
+| `returns`, with every invariant | a node crashes | 2.5 | 1.72, **2.80**, 1.82 |
+| | it returns | 2.25 | 1.83, 1.75, 1.67 |
+| | a region is lost; the other regions | 2.5 | 1.43, 1.96, 1.66 |
+| | it returns; the other regions | 2.5 | 1.45, 2.05, 1.72 |
+| | afterwards | 2.0 | 1.42, **2.11**, 1.74 |
+| `extra/maintenance`†, all five regions | rolling restart | 2.5 | **4.07**, 1.92, **3.04** |
+| | a region is stopped; its clients use fallback endpoints | 2.5 | 2.36, **2.64**, **2.57** |
+| | it returns | 2.5 | 2.14, 2.10, 2.25 |
+| `cluster/cold_steady`†: 10.7 GB per node in 1 GiB, invariants not checked | first 10 minutes | 2.5 | **5.26** |
+| | next 10 minutes, with a rebuild of 129 s | 2.5 | **∞** |
+
+`cold_steady` completed 29,934 trades/s with a median of 1.17 and flat memory. Its late trades, 0.28% of all, fell in 40 of its 1,200 seconds.
+With cached data, a node† is healthy 5 s after its start if it was down for 8 s, and after 91 s if it was down for 10 minutes.

@@ -67,3 +67,7 @@ Two scripts depend on free CPU time:
   7,518 and 8,769 calls. The one run of 35f793f there failed 6,941. A restart under 5,000 TLS clients thus still fails calls if the host lacks the CPU time for their handshakes.
 
 A second run on ded1f4f, with those changes, passed 90; `collection_inflates_store` passed once its wait was raised to 110 s.
+
+## After the last fix
+
+On 75a427a, all 91 scripts passed, and so did the upgrades of the four releases with three regions. So did 10,000 new seeds from offset 70,000,000, in the same proportions.

@@ -121,6 +121,15 @@ The fourth set lost 1.2 to 1.7 cores per server on average, and refused trades a
 it still refused 6.6%. Most late trades waited for execution or a remote result, not for the network's thread. Five further runs were spoilt by errors in the script that restarted
 the servers, so no variant has three.
 
+### Ten servers with uncached data
+
+`cold_steady` ran twice, on different machines with 24 GB of free space each, a memory limit of 1 GiB, a budget of 768 MiB and 1 GiB of retained records.
+
+- **On 9c5416e** the first region's trades all had a result for 820 s. One source of the rebuild then had fallen behind and needed a snapshot too, for a reason that was not traced,
+  and [the other three filled their disks](bugs/snapshot_without_records_keeps_sources_full.md). The run never printed its report.
+- **On 2d0e728,** not verified, p99.99 was 1.70 before the rebuild and 1.90 from its start, and none of 35.9 million trades exceeded 2.5. The copy took 90 s and the catch-up 35.
+  Its sources did not run short of space, so this run does not test that fix.
+
 ### Three runs on one store
 
 The fifth set lost 0.2 to 0.6 cores per server, and some of its processors lacked AVX-512. One store on 2d0e728, in this order:
