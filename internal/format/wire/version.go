@@ -6,7 +6,9 @@ const (
 	// MinVersion is the lowest that this release writes. It reads the stored formats from 1 on.
 	MinVersion = 5
 	// MaxVersion is the highest that it reads and writes.
-	MaxVersion = 5
+	MaxVersion = 6
+	// Version6 is the condition for the encodings and messages that version 5 lacks.
+	Version6 = 6
 )
 
 // limitVersion returns the nearest version that this release writes.

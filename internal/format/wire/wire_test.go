@@ -136,7 +136,7 @@ func TestDeferredKeysSortInSerialOrderAndHoldTheirSlot(t *testing.T) {
 
 func TestOtherFormatVersionIsNamed(t *testing.T) {
 	data := encodeFrame(0, &wire.ResendRequest{})
-	data[0]++
+	data[0] = wire.MaxVersion + 1
 	_, err := wire.DecodeFrame(data)
 	require.ErrorContains(t, err, fmt.Sprintf("format version is %d, expected %d to %d", data[0], wire.MinVersion, wire.MaxVersion))
 	expected := fmt.Sprintf("format version is %d, expected %d or less", data[0], wire.MaxVersion)
