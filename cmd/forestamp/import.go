@@ -3,12 +3,16 @@ package main
 import (
 	"io"
 	"os"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"github.com/forestamp/forestamp/internal/tools/importer"
 	"github.com/forestamp/forestamp/internal/tools/progress"
 )
+
+// descriptorPath matches the names of open files, whose directories cannot hold a checkpoint.
+var descriptorPath = regexp.MustCompile(`^/(dev/stdin$|dev/fd/|proc/)`)
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -35,13 +39,17 @@ or an interruption, the same command resumes it.`,
 	command.Flags().BoolVar(&options.IgnoresUnknownFields, "ignore-unknown-fields", false, "drop the JSON members and CSV columns with other names")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path, size := arguments[0], int64(0)
-		if path != "-" {
+		if path == "-" {
+			options.IsPipe = !isRegularFile(command.InOrStdin())
+		} else {
 			info, err := os.Stat(path)
 			if err != nil {
 				return err
 			}
-			if info.Mode().IsRegular() {
+			if options.IsPipe = !info.Mode().IsRegular(); !options.IsPipe {
 				size = info.Size()
+			}
+			if !options.IsPipe && !descriptorPath.MatchString(path) {
 				flags.setDefaultCheckpoint(path)
 			}
 		}

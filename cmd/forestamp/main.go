@@ -72,5 +72,6 @@ func newRootCommand() *cobra.Command {
 		newCheckCommand(),
 	)
 	addVersionCommand(root)
+	useDecimalFlags(root)
 	return root
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,6 +40,22 @@ func (f *snapshotFlags) parseSnapshot() (_ *client.Snapshot, err error) {
 		return nil, errors.New("--min-position is empty, expected the position of a response")
 	}
 	return &f.snapshot, nil
+}
+
+// mergeSnapshots returns the snapshot that meets the bounds of both. Each may be nil.
+func mergeSnapshots(first, second *client.Snapshot) *client.Snapshot {
+	if first == nil || second == nil {
+		return cmp.Or(first, second)
+	}
+	merged := *first
+	merged.LocalOnly = first.LocalOnly || second.LocalOnly
+	if first.MaxStaleness == 0 || second.MaxStaleness != 0 && second.MaxStaleness < first.MaxStaleness {
+		merged.MaxStaleness = second.MaxStaleness
+	}
+	if second.MinPosition.Compare(first.MinPosition) > 0 {
+		merged.MinPosition = second.MinPosition
+	}
+	return &merged
 }
 
 // rowReader is a client.Client or a client.SnapshotReader.

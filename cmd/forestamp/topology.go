@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -131,10 +132,10 @@ is invalid or has an obstacle changes nothing. The command can be repeated, also
 			}
 			return started, err
 		})
-		if err == nil && wasUnfinished && last.Change.Phase == clusterv1.TopologyChange_CANCELED {
-			return errors.New("the change was canceled")
+		if err != nil || !wasUnfinished {
+			return err
 		}
-		return err
+		return checkNotCanceled(last)
 	}
 	return command
 }
@@ -150,10 +151,36 @@ func newTopologyCallCommand(name, description string, mayWait bool, call topolog
 		isWaiting = addWaitFlag(command)
 	}
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		_, err := connect.runTopologyCall(command, *isWaiting, call)
-		return err
+		last, err := connect.runTopologyCall(command, *isWaiting, call)
+		if err != nil || !*isWaiting || name == "cancel" {
+			return err
+		}
+		return checkNotCanceled(last)
 	}
 	return command
+}
+
+// checkNotCanceled keeps a script that has waited for a change from erasing the nodes of a group that stays.
+func checkNotCanceled(last *adminv1.TopologyStatus) error {
+	if last.GetChange().GetPhase() == clusterv1.TopologyChange_CANCELED {
+		return errors.New("the change was canceled")
+	}
+	return nil
+}
+
+// hasSameChange reports whether the changes of both lead to the same groups by the same additions and removals.
+func hasSameChange(first, second *adminv1.TopologyStatus) bool {
+	listUnchangedGroups := func(topology *adminv1.TopologyStatus) (ids []int) {
+		for id, group := range topology.Groups {
+			isChanged := slices.Contains(topology.Change.GetAddedGroups(), uint32(id)) || slices.Contains(topology.Change.GetRemovedGroups(), uint32(id))
+			if !isChanged && group.Phase != clusterv1.Group_REMOVED {
+				ids = append(ids, id)
+			}
+		}
+		return ids
+	}
+	return slices.Equal(first.Change.GetAddedGroups(), second.Change.GetAddedGroups()) &&
+		slices.Equal(first.Change.GetRemovedGroups(), second.Change.GetRemovedGroups()) && slices.Equal(listUnchangedGroups(first), listUnchangedGroups(second))
 }
 
 // runTopologyCall prints the status that follows call, or the end of the change if isWaiting is set.
@@ -176,9 +203,14 @@ func (f *connectFlags) runTopologyCall(command *cobra.Command, isWaiting bool, c
 			return nil, errors.New("the wait was interrupted; the change continues")
 		}
 		var next *adminv1.TopologyStatus
-		if next, err = f.callTopology(ctx, getTopologyStatus); err == nil {
-			latest = next
+		if next, err = f.callTopology(ctx, getTopologyStatus); err != nil {
+			continue
 		}
+		if !hasSameChange(latest, next) { // The cluster keeps only the latest change.
+			return nil, errors.Join(errors.New("another change has followed, so this one may have been canceled; see the phases of the groups"),
+				printTopologyStatus(command.OutOrStdout(), next))
+		}
+		latest = next
 	}
 	return latest, printTopologyStatus(command.OutOrStdout(), latest)
 }

@@ -2,11 +2,11 @@ package main
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -53,6 +53,9 @@ with "{" is instead a JSON CommitRequest, as in the HTTP API.`,
 		if (len(statements) > 0) == (*path != "") {
 			return errors.New("expected either STATEMENT arguments or --file; see \"forestamp txn --help\"")
 		}
+		if index := slices.IndexFunc(statements, func(text string) bool { return strings.TrimSpace(text) == "" }); index >= 0 {
+			return fmt.Errorf("argument %d is empty, expected a statement", index+1) // An unset shell variable would drop a condition.
+		}
 		unit := "argument"
 		if *path != "" {
 			input, err := readInput(command, *path, 2*txn.MaxRequestBytes)
@@ -69,7 +72,7 @@ with "{" is instead a JSON CommitRequest, as in the HTTP API.`,
 		if err != nil {
 			return err
 		}
-		transaction.Snapshot = cmp.Or(snapshot, transaction.Snapshot)
+		transaction.Snapshot = mergeSnapshots(snapshot, transaction.Snapshot)
 		return flags.commitTransaction(command, transaction)
 	}
 	return command
@@ -101,9 +104,14 @@ func addCommitFlags(command *cobra.Command) *commitFlags {
 // commitTransaction commits transaction and prints its result.
 func (f *commitFlags) commitTransaction(command *cobra.Command, transaction *client.Txn) (err error) {
 	if command.Flags().Changed("request-id") {
-		if transaction.ID, err = client.ParseRequestID(f.requestID); err != nil {
+		id, err := client.ParseRequestID(f.requestID)
+		if err != nil {
 			return fmt.Errorf("--request-id: %w", err)
 		}
+		if transaction.ID != (client.RequestID{}) && transaction.ID != id { // The write could apply under each.
+			return fmt.Errorf("--request-id is %v, but field requestId is %v; expected one ID", id, transaction.ID)
+		}
+		transaction.ID = id
 	}
 	signal.Ignore(syscall.SIGPIPE) // It would end the process without a sign of the outcome.
 	retriedID, isReadOnly := transaction.ID, clienttxn.GetRequest(transaction).IsReadOnly()

@@ -128,7 +128,8 @@ func TestDataCommands(t *testing.T) {
 		{"", []string{"get", "a", "--tls-ca", "ca.crt"}, `needs all of`, exitError},
 		{"", []string{"put", "debt", "-5"}, `write "--" before a VALUE`, exitError},
 		{"", []string{"put", "debt", "--", "-5"}, `^committed`, 0},
-		{"key,value\nimported,1", []string{"import", "-"}, `^Loaded 1 record in`, 0},
+		{"key,value\nimported,12", []string{"import", "-"}, `line 2: the row has no line end`, exitError},
+		{"key,value\nimported,1\n", []string{"import", "-"}, `^Loaded 1 record in`, 0},
 	} {
 		output, exitCode := runDataCommand(t, step.input, step.arguments...)
 		require.Regexp(t, step.expectedPattern, output, "%q", step.arguments)

@@ -10,11 +10,10 @@
 arrives, a pending SIGINT or SIGTERM has left the kernel. Its thread may still be preempted in the handler, as is the likely cause of 1 failure in
 about 6,000 trials, so the command then waits 50 ms. That wait is the cost. With it, 0 of 10,000 trials failed on two loaded cores.
 
-A longer preemption at that point still loses the race.
+A longer preemption at that point still loses the race for `put --file` and `txn --file`, whose input has no terminator.
 
-**A producer that fails without a signal to the command** cannot be detected. One that is killed within `balance,1234` and one that ends normally with `balance,12` give the
-command the same bytes and the same end of file, and only their parent receives the exit status. Refusing a last row without a line end would break valid input:
-the command's tests have piped such a row since an earlier release. Refusing it only at a multiple of 4,096 bytes, where buffered producers end, would fail valid input at random.
-The import stores the input that it received, as documented, and a repeated one overwrites the row, so the manual advises `pipefail`. JSON and gzip that end within a record are errors.
+**A producer that fails without a signal to the command** gives the same bytes within `balance,1234` as one that ends normally with `balance,12`. At first that stayed valid, because the
+command had always taken a last row without a line end. A wrong balance with exit code 0 is worse than that break, so such a row of CSV is now an error unless the input is a
+regular file or gzip. That also closes the race for `import`. JSON and gzip that end within a record were errors already. A failure between two rows cannot be detected, so the manual advises `pipefail`.
 
-**Test.** `TestInputFailsIfASignalPrecedesItsEnd` in `cmd/forestamp`.
+**Tests.** `TestInputFailsIfASignalPrecedesItsEnd` in `cmd/forestamp`, `importer.TestPipeThatEndsWithinARowOfCSVIsRefused`.

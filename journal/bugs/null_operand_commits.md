@@ -7,7 +7,8 @@ value was null or absent replaced the stored value with an empty one, also over 
 
 **Cause.** Protobuf's JSON mapping reads null as an unset field, and the decoder took an unset `data` for an empty value.
 
-**Fix.** Both are `INVALID`. Null stays valid in optional fields, and an absent delta stays 0, because protobuf's own encoders omit a 0.
+**Fix.** Both are `INVALID`. Null stays valid in optional fields. An absent delta first stayed 0, because protobuf's own encoders omit a 0. But JavaScript omits an `undefined` in the same
+way, with the same loss, so JSON now needs the field. Over gRPC the two cannot be told apart: every generated client of the released schema omits a 0. A `deletePrefix` without `limit` is the documented way to delete all keys.
 A null key, target or test was already refused.
 
 **Cost.** A JSON request with an add of 0 is parsed twice.

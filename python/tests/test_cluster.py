@@ -7,7 +7,7 @@ import socket
 import subprocess
 import sys
 import unittest
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import replace
@@ -70,6 +70,35 @@ class BlockingClientTest(unittest.TestCase):
         version = self.client.put("present", "")
         self.assertEqual(self.client.get_many(["present", "absent", "present"]), [Row("present", b"", version), None, Row("present", b"", version)])
         self.assertRaises(TypeError, self.client.get_many, "present")
+
+    def test_keys_from_an_iterator(self) -> None:
+        keys = ["{fees-0}", "{fees-1}"]
+        rows = [Row(key, b"25", self.client.put(key, "25")) for key in keys]
+        self.assertEqual(self.client.get_many(iter(keys)), rows)
+
+        def write_sum(rows: list[Row | None], transaction: Txn) -> None:
+            if rows[1] and rows[1].value == b"25":
+                self.client.put(keys[1], "26")  # The condition on its version must fail.
+            transaction.put("sum", str(sum(int(row.value) for row in rows if row)))
+
+        async def update_asynchronously() -> None:
+            async with AsyncClient(cluster.get_endpoints(0), options) as client:
+                self.assertEqual(len(await client.get_many(iter(keys))), 2)
+                await client.update(iter(keys), write_sum)
+
+        self.client.update(iter(keys), write_sum)
+        self.assertTrue(self.client.commit(Txn().if_value("sum", "51").delete("sum").put(keys[1], "25")).committed)
+        asyncio.run(update_asynchronously())
+        self.assertTrue(self.client.commit(Txn().if_value("sum", "51")).committed)
+
+    def test_call_that_would_be_misread_writes_nothing(self) -> None:
+        def generate_writes(rows: list[Row | None], transaction: Txn) -> Iterator[Txn]:
+            yield transaction.put("misread", "1")
+
+        self.assertRaises(TypeError, self.client.update, ["misread"], generate_writes)
+        self.assertRaises(TypeError, self.client.update, ["misread"], lambda rows, transaction: Txn().put("misread", "1"))
+        self.assertRaises(TypeError, self.client.put, b"misread", "1")
+        self.assertIsNone(self.client.get("misread"))
 
     def test_update_repeats_only_after_a_conflict(self) -> None:
         def append_letter(rows: list[Row | None], transaction: Txn) -> None:

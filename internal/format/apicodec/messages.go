@@ -32,8 +32,8 @@ func ConvertJSONRequest(text []byte) (data []byte, missingOperand string, err er
 	return data, missingOperand, err
 }
 
-// findNullOperand describes a delta or a limit of a delete_prefix that is null in text, which protojson has read into
-// message as absent. JSON encoders write null for NaN and for a missing number. An absent delta is how protobuf encodes 0.
+// findNullOperand describes a delta that is null or absent in text, or a limit of a delete_prefix that is null, which protojson
+// has read into message as its default. JSON encoders write null for NaN, and null or nothing for a missing number.
 func findNullOperand(text []byte, message *pb.CommitRequest) (string, error) {
 	if !slices.ContainsFunc(message.Operations, func(o *pb.Operation) bool {
 		return o.GetAdd() != nil && o.GetAdd().Delta == 0 || o.GetDeletePrefix() != nil && o.GetDeletePrefix().Limit == nil
@@ -54,6 +54,9 @@ func findNullOperand(text []byte, message *pb.CommitRequest) (string, error) {
 	for index, operation := range request.Operations {
 		if string(operation.Add.Delta) == "null" {
 			return fmt.Sprintf("operation %d: delta is null, expected an integer", index), nil
+		}
+		if message.Operations[index].GetAdd() != nil && operation.Add.Delta == nil {
+			return fmt.Sprintf("operation %d: delta is absent, expected an integer", index), nil
 		}
 		if string(operation.DeletePrefix.Limit) == "null" || string(operation.SchemaDeletePrefix.Limit) == "null" {
 			return fmt.Sprintf("operation %d: limit is null, expected an integer, or no such field to delete all keys", index), nil

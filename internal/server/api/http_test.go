@@ -61,7 +61,7 @@ func TestHTTPCommit(t *testing.T) {
 func TestHTTPAcceptsDefaultValuesAndNullInOptionalFields(t *testing.T) {
 	server := startHTTPServer(t, &apitest.Backend{Handle: apitest.CommitCall})
 	response, body := postCommit(t, server.Client(), server.URL, `{"requestId": null, "conditions": null, "timeoutMs": null, "operations": [
-		{"scan": {"prefix": "{b}", "startAfter": null, "limit": null}}, {"add": {"key": "null"}, "put": null}, {"add": {"key": "a", "delta": 0}},
+		{"scan": {"prefix": "{b}", "startAfter": null, "limit": null}}, {"add": {"key": "null", "delta": "0"}, "put": null}, {"add": {"key": "a", "delta": 0}},
 		{"put": {"key": "a", "value": "", "valueBytes": null}}, {"put": {"key": "a", "valueBytes": ""}, "add": null}]}`)
 	require.Equal(t, http.StatusOK, response.StatusCode, body)
 }
@@ -79,6 +79,7 @@ func TestHTTPRefusalsNeverReachTheBackend(t *testing.T) {
 	}{
 		{"misspelled field", `{"condition": []}`, nil, http.StatusBadRequest, "unknown field"},
 		{"null delta", `{"operations": [{"add": {"key": "a", "delta": -1}}, {"add": {"key": "b", "d\u0065lta" : null}}]}`, nil, http.StatusBadRequest, "operation 1: delta is null"},
+		{"absent delta", `{"operations": [{"add": {"key": "a", "delta": -1}}, {"add": {"key": "b"}}]}`, nil, http.StatusBadRequest, "operation 1: delta is absent"},
 		{"null value", `{"operations": [{"put": {"key": "a", "value": null}}]}`, nil, http.StatusBadRequest, "operation 0: put has neither"},
 		{"absent value", `{"operations": [{"put": {"key": "a"}}]}`, nil, http.StatusBadRequest, "operation 0: put has neither"},
 		{"null bound", `{"conditions": [{"key": "a", "atLeast": null}]}`, nil, http.StatusBadRequest, "condition 0: expected one of"},

@@ -13,7 +13,7 @@ const (
 	verbatimHint = "correct it, or pass --verbatim to import it as it is"
 	// maxShortCellBytes exceeds the length of any formatted int64 and of any placeholder.
 	maxShortCellBytes = 64
-	currencyPattern   = `\p{Lu}{0,3}\p{Sc}|USD|EUR|GBP|CHF|JPY|kr\.?|zł|Kč`
+	currencyPattern   = `\p{Lu}{0,3}\p{Sc}|USD|EUR|GBP|CHF|JPY|AUD|BRL|CAD|CNY|INR|KRW|SEK|kr\.?|zł|Kč`
 	// invisibleCharacters are the zero-width space, the word joiner and the marks of text direction.
 	invisibleCharacters = "\u200b\u2060\u200e\u200f\u202a\u202b\u202c\u202d\u202e"
 )
@@ -24,13 +24,15 @@ var (
 	formattedInteger = regexp.MustCompile(`^([\s\pZ('−+-]|` + currencyPattern + `)*` +
 		`(\p{Nd}+|\d{1,3}([,.'’\pZ]\d{2,3})*[,.'’\pZ]\d{3})([.,]0+|([.,]\d+)?[eE]\+?\d+)?([\pZ)\p{Sc}-]*\pZ\p{Lu}{3}[\pZ)\p{Sc}-]*|([\s\pZ)-]|` + currencyPattern + `)*)$`)
 	// spaceGroupedNumber matches an amount of which transactions would read only the first digit group.
-	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?(\D*(\pL\d)?|\pZ?\pL\S*)$`)
+	spaceGroupedNumber = regexp.MustCompile(`^[+-]?\d{1,3}( \d{3})+([.,]\d+)?(\D*(\pL\d)?|\pZ?[\pL\p{Sc}]\S*)$`)
 	// plainInteger matches what transactions read as that integer. They keep the text after a space.
 	plainInteger = regexp.MustCompile(`^[+-]?\d+( \pL+)?$`)
 	// floatingPointKey matches a numeric ID that a spreadsheet or a data frame has converted to floating point.
 	floatingPointKey = regexp.MustCompile(`^(\d+\.0|\d([.,]\d+)?[eE]\+\d+)$`)
-	// placeholder matches what databases, data frames and spreadsheets write for a missing value or a failed formula.
-	placeholder = regexp.MustCompile(`^((?i:null|nan)|undefined|NA|<NA>|\\N|#N/A|#(DIV/0|NULL|NUM|REF|SPILL|VALUE)!|#NAME\?|#{4,}|\[object Object])$`)
+	// placeholder matches what databases, data frames and spreadsheets write for a missing value, a failed formula or an
+	// accountant's zero. Spreadsheets translate the names of their errors.
+	placeholder = regexp.MustCompile(`^((?i:null|nan|n/a|[+-]?inf(inity)?)|None|undefined|NA|NaT|<NA>|\\N|[-–—]|Err:\d{3}|` +
+		`#[¡¿]?\p{Lu}[\p{Lu}\d/_.]*[!?]|#\p{Lu}/\p{Lu}|#NV|#{4,}|\[object Object])$`)
 	// horizontalRule matches a cell of the row that underlines the header of a printed table.
 	horizontalRule = regexp.MustCompile(`^\s*:?[-=]{2,}:?\s*$`)
 	// binaryLiteral matches the hexadecimal notation of PostgreSQL, and a bytes literal of Python.
@@ -75,7 +77,7 @@ func checkCell(column field, cell string, mayHaveEscapes bool) error {
 		problem = "begins or ends with a space"
 	case strings.ContainsRune(invisibleCharacters, first) || strings.ContainsRune(invisibleCharacters, last):
 		problem = "begins or ends with an invisible character"
-	case isShort && strings.ContainsRune(`nNu<\#[`, first) && placeholder.MatchString(cell):
+	case isShort && strings.ContainsRune(`nNiIEu<\#[+-–—`, first) && placeholder.MatchString(cell):
 		problem = "stands for a missing value or a failed formula"
 	case strings.HasPrefix(cell, `="`) && last == '"':
 		problem = "is a spreadsheet's formula for the text between its quotes"

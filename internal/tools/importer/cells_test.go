@@ -95,3 +95,27 @@ func TestUnquotedDelimiterBeforeAnIgnoredColumnIsRefused(t *testing.T) {
 	_, err := readAllRecords("key,value,note\na,1,000,\n", InputOptions{IgnoresUnknownFields: true, IsVerbatim: true})
 	require.ErrorContains(t, err, "line 2: the row has 4 cells, and the header has 3")
 }
+
+func TestPlaceholdersAndAmountsOfOtherLocalesAreRefused(t *testing.T) {
+	for _, value := range []string{"#WERT!", "#NV", "#VALEUR!", "#¡VALOR!", "#Н/Д", "#ИМЯ?", "Err:502", "-", "–", "n/a", "inf", "-Infinity", "None", "CAD 100", "1,000CAD", "1 000 €/100g"} {
+		_, err := readAllRecords("key;value\na;"+value+"\n", InputOptions{})
+		require.ErrorContains(t, err, "line 2: value", value)
+	}
+	for _, value := range []string{"#FF00AA", "#1", "#general", "none", "information", "E", "-a"} {
+		_, err := readAllRecords("key;value\na;"+value+"\n", InputOptions{})
+		require.NoError(t, err)
+	}
+}
+
+func TestTextInAFieldOfIntegersIsRefusedUnlessVerbatim(t *testing.T) {
+	const rows = "key,value\n{a}/balance,1\n{a}/name,7\n{b}/balance,-2\n{b}/name,Bo\n{c}/balance,3 gold\n{c}/name,8\n{d}/name,9\n{e}/name,10\n{f}/name,Fay\n" +
+		"{a}/item/1,1\n{b}/item/1,1\n{c}/item/1,1\n{d}/item/1,sword\n"
+	for _, value := range []string{"k.A.", "12.5", "MXN 100", "99999999999999999999"} {
+		text := rows + "{d}/balance," + value + "\n"
+		_, err := readAllRecords(text, InputOptions{})
+		require.ErrorContains(t, err, `line 15: value "`+value+`" is no 64-bit integer, unlike those of all earlier keys that end in "/balance"`)
+		records, err := readAllRecords(text, InputOptions{IsVerbatim: true})
+		require.NoError(t, err)
+		require.Len(t, records, 14)
+	}
+}

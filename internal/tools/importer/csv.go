@@ -18,6 +18,8 @@ var (
 	delimiterPattern = regexp.MustCompile(`[,;\t|]`)
 	// loneCarriageReturn matches a first line that ends with neither LF nor CRLF.
 	loneCarriageReturn = regexp.MustCompile(`^[^\r\n]*\r[^\n]`)
+	// delimiterLine matches the first line with which a file names its delimiter for Excel.
+	delimiterLine = regexp.MustCompile(`^"?sep=[,;\t|]"?\r?\n`)
 )
 
 // csvSource is a Source of the rows that follow a header.
@@ -33,6 +35,7 @@ type csvSource struct {
 	// Both are nil unless the file may have no quoting: its delimiter is a tab or a bar, and its header has no quotes.
 	rowText      []byte
 	unparsedText *bytes.Buffer
+	fieldTypes   fieldTypes
 }
 
 // newCSVSource takes the first delimiter in start, the beginning of input, as that of all rows.
@@ -40,7 +43,7 @@ func newCSVSource(input io.Reader, start []byte, options InputOptions) (Source, 
 	if loneCarriageReturn.Match(start) {
 		return nil, errors.New("line 1 ends with a CR that no LF follows; save the file with LF or CRLF line ends")
 	}
-	s := &csvSource{InputOptions: options, input: recordLimiter{Reader: input}}
+	s := &csvSource{InputOptions: options, input: recordLimiter{Reader: input}, fieldTypes: fieldTypes{}}
 	s.reader = csv.NewReader(&s.input)
 	s.reader.ReuseRecord, s.reader.FieldsPerRecord = true, -1
 	if delimiter := delimiterPattern.Find(start); delimiter != nil {
@@ -51,6 +54,9 @@ func newCSVSource(input io.Reader, start []byte, options InputOptions) (Source, 
 		s.input.copy = s.unparsedText
 	}
 	header, err := s.readRow()
+	if err == nil && delimiterLine.Match(start) {
+		header, err = s.readRow()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; %s", err, headerSyntax)
 	}
@@ -155,6 +161,10 @@ func (s *csvSource) ReadRecord() (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
+	if s.IsPipe && s.reader.InputOffset() == s.input.totalBytes && s.input.lastByte != '\n' {
+		return Record{}, s.describeError(errors.New("the row has no line end, so the producer of the pipe may have failed within it; " +
+			"end the input with a line end, or import a file"))
+	}
 	record, err := s.parseRow(row)
 	if err != nil {
 		err = s.describeError(err)
@@ -190,6 +200,11 @@ func (s *csvSource) parseRow(row []string) (Record, error) {
 	}
 	if err == nil && len(record.Value) == 0 && !s.IsVerbatim { // CSV cannot tell it from a missing one.
 		return Record{}, errors.New("the value is empty; " + verbatimHint)
+	}
+	if index := slices.Index(s.columns, valueField); err == nil && fields[valueField] != nil && !s.IsVerbatim {
+		if err := s.fieldTypes.checkValue(record.Key, row[index]); err != nil {
+			return Record{}, fmt.Errorf("%w; %s", err, verbatimHint)
+		}
 	}
 	return record, err
 }

@@ -42,6 +42,8 @@ type InputOptions struct {
 	IsVerbatim bool
 	// IgnoresUnknownFields drops the members and columns with other names, instead of failing.
 	IgnoresUnknownFields bool
+	// IsPipe requires a line end after the last row of CSV, because the input also ends if its producer fails.
+	IsPipe bool
 }
 
 // NewSource returns the records of JSON Lines, a JSON array or CSV, with or without gzip. The text
@@ -55,6 +57,7 @@ func NewSource(input io.Reader, options InputOptions) (Source, error) {
 	}
 	if bytes.HasPrefix(start, []byte(gzipMagic)) {
 		input, err = gzip.NewReader(input)
+		options.IsPipe = false // The trailer of gzip proves the end.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("read the input: %w", err)
@@ -102,6 +105,9 @@ type recordLimiter struct {
 	io.Reader
 	byteCount int
 	copy      *bytes.Buffer // If not nil, it receives all bytes that are read.
+	// totalBytes and lastByte describe those bytes.
+	totalBytes int64
+	lastByte   byte
 }
 
 func (l *recordLimiter) Read(buffer []byte) (int, error) {
@@ -109,6 +115,9 @@ func (l *recordLimiter) Read(buffer []byte) (int, error) {
 		return 0, errRecordTooLong
 	}
 	count, err := l.Reader.Read(buffer[:min(len(buffer), bufferBytes)])
+	if count > 0 {
+		l.totalBytes, l.lastByte = l.totalBytes+int64(count), buffer[count-1]
+	}
 	if l.copy != nil {
 		l.copy.Write(buffer[:count])
 	}

@@ -234,3 +234,30 @@ func TestByteOrderMarkAfterALastRowWithoutALineEndIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, `line 2: "100\ufeff" ends with a byte order mark`)
 	}
 }
+
+func TestDelimiterLineOfExcelIsSkipped(t *testing.T) {
+	for _, text := range []string{"sep=;\r\nkey;value\r\na;b,c\r\n", "\ufeff\"sep=,\"\nkey,value\na,\"b,c\"\n", "sep=\t\nkey\tvalue\na\tb,c\n"} {
+		records, err := readAllRecords(text, InputOptions{})
+		require.NoError(t, err, text)
+		require.Equal(t, []Record{{"a", []byte("b,c")}}, records)
+	}
+}
+
+func TestPipeThatEndsWithinARowOfCSVIsRefused(t *testing.T) {
+	for _, rowCount := range []int{0, 1, 2000, bufferBytes} {
+		text := "key,value\n" + strings.Repeat("a,1234\n", rowCount) + "b,12"
+		source, err := NewSource(strings.NewReader(text), InputOptions{IsPipe: true})
+		require.NoError(t, err)
+		for range rowCount {
+			_, err := source.ReadRecord()
+			require.NoError(t, err)
+		}
+		_, err = source.ReadRecord()
+		require.ErrorContains(t, err, "the row has no line end")
+		for _, complete := range []string{text + "\n", text + "\r\n", compressText(t, text)} {
+			records, err := readAllRecords(complete, InputOptions{IsPipe: true})
+			require.NoError(t, err)
+			require.Len(t, records, rowCount+1)
+		}
+	}
+}

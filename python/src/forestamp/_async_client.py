@@ -4,7 +4,7 @@ import asyncio
 import random
 import secrets
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Sequence
 from datetime import datetime
 from uuid import UUID
 
@@ -13,7 +13,7 @@ from ._node import MAX_ID_SKEW, Call, Node
 from ._options import Options
 from ._result import ErrorCode, NotCommittedError, OutcomeUnknownError, Result, Row, convert_response
 from ._router import TICK_INTERVAL, Budget, Router
-from ._txn import Txn
+from ._txn import Txn, check_key, list_keys
 from ._update import build_update, draw_conflict_delay
 from ._waiters import MAX_IN_FLIGHT_COUNT
 from ._watch import WatchBatch, WatchError, create_watch_request, stream_batches
@@ -39,7 +39,7 @@ class AsyncClient:
 
     def __init__(self, endpoints: Sequence[str], options: Options = Options()) -> None:
         check_process()
-        self._options, self._router, self._retry_budget = options, Router(endpoints, options), Budget()
+        self._options, self._router, self._retry_budget = options, Router(list(endpoints), options), Budget()
         self._large_call_router: Router | None = None
         self._is_closed = False
         self._router.start_tasks()
@@ -104,11 +104,9 @@ class AsyncClient:
         """Return key with its value and version, or None if it is absent."""
         return (await self.get_many([key]))[0]
 
-    async def get_many(self, keys: Sequence[str]) -> list[Row | None]:
+    async def get_many(self, keys: Iterable[str]) -> list[Row | None]:
         """Return the result of get for each of keys, as of one state."""
-        if isinstance(keys, str):
-            raise TypeError(f"keys is the str {keys!r}, expected a sequence of keys")
-        transaction = Txn()
+        keys, transaction = list_keys(keys), Txn()
         for key in keys:
             transaction.get(key)
         result = await self.commit(transaction)
@@ -116,12 +114,13 @@ class AsyncClient:
             raise NotCommittedError(ErrorCode.INVALID, f"get {result.failure.index} failed with {result.failure.reason.name}", result.request_id)
         return [None if output.value is None else Row(key, output.value, result.versions[key].before) for key, output in zip(keys, result.operations)]
 
-    async def update(self, keys: Sequence[str], modify: Callable[[list[Row | None], Txn], object]) -> Result:
+    async def update(self, keys: Iterable[str], modify: Callable[[list[Row | None], Txn], object]) -> Result:
         """Read keys, let modify append to a transaction that requires their versions, and commit it.
 
         All steps are repeated while one of the keys changes in between, so modify must have no other effect. Its exception
         ends the call without a write. After an OutcomeUnknownError, commit the last transaction that modify got with that request_id.
         """
+        keys = list_keys(keys)
         while True:
             result = await self.commit(build_update(keys, await self.get_many(keys), modify))
             if (delay := draw_conflict_delay(result, len(keys), self._options)) is None:
@@ -130,11 +129,11 @@ class AsyncClient:
 
     async def put(self, key: str, value: str | bytes) -> int:
         """Set key to value and return its new version."""
-        return (await self.commit(Txn().put(key, value))).versions[key].after
+        return (await self.commit(Txn().put(check_key(key), value))).versions[key].after
 
     async def delete(self, key: str) -> bool:
         """Remove key and return whether it existed."""
-        return (await self.commit(Txn().delete(key))).versions[key].before != 0
+        return (await self.commit(Txn().delete(check_key(key)))).versions[key].before != 0
 
     async def scan(
         self, prefix: str, start_after: str = "", page_size: int = 1000, *, end_before: str = "", reverse: bool = False, keys_only: bool = False

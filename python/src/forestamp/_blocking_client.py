@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Awaitable, Callable, Generator, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from typing import TypeVar
 from datetime import datetime
 from uuid import UUID
@@ -15,7 +15,7 @@ from ._async_client import AsyncClient
 from ._fork import check_process
 from ._options import Options
 from ._result import Result, Row
-from ._txn import Txn
+from ._txn import Txn, list_keys
 from ._update import build_update, draw_conflict_delay
 from ._watch import WatchBatch
 
@@ -76,12 +76,13 @@ class Client:
         """See AsyncClient.get."""
         return _wait_for_result(self._client.get(key))
 
-    def get_many(self, keys: Sequence[str]) -> list[Row | None]:
+    def get_many(self, keys: Iterable[str]) -> list[Row | None]:
         """See AsyncClient.get_many."""
-        return _wait_for_result(self._client.get_many(keys))
+        return _wait_for_result(self._client.get_many(list_keys(keys)))  # A generator must run in this thread.
 
-    def update(self, keys: Sequence[str], modify: Callable[[list[Row | None], Txn], object]) -> Result:
+    def update(self, keys: Iterable[str], modify: Callable[[list[Row | None], Txn], object]) -> Result:
         """See AsyncClient.update. modify runs in the calling thread, so it may use this client."""
+        keys = list_keys(keys)
         while True:
             result = self.commit(build_update(keys, self.get_many(keys), modify))
             if (delay := draw_conflict_delay(result, len(keys), self._options)) is None:

@@ -21,6 +21,7 @@ class Options:
     """The delay before a retry is random within these bounds, plus any that the node asked for."""
 
     def __post_init__(self) -> None:
+        object.__setattr__(self, "fallback_endpoints", tuple(self.fallback_endpoints))  # An iterator would serve only one client.
         if not 0.001 <= self.attempt_timeout <= 60:
             raise ValueError(f"attempt_timeout is {self.attempt_timeout}, expected 0.001 to 60")
         if self.max_attempts < 1:

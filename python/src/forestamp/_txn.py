@@ -1,19 +1,38 @@
 from __future__ import annotations
 
 import operator
+from collections.abc import Iterable
 from datetime import datetime, timedelta
 
 from ._result import UNIX_EPOCH
 from .v1 import forestamp_pb2 as pb
 
 
+def list_keys(keys: Iterable[str]) -> list[str]:
+    """Return a copy of keys, which may be an iterator or change during a call."""
+    if isinstance(keys, str):
+        raise TypeError(f"keys is the str {keys!r}, expected an iterable of keys")
+    return [check_key(key) for key in keys]
+
+
+def check_key(key: str) -> str:
+    """Return key if it can index Result.versions. Protobuf also takes bytes."""
+    if not isinstance(key, str):
+        raise TypeError(f"key is {key!r}, expected a str")
+    return key
+
+
 def _encode_value(value: str | bytes) -> bytes:
-    # Protobuf would take None for an empty value.
-    return value.encode() if isinstance(value, str) else bytes(memoryview(value))
+    # Protobuf would take None for an empty value, and bytes() would copy the memory of a NumPy number or array.
+    if not isinstance(value, (str, bytes, bytearray, memoryview)):
+        raise TypeError(f"value has the type {type(value).__name__}, expected str or bytes; pass str(value) for an integer")
+    return value.encode() if isinstance(value, str) else bytes(value)
 
 
 def _encode_integer(value: int) -> int:
     # Protobuf would take None for an absent field, and an absent delta is 0.
+    if isinstance(value, bool):
+        raise TypeError(f"operand is {value}, expected an integer")
     return operator.index(value)
 
 

@@ -10,11 +10,16 @@ from ._txn import Txn
 def build_update(keys: Sequence[str], rows: list[Row | None], modify: Callable[[list[Row | None], Txn], object]) -> Txn:
     """Return a transaction that requires the versions of rows, with what modify appends to it."""
     transaction = Txn()
-    for key, row in zip(keys, rows):
+    for key, row in zip(keys, rows, strict=True):
         transaction.if_version(key, row.version if row else 0)
-    if inspect.iscoroutine(returned := modify(rows, transaction)):  # The update would commit without its writes.
+    # In each of these cases the update would commit without its writes.
+    returned = modify(rows, transaction)
+    if inspect.iscoroutine(returned):
         returned.close()
-        raise TypeError("modify is a coroutine function, expected an ordinary function")
+    if inspect.isawaitable(returned) or inspect.isgenerator(returned) or inspect.isasyncgen(returned):
+        raise TypeError("modify is a coroutine function or a generator function, expected an ordinary function")
+    if isinstance(returned, Txn) and returned is not transaction:
+        raise TypeError("modify has returned another Txn, expected it to append to the one that it receives")
     return transaction
 
 
