@@ -104,6 +104,8 @@ func TestFormatVersion2Opens(t *testing.T) { requireArchiveOpens(t, "testdata/fo
 
 func TestFormatVersion4Opens(t *testing.T) { requireArchiveOpens(t, "testdata/format-4.zip") }
 
+func TestFormatVersion5Opens(t *testing.T) { requireArchiveOpens(t, "testdata/format-5.zip") }
+
 // After the trades, the wall clock of this cluster read 2227 for three seconds. The
 // release that wrote the archive then answered every write with EXPIRED.
 func TestFormatVersion1OfTheYear2227IsWritable(t *testing.T) {

@@ -78,6 +78,10 @@ func TestFormatVersion4KeepsExtremeRowsAndResolvesDeferredAttempts(t *testing.T)
 	requireOutageArchiveOpens(t, "testdata/format-4-outage.zip")
 }
 
+func TestFormatVersion5KeepsExtremeRowsAndResolvesDeferredAttempts(t *testing.T) {
+	requireOutageArchiveOpens(t, "testdata/format-5-outage.zip")
+}
+
 func requireOutageArchiveOpens(t *testing.T, path string) {
 	t.Parallel()
 	archive, directory := openArchive(t, path), t.TempDir()
