@@ -63,8 +63,8 @@ func (e *Executor) getSystemChangeSlot() state.Slot {
 	return max(getVersionSlot(max(rows.gateVersion, rows.ownershipVersion)), rows.schedule.GetPhaseStart(e.delivered))
 }
 
-// findUnresolvedWrite returns the last write up to slot in the queue of the partition with hash, or nil.
-func (o *overlay) findUnresolvedWrite(hash uint64, slot state.Slot) *task {
+// findUnresolvedWrite returns the link of the last write up to slot in the queue of the partition with hash, or nil.
+func (o *overlay) findUnresolvedWrite(hash uint64, slot state.Slot) *queueLink {
 	users := o.getLane(hash).partitions.findValue(hash)
 	link := users.soleLink
 	if users.partition != nil {
@@ -72,7 +72,7 @@ func (o *overlay) findUnresolvedWrite(hash uint64, slot state.Slot) *task {
 	}
 	for ; link != nil; link = link.previous {
 		if t := link.task; t.Slot <= slot && t.stage != stageResolved && !link.readOnly && !t.program.ReadOnly {
-			return t
+			return link
 		}
 	}
 	return nil

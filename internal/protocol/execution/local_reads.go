@@ -183,9 +183,9 @@ func (e *Executor) startLocalRead(r *localRead, slot state.Slot) {
 		if l.captures == nil {
 			l.captures = map[wire.Ref][]capture{}
 		}
-		// A stub ignores the mark, and so does a task that is unloaded later. The read then expires.
-		r.waitCount, awaited.hasReaders, l.captures[awaited.Ref] = r.waitCount+1, awaited.stub == nil, append(l.captures[awaited.Ref], capture{r, hash})
-		r.awaited = append(r.awaited, awaited.Ref)
+		ref := awaited.getAttemptRef()
+		r.waitCount, awaited.task.hasReaders, l.captures[ref] = r.waitCount+1, true, append(l.captures[ref], capture{r, hash})
+		r.awaited = append(r.awaited, ref)
 	}
 	switch {
 	case r.waitCount == 0:

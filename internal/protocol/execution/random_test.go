@@ -40,6 +40,7 @@ type randomRun struct {
 	cuts          [][]state.Slot // By node, accepted and not reached.
 	reports       map[reportKey]txn.Report
 	eventCounts   map[string]uint64
+	reader        *localReader // Nil in most runs.
 }
 
 func TestExecutionMatchesSerialModel(t *testing.T) {
@@ -107,7 +108,9 @@ func (run *randomRun) runSchedule() {
 	}
 	run.lossRate = 0
 	run.runUntilResolved()
-	run.recoverMissingResults()
+	if run.recoverMissingResults(); run.reader != nil {
+		run.reader.finishReads()
+	}
 	run.checkFinalState()
 	for _, r := range run.replicas {
 		r.context.Counters.AddTo(run.eventCounts)
@@ -213,7 +216,13 @@ func (run *randomRun) runStep(r *replica) {
 	default:
 		run.receiveMessages(r)
 	}
+	if run.reader != nil {
+		run.reader.sendRead(r)
+	}
 	messages := traffic(r.runOnce())
+	for _, answer := range messages.listReadAnswers() {
+		run.reader.checkReadAnswer(r, &answer)
+	}
 	run.recordCutAnswers(r)
 	for _, result := range messages.listResults() {
 		run.checkResult(r, &result)

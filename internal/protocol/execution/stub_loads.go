@@ -97,6 +97,7 @@ func (e *Executor) replaceStub(replaced *task, stored []state.Entry) {
 			panic(fmt.Sprintf("the stored entry of unloaded attempt %v, of %d bytes, lacks its program: %v", t.Ref, len(stored[index].Value), err))
 		}
 		t.slot, t.index, t.resultRegions, t.isDeferred, s.tasks[a.index] = s, a.index, a.resultRegions, true, t
+		t.hasReaders = len(e.localReads.captures[t.Ref]) > 0
 		e.setProgram(t, entries[0].Program)
 		for i := range t.links {
 			if e.overlay.moveLink(&a.links[i], &t.links[i], t); !t.links[i].granted {

@@ -69,6 +69,20 @@ func (a *stubAttempt) findMissingReport(group int) *wire.GroupReport {
 	return nil
 }
 
+// getAttemptRef returns the attempt that has the position of link. The Ref of a stub is only that of its first attempt.
+func (link *queueLink) getAttemptRef() wire.Ref {
+	t := link.task
+	for i := 0; t.stub != nil && i < len(t.stub.attempts); i++ {
+		a := &t.stub.attempts[i]
+		for index := range a.links {
+			if &a.links[index] == link {
+				return wire.Ref{Slot: t.Slot, ID: t.slot.ids[a.index]}
+			}
+		}
+	}
+	return t.Ref
+}
+
 // isIdle reports whether t waits only for a queue or a report, and no list of the executor needs it.
 func (t *task) isIdle() bool {
 	if len(t.body) == 0 || t.effects != nil || t.isExcluded || t.isReady || t.isLarge || t.loadCount > 0 {

@@ -70,6 +70,7 @@ type decidedSlot struct {
 	slot     state.Slot
 	batches  []*decidedBatch
 	attempts []*decidedAttempt
+	rows     map[string]txn.Row // The model's state at its end.
 }
 
 // workload generates decided slots and runs them on the model.
@@ -231,6 +232,7 @@ func (w *workload) decideSlot(batchCount int) {
 	for _, id := range slices.Sorted(slices.Values(ids)) {
 		w.decideBatch(&decided, id)
 	}
+	decided.rows = w.model.rows
 	w.slots, w.slotStartRows = append(w.slots, decided), w.model.rows
 }
 
@@ -261,6 +263,7 @@ func (w *workload) restampAttempts(attempts []*decidedAttempt) []*decidedAttempt
 		batch := &decidedBatch{Ref: wire.Ref{Slot: decided.slot, ID: id}, isDecided: map[int]bool{}}
 		w.addBatch(&decided, batch, w.decideAttempt(batch, id, &attempt.plan.Request))
 	}
+	decided.rows = w.model.rows
 	w.slots, w.slotStartRows = append(w.slots, decided), w.model.rows
 	return decided.attempts
 }

@@ -40,7 +40,7 @@ func TestSeedsDetectPlantedBugsOfReads(t *testing.T) {
 	}{
 		{"reports need no slot in common", newEdits("coordinator/local_reads.go", "r.phase != phaseFirst && first <= last:", "r.phase != phaseFirst && r.minSlot <= last:"), safetyFailure},
 		{"minimum position is ignored", newEdits("coordinator/snapshot_reads.go", "state.Slot(plan.Snapshot.MinPosition.GetSlot())", "0"), `below its minimum position`},
-		{"a read passes an unresolved write", newEdits("execution/local_reads.go", "if awaited == nil {", "if awaited == nil || r.slot > awaited.Slot {"), safetyFailure},
+		{"a read passes an unresolved write", newEdits("execution/local_reads.go", "if awaited == nil {", "if awaited == nil || r.slot > awaited.task.Slot {"), safetyFailure},
 		{"a load may show a later write", newEdits("execution/local_read_loads.go", "return stored > r.slot &&", "return stored < 0 &&"), safetyFailure},
 	} {
 		t.Run(bug.name, func(t *testing.T) {

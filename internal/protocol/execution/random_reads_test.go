@@ -1,0 +1,96 @@
+package execution_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
+)
+
+// localReader adds local reads to a randomRun, most of them of the partitions of deferred attempts.
+type localReader struct {
+	*randomRun
+	plans     []*txn.Plan // By the ID of the read.
+	isStopped bool
+}
+
+func TestLocalReadsMatchSerialModel(t *testing.T) {
+	t.Parallel()
+	eventCounts := map[string]uint64{}
+	for seed := range uint64(32) {
+		require.True(t, t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			run := newRandomRun(t, seed, eventCounts)
+			run.reader, run.partitionCount = &localReader{randomRun: run}, pickOne(run.random, 5, 20, 60)
+			for _, r := range run.replicas {
+				if seed%4 > 0 { // Attempts are deferred and unloaded early.
+					r.context.QueueBytes, r.tuning.DeferDelay = 32<<10, 0
+					r.restartExecutor()
+				}
+			}
+			run.runSchedule()
+		}))
+	}
+	for _, event := range []string{"attempts_unloaded", "served read", "local_reads_restarted"} {
+		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
+	}
+}
+
+// sendRead may give r a read of one or two partitions.
+func (l *localReader) sendRead(r *replica) {
+	if l.isStopped || len(l.plans) > 1500 || l.random.IntN(3) > 0 {
+		return
+	}
+	var keys []string
+	if pending := r.listPending(); len(pending) > 0 {
+		slot := pickOne(l.random, wire.ListDeferredRecords(pending)...).Slot
+		for _, attempt := range l.slots[l.findIndexAfter(slot)-1].attempts {
+			keys = append(keys, listKeys(&attempt.plan.Request, false)...)
+		}
+	} else if l.random.IntN(4) > 0 {
+		return
+	}
+	keys = slices.DeleteFunc(append(keys, l.generateKey()), func(key string) bool { return l.layout.GetKeyGroup(key) != r.context.Group })
+	if len(keys) == 0 {
+		return
+	}
+	var request txn.Request
+	for range pickOne(l.random, 1, 1, 2) {
+		key := pickOne(l.random, keys...)
+		scan := txn.Operation{Kind: txn.Scan, Key: "{" + topology.GetPartition(key) + "}/", Limit: l.random.IntN(4), Reverse: l.random.IntN(2) == 0}
+		request.Operations = append(request.Operations, pickOne(l.random, txn.Operation{Kind: txn.Get, Key: key}, scan))
+	}
+	plan := protocoltest.NewPlan(l.layout, &request)
+	sent := &wire.ReadRequest{ID: uint64(len(l.plans)), MinSlot: pickOne(l.random, 1, r.orderedSlot), MaxWait: time.Second, Program: plan.AppendProgram(nil, 0)}
+	l.plans = append(l.plans, plan)
+	r.handleMessage(r.context.Self, &wire.ReadRequests{Data: wire.AppendReadRequest(nil, sent)})
+}
+
+// checkReadAnswer requires that a report is that of the model at every slot for which it claims to hold.
+func (l *localReader) checkReadAnswer(r *replica, answer *wire.ReadAnswer) {
+	if answer.Status != wire.ReadServed || answer.Report.GetVerdict() != txn.VerdictEvaluated {
+		return
+	}
+	plan := l.plans[answer.ID]
+	result, _ := new(txn.LocalReadEvaluator).EvaluateRead(plan, []txn.Report{answer.Report}, txn.NewPosition(uint64(answer.Last), 1))
+	result.Versions = nil
+	for _, decided := range l.slots[max(l.findIndexAfter(answer.First), 1)-1 : l.findIndexAfter(answer.Last)] {
+		expected := l.model.evaluateRequest(&plan.Request, 0, decided.rows)
+		require.NoError(l.t, l.model.matchResult(expected, result), "local read %+v of node %d at slot %d", plan.Operations, r.context.Self, decided.slot)
+	}
+	l.eventCounts["served read"]++
+}
+
+// finishReads runs until no read has a load outstanding.
+func (l *localReader) finishReads() {
+	l.isStopped = true
+	for slices.ContainsFunc(l.replicas, func(r *replica) bool { return len(r.reads) > 0 || r.ListHeldSizes()["scans"] > 0 }) {
+		l.runStep(pickOne(l.random, l.replicas...))
+	}
+}
