@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -62,10 +61,8 @@ are complete and verified.`,
 		path, tokenOutput := arguments[0], command.OutOrStdout()
 		if path == "-" {
 			err, tokenOutput = writeRows(command.OutOrStdout()), command.ErrOrStderr()
-		} else if _, err = os.Lstat(path); err == nil {
-			err = fmt.Errorf("%s exists, expected the path of a new file", path)
-		} else if errors.Is(err, os.ErrNotExist) {
-			err = fileutil.ReplaceFile(path, writeRows)
+		} else {
+			err = fileutil.CreateFile(path, writeRows)
 		}
 		if err == nil {
 			_, err = fmt.Fprintln(tokenOutput, token)

@@ -3,6 +3,7 @@ package fileutil
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -17,15 +18,61 @@ var ErrLocked = errors.New("the file is locked")
 // LockFile creates the file at path and locks it, or fails at once. The lock lasts until the process ends or calls unlock.
 // The file remains: after a deletion, one process could lock the deleted file and another a new one.
 func LockFile(path string) (unlock func(), err error) {
-	lock := flock.New(path, flock.SetFlag(os.O_CREATE|os.O_RDWR), flock.SetPermissions(0o666)) // NFS locks only files that are open for writing.
-	isLocked, err := lock.TryLock()
+	lock, err := acquireLock(path)
 	if err != nil {
 		return nil, err
 	}
-	if !isLocked {
-		return nil, ErrLocked
-	}
 	return func() { _ = lock.Unlock() }, nil // The end of the process releases it too.
+}
+
+func acquireLock(path string) (*flock.Flock, error) {
+	lock := flock.New(path, flock.SetFlag(os.O_CREATE|os.O_RDWR), flock.SetPermissions(0o666)) // NFS locks only files that are open for writing.
+	isLocked, err := lock.TryLock()
+	if err == nil && !isLocked {
+		err = ErrLocked
+	}
+	return lock, err
+}
+
+// CreateFile is ReplaceFile for a path that must not exist. It fails at once while another CreateFile of path runs.
+// A crash can also leave path+".tmp.lock", which the next call for path deletes.
+func CreateFile(path string, write func(io.Writer) error) error {
+	requireAbsence := func() error {
+		_, err := os.Lstat(path)
+		if err == nil {
+			return fmt.Errorf("%s exists, expected the path of a new file", path)
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	if err := requireAbsence(); err != nil {
+		return err
+	}
+	unlock, err := lockTemporaryFile(path + ".tmp.lock")
+	if err != nil {
+		return fmt.Errorf("lock %s, which another command may be writing: %w", path, err)
+	}
+	defer unlock()
+	return ReplaceFile(path, func(file io.Writer) error {
+		if err := write(file); err != nil {
+			return err
+		}
+		return requireAbsence()
+	})
+}
+
+// lockTemporaryFile is LockFile, but unlock deletes the file. The lock of a file that is already deleted does not count.
+func lockTemporaryFile(path string) (unlock func(), err error) {
+	lock, err := acquireLock(path)
+	if err != nil {
+		return nil, err
+	}
+	locked, lockedErr := lock.Stat()
+	if current, err := os.Stat(path); lockedErr != nil || err != nil || !os.SameFile(locked, current) {
+		return nil, errors.Join(ErrLocked, lockedErr, lock.Unlock())
+	}
+	return func() { _, _ = os.Remove(path), lock.Unlock() }, nil // A leftover file is locked again by the next call.
 }
 
 // CreateDirectory durably creates path and its missing ancestors, accessible only to the user.
@@ -44,7 +91,7 @@ func CreateDirectory(path string) error {
 }
 
 // ReplaceFile atomically and durably sets the contents of path to the output of write.
-// A crash can leave path+".tmp", which the next call for path replaces.
+// A crash can leave path+".tmp", which the next call for path replaces. Concurrent calls for one path need a lock.
 func ReplaceFile(path string, write func(io.Writer) error) error {
 	temporaryPath := path + ".tmp"
 	if err := os.Remove(temporaryPath); err != nil && !errors.Is(err, fs.ErrNotExist) {

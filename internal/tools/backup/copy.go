@@ -14,6 +14,7 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/tools/progress"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
+	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
 
 const (
@@ -57,15 +58,14 @@ type groupCopier struct {
 
 // copyGroup returns nil once all shards are copied and verified.
 func (g *groupCopier) copyGroup(ctx context.Context) error {
+	if g.isFinal() {
+		return nil
+	}
 	if g.group.IsComplete { // Its replicas may have released the cut.
 		g.shards = append([]uint32{}, slices.Sorted(maps.Keys(g.group.Shards))...)
 	}
 	if len(g.listReplicas(g.group.Index)) == 0 {
-		if groups := g.Status.Groups; !g.group.IsComplete && g.group.Index < len(groups) && state.Slot(groups[g.group.Index].LastSlot) >= g.manifest.Slot {
-			return errors.Join(fmt.Errorf("group %d was removed after the cut at slot %d", g.group.Index, g.manifest.Slot), ErrCutLost)
-		}
-		g.group.IsComplete, g.group.IsEmpty = true, len(g.group.Shards) == 0
-		return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+		return g.finishInactiveGroup()
 	}
 	for _, replica := range g.listReplicas(g.group.Index) {
 		g.group.addDisputedShards(admin.AddDisputedShards(nil, replica.Status)...)
@@ -89,6 +89,25 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 		return fmt.Errorf("group %d: %w", g.group.Index, err)
 	}
 	return nil
+}
+
+// isFinal reports whether no replica can change the group's manifest. An empty group may have joined after the cut.
+func (g *groupCopier) isFinal() bool {
+	return g.manifest.isFinal || g.group.IsComplete && g.group.IsEmpty
+}
+
+// finishInactiveGroup handles a group that is joining or removed. It is empty only if it was so at the cut.
+func (g *groupCopier) finishInactiveGroup() error {
+	switch group := g.Status.Groups[g.group.Index]; {
+	case group.Phase == clusterv1.Group_JOINING && g.staleStatusErr != nil:
+		return fmt.Errorf("group %d may have joined before the cut: %w", g.group.Index, g.staleStatusErr)
+	case g.group.IsComplete && len(g.manifest.listUnverifiedShards(g.group)) == 0:
+		return nil
+	case len(g.group.Shards) > 0 || state.Slot(group.LastSlot) >= g.manifest.Slot:
+		return errors.Join(fmt.Errorf("group %d was removed after the cut at slot %d", g.group.Index, g.manifest.Slot), ErrCutLost)
+	}
+	g.group.IsComplete, g.group.IsEmpty = true, true
+	return g.saveManifest()
 }
 
 // retryRounds repeats runRound while a replica that has failed may still hold the cut.

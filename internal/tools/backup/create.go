@@ -19,7 +19,7 @@ import (
 )
 
 // unfinishedFileName matches the files that an interrupted Create can leave.
-var unfinishedFileName = regexp.MustCompile(`^(group-\d{4}|manifest\.json\.tmp$)`)
+var unfinishedFileName = regexp.MustCompile(`^(group-\d{4}|manifest\.json\.tmp$|cut-.*\.claim)`)
 
 // Options configures Create. The zero value copies all groups at a new cut, without a rate limit.
 type Options struct {
@@ -42,6 +42,7 @@ type Options struct {
 func (c Cluster) Create(ctx context.Context, directory string, options Options) (*Manifest, error) {
 	options.Lease, options.Log = cmp.Or(options.Lease, DefaultLease), cmp.Or(options.Log, io.Discard)
 	options.StallTimeout = cmp.Or(options.StallTimeout, retryTimeout)
+	c.staleStatusErr = c.refreshStatus(ctx) // The active groups can be copied without it, even if group 0 is down.
 	groups, err := selectGroups(options.Groups, int(c.Status.GroupCount))
 	if err != nil {
 		return nil, err
@@ -63,21 +64,18 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 		}
 		defer unlock()
 	}
-	manifests, err := c.openGroups(ctx, directory, groups, options)
+	manifests, err := c.openGroups(ctx, directory, options)
 	if err != nil {
 		return nil, err
 	}
 	if err := c.copyGroups(ctx, directory, manifests, options); err != nil {
 		return nil, err
 	}
+	if err := publishManifests(directory, manifests, options.Groups); err != nil {
+		return nil, err
+	}
 	m := mergeManifests(manifests)
-	if err := m.checkShardCoverage(); err != nil {
-		return nil, fmt.Errorf("the groups have changed since the cut, and the backup is incomplete: %w; start a new one in an empty directory", err)
-	}
-	if len(m.Groups) < m.GroupCount {
-		return m, m.CheckShards()
-	}
-	return m, cmp.Or(m.writeFile(objectstore.JoinPath(directory, manifestFileName)), m.CheckShards())
+	return m, m.CheckShards()
 }
 
 func prepareDirectory(directory string) error {
@@ -95,8 +93,8 @@ func prepareDirectory(directory string) error {
 	return err
 }
 
-// openGroups returns the stored manifest of each of groups, and creates those that are absent.
-func (c Cluster) openGroups(ctx context.Context, directory string, groups []int, options Options) (manifests []*Manifest, err error) {
+// openGroups returns the stored manifest of each selected group, and creates those that are absent.
+func (c *Cluster) openGroups(ctx context.Context, directory string, options Options) (manifests []*Manifest, err error) {
 	stored, err := readGroupManifests(directory)
 	if err != nil {
 		return nil, err
@@ -106,10 +104,14 @@ func (c Cluster) openGroups(ctx context.Context, directory string, groups []int,
 		return nil, err
 	}
 	groupCount := int(c.Status.GroupCount)
-	if len(stored) > 0 { // A group that has joined since has no part in this cut.
-		groupCount = stored[0].GroupCount
+	if len(stored) > 0 && !slices.ContainsFunc(options.Groups, func(group int) bool { return group >= stored[0].GroupCount }) {
+		groupCount = min(groupCount, mergeManifests(stored).GroupCount) // A group that has joined since has no part in this cut.
 	}
-	for _, group := range slices.DeleteFunc(groups, func(group int) bool { return group >= groupCount }) {
+	groups, err := selectGroups(options.Groups, groupCount)
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
 		m := &Manifest{
 			Version: formatVersion, ClusterID: c.Status.ClusterId, Slot: slot, ClusterTime: time.Unix(0, int64(slot.GetEndTime())).UTC(),
 			GroupCount: groupCount, ShardCount: int(c.Status.ShardCount), ReplicaCount: len(c.Status.Regions), Groups: []Group{{Index: group}},
@@ -119,18 +121,18 @@ func (c Cluster) openGroups(ctx context.Context, directory string, groups []int,
 		}
 		m.IsUndivided = options.Slot == 0
 		if err := m.writeFile(getGroupPath(directory, group, "json")); err != nil {
+			if len(stored)+len(manifests) == 0 && m.IsUndivided { // No command can resume this cut.
+				c.setLease(context.WithoutCancel(ctx), c.Status.Members, slot, 0)
+			}
 			return nil, err
 		}
 		manifests = append(manifests, m)
-	}
-	if len(manifests) == 0 {
-		return nil, fmt.Errorf("--groups has only groups that joined after the cut, expected 0 to %d", groupCount-1)
 	}
 	return manifests, nil
 }
 
 // findSlot returns the slot of the stored manifests, of options or of a new cut.
-func (c Cluster) findSlot(ctx context.Context, directory string, stored []*Manifest, options Options) (state.Slot, error) {
+func (c *Cluster) findSlot(ctx context.Context, directory string, stored []*Manifest, options Options) (state.Slot, error) {
 	switch {
 	case len(stored) > 0:
 		m := stored[0]
@@ -148,7 +150,7 @@ func (c Cluster) findSlot(ctx context.Context, directory string, stored []*Manif
 		}
 		return options.Slot, nil
 	}
-	return c.PrepareCut(ctx, options.Lease)
+	return c.prepareCut(ctx, options.Lease)
 }
 
 func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*Manifest, options Options) error {
@@ -165,7 +167,7 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 		workers.Go(func() {
 			failures[index] = copier.copyGroup(ctx)
 			copies.Done()
-			if copies.Wait(); failures[index] == nil && len(c.listReplicas(copier.group.Index)) > 0 { // A difference may have been found while other groups were copied.
+			if copies.Wait(); failures[index] == nil && !copier.isFinal() && len(c.listReplicas(copier.group.Index)) > 0 { // A difference may have been found while other groups were copied.
 				failures[index] = errors.Join(copier.findDisputes(ctx), copier.saveManifest())
 			}
 		})

@@ -26,13 +26,19 @@ const (
 	// readinessTimeout outlasts a brief stall of a whole group.
 	readinessTimeout   = 10 * time.Second
 	maxRenewalInterval = time.Minute
+	// After maxIncompleteCutCount cuts with too few holders, one holder in each group suffices.
+	maxIncompleteCutCount = 2
 )
 
 // Cluster is the source of a backup or the target of a restore.
 type Cluster struct {
 	Status *adminv1.ClusterStatus
 	TLS    *tls.Config
+	// staleStatusErr is set if a group that Status lists as joining may have had shards in the cut.
+	staleStatusErr error
 }
+
+var errTooFewHolders = errors.New("too few replicas hold the state")
 
 // listReplicas returns the nodes of group, beginning with the one in the region of the status's reporter.
 // A group that is joining or removed has none, and no shard.
@@ -123,19 +129,40 @@ func (c Cluster) chooseSlot(ctx context.Context, members []*adminv1.Member) (sta
 
 // PrepareCut makes every ready replica hold its state as of one future slot for lease, and returns that slot.
 func (c Cluster) PrepareCut(ctx context.Context, lease time.Duration) (state.Slot, error) {
+	return c.prepareCut(ctx, lease)
+}
+
+// prepareCut is PrepareCut, and leaves a c.Status whose active groups own each shard of the cut exactly once.
+func (c *Cluster) prepareCut(ctx context.Context, lease time.Duration) (state.Slot, error) {
 	if restore := admin.GetClusterRestore(c.Status); admin.IsRestoring(restore) {
 		return 0, errors.New(admin.DescribeRestore(restore))
 	}
+	incompleteCount := 0
 	// The random delay separates commands that have chosen the same slot.
 	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(rand.N(retryInterval)) {
-		if slot, err := c.holdNextCut(ctx, lease); !errors.Is(err, admin.ErrSlotInUse) && !errors.Is(err, errOwnersDisagree) || time.Now().After(deadline) {
-			return slot, err
+		_ = c.refreshStatus(ctx) // With outdated groups, holdNextCut fails.
+		// A pause between the choice of the slot and the request makes replicas miss the slot, and one holder cannot be verified.
+		minHolderCount, isLast := 1, time.Now().After(deadline)
+		if incompleteCount < maxIncompleteCutCount && !isLast {
+			minHolderCount = min(len(c.Status.Regions), 2)
+		}
+		switch slot, err := c.holdNextCut(ctx, lease, minHolderCount); {
+		case err == nil:
+			c.staleStatusErr = nil
+			return slot, nil
+		case isLast || ctx.Err() != nil:
+			return 0, err
+		case errors.Is(err, admin.ErrSlotInUse) || errors.Is(err, errOwnersDisagree):
+		case errors.Is(err, errTooFewHolders) && incompleteCount < maxIncompleteCutCount:
+			incompleteCount++
+		default:
+			return 0, err
 		}
 	}
 }
 
 // holdNextCut fails if any replica has the slot in use, because the first backup to finish would release the other's cut.
-func (c Cluster) holdNextCut(ctx context.Context, lease time.Duration) (state.Slot, error) {
+func (c Cluster) holdNextCut(ctx context.Context, lease time.Duration, minHolderCount int) (state.Slot, error) {
 	groups, slot, err := c.chooseCut(ctx)
 	if err != nil {
 		return 0, err
@@ -144,22 +171,45 @@ func (c Cluster) holdNextCut(ctx context.Context, lease time.Duration) (state.Sl
 	replicas := slices.Concat(groups...)
 	isHeld, err := c.holdCut(ctx, replicas, admin.CutTimeout, &adminv1.HoldCutRequest{Slot: uint64(slot), LeaseS: uint32(lease.Seconds()), IsNew: true})
 	var holders []*adminv1.Member
+	holderCounts := map[uint32]int{}
 	for index := range isHeld {
 		if isHeld[index] {
 			holders = append(holders, replicas[index])
+			holderCounts[replicas[index].Group]++
 		}
 	}
-	if index := slices.IndexFunc(groups, func(members []*adminv1.Member) bool {
-		return !slices.ContainsFunc(holders, func(holder *adminv1.Member) bool { return holder.Group == members[0].Group })
-	}); index >= 0 {
-		err = fmt.Errorf("no replica of group %d holds its state at slot %d:\n%w", groups[index][0].Group, slot, err)
+	if index := slices.IndexFunc(replicas, func(replica *adminv1.Member) bool { return holderCounts[replica.Group] < minHolderCount }); index >= 0 {
+		group := replicas[index].Group
+		err = errors.Join(fmt.Errorf("%w at slot %d: %d of group %d, expected %d", errTooFewHolders, slot, holderCounts[group], group, minHolderCount), err)
 	} else if !errors.Is(err, admin.ErrSlotInUse) {
 		if _, err = c.listShardsByGroup(ctx, slot); err == nil {
+			err = c.checkNoRestore(ctx, holders, slot)
+		}
+		if err == nil {
 			return slot, nil
 		}
 	}
 	c.setLease(context.WithoutCancel(ctx), holders, slot, 0)
 	return 0, err
+}
+
+// checkNoRestore fails if the cut at slot, which holders have reached, may hold a part of a restore.
+// Every node is restoring before the first row is loaded, so the status of any holder shows that.
+func (c Cluster) checkNoRestore(ctx context.Context, holders []*adminv1.Member, slot state.Slot) error {
+	statuses, err := c.probeNodes(ctx, holders)
+	if !slices.ContainsFunc(statuses, func(node *adminv1.NodeStatus) bool { return node != nil }) {
+		return errors.Join(errTooFewHolders, err)
+	}
+	var restore *adminv1.Restore
+	for _, node := range statuses {
+		restore = admin.MergeRestores(restore, node.GetRestore())
+	}
+	if admin.IsRestoring(restore) {
+		return errors.New(admin.DescribeRestore(restore))
+	} else if uint64(slot) < restore.GetEndSlot() {
+		return fmt.Errorf("the restore of backup %s has ended at slot %d, after the cut at slot %d; repeat the command", restore.BackupId, restore.EndSlot, slot)
+	}
+	return nil
 }
 
 func (c Cluster) holdCut(ctx context.Context, members []*adminv1.Member, timeout time.Duration, request *adminv1.HoldCutRequest) ([]bool, error) {

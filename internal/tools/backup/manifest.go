@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/server/admin"
@@ -25,8 +26,8 @@ const (
 	manifestFileName = "manifest.json"
 )
 
-// groupManifestName matches the manifest of a single group, which records the progress of its copy.
-var groupManifestName = regexp.MustCompile(`^group-\d+\.json$`)
+// groupManifestName matches the manifest of a single group, which records the progress or the result of its copy.
+var groupManifestName = regexp.MustCompile(`^group-\d+(\.final)?\.json$`)
 
 // Manifest describes a backup, or some of its groups.
 type Manifest struct {
@@ -48,6 +49,8 @@ type Manifest struct {
 	Checksum string `json:"checksum,omitempty"`
 	// RestoredPosition is set in memory if a restore adds the archived changes up to it.
 	RestoredPosition txn.Position `json:"-"`
+
+	isFinal bool // It was read from a file with finalExtension.
 }
 
 // Group describes the copy of one replica group.
@@ -174,6 +177,14 @@ func (m *Manifest) GetTotals() (rowCount, byteCount int64) {
 	return rowCount, byteCount
 }
 
+// CountShards returns the number of shards that the groups of m list. It is 0 before format 3.
+func (m *Manifest) CountShards() (shardCount int) {
+	for _, group := range m.Groups {
+		shardCount += len(group.Shards)
+	}
+	return shardCount
+}
+
 func (m *Manifest) writeFile(path string) error {
 	if err := m.updateChecksum(); err != nil {
 		return err
@@ -190,7 +201,7 @@ func readManifestFile(path string) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := new(Manifest)
+	m := &Manifest{isFinal: isFinalName(filepath.Base(path))}
 	switch err := json.Unmarshal(data, m); {
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -216,16 +227,21 @@ func readManifestFile(path string) (*Manifest, error) {
 	return m, nil
 }
 
-// readGroupManifests returns the manifests of single groups in directory, which are all of one backup.
+// readGroupManifests returns the manifests of single groups in directory, which are all of one backup, by ascending index.
+// A final manifest prevails over the progress of its group, and over that of any other backup.
 func readGroupManifests(directory string) (manifests []*Manifest, err error) {
 	names, err := objectstore.ListNames(directory)
-	for _, name := range names {
-		if !groupManifestName.MatchString(name) {
-			continue
-		}
+	finalNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isFinalName(name) })
+	progressNames := slices.DeleteFunc(names, func(name string) bool {
+		return !groupManifestName.MatchString(name) || isFinalName(name) || slices.Contains(finalNames, strings.TrimSuffix(name, "json")+finalExtension)
+	})
+	for _, name := range slices.Concat(finalNames, progressNames) {
 		m, err := readManifestFile(objectstore.JoinPath(directory, name))
 		if err != nil {
 			return nil, err
+		}
+		if !m.isFinal && len(finalNames) > 0 && m.getID() != manifests[0].getID() {
+			continue
 		}
 		if manifests = append(manifests, m); m.getID() != manifests[0].getID() {
 			return nil, fmt.Errorf("%s mixes two backups: group %d is of %s, and group %d of %s", directory, manifests[0].Groups[0].Index, manifests[0].getID(), m.Groups[0].Index, m.getID())
@@ -233,6 +249,7 @@ func readGroupManifests(directory string) (manifests []*Manifest, err error) {
 			return nil, fmt.Errorf("%s is corrupt: the version, the layout or cluster_time differs between groups %d and %d", directory, manifests[0].Groups[0].Index, m.Groups[0].Index)
 		}
 	}
+	slices.SortFunc(manifests, func(a, b *Manifest) int { return cmp.Compare(a.Groups[0].Index, b.Groups[0].Index) })
 	return manifests, err
 }
 
@@ -240,6 +257,7 @@ func mergeManifests(manifests []*Manifest) *Manifest {
 	merged := *manifests[0]
 	merged.Groups = nil
 	for _, m := range manifests {
+		merged.GroupCount = max(merged.GroupCount, m.GroupCount)
 		merged.Groups, merged.AppliedRequests = append(merged.Groups, m.Groups...), admin.MergeRequestSets(merged.AppliedRequests, m.AppliedRequests)
 	}
 	return &merged
@@ -259,7 +277,7 @@ func selectGroups(groups []int, groupCount int) (selected []int, err error) {
 }
 
 // ReadManifest describes the given groups, by default all, of the backup in directory. It fails
-// unless they are complete.
+// unless they are complete. Once the complete groups hold all shards, every other group counts as empty.
 func ReadManifest(directory string, groups ...int) (*Manifest, error) {
 	m, err := readManifestFile(objectstore.JoinPath(directory, manifestFileName))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -277,17 +295,20 @@ func ReadManifest(directory string, groups ...int) (*Manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	listed := m.Groups
-	m.Groups = nil
-	for _, group := range groups {
-		index := slices.IndexFunc(listed, func(g Group) bool { return g.Index == group && g.IsComplete && (len(g.Parts) > 0 || g.IsEmpty) })
-		if index < 0 {
-			return nil, fmt.Errorf("%s %w: group %d is absent or unfinished", directory, ErrIncomplete, group)
-		}
-		m.Groups = append(m.Groups, listed[index])
-	}
+	m.Groups = slices.DeleteFunc(m.Groups, func(g Group) bool { return !g.IsComplete || len(g.Parts) == 0 && !g.IsEmpty })
 	if err := m.checkShardCoverage(); err != nil {
 		return nil, fmt.Errorf("%s is corrupt: %w", directory, err)
+	}
+	listed, hasAllShards := m.Groups, m.ShardCount > 0 && m.CountShards() == m.ShardCount
+	m.Groups = nil
+	for _, group := range groups {
+		if index := slices.IndexFunc(listed, func(g Group) bool { return g.Index == group }); index >= 0 {
+			m.Groups = append(m.Groups, listed[index])
+		} else if hasAllShards {
+			m.Groups = append(m.Groups, Group{Index: group, IsComplete: true, IsEmpty: true})
+		} else {
+			return nil, fmt.Errorf("%s %w: group %d is absent or unfinished", directory, ErrIncomplete, group)
+		}
 	}
 	return m, nil
 }

@@ -55,9 +55,10 @@ func (m *Manifest) compareGroupManifests(directory string) error {
 	return nil
 }
 
+// isSameBackup lets GroupCount differ between manifests with checksums, because a group can be added between the starts of two hosts.
 func (m *Manifest) isSameBackup(other *Manifest) bool {
 	return m.getID() == other.getID() && m.Version == other.Version && m.ClusterTime.Equal(other.ClusterTime) &&
-		m.GroupCount == other.GroupCount && m.ShardCount == other.ShardCount && m.ReplicaCount == other.ReplicaCount
+		(m.GroupCount == other.GroupCount || m.Checksum != "" && other.Checksum != "") && m.ShardCount == other.ShardCount && m.ReplicaCount == other.ReplicaCount
 }
 
 // checkShardCoverage returns an error if a shard is in two groups of m or in no part, or if m is a complete backup and lacks a shard.

@@ -39,7 +39,11 @@ var (
 // mockReplica holds mockKeyCount keys, of which it exports those of the requested shards.
 type mockReplica struct {
 	adminv1.UnimplementedAdminServer
-	layout        topology.Layout
+	adminv1.UnimplementedTopologyServer
+	layout topology.Layout
+	group  int
+	// clusterStatus is the current one. While it is nil, the replica cannot read the cluster state.
+	clusterStatus atomic.Pointer[adminv1.ClusterStatus]
 	status        atomic.Pointer[adminv1.NodeStatus] // Nil once the node has stopped.
 	blocksReads   atomic.Bool
 	readSlot      atomic.Uint64
@@ -86,7 +90,20 @@ func (r *mockReplica) HoldCut(_ context.Context, request *adminv1.HoldCutRequest
 	if callback := r.onRelease.Load(); callback != nil && request.LeaseS == 0 {
 		(*callback)()
 	}
-	return &adminv1.HoldCutResponse{OwnedShards: *cmp.Or(r.ownedShards.Load(), new(cluster.ShardSet))}, nil
+	initialShards := cluster.NewShardSet(r.layout.ShardCount, func(shard int) bool { return r.layout.GetShardGroup(shard) == r.group })
+	return &adminv1.HoldCutResponse{OwnedShards: *cmp.Or(r.ownedShards.Load(), &initialShards)}, nil
+}
+
+func (r *mockReplica) GetClusterStatus(context.Context, *adminv1.GetClusterStatusRequest) (*adminv1.ClusterStatus, error) {
+	if current := r.clusterStatus.Load(); current != nil {
+		return current, nil
+	}
+	return nil, errUnreachable
+}
+
+func (r *mockReplica) GetTopologyStatus(ctx context.Context, _ *adminv1.GetTopologyStatusRequest) (*adminv1.TopologyStatus, error) {
+	current, err := r.GetClusterStatus(ctx, nil)
+	return &adminv1.TopologyStatus{Groups: current.GetGroups()}, err
 }
 
 func (r *mockReplica) listRows(shard uint32) (rows []*adminv1.Row) {
@@ -138,6 +155,9 @@ func startAdminServer(t *testing.T, service adminv1.AdminServer) string {
 	require.NoError(t, err)
 	server := grpc.NewServer(grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}), grpc.MaxRecvMsgSize(maxRequestBytes))
 	adminv1.RegisterAdminServer(server, service)
+	if topologyService, isOffered := service.(adminv1.TopologyServer); isOffered {
+		adminv1.RegisterTopologyServer(server, topologyService)
+	}
 	go func() { _ = server.Serve(listener) }() // The callers report any failure.
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
@@ -150,7 +170,8 @@ func startMockCluster(t *testing.T, groupCount int) (backup.Cluster, []*mockRepl
 func startMockLayout(t *testing.T, layout topology.Layout) (cluster backup.Cluster, replicas []*mockReplica) {
 	cluster.Status = &adminv1.ClusterStatus{ClusterId: "cluster", GroupCount: uint32(layout.GroupCount), ShardCount: uint32(layout.ShardCount), Regions: make([]string, layout.RegionCount)}
 	for id := range topology.NodeID(layout.NodeCount()) {
-		replica := &mockReplica{layout: layout}
+		replica := &mockReplica{layout: layout, group: layout.GetGroup(id)}
+		replica.clusterStatus.Store(cluster.Status)
 		member := &adminv1.Member{Name: fmt.Sprintf("node%d", id), Group: uint32(layout.GetGroup(id)), ClientAddress: startAdminServer(t, replica)}
 		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true})
 		cluster.Status.Members, replicas = append(cluster.Status.Members, member), append(replicas, replica)

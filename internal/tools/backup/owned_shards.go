@@ -19,22 +19,20 @@ import (
 // errOwnersDisagree follows a cut between the moments at which two groups adopt the end of a move.
 var errOwnersDisagree = errors.New("a shard is changing its group; retry")
 
-// listOwnedShards returns the shards that group owns at the held cut of slot, ascending, or replicaErrors. If
-// the status has missed the cluster's first move, the replicas refuse to export the shards that they have lost.
+// listOwnedShards returns the shards that group owns at the held cut of slot, ascending, or replicaErrors.
+// Only its replicas know them: the shard map of a status may be older or newer than the cut.
 func (c Cluster) listOwnedShards(ctx context.Context, group int, slot state.Slot) ([]uint32, error) {
-	replicas, layout := c.listReplicas(group), admin.GetLayout(c.Status)
-	isOwned := func(shard int) bool { return layout.GetShardGroup(shard) == group }
-	if c.Status.ShardMap.GetRevision() > 0 && len(replicas) > 0 {
-		owned, err := c.readOwnedShards(ctx, replicas, slot)
-		if err != nil {
-			return nil, err
-		}
-		isOwned = owned.HasShard
+	shards, replicas := []uint32{}, c.listReplicas(group)
+	if len(replicas) == 0 {
+		return shards, nil
 	}
-	shards := []uint32{}
-	for shard := range layout.ShardCount {
-		if isOwned(shard) {
-			shards = append(shards, uint32(shard))
+	owned, err := c.readOwnedShards(ctx, replicas, slot)
+	if err != nil {
+		return nil, err
+	}
+	for shard := range c.Status.ShardCount {
+		if owned.HasShard(int(shard)) {
+			shards = append(shards, shard)
 		}
 	}
 	return shards, nil

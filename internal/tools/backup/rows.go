@@ -55,7 +55,7 @@ func VisitBackupRows(ctx context.Context, directory string, patterns feed.Patter
 // verify each shard. It returns the token from which the change feed continues. bytesPerSecond is as in Options.
 // With both a token and an error, it has visited all rows, but some shards are disputed.
 func (c Cluster) VisitRows(ctx context.Context, patterns feed.Patterns, bytesPerSecond uint64, log io.Writer, visit func(txn.Row) error) (token string, _ error) {
-	slot, err := c.PrepareCut(ctx, visitLease)
+	slot, err := c.prepareCut(ctx, visitLease)
 	if err != nil {
 		return "", err
 	}

@@ -73,11 +73,11 @@ func getClient() (*minio.Client, error) {
 	return client, err
 }
 
-// callStorage runs call with the bucket and the key of path.
+// callStorage runs call with the bucket and the key of path, which it cleans as JoinPath does.
 func callStorage(operation, path string, call func(client *minio.Client, bucket, key string) error) error {
 	client, err := getClient()
 	if err == nil {
-		bucket, key, _ := strings.Cut(strings.TrimPrefix(path, s3Scheme), "/")
+		bucket, key, _ := strings.Cut(strings.TrimPrefix(JoinPath(path), s3Scheme), "/")
 		err = call(client, bucket, key)
 	}
 	return newPathError(operation, path, err)
