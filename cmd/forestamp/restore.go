@@ -34,7 +34,7 @@ func newRestoreCommand() *cobra.Command {
 		Use:   "restore LOCATION",
 		Short: "Verify a backup and load it into a new, empty cluster",
 		Long: `Verify a backup's checksums and load it into a new, empty cluster, which may have any
-number of regions and groups. The cluster refuses clients until all groups of the
+number of regions and groups. The cluster refuses clients until all shards of the
 backup are loaded. After an interruption, the same command resumes the restore.
 
 LOCATION is a directory, or s3://bucket/prefix. For an archive, --at selects the
@@ -48,6 +48,7 @@ IDs from before the restore, so that no retry applies twice.`,
 	command.Flags().Var(&r.groups, "groups", "load only these groups of the backup, such as 0-3,8, while other hosts load the others")
 	instant := addPointFlags(command)
 	isVerifyOnly := command.Flags().Bool("verify-only", false, "verify the checksums and exit; needs no cluster")
+	allowsUnverified := command.Flags().Bool("allow-unverified", false, "load a backup with disputed or unverified shards, which may hold wrong values")
 	r.maxIDLead = command.Flags().Duration("max-id-lead", 0,
 		"assert that no old request ID is more than this `duration` ahead of the new cluster's time (default: derived from the backup)")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
@@ -65,7 +66,9 @@ IDs from before the restore, so that no retry applies twice.`,
 		if *isVerifyOnly {
 			return cmp.Or(r.verifyLocation(), r.manifest.CheckShards())
 		}
-		if err := r.manifest.CheckShards(); err != nil {
+		if err := r.manifest.CheckShards(); err != nil && !*allowsUnverified {
+			return err
+		} else if err != nil {
 			r.PrintErrln("Warning:", err)
 		}
 		return r.restoreBackup()
@@ -146,19 +149,23 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		}
 	}
 	restore, err := r.cluster.BeginRestore(r.Context(), r.manifest)
-	if errors.Is(err, backup.ErrAlreadyRestored) && checkpoint.RecordCount > 0 { // The interrupted command had opened the cluster.
+	// The interrupted command had opened the cluster, or the others had no need for these groups.
+	rowCount, _ := r.manifest.GetTotals()
+	if errors.Is(err, backup.ErrAlreadyRestored) && (checkpoint.RecordCount >= max(rowCount, 1) || r.manifest.HasNoShards()) {
 		return r.reportSuccess(nil, checkpoint)
 	} else if err != nil {
 		return err
 	}
 	defer restore.Close()
-	if !restore.IsLoaded() {
+	if !restore.IsLoaded() && !r.manifest.HasNoShards() {
 		if err := r.loadGroups(restore, checkpoint); err != nil {
 			return fmt.Errorf("%w\nthe cluster refuses clients until the restore is complete", err)
 		}
 	}
 	remainingGroups, err := restore.Finish(r.Context())
-	if err != nil {
+	if errors.Is(err, backup.ErrMissingShards) {
+		return fmt.Errorf("%w\nthe cluster refuses clients", err)
+	} else if err != nil {
 		return fmt.Errorf("the records are loaded, but the cluster may still refuse clients; run the same command again: %w", err)
 	}
 	return r.reportSuccess(remainingGroups, checkpoint)
@@ -175,12 +182,14 @@ func (r *restoreCommand) reportSuccess(remainingGroups []uint32, checkpoint *imp
 }
 
 func (r *restoreCommand) loadGroups(restore *backup.Restore, checkpoint *importer.Checkpoint) error {
-	if !restore.IsResumed && checkpoint.RecordCount > 0 { // The cluster is empty, whatever the file says.
+	if checkpoint.RestoreID != restore.GetID() && checkpoint.RecordCount > 0 { // This restore has found the cluster empty since.
+		r.PrintErrln("The checkpoint is of an earlier restore, so the load begins with the first record.")
 		checkpoint.Position = importer.Position{}
 		if err := errors.Join(checkpoint.RemoveFile(), r.verifyFiles(0)); err != nil {
 			return err
 		}
 	}
+	checkpoint.RestoreID = restore.GetID()
 	lead, err := restore.ExpireOldRequests(r.Context(), r.maxIDLead)
 	if err != nil {
 		return err
@@ -200,5 +209,5 @@ func (r *restoreCommand) loadGroups(restore *backup.Restore, checkpoint *importe
 		reader = r.point.NewReader(checkpoint.RecordCount, meter)
 	}
 	defer reader.Close()
-	return r.loadRecords(r.Command, r.cluster.Status, reader, checkpoint, meter, restore.GetMetadata(), nil)
+	return r.loadRecords(r.Command, restore.GetClusterStatus(), reader, checkpoint, meter, restore.GetMetadata(), nil)
 }

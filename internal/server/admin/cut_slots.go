@@ -29,17 +29,23 @@ func GetCutSlot(clusterTime time.Duration) state.Slot {
 // ChooseExportSlot returns a slot like ChooseCutSlot that also follows every transaction that the groups
 // of c's nodes have acknowledged. Clocks cannot ensure that: a node may not have seen a step of cluster time.
 func (c *ClusterClient) ChooseExportSlot(ctx context.Context) (state.Slot, error) {
+	readSlot, err := c.GetMaxReadSlot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	statuses, err := c.GetStatuses(ctx)
+	return max(GetCutSlot(readSlot.GetEndTime()), ChooseCutSlot(statuses...)), err
+}
+
+// GetMaxReadSlot returns a decided slot that follows every transaction that the groups of c's nodes have acknowledged.
+func (c *ClusterClient) GetMaxReadSlot(ctx context.Context) (state.Slot, error) {
 	readSlots := make([]state.Slot, len(c.members))
 	err := c.callNodes(func(index int, client *Client) error {
 		response, err := client.GetReadSlot(ctx, &adminv1.GetReadSlotRequest{})
 		readSlots[index] = state.Slot(response.GetSlot())
 		return err
 	})
-	if err != nil {
-		return 0, err
-	}
-	statuses, err := c.GetStatuses(ctx)
-	return max(GetCutSlot(slices.Max(readSlots).GetEndTime()), ChooseCutSlot(statuses...)), err
+	return slices.Max(readSlots), err
 }
 
 // GetMedianClusterTime returns the cluster time that statuses report, or 0 if

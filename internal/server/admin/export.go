@@ -44,7 +44,9 @@ func (s *Service) Export(request *adminv1.ExportRequest, stream adminv1.Admin_Ex
 	}
 	_, layout := s.backend.GetGroup()
 	if err := view.VisitRows(ctx, func(rows []txn.Row) error {
-		return e.sendRows(slices.DeleteFunc(rows, func(row txn.Row) bool { return !owned.HasShard(layout.GetShard(row.Key)) }))
+		return e.sendRows(slices.DeleteFunc(rows, func(row txn.Row) bool {
+			return !request.IncludesUnownedRows && !owned.HasShard(layout.GetShard(row.Key))
+		}))
 	}); err != nil {
 		return convertError(err)
 	}

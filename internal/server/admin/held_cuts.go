@@ -78,13 +78,14 @@ func (s *Service) HoldCut(ctx context.Context, request *adminv1.HoldCutRequest) 
 	return &adminv1.HoldCutResponse{}, nil
 }
 
-// addCut releases the cut with the earliest expiry if there are too many, so that abandoned backups block no new one.
+// addCut releases the least recently renewed cut if there are too many, so that abandoned backups block no new one
+// and end no running one, whose lease may be shorter.
 func (h *heldCuts) addCut(slot state.Slot, cut *heldCut) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var earliest *heldCut
 	for _, other := range h.bySlot {
-		if other.ctx.Err() == nil && (earliest == nil || other.expiresAt.Before(earliest.expiresAt)) {
+		if other.ctx.Err() == nil && (earliest == nil || other.expiresAt.Add(-other.lease).Before(earliest.expiresAt.Add(-earliest.lease))) {
 			earliest = other
 		}
 	}

@@ -44,11 +44,13 @@ func MergeRestores(current, other *adminv1.Restore) *adminv1.Restore {
 		return current
 	}
 	merged := proto.CloneOf(current)
-	merged.EndSlot = max(merged.EndSlot, other.GetEndSlot())
-	merged.LoadedGroups = append(merged.LoadedGroups, other.GetLoadedGroups()...)
-	slices.Sort(merged.LoadedGroups)
-	merged.LoadedGroups = slices.Compact(merged.LoadedGroups)
+	merged.EndSlot, merged.GroupCount = max(merged.EndSlot, other.GetEndSlot()), max(merged.GroupCount, other.GetGroupCount())
+	merged.LoadedGroups, merged.ShardSums = mergeSets(merged.LoadedGroups, other.GetLoadedGroups()), mergeSets(merged.ShardSums, other.GetShardSums())
 	return merged
+}
+
+func mergeSets[T cmp.Ordered](first, second []T) []T {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
 // CanAdvanceRestore reports whether a command may merge proposed into current. A command

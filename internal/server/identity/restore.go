@@ -23,7 +23,7 @@ func (m *Manager) GetRestore() *adminv1.Restore {
 }
 
 // AdmitCalls returns the reason to refuse calls, which have one caller, in the current state of the restore.
-// Otherwise it sets their RestoreEpoch to that of the state.
+// Otherwise it sets their RestoreEpoch to that of the state, and keeps their snapshots from preceding its end.
 func (m *Manager) AdmitCalls(calls []txn.Call) *txn.Error {
 	restore := m.GetRestore()
 	switch {
@@ -36,8 +36,19 @@ func (m *Manager) AdmitCalls(calls []txn.Call) *txn.Error {
 	}
 	for i := range calls {
 		calls[i].RestoreEpoch = admin.GetRestoreEpoch(restore)
+		calls[i].Request = raiseMinPosition(calls[i].Request, txn.NewPosition(restore.GetEndSlot(), 0))
 	}
 	return nil
+}
+
+// raiseMinPosition returns request, or a copy of a snapshot read with minPosition. A replica can trail the phase of its node.
+func raiseMinPosition(request *txn.Request, minPosition txn.Position) *txn.Request {
+	if request.Snapshot == nil || request.Snapshot.MinPosition.Compare(minPosition) >= 0 {
+		return request
+	}
+	raised, snapshot := *request, *request.Snapshot
+	raised.Snapshot, snapshot.MinPosition = &snapshot, minPosition
+	return &raised
 }
 
 // AdvanceRestore implements admin.Backend.

@@ -19,7 +19,7 @@ import (
 )
 
 // unfinishedFileName matches the files that an interrupted Create can leave.
-var unfinishedFileName = regexp.MustCompile(`^(group-\d{4}|manifest\.json\.tmp$|cut-.*\.claim)`)
+var unfinishedFileName = regexp.MustCompile(`^(group-\d{4}|manifest\.json\.tmp$)`)
 
 // Options configures Create. The zero value copies all groups at a new cut, without a rate limit.
 type Options struct {

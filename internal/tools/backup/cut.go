@@ -98,8 +98,15 @@ func (c Cluster) probeReadyReplicas(ctx context.Context) (groups [][]*adminv1.Me
 }
 
 // chooseCut returns listReadyReplicas, and a future slot that follows every acknowledged transaction.
-// After a replica's failure it asks those of the next region.
 func (c Cluster) chooseCut(ctx context.Context) ([][]*adminv1.Member, state.Slot, error) {
+	return c.querySlot(ctx, (*admin.ClusterClient).ChooseExportSlot)
+}
+
+// slotQuery derives a slot from one replica of each group.
+type slotQuery func(*admin.ClusterClient, context.Context) (state.Slot, error)
+
+// querySlot returns listReadyReplicas and the result of query. After a replica's failure it asks those of the next region.
+func (c Cluster) querySlot(ctx context.Context, query slotQuery) ([][]*adminv1.Member, state.Slot, error) {
 	for attempt, deadline := 0, time.Now().Add(retryTimeout); ; attempt++ {
 		groups, err := c.listReadyReplicas(ctx)
 		if err != nil {
@@ -109,14 +116,14 @@ func (c Cluster) chooseCut(ctx context.Context) ([][]*adminv1.Member, state.Slot
 		for _, replicas := range groups {
 			members = append(members, replicas[attempt%len(replicas)])
 		}
-		if slot, err := c.chooseSlot(ctx, members); err == nil || status.Code(err) == codes.PermissionDenied || ctx.Err() != nil || time.Now().After(deadline) {
+		if slot, err := c.chooseSlot(ctx, members, query); err == nil || status.Code(err) == codes.PermissionDenied || ctx.Err() != nil || time.Now().After(deadline) {
 			return groups, slot, err
 		}
 		time.Sleep(retryInterval)
 	}
 }
 
-func (c Cluster) chooseSlot(ctx context.Context, members []*adminv1.Member) (state.Slot, error) {
+func (c Cluster) chooseSlot(ctx context.Context, members []*adminv1.Member, query slotQuery) (state.Slot, error) {
 	clients, err := admin.DialCluster(c.Status.ClusterId, members, c.TLS)
 	if err != nil {
 		return 0, err
@@ -124,7 +131,7 @@ func (c Cluster) chooseSlot(ctx context.Context, members []*adminv1.Member) (sta
 	defer clients.Close()
 	ctx, cancel := context.WithTimeout(ctx, readinessTimeout)
 	defer cancel()
-	return clients.ChooseExportSlot(ctx)
+	return query(clients, ctx)
 }
 
 // PrepareCut makes every ready replica hold its state as of one future slot for lease, and returns that slot.

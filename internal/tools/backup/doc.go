@@ -9,7 +9,7 @@
 //     A command rewrites it as the copy advances.
 //   - manifest.json: The same for all groups, written last by a command that copies and verifies all of them. It prevails over all others.
 //   - group-NNNN.final.json: A copy of group-NNNN.json that prevails over it, written last by a command that copies only some groups.
-//   - cut-CLUSTER_ID-SLOT.claim: Written before either of those, so that only one backup is finished in a directory.
+//   - group-NNNN.CLUSTER_ID-SLOT.claim: Written before either of those, so that only one backup is finished in a directory.
 //
 // ShardEnd in admin.proto defines the digest. Backups of formats 1 and 2 list no shards, and still restore.
 //

@@ -15,7 +15,15 @@ const maxAdmittedLead = 24 * time.Hour
 // ExpireOldRequests makes every node refuse the request IDs from before now and
 // those that may have affected the backup. It returns how far ahead of cluster
 // time the expired range ends. maxLead, if not nil, bounds that.
-func (r *Restore) ExpireOldRequests(ctx context.Context, maxLead *time.Duration) (time.Duration, error) {
+func (r *Restore) ExpireOldRequests(ctx context.Context, maxLead *time.Duration) (lead time.Duration, err error) {
+	err = r.callCurrentNodes(ctx, func() (err error) {
+		lead, err = r.expireOldRequests(ctx, maxLead)
+		return err
+	})
+	return lead, err
+}
+
+func (r *Restore) expireOldRequests(ctx context.Context, maxLead *time.Duration) (time.Duration, error) {
 	statuses, err := r.getStatuses(ctx)
 	if err != nil {
 		return 0, err

@@ -99,7 +99,7 @@ func (c Cluster) checkNextCut(ctx context.Context) error {
 	workers, ctx := errgroup.WithContext(ctx)
 	for _, replicas := range groups {
 		workers.Go(func() error {
-			return c.runExport(ctx, replicas[0], &adminv1.ExportRequest{Slot: uint64(slot)}, checkNoRows)
+			return c.runExport(ctx, replicas[0], &adminv1.ExportRequest{Slot: uint64(slot), IncludesUnownedRows: true}, checkNoRows)
 		})
 	}
 	return workers.Wait()

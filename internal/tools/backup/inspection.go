@@ -17,7 +17,7 @@ func ReadAnyGroupManifest(directory string) (*Manifest, error) {
 	return manifests[0], err
 }
 
-var fileNamePattern = regexp.MustCompile(`^(manifest\.json|group-\d{4,}(\.json|\.final\.json|\.lock|-\d{6,}\.rows)|cut-\w+-\d+\.claim)$`)
+var fileNamePattern = regexp.MustCompile(`^(manifest\.json|group-\d{4,}(\.json|\.final\.json|\.lock|\.[\w-]+\.claim|-\d{6,}\.rows))$`)
 
 // IsFileName reports whether a backup of format 2 or later can have a file with name.
 func IsFileName(name string) bool { return fileNamePattern.MatchString(name) }

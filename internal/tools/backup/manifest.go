@@ -126,7 +126,7 @@ func (m *Manifest) CheckShards() error {
 	if len(failures) == 0 {
 		return nil
 	}
-	return errors.Join(append(failures, errors.New(`the backup can be restored, but replace it once "forestamp status" reports no problem`))...)
+	return errors.Join(append(failures, errors.New(`replace the backup once "forestamp status" reports no problem; only "forestamp restore --allow-unverified" loads it`))...)
 }
 
 func describeShards(shards []uint32) string {

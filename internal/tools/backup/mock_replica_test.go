@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/admin"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -173,7 +174,7 @@ func startMockLayout(t *testing.T, layout topology.Layout) (cluster backup.Clust
 		replica := &mockReplica{layout: layout, group: layout.GetGroup(id)}
 		replica.clusterStatus.Store(cluster.Status)
 		member := &adminv1.Member{Name: fmt.Sprintf("node%d", id), Group: uint32(layout.GetGroup(id)), ClientAddress: startAdminServer(t, replica)}
-		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true})
+		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true, Versions: &adminv1.Versions{Active: wire.MaxVersion}})
 		cluster.Status.Members, replicas = append(cluster.Status.Members, member), append(replicas, replica)
 	}
 	return cluster, replicas

@@ -49,8 +49,8 @@ func publishManifests(directory string, manifests []*Manifest, groups []int) err
 // Object storage has no locks, and not all of it has conditional writes. Each backup therefore writes a name of its
 // own and then lists the others, so that at least one of any two sees the other.
 func (m *Manifest) claimDirectory(directory string) ([]string, error) {
-	claim := fmt.Sprintf("cut-%s-%d%s", m.ClusterID, m.Slot, claimExtension)
-	if err := objectstore.WriteFile(objectstore.JoinPath(directory, claim), []byte(m.getID()+"\n")); err != nil {
+	claim := fmt.Sprintf("%s-%d%s", m.ClusterID, m.Slot, claimExtension)
+	if err := objectstore.WriteFile(getGroupPath(directory, m.Groups[0].Index, claim), []byte(m.getID()+"\n")); err != nil {
 		return nil, err
 	}
 	names, err := objectstore.ListNames(directory)
@@ -64,7 +64,9 @@ func (m *Manifest) claimDirectory(directory string) ([]string, error) {
 		}
 		return names, m.requireSameID(directory, published)
 	}
-	if index := slices.IndexFunc(names, func(name string) bool { return name != claim && strings.HasSuffix(name, claimExtension) }); index >= 0 {
+	if index := slices.IndexFunc(names, func(name string) bool {
+		return strings.HasSuffix(name, claimExtension) && !strings.HasSuffix(name, claim)
+	}); index >= 0 {
 		return nil, fmt.Errorf("directory %s holds %q, so another backup is being written there; start a new one in an empty directory", directory, names[index])
 	}
 	return names, nil

@@ -1,15 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/admin"
-	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/server/host"
 	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
@@ -17,27 +20,30 @@ import (
 // ErrAlreadyRestored is an error of BeginRestore if the cluster has loaded this backup and serves clients.
 var ErrAlreadyRestored = errors.New("its restore of this backup is already complete")
 
+// ErrMissingShards is an error of Finish, after which the cluster refuses clients.
+var ErrMissingShards = errors.New("the backup is incomplete")
+
 // Restore takes a cluster through the phases of adminv1.Restore; see journal/restore.md.
 type Restore struct {
-	// IsResumed is set unless this process found the cluster empty.
-	IsResumed bool
-
 	cluster  Cluster
 	manifest *Manifest
 	clients  *admin.ClusterClient
 	state    *adminv1.Restore
 	// mayRefuseClients is set if this process may have closed a node to clients.
 	mayRefuseClients bool
+	// storesShardSums is set if the active version has that field of the state.
+	storesShardSums bool
 }
 
 // BeginRestore closes an empty cluster to clients, or joins its unfinished restore of
 // manifest. The caller must close the Restore.
 func (c Cluster) BeginRestore(ctx context.Context, manifest *Manifest) (*Restore, error) {
+	_ = c.refreshStatus(ctx) // getStatuses names the nodes that are down, and callCurrentNodes repeats this.
 	clients, err := admin.DialCluster(c.Status.ClusterId, c.Status.Members, c.TLS)
 	if err != nil {
 		return nil, err
 	}
-	r := &Restore{IsResumed: true, cluster: c, manifest: manifest, clients: clients}
+	r := &Restore{cluster: c, manifest: manifest, clients: clients}
 	if err := r.closeCluster(ctx); err != nil {
 		if r.Close(); r.mayRefuseClients {
 			err = fmt.Errorf("%w\nthe cluster may refuse clients; run the same command again", err)
@@ -45,6 +51,49 @@ func (c Cluster) BeginRestore(ctx context.Context, manifest *Manifest) (*Restore
 		return nil, err
 	}
 	return r, nil
+}
+
+// GetClusterStatus returns the latest status that the restore has read.
+func (r *Restore) GetClusterStatus() *adminv1.ClusterStatus { return r.cluster.Status }
+
+// callCurrentNodes repeats call until the cluster has the same groups before and after it.
+// The nodes of a group that is added later take their identity, and so the effect of call, from the others.
+func (r *Restore) callCurrentNodes(ctx context.Context, call func() error) error {
+	if _, err := r.refreshClients(ctx); err != nil {
+		return err
+	}
+	for {
+		callErr := call()
+		if isChanged, err := r.refreshClients(ctx); err != nil || !isChanged {
+			return cmp.Or(callErr, err)
+		}
+	}
+}
+
+// refreshClients reports whether the groups have changed. It waits for nodes that restart.
+func (r *Restore) refreshClients(ctx context.Context) (isChanged bool, _ error) {
+	current := r.cluster
+	for deadline := time.Now().Add(retryTimeout); ; {
+		if err := current.refreshStatus(ctx); err == nil {
+			break
+		} else if time.Now().After(deadline) || !host.SleepContext(ctx, retryInterval) {
+			return false, err
+		}
+	}
+	if isChanged = !hasSamePhases(r.cluster.Status.Groups, current.Status.Groups); isChanged {
+		clients, err := admin.DialCluster(current.Status.ClusterId, current.Status.Members, current.TLS)
+		if err != nil {
+			return false, err
+		}
+		r.clients.Close()
+		r.clients = clients
+	}
+	r.cluster = current
+	return isChanged, nil
+}
+
+func (r *Restore) checkEmpty(ctx context.Context) error {
+	return r.callCurrentNodes(ctx, func() error { return r.cluster.checkEmpty(ctx) })
 }
 
 func (r *Restore) getStatuses(ctx context.Context) ([]*adminv1.NodeStatus, error) {
@@ -59,6 +108,7 @@ func (r *Restore) getStatuses(ctx context.Context) ([]*adminv1.NodeStatus, error
 func (r *Restore) readState(ctx context.Context) (isUnfinished bool, err error) {
 	statuses, err := r.getStatuses(ctx)
 	for _, status := range statuses {
+		r.storesShardSums = r.storesShardSums || status.GetVersions().GetActive() >= wire.Version6
 		r.state, isUnfinished = admin.MergeRestores(r.state, status.Restore), isUnfinished || admin.IsRestoring(status.Restore)
 	}
 	if isUnfinished = isUnfinished && r.state.Phase >= adminv1.Restore_LOADING; isUnfinished && r.state.BackupId != r.manifest.getID() {
@@ -70,9 +120,12 @@ func (r *Restore) readState(ctx context.Context) (isUnfinished bool, err error) 
 func (r *Restore) closeCluster(ctx context.Context) error {
 	var checkErr error
 	isUnfinished, err := r.readState(ctx)
+	if err == nil && !r.storesShardSums && r.manifest.CountShards() < r.manifest.ShardCount {
+		return fmt.Errorf(`--groups needs the active version %d, in which the cluster records the loaded shards; run "forestamp upgrade finalize"`, wire.Version6)
+	}
 	if err == nil && !isUnfinished {
 		// This check keeps a mistaken command from interrupting a cluster that is in use. Another host may begin meanwhile.
-		checkErr = r.cluster.checkEmpty(ctx)
+		checkErr = r.checkEmpty(ctx)
 		isUnfinished, err = r.readState(ctx)
 	}
 	switch {
@@ -80,7 +133,9 @@ func (r *Restore) closeCluster(ctx context.Context) error {
 		return err
 	case isUnfinished:
 		return r.advancePhase(ctx, r.state.Phase)
-	case errors.Is(checkErr, errNotEmpty) && r.state.GetPhase() == adminv1.Restore_COMPLETE && r.state.BackupId == r.manifest.getID():
+	case r.manifest.HasNoShards() && r.isComplete(): // The other hosts have not waited for this one.
+		return ErrAlreadyRestored
+	case errors.Is(checkErr, errNotEmpty) && r.isComplete():
 		return fmt.Errorf("%w; %w", checkErr, ErrAlreadyRestored)
 	case checkErr != nil && (r.state == nil || r.state.Phase == adminv1.Restore_COMPLETE):
 		return checkErr
@@ -92,9 +147,8 @@ func (r *Restore) closeCluster(ctx context.Context) error {
 	if err := r.advancePhase(ctx, adminv1.Restore_CHECKING); err != nil {
 		return err
 	}
-	switch checkErr = r.cluster.checkEmpty(ctx); {
+	switch checkErr = r.checkEmpty(ctx); {
 	case checkErr == nil:
-		r.IsResumed = false
 	case !errors.Is(checkErr, errNotEmpty):
 		return checkErr
 	default: // The keys are a client's, unless another host has begun to load this backup.
@@ -105,20 +159,29 @@ func (r *Restore) closeCluster(ctx context.Context) error {
 	return r.advancePhase(ctx, adminv1.Restore_LOADING)
 }
 
-func (r *Restore) advancePhase(ctx context.Context, phase adminv1.Restore_Phase) error {
-	proposed := proto.CloneOf(r.state)
-	proposed.Phase = phase
-	latest, err := r.clients.AdvanceRestore(ctx, r.cluster.Status.ClusterId, proposed)
-	r.mayRefuseClients = err != nil || admin.IsRestoring(latest)
-	if err == nil {
-		r.state = latest
-	}
-	return err
+func (r *Restore) isComplete() bool {
+	return r.state.GetPhase() == adminv1.Restore_COMPLETE && r.state.BackupId == r.manifest.getID()
 }
+
+func (r *Restore) advancePhase(ctx context.Context, phase adminv1.Restore_Phase) error {
+	return r.callCurrentNodes(ctx, func() error {
+		proposed := proto.CloneOf(r.state)
+		proposed.Phase, proposed.GroupCount = phase, max(proposed.GroupCount, uint32(r.manifest.GroupCount))
+		latest, err := r.clients.AdvanceRestore(ctx, r.cluster.Status.ClusterId, proposed)
+		r.mayRefuseClients = err != nil || admin.IsRestoring(latest)
+		if err == nil {
+			r.state = latest
+		}
+		return err
+	})
+}
+
+// GetID returns a name that no other restore into the cluster has.
+func (r *Restore) GetID() string { return admin.GetRestoreID(r.state) }
 
 // GetMetadata returns the gRPC metadata with which the cluster admits the restore's writes.
 func (r *Restore) GetMetadata() map[string]string {
-	return map[string]string{txn.RestoreIDHeader: admin.GetRestoreID(r.state)}
+	return map[string]string{txn.RestoreIDHeader: r.GetID()}
 }
 
 // IsLoaded reports whether the cluster holds all rows of the manifest's groups.
@@ -126,30 +189,28 @@ func (r *Restore) IsLoaded() bool {
 	return !slices.ContainsFunc(r.manifest.Groups, func(group Group) bool { return !slices.Contains(r.state.LoadedGroups, uint32(group.Index)) })
 }
 
-// Finish records that the manifest's groups are loaded, and returns the backup's groups that are
-// not. If there is none, it opens the cluster to clients.
+// Finish records that the manifest's groups are loaded. If the cluster then holds each shard of the backup exactly
+// once, it opens the cluster to clients. Otherwise it returns the backup's groups that are not loaded.
 func (r *Restore) Finish(ctx context.Context) (remainingGroups []uint32, err error) {
 	for _, group := range r.manifest.Groups {
 		r.state.LoadedGroups = append(r.state.LoadedGroups, uint32(group.Index))
+	}
+	if r.storesShardSums {
+		r.state.ShardSums = append(r.state.ShardSums, r.manifest.listShardSums()...)
 	}
 	// Of two hosts that finish together, the later one at any node learns of both.
 	if err := r.advancePhase(ctx, r.state.Phase); err != nil {
 		return nil, err
 	}
-	for group := range r.state.GroupCount {
-		if !slices.Contains(r.state.LoadedGroups, group) {
-			remainingGroups = append(remainingGroups, group)
-		}
-	}
-	if len(remainingGroups) > 0 {
-		return remainingGroups, nil
-	}
 	if r.state.Phase < adminv1.Restore_FINISHING {
-		statuses, err := r.getStatuses(ctx)
+		if remainingGroups, err = r.manifest.listRemainingGroups(r.state); err != nil || len(remainingGroups) > 0 {
+			return remainingGroups, err
+		}
+		_, endSlot, err := r.cluster.querySlot(ctx, (*admin.ClusterClient).GetMaxReadSlot)
 		if err != nil {
 			return nil, err
 		}
-		r.state.EndSlot = uint64(state.GetEndedSlot(admin.GetMedianClusterTime(statuses...)))
+		r.state.EndSlot = uint64(endSlot)
 	}
 	if err := r.advancePhase(ctx, adminv1.Restore_FINISHING); err != nil {
 		return nil, err

@@ -36,6 +36,8 @@ type Checkpoint struct {
 	// SourceID names a source that cannot change. Such a source begins after Position by itself;
 	// any other is read from its start and compared.
 	SourceID string `json:"source_id,omitempty"`
+	// RestoreID names the restore that has written the prefix. A cluster can have several of one backup.
+	RestoreID string `json:"restore_id,omitempty"`
 	Position
 	// FileChecksum covers the text of the file without this member, which is the last. Earlier releases wrote none.
 	FileChecksum string `json:"file_checksum,omitempty"`

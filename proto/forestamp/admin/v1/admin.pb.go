@@ -320,8 +320,11 @@ type Restore struct {
 	// The number of groups in the backup, and those that are loaded, in ascending order.
 	GroupCount   uint32   `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	LoadedGroups []uint32 `protobuf:"varint,5,rep,packed,name=loaded_groups,json=loadedGroups,proto3" json:"loaded_groups,omitempty"`
-	// The cluster time, as a slot, at which this restore or an earlier one had loaded all rows, or 0.
-	EndSlot       uint64 `protobuf:"varint,6,opt,name=end_slot,json=endSlot,proto3" json:"end_slot,omitempty"`
+	// A slot by which this restore or an earlier one had loaded all rows, or 0. No snapshot read is served below it.
+	EndSlot uint64 `protobuf:"varint,6,opt,name=end_slot,json=endSlot,proto3" json:"end_slot,omitempty"`
+	// For each loaded group, the sum of the XXH64 of its shards' numbers (4 bytes, big-endian), in ascending order
+	// and without repetitions. It is written from version 6 on.
+	ShardSums     []uint64 `protobuf:"fixed64,7,rep,packed,name=shard_sums,json=shardSums,proto3" json:"shard_sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,6 +399,13 @@ func (x *Restore) GetEndSlot() uint64 {
 		return x.EndSlot
 	}
 	return 0
+}
+
+func (x *Restore) GetShardSums() []uint64 {
+	if x != nil {
+		return x.ShardSums
+	}
+	return nil
 }
 
 // RequestSet is a set of request IDs.
@@ -2944,9 +2954,11 @@ type ExportRequest struct {
 	// Limits the keys and values that the replica reads, unless it is 0.
 	BytesPerS uint64 `protobuf:"varint,3,opt,name=bytes_per_s,json=bytesPerS,proto3" json:"bytes_per_s,omitempty"`
 	// If present, these shards of a held cut are exported, in that order.
-	HeldShards    *HeldShards `protobuf:"bytes,4,opt,name=held_shards,json=heldShards,proto3" json:"held_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldShards *HeldShards `protobuf:"bytes,4,opt,name=held_shards,json=heldShards,proto3" json:"held_shards,omitempty"`
+	// Without held_shards: also export the rows of shards that the group does not own. At the end of a move, neither group may.
+	IncludesUnownedRows bool `protobuf:"varint,5,opt,name=includes_unowned_rows,json=includesUnownedRows,proto3" json:"includes_unowned_rows,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
@@ -2998,6 +3010,13 @@ func (x *ExportRequest) GetHeldShards() *HeldShards {
 		return x.HeldShards
 	}
 	return nil
+}
+
+func (x *ExportRequest) GetIncludesUnownedRows() bool {
+	if x != nil {
+		return x.IncludesUnownedRows
+	}
+	return false
 }
 
 // ExportResponse is empty if it only shows that the export advances.
@@ -3414,7 +3433,7 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\x10request_window_s\x18\x06 \x01(\rR\x0erequestWindowS\x12\x16\n" +
 	"\x06nonces\x18\a \x03(\x06R\x06nonces\x12I\n" +
 	"\x10expired_requests\x18\b \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fexpiredRequests\x125\n" +
-	"\arestore\x18\t \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\"\xc2\x02\n" +
+	"\arestore\x18\t \x01(\v2\x1b.forestamp.admin.v1.RestoreR\arestore\"\xe1\x02\n" +
 	"\aRestore\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x127\n" +
 	"\x05phase\x18\x02 \x01(\x0e2!.forestamp.admin.v1.Restore.PhaseR\x05phase\x12\x1b\n" +
@@ -3422,7 +3441,9 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\vgroup_count\x18\x04 \x01(\rR\n" +
 	"groupCount\x12#\n" +
 	"\rloaded_groups\x18\x05 \x03(\rR\floadedGroups\x12\x19\n" +
-	"\bend_slot\x18\x06 \x01(\x04R\aendSlot\"d\n" +
+	"\bend_slot\x18\x06 \x01(\x04R\aendSlot\x12\x1d\n" +
+	"\n" +
+	"shard_sums\x18\a \x03(\x06R\tshardSums\"d\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCHECKING\x10\x01\x12\f\n" +
@@ -3642,12 +3663,13 @@ const file_forestamp_admin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"HeldShards\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12$\n" +
-	"\x0eis_digest_only\x18\x02 \x01(\bR\fisDigestOnly\"\x8a\x01\n" +
+	"\x0eis_digest_only\x18\x02 \x01(\bR\fisDigestOnly\"\xbe\x01\n" +
 	"\rExportRequest\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\x04R\x04slot\x12\x1e\n" +
 	"\vbytes_per_s\x18\x03 \x01(\x04R\tbytesPerS\x12?\n" +
 	"\vheld_shards\x18\x04 \x01(\v2\x1e.forestamp.admin.v1.HeldShardsR\n" +
-	"heldShardsJ\x04\b\x02\x10\x03\"\xc9\x01\n" +
+	"heldShards\x122\n" +
+	"\x15includes_unowned_rows\x18\x05 \x01(\bR\x13includesUnownedRowsJ\x04\b\x02\x10\x03\"\xc9\x01\n" +
 	"\x0eExportResponse\x12+\n" +
 	"\x04rows\x18\x01 \x03(\v2\x17.forestamp.admin.v1.RowR\x04rows\x12I\n" +
 	"\x10applied_requests\x18\x02 \x01(\v2\x1e.forestamp.admin.v1.RequestSetR\x0fappliedRequests\x129\n" +
