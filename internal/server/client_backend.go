@@ -58,7 +58,7 @@ func (b clientBackend) checkCall(call *txn.Call) *txn.Error {
 		return errBeforeRestore
 	}
 	if call.IsBulk { // No other call of a client can name a system row.
-		if err := call.Request.RefuseRemovedGroups(b.GetLayout()); err != nil {
+		if err := call.Request.RefuseInactiveGroups(b.GetLayout()); err != nil {
 			return err
 		}
 	}

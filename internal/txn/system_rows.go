@@ -57,14 +57,20 @@ func NewRemovedGroupError(group int) *Error {
 	return newInvalidError("request names a system row of group %d, which has been removed from the cluster", group)
 }
 
-// RefuseRemovedGroups returns a NewRemovedGroupError if a system row of the request is addressed to a group that layout has as removed.
-func (r *Request) RefuseRemovedGroups(layout topology.Layout) *Error {
+// RefuseInactiveGroups returns an error if a system row of the request is addressed to a group that layout has as removed or
+// as joining. The nodes of such a group may not run, so the attempt could block its other keys and the change feed.
+func (r *Request) RefuseInactiveGroups(layout topology.Layout) *Error {
 	for key := range r.listKeys() {
 		if !topology.IsSystemKey(key) {
 			continue
 		}
-		if group := layout.GetKeyGroup(key); group < layout.GroupCount && layout.IsGroupRemoved(group) {
+		switch group := layout.GetKeyGroup(key); {
+		case group >= layout.GroupCount: // The coordinator's layout may have gained it as joining.
+			return r.ValidateGroups(layout)
+		case layout.IsGroupRemoved(group):
 			return NewRemovedGroupError(group)
+		case !layout.IsGroupActive(group): // An import may know of its activation before this node.
+			return &Error{Code: CodeUnavailable, Message: fmt.Sprintf("request names a system row of group %d, which is still joining", group)}
 		}
 	}
 	return nil

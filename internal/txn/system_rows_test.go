@@ -34,3 +34,16 @@ func TestSystemRowAddsNoData(t *testing.T) {
 	request.Operations = append(request.Operations, Operation{Kind: Put, Key: "key"})
 	require.True(t, request.AddsData())
 }
+
+func TestOnlyTheFenceOfAnActiveGroupIsAdmitted(t *testing.T) {
+	layout := topology.Layout{RegionCount: 1, GroupCount: 2, ShardCount: 4}.WithChanges(2, []topology.GroupPhase{topology.Active, topology.Removed, topology.Joining}, nil)
+	refuseFence := func(group int) *Error {
+		request := Request{Operations: []Operation{{Kind: Put, Key: "key"}, {Kind: Put, Key: NewImportFenceKey(group)}}}
+		return request.RefuseInactiveGroups(layout)
+	}
+	require.Nil(t, refuseFence(0))
+	for group, expected := range map[int]ErrorCode{1: CodeInvalid, 2: CodeUnavailable, 3: CodeInvalid} {
+		require.NotNil(t, refuseFence(group), "group %d", group)
+		require.Equal(t, expected, refuseFence(group).Code, "group %d", group)
+	}
+}

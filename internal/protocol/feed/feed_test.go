@@ -6,11 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/feed"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
+	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
 
 var layout = topology.Layout{RegionCount: 1, GroupCount: 1, ShardCount: 4000}
@@ -131,6 +133,27 @@ func TestMergerWaitsForTheGroupsOfTheStoredClusterState(t *testing.T) {
 	transactions, err := mergePages()
 	require.NoError(t, err)
 	require.Equal(t, [][]string{{"a"}, {"b", "c"}}, listKeys(transactions))
+}
+
+func TestMergerPassesAnAttemptWithTheFenceOfAJoiningGroup(t *testing.T) {
+	for _, phase := range []clusterv1.Group_Phase{clusterv1.Group_JOINING, clusterv1.Group_REMOVED} {
+		known := cluster.NewFirstState(layout)
+		known.Groups = append(known.Groups, &clusterv1.Group{Phase: phase})
+		var store testStore
+		var err error
+		store.clusterState, err = cluster.EncodeState(known)
+		require.NoError(t, err)
+		store.addRecord(7, newEntry(1, []uint16{0, 1}, "a"), wire.RecordEntry{ID: 2, Groups: []uint16{1, 0}, Writes: []wire.Write{{Key: "b"}}})
+		merger := feed.NewMerger(feed.GetSlotEnd(0), feed.Selection{})
+		transactions, err := merger.AddPage(store.readPage(t, 0))
+		if final := feed.GetFinalPage(known, 1, 0); final != nil {
+			transactions, err = merger.AddPage(final)
+		}
+		require.NoError(t, err)
+		require.Equal(t, [][]string{{"a"}, {"b"}}, listKeys(transactions))
+		_, err = apicodec.ParseRequestID(transactions[1].RequestID.String())
+		require.NoError(t, err)
+	}
 }
 
 func TestPatternsMatchKeysAndTheirShards(t *testing.T) {

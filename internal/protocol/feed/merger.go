@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/state"
@@ -110,6 +111,12 @@ func (m *Merger) collectParts(through state.Slot) {
 	slices.SortFunc(m.parts, func(a, b part) int { return cmp.Or(cmp.Compare(a.slot, b.slot), cmp.Compare(a.ID, b.ID)) })
 }
 
+// isGroupRead is false if group owns no shard in the current slots, being joining or removed. Nodes of
+// earlier releases admitted requests that name the import fence of such a group beside the keys of users.
+func (m *Merger) isGroupRead(group int) bool {
+	return group < len(m.groups) && m.groups[group].through != finalSlot
+}
+
 // joinParts returns the transaction of one attempt, without Changes unless it is selected.
 // A failed condition, a duplicate and an excluded attempt have no writes in any group.
 func (m *Merger) joinParts(parts []part) (Transaction, error) {
@@ -132,9 +139,20 @@ func (m *Merger) joinParts(parts []part) (Transaction, error) {
 	if writeCount == 0 {
 		return joined, nil
 	}
-	participants := parts[0].Groups
-	homeIndex := slices.IndexFunc(parts, func(part part) bool { return part.group == int(participants[0]) && len(part.StoredResult) > 0 })
-	if len(parts) != len(participants) || homeIndex < 0 {
+	participants, unreadCount := parts[0].Groups, 0
+	for _, group := range participants {
+		if !m.isGroupRead(int(group)) {
+			unreadCount++
+		}
+	}
+	homeGroup, homePartition, hasHome := int(participants[0]), uint64(0), true
+	if index := slices.IndexFunc(parts, func(part part) bool { return part.group == homeGroup && len(part.StoredResult) > 0 }); index >= 0 {
+		homePartition = parts[index].HomePartition
+	} else if hasHome = !m.isGroupRead(homeGroup); hasHome { // Only that group has the request ID, so one is derived from the position.
+		homePartition = topology.HashPartition(txn.NewImportFenceKey(homeGroup))
+		joined.RequestID = txn.NewRequestID(time.Unix(0, int64(joined.Position.GetCommitTime())), 0, uint64(parts[0].ID))
+	}
+	if len(parts) < len(participants)-unreadCount || len(parts) > len(participants) || !hasHome {
 		return joined, fmt.Errorf("it has writes in %d entries, expected one of each of the groups %v and a result in the first", len(parts), participants)
 	}
 	changes := make([]txn.Row, 0, writeCount)
@@ -145,7 +163,7 @@ func (m *Merger) joinParts(parts []part) (Transaction, error) {
 			}
 		}
 	}
-	if home := parts[homeIndex]; m.selection.matchTransaction(home.HomePartition, changes) {
+	if m.selection.matchTransaction(homePartition, changes) {
 		slices.SortFunc(changes, func(a, b txn.Row) int { return strings.Compare(a.Key, b.Key) })
 		joined.Changes = changes
 	}

@@ -18,7 +18,10 @@ import (
 )
 
 // MaxPageBytes bounds Request.MaxBytes.
-const MaxPageBytes = 4 << 20
+const MaxPageBytes = 1 << 20
+
+// ProbeSlot, as Request.After, asks only for Page.AppliedSlot and Page.GroupCount.
+const ProbeSlot state.Slot = math.MaxInt64
 
 // Store is the part of a replica's store that ReadChanges uses.
 type Store interface {
@@ -44,7 +47,7 @@ type Page struct {
 	Slots          []SlotEntries
 	// IsFull is set if the Request's sizes have limited Through, and IsNextSlotLarge if MaxSlotBytes has.
 	IsFull, IsNextSlotLarge bool
-	// AppliedSlot is the replica's. No attempt that is submitted later has a slot up to it in this group.
+	// AppliedSlot is the replica's, or for ProbeSlot perhaps its decided slot. No attempt that is submitted later has a slot up to it in this group.
 	AppliedSlot state.Slot
 	// GroupCount is set by group 0, which stores the cluster state. No further group has a user's entry up to Through.
 	GroupCount int
@@ -132,11 +135,14 @@ func readGroupCount(store Store, layout topology.Layout) (int, error) {
 	return len(stored.Groups) - len(cluster.ListGroupsInPhase(stored, clusterv1.Group_JOINING)), nil
 }
 
+// finalSlot ends the last page of a removed group.
+const finalSlot state.Slot = math.MaxInt64
+
 // GetFinalPage returns the empty page of all slots above after if known, which may be outdated, shows that group
 // is removed and has no user's entry in them. Otherwise it returns nil, and the page must come from a replica.
 func GetFinalPage(known *cluster.State, group int, after state.Slot) *Page {
 	if group >= len(known.Groups) || known.Groups[group].Phase != clusterv1.Group_REMOVED || after < state.Slot(known.Groups[group].LastSlot) {
 		return nil
 	}
-	return &Page{After: after, Through: math.MaxInt64, AppliedSlot: math.MaxInt64}
+	return &Page{After: after, Through: finalSlot, AppliedSlot: finalSlot}
 }
