@@ -49,6 +49,7 @@ type Detector struct {
 	timer                   protocol.Timer
 	sentAt                  time.Duration
 	sum                     runningSum
+	firstUnconfirmedWindow  uint64 // See GetConfirmedSlot.
 	judgement
 }
 

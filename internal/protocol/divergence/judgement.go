@@ -102,6 +102,7 @@ func (w *window) isContradicted(suspect *wire.EffectDigest, regionCount int) boo
 func (d *Detector) addEvidence(w *window, region int) {
 	w.regions |= 1 << region
 	d.adoptLaterSum(w)
+	d.confirmWindows(w)
 	// An undecided difference accounts for the sums of all later windows.
 	if !w.hasDifference(w.regions) && (!w.hasEarlierDifference(w.regions) || d.hasUndecidedDifferenceBefore(w)) {
 		return

@@ -18,3 +18,6 @@ func (e *Executor) skipEarlierFormats(records []state.SlotRecord) {
 func (e *Executor) hasDeferredAttempt(after, through state.Slot) bool {
 	return len(e.deferred.getRange(after, through)) > 0
 }
+
+// GetConfirmedSlot returns the slot through which a majority of the group has had this replica's effects.
+func (e *Executor) GetConfirmedSlot() state.Slot { return e.detector.GetConfirmedSlot() }

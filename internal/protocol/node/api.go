@@ -90,6 +90,8 @@ type Status struct {
 	GateVersion uint64
 
 	DecidedSlot, AppliedSlot, DurableSlot state.Slot
+	// ConfirmedSlot is the slot through which a majority of the group has had this replica's effects. It may exceed AppliedSlot.
+	ConfirmedSlot state.Slot
 
 	ExecutionLag  time.Duration // How long the oldest unresolved attempt has been queued.
 	Headroom      time.Duration // Current distance of a stamp from ClusterTime.

@@ -150,7 +150,7 @@ func (n *Node) AddStatus(role protocol.Role, status *Status) {
 		status.Rebuild = n.replica.GetResumableRebuild()
 	case protocol.RoleExecution:
 		progress := n.executor.GetProgress()
-		status.AppliedSlot, status.DurableSlot = progress.Applied, progress.Synced
+		status.AppliedSlot, status.DurableSlot, status.ConfirmedSlot = progress.Applied, progress.Synced, n.executor.GetConfirmedSlot()
 		status.IsFrozen, status.GateVersion = n.executor.GetGate()
 		status.ExecutionLag, status.HotPartitions = n.executor.GetLag(), n.executor.GetHotPartitions()
 	}

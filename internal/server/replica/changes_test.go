@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/feed"
+	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/server/host/hosttest"
 	"github.com/forestamp/forestamp/internal/server/storage"
 	"github.com/forestamp/forestamp/internal/state"
@@ -26,11 +28,19 @@ func TestOnlyARunningReplicaServesChanges(t *testing.T) {
 	r := &replica{driver: d}
 	r.stopping.Store(true) // It has no role to take an input.
 	d.replica.Store(r)
-	page, err := d.ReadChanges(feed.Request{})
-	require.NoError(t, err)
-	require.Equal(t, state.Slot(5), page.Through)
+	for confirmedSlot, expected := range map[state.Slot]state.Slot{3: 3, 9: 5} {
+		d.published.Store(&Status{Status: node.Status{ConfirmedSlot: confirmedSlot}})
+		page, err := d.ReadChanges(feed.Request{})
+		require.NoError(t, err)
+		require.Equal(t, expected, page.Through)
+	}
 	_, err = d.ReadChanges(feed.Request{After: 5})
 	require.ErrorIs(t, err, ErrNotRunning, "the replica is behind")
+
+	d.published.Store(&Status{Status: node.Status{Voting: true, Stage: wire.Active, ConfirmedSlot: 5, DecidedSlot: 900}})
+	page, err := d.ReadChanges(feed.Request{After: feed.ProbeSlot})
+	require.NoError(t, err)
+	require.Equal(t, state.Slot(900), page.AppliedSlot, "the lag of execution makes a default start older")
 
 	d.StopReplica()
 	_, err = d.ReadChanges(feed.Request{})

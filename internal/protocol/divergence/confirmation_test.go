@@ -1,0 +1,48 @@
+package divergence_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/format/wire"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/divergence"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
+)
+
+func TestOnlyEffectsOfAMajorityAreConfirmed(t *testing.T) {
+	// The replica starts at window 10 with the running sum 100, and each of the windows 10 to 12 has the effects 5.
+	newDigest := func(window, earlierEffects, effects uint64) wire.EffectDigest {
+		return wire.EffectDigest{Window: window, DigestSums: wire.DigestSums{Effects: effects}, EarlierEffects: earlierEffects, Origin: 1}
+	}
+	for name, test := range map[string]struct {
+		digests             []wire.EffectDigest
+		peerCount           int
+		isDisputed          bool
+		expectedWindowCount state.Slot
+	}{
+		"equal":              {[]wire.EffectDigest{newDigest(10, 100, 5), newDigest(11, 105, 5)}, 2, false, 12},
+		"minority":           {[]wire.EffectDigest{newDigest(10, 100, 5), newDigest(11, 105, 5)}, 1, false, 0},
+		"lost digest":        {[]wire.EffectDigest{newDigest(10, 100, 5), newDigest(12, 110, 5)}, 2, false, 13},
+		"difference":         {[]wire.EffectDigest{newDigest(10, 100, 5), newDigest(11, 105, 6), newDigest(12, 111, 5)}, 4, false, 11},
+		"earlier difference": {[]wire.EffectDigest{newDigest(10, 101, 5), newDigest(11, 106, 5)}, 4, false, 0},
+		"dispute":            {[]wire.EffectDigest{newDigest(10, 100, 5), newDigest(11, 105, 5)}, 4, true, 0},
+		"window not ended":   {[]wire.EffectDigest{newDigest(13, 115, 0)}, 4, false, 0},
+	} {
+		context := protocoltest.NewContext(protocoltest.NewLayout(5, 1), 0)
+		detector := divergence.New(context, 10*divergence.WindowSlots-1, state.EffectSum{Origin: 1, Total: 100}, func(_, _ state.Slot) bool { return false })
+		if !test.isDisputed {
+			detector.HandleInput(&protocol.Envelope{Body: divergence.MaxIndependence(wire.IndependentOfRegions)})
+		}
+		for window := state.Slot(10); window <= 12; window++ {
+			detector.AddSums(window*divergence.WindowSlots, wire.DigestSums{Effects: 5})
+		}
+		detector.Flush(13*divergence.WindowSlots - 1)
+		for region := 1; region <= test.peerCount; region++ {
+			detector.HandleInput(&protocol.Envelope{Peer: context.GetGroupPeer(region), Body: &wire.EffectDigests{Digests: test.digests}})
+		}
+		require.Equal(t, test.expectedWindowCount, (detector.GetConfirmedSlot()+1)/divergence.WindowSlots, name)
+	}
+}
