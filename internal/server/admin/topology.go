@@ -11,6 +11,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/server/config"
+	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
@@ -54,6 +55,14 @@ func summarizeChange(status *adminv1.TopologyStatus) string {
 		return text + " It waits, because " + change.WaitReason + "."
 	} else if change.Phase == clusterv1.TopologyChange_RUNNING && status.EstimatedRemainingS > 0 {
 		return fmt.Sprintf("%s The rest takes at least %v at %d MiB/s.", text, time.Duration(status.EstimatedRemainingS)*time.Second, change.RateMibPerS)
+	}
+	var lastSlot state.Slot
+	for _, id := range change.RemovedGroups {
+		lastSlot = max(lastSlot, state.Slot(status.Groups[id].LastSlot))
+	}
+	if lastSlot > 0 {
+		text += fmt.Sprintf(" Only the removed nodes hold their changes: keep them running until earlier backups and exports have ended, and the archive and every consumer of the change feed have passed %s.",
+			time.Unix(0, int64(lastSlot.GetEndTime()+time.Second)).UTC().Format(time.RFC3339))
 	}
 	return text
 }

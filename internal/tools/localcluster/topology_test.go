@@ -169,6 +169,7 @@ func TestGroupsJoinAndLeaveUnderLoad(t *testing.T) {
 		return n.Crash()
 	})
 	o.requireOutput("1      removed  0", "topology", "status", "--wait")
+	o.requireOutput("every consumer of the change feed have passed 20", "topology", "status")
 	o.applyToGroup(0, (*localcluster.Node).Restart)
 	o.RequireReady()
 	o.WaitUntil("the removed node to say so", func() bool {
