@@ -23,10 +23,12 @@ const (
 	watchRetryDelay     = 200 * time.Millisecond
 	// A stream from another region ends for a usable local node once it has lasted for a delay. That doubles while such returns fail.
 	minWatchReturnDelay, maxWatchReturnDelay = time.Second, 5 * time.Minute
+	// A node's default start is at least watchStartMargin before the arrival of the request.
+	watchStartMargin = 250 * time.Millisecond
 )
 
 // WatchOptions selects a part of the change feed. The zero value selects all of it from now on: every
-// transaction that is submitted after the first batch, and possibly some from just before.
+// transaction that is submitted after the call of Watch, and possibly some from the second before.
 type WatchOptions struct {
 	// AfterToken is of a WatchBatch, a Transaction or an export, from any region of this cluster.
 	AfterToken string
@@ -72,6 +74,7 @@ func (e *TokenExpiredError) Error() string { return "token expired: " + e.Messag
 // any failure that may pass, for as long as ctx lasts. It ends with one error: the cause of ctx, ErrClosed,
 // a *TokenExpiredError, or a node's refusal of options or of the certificate.
 func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*WatchBatch, error] {
+	calledAt := c.getTime()
 	return func(yield func(*WatchBatch, error) bool) {
 		ctx, cancel := context.WithCancelCause(ctx)
 		defer cancel(nil)
@@ -83,7 +86,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Wat
 		}
 		for failureCount, returnDelay := 0, minWatchReturnDelay; ; failureCount++ {
 			startedAt, returnsToLocal := c.getTime(), false
-			err := c.runWatchStream(ctx, request, failureCount, func(batch *WatchBatch, isRemote bool) bool {
+			err := c.runWatchStream(ctx, request, calledAt, failureCount, func(batch *WatchBatch, isRemote bool) bool {
 				if previous := request.GetAfterToken(); previous != "" && previous != batch.Token {
 					if failureCount = -1; !isRemote {
 						returnDelay = minWatchReturnDelay
@@ -102,6 +105,9 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Wat
 			}
 			if err == nil {
 				return
+			} else if errors.Is(err, errStartRewound) {
+				failureCount--
+				continue
 			}
 			if final := cmp.Or(context.Cause(ctx), getFinalWatchError(err)); final != nil {
 				yield(nil, final)
@@ -110,6 +116,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Wat
 			if options.OnInterruption != nil {
 				options.OnInterruption(errors.New(status.Convert(err).Message()))
 			}
+			c.pingEndpoints()
 			select {
 			case <-ctx.Done():
 			case <-time.After(watchRetryDelay):
@@ -145,10 +152,28 @@ func getFinalWatchError(err error) error {
 	return nil
 }
 
-// selectWatchAddress rotates through the connected endpoints, which are of the Client's cluster, beginning with the nearest region.
+// pingEndpoints asks the nodes whether they are available, which a Client without calls learns only rarely.
+func (c *Client) pingEndpoints() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, e := range c.endpoints {
+		if now := c.getTime(); now-e.lastHeardAt >= time.Second {
+			e.sendPing(c.requestCount, now)
+		}
+	}
+}
+
+// selectWatchAddress rotates through the usable endpoints, or else the connected ones, beginning with the nearest region. All are of the Client's cluster.
 func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (address string, isRemote bool, err error) {
-	if err := c.WaitUntilConnected(ctx); err != nil {
-		return "", false, err
+	for isStarting := true; isStarting; { // Another endpoint may be about to name a different cluster.
+		if err := c.WaitUntilConnected(ctx); err != nil {
+			return "", false, err
+		}
+		c.mutex.Lock()
+		isStarting = c.isStarting(c.getTime())
+		if c.mutex.Unlock(); isStarting {
+			time.Sleep(minProbeInterval)
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -157,6 +182,11 @@ func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (addr
 	if len(connected) == 0 {
 		return "", false, errors.New("no endpoint is connected")
 	}
+	now := c.getTime()
+	if usable := slices.DeleteFunc(slices.Clone(connected), func(e *endpoint) bool { return !e.isUsable(now) }); len(usable) > 0 {
+		connected = usable
+	}
+	c.cluster.hasRoutedCall.Store(true)
 	slices.SortStableFunc(connected, func(a, b *endpoint) int { return cmp.Compare(a.region.rank, b.region.rank) })
 	selected := connected[failureCount%len(connected)]
 	return selected.address, selected.region.isRemote(), nil
@@ -169,8 +199,13 @@ func (c *Client) hasUsableLocalEndpoint() bool {
 	return slices.ContainsFunc(c.endpoints, func(e *endpoint) bool { return e.isUsable(now) && !e.region.isRemote() })
 }
 
+var errStartRewound = errors.New("the default start follows the call of Watch")
+
 // runWatchStream uses a connection of its own, so that a slow consumer delays no commit. It returns nil once accept has returned false.
-func (c *Client) runWatchStream(ctx context.Context, request *pb.WatchRequest, failureCount int, accept func(batch *WatchBatch, isRemote bool) bool) error {
+// If a request without a start arrives too long after calledAt, it sets a start that is earlier by that delay, and returns errStartRewound.
+func (c *Client) runWatchStream(
+	ctx context.Context, request *pb.WatchRequest, calledAt time.Duration, failureCount int, accept func(batch *WatchBatch, isRemote bool) bool,
+) error {
 	address, isRemote, err := c.selectWatchAddress(ctx, failureCount)
 	if err != nil {
 		return err
@@ -197,9 +232,16 @@ func (c *Client) runWatchStream(ctx context.Context, request *pb.WatchRequest, f
 		}
 	}
 	stream, err := pb.NewForestampClient(channel).Watch(ctx, request)
-	for err == nil {
+	if err == nil {
+		_, err = stream.Header()
+	}
+	for delay := c.getTime() - calledAt; err == nil; {
 		var batch *WatchBatch
 		if batch, err = receiveBatch(stream); err == nil {
+			if request.Start == nil && delay > watchStartMargin {
+				request.Start = &pb.WatchRequest_AfterTimeUs{AfterTimeUs: batch.ResolvedTime.Add(-delay).UnixMicro()}
+				return errStartRewound
+			}
 			if setReceiving(false); !accept(batch, isRemote) {
 				return nil
 			}

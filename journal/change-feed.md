@@ -14,7 +14,7 @@ The slot records already hold the writes, so the feed stores nothing.
 | The set of groups | Each page of group 0 has the count in its stored cluster state | A node's cached state may lag, and a new group's own transactions would then be skipped without an error. |
 | Idle groups | A read that reaches the end asks the executor for an empty batch | A shorter idle interval would cost every cluster, also without a consumer. |
 | Delivery | The reader polls every 50 ms | A subscription needs state on the replica, and a rule for slow subscribers. |
-| The start without a token | The lowest applied slot of all groups | A clock that is ahead would skip a later commit. A replica that is behind refuses this read, or an empty one would start the feed at slot 0. |
+| The start without a token | Just before the [lowest decided slot](bugs/watch_default_start_replays_old_writes.md) of all groups | A clock that is ahead would skip a later commit. A replica that is behind refuses this read, or an empty one would start the feed at slot 0. |
 | Expiry | Every replica lacks the records, or a majority does and the rest is silent for 5 s | The first such answer is wrong after a rebuild. Waiting for all never ends after the loss of a region. |
 | Records before format 5 | Expired | Without participants the join cannot verify that a transaction is whole. |
 
@@ -59,4 +59,4 @@ The first export accepted any two replicas that agreed, although one may have co
 - A slot is never split. A watch holds two pages per group, each up to 1 MiB over its size, and one larger slot of all groups. That memory is outside the budget, and bounded through the count of watches.
 - Each split reads all groups. To filter at the source, every entry would need the shard of its transaction's first key.
 - The feed reads every group that the state lists. Removing a group must record its last slot there, or the feed will wait for it.
-- A value that differs on one replica can reach the feed until that replica is stopped, as it can reach a read.
+- A slot waits for the [digests of a majority](bugs/archive_keeps_contradicted_value.md). The lags above were measured without that wait.

@@ -54,24 +54,35 @@ func (f *connectFlags) loadTLSConfig() (*tls.Config, error) {
 // connectClient returns a connected client with the endpoints and TLS
 // configuration of the flags and the other fields of options.
 func (f *connectFlags) connectClient(ctx context.Context, options client.Options) (*client.Client, error) {
+	c, err := f.createClient(options)
+	if err != nil {
+		return nil, err
+	}
+	if err := waitForConnection(ctx, c); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (f *connectFlags) createClient(options client.Options) (*client.Client, error) {
 	var err error
 	if options.TLS, err = f.loadTLSConfig(); err != nil {
 		return nil, err
 	}
 	options.Endpoints = f.endpoints
 	options.MaxInFlightBytes = math.MaxInt // Each command bounds its own calls.
-	c, err := client.New(options)
-	if err != nil {
-		return nil, err
-	}
+	return client.New(options)
+}
+
+func waitForConnection(ctx context.Context, c *client.Client) error {
 	if err := c.WaitUntilConnected(ctx); err != nil {
-		c.Close()
-		return nil, &client.Error{
+		return &client.Error{
 			Code:    client.CodeUnavailable,
 			Message: fmt.Sprintf("%v\ncheck --endpoint and the TLS flags, or start a local cluster with \"forestamp dev\"", err),
 		}
 	}
-	return c, nil
+	return nil
 }
 
 // dataFlags holds the flags of the commands that read and write keys.

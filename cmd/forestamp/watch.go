@@ -63,7 +63,7 @@ line resumes the feed after that line, in any region.`,
 	}
 	connect, flags := addConnectFlags(command), command.Flags()
 	options := client.WatchOptions{OnInterruption: func(err error) { command.PrintErrln("Resuming after:", err) }}
-	flags.StringVar(&options.AfterToken, "after", "", "start after this `token` (default: now)")
+	flags.StringVar(&options.AfterToken, "after", "", "start after this `token` (default: up to a second ago)")
 	flags.TimeVar(&options.AfterTime, "after-time", time.Time{}, []string{time.RFC3339Nano}, "start after this commit `time`, such as 2027-01-09T14:03:00Z")
 	flags.Uint32Var(&options.SplitIndex, "split-index", 0, "print only the part with this `index`, from 0")
 	flags.Uint32Var(&options.SplitCount, "split-count", 0, "divide the feed into this `count` of disjoint parts")
@@ -75,13 +75,17 @@ line resumes the feed after that line, in any region.`,
 		} else if flags.Changed("after-time") && options.AfterTime.Unix() < 0 { // The zero time would select the default start.
 			return fmt.Errorf("--after-time is %s, expected 1970 or later", options.AfterTime.Format(time.RFC3339))
 		}
-		c, err := connect.connectClient(command.Context(), client.Options{})
+		c, err := connect.createClient(client.Options{})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		batches := c.Watch(command.Context(), options) // This fixes the default start, so it precedes any wait.
+		if err := waitForConnection(command.Context(), c); err != nil {
+			return err
+		}
 		output := bufio.NewWriterSize(command.OutOrStdout(), 64<<10)
-		for batch, err := range c.Watch(command.Context(), options) {
+		for batch, err := range batches {
 			if expired, ok := errors.AsType[*client.TokenExpiredError](err); ok && expired.OldestToken != "" {
 				return fmt.Errorf("%w\nthe oldest token is %s", err, expired.OldestToken)
 			} else if err == nil {

@@ -49,6 +49,9 @@ type feedBackend struct {
 	*versioning.Tracker
 }
 
+// IsReady implements feed.Backend.
+func (b feedBackend) IsReady() bool { return b.GetStatus().Ready }
+
 // reshardingBackend implements resharding.Backend.
 type reshardingBackend struct {
 	*identity.Manager

@@ -7,7 +7,7 @@ import time
 from typing import Any
 from unittest import mock
 
-from forestamp import AsyncClient, Options
+from forestamp import AsyncClient, Options, Txn, WatchError
 from forestamp._resolver import Resolver
 from test_connection import ConnectionTestCase, reserve_address
 from test_retries import WRITE
@@ -65,6 +65,15 @@ class LookupTest(ConnectionTestCase):
         server = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.3", port)
         self.addCleanup(server.close)
         await self.commit_once(port)
+
+    async def test_large_call_and_watch_use_the_last_known_address(self) -> None:
+        port = await self.start_named_node()
+        async with AsyncClient([f"{HOST}:{port}"], OPTIONS) as client:
+            await client.commit(WRITE)
+            self.answer = socket.gaierror(socket.EAI_AGAIN, "temporary failure")
+            await client.commit(Txn().put("key", bytes(64 << 10)))
+            with self.assertRaises(WatchError):  # The mock node lacks the method, so the request has reached it.
+                await asyncio.wait_for(anext(client.watch()), 60)
 
     def test_only_an_answer_replaces_the_last_addresses(self) -> None:
         resolver = Resolver(HOST, 1)

@@ -3,12 +3,14 @@
 import asyncio
 import subprocess
 import sys
+import time
 import unittest
-from collections.abc import AsyncGenerator
 from contextlib import ExitStack, aclosing
 from datetime import datetime
+from typing import Any
 from unittest import mock
 
+import grpc
 from cluster import Cluster
 from forestamp import AsyncClient, Change, Client, CommittedTransaction, Options, Txn, WatchBatch, WatchError, _watch
 
@@ -51,12 +53,12 @@ class WatchTest(unittest.TestCase):
         local, fallback = mock.Mock(address="L", is_fallback=False), mock.Mock(address="R", is_fallback=True)
         nodes = [fallback]
 
-        async def read_stream(request: object, address: str, *_: object) -> AsyncGenerator[WatchBatch, None]:
+        async def read_stream(request: object, source: Any, *_: object) -> Any:
             while True:
-                yield WatchBatch([], address, datetime.min)
+                yield WatchBatch([], source.address, datetime.min), 0
 
         async def list_sources() -> str:
-            batches, sources = _watch.stream_batches(_watch.create_watch_request(None, [], 0, 0), lambda: list(nodes), None), ""
+            batches, sources = _watch.stream_batches(_watch.create_watch_request(None, [], 0, 0), 0, lambda: list(nodes), str, None), ""
             async with aclosing(batches):
                 for index in range(5):
                     if index == 2:
@@ -66,6 +68,36 @@ class WatchTest(unittest.TestCase):
 
         with mock.patch.multiple(_watch, _read_stream=read_stream, _MIN_RETURN_DELAY=0):
             self.assertEqual(asyncio.run(list_sources()), "RRLLL")
+
+    def test_default_start_precedes_the_call_however_late_the_iteration_begins(self) -> None:
+        with ExitStack() as cleanups:
+            cluster = Cluster(cleanups)
+            client = cleanups.enter_context(Client(cluster.get_endpoints(0), Options(credentials=cluster.get_credentials(), attempt_timeout=60, max_attempts=100)))
+            batches = client.watch()
+            first = client.commit(Txn().put("first", ""))
+            time.sleep(2)  # A node's own default start is then later.
+            client.put("second", "")
+            self.assertEqual(next(transaction for batch in batches for transaction in batch.transactions).position, first.position)
+
+    def test_refusal_is_logged_and_unavailable_nodes_are_skipped(self) -> None:
+        nodes: list[Any] = [mock.Mock(address="L", is_fallback=False, is_usable=lambda: False), mock.Mock(address="R", is_fallback=True)]
+        refusal, addresses = grpc.RpcError(), []
+        refusal.code, refusal.details = lambda: grpc.StatusCode.RESOURCE_EXHAUSTED, lambda: "the node runs 4 watches"
+
+        async def read_stream(request: object, source: Any, *_: object) -> Any:
+            addresses.append(source.address)
+            if len(addresses) < 3:
+                raise refusal
+            yield WatchBatch([], "token", datetime.min), 0
+
+        async def read_batch() -> None:
+            async with aclosing(_watch.stream_batches(_watch.create_watch_request(None, [], 0, 0), 0, lambda: nodes, str, None)) as batches:
+                await anext(batches)
+
+        with mock.patch.object(_watch, "_read_stream", read_stream), self.assertLogs("forestamp", "WARNING") as log:
+            asyncio.run(read_batch())
+        self.assertIn("R: the node runs 4 watches", log.output[0])
+        self.assertEqual(addresses, ["R"] * 3)
 
     def test_program_exits_with_an_open_watch(self) -> None:
         with ExitStack() as cleanups:

@@ -16,6 +16,10 @@ func (s *Service) Watch(request *pb.WatchRequest, stream pb.Forestamp_WatchServe
 	if _, err := authorizeCaller(getTLSState(stream.Context())); err != nil {
 		return err
 	}
+	// The headers tell a client when the request has arrived, which is the reference of the default start.
+	if err := stream.SendHeader(nil); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	defer context.AfterFunc(s.ctx, cancel)()

@@ -22,7 +22,7 @@ var (
 	errRestored  = errors.New("a backup has since been restored into the cluster")
 )
 
-// ServeChanges implements the ReadChanges RPC of the admin service, which counts as a Watch.
+// ServeChanges implements the ReadChanges RPC of the admin service. Beyond archiveWatchCount, it takes a watch of the clients.
 func (s *Service) ServeChanges(request *adminv1.ReadChangesRequest, stream adminv1.Admin_ReadChangesServer) error {
 	if maxSlot := uint64(state.GetEndedSlot(maxStartTime)); request.AfterSlot > maxSlot {
 		return status.Errorf(codes.InvalidArgument, "after_slot is %d, expected at most %d", request.AfterSlot, maxSlot)
@@ -46,9 +46,15 @@ func (s *Service) ServeChanges(request *adminv1.ReadChangesRequest, stream admin
 	ctx, cancel := context.WithCancel(stream.Context())
 	defer cancel()
 	defer context.AfterFunc(s.host.Context, cancel)()
-	err := w.followFeed(ctx, after, feed.Selection{IncludesIDsAhead: true})
+	selection := feed.Selection{IncludesIDsAhead: true}
+	err := w.followFeed(ctx, s.archiveSemaphore, after, selection)
+	if errors.Is(err, errWatchLimit) {
+		err = w.followFeed(ctx, s.watchSemaphore, after, selection)
+	}
 	if _, isCompacted := errors.AsType[*CompactedError](err); isCompacted || errors.Is(err, errRestored) {
 		return status.Error(codes.OutOfRange, err.Error())
+	} else if s.host.Context.Err() != nil {
+		err = errStopping
 	}
 	return status.Error(codes.Unavailable, err.Error())
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/protocol/feed"
@@ -14,15 +15,17 @@ import (
 const (
 	// pollInterval separates the reads of a GroupReader that has reached the end of the records, and its rounds over the replicas.
 	pollInterval = 50 * time.Millisecond
-	// minReadTimeout doubles with each round in which no replica answers, up to host.StreamIdleTimeout.
+	// minReadTimeout bounds the time without a byte from a replica. It doubles with each round in which no replica answers, up to host.StreamIdleTimeout.
 	minReadTimeout = time.Second
 	// A GroupReader leaves a replica whose records end more than maxReplicaLag ago, once it has used it for that long.
-	// That exceeds the age of an idle store's applied slot at the first read.
+	// That exceeds the age of an idle store's applied slot at the first read, and the time until a majority confirms a slot.
 	maxReplicaLag = 1500 * time.Millisecond
 	// returnInterval is how long it reads in other regions before it tries its own again.
 	returnInterval = 30 * time.Second
 	// compactionTimeout is how long it waits for a minority that does not answer, once all others lack the records.
 	compactionTimeout = 5 * time.Second
+	// maxEmptyPageBytes exceeds the message of a page without slots.
+	maxEmptyPageBytes = 1 << 10
 )
 
 // CompactedError reports that no replica of Group has the changes above After.
@@ -51,6 +54,8 @@ type GroupReader struct {
 
 	switchedAt, leftAt time.Time // When it chose region, and when it last left its own.
 	nextReadAt         time.Time
+	// transferCount, if set, counts the arrivals of parts of pages that are not empty.
+	transferCount *atomic.Int64
 }
 
 // NewGroupReader returns a GroupReader, which the caller must close.
@@ -115,8 +120,10 @@ func (r *GroupReader) switchRegion(region int) {
 }
 
 func (r *GroupReader) readPage(ctx context.Context, request feed.Request, timeout time.Duration) (_ *feed.Page, err error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	timer := time.AfterFunc(timeout, cancel)
+	defer timer.Stop()
 	h := r.service.host
 	replica := h.Layout.GetNode(r.region, r.group)
 	if replica == h.Self {
@@ -130,5 +137,9 @@ func (r *GroupReader) readPage(ctx context.Context, request feed.Request, timeou
 			return nil, err
 		}
 	}
-	return exchangeMessages(ctx, r.stream, request)
+	return exchangeMessages(ctx, &observedStream{Conn: r.stream, onRead: func(totalBytes int) {
+		if timer.Reset(timeout); totalBytes > maxEmptyPageBytes && r.transferCount != nil {
+			r.transferCount.Add(1)
+		}
+	}}, request)
 }

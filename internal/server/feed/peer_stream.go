@@ -65,3 +65,17 @@ func exchangeMessages(ctx context.Context, stream net.Conn, request feed.Request
 	page := new(feed.Page)
 	return page, host.ReadMessage(stream, math.MaxInt32, func(c *codec.Coder) { page.Code(c, 0) })
 }
+
+// observedStream calls onRead after each read with the count of all bytes so far.
+type observedStream struct {
+	net.Conn
+	onRead     func(totalBytes int)
+	totalBytes int
+}
+
+func (s *observedStream) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	s.totalBytes += byteCount
+	s.onRead(s.totalBytes)
+	return byteCount, err
+}

@@ -14,9 +14,12 @@ import (
 // maxReadCount bounds the concurrent reads of this node's records.
 const maxReadCount = 4
 
+// archiveWatchCount is the number of watches that only archivers can take, beside those of clients.
+const archiveWatchCount = 1
+
 // GetPeakBytes returns the size of the pages and responses that a Service holds at most. A page can exceed its size by one slot.
 func GetPeakBytes(watchCount int) int {
-	return watchCount*(2*watchPageBytes+maxResponseBytes) + maxReadCount*feed.MaxPageBytes
+	return (watchCount+archiveWatchCount)*(2*watchPageBytes+maxResponseBytes) + maxReadCount*feed.MaxPageBytes
 }
 
 // Backend is the node behind a Service. Its methods are safe for concurrent use.
@@ -27,6 +30,8 @@ type Backend interface {
 	GetClusterID() string
 	GetClusterTime() time.Duration
 	GetActiveVersion() int
+	// IsReady is false while the node starts, catches up, drains or is cut off.
+	IsReady() bool
 	GetClusterStore() *cluster.Store
 	// GetRestore returns the state of the latest restore, or nil.
 	GetRestore() *adminv1.Restore
@@ -34,14 +39,17 @@ type Backend interface {
 
 // Service is safe for concurrent use.
 type Service struct {
-	host                          *host.Host
-	backend                       Backend
-	readSemaphore, watchSemaphore chan struct{}
+	host                                            *host.Host
+	backend                                         Backend
+	readSemaphore, watchSemaphore, archiveSemaphore chan struct{}
 }
 
-// NewService returns the Service of a node, which runs at most watchCount watches.
+// NewService returns the Service of a node, which runs at most watchCount watches for clients.
 func NewService(h *host.Host, backend Backend, watchCount int) *Service {
-	return &Service{host: h, backend: backend, readSemaphore: make(chan struct{}, maxReadCount), watchSemaphore: make(chan struct{}, watchCount)}
+	return &Service{
+		host: h, backend: backend, readSemaphore: make(chan struct{}, maxReadCount),
+		watchSemaphore: make(chan struct{}, watchCount), archiveSemaphore: make(chan struct{}, archiveWatchCount),
+	}
 }
 
 func (s *Service) getRegion() int { return s.host.Layout.GetRegion(s.host.Self) }

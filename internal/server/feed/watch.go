@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/forestamp/forestamp/internal/protocol/feed"
 	"github.com/forestamp/forestamp/internal/state"
@@ -20,10 +18,11 @@ import (
 const (
 	heartbeatInterval = 100 * time.Millisecond
 	// stallTimeout ends a Watch that cannot advance, so that its client tries a node that may reach the group.
-	stallTimeout = 10 * time.Second
+	// unreadyStallTimeout replaces it while this node is not ready, as in a region that is cut off.
+	stallTimeout, unreadyStallTimeout = 10 * time.Second, 4 * time.Second
 	// The groups share watchPageBytes. A Watch holds two pages of each: one in its merger and the next.
 	watchPageBytes             = 4 << 20
-	minPageBytes, maxPageBytes = 64 << 10, 1 << 20
+	minPageBytes, maxPageBytes = 64 << 10, feed.MaxPageBytes
 	// A page that is read ahead has no slot above maxSlotBytes.
 	maxSlotBytes = 1 << 20
 	// A response exceeds maxResponseBytes only with a single transaction.
@@ -46,6 +45,8 @@ type watch struct {
 	merger  *feed.Merger
 	readers sync.WaitGroup
 	pages   map[int]*pageSource // By group.
+	// transferCount is the GroupReader.transferCount of all its readers.
+	transferCount atomic.Int64
 }
 
 // pageSource is the goroutine that reads one group.
@@ -78,25 +79,30 @@ func (s *Service) Watch(ctx context.Context, request *pb.WatchRequest, send func
 	if request.Start == nil {
 		start = nil
 	}
-	if err = w.followFeed(ctx, start, selection); errors.Is(err, errWatchLimit) {
+	if err = w.followFeed(ctx, s.watchSemaphore, start, selection); errors.Is(err, errWatchLimit) {
 		return newError(pb.Error_OVERLOADED, "%v", err)
 	} else if compacted, ok := errors.AsType[*CompactedError](err); ok {
 		failure := newError(pb.Error_TOKEN_EXPIRED, "%v; start again from an export", err)
 		failure.OldestToken = w.findOldestToken(ctx, compacted)
 		return failure
+	} else if ctx.Err() != nil { // A client that has canceled gets no error.
+		err = errStopping
 	}
 	return newError(pb.Error_UNAVAILABLE, "%v", err)
 }
 
-var errWatchLimit = errors.New("which is its limit")
+var (
+	errWatchLimit = errors.New("which is its limit")
+	errStopping   = errors.New("the node is shutting down")
+)
 
 // followFeed delivers the transactions that follow after, or the current position if that is nil. It returns only with an error.
-func (w *watch) followFeed(ctx context.Context, after *txn.Position, selection feed.Selection) (err error) {
+func (w *watch) followFeed(ctx context.Context, semaphore chan struct{}, after *txn.Position, selection feed.Selection) (err error) {
 	select {
-	case w.watchSemaphore <- struct{}{}:
-		defer func() { <-w.watchSemaphore }()
+	case semaphore <- struct{}{}:
+		defer func() { <-semaphore }()
 	default:
-		return fmt.Errorf("the node runs %d watches, %w", cap(w.watchSemaphore), errWatchLimit)
+		return fmt.Errorf("the node runs %d watches, %w", cap(semaphore), errWatchLimit)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer w.readers.Wait()
@@ -132,70 +138,8 @@ func (w *watch) parseRequest(request *pb.WatchRequest) (after txn.Position, sele
 	return after, selection, err
 }
 
-// probeGroups reads the smallest page above after from every group, within stallTimeout. A compacted group has an empty page with its CompactedSlot.
-func (w *watch) probeGroups(ctx context.Context, after state.Slot) ([]*feed.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, stallTimeout)
-	defer cancel()
-	readPage := func(group int, after state.Slot) (*feed.Page, error) {
-		if page := w.getFinalPage(group, after); page != nil {
-			return page, nil
-		}
-		reader := w.NewGroupReader(group)
-		defer reader.Close()
-		page, err := reader.ReadChanges(ctx, feed.Request{After: after})
-		if compacted, ok := errors.AsType[*CompactedError](err); ok {
-			return &feed.Page{IsCompacted: true, CompactedSlot: compacted.CompactedSlot}, nil
-		} else if err != nil {
-			return nil, fmt.Errorf("no replica of group %d answers: %w", group, err)
-		}
-		return page, nil
-	}
-	first, err := readPage(0, math.MaxInt64)
-	if err != nil {
-		return nil, err
-	}
-	var probes errgroup.Group
-	pages := make([]*feed.Page, first.GroupCount)
-	for group := range pages {
-		probes.Go(func() (err error) {
-			pages[group], err = readPage(group, after)
-			return err
-		})
-	}
-	return pages, probes.Wait()
-}
-
-// findCurrentPosition returns a recent position that precedes every transaction that is submitted later, whatever the clocks.
-func (w *watch) findCurrentPosition(ctx context.Context) (txn.Position, error) {
-	pages, err := w.probeGroups(ctx, math.MaxInt64)
-	if err != nil {
-		return txn.Position{}, err
-	}
-	slot := pages[0].AppliedSlot
-	for _, page := range pages {
-		slot = min(slot, page.AppliedSlot)
-	}
-	return feed.GetSlotEnd(slot), nil
-}
-
-// findOldestToken returns the token above which every group has its records, or "" if that is unknown.
-func (w *watch) findOldestToken(ctx context.Context, compacted *CompactedError) string {
-	pages, err := w.probeGroups(ctx, compacted.After)
-	if err != nil {
-		return ""
-	}
-	slot := compacted.CompactedSlot
-	for _, page := range pages {
-		if page.IsCompacted && page.CompactedSlot == 0 {
-			return ""
-		}
-		slot = max(slot, page.CompactedSlot)
-	}
-	return feed.FormatToken(w.clusterID, feed.GetSlotEnd(slot))
-}
-
-func (w *watch) getFinalPage(group int, after state.Slot) *feed.Page {
-	return feed.GetFinalPage(w.backend.GetClusterStore().GetCachedState(), group, after)
+func (s *Service) getFinalPage(group int, after state.Slot) *feed.Page {
+	return feed.GetFinalPage(s.backend.GetClusterStore().GetCachedState(), group, after)
 }
 
 // awaitPage returns the channel of the page that the merger awaits.
@@ -216,12 +160,12 @@ func (w *watch) awaitPage(ctx context.Context, group int, after state.Slot) chan
 	return w.pages[group].results
 }
 
-// describeStall returns the error of a feed that has waited stallTimeout for group.
-func (w *watch) describeStall(group int) error {
+// describeStall returns the error of a feed that has waited timeout for group.
+func (w *watch) describeStall(group int, timeout time.Duration) error {
 	if layout := w.host.GetLayout(); group < layout.GroupCount && layout.IsGroupRemoved(group) {
 		return fmt.Errorf("the feed needs changes of the removed group %d, whose nodes do not answer; start one of them again, or start from a later position", group)
 	}
-	return fmt.Errorf(`the feed has waited %v for group %d; see "forestamp status"`, stallTimeout, group)
+	return fmt.Errorf(`the feed has waited %v for group %d; see "forestamp status"`, timeout, group)
 }
 
 // startReader sends the consecutive pages of group above after to the returned channel.
@@ -231,6 +175,7 @@ func (w *watch) startReader(ctx context.Context, group int, after state.Slot) ch
 	w.readers.Go(func() {
 		reader := w.NewGroupReader(group)
 		defer reader.Close()
+		reader.transferCount = &w.transferCount
 		relayPages(ctx, reader.ReadChanges, request, results)
 	})
 	return results
@@ -277,8 +222,15 @@ func (w *watch) streamChanges(ctx context.Context) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-heartbeats.C:
-			if stalledCount++; stalledCount > int(stallTimeout/heartbeatInterval) && w.backend.GetClusterTime()-after.GetEndTime() > stallTimeout {
-				return w.describeStall(group)
+			if stalledCount++; w.transferCount.Swap(0) > 0 {
+				stalledCount = 0
+			}
+			timeout := stallTimeout
+			if !w.backend.IsReady() {
+				timeout = unreadyStallTimeout
+			}
+			if stalledCount > int(timeout/heartbeatInterval) && w.backend.GetClusterTime()-after.GetEndTime() > timeout {
+				return w.describeStall(group, timeout)
 			}
 			err = w.deliver(nil)
 		case result := <-w.awaitPage(ctx, group, after):

@@ -149,6 +149,9 @@ func TestStalledConsumerDelaysNoCommitAndItsTokenExpires(t *testing.T) {
 	}
 	require.ErrorAs(t, err, &expired)
 	require.True(t, slices.Equal(positions[:len(received)], received), "the feed has a gap")
+
+	require.NoError(t, c.GetNode(c.GetLayout().GetNode(2, 0)).Pause())
+	require.ErrorAs(t, getWatchError(c, committer, client.WatchOptions{AfterToken: start.Token}), &expired, "with a silent replica")
 }
 
 func TestWatchContinuesWhileAReplicaAndThenItsNodeIsPaused(t *testing.T) {

@@ -151,18 +151,20 @@ class AsyncClient:
     def watch(
         self, after: str | datetime | None = None, key_patterns: Sequence[str] = (), split_index: int = 0, split_count: int = 0
     ) -> AsyncGenerator[WatchBatch, None]:
-        """Yield each committed write once, whole and in position order, from after a token or a time, or from now.
+        """Yield each committed write once, whole and in position order, from after a token or a time, or from up to a second before this call.
 
         A transaction that writes a key of key_patterns, such as "{*}/balance", is selected, if it is in part split_index of split_count.
-        It resumes on another node after any failure that may pass. Otherwise it raises WatchError, or its subclass TokenExpiredError.
+        It resumes on another node after any failure that may pass, and warns of that through the logger "forestamp".
+        Otherwise it raises WatchError, or its subclass TokenExpiredError.
         """
 
         def list_nodes() -> list[Node]:
             if self._is_closed:
                 raise WatchError("the client is closed")
-            return [node for node in self._router.nodes if self._router.select_node([node])]
+            return self._router.list_watch_nodes()
 
-        return stream_batches(create_watch_request(after, key_patterns, split_index, split_count), list_nodes, self._options.credentials)
+        request = create_watch_request(after, key_patterns, split_index, split_count)
+        return stream_batches(request, time.monotonic(), list_nodes, self._router.describe_connections, self._options.credentials)
 
     async def _run_call(self, call: Call) -> pb.CommitResponse | pb.Error:
         if (byte_count := call.request.ByteSize()) > _MAX_REQUEST_BYTES:
@@ -225,7 +227,7 @@ class AsyncClient:
             if node := router.select_node(router.nodes, avoided):
                 return node
             if not await router.connection_waiters.add_waiter():
-                causes = "".join(f"; {node.connection_error}" for node in router.nodes)
+                causes = router.describe_connections()
                 return pb.Error(code=pb.Error.UNAVAILABLE, message=f"no connection within {self._options.attempt_timeout} s{causes}")
         return pb.Error(code=pb.Error.UNAVAILABLE, message="the client is closed")
 

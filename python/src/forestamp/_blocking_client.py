@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Awaitable, Callable, Generator, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable, Iterator, Sequence
 from typing import TypeVar
 from datetime import datetime
 from uuid import UUID
@@ -109,6 +109,9 @@ class Client:
         self, after: str | datetime | None = None, key_patterns: Sequence[str] = (), split_index: int = 0, split_count: int = 0
     ) -> Generator[WatchBatch, None, None]:
         """See AsyncClient.watch."""
-        batches = self._client.watch(after, key_patterns, split_index, split_count)
-        while True:  # The event loop closes batches once it is unreferenced.
-            yield _wait_for_result(anext(batches))
+
+        def iterate_batches(batches: AsyncIterator[WatchBatch]) -> Generator[WatchBatch, None, None]:
+            while True:  # The event loop closes batches once it is unreferenced.
+                yield _wait_for_result(anext(batches))
+
+        return iterate_batches(self._client.watch(after, key_patterns, split_index, split_count))  # This call fixes the default start.

@@ -89,6 +89,8 @@ class Node:
         self.address, self.is_fallback, self._options, self._cluster = address, is_fallback, options, cluster
         self.is_listed = self.is_first_connection_pending = is_listed
         self.probe, self._handshake_timeout_count = Probe(address), 0
+        self.target = address
+        """The gRPC target of the last stream: address, or one of its IP addresses."""
         self.call_count_since_failure = 0
         """The calls that the client has routed since the last attempt to connect has failed."""
         self.identity = pb.Node()
@@ -207,7 +209,7 @@ class Node:
 
     async def _run_stream(self, target: str) -> None:
         stream = Stream(self.address, target, self._options.credentials)
-        self._heard_at, self.round_trip = time.monotonic(), 0.0
+        self._heard_at, self.round_trip, self.target = time.monotonic(), 0.0, target
         tasks = [asyncio.create_task(work) for work in (self._run_receiver(stream), self._detect_silence(), self._run_sender(stream))]
         try:
             await next(asyncio.as_completed(tasks))

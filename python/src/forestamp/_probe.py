@@ -36,6 +36,10 @@ class Probe:
         self._last_address: SocketAddress | None = None
         self._failed_address: SocketAddress | None = None
 
+    def share_resolver(self, other: "Probe") -> None:
+        """Use the lookups of other, a probe of the same address, and thus its last known IP addresses."""
+        self._resolver = other._resolver
+
     def record_handshake_failure(self) -> None:
         """Start the next dials after the last target. The kernel of a paused node accepts connections, and so does a proxy."""
         self._failed_address = self._last_address

@@ -21,20 +21,22 @@ class SocketAddress(NamedTuple):
 
 
 class Resolver:
-    """Keeps the addresses of the last answer while the name servers are slow or fail. One thread uses it at a time."""
+    """Keeps the addresses of the last answer while the name servers are slow or fail. Threads can share it."""
 
     def __init__(self, host: str, port: int) -> None:
         self.host, self._port = host, port
         self._addresses: list[SocketAddress] = []
         self._lookup: threading.Thread | None = None
+        self._lock = threading.Lock()
         self._failure, self._started_at, self._finished_at = "", 0.0, 0.0
 
     def resolve_addresses(self) -> list[SocketAddress]:
         """Return at least one address, or raise OSError."""
-        if not self._lookup or not self._lookup.is_alive() and time.monotonic() - self._finished_at >= _MIN_LOOKUP_INTERVAL:
-            lookup = threading.Thread(target=self._run_lookup, name="forestamp-lookup", daemon=True)
-            lookup.start()
-            self._lookup, self._started_at = lookup, time.monotonic()
+        with self._lock:
+            if not self._lookup or not self._lookup.is_alive() and time.monotonic() - self._finished_at >= _MIN_LOOKUP_INTERVAL:
+                lookup = threading.Thread(target=self._run_lookup, name="forestamp-lookup", daemon=True)
+                lookup.start()
+                self._lookup, self._started_at = lookup, time.monotonic()
         self._lookup.join(max(self._started_at + _MAX_LOOKUP_WAIT - time.monotonic(), 0) if self._addresses else None)
         if not (addresses := self._addresses):
             raise OSError(f"lookup of {self.host}: {self._failure}")

@@ -63,7 +63,18 @@ class Router:
         copy = Router([node.address for node in self.nodes], self._options)
         copy._cluster, copy.hedge_budget = self._cluster, self.hedge_budget
         copy.nodes = [Node(node.address, node.is_fallback, self._options, self._cluster, node.is_listed) for node in self.nodes]
+        for original, node in zip(self.nodes, copy.nodes):
+            node.probe.share_resolver(original.probe)
         return copy
+
+    def list_watch_nodes(self) -> list[Node]:
+        """Return the connected nodes. A watch keeps the client in their cluster, as a call does."""
+        nodes = [node for node in self.nodes if self.select_node([node])]
+        self._cluster.has_routed_call |= bool(nodes)
+        return nodes
+
+    def describe_connections(self) -> str:
+        return "".join(f"; {node.connection_error}" for node in self.nodes)
 
     def start_tasks(self) -> None:
         for node in self.nodes:

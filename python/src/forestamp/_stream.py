@@ -25,10 +25,12 @@ _CHANNEL_OPTIONS: list[tuple[str, int | str]] = [
 ]
 
 
-def open_channel(target: str, credentials: grpc.ChannelCredentials | None, overrides: dict[str, int | str]) -> grpc.Channel:
-    """Return a channel with a connection of its own, and with the options in overrides."""
+def open_channel(address: str, target: str, credentials: grpc.ChannelCredentials | None, overrides: dict[str, int | str]) -> grpc.Channel:
+    """Return a channel with a connection of its own to target, and with the options in overrides. The node's certificate must name address."""
     adapt_grpc_to_gevent()
     options = list((dict(_CHANNEL_OPTIONS) | overrides).items())
+    if target != address:
+        options.append(("grpc.default_authority", address))
     return grpc.secure_channel(target, credentials, options) if credentials else grpc.insecure_channel(target, options)
 
 
@@ -40,7 +42,7 @@ class Stream:
         # The last element is the cause of the stream's end.
         self._responses: asyncio.Queue[pb.CommitStreamResponse | str] = asyncio.Queue()
         self._is_written = asyncio.Event()
-        channel = open_channel(target, credentials, {} if target == address else {"grpc.default_authority": address})
+        channel = open_channel(address, target, credentials, {})
         self._call = channel.stream_stream(
             "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
         )(self._iterate_requests())

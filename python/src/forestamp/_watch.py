@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import logging
 import queue
 import sys
 import threading
@@ -28,6 +29,12 @@ _FINAL_CODES = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.UNIMPLEMENTED,
 _MIN_SILENCE_TIMEOUT, _MAX_SILENCE_TIMEOUT = 5.0, 160.0
 # A stream from a fallback ends for a usable local node once it has lasted for a delay. That doubles while such returns fail.
 _MIN_RETURN_DELAY, _MAX_RETURN_DELAY = 1.0, 300.0
+# A node's default start is at least this long before the arrival of the request. After a longer delay, the client moves it back by that.
+_START_MARGIN = 0.25
+# A watch logs at most one interruption in this time.
+_WARNING_INTERVAL = 5.0
+
+_logger = logging.getLogger("forestamp")
 
 
 # The results are named tuples, which cost a fraction of a frozen dataclass to create.
@@ -84,15 +91,23 @@ def create_watch_request(after: str | datetime | None, key_patterns: Sequence[st
 
 
 async def stream_batches(
-    request: pb.WatchRequest, list_nodes: Callable[[], list[Node]], credentials: grpc.ChannelCredentials | None
+    request: pb.WatchRequest, called_at: float, list_nodes: Callable[[], list[Node]], describe_connections: Callable[[], str],
+    credentials: grpc.ChannelCredentials | None,
 ) -> AsyncGenerator[WatchBatch, None]:
+    """Follow the feed on the nodes of list_nodes. Without a start in request, it begins before called_at, a time of time.monotonic."""
     failure_count, timeout, return_delay = 0, _MIN_SILENCE_TIMEOUT, _MIN_RETURN_DELAY
+    connected_at, next_warning_at = time.monotonic(), 0.0
     while True:
-        if nodes := sorted(list_nodes(), key=lambda node: node.is_fallback):
-            source, returns_at = nodes[failure_count % len(nodes)], time.monotonic() + return_delay
+        cause, nodes = "", sorted(list_nodes(), key=lambda node: node.is_fallback)
+        if candidates := [node for node in nodes if node.is_usable()] or nodes:
+            source, returns_at = candidates[failure_count % len(candidates)], time.monotonic() + return_delay
             try:
-                async with contextlib.aclosing(_read_stream(request, source.address, credentials, timeout)) as batches:
-                    async for batch in batches:
+                async with contextlib.aclosing(_read_stream(request, source, credentials, timeout)) as batches:
+                    async for batch, accepted_at in batches:
+                        if not request.WhichOneof("start") and (delay := accepted_at - called_at) > _START_MARGIN:
+                            request.after_time_us = (batch.resolved_time - timedelta(seconds=delay) - UNIX_EPOCH) // timedelta(microseconds=1)
+                            failure_count -= 1
+                            break
                         if request.after_token and batch.token != request.after_token:
                             failure_count, timeout = 0, _MIN_SILENCE_TIMEOUT
                             return_delay = return_delay if source.is_fallback else _MIN_RETURN_DELAY
@@ -103,27 +118,41 @@ async def stream_batches(
                             failure_count, return_delay = -1, min(2 * return_delay, _MAX_RETURN_DELAY)
                             break
             except asyncio.TimeoutError:
-                timeout = min(2 * timeout, _MAX_SILENCE_TIMEOUT)
+                cause, timeout = f"{source.address} has sent no response for {timeout:g} s", min(2 * timeout, _MAX_SILENCE_TIMEOUT)
             except grpc.RpcError as error:
                 if error.code() == grpc.StatusCode.OUT_OF_RANGE:
                     raise TokenExpiredError(str(error.details()), _find_oldest_token(error)) from None
                 if error.code() in _FINAL_CODES:
                     raise WatchError(str(error.details())) from None
-            failure_count += 1
+                cause = f"{source.address}: {error.details()}"
+            failure_count, connected_at = failure_count + 1, time.monotonic()
+        elif time.monotonic() - connected_at >= _MIN_SILENCE_TIMEOUT:
+            cause = f"no node is connected{describe_connections()}"
+        if cause and time.monotonic() >= next_warning_at:
+            next_warning_at = time.monotonic() + _WARNING_INTERVAL
+            _logger.warning("the watch resumes after: %s", cause)
+        for node in nodes:  # A client without calls learns only rarely which nodes are available.
+            node.refresh_cluster_time(time.monotonic() - 1)
         await asyncio.sleep(_RETRY_DELAY)
 
 
-async def _read_stream(request: pb.WatchRequest, address: str, credentials: grpc.ChannelCredentials | None, timeout: float) -> AsyncGenerator[WatchBatch, None]:
-    """Read at most one response ahead, so that a slow consumer holds back the node."""
-    loop, channel = asyncio.get_running_loop(), open_channel(address, credentials, {"grpc.max_receive_message_length": -1})
+async def _read_stream(
+    request: pb.WatchRequest, source: Node, credentials: grpc.ChannelCredentials | None, timeout: float
+) -> AsyncGenerator[tuple[WatchBatch, float], None]:
+    """Yield each batch with the time by which request had arrived. Read at most one response ahead, so that a slow consumer holds back the node."""
+    loop, channel = asyncio.get_running_loop(), open_channel(source.address, source.target, credentials, {"grpc.max_receive_message_length": -1})
     call = channel.unary_stream("/forestamp.v1.Forestamp/Watch", pb.WatchRequest.SerializeToString, pb.WatchResponse.FromString)(request)
     grpc_objects.update((channel, call))
     outcomes: asyncio.Queue[pb.WatchResponse | grpc.RpcError | None] = asyncio.Queue()
     permits: queue.SimpleQueue[bool] = queue.SimpleQueue()
+    accepted_at = 0.0
 
     def read_responses() -> None:
+        nonlocal accepted_at
         with channel, contextlib.suppress(RuntimeError):  # The event loop was closed first.
             try:
+                call.initial_metadata()
+                accepted_at = time.monotonic()
                 while permits.get():
                     loop.call_soon_threadsafe(outcomes.put_nowait, next(call, None))
             except grpc.RpcError as error:
@@ -136,7 +165,7 @@ async def _read_stream(request: pb.WatchRequest, address: str, credentials: grpc
             if isinstance(outcome, grpc.RpcError):
                 raise outcome
             permits.put(True)
-            yield _convert_batch(outcome)
+            yield _convert_batch(outcome), accepted_at
     finally:
         permits.put(False)
         if not sys.is_finalizing():  # A daemon thread may have stopped with the lock of call.
