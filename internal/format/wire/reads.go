@@ -20,6 +20,18 @@ func NewReadID(coordinator topology.NodeID, sequence uint64) AttemptID {
 	return NewAttemptID(topology.MaxNodeCount-1, 3<<(SequenceBits-2)|uint64(coordinator)<<readSequenceBits|sequence%(1<<readSequenceBits))
 }
 
+// NewReadIDAbove returns an ID above minID, which is that of a local read. Its low bits hold coordinator and sequence, which keep it
+// unique. If no such ID is left, after thousands of reads that each follow the last in one slot, it returns minID.
+func NewReadIDAbove(minID AttemptID, coordinator topology.NodeID, sequence uint64) AttemptID {
+	const sequenceBits = 24
+	const step = 1 << (sequenceBits + groupBits)
+	id := minID - minID%step | AttemptID(coordinator)<<sequenceBits | AttemptID(sequence%(1<<sequenceBits))
+	if id <= minID {
+		id += step
+	}
+	return max(id, minID)
+}
+
 // OmitsReadValues reports whether the replicas in region skip the values of the reads in a batch with resultRegions.
 // Only large reads name a single region.
 func OmitsReadValues(resultRegions uint8, region int) bool {

@@ -300,7 +300,11 @@ func (c *Coordinator) answerLocalRead(r *localRead, slot state.Slot) {
 	for i := range r.parts {
 		l.reports = append(l.reports, r.parts[i].report)
 	}
-	result, size := l.evaluator.EvaluateRead(&pending.plan, l.reports, wire.Ref{Slot: slot, ID: wire.NewReadID(c.context.Self, r.id)}.GetPosition())
+	ref := wire.Ref{Slot: slot, ID: wire.NewReadID(c.context.Self, r.id)}
+	if snapshot := pending.plan.Snapshot; snapshot != nil && ref.GetPosition().Compare(snapshot.MinPosition) <= 0 { // Another read of the slot gave that.
+		ref.ID = wire.NewReadIDAbove(wire.AttemptID(snapshot.MinPosition.GetAttemptID()), c.context.Self, r.id)
+	}
+	result, size := l.evaluator.EvaluateRead(&pending.plan, l.reports, ref.GetPosition())
 	l.reports = slices.Delete(l.reports, 0, len(l.reports))
 	if r.phase == phaseSnapshot {
 		result.Staleness = max(r.arrivalTime-slot.GetEndTime(), 0)

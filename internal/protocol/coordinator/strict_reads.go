@@ -21,6 +21,9 @@ import (
 // Those of two partitions need not. A read of several therefore gets its reports first, then its bounds, and
 // then checks that the reports still hold there. If one does not, the read goes into the log, where later writes wait for it.
 // TestExhaustiveStrictReads explores these rules; journal/reads-without-the-log.md has the counterexamples to simpler ones.
+//
+// The bounds say nothing of other groups. A write is acknowledged after the end of its slot, so the read also waits for the slot
+// that had ended at its arrival. With correct clocks, its position then follows every write that was acknowledged before it.
 
 const (
 	// maxUnloggedReadBytes is the read allowance. A larger read needs a reservation, which only the log has.
@@ -103,6 +106,7 @@ func (c *Coordinator) startStrictRead(r *localRead) {
 		c.logRead(r)
 		return
 	}
+	r.minSlot = max(r.minSlot, state.GetEndedSlot(r.arrivalTime))
 	r.waitUntil = context.Now + 2*context.View.GetMaxRoundTrip() + replicaQueueTimeout
 	c.acknowledgeRead(r, context.View.Headroom+context.View.GetDecisionDelay())
 	if r.isOptimistic = hasSeveralPartitions(plan); !r.isOptimistic {

@@ -10,7 +10,9 @@ import (
 )
 
 // handleBoundRequest tells a coordinator up to which slots this replica may have cast ballots, in any of its incarnations.
+// The reads also need the slot that had ended at their arrival, which an idle group would close only later.
 func (r *Replica) handleBoundRequest(from topology.NodeID, request *wire.BoundRequest) {
+	r.readSlot = getNextMultiple(state.GetEndedSlot(r.context.ClusterTime), readCloseSlots)
 	if r.context.Layout.GetRegion(from) == r.context.Region {
 		r.arrivedWrites.until = r.context.Now + arrivedWritesHold
 	}

@@ -62,6 +62,7 @@ type Replica struct {
 	repair        repair
 	durability    durability
 	arrivedWrites arrivedWrites
+	readSlot      state.Slot // Strict reads may wait for the slots up to it.
 	bulk          bulkLoad
 }
 

@@ -22,6 +22,8 @@ const (
 	// From relayedVoteWaitPhase on, a replica waits for every vote, since peers relay those that it does not
 	// receive itself. Replicas that count different subsets of the votes could otherwise disagree in every phase.
 	relayedVoteWaitPhase = 3
+	// readCloseSlots is the period at which empty slots close up to Replica.readSlot. It is that of a busy group's batches.
+	readCloseSlots state.Slot = 2
 )
 
 // getClosableSlot returns the highest slot that the clock closes now.
@@ -32,14 +34,17 @@ func (r *Replica) getClosableSlot() state.Slot {
 	}
 	ended := state.GetEndedSlot(r.context.ClusterTime - view.CloseDelay)
 	if len(r.bodies.getRange(r.closed, ended)) == 0 {
-		ended -= ended % protocol.IdleCloseSlots
+		ended = max(ended-ended%protocol.IdleCloseSlots, min(ended-ended%readCloseSlots, r.readSlot))
 	}
 	return ended
 }
 
+// getNextMultiple returns the first multiple of period above after.
+func getNextMultiple(after, period state.Slot) state.Slot { return (after/period + 1) * period }
+
 // getNextSlot returns the first slot above after that has a batch or closes when idle.
 func (r *Replica) getNextSlot(after state.Slot) state.Slot {
-	next := (after/protocol.IdleCloseSlots + 1) * protocol.IdleCloseSlots
+	next := getNextMultiple(after, protocol.IdleCloseSlots)
 	if sets := r.bodies.getRange(after, next); len(sets) > 0 {
 		return sets[0].slot
 	}
@@ -81,8 +86,12 @@ func (r *Replica) scheduleBallots() {
 	} else {
 		c.WakeAt(max(r.log.unsureDeadline, r.log.writtenAt+confirmDelay))
 	}
+	next := r.getNextSlot(r.closed)
+	if r.readSlot > r.closed {
+		next = min(next, getNextMultiple(r.closed, readCloseSlots))
+	}
 	// A time that has passed means that the replica may not close slots now.
-	if closeTime := r.getNextSlot(r.closed).GetEndTime() + c.View.CloseDelay; closeTime > c.ClusterTime {
+	if closeTime := next.GetEndTime() + c.View.CloseDelay; closeTime > c.ClusterTime {
 		c.WakeAtClusterTime(closeTime)
 	} else {
 		c.WakeAt(c.Now + confirmDelay)

@@ -184,3 +184,37 @@ func TestManyStrictReadsKeepTheContractWithTwoSlowDisks(t *testing.T) {
 		knownbug.ExpectFailure(t, "strict_reads_without_a_local_replica", violation)
 	})
 }
+
+// Group 0 is idle, so the last slot that it has closed by itself precedes most of the writes to group 1.
+func TestPositionOfAStrictReadFollowsEveryAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	for _, regionCount := range []int{1, 5} {
+		runScript(t, newCalmProfile(regionCount, 2), func(s *script) {
+			h := s.hosts[0]
+			for index := range 20 {
+				s.runFor(s.drawUniform(0, 100*millisecond))
+				write := s.commitOnce(h, s.newRequest(newTransfer(s.getGroupKey(1)), h))
+				keys := []string{s.drawAccount(0), s.drawAccount(0), s.drawAccount(1)}[:1+index%3]
+				sentAt := s.now
+				read := s.commitOnce(h, s.newRequest(newRead(newTransfer(keys...), nil), h))
+				require.Positive(t, read.Result.Position.Compare(write.Result.Position), "read %d", index)
+				require.Zero(t, read.Trace.AttemptCount, "read %d is logged", index)
+				require.Less(t, s.now-sentAt, 2*s.profile.Delays[0][regionCount-1]+20*millisecond, "read %d waits for the idle group", index)
+			}
+		})
+	}
+}
+
+func TestSnapshotReadsThatFollowEachOtherHaveAscendingPositions(t *testing.T) {
+	t.Parallel()
+	runScript(t, newCalmProfile(3, 2), func(s *script) {
+		last, slots := s.commitOnce(s.hosts[0], s.newIncrement()).Result.Position, map[uint64]bool{}
+		for index := range 50 {
+			h := s.getHost(0, index%2)
+			position := s.commitOnce(h, s.newRequest(newRead(s.newCounterRequest(txn.Add), &txn.SnapshotRead{MinPosition: last, LocalOnly: true}), h)).Result.Position
+			require.Positive(t, position.Compare(last), "read %d", index)
+			last, slots[position.GetSlot()] = position, true
+		}
+		require.Less(t, len(slots), 10, "the reads wait for later slots")
+	})
+}

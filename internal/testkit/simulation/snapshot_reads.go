@@ -26,7 +26,7 @@ func (r *recorder) chooseSnapshot(sent *request) {
 	}
 }
 
-// checkSnapshotRead verifies the staleness of a result, which the history lacks.
+// checkSnapshotRead verifies the bounds of a result.
 func (r *recorder) checkSnapshotRead(answered *call) {
 	snapshot, result := answered.request.Snapshot, answered.reply.Result
 	if r.lastPosition = result.Position; snapshot == nil {
@@ -35,6 +35,9 @@ func (r *recorder) checkSnapshotRead(answered *call) {
 	r.countEvent("snapshot_read")
 	if snapshot.MaxStaleness > 0 && result.Staleness > snapshot.MaxStaleness {
 		r.failf("too stale: request %v has a staleness of %v, expected at most %v", answered.request.ID, result.Staleness, snapshot.MaxStaleness)
+	}
+	if result.Position.Compare(snapshot.MinPosition) < 0 {
+		r.failf("request %v has the position %v, below its minimum position %v", answered.request.ID, result.Position, snapshot.MinPosition)
 	}
 	if snapshot.LocalOnly && (answered.reply.Trace.Remote || answered.reply.Trace.AttemptCount > 0) {
 		r.failf("request %v is local_only, and has the trace %+v", answered.request.ID, answered.reply.Trace)
