@@ -58,6 +58,8 @@ type Plan struct {
 	LegacyDigest uint64
 	// IsLookup makes the attempts of a write return its stored result, and never evaluate it.
 	IsLookup bool
+	// IsRecheck marks a read that runs as a write, which a frozen group still evaluates. It needs version 6.
+	IsRecheck bool
 	// MissingOperand and RestoreEpoch are those of the Call.
 	MissingOperand string
 	RestoreEpoch   uint64

@@ -106,9 +106,11 @@ const (
 	extensionFlag = 2 * restoreEpochFlag
 	// mirroringFlag is added if the program has a Mirroring. It is the first flag for which the kind needs two bytes.
 	mirroringFlag = 2 * extensionFlag
+	// recheckFlag is added for Plan.IsRecheck.
+	recheckFlag = 2 * mirroringFlag
 	// programKindLimit is the next flag. A later release selects every new field or rule by such a
 	// flag, and a replica never votes for a program with one that it does not know.
-	programKindLimit = 2 * mirroringFlag
+	programKindLimit = 2 * recheckFlag
 )
 
 func (p *Plan) getProgramKind(participant int) int {
@@ -139,6 +141,9 @@ func (p *Plan) AppendProgram(buffer []byte, participant int) []byte {
 	}
 	if p.hasMirroring() {
 		flags |= mirroringFlag
+	}
+	if p.IsRecheck {
+		flags |= recheckFlag
 	}
 	if p.RestoreEpoch > 0 {
 		buffer = binary.AppendUvarint(appendCount(buffer, kind|flags|restoreEpochFlag), p.RestoreEpoch)
@@ -289,6 +294,7 @@ func (p *Program) Decode(data []byte) error {
 		kind &^= restoreEpochFlag
 		c.ReadUvarint()
 	}
+	kind &^= recheckFlag // Only IsRecheck needs it.
 	hasMirroring := kind&mirroringFlag != 0
 	p.Mirroring, kind = nil, kind&^mirroringFlag
 	p.isExtended, kind = kind&extensionFlag != 0, kind&^extensionFlag

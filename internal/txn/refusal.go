@@ -34,6 +34,12 @@ func ReadRestoreEpoch(program []byte) (epoch uint64) {
 	return epoch
 }
 
+// IsRecheck returns the Plan.IsRecheck of an encoded program.
+func IsRecheck(program []byte) bool {
+	kind, _ := binary.Uvarint(program)
+	return kind&recheckFlag != 0
+}
+
 // IsRefused reports whether the program is a result of MarkRefused.
 func (p *Program) IsRefused() bool { return p.refusal != VerdictEvaluated }
 

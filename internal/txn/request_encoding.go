@@ -12,11 +12,16 @@ func AppendRequest(data []byte, request *Request) []byte {
 	return encoder.Data
 }
 
-// DecodeRequest parses and validates the canonical encoding into request, which then aliases body.
-func DecodeRequest(request *Request, body []byte) error {
+// ParseRequest is the inverse of AppendRequest. request then aliases body.
+func ParseRequest(request *Request, body []byte) error {
 	decoder := codec.NewDecoder(body)
 	request.code(&decoder)
-	if err := decoder.Finish(); err != nil {
+	return decoder.Finish()
+}
+
+// DecodeRequest parses and validates the canonical encoding of a user's request.
+func DecodeRequest(request *Request, body []byte) error {
+	if err := ParseRequest(request, body); err != nil {
 		return err
 	}
 	if err := request.validateFields(UserAccess); err != nil {
@@ -70,9 +75,10 @@ func (o *Operation) codeKind(c *codec.Coder) {
 	if o.HasOptions() {
 		kind |= optionsFlag
 	}
-	if codec.Uvarint(c, &kind); c.IsDecoding() { // Only format 1 is decoded, and it has no options.
-		o.Kind = kind
-	} else if kind != o.Kind {
+	if codec.Uvarint(c, &kind); c.IsDecoding() {
+		o.Kind = kind &^ optionsFlag
+	}
+	if kind&optionsFlag != 0 {
 		codec.Bool(c, &o.Reverse)
 		codec.Bool(c, &o.KeysOnly)
 		codec.Bool(c, &o.AppendPosition)

@@ -123,6 +123,7 @@ type Coordinator struct {
 	admission  admission
 	standby    standby
 	reads      readComparison
+	rechecks   rechecks
 	shards     shardSchedule
 	localReads localReads
 
@@ -190,13 +191,15 @@ func (c *Coordinator) Flush() {
 	c.adjustWindows()
 	c.pollBatches()
 	c.flushLocalReads()
+	c.startRecheck()
 	c.grantReservations()
 	c.admitWaitingCalls()
 	c.pollWaitingHedges()
 	c.stampCalls()
 	c.pollBulkFlows()
 	c.standby.expireCopies(c.context.Now)
-	c.flushReads()
+	c.expireAnsweredReads()
+	c.takeOwnAnswers()
 	if len(c.answers.Replies)+len(c.answers.Stamps) > 0 {
 		clear(c.emitted.Replies)
 		clear(c.emitted.Stamps)
@@ -212,7 +215,9 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	}
 	now, pending := c.context.Now, c.freeCalls.Get()
 	c.planner.BuildPlan(&pending.plan, submitted.Request, c.context.Layout)
-	pending.plan.ReadOnly = pending.plan.ReadOnly && submitted.Token != recheckToken{}
+	own, _ := submitted.Token.(ownToken)
+	pending.plan.ReadOnly = pending.plan.ReadOnly && own.recheck == nil
+	pending.plan.IsRecheck = own.recheck != nil && c.context.View.GetActiveVersion() >= wire.Version6
 	pending.plan.MissingOperand, pending.plan.RestoreEpoch = submitted.MissingOperand, submitted.RestoreEpoch
 	pending.plan.IsLookup = !pending.plan.ReadOnly && c.validateNewWrite(&pending.plan) != nil
 	shape := getOutputShape(&pending.plan)

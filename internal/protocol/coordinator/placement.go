@@ -98,7 +98,7 @@ func (c *Coordinator) handleWrongOwner(pending *call, ref wire.Ref) (isFinished 
 		s.nextRepairAt = c.context.Now + minRepairInterval
 		for _, group := range cluster.ListMoveGroups(move) {
 			if slices.Contains(pending.plan.Groups, group) {
-				c.submitOwnRequest(new(cluster.NewOwnershipRequest(s.clusterState, group)), uint64(group), ref.ID)
+				c.submitOwnCall(txn.Call{Token: ownToken{}, Request: new(cluster.NewOwnershipRequest(s.clusterState, group))}, uint64(group), ref.ID)
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package coordinator
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,14 +13,14 @@ import (
 
 // Only the regions that answer a read load its values, so the digests of package divergence do not cover it.
 // The coordinator compares its results instead, and sends the hash of each report of a local read to another region, which answers only if its own differs.
-// If they differ, it repeats the request as a write that changes no key: every replica evaluates that and stores its result, which the digests do cover.
+// rechecks.go acts on a difference.
 
 const (
-	// An answered read is kept for one to two periods, unless those of its period exceed maxAnsweredReadBytes.
+	// An answered read is kept for two to three periods, unless those of its period exceed maxAnsweredReadBytes.
+	// That outlasts the other replica's waits for its slot and for its disk.
 	answeredReadPeriod      = 500 * time.Millisecond
 	maxAnsweredReadBytes    = 2 << 20
 	answeredReadMemoryBytes = 64
-	minRecheckInterval      = 100 * time.Millisecond
 	// The budget for comparing local reads while reads are short of capacity, in the cost of calls.
 	comparedCostPerSecond, comparedBurstCost = 250, 250
 	comparisonLimitHold                      = 5 * time.Second
@@ -29,12 +28,10 @@ const (
 
 // readComparison holds the recently answered reads.
 type readComparison struct {
-	generations   [2]answeredReads // Newest first.
-	rotatedAt     time.Duration
-	nextRecheckAt time.Duration
-	budget        protocol.TokenBucket
-	limitedUntil  time.Duration // A replica's refusal of a read makes the budget apply until then.
-	recheckCount  int           // Of those without a reply.
+	generations  [3]answeredReads // Newest first.
+	rotatedAt    time.Duration
+	budget       protocol.TokenBucket
+	limitedUntil time.Duration // A replica's refusal of a read makes the budget apply until then.
 }
 
 type answeredReads struct {
@@ -50,11 +47,11 @@ type answeredRead struct {
 	encodedRange
 }
 
-// encodedRange is the position of a request in answeredReads.requests.
-type encodedRange struct{ start, end int32 }
-
-// recheckToken is the token of a call that the coordinator has itself submitted.
-type recheckToken struct{}
+// encodedRange is the position of a request in answeredReads.requests, with what its encoding lacks.
+type encodedRange struct {
+	start, end   int32
+	restoreEpoch uint64
+}
 
 // addRequest reports false if the request of plan does not fit.
 func (a *answeredReads) addRequest(plan *txn.Plan) (encodedRange, bool) {
@@ -63,12 +60,12 @@ func (a *answeredReads) addRequest(plan *txn.Plan) (encodedRange, bool) {
 		return encodedRange{}, false
 	}
 	a.requests = txn.AppendRequest(a.requests, &plan.Request)
-	return encodedRange{int32(start), int32(len(a.requests))}, true
+	return encodedRange{int32(start), int32(len(a.requests)), plan.RestoreEpoch}, true
 }
 
 // addRead follows the first result of a logged attempt.
 func (r *readComparison) addRead(plan *txn.Plan, ref wire.Ref, data []byte) {
-	if !plan.ReadOnly {
+	if !plan.ReadOnly || plan.Transfer != nil { // The encoding lacks a transfer.
 		return
 	}
 	reads := &r.generations[0]
@@ -82,7 +79,7 @@ func (r *readComparison) addRead(plan *txn.Plan, ref wire.Ref, data []byte) {
 
 func (c *Coordinator) compareReads(results *wire.Results) {
 	generations := &c.reads.generations
-	if len(generations[0].byRef)+len(generations[1].byRef) == 0 {
+	if len(generations[0].byRef)+len(generations[1].byRef)+len(generations[2].byRef) == 0 {
 		return
 	}
 	var result wire.Result
@@ -90,7 +87,7 @@ func (c *Coordinator) compareReads(results *wire.Results) {
 		for i := 0; i < len(generations) && result.HasData() && result.RequestID == (txn.RequestID{}); i++ {
 			if read, found := generations[i].byRef[result.Ref]; found && read.resultHash != xxhash.Sum64(result.Data) {
 				delete(generations[i].byRef, result.Ref)
-				c.recheckRead(result.Ref, generations[i].requests[read.start:read.end])
+				c.queueRecheck(result.Ref, generations[i].requests[read.start:read.end], read.restoreEpoch)
 			}
 		}
 	}
@@ -145,40 +142,18 @@ func (c *Coordinator) recheckLocalRead(answer *wire.ReadAnswer) {
 		reads := &c.reads.generations[i]
 		if index := answer.ID - reads.firstID; index < uint64(len(reads.localReads)) {
 			encoded := reads.localReads[index]
-			c.recheckRead(wire.Ref{Slot: answer.Last, ID: wire.AttemptID(answer.ID)}, reads.requests[encoded.start:encoded.end])
+			c.queueRecheck(wire.Ref{Slot: answer.Last, ID: wire.AttemptID(answer.ID)}, reads.requests[encoded.start:encoded.end], encoded.restoreEpoch)
 		}
 	}
 }
 
-func (c *Coordinator) recheckRead(ref wire.Ref, encoded []byte) {
-	var request txn.Request
-	c.context.Counters[protocol.ReadMismatches]++
-	if c.context.Now < c.reads.nextRecheckAt || txn.DecodeRequest(&request, slices.Clone(encoded)) != nil {
-		return
-	}
-	c.reads.nextRecheckAt = c.context.Now + minRecheckInterval
-	c.submitOwnRequest(&request, uint64(ref.Slot), ref.ID)
-}
-
-// submitOwnRequest gives request an ID that derives from discriminator and cause, and submits it as a write whose reply no one awaits.
-func (c *Coordinator) submitOwnRequest(request *txn.Request, discriminator uint64, cause wire.AttemptID) {
-	request.ID = txn.NewRequestID(time.Unix(0, int64(c.context.ClusterTime)), discriminator, uint64(cause)<<2) // It drops the low 2 bits.
-	c.reads.recheckCount++
-	c.submitCall(&txn.Call{Token: recheckToken{}, Request: request})
-}
-
-// flushReads expires reads, and removes the answers to rechecks from those for the driver.
-func (c *Coordinator) flushReads() {
+// expireAnsweredReads starts a new generation once per answeredReadPeriod.
+func (c *Coordinator) expireAnsweredReads() {
 	r := &c.reads
 	if c.context.Now-r.rotatedAt >= answeredReadPeriod {
-		reused := r.generations[1]
+		reused := r.generations[len(r.generations)-1]
 		clear(reused.byRef)
-		r.generations, r.rotatedAt = [2]answeredReads{{byRef: reused.byRef, requests: reused.requests[:0], localReads: reused.localReads[:0]}, r.generations[0]}, c.context.Now
-	}
-	if r.recheckCount > 0 {
-		replyCount := len(c.answers.Replies)
-		c.answers.Stamps = slices.DeleteFunc(c.answers.Stamps, func(stamp txn.Stamp) bool { return stamp.Token == recheckToken{} })
-		c.answers.Replies = slices.DeleteFunc(c.answers.Replies, func(reply txn.Reply) bool { return reply.Token == recheckToken{} })
-		r.recheckCount -= replyCount - len(c.answers.Replies)
+		copy(r.generations[1:], r.generations[:])
+		r.generations[0], r.rotatedAt = answeredReads{byRef: reused.byRef, requests: reused.requests[:0], localReads: reused.localReads[:0]}, c.context.Now
 	}
 }

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
 	"github.com/forestamp/forestamp/internal/testkit/mutation"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -54,6 +57,20 @@ func TestGatesMatchSerialModel(t *testing.T) {
 	}
 	for _, event := range []string{"attempts_refused", "attempts_duplicate", "attempts_unloaded", "attempts_from_effects", "reports_derived", "restart with deferred attempts", "snapshot"} {
 		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
+	}
+}
+
+func TestFrozenGroupEvaluatesOnlyAMarkedRecheck(t *testing.T) {
+	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
+	r.deliverOperations(txn.Operation{Kind: txn.Put, Key: cluster.NewGateKey(0), Value: []byte(frozenGate)})
+	r.runFor(100 * time.Millisecond)
+	for isRecheck, expected := range map[bool]txn.Verdict{false: txn.VerdictFrozen, true: txn.VerdictEvaluated} {
+		attempt := r.newNextAttempt(txn.Operation{Kind: txn.Get, Key: "key"})
+		attempt.plan.ReadOnly, attempt.plan.IsRecheck = false, isRecheck
+		r.deliverBatches(attempt.Slot, protocol.Candidate{Batch: protocoltest.NewBatch(r.context.Layout, 0, attempt.Ref, attempt.plan)})
+		results := r.runFor(100 * time.Millisecond).listResults()
+		require.Len(t, results, 1)
+		require.Equal(t, expected, results[0].Verdict)
 	}
 }
 

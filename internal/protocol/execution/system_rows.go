@@ -141,7 +141,7 @@ func (rows *systemRows) applyGate(body []byte, ref wire.Ref, scratch *txn.Progra
 	case !scratch.HasLocalUserKey():
 	case isFenced:
 		return txn.MarkRefused(body, txn.VerdictFenced)
-	case !scratch.ReadOnly:
+	case !scratch.ReadOnly && !txn.IsRecheck(body):
 		return txn.MarkRefused(body, txn.VerdictFrozen)
 	}
 	return body
