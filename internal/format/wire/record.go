@@ -55,6 +55,8 @@ type Write struct {
 	Version uint64
 	Space   state.Space
 	Deleted bool
+	// PriorHash covers the state that the write has replaced, or is 0 if that is unknown. Records have it from Version6 on.
+	PriorHash uint16
 }
 
 // NewInstalledWrite returns the write of a shard's move that leaves key in the state after.

@@ -127,7 +127,7 @@ func (r *RecordEncoder) AppendEntry(data []byte, e *RecordEntry) []byte {
 	for _, group := range e.Groups {
 		data = binary.AppendUvarint(data, uint64(group))
 	}
-	data = appendWrites(r.appendReports(data, e), e)
+	data = appendWrites(r.appendReports(data, e), e, r.Version >= Version6)
 	if len(e.StoredResult) > 0 {
 		data = append(codec.AppendBytes(data, e.StoredResult), e.RequestID[:]...)
 	}
@@ -174,7 +174,7 @@ func countSharedBytes(key, previous string) (count int) {
 	return count
 }
 
-func appendWrites(data []byte, e *RecordEntry) []byte {
+func appendWrites(data []byte, e *RecordEntry, hasPriorHashes bool) []byte {
 	data, previous := binary.AppendUvarint(data, uint64(len(e.Writes))), ""
 	for i := range e.Writes {
 		write := &e.Writes[i]
@@ -190,6 +190,9 @@ func appendWrites(data []byte, e *RecordEntry) []byte {
 		if e.IsInstall {
 			data = append(binary.AppendUvarint(data, write.Version), byte(write.Space))
 		}
+		if hasPriorHashes {
+			data = binary.LittleEndian.AppendUint16(data, write.PriorHash)
+		}
 	}
 	return data
 }
@@ -203,7 +206,8 @@ type recordDecoder struct {
 	writes  slab[Write]
 	bytes   slab[byte]
 
-	entryCount int
+	entryCount     int
+	hasPriorHashes bool
 }
 
 // DecodeRecord appends the entries of a record of group, in any format, to entries. They may alias data.
@@ -218,6 +222,7 @@ func DecodeRecord(entries []RecordEntry, data []byte, layout topology.Layout, gr
 		return decodeRecordOfFormat3(entries, data[1:])
 	}
 	d := recordDecoder{Coder: codec.NewDecoder(data[1:])}
+	d.hasPriorHashes = data[0] >= Version6
 	for len(d.Data) > 0 {
 		if len(entries) == cap(entries) {
 			entries = slices.Grow(entries, d.estimateEntryCount(len(data)))
@@ -319,6 +324,11 @@ func (d *recordDecoder) readWrites(e *RecordEntry) {
 		if e.IsInstall {
 			write.Version, write.Space = d.ReadUvarint(), state.Space(d.ReadIndex(int(state.ResultSpace)+1))
 			d.Require(write.Space == state.DataSpace || len(key) == resultKeyBytes, "key of an installed result has the wrong length")
+		}
+		if d.hasPriorHashes {
+			var hash [2]byte
+			codec.Array(&d.Coder, hash[:])
+			write.PriorHash = binary.LittleEndian.Uint16(hash[:])
 		}
 	}
 }

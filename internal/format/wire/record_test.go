@@ -57,6 +57,16 @@ func TestRecordEncodingIsStable(t *testing.T) {
 	require.Equal(t, newRecordEntries(), entries)
 }
 
+func TestOnlyARecordOfVersion6HasPriorHashes(t *testing.T) {
+	entry := wire.RecordEntry{ID: 1, Writes: []wire.Write{{Key: "a", Value: []byte("v"), PriorHash: 0x1234}, {Key: "b", Deleted: true}}}
+	const record = "06000100020261027634120262000000"
+	require.Equal(t, record, hex.EncodeToString(wire.EncodeRecord(wire.Version6, entry)))
+	entries, err := wire.DecodeRecord(nil, decodeHex(t, record), layout, 0)
+	require.NoError(t, err)
+	require.Equal(t, []wire.RecordEntry{entry}, entries)
+	require.Equal(t, "050001000202610276026200", hex.EncodeToString(wire.EncodeRecord(wire.Version6-1, entry)))
+}
+
 const recordOfFormat3 = "030100000000000000ffff3f010003000102000105060000000000000003016100017601620105656d707479000004000000000000000000000000000000"
 
 func TestRecordOfFormat3IsDecoded(t *testing.T) {

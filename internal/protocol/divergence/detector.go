@@ -51,6 +51,9 @@ type Detector struct {
 	sum                     runningSum
 	firstUnconfirmedWindow  uint64 // See GetConfirmedSlot.
 	judgement
+	// priorDispute is set from priorDisputeAt until it is final. See prior_states.go.
+	priorDispute   *Dispute
+	priorDisputeAt time.Duration
 }
 
 // window holds what a replica knows of WindowSlots slots.
@@ -163,6 +166,7 @@ func (d *Detector) Flush(collected state.Slot) {
 	}
 	if d.timer.Fire(d.context, sendInterval) {
 		d.deferred = slices.DeleteFunc(d.deferred, d.completeWindow)
+		d.finishPriorDispute()
 		d.restartDisputedSum()
 		d.sendDigests()
 		d.dropWindows()

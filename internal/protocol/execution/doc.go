@@ -24,6 +24,7 @@
 // Execution sums a hash of each write (own report, writes, stored result) per 64 slots, and sends the sums to its group and region. Each
 // replica judges the first window in which its group differs. A witness counts if it executed that window itself, and either used the same
 // reports as the accused or is in a region whose nodes used exactly the reports that they sent, which two further sums show. The two must
-// also have had equal effects before, which a running sum in the store shows across restarts. A second
+// also have had equal effects before, which a running sum in the store shows across restarts. A record has a hash of each
+// state that it replaces, which the second replica to apply it compares with its own. A second
 // region repeats each read, and compares its hash. If the results differ, the read is repeated as a write that changes no key.
 package execution

@@ -14,7 +14,7 @@ import (
 
 // A replica that is behind takes the effects of attempts from a peer's records. They pass
 // through the queues like any task, so they stay in order with attempts that are deferred,
-// but they need no read, no report and no evaluation.
+// but they need no report and no evaluation, and a read only for divergence.Detector.NeedsPriorStates.
 
 // stallTimeout is how long execution may stand still before it takes a peer's records.
 const stallTimeout = 600 * time.Millisecond
@@ -93,11 +93,12 @@ func (e *Executor) decodeRecords(records []state.SlotRecord) catchup.Entries {
 // queueRecordEntries adds the tasks of entries to s.
 func (e *Executor) queueRecordEntries(s *slotState, entries []wire.RecordEntry) {
 	e.prepareSlot(s, len(entries))
+	needsPriorStates := e.detector.NeedsPriorStates(s.slot)
 	for i := range entries {
 		if t := s.createTask(entries[i].ID); len(entries[i].Program) > 0 {
 			e.setProgram(t, entries[i].Program)
 		} else {
-			e.accounts.addBacklog(t, e.phases.getSerialPart().builder.setEffects(t, &entries[i]))
+			e.accounts.addBacklog(t, e.phases.getSerialPart().builder.setEffects(t, &entries[i], needsPriorStates && hasPriorHash(&entries[i])))
 		}
 	}
 	tasks := s.tasks[len(s.tasks)-len(entries):]
@@ -162,7 +163,7 @@ func (e *Executor) applyEffects(t *task) {
 		return
 	}
 	e.context.Counters[protocol.AttemptsFromEffects]++
-	writes := t.effects.Writes
+	writes, needsPriorStates := t.effects.Writes, e.detector.NeedsPriorStates(t.Slot)
 	for i := range t.keys {
 		switch key := &t.keys[i]; {
 		case t.storesResult && i == len(t.keys)-1:
@@ -170,6 +171,9 @@ func (e *Executor) applyEffects(t *task) {
 				key.writeState(txn.KeyState{Value: stored, Version: 1})
 			}
 		case len(writes) > 0 && writes[0].Key == key.key && writes[0].Space == key.space:
+			if prior := key.getCurrent(); needsPriorStates && prior.loaded {
+				e.detector.CheckPriorState(t.Slot, writes[0].PriorHash, prior.KeyState, prior.omittedBytes == 0)
+			}
 			key.writeState(txn.KeyState{Value: writes[0].Value, Version: t.effects.GetWriteVersion(t.Slot, &writes[0])})
 			writes = writes[1:]
 		}

@@ -44,6 +44,7 @@ type localKey struct {
 	nextDistance int32  // In task.keys, to the next key of the same link, or 0.
 	link         uint16 // Index of task.links.
 	repeatCount  uint16 // See txn.KeyUse.
+	priorHash    uint16 // See wire.Write.
 	space        state.Space
 	load         loadPlan
 

@@ -65,7 +65,7 @@ func (r *recorder) digestEffects(t *task) (*wire.RecordEntry, wire.DigestSums) {
 			entry.IsFirstWriteHome = t.keys[0].written && t.keys[0].link == key.link && len(entry.Writes) > 0
 		default:
 			write := arena.AppendZero(&entry.Writes)
-			write.Key, write.Value, write.Deleted = key.key, key.own.Value, key.own.Version == 0
+			write.Key, write.Value, write.Deleted, write.PriorHash = key.key, key.own.Value, key.own.Version == 0, key.priorHash
 		}
 	}
 	return entry, divergence.SumExecuted(t.Slot, entry, &t.program, t.reports)

@@ -112,15 +112,19 @@ func (b *taskBuilder) setProgram(t *task, body []byte, hasSubscribers bool) int 
 	return t.finishKeys() + len(body)
 }
 
-// setEffects makes t a task that only writes effects, which needs no read, and returns its size.
-func (b *taskBuilder) setEffects(t *task, effects *wire.RecordEntry) int {
+// setEffects makes t a task that only writes effects, and returns its size.
+func (b *taskBuilder) setEffects(t *task, effects *wire.RecordEntry, loadsKeys bool) int {
+	load := loadNone
+	if loadsKeys { // All of them, as createPartition expects.
+		load = loadOwn
+	}
 	t.startKeys(len(effects.Writes))
 	for i := range effects.Writes {
 		write := &effects.Writes[i]
-		t.addKey(write.Space, write.Key, t.addLink(write.GetPartition()), loadNone)
+		t.addKey(write.Space, write.Key, t.addLink(write.GetPartition()), load)
 	}
 	if len(effects.StoredResult) > 0 {
-		b.addResultKey(t, effects.RequestID, effects.HomePartition, loadNone)
+		b.addResultKey(t, effects.RequestID, effects.HomePartition, load)
 	}
 	t.effects = effects
 	return t.finishKeys() + getEffectBytes(effects)

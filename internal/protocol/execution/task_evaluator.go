@@ -91,6 +91,7 @@ func (v *taskEvaluator) evaluateTask(t *task, maxOutputBytes int) outcome {
 	for i := range program.Keys {
 		if program.IsLocal(i) {
 			if key := &t.keys[local]; v.evaluation.Written[i] {
+				key.hashPriorState()
 				key.writeState(v.evaluation.After[i])
 				evaluated.writtenBytes += len(key.own.Value)
 				evaluated.writesSystemRow = evaluated.writesSystemRow || key.isSystemRow()

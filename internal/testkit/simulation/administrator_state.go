@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	clusterstate "github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/node"
 	"github.com/forestamp/forestamp/internal/state"
@@ -79,5 +81,21 @@ func (c *cluster) checkPropagation() {
 		c.requireNoError(err)
 		c.checkState(stored)
 		return isEveryHost(c.listMembers(), func(status node.Status) bool { return status.ClusterEpoch == stored.Epoch })
+	})
+}
+
+// activateMaxVersion commits wire.MaxVersion as the active one, and waits until every disk has that state.
+func (c *cluster) activateMaxVersion() {
+	row := clusterstate.GetRow(c.requireResult(clusterstate.NewReadRequest(clusterstate.StateKey), c.hosts[0]))
+	current, err := clusterstate.DecodeStateRow(row, c.layout)
+	c.requireNoError(err)
+	_, content, err := clusterstate.PrepareUpdate(current, row.Version, func(changed *clusterstate.State) error {
+		changed.ActiveVersion = wire.MaxVersion
+		return nil
+	})
+	c.requireNoError(err)
+	c.requireResult(*content, c.hosts[0])
+	c.requireProgress("every node to store the active version", func() bool {
+		return !slices.ContainsFunc(c.hosts, func(h *host) bool { return h.disk.clusterState.GetActiveVersion() != wire.MaxVersion })
 	})
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -40,6 +39,7 @@ func runAlterationScript(t *testing.T, s *scheduler, scriptProfile profile, body
 	c := newCluster(s, scriptProfile, options)
 	require.NoError(t, c.catchFailure(func() {
 		c.initializeCluster()
+		c.activateMaxVersion()
 		a := &alterationScript{&script{c, t}, map[topology.NodeID]time.Duration{}, map[topology.NodeID]time.Duration{}}
 		var setup txn.Request
 		for group := range c.layout.GroupCount {
@@ -260,11 +260,8 @@ func TestWrongWriteThatEveryReplicaCopiesIsReported(t *testing.T) {
 		a.restartHost(stalled)
 		a.runTransfers(8 * time.Second)
 		require.True(t, a.hasEveryReplicaWrittenWrongly())
-		var violation error
-		if a.alteration.disputeCount == 0 && !altered.disk.isQuarantined {
-			violation = errors.New("the wrong write is not reported")
-		}
-		knownbug.ExpectFailure(t, "wrong_write_is_copied_by_every_replica", violation)
+		require.Positive(t, a.alteration.disputeCount, "the wrong write is not reported")
+		a.requireStoppedNodes()
 	})
 }
 
@@ -351,9 +348,6 @@ func TestNoCorrectReplicaIsStoppedUnderFaults(t *testing.T) {
 				// A crash may have lost the wrong writes of a stopped replica.
 				isCorrectStopped := slices.ContainsFunc(stoppedHosts, func(h *host) bool { return h.process != nil && a.wrongAt[h.id] == 0 })
 				require.False(t, isCorrectStopped, "a correct replica is stopped")
-				if !isDetected() && a.hasEveryReplicaWrittenWrongly() {
-					t.Skip("known issue of TestWrongWriteThatEveryReplicaCopiesIsReported")
-				}
 				// A stopped replica may leave its group without a quorum. The sums of the others then await their deferred attempts.
 				isWaiting := len(stoppedHosts) > 0 && len(a.getHost(region, 0).disk.visible.pending) > 0
 				require.True(t, isDetected() || isWaiting, "the difference is not reported")

@@ -4,7 +4,7 @@
 // age, or by a restart. The body of a frame is its last slot (8 bytes) and an S2 block of about 32 KiB of records, each a varint slot, a
 // varint length and the data. Here and in the vote log, data that compresses by less than a third is mostly stored as literal blocks.
 //
-// A record is its version, 5, and one entry for each write attempt of the slot, by ascending ID. Numbers are varints, and a byte string
+// A record is its version, 5 or 6, and one entry for each write attempt of the slot, by ascending ID. Numbers are varints, and a byte string
 // follows its length.
 //
 //   - flags: 01 to 20 select the fields below; 40 marks an install: an entry with writes of a move, which copy, mirror or drop rows and
@@ -16,7 +16,7 @@
 //     and a string of those from offset 10; the rest is as in the last report of 10 bytes or more.
 //   - writes: The count. Each has the key's remaining length × 2, plus 1 if the length of a prefix of the previous key follows; the rest of
 //     the key; the value's length + 1, or 0 for a deletion; and the value. In an install, its own version (0 for a user's write, which has
-//     the entry's) and its key space follow.
+//     the entry's) and its key space follow. From version 6 on, each ends with 2 bytes of a hash of the state that it has replaced, or 0.
 //   - stored result (with flag 08): In the home group, also after a failed condition. The request ID (16 bytes) follows.
 //   - home partition (with flag 10): 8 bytes. Else it is that of the first write.
 //   - program (with flag 20): Of a deferred attempt that is unresolved.
