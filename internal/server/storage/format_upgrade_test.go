@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/storage/disk"
 	"github.com/forestamp/forestamp/internal/server/storage/lsm"
 	"github.com/forestamp/forestamp/internal/server/storage/schema"
@@ -84,12 +85,12 @@ func TestOpenWritesFormatVersion(t *testing.T) {
 			stored, err := schema.ReadMetadata(database)
 			require.NoError(t, err)
 			require.Equal(t, 5, stored.Version)
-			stored.Version++
+			stored.Version = wire.MaxVersion + 1
 			value, err := json.Marshal(stored)
 			require.NoError(t, errors.Join(err, database.Set(schema.MetadataKey, value, pebble.NoSync)))
 		})
 		_, err := Open(testDirectory, options)
-		require.ErrorContains(t, err, "format version is 6, expected 1 to 5")
+		require.ErrorContains(t, err, fmt.Sprintf("format version is %d, expected 1 to %d", wire.MaxVersion+1, wire.MaxVersion))
 	}
 }
 

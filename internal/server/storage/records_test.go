@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/storage/frame"
 	"github.com/forestamp/forestamp/internal/server/storage/records"
 	"github.com/forestamp/forestamp/internal/server/storage/schema"
@@ -110,6 +111,47 @@ func TestGapInNeededRecordsIsAnError(t *testing.T) {
 		_, err := Open(testDirectory, options)
 		require.ErrorContains(t, err, fmt.Sprintf("to %d are missing", 10*index+5))
 	}
+}
+
+func TestMissingRecordFileThatNoGroupNeedsPreventsTheStart(t *testing.T) {
+	for _, version := range []int{wire.Version6 - 1, wire.Version6} {
+		for index := range 4 {
+			for _, suffixes := range [][]string{{".rec"}, {".rec", ".idx"}} {
+				options, expected := writeRecordFiles(t, 4)
+				options.RecordBytes, options.GetActiveVersion = 0, func() int { return version }
+				storage, batch := openTestStorage(t, options), &state.WriteBatch{AppliedSlot: 100, RecordsNeededAfter: 100}
+				applyBatch(t, storage.Store, batch)
+				expected.applyBatch(batch)
+				require.NoError(t, storage.Close())
+				files := readTree(t, options.FS, testDirectory)
+				for _, suffix := range suffixes {
+					require.NoError(t, options.FS.Remove(storagetest.ListPaths(t, options.FS, testRecordDirectory, suffix)[index]))
+				}
+				remaining := readTree(t, options.FS, testRecordDirectory)
+				if version < wire.Version6 && index == 0 && len(suffixes) == 2 { // An earlier release deletes the oldest file without a marker.
+					expected.requireEqual(t, openTestStorage(t, options).Store)
+					continue
+				}
+				_, err := Open(testDirectory, options)
+				require.ErrorContains(t, err, fmt.Sprintf("to %d are missing", 10*index+5))
+				require.Equal(t, remaining, readTree(t, options.FS, testRecordDirectory))
+
+				options.FS = createTree(t, files)
+				require.False(t, isCompacted(t, openTestStorage(t, options).Store, 0))
+			}
+		}
+	}
+}
+
+func TestRecordsThatTheLastFlushDeletedPermitTheStart(t *testing.T) {
+	options, expected := writeRecordFiles(t, 4)
+	options.GetActiveVersion = func() int { return wire.Version6 }
+	storage, batch := openTestStorage(t, options), &state.WriteBatch{AppliedSlot: 100, RecordsNeededAfter: 30}
+	applyBatch(t, storage.Store, batch)
+	expected.applyBatch(batch)
+	require.NoError(t, storage.Close())
+	require.Len(t, storagetest.ListPaths(t, options.FS, testRecordDirectory, ".rec"), 1)
+	expected.requireEqual(t, openTestStorage(t, options).Store)
 }
 
 func TestDamagedIndexIsRecomputed(t *testing.T) {

@@ -28,7 +28,8 @@
 // holds the extent of the last file; in version 1 it held all of them. Each finished file has an index file named
 // FIRST-LAST-PREVIOUS-LENGTH.idx, so a start lists the directory and reads no record file. Its one frame holds the last slot and the end
 // offset of each block, 8 bytes each; if that is empty or damaged, the first read scans the record file. Other bytes and files are ignored.
-// A gap above records_needed_after is an error.
+// Before it deletes files, the node creates the empty file SLOT.deleted. A gap above both that slot and compacted_slot is an error.
+// Below format version 6, the oldest files may also be absent up to records_needed_after, together with their index files.
 //
 // Other groups pull old reports from the records, so a record is kept at least until a majority of every group has durably resolved its slot.
 //
@@ -36,6 +37,5 @@
 // records_needed_after or a peer's lease pins them. A read that starts below the highest deleted slot is answered compacted.
 //
 // A write that waits for space keeps records_needed_after from advancing. The node then also deletes later records, up to the slot that a
-// majority of every other group has durably resolved. It first creates the empty file SLOT.deleted, which permits the gap at the next
-// start.
+// majority of every other group has durably resolved.
 package records

@@ -51,7 +51,7 @@ func parseMarkerName(name string) (slot state.Slot) {
 	return slot
 }
 
-// writeMarker durably states that the records up to slot may be absent although the metadata needs
+// writeMarker durably states that the records up to slot may be absent although the metadata lists
 // them. The marker is an empty file, so it takes no space.
 func (r *Store) writeMarker(slot state.Slot) error {
 	previous := r.markerSlot

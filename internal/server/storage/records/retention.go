@@ -177,7 +177,7 @@ func (r *Store) deleteRecords(space space.Sample, neededAfter state.Slot) error 
 		r.disk.Logger.Warn("the disk is nearly full; deleting slot records that a peer needs to catch up",
 			"available_bytes", space.AvailableBytes, "compacted_slot", deleted[len(deleted)-1].LastSlot)
 	}
-	if len(deleted) > 0 && deleted[len(deleted)-1].LastSlot > r.bounds.neededAfter {
+	if len(deleted) > 0 {
 		if err := r.writeMarker(deleted[len(deleted)-1].LastSlot); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/storage/disk"
 	"github.com/forestamp/forestamp/internal/server/storage/frame"
 	"github.com/forestamp/forestamp/internal/server/storage/schema"
@@ -310,7 +311,12 @@ func (r *Store) recoverSegments(stored *schema.Metadata) error {
 		if !unused[getFileName(extent)] {
 			missingSlot = extent.LastSlot
 		}
-		if missingSlot > max(r.getLastSlot(), stored.RecordsNeededAfter, r.markerSlot) {
+		deletedSlot := r.markerSlot
+		// An earlier release writes no marker up to RecordsNeededAfter. It deletes the oldest files, each after its index file.
+		if stored.Version < wire.Version6 && len(r.segments) == 0 && (missingSlot < extent.LastSlot || !unused[getIndexName(extent)]) {
+			deletedSlot = max(deletedSlot, stored.RecordsNeededAfter)
+		}
+		if missingSlot > max(r.getLastSlot(), deletedSlot) {
 			return fmt.Errorf("the records of slots %d to %d are missing, at or before file %s", r.getLastSlot()+1, missingSlot, r.getPath(getFileName(extent)))
 		}
 		if missingSlot > r.getLastSlot() { // They were deleted after the last flush.
