@@ -9,6 +9,8 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/host"
+	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
+	"github.com/forestamp/forestamp/internal/topology"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -23,7 +25,7 @@ const (
 
 // catchUpState is written by monitorCatchUp, and marked by startSnapshotFetch.
 type catchUpState struct {
-	behindAt atomic.Pointer[time.Time] // Nil once the peers have been told to release their leases.
+	behindAt atomic.Pointer[time.Time]
 	progress atomic.Pointer[adminv1.CatchUpProgress]
 	// hasRefusedSnapshot lasts until the store is no longer disputed, or the replica has caught up otherwise.
 	hasRefusedSnapshot atomic.Bool
@@ -35,6 +37,8 @@ func (c *catchUpState) markBehind() { c.behindAt.Store(new(time.Now())) }
 // it to the group's other replicas, which keep its snapshot and records in return.
 func (d *Driver) monitorCatchUp() {
 	var copyEstimator, lagEstimator timeEstimator
+	var leases leaseTracker
+	d.catchUp.markBehind() // The peers may hold leases of the previous process.
 	for host.SleepContext(d.ReplicaContext, catchUpInterval) {
 		store, now := d.Storage.Store, time.Now()
 		if err := store.RemoveOvertakenSnapshot(); err != nil {
@@ -64,20 +68,40 @@ func (d *Driver) monitorCatchUp() {
 		if d.catchUp.progress.Store(progress); progress != nil || d.receivingSnapshot.Load() || published.Stage != wire.Active {
 			d.catchUp.markBehind()
 		}
-		if behindAt := d.catchUp.behindAt.Load(); behindAt != nil {
-			d.reportProgress(now.Sub(*behindAt) > releaseDelay && d.catchUp.behindAt.CompareAndSwap(behindAt, nil))
-		}
+		leases.sendReports(d.ListGroupPeers(), *d.catchUp.behindAt.Load(), now, d.sendProgressReport)
 	}
 }
 
 func (d *Driver) reportProgress(isCaughtUp bool) {
-	ctx, cancel := context.WithTimeout(d.Context, progressReportTimeout)
-	defer cancel()
 	var reports sync.WaitGroup
 	for _, peer := range d.ListGroupPeers() {
+		reports.Go(func() { _ = d.sendProgressReport(peer, isCaughtUp) }) // An unreleased lease expires.
+	}
+	reports.Wait()
+}
+
+func (d *Driver) sendProgressReport(peer topology.NodeID, isCaughtUp bool) error {
+	ctx, cancel := context.WithTimeout(d.Context, progressReportTimeout)
+	defer cancel()
+	return d.UseStream(ctx, peer, host.SnapshotStream, func(stream net.Conn) error { return d.Storage.Store.ReportProgress(stream, isCaughtUp) })
+}
+
+// leaseTracker holds, in the order of ListGroupPeers, the time of the last release of its lease that each peer has acknowledged.
+type leaseTracker [topology.MaxRegionCount]time.Time
+
+// sendReports reports progress to peers until releaseDelay after behindAt. It then repeats the release of each lease until the peer
+// acknowledges it, or the lease has expired.
+func (t *leaseTracker) sendReports(peers []topology.NodeID, behindAt, now time.Time, report func(peer topology.NodeID, isCaughtUp bool) error) {
+	isCaughtUp := now.Sub(behindAt) > releaseDelay
+	var reports sync.WaitGroup
+	for index, peer := range peers {
+		if t[index].After(behindAt) || now.Sub(behindAt) > releaseDelay+snapshot.LeaseTimeout {
+			continue
+		}
 		reports.Go(func() {
-			// The next report replaces a lost one, and an unreleased lease expires.
-			_ = d.UseStream(ctx, peer, host.SnapshotStream, func(stream net.Conn) error { return d.Storage.Store.ReportProgress(stream, isCaughtUp) })
+			if report(peer, isCaughtUp) == nil && isCaughtUp {
+				t[index] = now
+			}
 		})
 	}
 	reports.Wait()

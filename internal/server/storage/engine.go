@@ -105,7 +105,8 @@ func openEngine(fileSystem *disk.FS, directory string, inventory *inventory.Inve
 	e := &engine{
 		disk: fileSystem, directory: directory, inventory: inventory, options: options, keys: schema.KeyCodec{ShardCount: options.ShardCount},
 		views: map[*View]struct{}{}, flushRequested: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
-		leases: snapshot.NewLeases(options.clock.Now), stopping: ctx.Done(), stopWorkers: stopWorkers, sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
+		leases: snapshot.NewLeases(options.clock.Now, options.getErasureQuarter()), stopping: ctx.Done(), stopWorkers: stopWorkers,
+		sparseRanges: make(chan pebble.KeyRange, maxSparseRangeCount),
 	}
 	if err := fileSystem.RemoveAll(e.getScratchPath()); err != nil {
 		return nil, err
@@ -133,10 +134,11 @@ func openEngine(fileSystem *disk.FS, directory string, inventory *inventory.Inve
 	}
 	e.applied = e.durable
 	e.rows.SkipNumbersBelow(e.durable.NextRowFileNumber)
+	e.rows.LoadSalt(e.durable.RowSalt)
 	e.appliedSlot.Store(uint64(e.durable.AppliedSlot))
 	e.durableSlot.Store(uint64(e.durable.AppliedSlot))
 	e.openPointIndex(budget)
-	e.memory, e.deferred.generations = cache.NewStore(budget.Sizes, e.keys, e.index), []deferredGeneration{{}}
+	e.memory, e.deferred.generations = cache.NewStore(budget.Sizes, e.keys, e.index, e.reportFailure), []deferredGeneration{{}}
 	e.changedKeys = index.NewChangedKeyFilter()
 	e.converter = &migration.Converter{Store: migratedEngine{e}, Database: e.database, Rows: e.rows, ShardCount: options.ShardCount, Logger: options.Logger}
 	if err = e.upgradeFormat(); err == nil {
@@ -171,6 +173,9 @@ func openEngine(fileSystem *disk.FS, directory string, inventory *inventory.Inve
 	e.workers.Go(e.runFileMonitor)
 	return e, nil
 }
+
+// reportFailure receives a flipped bit of the point index or the write buffer. No later write succeeds, and a read must check for the failure afterwards.
+func (e *engine) reportFailure(err error) { _ = e.disk.RecordFailure(err) }
 
 // getScratchPath returns a path in the directory of files that no restart needs.
 func (e *engine) getScratchPath(elements ...string) string {

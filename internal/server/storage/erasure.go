@@ -26,6 +26,7 @@ import (
 // request window, a stored result may repeat the value. After that:
 //
 //	record files: kept for one quarter, and then reused for at most one more
+//	leases:       end one quarter after the peer's last progress, so they keep no later record any longer
 //	vote log:     a segment is replaced after one quarter
 //	rows, tables: a pass starts every third of the bound and must finish within another
 func (o *Options) getErasureQuarter() time.Duration { return o.ErasureBound / 4 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/storage/cache"
 	"github.com/forestamp/forestamp/internal/server/storage/index"
 	"github.com/forestamp/forestamp/internal/server/storage/lsm"
@@ -60,6 +61,10 @@ func (e *engine) ingestTables(write func(*tableSetWriter) error) error {
 
 // writeTables writes the job's metadata, deletions, rows and deferred entries, and syncs its records.
 func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
+	stored := job.metadata
+	if stored.Version >= wire.Version6 {
+		stored.RowSalt = e.rows.EnsureSalt()
+	}
 	tables.namePrefix, tables.indexUpdates = job.tablePrefix, &e.flushedUpdates
 	tables.syncs.Go(func() error { return e.records.SyncRecords(job.recordSync) })
 	if firstPeriod := schema.GetResultPeriod(job.metadata.ResultsExpireBefore); firstPeriod > e.firstResultPeriod {
@@ -83,7 +88,6 @@ func (e *engine) writeTables(job *flushJob, tables *tableSetWriter) error {
 	if err := e.writeDeferredTables(job, tables); err != nil {
 		return err
 	}
-	stored := job.metadata
 	stored.NextRowFileNumber = e.rows.GetNextNumber()
 	value, err := json.Marshal(stored)
 	if err != nil {
@@ -115,6 +119,9 @@ func (e *engine) writeBins(tables *tableSetWriter, start, end int) error {
 			continue
 		}
 		sorted := e.sorter.SortBin(bin)
+		if err := e.disk.GetFailure(); err != nil {
+			return err
+		}
 		meanRowBytes := binBytes / len(sorted) // It includes the replaced rows, as the pacer's total does.
 		for _, r := range sorted {
 			key := r.GetDatabaseKey()

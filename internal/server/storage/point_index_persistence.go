@@ -26,7 +26,7 @@ func (o *Options) mayPersistIndex() bool { return o.ErasureBound >= minPersisten
 // reads and writes, which would otherwise compete with it through the ordered index.
 func (e *engine) openPointIndex(budget memoryBudget) {
 	createIndex := func() *index.Index {
-		return index.New(budget.pointIndexBytes, budget.overflowFilterBytes, e.options.ignoredFingerprintBitCount)
+		return index.New(budget.pointIndexBytes, budget.overflowFilterBytes, e.options.ignoredFingerprintBitCount, e.reportFailure)
 	}
 	e.index, e.indexLog = createIndex(), indexlog.New(e.disk, e.disk.PathJoin(e.directory, disk.IndexDirectoryName), e.options.indexLogLimits)
 	var err error

@@ -19,7 +19,7 @@ import (
 func (e *engine) readEntries(entries []state.Entry) (int, error) {
 	copier := cache.NewValueCopier(len(entries))
 	misses, _ := e.memory.ReadEntries(entries, copier, cache.WorkerLookup)
-	return len(misses), e.readMisses(misses, copier)
+	return len(misses), cmp.Or(e.readMisses(misses, copier), e.disk.GetFailure())
 }
 
 // readMisses reads keys from disk into their entries and the row cache.

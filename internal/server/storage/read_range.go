@@ -50,7 +50,7 @@ func (e *engine) readRange(read *state.RangeRead) error {
 		err = e.collectRows(read, merged)
 	}
 	e.reportSparseRange(iterator, pebble.KeyRange{Start: lower, End: upper}, read, len(unflushed))
-	return cmp.Or(err, iterator.Close())
+	return cmp.Or(err, iterator.Close(), e.disk.GetFailure())
 }
 
 // collectKeys reads no row file.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/server/storage/disk"
 	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/server/storage/snapshot"
@@ -36,8 +37,16 @@ func (s *Store) createReceiver() *snapshot.Receiver {
 	return snapshot.NewReceiver(s.disk, s.directory, snapshot.Options{
 		BytesPerSecond: o.SnapshotBytesPerSecond, MemoryBytes: o.MemoryBytes, MaxStreamCount: getMaxStreamCount(o.OpenTableCount),
 		BlockCacheBytes: newMemoryBudget(MinMemoryBytes).blockCacheBytes, Rows: o.getRowOptions(s.disk.MeasureSpace(s.directory)),
-		Records: o.getRecordOptions(), Sizes: o.snapshotSizes, CheckSpace: s.checkSnapshotSpace, GetTime: o.clock.Now,
+		Records: o.getRecordOptions(), Sizes: o.snapshotSizes, CheckSpace: s.checkSnapshotSpace, GetTime: o.clock.Now, CreateRowSalt: o.createRowSalt,
 	})
+}
+
+// createRowSalt returns the salt for all files of a new store, or none while an earlier release may have to read them.
+func (o *Options) createRowSalt() schema.RowSalt {
+	if o.GetActiveVersion == nil || o.GetActiveVersion() < wire.Version6 {
+		return schema.RowSalt{}
+	}
+	return schema.NewRowSalt(0)
 }
 
 // ReceiveSnapshot copies the state of a group beside this store, at the result of chooseCutSlot if the sources can

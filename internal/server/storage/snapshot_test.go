@@ -314,6 +314,39 @@ func TestLeaseEndsWhenThePeerIsSilentOrHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestLeaseOfASilentPeerEndsWithinAQuarterOfTheErasureBound(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	options.ErasureBound = 2 * time.Minute
+	source, _ := openLoadedStorage(t, options, 4, 100)
+	installSnapshot(t, source.Store, openTestStorage(t, newTestOptions(vfs.NewMem())).Store)
+	advanceClock(source.Store, options.ErasureBound/4)
+	require.Equal(t, state.Slot(math.MaxUint64), source.Store.engine.Load().leases.ExpireLeases())
+	require.False(t, source.Store.engine.Load().hasViewBefore(math.MaxUint64))
+}
+
+func TestPendingCutPinsAllRecordsUntilItFails(t *testing.T) {
+	sources, _ := openReplicas(t, 1)
+	source, target := sources[0].store, openTestStorage(t, newTestOptions(vfs.NewMem())).Store
+	leases := source.engine.Load().leases
+	var pinnedAfter state.Slot
+	failing := &testSource{store: source, cutError: io.EOF, beforeCut: func() {
+		for range 2 { // The second report shows progress.
+			applyRecord(t, target, time.Hour, []byte("record"))
+			reportProgress(t, target, source, false)
+		}
+		pinnedAfter = leases.ExpireLeases()
+	}}
+	_, err := SnapshotSource{UseStream: failing.useStream}.RequestManifest(t.Context(), source.GetAppliedSlot())
+	require.Error(t, err)
+	require.Zero(t, pinnedAfter)
+
+	advanceClock(source, snapshot.LeaseTimeout)
+	failing.beforeCut = nil
+	_, err = SnapshotSource{UseStream: failing.useStream}.RequestManifest(t.Context(), source.GetAppliedSlot())
+	require.Error(t, err)
+	require.Equal(t, state.Slot(math.MaxUint64), leases.ExpireLeases())
+}
+
 func TestDamagedSnapshotChunkIsRejected(t *testing.T) {
 	source, batches := openLoadedStorage(t, newTestOptions(vfs.NewMem()), 8, 20_000)
 	options := newTestOptions(vfs.NewMem())

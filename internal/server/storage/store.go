@@ -152,7 +152,7 @@ func (s *Store) ReadCached(batch *state.ReadBatch) bool {
 	if s.closed || s.IsDiscarded() {
 		return false
 	}
-	if _, isComplete := s.engine.Load().memory.ReadEntries(batch.Entries, cache.NewValueCopier(len(batch.Entries)), cache.InlineLookup); !isComplete {
+	if _, isComplete := s.engine.Load().memory.ReadEntries(batch.Entries, cache.NewValueCopier(len(batch.Entries)), cache.InlineLookup); !isComplete || s.disk.GetFailure() != nil {
 		return false
 	}
 	s.readCount.Add(int64(len(batch.Entries)))

@@ -34,6 +34,11 @@ func (m *Store) MergeRows(unflushed []row, iterator *pebble.Iterator, options Me
 			}
 			var key []byte
 			m.mutex.Lock()
+			if order <= 0 && !unflushed[0].isValueIntact() {
+				m.mutex.Unlock()
+				m.buffer.reportFailure(errRowCorrupt)
+				return
+			}
 			if order <= 0 {
 				stored := unflushed[0].GetDatabaseValue()
 				if options.KeysOnly { // One byte tells it from a deletion.
@@ -64,7 +69,7 @@ func (m *Store) AcquireChains(partitionHash uint64) (chains []RowRange, sealedEn
 	defer m.mutex.Unlock()
 	for _, table := range m.buffer.tables {
 		table.referenceCount++
-		chains = append(chains, RowRange{table, table.flushedEnd, int(*table.getChain(partitionHash))})
+		chains = append(chains, RowRange{table, table.flushedEnd, table.getChainHead(partitionHash)})
 		sealedEnds = append(sealedEnds, table.sealedEnd)
 	}
 	return chains, sealedEnds
@@ -82,7 +87,11 @@ func CollectRows(chains []RowRange, sealedEnds []int, lower, upper []byte) (rows
 	var sorter keySorter
 	for index, chain := range slices.Backward(chains) {
 		for offset := chain.end; offset >= chain.start; offset = chain.table.getRow(offset).getNext() {
-			if r := chain.table.getRow(offset); bytes.Compare(r.GetDatabaseKey(), lower) >= 0 && bytes.Compare(r.GetDatabaseKey(), upper) < 0 {
+			r := chain.table.getRow(offset)
+			if !chain.table.requireIntact(r.isKeyIntact()) {
+				return nil, 0
+			}
+			if bytes.Compare(r.GetDatabaseKey(), lower) >= 0 && bytes.Compare(r.GetDatabaseKey(), upper) < 0 {
 				sorter.rows = append(sorter.rows, r)
 			}
 			if offset >= sealedEnds[index] {

@@ -74,11 +74,19 @@ type fingerprintSet struct {
 	count int
 }
 
-func getFingerprint(hash uint64) uint32 { return uint32(hash) | 1 }
+// getFingerprint returns an odd number of set bits, so that a flipped bit shows.
+func getFingerprint(hash uint64) uint32 {
+	return uint32(hash) ^ uint32(1-offheap.ComputeParity(uint64(uint32(hash))))
+}
 
+func isFingerprintCorrupt(slot uint32) bool {
+	return slot != 0 && offheap.ComputeParity(uint64(slot)) == 0
+}
+
+// findSlot also ends at a corrupt slot, which may have held fingerprint.
 func (s *fingerprintSet) findSlot(fingerprint uint32) *uint32 {
 	for position := offheap.ReduceHash(uint64(fingerprint), len(s.slots)); ; position = (position + 1) & (len(s.slots) - 1) {
-		if slot := &s.slots[position]; *slot == 0 || *slot == fingerprint {
+		if slot := &s.slots[position]; *slot == fingerprint || offheap.ComputeParity(uint64(*slot)) == 0 {
 			return slot
 		}
 	}
@@ -124,7 +132,12 @@ func (f *resultFilter) addKey(interval, hash uint64) {
 	if set.slots == nil {
 		return
 	}
-	*set.findSlot(getFingerprint(hash)) = getFingerprint(hash)
+	slot := set.findSlot(getFingerprint(hash))
+	if isFingerprintCorrupt(*slot) {
+		f.evictSet(set)
+		return
+	}
+	*slot = getFingerprint(hash)
 	if set.count++; set.count > len(set.slots)*3/4 {
 		f.resizeSet(set, 2*len(set.slots))
 	}
@@ -138,6 +151,10 @@ func (f *resultFilter) resizeSet(set *fingerprintSet, slotCount int) {
 	set.slots = make([]uint32, slotCount)
 	f.usedBytes += fingerprintBytes * (slotCount - len(previous))
 	for _, fingerprint := range previous {
+		if isFingerprintCorrupt(fingerprint) {
+			f.evictSet(set)
+			return
+		}
 		if fingerprint != 0 {
 			*set.findSlot(fingerprint) = fingerprint
 		}

@@ -179,6 +179,16 @@ func (c *rowCache) findRow(key string, hash uint64) (cachedRow, int) {
 	}
 }
 
+// findPosition returns the position in the index of the row at offset, which must not be removed.
+func (c *rowCache) findPosition(offset int) int {
+	r := cachedRow(c.arena[offset:])
+	position, word := c.getHomePosition(r.getHash()), encodeCacheSlot(r.getHash(), offset, r.getSize())
+	for c.index[position] != word {
+		position = c.getNextPosition(position)
+	}
+	return position
+}
+
 // findIntactRow returns the key's row, or nil. It removes a row whose checksum is wrong.
 func (c *rowCache) findIntactRow(key string, hash uint64) cachedRow {
 	r, position := c.findRow(key, hash)

@@ -104,11 +104,7 @@ func (c *rowCache) compactSegment(index int, minStatus byte) {
 		if size = r.getSize(); r[cachedStatusOffset] == rowRemoved {
 			continue
 		}
-		hash := r.getHash()
-		position := c.getHomePosition(hash)
-		for c.index[position] != encodeCacheSlot(hash, offset, size) {
-			position = c.getNextPosition(position)
-		}
+		position := c.findPosition(offset)
 		if r[cachedStatusOffset] < minStatus && rand.Int64N(int64(smallRowBytes)*int64(smallRowBytes)) < int64(size)*int64(size) {
 			c.removeRow(position)
 			continue
@@ -116,8 +112,8 @@ func (c *rowCache) compactSegment(index int, minStatus byte) {
 		if minStatus == rowReferenced {
 			r[cachedStatusOffset] = rowUnreferenced
 		}
+		c.index[position] = encodeCacheSlot(r.getHash(), target, size)
 		copy(c.arena[target:], r[:size])
-		c.index[position] = encodeCacheSlot(hash, target, size)
 		target += size
 	}
 	c.active, c.segments[index].end = index, target-start

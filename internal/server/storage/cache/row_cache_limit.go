@@ -51,9 +51,10 @@ func (c *rowCache) shrinkSegments(byteCount int) bool {
 			r := cachedRow(c.arena[offset:])
 			if offset += r.getSize(); r[cachedStatusOffset] != rowRemoved {
 				key := string(r[cachedHeaderBytes:r.getKeyEnd()])
-				_, position := c.findRow(key, r.getHash())
-				c.removeRow(position)
-				c.addRow(key, r.getHash(), r.getVersion(), r.getValue())
+				c.removeRow(c.findPosition(offset - r.getSize()))
+				if r.isIntact() { // The copy gets a new checksum.
+					c.addRow(key, r.getHash(), r.getVersion(), r.getValue())
+				}
 				movedCount++
 			}
 		}

@@ -62,6 +62,9 @@ func (s *RowSorter) DistributeRows(ranges []RowRange, applied *schema.Metadata) 
 			// The offset of each row depends on the one before, so without this prefetch the misses would not overlap.
 			sealed.table.preloadRowAt(min(offset+32*typicalRowBytes, sealed.end))
 			r := sealed.table.getRow(offset)
+			if !sealed.table.requireIntact(r.isKeyIntact()) {
+				break
+			}
 			bin := getBin(r.GetDatabaseKey(), applied.ShardCount, firstRecentPeriod)
 			s.bins, s.unsorted, size = append(s.bins, uint16(bin)), append(s.unsorted, newRowLocation(index, offset)), r.getSize()
 			s.binEnds[bin]++
@@ -91,7 +94,10 @@ func (s *RowSorter) SortBin(bin int) []row {
 	}
 	s.keys.rows = s.keys.rows[:0]
 	for _, location := range locations {
-		s.keys.rows = append(s.keys.rows, location.getRow(s.ranges))
+		// A paced flush gets here seconds after DistributeRows.
+		if r := location.getRow(s.ranges); location.getTable(s.ranges).requireIntact(r.isKeyIntact() && r.isValueIntact()) {
+			s.keys.rows = append(s.keys.rows, r)
+		}
 	}
 	return s.keys.sortNewestRows()
 }

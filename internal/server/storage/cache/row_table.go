@@ -2,6 +2,9 @@ package cache
 
 import (
 	"encoding/binary"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/cpucache"
@@ -12,12 +15,17 @@ import (
 
 // Offsets of the fields of a row. The Pebble key follows the header and the Pebble value follows the key.
 const (
-	rowSizeOffset       = 0
-	rowValueBytesOffset = 4
-	rowNextOffset       = 8 // The previous row of the same scan chain, or 0.
-	rowKeyBytesOffset   = 12
-	rowIsActiveOffset   = 14
-	rowHeaderBytes      = 15
+	rowValueBytesOffset    = 0
+	rowValueChecksumOffset = 4
+	rowIsActiveOffset      = 6
+	rowKeyChecksumOffset   = 7 // It covers the rest of the header and the key.
+	rowSizeOffset          = 9
+	rowNextOffset          = 13 // The previous row of the same scan chain, or 0.
+	rowKeyBytesOffset      = 17
+	rowHeaderBytes         = 19
+
+	// offsetParityBit makes the number of set bits even in a word of the index and in the head of a chain.
+	offsetParityBit = 1 << 31
 
 	firstRowOffset = 1 // Offset 0 means no row.
 
@@ -25,6 +33,8 @@ const (
 	arenaBytesPerSlot  = 80
 	arenaBytesPerChain = 256
 )
+
+var errRowCorrupt = fmt.Errorf("the write buffer fails a checksum or a parity check: %w", offheap.ErrCorruption)
 
 // row is the memory of a table from the start of one row. Only its value and IsActive ever change.
 type row []byte
@@ -55,7 +65,29 @@ func (r row) getValue() (version uint64, value []byte) {
 }
 
 func (r row) setValue(entry *state.Entry) {
-	binary.LittleEndian.PutUint32(r[rowValueBytesOffset:], uint32(len(schema.AppendValue(r[r.getKeyEnd():][:0], entry.Version, entry.Value))))
+	stored := schema.AppendValue(r[r.getKeyEnd():][:0], entry.Version, entry.Value)
+	binary.LittleEndian.PutUint32(r[rowValueBytesOffset:], uint32(len(stored)))
+	binary.LittleEndian.PutUint16(r[rowValueChecksumOffset:], uint16(xxhash.Sum64(stored)))
+}
+
+func (r row) computeKeyChecksum() uint16 { return uint16(xxhash.Sum64(r[rowSizeOffset:r.getKeyEnd()])) }
+
+// isKeyIntact reads only what never changes.
+func (r row) isKeyIntact() bool {
+	return r.getKeyEnd() <= len(r) && binary.LittleEndian.Uint16(r[rowKeyChecksumOffset:]) == r.computeKeyChecksum()
+}
+
+// isValueIntact requires an intact key.
+func (r row) isValueIntact() bool {
+	return uint64(binary.LittleEndian.Uint32(r[rowValueBytesOffset:])) <= uint64(r.getSize()-r.getKeyEnd()) &&
+		binary.LittleEndian.Uint16(r[rowValueChecksumOffset:]) == uint16(xxhash.Sum64(r.GetDatabaseValue()))
+}
+
+func addOffsetParity(word uint64) uint64 { return word | offheap.ComputeParity(word)*offsetParityBit }
+
+// decodeOffset takes a result of addOffsetParity.
+func decodeOffset(word uint64) (offset int, isIntact bool) {
+	return int(word % offsetParityBit), offheap.ComputeParity(word) == 0
 }
 
 func getRowSize(entry *state.Entry) int {
@@ -81,11 +113,12 @@ type rowTable struct {
 	referenceCount             int       // The write buffer's, and one for each range read.
 	filterBit                  tableMask // In writeBuffer.filter, or 0 if all bits were in use.
 	populatedBytes             int       // See offheap.PopulateAhead.
+	reportFailure              func(error)
 }
 
-func newRowTable(arenaBytes int) *rowTable {
+func newRowTable(arenaBytes int, reportFailure func(error)) *rowTable {
 	slotCount, chainCount := arenaBytes/arenaBytesPerSlot, arenaBytes/arenaBytesPerChain
-	t := &rowTable{memory: offheap.MapDenseMemory(slotCount*8 + chainCount*4 + arenaBytes)}
+	t := &rowTable{memory: offheap.MapDenseMemory(slotCount*8 + chainCount*4 + arenaBytes), reportFailure: reportFailure}
 	t.index, t.arena = offheap.SplitWords[uint64](t.memory, slotCount)
 	t.chains, t.arena = offheap.SplitWords[uint32](t.arena, chainCount)
 	t.flushedEnd, t.sealedEnd, t.end = firstRowOffset, firstRowOffset, firstRowOffset
@@ -105,6 +138,22 @@ func (t *rowTable) getChain(partitionHash uint64) *uint32 {
 	return &t.chains[offheap.ReduceHash(partitionHash>>32, len(t.chains))]
 }
 
+// requireIntact returns isIntact, and reports the failure if that is false.
+func (t *rowTable) requireIntact(isIntact bool) bool {
+	if !isIntact {
+		t.reportFailure(errRowCorrupt)
+	}
+	return isIntact
+}
+
+// getChainHead returns the offset of the latest row of a chain, or 0.
+func (t *rowTable) getChainHead(partitionHash uint64) int {
+	if offset, isIntact := decodeOffset(uint64(*t.getChain(partitionHash))); t.requireIntact(isIntact) {
+		return offset
+	}
+	return 0
+}
+
 func (t *rowTable) preloadIndex(hash uint64) {
 	cpucache.PrefetchObject(&t.index[offheap.ReduceHash(hash, len(t.index))])
 }
@@ -116,7 +165,7 @@ func (t *rowTable) preloadRow(hash uint64) {
 			return
 		}
 		if word>>32 == hash>>32 {
-			t.preloadRowAt(int(uint32(word)))
+			t.preloadRowAt(min(int(word%offsetParityBit), len(t.arena)))
 			return
 		}
 	}
@@ -136,7 +185,11 @@ func (t *rowTable) findRow(space state.Space, key string, hash uint64) (position
 		if word == 0 {
 			return position, 0
 		}
-		if offset = int(uint32(word)); word>>32 == hash>>32 {
+		offset, isIntact := decodeOffset(word)
+		if !t.requireIntact(isIntact && (word>>32 != hash>>32 || t.getRow(offset).isKeyIntact())) {
+			return position, 0
+		}
+		if word>>32 == hash>>32 {
 			if found := t.getRow(offset).GetDatabaseKey(); found[0] == schema.GetSpacePrefix(space) && string(schema.GetEntryKey(found)) == key {
 				return position, offset
 			}
@@ -162,11 +215,11 @@ func (t *rowTable) putRow(keys schema.KeyCodec, entry *state.Entry, hashes keyHa
 	r[rowIsActiveOffset] = 0
 	r.setValue(entry)
 	if entry.Space == state.DataSpace {
-		chain := t.getChain(hashes.partition)
-		binary.LittleEndian.PutUint32(r[rowNextOffset:], *chain)
-		*chain = uint32(t.end)
+		binary.LittleEndian.PutUint32(r[rowNextOffset:], uint32(t.getChainHead(hashes.partition)))
+		*t.getChain(hashes.partition) = uint32(addOffsetParity(uint64(t.end)))
 	}
-	t.index[position] = hashes.key>>32<<32 | uint64(t.end)
+	binary.LittleEndian.PutUint16(r[rowKeyChecksumOffset:], r.computeKeyChecksum())
+	t.index[position] = addOffsetParity(hashes.key>>32<<32 | uint64(t.end))
 	t.end += size
 	t.rowCount++
 	return r

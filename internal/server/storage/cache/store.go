@@ -60,10 +60,11 @@ func (s *partitionSet) mayContain(hash uint64) bool {
 // Sizes is the budget of a Store.
 type Sizes struct{ RowCacheBytes, WriteBufferBytes, ResultFilterBytes int }
 
-// NewStore maps memory, which ReleaseMemory frees together with that of index.
-func NewStore(budget Sizes, keys schema.KeyCodec, index *index.Index) *Store {
+// NewStore maps memory, which ReleaseMemory frees together with that of index. An operation that finds a flipped
+// bit in the write buffer calls reportFailure before it returns. No result is valid from then on.
+func NewStore(budget Sizes, keys schema.KeyCodec, index *index.Index, reportFailure func(error)) *Store {
 	return &Store{
-		cache: newRowCache(budget.RowCacheBytes), buffer: newWriteBuffer(budget.WriteBufferBytes, keys),
+		cache: newRowCache(budget.RowCacheBytes), buffer: newWriteBuffer(budget.WriteBufferBytes, keys, reportFailure),
 		index: index, resultFilter: newResultFilter(budget.ResultFilterBytes),
 	}
 }
@@ -142,7 +143,7 @@ func (m *Store) findEntry(space state.Space, key string, hash uint64, mode looku
 		r.recordRead()
 		return r.getVersion(), r.getValue(), true
 	}
-	r := m.buffer.findRow(space, key, hash)
+	r := m.buffer.findIntactRow(space, key, hash)
 	if r == nil {
 		return 0, nil, space == state.DataSpace && !m.index.MayContain(index.ComputeDigest(key))
 	}
@@ -367,7 +368,10 @@ func (m *Store) admitInsertions(entries []state.Entry, mayEvict bool) {
 		for _, inserted := range group {
 			if entry := &entries[inserted.index]; mayEvict || m.cache.admitLoadedRow(getCachedRowSize(entry.Key, entry.Value)) {
 				// The buffer's row is current even if the batch wrote the key twice.
-				r := m.buffer.findRow(state.DataSpace, entry.Key, inserted.hashes.key)
+				r := m.buffer.findIntactRow(state.DataSpace, entry.Key, inserted.hashes.key)
+				if r == nil { // The failure is reported.
+					continue
+				}
 				if mayEvict {
 					r.markActive()
 				}

@@ -29,7 +29,7 @@ func TestResultFilterStaysWithinItsBudgetAndLosesNoKey(t *testing.T) {
 // The scrubber reads the files, so it would never find this.
 func TestFlippedBitInACachedRowIsNotServed(t *testing.T) {
 	expected, codec := state.Entry{Key: "{a}balance", Value: []byte("100"), Version: 1}, schema.KeyCodec{ShardCount: 1}
-	store := NewStore(Sizes{4 << 20, 4 << 20, 1 << 10}, codec, index.New(0, 1<<16, 0))
+	store := NewStore(Sizes{4 << 20, 4 << 20, 1 << 10}, codec, index.New(0, 1<<16, 0, nil), nil)
 	defer store.ReleaseMemory()
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)

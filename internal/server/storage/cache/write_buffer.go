@@ -20,6 +20,7 @@ const (
 type writeBuffer struct {
 	keys           schema.KeyCodec
 	arenaBytes     int
+	reportFailure  func(error)
 	unflushedBytes atomic.Int64
 
 	tables         []*rowTable // Oldest first.
@@ -36,9 +37,9 @@ type RowRange struct {
 	start, end int
 }
 
-func newWriteBuffer(size int, keys schema.KeyCodec) *writeBuffer {
+func newWriteBuffer(size int, keys schema.KeyCodec, reportFailure func(error)) *writeBuffer {
 	// The index and the chains add an eighth to each arena, and the filter an eighth of one.
-	b := &writeBuffer{keys: keys, arenaBytes: min(size/(rowTableCount*9+1)*8, maxTableArenaBytes)}
+	b := &writeBuffer{keys: keys, arenaBytes: min(size/(rowTableCount*9+1)*8, maxTableArenaBytes), reportFailure: reportFailure}
 	b.filter = newBufferFilter(b.arenaBytes)
 	b.addTable(b.arenaBytes)
 	return b
@@ -57,9 +58,9 @@ func (b *writeBuffer) addTable(arenaBytes int) {
 	if last := len(b.freeTables) - 1; last >= 0 && arenaBytes == b.arenaBytes {
 		table, b.freeTables = b.freeTables[last], b.freeTables[:last]
 	} else {
-		table = newRowTable(arenaBytes)
+		table = newRowTable(arenaBytes, b.reportFailure)
 	}
-	table.referenceCount, table.filterBit = 1, (b.usedFilterBits+1)&^b.usedFilterBits
+	table.referenceCount, table.filterBit = 1, (b.usedFilterBits+1)&^b.usedFilterBits&^maskParityBit
 	b.usedFilterBits |= table.filterBit
 	b.tables = append(b.tables, table)
 }
@@ -96,6 +97,16 @@ func (b *writeBuffer) findRow(space state.Space, key string, hash uint64) row {
 		}
 	}
 	return nil
+}
+
+// findIntactRow is findRow for a caller that uses the value.
+func (b *writeBuffer) findIntactRow(space state.Space, key string, hash uint64) row {
+	r := b.findRow(space, key, hash)
+	if r != nil && !r.isValueIntact() {
+		b.reportFailure(errRowCorrupt)
+		return nil
+	}
+	return r
 }
 
 // sealRows makes the rows written so far immutable and returns those that were not sealed before.

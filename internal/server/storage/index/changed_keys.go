@@ -44,7 +44,7 @@ func (f *ChangedKeyFilter) ClearKeys() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.KeyCount.Swap(0) > 0 {
-		clear(f.filter.words)
+		clear(f.filter.memory)
 	}
 }
 

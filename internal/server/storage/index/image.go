@@ -55,10 +55,11 @@ func (x *Index) GetPartCount() int {
 	return len(x.tables)
 }
 
-func (x *Index) getFilterPart(partIndex int) []uint64 {
+// getFilterPart returns the section that has a part, and the range of its words.
+func (x *Index) getFilterPart(partIndex int) (section *bloomFilter, start, end int) {
 	partIndex -= len(x.tables)
-	words := x.overflow.sections[partIndex/x.getSectionPartCount()].Load().words[partIndex%x.getSectionPartCount()*pointTableSlotCount:]
-	return words[:min(len(words), pointTableSlotCount)]
+	section, start = x.overflow.sections[partIndex/x.getSectionPartCount()].Load(), partIndex%x.getSectionPartCount()*pointTableSlotCount
+	return section, start, min(start+pointTableSlotCount, len(section.words))
 }
 
 // AppendPart appends the words of a part of the filter, or the home count and the used slots of a table.
@@ -66,15 +67,13 @@ func (x *Index) AppendPart(buffer []byte, partIndex int) []byte {
 	x.writerMutex.Lock()
 	defer x.writerMutex.Unlock()
 	if partIndex >= len(x.tables) {
-		for _, word := range x.getFilterPart(partIndex) {
-			buffer = binary.LittleEndian.AppendUint64(buffer, word)
-		}
-		return buffer
+		section, start, end := x.getFilterPart(partIndex)
+		return section.appendWords(buffer, start, end)
 	}
 	table := &x.tables[partIndex]
 	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(table.getHomeCount()))
 	for position := range table.touchedCount {
-		if slot := *table.getSlot(position); slot != 0 {
+		if slot := table.loadSlot(position); slot != 0 {
 			buffer = binary.LittleEndian.AppendUint64(buffer, slot)
 		}
 	}
@@ -95,10 +94,8 @@ func (x *Index) StartLoad(shape Shape, partCount int) error {
 // LoadPart takes an unmodified result of AppendPart. Calls for different parts may be concurrent.
 func (x *Index) LoadPart(partIndex int, data []byte) {
 	if partIndex >= len(x.tables) {
-		words := x.getFilterPart(partIndex)
-		for i := range words {
-			words[i] = binary.LittleEndian.Uint64(data[i*offheap.WordBytes:])
-		}
+		section, start, end := x.getFilterPart(partIndex)
+		section.loadWords(data, start, end)
 		return
 	}
 	table, homeCount := &x.tables[partIndex], int(binary.LittleEndian.Uint64(data))
@@ -109,7 +106,8 @@ func (x *Index) LoadPart(partIndex int, data []byte) {
 			slot, unknownCount = slot&^(slotPreferredBit-1)|x.epoch, unknownCount+1
 		}
 		position := max(end, getHomePosition(slot>>slotFingerprintShift, homeCount))
-		*table.getSlot(position), end = slot, position+1
+		table.storeSlot(position, slot)
+		end = position + 1
 	}
 	table.usedCount, table.touchedCount = len(data)/offheap.WordBytes-1, end
 	table.homeCount.Store(int32(homeCount))

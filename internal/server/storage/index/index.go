@@ -36,18 +36,18 @@ const maxUnselectiveCount = pointTableSlotCount / 3
 // A deletion thus makes the slot's row unknown, because another key may need the slot. A refresh
 // passes all keys of the ordered index, and then removes the slots that none of them claimed.
 type Index struct {
-	memory offheap.Memory
-	tables []pointTable
-	// words and homeCounts let PreloadKey find a slot without a cache miss for its table.
-	words           []uint64
-	homeCounts      []atomic.Int32
-	overflow        *overflowFilter
-	fingerprintMask uint64
-	multiplier      uint64 // Odd and secret, so that no user can choose the positions of keys.
-	isBuilt         atomic.Bool
-	built           chan struct{} // Closed once isBuilt is set.
-	builtShardCount atomic.Int64  // Until then, invariant 2 holds for the shards below this.
-	touchedBytes    atomic.Int64
+	memory, parityMemory offheap.Memory
+	tables               []pointTable
+	// words, parityWords and homeCounts let PreloadKey find a slot without a cache miss for its table.
+	words, parityWords []uint64
+	homeCounts         []atomic.Int32
+	overflow           *overflowFilter
+	fingerprintMask    uint64
+	multiplier         uint64 // Odd and secret, so that no user can choose the positions of keys.
+	isBuilt            atomic.Bool
+	built              chan struct{} // Closed once isBuilt is set.
+	builtShardCount    atomic.Int64  // Until then, invariant 2 holds for the shards below this.
+	touchedBytes       atomic.Int64
 	// StaleCount counts, since the last refresh began, the deletions and the writes whose earlier row is unknown.
 	StaleCount atomic.Int64
 
@@ -66,8 +66,9 @@ type indexKey uint64
 
 func (k indexKey) getFingerprint() uint64 { return uint64(k) % (1 << slotFingerprintBits) }
 
-// New reserves address space. Memory becomes resident as the tables grow.
-func New(indexBytes, overflowFilterBytes, ignoredBitCount int) *Index {
+// New reserves address space. Memory becomes resident as the tables grow. A method that finds a flipped bit
+// in a slot calls reportFailure before it returns. No result is valid from then on.
+func New(indexBytes, overflowFilterBytes, ignoredBitCount int, reportFailure func(error)) *Index {
 	x := &Index{
 		tables: make([]pointTable, max(indexBytes/pointTableBytes, 1)), overflow: newOverflowFilter(overflowFilterBytes),
 		fingerprintMask: 1<<slotFingerprintBits - 1<<ignoredBitCount, multiplier: rand.Uint64() | 1, epoch: 1, built: make(chan struct{}),
@@ -75,7 +76,10 @@ func New(indexBytes, overflowFilterBytes, ignoredBitCount int) *Index {
 	x.memory = offheap.MapDenseMemory((len(x.tables) + 1) * pointTableBytes)
 	slots, _ := offheap.SplitWords[uint64](x.memory, len(x.memory)/offheap.WordBytes)
 	x.words, x.homeCounts = slots[pointTableSlotCount:], make([]atomic.Int32, len(x.tables))
+	x.parityMemory = offheap.MapDenseMemory(len(x.tables) * pointTableBytes / wordBits)
+	x.parityWords, _ = offheap.SplitWords[uint64](x.parityMemory, len(x.words)/wordBits)
 	for i := range x.tables {
+		x.tables[i].parityWords, x.tables[i].reportFailure = x.parityWords[i*blockParityWordCount:], reportFailure
 		x.tables[i].words, x.tables[i].blockStride, x.tables[i].homeCount = x.words[i*blockSlotCount:], len(x.tables)*blockSlotCount, &x.homeCounts[i]
 		x.tables[i].homeCount.Store(minHomeCount)
 	}
@@ -95,7 +99,9 @@ func (x *Index) PreloadKey(digest Digest) {
 	tableIndex := int(key >> slotFingerprintBits)
 	home := getHomePosition(key.getFingerprint(), int(x.homeCounts[tableIndex].Load()))
 	cpucache.PrefetchObject(&x.tables[tableIndex].mutex)
-	cpucache.PrefetchSlice(x.words[uint(tableIndex)*blockSlotCount+getWordIndex(home, len(x.tables)*blockSlotCount):][:offheap.CacheLineBytes/offheap.WordBytes])
+	wordIndex := uint(tableIndex)*blockSlotCount + getWordIndex(home, len(x.tables)*blockSlotCount)
+	cpucache.PrefetchSlice(x.words[wordIndex:][:offheap.CacheLineBytes/offheap.WordBytes])
+	cpucache.PrefetchObject(&x.parityWords[wordIndex/wordBits])
 	x.overflow.preloadKey(key)
 }
 
@@ -278,6 +284,7 @@ func (x *Index) populateSlots(slotCount int) {
 	blockCount := (slotCount + blockSlotCount - 1) / blockSlotCount
 	if end := pointTableBytes + blockCount*len(x.tables)*blockSlotCount*offheap.WordBytes; end > x.populatedBytes {
 		hugepage.Populate(x.memory[x.populatedBytes:end])
+		hugepage.Populate(x.parityMemory[max(x.populatedBytes-pointTableBytes, 0)/wordBits : (end-pointTableBytes)/wordBits])
 		x.populatedBytes = end
 	}
 }
@@ -368,11 +375,12 @@ func (x *Index) FinishBuild() {
 
 // GetResidentBytes omits the first page of each table.
 func (x *Index) GetResidentBytes() int64 {
-	return x.touchedBytes.Load() + x.overflow.getResidentBytes()
+	return x.touchedBytes.Load()*(wordBits+1)/wordBits + x.overflow.getResidentBytes()
 }
 
 func (x *Index) ReleaseMemory() {
 	x.memory.UnmapPages()
+	x.parityMemory.UnmapPages()
 	x.overflow.releaseMemory()
 }
 

@@ -11,13 +11,16 @@ import (
 // indexModel is a point index of one table, and the slots that it should have.
 type indexModel struct {
 	*testing.T
-	index *Index
-	slots map[Digest]uint64 // By digest.
+	index   *Index
+	slots   map[Digest]uint64 // By digest.
+	failure error
 }
 
 func newIndexModel(t *testing.T) *indexModel {
-	m := &indexModel{t, New(pointTableBytes, 9*16<<10, 0), map[Digest]uint64{}}
+	m := &indexModel{T: t, slots: map[Digest]uint64{}}
+	m.index = New(pointTableBytes, 9*16<<10, 0, func(err error) { m.failure = err })
 	t.Cleanup(m.index.ReleaseMemory)
+	t.Cleanup(func() { require.NoError(t, m.failure) })
 	m.index.multiplier = 1
 	m.index.FinishBuild()
 	return m

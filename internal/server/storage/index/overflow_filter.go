@@ -3,51 +3,11 @@ package index
 import (
 	"sync/atomic"
 
-	"github.com/forestamp/forestamp/internal/cpucache"
 	"github.com/forestamp/forestamp/internal/server/storage/offheap"
 )
 
-const (
-	filterBlockWordCount = offheap.CacheLineBytes / offheap.WordBytes
-	// Each refresh of the point index rebuilds one section, so only one exists twice.
-	filterSectionCount = 8
-)
-
-// bloomFilter sets one bit in each word of one cache line per key, so an access is one cache miss.
-type bloomFilter struct {
-	memory offheap.Memory
-	words  []uint64
-}
-
-func newBloomFilter(size int) *bloomFilter {
-	b := &bloomFilter{memory: offheap.MapMemory(size)}
-	b.words, _ = offheap.SplitWords[uint64](b.memory, size/offheap.WordBytes)
-	return b
-}
-
-// getBlock returns the key's block, and six bits for each of its words.
-func (b *bloomFilter) getBlock(key indexKey) (*[filterBlockWordCount]uint64, uint64) {
-	const multiplier = 0x9e3779b97f4a7c15
-	hash := uint64(key) * multiplier
-	start := offheap.ReduceHash(hash>>32, len(b.words)/filterBlockWordCount) * filterBlockWordCount
-	return (*[filterBlockWordCount]uint64)(b.words[start:]), (hash ^ hash>>32) * multiplier >> 16
-}
-
-func (b *bloomFilter) mayContain(key indexKey) bool {
-	block, bitNumbers := b.getBlock(key)
-	allSet := uint64(1)
-	for _, word := range block {
-		allSet, bitNumbers = allSet&(word>>(bitNumbers&63)), bitNumbers>>6
-	}
-	return allSet != 0
-}
-
-func (b *bloomFilter) addKey(key indexKey) {
-	block, bitNumbers := b.getBlock(key)
-	for i := range block {
-		block[i], bitNumbers = block[i]|1<<(bitNumbers&63), bitNumbers>>6
-	}
-}
+// Each refresh of the point index rebuilds one section, so only one exists twice.
+const filterSectionCount = 8
 
 // overflowFilter holds the keys for which the point index has no slot, so that most absent keys still need no read.
 // Its writer is that of the point index, and a reader holds the mutex of the key's table.
@@ -63,7 +23,7 @@ type overflowFilter struct {
 func newOverflowFilter(size int) *overflowFilter {
 	f := &overflowFilter{spare: newBloomFilter(size / (filterSectionCount + 1))}
 	for i := range f.sections {
-		f.sections[i].Store(newBloomFilter(len(f.spare.memory)))
+		f.sections[i].Store(newBloomFilter(size / (filterSectionCount + 1)))
 	}
 	return f
 }
@@ -72,8 +32,7 @@ func getFilterSection(key indexKey) int { return int(key % filterSectionCount) }
 
 func (f *overflowFilter) preloadKey(key indexKey) {
 	if f.isUsed.Load() {
-		block, _ := f.sections[getFilterSection(key)].Load().getBlock(key)
-		cpucache.PrefetchObject(block)
+		f.sections[getFilterSection(key)].Load().preloadKey(key)
 	}
 }
 
@@ -106,7 +65,7 @@ func (f *overflowFilter) getResidentBytes() int64 {
 	if !f.isUsed.Load() {
 		return 0
 	}
-	return int64(len(f.sections[0].Load().memory)) * (filterSectionCount + 1)
+	return int64(len(f.sections[0].Load().words)) * offheap.WordBytes * (filterSectionCount + 1)
 }
 
 func (f *overflowFilter) releaseMemory() {

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +31,8 @@ const (
 	pointTableSlotCount = 1 << 15
 	pointTableBytes     = pointTableSlotCount * offheap.WordBytes
 	blockSlotCount      = 512
+	// The parity bits of a block take one cache line.
+	wordBits, blockParityWordCount = 64, blockSlotCount / wordBits
 	// The slots after the last home position take the end of the last cluster.
 	minHomeCount, maxHomeCount = 448, pointTableSlotCount - 256
 )
@@ -57,6 +61,9 @@ type pointTable struct {
 	// at the table's first block, and blockStride is the distance to its next one. The last slot is always free.
 	words       []uint64
 	blockStride int
+	// parityWords has the parity of each of words, in the same order. A slot has no spare bit.
+	parityWords   []uint64
+	reportFailure func(error)
 
 	// Only the writer uses these.
 	usedCount        int
@@ -77,6 +84,39 @@ func (t *pointTable) getSlot(position int) *uint64 {
 	return &t.words[getWordIndex(position, t.blockStride)]
 }
 
+func (t *pointTable) getParityWord(position int) *uint64 {
+	return &t.parityWords[getWordIndex(position, t.blockStride)/wordBits]
+}
+
+var errSlotParity = fmt.Errorf("a slot of the point index fails its parity check: %w", offheap.ErrCorruption)
+
+// loadSlot returns 0 for a slot that fails its parity check, which is fatal.
+func (t *pointTable) loadSlot(position int) uint64 {
+	wordIndex := getWordIndex(position, t.blockStride)
+	slot := t.words[wordIndex]
+	if offheap.ComputeParity(slot) != t.parityWords[wordIndex/wordBits]>>(wordIndex%wordBits)&1 {
+		t.reportFailure(errSlotParity)
+		return 0
+	}
+	return slot
+}
+
+func (t *pointTable) storeSlot(position int, slot uint64) {
+	parityWord, shift := t.getParityWord(position), uint(position)%wordBits
+	*t.getSlot(position), *parityWord = slot, *parityWord&^(1<<shift)|offheap.ComputeParity(slot)<<shift
+}
+
+// shiftParityBits moves the bits of the positions in [start, end) up by one, and leaves any value at start.
+// To compute them from the moved slots would hide an error.
+func (t *pointTable) shiftParityBits(start, end int) {
+	carry := uint64(0)
+	for first := start &^ (wordBits - 1); first <= end; first += wordBits {
+		word := t.getParityWord(first)
+		mask := uint64(math.MaxUint64) << max(start-first, 0) & (math.MaxUint64 >> max(first+wordBits-1-end, 0))
+		*word, carry = *word&^mask|(*word<<1|carry)&mask, *word>>(wordBits-1)
+	}
+}
+
 // getSlots returns the slots from position to the end of its block.
 func (t *pointTable) getSlots(position int) []uint64 {
 	return t.words[getWordIndex(position, t.blockStride):][:blockSlotCount-position%blockSlotCount]
@@ -89,7 +129,7 @@ func (t *pointTable) isFull() bool { return t.usedCount >= t.getHomeCount()*9/10
 // findSlot returns the position that the fingerprint has or would have, and its slot or 0.
 func (t *pointTable) findSlot(fingerprint uint64) (int, uint64) {
 	for position := getHomePosition(fingerprint, t.getHomeCount()); ; position++ {
-		if slot := *t.getSlot(position); slot == 0 || slot>>slotFingerprintShift == fingerprint {
+		if slot := t.loadSlot(position); slot == 0 || slot>>slotFingerprintShift == fingerprint {
 			return position, slot
 		} else if slot>>slotFingerprintShift > fingerprint {
 			return position, 0
@@ -99,7 +139,7 @@ func (t *pointTable) findSlot(fingerprint uint64) (int, uint64) {
 
 func (t *pointTable) replaceSlot(position int, slot uint64) {
 	t.mutex.Lock()
-	*t.getSlot(position) = slot
+	t.storeSlot(position, slot)
 	t.mutex.Unlock()
 }
 
@@ -131,7 +171,8 @@ func (t *pointTable) insertSlot(position int, slot uint64) bool {
 			target--
 		}
 	}
-	*t.getSlot(position) = slot
+	t.shiftParityBits(position, end)
+	t.storeSlot(position, slot)
 	t.mutex.Unlock()
 	t.usedCount, t.touchedCount = t.usedCount+1, max(t.touchedCount, end+1)
 	return true
@@ -140,15 +181,17 @@ func (t *pointTable) insertSlot(position int, slot uint64) bool {
 // rebuildSlots keeps the slots that isKept accepts. homeCount must not fall. It passes a slot
 // that does not fit to evict. Readers wait only while the result is copied from scratch.
 func (t *pointTable) rebuildSlots(homeCount int, scratch *[pointTableSlotCount]uint64, isKept func(slot uint64) bool, evict func(slot uint64)) {
+	var parityWords [pointTableSlotCount / wordBits]uint64
 	end := 0
 	t.usedCount = 0
 	for source := range t.touchedCount {
-		slot := *t.getSlot(source)
+		slot := t.loadSlot(source)
 		if slot == 0 || !isKept(slot) {
 			continue
 		}
 		if position := max(end, getHomePosition(slot>>slotFingerprintShift, homeCount)); position < len(scratch)-1 {
 			scratch[position], end, t.usedCount = slot, position+1, t.usedCount+1
+			parityWords[position/wordBits] |= offheap.ComputeParity(slot) << (uint(position) % wordBits)
 		} else {
 			evict(slot)
 		}
@@ -157,6 +200,7 @@ func (t *pointTable) rebuildSlots(homeCount int, scratch *[pointTableSlotCount]u
 	t.mutex.Lock()
 	for start := 0; start < t.touchedCount; start += blockSlotCount {
 		copy(t.words[start/blockSlotCount*t.blockStride:], scratch[start:start+blockSlotCount])
+		copy(t.parityWords[start/blockSlotCount*t.blockStride/wordBits:], parityWords[start/wordBits:][:blockParityWordCount])
 	}
 	t.homeCount.Store(int32(homeCount))
 	t.mutex.Unlock()

@@ -86,7 +86,7 @@ func (l *Log) writeParts(ctx context.Context, file vfs.File, x *index.Index, m *
 			buffer = x.AppendPart(buffer, len(m.PartSizes))
 			m.PartSizes, m.PartChecksums = append(m.PartSizes, len(buffer)-start), append(m.PartChecksums, crc32.Checksum(buffer[start:], frame.ChecksumTable))
 		}
-		if !l.isActive.Load() {
+		if !l.isActive.Load() || l.disk.GetFailure() != nil { // The failure may be that of a slot in buffer.
 			return errInactive
 		}
 		if _, err := file.Write(buffer); err != nil {

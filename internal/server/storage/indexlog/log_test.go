@@ -10,7 +10,7 @@ import (
 )
 
 func TestSmallIndexIsCheckpointedEarlyButSurvivesABurstOfUpdates(t *testing.T) {
-	x, l := index.New(1<<20, 1<<20, 0), New(nil, "index", DefaultLimits)
+	x, l := index.New(1<<20, 1<<20, 0, nil), New(nil, "index", DefaultLimits)
 	defer x.ReleaseMemory()
 	largeDisk, smallDisk := space.Sample{TotalBytes: 1 << 40}, space.Sample{TotalBytes: 1 << 30}
 	l.hasCheckpoint = true

@@ -2,7 +2,8 @@
 //
 // A row is appended to a file once and read with one disk read. A file is named by a rising number and consists of pages of 4,096 bytes:
 //
-//   - 4 bytes: CRC-32C of the rest of the page, starting from the file's number times 0x9e3779b1 plus the page's index.
+//   - 4 bytes: CRC-32C of the rest of the page, starting from the file's number times 0x9e3779b1 plus the page's index plus the salt.
+//     That is a random number of the store, in row_salt of its metadata, or 0 for a file from before format version 6.
 //   - 4 bytes: total size of the rows that start in this page or an earlier one.
 //   - 2 bytes: offset in the payload of the first row that starts in it, or 4,086.
 //   - 4,086 bytes: payload.

@@ -65,7 +65,7 @@ func (r *Files) readPayload(pages PageRange, buffer *[]byte) (payload PagePayloa
 		}
 		payload = PagePayload{Data: (*buffer)[pageHeaderBytes:pageHeaderBytes], FirstRow: int(binary.LittleEndian.Uint16((*buffer)[pageFirstRowOffset:]))}
 		for page := range slices.Chunk(*buffer, PageBytes) {
-			if computePageChecksum(page, file.Number, int(offset/PageBytes)) != binary.LittleEndian.Uint32(page[pageChecksumOffset:]) {
+			if computePageChecksum(page, file, int(offset/PageBytes)) != binary.LittleEndian.Uint32(page[pageChecksumOffset:]) {
 				payload.ChecksumError = frame.NewCorruptionError(r.GetPath(file.Number), offset, frame.ErrPageChecksum)
 				break
 			}

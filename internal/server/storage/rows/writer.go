@@ -178,7 +178,7 @@ func (w *pageWriter) appendBytes(data []byte) {
 		data, w.pages, w.offset = data[count:], w.pages[:len(w.pages)+count], w.offset+count
 		if len(w.pages)%PageBytes == 0 {
 			binary.LittleEndian.PutUint32(page[pageRowBytesOffset:], uint32(w.rowBytes))
-			binary.LittleEndian.PutUint32(page[pageChecksumOffset:], computePageChecksum(page, w.file.Number, w.offset/PayloadBytes-1))
+			binary.LittleEndian.PutUint32(page[pageChecksumOffset:], computePageChecksum(page, w.file, w.offset/PayloadBytes-1))
 		}
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,9 +32,22 @@ type Metadata struct {
 	RecordExtents       []RecordExtent  `json:"record_extents"`
 	EffectSum           state.EffectSum `json:"effect_sum,omitzero"`
 	// NextRowFileNumber keeps a start from reusing the number of a lost file, which would hide the loss.
-	NextRowFileNumber uint64 `json:"next_row_file_number,omitzero"`
+	NextRowFileNumber uint64  `json:"next_row_file_number,omitzero"`
+	RowSalt           RowSalt `json:"row_salt,omitzero"`
 	// HasSkippedSlots is set if the rows are older than AppliedSlot. The store then counts as discarded.
 	HasSkippedSlots bool `json:"has_skipped_slots,omitzero"`
+}
+
+// RowSalt is part of the checksums of the row files from FirstFileNumber on, so that a file of another store fails them.
+// The zero value salts no file.
+type RowSalt struct {
+	Value           uint32 `json:"value"`
+	FirstFileNumber uint64 `json:"first_file_number"`
+}
+
+// NewRowSalt returns a random salt, which only format version 6 or later may use.
+func NewRowSalt(firstFileNumber uint64) RowSalt {
+	return RowSalt{Value: 1 + rand.Uint32N(math.MaxUint32), FirstFileNumber: firstFileNumber}
 }
 
 func ReadMetadata(database *pebble.DB) (Metadata, error) {

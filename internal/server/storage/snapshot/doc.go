@@ -31,6 +31,7 @@
 // the same conditions, a store whose writes have waited for 10 s on a full disk is discarded.
 //
 // A replica that copies a snapshot, or is over 5 s behind, reports its progress to its group every 2 s. Each peer keeps a lease for it: the
-// snapshot, and the records above the reported slot. A lease ends when the replica has caught up, 10 minutes after its last progress, or
-// when the peer restarts. A peer that is nearly full deletes those records regardless, and then releases the snapshot.
+// snapshot, and the records above the reported slot. A lease ends when the replica has caught up, when the peer restarts, or 10 minutes
+// after the last progress, at most a quarter of erasure_bound_s. A peer that is nearly full deletes those records regardless, and then
+// releases the snapshot.
 package snapshot

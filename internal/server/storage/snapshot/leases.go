@@ -10,7 +10,7 @@ import (
 	"github.com/forestamp/forestamp/internal/state"
 )
 
-// LeaseTimeout is how long a snapshot and pinned records outlive a peer's last progress.
+// LeaseTimeout is the longest time by which a snapshot and pinned records outlive a peer's last progress.
 const LeaseTimeout = 10 * time.Minute
 
 const leaseCheckInterval = time.Second
@@ -36,25 +36,30 @@ type snapshotExport struct {
 // peerLease is what a store keeps for one peer, beyond its retention.
 type peerLease struct {
 	export          *snapshotExport
-	requested       *snapshotExport // The last one, which may still wait for its cut.
 	exportExpiresAt time.Time
-	pinnedAfter     state.Slot
-	pinExpiresAt    time.Time
-	lastReport      *progressReport
-	getTime         func() time.Time
+	// requested is the last export while it waits for its cut. It pins all records, because only the cut shows which it needs.
+	requested        *snapshotExport
+	requestExpiresAt time.Time
+	pinnedAfter      state.Slot
+	pinExpiresAt     time.Time
+	lastReport       *progressReport
+	getExpiryTime    func() time.Time
 }
 
 // Leases holds what a store keeps for its peers. Its methods need that store to be open.
 type Leases struct {
 	getTime func() time.Time
+	timeout time.Duration
 	mutex   sync.Mutex
 	leases  map[int]*peerLease
 }
 
-// NewLeases returns an empty table.
-func NewLeases(getTime func() time.Time) *Leases {
-	return &Leases{getTime: getTime, leases: map[int]*peerLease{}}
+// NewLeases returns an empty table whose leases end maxTimeout after a peer's last progress, or LeaseTimeout if that is less.
+func NewLeases(getTime func() time.Time, maxTimeout time.Duration) *Leases {
+	return &Leases{getTime: getTime, timeout: min(maxTimeout, LeaseTimeout), leases: map[int]*peerLease{}}
 }
+
+func (t *Leases) getExpiryTime() time.Time { return t.getTime().Add(t.timeout) }
 
 // PinRecords keeps the records above after for peer, until its lease ends or advances.
 func (t *Leases) PinRecords(peer int, after state.Slot) {
@@ -72,27 +77,27 @@ func (t *Leases) updateLease(peer int, update func(lease *peerLease)) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.leases[peer] == nil {
-		t.leases[peer] = &peerLease{getTime: t.getTime}
+		t.leases[peer] = &peerLease{getExpiryTime: t.getExpiryTime}
 	}
 	update(t.leases[peer])
 }
 
 func (l *peerLease) pinRecords(after state.Slot) {
-	l.pinnedAfter, l.pinExpiresAt = after, l.getTime().Add(LeaseTimeout)
+	l.pinnedAfter, l.pinExpiresAt = after, l.getExpiryTime()
 }
 
 func (l *peerLease) replaceExport(export *snapshotExport) {
 	if l.export != nil {
 		l.export.view.ReleaseState()
 	}
-	l.export, l.exportExpiresAt = export, l.getTime().Add(LeaseTimeout)
+	l.export, l.exportExpiresAt = export, l.getExpiryTime()
 }
 
 // applyReport pins nothing for a peer that is stalled, or whose next record is already deleted.
 func (l *peerLease) applyReport(report progressReport, compactedSlot state.Slot) {
 	if report.CaughtUp {
 		l.replaceExport(nil)
-		*l = peerLease{getTime: l.getTime}
+		*l = peerLease{getExpiryTime: l.getExpiryTime}
 		return
 	}
 	hasProgress := l.lastReport != nil && *l.lastReport != report
@@ -105,7 +110,7 @@ func (l *peerLease) applyReport(report progressReport, compactedSlot state.Slot)
 		return
 	}
 	if l.export != nil && report.SnapshotID == l.export.id {
-		l.exportExpiresAt = l.getTime().Add(LeaseTimeout)
+		l.exportExpiresAt = l.getExpiryTime()
 	}
 	if after := max(report.DurableSlot, report.SnapshotSlot); after >= compactedSlot {
 		l.pinRecords(after)
@@ -118,7 +123,7 @@ func (t *Leases) useExport(peer int, id uint64) (export *snapshotExport, err err
 		if lease.export == nil || lease.export.id != id {
 			err = fmt.Errorf("the source does not hold snapshot %d", id)
 		} else {
-			export, lease.exportExpiresAt = lease.export, t.getTime().Add(LeaseTimeout)
+			export, lease.exportExpiresAt = lease.export, t.getExpiryTime()
 		}
 	})
 	return export, err
@@ -146,6 +151,9 @@ func (t *Leases) ExpireLeases() state.Slot {
 		}
 		if lease.export != nil {
 			pinnedAfter = min(pinnedAfter, lease.export.neededAfter)
+		}
+		if lease.requested != nil && now.Before(lease.requestExpiresAt) {
+			pinnedAfter = 0
 		}
 		if now.Before(lease.pinExpiresAt) {
 			pinnedAfter = min(pinnedAfter, lease.pinnedAfter)

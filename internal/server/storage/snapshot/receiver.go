@@ -13,6 +13,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/storage/pacing"
 	"github.com/forestamp/forestamp/internal/server/storage/records"
 	"github.com/forestamp/forestamp/internal/server/storage/rows"
+	"github.com/forestamp/forestamp/internal/server/storage/schema"
 	"github.com/forestamp/forestamp/internal/state"
 )
 
@@ -64,6 +65,8 @@ type Options struct {
 	// disk.ErrInsufficientSpace. isExhausted states that a write has found no space.
 	CheckSpace func(remainingBytes int64, isExhausted bool) (missingBytes int64, _ error)
 	GetTime    func() time.Time
+	// CreateRowSalt returns the salt of a new copy.
+	CreateRowSalt func() schema.RowSalt
 }
 
 // getStreamCount returns the number of streams per source, which is at least 1.
@@ -198,7 +201,7 @@ func (r *Receiver) ReceiveCopy(ctx context.Context, sources []Source, chooseCutS
 	if err != nil {
 		return 0, err
 	}
-	manifest.Complete, manifest.IsVerified = false, true
+	manifest.Complete, manifest.IsVerified, manifest.RowSalt = false, true, r.options.CreateRowSalt()
 	r.startTransfer(manifest, false)
 	if err = r.copySnapshot(ctx, r.transfer.Load(), sources); err != nil && len(sources) > 1 && !errors.Is(err, ErrDisputed) {
 		// The first source may have failed before any other was ready.

@@ -134,11 +134,15 @@ func (w *Sender) serveRequest(request snapshotRequest) error {
 }
 
 func (w *Sender) createExport(cutSlot state.Slot) (manifest Manifest, err error) {
-	// The slot from which the snapshot needs records is known only after the cut.
 	export := &snapshotExport{id: uint64(cutSlot)}
-	if err := w.updateLease(func(lease *peerLease) { lease.pinRecords(0); lease.requested = export }); err != nil {
+	if err := w.updateLease(func(lease *peerLease) { lease.requested, lease.requestExpiresAt = export, lease.getExpiryTime() }); err != nil {
 		return manifest, err
 	}
+	defer w.Leases.updateLease(w.Peer, func(lease *peerLease) {
+		if lease.requested == export {
+			lease.requested = nil
+		}
+	})
 	if cutSlot == 0 {
 		export.id = rand.Uint64() | 1<<63
 	}

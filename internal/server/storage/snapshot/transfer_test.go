@@ -52,7 +52,7 @@ func (w *writeCounter) Write(data []byte) (int, error) {
 // At the lowest rate, the receiver would otherwise read nothing for a second per MiB of the chunk.
 func TestLargeChunkIsWrittenAsItIsPacedAndRenewsTheLease(t *testing.T) {
 	stream, chunk := new(writeCounter), storagetest.GenerateBytes(storagetest.NewRandom(1), 8<<20)
-	sender := &Sender{ctx: t.Context(), Leases: NewLeases(time.Now), Flow: pacing.New().NewFlow(pacing.GetBounds(1 << 30)), Stream: stream}
+	sender := &Sender{ctx: t.Context(), Leases: NewLeases(time.Now, LeaseTimeout), Flow: pacing.New().NewFlow(pacing.GetBounds(1 << 30)), Stream: stream}
 	export := &snapshotExport{}
 	sender.Leases.updateLease(0, func(lease *peerLease) { lease.export, lease.exportExpiresAt = export, time.Now().Add(LeaseTimeout/4) })
 	require.NoError(t, sender.sendChunk(export, chunk))
