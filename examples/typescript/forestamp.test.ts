@@ -211,3 +211,18 @@ test("nodes that name two clusters before the first call are both refused", asyn
   await Promise.all([first.pollNode(), second.pollNode()]);
   for (const node of [first, second]) assert.match(node.cluster.findConflict(node.baseUrl) ?? "", /last led to cluster second/);
 });
+
+test("a commit over a connection to another cluster than that of the polls has no effect", async (context) => {
+  const url = await startServer(context, async (request, response) => {
+    if (request.method === "GET") {
+      response.end(JSON.stringify({ node: { clusterId: "other" }, clusterTimeUs: `${Date.now() * 1000}` }));
+      return;
+    }
+    const headers = { "Content-Type": "application/json", "Forestamp-Cluster-Id": request.headers["forestamp-cluster-id"]?.toString() ?? "" };
+    const reply = await fetch(nodeUrl + request.url, { method: "POST", headers, body: await text(request) });
+    response.writeHead(reply.status).end(await reply.text());
+  });
+  const key = randomUUID();
+  await assert.rejects(commitTransaction([url], newIncrement(key), { timeoutMs: 30_000 }), /not in cluster/);
+  assert.equal(await readValue(key), undefined);
+});

@@ -146,7 +146,7 @@ export async function commitTransaction(
     // The ID must exist before the first send, whose reply may be lost. It carries
     // the cluster time, so the local clock does not matter.
     requestId ??= createRequestId(performance.now() + node.clockOffsetMs);
-    const reply = await callNode<CommitResponse>(`${node.baseUrl}/v1/commit`, timeoutMs, { ...transaction, requestId, timeoutMs });
+    const reply = await callNode<CommitResponse>(`${node.baseUrl}/v1/commit`, timeoutMs, { ...transaction, requestId, timeoutMs }, node.cluster.selectedId);
     if ("error" in reply && !isOutcomeUnknown && (await isIdRefusal(reply.error, requestId, node))) {
       return { error: { code: "UNAVAILABLE", message: "the client's estimate of the cluster time was wrong" } };
     }

@@ -19,19 +19,19 @@ const startTimeoutMs = 250;
 /** A request stays open this long after its timeout. An abort discards its connection, so after a slow lookup none would ever be reused. */
 const abortDelayMs = 10_000;
 
-/** Calls a node. A transport failure or a proxy's page becomes an error body without an outcome. */
-export function callNode<T>(url: string, timeoutMs: number, body?: object): Promise<Reply<T>> {
+/** Calls a node, which refuses a commit unless it is in clusterId. A transport failure or a proxy's page becomes an error body without an outcome. */
+export function callNode<T>(url: string, timeoutMs: number, body?: object, clusterId = ""): Promise<Reply<T>> {
   return new Promise((resolve) => {
     const timer = setTimeout(() => resolve({ error: { message: `${url}: no reply within ${timeoutMs} ms` } }), timeoutMs);
-    void sendRequest<T>(url, timeoutMs + abortDelayMs, body).then(resolve).finally(() => clearTimeout(timer));
+    void sendRequest<T>(url, timeoutMs + abortDelayMs, body, clusterId).then(resolve).finally(() => clearTimeout(timer));
   });
 }
 
-async function sendRequest<T>(url: string, timeoutMs: number, body?: object): Promise<Reply<T>> {
+async function sendRequest<T>(url: string, timeoutMs: number, body: object | undefined, clusterId: string): Promise<Reply<T>> {
   try {
     const response = await fetch(url, {
       method: body ? "POST" : "GET",
-      headers: { "Content-Type": "application/json" },
+      headers: { "Content-Type": "application/json", "Forestamp-Cluster-Id": clusterId },
       body: JSON.stringify(body),
       signal: AbortSignal.timeout(timeoutMs),
     });
@@ -45,19 +45,19 @@ async function sendRequest<T>(url: string, timeoutMs: number, body?: object): Pr
 /** The cluster changes only once no URL has last led to it. If the URLs disagree before the first call, none is selected. */
 class ClusterSelection {
   hasRoutedCall = false;
-  #selectedId?: string;
+  selectedId?: string;
   readonly #reportedIds = new Map<string, string>();
 
   recordId(baseUrl: string, clusterId?: string): void {
     if (!clusterId) return; // The node has joined no cluster.
     this.#reportedIds.set(baseUrl, clusterId);
-    if (new Set(this.#reportedIds.values()).size === 1) this.#selectedId = clusterId;
-    else if (!this.hasRoutedCall) this.#selectedId = undefined;
+    if (new Set(this.#reportedIds.values()).size === 1) this.selectedId = clusterId;
+    else if (!this.hasRoutedCall) this.selectedId = undefined;
   }
 
   /** Returns a message if baseUrl has last led to a cluster that is not selected. */
   findConflict(baseUrl: string): string | undefined {
-    if ((this.#reportedIds.get(baseUrl) ?? this.#selectedId) === this.#selectedId) return undefined;
+    if ((this.#reportedIds.get(baseUrl) ?? this.selectedId) === this.selectedId) return undefined;
     return `the nodes are not in one cluster${[...this.#reportedIds].map(([url, id]) => `; ${url} last led to cluster ${id}`).join("")}`;
   }
 }

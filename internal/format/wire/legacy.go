@@ -33,7 +33,7 @@ func getFormatVersion(data []byte) (byte, error) {
 }
 
 // DecodeLogChunk parses a chunk of the vote log of group, in any format. Only format 1
-// depends on the groups of layout, which must be those of the cluster that wrote it.
+// depends on the initial groups of layout.
 func DecodeLogChunk(data []byte, layout topology.Layout, group int) (*Frame, error) {
 	version, err := getFormatVersion(data)
 	if err != nil {
@@ -65,7 +65,7 @@ func (c *coder) readLegacyAttempt(layout topology.Layout, group int) (ref Ref, p
 		return ref, nil, nil
 	}
 	var plan txn.Plan
-	new(txn.Planner).BuildPlan(&plan, &request, layout)
+	new(txn.Planner).BuildPlan(&plan, &request, layout.GetInitial()) // No shard could move in that format.
 	// Other replicas may have executed the attempt without a bound on its response, a failed value or a Digest.
 	plan.OutputBudget, plan.OmitsFailedValue, plan.Digest = txn.UnlimitedOutput, true, txn.Digest{}
 	for i := range plan.Keys { // Their reports hold every moved value.

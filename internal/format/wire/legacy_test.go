@@ -10,6 +10,7 @@ import (
 	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -64,6 +65,24 @@ func TestMoveOfFormat1ReportsItsValue(t *testing.T) {
 	var program txn.Program
 	require.NoError(t, program.Decode(entries[0].Program))
 	require.Equal(t, txn.NeedValue, program.Keys[0].Need)
+}
+
+func TestAttemptOfFormat1KeepsItsGroupAfterItsShardHasMoved(t *testing.T) {
+	const refAndRegionsBytes = 15
+	id, key := protocoltest.NewRequestID(protocoltest.StartTime, 1), protocoltest.FindGroupKey(layout, 0)
+	chunk := decodeHex(t, legacyChunk)
+	attempt := codec.AppendBytes(slices.Clone(chunk[headerBytes+1:][:refAndRegionsBytes]), codec.AppendBytes(append(id[:], 0, 1, byte(txn.Delete)), key))
+	record := slices.Concat([]byte{1, 1}, attempt, []byte{0})
+	expected, err := wire.DecodeRecord(nil, record, layout, 0)
+	require.NoError(t, err)
+
+	moved := layout.WithChanges(layout.GroupCount, make([]topology.GroupPhase, layout.GroupCount), map[uint32]uint32{uint32(layout.GetShard(key)): 1})
+	require.Equal(t, 1, moved.GetKeyGroup(key))
+	entries, err := wire.DecodeRecord(nil, record, moved, 0)
+	require.NoError(t, err)
+	require.Equal(t, expected, entries)
+	_, err = wire.DecodeLogChunk(slices.Concat(chunk[:headerBytes+1], attempt), moved, 0)
+	require.NoError(t, err)
 }
 
 func TestLogChunkOfFormat3IsDecoded(t *testing.T) {

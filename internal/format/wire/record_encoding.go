@@ -211,7 +211,7 @@ type recordDecoder struct {
 }
 
 // DecodeRecord appends the entries of a record of group, in any format, to entries. They may alias data.
-// Only format 1 depends on layout, which must be that of the cluster that wrote it.
+// Only format 1 depends on layout, by its initial groups.
 func DecodeRecord(entries []RecordEntry, data []byte, layout topology.Layout, group int) ([]RecordEntry, error) {
 	switch version, err := getFormatVersion(data); {
 	case err != nil:

@@ -23,6 +23,9 @@ import (
 // conversionCopyCount counts the generated message and the encoding, which exist beside a body while it is converted.
 const conversionCopyCount = 2
 
+// clusterIDHeader names the only cluster that may run a commit. HTTP has no session in which a caller could check that.
+const clusterIDHeader = "Forestamp-Cluster-Id"
+
 // HTTP2StreamWindowBytes must be the HTTP/2 stream window of the server of NewHTTPHandler:
 // what net/http buffers while a request waits for memory.
 const HTTP2StreamWindowBytes = streamWindowBytes
@@ -67,6 +70,11 @@ func (s *Service) serveCommit(w http.ResponseWriter, r *http.Request) {
 	role, err := authorizeHTTPCaller(r)
 	if err != nil {
 		writeError(w, apicodec.CodePermissionDenied, err)
+		return
+	}
+	if expected := r.Header.Get(clusterIDHeader); expected != "" && expected != s.backend.GetIdentity().ClusterID {
+		w.Header().Set("Connection", "close") // The caller's pool may also hold connections to its own cluster.
+		writeError(w, txn.CodeUnavailable, fmt.Errorf("the node is not in cluster %.100q of header %s", expected, clusterIDHeader))
 		return
 	}
 	if !s.admitHandler() {

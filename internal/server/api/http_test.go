@@ -80,6 +80,7 @@ func TestHTTPRefusalsNeverReachTheBackend(t *testing.T) {
 		{"misspelled field", `{"condition": []}`, nil, http.StatusBadRequest, "unknown field"},
 		{"null delta", `{"operations": [{"add": {"key": "a", "delta": -1}}, {"add": {"key": "b", "d\u0065lta" : null}}]}`, nil, http.StatusBadRequest, "operation 1: delta is null"},
 		{"absent delta", `{"operations": [{"add": {"key": "a", "delta": -1}}, {"add": {"key": "b"}}]}`, nil, http.StatusBadRequest, "operation 1: delta is absent"},
+		{"other cluster", writeJSON, []string{"Forestamp-Cluster-Id", "other"}, http.StatusServiceUnavailable, "the node is not in cluster"},
 		{"null value", `{"operations": [{"put": {"key": "a", "value": null}}]}`, nil, http.StatusBadRequest, "operation 0: put has neither"},
 		{"absent value", `{"operations": [{"put": {"key": "a"}}]}`, nil, http.StatusBadRequest, "operation 0: put has neither"},
 		{"null bound", `{"conditions": [{"key": "a", "atLeast": null}]}`, nil, http.StatusBadRequest, "condition 0: expected one of"},

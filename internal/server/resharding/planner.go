@@ -127,6 +127,8 @@ func (p *planner) recordNodes(state *cluster.State) error {
 				return fmt.Errorf("the target's node of group %d in region %s is %q, expected %q: a node keeps its name, and a new group needs a new ID", id, target.Region, target.Name, n.Name)
 			} else if target.Name != "" {
 				p.changeAddresses(n, current, target)
+			} else if current.Name == n.Name { // A node whose file omits the group has only these addresses.
+				p.changeAddresses(n, current, current)
 			}
 			for _, unique := range []string{n.Name, n.Addresses.Peer, n.Addresses.Client, n.Addresses.Http} {
 				if owner := owners[unique]; owner != "" {

@@ -107,6 +107,18 @@ func TestPlanWhoseShardMapWouldOutgrowTheStateIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "with 40000 moved shards the cluster state would need")
 }
 
+func TestGroupThatTheTargetOmitsIsStoredWithItsCurrentAddresses(t *testing.T) {
+	p, state := newTestPlanner(t, newFile(12, 0, 1), 0)
+	require.NoError(t, p.recordNodes(state))
+	p, _ = newTestPlanner(t, newFile(12, 0, 2), 900*gib)
+	const edited topology.NodeID = 3
+	p.current.Nodes[edited].PeerAddress = "edited:1"
+	plan, err := p.applyTarget(state)
+	require.NoError(t, err)
+	require.Empty(t, plan.Obstacles)
+	require.Equal(t, "edited:1", p.file.MergeState(state, 6).Nodes[edited].PeerAddress)
+}
+
 func TestStateOverridesOnlyTheAddressesThatItHasReplaced(t *testing.T) {
 	moved := newFile(12, 0, 2)
 	moved.Nodes[1].PeerAddress = "moved:1"
