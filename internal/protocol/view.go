@@ -32,6 +32,8 @@ type View struct {
 	// ClockOffset is cluster time minus monotonic time.
 	ClockOffset  time.Duration
 	Synchronized bool
+	// IsTimeDisputed is set unless most wall clocks confirm cluster time.
+	IsTimeDisputed bool
 	// ConfirmedTime is the cluster time that a majority of the group has last reported. Unlike
 	// ClockOffset, it does not advance with the local monotonic clock, which may step.
 	ConfirmedTime time.Duration

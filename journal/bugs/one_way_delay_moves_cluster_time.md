@@ -46,7 +46,7 @@ rule while replicas were only missing, and moved cluster time by 50 ms in `TestM
 `TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithWrongWallClocks` fails without the rule. Its expected value now includes the slew.
 
 **What remains.** Wall clocks that also disagree with each other are no reference. `TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithDisagreeingWallClocks` is
-expected to fail. Two options were not built:
+expected to fail. No condition on time is [decided by that time](start_follows_late_clock.md). Two options were not built:
 
 - The lower bound of the estimate would set time back by half a round trip at every restart, which `TestRunningClusterIgnoresAStepOfAMajority` forbids.
 - Peers could return the distance that the restarted replica itself last had. A wall clock that changes across reboots would then add up its errors, without any delay.

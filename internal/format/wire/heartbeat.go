@@ -16,6 +16,7 @@ type ClockSample struct {
 	Monotonic time.Duration // The sender's monotonic clock.
 	// The sender's wall clock, base clock and measurement of the reference time at
 	// the same instant. Each is 0 if it is unknown or the receiver does not use it.
+	// For another group, Wall is the median of the sender's, and is set only while that may contradict cluster time.
 	Wall, Base, Reference time.Duration
 	Settled               bool // Base has ended its start-up and no longer steps to wall clocks.
 	// MinTransit is the recent minimum of receive time minus send time, in the

@@ -145,7 +145,7 @@ func (b *baseClock) settleOffset(now time.Duration, group *groupOffsets) {
 			b.offset = low
 		}
 		// Otherwise a replica that is still missing may complete a majority that is ahead.
-		b.settled = now-b.startedAt >= settlingTime && high-b.offset <= maxWallLead
+		b.settled = now-b.startedAt >= settlingTime && high-b.offset <= maxSlewError
 	}
 }
 

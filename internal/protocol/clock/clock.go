@@ -47,6 +47,7 @@ type Clock struct {
 
 	synchronized   bool
 	synchronizedAt time.Duration
+	wallCheck      wallCheck
 }
 
 // New returns a clock that, until it is synchronized, runs from the later of floor
@@ -56,7 +57,7 @@ func New(layout topology.Layout, self topology.NodeID, boot uint64, monotonic, w
 	c := &Clock{
 		layout: layout, self: self, boot: boot, links: map[topology.NodeID]*link{},
 		now: monotonic, startedAt: monotonic, targetAt: monotonic - targetInterval, wall: wall,
-		base: newBaseClock(monotonic, floor),
+		base: newBaseClock(monotonic, floor), wallCheck: wallCheck{staleUntil: monotonic},
 	}
 	c.clusterOffset = c.base.offset
 	if isValidWall(wall) && c.base.isPlausibleStart(wall) {
@@ -71,6 +72,9 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 	elapsed := monotonic - c.now
 	// A pause advances the wall clock too, and a step of the wall clock does not advance the monotonic one.
 	hasStepped := elapsed-max(wall-c.wall, 0) > maxSlewError
+	if wall-c.wall-elapsed > maxWallDistance {
+		c.wallCheck.staleUntil = monotonic + settlingTime
+	}
 	if c.now, c.wall = monotonic, wall; elapsed > maxReadingGap || hasStepped {
 		c.discardMeasurements()
 	}
@@ -83,6 +87,7 @@ func (c *Clock) Advance(monotonic, wall time.Duration) {
 	} else {
 		c.clusterOffset = slewOffset(c.clusterOffset, c.targetOffset, elapsed/clusterSlewDivisor)
 	}
+	c.checkWalls()
 }
 
 // discardMeasurements follows a step of the monotonic clock, or a gap between two readings that may
@@ -122,13 +127,13 @@ func (c *Clock) updateTarget() {
 	} else if c.now-c.startedAt >= fallbackDelay {
 		offset, ok = c.base.deriveGroupOffset(c.now, elapsed, &group)
 	}
-	if !ok {
-		return
+	if ok {
+		c.targetOffset = offset
 	}
-	c.targetOffset = offset
-	if !c.synchronized {
+	if ok && !c.synchronized {
 		c.synchronized, c.synchronizedAt = true, c.now
 	}
+	c.measureWalls(&group)
 }
 
 // getMeasuredLink returns the link to peer if it has a recent offset, or else nil.
@@ -198,6 +203,8 @@ func (c *Clock) NewSample(peer topology.NodeID) wire.ClockSample {
 	isGroupPeer := c.layout.GetGroup(peer) == group
 	if isGroupPeer && isValidWall(c.wall) {
 		sample.Wall = c.wall
+	} else if !isGroupPeer {
+		sample.Wall = c.findContradictingWall()
 	}
 	if isGroupPeer && c.base.started {
 		sample.Base, sample.Settled = c.now+c.base.offset, c.base.settled

@@ -1,5 +1,5 @@
 // Package clock derives a cluster clock and round trips from heartbeats. They affect
-// latency and the expiry of request IDs, but never the serial order's correctness.
+// latency, the expiry of request IDs and conditions on time, but never the serial order's correctness.
 //
 // Time flows in one direction, so estimation errors cannot accumulate:
 //
@@ -23,4 +23,10 @@
 // A step forward of over 3 s is thus permanent. A replica closes no slot more than 2 s after the time that a majority of its group has last
 // *reported*, so its own monotonic clock cannot take it further. If that clock jumps by over 2 s, or by over 250 ms more than the wall
 // clock, a node discards its measurements and takes new ones. That is not a start, so it does not step to wall clocks that are ahead.
+//
+// # Confirmation
+//
+// Cluster time never stops or goes back, so it can disagree with the wall clocks. It is confirmed while the median wall clock of the node's
+// group is within 250 ms of it, whatever the missing clocks read, and those of fewer than half of the groups contradict it. A node that hears
+// no majority keeps its last confirmation while its own wall clock keeps its distance. Conditions on time and bounds on staleness need that.
 package clock

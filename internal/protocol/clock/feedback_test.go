@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -90,6 +92,7 @@ func TestRollingRestartsDuringOneWayDelayDoNotAccumulateWithDisagreeingWallClock
 		n.stepWalls(-time.Duration(1+node)*time.Hour, node)
 	}
 	n.restartAllDuringOneWayDelay()
+	require.False(t, n.hosts[0].IsConfirmedByWalls())
 	var violation error
 	if timeError := n.listErrors()[0]; timeError.Abs() > maxWallError+150*time.Millisecond {
 		violation = fmt.Errorf("cluster time has moved by %v", timeError)

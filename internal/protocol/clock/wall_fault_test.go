@@ -1,7 +1,6 @@
 package clock_test
 
 import (
-	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/forestamp/forestamp/internal/protocol/clock"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -104,20 +102,6 @@ func TestRestartReachesWallTimeOnceAMajorityIsCorrect(t *testing.T) {
 	n.setRegionsSilent(false, 3)
 	n.runFor(2 * time.Second)
 	n.requireError(t, time.Second, 0, maxWallError)
-}
-
-func TestStartOfABareMajorityIgnoresOneWallClockThatIsBehind(t *testing.T) {
-	n, _ := startNetwork(t)
-	n.stepWalls(-3*time.Second, 0)
-	n.setRegionsSilent(true, 3, 4)
-	n.restartAllHosts(5 * time.Second)
-	n.runFor(settlingTime)
-	require.True(t, n.isSynchronized())
-	var violation error
-	if timeError := n.listErrors()[0]; timeError.Abs() > maxWallError {
-		violation = fmt.Errorf("cluster time is off by %v", timeError)
-	}
-	knownbug.ExpectFailure(t, "start_follows_late_clock", violation)
 }
 
 func TestRestartWithImplausibleWallClocksContinuesFromDecidedSlots(t *testing.T) {

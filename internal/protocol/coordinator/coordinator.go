@@ -219,7 +219,7 @@ func (c *Coordinator) submitCall(submitted *txn.Call) {
 	pending.plan.ReadOnly = pending.plan.ReadOnly && own.recheck == nil
 	pending.plan.IsRecheck = own.recheck != nil && c.context.View.GetActiveVersion() >= wire.Version6
 	pending.plan.MissingOperand, pending.plan.RestoreEpoch = submitted.MissingOperand, submitted.RestoreEpoch
-	pending.plan.IsLookup = !pending.plan.ReadOnly && c.validateNewWrite(&pending.plan) != nil
+	pending.plan.IsLookup = !pending.plan.ReadOnly && own.recheck == nil && c.validateNewWrite(&pending.plan) != nil
 	shape := getOutputShape(&pending.plan)
 	pending.callState = callState{
 		shape: shape, responseCost: c.admission.responseSizes.estimateCost(shape),

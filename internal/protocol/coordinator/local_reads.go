@@ -102,6 +102,10 @@ func (c *Coordinator) admitLocalRead(pending *call) bool {
 	if !plan.ReadOnly {
 		return false
 	}
+	if err := c.findTimeRefusal(plan); err != nil {
+		c.completeAdmission(pending, err)
+		return true
+	}
 	if c.placeLocalRead(plan); plan.Snapshot == nil && !c.mayReadWithoutLog(pending) {
 		return false
 	}
@@ -226,7 +230,7 @@ func (c *Coordinator) handleReadAnswer(r *localRead, participant int, from topol
 		c.refuseLocalRead(r, errReplicaOverloaded)
 		return
 	case answer.Status == wire.ReadLate && r.phase == phaseSnapshot:
-		c.abandonSnapshot(r, answer.Last)
+		c.abandonSnapshot(r, r.newTooStaleError(answer.Last))
 		return
 	case answer.Status == wire.ReadLate:
 		c.abandonStrictRead(r)
@@ -261,7 +265,7 @@ func (c *Coordinator) handleRefusedReport(r *localRead, report txn.Report) {
 		return
 	}
 	if r.phase == phaseSnapshot { // Its shard is moving.
-		c.abandonSnapshot(r, 0)
+		c.abandonSnapshot(r, errNoLocalReplica)
 		return
 	}
 	r.call.neededBytes = txn.GetNeededAllowance([]txn.Report{report})

@@ -9,7 +9,7 @@ import (
 )
 
 // A write that is invalid here may have committed elsewhere: in an earlier release, or through a
-// node that has followed a step of cluster time that this one has missed. Its attempts are
+// node that has followed a step of cluster time that this one has missed, or while the wall clocks confirmed that time. Its attempts are
 // therefore lookups, and it is refused only if its home group has no result for it.
 
 // maxRequestLead bounds how long a stored result can outlast the request window.
@@ -17,7 +17,19 @@ import (
 // still be retryable once that is corrected.
 const maxRequestLead = 24 * time.Hour
 
-var errClockStepped = newRefusal(txn.CodeUnavailable, "the node's cluster time was behind when the call arrived", 0)
+var (
+	errClockStepped = newRefusal(txn.CodeUnavailable, "the node's cluster time was wrong or unconfirmed when the call arrived", 0)
+	errTimeDisputed = newRefusal(txn.CodeUnavailable, "the request has a condition on time, but no majority of the wall clocks confirms cluster time; check the nodes' clocks", unavailableRetryAfter)
+)
+
+// findTimeRefusal returns an error if plan has a condition that cluster time could decide wrongly. Those of
+// the server's own requests refer to slots, and not to real time.
+func (c *Coordinator) findTimeRefusal(plan *txn.Plan) *txn.Error {
+	if c.context.View.IsTimeDisputed && plan.TestsCommitTime() && !plan.IsSystemOnly() {
+		return errTimeDisputed
+	}
+	return nil
+}
 
 // validateNewWrite returns the reason why this node may not have plan evaluated.
 func (c *Coordinator) validateNewWrite(plan *txn.Plan) *txn.Error {
@@ -30,7 +42,7 @@ func (c *Coordinator) validateNewWrite(plan *txn.Plan) *txn.Error {
 	if lead := plan.ID.GetCreationTime() - c.context.ClusterTime; lead > maxRequestLead {
 		return &txn.Error{Code: txn.CodeInvalid, Message: fmt.Sprintf("request ID %v has a time %v ahead of the cluster's, the limit is %v", plan.ID, lead, maxRequestLead)}
 	}
-	return nil
+	return c.findTimeRefusal(plan)
 }
 
 // newMismatchError returns the error of a call with txn.VerdictIDReused.

@@ -18,15 +18,23 @@ const (
 )
 
 var (
-	errNoLocalReplica = newRefusal(txn.CodeUnavailable, "no replica in the node's region serves a shard of the read, which is local_only", unavailableRetryAfter)
-	errPositionAhead  = newRefusal(txn.CodeUnavailable, "the node's cluster time has not reached min_position yet", unavailableRetryAfter)
+	errNoLocalReplica   = newRefusal(txn.CodeUnavailable, "no replica in the node's region serves a shard of the read, which is local_only", unavailableRetryAfter)
+	errStalenessUnknown = &txn.Error{Code: txn.CodeTooStale, Message: "no majority of the wall clocks confirms cluster time, so the node cannot tell whether max_staleness_ms is met; check the nodes' clocks"}
+	errPositionAhead    = newRefusal(txn.CodeUnavailable, "the node's cluster time has not reached min_position yet", unavailableRetryAfter)
 )
 
 // startSnapshotRead asks each local replica for its latest state.
 func (c *Coordinator) startSnapshotRead(r *localRead) {
 	context, plan := c.context, &r.call.plan
 	r.phase, r.minSlot, r.waitUntil = phaseSnapshot, max(state.Slot(plan.Snapshot.MinPosition.GetSlot()), 1), context.Now+maxSnapshotWait
+	if plan.TestsCommitTime() { // "Before T" would hold at an earlier slot long after T.
+		r.minSlot = max(r.minSlot, state.GetEndedSlot(r.arrivalTime)+1)
+	}
 	if plan.Snapshot.MaxStaleness > 0 {
+		if context.View.IsTimeDisputed {
+			c.abandonSnapshot(r, errStalenessUnknown)
+			return
+		}
 		r.minSlot = max(r.minSlot, state.GetEndedSlot(r.arrivalTime-plan.Snapshot.MaxStaleness+state.SlotWidth-1))
 	}
 	slotWait := min(max(r.minSlot.GetEndTime()+context.View.GetDecisionDelay()-context.ClusterTime, 0), maxSnapshotWait)
@@ -41,7 +49,7 @@ func (c *Coordinator) startSnapshotRead(r *localRead) {
 func (c *Coordinator) repeatSnapshotParts(r *localRead, first, last state.Slot) {
 	const maxLeadShift = 5
 	if c.context.Now >= r.waitUntil {
-		c.abandonSnapshot(r, last)
+		c.abandonSnapshot(r, r.newTooStaleError(last))
 		return
 	}
 	target := first
@@ -59,14 +67,14 @@ func (c *Coordinator) repeatSnapshotParts(r *localRead, first, last state.Slot) 
 func (c *Coordinator) pollSnapshotRead(r *localRead) {
 	for i := range r.parts {
 		if part := &r.parts[i]; part.isRequested && (c.context.View.Health[part.replica] >= wire.Inactive || c.context.Now >= r.waitUntil+replicaQueueTimeout) {
-			c.abandonSnapshot(r, 0)
+			c.abandonSnapshot(r, errNoLocalReplica)
 			return
 		}
 	}
 }
 
-// abandonSnapshot makes r a strict read, unless it is LocalOnly. The region could have read at slot, unless that is 0.
-func (c *Coordinator) abandonSnapshot(r *localRead, slot state.Slot) {
+// abandonSnapshot makes r a strict read, or ends it with localErr if it is LocalOnly.
+func (c *Coordinator) abandonSnapshot(r *localRead, localErr *txn.Error) {
 	snapshot := r.call.plan.Snapshot
 	switch refusal := c.findStampRefusal(); {
 	case !snapshot.LocalOnly && refusal != nil:
@@ -75,14 +83,19 @@ func (c *Coordinator) abandonSnapshot(r *localRead, slot state.Slot) {
 		clear(r.parts)
 		c.assignReadID(r)
 		c.startStrictRead(r)
-	case slot == 0:
-		c.refuseLocalRead(r, errNoLocalReplica)
+	case localErr.Code == txn.CodeTooStale:
+		c.finishLocalRead(r, txn.Reply{Err: localErr})
 	default:
-		c.finishLocalRead(r, txn.Reply{Err: newTooStaleError(max(r.arrivalTime-slot.GetEndTime(), 0))})
+		c.refuseLocalRead(r, localErr)
 	}
 }
 
-func newTooStaleError(staleness time.Duration) *txn.Error {
+// newTooStaleError returns the error of a read whose region could have read at slot, unless that is 0.
+func (r *localRead) newTooStaleError(slot state.Slot) *txn.Error {
+	if slot == 0 {
+		return errNoLocalReplica
+	}
+	staleness := max(r.arrivalTime-slot.GetEndTime(), 0)
 	return &txn.Error{
 		Code: txn.CodeTooStale, Staleness: staleness,
 		Message: fmt.Sprintf("the state of the region is %v old, and does not meet the bounds of the snapshot", staleness.Round(time.Millisecond)),

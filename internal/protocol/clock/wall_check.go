@@ -1,0 +1,66 @@
+package clock
+
+import "time"
+
+// maxWallDistance is the distance from cluster time up to which a wall clock confirms it.
+const maxWallDistance = maxSlewError
+
+// wallCheck compares cluster time with the wall clocks. Cluster time must go on whatever those read, so it can be wrong.
+type wallCheck struct {
+	// low and high bound the offset of the group's median wall clock, if hasBounds.
+	low, high              time.Duration
+	hasBounds, hasMajority bool
+	// isDisputedByGroups is set if the wall clocks of half of the groups contradict cluster time.
+	isDisputedByGroups bool
+	// isConfirmed is the last verdict of the own group, and confirmedLead is cluster time minus the own wall clock at that time.
+	isConfirmed   bool
+	confirmedLead time.Duration
+	// After a suspension of all hosts, the samples until staleUntil may precede it.
+	staleUntil time.Duration
+}
+
+// measureWalls follows a new measurement of the group, and the resulting target.
+func (c *Clock) measureWalls(group *groupOffsets) {
+	w := &c.wallCheck
+	w.low, w.high, w.hasBounds = group.walls.getMedianBounds(group.majority)
+	w.hasMajority = group.replicaCount >= group.majority
+	groupCount, contradictingCount := 1, 0
+	for peer, l := range c.links {
+		if c.layout.GetGroup(peer) != c.layout.GetGroup(c.self) && c.now-l.receivedAt < sampleTimeout { // Its delay is that within a region.
+			if groupCount++; l.last.Wall != 0 && (l.last.Wall-l.receivedAt-c.targetOffset).Abs() > maxWallDistance {
+				contradictingCount++
+			}
+		}
+	}
+	w.isDisputedByGroups = 2*contradictingCount >= groupCount
+}
+
+// checkWalls follows a change of cluster time. Without a majority, the last confirmation holds while the own wall clock keeps its distance.
+func (c *Clock) checkWalls() {
+	w, lead := &c.wallCheck, c.GetClusterTime()-c.wall
+	if !w.hasMajority {
+		w.isConfirmed = w.isConfirmed && (lead-w.confirmedLead).Abs() <= maxWallDistance
+		return
+	}
+	w.isConfirmed, w.confirmedLead = w.hasBounds && w.high-maxWallDistance <= c.clusterOffset && c.clusterOffset <= w.low+maxWallDistance, lead
+}
+
+// findContradictingWall returns the bound of the group's median wall clock that is nearest to cluster time, or 0 if that is known to agree with it.
+// The own wall clock stands in for an unknown one, as during a start in which group 0 is ready first.
+func (c *Clock) findContradictingWall() time.Duration {
+	w := &c.wallCheck
+	if !w.isConfirmed && !w.hasBounds && isValidWall(c.wall) {
+		return c.wall
+	}
+	if nearest := max(w.low, min(w.high, c.clusterOffset)); w.hasBounds && (!c.synchronized || (nearest-c.clusterOffset).Abs() > maxWallDistance) {
+		return c.now + nearest
+	}
+	return 0
+}
+
+// IsConfirmedByWalls reports whether cluster time is within maxWallDistance of the median wall clock of the node's group, whatever
+// the missing clocks read, and most groups agree. Nothing that depends on real time may be decided otherwise.
+func (c *Clock) IsConfirmedByWalls() bool {
+	w := &c.wallCheck
+	return c.synchronized && w.isConfirmed && !w.isDisputedByGroups && c.now >= w.staleUntil
+}

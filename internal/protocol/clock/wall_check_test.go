@@ -1,0 +1,107 @@
+package clock_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/topology"
+)
+
+// maxConfirmedError is the tolerance of the check plus the error of a correct wall clock.
+const maxConfirmedError = 250*time.Millisecond + maxWallError
+
+// requireNoWrongConfirmation runs for duration and requires at every tick that each confirmed cluster time is right.
+func (n *network) requireNoWrongConfirmation(t *testing.T, duration time.Duration) {
+	t.Helper()
+	for range duration / n.tick {
+		n.runTick()
+		for node, h := range n.hosts {
+			if timeError := h.GetClusterTime() - protocoltest.StartTime - n.downtime - n.now; h.IsConfirmedByWalls() && timeError.Abs() > maxConfirmedError {
+				require.Failf(t, "a wrong time is confirmed", "node %d is off by %v at %v", node, timeError, n.now)
+			}
+		}
+	}
+}
+
+// isConfirmed reports whether every host that is not silent confirms its time.
+func (n *network) isConfirmed() bool {
+	return !slices.ContainsFunc(n.hosts, func(h *host) bool { return !h.silent && !h.IsConfirmedByWalls() })
+}
+
+func TestStartOfABareMajorityConfirmsNoWallClockThatIsBehind(t *testing.T) {
+	for _, lag := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond, 3 * time.Second} {
+		for _, nodes := range [][]topology.NodeID{{0}, {0, 1}, {0, 1, 5, 6, 10, 11}} {
+			t.Run(lag.String(), func(t *testing.T) {
+				n, _ := startNetwork(t)
+				n.stepWalls(-lag, nodes...)
+				n.setRegionsSilent(true, 3, 4)
+				n.restartAllHosts(5 * time.Second)
+				n.requireNoWrongConfirmation(t, settlingTime)
+				require.True(t, n.isSynchronized())
+
+				n.setRegionsSilent(false, 3, 4)
+				n.requireNoWrongConfirmation(t, settlingTime)
+				n.requireError(t, time.Second, 0, maxWallError)
+				require.True(t, n.isConfirmed())
+			})
+		}
+	}
+}
+
+func TestCorrectMajorityConfirmsClusterTime(t *testing.T) {
+	n, _ := startNetwork(t)
+	requireConfirmation := func() {
+		for range 5 * time.Second / n.tick {
+			n.runTick()
+			require.True(t, n.isConfirmed(), "at %v", n.now)
+		}
+	}
+	n.setRegionsSilent(true, 3, 4)
+	requireConfirmation()
+	n.setRegionsSilent(false, 3, 4)
+	n.runFor(time.Second)
+	n.stepWalls(-time.Hour, 0, 1, 5, 6, 10, 11)
+	requireConfirmation()
+	n.setRegionsSilent(true, 0, 1)
+	requireConfirmation()
+}
+
+func TestTimeThatHasFollowedAMajorityAheadIsNotConfirmed(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.stepWalls(time.Hour, 0, 1, 2)
+	n.restartAllHosts(0)
+	n.requireNoWrongConfirmation(t, settlingTime)
+	n.stepWalls(-time.Hour, 0, 1, 2)
+	n.restartAllHosts(0)
+	n.requireNoWrongConfirmation(t, settlingTime)
+	require.Greater(t, n.listErrors()[0], 59*time.Minute)
+}
+
+func TestTimeIsNotConfirmedAfterASuspensionOfAllHosts(t *testing.T) {
+	const suspension = 10 * time.Minute
+	for _, isIsolated := range []bool{false, true} {
+		t.Run("", func(t *testing.T) {
+			n, _ := startNetwork(t)
+			n.setRegionsSilent(isIsolated, 0, 1, 2, 3, 4)
+			n.runFor(settlingTime)
+			require.True(t, n.hosts[0].IsConfirmedByWalls())
+			for _, h := range n.hosts {
+				h.wallError += suspension
+			}
+			n.downtime += suspension
+			n.requireNoWrongConfirmation(t, settlingTime)
+		})
+	}
+}
+
+func TestTimeOfASlowOscillatorInABareMajorityIsNotConfirmed(t *testing.T) {
+	n, _ := startNetwork(t)
+	n.setRegionsSilent(true, 3, 4)
+	n.setDrift(0, -20_000)
+	n.requireNoWrongConfirmation(t, 40*time.Second)
+	require.Less(t, n.listErrors()[0], -maxConfirmedError)
+}
