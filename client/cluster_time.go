@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/apicodec"
@@ -48,7 +49,13 @@ func (c *Client) waitForClusterTime(ctx context.Context) (time.Duration, error) 
 			return 0, err
 		}
 		clusterTime, refreshed, ok := c.findClusterTime(minHeardAt)
-		if !ok {
+		if !ok { // Every connected node is starting, and reports its own wall clock.
+			select {
+			case <-time.After(busyPingInterval):
+			case <-ctx.Done():
+				return 0, fmt.Errorf("no node knows the cluster time yet: %w", ctx.Err())
+			}
+			minHeardAt, timeout = c.getTime()-busyPingInterval, time.After(timeRefreshTimeout)
 			continue
 		}
 		if refreshed == nil || timeout == nil {
@@ -64,7 +71,7 @@ func (c *Client) waitForClusterTime(ctx context.Context) (time.Duration, error) 
 	}
 }
 
-// findClusterTime returns the best estimate, if any endpoint is connected. Unless an available node
+// findClusterTime returns the best estimate, if a connected endpoint has been available. Unless an available node
 // has been heard since minHeardAt, it pings those that have not, and refreshed signals the next message.
 func (c *Client) findClusterTime(minHeardAt time.Duration) (clusterTime time.Duration, refreshed <-chan struct{}, ok bool) {
 	c.mutex.Lock()
@@ -76,7 +83,7 @@ func (c *Client) findClusterTime(minHeardAt time.Duration) (clusterTime time.Dur
 		}
 	}
 	for _, e := range c.endpoints {
-		if e.isConnected && (!ok || e.isOffsetConfirmed) { // A node that starts reports its own clock.
+		if e.isConnected && e.isOffsetConfirmed {
 			clusterTime, ok = now+e.clockOffset, true
 		}
 		if e.isConnected && e.lastHeardAt < minHeardAt {

@@ -79,3 +79,23 @@ func TestNewRequestIDOfAnIdleClientAsksForTheClusterTime(t *testing.T) {
 		require.Equal(t, testClusterTime+region.now, id.GetCreationTime())
 	})
 }
+
+func TestNewRequestIDIgnoresTheClockOfAStartingNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		region := newScriptedRegion(t, 1, Options{})
+		reportTime := func(header apicodec.Header) {
+			region.runLocked(func() { region.handleMessage(region.endpoints[0], header, nil, region.now) })
+		}
+		region.endpoints[0].timeEstimate = timeEstimate{}
+		reportTime(apicodec.Header{ClusterTime: testClusterTime - time.Hour, IsUnavailable: true})
+		ids := make(chan RequestID, 1)
+		go func() {
+			id, _ := region.NewRequestID(t.Context()) // It is zero after an error.
+			ids <- id
+		}()
+		time.Sleep(3 * timeRefreshTimeout)
+		require.Empty(t, ids)
+		reportTime(apicodec.Header{ClusterTime: testClusterTime})
+		require.Equal(t, testClusterTime, (<-ids).GetCreationTime())
+	})
+}

@@ -19,8 +19,8 @@ type RequestID [16]byte
 // before Commit can commit again after its own crash, and the transaction still
 // applies at most once. The ID expires after the cluster's request_window_s.
 //
-// It carries the cluster time, so NewRequestID waits for a connection as
-// WaitUntilConnected does. An idle client then asks its nodes for that time.
+// It carries the cluster time, so NewRequestID waits for a connection to a node
+// that has finished its start. An idle client then asks its nodes for that time.
 func (c *Client) NewRequestID(ctx context.Context) (RequestID, error) {
 	clusterTime, err := c.waitForClusterTime(ctx)
 	if err != nil {

@@ -28,4 +28,4 @@ completes by itself once one node has the identity.
   so `init` gives the identity to node 0 first, which accepts only one.
 - A directory with data and no identity is refused, so data of unknown origin never joins a cluster.
 - What remains: an empty node adopts the identity of any peer that matches its cluster file and, with TLS, its authority. Old
-  nodes must be stopped before their addresses are reused.
+  nodes must be stopped before their addresses are reused. No rule can prevent that: to the empty node and to that peer, it is exactly the replacement of a disk, which must need no operator.

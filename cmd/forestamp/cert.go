@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -90,7 +91,13 @@ func newCertNodeCommand() *cobra.Command {
 				}
 			}
 			for _, node := range nodes {
-				if err := authority.IssueNode(node.Name, listCertificateHosts(node, extraHosts), options); err != nil {
+				hosts := extraHosts
+				if !command.Flags().Changed("host") {
+					if _, hosts, err = readEarlierGrants(security.GetNodeFiles(flags.directory, node.Name), "--host"); err != nil {
+						return err
+					}
+				}
+				if err := authority.IssueNode(node.Name, listCertificateHosts(node, hosts), options); err != nil {
 					return err
 				}
 				if err := printCertificateFiles(command, security.GetNodeFiles(flags.directory, node.Name)); err != nil {
@@ -127,6 +134,13 @@ func newCertClientCommand() *cobra.Command {
 			if err := flags.checkOverwrite(files); err != nil {
 				return err
 			}
+			if !command.Flags().Changed("role") {
+				earlierRole, _, err := readEarlierGrants(files, "--role")
+				if err != nil {
+					return err
+				}
+				role = cmp.Or(earlierRole, role)
+			}
 			if err := authority.IssueClient(names[0], role, options); err != nil {
 				return err
 			}
@@ -145,7 +159,7 @@ func (f *certFlags) registerFlags(command *cobra.Command, defaultValidity time.D
 
 func (f *certFlags) registerForIssue(command *cobra.Command) {
 	f.registerFlags(command, security.DefaultValidity)
-	command.Flags().BoolVar(&f.overwrite, "overwrite", false, "replace an existing certificate and private key")
+	command.Flags().BoolVar(&f.overwrite, "overwrite", false, "replace an existing certificate and private key, keeping its role or hosts unless flags name others")
 }
 
 func (f *certFlags) getIssueOptions() (security.IssueOptions, error) {
@@ -172,6 +186,15 @@ func (f *certFlags) checkOverwrite(files security.Files) error {
 		return fmt.Errorf("%w; pass --overwrite to replace it", err)
 	}
 	return nil
+}
+
+// readEarlierGrants returns what the renewal of files keeps unless flagName is set, or nothing for a new certificate.
+func readEarlierGrants(files security.Files, flagName string) (security.Role, []string, error) {
+	role, hosts, err := security.ReadGrants(files)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, nil, fmt.Errorf("%w; pass %s to replace it regardless", err, flagName)
+	}
+	return role, hosts, nil
 }
 
 // selectCertificateNodes returns the nodes called names, or all if names is empty.

@@ -38,6 +38,7 @@ http_address = "localhost:7402"
 	require.NoError(t, runCert("node"))
 	require.ErrorContains(t, runCert("node", "first"), "--overwrite")
 	require.NoError(t, runCert("node", "first", "--overwrite", "--host", "db.example.com"))
+	require.NoError(t, runCert("node", "--overwrite"))
 	require.ErrorContains(t, runCert("client", "trading", "--role", "root"), `role is "root"`)
 	require.NoError(t, runCert("client", "trading"))
 
@@ -49,4 +50,12 @@ http_address = "localhost:7402"
 	client, err := tls.LoadX509KeyPair("certs/client.trading.crt", "certs/client.trading.key")
 	require.NoError(t, err)
 	require.Equal(t, []string{"read-only"}, client.Leaf.Subject.OrganizationalUnit)
+
+	for _, role := range []string{"admin", "read-only"} {
+		require.NoError(t, runCert("client", "trading", "--overwrite", "--role", role))
+		require.NoError(t, runCert("client", "trading", "--overwrite"))
+		client, err = tls.LoadX509KeyPair("certs/client.trading.crt", "certs/client.trading.key")
+		require.NoError(t, err)
+		require.Equal(t, []string{role}, client.Leaf.Subject.OrganizationalUnit)
+	}
 }

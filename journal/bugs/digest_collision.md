@@ -11,7 +11,7 @@ plan.
 **Fix.** The home group compares a SHA-256. That adds 32 bytes to the home program and the result message of a write, and 33 to its stored
 result; the CPU cost was not measured. The store format is now 4, that of log chunks and records 3, and the peer protocol 4. Programs keep
 the xxHash64, because a result stored before the upgrade has nothing else. For one request window after an upgrade, a chosen collision with
-such a result is thus still taken for a retry if it has the same shape; otherwise it gets `ID_REUSED`. The replay of an old attempt stores
+such a result is thus still taken for a retry if it has the same shape; otherwise it gets `ID_REUSED`. That cannot be closed, since the old result holds neither the request nor a position, and refusing every match would fail the true retries. The replay of an old attempt stores
 the old bytes, so that replicas stay equal.
 
 **Test.** `TestStoredResultMatchesByTheStrongestCommonDigest`, `TestDuplicateWithTheResultOfAnotherRequestIsIDReused`, and

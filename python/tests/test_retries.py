@@ -116,6 +116,14 @@ class RetryTest(unittest.IsolatedAsyncioTestCase):
             await client.create_request_id()  # A pong with the earlier time may be in transit.
             self.assertAlmostEqual(((await client.create_request_id()).int >> 80) / 1000, node.cluster_time, delta=60)
 
+    async def test_new_id_ignores_the_clock_of_a_starting_node(self) -> None:
+        client, (node,) = await self.start_client(1)
+        await client.commit(WRITE)
+        with mock.patch.object(Node, "_handle_message"):
+            client._router.nodes[0].is_offset_confirmed, client._router.nodes[0].is_unavailable = False, True
+            with self.assertRaisesRegex(NotCommittedError, "knows the cluster time"):
+                await client.create_request_id()
+
     async def test_delayed_message_does_not_move_the_cluster_time_back(self) -> None:
         node = Node("node:1", False, Options(), ClusterSelection())
         node._handle_message(pb.CommitStreamResponse(node=pb.Node(), cluster_time_us=CLUSTER_TIME * 10**6), 0)

@@ -8,8 +8,10 @@ package security
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 )
 
@@ -84,4 +86,26 @@ func getUnit(certificate *x509.Certificate) string {
 		return units[0]
 	}
 	return ""
+}
+
+// ReadGrants returns the role of a client's certificate, or 0, and the hosts of a node's. It does not verify the certificate.
+func ReadGrants(files Files) (role Role, hosts []string, err error) {
+	data, err := os.ReadFile(files.Certificate)
+	if err != nil {
+		return 0, nil, err
+	}
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return 0, nil, fmt.Errorf("%s is not a PEM file", files.Certificate)
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return 0, nil, fmt.Errorf("parse %s: %w", files.Certificate, err)
+	}
+	hosts = slices.DeleteFunc(certificate.DNSNames, func(host string) bool { return host == peerServerName })
+	for _, address := range certificate.IPAddresses {
+		hosts = append(hosts, address.String())
+	}
+	role, _ = ParseRole(getUnit(certificate)) // A node's has none.
+	return role, hosts, nil
 }

@@ -74,7 +74,9 @@ class AsyncClient:
             if refreshed_nodes == connected_nodes:
                 break
             await asyncio.sleep(TICK_INTERVAL)
-        return _create_request_id(node)
+        if confirmed_nodes := [other for other in self._router.nodes if other.is_connected and other.is_offset_confirmed]:
+            return _create_request_id(confirmed_nodes[0])
+        raise NotCommittedError(ErrorCode.UNAVAILABLE, "no connected node knows the cluster time yet", None)
 
     async def commit(self, transaction: Txn, request_id: UUID | None = None) -> Result:
         """Run transaction, or raise NotCommittedError or OutcomeUnknownError.

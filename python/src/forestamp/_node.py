@@ -110,7 +110,7 @@ class Node:
         # is sent, only such writes count towards its timeout, since the node causes no other delay.
         self._write_started_at: float | None = None
         self._is_write_blocked, self._total_write_wait = False, 0.0
-        self._is_ping_unsent = self._is_pong_awaited = self._is_offset_confirmed = self._has_received = False
+        self._is_ping_unsent = self._is_pong_awaited = self.is_offset_confirmed = self._has_received = False
         self._has_output = asyncio.Event()
 
     def is_usable(self) -> bool:
@@ -275,8 +275,8 @@ class Node:
     def _record_cluster_time(self, message: pb.CommitStreamResponse, now: float) -> None:
         """Update clock_offset. A message may have waited for any time, so only a pong gives an upper bound."""
         cluster_time = message.cluster_time_us / 1e6
-        if not self._is_offset_confirmed or not self.is_connected and not message.unavailable:
-            self.clock_offset, self._is_offset_confirmed = cluster_time - now, not message.unavailable
+        if not self.is_offset_confirmed or not self.is_connected and not message.unavailable:
+            self.clock_offset, self.is_offset_confirmed = cluster_time - now, not message.unavailable
         elif not message.unavailable:  # The time of an unavailable node may include a step of its monotonic clock.
             self.clock_offset = max(self.clock_offset, cluster_time - now)
             if message.pong and self._is_pong_awaited:
