@@ -22,7 +22,8 @@ const (
 // getSettledSlot returns the slot up to which the replica needs no further batch.
 func (r *Replica) getSettledSlot() state.Slot { return min(r.decided, r.delivered) }
 
-func (r *Replica) deliverSlots() {
+// deliverDecisions passes on the new decisions of delivered candidates.
+func (r *Replica) deliverDecisions() {
 	r.undecided = slices.DeleteFunc(r.undecided, func(batch *wire.Batch) bool {
 		included, ok := r.timeline.getAfter(batch.Slot - 1)[0].findIDDecision(r.quorums, batch.ID)
 		if ok {
@@ -30,6 +31,18 @@ func (r *Replica) deliverSlots() {
 		}
 		return ok
 	})
+}
+
+// discardInstances forgets the instances up to floor, which are on record. Execution first gets the decisions
+// that they hold, and takes the outcome of their other candidates from the records.
+func (r *Replica) discardInstances(floor state.Slot) {
+	r.deliverDecisions()
+	r.undecided = slices.DeleteFunc(r.undecided, func(batch *wire.Batch) bool { return batch.Slot <= floor })
+	r.timeline.raiseFloor(floor)
+}
+
+func (r *Replica) deliverSlots() {
+	r.deliverDecisions()
 	for _, in := range r.timeline.getAfter(r.delivered) {
 		if !r.deliverInstance(in) {
 			break
@@ -85,7 +98,7 @@ func (r *Replica) handleProgress(progress *protocol.Progress) {
 	r.records.executionSlot = progress.Delivered
 	settled := r.getSettledSlot()
 	r.bodies.markConsumed(progress.Delivered)
-	r.timeline.raiseFloor(min(progress.Applied, max(settled, decisionRetention)-decisionRetention))
+	r.discardInstances(min(progress.Applied, max(settled, decisionRetention)-decisionRetention))
 	r.bodies.discardSlots(min(progress.Applied, max(settled, bodyRetention)-bodyRetention))
 	r.durability.stored = protocol.SyncRequest{Applied: progress.Synced, Resolved: progress.Durable}
 	r.durability.highest = max(r.durability.highest, progress.Durable)
@@ -94,8 +107,7 @@ func (r *Replica) handleProgress(progress *protocol.Progress) {
 // skipSlots ends consensus and delivery for the slots up to slot, which are on record.
 func (r *Replica) skipSlots(slot state.Slot) {
 	if slot > r.getSettledSlot() {
-		r.undecided = slices.DeleteFunc(r.undecided, func(batch *wire.Batch) bool { return batch.Slot <= slot })
-		r.timeline.raiseFloor(slot)
+		r.discardInstances(slot)
 		r.delivered, r.decided, r.changed = max(r.delivered, slot), max(r.decided, slot), true
 		r.advanceDecided()
 	}

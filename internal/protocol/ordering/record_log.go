@@ -82,7 +82,7 @@ func (r *Replica) raiseLogFloor(floor state.Slot) {
 	}
 	r.records.floor = floor
 	r.skipSlots(floor)
-	r.timeline.raiseFloor(floor)
+	r.discardInstances(floor)
 	r.bodies.markConsumed(floor)
 	r.bodies.discardSlots(floor)
 	r.context.Post(protocol.RoleExecution, protocol.LogFloor(floor))
