@@ -179,6 +179,10 @@ type SyncRequest struct{ Applied, Resolved state.Slot }
 // MajorityDurable, from RoleOrdering to RoleNetwork, is that field of the group's wire.GroupStatus.
 type MajorityDurable state.Slot
 
+// NonVoters, from RoleOrdering to RoleNetwork, is the bit set of the regions whose replica of the group
+// is active, but casts no ballot in time. It holds until the next one.
+type NonVoters uint8
+
 // DurableSlot, from the driver to RoleExecution, reports that the store would recover
 // to at least this applied slot.
 type DurableSlot state.Slot

@@ -10,7 +10,7 @@ In the simulator, two replicas with only such a path between them commit nothing
 the other would otherwise pass a refusal to its region. In one run of the same test, all 548 puts were refused, and a read and a deletion committed.
 
 **Cost.** A peer offers only its shortest path. If five replicas are linked in a line, its ends may count each other as down, and two full disks then cause refusals.
-A replica that is heard but does not vote, as with a stalled disk, still counts as one with space. Neither was tested.
+That was not tested. A replica that is heard but does not vote was [fixed later](active_replica_without_ballots.md).
 
 **Tests.** `simulation.TestPutsAreRefusedWhileOneReplicaIsFullAndAnotherHasNoLinkToItsGroup`. `TestBlockedLinksOfAFullReplicaCauseNoRefusal` and
 `TestFullReplicaAndABlockedLinkCauseNoRefusalBesideAnotherGroup` bound it.

@@ -1,11 +1,14 @@
-# A majority that is connected only through another group commits nothing (open)
+# A majority that was connected only through another group committed nothing
 
-**Found** in the simulator, during [a fix for full disks](nonvoting_replica_admits_puts.md). It has not been run on real processes. 83e5266 fails the same script.
+**Found** in the simulator, during [a fix for full disks](nonvoting_replica_admits_puts.md).
 
-**Symptom.** With three regions, one replica is down and the link between the other two is blocked. Both reach the nodes of another group, but their own group stops until that link returns.
+**Symptom.** With three regions, one replica was down and the link between the other two was blocked. Both reached the nodes of another group, but their own group stopped until that link returned.
 
-**Cause, from the code.** Ballots take relay paths, but heartbeats do not, so neither replica has the confirmed clock that closing a slot needs. That is not the only cause: with the check of the clock removed, the group still stopped.
+**Cause.** Ballots took relay paths, but heartbeats and announcements did not. Neither replica had the confirmed clock or the reserved slots that a vote needs.
 
-**Why it stays open.** Clock samples, health and reservations all assume a direct link within a group. No fix was built.
+**Fix.** [Announcements are relayed](blocked_link_beside_copying_replica.md). A replica whose majority has only relay paths takes the confirmed time of the other groups in its region.
+That still keeps one wrong clock from closing slots far ahead. A node of the fifth release sends none, and the group then stops as before.
 
-**Test.** `simulation.TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits` is expected to fail.
+**What remains.** Clock samples, records and snapshots need a direct link within the group. A replica that starts or is far behind needs one to a current peer.
+
+**Test.** `simulation.TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits`.

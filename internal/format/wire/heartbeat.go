@@ -115,7 +115,7 @@ type Heartbeat struct {
 	// StallDebt measures how long the process has recently not run. IsStarved is set if that is far above its group's.
 	StallDebt time.Duration
 	IsStarved bool
-	// ConfirmedTime is as in protocol.View. It is sent only within the group.
+	// ConfirmedTime is as in protocol.View. Outside the group, it is sent only to a node that reaches no majority of its own.
 	ConfirmedTime time.Duration
 	// Interval is the longest time until the next heartbeat.
 	Interval time.Duration
@@ -137,7 +137,7 @@ type Heartbeat struct {
 	Health []Health
 	Groups []GroupStatus
 	Stage  Stage
-	// NeedsReceiver is set if the group lacks an active majority without the receiver.
+	// NeedsReceiver is set if the group lacks an active majority that votes without the receiver.
 	NeedsReceiver bool
 	// IsStopping is set if the sender is about to stop, and should be replaced as if it were slow.
 	IsStopping bool

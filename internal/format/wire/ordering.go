@@ -141,6 +141,8 @@ type LogHeader struct {
 	// Attested is set from an operator's statement that the node has no other data directory,
 	// until the disk is complete or learns of another disk's claim.
 	Attested bool
+	// MajorityDurable is that of the group's GroupStatus. A chunk before Version6 omits it.
+	MajorityDurable state.Slot
 }
 
 // The flags of an encoded LogHeader. Logs up to version 3 of the data directory have no owners,
@@ -187,6 +189,9 @@ func (m *LogHeader) code(c *coder) {
 		for range topology.MaxRegionCount + 1 { // The ages of the claims, and the wall clock.
 			codec.Uvarint(&c.Coder, new(time.Duration))
 		}
+	}
+	if c.version >= Version6 {
+		c.codeSlot(&m.MajorityDurable)
 	}
 }
 

@@ -48,6 +48,8 @@ type Fetcher struct {
 	// span is the number of slots in a request.
 	span    state.Slot
 	sources [topology.MaxRegionCount]source
+	// unansweredSince is, by region, the time of the first request since that peer last answered or was not heard, or 0.
+	unansweredSince [topology.MaxRegionCount]time.Duration
 	// hasAnswer is set if a fetch has ended since the last Poll.
 	hasAnswer             bool
 	pollTimer, probeTimer protocol.Timer
@@ -131,6 +133,7 @@ func (f *Fetcher) Poll(getPosition func() Position) {
 	}
 	f.hasAnswer = false
 	f.renewExclusion()
+	f.forgetOldRequests()
 	f.pacer.observeLag(f.context)
 	position := getPosition()
 	if f.snapshot.isRequired {
@@ -205,6 +208,7 @@ func (f *Fetcher) appendFetches(fetches []fetch, after, through state.Slot, maxC
 // HandleRecords accepts a part of the answer of a peer of the group.
 func (f *Fetcher) HandleRecords(from topology.NodeID, part *wire.Records) {
 	region := f.context.Layout.GetRegion(from)
+	f.unansweredSince[region] = 0
 	index := slices.IndexFunc(f.fetches, func(sent fetch) bool {
 		return sent.after == part.After && sent.afterID == part.AfterID && !sent.isComplete()
 	})

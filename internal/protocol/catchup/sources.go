@@ -1,17 +1,22 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
+	"github.com/forestamp/forestamp/internal/state"
 )
 
 const (
 	// idleTimeout, plus two round trips, is how long a source with a request may send nothing.
 	idleTimeout   = time.Second
 	avoidanceTime = 2 * time.Second
+	// unansweredTimeout is how long a peer that is heard may answer no request, as with a stalled disk, before it counts
+	// as one without the records that another peer has deleted. It is long, because a snapshot may follow.
+	unansweredTimeout = time.Minute
 	// exclusionTimeout is how long a replica waits for a peer that is not contradicted. After a start, it may hear that one last.
 	exclusionTimeout = 10 * time.Second
 	// A source has at most maxSourceFetchCount requests, for maxSourceBytes. The answers then fit in
@@ -63,6 +68,7 @@ func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 	isFromLog := !next.isForDeferred && !slices.ContainsFunc(c.View.Peers[:], func(peer wire.Progress) bool { return next.isUseful(&peer) })
 	for rank, region := range c.View.NearestRegions {
 		peer := &c.View.Peers[region]
+		f.abandonSource(region, next.after)
 		if hasRecords := next.isUseful(peer) || isFromLog && peer.Logged > next.after; !hasRecords || f.isCompacted(region, next.after) || f.isExcluded(region) {
 			continue
 		}
@@ -90,7 +96,7 @@ func (f *Fetcher) sendFetch(next *fetch) (hasSource bool) {
 		c.Send(c.GetGroupPeer(best), protocol.RoutePaced, &wire.RecordRequest{
 			After: next.after, AfterID: next.afterID, Through: next.through, MaxBytes: f.getAnswerBytes(), IsFromLog: isFromLog, IsForLog: f.isForLog,
 		})
-		next.region, next.sentAt = best, c.Now
+		next.region, next.sentAt, f.unansweredSince[best] = best, c.Now, cmp.Or(f.unansweredSince[best], c.Now)
 		next.sendCount++
 		f.renewDeadline(next)
 	}
@@ -116,5 +122,25 @@ func (f *Fetcher) recordProgress(region int, answered *fetch) {
 		if sent := &f.fetches[i]; sent.deadline != 0 && sent.region == region && sent.sentAt >= answered.sentAt {
 			f.renewDeadline(sent)
 		}
+	}
+}
+
+// forgetOldRequests restarts the unansweredTimeout of the peers that are not heard, and of all while no fetch exists.
+func (f *Fetcher) forgetOldRequests() {
+	for region := range f.unansweredSince {
+		if f.context.View.Peers[region] == (wire.Progress{}) || len(f.fetches) == 0 {
+			f.unansweredSince[region] = 0
+		}
+	}
+}
+
+// abandonSource keeps the peer in region from preventing a snapshot beyond unansweredTimeout.
+func (f *Fetcher) abandonSource(region int, after state.Slot) {
+	if since := f.unansweredSince[region]; since == 0 || f.context.Now-since <= unansweredTimeout {
+		return
+	}
+	if slices.ContainsFunc(f.context.View.NearestRegions, func(other int) bool { return f.isCompacted(other, after) }) {
+		f.unansweredSince[region] = 0
+		f.markCompacted(region, after)
 	}
 }

@@ -67,12 +67,15 @@ func (m *Monitor) updateLowSpaceSlot(status *wire.GroupStatus) {
 	}
 }
 
-// getDownTime returns how long the links within the group have not reached its replica in region. A path through
-// another group does not count: it carries no heartbeats, so that replica cannot complete a majority.
-func (m *Monitor) getDownTime(region int) time.Duration {
+// getDownTime returns how long the replica in region has been one of protocol.NonVoters, or the links within the group have
+// not reached it. A path through another group does not count: it carries no heartbeats, and thus no wire.SpaceReport.
+func (m *Monitor) getDownTime(region int) (downTime time.Duration) {
+	if peer := &m.column[region]; peer.isNonVoter {
+		downTime = m.context.Now - peer.nonVoterAt
+	}
 	if region == m.context.Region {
-		return 0
+		return downTime
 	}
 	relay := m.getRelayPath(m.context.GetGroupPeer(region))
-	return m.context.Now - max(relay.reachedAt, relay.groupPathExpiresAt, m.startedAt)
+	return max(downTime, m.context.Now-max(relay.reachedAt, relay.groupPathExpiresAt, m.startedAt))
 }

@@ -55,18 +55,39 @@ func (m *Monitor) updateHealth(view *protocol.View) {
 }
 
 // confirmTime sets View.ConfirmedTime from a majority that this node hears, or else from a peer's. The
-// last frame of a silent peer does not count, because it may date from a step of that peer's clock.
+// last time of a silent or unsynchronized peer does not count, because it is old or may date from a step of that peer's
+// clock. Relay paths carry no heartbeats, so a majority that only those connect takes the time of the other groups.
 func (m *Monitor) confirmTime(view *protocol.View) {
 	var buffer [topology.MaxRegionCount]time.Duration
 	times := append(buffer[:0], m.context.ClusterTime)
 	for region := range m.column {
-		if peer := &m.column[region]; m.isHeard(peer) && peer.sendTime != 0 {
+		if peer := &m.column[region]; m.isHeard(peer) && peer.sendTime != 0 && m.context.Now-peer.sendTimeAt < silenceTimeout {
 			times, view.ConfirmedTime = append(times, peer.sendTime), max(view.ConfirmedTime, peer.heartbeat.ConfirmedTime)
 		}
 	}
 	if slices.Sort(times); len(times) > len(m.column)/2 {
 		view.ConfirmedTime = times[len(times)-len(m.column)/2-1]
+	} else if !m.isMajority(m.GetRegionsWithoutPath(m.context.Group)) {
+		for group := range m.row {
+			if peer := &m.row[group]; m.isHeard(peer) {
+				view.ConfirmedTime = max(view.ConfirmedTime, peer.heartbeat.ConfirmedTime)
+			}
+		}
 	}
+}
+
+// lacksMajority reports whether local, a node of this region, has announced that it reaches no majority of its group.
+func lacksMajority(local *neighbor) bool {
+	if local.heartbeat == nil {
+		return false
+	}
+	silentCount := 0
+	for _, health := range local.heartbeat.Health {
+		if health == wire.Silent {
+			silentCount++
+		}
+	}
+	return silentCount > len(local.heartbeat.Health)/2
 }
 
 // judgeRegion sets the health of the nodes of this region, this one included.

@@ -46,6 +46,15 @@ func (m *Monitor) isActive(peer *neighbor) bool {
 	return m.isHeard(peer) && peer.heartbeat.Stage == wire.Active
 }
 
+// SetNonVoters reports the active replicas of the group that cast no ballots.
+func (m *Monitor) SetNonVoters(regions protocol.NonVoters) {
+	for region := range m.column {
+		if peer := &m.column[region]; peer.isNonVoter != (regions>>region&1 != 0) {
+			peer.isNonVoter, peer.nonVoterAt = !peer.isNonVoter, m.context.Now
+		}
+	}
+}
+
 // isBehind is the one definition of a replica that is behind: the slot that it awaits trails the one
 // that a peer has delivered by so much that requests for it would be refused.
 func (m *Monitor) isBehind(peerDelivered state.Slot) bool {
@@ -80,10 +89,10 @@ func (m *Monitor) updateStage(view *protocol.View) {
 	}
 }
 
-// chooseStage keeps a replica from being active only while a majority of its group is active, and
-// ahead of it, or may yet be heard. No overload can thus deactivate more than a minority.
+// chooseStage keeps a replica from being active only while a majority of its group is active, ahead of it and
+// votes together, or may yet be heard. No overload can thus deactivate more than a minority.
 func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
-	majority, responsiveCount, activeCount, aheadCount, isNeeded := len(m.column)/2+1, 1, 0, 0, true
+	majority, responsiveCount, activeCount, aheadCount, aheadVoterCount, isNeeded := len(m.column)/2+1, 1, 0, 0, 0, true
 	for region := range m.column {
 		peer := &m.column[region]
 		if !m.isResponsive(peer) {
@@ -94,14 +103,17 @@ func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
 		}
 		activeCount, isNeeded = activeCount+1, isNeeded && peer.heartbeat.NeedsReceiver
 		if view.Stage != wire.Active && !m.trackCatchUp(peer) || m.isBehind(peer.heartbeat.Progress.Delivered) {
-			aheadCount++
+			if aheadCount++; !peer.isNonVoter {
+				aheadVoterCount++
+			}
 		}
 	}
-	if isDialing := responsiveCount < majority && m.context.Now-m.startedAt < maxDialTime; isDialing || !view.Connected || !view.Synchronized {
+	isDialing := responsiveCount < majority && m.context.Now-m.startedAt < maxDialTime
+	if isDialing || !view.Connected || !view.Synchronized {
 		m.joinStartedAt = m.context.Now
 	}
 	switch {
-	case aheadCount < majority && (view.Stage == wire.Active || isNeeded && responsiveCount >= majority):
+	case view.Stage == wire.Active && aheadVoterCount < majority, isNeeded && (responsiveCount >= majority || activeCount > 0 && !isDialing):
 		return wire.Active
 	case m.context.Now-m.joinStartedAt < m.GetWarmUpTime():
 		return wire.Joining
@@ -111,13 +123,14 @@ func (m *Monitor) chooseStage(view *protocol.View) wire.Stage {
 	return wire.Active
 }
 
-// isPeerNeeded reports whether the group lacks an active majority without its replica in region.
+// isPeerNeeded reports whether the group lacks an active majority that votes without its replica in region.
 func (m *Monitor) isPeerNeeded(region int) bool {
-	activeCount := 1
+	voterCount := 0
 	for other := range m.column {
-		if peer := &m.column[other]; other != region && m.isActive(peer) && m.isResponsive(peer) {
-			activeCount++
+		peer := &m.column[other]
+		if other != region && !peer.isNonVoter && (other == m.context.Region || m.isActive(peer) && m.isResponsive(peer)) {
+			voterCount++
 		}
 	}
-	return activeCount <= len(m.column)/2
+	return voterCount <= len(m.column)/2
 }

@@ -54,7 +54,7 @@ type Monitor struct {
 	localInterval time.Duration
 
 	// row holds the nodes of the region by group, and column the replicas of the group by
-	// region. The elements for this node are unused, but for their congestion and slowUntil.
+	// region. The elements for this node are unused, but for their congestion, slowUntil and isNonVoter.
 	row, column  []neighbor
 	delays       [topology.MaxRegionCount]delayWindow   // Of the frames from column.
 	paths        []groupPaths                           // By group.
@@ -91,13 +91,17 @@ type Monitor struct {
 type neighbor struct {
 	heardAt   time.Duration // The last frame of any kind; valid if heartbeat is set.
 	heartbeat *wire.Heartbeat
-	sendTime  time.Duration // The peer's cluster time in its last synchronized frame, or 0.
-	slowUntil time.Duration
+	// sendTime is the peer's cluster time in its last synchronized frame, which arrived at sendTimeAt, or 0.
+	sendTime, sendTimeAt time.Duration
+	slowUntil            time.Duration
 	// hasRelapsed is set if the node last became slow within Tuning.SlowHold of the previous slowUntil.
 	hasRelapsed bool
 	// groupQueueDelay follows the QueueDelay of the node's group, in row only.
 	groupQueueDelay decayingMaximum
 	aheadUntil      time.Duration // See trackCatchUp.
+	// isNonVoter is set, in column only, while the node is one of protocol.NonVoters, which it became at nonVoterAt.
+	isNonVoter bool
+	nonVoterAt time.Duration
 
 	congestion      *wire.Congestion
 	congestionUntil time.Duration
@@ -174,7 +178,7 @@ func (m *Monitor) ObserveFrame(from topology.NodeID, sendTime time.Duration, fra
 	if peer.heardAt = c.Now; sendTime == 0 {
 		return
 	}
-	if peer.sendTime = sendTime; !m.isActive(peer) {
+	if peer.sendTime, peer.sendTimeAt = sendTime, c.Now; !m.isActive(peer) {
 		return
 	}
 	// The receiver's own stalls make no batch late, because it reads before it votes.
@@ -318,7 +322,6 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 	}
 	isColumn := &peers[0] == &m.column[0]
 	if isColumn {
-		heartbeat.ConfirmedTime = view.ConfirmedTime
 		for group := range m.row {
 			heartbeat.Health = append(heartbeat.Health, view.Health[c.GetLocalReplica(group)])
 		}
@@ -345,6 +348,9 @@ func (m *Monitor) sendHeartbeats(peers []neighbor, getNode func(int) topology.No
 		}
 		m.RefreshHeartbeat(node, &heartbeat)
 		heartbeat.HearsReceiver, heartbeat.NeedsReceiver = m.isHeard(&peers[index]), isColumn && m.isPeerNeeded(index)
+		if heartbeat.ConfirmedTime = 0; isColumn || lacksMajority(&peers[index]) {
+			heartbeat.ConfirmedTime = view.ConfirmedTime
+		}
 		if heartbeat.HasDelay = isColumn && m.delays[index].count >= minBucketCount; heartbeat.HasDelay {
 			heartbeat.Delay, heartbeat.Jitter = m.delays[index].delay-view.CloseDelay, m.delays[index].jitter
 		}

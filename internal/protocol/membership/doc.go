@@ -33,6 +33,8 @@
 //  2. It waits for the states of a quorum, catches up to the slots that they cover, and claims unless it is trusted.
 //  3. Its first votes repeat what the highest generation and phase in those states may have decided.
 //
+// A participant that is still catching up when a majority votes again takes a fence and claims, as in a rejoin.
+//
 // A replica counts as rebuilding until it has durably applied every slot from before its start, and has resolved every deferred attempt
 // that a peer had durably resolved.
 package membership

@@ -195,7 +195,9 @@ func (m *Machine) AddAnnouncement(region int, message *wire.Announcement) bool {
 		peer.isVoting, peer.incarnations = true, peer.incarnations.Merge(message.Incarnations)
 	}
 	isRelayed := message.Acknowledged>>m.self&1 != 0 && message.Incarnations[m.self] == m.incarnations[m.self]
-	if !m.hasFence && !m.IsParticipant() && (isRelayed || m.isAcknowledged(m.self)) {
+	// A participant may catch up for hours before it can use any state, and no quorum may then be left for its claim.
+	needsFence := !m.IsParticipant() || !m.isTrusted && !m.isVoting
+	if needsFence && !m.hasFence && (isRelayed || m.isAcknowledged(m.self)) {
 		m.fence, m.hasFence = m.reserved, true
 	}
 	return true

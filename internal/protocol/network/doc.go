@@ -11,9 +11,9 @@
 // Heartbeats tell a node whether both links of each two-hop route work. If for 200 ms they reach no healthy majority of some group, it
 // probes direct links to the missing replicas. The replicas that it reaches pass its batches on to the rest.
 //
-// After 800 ms without a route to some node, a node asks its peers for their paths to it, and they ask theirs. Ballots, pulls, results and
-// repeated batches take such a relay path, of up to 16 hops, whenever their usual route is not known to work. Where a majority needs relay
-// paths, every batch takes them, with more headroom.
+// After 800 ms without a route to some node, a node asks its peers for their paths to it, and they ask theirs. Ballots, announcements, states,
+// pulls, results and repeated batches take such a relay path, of up to 16 hops, whenever their usual route is not known to work.
+// Where a majority needs relay paths, every batch takes them, with more headroom.
 //
 // A node is not ready if it has no paths to a majority of a working group, or relay paths only. If it hears of no progress of that group,
 // it asks its peers, which ask theirs. If none of them does either, the group counts as failed: they stay ready, and refuse only the

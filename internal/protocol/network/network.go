@@ -74,6 +74,8 @@ func (n *Network) HandleInput(input *protocol.Envelope) {
 		n.monitor.SetStateSlot(body.StateSlot)
 	case protocol.MajorityDurable:
 		n.monitor.SetMajorityDurable(body)
+	case protocol.NonVoters:
+		n.monitor.SetNonVoters(body)
 	case protocol.LowOnSpace:
 		n.monitor.SetLowOnSpace(bool(body))
 	case protocol.CommittedState:

@@ -13,7 +13,7 @@ import (
 func needsVerifiedPath(message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Pull, *wire.Results, *wire.LateNotice, *wire.BulkAck, *wire.Consensus, *wire.ResendRequest, *wire.BodyRequest, *wire.Batch,
-		*wire.BoundRequest, *wire.ReadBound, *wire.ReadRequests, *wire.ReadAnswers:
+		*wire.Announcement, *wire.State, *wire.BoundRequest, *wire.ReadBound, *wire.ReadRequests, *wire.ReadAnswers:
 		return true
 	case *wire.Reports:
 		return message.Route == wire.RoutePulled

@@ -23,6 +23,9 @@ const (
 	maxPrefetchLag = state.Slot(8 * time.Second / state.SlotWidth)
 	// maxSlotSize keeps the attempts of one slot below the 2^20 that a version can number, whatever the memory.
 	maxSlotSize = 128 << 20
+	// maxExemptCount is the number of instances that execution needs next, and that of the first undecided ones, whose
+	// missing batches are fetched at the memory limit. After that many, the recordLog frees the memory.
+	maxExemptCount = 16
 )
 
 // arrivals holds the state of accepting batches.
@@ -31,6 +34,8 @@ type arrivals struct {
 	// keys holds the keys of the batches since firstKeyAt.
 	keys       []string
 	firstKeyAt time.Duration
+	// exemptSlots holds, in ascending order, the slots above bodyStore.consumed that were exempt from the memory limit as the first undecided.
+	exemptSlots []state.Slot
 }
 
 // getMaxHeldSize bounds the memory of the batches that execution has not queued. Beyond
@@ -101,15 +106,27 @@ func (r *Replica) hasRoom(batch *wire.Batch) bool {
 }
 
 // mayFetchBatches reports whether there is memory for the missing batches of slot. At the
-// limit, only those are fetched that execution needs next, or that recovery needs. Recovery casts no
-// vote in a decided slot, and lasts for the whole catch-up of a replica whose peers keep deciding.
+// limit, only those are fetched that execution or the first undecided slot needs next, or that recovery needs. Recovery
+// casts no vote in a decided slot, and lasts for the whole catch-up of a replica whose peers keep deciding.
 func (r *Replica) mayFetchBatches(slot state.Slot) bool {
-	const instanceCount = 16
 	if r.bodies.heldSize <= r.getMaxHeldSize() || r.membership.IsAdopting() && !r.isSlotDecided(slot) {
 		return true
 	}
 	next := r.timeline.getAfter(min(r.getSettledSlot(), r.bodies.consumed))
-	return len(next) < instanceCount || slot <= next[instanceCount-1].last
+	return len(next) < maxExemptCount || slot <= next[maxExemptCount-1].last || r.exemptFirstUndecided(slot)
+}
+
+// exemptFirstUndecided reports whether slot is the first undecided one and within maxExemptCount. A bare majority may need this replica's YES for it.
+func (r *Replica) exemptFirstUndecided(slot state.Slot) bool {
+	a := &r.arrivals
+	if slot != r.decided+1 || r.context.View.Stage != wire.Active {
+		return false
+	}
+	a.exemptSlots = slices.DeleteFunc(a.exemptSlots, func(exempt state.Slot) bool { return exempt <= r.bodies.consumed })
+	if !slices.Contains(a.exemptSlots, slot) && len(a.exemptSlots) < maxExemptCount {
+		a.exemptSlots = append(a.exemptSlots, slot)
+	}
+	return slices.Contains(a.exemptSlots, slot)
 }
 
 // isSlotDecided reports whether slot is known to be decided, even if an earlier one is not.

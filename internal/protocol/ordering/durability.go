@@ -20,6 +20,9 @@ type durability struct {
 	// highest is the highest slot that any store is known to have durably resolved. It includes the own store's
 	// before the replica is trusted, since after a restart of all replicas only the stores know it.
 	highest, majority state.Slot
+	// loggedMajority is the highest wire.LogHeader.MajorityDurable at the start. Only a trusted majority can derive
+	// that slot, and after a restart of all replicas there may be none until one that is far behind has skipped to it.
+	loggedMajority state.Slot
 }
 
 // IsRebuilding reports whether the replica may still lack, on disk, a slot from
@@ -62,7 +65,7 @@ func (r *Replica) updateMajorityDurable() (own state.Slot) {
 	if m.IsTrusted() {
 		own = d.stored.Resolved
 	}
-	if majority := m.GetMajorityDurable(own); majority > d.majority {
+	if majority := max(m.GetMajorityDurable(own), d.loggedMajority); majority > d.majority {
 		d.majority = majority
 		r.context.PostLazily(protocol.RoleNetwork, protocol.MajorityDurable(majority))
 	}

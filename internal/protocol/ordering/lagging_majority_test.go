@@ -1,13 +1,10 @@
 package ordering_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 )
 
 // Two of three remaining replicas vote for a batch. The third needs it for its next vote, but its memory is full until its execution advances.
@@ -19,13 +16,7 @@ func TestBareMajorityDecidesASplitVoteWhileOneExecutionLags(t *testing.T) {
 	g.runFor(3 * time.Second) // The instances that execution needs next are exempt from the limit.
 	g.stopMembers(3, 4)
 	split := g.sendAttempt(2)
-	g.runFor(longTimeout)
-
-	var violation error
-	if !g.members[0].hasDecided(split) {
-		violation = fmt.Errorf("batch %v is undecided after %v", split.Ref, longTimeout)
-	}
-	knownbug.ExpectFailure(t, "split_vote_waits_for_lagging_member", violation)
+	g.runUntil("the decision", func() bool { return g.members[0].hasDecided(split) })
 	lagging.stalledSlot = 0
 	require.True(t, g.waitForDecision(split))
 }

@@ -83,6 +83,7 @@ func (r *Replica) writeRecords() bool {
 func (r *Replica) emitChunk(records *wire.Records, ballotLists ...[]wire.Ballot) {
 	log, promise := &r.log, r.membership.GetPromise()
 	write, header := &state.LogWrite{}, promise.GetHeader()
+	header.MajorityDurable = max(r.durability.loggedMajority, r.context.View.Groups[r.context.Group].MajorityDurable)
 	log.encoder.Append(&header)
 	if records != nil {
 		log.encoder.Append(records)
@@ -107,6 +108,7 @@ func (r *Replica) completeLogWrite() {
 	if len(ballots) > 0 && log.durable.GetGeneration() == r.membership.GetGeneration() {
 		r.context.SendToGroupPeers(protocol.RouteUrgent, &wire.Consensus{Generation: log.durable.GetGeneration(), Ballots: ballots})
 		for i := range ballots {
+			r.trackVoter(&ballots[i])
 			r.countBallot(&ballots[i])
 		}
 	}
@@ -148,6 +150,7 @@ func (r *Replica) replayChunk(chunk []byte, logged *membership.Promise) error {
 		switch message := message.(type) {
 		case *wire.LogHeader:
 			*logged = membership.NewPromise(*message, logged.GetGeneration())
+			r.durability.loggedMajority = max(r.durability.loggedMajority, message.MajorityDurable)
 		case *wire.Batch:
 			if message, err = message.Validate(r.context.Layout, r.context.Group, &r.arrivals.program, nil); err != nil {
 				return err

@@ -16,6 +16,10 @@ const (
 	// maxStalledIntervals is the number of those periods in which a learner may hear its peers, and
 	// none of them decide a slot, before it starts a generation.
 	maxStalledIntervals = 10
+	// After it has started a generation, a process starts no other for a delay that doubles between these bounds. It takes a
+	// new incarnation once per round trip while another process of its node runs, and its peers must finish their exchange.
+	minGenerationDelay = time.Second
+	maxGenerationDelay = 8 * time.Second
 	// maxFenceLead is how long a learner is prepared to wait for its fence. Only a majority of
 	// clocks that was wrong for a moment reserves slots that far ahead.
 	maxFenceLead = state.Slot(10 * time.Second / state.SlotWidth)
@@ -31,6 +35,8 @@ type announcer struct {
 	isHeard              [topology.MaxRegionCount]bool
 	peerDecided          state.Slot
 	stalledIntervalCount int
+
+	generationDelay, nextGenerationAt time.Duration
 }
 
 // IsVoting reports whether the replica votes in its current generation.
@@ -95,8 +101,10 @@ func (r *Replica) pollMembership() {
 			r.startRebuild(fence)
 		}
 	}
-	if !m.IsParticipant() && r.isGenerationNeeded() {
+	if a := &r.announcer; !m.IsParticipant() && r.context.Now >= a.nextGenerationAt && r.isGenerationNeeded() {
 		m.StartGeneration()
+		a.generationDelay = min(max(2*a.generationDelay, minGenerationDelay), maxGenerationDelay)
+		a.nextGenerationAt = r.context.Now + a.generationDelay
 	}
 	r.followMembership()
 	if m.IsParticipant() {

@@ -58,6 +58,7 @@ type Replica struct {
 	records       recordLog
 	membership    membership.Machine
 	announcer     announcer
+	voters        voterTracker
 	recovery      recovery
 	repair        repair
 	durability    durability
@@ -100,6 +101,9 @@ func newReplica(
 	r.newDecisions, r.log.decisions, r.durability.stored.Applied = nil, nil, applied
 	r.raiseLogFloor(r.records.written)
 	r.membership = startMembership(context.Region, r.quorums.total, logged, random.Uint64())
+	for region := range r.voters.votingAt {
+		r.voters.votingAt[region] = context.Now
+	}
 	r.announcer.followed = r.membership.GetPromise()
 	return r, nil
 }
@@ -157,6 +161,9 @@ func (r *Replica) handleConsensus(region int, message *wire.Consensus) {
 	current := message.Generation == r.membership.GetGeneration()
 	for i := range message.Ballots {
 		ballot := &message.Ballots[i]
+		if current && ballot.Kind != wire.Decision {
+			r.trackVoter(ballot)
+		}
 		if ballot.First > r.delivered+maxUndeliveredInstances && len(r.timeline.getAfter(r.delivered)) > maxUndeliveredInstances {
 			continue
 		}
@@ -251,6 +258,7 @@ func (r *Replica) advanceDecided() {
 func (r *Replica) Flush() {
 	r.pollMembership()
 	r.trackRebuild()
+	r.reportNonVoters()
 	r.announceMembership()
 	r.requestStates()
 	r.pollRecords()

@@ -64,6 +64,10 @@ func (r *Replica) castBallots() {
 	if r.timeline.findIndexAfter(r.closed)-r.timeline.findIndexAfter(r.decided) > maxUndecidedInstances {
 		return
 	}
+	// Its NO for every batch would outvote a slower peer's YES. It is active as soon as its group needs it.
+	if r.context.View.Stage != wire.Active && r.bodies.heldSize > r.getMaxHeldSize() {
+		return
+	}
 	r.closeSlots(r.closed, closable)
 	peerClosed := r.peerClosed
 	slices.Sort(peerClosed[:])

@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -23,12 +21,8 @@ func TestMajorityThatIsConnectedOnlyThroughAnotherGroupCommits(t *testing.T) {
 		require.True(t, tryTransfer())
 		s.crashHost(s.hosts[1], 0)
 		s.runFor(5 * time.Second)
-		var violation error
-		if !tryTransfer() {
-			violation = errors.New("group 0 commits nothing although nodes 0 and 2 have a path through group 1")
-		}
+		require.True(t, tryTransfer(), "group 0 commits nothing although nodes 0 and 2 have a path through group 1")
 		unblockLinks()
 		require.True(t, tryTransfer())
-		knownbug.ExpectFailure(t, "relayed_majority_stops", violation)
 	})
 }

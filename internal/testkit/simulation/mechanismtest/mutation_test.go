@@ -47,7 +47,7 @@ var disabledMechanisms = []struct {
 	{"old slots are left to records", "TestInactiveReplicasAffectNoOtherNode", newEdits("catchup/fetcher.go", "if view.Stage == wire.Active {", "if view != nil {")},
 	{"announced stop", "TestStopBesideASlowRelayKeepsTheFastPath", newEdits("network/network.go", "n.monitor.AnnounceStop()", "")},
 	{"direct copy", "TestStopBesideASlowRelayKeepsTheFastPath", newEdits("network/routing.go", "health != wire.Healthy &&", "health > wire.Silent+1 &&")},
-	{"activation on need", "TestReplicaThatItsGroupNeedsIsActiveAtOnce", newEdits("health/life_cycle.go", "isNeeded && responsiveCount", "false && isNeeded && responsiveCount")},
+	{"activation on need", "TestReplicaThatItsGroupNeedsIsActiveAtOnce", newEdits("health/life_cycle.go", "isNeeded && (responsiveCount", "false && isNeeded && (responsiveCount")},
 	{"hold for a snapshot", "TestSlowSnapshotOfAPausedReplicaIsInstalled", newEdits("execution/delivery.go", " && !e.fetcher.IsWaitingForSnapshot()", "")},
 	{"rejoin", "TestCrashAndRejoinDelayNoDecision", newEdits("ordering/rejoin.go", " && r.isGenerationNeeded()", "")},
 	{"budget of overdue calls", "TestLoadOnAStalledGroupStaysWithinMemory", newEdits("coordinator/outage.go", "o.overdueBytes[group] > budget", "o.overdueBytes[group] > budget<<20")},
