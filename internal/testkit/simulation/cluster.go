@@ -39,6 +39,7 @@ type cluster struct {
 	observeEnvelope func(p *process, output *protocol.Envelope)
 
 	clientsStopped bool // No further call is sent.
+	holdsSnapshots bool // No copy of a snapshot ends.
 	// deletableSlots holds, by group, the highest slot whose records a node has been permitted to delete although the group may have needed them.
 	deletableSlots map[int]state.Slot
 
@@ -79,6 +80,8 @@ type host struct {
 	replacedShare float64
 	// replacedPeers, if not nil, are the hosts that exchange frames with replaced instead of process.
 	replacedPeers []*host
+	// sendsToAllPeers lets the frames of both processes reach every peer, whichever one that peer sends to.
+	sendsToAllPeers bool
 	// isReplacedExempt is set if replaced does not count against the fault model; see replacementInjector.
 	isReplacedExempt bool
 

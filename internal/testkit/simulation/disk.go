@@ -34,6 +34,8 @@ type disk struct {
 
 	stalledUntil time.Duration // No operation completes before this true time.
 	extraLatency time.Duration // Added to the mean latency of every operation. No read is then cached.
+	// minSyncLatency is the least time that a write of the log takes.
+	minSyncLatency time.Duration
 }
 
 func newDisk() *disk { return &disk{visible: newStore(), durable: newStore()} }

@@ -69,6 +69,12 @@
 // seeds omit the random deviations from steps 2 to 4. In half of all seeds the operator already works during the faults. Every seed ends
 // with the healed phase.
 //
+// # Availability seeds
+//
+// From seed 2,000,000,000,000 on, faults of one group last until a later step ends them: crashes, power loss, stalled disks, pauses, blocked
+// links, empty disks and a second process. A snapshot ends only in a step of its own. A model derives from the faults which processes
+// docs/guarantees.md calls trusted or complete. Whenever a quorum of those is connected, it must commit within 15 s, and keep committing.
+//
 // # Checks
 //
 //   - The history is strictly serializable (history checker). Calls are timed at the node, which gives the tightest intervals.

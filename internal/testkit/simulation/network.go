@@ -89,7 +89,7 @@ func (n *network) sendFrame(sender *process, to topology.NodeID, data []byte, is
 	if open, _ := n.getLinkState(from, to); !open || c.drawBool(n.frameFaults.Loss) {
 		return
 	}
-	if h := c.hosts[from]; h.replacedPeers != nil && slices.Contains(h.replacedPeers, c.hosts[to]) != (sender == h.replaced) {
+	if h := c.hosts[from]; h.replacedPeers != nil && !h.sendsToAllPeers && slices.Contains(h.replacedPeers, c.hosts[to]) != (sender == h.replaced) {
 		return
 	}
 	if slices.Contains(n.uninformedHosts, c.hosts[to]) && !slices.Contains(n.uninformedHosts, c.hosts[from]) {

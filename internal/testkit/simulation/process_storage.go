@@ -36,6 +36,9 @@ func (p *process) startLogWrite(chunk *state.LogWrite) {
 	if p.view.Groups != nil {
 		p.disk.majorityDurableSlot = p.view.GetMajorityDurableSlot(p.layout.GetGroup(p.id))
 	}
+	if p.disk.minSyncLatency > 0 {
+		p.disk.stalledUntil = max(p.disk.stalledUntil, p.now+p.disk.minSyncLatency)
+	}
 	p.scheduleDiskOperation(p.profile.FsyncLatency, func() {
 		if !bytes.Equal(data, chunk.Data) {
 			p.failf("node %d modifies the data of an outstanding log write", p.id)
@@ -205,5 +208,16 @@ func (p *process) startSnapshot(sources []topology.NodeID) {
 		}
 		p.replaceNode(p.hosts[p.id], previous)
 	}
-	p.scheduleEvent(p.profile.MinSnapshotLatency, func() { p.scheduleDiskOperation(p.profile.SnapshotLatency, installSnapshot) })
+	p.scheduleSnapshotEnd(p.profile.MinSnapshotLatency, installSnapshot)
+}
+
+// scheduleSnapshotEnd runs installSnapshot after minLatency and a random latency, once the cluster holds no snapshots.
+func (p *process) scheduleSnapshotEnd(minLatency time.Duration, installSnapshot func()) {
+	p.scheduleEvent(minLatency, func() {
+		if p.holdsSnapshots && !p.stopped {
+			p.scheduleSnapshotEnd(100*millisecond, installSnapshot)
+		} else {
+			p.scheduleDiskOperation(p.profile.SnapshotLatency, installSnapshot)
+		}
+	})
 }

@@ -42,6 +42,10 @@ func Run(seed uint64, options Options) Report {
 	c := newCluster(s, drawSeedProfile(s, seed), options)
 	c.logf("seed %d: %+v", seed, c.profile)
 	err := c.catchFailure(func() {
+		if seed >= FirstAvailabilitySeed {
+			c.runAvailabilitySeed()
+			return
+		}
 		if seed >= FirstReplacementSeed {
 			c.runReplacementSeed()
 			return
@@ -70,6 +74,9 @@ func Run(seed uint64, options Options) Report {
 }
 
 func drawSeedProfile(s *scheduler, seed uint64) profile {
+	if seed >= FirstAvailabilitySeed {
+		return drawAvailabilityProfile(s)
+	}
 	if seed >= FirstReplacementSeed {
 		return drawReplacementProfile(s)
 	}
