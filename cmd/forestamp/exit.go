@@ -13,6 +13,7 @@ const (
 	exitRejected       = 2
 	exitUnavailable    = 3
 	exitOutcomeUnknown = 4
+	exitIDExpired      = 5
 )
 
 const exitCodeHelp = `Exit codes:
@@ -20,7 +21,8 @@ const exitCodeHelp = `Exit codes:
   1  invalid input or another error
   2  a condition is false, an operation failed, or "get" found a key absent
   3  not committed: the cluster is unavailable, overloaded, frozen or too stale
-  4  outcome unknown or not printed: repeat the command with the printed --request-id`
+  4  outcome unknown or not printed: repeat the command with the printed --request-id
+  5  outcome unknown, and the request ID has expired: no repetition can tell it`
 
 // rejectionError is a final, negative answer of the cluster.
 type rejectionError string
@@ -44,6 +46,8 @@ func getExitCode(err error) int {
 	switch {
 	case !ok, failure.Code == client.CodeInvalid, failure.Code == client.CodeIDReused, failure.Code == client.CodePermissionDenied:
 		return exitError
+	case failure.OutcomeUnknown && failure.Code == client.CodeExpired:
+		return exitIDExpired
 	case failure.OutcomeUnknown:
 		return exitOutcomeUnknown
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/localcluster"
 )
@@ -38,6 +39,11 @@ func TestInputErrorsArePrintedAsJSON(t *testing.T) {
 	for _, arguments := range [][]string{{"txn", "add a b"}, {"get"}, {"put", "--unknown"}, {"delete", "a", "--request-id", "b"}} {
 		requireBinaryOutput(t, exitError, `(?m)^\{"code":"INVALID",.*"NOT_COMMITTED".*\}$`, append(arguments, "--json")...)
 	}
+}
+
+func TestExpiredRequestIDDoesNotAskForARepetition(t *testing.T) {
+	require.Equal(t, exitIDExpired, getExitCode(&client.Error{Code: client.CodeExpired, OutcomeUnknown: true}))
+	require.Equal(t, exitOutcomeUnknown, getExitCode(&client.Error{Code: client.CodeUnknown, OutcomeUnknown: true}))
 }
 
 func TestOnlyAWriteHasAnUnknownOutcome(t *testing.T) {

@@ -206,7 +206,9 @@ func (p *statementParser) readWord(name string) string {
 		if index := strings.IndexFunc(p.rest, unicode.IsSpace); index >= 0 {
 			word, length = p.rest[:index], index
 		}
-		p.checkUnquotedText(name, word)
+		if p.checkUnquotedText(name, word); length < len(p.rest) && strings.LastIndex(word, "{") > strings.LastIndex(word, "}") {
+			p.setError("%s %.60q ends within a {hash tag}; write a key with spaces as a double-quoted string", name, word)
+		}
 	}
 	p.rest = strings.TrimSpace(p.rest[length:])
 	return word

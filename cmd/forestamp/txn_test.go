@@ -55,6 +55,7 @@ func TestParseTransaction(t *testing.T) {
 		"put a 1; put b 2":          "does not separate statements",
 		"delete a;":                 "does not separate statements",
 		"put a 100 # initial":       "starts a comment only",
+		"put {a b}/balance 100":     "ends within a {hash tag}",
 		"put a = 100":               `begins with "="`,
 		"put a 'two words'":         "begins with a quote",
 		"add “a” 1":                 "begins with a quote",

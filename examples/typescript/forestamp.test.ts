@@ -107,6 +107,14 @@ test("a refusal after a lost reply leaves the outcome unknown, and the ID resolv
   assert.equal(await readValue(key), "1");
 });
 
+test("a transaction that its caller changes during the call is sent as it was", async () => {
+  const key = randomUUID();
+  const transaction = newIncrement(key);
+  const response = commitTransaction([nodeUrl], transaction, { timeoutMs: 30_000 });
+  transaction.operations[0].add.delta = 100;
+  assert.equal((await response).results![0].integer, "1");
+});
+
 test("only refusals mean not committed", async (context) => {
   const key = randomUUID();
   const proxyUrl = await startProxy(context, ["refuse", "refuse"]);

@@ -133,6 +133,7 @@ export async function commitTransaction(
 ): Promise<CommitResponse> {
   const region = regions.get(baseUrls.join()) ?? new Region(baseUrls);
   regions.set(baseUrls.join(), region);
+  transaction = structuredClone(transaction); // Each send encodes it later, when the caller may have reused it.
   let requestId = transaction.requestId || undefined;
   let isOutcomeUnknown = requestId !== undefined;
   const invalidOperand = findInvalidOperand(transaction);

@@ -25,6 +25,6 @@ func TestTypeScriptExample(t *testing.T) {
 		require.NoError(t, err, "%s", output)
 		return string(output)
 	}
-	require.Contains(t, runScript("test"), "pass 17")
+	require.Contains(t, runScript("test"), "pass 18")
 	require.Regexp(t, `committed: carol has 70, dave has 30\nposition [0-9a-f]{28} at \d{4}-`, runScript("start", "--", url))
 }
