@@ -51,3 +51,29 @@ func TestReplaceFileKeepsContentsAfterFailedWrite(t *testing.T) {
 	require.Equal(t, "first", string(contents))
 	require.NoFileExists(t, path+".tmp")
 }
+
+func TestCreateFileNeitherReplacesAFileNorDisturbsAnotherWriter(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "export")
+	writeNothing := func(io.Writer) error { return nil }
+	for _, suffix := range []string{".tmp", ".tmp.lock"} {
+		require.NoError(t, os.WriteFile(path+suffix, []byte("of a killed command"), 0o600))
+	}
+	require.NoError(t, CreateFile(path, func(file io.Writer) error {
+		require.ErrorIs(t, CreateFile(path, writeNothing), ErrLocked)
+		_, err := io.WriteString(file, "first")
+		return err
+	}))
+	require.ErrorContains(t, CreateFile(path, writeNothing), "exists")
+	other := filepath.Join(directory, "other")
+	require.ErrorContains(t, CreateFile(other, func(io.Writer) error { return os.WriteFile(other, []byte("first"), 0o600) }), "exists")
+
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+	for _, entry := range entries {
+		data, err := os.ReadFile(filepath.Join(directory, entry.Name()))
+		require.NoError(t, err)
+		require.Equal(t, "first", string(data))
+	}
+}

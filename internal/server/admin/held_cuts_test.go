@@ -87,3 +87,19 @@ func TestExportListsTheShardsThatWereDisputedSinceTheCut(t *testing.T) {
 	_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: 2})
 	require.NoError(t, err)
 }
+
+func TestAbandonedCutsAreReleasedBeforeARenewedOneWithAShorterLease(t *testing.T) {
+	cuts := heldCuts{bySlot: map[state.Slot]*heldCut{}}
+	addCut := func(slot state.Slot, age, lease time.Duration) *heldCut {
+		cut := &heldCut{lease: lease, expiresAt: time.Now().Add(lease - age)}
+		cut.ctx, cut.release = context.WithCancelCause(t.Context())
+		cuts.addCut(slot, cut)
+		return cut
+	}
+	oldest, running := addCut(1, 20*time.Minute, time.Hour), addCut(2, 0, 5*time.Minute)
+	for slot := state.Slot(3); slot <= maxHeldCutCount+1; slot++ {
+		addCut(slot, 10*time.Minute, time.Hour)
+	}
+	require.NoError(t, running.ctx.Err())
+	require.Error(t, oldest.ctx.Err())
+}

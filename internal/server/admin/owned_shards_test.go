@@ -46,4 +46,7 @@ func TestCutHasOnlyTheShardsThatTheGroupOwnsInItsSlot(t *testing.T) {
 		_, err = service.HoldCut(t.Context(), &adminv1.HoldCutRequest{Slot: slot})
 		require.NoError(t, err)
 	}
+	stream := new(recordingStream)
+	require.NoError(t, service.Export(&adminv1.ExportRequest{Slot: endAfterSlot + 2, IncludesUnownedRows: true}, stream))
+	require.Len(t, stream.responses[0].Rows, 1)
 }

@@ -106,3 +106,22 @@ func TestCutWaitsForReplicasThatAreBrieflyUnavailable(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 2, holderCount.Load())
 }
+
+// A pause of the nodes can make all but one receive the request after its slot.
+func TestCutThatOnlyOneReplicaHoldsIsTakenAgain(t *testing.T) {
+	t.Parallel()
+	cluster, replicas := startMockCluster(t, 1)
+	var missedSlot atomic.Uint64
+	for _, replica := range replicas[1:] {
+		replica.beforeHoldCut.Store(new(func(request *adminv1.HoldCutRequest) error {
+			if missedSlot.CompareAndSwap(0, request.Slot); request.Slot == missedSlot.Load() {
+				replicas[0].readSlot.Store(request.Slot)
+				return errCutNotHeld
+			}
+			return nil
+		}))
+	}
+	slot, err := cluster.PrepareCut(t.Context(), time.Minute)
+	require.NoError(t, err)
+	require.Greater(t, uint64(slot), missedSlot.Load())
+}

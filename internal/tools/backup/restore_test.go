@@ -223,17 +223,55 @@ func TestResumedRestoreSucceedsIfTheClusterIsAlreadyOpen(t *testing.T) {
 	target := startCluster(t, 1, 1)
 	requireSuccess(t, target.Cluster, "restore", directory)
 	require.NoError(t, incrementCounter(target, client.RequestID{}))
-	manifest, err := backup.ReadManifest(directory)
-	require.NoError(t, err)
-	checkpoint, err := importer.OpenCheckpoint("", getBackupCluster(target).Status.ClusterId, manifest.GetSourceID())
-	require.NoError(t, err)
-	checkpoint.RecordCount, _ = manifest.GetTotals()
-	contents, err := json.Marshal(checkpoint)
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(directory+".checkpoint", contents, 0o600))
+	writeCheckpoint(target, directory, "")
 
 	requireSuccess(t, target.Cluster, "restore", directory)
 	require.NoFileExists(t, directory+".checkpoint")
 	requireFailure(t, "already complete", target.Cluster, "restore", directory)
 	requireCounter(target, "4")
+}
+
+// writeCheckpoint stores that all rows of the backup in directory are loaded by the restore with restoreID.
+func writeCheckpoint(target *localclustertest.Cluster, directory, restoreID string) {
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(target.T, err)
+	checkpoint, err := importer.OpenCheckpoint("", getBackupCluster(target).Status.ClusterId, manifest.GetSourceID())
+	require.NoError(target.T, err)
+	checkpoint.RecordCount, _ = manifest.GetTotals()
+	checkpoint.RestoreID = restoreID
+	contents, err := json.Marshal(checkpoint)
+	require.NoError(target.T, err)
+	require.NoError(target.T, os.WriteFile(directory+".checkpoint", contents, 0o600))
+}
+
+func TestHostThatJoinsARestoreIgnoresTheCheckpointOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	directory, _ := createCounterBackup(t)
+	target := startCluster(t, 1, 1)
+	manifest, err := backup.ReadManifest(directory)
+	require.NoError(t, err)
+	beginRestore := func() *backup.Restore {
+		restore, err := getBackupCluster(target).BeginRestore(target.NewTimeoutContext(), manifest)
+		require.NoError(t, err)
+		t.Cleanup(restore.Close)
+		return restore
+	}
+	earlier := beginRestore()
+	writeCheckpoint(target, directory, earlier.GetID())
+	_, err = earlier.Finish(target.NewTimeoutContext())
+	require.NoError(t, err)
+
+	beginRestore()
+	requireSuccess(t, target.Cluster, "restore", directory)
+	requireCounter(target, "3")
+}
+
+func TestRestoreLoadsDisputedShardsOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	directory, _ := createCounterBackup(t)
+	editManifest(t, directory, func(m *backup.Manifest) { m.Groups[0].DisputedShards = []uint32{0} })
+	target := startCluster(t, 1, 1)
+	requireFailure(t, "may hold wrong values in shards [0]", target.Cluster, "restore", directory)
+	requireSuccess(t, target.Cluster, "restore", directory, "--allow-unverified")
+	requireCounter(target, "3")
 }

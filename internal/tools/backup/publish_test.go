@@ -1,0 +1,59 @@
+package backup_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/forestamp/forestamp/internal/tools/backup"
+)
+
+func TestLateWriteOfProgressLeavesAGroupFinished(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 2)
+	directory, earlier := t.TempDir(), make(chan []byte, 1)
+	path := filepath.Join(directory, "group-0000.json")
+	replicas[0].beforeExport.Store(new(func() error {
+		data, err := os.ReadFile(path)
+		earlier <- data
+		return err
+	}))
+	for group := range 2 {
+		_, err := cluster.Create(t.Context(), directory, backup.Options{Slot: 2, Groups: []int{group}})
+		require.NoError(t, err)
+	}
+	require.NoError(t, os.WriteFile(path, <-earlier, 0o600))
+	require.Len(t, readBackup(t, directory), mockKeyCount)
+}
+
+// In object storage, two commands can both find the location empty. Here the files of the first are deleted to that end.
+func TestSlowerOfTwoBackupsToOneLocationFails(t *testing.T) {
+	for name, groups := range map[string][]int{"all groups": nil, "one group": {0}} {
+		t.Run(name, func(t *testing.T) {
+			slowCluster, slowReplicas := startMockCluster(t, 2)
+			fastCluster, _ := startMockCluster(t, 2)
+			directory := filepath.Join(t.TempDir(), "backup")
+			slowReplicas[0].afterRows.Store(new(func() {
+				assert.NoError(t, os.RemoveAll(directory))
+				_, err := fastCluster.Create(t.Context(), directory, backup.Options{Slot: 4, Groups: groups})
+				assert.NoError(t, err)
+			}))
+			_, err := slowCluster.Create(t.Context(), directory, backup.Options{Slot: 2, Groups: []int{0}})
+			require.ErrorContains(t, err, "it holds another backup, of cluster cluster at slot 4")
+			manifest, err := backup.ReadManifest(directory, groups...)
+			require.NoError(t, err)
+			require.EqualValues(t, 4, manifest.Slot)
+		})
+	}
+}
+
+func TestBackupIsNotPublishedWhileAnotherHasClaimedItsLocation(t *testing.T) {
+	cluster, _ := startMockCluster(t, 1)
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "group-0000.cluster-12.claim"), nil, 0o600))
+	_, err := cluster.Create(t.Context(), directory, backup.Options{Slot: 2})
+	require.ErrorContains(t, err, "another backup is being written there")
+	require.NoFileExists(t, filepath.Join(directory, "manifest.json"))
+}
