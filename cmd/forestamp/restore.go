@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -27,6 +28,8 @@ type restoreCommand struct {
 	manifest  *backup.Manifest
 	point     *archive.Point // Nil unless the location is an archive. directory is then that of its base.
 	cluster   backup.Cluster
+	// hasBegun is set once the cluster admits this run's rows, and isComplete once it serves clients.
+	hasBegun, isComplete bool
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -140,6 +143,9 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		return err
 	}
 	r.printResumption(r.Command, checkpoint)
+	if r.point != nil {
+		defer r.releasePin(r.point.StartPin(r.Context(), r.cluster.Status.ClusterId, r.ErrOrStderr()))
+	}
 	if err := r.verifyFiles(checkpoint.RecordCount); err != nil {
 		return err
 	}
@@ -157,6 +163,7 @@ func (r *restoreCommand) restoreBackup() (err error) {
 		return err
 	}
 	defer restore.Close()
+	r.hasBegun = true
 	if !restore.IsLoaded() && !r.manifest.HasNoShards() {
 		if err := r.loadGroups(restore, checkpoint); err != nil {
 			return fmt.Errorf("%w\nthe cluster refuses clients until the restore is complete", err)
@@ -171,9 +178,25 @@ func (r *restoreCommand) restoreBackup() (err error) {
 	return r.reportSuccess(remainingGroups, checkpoint)
 }
 
+// releasePin leaves pin in the archive while a later run or another host may need it.
+func (r *restoreCommand) releasePin(pin *archive.Pin) {
+	var err error
+	switch ctx := context.WithoutCancel(r.Context()); {
+	case r.isComplete:
+		err = pin.RemoveAllFiles(ctx)
+	case r.hasBegun:
+		pin.Stop()
+	default:
+		err = pin.RemoveOwnFiles(ctx)
+	}
+	if err != nil {
+		r.PrintErrln("Warning: the base stays pinned for up to a day:", err)
+	}
+}
+
 // reportSuccess also removes the file of checkpoint.
 func (r *restoreCommand) reportSuccess(remainingGroups []uint32, checkpoint *importer.Checkpoint) (err error) {
-	if len(remainingGroups) > 0 {
+	if r.isComplete = len(remainingGroups) == 0; !r.isComplete {
 		_, err = fmt.Fprintf(r.OutOrStdout(), "The cluster refuses clients until groups %v of the backup are loaded too.\n", remainingGroups)
 	} else {
 		_, err = fmt.Fprintln(r.OutOrStdout(), "The restore is complete, and the cluster serves clients.")

@@ -126,7 +126,12 @@ func TestNoRetryAppliesTwiceAndBadInputLoadsNothing(t *testing.T) {
 	require.Zero(t, target.RequireCommit(committer, client.NewTxn().Get("count")).Versions[0].Before, "the cluster is open and empty")
 
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	target.requireSuccess("restore", f.location, "--at", position.String())
+	for group, expectedPinCount := range []int{1, 0} {
+		target.requireSuccess("restore", f.location, "--at", position.String(), "--groups", fmt.Sprint(group))
+		pins, err := os.ReadDir(filepath.Join(f.location, "pins"))
+		require.NoError(t, err)
+		require.Len(t, pins, expectedPinCount)
+	}
 	for _, transaction := range included {
 		var failure *client.Error
 		_, err := target.RetryCommit(committer, transaction)

@@ -18,7 +18,7 @@ import (
 
 // Prune deletes what no restore to the last retention of the archive needs: the bases before the newest verified one
 // that is at least so old, and the changes up to that. It returns the time of that base, or "" if it has deleted nothing.
-// It first reads that base in full, since the earlier ones are its only replacement.
+// It first reads that base in full, since the earlier ones are its only replacement. It fails if a restore has pinned one of those.
 func (c *Catalog) Prune(ctx context.Context, retention time.Duration) (firstTime string, _ error) {
 	if len(c.spans) == 0 {
 		return "", nil
@@ -35,13 +35,22 @@ func (c *Catalog) Prune(ctx context.Context, retention time.Duration) (firstTime
 	if len(segments)+len(bases) == 0 {
 		return "", nil
 	}
+	if err := c.requireUnpinned(ctx, slot); err != nil {
+		return "", fmt.Errorf("nothing is pruned: %w", err)
+	}
 	if err := kept.manifest.ListFiles(c.getBasePath(kept.name), 0).Verify(ctx, io.Discard); err != nil {
 		return "", fmt.Errorf("nothing is pruned, because the base %q fails its verification; delete it if it is damaged: %w", kept.name, err)
 	}
 	// The changes go first, so after an interruption no later time depends on a base that lacks files.
-	err := c.removeSegments(ctx, segments, slot)
+	// Each step can take long, so a restore may have begun during the previous one.
+	err := c.requireUnpinned(ctx, slot)
+	if err == nil {
+		err = c.removeSegments(ctx, segments, slot)
+	}
 	for index := 0; index < len(bases) && err == nil; index++ {
-		err = removeDirectory(ctx, c.getBasePath(bases[index].name), backup.IsFileName)
+		if err = c.requireUnpinned(ctx, slot); err == nil {
+			err = removeDirectory(ctx, c.getBasePath(bases[index].name), backup.IsFileName)
+		}
 	}
 	return formatSlot(slot), err
 }

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -52,7 +53,7 @@ func TestPruneKeepsForeignFilesAndDeletesUnfinishedOnes(t *testing.T) {
 	h := newPrunableHistory(t)
 	directories := []string{h.getBasePath("old"), h.getChangesPath(getHourName(firstSlot))}
 	paths := []string{h.getSegmentPath(newSegment(slotRange{firstSlot, firstSlot + 1})) + ".tmp"}
-	for _, name := range []string{"group-0000.lock", "group-0000-000001.rows.tmp", "group-0000.json.tmp", "manifest.json.tmp"} {
+	for _, name := range []string{"group-0000.lock", "group-0000-000001.rows.tmp", "group-0000.json.tmp", "group-0000.final.json.tmp", "group-0000.a-b-2.claim", "manifest.json.tmp"} {
 		paths = append(paths, filepath.Join(h.getBasePath("old"), name))
 	}
 	for _, directory := range directories {
@@ -78,4 +79,26 @@ func listNames(t *testing.T, directory string) []string {
 	names, err := objectstore.ListNames(directory)
 	require.NoError(t, err)
 	return names
+}
+
+func TestPruneKeepsTheFilesOfAnUnfinishedRestore(t *testing.T) {
+	t.Parallel()
+	h := newPrunableHistory(t)
+	point, err := h.readCatalog().FindPoint(formatSlot(lastSlot), "old")
+	require.NoError(t, err)
+	catalog := h.readCatalog() // The restore begins after this listing.
+	point.StartPin(t.Context(), "target", io.Discard).Stop()
+	require.NoError(t, point.StartPin(t.Context(), "target", io.Discard).RemoveOwnFiles(t.Context()))
+	require.NoError(t, point.StartPin(t.Context(), "other", io.Discard).RemoveAllFiles(t.Context()))
+	_, err = catalog.Prune(t.Context(), 0)
+	require.ErrorContains(t, err, "an unfinished restore needs the base as of "+formatSlot(firstSlot))
+	require.NoError(t, point.VerifyChanges(t.Context(), io.Discard))
+	require.NoError(t, point.Manifest.ListFiles(point.BaseDirectory, 0).Verify(t.Context(), io.Discard))
+
+	require.NoError(t, point.StartPin(t.Context(), "target", io.Discard).RemoveAllFiles(t.Context()))
+	require.NoError(t, objectstore.WriteFile(h.getPinPath("1-1-00000000-expired"), nil))
+	_, err = catalog.Prune(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, []string{"new"}, listNames(t, h.getBasePath("")))
+	require.Empty(t, listNames(t, h.getPinPath("")))
 }

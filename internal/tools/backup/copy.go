@@ -98,7 +98,11 @@ func (g *groupCopier) isFinal() bool {
 
 // finishInactiveGroup handles a group that is joining or removed. It is empty only if it was so at the cut.
 func (g *groupCopier) finishInactiveGroup() error {
-	switch group := g.Status.Groups[g.group.Index]; {
+	group := &adminv1.GroupStatus{Phase: clusterv1.Group_JOINING} // Only the reporter's cluster file has it yet.
+	if g.group.Index < len(g.Status.Groups) {
+		group = g.Status.Groups[g.group.Index]
+	}
+	switch {
 	case group.Phase == clusterv1.Group_JOINING && g.staleStatusErr != nil:
 		return fmt.Errorf("group %d may have joined before the cut: %w", g.group.Index, g.staleStatusErr)
 	case g.group.IsComplete && len(g.manifest.listUnverifiedShards(g.group)) == 0:

@@ -3,6 +3,7 @@ package backup_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"os/exec"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/topology"
+	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -94,4 +96,26 @@ func TestDigestsOfAllReplicasLocateADisputeAboutEffects(t *testing.T) {
 		replicas[2].failExports(nil)
 		requireCorrectBackup(t, cluster, directory)
 	})
+}
+
+// No replica reports a mismatch, since the scrubber has not reached the row.
+func TestReplicaWithAnUnverifiedCopyConfirmsNoShard(t *testing.T) {
+	for _, copier := range []int{0, 1} {
+		for _, values := range [][]string{{"x", "x"}, nil} {
+			cluster, replicas := startMockCluster(t, 1)
+			alterValues(replicas, values)
+			status := newMockStatus(fmt.Sprint("node", copier))
+			status.FirstCopiedSlot = 0
+			replicas[copier].status.Store(status)
+			_, backupErr := cluster.Create(t.Context(), t.TempDir(), backup.Options{})
+			_, exportErr := cluster.VisitRows(t.Context(), nil, 0, io.Discard, func(txn.Row) error { return nil })
+			for _, err := range []error{backupErr, exportErr} {
+				if values == nil {
+					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, fmt.Sprintf("may hold wrong values in shards [%d] of", replicas[0].layout.GetShard("key0")))
+				}
+			}
+		}
+	}
 }

@@ -13,19 +13,23 @@ import (
 func (g *groupCopier) findDisputes(ctx context.Context) error {
 	replicas := g.listReplicas(g.group.Index)
 	statuses, _ := g.probeNodes(ctx, replicas) // A replica that does not answer reports no difference.
-	for _, replica := range replicas {
+	var responsive []*adminv1.Member
+	for index, replica := range replicas {
+		if statuses[index] != nil {
+			responsive = append(responsive, replica)
+		}
 		statuses = append(statuses, replica.Status) // From the start of the command.
 	}
 	g.group.addDisputedShards(admin.AddDisputedShards(nil, statuses...)...)
 
 	// A dispute about effects names no shard, so the digests of all its replicas must locate it.
 	contradicted, disputing := listDifferingReplicas(statuses)
+	shards := g.findCopiedDifferences(ctx, responsive, statuses, contradicted)
 	replicas = slices.DeleteFunc(replicas, func(replica *adminv1.Member) bool { return !disputing[replica.Name] })
 	_ = g.collectDigests(ctx, replicas, func() []uint32 { return slices.Clone(g.shards) }) // An absent digest disputes its shard.
 	if ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	var shards []uint32
 	for number, shard := range g.group.Shards {
 		if contradicted[g.getPart(shard).Node] && contradicted[shard.VerifiedBy] ||
 			slices.ContainsFunc(replicas, func(replica *adminv1.Member) bool { return g.votes[number][replica.Name] != shard.Digest }) {
@@ -34,6 +38,31 @@ func (g *groupCopier) findDisputes(ctx context.Context) error {
 	}
 	g.group.addDisputedShards(shards...)
 	return nil
+}
+
+// findCopiedDifferences compares the shards on which no two independent replicas agree with those of replicas, and returns
+// those that differ. A replica with an unverified copy of a peer's rows repeats that peer's errors; see admin.Evidence.
+func (g *groupCopier) findCopiedDifferences(ctx context.Context, replicas []*adminv1.Member, statuses []*adminv1.NodeStatus, contradicted map[string]bool) []uint32 {
+	hasCopy := map[string]bool{}
+	for _, status := range statuses {
+		if status != nil && status.FirstCopiedSlot <= uint64(g.manifest.Slot) {
+			hasCopy[status.Name] = true
+		}
+	}
+	listUnconfirmedShards := func() []uint32 {
+		return slices.DeleteFunc(slices.Clone(g.shards), func(number uint32) bool {
+			return len(slices.DeleteFunc(g.votes[number].listVoters(g.group.Shards[number].Digest), func(node string) bool { return hasCopy[node] })) >= 2
+		})
+	}
+	_ = g.collectDigests(ctx, replicas, listUnconfirmedShards) // Without a further digest, no difference can be found.
+	return slices.DeleteFunc(listUnconfirmedShards(), func(number uint32) bool {
+		for node, digest := range g.votes[number] {
+			if digest != g.group.Shards[number].Digest && !contradicted[node] {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // listDifferingReplicas returns the names of those that a majority has contradicted, and of those whose effects differ without one.

@@ -70,7 +70,13 @@ func (r *mockReplica) GetNodeStatus(context.Context, *adminv1.GetNodeStatusReque
 }
 
 func (r *mockReplica) reportMismatch(mismatch *adminv1.ShardMismatch) {
-	r.status.Store(&adminv1.NodeStatus{Name: r.status.Load().Name, ClusterId: "cluster", Ready: true, ShardMismatches: []*adminv1.ShardMismatch{mismatch}})
+	current := newMockStatus(r.status.Load().Name)
+	current.ShardMismatches = []*adminv1.ShardMismatch{mismatch}
+	r.status.Store(current)
+}
+
+func newMockStatus(name string) *adminv1.NodeStatus {
+	return &adminv1.NodeStatus{Name: name, ClusterId: "cluster", Ready: true, Versions: &adminv1.Versions{Active: wire.MaxVersion}, FirstCopiedSlot: uint64(admin.NoCopiedSlot)}
 }
 
 func (r *mockReplica) failExports(err error) { r.beforeExport.Store(new(func() error { return err })) }
@@ -174,7 +180,7 @@ func startMockLayout(t *testing.T, layout topology.Layout) (cluster backup.Clust
 		replica := &mockReplica{layout: layout, group: layout.GetGroup(id)}
 		replica.clusterStatus.Store(cluster.Status)
 		member := &adminv1.Member{Name: fmt.Sprintf("node%d", id), Group: uint32(layout.GetGroup(id)), ClientAddress: startAdminServer(t, replica)}
-		replica.status.Store(&adminv1.NodeStatus{Name: member.Name, ClusterId: "cluster", Ready: true, Versions: &adminv1.Versions{Active: wire.MaxVersion}})
+		replica.status.Store(newMockStatus(member.Name))
 		cluster.Status.Members, replicas = append(cluster.Status.Members, member), append(replicas, replica)
 	}
 	return cluster, replicas

@@ -84,6 +84,10 @@ func (m *modelCluster) recordStatus() {
 	if len(m.statuses) > 0 {
 		status.ShardMap.InitialGroupCount = m.statuses[0].GroupCount
 	}
+	status.ShardMap.MovedShards = map[uint32]uint32{}
+	for shard, owner := range m.owners {
+		status.ShardMap.MovedShards[uint32(shard)] = uint32(owner)
+	}
 	status.Members = slices.DeleteFunc(slices.Clone(m.members), func(member *adminv1.Member) bool { return !m.hasGroup(int(member.Group)) })
 	m.statuses = append(m.statuses, proto.CloneOf(status))
 }
@@ -166,7 +170,8 @@ func (m *modelCluster) countNodes(isCounted func(*modelNode) bool) (nodeCount in
 
 func (n *modelNode) GetNodeStatus(context.Context, *adminv1.GetNodeStatusRequest) (status *adminv1.NodeStatus, _ error) {
 	n.model.runLocked(func() {
-		status = &adminv1.NodeStatus{Name: n.name, ClusterId: "cluster", Ready: true, Restore: n.restore, Versions: &adminv1.Versions{Active: n.model.activeVersion}}
+		status = newMockStatus(n.name)
+		status.Restore, status.Versions.Active = n.restore, n.model.activeVersion
 	})
 	return status, nil
 }

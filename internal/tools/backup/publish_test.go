@@ -3,12 +3,14 @@ package backup_test
 import (
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/tools/backup"
+	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
 func TestLateWriteOfProgressLeavesAGroupFinished(t *testing.T) {
@@ -35,10 +37,16 @@ func TestSlowerOfTwoBackupsToOneLocationFails(t *testing.T) {
 			slowCluster, slowReplicas := startMockCluster(t, 2)
 			fastCluster, _ := startMockCluster(t, 2)
 			directory := filepath.Join(t.TempDir(), "backup")
-			slowReplicas[0].afterRows.Store(new(func() {
+			runFastBackup := sync.OnceFunc(func() {
 				assert.NoError(t, os.RemoveAll(directory))
 				_, err := fastCluster.Create(t.Context(), directory, backup.Options{Slot: 4, Groups: groups})
 				assert.NoError(t, err)
+			})
+			slowReplicas[0].beforeHoldCut.Store(new(func(request *adminv1.HoldCutRequest) error {
+				if request.ListsShards { // The slow command has written its first manifest, and no part.
+					runFastBackup()
+				}
+				return nil
 			}))
 			_, err := slowCluster.Create(t.Context(), directory, backup.Options{Slot: 2, Groups: []int{0}})
 			require.ErrorContains(t, err, "it holds another backup, of cluster cluster at slot 4")

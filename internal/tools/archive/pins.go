@@ -1,0 +1,114 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/forestamp/forestamp/internal/server/host"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/tools/objectstore"
+)
+
+const (
+	pinsDirectoryName = "pins"
+	// pinLease is how long after an interruption a restore can resume, whatever the retention.
+	pinLease           = 24 * time.Hour
+	pinRenewalInterval = time.Hour
+)
+
+// pinNamePattern matches the slot of the base, the expiry in Unix seconds, a random number and the restore's cluster.
+var pinNamePattern = regexp.MustCompile(`^(\d{1,18})-(\d{1,18})-[0-9a-f]{8}-(.+)$`)
+
+// Pin keeps Prune from deleting a base and the changes after it, while a restore needs them.
+type Pin struct {
+	*Point
+	targetClusterID string
+	stopRenewal     func()
+	names           []string // Of the files that this process has written.
+}
+
+// StartPin pins the base of p for a restore into the cluster targetClusterID, until pinLease after the call of Stop.
+// A failure is only reported to log, because a restore may have no write access.
+func (p *Point) StartPin(ctx context.Context, targetClusterID string, log io.Writer) *Pin {
+	pin := &Pin{Point: p, targetClusterID: targetClusterID}
+	pin.writeFile(log)
+	ctx, cancel := context.WithCancel(ctx)
+	var renewer sync.WaitGroup
+	renewer.Go(func() {
+		for host.SleepContext(ctx, pinRenewalInterval) {
+			pin.writeFile(log)
+		}
+	})
+	pin.stopRenewal = func() {
+		cancel()
+		renewer.Wait()
+	}
+	return pin
+}
+
+func (p *Pin) writeFile(log io.Writer) {
+	name := fmt.Sprintf("%d-%d-%08x-%s", p.Manifest.Slot, time.Now().Add(pinLease).Unix(), rand.Uint32(), p.targetClusterID)
+	if err := objectstore.WriteFile(p.getPinPath(name), []byte("A restore needs this base.\n")); err != nil {
+		_, _ = fmt.Fprintln(log, "Warning: pruning may delete the files of this restore, because it cannot pin them:", err)
+		return
+	}
+	p.names = append(p.names, name)
+}
+
+// Stop ends the renewal.
+func (p *Pin) Stop() { p.stopRenewal() }
+
+// RemoveOwnFiles is Stop for a run that has loaded nothing. The pins of other runs remain.
+func (p *Pin) RemoveOwnFiles(ctx context.Context) error {
+	p.Stop()
+	return removeFiles(ctx, p.getPinPath(""), p.names)
+}
+
+// RemoveAllFiles is Stop for a restore that is complete. It also deletes the pins of its other hosts and earlier runs.
+func (p *Pin) RemoveAllFiles(ctx context.Context) error {
+	p.Stop()
+	names, err := objectstore.ListNames(p.getPinPath(""))
+	return errors.Join(err, removeFiles(ctx, p.getPinPath(""), slices.DeleteFunc(names, func(name string) bool {
+		match := pinNamePattern.FindStringSubmatch(name)
+		return match == nil || match[3] != p.targetClusterID
+	})))
+}
+
+func (a *Archive) getPinPath(name string) string {
+	return objectstore.JoinPath(a.Location, pinsDirectoryName, name)
+}
+
+// findPinnedSlot returns the slot of the oldest pinned base, or the highest slot. It deletes the expired pins.
+func (a *Archive) findPinnedSlot(ctx context.Context) (state.Slot, error) {
+	names, err := objectstore.ListNames(a.getPinPath(""))
+	pinnedSlot, expiredNames := state.Slot(math.MaxUint64), []string(nil)
+	for _, name := range names {
+		if match := pinNamePattern.FindStringSubmatch(name); match != nil {
+			slot, _ := strconv.ParseUint(match[1], 10, 64) // The pattern bounds both numbers.
+			if expiry, _ := strconv.ParseInt(match[2], 10, 64); expiry < time.Now().Unix() {
+				expiredNames = append(expiredNames, name)
+			} else {
+				pinnedSlot = min(pinnedSlot, state.Slot(slot))
+			}
+		}
+	}
+	return pinnedSlot, errors.Join(err, removeFiles(ctx, a.getPinPath(""), expiredNames))
+}
+
+// requireUnpinned fails if a restore needs a base before slot.
+func (a *Archive) requireUnpinned(ctx context.Context, slot state.Slot) error {
+	pinnedSlot, err := a.findPinnedSlot(ctx)
+	if err == nil && pinnedSlot < slot {
+		return fmt.Errorf("an unfinished restore needs the base as of %s; if it is abandoned, delete its files in %s", formatSlot(pinnedSlot), a.getPinPath(""))
+	}
+	return err
+}
