@@ -91,6 +91,7 @@ those commits tried and removed survive only as their descriptions here.
 - [A backup that resumes](backup.md)
 - [A second replica verifies each shard of a backup](backup-verification.md)
 - [Restore](restore.md)
+- [Exit code 0 means complete and restorable](backup-completeness.md)
 - [Continuous backup and restore to an instant](archive.md)
 - [Loading](loading.md)
 - [A fence row stops the late batches of an import](import-fence.md)

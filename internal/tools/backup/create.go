@@ -105,11 +105,13 @@ func (c *Cluster) openGroups(ctx context.Context, directory string, options Opti
 	}
 	groupCount := int(c.Status.GroupCount)
 	if len(stored) > 0 && !slices.ContainsFunc(options.Groups, func(group int) bool { return group >= stored[0].GroupCount }) {
-		groupCount = min(groupCount, mergeManifests(stored).GroupCount) // A group that has joined since has no part in this cut.
+		groupCount = mergeManifests(stored).GroupCount // A group that has joined since has no part in this cut.
 	}
 	groups, err := selectGroups(options.Groups, groupCount)
 	if err != nil {
 		return nil, err
+	} else if last := groups[len(groups)-1]; last >= int(c.Status.GroupCount) {
+		return nil, errors.Join(fmt.Errorf("the backup has group %d, which the endpoint does not know; repeat the command", last), c.staleStatusErr)
 	}
 	for _, group := range groups {
 		m := &Manifest{

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os/exec"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/testkit/localclustertest"
 	"github.com/forestamp/forestamp/internal/tools/backup"
 	"github.com/forestamp/forestamp/internal/topology"
@@ -118,4 +120,19 @@ func TestReplicaWithAnUnverifiedCopyConfirmsNoShard(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestCopyOfTheSourceVerifiesNoShardWhileTheThirdReplicaIsDown(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	alterValues(replicas, []string{"x", "x"})
+	status := newMockStatus("node1")
+	status.FirstCopiedSlot = 0
+	replicas[1].status.Store(status)
+	replicas[2].status.Store(nil)
+	directory := t.TempDir()
+	var violation error
+	if _, err := cluster.Create(t.Context(), directory, backup.Options{}); err == nil && readBackup(t, directory)["key0"] != correctValue {
+		violation = errors.New("the backup has succeeded with a wrong value")
+	}
+	knownbug.ExpectFailure(t, "backup_verified_by_a_copy", violation)
 }

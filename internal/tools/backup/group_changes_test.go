@@ -179,3 +179,17 @@ func TestBackupReleasesACutThatNoManifestNames(t *testing.T) {
 	require.ErrorContains(t, err, "group-0000.json.tmp")
 	require.Zero(t, source.countNodes(func(node *modelNode) bool { return len(node.cuts) > 0 }))
 }
+
+func TestBackupDoesNotResumeWithFewerGroupsThanItHas(t *testing.T) {
+	source, directory := startModelCluster(t, 1), t.TempDir()
+	source.runLocked(func() {
+		source.addGroup()
+		source.activateGroup(1, 3, 4, 5)
+	})
+	_, err := source.getCluster(0).Create(t.Context(), directory, backup.Options{})
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(filepath.Join(directory, "manifest.json")))
+	source.runLocked(func() { source.isGroupZeroDown = true })
+	_, err = source.getCluster(2).Create(t.Context(), directory, backup.Options{})
+	require.ErrorContains(t, err, "group 1, which the endpoint does not know")
+}
