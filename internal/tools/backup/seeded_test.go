@@ -35,7 +35,7 @@ type seededRun struct {
 	source *modelCluster
 	slot   state.Slot // 0 for an undivided backup.
 	hosts  []hostPlan
-	// mayFail is set once a change has followed the cut that the manual does not allow.
+	// mayFail is set after a change or a fault that a backup need not survive.
 	mayFail bool
 	// lateWrites holds earlier contents of the groups' manifests, by path.
 	lateWrites map[string][]byte
@@ -117,7 +117,11 @@ func (r *seededRun) runBackup(host hostPlan) (err error) {
 				}
 			}
 		})
-		_, err = r.source.getCluster(r.random.IntN(8)).Create(ctx, host.directory, backup.Options{Slot: r.slot, Groups: host.groups, StallTimeout: stallTimeout})
+		endpoint := r.source.getCluster(r.random.IntN(8))
+		r.source.runLocked(func() { // The host then cannot learn the number of groups, and its manifests have too few.
+			r.mayFail = r.mayFail || r.slot != 0 && r.source.isGroupZeroDown && int(endpoint.Status.GroupCount) < len(r.source.groups)
+		})
+		_, err = endpoint.Create(ctx, host.directory, backup.Options{Slot: r.slot, Groups: host.groups, StallTimeout: stallTimeout})
 		r.source.runLocked(func() { r.source.onCall = nil })
 		if interrupt(); err == nil {
 			break
