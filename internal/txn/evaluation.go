@@ -134,6 +134,9 @@ func (e *Evaluation) readReports(reports []Report, local []KeyState) int {
 		}
 		e.priorVersions[i] = prior.Version
 	}
+	if totalBytes > MaxReadBytes && program.isLocalRead { // No allowance bounds the sum of its reports, and decoded rows are several times larger.
+		return totalBytes
+	}
 	e.scans = resizeSlice(e.scans, len(program.Scans))
 	for i := range program.Scans {
 		if reader := &e.participants[program.Scans[i].Participant]; reader.hasValues {

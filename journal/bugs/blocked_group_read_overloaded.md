@@ -1,4 +1,4 @@
-# Reads of a blocked group were `OVERLOADED` (open for snapshot reads)
+# Reads of a blocked group were `OVERLOADED`
 
 **Found by** the model-run [release checks](../release-checks.md). A group waited for an operator. Every node answered writes with `UNAVAILABLE`, and strict
 reads with "the node has no capacity for more reads". The fourth release answers both with `UNAVAILABLE`. The outcome, `NOT_COMMITTED`, is correct.
@@ -8,7 +8,6 @@ called `findUnavailability`. With a majority of the replicas stopped, the code w
 
 **Fix.** A strict read without capacity calls `findUnavailability` before it waits or is refused, as a write does.
 
-**Open.** The same test of capacity refuses snapshot reads. They need no quorum, so `findUnavailability` does not apply: they should be served, which needs a
-signal of congestion that excludes the lag of a blocked group.
+The same test of capacity refused snapshot reads, which need no quorum. They now ignore the congestion of a group whose frontier has stood still for 400 ms. The echoes of its replica still limit their rate.
 
-**Tests.** `coordinator.TestStrictReadOfABlockedGroupThatLagsIsUnavailable`. `TestSnapshotReadOfABlockedGroupThatLagsIsNotOverloaded` is expected to fail.
+**Tests.** `coordinator.TestStrictReadOfABlockedGroupThatLagsIsUnavailable` and `TestSnapshotReadOfABlockedGroupThatLagsIsNotOverloaded`.

@@ -85,10 +85,15 @@ type ReadRequest struct {
 	MaxWait time.Duration
 	// IsOptimistic selects ReadConflict instead of a wait for unresolved writes.
 	IsOptimistic bool
+	// IsExact asks for the report at MinSlot, which the replica may have passed. It needs Version6.
+	IsExact bool
 	// ExpectedHash, unless it is 0, is the HashReport of another replica's report at MinSlot. The only answer is then ReadDiffers.
 	ExpectedHash uint64
 	Program      []byte
 }
+
+// exactReadFlag lies above the packed MaxWait of a ReadRequest, which version 5 limits to 2^20 ms.
+const exactReadFlag = 1 << 22
 
 // HashReport never returns 0.
 func HashReport(report txn.Report) uint64 { return xxhash.Sum64(report) | 1 }
@@ -101,6 +106,9 @@ func AppendReadRequest(data []byte, request *ReadRequest) []byte {
 	if request.IsOptimistic {
 		packed++
 	}
+	if request.IsExact {
+		packed |= exactReadFlag
+	}
 	if request.ExpectedHash == 0 {
 		data = binary.AppendUvarint(data, packed)
 	} else {
@@ -111,13 +119,13 @@ func AppendReadRequest(data []byte, request *ReadRequest) []byte {
 
 // ReadReadRequest reads the next entry of ReadRequests, if there is one.
 func (r *Reader) ReadReadRequest(request *ReadRequest) bool {
-	const maxWaitMilliseconds = 1 << 20
 	c := &r.decoder
 	if len(c.Data) == 0 {
 		return false
 	}
 	request.ID, request.MinSlot, request.KnownSlot = c.ReadFixed64(), r.readSlot(), r.readSlot()
-	packed := c.ReadIndex(maxWaitMilliseconds << 2)
+	packed := c.ReadIndex(2 * exactReadFlag)
+	request.IsExact, packed = packed&exactReadFlag != 0, packed&^exactReadFlag
 	if request.ExpectedHash = 0; packed&2 != 0 {
 		request.ExpectedHash = c.ReadFixed64()
 	}

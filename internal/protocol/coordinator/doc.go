@@ -24,10 +24,10 @@
 // only for earlier unresolved writes to those partitions, and no write waits for it. The coordinator evaluates the read at a slot that all
 // reports include, and asks again if there is none. That slot is:
 //
-//   - snapshot: Any within its bounds.
+//   - snapshot: Any within its bounds. If a write is overdue, or one replica has stopped, that is an earlier one than the replicas have delivered.
 //   - strict, of one partition: At least the bound: the highest slot that two of a majority of the group have voted in, or one has
 //     confirmed, after the read arrived. Only trusted voters that know the same incarnations and owners count. One request serves all
-//     waiting reads.
+//     waiting reads. The slot is also at least that which had ended at the read's arrival.
 //   - strict, of several: It takes its reports first and then its bounds, and checks that the reports still hold there. Slot order alone
 //     would not respect real time (journal/reads-without-the-log.md).
 //

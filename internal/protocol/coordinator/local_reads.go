@@ -86,6 +86,7 @@ type readPart struct {
 	// While isRequested, it needs a report with last at minSlot or above.
 	minSlot                 state.Slot
 	needsBound, isRequested bool
+	isExact                 bool // See wire.ReadRequest.
 	askedRegions            uint8
 	replica                 topology.NodeID // The last that was asked.
 	hedgeAt                 time.Duration
@@ -175,7 +176,7 @@ func (c *Coordinator) requestPart(r *localRead, participant int, replica topolog
 	l.requestsDueAt = min(l.requestsDueAt, dueAt)
 	part.hedgeAt = dueAt + min(slotWait, context.View.GetMaxRoundTrip()) + context.View.RoundTrips[region] + pullMargin
 	c.sendReadRequest(replica, &r.call.plan, participant, wire.ReadRequest{
-		ID: r.id, MinSlot: minSlot, KnownSlot: part.last, MaxWait: max(r.waitUntil-context.Now, 0), IsOptimistic: r.isOptimistic,
+		ID: r.id, MinSlot: minSlot, KnownSlot: part.last, MaxWait: max(r.waitUntil-context.Now, 0), IsOptimistic: r.isOptimistic, IsExact: part.isExact,
 	})
 }
 

@@ -79,7 +79,9 @@ func (c *Coordinator) takeReadCapacity(plan *txn.Plan) bool {
 	}
 	if slices.ContainsFunc(plan.Groups, func(group int) bool {
 		w := c.admission.groups[group]
-		return now < max(w.congestedUntil, w.queue.overloadedUntil) || !takeToken(&limits[group], 0)
+		// A group that decides nothing lags without any load, and can still serve snapshots.
+		isExempt := plan.Snapshot != nil && now-c.admission.frontiers[group].observedAt > maxDecisionLag
+		return now < max(w.congestedUntil, w.queue.overloadedUntil) && !isExempt || !takeToken(&limits[group], 0)
 	}) {
 		return false
 	}

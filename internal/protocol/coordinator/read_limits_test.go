@@ -9,7 +9,6 @@ import (
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/coordinator"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
@@ -79,16 +78,11 @@ func TestStrictReadOfABlockedGroupThatLagsIsUnavailable(t *testing.T) {
 func TestSnapshotReadOfABlockedGroupThatLagsIsNotOverloaded(t *testing.T) {
 	h := newExactHarness(t, coordinator.DefaultTuning)
 	h.startPolling()
-	h.downGroups, h.context.View.Groups[otherGroup].Lag = []int{otherGroup}, time.Minute
+	h.downGroups, h.context.View.Groups[homeGroup].Lag = []int{homeGroup}, time.Minute
 	h.runFor(time.Second)
-	request := h.newRequest(txn.Get)
-	request.Snapshot = new(txn.SnapshotRead)
-	h.submitCall(txn.Call{Request: request})
-	h.runUntil("the reply to the read", func() bool { return len(h.replies) > 0 })
-	var violation error
-	if refusal := h.takeReply().Err; refusal != nil && refusal.Code != txn.CodeUnavailable {
-		require.Equal(t, txn.CodeOverloaded, refusal.Code, refusal.Message)
-		violation = refusal
+	servedCount, _ := h.offerSnapshotReads(100*time.Millisecond, 100*time.Microsecond)
+	require.Greater(t, servedCount, 190)
+	for _, reply := range h.replies {
+		require.Nil(t, reply.Err)
 	}
-	knownbug.ExpectFailure(t, "blocked_group_read_overloaded", violation)
 }

@@ -45,11 +45,22 @@ func (c *Coordinator) startSnapshotRead(r *localRead) {
 }
 
 // repeatSnapshotParts follows reports without a slot in common. A replica that has yet to deliver the requested slot reads
-// exactly there, so each round aims further ahead.
+// exactly there, so each round aims further ahead. If one has stopped, the others return to its slot.
 func (c *Coordinator) repeatSnapshotParts(r *localRead, first, last state.Slot) {
 	const maxLeadShift = 5
 	if c.context.Now >= r.waitUntil {
 		c.abandonSnapshot(r, r.newTooStaleError(last))
+		return
+	}
+	isOverdue := r.arrivalTime-last.GetEndTime() > c.context.View.GetDecisionDelay()+maxSnapshotWait
+	if isOverdue && r.roundCount == 0 && last >= r.minSlot && c.context.View.GetActiveVersion() >= wire.Version6 {
+		r.roundCount++
+		for participant, group := range r.call.plan.Groups {
+			if part := &r.parts[participant]; part.first > last {
+				part.isExact = true
+				c.requestPart(r, participant, c.context.GetLocalReplica(group), last)
+			}
+		}
 		return
 	}
 	target := first
@@ -58,7 +69,8 @@ func (c *Coordinator) repeatSnapshotParts(r *localRead, first, last state.Slot) 
 	}
 	r.roundCount++
 	for participant, group := range r.call.plan.Groups {
-		if r.parts[participant].last < target {
+		if part := &r.parts[participant]; part.last < target {
+			part.isExact = false
 			c.requestPart(r, participant, c.context.GetLocalReplica(group), target)
 		}
 	}

@@ -112,6 +112,7 @@ func New(context *protocol.Context, tuning Tuning, applied state.Slot, effectSum
 		substitution: substitution{context: context},
 		systemRows:   newSystemRows(context, applied), fetcher: catchup.NewFetcher(context),
 	}
+	e.localReads.lastWrites.floor, e.localReads.writtenRows = applied, map[uint64]*writtenRows{}
 	e.accounts = memoryAccounts{context: context, throttle: &e.throttle}
 	e.scanner = scanner{loader: &e.loader, partitions: map[uint64]*scanQueue{}}
 	e.outbox = newOutbox(context, &e.substitution)
@@ -169,6 +170,7 @@ func (e *Executor) HandleInput(input *protocol.Envelope) {
 		e.puller.completeReportQuery(body)
 	case *state.WriteBatch:
 		e.completeWrite()
+		clear(e.localReads.writtenRows)
 	case protocol.DurableSlot:
 		e.writer.setDurableSlot(state.Slot(body))
 	case protocol.SendBacklog:

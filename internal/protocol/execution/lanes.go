@@ -100,6 +100,7 @@ func newPhaseRunner(context *protocol.Context, forkAttempts int) *phaseRunner {
 	for index := range r.parts {
 		p := &r.parts[index]
 		p.builder.context, p.reads.context, p.evaluator.context, p.recorder.context = context, context, context, context
+		p.evaluator.priors.maxSize = context.QueueBytes / priorQueueDivisor
 	}
 	return r
 }

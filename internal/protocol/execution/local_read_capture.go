@@ -11,12 +11,12 @@ import (
 	"github.com/forestamp/forestamp/internal/txn"
 )
 
-// lastWrites bounds the slot of the last queued write of each partition. A bound that is too high only makes a read
-// start again. It costs the attempts nothing until the first local read.
+// lastWrites bounds the slot of the last resolved write of each partition. A bound that is too high only narrows the
+// slots at which a read can be served.
 type lastWrites struct {
 	cells []writeCell // By the high bits of a partition's hash.
 	shift int
-	floor state.Slot // The last slot before it was tracked.
+	floor state.Slot // The applied slot at the start.
 }
 
 // writeCell holds the last write to the partition with hash. otherSlot bounds all earlier writes to the partitions of the cell.
@@ -25,28 +25,31 @@ type writeCell struct {
 	slot, otherSlot state.Slot
 }
 
-func (w *lastWrites) startTracking(context *protocol.Context, delivered state.Slot) {
+// allocateCells precedes the first write or read.
+func (w *lastWrites) allocateCells(context *protocol.Context) {
 	const queueBytesPerCell = 2048
 	if w.cells == nil {
 		indexBits := bits.Len(uint(context.QueueBytes / queueBytesPerCell / 2))
-		w.cells, w.shift, w.floor = make([]writeCell, 1<<indexBits), 64-indexBits, delivered
+		w.cells, w.shift = make([]writeCell, 1<<indexBits), 64-indexBits
 	}
 }
 
-func (w *lastWrites) addTasks(tasks []*task) {
-	for i := 0; w.cells != nil && i < len(tasks); i++ {
-		for t, index := tasks[i], 0; !t.program.ReadOnly && index < len(t.links); index++ {
-			hash := t.links[index].hash
-			cell := &w.cells[hash>>w.shift]
-			if cell.hash != hash {
-				cell.hash, cell.otherSlot = hash, max(cell.otherSlot, cell.slot)
-			}
-			cell.slot = max(cell.slot, t.Slot)
+// recordWrite follows the resolution of t, which may have changed its partitions.
+func (l *localReads) recordWrite(t *task) {
+	l.writeCount++
+	for index := range t.links {
+		hash := t.links[index].hash
+		cell := &l.lastWrites.cells[hash>>l.lastWrites.shift]
+		if cell.hash != hash {
+			cell.hash, cell.otherSlot = hash, max(cell.otherSlot, cell.slot)
+		}
+		if cell.slot = max(cell.slot, t.Slot); len(l.writtenRows) > 0 {
+			delete(l.writtenRows, hash)
 		}
 	}
 }
 
-// findLastWrite returns a slot above which no queued write, and no change of the gate or of an owner, affects the partition with hash.
+// findLastWrite returns a slot above which no resolved write, and no change of the gate or of an owner, affects the partition with hash.
 func (e *Executor) findLastWrite(hash uint64) state.Slot {
 	w := &e.localReads.lastWrites
 	cell := &w.cells[hash>>w.shift]
@@ -63,6 +66,56 @@ func (e *Executor) getSystemChangeSlot() state.Slot {
 	return max(getVersionSlot(max(rows.gateVersion, rows.ownershipVersion)), rows.schedule.GetPhaseStart(e.delivered))
 }
 
+// findEarlierSlot returns the slot at which r is served instead of slot, if it can be. That is its minimum if it is exact, or else the slot before
+// the overdue writes to its partitions. Such a write may stay unresolved for as long as another group is down, or the region is isolated.
+func (e *Executor) findEarlierSlot(r *localRead, slot state.Slot) state.Slot {
+	if r.IsExact {
+		return r.MinSlot
+	}
+	for i := 0; i < len(r.partitions) && slot > r.MinSlot && !r.IsOptimistic; i++ {
+		if t := e.overlay.findFirstWrite(r.partitions[i]); t != nil && e.context.Now-t.slot.deliveredAt >= overdueWriteDelay {
+			slot = min(slot, t.Slot-1)
+		}
+	}
+	return slot
+}
+
+// rewindLocalRead moves r to the slot of findEarlierSlot if it can, and returns the rows that have changed since.
+func (e *Executor) rewindLocalRead(r *localRead) (priorRows map[uint64][]txn.Row) {
+	earlier := e.findEarlierSlot(r, r.slot)
+	if r.rewoundAt = 0; earlier == r.slot || earlier < r.MinSlot {
+		return nil
+	}
+	if slices.ContainsFunc(r.partitions, func(hash uint64) bool { return e.findLastWrite(hash) > earlier }) {
+		var ok bool
+		if priorRows, ok = e.findPriorRows(r, earlier); !ok {
+			return nil
+		}
+		r.rewoundAt = e.localReads.writeCount + 1
+	}
+	r.slot = earlier
+	return priorRows
+}
+
+func (link *queueLink) isUnresolvedWrite() bool {
+	return link.task.stage != stageResolved && !link.readOnly && !link.task.program.ReadOnly
+}
+
+// findFirstWrite returns the first unresolved write, or its stub, in the queue of the partition with hash, or nil.
+func (o *overlay) findFirstWrite(hash uint64) *task {
+	users := o.getLane(hash).partitions.findValue(hash)
+	link := users.soleLink
+	if users.partition != nil {
+		link = users.partition.head
+	}
+	for ; link != nil; link = link.next {
+		if link.isUnresolvedWrite() {
+			return link.task
+		}
+	}
+	return nil
+}
+
 // findUnresolvedWrite returns the link of the last write up to slot in the queue of the partition with hash, or nil.
 func (o *overlay) findUnresolvedWrite(hash uint64, slot state.Slot) *queueLink {
 	users := o.getLane(hash).partitions.findValue(hash)
@@ -71,7 +124,7 @@ func (o *overlay) findUnresolvedWrite(hash uint64, slot state.Slot) *queueLink {
 		link = users.partition.tail
 	}
 	for ; link != nil; link = link.previous {
-		if t := link.task; t.Slot <= slot && t.stage != stageResolved && !link.readOnly && !t.program.ReadOnly {
+		if link.task.Slot <= slot && link.isUnresolvedWrite() {
 			return link
 		}
 	}
@@ -79,8 +132,8 @@ func (o *overlay) findUnresolvedWrite(hash uint64, slot state.Slot) *queueLink {
 }
 
 // capturePartition gives r the states in the partition with hash that the store may lack.
-func (o *overlay) capturePartition(r *localRead, hash uint64) {
-	lane := o.getLane(hash)
+func (e *Executor) capturePartition(r *localRead, hash uint64) {
+	lane := e.overlay.getLane(hash)
 	users := lane.partitions.findValue(hash)
 	if users == (partitionUsers{}) {
 		return
@@ -90,22 +143,7 @@ func (o *overlay) capturePartition(r *localRead, hash uint64) {
 			r.states[i], key.isKnown = lane.findWrittenState(users, key.Key)
 		}
 	}
-	for i := range r.scans {
-		s := &r.scans[i]
-		if s.partition != hash {
-			continue
-		}
-		if users.partition != nil {
-			s.addOverlayEntries(users.partition.firstEntry)
-			continue
-		}
-		for _, key := range users.soleLink.task.keys {
-			if key.written && key.space == state.DataSpace && s.containsKey(key.key) {
-				s.overlayRows = append(s.overlayRows, txn.Row{Key: key.key, Value: key.own.Value, Version: key.own.Version})
-			}
-		}
-		s.sortOverlayRows()
-	}
+	r.setOverlayRows(hash, func() *writtenRows { return e.copyWrittenRows(r, hash) })
 }
 
 // findWrittenState returns the state of a key in the partition of users, if a resolved task has written it.

@@ -214,7 +214,7 @@ func (e *Executor) mayHaveStoredLaterWrite(r *localRead, partition uint64) bool 
 	if e.writer.outstanding != nil {
 		stored = e.writer.outstanding.batch.AppliedSlot
 	}
-	return stored > r.slot && e.findLastWrite(partition) > r.slot
+	return stored > r.slot && e.findLastWrite(partition) > r.slot && r.rewoundAt != e.localReads.writeCount+1
 }
 
 func (e *Executor) restartLocalRead(r *localRead) {

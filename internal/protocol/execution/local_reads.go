@@ -16,6 +16,7 @@ import (
 //
 //  1. It waits for its minimum slot.
 //  2. It captures the overlay of each partition, once the last write up to its slot has resolved and before the next one runs.
+//     It may take an earlier slot instead, with the states that later writes have replaced (prior_states.go).
 //  3. It loads the rest from the store, and starts again if that may have shown a later write.
 //
 // Its answer states since which slot the report holds, so that a coordinator can combine those of several groups.
@@ -28,6 +29,8 @@ const (
 	maxStepReads = 512
 	// expiryInterval is the period at which waiting reads are examined.
 	expiryInterval = 10 * time.Millisecond
+	// overdueWriteDelay is how long a write must have been queued before a read takes the state before it.
+	overdueWriteDelay = 250 * time.Millisecond
 )
 
 // localReads is the Executor's state for that.
@@ -43,7 +46,10 @@ type localReads struct {
 	restartedCount int
 	expiryTimer    protocol.Timer
 	lastWrites     lastWrites
-	conflicts      conflictWatch
+	writeCount     uint64 // Of the resolved writes.
+	// writtenRows holds the shared copies by partition, until the store's next write.
+	writtenRows map[uint64]*writtenRows
+	conflicts   conflictWatch
 
 	freeReads  arena.Pool[localRead]
 	evaluation txn.Evaluation
@@ -63,6 +69,8 @@ type localRead struct {
 	partitions          []uint64   // Distinct.
 	waitCount           int        // Of its captures, or of its outstanding loads.
 	awaited             []wire.Ref // The keys of its captures.
+	// rewoundAt is 0, or one above the writeCount at which it took the prior states of all writes above slot.
+	rewoundAt uint64
 	// isInvalid is set if a load may have shown a write above slot.
 	hasLoaded, isInvalid, isRestarted bool
 
@@ -130,7 +138,7 @@ func (e *Executor) startLocalReads(earlierSlot state.Slot) {
 	if len(l.waiting) == 0 || l.minWaitingSlot > e.delivered || !e.isGateKnown() || !e.mayServeReads() {
 		return
 	}
-	l.lastWrites.startTracking(e.context, e.delivered)
+	l.lastWrites.allocateCells(e.context)
 	waiting, startedCount := l.waiting, 0
 	l.waiting = waiting[:0]
 	for _, r := range waiting {
@@ -159,10 +167,16 @@ func (e *Executor) startLocalRead(r *localRead, slot state.Slot) {
 	l.size -= r.size
 	r.listKeys()
 	l.size += r.size
+	r.slot = slot
+	priorRows := e.rewindLocalRead(r)
+	if slot = r.slot; r.IsExact && slot > r.MinSlot {
+		e.finishLocalRead(r, &wire.ReadAnswer{Status: wire.ReadLate, Last: r.MinSlot})
+		return
+	}
 	if !program.IsRefused() && slices.ContainsFunc(r.partitions, func(hash uint64) bool { return !e.systemRows.mayReadPartition(hash, slot) }) {
 		program.SetRefusal(txn.VerdictWrongOwner)
 	}
-	if r.slot = slot; program.IsRefused() {
+	if program.IsRefused() {
 		e.finishLocalRead(r, &wire.ReadAnswer{First: slot, Last: slot, Report: l.evaluation.BuildReport(program, new(txn.ReportInput))})
 		return
 	}
@@ -170,14 +184,20 @@ func (e *Executor) startLocalRead(r *localRead, slot state.Slot) {
 		e.finishLocalRead(r, &wire.ReadAnswer{Status: wire.ReadConflict})
 		return
 	}
-	if r.KnownSlot != 0 && r.KnownSlot <= slot && !slices.ContainsFunc(r.partitions, func(hash uint64) bool { return e.findLastWrite(hash) > r.KnownSlot }) {
+	mayHaveChanged := func(hash uint64) bool {
+		awaited := e.overlay.findUnresolvedWrite(hash, slot)
+		return e.findLastWrite(hash) > r.KnownSlot || awaited != nil && awaited.task.Slot > r.KnownSlot
+	}
+	if r.KnownSlot != 0 && r.KnownSlot <= slot && !slices.ContainsFunc(r.partitions, mayHaveChanged) {
 		e.finishLocalRead(r, &wire.ReadAnswer{First: r.KnownSlot, Last: slot})
 		return
 	}
 	for _, hash := range r.partitions {
 		awaited := e.overlay.findUnresolvedWrite(hash, slot)
 		if awaited == nil {
-			e.overlay.capturePartition(r, hash)
+			if e.capturePartition(r, hash); len(priorRows[hash]) > 0 {
+				e.rewindPartition(r, hash, priorRows[hash])
+			}
 			continue
 		}
 		if l.captures == nil {
@@ -228,7 +248,7 @@ func (e *Executor) notifyReaders(t *task) {
 	l := &e.localReads
 	for _, waiter := range l.captures[t.Ref] {
 		r := waiter.read
-		e.overlay.capturePartition(r, waiter.partition)
+		e.capturePartition(r, waiter.partition)
 		r.waitCount--
 	}
 	delete(l.captures, t.Ref)

@@ -1,20 +1,26 @@
 package execution_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
+	"github.com/forestamp/forestamp/internal/testkit/knownbug"
+	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
+	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
 )
 
-func (r *replica) requestRead(id uint64, operation txn.Operation) {
-	plan := protocoltest.NewPlan(r.context.Layout, &txn.Request{Operations: []txn.Operation{operation}})
+func (r *replica) requestRead(id uint64, operations ...txn.Operation) {
+	plan := protocoltest.NewPlan(r.context.Layout, &txn.Request{Operations: operations})
 	request := &wire.ReadRequest{ID: id, MinSlot: 1, MaxWait: time.Second, Program: plan.AppendProgram(nil, 0)}
 	r.handleMessage(r.context.Self, &wire.ReadRequests{Data: wire.AppendReadRequest(nil, request)})
 }
@@ -81,4 +87,57 @@ func TestLocalReadsLeaveTheQueueOfASlowDiskShort(t *testing.T) {
 	}
 	require.Greater(t, statusCounts[wire.ReadServed], keysPerTick*tickCount*9/10)
 	require.Greater(t, statusCounts[wire.ReadOverloaded], (readsPerTick-keysPerTick)*tickCount*9/10)
+}
+
+// Each read has 200 scans beside the deletion of 5,000 keys, so a copy for each scan would take 48 MB.
+func TestScansOfLocalReadsShareTheWrittenRows(t *testing.T) {
+	const keyCount, scanCount, readCount = 5000, 200, 4
+	r := newReplica(t, protocoltest.NewLayout(1, 1), 0)
+	for index := range keyCount {
+		key := fmt.Sprintf("{a}/%04d", index)
+		r.spaces[state.DataSpace][key] = txn.Row{Key: key, Value: []byte("1"), Version: 1}
+	}
+	r.runTick()
+	r.deliverOperations(txn.Operation{Kind: txn.DeletePrefix, Key: "{a}/"})
+	for len(traffic(r.runOnce()).listResults()) == 0 {
+		r.completeRead(0)
+	}
+	operations := make([]txn.Operation, scanCount)
+	for index := range operations {
+		operations[index] = txn.Operation{Kind: txn.Scan, Key: "{a}/", Limit: 1, Reverse: index%2 == 0}
+	}
+	before := getLiveBytes()
+	for id := range uint64(readCount) {
+		r.requestRead(id, operations...)
+	}
+	r.runOnce()
+	require.Less(t, getLiveBytes()-before, float64(4<<20))
+
+	answers := r.runFor(5 * time.Second).listReadAnswers()
+	require.Len(t, answers, readCount)
+	for _, answer := range answers {
+		require.Equal(t, wire.ReadServed, answer.Status)
+		require.NotContains(t, string(answer.Report), "{a}/")
+	}
+}
+
+// The replica gets no further slot, as in an isolated region.
+func TestSourceOfACopiedShardServesAnEarlierSnapshot(t *testing.T) {
+	layout := protocoltest.NewLayout(1, 2)
+	r, key := newReplica(t, layout, 0), protocoltest.FindGroupKey(layout, 0)
+	r.deliverOperations(txn.Operation{Kind: txn.Put, Key: key, Value: []byte("1")})
+	moving := &cluster.State{ShardMap: &clusterv1.ShardMap{ShardCount: uint32(layout.ShardCount), InitialGroupCount: 2, Move: &cluster.Move{
+		Routes:          []*clusterv1.Route{{Source: 0, Destination: 1, Shards: []uint32{uint32(topology.HashPartition(key) % uint64(layout.ShardCount))}}},
+		MirrorAfterSlot: uint64(r.orderedSlot), CopiedSlot: uint64(r.orderedSlot),
+	}}}
+	r.deliverOperations(cluster.NewOwnershipRequest(moving, 0).Operations...)
+	r.runFor(5 * time.Second)
+	r.requestRead(1, txn.Operation{Kind: txn.Get, Key: key})
+	answers := r.runFor(time.Second).listReadAnswers()
+	require.Len(t, answers, 1)
+	var violation error
+	if answers[0].Report.GetVerdict() == txn.VerdictWrongOwner {
+		violation = errors.New("the source refuses a read without bounds")
+	}
+	knownbug.ExpectFailure(t, "move_blocks_isolated_snapshots", violation)
 }

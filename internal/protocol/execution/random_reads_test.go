@@ -2,6 +2,7 @@ package execution_test
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/protocoltest"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
 )
@@ -17,17 +19,19 @@ import (
 // localReader adds local reads to a randomRun, most of them of the partitions of deferred attempts.
 type localReader struct {
 	*randomRun
-	plans     []*txn.Plan // By the ID of the read.
-	isStopped bool
+	plans      []*txn.Plan // By the ID of the read.
+	exactSlots map[uint64]state.Slot
+	isStopped  bool
 }
 
 func TestLocalReadsMatchSerialModel(t *testing.T) {
 	t.Parallel()
 	eventCounts := map[string]uint64{}
-	for seed := range uint64(32) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount/12; seed++ {
 		require.True(t, t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			run := newRandomRun(t, seed, eventCounts)
-			run.reader, run.partitionCount = &localReader{randomRun: run}, pickOne(run.random, 5, 20, 60)
+			run.reader, run.partitionCount = &localReader{randomRun: run, exactSlots: map[uint64]state.Slot{}}, pickOne(run.random, 5, 20, 60)
+			run.deletesPrefixes, run.extensionRate = seed%3 == 0, float64(seed%2)/8
 			for _, r := range run.replicas {
 				if seed%4 > 0 { // Attempts are deferred and unloaded early.
 					r.context.QueueBytes, r.tuning.DeferDelay = 32<<10, 0
@@ -37,7 +41,7 @@ func TestLocalReadsMatchSerialModel(t *testing.T) {
 			run.runSchedule()
 		}))
 	}
-	for _, event := range []string{"attempts_unloaded", "served read", "local_reads_restarted"} {
+	for _, event := range []string{"attempts_unloaded", "served read", "read of a replaced state", "local_reads_restarted"} {
 		require.Positive(t, eventCounts[event], "no seed reaches %q", event)
 	}
 }
@@ -64,10 +68,14 @@ func (l *localReader) sendRead(r *replica) {
 	for range pickOne(l.random, 1, 1, 2) {
 		key := pickOne(l.random, keys...)
 		scan := txn.Operation{Kind: txn.Scan, Key: "{" + topology.GetPartition(key) + "}/", Limit: l.random.IntN(4), Reverse: l.random.IntN(2) == 0}
+		scan.Target, scan.EndBefore = pickOne(l.random, "", "", key), pickOne(l.random, "", "", scan.Key+"3")
 		request.Operations = append(request.Operations, pickOne(l.random, txn.Operation{Kind: txn.Get, Key: key}, scan))
 	}
 	plan := protocoltest.NewPlan(l.layout, &request)
 	sent := &wire.ReadRequest{ID: uint64(len(l.plans)), MinSlot: pickOne(l.random, 1, r.orderedSlot), MaxWait: time.Second, Program: plan.AppendProgram(nil, 0)}
+	if index := l.findIndexAfter(r.orderedSlot) - 1 - l.random.IntN(4); index > 0 && l.random.IntN(3) == 0 {
+		sent.MinSlot, sent.IsExact, l.exactSlots[sent.ID] = l.slots[index].slot, true, l.slots[index].slot
+	}
 	l.plans = append(l.plans, plan)
 	r.handleMessage(r.context.Self, &wire.ReadRequests{Data: wire.AppendReadRequest(nil, sent)})
 }
@@ -85,6 +93,13 @@ func (l *localReader) checkReadAnswer(r *replica, answer *wire.ReadAnswer) {
 		require.NoError(l.t, l.model.matchResult(expected, result), "local read %+v of node %d at slot %d", plan.Operations, r.context.Self, decided.slot)
 	}
 	l.eventCounts["served read"]++
+	if slot, isExact := l.exactSlots[answer.ID]; isExact {
+		require.Equal(l.t, slot, answer.Last)
+		if applied := l.slots[l.findIndexAfter(r.appliedSlot)-1]; applied.slot > slot && len(r.listPending()) == 0 &&
+			!reflect.DeepEqual(l.model.evaluateRequest(&plan.Request, 0, applied.rows), l.model.evaluateRequest(&plan.Request, 0, l.slots[l.findIndexAfter(slot)-1].rows)) {
+			l.eventCounts["read of a replaced state"]++
+		}
+	}
 }
 
 // finishReads runs until no read has a load outstanding.

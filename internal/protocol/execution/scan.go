@@ -118,10 +118,6 @@ func (s *scan) addOverlayEntries(first *entry) {
 			s.overlayRows = append(s.overlayRows, txn.Row{Key: candidate.key, Value: candidate.Value, Version: candidate.Version})
 		}
 	}
-	s.sortOverlayRows()
-}
-
-func (s *scan) sortOverlayRows() {
 	slices.SortFunc(s.overlayRows, func(a, b txn.Row) int { return s.compareKeys(a.Key, b.Key) })
 }
 
@@ -187,7 +183,7 @@ func (s *scan) mergeRows(read *state.RangeRead) bool {
 		}
 		return false
 	}
-	for len(s.overlayRows) > 0 {
+	for len(s.overlayRows) > 0 && !s.result.More {
 		s.takeOverlayRow()
 	}
 	return true

@@ -17,7 +17,6 @@ func (e *Executor) queueTasks(tasks []*task) {
 	})
 	phases.runLanes(partCount, e.overlay.joinLinks)
 	e.overlay.takeLongQueues(e.hot.observeQueue)
-	e.localReads.lastWrites.addTasks(tasks)
 	phases.runRanges(partCount, len(tasks), func(index, start, end int) { phases.parts[index].countWaits(tasks[start:end], partCount > 1) })
 	for index := range partCount {
 		p := &phases.parts[index]
@@ -94,6 +93,7 @@ func (e *Executor) runTasks() {
 		start += len(round)
 	}
 	e.ready = e.ready[:0]
+	e.phases.rotatePriorStates()
 	e.emitEarlyReports()
 	e.advanceExecuted()
 }
@@ -119,7 +119,9 @@ func (e *Executor) runForkedRound(round []*task, partCount int) {
 func (e *Executor) advanceTask(t *task, evaluated outcome) {
 	evaluator := &e.phases.getSerialPart().evaluator
 	if t.isReady = false; t.isExcluded || t.effects != nil {
-		e.applyEffects(t)
+		if e.applyEffects(t); !t.isExcluded {
+			evaluator.priors.addUnknownStates(t)
+		}
 		e.systemRows.observeSystemWrites(t)
 		e.finishTask(t)
 		return
@@ -142,6 +144,7 @@ func (e *Executor) advanceTask(t *task, evaluated outcome) {
 			return
 		}
 		if deletions := evaluator.evaluation.Deletions; evaluated.hasVerdict && len(deletions) > 0 {
+			evaluator.priors.addUnknownStates(t)
 			e.addDeletedKeys(t, deletions)
 		}
 	}
@@ -177,6 +180,10 @@ func (e *Executor) acceptOutcome(t *task, evaluated *outcome) {
 
 // finishTask releases the queues of a task whose effects are applied.
 func (e *Executor) finishTask(t *task) {
+	if !t.program.ReadOnly && !t.isExcluded {
+		e.localReads.lastWrites.allocateCells(e.context)
+		e.localReads.recordWrite(t)
+	}
 	if t.stage = stageResolved; t.hasReaders {
 		e.notifyReaders(t)
 	}

@@ -12,6 +12,7 @@ type taskEvaluator struct {
 	context    *protocol.Context
 	evaluation txn.Evaluation
 	keyStates  []txn.KeyState // Scratch.
+	priors     priorStates
 }
 
 // outcome is what the executor must know of an evaluated task.
@@ -92,6 +93,7 @@ func (v *taskEvaluator) evaluateTask(t *task, maxOutputBytes int) outcome {
 		if program.IsLocal(i) {
 			if key := &t.keys[local]; v.evaluation.Written[i] {
 				key.hashPriorState()
+				v.priors.addKey(t, key)
 				key.writeState(v.evaluation.After[i])
 				evaluated.writtenBytes += len(key.own.Value)
 				evaluated.writesSystemRow = evaluated.writesSystemRow || key.isSystemRow()
