@@ -1,14 +1,12 @@
 package upgrade
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/membership"
-	"github.com/forestamp/forestamp/internal/testkit/knownbug"
 	"github.com/forestamp/forestamp/internal/topology"
 )
 
@@ -20,6 +18,9 @@ func restartGroup(t *testing.T, regionCount, rollbackCount int) (hasQuorum bool)
 	for region := range nodes {
 		node := Node{Supported: laterRelease, Record: Record{Active: earlierRelease.Max}}
 		if region == 0 {
+			for peer := 1; peer < regionCount; peer++ {
+				node.GroupPeers = append(node.GroupPeers, topology.NodeID(peer))
+			}
 			require.NoError(t, node.Promise(Attempt{laterRelease.Max, epoch}))
 		} else if region >= regionCount-rollbackCount {
 			node.Supported = earlierRelease
@@ -52,9 +53,20 @@ func TestGroupResumesAfterACrashOfAllNodesDuringFinalize(t *testing.T) {
 	require.True(t, restartGroup(t, 3, 0))
 	require.True(t, restartGroup(t, 3, 1))
 	require.True(t, restartGroup(t, 5, 4))
-	var violation error
-	if !restartGroup(t, 3, 2) {
-		violation = errors.New("no replica has a quorum, so none can cancel the attempt")
+	require.True(t, restartGroup(t, 3, 2), "no replica has a quorum, so none can cancel the attempt")
+}
+
+func TestPromiseEndsOnlyIfAMajorityOfTheGroupHasRolledBackSince(t *testing.T) {
+	node, attempt := Node{Supported: laterRelease, Record: Record{Active: earlierRelease.Max}, GroupPeers: []topology.NodeID{1, 2}}, Attempt{laterRelease.Max, 1}
+	earlier := Versions{Supported: earlierRelease, Active: earlierRelease.Max}
+	require.NoError(t, node.Promise(attempt))
+	for _, peer := range []topology.NodeID{1, 1, 3, 4} {
+		require.Error(t, node.AcceptPeer(peer, earlier))
 	}
-	knownbug.ExpectFailure(t, "rollback_after_interrupted_finalize", violation)
+	require.NoError(t, node.AcceptPeer(1, Versions{Supported: laterRelease, Active: earlierRelease.Max}))
+	require.Error(t, node.AcceptPeer(2, earlier), "peer 1 has been upgraded again")
+	require.NoError(t, node.Promise(attempt))
+	require.Error(t, node.AcceptPeer(1, earlier), "peer 2 may have made the second promise too")
+	require.NoError(t, node.AcceptPeer(2, earlier))
+	require.Zero(t, node.Record.Promise)
 }

@@ -10,6 +10,7 @@ package upgrade
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/forestamp/forestamp/internal/topology"
 )
@@ -64,7 +65,11 @@ type Versions struct {
 type Node struct {
 	Supported Range
 	Record    Record
+	// GroupPeers lists the other replicas of the node's group.
+	GroupPeers []topology.NodeID
 
+	// rolledBackPeers lists the GroupPeers that could not keep the promise in their last handshake since it was made.
+	rolledBackPeers []topology.NodeID
 	// lastPeerVersions holds Supported.Max of the last accepted handshake, by NodeID, or 0.
 	lastPeerVersions []int
 	// observedEpoch is the highest epoch of ObserveState.
@@ -107,6 +112,7 @@ func (n *Node) CheckRelease() error {
 // that peer's cluster state, because a promise can prevent every connection over which a later state would arrive.
 func (n *Node) AcceptPeer(peer topology.NodeID, versions Versions) error {
 	n.settlePromise(versions.ObservedEpoch, versions.Active)
+	n.trackRollback(peer, versions.Supported)
 	if versions.Promised > n.Supported.Max && versions.PromisedEpoch > n.refusedPromise.Epoch {
 		n.refusedPromise = Attempt{versions.Promised, versions.PromisedEpoch}
 	}
@@ -126,6 +132,17 @@ func (n *Node) AcceptPeer(peer topology.NodeID, versions Versions) error {
 	n.lastPeerVersions = append(n.lastPeerVersions, make([]int, max(int(peer)+1-len(n.lastPeerVersions), 0))...)
 	n.lastPeerVersions[peer] = versions.Supported.Max
 	return nil
+}
+
+// trackRollback drops the promise once a majority of the group has rolled back. Those have not promised, so the
+// attempt has failed. Its cancellation may need this node's votes together with theirs.
+func (n *Node) trackRollback(peer topology.NodeID, supported Range) {
+	n.rolledBackPeers = slices.DeleteFunc(n.rolledBackPeers, func(other topology.NodeID) bool { return other == peer })
+	if n.Record.Promise.Version > supported.Max && slices.Contains(n.GroupPeers, peer) {
+		if n.rolledBackPeers = append(n.rolledBackPeers, peer); len(n.rolledBackPeers) > (len(n.GroupPeers)+1)/2 {
+			n.Record.Promise = Attempt{}
+		}
+	}
 }
 
 // ListEarlierPeers returns the peers that did not support version in their last accepted handshake.
@@ -148,6 +165,7 @@ func (n *Node) Promise(attempt Attempt) error {
 		return fmt.Errorf("the nodes with the IDs %v ran an earlier release when it last reached them", peers)
 	}
 	if promise := &n.Record.Promise; attempt.Version > n.Record.Active {
+		n.rolledBackPeers = nil
 		promise.Version, promise.Epoch = max(promise.Version, attempt.Version), max(promise.Epoch, attempt.Epoch)
 	}
 	return nil

@@ -46,7 +46,13 @@ type Tracker struct {
 
 // NewTracker returns the Tracker of a release that supports the given versions.
 func NewTracker(h *host.Host, states StateStore, supported upgrade.Range) *Tracker {
-	return &Tracker{Host: h, states: states, node: upgrade.Node{Supported: supported}}
+	node := upgrade.Node{Supported: supported}
+	for region := range h.Layout.RegionCount {
+		if peer := h.Layout.GetNode(region, h.Layout.GetGroup(h.Self)); peer != h.Self {
+			node.GroupPeers = append(node.GroupPeers, peer)
+		}
+	}
+	return &Tracker{Host: h, states: states, node: node}
 }
 
 // LoadRecord implements storage.Options.CheckVersionFile. The file is absent until the first attempt.

@@ -111,7 +111,7 @@ func (g *testGroup) setRelease(index int, supported upgrade.Range) {
 func (g *testGroup) checkRollback(index int) error {
 	data, err := g.trackers[index].Storage.ReadVersionFile()
 	require.NoError(g, err)
-	return NewTracker(nil, nil, earlierRelease).LoadRecord(data)
+	return NewTracker(new(host.Host), nil, earlierRelease).LoadRecord(data)
 }
 
 func TestPromisesAreDurableBeforeTheVersionRises(t *testing.T) {

@@ -1,0 +1,8 @@
+# A simulated replica with 16 KiB of queues misses the progress limit (open)
+
+**Found by** seeds 8040001200 and 7540003195 in [the checks of a release](../release-checks.md). On later commits the first passes, and the second fails.
+
+**Cause.** The replica is not stuck. Its backlog of 4 KiB holds a few attempts, and each write of its store takes about 100 ms, so it applies about 70 busy slots a second while its group decides 500.
+A server's queues are about a thousand times as large.
+
+**Why it is open.** The rate follows from the memory bound that those seeds exist to exercise, and a longer limit would only weaken the check. A test that expects this failure would flip with any change of the protocol.
