@@ -31,6 +31,7 @@ those commits tried and removed survive only as their descriptions here.
 
 - [Membership without clocks](membership-without-clocks.md)
 - [Rejoin without a stop](rejoin.md)
+- [Seeds that require commits during their faults](availability-seeds.md)
 - [The life cycle and catch-up](life-cycle.md)
 - [Outages, rebuilds, erasure and scrubbing](rebuild.md)
 - [Cluster identity and trusted empty disks](cluster-identity.md)

@@ -4,7 +4,8 @@
 // form an Attempt. Every member durably promises to run only releases that support the new version. Then
 // the cluster state changes, provided that its epoch is still that of the Attempt. Any other change
 // of the state thus ends the Attempt, and a node that sees a later epoch drops its promise: the state either
-// has the new version by then, or never gets it through that promise. journal/rolling-upgrades.md has the alternatives.
+// has the new version by then, or never gets it through that promise. A node also drops it once a majority of
+// its group has rolled back. journal/rolling-upgrades.md has the alternatives.
 package upgrade
 
 import (
