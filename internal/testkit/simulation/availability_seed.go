@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/forestamp/forestamp/internal/protocol"
 	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/topology"
 	"github.com/forestamp/forestamp/internal/txn"
@@ -24,11 +25,16 @@ const (
 // availabilityInjector injects lasting faults into one group, and derives from them whether docs/guarantees.md promises commits.
 type availabilityInjector struct {
 	*faultInjector
-	group    int
-	replicas []*host
-	trust    [topology.MaxRegionCount]promisedTrust
-	// blockedPairs holds the links within the group that are blocked in both directions.
-	blockedPairs [][2]topology.NodeID
+	group        int
+	replicas     []*host
+	trust        [topology.MaxRegionCount]promisedTrust
+	blockedPairs []blockedPair
+}
+
+// blockedPair is a link within the group that is blocked from first to second, and in reverse unless isOneWay.
+type blockedPair struct {
+	first, second topology.NodeID
+	isOneWay      bool
 }
 
 // promisedTrust is the trust that a process is promised. It follows from the faults, and not from the membership of the process.
@@ -64,6 +70,9 @@ func newAvailabilityInjector(c *cluster, group int) *availabilityInjector {
 	c.holdsSnapshots = true
 	c.network.blockLinks(f.isBlocked)
 	f.grantTrust(f.replicas)
+	for _, h := range f.replicas {
+		h.backups = []*disk{h.disk.cloneDurable()}
+	}
 	return f
 }
 
@@ -107,12 +116,14 @@ func (f *availabilityInjector) endFaults() {
 }
 
 func (f *availabilityInjector) isBlocked(from, to topology.NodeID) bool {
-	return slices.Contains(f.blockedPairs, [2]topology.NodeID{min(from, to), max(from, to)})
+	return slices.ContainsFunc(f.blockedPairs, func(pair blockedPair) bool {
+		return pair.first == from && pair.second == to || pair.first == to && pair.second == from && !pair.isOneWay
+	})
 }
 
 func (f *availabilityInjector) blockPair(first, second *host) {
 	f.logf("the link between nodes %d and %d is blocked", first.id, second.id)
-	f.blockedPairs = append(f.blockedPairs, [2]topology.NodeID{min(first.id, second.id), max(first.id, second.id)})
+	f.blockedPairs = append(f.blockedPairs, blockedPair{first: first.id, second: second.id})
 }
 
 // isWorking reports whether h has exactly one process, which runs and can write.
@@ -161,7 +172,8 @@ func (f *availabilityInjector) changeFaults() {
 		f.repairReplica(drawElement(f.scheduler, failed...))
 		return
 	}
-	kind := drawElement(f.scheduler, "crash", "crash", "restart", "power_loss", "disk_stall", "disk_stall", "pause", "blocked_link", "blocked_link", "second_process", "empty_disk", "snapshot_end")
+	kind := drawElement(f.scheduler, "crash", "crash", "restart", "power_loss", "disk_stall", "disk_stall", "pause", "blocked_link", "blocked_link",
+		"second_process", "empty_disk", "old_disk", "execution_stall", "snapshot_end")
 	f.logf("fault %s on node %d", kind, h.id)
 	switch {
 	case kind == "crash":
@@ -177,11 +189,22 @@ func (f *availabilityInjector) changeFaults() {
 	case kind == "blocked_link" && h != peer:
 		f.blockedPairs = f.blockedPairs[max(len(f.blockedPairs)+1-len(f.replicas)/2, 0):]
 		f.blockPair(h, peer)
+		f.blockedPairs[len(f.blockedPairs)-1].isOneWay = f.drawBool(0.4)
 	case kind == "second_process" && f.isWorking(h) && f.canLoseWrites(h, oldDisk):
 		f.startSecondProcess(h, f.drawBool(0.5))
 	case kind == "empty_disk" && f.canLoseWrites(h, emptyDisk):
 		f.replaceDisk(h, newDisk(), emptyDisk)
 		f.restartReplicas([]*host{h})
+		f.scheduleUnlessStopped(2*time.Second, func() {
+			if h.process != nil && h.replaced == nil && f.drawBool(0.7) {
+				f.attestNode(h, false)
+			}
+		})
+	case kind == "old_disk" && len(h.backups) > 0 && f.canLoseWrites(h, oldDisk):
+		f.replaceDisk(h, h.backups[0].cloneDurable(), oldDisk)
+		f.restartReplicas([]*host{h})
+	case kind == "execution_stall" && h.process != nil:
+		h.process.runners[protocol.RoleExecution].starvedUntil = f.now + time.Hour
 	case kind == "snapshot_end":
 		f.holdsSnapshots = false
 		f.scheduleUnlessStopped(time.Second, func() { f.holdsSnapshots = true })
@@ -221,11 +244,11 @@ func (f *availabilityInjector) findQuorum() []*host {
 		return nil
 	}
 	members := []*host{slices.MaxFunc(working, func(a, b *host) int { return int(a.disk.visible.appliedSlot) - int(b.disk.visible.appliedSlot) })}
-	trustedCount, completeCount := 0, 0
+	trustedCount, completeCount, attestedCount := 0, 0, 0
 	for i := 0; i < len(members); i++ {
 		for _, h := range working {
 			isSource := f.hasCurrentStore(members[i], members[0]) || f.hasCurrentStore(h, members[0])
-			if !slices.Contains(members, h) && !f.isBlocked(members[i].id, h.id) && isSource {
+			if !slices.Contains(members, h) && !f.isBlocked(members[i].id, h.id) && !f.isBlocked(h.id, members[i].id) && isSource {
 				members = append(members, h)
 			}
 		}
@@ -233,10 +256,14 @@ func (f *availabilityInjector) findQuorum() []*host {
 			trustedCount++
 		} else if !f.mayBeIncomplete(members[i]) {
 			completeCount++
+		} else if members[i].disk.header.Attested {
+			attestedCount++
 		}
 	}
 	majority := len(f.replicas)/2 + 1
-	if trustedCount < majority && trustedCount+completeCount <= majority || members[0].process.snapshotPending {
+	hasQuorum := trustedCount >= majority || trustedCount+completeCount > majority ||
+		trustedCount+completeCount == majority && majority+attestedCount == len(f.replicas)
+	if foremost := members[0].process; !hasQuorum || foremost.snapshotPending || f.now < foremost.runners[protocol.RoleExecution].starvedUntil {
 		return nil
 	}
 	return members

@@ -71,9 +71,9 @@
 //
 // # Availability seeds
 //
-// From seed 2,000,000,000,000 on, faults of one group last until a later step ends them: crashes, power loss, stalled disks, pauses, blocked
-// links, empty disks and a second process. A snapshot ends only in a step of its own. A model derives from the faults which processes
-// docs/guarantees.md calls trusted or complete. Whenever a quorum of those is connected, it must commit within 15 s, and keep committing.
+// From seed 2,000,000,000,000 on, faults of one group last until a later step ends them: crashes, power loss, stalled disks or execution,
+// pauses, blocked links, empty or old disks and a second process. A snapshot ends only in a step of its own. A model derives from the
+// faults which processes docs/guarantees.md counts in a quorum. Whenever one is connected, it must commit within 15 s, and keep committing.
 //
 // # Checks
 //
