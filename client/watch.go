@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
@@ -25,6 +26,8 @@ const (
 	minWatchReturnDelay, maxWatchReturnDelay = time.Second, 5 * time.Minute
 	// A node's default start is at least watchStartMargin before the arrival of the request.
 	watchStartMargin = 250 * time.Millisecond
+	// The responses that arrive while the consumer is busy become one batch, up to maxMergedBytes.
+	maxMergedBytes = 1 << 20
 )
 
 // WatchOptions selects a part of the change feed. The zero value selects all of it from now on: every
@@ -164,10 +167,10 @@ func (c *Client) pingEndpoints() {
 }
 
 // selectWatchAddress rotates through the usable endpoints, or else the connected ones, beginning with the nearest region. All are of the Client's cluster.
-func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (address string, isRemote bool, err error) {
+func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (address, clusterID string, isRemote bool, err error) {
 	for isStarting := true; isStarting; { // Another endpoint may be about to name a different cluster.
 		if err := c.WaitUntilConnected(ctx); err != nil {
-			return "", false, err
+			return "", "", false, err
 		}
 		c.mutex.Lock()
 		isStarting = c.isStarting(c.getTime())
@@ -180,7 +183,7 @@ func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (addr
 	c.disconnectOtherClusters()
 	connected := slices.DeleteFunc(slices.Clone(c.endpoints), func(e *endpoint) bool { return !e.isConnected })
 	if len(connected) == 0 {
-		return "", false, errors.New("no endpoint is connected")
+		return "", "", false, errors.New("no endpoint is connected")
 	}
 	now := c.getTime()
 	if usable := slices.DeleteFunc(slices.Clone(connected), func(e *endpoint) bool { return !e.isUsable(now) }); len(usable) > 0 {
@@ -189,7 +192,7 @@ func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (addr
 	c.cluster.hasRoutedCall.Store(true)
 	slices.SortStableFunc(connected, func(a, b *endpoint) int { return cmp.Compare(a.region.rank, b.region.rank) })
 	selected := connected[failureCount%len(connected)]
-	return selected.address, selected.region.isRemote(), nil
+	return selected.address, selected.node.ClusterID, selected.region.isRemote(), nil
 }
 
 func (c *Client) hasUsableLocalEndpoint() bool {
@@ -206,7 +209,7 @@ var errStartRewound = errors.New("the default start follows the call of Watch")
 func (c *Client) runWatchStream(
 	ctx context.Context, request *pb.WatchRequest, calledAt time.Duration, failureCount int, accept func(batch *WatchBatch, isRemote bool) bool,
 ) error {
-	address, isRemote, err := c.selectWatchAddress(ctx, failureCount)
+	address, clusterID, isRemote, err := c.selectWatchAddress(ctx, failureCount)
 	if err != nil {
 		return err
 	}
@@ -233,25 +236,72 @@ func (c *Client) runWatchStream(
 	}
 	stream, err := pb.NewForestampClient(channel).Watch(ctx, request)
 	if err == nil {
-		_, err = stream.Header()
+		err = checkWatchCluster(stream, address, clusterID)
 	}
-	for delay := c.getTime() - calledAt; err == nil; {
-		var batch *WatchBatch
-		if batch, err = receiveBatch(stream); err == nil {
-			if request.Start == nil && delay > watchStartMargin {
-				request.Start = &pb.WatchRequest_AfterTimeUs{AfterTimeUs: batch.ResolvedTime.Add(-delay).UnixMicro()}
-				return errStartRewound
-			}
-			if setReceiving(false); !accept(batch, isRemote) {
-				return nil
-			}
+	delay := c.getTime() - calledAt
+	var batch *WatchBatch
+	if err == nil {
+		batch, _, err = receiveBatch(stream)
+	}
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	} else if request.Start == nil && delay > watchStartMargin {
+		request.Start = &pb.WatchRequest_AfterTimeUs{AfterTimeUs: batch.ResolvedTime.Add(-delay).UnixMicro()}
+		return errStartRewound
+	}
+	batches := make(chan *WatchBatch, 1)
+	go func() {
+		defer close(batches)
+		err = mergeBatches(ctx, batches, func() (*WatchBatch, int, error) {
 			setReceiving(true)
+			defer setReceiving(false)
+			return receiveBatch(stream)
+		})
+	}()
+	for ; batch != nil; batch = <-batches {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		} else if !accept(batch, isRemote) {
+			return nil
 		}
 	}
 	return cmp.Or(context.Cause(ctx), err)
 }
 
-// detectSilence cancels a stream on which no byte arrives for watchSilenceTimeout while the consumer waits.
+// checkWatchCluster waits for the headers of stream, whose new connection to address may have led elsewhere. Earlier releases name no cluster.
+func checkWatchCluster(stream pb.Forestamp_WatchClient, address, expectedID string) error {
+	headers, err := stream.Header()
+	if ids := headers.Get(apicodec.ClusterIDHeader); len(ids) > 0 && expectedID != "" && ids[0] != expectedID {
+		return fmt.Errorf("%s has led to cluster %q, expected %s", address, ids[0], expectedID)
+	}
+	return err
+}
+
+// mergeBatches sends the results of receive to batches, which has capacity 1, and joins each with one that is still there.
+// A consumer that needs longer for a batch than the interval of heartbeats would otherwise fall behind an idle feed.
+func mergeBatches(ctx context.Context, batches chan *WatchBatch, receive func() (_ *WatchBatch, byteCount int, _ error)) error {
+	for queuedBytes := 0; ; {
+		batch, byteCount, err := receive()
+		if err != nil {
+			return err
+		}
+		if queuedBytes+byteCount <= maxMergedBytes {
+			select {
+			case queued := <-batches:
+				batch.Transactions, byteCount = append(queued.Transactions, batch.Transactions...), queuedBytes+byteCount
+			default:
+			}
+		}
+		select {
+		case batches <- batch:
+			queuedBytes = byteCount
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// detectSilence cancels a stream on which no byte arrives for watchSilenceTimeout while it is being read.
 func detectSilence(ctx context.Context, e *endpoint, updates <-chan bool, cancel context.CancelCauseFunc) {
 	for isReceiving, lastReadAt := true, e.lastReadAt.Load(); ; lastReadAt = e.lastReadAt.Load() {
 		select {
@@ -266,17 +316,17 @@ func detectSilence(ctx context.Context, e *endpoint, updates <-chan bool, cancel
 	}
 }
 
-func receiveBatch(stream pb.Forestamp_WatchClient) (*WatchBatch, error) {
+func receiveBatch(stream pb.Forestamp_WatchClient) (_ *WatchBatch, byteCount int, _ error) {
 	response, err := stream.Recv()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	batch := &WatchBatch{make([]Transaction, len(response.Transactions)), response.Token, time.UnixMicro(response.ResolvedTimeUs)}
 	for index, message := range response.Transactions {
 		position, positionErr := ParsePosition(message.Position)
 		id, err := ParseRequestID(message.RequestId)
 		if err := errors.Join(positionErr, err); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		changes := make([]Row, len(message.Changes))
 		for i, change := range message.Changes {
@@ -286,5 +336,5 @@ func receiveBatch(stream pb.Forestamp_WatchClient) (*WatchBatch, error) {
 		}
 		batch.Transactions[index] = Transaction{position, id, changes, message.Token}
 	}
-	return batch, nil
+	return batch, proto.Size(response), nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/api"
 	"github.com/forestamp/forestamp/internal/server/api/apitest"
+	"github.com/forestamp/forestamp/internal/txn"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
@@ -46,7 +47,7 @@ func TestWatchReturnsToItsRegion(t *testing.T) {
 	var token string
 	for batch, err := range c.Watch(ctx, client.WatchOptions{}) {
 		require.NoError(t, err)
-		require.Equal(t, token, batch.Token[:len(batch.Token)-1], "a batch is repeated or missing")
+		require.True(t, len(batch.Token) > len(token) && strings.HasPrefix(batch.Token, token), "%q does not resume %q", batch.Token, token)
 		if token = batch.Token; strings.HasSuffix(token, "L") {
 			break
 		}
@@ -99,4 +100,79 @@ func TestWatchSkipsUnavailableNodes(t *testing.T) {
 		}
 		return false
 	}, time.Minute, time.Millisecond)
+}
+
+// burstNode sends one transaction per response, as fast as the stream accepts them.
+type burstNode struct{ apitest.Backend }
+
+func (*burstNode) Watch(ctx context.Context, _ *pb.WatchRequest, send func(*pb.WatchResponse) error) *pb.Error {
+	id := txn.NewRequestID(time.Now(), 0, 0).String()
+	for slot := uint64(1); ctx.Err() == nil; slot++ {
+		_ = send(&pb.WatchResponse{Token: "token", Transactions: []*pb.Transaction{{Position: txn.NewPosition(slot, 0).String(), RequestId: id}}}) // ctx ends with the stream.
+	}
+	return &pb.Error{Code: pb.Error_UNAVAILABLE, Outcome: pb.Error_NOT_COMMITTED}
+}
+
+func TestWatchMergesTheResponsesThatWaitForTheConsumer(t *testing.T) {
+	node := &burstNode{apitest.Backend{Identity: api.Identity{Name: "L", StandbyName: "L", ClusterID: "id"}}}
+	c := connectClient(t, client.Options{Endpoints: []string{apitest.StartServer(t, apitest.Listen(t), node).Address}})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var slot uint64
+	for batch, err := range c.Watch(ctx, client.WatchOptions{AfterToken: "token"}) {
+		require.NoError(t, err)
+		for _, transaction := range batch.Transactions {
+			slot++
+			require.Equal(t, txn.NewPosition(slot, 0).String(), transaction.Position.String())
+		}
+		if len(batch.Transactions) > 2 {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// movedNode is in another cluster from the time at which isMoved is set, which its open streams do not learn.
+type movedNode struct {
+	feedNode
+	isMoved atomic.Bool
+}
+
+func (n *movedNode) GetIdentity() api.Identity {
+	identity := n.Identity
+	if n.isMoved.Load() {
+		identity.ClusterID = "other"
+	}
+	return identity
+}
+
+func TestWatchRefusesAConnectionToAnotherCluster(t *testing.T) {
+	node := &movedNode{feedNode: feedNode{Backend: apitest.Backend{Identity: api.Identity{Name: "L", StandbyName: "L", Region: "L", ClusterID: "id"}}}}
+	c := connectClient(t, client.Options{Endpoints: []string{apitest.StartServer(t, apitest.Listen(t), node).Address}, ClusterID: "id"})
+	require.NoError(t, c.WaitUntilConnected(t.Context()))
+	node.isMoved.Store(true)
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	for _, err := range c.Watch(ctx, client.WatchOptions{OnInterruption: cancel}) {
+		require.ErrorContains(t, err, "cluster")
+	}
+}
+
+func TestWatchKeepsTheClientInItsCluster(t *testing.T) {
+	var table addressTable
+	own := &feedNode{Backend: apitest.Backend{Identity: api.Identity{Name: "a:1", Region: "L", ClusterID: "id"}}}
+	table.nodes.Store("a:1", &countingNode{Server: apitest.StartServer(t, apitest.Listen(t), own)})
+	table.nodes.Store("b:1", &countingNode{Server: apitest.StartServer(t, apitest.Listen(t), own)})
+	c := connectClient(t, client.Options{Endpoints: []string{"a:1", "b:1"}, Dialer: table.dialNode})
+	requireBatch := func() {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for _, err := range c.Watch(ctx, client.WatchOptions{AfterToken: "token"}) {
+			require.NoError(t, err)
+			break
+		}
+	}
+	requireBatch()
+	table.assignAddress(t, "b:1", "other").waitUntilRejected(t)
+	requireBatch()
 }

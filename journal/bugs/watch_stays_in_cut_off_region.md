@@ -7,7 +7,7 @@
 **Cause.** The clients rotated through all connected nodes, each of which waited 10 s.
 
 **Fix.** A node that is not ready ends a stalled watch after 4 s. The clients then ping their nodes, and rotate only through the usable ones if there are any.
-A watch now also keeps its client in one cluster as a call does, and a node that stops says so instead of `context canceled`.
+A node that stops now says so instead of `context canceled`.
 
 **Cost.** While a group is down, a watch reports that every 4 s instead of every 10.
 

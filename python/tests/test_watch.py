@@ -3,8 +3,10 @@
 import asyncio
 import subprocess
 import sys
+import threading
 import time
 import unittest
+from collections.abc import AsyncGenerator, Iterator
 from contextlib import ExitStack, aclosing
 from datetime import datetime
 from typing import Any
@@ -13,6 +15,7 @@ from unittest import mock
 import grpc
 from cluster import Cluster
 from forestamp import AsyncClient, Change, Client, CommittedTransaction, Options, Txn, WatchBatch, WatchError, _watch
+from forestamp.v1 import forestamp_pb2 as pb
 
 
 class WatchTest(unittest.TestCase):
@@ -98,6 +101,36 @@ class WatchTest(unittest.TestCase):
             asyncio.run(read_batch())
         self.assertIn("R: the node runs 4 watches", log.output[0])
         self.assertEqual(addresses, ["R"] * 3)
+
+    def test_stream_checks_its_cluster_merges_responses_and_can_be_canceled(self) -> None:
+        source, is_sent = mock.Mock(identity=pb.Node(cluster_id="id")), threading.Event()
+
+        def iterate_responses() -> Iterator[bytes]:
+            yield from (pb.WatchResponse(token=token).SerializeToString() for token in "abc")
+            is_sent.set()
+
+        def open_stream(cluster_id: str) -> AsyncGenerator[tuple[WatchBatch, float], None]:
+            call = mock.MagicMock(initial_metadata=lambda: [("forestamp-cluster-id", cluster_id)], __iter__=lambda _: iterate_responses())
+            open_channel.return_value = mock.MagicMock(unary_stream=lambda *_: lambda _: call, __exit__=lambda *_: None)
+            return _watch._read_stream(pb.WatchRequest(), source, None, 3600)
+
+        async def read_streams() -> None:
+            with self.assertRaisesRegex(ConnectionError, "cluster 'other'"):
+                await anext(open_stream("other"))
+            async with aclosing(open_stream("id")) as batches:
+                self.assertEqual((await anext(batches))[0].token, "a")
+                await asyncio.to_thread(is_sent.wait)
+                self.assertEqual((await anext(batches))[0].token, "c")
+            is_sent.clear()
+            reader = asyncio.ensure_future(anext(open_stream("id")))
+            await asyncio.sleep(0)
+            is_sent.wait()  # The responses and the cancellation reach the event loop together.
+            asyncio.get_running_loop().call_soon(reader.cancel)
+            with self.assertRaises(asyncio.CancelledError):
+                await reader
+
+        with mock.patch.object(_watch, "open_channel") as open_channel:
+            asyncio.run(read_streams())
 
     def test_program_exits_with_an_open_watch(self) -> None:
         with ExitStack() as cleanups:

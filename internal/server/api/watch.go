@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/grpc/metadata"
 
+	"github.com/forestamp/forestamp/internal/format/apicodec"
 	pb "github.com/forestamp/forestamp/proto/forestamp/v1"
 )
 
@@ -16,8 +17,8 @@ func (s *Service) Watch(request *pb.WatchRequest, stream pb.Forestamp_WatchServe
 	if _, err := authorizeCaller(getTLSState(stream.Context())); err != nil {
 		return err
 	}
-	// The headers tell a client when the request has arrived, which is the reference of the default start.
-	if err := stream.SendHeader(nil); err != nil {
+	// The headers tell a client when the request has arrived, which is the reference of the default start, and in which cluster.
+	if err := stream.SendHeader(metadata.Pairs(apicodec.ClusterIDHeader, s.backend.GetIdentity().ClusterID)); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(stream.Context())

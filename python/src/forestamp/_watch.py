@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 import queue
 import sys
@@ -31,6 +32,8 @@ _MIN_SILENCE_TIMEOUT, _MAX_SILENCE_TIMEOUT = 5.0, 160.0
 _MIN_RETURN_DELAY, _MAX_RETURN_DELAY = 1.0, 300.0
 # A node's default start is at least this long before the arrival of the request. After a longer delay, the client moves it back by that.
 _START_MARGIN = 0.25
+# The responses that wait for the consumer become one batch, so that it cannot fall behind heartbeats. From this size on they hold back the node.
+_MAX_QUEUED_BYTES = 1 << 20
 # A watch logs at most one interruption in this time.
 _WARNING_INTERVAL = 5.0
 
@@ -119,6 +122,8 @@ async def stream_batches(
                             break
             except asyncio.TimeoutError:
                 cause, timeout = f"{source.address} has sent no response for {timeout:g} s", min(2 * timeout, _MAX_SILENCE_TIMEOUT)
+            except ConnectionError as error:
+                cause = f"{source.address}: {error}"
             except grpc.RpcError as error:
                 if error.code() == grpc.StatusCode.OUT_OF_RANGE:
                     raise TokenExpiredError(str(error.details()), _find_oldest_token(error)) from None
@@ -139,35 +144,56 @@ async def stream_batches(
 async def _read_stream(
     request: pb.WatchRequest, source: Node, credentials: grpc.ChannelCredentials | None, timeout: float
 ) -> AsyncGenerator[tuple[WatchBatch, float], None]:
-    """Yield each batch with the time by which request had arrived. Read at most one response ahead, so that a slow consumer holds back the node."""
+    """Yield each batch with the time by which request had arrived. The first is one response, and each later one all that have arrived."""
     loop, channel = asyncio.get_running_loop(), open_channel(source.address, source.target, credentials, {"grpc.max_receive_message_length": -1})
-    call = channel.unary_stream("/forestamp.v1.Forestamp/Watch", pb.WatchRequest.SerializeToString, pb.WatchResponse.FromString)(request)
+    call = channel.unary_stream("/forestamp.v1.Forestamp/Watch", pb.WatchRequest.SerializeToString)(request)
     grpc_objects.update((channel, call))
-    outcomes: asyncio.Queue[pb.WatchResponse | grpc.RpcError | None] = asyncio.Queue()
-    permits: queue.SimpleQueue[bool] = queue.SimpleQueue()
-    accepted_at = 0.0
+    outcomes: asyncio.Queue[bytes | Exception] = asyncio.Queue()
+    taken_byte_counts: queue.SimpleQueue[int | None] = queue.SimpleQueue()  # None ends the thread.
+    accepted_at, expected_id = 0.0, source.identity.cluster_id
 
     def read_responses() -> None:
         nonlocal accepted_at
         with channel, contextlib.suppress(RuntimeError):  # The event loop was closed first.
             try:
-                call.initial_metadata()
-                accepted_at = time.monotonic()
-                while permits.get():
-                    loop.call_soon_threadsafe(outcomes.put_nowait, next(call, None))
-            except grpc.RpcError as error:
+                # The new connection may have led elsewhere. Earlier releases name no cluster.
+                cluster_id = dict(call.initial_metadata() or ()).get("forestamp-cluster-id", expected_id)
+                if expected_id and cluster_id != expected_id:
+                    raise ConnectionError(f"it has led to cluster {cluster_id!r}, expected {expected_id}")
+                accepted_at, queued_bytes = time.monotonic(), 0
+                for response in call:
+                    loop.call_soon_threadsafe(outcomes.put_nowait, response)
+                    queued_bytes += len(response)
+                    while queued_bytes >= _MAX_QUEUED_BYTES:
+                        if (byte_count := taken_byte_counts.get()) is None:
+                            return
+                        queued_bytes -= byte_count
+                raise ConnectionError("the node ended the stream")
+            except (grpc.RpcError, ConnectionError) as error:
                 loop.call_soon_threadsafe(outcomes.put_nowait, error)
 
     try:
-        permits.put(True)
         threading.Thread(target=read_responses, name="forestamp-watch", daemon=True).start()
-        while outcome := await asyncio.wait_for(outcomes.get(), timeout):
-            if isinstance(outcome, grpc.RpcError):
-                raise outcome
-            permits.put(True)
-            yield _convert_batch(outcome), accepted_at
+        for batch_index in itertools.count():
+            # Before Python 3.12, asyncio.wait_for can discard a cancellation.
+            timer = loop.call_later(timeout, outcomes.put_nowait, asyncio.TimeoutError())
+            try:
+                arrived = [await outcomes.get()]
+            finally:
+                timer.cancel()
+            if isinstance(arrived[0], Exception):
+                raise arrived[0]
+            while batch_index and not outcomes.empty():
+                arrived.append(outcomes.get_nowait())
+            # That decodes as all their transactions, with the token and the time of the last.
+            data = b"".join(outcome for outcome in arrived if isinstance(outcome, bytes))
+            taken_byte_counts.put(len(data))
+            yield _convert_batch(pb.WatchResponse.FromString(data)), accepted_at
+            for outcome in arrived:
+                if not isinstance(outcome, (bytes, asyncio.TimeoutError)):
+                    raise outcome
     finally:
-        permits.put(False)
+        taken_byte_counts.put(None)
         if not sys.is_finalizing():  # A daemon thread may have stopped with the lock of call.
             call.cancel()
 
