@@ -20,7 +20,7 @@ func (d *Detector) GetConfirmedSlot() state.Slot {
 func (d *Detector) confirmWindows(w *window) {
 	// Equal running sums confirm the windows without digests too. During a Dispute, a later origin may hide the difference.
 	if own := &w.digests[d.context.Region]; w.number > d.firstUnconfirmedWindow && own.Origin != 0 &&
-		(own.Origin <= d.firstUnconfirmedWindow || d.maxIndependence > wire.Disputed) &&
+		(own.Origin <= d.firstUnconfirmedWindow || d.maxIndependence > wire.Disputed) && !d.hasUndecidedDifferenceBefore(w) &&
 		d.hasMajority(w, func(peer *wire.EffectDigest) bool {
 			return peer.Origin == own.Origin && peer.EarlierEffects == own.EarlierEffects
 		}) {
@@ -32,7 +32,9 @@ func (d *Detector) confirmWindows(w *window) {
 			return
 		}
 		next := d.windows[index]
-		if !d.hasMajority(next, func(peer *wire.EffectDigest) bool { return peer.Effects == next.digests[d.context.Region].Effects }) {
+		// A copy repeats its source, and so outvotes no replica that differs.
+		effects, hasDifference := next.digests[d.context.Region].Effects, next.hasDifference(d.getUnexplainedRegions(next))
+		if !d.hasMajority(next, func(peer *wire.EffectDigest) bool { return peer.Effects == effects && (!hasDifference || !peer.HasCopies) }) {
 			return
 		}
 	}

@@ -46,3 +46,19 @@ func TestOnlyEffectsOfAMajorityAreConfirmed(t *testing.T) {
 		require.Equal(t, test.expectedWindowCount, (detector.GetConfirmedSlot()+1)/divergence.WindowSlots, name)
 	}
 }
+
+func TestCopyConfirmsNoEffectsFromWhichAReplicaDiffers(t *testing.T) {
+	for hasCopies, expectedWindowCount := range map[bool]state.Slot{false: 12, true: 10} {
+		context := protocoltest.NewContext(protocoltest.NewLayout(3, 1), 0)
+		detector := divergence.New(context, 10*divergence.WindowSlots-1, state.EffectSum{Origin: 1}, func(_, _ state.Slot) bool { return false })
+		detector.HandleInput(&protocol.Envelope{Body: divergence.MaxIndependence(wire.IndependentOfRegions)})
+		detector.Flush(12*divergence.WindowSlots - 1)
+		for index, digests := range [][]wire.EffectDigest{
+			{{Window: 10, Origin: 1, DigestSums: wire.DigestSums{Effects: 1}}},
+			{{Window: 10, Origin: 1, DigestSums: wire.DigestSums{HasCopies: hasCopies}}, {Window: 11, Origin: 1}},
+		} {
+			detector.HandleInput(&protocol.Envelope{Peer: context.GetGroupPeer(index + 1), Body: &wire.EffectDigests{Digests: digests}})
+		}
+		require.Equal(t, expectedWindowCount, (detector.GetConfirmedSlot()+1)/divergence.WindowSlots)
+	}
+}

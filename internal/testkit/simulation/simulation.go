@@ -202,6 +202,11 @@ func (c *cluster) checkRecovery() {
 	c.requireProgress("every replica to resolve all decided slots", func() bool {
 		return !slices.ContainsFunc(members, func(h *host) bool { return h.disk.visible.getResolvedSlot() < target })
 	})
+	if c.alteration == nil {
+		c.requireProgress("every replica to confirm all decided slots for the change feed", func() bool {
+			return isEveryHost(members, func(status node.Status) bool { return status.ConfirmedSlot >= target })
+		})
+	}
 	c.checkPropagation()
 	for _, h := range members {
 		c.stopProcess(h.process)
