@@ -14,7 +14,14 @@ digests were lost or precede a restart. During a dispute that holds only within 
 | The archiver records each source, and withdraws its changes after a quarantine | Rejected: consumers have already acted, and the archiver may be down. |
 | The reader compares each page with the other replicas | Rejected by estimate: it triples the reads, and a round trip per page of 340 KiB limits a group to half of its write rate. |
 
-**Cost.** A write waits for the end of its window of 128 ms, the exchange of digests and the next status, each every 100 ms. The feed also waits while no majority executes, as with one replica of three down and another rebuilding, and at a difference
-that no majority decides, until the third replica returns or the dispute ends. A removed group's replica serves without confirmation. A wrong write that a majority has [copied](wrong_write_is_copied_by_every_replica.md) still passes.
+The first version counted any equal digest. On real processes, a third replica that had been down returned, copied the wrong record, and so confirmed it. A copy now counts only in a window without a difference.
 
-**Tests.** `divergence.TestOnlyEffectsOfAMajorityAreConfirmed`, `replica.TestOnlyARunningReplicaServesChanges`.
+**Cost.** In four rounds of `BenchmarkWatch` on a loaded host, the lag was 259 to 325 ms at the median and 398 to 485 ms at p99, against 66 to 74 and 110 to 177 ms in the [earlier runs](../change-feed.md#measurements).
+The feed waits while no majority executes, as with one replica of three down and another rebuilding. At a difference that no majority decides, it waits until the dispute ends, which takes a background pass:
+at least 4 minutes with 4,000 shards, and at 3 days per TB longer than the retention.
+
+**What remains.** After such a pass, the feed delivers the disputed write of either side, and then the operator's correction. A wrong write that every replica has [copied](wrong_write_is_copied_by_every_replica.md) unnoticed passes.
+A removed group's replica serves without confirmation.
+
+**Tests.** `divergence.TestOnlyEffectsOfAMajorityAreConfirmed`, `divergence.TestCopyConfirmsNoEffectsFromWhichAReplicaDiffers`, `replica.TestOnlyARunningReplicaServesChanges`.
+Every seed of the simulator requires that all replicas confirm their slots after the faults.

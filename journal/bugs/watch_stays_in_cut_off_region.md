@@ -9,6 +9,8 @@
 **Fix.** A node that is not ready ends a stalled watch after 4 s. The clients then ping their nodes, and rotate only through the usable ones if there are any.
 A node that stops now says so instead of `context canceled`.
 
+With 4 groups, the command and the Python client then resumed after 4.3 and 4.5 s, in one run.
+
 **Cost.** While a group is down, a watch reports that every 4 s instead of every 10.
 
 **Tests.** `feed.TestStalledWatchEndsSoonerOnANodeThatIsNotReady`, `client.TestWatchSkipsUnavailableNodes`, and in Python `test_refusal_is_logged_and_unavailable_nodes_are_skipped`.

@@ -34,7 +34,9 @@ func (d *Detector) confirmWindows(w *window) {
 		next := d.windows[index]
 		// A copy repeats its source, and so outvotes no replica that differs.
 		effects, hasDifference := next.digests[d.context.Region].Effects, next.hasDifference(d.getUnexplainedRegions(next))
-		if !d.hasMajority(next, func(peer *wire.EffectDigest) bool { return peer.Effects == effects && (!hasDifference || !peer.HasCopies) }) {
+		if !d.hasMajority(next, func(peer *wire.EffectDigest) bool {
+			return peer.Effects == effects && (!hasDifference || !peer.HasCopies)
+		}) {
 			return
 		}
 	}
