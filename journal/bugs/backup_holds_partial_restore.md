@@ -1,6 +1,6 @@
 # A delayed backup could hold a part of a restore
 
-**Found by** a model-run reading of the backup's code. Mock replicas reproduced it.
+**Found by** a model-run reading of the backup's code. A model-run test reproduced it with real processes.
 
 **Symptom.** A backup, an export or a base took its cut during a restore that had begun after the command.
 

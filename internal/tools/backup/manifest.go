@@ -51,6 +51,8 @@ type Manifest struct {
 	RestoredPosition txn.Position `json:"-"`
 
 	isFinal bool // It was read from a file with finalExtension.
+	// blockSums holds the partFile.blockSums of the files that ListFiles has returned, by path.
+	blockSums map[string]*[]uint64
 }
 
 // Group describes the copy of one replica group.

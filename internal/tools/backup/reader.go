@@ -38,14 +38,22 @@ type partFile struct {
 	group  int
 	layout topology.Layout  // Of the source cluster. Format 1 has no ShardCount.
 	shards map[uint32]Shard // Of the group; nil before format 3.
+	// blockSums holds the hash of each block once the file is verified, so that a Reader yields no row of another file.
+	blockSums *[]uint64
 }
 
 func (m *Manifest) getPartFile(directory string, group Group, index int) partFile {
 	part, layout := group.Parts[index], topology.Layout{GroupCount: m.GroupCount, ShardCount: max(m.ShardCount, int(group.NextShard))}
-	return partFile{part, m.getPartPath(directory, group.Index, part.Number), group.Index, layout, group.Shards}
+	path := m.getPartPath(directory, group.Index, part.Number)
+	if m.blockSums == nil {
+		m.blockSums = map[string]*[]uint64{}
+	}
+	m.blockSums[path] = cmp.Or(m.blockSums[path], new([]uint64))
+	return partFile{part, path, group.Index, layout, group.Shards, m.blockSums[path]}
 }
 
 // ListFiles returns the files in directory that hold the rows after the first skippedRowCount of a Reader.
+// It is not safe for concurrent use.
 func (m *Manifest) ListFiles(directory string, skippedRowCount int64) Files {
 	files := Files{skippedRowCount: skippedRowCount}
 	for index := 0; ; index++ {
@@ -89,7 +97,11 @@ func (f Files) Verify(ctx context.Context, progress io.Writer) error {
 
 func (p partFile) verifyContents(ctx context.Context, progress io.Writer) error {
 	digest := sha256.New()
-	reader, err := p.openReader(io.MultiWriter(digest, progress))
+	var blockSums []uint64
+	reader, err := p.openReader(io.MultiWriter(digest, progress), func(sum uint64) error {
+		blockSums = append(blockSums, sum)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
@@ -119,6 +131,7 @@ func (p partFile) verifyContents(ctx context.Context, progress io.Writer) error 
 			return fmt.Errorf("%s is corrupt: the digest of shard %d is %s, expected %q", p.path, number, actual, expected)
 		}
 	}
+	*p.blockSums = blockSums
 	return nil
 }
 
@@ -143,7 +156,7 @@ func convertRow(row *adminv1.Row) txn.Row {
 }
 
 // Reader is an importer.Source of a backup's rows. It takes a batch from each
-// file of a round in turn, so that a restore loads all groups at once.
+// file of a round in turn, so that a restore loads all groups at once. It yields only verified rows.
 type Reader struct {
 	files    Files // Those that it has not opened.
 	progress io.Writer
@@ -158,12 +171,12 @@ type partReader struct {
 	remainingRowCount int64
 }
 
-func (p partFile) openReader(progress io.Writer) (*partReader, error) {
+func (p partFile) openReader(progress io.Writer, checkBlock func(sum uint64) error) (*partReader, error) {
 	file, err := objectstore.OpenFile(p.path)
 	if err != nil {
 		return nil, err
 	}
-	return &partReader{p, file, bufio.NewReader(s2.NewReader(io.TeeReader(file, progress))), p.RowCount}, nil
+	return &partReader{p, file, bufio.NewReader(s2.NewReader(io.TeeReader(&blockReader{source: file, check: checkBlock}, progress))), p.RowCount}, nil
 }
 
 // readRows returns the next batch, or io.EOF after the last.
@@ -226,7 +239,12 @@ func (r *Reader) openRound() error {
 		return io.EOF
 	}
 	for _, part := range r.files.rounds[0] {
-		reader, err := part.openReader(r.progress)
+		if *part.blockSums == nil {
+			if err := part.verifyContents(context.Background(), io.Discard); err != nil {
+				return err
+			}
+		}
+		reader, err := part.openReader(r.progress, newBlockCheck(*part.blockSums))
 		if err != nil {
 			return err
 		}

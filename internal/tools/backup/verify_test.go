@@ -112,3 +112,22 @@ func TestPartsOfFormat2AreNumberedByTheirIndex(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, readBackup(t, directory))
 }
+
+// A resumed restore could not take back a row of the other file.
+func TestNoRowIsReadFromAFileThatIsReplacedAfterItsVerification(t *testing.T) {
+	cluster, replicas := startMockCluster(t, 1)
+	directory, nextDirectory := t.TempDir(), t.TempDir()
+	for _, path := range []string{directory, nextDirectory} {
+		_, err := cluster.Create(t.Context(), path, backup.Options{})
+		require.NoError(t, err)
+		alterValues(replicas, []string{"x", "x", "x"})
+	}
+	manifest, err := verifyBackup(t, directory)
+	require.NoError(t, err)
+	const name = "group-0000-000000.rows"
+	require.NoError(t, os.Rename(filepath.Join(nextDirectory, name), filepath.Join(directory, name)))
+	reader := manifest.ListFiles(directory, 0).NewReader(io.Discard)
+	defer reader.Close()
+	_, err = reader.ReadRow()
+	require.ErrorContains(t, err, name+" is corrupt: it has changed since its verification")
+}
