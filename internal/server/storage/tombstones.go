@@ -21,7 +21,8 @@ const (
 )
 
 func getStepCount(iterator *pebble.Iterator) int {
-	return iterator.Stats().ForwardStepCount[pebble.InternalIterCall]
+	stats := iterator.Stats()
+	return stats.ForwardStepCount[pebble.InternalIterCall] + stats.ReverseStepCount[pebble.InternalIterCall]
 }
 
 // reportSparseRange queues the keys that the iterator of a range read has passed, if most of them were
@@ -42,7 +43,7 @@ func (e *engine) reportSparseRange(iterator *pebble.Iterator, bounds pebble.KeyR
 }
 
 // runGapDeleter covers long runs of tombstones with range deletions, as a partition
-// that is used as a queue has them at its head. That changes no entry. A read
+// that is used as a queue has them at one end. That changes no entry. A read
 // skips the range in one step, and Pebble drops the covered data early.
 func (e *engine) runGapDeleter() {
 	for background.WaitUnlessStopping(minFlushGap, e.stopping) {

@@ -82,6 +82,30 @@ func TestRangeReadsStopPassingTombstones(t *testing.T) {
 	require.Len(t, readQueueKeys(t, openTestStorage(t, options).Store, end), 2+end-head)
 }
 
+func TestReverseRangeReadsStopPassingTombstones(t *testing.T) {
+	const tail, end = 1000, 10_000
+	blocked, releaseCompactions := context.WithCancel(t.Context())
+	defer releaseCompactions()
+	store := openTestStorage(t, newTestOptions(compactionBlockingFS{vfs.NewMem(), blocked.Done()})).Store
+	writeQueue(t, store, 0, end, 1)
+	require.NoError(t, store.Flush())
+	writeQueue(t, store, tail, end, 0)
+	require.NoError(t, store.Flush())
+	countSteps := func() int {
+		iterator, err := store.engine.Load().database.NewIter(&pebble.IterOptions{LowerBound: []byte{schema.DataPrefix}, UpperBound: []byte{schema.DataPrefix + 1}})
+		require.NoError(t, err)
+		defer func() { require.NoError(t, iterator.Close()) }()
+		require.True(t, iterator.Last())
+		return iterator.Stats().ReverseStepCount[pebble.InternalIterCall]
+	}
+	require.GreaterOrEqual(t, countSteps(), end-tail)
+	read := state.ReadBatch{Ranges: []state.RangeRead{{Prefix: "{queue}/", Reverse: true, MaxRows: 1, MaxBytes: 1 << 30}}}
+	require.NoError(t, store.Read(&read))
+	require.Equal(t, getQueueKey(tail-1), read.Ranges[0].Rows[0].Key)
+	require.Eventually(t, func() bool { return countSteps() < 10 }, time.Minute, time.Millisecond)
+	require.Len(t, readQueueKeys(t, store, end), tail)
+}
+
 func TestSlowRangeReadCausesFlush(t *testing.T) {
 	store := openTestStorage(t, newTestOptions(vfs.NewMem())).Store
 	writeQueue(t, store, 0, 2*maxUnflushedRangeRows, 1)

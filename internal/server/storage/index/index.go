@@ -127,10 +127,11 @@ func (x *Index) MayContain(digest Digest) bool {
 
 // MatchRow returns the row of key among those that start in the first page of a result of FindRow. It
 // fails if another key has the slot, or if two rows have the fingerprint, of which one may be garbage.
+// The row is truncated if payload lacks its last pages.
 func (x *Index) MatchRow(payload rows.PagePayload, key string) (match rows.StoredRow, found bool) {
 	expected, matchCount := x.getKey(ComputeDigest(key)), 0
 	for offset := payload.FirstRow; offset < min(rows.PayloadBytes, len(payload.Data)); {
-		r, length := rows.DecodeStoredRow(payload.Data[offset:])
+		r, length := rows.DecodeRowStart(payload.Data[offset:])
 		if length == 0 {
 			break
 		}

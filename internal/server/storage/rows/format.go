@@ -84,6 +84,7 @@ func computePageChecksum(page []byte, file *File, pageIndex int) uint32 {
 type StoredRow struct {
 	Key, body    []byte
 	isCompressed bool
+	missingBytes int // Of body; see DecodeRowStart.
 }
 
 // appendRowHeader appends what precedes the key and the body. Its first byte is not 0, which padding is.
@@ -97,6 +98,14 @@ func appendRowHeader(buffer []byte, r StoredRow) []byte {
 
 // DecodeStoredRow returns the row at the start of data and its length, which is 0 for padding or a truncated row.
 func DecodeStoredRow(data []byte) (StoredRow, int) {
+	if r, length := DecodeRowStart(data); !r.IsTruncated() {
+		return r, length
+	}
+	return StoredRow{}, 0
+}
+
+// DecodeRowStart is DecodeStoredRow, but accepts a row of which data lacks the end of the body.
+func DecodeRowStart(data []byte) (StoredRow, int) {
 	bodyBytes, firstLength := binary.Uvarint(data)
 	keyField, secondLength := binary.Uvarint(data[max(firstLength, 0):])
 	if bodyBytes == 0 || secondLength <= 0 || bodyBytes|keyField > math.MaxInt32/2 {
@@ -104,13 +113,45 @@ func DecodeStoredRow(data []byte) (StoredRow, int) {
 	}
 	keyStart := firstLength + secondLength
 	keyEnd := keyStart + int(keyField>>1)
-	if end := keyEnd + int(bodyBytes); end <= len(data) {
-		return StoredRow{data[keyStart:keyEnd], data[keyEnd:end], keyField&1 != 0}, end
+	if keyEnd > len(data) {
+		return StoredRow{}, 0
 	}
-	return StoredRow{}, 0
+	end := keyEnd + int(bodyBytes)
+	return StoredRow{data[keyStart:keyEnd], data[keyEnd:min(end, len(data))], keyField&1 != 0, max(end-len(data), 0)}, end
 }
 
-// GetDatabaseValue returns the inline Pebble value, which may be in *buffer.
+// IsTruncated reports whether the row lacks the end of its body.
+func (r StoredRow) IsTruncated() bool { return r.missingBytes > 0 }
+
+// DecodeVersion returns the version and the length of the value from the start of the body. The version is 0 if
+// only GetDatabaseValue can tell, because an S2 block has encoded a part of it as a copy.
+func (r StoredRow) DecodeVersion() (version uint64, valueBytes int) {
+	start, inlineBytes := r.body, len(r.body)+r.missingBytes
+	if r.isCompressed {
+		start, inlineBytes = decodeFirstLiteral(r.body)
+	}
+	version, length := binary.Uvarint(start) // It returns 0 for a truncated or malformed varint.
+	return version, inlineBytes - length
+}
+
+// decodeFirstLiteral returns the part of the first literal of an S2 block that block holds, and the block's decoded length.
+// The tag of a literal holds its length minus 1, or above maxShortLength the size of a little-endian field with that.
+func decodeFirstLiteral(block []byte) (literal []byte, decodedBytes int) {
+	const tagBits, maxShortLength = 2, 59
+	blockBytes, headerBytes := binary.Uvarint(block)
+	if headerBytes <= 0 || headerBytes == len(block) || block[headerBytes]&(1<<tagBits-1) != 0 {
+		return nil, 0
+	}
+	length, rest := uint32(block[headerBytes]>>tagBits), block[headerBytes+1:]
+	if length > maxShortLength {
+		var field [4]byte
+		rest = rest[copy(field[:length-maxShortLength], rest):]
+		length = binary.LittleEndian.Uint32(field[:])
+	}
+	return rest[:min(int(length)+1, len(rest))], int(blockBytes)
+}
+
+// GetDatabaseValue returns the inline Pebble value of a row that is not truncated. It may be in *buffer.
 func (r StoredRow) GetDatabaseValue(buffer *[]byte) (_ []byte, err error) {
 	if !r.isCompressed {
 		return r.body, nil
