@@ -28,6 +28,16 @@ var (
 	errConnectionTimeout = fmt.Errorf("%w within %v", errNoMessage, connectionTimeout)
 )
 
+// connectionError is the end of a session.
+type connectionError struct {
+	address string
+	cause   *status.Status
+}
+
+func (e *connectionError) Error() string {
+	return fmt.Sprintf("connection to %s: %s", e.address, e.cause.Message())
+}
+
 // maintainConnection keeps a session open to e until the Client is closed.
 func (c *Client) maintainConnection(e *endpoint) {
 	backoff := dialer.Backoff{Min: minRedialDelay, Max: maxRedialDelay}
@@ -40,7 +50,7 @@ func (c *Client) maintainConnection(e *endpoint) {
 		}
 		e.recordSessionEnd(err, c.requestCount)
 		e.mayHaveMoved = !e.isDiscovered && e.isConnected && !errors.Is(err, errNoMessage)
-		c.recordDisconnection(e, fmt.Errorf("connection to %s: %s", e.address, status.Convert(err).Message()), c.getTime())
+		c.recordDisconnection(e, &connectionError{e.address, status.Convert(err)}, c.getTime())
 		isRemoved := e.isDiscovered && errors.Is(err, errOtherCluster) && c.removeFormerStandby(e) || c.forgetRemovedNode(e)
 		if c.unlockAndNotify(); isRemoved || !c.waitForRedial(e, startedAt, backoff.GetNextDelay()) {
 			return

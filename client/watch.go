@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"log/slog"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -20,8 +22,9 @@ import (
 
 const (
 	// A node sends a heartbeat every 100 ms, so one that is silent for watchSilenceTimeout is replaced.
-	watchSilenceTimeout = 5 * time.Second
-	watchRetryDelay     = 200 * time.Millisecond
+	watchSilenceTimeout  = 5 * time.Second
+	watchRetryDelay      = 200 * time.Millisecond
+	watchWarningInterval = 5 * time.Second
 	// A stream from another region ends for a usable local node once it has lasted for a delay. That doubles while such returns fail.
 	minWatchReturnDelay, maxWatchReturnDelay = time.Second, 5 * time.Minute
 	// A node's default start is at least watchStartMargin before the arrival of the request.
@@ -41,7 +44,7 @@ type WatchOptions struct {
 	KeyPatterns []string
 	// SplitIndex selects one of SplitCount disjoint parts, by the shard of each transaction's first key.
 	SplitIndex, SplitCount uint32
-	// OnInterruption, if set, receives each failure after which Watch tries another node.
+	// OnInterruption receives each failure after which Watch tries another node. By default, slog gets a warning at most every 5 s.
 	OnInterruption func(error)
 }
 
@@ -87,6 +90,7 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Wat
 			yield(nil, fmt.Errorf("watch options: %w", err))
 			return
 		}
+		var warnedAt time.Time
 		for failureCount, returnDelay := 0, minWatchReturnDelay; ; failureCount++ {
 			startedAt, returnsToLocal := c.getTime(), false
 			err := c.runWatchStream(ctx, request, calledAt, failureCount, func(batch *WatchBatch, isRemote bool) bool {
@@ -116,8 +120,11 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Wat
 				yield(nil, final)
 				return
 			}
-			if options.OnInterruption != nil {
-				options.OnInterruption(errors.New(status.Convert(err).Message()))
+			if cause := status.Convert(err).Message(); options.OnInterruption != nil {
+				options.OnInterruption(errors.New(cause))
+			} else if time.Since(warnedAt) >= watchWarningInterval {
+				warnedAt = time.Now()
+				slog.WarnContext(ctx, "forestamp: the watch resumes", "cause", cause)
 			}
 			c.pingEndpoints()
 			select {
@@ -155,6 +162,18 @@ func getFinalWatchError(err error) error {
 	return nil
 }
 
+// findCertificateRefusal returns the status with which a node has refused its last session because of the certificate, or nil.
+func (c *Client) findCertificateRefusal() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, e := range c.endpoints {
+		if failure, ok := errors.AsType[*connectionError](e.connectionErr); ok && failure.cause.Code() == codes.Unauthenticated {
+			return failure.cause.Err()
+		}
+	}
+	return nil
+}
+
 // pingEndpoints asks the nodes whether they are available, which a Client without calls learns only rarely.
 func (c *Client) pingEndpoints() {
 	c.mutex.Lock()
@@ -170,7 +189,7 @@ func (c *Client) pingEndpoints() {
 func (c *Client) selectWatchAddress(ctx context.Context, failureCount int) (address, clusterID string, isRemote bool, err error) {
 	for isStarting := true; isStarting; { // Another endpoint may be about to name a different cluster.
 		if err := c.WaitUntilConnected(ctx); err != nil {
-			return "", "", false, err
+			return "", "", false, cmp.Or(c.findCertificateRefusal(), err)
 		}
 		c.mutex.Lock()
 		isStarting = c.isStarting(c.getTime())
@@ -234,7 +253,7 @@ func (c *Client) runWatchStream(
 		case <-ctx.Done():
 		}
 	}
-	stream, err := pb.NewForestampClient(channel).Watch(ctx, request)
+	stream, err := pb.NewForestampClient(channel).Watch(metadata.NewOutgoingContext(ctx, metadata.New(c.options.Metadata)), request)
 	if err == nil {
 		err = checkWatchCluster(stream, address, clusterID)
 	}

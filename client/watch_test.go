@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/forestamp/forestamp/client"
 	"github.com/forestamp/forestamp/internal/server/api"
@@ -175,4 +178,18 @@ func TestWatchKeepsTheClientInItsCluster(t *testing.T) {
 	requireBatch()
 	table.assignAddress(t, "b:1", "other").waitUntilRejected(t)
 	requireBatch()
+}
+
+func TestWatchEndsIfItsCertificateIsRefused(t *testing.T) {
+	refusal := grpc.StreamInterceptor(func(any, grpc.ServerStream, *grpc.StreamServerInfo, grpc.StreamHandler) error {
+		return status.Error(codes.Unauthenticated, "the role is unknown")
+	})
+	c, err := client.New(client.Options{Endpoints: []string{apitest.StartServer(t, apitest.Listen(t), new(feedNode), refusal).Address}})
+	require.NoError(t, err)
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, err := range c.Watch(ctx, client.WatchOptions{}) {
+		require.EqualError(t, err, "watch refused: the role is unknown")
+	}
 }

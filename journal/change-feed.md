@@ -15,7 +15,7 @@ The slot records already hold the writes, so the feed stores nothing.
 | Idle groups | A read that reaches the end asks the executor for an empty batch | A shorter idle interval would cost every cluster, also without a consumer. |
 | Delivery | The reader polls every 50 ms | A subscription needs state on the replica, and a rule for slow subscribers. |
 | The start without a token | Just before the [lowest decided slot](bugs/watch_default_start_replays_old_writes.md) of all groups | A clock that is ahead would skip a later commit. A replica that is behind refuses this read, or an empty one would start the feed at slot 0. |
-| Expiry | Every replica lacks the records, or a majority does and the rest is silent for 5 s | The first such answer is wrong after a rebuild. Waiting for all never ends after the loss of a region. |
+| Expiry | Every replica lacks the records, or a majority has [deleted](bugs/watch_false_token_expiry.md) them and the rest is silent for 2 s | The first such answer is wrong after a rebuild. Waiting for all never ends after the loss of a region. |
 | Records before format 5 | Expired | Without participants the join cannot verify that a transaction is whole. |
 
 Only the chosen options were built.

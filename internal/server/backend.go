@@ -11,6 +11,7 @@ import (
 	"github.com/forestamp/forestamp/internal/server/replica"
 	"github.com/forestamp/forestamp/internal/server/scrub"
 	"github.com/forestamp/forestamp/internal/server/versioning"
+	"github.com/forestamp/forestamp/internal/state"
 	"github.com/forestamp/forestamp/internal/txn"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 	clusterv1 "github.com/forestamp/forestamp/proto/forestamp/cluster/v1"
@@ -44,10 +45,14 @@ type adminBackend struct {
 
 // feedBackend implements feed.Backend.
 type feedBackend struct {
+	scrubber *scrub.Scrubber
 	*identity.Manager
 	*replica.Driver
 	*versioning.Tracker
 }
+
+// GetFirstSlot implements feed.Backend.
+func (b feedBackend) GetFirstSlot() state.Slot { return b.scrubber.GetFirstSlot() }
 
 // IsReady implements feed.Backend.
 func (b feedBackend) IsReady() bool { return b.GetStatus().Ready }

@@ -144,7 +144,7 @@ func newServer(options Options, cluster *config.Cluster, self topology.NodeID) *
 	s.driver.Scrubber = s.scrubber
 	s.versions = versioning.NewTracker(h, s.driver.GetClusterStore(), versioning.Supported)
 	s.mover = mover.NewService(h, s.driver)
-	s.feed = feed.NewService(h, feedBackend{s.identity, s.driver, s.versions}, budget.NewTable(h.GetCluster().MemoryBudgetMiB).WatchCount)
+	s.feed = feed.NewService(h, feedBackend{s.scrubber, s.identity, s.driver, s.versions}, budget.NewTable(h.GetCluster().MemoryBudgetMiB).WatchCount)
 	return s
 }
 

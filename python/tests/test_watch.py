@@ -7,6 +7,7 @@ import threading
 import time
 import unittest
 from collections.abc import AsyncGenerator, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, aclosing
 from datetime import datetime
 from typing import Any
@@ -131,6 +132,15 @@ class WatchTest(unittest.TestCase):
 
         with mock.patch.object(_watch, "open_channel") as open_channel:
             asyncio.run(read_streams())
+
+    def test_refusal_of_the_certificate_ends_the_watch(self) -> None:
+        handler = grpc.stream_stream_rpc_method_handler(lambda _, context: context.abort(grpc.StatusCode.UNAUTHENTICATED, "the role is unknown"))
+        server = grpc.server(ThreadPoolExecutor(2), [grpc.method_handlers_generic_handler("forestamp.v1.Forestamp", {"CommitStream": handler})])
+        port = server.add_insecure_port("127.0.0.1:0")
+        server.start()
+        self.addCleanup(server.stop, None)
+        with Client([f"127.0.0.1:{port}"]) as client, self.assertRaisesRegex(WatchError, "the role is unknown"):
+            next(client.watch())
 
     def test_program_exits_with_an_open_watch(self) -> None:
         with ExitStack() as cleanups:

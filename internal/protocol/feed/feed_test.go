@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/forestamp/forestamp/internal/cluster"
+	"github.com/forestamp/forestamp/internal/codec"
 	"github.com/forestamp/forestamp/internal/format/apicodec"
 	"github.com/forestamp/forestamp/internal/format/wire"
 	"github.com/forestamp/forestamp/internal/protocol/feed"
@@ -153,6 +154,17 @@ func TestMergerPassesAnAttemptWithTheFenceOfAJoiningGroup(t *testing.T) {
 		require.Equal(t, [][]string{{"a"}, {"b"}}, listKeys(transactions))
 		_, err = apicodec.ParseRequestID(transactions[1].RequestID.String())
 		require.NoError(t, err)
+	}
+}
+
+func TestPageNamesARebuildOnlyFromVersion6(t *testing.T) {
+	for _, version := range []int{wire.MinVersion, wire.Version6} {
+		var encoder codec.Coder
+		(&feed.Page{IsRebuilt: true}).Code(&encoder, version)
+		page, decoder := new(feed.Page), codec.NewDecoder(encoder.Data)
+		page.Code(&decoder, 0)
+		require.NoError(t, decoder.Finish())
+		require.Equal(t, version == wire.Version6, page.IsRebuilt)
 	}
 }
 

@@ -55,6 +55,8 @@ type Page struct {
 	// names no participants. In the first case it has the records above CompactedSlot; otherwise that is 0.
 	IsCompacted   bool
 	CompactedSlot state.Slot
+	// IsRebuilt is set if the replica lacks those records because it has copied a snapshot, so that another may well retain them.
+	IsRebuilt bool
 }
 
 // SlotEntries holds the entries of one slot, by ascending ID and without reports. They include

@@ -22,8 +22,8 @@ const (
 	maxReplicaLag = 1500 * time.Millisecond
 	// returnInterval is how long it reads in other regions before it tries its own again.
 	returnInterval = 30 * time.Second
-	// compactionTimeout is how long it waits for a minority that does not answer, once all others lack the records.
-	compactionTimeout = 5 * time.Second
+	// compactionTimeout is how long it waits for a minority that does not answer, once the retention of a majority has ended. It is below unreadyStallTimeout.
+	compactionTimeout = 2 * time.Second
 	// maxEmptyPageBytes exceeds the message of a page without slots.
 	maxEmptyPageBytes = 1 << 10
 )
@@ -81,7 +81,8 @@ func (r *GroupReader) ReadChanges(ctx context.Context, request feed.Request) (*f
 	regionCount, startedAt := s.host.Layout.RegionCount, time.Now()
 	for timeout := minReadTimeout; host.SleepContext(ctx, time.Until(r.nextReadAt)); {
 		r.nextReadAt = time.Now().Add(pollInterval)
-		compacted, compactedCount := &CompactedError{Group: r.group, After: request.After}, 0
+		compacted, compactedCount, expiredCount := &CompactedError{Group: r.group, After: request.After}, 0, 0
+		isPastRetention := s.backend.GetClusterTime()-request.After.GetEndTime() > time.Duration(s.host.GetCluster().RecordRetentionSeconds)*time.Second
 		for range regionCount {
 			page, err := r.readPage(ctx, request, timeout)
 			if err == nil && !page.IsCompacted {
@@ -89,13 +90,16 @@ func (r *GroupReader) ReadChanges(ctx context.Context, request feed.Request) (*f
 				return page, nil
 			}
 			if err == nil {
+				if !page.IsRebuilt || isPastRetention {
+					expiredCount++
+				}
 				if compactedCount++; compacted.CompactedSlot == 0 || page.CompactedSlot != 0 && page.CompactedSlot < compacted.CompactedSlot {
 					compacted.CompactedSlot = page.CompactedSlot
 				}
 			}
 			r.switchRegion((r.region + 1) % regionCount)
 		}
-		if compactedCount == regionCount || 2*compactedCount > regionCount && time.Since(startedAt) > compactionTimeout {
+		if compactedCount == regionCount || 2*expiredCount > regionCount && time.Since(startedAt) > compactionTimeout {
 			return nil, compacted
 		}
 		timeout, r.nextReadAt = min(2*timeout, host.StreamIdleTimeout), time.Now().Add(4*pollInterval)

@@ -45,6 +45,9 @@ func (s *Service) readLocalPage(ctx context.Context, request feed.Request) (*fee
 	go func() {
 		var err error
 		page, err = s.backend.ReadChanges(request)
+		if firstSlot := s.backend.GetFirstSlot(); err == nil && page.CompactedSlot != 0 {
+			page.IsRebuilt = firstSlot == 0 || page.CompactedSlot < firstSlot
+		}
 		<-s.readSemaphore
 		finished <- err
 	}()

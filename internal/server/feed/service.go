@@ -8,6 +8,7 @@ import (
 	"github.com/forestamp/forestamp/internal/cluster"
 	"github.com/forestamp/forestamp/internal/protocol/feed"
 	"github.com/forestamp/forestamp/internal/server/host"
+	"github.com/forestamp/forestamp/internal/state"
 	adminv1 "github.com/forestamp/forestamp/proto/forestamp/admin/v1"
 )
 
@@ -26,6 +27,8 @@ func GetPeakBytes(watchCount int) int {
 type Backend interface {
 	// ReadChanges reads this node's replica, and fails if that must not serve data.
 	ReadChanges(request feed.Request) (*feed.Page, error)
+	// GetFirstSlot returns the first slot after the replica's store, which may be a peer's copy, had caught up, or 0 until then.
+	GetFirstSlot() state.Slot
 	// GetClusterID is empty until the node has joined a cluster.
 	GetClusterID() string
 	GetClusterTime() time.Duration

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,18 +33,23 @@ const currentSlot state.Slot = 1 << 30
 
 // mockBackend has an idle replica of group 0 with appliedSlot, and a cluster time that stays at the end of currentSlot.
 type mockBackend struct {
-	store       *cluster.Store
-	appliedSlot state.Slot
-	isUnready   bool
+	store                    *cluster.Store
+	appliedSlot              state.Slot
+	isUnready                bool
+	compactedSlot, firstSlot state.Slot
 }
 
 func (b *mockBackend) ReadChanges(request feed.Request) (*feed.Page, error) {
+	if request.After < b.compactedSlot {
+		return &feed.Page{IsCompacted: true, CompactedSlot: b.compactedSlot}, nil
+	}
 	return &feed.Page{After: request.After, Through: max(request.After, b.appliedSlot), AppliedSlot: b.appliedSlot, GroupCount: 1}, nil
 }
 
 func (*mockBackend) GetClusterID() string              { return "id" }
 func (*mockBackend) GetClusterTime() time.Duration     { return currentSlot.GetEndTime() }
-func (*mockBackend) GetActiveVersion() int             { return wire.MinVersion }
+func (*mockBackend) GetActiveVersion() int             { return wire.Version6 }
+func (b *mockBackend) GetFirstSlot() state.Slot        { return b.firstSlot }
 func (b *mockBackend) IsReady() bool                   { return !b.isUnready }
 func (b *mockBackend) GetClusterStore() *cluster.Store { return b.store }
 func (*mockBackend) GetRestore() *adminv1.Restore      { return nil }
@@ -115,6 +121,34 @@ func TestDefaultStartIgnoresAStaleAndASilentReplica(t *testing.T) {
 	require.ErrorContains(t, err, "no replica of group 0 that answers is up to date")
 }
 
+func TestRebuiltReplicasExpireNoRecentPositionWhileTheThirdIsDown(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstSlot, after state.Slot
+		isExpired        bool
+	}{"rebuilt": {currentSlot, currentSlot - 9, false}, "deleted": {1, currentSlot - 9, true}, "old": {currentSlot, 1, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			hosts, backend := newHosts(3, 1), mockBackend{appliedSlot: currentSlot, compactedSlot: currentSlot - 1, firstSlot: test.firstSlot}
+			services := []*Service{newMockService(hosts[0], backend), newMockService(hosts[1], backend), newMockService(hosts[2], mockBackend{appliedSlot: currentSlot})}
+			var firstAskedAt atomic.Pointer[time.Time]
+			connectHosts(t, hosts, func(index int, stream net.Conn) {
+				if index == 2 {
+					if firstAskedAt.CompareAndSwap(nil, new(time.Now())); test.isExpired || time.Since(*firstAskedAt.Load()) < compactionTimeout+time.Second {
+						_ = stream.Close()
+						return
+					}
+				}
+				_ = services[index].ServeStream(stream) // The other end fails too.
+			})
+			reader := services[0].NewGroupReader(0)
+			defer reader.Close()
+			_, err := reader.ReadChanges(t.Context(), feed.Request{After: test.after})
+			_, isExpired := errors.AsType[*CompactedError](err)
+			require.Equal(t, test.isExpired, isExpired, err)
+		})
+	}
+}
+
 func TestOldestTokenNeedsNoNodeOfARemovedGroup(t *testing.T) {
 	hosts := newHosts(1, 2)
 	connectHosts(t, hosts, func(_ int, stream net.Conn) { _ = stream.Close() })
@@ -166,6 +200,9 @@ func TestStalledWatchEndsSoonerOnANodeThatIsNotReady(t *testing.T) {
 	for isUnready, expected := range map[bool]string{false: "has waited 10s for group 0", true: "has waited 4s for group 0"} {
 		synctest.Test(t, func(t *testing.T) {
 			request := &pb.WatchRequest{Start: &pb.WatchRequest_AfterTimeUs{AfterTimeUs: 1}}
+			if isUnready { // Its clock may be behind.
+				request.Start = &pb.WatchRequest_AfterTimeUs{AfterTimeUs: (currentSlot.GetEndTime() + time.Hour).Microseconds()}
+			}
 			failure := newSingleNodeService(mockBackend{isUnready: isUnready}).Watch(t.Context(), request, func(*pb.WatchResponse) error { return nil })
 			require.Contains(t, failure.Message, expected)
 		})

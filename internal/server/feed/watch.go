@@ -225,11 +225,12 @@ func (w *watch) streamChanges(ctx context.Context) error {
 			if stalledCount++; w.transferCount.Swap(0) > 0 {
 				stalledCount = 0
 			}
-			timeout := stallTimeout
+			// A start in the future is no stall, but only a node that is ready knows the cluster time.
+			timeout, isDue := stallTimeout, w.backend.GetClusterTime()-after.GetEndTime() > stallTimeout
 			if !w.backend.IsReady() {
-				timeout = unreadyStallTimeout
+				timeout, isDue = unreadyStallTimeout, true
 			}
-			if stalledCount > int(timeout/heartbeatInterval) && w.backend.GetClusterTime()-after.GetEndTime() > timeout {
+			if stalledCount > int(timeout/heartbeatInterval) && isDue {
 				return w.describeStall(group, timeout)
 			}
 			err = w.deliver(nil)

@@ -186,7 +186,9 @@ func (a *Archiver) addResponse(response *adminv1.ReadChangesResponse) error {
 	if xxhash.Sum64(response.Data) != response.Checksum {
 		return fmt.Errorf("a response with %d bytes has a wrong checksum", len(response.Data))
 	}
-	a.metrics.clockOffset.Store(response.ClusterTimeNs - time.Now().UnixNano())
+	if state.Slot(response.ThroughSlot) > a.slots.through { // A node that is cut off may have a wrong time, which would hide the lag.
+		a.metrics.clockOffset.Store(response.ClusterTimeNs - time.Now().UnixNano())
+	}
 	if a.data = append(a.data, response.Data...); response.ThroughSlot == 0 {
 		return nil
 	}

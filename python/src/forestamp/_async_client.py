@@ -163,6 +163,8 @@ class AsyncClient:
         def list_nodes() -> list[Node]:
             if self._is_closed:
                 raise WatchError("the client is closed")
+            if self._router.is_certificate_refused():
+                raise WatchError(f"the certificate is refused{self._router.describe_connections()}")
             return self._router.list_watch_nodes()
 
         request = create_watch_request(after, key_patterns, split_index, split_count)

@@ -94,7 +94,7 @@ class Node:
         self.call_count_since_failure = 0
         """The calls that the client has routed since the last attempt to connect has failed."""
         self.identity = pb.Node()
-        self.is_connected = self.is_lagging = self.is_unavailable = self.is_stalled = self.is_late = False
+        self.is_connected = self.is_lagging = self.is_unavailable = self.is_stalled = self.is_late = self.is_refused = False
         self.connection_error = f"connection to {address}: no message yet"
         self.round_trip = self.commit_latency = self.clock_offset = 0.0
         self.attempts: OrderedDict[int, Attempt] = OrderedDict()
@@ -178,7 +178,7 @@ class Node:
 
         def record_probe_failure(cause: str) -> None:
             nonlocal delay
-            delay, self._handshake_timeout_count = MIN_REDIAL_DELAY, 0
+            delay, self._handshake_timeout_count, self.is_refused = MIN_REDIAL_DELAY, 0, False
             self._record_failure(cause)
 
         while True:
@@ -214,7 +214,7 @@ class Node:
         try:
             await next(asyncio.as_completed(tasks))
         finally:
-            self.is_connected = False
+            self.is_connected, self.is_refused = False, stream.is_refused
             for task in tasks:
                 task.cancel()
             stream.close()

@@ -73,6 +73,10 @@ class Router:
         self._cluster.has_routed_call |= bool(nodes)
         return nodes
 
+    def is_certificate_refused(self) -> bool:
+        """Return whether every node has failed, and one because of the certificate."""
+        return any(node.is_refused for node in self.nodes) and not any(node.is_connected or node.is_first_connection_pending for node in self.nodes)
+
     def describe_connections(self) -> str:
         return "".join(f"; {node.connection_error}" for node in self.nodes)
 

@@ -42,6 +42,8 @@ class Stream:
         # The last element is the cause of the stream's end.
         self._responses: asyncio.Queue[pb.CommitStreamResponse | str] = asyncio.Queue()
         self._is_written = asyncio.Event()
+        self.is_refused = False
+        """Set if the node has ended the stream because of the certificate."""
         channel = open_channel(address, target, credentials, {})
         self._call = channel.stream_stream(
             "/forestamp.v1.Forestamp/CommitStream", pb.CommitStreamRequest.SerializeToString, pb.CommitStreamResponse.FromString
@@ -82,7 +84,7 @@ class Stream:
             for response in self._call:
                 self._call_on_loop(self._responses.put_nowait, response)
         except grpc.RpcError as error:
-            cause = str(error.details())
+            cause, self.is_refused = str(error.details()), error.code() == grpc.StatusCode.UNAUTHENTICATED
         finally:
             self._call_on_loop(self._responses.put_nowait, cause)
             channel.close()
