@@ -6,7 +6,7 @@
 caught up and accepted states. By then no quorum was left to confirm the claim.
 
 **Fix.** A participant that is neither trusted nor voting takes a fence as a learner does, and claims at once. The argument is the learner's: a majority of voters knows its incarnation, so their
-reservation bounds every ballot of an earlier one. The exhaustive checks run the same code.
+reservation bounds every ballot of an earlier one. `TestExhaustiveMembership` gave a participant only states, and so passed without reaching the new step. It now also gives it announcements, and detects a fence that covers no slot.
 
 **Mixed releases.** Only the starting process changes. Peers of the fifth release already acknowledge every incarnation and confirm every claim.
 

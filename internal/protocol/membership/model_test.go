@@ -225,7 +225,7 @@ func (m *processModel) computeRepresentative(in inbox) int32 {
 		kind = outputState
 	}
 	next := p
-	if message.kind == kind {
+	if mayTakeFence := !p.isTrusted && !p.hasFence; message.kind == kind || message.kind == outputAnnouncement && mayTakeFence {
 		next.receiveMessage(int(in.from), message)
 	}
 	if next == p || next.promise != p.promise || next.reserved != p.reserved && p.generation == m.target {

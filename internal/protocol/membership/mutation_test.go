@@ -17,6 +17,7 @@ func TestMembershipCheckerDetectsShortcuts(t *testing.T) {
 		{"horizon from the own reservation", "m.quorums.getMajoritySlot(reserved)", "m.reserved", "100/0", "uniqueness"},
 		{"rejoin before the fence is decided", " || decided < m.fence", "", "100/0", "uniqueness"},
 		{"trust before the fence is decided", "m.fence, m.hasFence = m.reserved, true", "m.fence, m.hasFence, m.isTrusted = m.reserved, true, true", "100/1", "recovery"},
+		{"a participant's fence covers no slot", "m.fence, m.hasFence = m.reserved, true", "if m.hasFence = true; !m.IsParticipant() { m.fence = m.reserved }", "100/1", "recovery"},
 		{"a voter need not know the incarnation", " && peer.incarnations[region] == m.incarnations[region]", "", "100/0", "uniqueness"},
 		{"relayed acknowledgement of an earlier incarnation", " && message.Incarnations[m.self] == m.incarnations[m.self]", "", "100/0", "uniqueness"},
 		{"message of an earlier incarnation counts", "return incarnations[region] == m.incarnations[region] && ", "return ", "11000/0", "uniqueness"},
