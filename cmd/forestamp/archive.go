@@ -60,7 +60,7 @@ may share a LOCATION.`,
 		command.SetErr(server.NewLogWriter(command.ErrOrStderr())) // A blocked log must not stop the archive.
 		options.Logger, options.BaseLog = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)), command.ErrOrStderr()
 		options.BaseBytesPerSecond = uint64(*rateMiB) << 20
-		archiver, err := archive.NewArchiver(arguments[0], cluster, options)
+		archiver, err := archive.NewArchiver(command.Context(), arguments[0], cluster, options)
 		if err != nil {
 			return err
 		}
@@ -93,11 +93,11 @@ func serveArchiveMetrics(ctx context.Context, archiver *archive.Archiver, addres
 
 // readCatalog prints a warning for each base that it ignores.
 func readCatalog(command *cobra.Command, location string) (*archive.Catalog, error) {
-	opened, err := archive.Open(location)
+	opened, err := archive.Open(command.Context(), location)
 	if err != nil {
 		return nil, err
 	}
-	catalog, err := opened.ReadCatalog()
+	catalog, err := opened.ReadCatalog(command.Context())
 	if err != nil {
 		return nil, err
 	}
@@ -181,5 +181,5 @@ func (f *pointFlags) findPoint(command *cobra.Command, location string, groups .
 	} else if err != nil {
 		return nil, err
 	}
-	return catalog.FindPoint(f.target, f.baseName, groups...)
+	return catalog.FindPoint(command.Context(), f.target, f.baseName, groups...)
 }

@@ -96,7 +96,7 @@ func (r *restoreCommand) openLocation(location string, instant *pointFlags) (err
 	case err != nil:
 	case r.point == nil:
 		r.directory = location
-		r.manifest, err = backup.ReadManifest(location, r.groups.indexes...)
+		r.manifest, err = backup.ReadManifest(r.Context(), location, r.groups.indexes...)
 	default:
 		r.directory, r.manifest = r.point.BaseDirectory, r.point.Manifest
 		_, err = fmt.Fprintf(r.OutOrStdout(), "The state as of %s begins with the base %q.\n", r.point.GetTime(), filepath.Base(r.directory))
@@ -227,9 +227,9 @@ func (r *restoreCommand) loadGroups(restore *backup.Restore, checkpoint *importe
 	var reader interface {
 		importer.Source
 		Close()
-	} = files.NewReader(meter)
+	} = files.NewReader(r.Context(), meter)
 	if r.point != nil {
-		reader = r.point.NewReader(checkpoint.RecordCount, meter)
+		reader = r.point.NewReader(r.Context(), checkpoint.RecordCount, meter)
 	}
 	defer reader.Close()
 	return r.loadRecords(r.Command, restore.GetClusterStatus(), reader, checkpoint, meter, restore.GetMetadata(), nil)

@@ -33,7 +33,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	status, err := reporter.GetClusterStatus(b.Context(), new(adminv1.GetClusterStatusRequest))
 	require.NoError(b, err)
 	runArchiver := func(location string, last time.Time) {
-		archiver, err := archive.NewArchiver(location, backup.Cluster{Status: status}, archive.Options{Logger: slog.New(slog.DiscardHandler)})
+		archiver, err := archive.NewArchiver(b.Context(), location, backup.Cluster{Status: status}, archive.Options{Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(b, err)
 		ctx, cancel := context.WithCancel(b.Context())
 		go func() {

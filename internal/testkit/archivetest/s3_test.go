@@ -88,18 +88,18 @@ func TestLargeFilesInObjectStorage(t *testing.T) {
 	}
 	data, directory := make([]byte, 17<<20), objectstore.JoinPath(directory, "large")
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data) // It cannot fail.
-	require.NoError(t, objectstore.WriteFile(directory+"/file", data))
+	require.NoError(t, objectstore.WriteFile(t.Context(), directory+"/file", data))
 	for name, expected := range map[string]error{"stream": nil, "truncated": io.ErrUnexpectedEOF} {
-		require.Equal(t, expected, objectstore.StreamFile(directory+"/"+name, func(file io.Writer) error {
+		require.Equal(t, expected, objectstore.StreamFile(t.Context(), directory+"/"+name, func(file io.Writer) error {
 			_, err := file.Write(data)
 			return cmp.Or(err, expected)
 		}))
 	}
-	names, err := objectstore.ListNames(directory)
+	names, err := objectstore.ListNames(t.Context(), directory)
 	require.NoError(t, err)
 	require.Equal(t, []string{"file", "stream"}, names)
 	for _, name := range names {
-		content, err := objectstore.ReadFile(directory + "/" + name)
+		content, err := objectstore.ReadFile(t.Context(), directory+"/"+name)
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(data, content))
 	}

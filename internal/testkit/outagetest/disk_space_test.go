@@ -144,7 +144,7 @@ func requireSlowBackup(l *faulttest.TradeLoad, minRowCount int) {
 	output, err := exec.CommandContext(l.NewTimeoutContext(), binary,
 		"backup", directory, "--rate-mib-per-s", "12", "--endpoint", l.GetEndpoints(0)[0]).CombinedOutput()
 	require.NoError(l.T, err, string(output))
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(l.T.Context(), directory)
 	require.NoError(l.T, err)
 	rowCount, _ := manifest.GetTotals()
 	require.GreaterOrEqual(l.T, rowCount, int64(minRowCount))

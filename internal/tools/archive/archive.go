@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -30,8 +31,8 @@ type Archive struct {
 }
 
 // Open returns the archive at location.
-func Open(location string) (*Archive, error) {
-	names, err := objectstore.ListNames(location)
+func Open(ctx context.Context, location string) (*Archive, error) {
+	names, err := objectstore.ListNames(ctx, location)
 	markers := slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, markerPrefix) || isTemporaryName(name) })
 	switch {
 	case err != nil:
@@ -47,10 +48,10 @@ func Open(location string) (*Archive, error) {
 }
 
 // OpenOrCreate returns the archive of a cluster at location, which must otherwise be empty.
-func OpenOrCreate(location, clusterID string) (*Archive, error) {
-	a, err := Open(location)
+func OpenOrCreate(ctx context.Context, location, clusterID string) (*Archive, error) {
+	a, err := Open(ctx, location)
 	if errors.Is(err, ErrNoArchive) {
-		a, err = createArchive(location, clusterID)
+		a, err = createArchive(ctx, location, clusterID)
 	}
 	if err == nil && a.ClusterID != clusterID {
 		return nil, fmt.Errorf("%s is the archive of cluster %s, and this is cluster %s; choose an empty location", location, a.ClusterID, clusterID)
@@ -59,19 +60,19 @@ func OpenOrCreate(location, clusterID string) (*Archive, error) {
 }
 
 // createArchive lists the markers after it has written its own, so two clusters cannot both succeed.
-func createArchive(location, clusterID string) (*Archive, error) {
-	names, err := objectstore.ListNames(location)
+func createArchive(ctx context.Context, location, clusterID string) (*Archive, error) {
+	names, err := objectstore.ListNames(ctx, location)
 	if err != nil {
 		return nil, err
 	}
 	if index := slices.IndexFunc(names, func(name string) bool { return name != "lost+found" && !strings.HasPrefix(name, markerPrefix) }); index >= 0 {
-		if a, err := Open(location); err == nil { // Another archiver has just created it.
+		if a, err := Open(ctx, location); err == nil { // Another archiver has just created it.
 			return a, nil
 		}
 		return nil, fmt.Errorf("%s is neither empty nor an archive: it holds %q", location, names[index])
 	}
-	writeErr := objectstore.WriteFile(objectstore.JoinPath(location, currentMarkerPrefix+clusterID), []byte("See docs/backup.md of Forestamp.\n"))
-	a, err := Open(location)
+	writeErr := objectstore.WriteFile(ctx, objectstore.JoinPath(location, currentMarkerPrefix+clusterID), []byte("See docs/backup.md of Forestamp.\n"))
+	a, err := Open(ctx, location)
 	if writeErr != nil && err != nil { // A write fails harmlessly if another archiver has made the same one.
 		return nil, writeErr
 	}

@@ -47,7 +47,7 @@ type history struct {
 }
 
 func newHistory(t testing.TB) *history {
-	archive, err := OpenOrCreate(filepath.Join(t.TempDir(), "archive"), "cluster")
+	archive, err := OpenOrCreate(t.Context(), filepath.Join(t.TempDir(), "archive"), "cluster")
 	require.NoError(t, err)
 	h, random := &history{Archive: archive, t: t}, rand.New(rand.NewPCG(1, 0))
 	for index := range uint64(2 * (lastSlot - firstSlot)) {
@@ -87,7 +87,7 @@ func (h *history) writeSegments(after, through, slotCount state.Slot) (path stri
 	for ; after < through; after += slotCount {
 		slots := slotRange{after, min(after+slotCount, through)}
 		path = h.getSegmentPath(newSegment(slots))
-		require.NoError(h.t, objectstore.WriteFile(path, h.encodeSegment(slots, h.encodeTransactions(slots))))
+		require.NoError(h.t, objectstore.WriteFile(h.t.Context(), path, h.encodeSegment(slots, h.encodeTransactions(slots))))
 	}
 	return path
 }
@@ -114,14 +114,14 @@ func (h *history) writeBase(name string, slot state.Slot, replicaCount int) {
 		require.NoError(h.t, errors.Join(err, compressor.Close()))
 		group.Parts = []backup.Part{{RowCount: int64(len(batch.Rows)), SHA256: fmt.Sprintf("%x", sha256.Sum256(file.Bytes()))}}
 		m.Groups = append(m.Groups, group)
-		require.NoError(h.t, objectstore.WriteFile(filepath.Join(h.getBasePath(name), fmt.Sprintf("group-%04d-000000.rows", index)), file.Bytes()))
+		require.NoError(h.t, objectstore.WriteFile(h.t.Context(), filepath.Join(h.getBasePath(name), fmt.Sprintf("group-%04d-000000.rows", index)), file.Bytes()))
 	}
 	data, err := json.Marshal(m)
-	require.NoError(h.t, errors.Join(err, objectstore.WriteFile(filepath.Join(h.getBasePath(name), "manifest.json"), data)))
+	require.NoError(h.t, errors.Join(err, objectstore.WriteFile(h.t.Context(), filepath.Join(h.getBasePath(name), "manifest.json"), data)))
 }
 
 func (h *history) readCatalog() *Catalog {
-	catalog, err := h.ReadCatalog()
+	catalog, err := h.ReadCatalog(h.t.Context())
 	require.NoError(h.t, err)
 	return catalog
 }
@@ -130,7 +130,7 @@ func (h *history) readCatalog() *Catalog {
 func (h *history) readRows(position txn.Position) (map[string]txn.Row, error) {
 	rows := map[string]txn.Row{}
 	for group := range 2 {
-		point, err := h.readCatalog().FindPoint(position.String(), "", group)
+		point, err := h.readCatalog().FindPoint(h.t.Context(), position.String(), "", group)
 		if err != nil {
 			return nil, err
 		}
@@ -172,12 +172,12 @@ func TestReaderResumesAfterAnyRecord(t *testing.T) {
 	h := newHistory(t)
 	h.writeSegments(firstSlot, lastSlot, 7)
 	h.writeBase("base", lastSlot-15, 1)
-	point, err := h.readCatalog().FindPoint(formatSlot(lastSlot), "")
+	point, err := h.readCatalog().FindPoint(t.Context(), formatSlot(lastSlot), "")
 	require.NoError(t, err)
 	defer point.Close()
 	require.NoError(t, point.ReadChanges(t.Context(), io.Discard))
 	readRecords := func(skippedCount int) []string {
-		reader, records := point.NewReader(int64(skippedCount), io.Discard), []string{}
+		reader, records := point.NewReader(t.Context(), int64(skippedCount), io.Discard), []string{}
 		defer reader.Close()
 		for record, err := reader.ReadRecord(); err != io.EOF; record, err = reader.ReadRecord() {
 			require.True(t, err == nil || err == importer.ErrOmitted)
@@ -204,9 +204,9 @@ func TestGapOrDamageIsAnErrorThatNamesIt(t *testing.T) {
 	_, err := h.readRows(feed.GetSlotEnd(hourSlot + 5))
 	require.ErrorContains(t, err, "the changes from 2020-03-12T07:59:59.980Z to 2020-03-12T08:00:00.000Z are missing; the archive is restorable "+
 		"from 2020-03-12T07:59:59.900Z to 2020-03-12T07:59:59.980Z, and from 2020-03-12T08:00:00.040Z to 2020-03-12T08:00:00.100Z")
-	_, err = h.readCatalog().FindPoint(formatSlot(lastSlot), "first")
+	_, err = h.readCatalog().FindPoint(t.Context(), formatSlot(lastSlot), "first")
 	require.ErrorContains(t, err, "are missing")
-	_, err = h.readCatalog().FindPoint(feed.FormatToken("other", feed.GetSlotEnd(lastSlot)), "")
+	_, err = h.readCatalog().FindPoint(t.Context(), feed.FormatToken("other", feed.GetSlotEnd(lastSlot)), "")
 	require.ErrorContains(t, err, `token belongs to cluster "other"`)
 
 	content, err := os.ReadFile(path)

@@ -34,6 +34,8 @@ const (
 	// returnInterval is how long the archiver reads in another region before it tries its own again.
 	returnInterval = 5 * time.Minute
 	retryDelay     = 200 * time.Millisecond
+	// flushTimeout bounds the last writes of an archiver that stops. The next one reads the other changes again.
+	flushTimeout = 5 * time.Second
 )
 
 // Options configures an Archiver.
@@ -75,12 +77,12 @@ type queuedSegment struct {
 }
 
 // NewArchiver opens or creates the archive of cluster at location.
-func NewArchiver(location string, cluster backup.Cluster, options Options) (*Archiver, error) {
-	archive, err := OpenOrCreate(location, cluster.Status.ClusterId)
+func NewArchiver(ctx context.Context, location string, cluster backup.Cluster, options Options) (*Archiver, error) {
+	archive, err := OpenOrCreate(ctx, location, cluster.Status.ClusterId)
 	if err != nil {
 		return nil, err
 	}
-	last, err := archive.findLastSlot()
+	last, err := archive.findLastSlot(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -212,13 +214,16 @@ func (a *Archiver) closeSegment() {
 	}
 }
 
-// writeSegments empties the queue. After the end of ctx, the first failure makes it discard the rest.
+// writeSegments empties the queue. After the end of ctx, the first failure or flushTimeout makes it discard the rest.
 func (a *Archiver) writeSegments(ctx context.Context) {
+	writeContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(flushTimeout, cancel) })()
 	var previous state.Slot
 	for next := range a.queue {
 		file := <-next.file
 		for delay := retryDelay; ; delay = min(2*delay, segmentInterval) {
-			err := objectstore.WriteFile(a.getSegmentPath(next.segment), file)
+			err := objectstore.WriteFile(writeContext, a.getSegmentPath(next.segment), file)
 			if err == nil {
 				break
 			}

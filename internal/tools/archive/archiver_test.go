@@ -52,7 +52,7 @@ func (h *history) runArchiver(node mockNode, last state.Slot) *Archiver {
 	go func() { _ = server.Serve(listener) }() // The archiver logs any failure.
 	defer server.Stop()
 	cluster := backup.Cluster{Status: &adminv1.ClusterStatus{ClusterId: h.ClusterID, Members: []*adminv1.Member{{ClientAddress: listener.Addr().String()}}}}
-	archiver, err := NewArchiver(h.Location, cluster, Options{Logger: slog.New(slog.DiscardHandler)})
+	archiver, err := NewArchiver(h.t.Context(), h.Location, cluster, Options{Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(h.t, err)
 	ctx, cancel := context.WithTimeout(h.t.Context(), 2*time.Minute)
 	go func() {
@@ -111,7 +111,7 @@ func BenchmarkArchive(b *testing.B) {
 		b.ReportMetric(float64(archiver.metrics.writtenBytes.Load())/(slotCount*tradesPerSlot), "B/trade")
 	})
 	b.Run("restore", func(b *testing.B) {
-		point, err := h.readCatalog().FindPoint(formatSlot(firstSlot+slotCount), "")
+		point, err := h.readCatalog().FindPoint(b.Context(), formatSlot(firstSlot+slotCount), "")
 		require.NoError(b, err)
 		defer point.Close()
 		_, err = point.VisitRows(b.Context(), nil, io.Discard, func(txn.Row) error { return nil })

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,19 +41,19 @@ func (a *Archive) getBasePath(name string) string {
 }
 
 // ReadCatalog lists the bases and the changes.
-func (a *Archive) ReadCatalog() (*Catalog, error) {
+func (a *Archive) ReadCatalog(ctx context.Context) (*Catalog, error) {
 	c := &Catalog{Archive: a}
-	names, err := objectstore.ListNames(a.getBasePath(""))
+	names, err := objectstore.ListNames(ctx, a.getBasePath(""))
 	for index := 0; index < len(names) && err == nil; index++ {
-		err = c.addBase(names[index])
+		err = c.addBase(ctx, names[index])
 	}
 	if err != nil {
 		return nil, err
 	}
 	slices.SortStableFunc(c.bases, func(a, b base) int { return cmp.Compare(a.manifest.Slot, b.manifest.Slot) })
-	hours, err := a.listHours()
+	hours, err := a.listHours(ctx)
 	if err == nil {
-		c.segments, err = a.listSegments(hours)
+		c.segments, err = a.listSegments(ctx, hours)
 	}
 	for _, s := range c.segments {
 		c.spans = appendRange(c.spans, s.slotRange)
@@ -70,12 +71,12 @@ func appendRange(ranges []slotRange, next slotRange) []slotRange {
 }
 
 // addBase fails only if the storage does, which must not make a base count as absent.
-func (c *Catalog) addBase(name string) error {
+func (c *Catalog) addBase(ctx context.Context, name string) error {
 	path := c.getBasePath(name)
-	manifest, err := backup.ReadManifest(path)
+	manifest, err := backup.ReadManifest(ctx, path)
 	isComplete := err == nil
 	if errors.Is(err, backup.ErrIncomplete) {
-		manifest, err = backup.ReadAnyGroupManifest(path)
+		manifest, err = backup.ReadAnyGroupManifest(ctx, path)
 	}
 	_, isOfStorage := errors.AsType[*fs.PathError](err)
 	switch {

@@ -60,7 +60,7 @@ func (a *Archiver) maintainSpan(ctx context.Context, lostBases map[string]bool) 
 
 // runMaintenance prunes, takes a base if one is due, and returns the delay until its next call.
 func (a *Archiver) runMaintenance(ctx context.Context, lostBases map[string]bool) (time.Duration, error) {
-	catalog, err := a.ReadCatalog()
+	catalog, err := a.ReadCatalog(ctx)
 	if err != nil {
 		return 0, err
 	}

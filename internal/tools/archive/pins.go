@@ -40,12 +40,12 @@ type Pin struct {
 // A failure is only reported to log, because a restore may have no write access.
 func (p *Point) StartPin(ctx context.Context, targetClusterID string, log io.Writer) *Pin {
 	pin := &Pin{Point: p, targetClusterID: targetClusterID}
-	pin.writeFile(log)
+	pin.writeFile(ctx, log)
 	ctx, cancel := context.WithCancel(ctx)
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
 		for host.SleepContext(ctx, pinRenewalInterval) {
-			pin.writeFile(log)
+			pin.writeFile(ctx, log)
 		}
 	})
 	pin.stopRenewal = func() {
@@ -55,9 +55,9 @@ func (p *Point) StartPin(ctx context.Context, targetClusterID string, log io.Wri
 	return pin
 }
 
-func (p *Pin) writeFile(log io.Writer) {
+func (p *Pin) writeFile(ctx context.Context, log io.Writer) {
 	name := fmt.Sprintf("%d-%d-%08x-%s", p.Manifest.Slot, time.Now().Add(pinLease).Unix(), rand.Uint32(), p.targetClusterID)
-	if err := objectstore.WriteFile(p.getPinPath(name), []byte("A restore needs this base.\n")); err != nil {
+	if err := objectstore.WriteFile(ctx, p.getPinPath(name), []byte("A restore needs this base.\n")); err != nil {
 		_, _ = fmt.Fprintln(log, "Warning: pruning may delete the files of this restore, because it cannot pin them:", err)
 		return
 	}
@@ -76,7 +76,7 @@ func (p *Pin) RemoveOwnFiles(ctx context.Context) error {
 // RemoveAllFiles is Stop for a restore that is complete. It also deletes the pins of its other hosts and earlier runs.
 func (p *Pin) RemoveAllFiles(ctx context.Context) error {
 	p.Stop()
-	names, err := objectstore.ListNames(p.getPinPath(""))
+	names, err := objectstore.ListNames(ctx, p.getPinPath(""))
 	return errors.Join(err, removeFiles(ctx, p.getPinPath(""), slices.DeleteFunc(names, func(name string) bool {
 		match := pinNamePattern.FindStringSubmatch(name)
 		return match == nil || match[3] != p.targetClusterID
@@ -89,7 +89,7 @@ func (a *Archive) getPinPath(name string) string {
 
 // findPinnedSlot returns the slot of the oldest pinned base, or the highest slot. It deletes the expired pins.
 func (a *Archive) findPinnedSlot(ctx context.Context) (state.Slot, error) {
-	names, err := objectstore.ListNames(a.getPinPath(""))
+	names, err := objectstore.ListNames(ctx, a.getPinPath(""))
 	pinnedSlot, expiredNames := state.Slot(math.MaxUint64), []string(nil)
 	for _, name := range names {
 		if match := pinNamePattern.FindStringSubmatch(name); match != nil {

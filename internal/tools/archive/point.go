@@ -47,7 +47,7 @@ func (a *Archive) parseTarget(text string) (txn.Position, error) {
 
 // FindPoint returns the state as of target, for the given groups of its base or by default for all. That base is the one
 // with baseName, or else the newest that leads there, preferably a verified one. The caller must close the Point.
-func (c *Catalog) FindPoint(target, baseName string, groups ...int) (*Point, error) {
+func (c *Catalog) FindPoint(ctx context.Context, target, baseName string, groups ...int) (*Point, error) {
 	position, err := c.parseTarget(target)
 	if err != nil {
 		return nil, fmt.Errorf("%w; %s", err, c.DescribeRanges())
@@ -61,7 +61,7 @@ func (c *Catalog) FindPoint(target, baseName string, groups ...int) (*Point, err
 		return nil, fmt.Errorf("cannot restore to %s: %s; %s", target, c.explainAbsence(slot, baseName), c.DescribeRanges())
 	}
 	p := &Point{Archive: c.Archive, BaseDirectory: c.getBasePath(selected.name), segments: c.selectSegments(slotRange{selected.manifest.Slot, slot})}
-	if p.Manifest, err = backup.ReadManifest(p.BaseDirectory, groups...); err != nil {
+	if p.Manifest, err = backup.ReadManifest(ctx, p.BaseDirectory, groups...); err != nil {
 		return nil, err
 	}
 	p.Manifest.RestoredPosition = position
@@ -102,7 +102,7 @@ func (p *Point) visitSegments(ctx context.Context, segments []segment, meter *pr
 	readers.SetLimit(requestConcurrency)
 	for index := 0; index < len(segments) && readerContext.Err() == nil; index++ {
 		readers.Go(func() error {
-			byteCount, err := p.readSegment(segments[index], func(transaction *feed.Transaction) error { return visit(index, transaction) })
+			byteCount, err := p.readSegment(ctx, segments[index], func(transaction *feed.Transaction) error { return visit(index, transaction) })
 			meter.AddBytes(int64(byteCount))
 			return err
 		})
@@ -151,7 +151,7 @@ func (p *Point) VisitRows(ctx context.Context, patterns feed.Patterns, log io.Wr
 	files := p.Manifest.ListFiles(p.BaseDirectory, 0)
 	meter := progress.Start(log, "exporting", 2*files.GetByteCount())
 	defer meter.Stop()
-	reader := p.NewReader(0, meter)
+	reader := p.NewReader(ctx, 0, meter)
 	defer reader.Close()
 	err := files.Verify(ctx, meter)
 	for err == nil {

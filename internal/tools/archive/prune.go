@@ -57,7 +57,7 @@ func (c *Catalog) Prune(ctx context.Context, retention time.Duration) (firstTime
 
 // removeSegments also deletes the directories of the hours before slot, with any unfinished file.
 func (c *Catalog) removeSegments(ctx context.Context, segments []segment, slot state.Slot) error {
-	hours, err := c.listHours()
+	hours, err := c.listHours(ctx)
 	for index := 0; index < len(hours) && hours[index] < getHourName(slot) && err == nil; index++ {
 		err = removeDirectory(ctx, c.getChangesPath(hours[index]), segmentNamePattern.MatchString)
 	}
@@ -77,9 +77,9 @@ func (c *Catalog) removeSegments(ctx context.Context, segments []segment, slot s
 // link it deletes only that. The manifests go last, so that the next Prune finds a base again after an interruption.
 func removeDirectory(ctx context.Context, directory string, isOwnName func(string) bool) error {
 	if objectstore.IsLink(directory) {
-		return objectstore.RemoveFile(directory)
+		return objectstore.RemoveFile(ctx, directory)
 	}
-	allNames, err := objectstore.ListNames(directory)
+	allNames, err := objectstore.ListNames(ctx, directory)
 	names := slices.DeleteFunc(slices.Clone(allNames), func(name string) bool { return !isOwnName(strings.TrimSuffix(name, temporarySuffix)) })
 	hasForeignFiles := len(names) < len(allNames)
 	if err == nil {
@@ -91,7 +91,7 @@ func removeDirectory(ctx context.Context, directory string, isOwnName func(strin
 	if err != nil || hasForeignFiles || !objectstore.IsLocal(directory) {
 		return err
 	}
-	return objectstore.RemoveFile(directory)
+	return objectstore.RemoveFile(ctx, directory)
 }
 
 func isManifestName(name string) bool { return strings.HasSuffix(name, ".json") }
@@ -100,7 +100,7 @@ func removeFiles(ctx context.Context, directory string, names []string) error {
 	removers, removerContext := errgroup.WithContext(ctx)
 	removers.SetLimit(requestConcurrency)
 	for index := 0; index < len(names) && removerContext.Err() == nil; index++ {
-		removers.Go(func() error { return objectstore.RemoveFile(objectstore.JoinPath(directory, names[index])) })
+		removers.Go(func() error { return objectstore.RemoveFile(ctx, objectstore.JoinPath(directory, names[index])) })
 	}
 	return cmp.Or(removers.Wait(), context.Cause(ctx))
 }

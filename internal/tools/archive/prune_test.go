@@ -60,7 +60,7 @@ func TestPruneKeepsForeignFilesAndDeletesUnfinishedOnes(t *testing.T) {
 		paths = append(paths, filepath.Join(directory, "audit.json"), filepath.Join(directory, "notes", "first.txt"))
 	}
 	for _, path := range paths {
-		require.NoError(t, objectstore.WriteFile(path, nil))
+		require.NoError(t, objectstore.WriteFile(t.Context(), path, nil))
 	}
 	for _, expected := range []string{formatSlot(hourSlot + 15), ""} {
 		catalog := h.readCatalog()
@@ -76,7 +76,7 @@ func TestPruneKeepsForeignFilesAndDeletesUnfinishedOnes(t *testing.T) {
 }
 
 func listNames(t *testing.T, directory string) []string {
-	names, err := objectstore.ListNames(directory)
+	names, err := objectstore.ListNames(t.Context(), directory)
 	require.NoError(t, err)
 	return names
 }
@@ -84,7 +84,7 @@ func listNames(t *testing.T, directory string) []string {
 func TestPruneKeepsTheFilesOfAnUnfinishedRestore(t *testing.T) {
 	t.Parallel()
 	h := newPrunableHistory(t)
-	point, err := h.readCatalog().FindPoint(formatSlot(lastSlot), "old")
+	point, err := h.readCatalog().FindPoint(t.Context(), formatSlot(lastSlot), "old")
 	require.NoError(t, err)
 	catalog := h.readCatalog() // The restore begins after this listing.
 	point.StartPin(t.Context(), "target", io.Discard).Stop()
@@ -96,7 +96,7 @@ func TestPruneKeepsTheFilesOfAnUnfinishedRestore(t *testing.T) {
 	require.NoError(t, point.Manifest.ListFiles(point.BaseDirectory, 0).Verify(t.Context(), io.Discard))
 
 	require.NoError(t, point.StartPin(t.Context(), "target", io.Discard).RemoveAllFiles(t.Context()))
-	require.NoError(t, objectstore.WriteFile(h.getPinPath("1-1-00000000-expired"), nil))
+	require.NoError(t, objectstore.WriteFile(t.Context(), h.getPinPath("1-1-00000000-expired"), nil))
 	_, err = catalog.Prune(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, []string{"new"}, listNames(t, h.getBasePath("")))

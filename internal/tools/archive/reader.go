@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"io"
 
@@ -41,10 +42,10 @@ func (c *cursor) closeIterator() (err error) {
 }
 
 // NewReader follows ReadChanges. The Reader begins after skippedCount records, and copies the base's bytes to progress.
-func (p *Point) NewReader(skippedCount int64, progress io.Writer) *Reader {
+func (p *Point) NewReader(ctx context.Context, skippedCount int64, progress io.Writer) *Reader {
 	baseRowCount, _ := p.Manifest.GetTotals()
 	r := &Reader{
-		changes: p.changes, base: p.Manifest.ListFiles(p.BaseDirectory, skippedCount).NewReader(progress), skippedCount: max(skippedCount-baseRowCount, 0),
+		changes: p.changes, base: p.Manifest.ListFiles(p.BaseDirectory, skippedCount).NewReader(ctx, progress), skippedCount: max(skippedCount-baseRowCount, 0),
 		lookups: make([]cursor, len(p.Manifest.Groups)), scans: make([]cursor, len(p.Manifest.Groups)),
 	}
 	for shard, index := range p.changes.groupIndexes {

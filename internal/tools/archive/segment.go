@@ -3,6 +3,7 @@ package archive
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -77,9 +78,9 @@ func (a *Archive) encodeSegment(slots slotRange, transactions []byte) []byte {
 }
 
 // readSegment verifies s and passes its transactions to visit, which must not keep one. It returns the size of the file.
-func (a *Archive) readSegment(s segment, visit func(*feed.Transaction) error) (byteCount int, _ error) {
+func (a *Archive) readSegment(ctx context.Context, s segment, visit func(*feed.Transaction) error) (byteCount int, _ error) {
 	path := a.getSegmentPath(s)
-	file, err := objectstore.ReadFile(path)
+	file, err := objectstore.ReadFile(ctx, path)
 	if err != nil {
 		return 0, err
 	}
@@ -104,19 +105,19 @@ func (a *Archive) readSegment(s segment, visit func(*feed.Transaction) error) (b
 	return len(file), nil
 }
 
-func (a *Archive) listHours() ([]string, error) {
-	names, err := objectstore.ListNames(a.getChangesPath())
+func (a *Archive) listHours(ctx context.Context) ([]string, error) {
+	names, err := objectstore.ListNames(ctx, a.getChangesPath())
 	return slices.DeleteFunc(names, func(name string) bool { return !hourNamePattern.MatchString(name) }), err
 }
 
 // listSegments returns those in the directories hours, by ascending first slot.
-func (a *Archive) listSegments(hours []string) ([]segment, error) {
+func (a *Archive) listSegments(ctx context.Context, hours []string) ([]segment, error) {
 	var listers errgroup.Group
 	listers.SetLimit(requestConcurrency)
 	byHour := make([][]segment, len(hours))
 	for index, hour := range hours {
 		listers.Go(func() error {
-			names, err := objectstore.ListNames(a.getChangesPath(hour))
+			names, err := objectstore.ListNames(ctx, a.getChangesPath(hour))
 			for _, name := range names {
 				if s, isValid := parseSegmentName(name); isValid && getHourName(s.through) == hour {
 					byHour[index] = append(byHour[index], s)
@@ -142,11 +143,11 @@ func parseSegmentName(name string) (_ segment, isValid bool) {
 }
 
 // findLastSlot returns the end of the archived changes, or 0. It lists only the last directory that has any.
-func (a *Archive) findLastSlot() (last state.Slot, _ error) {
-	hours, err := a.listHours()
+func (a *Archive) findLastSlot(ctx context.Context) (last state.Slot, _ error) {
+	hours, err := a.listHours(ctx)
 	for index := len(hours) - 1; index >= 0 && err == nil && last == 0; index-- {
 		var segments []segment
-		segments, err = a.listSegments(hours[index:][:1])
+		segments, err = a.listSegments(ctx, hours[index:][:1])
 		for _, s := range segments {
 			last = max(last, s.through)
 		}

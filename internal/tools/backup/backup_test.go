@@ -48,9 +48,9 @@ func requireFailure(t *testing.T, expected string, cluster *localcluster.Cluster
 }
 
 func readBackup(t *testing.T, directory string) map[string]string {
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	require.NoError(t, err)
-	reader := manifest.ListFiles(directory, 0).NewReader(io.Discard)
+	reader := manifest.ListFiles(directory, 0).NewReader(t.Context(), io.Discard)
 	defer reader.Close()
 	values := map[string]string{}
 	for {
@@ -185,14 +185,14 @@ func TestBackupDuringTrades(t *testing.T) {
 
 func TestReadManifestRejectsInvalidFiles(t *testing.T) {
 	directory := t.TempDir()
-	_, err := backup.ReadManifest(directory)
+	_, err := backup.ReadManifest(t.Context(), directory)
 	require.ErrorContains(t, err, "is not a complete backup")
 	for contents, expected := range map[string]string{
 		`{"version": 4}`: "format version 4, expected 1 to 3",
 		`{"version": 1, "group_count": 2, "groups": [{}]}`: "lists 1 groups, but group_count is 2",
 	} {
 		require.NoError(t, os.WriteFile(filepath.Join(directory, "manifest.json"), []byte(contents), 0o600))
-		_, err := backup.ReadManifest(directory)
+		_, err := backup.ReadManifest(t.Context(), directory)
 		require.ErrorContains(t, err, expected)
 	}
 }

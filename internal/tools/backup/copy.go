@@ -65,7 +65,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 		g.shards = append([]uint32{}, slices.Sorted(maps.Keys(g.group.Shards))...)
 	}
 	if len(g.listReplicas(g.group.Index)) == 0 {
-		return g.finishInactiveGroup()
+		return g.finishInactiveGroup(ctx)
 	}
 	for _, replica := range g.listReplicas(g.group.Index) {
 		g.group.addDisputedShards(admin.AddDisputedShards(nil, replica.Status)...)
@@ -79,7 +79,7 @@ func (g *groupCopier) copyGroup(ctx context.Context) error {
 	if err == nil {
 		err = g.findDisputes(ctx)
 	}
-	if err := g.saveManifest(); err != nil {
+	if err := g.saveManifest(ctx); err != nil {
 		return fmt.Errorf("group %d: %w", g.group.Index, err)
 	}
 	if err == nil || g.group.IsComplete && errors.Is(err, ErrCutLost) {
@@ -97,7 +97,7 @@ func (g *groupCopier) isFinal() bool {
 }
 
 // finishInactiveGroup handles a group that is joining or removed. It is empty only if it was so at the cut.
-func (g *groupCopier) finishInactiveGroup() error {
+func (g *groupCopier) finishInactiveGroup(ctx context.Context) error {
 	group := &adminv1.GroupStatus{Phase: clusterv1.Group_JOINING} // Only the reporter's cluster file has it yet.
 	if g.group.Index < len(g.Status.Groups) {
 		group = g.Status.Groups[g.group.Index]
@@ -111,7 +111,7 @@ func (g *groupCopier) finishInactiveGroup() error {
 		return errors.Join(fmt.Errorf("group %d was removed after the cut at slot %d", g.group.Index, g.manifest.Slot), ErrCutLost)
 	}
 	g.group.IsComplete, g.group.IsEmpty = true, true
-	return g.saveManifest()
+	return g.saveManifest(ctx)
 }
 
 // retryRounds repeats runRound while a replica that has failed may still hold the cut.
@@ -158,7 +158,7 @@ func (g *groupCopier) runRound(ctx context.Context) (err error) {
 			return err
 		}
 		failures := g.collectDigests(ctx, g.listReplicas(g.group.Index), func() []uint32 { return g.manifest.listUnverifiedShards(g.group) })
-		if err := errors.Join(context.Cause(ctx), g.resolveDifferences()); err != nil {
+		if err := errors.Join(context.Cause(ctx), g.resolveDifferences(ctx)); err != nil {
 			return err
 		}
 		if unverified := g.manifest.listUnverifiedShards(g.group); g.group.IsComplete && len(unverified) == 0 {
@@ -212,7 +212,7 @@ func (g *groupCopier) copyFromReplica(ctx context.Context, source *adminv1.Membe
 	})
 	hasStarted := false
 	err := g.exportShards(ctx, source, shards, false, func(shards []uint32, receiveBatch batchReceiver) error {
-		return g.copyParts(source.Name, shards, func() (*adminv1.ExportResponse, error) {
+		return g.copyParts(ctx, source.Name, shards, func() (*adminv1.ExportResponse, error) {
 			batch, err := receiveBatch()
 			hasStarted = hasStarted || err == nil
 			return batch, err
@@ -242,19 +242,19 @@ func (g *groupCopier) exportShards(ctx context.Context, replica *adminv1.Member,
 
 // saveProgress is saveManifest, but skips a rewrite of a large, incomplete manifest that exceeds the size of its new
 // parts. The bytes written would otherwise be quadratic in the number of shards.
-func (g *groupCopier) saveProgress() error {
+func (g *groupCopier) saveProgress(ctx context.Context) error {
 	if count := len(g.group.Shards); maxExportShardCount < count && count < len(g.shards) && g.unsavedPartBytes < int64(count)*manifestBytesPerShard {
 		return nil
 	}
-	return g.saveManifest()
+	return g.saveManifest(ctx)
 }
 
-func (g *groupCopier) saveManifest() error {
+func (g *groupCopier) saveManifest(ctx context.Context) error {
 	g.unsavedPartBytes = 0
 	if g.shards != nil {
 		g.group.IsComplete, g.group.IsEmpty = len(g.group.Shards) == len(g.shards) && g.manifest.AppliedRequests != nil, len(g.shards) == 0
 	}
-	return g.manifest.writeFile(getGroupPath(g.directory, g.group.Index, "json"))
+	return g.manifest.writeFile(ctx, getGroupPath(g.directory, g.group.Index, "json"))
 }
 
 // updateEstimate extrapolates the group's size from the shards so far.

@@ -50,7 +50,7 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 	if len(options.Groups) > 0 && options.Slot == 0 {
 		return nil, errors.New(`--groups needs the --slot that "forestamp backup --prepare" prints, so that all hosts copy one state`)
 	}
-	if err := prepareDirectory(directory); err != nil {
+	if err := prepareDirectory(ctx, directory); err != nil {
 		return nil, err
 	}
 	for _, group := range groups {
@@ -71,20 +71,20 @@ func (c Cluster) Create(ctx context.Context, directory string, options Options) 
 	if err := c.copyGroups(ctx, directory, manifests, options); err != nil {
 		return nil, err
 	}
-	if err := publishManifests(directory, manifests, options.Groups); err != nil {
+	if err := publishManifests(ctx, directory, manifests, options.Groups); err != nil {
 		return nil, err
 	}
 	m := mergeManifests(manifests)
 	return m, m.CheckShards()
 }
 
-func prepareDirectory(directory string) error {
+func prepareDirectory(ctx context.Context, directory string) error {
 	if objectstore.IsLocal(directory) {
 		if err := fileutil.CreateDirectory(directory); err != nil {
 			return err
 		}
 	}
-	names, err := objectstore.ListNames(directory)
+	names, err := objectstore.ListNames(ctx, directory)
 	for _, name := range names {
 		if name != "lost+found" && !unfinishedFileName.MatchString(name) {
 			return fmt.Errorf("directory %s is not empty: it holds %q, which is no file of an unfinished backup", directory, name)
@@ -95,7 +95,7 @@ func prepareDirectory(directory string) error {
 
 // openGroups returns the stored manifest of each selected group, and creates those that are absent.
 func (c *Cluster) openGroups(ctx context.Context, directory string, options Options) (manifests []*Manifest, err error) {
-	stored, err := readGroupManifests(directory)
+	stored, err := readGroupManifests(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +122,7 @@ func (c *Cluster) openGroups(ctx context.Context, directory string, options Opti
 			m = stored[index]
 		}
 		m.IsUndivided = options.Slot == 0
-		if err := m.writeFile(getGroupPath(directory, group, "json")); err != nil {
+		if err := m.writeFile(ctx, getGroupPath(directory, group, "json")); err != nil {
 			if len(stored)+len(manifests) == 0 && m.IsUndivided { // No command can resume this cut.
 				c.setLease(context.WithoutCancel(ctx), c.Status.Members, slot, 0)
 			}
@@ -170,7 +170,7 @@ func (c Cluster) copyGroups(ctx context.Context, directory string, manifests []*
 			failures[index] = copier.copyGroup(ctx)
 			copies.Done()
 			if copies.Wait(); failures[index] == nil && !copier.isFinal() && len(c.listReplicas(copier.group.Index)) > 0 { // A difference may have been found while other groups were copied.
-				failures[index] = errors.Join(copier.findDisputes(ctx), copier.saveManifest())
+				failures[index] = errors.Join(copier.findDisputes(ctx), copier.saveManifest(ctx))
 			}
 		})
 	}

@@ -26,7 +26,7 @@ func createDividedBackup(t *testing.T, source *modelCluster, missedCount int, gr
 
 // restoreGroups runs the phases of a restore, and loads no row.
 func restoreGroups(t *testing.T, target backup.Cluster, directory string, groups ...int) (remainingGroups []uint32, _ error) {
-	manifest, err := backup.ReadManifest(directory, groups...)
+	manifest, err := backup.ReadManifest(t.Context(), directory, groups...)
 	require.NoError(t, err)
 	restore, err := target.BeginRestore(t.Context(), manifest)
 	if err != nil {
@@ -39,7 +39,7 @@ func restoreGroups(t *testing.T, target backup.Cluster, directory string, groups
 func TestHostsCopyTheShardsThatTheirEndpointHasNotSeenMove(t *testing.T) {
 	source := startModelCluster(t, 2)
 	source.runLocked(func() { source.removeGroup(1) })
-	manifest, err := backup.ReadManifest(createDividedBackup(t, source, 1, 0), 0)
+	manifest, err := backup.ReadManifest(t.Context(), createDividedBackup(t, source, 1, 0), 0)
 	require.NoError(t, err)
 	require.Len(t, manifest.Groups[0].Shards, modelShardCount)
 }

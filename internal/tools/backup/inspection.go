@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"regexp"
 )
@@ -9,8 +10,8 @@ import (
 var ErrIncomplete = errors.New("is not a complete backup")
 
 // ReadAnyGroupManifest returns the manifest of one group of the backup in directory, finished or not, or nil if there is none.
-func ReadAnyGroupManifest(directory string) (*Manifest, error) {
-	manifests, err := readGroupManifests(directory)
+func ReadAnyGroupManifest(ctx context.Context, directory string) (*Manifest, error) {
+	manifests, err := readGroupManifests(ctx, directory)
 	if len(manifests) == 0 {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -187,7 +188,7 @@ func (m *Manifest) CountShards() (shardCount int) {
 	return shardCount
 }
 
-func (m *Manifest) writeFile(path string) error {
+func (m *Manifest) writeFile(ctx context.Context, path string) error {
 	if err := m.updateChecksum(); err != nil {
 		return err
 	}
@@ -195,11 +196,11 @@ func (m *Manifest) writeFile(path string) error {
 	if err != nil {
 		return err
 	}
-	return objectstore.WriteFile(path, append(data, '\n'))
+	return objectstore.WriteFile(ctx, path, append(data, '\n'))
 }
 
-func readManifestFile(path string) (*Manifest, error) {
-	data, err := objectstore.ReadFile(path)
+func readManifestFile(ctx context.Context, path string) (*Manifest, error) {
+	data, err := objectstore.ReadFile(ctx, path)
 	if err != nil {
 		return nil, err
 	}
@@ -231,14 +232,14 @@ func readManifestFile(path string) (*Manifest, error) {
 
 // readGroupManifests returns the manifests of single groups in directory, which are all of one backup, by ascending index.
 // A final manifest prevails over the progress of its group, and over that of any other backup.
-func readGroupManifests(directory string) (manifests []*Manifest, err error) {
-	names, err := objectstore.ListNames(directory)
+func readGroupManifests(ctx context.Context, directory string) (manifests []*Manifest, err error) {
+	names, err := objectstore.ListNames(ctx, directory)
 	finalNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !isFinalName(name) })
 	progressNames := slices.DeleteFunc(names, func(name string) bool {
 		return !groupManifestName.MatchString(name) || isFinalName(name) || slices.Contains(finalNames, strings.TrimSuffix(name, "json")+finalExtension)
 	})
 	for _, name := range slices.Concat(finalNames, progressNames) {
-		m, err := readManifestFile(objectstore.JoinPath(directory, name))
+		m, err := readManifestFile(ctx, objectstore.JoinPath(directory, name))
 		if err != nil {
 			return nil, err
 		}
@@ -280,16 +281,16 @@ func selectGroups(groups []int, groupCount int) (selected []int, err error) {
 
 // ReadManifest describes the given groups, by default all, of the backup in directory. It fails
 // unless they are complete. Once the complete groups hold all shards, every other group counts as empty.
-func ReadManifest(directory string, groups ...int) (*Manifest, error) {
-	m, err := readManifestFile(objectstore.JoinPath(directory, manifestFileName))
+func ReadManifest(ctx context.Context, directory string, groups ...int) (*Manifest, error) {
+	m, err := readManifestFile(ctx, objectstore.JoinPath(directory, manifestFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		manifests, groupErr := readGroupManifests(directory)
+		manifests, groupErr := readGroupManifests(ctx, directory)
 		if len(manifests) == 0 {
 			return nil, fmt.Errorf("%s %w: %w", directory, ErrIncomplete, cmp.Or(groupErr, err))
 		}
 		m, err = mergeManifests(manifests), groupErr
 	} else if err == nil && m.Checksum == "" {
-		err = m.compareGroupManifests(directory)
+		err = m.compareGroupManifests(ctx, directory)
 	}
 	if err == nil {
 		groups, err = selectGroups(groups, m.GroupCount)

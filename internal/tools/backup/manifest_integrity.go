@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -39,8 +40,8 @@ func (m *Manifest) checkIntegrity(data []byte) error {
 }
 
 // compareGroupManifests checks m, a manifest.json without a checksum, against the manifests of single groups in directory.
-func (m *Manifest) compareGroupManifests(directory string) error {
-	manifests, err := readGroupManifests(directory)
+func (m *Manifest) compareGroupManifests(ctx context.Context, directory string) error {
+	manifests, err := readGroupManifests(ctx, directory)
 	if err != nil || len(manifests) == 0 {
 		return err
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -25,9 +26,9 @@ import (
 const partDuration = 3 * time.Second
 
 // copyParts consumes an export of shards from node.
-func (g *groupCopier) copyParts(node string, shards []uint32, receiveBatch batchReceiver) error {
+func (g *groupCopier) copyParts(ctx context.Context, node string, shards []uint32, receiveBatch batchReceiver) error {
 	for len(shards) > 0 {
-		shardCount, err := g.copyPart(node, shards, receiveBatch)
+		shardCount, err := g.copyPart(ctx, node, shards, receiveBatch)
 		if err != nil {
 			return err
 		}
@@ -41,7 +42,7 @@ func (g *groupCopier) copyParts(node string, shards []uint32, receiveBatch batch
 			g.mutex.Lock()
 			defer g.mutex.Unlock()
 			g.manifest.AppliedRequests = admin.MergeRequestSets(g.manifest.AppliedRequests, batch.AppliedRequests)
-			return g.saveProgress()
+			return g.saveProgress(ctx)
 		}
 	}
 }
@@ -59,11 +60,11 @@ func (g *groupCopier) getNextPartNumber() (number int) {
 }
 
 // copyPart makes a part with the first shardCount of shards durable, and then adds it to the manifest.
-func (g *groupCopier) copyPart(node string, shards []uint32, receiveBatch batchReceiver) (shardCount int, err error) {
+func (g *groupCopier) copyPart(ctx context.Context, node string, shards []uint32, receiveBatch batchReceiver) (shardCount int, err error) {
 	part, digest, copied := Part{Node: node, Number: g.getNextPartNumber()}, sha256.New(), map[uint32]Shard{}
 	path := g.manifest.getPartPath(g.directory, g.group.Index, part.Number)
 	var counter progress.Meter
-	if err := objectstore.StreamFile(path, func(file io.Writer) (err error) {
+	if err := objectstore.StreamFile(ctx, path, func(file io.Writer) (err error) {
 		compressor := s2.NewWriter(io.MultiWriter(file, digest, g.meter, &counter), s2.WriterConcurrency(2))
 		defer func() { err = errors.Join(err, compressor.Close()) }()
 		startedAt := time.Now()
@@ -91,7 +92,7 @@ func (g *groupCopier) copyPart(node string, shards []uint32, receiveBatch batchR
 	}
 	g.updateEstimate()
 	g.unsavedPartBytes += part.Bytes
-	return len(copied), g.saveProgress()
+	return len(copied), g.saveProgress(ctx)
 }
 
 // copyShard writes the rows of shard number to output. It hashes them itself, so that the verification covers their transfer too.
@@ -142,12 +143,12 @@ func describeEarlyEnd(node string, err error) error {
 }
 
 // discardPart removes part and its shards from the manifest, and then deletes its file.
-func (g *groupCopier) discardPart(part Part) error {
+func (g *groupCopier) discardPart(ctx context.Context, part Part) error {
 	g.group.Parts = slices.DeleteFunc(g.group.Parts, func(other Part) bool { return other.Number == part.Number })
 	maps.DeleteFunc(g.group.Shards, func(_ uint32, shard Shard) bool { return shard.PartNumber == part.Number })
 	g.meter.SkipBytes(-part.Bytes)
-	if err := g.saveManifest(); err != nil {
+	if err := g.saveManifest(ctx); err != nil {
 		return err
 	}
-	return objectstore.RemoveFile(g.manifest.getPartPath(g.directory, g.group.Index, part.Number))
+	return objectstore.RemoveFile(ctx, g.manifest.getPartPath(g.directory, g.group.Index, part.Number))
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,30 +16,30 @@ const (
 )
 
 // publishManifests writes the last files of the finished groups of manifests, and then reads the backup as a restore of groups would.
-func publishManifests(directory string, manifests []*Manifest, groups []int) error {
+func publishManifests(ctx context.Context, directory string, manifests []*Manifest, groups []int) error {
 	merged := mergeManifests(manifests)
 	if err := merged.checkShardCoverage(); err != nil {
 		return fmt.Errorf("the groups have changed since the cut, and the backup is incomplete: %w: %w", err, ErrCutLost)
 	}
-	names, err := merged.claimDirectory(directory)
+	names, err := merged.claimDirectory(ctx, directory)
 	if err != nil {
 		return err
 	}
 	if len(merged.Groups) == merged.GroupCount {
 		if !slices.Contains(names, manifestFileName) {
-			err = merged.writeFile(objectstore.JoinPath(directory, manifestFileName))
+			err = merged.writeFile(ctx, objectstore.JoinPath(directory, manifestFileName))
 		}
 	} else {
 		for _, m := range manifests {
 			if err == nil && !slices.Contains(names, getGroupPath("", m.Groups[0].Index, finalExtension)) {
-				err = m.writeFile(getGroupPath(directory, m.Groups[0].Index, finalExtension))
+				err = m.writeFile(ctx, getGroupPath(directory, m.Groups[0].Index, finalExtension))
 			}
 		}
 	}
 	if err != nil {
 		return err
 	}
-	stored, err := ReadManifest(directory, groups...)
+	stored, err := ReadManifest(ctx, directory, groups...)
 	if err != nil {
 		return err
 	}
@@ -48,17 +49,17 @@ func publishManifests(directory string, manifests []*Manifest, groups []int) err
 // claimDirectory returns the names in directory, or an error if another backup has been or may yet be published there.
 // Object storage has no locks, and not all of it has conditional writes. Each backup therefore writes a name of its
 // own and then lists the others, so that at least one of any two sees the other.
-func (m *Manifest) claimDirectory(directory string) ([]string, error) {
+func (m *Manifest) claimDirectory(ctx context.Context, directory string) ([]string, error) {
 	claim := fmt.Sprintf("%s-%d%s", m.ClusterID, m.Slot, claimExtension)
-	if err := objectstore.WriteFile(getGroupPath(directory, m.Groups[0].Index, claim), []byte(m.getID()+"\n")); err != nil {
+	if err := objectstore.WriteFile(ctx, getGroupPath(directory, m.Groups[0].Index, claim), []byte(m.getID()+"\n")); err != nil {
 		return nil, err
 	}
-	names, err := objectstore.ListNames(directory)
+	names, err := objectstore.ListNames(ctx, directory)
 	if err != nil {
 		return nil, err
 	}
 	if index := slices.IndexFunc(names, func(name string) bool { return name == manifestFileName || isFinalName(name) }); index >= 0 {
-		published, err := readManifestFile(objectstore.JoinPath(directory, names[index]))
+		published, err := readManifestFile(ctx, objectstore.JoinPath(directory, names[index]))
 		if err != nil {
 			return nil, err
 		}

@@ -50,7 +50,7 @@ func TestSlowerOfTwoBackupsToOneLocationFails(t *testing.T) {
 			}))
 			_, err := slowCluster.Create(t.Context(), directory, backup.Options{Slot: 2, Groups: []int{0}})
 			require.ErrorContains(t, err, "it holds another backup, of cluster cluster at slot 4")
-			manifest, err := backup.ReadManifest(directory, groups...)
+			manifest, err := backup.ReadManifest(t.Context(), directory, groups...)
 			require.NoError(t, err)
 			require.EqualValues(t, 4, manifest.Slot)
 		})

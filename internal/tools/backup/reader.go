@@ -98,7 +98,7 @@ func (f Files) Verify(ctx context.Context, progress io.Writer) error {
 func (p partFile) verifyContents(ctx context.Context, progress io.Writer) error {
 	digest := sha256.New()
 	var blockSums []uint64
-	reader, err := p.openReader(io.MultiWriter(digest, progress), func(sum uint64) error {
+	reader, err := p.openReader(ctx, io.MultiWriter(digest, progress), func(sum uint64) error {
 		blockSums = append(blockSums, sum)
 		return nil
 	})
@@ -158,6 +158,7 @@ func convertRow(row *adminv1.Row) txn.Row {
 // Reader is an importer.Source of a backup's rows. It takes a batch from each
 // file of a round in turn, so that a restore loads all groups at once. It yields only verified rows.
 type Reader struct {
+	ctx      context.Context
 	files    Files // Those that it has not opened.
 	progress io.Writer
 	queue    []*partReader // The open files.
@@ -171,8 +172,8 @@ type partReader struct {
 	remainingRowCount int64
 }
 
-func (p partFile) openReader(progress io.Writer, checkBlock func(sum uint64) error) (*partReader, error) {
-	file, err := objectstore.OpenFile(p.path)
+func (p partFile) openReader(ctx context.Context, progress io.Writer, checkBlock func(sum uint64) error) (*partReader, error) {
+	file, err := objectstore.OpenFile(ctx, p.path)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +196,9 @@ func (p *partReader) readRows() ([]*adminv1.Row, error) {
 }
 
 // NewReader returns a Reader that copies the bytes that it reads to progress.
-func (f Files) NewReader(progress io.Writer) *Reader { return &Reader{files: f, progress: progress} }
+func (f Files) NewReader(ctx context.Context, progress io.Writer) *Reader {
+	return &Reader{ctx: ctx, files: f, progress: progress}
+}
 
 // ReadRecord implements importer.Source.
 func (r *Reader) ReadRecord() (importer.Record, error) {
@@ -240,11 +243,11 @@ func (r *Reader) openRound() error {
 	}
 	for _, part := range r.files.rounds[0] {
 		if *part.blockSums == nil {
-			if err := part.verifyContents(context.Background(), io.Discard); err != nil {
+			if err := part.verifyContents(r.ctx, io.Discard); err != nil {
 				return err
 			}
 		}
-		reader, err := part.openReader(r.progress, newBlockCheck(*part.blockSums))
+		reader, err := part.openReader(r.ctx, r.progress, newBlockCheck(*part.blockSums))
 		if err != nil {
 			return err
 		}

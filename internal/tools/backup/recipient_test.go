@@ -34,7 +34,7 @@ func TestNodeRefusesAdminCallsForAnotherRecipient(t *testing.T) {
 func TestRestoreFailsIfAnAddressLeadsToAnotherNode(t *testing.T) {
 	t.Parallel()
 	directory, ids := createCounterBackup(t)
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	require.NoError(t, err)
 	target := startCluster(t, 3, 1)
 	cluster := getBackupCluster(target)

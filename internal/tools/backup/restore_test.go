@@ -35,7 +35,7 @@ func interruptRestore(target *localclustertest.Cluster, directory string) {
 	editManifest(target.T, directory, func(m *backup.Manifest) { m.Groups[0].Parts[0].RowCount-- })
 	failRestore(target, directory)
 	requireRefusals(target)
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(target.T.Context(), directory)
 	require.NoError(target.T, err)
 	counterGroup := slices.IndexFunc(manifest.Groups, func(group backup.Group) bool {
 		return slices.ContainsFunc(group.Parts, func(part backup.Part) bool { return part.RowCount > 0 })
@@ -120,7 +120,7 @@ func TestRestoreKeepsWritesInFlight(t *testing.T) {
 		options.Emulation.Network.SetRTT(pair[0], pair[1], 300*time.Millisecond)
 	}
 	target := &localclustertest.Cluster{Cluster: localclustertest.Start(t, options), T: t}
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	require.NoError(t, err)
 	writer, cluster := target.ConnectClient(1), getBackupCluster(target)
 
@@ -152,7 +152,7 @@ func TestBatchOfFinishedRestoreIsRefused(t *testing.T) {
 	t.Parallel()
 	directory, _ := createCounterBackup(t)
 	target := startCluster(t, 1, 1)
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	require.NoError(t, err)
 	suspended, err := getBackupCluster(target).BeginRestore(target.NewTimeoutContext(), manifest)
 	require.NoError(t, err)
@@ -233,7 +233,7 @@ func TestResumedRestoreSucceedsIfTheClusterIsAlreadyOpen(t *testing.T) {
 
 // writeCheckpoint stores that all rows of the backup in directory are loaded by the restore with restoreID.
 func writeCheckpoint(target *localclustertest.Cluster, directory, restoreID string) {
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(target.T.Context(), directory)
 	require.NoError(target.T, err)
 	checkpoint, err := importer.OpenCheckpoint("", getBackupCluster(target).Status.ClusterId, manifest.GetSourceID())
 	require.NoError(target.T, err)
@@ -248,7 +248,7 @@ func TestHostThatJoinsARestoreIgnoresTheCheckpointOfAnEarlierOne(t *testing.T) {
 	t.Parallel()
 	directory, _ := createCounterBackup(t)
 	target := startCluster(t, 1, 1)
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	require.NoError(t, err)
 	beginRestore := func() *backup.Restore {
 		restore, err := getBackupCluster(target).BeginRestore(target.NewTimeoutContext(), manifest)

@@ -74,7 +74,7 @@ func TestBackupKeepsItsCutThroughCrashesOfTheCommandAndOfItsSource(t *testing.T)
 	require.NoError(t, source.GetNode(0).Restart())
 	require.NoError(t, command.Wait(), output)
 	require.Equal(t, values, readBackup(t, directory))
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	require.NoError(t, err)
 	parts := manifest.Groups[0].Parts
 	require.NotEqual(t, parts[0].Node, parts[len(parts)-1].Node)
@@ -89,7 +89,7 @@ func TestBackupKeepsItsCutThroughCrashesOfTheCommandAndOfItsSource(t *testing.T)
 }
 
 func readKeys(t *testing.T, files backup.Files) []string {
-	reader, keys := files.NewReader(io.Discard), []string{}
+	reader, keys := files.NewReader(t.Context(), io.Discard), []string{}
 	defer reader.Close()
 	for {
 		record, err := reader.ReadRecord()

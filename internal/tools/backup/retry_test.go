@@ -75,7 +75,7 @@ func requireExpired(c *localclustertest.Cluster, ids ...client.RequestID) {
 
 // editManifest leaves a manifest.json without a checksum, as earlier releases wrote it, and no other manifest.
 func editManifest(t *testing.T, directory string, edit func(*backup.Manifest)) {
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	require.NoError(t, err)
 	edit(manifest)
 	manifest.Checksum = ""

@@ -29,14 +29,14 @@ func (m *Manifest) getToken() string { return feed.FormatToken(m.ClusterID, feed
 // It returns the token from which the change feed of the backup's source continues. With both a token and
 // an error, it has visited all rows, but some shards are disputed or unverified.
 func VisitBackupRows(ctx context.Context, directory string, patterns feed.Patterns, log io.Writer, visit func(txn.Row) error) (token string, _ error) {
-	m, err := ReadManifest(directory)
+	m, err := ReadManifest(ctx, directory)
 	if err != nil {
 		return "", err
 	}
 	files := m.ListFiles(directory, 0)
 	meter := progress.Start(log, "exporting", 2*files.GetByteCount())
 	defer meter.Stop()
-	reader := files.NewReader(meter)
+	reader := files.NewReader(ctx, meter)
 	defer reader.Close()
 	for err = files.Verify(ctx, meter); err == nil; reader.rows = nil {
 		if err = cmp.Or(context.Cause(ctx), reader.readBatch()); err == io.EOF {

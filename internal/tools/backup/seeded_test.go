@@ -162,7 +162,7 @@ func (r *seededRun) requireRestore() {
 	})
 	r.random.Shuffle(len(r.hosts), func(i, j int) { r.hosts[i], r.hosts[j] = r.hosts[j], r.hosts[i] })
 	for _, host := range r.hosts {
-		manifest, err := backup.ReadManifest(host.directory, host.groups...)
+		manifest, err := backup.ReadManifest(r.Context(), host.directory, host.groups...)
 		require.NoError(r, err)
 		require.NoError(r, errors.Join(manifest.CheckShards(), manifest.ListFiles(host.directory, 0).Verify(r.Context(), io.Discard)))
 		if r.random.IntN(3) == 0 && !isOccupied { // A run is interrupted before it loads a row.
@@ -192,7 +192,7 @@ func (r *seededRun) loadGroups(target *modelCluster, restore *backup.Restore, fi
 	_, err := restore.ExpireOldRequests(r.Context(), new(time.Duration))
 	require.NoError(r, err)
 	require.Zero(r, target.countNodes(func(node *modelNode) bool { return isNodeOpen(node) || !node.hasExpired }), "nodes that admit calls during the load")
-	reader := files.NewReader(io.Discard)
+	reader := files.NewReader(r.Context(), io.Discard)
 	defer reader.Close()
 	for row, err := reader.ReadRow(); err != io.EOF; row, err = reader.ReadRow() {
 		require.NoError(r, err)

@@ -118,7 +118,7 @@ func (g *groupCopier) receiveDigests(node string, shards []uint32, receiveBatch 
 }
 
 // resolveDifferences marks each shard whose copy has won the vote as verified, and discards the part of each that has lost it.
-func (g *groupCopier) resolveDifferences() error {
+func (g *groupCopier) resolveDifferences(ctx context.Context) error {
 	for _, number := range g.manifest.listUnverifiedShards(g.group) {
 		shard, isCopied := g.group.Shards[number]
 		switch winner := g.votes[number].findWinner(); {
@@ -129,7 +129,7 @@ func (g *groupCopier) resolveDifferences() error {
 		default:
 			part := g.getPart(shard)
 			_, _ = fmt.Fprintf(g.options.Log, "Part %d of group %d is copied again, because other replicas contradict its source %s.\n", part.Number, g.group.Index, part.Node)
-			if err := g.discardPart(part); err != nil {
+			if err := g.discardPart(ctx, part); err != nil {
 				return err
 			}
 		}

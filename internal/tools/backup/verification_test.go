@@ -109,7 +109,7 @@ func TestLaterRunVerifiesTheShardsOfASourceThatHasStopped(t *testing.T) {
 		defer interrupt()
 		replicas[1].failExports(errUnreachable)
 		replicas[2].beforeExport.Store(new(func() error {
-			if _, err := backup.ReadManifest(directory); err == nil {
+			if _, err := backup.ReadManifest(t.Context(), directory); err == nil {
 				interrupt()
 			}
 			return errUnreachable

@@ -21,7 +21,7 @@ func createMockBackup(t *testing.T) string {
 }
 
 func verifyBackup(t *testing.T, directory string) (*backup.Manifest, error) {
-	manifest, err := backup.ReadManifest(directory)
+	manifest, err := backup.ReadManifest(t.Context(), directory)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func TestNoRowIsReadFromAFileThatIsReplacedAfterItsVerification(t *testing.T) {
 	require.NoError(t, err)
 	const name = "group-0000-000000.rows"
 	require.NoError(t, os.Rename(filepath.Join(nextDirectory, name), filepath.Join(directory, name)))
-	reader := manifest.ListFiles(directory, 0).NewReader(io.Discard)
+	reader := manifest.ListFiles(directory, 0).NewReader(t.Context(), io.Discard)
 	defer reader.Close()
 	_, err = reader.ReadRow()
 	require.ErrorContains(t, err, name+" is corrupt: it has changed since its verification")

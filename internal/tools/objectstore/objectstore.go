@@ -1,10 +1,13 @@
 // Package objectstore gives backups and archives one set of file operations for a local
 // directory and for S3-compatible storage. A path is local, or of the form s3://bucket/key.
 // A write is atomic, and durable when it returns. Errors are of type *fs.PathError.
+//
+// A request to S3 fails after stallTimeout without progress, and is repeated after a transient failure. A download then
+// continues at its offset, an upload with its part, and a listing with its page. The end of ctx cancels them, but no local operation.
 package objectstore
 
 import (
-	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -35,28 +38,26 @@ func JoinPath(directory string, names ...string) string {
 }
 
 // OpenFile returns the contents of path. Its absence may be reported only by the first Read.
-func OpenFile(path string) (io.ReadCloser, error) {
+func OpenFile(ctx context.Context, path string) (io.ReadCloser, error) {
 	if IsLocal(path) {
 		return os.Open(path)
 	}
-	return openObject(path)
+	return &objectReader{ctx: ctx, path: path}, nil
 }
 
 // ReadFile returns the contents of path.
-func ReadFile(path string) ([]byte, error) {
-	file, err := OpenFile(path)
-	if err != nil {
-		return nil, err
+func ReadFile(ctx context.Context, path string) ([]byte, error) {
+	if IsLocal(path) {
+		return os.ReadFile(path)
 	}
-	defer func() { _ = file.Close() }() // Read-only.
-	return io.ReadAll(file)
+	return readObject(ctx, path)
 }
 
 // StreamFile sets the contents of path to the output of write, and returns any error of that unchanged.
 // It creates missing directories. Concurrent calls for one local path need a lock.
-func StreamFile(path string, write func(io.Writer) error) error {
+func StreamFile(ctx context.Context, path string, write func(io.Writer) error) error {
 	if !IsLocal(path) {
-		return streamObject(path, write)
+		return streamObject(ctx, path, write)
 	}
 	if err := fileutil.CreateDirectory(filepath.Dir(path)); err != nil {
 		return err
@@ -64,21 +65,21 @@ func StreamFile(path string, write func(io.Writer) error) error {
 	return fileutil.ReplaceFile(path, write)
 }
 
-// WriteFile is StreamFile for data in memory, which takes fewer requests.
-func WriteFile(path string, data []byte) error {
+// WriteFile is StreamFile for data in memory.
+func WriteFile(ctx context.Context, path string, data []byte) error {
 	if !IsLocal(path) {
-		return putObject(path, bytes.NewReader(data), int64(len(data)))
+		return writeObject(ctx, path, data)
 	}
-	return StreamFile(path, func(file io.Writer) error {
+	return StreamFile(ctx, path, func(file io.Writer) error {
 		_, err := file.Write(data)
 		return err
 	})
 }
 
 // ListNames returns the files and directories in directory, in ascending order. An absent directory is empty.
-func ListNames(directory string) (names []string, _ error) {
+func ListNames(ctx context.Context, directory string) (names []string, _ error) {
 	if !IsLocal(directory) {
-		return listObjects(directory)
+		return listObjects(ctx, directory)
 	}
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
@@ -88,9 +89,9 @@ func ListNames(directory string) (names []string, _ error) {
 }
 
 // RemoveFile deletes a file or an empty directory, if it exists.
-func RemoveFile(path string) error {
+func RemoveFile(ctx context.Context, path string) error {
 	if !IsLocal(path) {
-		return removeObject(path)
+		return removeObject(ctx, path)
 	}
 	return ignoreAbsence(os.Remove(path))
 }

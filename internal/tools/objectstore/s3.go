@@ -3,32 +3,27 @@ package objectstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"net/http"
 	"net/url"
 	"os"
 	"slices"
 	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 )
 
-const (
-	// An upload sends uploadConcurrency parts at once, since one connection may be slower than the changes.
-	// S3 allows 10,000 parts, so a stream holds up to 156 GiB.
-	uploadConcurrency              = 4
-	filePartBytes, streamPartBytes = 8 << 20, 16 << 20
-	// responseTimeout ends a request whose server is silent, which the library then repeats up to maxAttemptCount times.
-	responseTimeout = 20 * time.Second
-	maxAttemptCount = 6
-)
+// client makes single attempts at requests to one endpoint.
+type client struct {
+	*minio.Core
+	// hasSucceeded is set once a request has shown that the endpoint and the credentials are right.
+	hasSucceeded atomic.Bool
+}
 
-// clients holds a *minio.Client, with its connections, by endpoint.
+// clients holds a *client, with its connections, by endpoint.
 var clients sync.Map
 
 // CheckEndpoint returns an error unless the environment names an S3 endpoint. There is no
@@ -47,43 +42,40 @@ func getEndpoint() (*url.URL, error) {
 	return endpoint, nil
 }
 
-func getClient() (*minio.Client, error) {
+func getClient() (*client, error) {
 	endpoint, err := getEndpoint()
 	if err != nil {
 		return nil, err
 	}
-	if client, isCached := clients.Load(*endpoint); isCached {
-		return client.(*minio.Client), nil
-	}
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") { // The library does not read this variable.
-		providers = append(providers, &credentials.IAM{})
+	if cached, isCached := clients.Load(*endpoint); isCached {
+		return cached.(*client), nil
 	}
 	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
-	transport.ResponseHeaderTimeout = responseTimeout
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: transport, MaxRetries: maxAttemptCount,
-	})
-	if err == nil {
-		clients.Store(*endpoint, client)
-	}
-	return client, err
+	return addClient(endpoint, transport)
 }
 
-// callStorage runs call with the bucket and the key of path, which it cleans as JoinPath does.
-func callStorage(operation, path string, call func(client *minio.Client, bucket, key string) error) error {
+func addClient(endpoint *url.URL, transport http.RoundTripper) (*client, error) {
+	core, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: newCredentials(), Secure: endpoint.Scheme == "https", Region: os.Getenv("AWS_REGION"), Transport: progressTransport{transport},
+		MaxRetries: 1, // The library would repeat neither a response's body nor its requests for the region and the credentials.
+	})
+	if err != nil {
+		return nil, err
+	}
+	cached, _ := clients.LoadOrStore(*endpoint, &client{Core: core})
+	return cached.(*client), nil
+}
+
+// callStorage runs call with the bucket and the key of path, which it cleans as JoinPath does, and repeats it after a transient failure.
+func callStorage(ctx context.Context, operation, path string, call func(client *client, bucket, key string) error) error {
 	client, err := getClient()
 	if err == nil {
 		bucket, key, _ := strings.Cut(strings.TrimPrefix(JoinPath(path), s3Scheme), "/")
-		err = call(client, bucket, key)
+		err = client.retryCall(ctx, func() error { return call(client, bucket, key) })
 	}
-	return newPathError(operation, path, err)
-}
-
-func newPathError(operation, path string, err error) error {
 	if err == nil {
 		return nil
 	} else if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
@@ -92,72 +84,49 @@ func newPathError(operation, path string, err error) error {
 	return &fs.PathError{Op: operation, Path: path, Err: err}
 }
 
-type objectReader struct {
-	io.ReadCloser
-	path string
-}
-
-func (r objectReader) Read(buffer []byte) (int, error) {
-	count, err := r.ReadCloser.Read(buffer)
-	if err != io.EOF {
-		err = newPathError("read", r.path, err)
-	}
-	return count, err
-}
-
-func openObject(path string) (reader io.ReadCloser, err error) {
-	err = callStorage("open", path, func(client *minio.Client, bucket, key string) (err error) {
-		reader, err = client.GetObject(context.Background(), bucket, key, minio.GetObjectOptions{})
-		return err
-	})
-	return objectReader{reader, path}, err
-}
-
-// putObject takes a size of -1 if that is unknown.
-func putObject(path string, data io.Reader, size int64) error {
-	return callStorage("write", path, func(client *minio.Client, bucket, key string) error {
-		options := minio.PutObjectOptions{PartSize: filePartBytes, NumThreads: uploadConcurrency, ConcurrentStreamParts: true, SendContentMd5: true}
-		if size < 0 {
-			options.PartSize = streamPartBytes
+func listObjects(ctx context.Context, directory string) (names []string, _ error) {
+	for page := (minio.ListBucketV2Result{IsTruncated: true}); page.IsTruncated; {
+		var prefix string
+		token := page.NextContinuationToken
+		if err := callStorage(ctx, "list", directory, func(client *client, bucket, key string) (err error) {
+			prefix = strings.TrimPrefix(strings.Trim(key, "/")+"/", "/")
+			page, err = client.listPage(ctx, bucket, prefix, token)
+			return err
+		}); err != nil {
+			return nil, err
 		}
-		_, err := client.PutObject(context.Background(), bucket, key, data, size, options)
-		return err
-	})
-}
-
-func streamObject(path string, write func(io.Writer) error) error {
-	reader, writer := io.Pipe()
-	uploaded := make(chan error, 1)
-	go func() {
-		err := putObject(path, reader, -1)
-		reader.CloseWithError(err)
-		uploaded <- err
-	}()
-	err := write(writer)
-	if err != nil { // The library would complete the object after io.EOF or io.ErrUnexpectedEOF.
-		writer.CloseWithError(errors.New("the upload is canceled"))
-	}
-	return cmp.Or(err, writer.Close(), <-uploaded)
-}
-
-func listObjects(directory string) (names []string, err error) {
-	err = callStorage("list", directory, func(client *minio.Client, bucket, key string) error {
-		prefix := strings.TrimPrefix(strings.Trim(key, "/")+"/", "/")
-		for object := range client.ListObjectsIter(context.Background(), bucket, minio.ListObjectsOptions{Prefix: prefix}) {
-			if object.Err != nil {
-				return object.Err
-			} else if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+		for _, directory := range page.CommonPrefixes {
+			page.Contents = append(page.Contents, minio.ObjectInfo{Key: directory.Prefix})
+		}
+		for _, object := range page.Contents {
+			if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
 				names = append(names, name)
 			}
 		}
-		return nil
-	})
+	}
 	slices.Sort(names)
-	return slices.Compact(names), err
+	return slices.Compact(names), nil
 }
 
-func removeObject(path string) error {
-	return callStorage("remove", path, func(client *minio.Client, bucket, key string) error {
-		return client.RemoveObject(context.Background(), bucket, key, minio.RemoveObjectOptions{})
+// listPage abandons the request when ctx ends, because the library's only call with a continuation token takes no context.
+func (c *client) listPage(ctx context.Context, bucket, prefix, token string) (minio.ListBucketV2Result, error) {
+	var page minio.ListBucketV2Result
+	done := make(chan error, 1)
+	go func() {
+		var err error
+		page, err = c.ListObjectsV2(bucket, prefix, "", token, "/", 0)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return page, err
+	case <-ctx.Done():
+		return minio.ListBucketV2Result{}, ctx.Err()
+	}
+}
+
+func removeObject(ctx context.Context, path string) error {
+	return callStorage(ctx, "remove", path, func(client *client, bucket, key string) error {
+		return client.RemoveObject(ctx, bucket, key, minio.RemoveObjectOptions{})
 	})
 }

@@ -30,7 +30,7 @@ func TestListingFindsTheFilesOfAnUncleanLocation(t *testing.T) {
 	})
 	for _, location := range []string{"s3://backups/prod//monday", "s3://backups/./prod/monday/", "s3://backups/prod/x/../monday"} {
 		require.Equal(t, "s3://backups/prod/monday/manifest.json", JoinPath(location, "manifest.json"))
-		names, err := ListNames(location)
+		names, err := ListNames(t.Context(), location)
 		require.NoError(t, err)
 		require.Equal(t, []string{"manifest.json"}, names, location)
 	}

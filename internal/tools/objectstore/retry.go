@@ -1,0 +1,70 @@
+package objectstore
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+)
+
+const (
+	// A request is repeated until retryTimeout after its first failure, so with stallTimeout it ends within 90 s of its last progress.
+	retryTimeout = 45 * time.Second
+	// minAttemptCount applies to a slow upload, of which one attempt can outlast retryTimeout.
+	minAttemptCount = 3
+	// maxInitialAttemptCount applies until a request has succeeded, so that a wrong endpoint is reported soon.
+	maxInitialAttemptCount       = 6
+	minRetryDelay, maxRetryDelay = 100 * time.Millisecond, 2 * time.Second
+)
+
+var (
+	transientStatuses = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, 499}
+	permanentStatuses = []int{http.StatusNotImplemented, http.StatusInsufficientStorage}
+	// transientCodes can come with the status 400, or with 200 at the end of an upload.
+	transientCodes = []string{
+		"BadDigest", "ExpiredToken", "ExpiredTokenException", "IncompleteBody", "InternalError", "RequestError", "RequestLimitExceeded",
+		"RequestThrottled", "RequestTimeout", "ServiceUnavailable", "SlowDown", "SlowDownRead", "SlowDownWrite", "Throttling", "ThrottlingException",
+	}
+)
+
+// IsTransient reports whether err is an error of this package that an outage of S3 can cause.
+func IsTransient(err error) bool {
+	pathError, isOfStorage := errors.AsType[*fs.PathError](err)
+	return isOfStorage && !IsLocal(pathError.Path) && isRetryable(pathError.Err)
+}
+
+func isRetryable(err error) bool {
+	response, isResponse := errors.AsType[minio.ErrorResponse](err)
+	if !isResponse {
+		return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, errObjectReplaced)
+	}
+	return slices.Contains(transientCodes, response.Code) || slices.Contains(transientStatuses, response.StatusCode) ||
+		response.StatusCode >= http.StatusInternalServerError && !slices.Contains(permanentStatuses, response.StatusCode)
+}
+
+func (c *client) retryCall(ctx context.Context, call func() error) error {
+	var failingSince time.Time
+	for attemptCount, delay := 1, minRetryDelay; ctx.Err() == nil; attemptCount, delay = attemptCount+1, min(2*delay, maxRetryDelay) {
+		err := call()
+		switch {
+		case err == nil:
+			c.hasSucceeded.Store(true)
+			return nil
+		case ctx.Err() != nil:
+		case attemptCount == 1 && (isRetryable(err) || minio.ToErrorResponse(err).Region != ""): // The library adopts the region of an error.
+			failingSince = time.Now()
+		case !isRetryable(err), attemptCount >= minAttemptCount && time.Since(failingSince) >= retryTimeout, attemptCount >= maxInitialAttemptCount && !c.hasSucceeded.Load():
+			return err
+		}
+		select {
+		case <-time.After(delay/2 + rand.N(delay/2)):
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
